@@ -1,0 +1,121 @@
+// Package group is ristretto255 (RFC 9496) and exponential ElGamal on it.
+//
+// Methods follow math/big: the receiver takes the result and is returned, and
+// it may also be an argument. The zero Scalar is 0, the zero Point is the
+// identity, and the zero Ciphertext encrypts 0, so sums need no set-up.
+//
+// Everything runs in time independent of scalars and counts, except decoding
+// and the functions named VarTime, which are for public values only.
+package group
+
+import (
+	"fmt"
+
+	"filippo.io/edwards25519"
+	"filippo.io/edwards25519/field"
+)
+
+// Point is an element of ristretto255. The zero value is the identity.
+type Point struct {
+	_     [0]func() // an element has many coordinates, so == must not compile
+	e     extended
+	isSet bool
+}
+
+// Generator returns G, the standard generator.
+func Generator() *Point {
+	return &Point{e: generator, isSet: true}
+}
+
+func (v *Point) get() *extended {
+	if !v.isSet {
+		return &identity
+	}
+	return &v.e
+}
+
+func (v *Point) put(e extended) *Point {
+	v.e, v.isSet = e, true
+	return v
+}
+
+// Set sets v = p.
+func (v *Point) Set(p *Point) *Point {
+	*v = *p
+	return v
+}
+
+// Add sets v = p + q.
+func (v *Point) Add(p, q *Point) *Point {
+	v.e.add(p.get(), q.get())
+	v.isSet = true
+	return v
+}
+
+// Sub sets v = p − q.
+func (v *Point) Sub(p, q *Point) *Point {
+	var minus Point
+	return v.Add(p, minus.Neg(q))
+}
+
+// Neg sets v = −p.
+func (v *Point) Neg(p *Point) *Point {
+	v.e.negate(p.get())
+	v.isSet = true
+	return v
+}
+
+// Equal reports whether v and q are the same element. Four curve points stand
+// for each element, so comparing coordinates would be wrong.
+func (v *Point) Equal(q *Point) bool {
+	a, b := v.get(), q.get()
+	var l, r field.Element
+	same := l.Multiply(&a.x, &b.y).Equal(r.Multiply(&a.y, &b.x))
+	turned := l.Multiply(&a.y, &b.y).Equal(r.Multiply(&a.x, &b.x))
+	return same|turned == 1
+}
+
+// IsIdentity reports whether v is the identity element.
+func (v *Point) IsIdentity() bool {
+	return v.Equal(&Point{})
+}
+
+// ScalarMult sets v = s·p.
+func (v *Point) ScalarMult(s *Scalar, p *Point) *Point {
+	return v.put(fromLibrary(new(edwards25519.Point).ScalarMult(s, p.get().library())))
+}
+
+// ScalarBaseMult sets v = s·G.
+func (v *Point) ScalarBaseMult(s *Scalar) *Point {
+	return v.TableMult(s, generatorTable())
+}
+
+// MultiScalarMult sets v = Σ scalars[i]·points[i]. The lengths must be equal.
+func (v *Point) MultiScalarMult(scalars []Scalar, points []Point) *Point {
+	mustMatch(len(scalars), len(points))
+	// The library builds a table for each point; past this many they leave the cache.
+	const chunk = 128
+	var sum, part Point
+	for len(points) > 0 {
+		n := min(chunk, len(points))
+		s, p := toLibrary(scalars[:n], points[:n])
+		sum.Add(&sum, part.put(fromLibrary(edwards25519.NewIdentityPoint().MultiScalarMult(s, p))))
+		scalars, points = scalars[n:], points[n:]
+	}
+	return v.Set(&sum)
+}
+
+func toLibrary(scalars []Scalar, points []Point) ([]*Scalar, []*edwards25519.Point) {
+	s := make([]*Scalar, len(points))
+	p := make([]*edwards25519.Point, len(points))
+	for i := range points {
+		s[i], p[i] = &scalars[i], points[i].get().library()
+	}
+	return s, p
+}
+
+func mustMatch(factors, points int) {
+	if factors != points {
+		panic(fmt.Sprintf("group: %d factors for %d points", factors, points))
+	}
+}

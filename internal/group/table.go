@@ -1,0 +1,107 @@
+package group
+
+import (
+	"crypto/subtle"
+	"encoding/binary"
+	"sync"
+)
+
+// Table holds multiples of one public point, and makes multiplying it about
+// three times as fast. It takes 60 KB, costs about four plain multiplications
+// to build, and is safe for concurrent use.
+type Table struct {
+	multiples []affine // entry 8i + k is (k + 1)·16^i times the point
+}
+
+var generatorTable = sync.OnceValue(func() *Table { return NewTable(Generator()) })
+
+// NewTable returns the table for p.
+func NewTable(p *Point) *Table {
+	multiples := make([]Point, 2*ScalarSize*8)
+	base := *p
+	for i := 0; i < len(multiples); i += 8 {
+		multiples[i] = base
+		for k := 1; k < 8; k++ {
+			multiples[i+k].Add(&multiples[i+k-1], &base)
+		}
+		base.Add(&multiples[i+7], &multiples[i+7])
+	}
+	return &Table{toAffine(multiples)}
+}
+
+// TableMult sets v to s times the table's point.
+func (v *Point) TableMult(s *Scalar, t *Table) *Point {
+	return v.put(t.mult(s.Bytes()))
+}
+
+// CountBaseMult sets v = m·G, faster than ScalarBaseMult.
+func (v *Point) CountBaseMult(m uint64) *Point {
+	var b [9]byte // the ninth byte takes the last carry
+	binary.LittleEndian.PutUint64(b[:], m)
+	return v.put(generatorTable().mult(b[:]))
+}
+
+// mult multiplies by a little-endian integer whose top two bits are clear,
+// written in digits from −8 to 7.
+func (t *Table) mult(integer []byte) extended {
+	sum := identity
+	carry := int32(0)
+	for i := range 2 * len(integer) {
+		digit := int32(integer[i/2]>>(i%2*4)&15) + carry
+		carry = (digit + 8) >> 4
+		entry := lookUp(t.multiples[8*i:][:8], digit-carry<<4)
+		sum.addAffine(&entry)
+	}
+	return sum
+}
+
+// lookUp returns digit times row[0]. It reads the whole row, so that the cache
+// shows nothing of the digit.
+func lookUp(row []affine, digit int32) affine {
+	sign := digit >> 31
+	size := (digit ^ sign) - sign
+	entry := affine{sum: *feOne, diff: *feOne}
+	for k := range row {
+		entry.take(&row[k], subtle.ConstantTimeEq(size, int32(k+1)))
+	}
+	var minus affine
+	minus.negate(&entry)
+	entry.take(&minus, int(sign&1))
+	return entry
+}
+
+// Basis is a list of public points made ready for sums over secret subsets. It
+// is safe for concurrent use.
+type Basis struct {
+	size int
+	sums []affine // entry 16i + k adds up the points 4i + j for each bit j of k
+}
+
+// NewBasis returns the basis for points.
+func NewBasis(points []Point) *Basis {
+	sums := make([]Point, (len(points)+3)/4*16)
+	for i := range points {
+		row, bit := sums[i/4*16:], 1<<(i%4)
+		for k := range bit {
+			row[bit+k].Add(&row[k], &points[i])
+		}
+	}
+	return &Basis{len(points), toAffine(sums)}
+}
+
+// SubsetSum sets v to the sum of the basis points whose bit is 1. Point i has
+// bit i%64 of bits[i/64], and bits past the last point must be 0.
+func (v *Point) SubsetSum(bits []uint64, b *Basis) *Point {
+	mustMatch(len(bits), (b.size+63)/64)
+	sum := identity
+	for i := range len(b.sums) / 16 {
+		subset := int32(bits[i/16] >> (i % 16 * 4) & 15)
+		row := b.sums[16*i:][:16]
+		entry := row[0]
+		for k := 1; k < len(row); k++ {
+			entry.take(&row[k], subtle.ConstantTimeEq(subset, int32(k)))
+		}
+		sum.addAffine(&entry)
+	}
+	return v.put(sum)
+}

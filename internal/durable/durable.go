@@ -1,0 +1,65 @@
+// Package durable changes files so that the change survives a loss of power, and
+// keeps two processes out of one data folder.
+//
+// Once a function here returns nil, a restart finds its work done. After an error
+// or a crash it finds either the old state or the new, never a mixture.
+package durable
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// WriteFile replaces the file at path with data. A crash may leave a temporary
+// file beside it, whose name starts with a dot and which nothing reads.
+func WriteFile(path string, data []byte, perm fs.FileMode) error {
+	dir := filepath.Dir(path)
+	temp, err := os.CreateTemp(dir, "."+filepath.Base(path)+".*")
+	if err != nil {
+		return err
+	}
+	_, err = temp.Write(data)
+	if err = errors.Join(err, temp.Chmod(perm), temp.Sync(), temp.Close()); err == nil {
+		err = os.Rename(temp.Name(), path)
+	}
+	if err != nil {
+		os.Remove(temp.Name())
+		return err
+	}
+	return SyncDir(dir)
+}
+
+// MkdirAll makes the folder at path and any missing parents.
+func MkdirAll(path string, perm fs.FileMode) error {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, perm); err != nil {
+		return err
+	}
+	// A folder that already exists may have been made by a process that died
+	// before it synced, so every level is synced, not only the new ones.
+	for child, parent := path, filepath.Dir(path); parent != child; child, parent = parent, filepath.Dir(parent) {
+		if unix.Access(parent, unix.R_OK|unix.W_OK) != nil {
+			break // nothing at or above this level is our work
+		}
+		if err := SyncDir(parent); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SyncDir makes lasting the files that were created, renamed or removed in dir.
+func SyncDir(dir string) error {
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}

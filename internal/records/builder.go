@@ -1,0 +1,142 @@
+package records
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+var (
+	errEmpty     = errors.New("the cell is empty; fill it in or remove the row")
+	errNotNumber = errors.New("not a number")
+	errNotFinite = errors.New("not a finite number within the range of float32")
+)
+
+// A builder collects cells into a Set. It holds every rule about what a cell
+// may contain, so that the formats cannot disagree.
+type builder struct {
+	set      *Set
+	labelled bool
+	classes  map[string]int // every accepted spelling of a label
+}
+
+func newBuilder(schema Schema, labelled bool) *builder {
+	classes := make(map[string]int)
+	indicesAreClear := true
+	for i, name := range schema.Classes {
+		classes[name] = i
+		if n, err := strconv.ParseFloat(name, 64); err == nil && n != float64(i) {
+			indicesAreClear = false
+		}
+	}
+	if indicesAreClear {
+		for i := range schema.Classes {
+			classes[strconv.Itoa(i)] = i
+		}
+	}
+	return &builder{set: &Set{Schema: schema}, labelled: labelled, classes: classes}
+}
+
+// A column is one that the builder wants from a file.
+type column struct {
+	name  string
+	index int // in the file's header
+	// addText takes the column's next cell if it is the label or the id.
+	// It is nil for a feature.
+	addText func(string) error
+}
+
+// columns finds the wanted columns in a header. The caller adds each row's
+// cells in the order returned.
+func (b *builder) columns(header []string) ([]column, error) {
+	var wanted []column
+	for _, name := range b.set.Schema.Features {
+		wanted = append(wanted, column{name: name})
+	}
+	if b.labelled {
+		wanted = append(wanted, column{name: b.set.Schema.Label, addText: b.addLabel})
+	}
+	if slices.Contains(header, IDColumn) {
+		wanted = append(wanted, column{name: IDColumn, addText: b.addID})
+	}
+	for i, c := range wanted {
+		index := slices.Index(header, c.name)
+		if index < 0 {
+			return nil, fmt.Errorf("there is no column named %q", c.name)
+		}
+		if slices.Contains(header[index+1:], c.name) {
+			return nil, fmt.Errorf("two columns are named %q", c.name)
+		}
+		wanted[i].index = index
+	}
+	return wanted, nil
+}
+
+// reserve makes room for the expected rows, so that the features are not copied
+// as they grow. A file may overstate its rows, so its size caps the room.
+func (b *builder) reserve(rows, fileBytes int64) {
+	width := int64(len(b.set.Schema.Features))
+	b.set.Features = make([]float32, 0, max(0, min(rows, fileBytes/width))*width)
+}
+
+// addCell takes the next cell of a column as text.
+func (b *builder) addCell(c column, text string) error {
+	text = strings.TrimSpace(text)
+	if text == "" {
+		return errEmpty
+	}
+	if c.addText != nil {
+		return c.addText(text)
+	}
+	x, err := strconv.ParseFloat(text, 64)
+	switch {
+	case err == nil || errors.Is(err, strconv.ErrRange):
+		return b.addFeature(x)
+	case strings.EqualFold(text, "true"):
+		return b.addFeature(1)
+	case strings.EqualFold(text, "false"):
+		return b.addFeature(0)
+	}
+	return errNotNumber
+}
+
+// addFeature takes a float64 even from text: rounding text straight to float32
+// would now and then differ from rounding the same number in a Parquet double.
+func (b *builder) addFeature(x float64) error {
+	v := float32(x)
+	if math.IsNaN(x) || math.IsInf(float64(v), 0) {
+		return errNotFinite
+	}
+	b.set.Features = append(b.set.Features, canonical(v))
+	return nil
+}
+
+// canonical turns -0 into 0, so that equal values have equal bits.
+func canonical(v float32) float32 {
+	if v == 0 {
+		return 0
+	}
+	return v
+}
+
+func (b *builder) addLabel(text string) error {
+	class, ok := b.classes[text]
+	if !ok {
+		// Data frames often hold whole numbers as floats.
+		class, ok = b.classes[strings.TrimSuffix(text, ".0")]
+	}
+	if !ok {
+		return fmt.Errorf("not one of the classes %q", b.set.Schema.Classes)
+	}
+	b.set.Labels = append(b.set.Labels, class)
+	return nil
+}
+
+func (b *builder) addID(text string) error {
+	// Without the copy, an id would keep its whole line in memory.
+	b.set.IDs = append(b.set.IDs, strings.Clone(text))
+	return nil
+}

@@ -1,0 +1,61 @@
+package records
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+)
+
+// commitmentLabel separates this hash from every other, and versions its layout.
+const commitmentLabel = "tallyboard/records/v1"
+
+// Commitment returns a SHA-256 hash that binds the schema and every record, in
+// order, with its label and id. It does not depend on the file's format, its
+// order of columns, or the columns that were ignored. The salt must be secret
+// and random, or the hash lets others confirm a guess at the records.
+func (s *Set) Commitment(salt [32]byte) [32]byte {
+	buf := appendString(nil, commitmentLabel)
+	buf = append(buf, salt[:]...)
+	buf = appendStrings(buf, s.Schema.Features)
+	buf = appendString(buf, s.Schema.Label)
+	buf = appendStrings(buf, s.Schema.Classes)
+	buf = appendCount(buf, s.Len())
+	buf = appendCount(buf, len(s.Labels))
+	buf = appendCount(buf, len(s.IDs))
+	hash := sha256.New()
+	hash.Write(buf)
+	for i := range s.Len() {
+		buf = buf[:0]
+		for _, v := range s.Row(i) {
+			buf = appendFeature(buf, v)
+		}
+		if s.Labels != nil {
+			buf = appendCount(buf, s.Labels[i])
+		}
+		if s.IDs != nil {
+			buf = appendString(buf, s.IDs[i])
+		}
+		hash.Write(buf)
+	}
+	return [32]byte(hash.Sum(nil))
+}
+
+func appendCount(buf []byte, n int) []byte {
+	return binary.BigEndian.AppendUint64(buf, uint64(n))
+}
+
+func appendFeature(buf []byte, v float32) []byte {
+	return binary.BigEndian.AppendUint32(buf, math.Float32bits(canonical(v)))
+}
+
+func appendString(buf []byte, s string) []byte {
+	return append(appendCount(buf, len(s)), s...)
+}
+
+func appendStrings(buf []byte, list []string) []byte {
+	buf = appendCount(buf, len(list))
+	for _, s := range list {
+		buf = appendString(buf, s)
+	}
+	return buf
+}

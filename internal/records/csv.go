@@ -1,0 +1,110 @@
+package records
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const (
+	csvBufferBytes = 64 << 10
+	byteOrderMark  = "\uFEFF" // spreadsheets start a file with it
+)
+
+func readCSV(file *io.SectionReader, b *builder) error {
+	var lines lineCounter
+	if _, err := io.Copy(&lines, io.NewSectionReader(file, 0, file.Size())); err != nil {
+		return err
+	}
+	b.reserve(int64(lines), file.Size())
+
+	buffered := bufio.NewReaderSize(file, csvBufferBytes)
+	if start, _ := buffered.Peek(len(byteOrderMark)); string(start) == byteOrderMark {
+		buffered.Discard(len(byteOrderMark))
+	}
+	r := csv.NewReader(buffered)
+	r.ReuseRecord = true
+	header, err := r.Read()
+	if err != nil {
+		return fmt.Errorf("the first line must name the columns: %w", err)
+	}
+	for i := range header {
+		header[i] = strings.TrimSpace(header[i])
+	}
+	columns, err := b.columns(header)
+	if err != nil {
+		return err
+	}
+	for row := 1; ; row++ {
+		cells, err := r.Read()
+		if err == io.EOF {
+			return nil
+		}
+		if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
+			return &RowError{Row: row, Line: malformed.StartLine, Err: malformed.Err}
+		}
+		if err != nil {
+			return err
+		}
+		for _, c := range columns {
+			if err := b.addCell(c, cells[c.index]); err != nil {
+				line, _ := r.FieldPos(c.index)
+				return &RowError{Row: row, Line: line, Column: c.name, Err: err}
+			}
+		}
+	}
+}
+
+type lineCounter int64
+
+func (n *lineCounter) Write(p []byte) (int, error) {
+	*n += lineCounter(bytes.Count(p, []byte{'\n'}))
+	return len(p), nil
+}
+
+func writeCSV(file io.Writer, s *Set) error {
+	w := csv.NewWriter(bufio.NewWriterSize(file, csvBufferBytes))
+	cells := slices.Clone(s.Schema.Features)
+	if s.Labels != nil {
+		cells = append(cells, s.Schema.Label)
+	}
+	if s.IDs != nil {
+		cells = append(cells, IDColumn)
+	}
+	if err := w.Write(cells); err != nil {
+		return err
+	}
+	for i := range s.Len() {
+		cells = cells[:0]
+		for _, v := range s.Row(i) {
+			cells = append(cells, formatFeature(v))
+		}
+		if s.Labels != nil {
+			cells = append(cells, s.Schema.Classes[s.Labels[i]])
+		}
+		if s.IDs != nil {
+			cells = append(cells, s.IDs[i])
+		}
+		if err := w.Write(cells); err != nil {
+			return err
+		}
+	}
+	w.Flush()
+	return w.Error()
+}
+
+// formatFeature returns short text that reads back as v. The shortest text
+// almost always does, but reading rounds twice, which moves 7.038531e-26.
+func formatFeature(v float32) string {
+	text := strconv.FormatFloat(float64(v), 'g', -1, 32)
+	if back, _ := strconv.ParseFloat(text, 64); float32(back) != v {
+		return strconv.FormatFloat(float64(v), 'g', -1, 64)
+	}
+	return text
+}

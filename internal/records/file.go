@@ -1,0 +1,85 @@
+package records
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// Load reads a labelled set from a .csv or .parquet file.
+//
+// A label is a class's name or its index. Indices are refused when the names
+// are themselves other numbers, since a label could then mean two classes.
+// Features are rounded to float32. One that is empty, NaN or infinite is
+// refused with a [RowError].
+func Load(path string, schema Schema) (*Set, error) {
+	if err := schema.Validate(); err != nil {
+		return nil, err
+	}
+	return load(path, schema, true)
+}
+
+// LoadUnlabelled is like [Load], but neither needs nor reads the label column.
+// Of the schema, only Features must be set.
+func LoadUnlabelled(path string, schema Schema) (*Set, error) {
+	if len(schema.Features) == 0 {
+		return nil, errors.New("the schema names no features")
+	}
+	return load(path, schema, false)
+}
+
+func load(path string, schema Schema, labelled bool) (*Set, error) {
+	codec, err := codecFor(path)
+	if err != nil {
+		return nil, err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	b := newBuilder(schema, labelled)
+	if err := codec.read(io.NewSectionReader(file, 0, info.Size()), b); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if b.set.Len() == 0 {
+		return nil, fmt.Errorf("%s: the table has no records", path)
+	}
+	return b.set, nil
+}
+
+// Save writes the set to a .csv or .parquet file that only its owner can read.
+func (s *Set) Save(path string) error {
+	codec, err := codecFor(path)
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(codec.write(file, s), file.Close())
+}
+
+// A codec reads and writes one format.
+type codec struct {
+	read  func(*io.SectionReader, *builder) error
+	write func(io.Writer, *Set) error
+}
+
+func codecFor(path string) (codec, error) {
+	switch strings.ToLower(filepath.Ext(path)) {
+	case ".csv":
+		return codec{readCSV, writeCSV}, nil
+	case ".parquet":
+		return codec{readParquet, writeParquet}, nil
+	}
+	return codec{}, fmt.Errorf("%s: the name of a table must end in .csv or .parquet", path)
+}

@@ -1,0 +1,58 @@
+package records
+
+import (
+	"crypto/sha256"
+	"slices"
+)
+
+// Overlap returns how many of b's records are also in a.
+//
+// If both sets have ids, the ids decide. Otherwise two records are the same
+// when they agree in every feature that both schemas name, in whatever order.
+// That errs towards finding an overlap: sets that share only a few coarse
+// columns need ids to show that their patients differ.
+func Overlap(a, b *Set) int {
+	keyA, keyB := a.idKey, b.idKey
+	if a.IDs == nil || b.IDs == nil {
+		shared := slices.DeleteFunc(slices.Clone(a.Schema.Features), func(name string) bool {
+			return !slices.Contains(b.Schema.Features, name)
+		})
+		if len(shared) == 0 {
+			return 0
+		}
+		keyA, keyB = a.featureKey(shared), b.featureKey(shared)
+	}
+	inA := make(map[recordKey]bool, a.Len())
+	for i := range a.Len() {
+		inA[keyA(i)] = true
+	}
+	count := 0
+	for i := range b.Len() {
+		if inA[keyB(i)] {
+			count++
+		}
+	}
+	return count
+}
+
+// A recordKey is a hash of what identifies a record.
+type recordKey = [sha256.Size]byte
+
+func (s *Set) idKey(i int) recordKey { return sha256.Sum256([]byte(s.IDs[i])) }
+
+// featureKey returns a function that identifies a record by the named features.
+func (s *Set) featureKey(names []string) func(int) recordKey {
+	positions := make([]int, len(names))
+	for i, name := range names {
+		positions[i] = slices.Index(s.Schema.Features, name)
+	}
+	var buf []byte
+	return func(i int) recordKey {
+		row := s.Row(i)
+		buf = buf[:0]
+		for _, position := range positions {
+			buf = appendFeature(buf, row[position])
+		}
+		return sha256.Sum256(buf)
+	}
+}

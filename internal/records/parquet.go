@@ -1,0 +1,185 @@
+package records
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
+)
+
+const (
+	// cursorValues is how far ahead each column is read.
+	cursorValues = 256
+	// Small pages and row groups keep a writer's and a reader's memory small.
+	pageBytes    = 64 << 10
+	rowGroupRows = 1 << 16
+)
+
+func readParquet(file *io.SectionReader, b *builder) (err error) {
+	// The library panics on some damaged files.
+	defer func() {
+		if r := recover(); r != nil {
+			err = fmt.Errorf("damaged Parquet file: %v", r)
+		}
+	}()
+	table, err := parquet.OpenFile(file, file.Size(), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
+	if err != nil {
+		return fmt.Errorf("not a Parquet file: %w", err)
+	}
+	fields := table.Root().Columns()
+	header := make([]string, len(fields))
+	for i, field := range fields {
+		header[i] = field.Name()
+	}
+	columns, err := b.columns(header)
+	if err != nil {
+		return err
+	}
+	cursors := make([]cursor, len(columns))
+	for i, c := range columns {
+		if cursors[i], err = newCursor(c, fields[c.index]); err != nil {
+			return err
+		}
+	}
+	b.reserve(table.NumRows(), file.Size())
+	for _, group := range table.RowGroups() {
+		if err := readRowGroup(group, cursors, b); err != nil {
+			return err
+		}
+	}
+	if rows := int64(b.set.Len()); rows != table.NumRows() {
+		return fmt.Errorf("damaged Parquet file: it holds %d of its %d rows", rows, table.NumRows())
+	}
+	return nil
+}
+
+func readRowGroup(group parquet.RowGroup, cursors []cursor, b *builder) error {
+	chunks := group.ColumnChunks()
+	for i := range cursors {
+		values := parquet.NewColumnChunkValueReader(chunks[cursors[i].leaf])
+		defer values.Close()
+		cursors[i].values, cursors[i].ahead = values, nil
+	}
+	first := b.set.Len() + 1
+	for row := range int(group.NumRows()) {
+		for i := range cursors {
+			if err := cursors[i].addNext(b); err != nil {
+				return &RowError{Row: first + row, Column: cursors[i].name, Err: err}
+			}
+		}
+	}
+	return nil
+}
+
+// A cursor walks down one column of a row group.
+type cursor struct {
+	column
+	leaf     int // the column's index among a row group's chunks
+	unsigned bool
+	values   parquet.ValueReader
+	buffer   []parquet.Value
+	ahead    []parquet.Value // the part of buffer not yet used
+}
+
+func newCursor(c column, field *parquet.Column) (cursor, error) {
+	if !field.Leaf() || field.Repeated() {
+		return cursor{}, fmt.Errorf("column %q must hold one value in each row", c.name)
+	}
+	unsigned, ok := plainType(field.Type())
+	if !ok {
+		return cursor{}, fmt.Errorf("column %q has type %v; convert it to float, integer or text", c.name, field.Type())
+	}
+	return cursor{column: c, leaf: field.Index(), unsigned: unsigned, buffer: make([]parquet.Value, cursorValues)}, nil
+}
+
+// plainType reports whether a column's values are what is stored. A decimal or
+// a date is stored as some other number, which would be silently wrong.
+func plainType(t parquet.Type) (unsigned, ok bool) {
+	if t.LogicalType() == nil {
+		return false, t.Kind() != parquet.Int96 && t.Kind() != parquet.FixedLenByteArray
+	}
+	switch logical := t.LogicalType().Value.(type) {
+	case *format.IntType:
+		return !logical.IsSigned, true
+	case *format.StringType, *format.EnumType:
+		return false, true
+	}
+	return false, false
+}
+
+func (c *cursor) addNext(b *builder) error {
+	if len(c.ahead) == 0 {
+		n, err := c.values.ReadValues(c.buffer)
+		if n == 0 {
+			return errors.Join(errors.New("damaged Parquet file"), err)
+		}
+		c.ahead = c.buffer[:n]
+	}
+	v := c.ahead[0]
+	c.ahead = c.ahead[1:]
+	switch {
+	case v.IsNull():
+		return errEmpty
+	case c.addText == nil && v.Kind() == parquet.Float:
+		return b.addFeature(float64(v.Float()))
+	case c.addText == nil && v.Kind() == parquet.Double:
+		return b.addFeature(v.Double())
+	}
+	return b.addCell(c.column, c.text(v))
+}
+
+// text returns a value as a CSV file would hold it.
+func (c *cursor) text(v parquet.Value) string {
+	switch kind := v.Kind(); {
+	case kind == parquet.Int32 && c.unsigned:
+		return strconv.FormatUint(uint64(v.Uint32()), 10)
+	case kind == parquet.Int64 && c.unsigned:
+		return strconv.FormatUint(v.Uint64(), 10)
+	case kind == parquet.Double:
+		return strconv.FormatFloat(v.Double(), 'f', -1, 64)
+	}
+	return v.String()
+}
+
+func writeParquet(file io.Writer, s *Set) error {
+	fields := parquet.Group{}
+	for _, name := range s.Schema.Features {
+		fields[name] = parquet.Leaf(parquet.FloatType)
+	}
+	if s.Labels != nil {
+		fields[s.Schema.Label] = parquet.Encoded(parquet.String(), &parquet.RLEDictionary)
+	}
+	if s.IDs != nil {
+		fields[IDColumn] = parquet.String()
+	}
+	schema := parquet.NewSchema("records", fields)
+	leaves := make(map[string]int) // a group sorts its fields by name
+	for i, field := range schema.Fields() {
+		leaves[field.Name()] = i
+	}
+	row := make(parquet.Row, len(leaves))
+	put := func(name string, v parquet.Value) {
+		leaf := leaves[name]
+		row[leaf] = v.Level(0, 0, leaf)
+	}
+
+	w := parquet.NewWriter(file, schema, parquet.PageBufferSize(pageBytes), parquet.MaxRowsPerRowGroup(rowGroupRows))
+	for i := range s.Len() {
+		for j, v := range s.Row(i) {
+			put(s.Schema.Features[j], parquet.FloatValue(v))
+		}
+		if s.Labels != nil {
+			put(s.Schema.Label, parquet.ByteArrayValue([]byte(s.Schema.Classes[s.Labels[i]])))
+		}
+		if s.IDs != nil {
+			put(IDColumn, parquet.ByteArrayValue([]byte(s.IDs[i])))
+		}
+		if _, err := w.WriteRows([]parquet.Row{row}); err != nil {
+			return err
+		}
+	}
+	return w.Close()
+}

@@ -1,9 +1,35 @@
 # Tools are pinned in a module of their own, so that they add nothing to the product's dependencies.
 TOOL := go tool -modfile=tools/go.mod
+PYTHON ?= python3
+RUNTIME := bin/lib/libonnxruntime.so
+VENV := .cache/venv
 
-.PHONY: test lint
+.PHONY: build runtime venv test lint
 
-test: lint
+# bin/ is all that another machine needs: the binary looks for lib/ beside itself.
+build: runtime
+	go build -trimpath -o bin/tallyboard ./cmd/tallyboard
+
+runtime: $(RUNTIME)
+
+# The library moves into place last and whole, so that an interrupted run starts again.
+$(RUNTIME): tools/runtime.txt
+	mkdir -p $(@D) .cache
+	wheel=$$(mktemp -d .cache/wheel.XXXXXX) && trap 'rm -rf $$wheel' EXIT && \
+	$(PYTHON) -m pip download --quiet --disable-pip-version-check --no-deps --only-binary :all: \
+		--python-version 3.12 --platform manylinux_2_28_$$(uname -m) --require-hashes -r $< -d $$wheel && \
+	$(PYTHON) -m zipfile -e $$wheel/*.whl $$wheel && \
+	mv $$wheel/onnxruntime/LICENSE $$wheel/onnxruntime/ThirdPartyNotices.txt $(@D) && \
+	mv $$wheel/onnxruntime/capi/libonnxruntime.so.* $@
+
+venv: $(VENV)/installed
+
+$(VENV)/installed: tools/requirements.txt
+	$(PYTHON) -m venv $(VENV)
+	$(VENV)/bin/pip install --quiet --disable-pip-version-check -r $<
+	touch $@
+
+test: lint runtime venv
 	go test -race ./...
 
 lint:
@@ -11,3 +37,8 @@ lint:
 	test -z "$$unformatted" || { echo "run gofmt -w on: $$unformatted"; exit 1; }
 	go vet ./...
 	$(TOOL) staticcheck ./...
+
+# The generated code is committed, so only those who change proto/ need this.
+.PHONY: generate
+generate:
+	go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate

@@ -1,0 +1,100 @@
+// Package ort finds and loads the ONNX Runtime library.
+//
+// Call [Load] before using github.com/yalue/onnxruntime_go. A model that is run
+// that way has all the rights of the process, and can read its files: run other
+// people's models with package sandbox instead.
+package ort
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	onnxruntime "github.com/yalue/onnxruntime_go"
+)
+
+const (
+	// Version is the only release that is loaded. Releases differ in how they
+	// round, and an audit must be able to repeat a hospital's predictions.
+	Version = "1.31.1"
+
+	// PathVariable is the environment variable that can name the library's file.
+	PathVariable = "TALLYBOARD_ONNXRUNTIME"
+
+	// libraryPath is where `make runtime` puts the library, relative to bin/.
+	libraryPath = "lib/libonnxruntime.so"
+)
+
+// Find returns the absolute path of the library: the file that [PathVariable]
+// names if it is set, and otherwise lib/libonnxruntime.so beside the running
+// executable. Under `go test` it is the one in the module's bin directory.
+func Find() (string, error) {
+	path, err := expectedPath()
+	if err == nil {
+		_, err = os.Stat(path)
+	}
+	if err != nil {
+		return "", fmt.Errorf("cannot find ONNX Runtime: %w; run `make runtime`, keep lib/ beside the binary, or set %s to the library's file", err, PathVariable)
+	}
+	return path, nil
+}
+
+func expectedPath() (string, error) {
+	if path := os.Getenv(PathVariable); path != "" {
+		return filepath.Abs(path)
+	}
+	// Only tests trust the working directory to say which code to load.
+	if testing.Testing() {
+		root, err := ModuleRoot()
+		return filepath.Join(root, "bin", libraryPath), err
+	}
+	executable, err := os.Executable()
+	return filepath.Join(filepath.Dir(executable), libraryPath), err
+}
+
+// ModuleRoot returns the nearest directory, from the working directory up, that
+// holds a go.mod. It is for tests, which find there what `make` has fetched.
+func ModuleRoot() (string, error) {
+	dir, err := os.Getwd()
+	if err != nil {
+		return "", err
+	}
+	for ; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if _, err := os.Stat(filepath.Join(dir, "go.mod")); err == nil {
+			return dir, nil
+		}
+	}
+	return "", errors.New("the working directory is not inside a Go module")
+}
+
+// Load loads the library that [Find] names, with telemetry and logging off.
+// It may be called any number of times, from any goroutine.
+func Load() error { return loadOnce() }
+
+var loadOnce = sync.OnceValue(func() error {
+	path, err := Find()
+	if err != nil {
+		return err
+	}
+	return LoadFile(path)
+})
+
+// LoadFile is for a process that was told where the library is. It takes the
+// place of [Load], and must be called only once.
+func LoadFile(path string) error {
+	// The library reads this as it starts, before any call could turn telemetry off.
+	if err := os.Setenv("ORT_DISABLE_TELEMETRY", "1"); err != nil {
+		return err
+	}
+	onnxruntime.SetSharedLibraryPath(path)
+	if err := onnxruntime.InitializeEnvironment(onnxruntime.WithLogLevelFatal()); err != nil {
+		return fmt.Errorf("cannot load ONNX Runtime from %s: %w", path, err)
+	}
+	if version := onnxruntime.GetVersion(); version != Version {
+		return fmt.Errorf("%s is ONNX Runtime %s, not %s; run `make runtime`", path, version, Version)
+	}
+	return onnxruntime.DisableTelemetry()
+}

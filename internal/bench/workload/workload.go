@@ -1,0 +1,145 @@
+// Package workload reads a workload file and draws its plan: who holds how many records, what arrives when, and whom
+// each fault hits. workloads/README.md describes the file.
+//
+// Call [Load], replace Seed if asked to, and call [Draw]. The plan follows from the workload alone, so machines that
+// share a run need to agree only on the file and the start time. Members, hospitals, teams and challenges are named by
+// their index, from 0.
+package workload
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"time"
+)
+
+// A Workload is one workload file. A key is required unless its tag says omitempty.
+type Workload struct {
+	Name           string      `json:"name"`
+	About          string      `json:"about,omitempty"`
+	Seed           int64       `json:"seed"`
+	Members        int         `json:"members"`
+	Threshold      int         `json:"threshold"`
+	Hospitals      Hospitals   `json:"hospitals"`
+	Teams          Teams       `json:"teams"`
+	Challenges     []Challenge `json:"challenges"`
+	Models         []Model     `json:"models"`
+	Phases         []Phase     `json:"phases"`
+	ReadsPerSecond float64     `json:"reads_per_second,omitempty"`
+	Training       []Training  `json:"training,omitempty"`
+	Faults         []Fault     `json:"faults,omitempty"`
+	Drain          Seconds     `json:"drain_seconds"`
+}
+
+// Hospitals says how the test records of each challenge are spread.
+type Hospitals struct {
+	Count    int     `json:"count"`
+	Records  int     `json:"records"` // of one challenge, over all hospitals
+	SizeSkew float64 `json:"size_skew"`
+}
+
+// Teams says who submits.
+type Teams struct {
+	Count          int     `json:"count"`
+	ActivitySkew   float64 `json:"activity_skew"`
+	OverQuotaShare float64 `json:"over_quota_share,omitempty"`
+}
+
+// A Challenge is one task that models are scored on.
+type Challenge struct {
+	Name           string  `json:"name"`
+	Share          float64 `json:"share"` // of the arrivals, in proportion to the other challenges' shares
+	Classes        int     `json:"classes"`
+	Features       int     `json:"features"`
+	Ciphertexts    int     `json:"ciphertexts"` // in one report
+	LabelSkew      float64 `json:"label_skew"`
+	MinHospitals   int     `json:"min_hospitals"`
+	ProveInference bool    `json:"prove_inference,omitempty"`
+}
+
+// A Model is one kind and size of model that teams send.
+type Model struct {
+	Kind   Kind    `json:"kind"`
+	Share  float64 `json:"share"`            // of the arrivals, in proportion to the other models' shares
+	Hidden []int   `json:"hidden,omitempty"` // for MLP
+	Trees  int     `json:"trees,omitempty"`  // for Trees
+	Depth  int     `json:"depth,omitempty"`  // for Trees
+}
+
+// A Kind is a kind of model.
+type Kind string
+
+// The kinds of model.
+const (
+	Linear    Kind = "linear"
+	MLP       Kind = "mlp"
+	Trees     Kind = "trees"
+	Repeat    Kind = "repeat"    // an earlier model with one weight nudged
+	Malformed Kind = "malformed" // must be refused
+)
+
+// A Phase is a stretch of time with a steady rate of arrivals.
+type Phase struct {
+	Length      Seconds `json:"seconds"`
+	Submissions int     `json:"submissions"`
+}
+
+// A Training is a joint training job that runs beside the scoring.
+type Training struct {
+	At         Seconds `json:"at"`
+	Rounds     int     `json:"rounds"`
+	Parameters int     `json:"parameters"`
+}
+
+// Seconds is a length of time, or a time since the start of the run.
+type Seconds float64
+
+// Duration returns s to the nearest nanosecond.
+func (s Seconds) Duration() time.Duration {
+	return time.Duration(math.Round(float64(s * 1e9)))
+}
+
+// Load reads and validates the workload file at path.
+func Load(path string) (*Workload, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read workload: %w", err)
+	}
+	w, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("workload %s: %w", path, err)
+	}
+	return w, nil
+}
+
+// Parse decodes and validates a workload. An error names the key at fault, as in "faults[2].do".
+func Parse(data []byte) (*Workload, error) {
+	w := new(Workload)
+	if err := decodeStrictly(data, w); err != nil {
+		return nil, err
+	}
+	if err := w.validate(); err != nil {
+		return nil, err
+	}
+	return w, nil
+}
+
+// PhasesEnd returns when the last phase ends.
+func (w *Workload) PhasesEnd() time.Duration {
+	var end time.Duration
+	for _, phase := range w.Phases {
+		end += phase.Length.Duration()
+	}
+	return end
+}
+
+// Deadline returns when a run stops waiting for pending scores: the drain follows the phases and every fault that ends.
+func (w *Workload) Deadline() time.Duration {
+	calm := w.PhasesEnd()
+	for _, fault := range w.Faults {
+		if fault.For != nil {
+			calm = max(calm, fault.End())
+		}
+	}
+	return calm + w.Drain.Duration()
+}

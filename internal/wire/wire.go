@@ -1,0 +1,79 @@
+// Package wire holds the messages that Tallyboard signs, stores and sends.
+//
+// The types are generated from proto/tallyboard. Whatever is hashed or signed goes through
+// Encode and Decode, which allow one encoding for each value.
+package wire
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// HashSize is the length of every hash and id.
+const HashSize = sha256.Size
+
+// Encode returns the encoding of m, which is never nil.
+//
+// It panics on a string that is not UTF-8. Decode refuses those, so only text from
+// elsewhere, such as a command line, needs checking first.
+func Encode(m proto.Message) []byte {
+	data, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend([]byte{}, m)
+	if err != nil {
+		panic(fmt.Sprintf("wire: encoding %T: %v", m, err))
+	}
+	return data
+}
+
+// Pointer is a pointer to the message type T.
+type Pointer[T any] interface {
+	*T
+	proto.Message
+}
+
+// Decode parses data, and refuses any bytes but those that Encode would give.
+func Decode[T any, P Pointer[T]](data []byte) (P, error) {
+	m := P(new(T))
+	name := m.ProtoReflect().Descriptor().Name()
+	// The library's own message is left out: it varies from build to build, on purpose.
+	if (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, m) != nil {
+		return nil, Refuse(Reason_REASON_MALFORMED, "these bytes are not a %s", name)
+	}
+	if !bytes.Equal(Encode(m), data) {
+		return nil, Refuse(Reason_REASON_MALFORMED, "this %s is not canonical, or comes from a newer version", name)
+	}
+	return m, nil
+}
+
+// Hash returns the name of a body: its plain SHA-256.
+func Hash(body []byte) []byte {
+	sum := sha256.Sum256(body)
+	return sum[:]
+}
+
+// Digest hashes parts under a label, each behind its length, so that no two lists collide.
+func Digest(label string, parts ...[]byte) []byte {
+	h := sha256.New()
+	for _, part := range append([][]byte{[]byte("tallyboard/v1/" + label)}, parts...) {
+		h.Write(binary.BigEndian.AppendUint64(nil, uint64(len(part))))
+		h.Write(part)
+	}
+	return h.Sum(nil)
+}
+
+// Refuse returns a Refusal as an error.
+func Refuse(reason Reason, format string, args ...any) error {
+	return &Refusal{Reason: reason, Message: fmt.Sprintf(format, args...)}
+}
+
+func (r *Refusal) Error() string { return r.GetMessage() }
+
+// ReasonOf returns the reason of the Refusal in err, or REASON_UNSPECIFIED if there is none.
+func ReasonOf(err error) Reason {
+	refusal, _ := errors.AsType[*Refusal](err)
+	return refusal.GetReason()
+}

@@ -1,0 +1,40 @@
+package wire
+
+import (
+	"bytes"
+	"testing"
+)
+
+func TestDecodeAllowsOneEncoding(t *testing.T) {
+	good := Encode(&ReportRef{Tally: 1, Seat: 2})
+	if _, err := Decode[ReportRef](good); err != nil {
+		t.Fatal(err)
+	}
+	for flaw, data := range map[string][]byte{
+		"fields out of order": {0x10, 2, 0x08, 1},
+		"a field twice":       {0x08, 9, 0x08, 1, 0x10, 2},
+		"a padded number":     {0x08, 0x81, 0, 0x10, 2},
+		"a default value":     {0x08, 0},
+		"an unknown field":    append(good[:len(good):len(good)], 0x78, 1),
+		"cut short":           good[:3],
+	} {
+		if _, err := Decode[ReportRef](data); ReasonOf(err) != Reason_REASON_MALFORMED {
+			t.Errorf("%s: got %v", flaw, err)
+		}
+	}
+}
+
+func TestDigestSeparatesParts(t *testing.T) {
+	if bytes.Equal(Digest("x", []byte("ab"), []byte("c")), Digest("x", []byte("a"), []byte("bc"))) {
+		t.Error("moving a byte between parts left the digest unchanged")
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add(Encode(&Entry{Nonce: 1, Step: &Entry_Open{Open: &Open{Challenge: "a"}}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if entry, err := Decode[Entry](data); err == nil && !bytes.Equal(Encode(entry), data) {
+			t.Fatal("accepted a second encoding")
+		}
+	})
+}

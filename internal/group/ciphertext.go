@@ -1,7 +1,5 @@
 package group
 
-import "fmt"
-
 // CiphertextSize is the length of an encoded ciphertext, in bytes: A, then B.
 const CiphertextSize = 2 * PointSize
 
@@ -36,21 +34,13 @@ func (c *Ciphertext) AppendTo(b []byte) []byte {
 
 // DecodeCiphertexts reads all of b as ciphertexts. The caller bounds len(b).
 func DecodeCiphertexts(b []byte) ([]Ciphertext, error) {
-	if len(b)%CiphertextSize != 0 {
-		return nil, fmt.Errorf("%d bytes are not whole ciphertexts: %w", len(b), ErrPointEncoding)
+	c := make([]Ciphertext, len(b)/CiphertextSize)
+	points := make([]*Point, 0, 2*len(c))
+	for i := range c {
+		points = append(points, &c[i].A, &c[i].B)
 	}
-	points := make([]Point, len(b)/PointSize)
-	if err := DecodePoints(points, b); err != nil {
+	if err := decodeAll(points, b); err != nil {
 		return nil, err
 	}
-	return Pair(points), nil
-}
-
-// Pair reads points as A, B, A, B and so on.
-func Pair(points []Point) []Ciphertext {
-	c := make([]Ciphertext, len(points)/2)
-	for i := range c {
-		c[i] = Ciphertext{points[2*i], points[2*i+1]}
-	}
-	return c
+	return c, nil
 }

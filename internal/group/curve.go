@@ -114,7 +114,7 @@ func (v *affine) take(p *affine, cond int) {
 
 // toAffine prepares public points with one inversion in all. Decoded points
 // have z = 1 already, and cost one multiplication each.
-func toAffine(points []Point) []affine {
+func toAffine(points []*Point) []affine {
 	out := make([]affine, len(points))
 	var scaled []int
 	product := *feOne

@@ -57,6 +57,10 @@ func (v *Point) Decode(b []byte) error {
 // DecodePoints fills dst from b, which must hold exactly that many encodings.
 // An error names the first bad one.
 func DecodePoints(dst []Point, b []byte) error {
+	return decodeAll(pointers(dst), b)
+}
+
+func decodeAll(dst []*Point, b []byte) error {
 	if len(b) != len(dst)*PointSize {
 		return fmt.Errorf("%d bytes for %d points: %w", len(b), len(dst), ErrPointEncoding)
 	}

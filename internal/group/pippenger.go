@@ -2,6 +2,7 @@ package group
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"filippo.io/edwards25519"
 )
@@ -9,15 +10,37 @@ import (
 // scalarBits covers a reduced scalar and the carry out of its last signed digit.
 const scalarBits = 254
 
-// VarTimeMultiScalarMult sets v = Σ scalars[i]·points[i]. The lengths must be
-// equal. Its running time shows its inputs, so they must be public.
+// Terms collects products for one large multiplication. The zero value is empty.
+type Terms struct {
+	scalars []Scalar
+	points  []*Point
+}
+
+// Grow makes room for n more products.
+func (t *Terms) Grow(n int) {
+	t.scalars, t.points = slices.Grow(t.scalars, n), slices.Grow(t.points, n)
+}
+
+// Add adds the product s·p. It copies s, but p must not change before the sum.
+func (t *Terms) Add(s *Scalar, p *Point) {
+	t.scalars, t.points = append(t.scalars, *s), append(t.points, p)
+}
+
+// VarTimeSum sets v to the sum of the products. Its running time shows them, so
+// they must be public.
+func (v *Point) VarTimeSum(t *Terms) *Point {
+	const fewestForBuckets = 96
+	if len(t.points) < fewestForBuckets {
+		return v.put(fromLibrary(new(edwards25519.Point).VarTimeMultiScalarMult(pointers(t.scalars), toLibrary(t.points))))
+	}
+	return v.put(pippenger(t.scalars, toAffine(t.points)))
+}
+
+// VarTimeMultiScalarMult sets v = Σ scalars[i]·points[i], like VarTimeSum. The
+// lengths must be equal.
 func (v *Point) VarTimeMultiScalarMult(scalars []Scalar, points []Point) *Point {
 	mustMatch(len(scalars), len(points))
-	const fewestForBuckets = 96
-	if len(points) < fewestForBuckets {
-		return v.put(fromLibrary(new(edwards25519.Point).VarTimeMultiScalarMult(toLibrary(scalars, points))))
-	}
-	return v.put(pippenger(scalars, toAffine(points)))
+	return v.VarTimeSum(&Terms{scalars, pointers(points)})
 }
 
 // pippenger cuts the scalars into windows. For each window it adds every point

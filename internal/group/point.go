@@ -98,20 +98,27 @@ func (v *Point) MultiScalarMult(scalars []Scalar, points []Point) *Point {
 	var sum, part Point
 	for len(points) > 0 {
 		n := min(chunk, len(points))
-		s, p := toLibrary(scalars[:n], points[:n])
+		s, p := pointers(scalars[:n]), toLibrary(pointers(points[:n]))
 		sum.Add(&sum, part.put(fromLibrary(edwards25519.NewIdentityPoint().MultiScalarMult(s, p))))
 		scalars, points = scalars[n:], points[n:]
 	}
 	return v.Set(&sum)
 }
 
-func toLibrary(scalars []Scalar, points []Point) ([]*Scalar, []*edwards25519.Point) {
-	s := make([]*Scalar, len(points))
-	p := make([]*edwards25519.Point, len(points))
-	for i := range points {
-		s[i], p[i] = &scalars[i], points[i].get().library()
+func toLibrary(points []*Point) []*edwards25519.Point {
+	out := make([]*edwards25519.Point, len(points))
+	for i, p := range points {
+		out[i] = p.get().library()
 	}
-	return s, p
+	return out
+}
+
+func pointers[T any](values []T) []*T {
+	out := make([]*T, len(values))
+	for i := range values {
+		out[i] = &values[i]
+	}
+	return out
 }
 
 func mustMatch(factors, points int) {

@@ -26,7 +26,7 @@ func NewTable(p *Point) *Table {
 		}
 		base.Add(&multiples[i+7], &multiples[i+7])
 	}
-	return &Table{toAffine(multiples)}
+	return &Table{toAffine(pointers(multiples))}
 }
 
 // TableMult sets v to s times the table's point.
@@ -86,7 +86,7 @@ func NewBasis(points []Point) *Basis {
 			row[bit+k].Add(&row[k], &points[i])
 		}
 	}
-	return &Basis{len(points), toAffine(sums)}
+	return &Basis{len(points), toAffine(pointers(sums))}
 }
 
 // SubsetSum sets v to the sum of the basis points whose bit is 1. Point i has

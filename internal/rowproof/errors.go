@@ -1,0 +1,21 @@
+package rowproof
+
+import "errors"
+
+// The reasons for refusing a report, in the order in which they are checked.
+// Match them with errors.Is. ErrStatement is the caller's fault; the others are
+// the prover's, if both meant the same statement.
+var (
+	ErrStatement   = errors.New("the statement is malformed")
+	ErrLength      = errors.New("the report has the wrong length")
+	ErrPoint       = errors.New("the report holds a malformed point")
+	ErrScalar      = errors.New("the report holds a malformed scalar")
+	ErrChallenge   = errors.New("the proof's challenge is a row number")
+	ErrCommitments = errors.New("the proof does not commit to bits, or was made for another statement or other ciphertexts")
+	ErrRandomness  = errors.New("the proof does not show that its maker knows the ciphertexts' randomness")
+	ErrCounts      = errors.New("the encrypted counts are out of bounds or break a constraint")
+)
+
+// ErrWitness is Prove's answer when the statement is false for the counts. Its
+// text never depends on a count.
+var ErrWitness = errors.New("the witness does not fit the statement")

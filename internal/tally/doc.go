@@ -1,2 +1,21 @@
 // Package tally adds up hospitals' counts under a key that no one party holds.
+// It has no disk, network or clock. A tally goes through these steps:
+//
+//  1. Report. A hospital encrypts its counts and proves a [Statement] about
+//     them, with [Key.Report].
+//  2. Check. Each member checks reports in batches, with [Key.CheckReports],
+//     against statements that it builds itself from the ledger.
+//  3. Sum. Once the ledger has sealed a cohort, each member calls [Key.Sum].
+//  4. Share. Each member publishes [KeyShare.Share] of that sum.
+//  5. Open. Anyone checks the shares with [Sum.CheckShares] and gets the counts
+//     from any t of them with [Sum.Open], or checks counts that someone else
+//     claims with [Sum.CheckCounts].
+//
+// Each step takes a type that only the step before it can make, so there is no
+// way to sum an unchecked report, share a given ciphertext or open with an
+// unchecked share. Which reports make a cohort is for the ledger to say.
+//
+// A hospital ties its reports to its test set with anchors: see [Key.Enrol].
+// Keys come from package dkg, and in tests from package tallytest.
+// docs/protocol.md gives every encoding and equation.
 package tally

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/tallyboard/tallyboard/internal/group"
+	"github.com/tallyboard/tallyboard/internal/rowproof"
 	"github.com/tallyboard/tallyboard/internal/shamir"
 )
 
@@ -26,6 +27,7 @@ type Key struct {
 	members      []uint32
 	commitment   shamir.Commitment
 	encoding     []byte
+	proofKey     *rowproof.Key
 	publicShares func() []group.Point // in the order of members
 }
 
@@ -38,10 +40,11 @@ func NewKey(epoch uint64, members []uint32, commitment shamir.Commitment) (*Key,
 	if len(commitment) < 1 || len(commitment) > len(members) {
 		return nil, fmt.Errorf("key: threshold %d is not from 1 to the number of members, %d", len(commitment), len(members))
 	}
-	if commitment[0].IsIdentity() {
+	proofKey, err := rowproof.NewKey(&commitment[0])
+	if err != nil {
 		return nil, errors.New("key: the collective key is the identity, which hides nothing")
 	}
-	k := &Key{epoch: epoch, members: slices.Clone(members), commitment: slices.Clone(commitment)}
+	k := &Key{epoch: epoch, members: slices.Clone(members), commitment: slices.Clone(commitment), proofKey: proofKey}
 	k.encoding = k.encode()
 	k.publicShares = sync.OnceValue(func() []group.Point {
 		shares := make([]group.Point, len(k.members))

@@ -1,0 +1,165 @@
+package cohort
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func upTo(n int) []int {
+	all := make([]int, n)
+	for i := range all {
+		all[i] = i
+	}
+	return all
+}
+
+func allBut(absent ...int) func(int) bool {
+	return func(h int) bool { return !slices.Contains(absent, h) }
+}
+
+// zipf shares two million records among n hospitals, the largest first.
+func zipf(n int) []uint64 {
+	var harmonic float64
+	for i := range n {
+		harmonic += 1 / float64(i+1)
+	}
+	records := make([]uint64, n)
+	for i := range records {
+		records[i] = uint64(2e6 / harmonic / float64(i+1))
+	}
+	return records
+}
+
+func recordsOf(r Rule, hospitals []int) (sum uint64) {
+	for _, h := range hospitals {
+		sum += r.Records[h]
+	}
+	return sum
+}
+
+// fair states the condition on a cell plainly.
+func fair(r Rule, cell []int) bool {
+	sum := recordsOf(r, cell)
+	return len(cell) >= r.K && !slices.ContainsFunc(cell, func(h int) bool { return 100*r.Records[h] > 75*sum })
+}
+
+var sizes = rapid.OneOf(rapid.Uint64Range(1, 12), rapid.Uint64Range(1, 300), rapid.Uint64Range(1, 1e6))
+
+func TestChoose(t *testing.T) {
+	even := slices.Repeat([]uint64{100}, 12)
+	for _, c := range []struct {
+		name    string
+		records []uint64
+		cells   [][]int
+		absent  []int
+		want    []int
+		why     string
+	}{
+		{"all report", even, [][]int{upTo(12)}, nil, upTo(12), ""},
+		{"four report", even, [][]int{upTo(5)}, []int{4}, nil, "4 of 5 hospitals"},
+		{"a cell below K never opens", even, [][]int{upTo(4)}, nil, nil, "4 of 5 hospitals"},
+		{"no cells", even, nil, nil, nil, "0 of 5 hospitals"},
+		{"too few to split", even, [][]int{upTo(9)}, []int{8}, nil, "the other 1 would expose"},
+		{"one absent takes four along", even, [][]int{upTo(12)}, []int{11}, upTo(7), ""},
+		{"a cell of K goes out whole", even, [][]int{{7, 8, 9, 10, 11}, upTo(7)}, []int{9}, upTo(7), ""},
+		{"the absent one holds exactly 75%", []uint64{1, 1, 1, 1, 1, 1, 1, 1, 1, 12}, [][]int{upTo(10)}, []int{9}, upTo(5), ""},
+		{"the absent one holds more", []uint64{1, 1, 1, 1, 1, 1, 1, 1, 1, 13}, [][]int{upTo(10)}, []int{9}, nil, "would expose"},
+		{"a present one holds more", []uint64{13, 1, 1, 1, 1, 1, 1, 1, 1, 1}, [][]int{upTo(10)}, []int{9}, nil, "would expose"},
+	} {
+		got, _, err := Rule{5, c.records}.Choose(c.cells, allBut(c.absent...))
+		if !slices.Equal(got, c.want) || (err == nil) != (c.why == "") || err != nil && !strings.Contains(err.Error(), c.why) {
+			t.Errorf("%s: got %v, %v", c.name, got, err)
+		}
+	}
+}
+
+func TestCanForm(t *testing.T) {
+	r := Rule{3, []uint64{1, 1, 6, 7}}
+	if !r.CanForm([]int{0, 1, 2}) {
+		t.Error("refused exactly 75%")
+	}
+	for _, latecomers := range [][]int{nil, {0, 1}, {0, 1, 3}, {0, 1, 1}, {0, 1, 4}, {0, 1, -1}} {
+		if r.CanForm(latecomers) {
+			t.Errorf("accepted %v", latecomers)
+		}
+	}
+}
+
+func TestSplitAgainstBruteForce(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		r := Rule{rapid.IntRange(1, 5).Draw(t, "k"), rapid.SliceOfN(sizes, 6, 11).Draw(t, "records")}
+		all := upTo(len(r.Records))
+		best := make([]uint64, len(all)) // the most records kept when one hospital is absent
+		for set := range 1 << len(all) {
+			var sides [2][]int
+			for _, h := range all {
+				sides[set>>h&1] = append(sides[set>>h&1], h)
+			}
+			if fair(r, sides[0]) && fair(r, sides[1]) {
+				for _, h := range sides[0] {
+					best[h] = max(best[h], recordsOf(r, sides[1]))
+				}
+			}
+		}
+		for _, absent := range all {
+			if got, _, err := r.Choose([][]int{all}, allBut(absent)); recordsOf(r, got) != best[absent] {
+				t.Fatalf("without %d: %v (%v) has %d records, want %d", absent, got, err, recordsOf(r, got), best[absent])
+			}
+		}
+	})
+}
+
+// The bounded search must not give up on a large cell.
+func TestLargeCellSplitsNearTheBound(t *testing.T) {
+	for _, n := range []int{40, 1000} {
+		r := Rule{5, zipf(n)}
+		for absent := range 10 {
+			_, cells, err := r.Choose([][]int{upTo(n)}, allBut(absent))
+			if err != nil || !fair(r, cells[0]) || !fair(r, cells[1]) {
+				t.Fatalf("%d hospitals without %d: %v, %v", n, absent, cells, err)
+			}
+			bound := r.Records[absent] + max(r.Records[absent]/3, recordsOf(r, upTo(n)[n-4:]))
+			if out := recordsOf(r, cells[1]); out > bound+r.Records[n-1] {
+				t.Errorf("%d hospitals without %d: %d records out, against a bound of %d", n, absent, out, bound)
+			}
+		}
+	}
+}
+
+func TestChurnExposesNobody(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		r := Rule{rapid.IntRange(2, 5).Draw(t, "k"), rapid.SliceOfN(sizes, 15, 40).Draw(t, "records")}
+		var cells, cohorts [][]int
+		var waiting []int
+		enrolled := 0
+		for range 20 {
+			joining := rapid.IntRange(0, len(r.Records)-enrolled).Draw(t, "joining")
+			waiting, enrolled = append(waiting, upTo(enrolled + joining)[enrolled:]...), enrolled+joining
+			if r.CanForm(waiting) {
+				cells, waiting = append(cells, waiting), nil
+			}
+
+			reported := allBut(rapid.SliceOfN(rapid.IntRange(0, len(r.Records)-1), 0, 6).Draw(t, "absent")...)
+			cohort, newCells, err := r.Choose(cells, reported)
+			if (err == nil) != (len(cohort) >= r.K) || slices.ContainsFunc(cohort, func(h int) bool { return !reported(h) }) {
+				t.Fatalf("cohort %v, error %v", cohort, err)
+			}
+			if got := slices.Sorted(slices.Values(slices.Concat(newCells...))); !slices.Equal(got, upTo(enrolled-len(waiting))) {
+				t.Fatalf("cells %v became %v", cells, newCells)
+			}
+			for _, cell := range newCells {
+				complete := !slices.ContainsFunc(cell, func(h int) bool { return !reported(h) })
+				if !fair(r, cell) || complete != slices.Contains(cohort, cell[0]) {
+					t.Fatalf("cell %v, cohort %v", cell, cohort)
+				}
+			}
+			cells, cohorts = newCells, append(cohorts, cohort)
+		}
+		if leak, err := Exposed(cohorts, r.K); leak != nil || err != nil {
+			t.Fatalf("leak %v, error %v", leak, err)
+		}
+	})
+}

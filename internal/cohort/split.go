@@ -1,0 +1,90 @@
+package cohort
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// maxSplitSteps bounds the search for the cheapest split. Making up the records
+// that a large absent hospital needs beside it is a subset-sum problem, and this
+// runs inside a block. The search is complete for up to 14 present hospitals, and
+// for any number when the smallest ones are enough. Otherwise it keeps the best
+// that it found, which is always safe.
+const maxSplitSteps = 1 << 15
+
+// split divides a cell so that the absent hospitals, and the fewest other records,
+// stay out. It returns nil, nil if it finds no way.
+func (r Rule) split(present, absent []int) (in, out []int) {
+	present = slices.SortedFunc(slices.Values(present), func(a, b int) int {
+		return cmp.Or(cmp.Compare(r.Records[b], r.Records[a]), cmp.Compare(a, b))
+	})
+	s := splitSearch{k: r.K, tail: make([]uint64, len(present)+1), bestRecords: math.MaxUint64}
+	for i, h := range slices.Backward(present) {
+		s.tail[i] = s.tail[i+1] + r.Records[h]
+	}
+	var away part
+	for _, h := range absent {
+		away = away.with(r.Records[h])
+	}
+	s.place(0, part{}, away)
+	if s.bestRecords == math.MaxUint64 {
+		return nil, nil
+	}
+
+	out = slices.Clone(absent)
+	for i, h := range present {
+		if _, filler := slices.BinarySearch(s.best, i); filler {
+			out = append(out, h)
+		} else {
+			in = append(in, h)
+		}
+	}
+	slices.Sort(in)
+	slices.Sort(out)
+	return in, out
+}
+
+// A splitSearch places the present hospitals in or out, largest first, by branch
+// and bound. It knows them by their rank in that order.
+type splitSearch struct {
+	k       int
+	tail    []uint64 // tail[i] is the records of ranks i and later
+	fillers []int    // the ranks placed out so far
+	steps   int
+
+	best        []int  // the fillers of the best split found
+	bestRecords uint64 // the records that it leaves out
+}
+
+// place tries the ways to place ranks i and later.
+func (s *splitSearch) place(i int, in, out part) {
+	if s.steps++; s.steps > maxSplitSteps {
+		return
+	}
+	left := len(s.tail) - 1 - i
+	inNeeds, outNeeds := max(s.k-in.hospitals, 0), max(s.k-out.hospitals, 0)
+	if inNeeds+outNeeds > left {
+		return
+	}
+	// Each part must still take at least this many records, and can take at most
+	// the largest hospitals that the other does not need.
+	inLeast, outLeast := max(in.lacks(), s.smallest(inNeeds)), max(out.lacks(), s.smallest(outNeeds))
+	inMost, outMost := s.tail[i]-s.smallest(outNeeds), s.tail[i]-s.smallest(inNeeds)
+	if inLeast > inMost || outLeast > outMost || inLeast+outLeast > s.tail[i] || out.records+outLeast >= s.bestRecords {
+		return
+	}
+	if left == 0 {
+		s.best, s.bestRecords = slices.Clone(s.fillers), out.records
+		return
+	}
+
+	records := s.tail[i] - s.tail[i+1]
+	s.place(i+1, in.with(records), out)
+	s.fillers = append(s.fillers, i)
+	s.place(i+1, in, out.with(records))
+	s.fillers = s.fillers[:len(s.fillers)-1]
+}
+
+// smallest returns the records of the n smallest present hospitals.
+func (s *splitSearch) smallest(n int) uint64 { return s.tail[len(s.tail)-1-n] }

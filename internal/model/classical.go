@@ -1,0 +1,140 @@
+package model
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// features returns the width of a node's input, which must be a table of records.
+func (n *node) features() int64 {
+	s := n.in[0].shape
+	if len(s) != 2 || s[0] != batch {
+		n.failf("its input has shape %v and must have one row for each record", s)
+		return 1
+	}
+	return s[1]
+}
+
+// classes returns the number of class labels, which must count up from zero, so
+// that a label is also the column of its score.
+func (n *node) classes(attribute string) int64 {
+	labels := n.ints(attribute)
+	inOrder := len(labels) >= 2
+	for i, label := range labels {
+		inOrder = inOrder && label == int64(i)
+	}
+	if !inOrder {
+		n.failf("its classes must be the integers 0, 1 and so on; train on labels numbered as the challenge numbers them")
+		return 2
+	}
+	return int64(len(labels))
+}
+
+// scores returns rows of scores, after an optional transform. PROBIT is left
+// out because with two classes the runtime does not write the second score.
+func (n *node) scores(width int64) value {
+	if n.choice("post_transform", "NONE", "LOGISTIC", "SOFTMAX") != "NONE" {
+		n.work += product(width, transcendental)
+	}
+	return value{elem: f32, shape: shape{batch, width}}
+}
+
+// perFeature requires a list to hold one number, or one for each feature.
+func (n *node) perFeature(name string) int {
+	count := len(n.floats(name))
+	if features := n.features(); count != 1 && int64(count) != features {
+		n.failf("its attribute %q has %d numbers for %d features", name, count, features)
+	}
+	return count
+}
+
+func scaler(n *node) (value, error) {
+	if n.perFeature("offset") != n.perFeature("scale") {
+		return value{}, errors.New("it must have as many offsets as scales")
+	}
+	return value{elem: f32, shape: n.in[0].shape}, nil
+}
+
+func imputer(n *node) (value, error) {
+	n.perFeature("imputed_value_floats")
+	n.require("replaced_value_float")
+	return unary("replaced_value_float")(n)
+}
+
+func normalizer(n *node) (value, error) {
+	n.require("norm")
+	n.choice("norm", "MAX", "L1", "L2")
+	return value{elem: f32, shape: shape{batch, n.features()}}, nil
+}
+
+func oneHot(n *node) (value, error) {
+	categories := n.ints("cats_int64s")
+	if len(categories) == 0 || n.int("zeros", 1) != 1 {
+		return value{}, errors.New(`it must have integer categories and ignore unknown ones (in scikit-learn, handle_unknown="ignore")`)
+	}
+	if len(slices.Compact(slices.Sorted(slices.Values(categories)))) != len(categories) {
+		return value{}, errors.New("it lists a category twice")
+	}
+	n.work = product(n.in[0].shape.elements(), transcendental)
+	return value{elem: f32, shape: slices.Concat(n.in[0].shape, shape{int64(len(categories))})}, nil
+}
+
+// extractFeatures picks from the last axis by a flattened list of indices.
+func extractFeatures(n *node) (value, error) {
+	in, indices := n.in[0], n.in[1]
+	last := len(in.shape) - 1
+	if last < 0 || indices.elem != i64 {
+		return value{}, errors.New("it must pick from a tensor with at least one axis, by INT64 indices")
+	}
+	if err := checkIndices(indices, 0, in.shape[last]); err != nil {
+		return value{}, err
+	}
+	count := indices.shape.elements()
+	if indices.shape.batched() {
+		if count != 1 {
+			return value{}, errMixes
+		}
+		count = batch
+	}
+	if last == 0 {
+		return in.part(shape{1, count}), nil
+	}
+	return in.part(in.shape.with(last, count)), nil
+}
+
+func linearClassifier(n *node) (value, error) {
+	classes := n.classes("classlabels_ints")
+	n.int("multi_class", 0)
+	rows := int64(len(n.floats("intercepts")))
+	if rows != classes && (rows != 1 || classes != 2) {
+		return value{}, fmt.Errorf("it has %d intercepts for %d classes", rows, classes)
+	}
+	return n.scores(classes), checkCoefficients(n, rows)
+}
+
+func linearRegressor(n *node) (value, error) {
+	n.require("targets")
+	targets := n.int("targets", 1)
+	if count := int64(len(n.floats("intercepts"))); targets < 1 || count != 0 && count != targets {
+		return value{}, fmt.Errorf("it has %d intercepts for %d targets", count, targets)
+	}
+	n.choice("post_transform", "NONE")
+	return n.scores(targets), checkCoefficients(n, targets)
+}
+
+func checkCoefficients(n *node, rows int64) error {
+	features := n.features()
+	if count := int64(len(n.floats("coefficients"))); count != product(rows, features) {
+		return fmt.Errorf("it has %d coefficients for %d rows of %d features", count, rows, features)
+	}
+	n.work += multiplyWork(f32, 1, features, rows)
+	return nil
+}
+
+func zipMap(n *node) (value, error) {
+	if classes, width := n.classes("classlabels_int64s"), n.features(); classes != width {
+		return value{}, fmt.Errorf("it has %d classes for %d scores", classes, width)
+	}
+	return n.in[0], nil
+}

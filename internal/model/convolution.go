@@ -1,0 +1,166 @@
+package model
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// maxExtent bounds each side of a kernel, and each stride, dilation and padding.
+const maxExtent = 1 << 12
+
+// A window is how a kernel moves over the spatial axes of an image.
+type window struct {
+	kernel, strides, dilations []int64
+	pads                       []int64 // all the beginnings, then all the ends
+	same                       bool    // the runtime chooses the padding
+	roundUp                    bool
+}
+
+func conv(n *node) (value, error) {
+	n.sameTypes(0)
+	in, weights := n.in[0].shape, n.in[1].shape
+	if err := checkImage(in); err != nil {
+		return value{}, err
+	}
+	groups := n.int("group", 1)
+	if weights.batched() || len(weights) != len(in) || groups < 1 || weights[0]%groups != 0 || product(weights[1], groups) != in[1] {
+		return value{}, fmt.Errorf("weights of shape %v in %d groups do not fit an input of shape %v", weights, groups, in)
+	}
+	if n.has(2) && !slices.Equal(n.in[2].shape, weights[:1]) {
+		return value{}, fmt.Errorf("a bias of shape %v does not fit weights of shape %v", n.in[2].shape, weights)
+	}
+	if kernel := n.ints("kernel_shape"); kernel != nil && !slices.Equal(kernel, weights[2:]) {
+		return value{}, fmt.Errorf("its kernel_shape does not fit weights of shape %v", weights)
+	}
+	sides, err := readWindow(n, weights[2:], minOpset).slide(in[2:])
+	if err != nil {
+		return value{}, err
+	}
+	out := slices.Concat(shape{batch, weights[0]}, sides)
+	filters := product(groups, wholeVectors(weights[0]/groups))
+	if depthwise := weights[1] == 1 && weights[0] == groups; depthwise {
+		filters = 2 * wholeVectors(groups)
+	}
+	n.work = product(sides.elements(), weights[1:].elements(), filters, perMultiply) + groups*perMatrix
+	n.scratchBytes = blockedBytes(in) + blockedBytes(out)
+	// The runtime may unfold one image at a time, and widens the weights to whole vectors.
+	n.storedBytes += product(sides.elements(), weights[1:].elements()) +
+		product(4, wholeVectors(weights[0]), wholeVectors(weights[1]), weights[2:].elements())
+	return value{elem: f32, shape: out}, nil
+}
+
+func maxPool(n *node) (value, error) {
+	if n.flag("storage_order", minOpset, 0) {
+		return value{}, errors.New("its storage_order must be 0")
+	}
+	return pool(n, 10)
+}
+
+func averagePool(n *node) (value, error) {
+	n.flag("count_include_pad", minOpset, 0)
+	return pool(n, 19)
+}
+
+// pool is given the opset from which the operator has dilations.
+func pool(n *node, dilationsSince int64) (value, error) {
+	in := n.in[0].shape
+	if err := checkImage(in); err != nil {
+		return value{}, err
+	}
+	w := readWindow(n, n.ints("kernel_shape"), dilationsSince)
+	w.roundUp = n.flag("ceil_mode", 10, 0)
+	sides, err := w.slide(in[2:])
+	if err != nil {
+		return value{}, err
+	}
+	for i, pad := range w.pads {
+		if axis := i % len(sides); pad >= w.kernel[axis] || w.dilations[axis] != 1 {
+			return value{}, errors.New("a pool must have no dilation, and less padding than the size of its kernel")
+		}
+	}
+	out := slices.Concat(in[:2], sides)
+	n.work = product(out.elements(), shape(w.kernel).elements(), arithmetic)
+	n.scratchBytes = blockedBytes(in) + blockedBytes(out)
+	return value{elem: f32, shape: out}, nil
+}
+
+func globalPool(n *node) (value, error) {
+	in := n.in[0].shape
+	if err := checkImage(in); err != nil {
+		return value{}, err
+	}
+	n.scratchBytes = blockedBytes(in)
+	return value{elem: f32, shape: slices.Concat(in[:2], slices.Repeat(shape{1}, len(in)-2))}, nil
+}
+
+func checkImage(s shape) error {
+	if len(s) < 3 || len(s) > 5 || s[0] != batch {
+		return fmt.Errorf("its input has shape %v and must have the batch, the channels and one to three more axes, in that order", s)
+	}
+	return nil
+}
+
+// blockedBytes is the size of the copy that the runtime may make of an image,
+// with its channels in whole vectors.
+func blockedBytes(image shape) int64 {
+	if len(image) != 4 {
+		return 0
+	}
+	return product(4, wholeVectors(image[1]), image[2:].elements())
+}
+
+func readWindow(n *node, kernel []int64, dilationsSince int64) window {
+	axes := len(n.in[0].shape) - 2
+	w := window{kernel: kernel, strides: n.ints("strides"), pads: n.ints("pads")}
+	if n.opset >= dilationsSince {
+		w.dilations = n.ints("dilations")
+	}
+	padding := n.choice("auto_pad", "NOTSET", "VALID", "SAME_UPPER", "SAME_LOWER")
+	if padding != "NOTSET" && w.pads != nil {
+		n.failf("it has both pads and auto_pad; keep one")
+	}
+	w.same = padding == "SAME_UPPER" || padding == "SAME_LOWER"
+	if w.strides == nil {
+		w.strides = slices.Repeat([]int64{1}, axes)
+	}
+	if w.dilations == nil {
+		w.dilations = slices.Repeat([]int64{1}, axes)
+	}
+	if w.pads == nil {
+		w.pads = make([]int64, 2*axes)
+	}
+	return w
+}
+
+// slide returns the number of the window's positions along each axis.
+func (w window) slide(sides shape) (shape, error) {
+	valid := func(list []int64, length int, least int64) bool {
+		return len(list) == length && slices.Min(list) >= least && slices.Max(list) <= maxExtent
+	}
+	axes := len(sides)
+	if !valid(w.kernel, axes, 1) || !valid(w.strides, axes, 1) || !valid(w.dilations, axes, 1) || !valid(w.pads, 2*axes, 0) {
+		return nil, fmt.Errorf("its kernel, strides, dilations or pads are out of range or do not fit an image of %v", sides)
+	}
+	out := make(shape, axes)
+	for i, side := range sides {
+		stride := w.strides[i]
+		room := w.pads[i] + side + w.pads[axes+i] - (w.kernel[i]-1)*w.dilations[i] - 1
+		switch {
+		case w.same && (w.dilations[i] > 1 || stride > w.kernel[i] || w.roundUp):
+			return nil, errors.New("auto_pad is not supported with this window; give pads instead")
+		case w.same:
+			out[i] = ceilDiv(side, stride)
+		case room < 0:
+			return nil, fmt.Errorf("its kernel is larger than an image of %v", sides)
+		case !w.roundUp:
+			out[i] = room/stride + 1
+		case ceilDiv(room, stride)*stride >= w.pads[i]+side:
+			// Opsets disagree on whether that last window counts.
+			return nil, errors.New("with ceil_mode its last window starts outside the image; turn ceil_mode off")
+		default:
+			out[i] = ceilDiv(room, stride) + 1
+		}
+	}
+	return out, nil
+}

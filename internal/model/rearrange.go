@@ -1,0 +1,144 @@
+package model
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+func transpose(n *node) (value, error) {
+	in := n.in[0]
+	out := slices.Clone(in.shape)
+	order := n.ints("perm")
+	if order == nil {
+		slices.Reverse(out)
+		return in.part(out), nil
+	}
+	axes, err := n.axes(order, len(in.shape))
+	if err != nil || len(axes) != len(in.shape) || slices.Min(order) < 0 {
+		return value{}, fmt.Errorf("its perm is not an order of the axes of %v", in.shape)
+	}
+	for i, axis := range axes {
+		out[i] = in.shape[axis]
+	}
+	return in.part(out), nil
+}
+
+func concat(n *node) (value, error) {
+	n.sameTypes(0)
+	n.require("axis")
+	first := n.in[0]
+	axis, err := n.axis(n.int("axis", 0), len(first.shape))
+	if err != nil {
+		return value{}, err
+	}
+	var size int64
+	var known []integer
+	for _, in := range n.in {
+		if len(in.shape) != len(first.shape) || !slices.Equal(in.shape.with(axis, 1), first.shape.with(axis, 1)) {
+			return value{}, fmt.Errorf("the shapes %v and %v cannot be joined on axis %d", first.shape, in.shape, axis)
+		}
+		if in.shape[axis] == batch {
+			return value{}, errMixes
+		}
+		size += in.shape[axis]
+		known = append(known, in.known...)
+		n.work += passWork(in, 0)
+	}
+	out := first.shape.with(axis, size)
+	if int64(len(known)) == size {
+		return folded(first.elem, out, known), nil
+	}
+	return value{elem: first.elem, shape: out}, nil
+}
+
+// checkIndices refuses indices unless they are sure to be in range. Otherwise
+// one record could make the runtime fail, and so change its whole batch.
+func checkIndices(indices value, low, size int64) error {
+	if size == batch {
+		return errMixes
+	}
+	if !integers.has(indices.elem) || !indices.span.within(low, size-1) {
+		return fmt.Errorf("its indices may fall outside an axis of size %d; use constants, or the result of ArgMax", size)
+	}
+	return nil
+}
+
+func gather(n *node) (value, error) {
+	in, indices := n.in[0], n.in[1]
+	axis, err := n.axis(n.int("axis", 0), len(in.shape))
+	if err != nil {
+		return value{}, err
+	}
+	size := in.shape[axis]
+	if err := checkIndices(indices, -size, size); err != nil {
+		return value{}, err
+	}
+	out := slices.Concat(in.shape[:axis], indices.shape, in.shape[axis+1:])
+	if in.known == nil || indices.known == nil {
+		return in.part(out), nil
+	}
+	var picked []integer
+	for _, index := range indices.known {
+		picked = append(picked, in.known[clamp(index.n, size)])
+	}
+	return folded(in.elem, out, picked), nil
+}
+
+func slice(n *node) (value, error) {
+	in := n.in[0]
+	starts, ends, listed, steps := sliceArguments(n)
+	if len(starts) == 0 || len(ends) != len(starts) || len(listed) != len(starts) || len(steps) != len(starts) {
+		return value{}, errors.New("its starts, ends, axes and steps must have one length")
+	}
+	axes, err := n.axes(listed, len(in.shape))
+	if err != nil {
+		return value{}, err
+	}
+	out := slices.Clone(in.shape)
+	for i, axis := range axes {
+		if steps[i] < 1 || steps[i] > maxElements {
+			return value{}, fmt.Errorf("its step is %d; use a small positive one", steps[i])
+		}
+		size := in.shape[axis]
+		if size == batch {
+			if whole := starts[i] == 0 && ends[i] == toTheEnd && steps[i] == 1; !whole {
+				return value{}, errMixes
+			}
+			continue
+		}
+		out[axis] = ceilDiv(max(clamp(ends[i], size)-clamp(starts[i], size), 0), steps[i])
+	}
+	if in.known == nil {
+		return in.part(out), nil
+	}
+	var picked []integer
+	for i := range out[0] {
+		picked = append(picked, in.known[clamp(starts[0], in.shape[0])+i*steps[0]])
+	}
+	return folded(in.elem, out, picked), nil
+}
+
+// toTheEnd is how exporters write the end of x[:].
+const toTheEnd = 1<<63 - 1
+
+// sliceArguments reads attributes before opset 10, and inputs from then on.
+func sliceArguments(n *node) (starts, ends, axes, steps []int64) {
+	if n.opset < 10 && len(n.in) == 1 {
+		starts, ends, axes = n.ints("starts"), n.ints("ends"), n.ints("axes")
+	} else {
+		n.since(10, "giving bounds as inputs")
+		starts, ends = n.fixedList(1), n.fixedList(2)
+	}
+	if n.has(3) {
+		axes = n.fixedList(3)
+	} else if axes == nil {
+		for axis := range starts {
+			axes = append(axes, int64(axis))
+		}
+	}
+	if n.has(4) {
+		return starts, ends, axes, n.fixedList(4)
+	}
+	return starts, ends, axes, slices.Repeat([]int64{1}, len(starts))
+}

@@ -1,0 +1,70 @@
+package model
+
+import "slices"
+
+// reduce is the rule of a reduction whose axes became an input at the given opset.
+func reduce(inputSince int64) func(*node) (value, error) {
+	return func(n *node) (value, error) {
+		in := n.in[0]
+		keep := n.flag("keepdims", minOpset, 1)
+		skipIfNone := n.flag("noop_with_empty_axes", inputSince, 0)
+		axes, err := n.axes(n.listedAxes(inputSince), len(in.shape))
+		if err != nil {
+			return value{}, err
+		}
+		if len(axes) == 0 && skipIfNone {
+			n.failf("it reduces no axes; remove it")
+		}
+		if len(axes) == 0 {
+			for axis := range in.shape {
+				axes = append(axes, axis)
+			}
+		}
+		return value{elem: in.elem, shape: reduced(in.shape, axes, keep)}, nil
+	}
+}
+
+func argMax(n *node) (value, error) {
+	in := n.in[0]
+	keep := n.flag("keepdims", minOpset, 1)
+	n.flag("select_last_index", 12, 0)
+	axis, err := n.axis(n.int("axis", 0), len(in.shape))
+	if err != nil {
+		return value{}, err
+	}
+	return value{elem: i64, shape: reduced(in.shape, []int{axis}, keep), span: &span{0, in.shape[axis] - 1}}, nil
+}
+
+// reduced removes axes from s, or keeps them with size 1.
+func reduced(s shape, axes []int, keep bool) shape {
+	var out shape
+	for axis, size := range s {
+		if !slices.Contains(axes, axis) {
+			out = append(out, size)
+		} else if keep {
+			out = append(out, 1)
+		}
+	}
+	return out
+}
+
+func softmax(n *node) (value, error) {
+	in := n.in[0]
+	usual := int64(-1)
+	if n.opset < 13 {
+		usual = 1
+	}
+	axis, err := n.axis(n.int("axis", usual), len(in.shape))
+	if err != nil {
+		return value{}, err
+	}
+	// Before opset 13 it runs over all the axes from this one on.
+	if in.shape[axis] == batch || n.opset < 13 && in.shape[axis:].batched() {
+		return value{}, errMixes
+	}
+	if axis != len(in.shape)-1 { // the runtime moves the axis to the end and back
+		n.work = in.shape.with(axis, 1).elements()*perRow + 2*passWork(in, comparing)
+		n.scratchBytes = 2 * in.bytes()
+	}
+	return unary()(n)
+}

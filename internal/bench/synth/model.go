@@ -9,8 +9,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/onnx"
 )
 
-// A model is a trained network or forest.
-type model interface {
+// A classifier is a trained network or forest.
+type classifier interface {
 	// nudge changes one weight, by enough to change the class of a few records.
 	nudge(rng *rand.Rand)
 	export() *onnx.Model

@@ -39,10 +39,12 @@ func newPopulation(rng *rand.Rand, spec workload.Challenge) *population {
 		p.schema.Features = append(p.schema.Features, fmt.Sprintf("feature_%d", i))
 	}
 	importance := draw.Zipf(spec.Features, 0.5) // as in real tables, a few features say the most
+	// The noise of hundreds of features would hide a signal of fixed length from a model with a small sample.
+	boost := sqrt(sqrt(float32(max(spec.Features, 32)) / 32))
 	for i := range spec.Classes {
 		p.schema.Classes = append(p.schema.Classes, fmt.Sprintf("class_%d", i))
-		p.centres = append(p.centres, direction(rng, importance, centreLength))
-		p.splits = append(p.splits, direction(rng, importance, splitLength))
+		p.centres = append(p.centres, direction(rng, importance, boost*centreLength))
+		p.splits = append(p.splits, direction(rng, importance, boost*splitLength))
 	}
 	return p
 }

@@ -84,7 +84,7 @@ func (w *World) Model(arrival int) []byte {
 	spec := w.plan.Arrivals[a.Original].Model
 	rng := draw.Stream(w.plan.Seed, "model", a.Original)
 
-	var m model
+	var m classifier
 	if spec.Kind == workload.Trees {
 		m = growForest(rng, c.public(), spec.Trees, spec.Depth)
 	} else {

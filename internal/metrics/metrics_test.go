@@ -1,0 +1,91 @@
+package metrics
+
+import (
+	"bytes"
+	"encoding/json"
+	"math"
+	"os"
+	"reflect"
+	"testing"
+)
+
+// rounded returns a JSON document as plain values, to twelve decimals.
+func rounded(value any) any {
+	switch v := value.(type) {
+	case float64:
+		return math.Round(v*1e12) / 1e12
+	case []any:
+		for i := range v {
+			v[i] = rounded(v[i])
+		}
+	case map[string]any:
+		for key := range v {
+			v[key] = rounded(v[key])
+		}
+	}
+	return value
+}
+
+func throughJSON(t *testing.T, value any) (decoded any) {
+	t.Helper()
+	encoded, err := json.Marshal(value)
+	if err == nil {
+		err = json.Unmarshal(encoded, &decoded)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return rounded(decoded)
+}
+
+// The cases come from testdata/sklearn_cases.py, run with scikit-learn 1.9.1.
+func TestAgainstScikitLearn(t *testing.T) {
+	cases, err := os.ReadFile("testdata/sklearn_cases.jsonl")
+	if len(cases) == 0 {
+		t.Fatalf("no cases: %v", err)
+	}
+	for line := range bytes.Lines(cases) {
+		var c struct {
+			Name              string
+			Matrix, Histogram [][]uint64
+			Want              map[string]any
+		}
+		if err := json.Unmarshal(line, &c); err != nil {
+			t.Fatal(err)
+		}
+		m, err := Compute(c.Matrix, c.Histogram)
+		if got := throughJSON(t, m); err != nil || !reflect.DeepEqual(got, rounded(c.Want)) {
+			t.Errorf("%s: %v\n got %v\nwant %v", c.Name, err, got, c.Want)
+		}
+		delete(c.Want, "classes")
+		for name, want := range c.Want {
+			if got, err := m.Named(name); err != nil || throughJSON(t, got) != want {
+				t.Errorf("%s: %s is not %v: %v", c.Name, name, want, err)
+			}
+		}
+	}
+}
+
+func TestNoRecordsDefineNothing(t *testing.T) {
+	zeros := [][]uint64{{0, 0}, {0, 0}}
+	if m, err := Compute(zeros, zeros); err != nil || !reflect.DeepEqual(m, Metrics{Classes: make([]Class, 2)}) {
+		t.Errorf("got %+v, %v", m, err)
+	}
+}
+
+func TestRefused(t *testing.T) {
+	square := [][]uint64{{1, 2}, {3, 4}}
+	for _, c := range [][2][][]uint64{
+		{{{1, 2}, {3}}, nil},
+		{{{1}}, square},
+		{square, {{3, 0}}},
+		{square, {{3, 0}, {7}}},
+	} {
+		if _, err := Compute(c[0], c[1]); err == nil {
+			t.Errorf("accepted %v", c)
+		}
+	}
+	if _, err := (Metrics{}).Named("classes"); err == nil {
+		t.Error("accepted an unknown name")
+	}
+}

@@ -1,0 +1,69 @@
+package scorecard
+
+import (
+	"errors"
+	"math"
+)
+
+// These name no record and no value, so that they are safe to log.
+var (
+	errLengths = errors.New("labels, predictions and risks differ in number")
+	errClass   = errors.New("a label or prediction is not one of the challenge's classes")
+)
+
+// ClassCounts returns how many records have each label: the counts of an enrolment.
+func ClassCounts(labels []int, classes int) ([]uint64, error) {
+	if err := (Layout{Classes: classes}).Validate(); err != nil {
+		return nil, err
+	}
+	counts := make([]uint64, classes)
+	for _, label := range labels {
+		if label < 0 || label >= classes {
+			return nil, errClass
+		}
+		counts[label]++
+	}
+	return counts, nil
+}
+
+// Count returns a report's counts from each record's true class, its predicted
+// class, and the predicted risk that it is of class 1. Without bins, risks is not read.
+// No risk is an error, so a model cannot signal by making a report fail.
+func (l Layout) Count(labels, predicted []int, risks []float32) ([]uint64, error) {
+	records := uint64(len(labels))
+	if err := l.Admits(records); err != nil {
+		return nil, err
+	}
+	if len(predicted) != len(labels) || l.Bins > 0 && len(risks) != len(labels) {
+		return nil, errLengths
+	}
+	lanes := l.lanes(records)
+	counts := make([]uint64, l.Opened()+lanes)
+	for i, label := range labels {
+		class := predicted[i]
+		if min(label, class) < 0 || max(label, class) >= l.Classes {
+			return nil, errClass
+		}
+		counts[l.cell(label, class)]++
+		if l.Bins > 0 {
+			counts[l.bin(label, l.binOf(risks[i], class))]++
+		}
+		if lanes > 0 && label == class {
+			counts[l.lane(i%lanes)]++
+		}
+	}
+	return counts, nil
+}
+
+// binOf returns ceil(risk·Bins) − 1, moved if need be to the nearest bin in the
+// half of the predicted class. Bins include their upper edge because a risk of
+// exactly one half predicts class 0. NaN counts as one half.
+func (l Layout) binOf(risk float32, predicted int) int {
+	if math.IsNaN(float64(risk)) {
+		risk = 0.5
+	}
+	// The product is exact in 64 bits, so every machine finds the same bin.
+	bin := math.Ceil(float64(risk)*float64(l.Bins)) - 1
+	lowest := predicted * l.Bins / 2
+	return int(min(max(bin, float64(lowest)), float64(lowest+l.Bins/2-1)))
+}

@@ -1,0 +1,135 @@
+// Package statedb is a member's database: the store of the ledger's state tree,
+// the archive of blocks, and the member's own notes.
+//
+// [DB.Commit] is atomic but not synced, because consensus replays the blocks that
+// a crash loses. A restart finds the database as it was after some Commit, and
+// [DB.Head] says which. Call [DB.Sync] before letting consensus forget a block.
+//
+// Queries read from a [Snapshot], so that all their reads see one height.
+//
+// If the disk fails or fills up, the process says so and exits. Pebble cannot go
+// on after a failed write, and a restart recovers as it does from any crash.
+package statedb
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble"
+	"github.com/cockroachdb/pebble/vfs"
+
+	"github.com/tallyboard/tallyboard/internal/durable"
+	"github.com/tallyboard/tallyboard/internal/merkle"
+)
+
+// The first byte of a key names its area.
+const (
+	blockArea = "b" // then the height, big-endian
+	headKey   = "h" // holds the height, big-endian, then the head
+	noteArea  = "n" // then the note's name
+	stateArea = "s" // then a key of the tree's store
+)
+
+// ErrClosed means that the database was closed, or the snapshot released.
+var ErrClosed = errors.New("the state database is closed")
+
+// DB is safe for concurrent use, but only one goroutine may commit. Its reading
+// methods see the latest commit.
+type DB struct {
+	view
+	pebble *pebble.DB
+	closed atomic.Bool
+}
+
+// Open opens the database in dir, making it if need be.
+func Open(dir string) (*DB, error) {
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	return open(dir, vfs.Default)
+}
+
+func open(dir string, fs vfs.FS) (*DB, error) {
+	opts := options(fs)
+	defer opts.Cache.Unref()
+	p, err := pebble.Open(dir, opts)
+	if err != nil {
+		return nil, fmt.Errorf("opening the state database in %s: %w", dir, err)
+	}
+	return &DB{view: view{p, newReferences(p.Close)}, pebble: p}, nil
+}
+
+// Commit applies the writes from [merkle.Tree.Update], replaces the head, and
+// archives block unless it is nil. The height may stay the same, as it does while
+// a state is restored piece by piece, but may not fall.
+func (db *DB) Commit(height uint64, head, block []byte, storeWrites []merkle.Write) error {
+	if last, _, err := db.Head(); err != nil {
+		return err
+	} else if height < last {
+		return fmt.Errorf("cannot commit height %d after height %d", height, last)
+	}
+	return db.write(pebble.NoSync, func(batch *pebble.Batch) error {
+		for _, w := range storeWrites {
+			if err := set(batch, stateKey(w.Key), w.Value); err != nil {
+				return err
+			}
+		}
+		if block != nil {
+			if err := set(batch, blockKey(height), block); err != nil {
+				return err
+			}
+		}
+		return set(batch, []byte(headKey), append(binary.BigEndian.AppendUint64(nil, height), head...))
+	})
+}
+
+// Sync returns once every earlier commit would survive a loss of power.
+func (db *DB) Sync() error {
+	return db.write(pebble.Sync, func(batch *pebble.Batch) error { return batch.LogData(nil, nil) })
+}
+
+// SetNote stores one of the member's own notes, or deletes it if value is nil,
+// and syncs. Notes are no part of the ledger's state.
+func (db *DB) SetNote(name string, value []byte) error {
+	return db.write(pebble.Sync, func(batch *pebble.Batch) error { return set(batch, []byte(noteArea+name), value) })
+}
+
+// Note returns a note, or nil if there is none.
+func (db *DB) Note(name string) ([]byte, error) { return db.get([]byte(noteArea + name)) }
+
+// Close syncs and gives the database up. Its files are closed once the last
+// snapshot is released and the last call has returned.
+func (db *DB) Close() error {
+	if db.closed.Swap(true) {
+		return ErrClosed
+	}
+	return errors.Join(db.Sync(), db.refs.release())
+}
+
+func (db *DB) write(opts *pebble.WriteOptions, fill func(*pebble.Batch) error) error {
+	if !db.refs.retain() {
+		return ErrClosed
+	}
+	defer db.refs.release()
+	batch := db.pebble.NewBatch()
+	defer batch.Close()
+	if err := fill(batch); err != nil {
+		return err
+	}
+	return batch.Commit(opts)
+}
+
+func set(batch *pebble.Batch, key, value []byte) error {
+	if value == nil {
+		return batch.Delete(key, nil)
+	}
+	return batch.Set(key, value, nil)
+}
+
+func stateKey(key []byte) []byte    { return append([]byte(stateArea), key...) }
+func blockKey(height uint64) []byte { return binary.BigEndian.AppendUint64([]byte(blockArea), height) }
+
+// copyOf never returns nil, which would mean "absent".
+func copyOf(value []byte) []byte { return append([]byte{}, value...) }

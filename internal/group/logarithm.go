@@ -26,7 +26,9 @@ const (
 // fingerprint over i + 1, and 0 when empty.
 type babyTable []uint64
 
-var sharedBabyTable = sync.OnceValue(func() babyTable {
+var sharedBabyTable = sync.OnceValue(newBabyTable)
+
+func newBabyTable() babyTable {
 	table := make(babyTable, tableSize)
 	step, next := timesFour(generator), identity
 	batch := make([]extended, 0, 8*pointsPerInversion)
@@ -44,7 +46,7 @@ var sharedBabyTable = sync.OnceValue(func() babyTable {
 		}
 	}
 	return table
-})
+}
 
 // find returns the logarithm of p if it is within babySteps of centre, given the
 // fingerprint of p − centre·G. A fingerprint is only a hint, so each is confirmed.

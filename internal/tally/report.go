@@ -52,6 +52,7 @@ type SentReport struct {
 type Report struct {
 	collective  [group.PointSize]byte
 	context     [sha256.Size]byte
+	hash        [sha256.Size]byte
 	ciphertexts []group.Ciphertext
 	bounds      []uint64
 }
@@ -76,6 +77,7 @@ func (k *Key) CheckReports(sent []SentReport) (reports []*Report, errs []error) 
 			reports[i] = &Report{
 				collective:  k.Collective(),
 				context:     sha256.Sum256(s.Statement.Context),
+				hash:        sha256.Sum256(s.Bytes),
 				ciphertexts: slices.Clone(verdict.Ciphertexts[:s.Opened]),
 				bounds:      slices.Clone(s.Statement.Bounds[:s.Opened]),
 			}

@@ -1,7 +1,6 @@
 package tally
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,24 +28,27 @@ type Sum struct {
 // Whether the cohort is sealed and large enough is the ledger's to say. The
 // caller must not share any other sum.
 func (k *Key) Sum(context []byte, reports []*Report) (*Sum, error) {
-	if err := k.checkSummable(reports); err != nil {
-		return nil, fmt.Errorf("sum: %w", err)
-	}
-	n := len(reports[0].bounds)
-	s := &Sum{key: k, a: make([]group.Point, n), b: make([]group.Point, n), bounds: make([]uint64, n)}
-	for _, report := range reports {
-		for j, bound := range report.bounds {
-			if bound > MaxCount-s.bounds[j] {
-				return nil, fmt.Errorf("sum: count %d could pass %d, which is too large to open", j, uint64(MaxCount))
-			}
-			s.bounds[j] += bound
-			s.a[j].Add(&s.a[j], &report.ciphertexts[j].A)
-			s.b[j].Add(&s.b[j], &report.ciphertexts[j].B)
+	pile := k.NewPile()
+	for i, report := range reports {
+		if err := pile.Add(report); err != nil {
+			return nil, fmt.Errorf("sum: report %d: %w", i, err)
 		}
 	}
+	return pile.Sum(context)
+}
+
+// Sum is [Key.Sum] for the reports on the pile.
+func (p *Pile) Sum(context []byte) (*Sum, error) {
+	if len(p.held) == 0 {
+		return nil, errors.New("sum: there are no reports")
+	}
+	if slices.Max(p.bounds) > MaxCount {
+		return nil, fmt.Errorf("sum: a count could pass %d, which is too large to open", uint64(MaxCount))
+	}
+	s := &Sum{key: p.key, a: slices.Clone(p.a), b: slices.Clone(p.b), bounds: slices.Clone(p.bounds)}
 	t := transcript.New("sum")
 	t.Append("context", context)
-	t.Append("key", k.encoding)
+	t.Append("key", p.key.encoding)
 	t.Append("A", appendPoints(nil, s.a))
 	s.digest = [digestSize]byte(t.Bytes("digest", digestSize))
 	return s, nil
@@ -54,27 +56,8 @@ func (k *Key) Sum(context []byte, reports []*Report) (*Sum, error) {
 
 const digestSize = 32
 
-func (k *Key) checkSummable(reports []*Report) error {
-	if len(reports) == 0 {
-		return errors.New("there are no reports")
-	}
-	seen := make(map[[sha256.Size]byte]int, len(reports))
-	for i, report := range reports {
-		switch {
-		case report == nil || len(report.bounds) == 0:
-			return fmt.Errorf("report %d has not been checked", i)
-		case report.collective != k.Collective():
-			return fmt.Errorf("report %d was checked under another key", i)
-		case len(report.bounds) != len(reports[0].bounds):
-			return fmt.Errorf("report %d opens %d counts, and report 0 opens %d", i, len(report.bounds), len(reports[0].bounds))
-		}
-		if first, twice := seen[report.context]; twice {
-			return fmt.Errorf("reports %d and %d have the same context: a hospital counts once, and a context must name it", first, i)
-		}
-		seen[report.context] = i
-	}
-	return nil
-}
+// Threshold returns the number of shares that open the sum.
+func (s *Sum) Threshold() int { return s.key.Threshold() }
 
 // Bounds returns the most that each count of the sum can be.
 func (s *Sum) Bounds() []uint64 { return slices.Clone(s.bounds) }

@@ -1,0 +1,93 @@
+package group
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+// decodedMultiples passes each m·G through its encoding, which picks another of
+// the element's four curve points three times in four.
+func decodedMultiples(tb testing.TB, counts []uint64) []Point {
+	points := make([]Point, len(counts))
+	for i, m := range counts {
+		if err := points[i].Decode(new(Point).CountBaseMult(m).Bytes()); err != nil {
+			tb.Fatal(err)
+		}
+	}
+	return points
+}
+
+func TestLogarithms(t *testing.T) {
+	edges := []uint64{0, 1, 2, 1<<32 - 1, 1 << 32}
+	for _, edge := range []uint64{babySteps, giantStep, giantStep + babySteps, pointsPerInversion * giantStep} {
+		edges = append(edges, edge-1, edge, edge+1)
+	}
+	many := make([]uint64, 3*pointsPerInversion)
+	for i := range many {
+		many[i] = rand.Uint64N(1 << (i % 24))
+	}
+	for _, counts := range append(slices.Collect(slices.Chunk(edges, 1)), nil, edges, many) {
+		got, err := VarTimeLogarithms(decodedMultiples(t, counts), counts) // each is at its bound
+		if err != nil || !slices.Equal(got, counts) {
+			t.Errorf("logarithms of %v: %v, %v", counts, got, err)
+		}
+	}
+}
+
+func TestLogarithmsRefuse(t *testing.T) {
+	const bound = 3*giantStep + 5
+	for name, p := range map[string]*Point{
+		"one above the bound": new(Point).CountBaseMult(bound + 1),
+		"far above the bound": new(Point).CountBaseMult(1 << 40),
+		"minus one":           new(Point).Neg(Generator()),
+		"any other point":     HashToPoint("test", nil),
+	} {
+		if got, err := VarTimeLogarithms([]Point{*Generator(), *p}, []uint64{1, bound}); err == nil {
+			t.Errorf("%s has logarithm %d", name, got[1])
+		}
+	}
+}
+
+func TestSmallMultAgreesWithFullMult(t *testing.T) {
+	factor := rapid.OneOf(rapid.Int64(), rapid.SampledFrom([]int64{math.MinInt64, math.MaxInt64}))
+	rapid.Check(t, func(t *rapid.T) {
+		factors := rapid.SliceOfN(factor, 0, 4).Draw(t, "factors")
+		points := make([]Point, len(factors))
+		var want Point
+		for i, k := range factors {
+			points[i] = *HashToPoint("test", []byte{byte(i)})
+			want.Add(&want, new(Point).ScalarMult(ScalarFromInt64(k), &points[i]))
+		}
+		if !new(Point).VarTimeSmallMult(factors, points).Equal(&want) {
+			t.Fatal("the sums differ")
+		}
+	})
+}
+
+func BenchmarkLogarithms(b *testing.B) {
+	sharedBabyTable()
+	for _, size := range []struct{ n, bits int }{{130, 17}, {130, 21}, {1, 32}} {
+		b.Run(fmt.Sprintf("%d of %d bits", size.n, size.bits), func(b *testing.B) {
+			counts := make([]uint64, size.n)
+			for i := range counts {
+				counts[i] = 1<<size.bits - rand.Uint64N(1<<16)
+			}
+			points := decodedMultiples(b, counts)
+			for b.Loop() {
+				if _, err := VarTimeLogarithms(points, counts); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+	b.Run("table", func(b *testing.B) {
+		for b.Loop() {
+			newBabyTable()
+		}
+	})
+}

@@ -1,0 +1,75 @@
+// Package vectors helps tests to keep their vectors as JSON, and to spoil good
+// bytes in one place.
+package vectors
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"flag"
+	"math/big"
+	"os"
+	"slices"
+	"testing"
+)
+
+// Remake asks a test to make its vectors anew. They are frozen so that stored
+// proofs keep verifying: remake them only to add cases, or with a new version
+// of the protocol.
+var Remake = flag.Bool("remake", false, "make the test vectors anew")
+
+// Hex is bytes that JSON holds in hexadecimal.
+type Hex []byte
+
+// MarshalText implements encoding.TextMarshaler.
+func (h Hex) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *Hex) UnmarshalText(text []byte) (err error) {
+	*h, err = hex.AppendDecode(nil, text)
+	return err
+}
+
+// Read fills v from a file of vectors.
+func Read(tb testing.TB, path string, v any) {
+	tb.Helper()
+	b, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(b, v)
+	}
+	if err != nil {
+		tb.Fatal(err)
+	}
+}
+
+// Write stores v as a file of vectors.
+func Write(tb testing.TB, path string, v any) {
+	tb.Helper()
+	b, err := json.MarshalIndent(v, "", " ")
+	if err == nil {
+		err = os.WriteFile(path, append(b, '\n'), 0o644)
+	}
+	if err != nil {
+		tb.Fatal(err)
+	}
+}
+
+// Replace returns a copy of b with other bytes at an offset.
+func Replace(b []byte, offset int, with ...byte) []byte {
+	b = slices.Clone(b)
+	copy(b[offset:offset+len(with)], with)
+	return b
+}
+
+// NoPoint is 32 bytes that encode no element of ristretto255.
+var NoPoint = []byte{1, 31: 0}
+
+// PlusOrder returns a second encoding of the scalar that b starts with, which a
+// strict decoder refuses.
+func PlusOrder(b []byte) []byte {
+	order, _ := new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
+	sum := slices.Clone(b[:32])
+	slices.Reverse(sum)
+	order.Add(order, new(big.Int).SetBytes(sum)).FillBytes(sum)
+	slices.Reverse(sum)
+	return sum
+}

@@ -29,7 +29,7 @@ var (
 // The identity is an element: refuse it yourself where it would void a proof.
 func (v *Point) Decode(b []byte) error {
 	var s field.Element
-	if _, err := s.SetBytes(b); err != nil || b[0]&1 == 1 || !bytes.Equal(s.Bytes(), b) {
+	if !parseEncoding(&s, b) {
 		return ErrPointEncoding
 	}
 	var ss, u1, u2, u2Sq, w, invSqrt, denX, denY field.Element
@@ -54,8 +54,14 @@ func (v *Point) Decode(b []byte) error {
 	return nil
 }
 
+// parseEncoding accepts only a field element that is reduced and not negative.
+func parseEncoding(s *field.Element, b []byte) bool {
+	_, err := s.SetBytes(b)
+	return err == nil && b[0]&1 == 0 && bytes.Equal(s.Bytes(), b)
+}
+
 // DecodePoints fills dst from b, which must hold exactly that many encodings.
-// An error names the first bad one.
+// An error names the first bad one. It can be much faster than Decode in a loop.
 func DecodePoints(dst []Point, b []byte) error {
 	return decodeAll(pointers(dst), b)
 }
@@ -64,12 +70,22 @@ func decodeAll(dst []*Point, b []byte) error {
 	if len(b) != len(dst)*PointSize {
 		return fmt.Errorf("%d bytes for %d points: %w", len(b), len(dst), ErrPointEncoding)
 	}
-	for i := range dst {
-		if err := dst[i].Decode(b[i*PointSize:][:PointSize]); err != nil {
-			return fmt.Errorf("point %d: %w", i, err)
-		}
+	decode := decodeEach
+	if lanes != nil {
+		decode = lanes.decode
+	}
+	if good := decode(dst, b); good < len(dst) {
+		return fmt.Errorf("point %d: %w", good, ErrPointEncoding)
 	}
 	return nil
+}
+
+// decodeEach stops at the first bad encoding, and returns how many came before it.
+func decodeEach(dst []*Point, b []byte) (good int) {
+	for good < len(dst) && dst[good].Decode(b[good*PointSize:][:PointSize]) == nil {
+		good++
+	}
+	return good
 }
 
 // Bytes returns the 32-byte encoding of v.

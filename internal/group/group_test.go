@@ -105,8 +105,8 @@ func TestMultiScalarMultAgreesWithOracle(t *testing.T) {
 
 func TestSignedDigitsAddUp(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		s, width := anyScalar.Draw(t, "s"), rapid.IntRange(4, 12).Draw(t, "width")
-		digits := signedDigits([]Scalar{*s}, width, (scalarBits+width-1)/width)
+		s, width := anyScalar.Draw(t, "s"), rapid.IntRange(minWidth, maxWidth).Draw(t, "width")
+		digits := signedDigits([]Scalar{*s}, width, windowGroups(width, 1)).all
 		var sum Scalar
 		for w := len(digits) - 1; w >= 0; w-- {
 			if half := int16(1) << (width - 1); digits[w] <= -half || digits[w] > half {

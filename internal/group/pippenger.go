@@ -29,11 +29,16 @@ func (t *Terms) Add(s *Scalar, p *Point) {
 // VarTimeSum sets v to the sum of the products. Its running time shows them, so
 // they must be public.
 func (v *Point) VarTimeSum(t *Terms) *Point {
-	const fewestForBuckets = 96
-	if len(t.points) < fewestForBuckets {
+	n := len(t.points)
+	switch {
+	case lanes != nil && n >= 8:
+		const widest = 8 // wider windows need less arithmetic, but their buckets leave the cache
+		return v.put(pippenger(t, min(bestWidth(n, laneCount), widest), laneCount, lanes.windowSums))
+	case n >= 96:
+		return v.put(pippenger(t, bestWidth(n, 1), 1, windowSums))
+	default: // too few points to fill the buckets
 		return v.put(fromLibrary(new(edwards25519.Point).VarTimeMultiScalarMult(pointers(t.scalars), toLibrary(t.points))))
 	}
-	return v.put(pippenger(t.scalars, toAffine(t.points)))
 }
 
 // VarTimeMultiScalarMult sets v = Σ scalars[i]·points[i], like VarTimeSum. The
@@ -43,48 +48,55 @@ func (v *Point) VarTimeMultiScalarMult(scalars []Scalar, points []Point) *Point 
 	return v.VarTimeSum(&Terms{scalars, pointers(points)})
 }
 
-// pippenger cuts the scalars into windows. For each window it adds every point
-// to the bucket of its digit, and then weighs the buckets by running sums.
-func pippenger(scalars []Scalar, points []affine) extended {
-	width := windowWidth(len(points), 1)
-	windows := (scalarBits + width - 1) / width
-	digits := signedDigits(scalars, width, windows)
-	buckets := make([]extended, 1<<(width-1))
-	sum := identity
-	for w := windows - 1; w >= 0; w-- {
+// pippenger cuts the scalars into windows of width bits, and joins the windows'
+// sums by doubling. sums takes windows in groups of the given size.
+func pippenger(t *Terms, width, together int, sums func([]affine, digits) []extended) extended {
+	d := signedDigits(t.scalars, width, windowGroups(width, together)*together)
+	total := identity
+	for _, sum := range slices.Backward(sums(toAffine(t.points), d)) {
+		for range width {
+			total.double()
+		}
+		total.add(&total, &sum)
+	}
+	return total
+}
+
+// windowSums returns Σ digit·point for each window. It adds every point to the
+// bucket of its digit, and then weighs the buckets by running sums.
+func windowSums(points []affine, d digits) []extended {
+	sums := make([]extended, d.windows)
+	buckets := make([]extended, 1<<(d.width-1))
+	for w := range sums {
 		for b := range buckets {
 			buckets[b] = identity
 		}
-		for i := range points {
-			if digit := int(digits[i*windows+w]); digit > 0 {
-				buckets[digit-1].addAffine(&points[i])
+		for k := range points {
+			if digit := d.of(k)[w]; digit > 0 {
+				buckets[digit-1].addAffine(&points[k])
 			} else if digit < 0 {
 				var minus affine
-				minus.negate(&points[i])
+				minus.negate(&points[k])
 				buckets[-digit-1].addAffine(&minus)
 			}
 		}
-		for range width {
-			sum.double()
-		}
 		running := identity
+		sums[w] = identity
 		for b := len(buckets) - 1; b >= 0; b-- {
 			running.add(&running, &buckets[b])
-			sum.add(&sum, &running)
+			sums[w].add(&sums[w], &running)
 		}
 	}
-	return sum
+	return sums
 }
 
-// windowWidth returns the width that needs the fewest field multiplications for
-// n points, when windows are handled together in groups of the given size.
-func windowWidth(n, together int) int {
-	cost := func(width int) int {
-		groups := (scalarBits + width*together - 1) / (width * together)
-		return groups * (7*n + 9<<width)
-	}
-	best := 4
-	for width := 5; width <= 12; width++ {
+const minWidth, maxWidth = 4, 12
+
+// bestWidth returns the width that needs the fewest field multiplications.
+func bestWidth(points, together int) int {
+	cost := func(width int) int { return windowGroups(width, together) * (7*points + 9<<width) }
+	best := minWidth
+	for width := minWidth; width <= maxWidth; width++ {
 		if cost(width) < cost(best) {
 			best = width
 		}
@@ -92,21 +104,34 @@ func windowWidth(n, together int) int {
 	return best
 }
 
-// signedDigits writes each scalar as that many digits, lowest first, from
-// −2^(width−1) + 1 to 2^(width−1).
-func signedDigits(scalars []Scalar, width, windows int) []int16 {
-	digits := make([]int16, len(scalars)*windows)
+func windowGroups(width, together int) int {
+	return (scalarBits + width*together - 1) / (width * together)
+}
+
+// digits holds each scalar's digits, lowest first, from −2^(width−1) + 1 to
+// 2^(width−1).
+type digits struct {
+	width, windows int
+	all            []int16
+}
+
+func (d *digits) of(scalar int) []int16 {
+	return d.all[scalar*d.windows:][:d.windows]
+}
+
+func signedDigits(scalars []Scalar, width, windows int) digits {
+	d := digits{width, windows, make([]int16, len(scalars)*windows)}
 	half, mask := 1<<(width-1), 1<<width-1
-	var b [2 * ScalarSize]byte
-	for i := range scalars {
-		copy(b[:], scalars[i].Bytes())
-		row, carry := digits[i*windows:][:windows], 0
+	var b [2 * ScalarSize]byte // the last windows may reach past the scalar
+	for k := range scalars {
+		copy(b[:], scalars[k].Bytes())
+		row, carry := d.of(k), 0
 		for w := range row {
 			at := uint(w * width)
 			digit := int(binary.LittleEndian.Uint32(b[at/8:])>>(at%8))&mask + carry
-			carry = (digit + half - 1) >> width
-			row[w] = int16(digit - carry<<width)
+			carry = (digit + half - 1) >> (width & 15)
+			row[w] = int16(digit - carry<<(width&15))
 		}
 	}
-	return digits
+	return d
 }

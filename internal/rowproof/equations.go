@@ -22,15 +22,19 @@ type equations struct {
 
 // newEquations makes every check that needs no multiplication of points.
 func newEquations(item Item) (*equations, error) {
-	s := item.Statement
-	l, err := s.layout()
+	l, err := item.Statement.layout()
 	if err != nil {
 		return nil, err
 	}
-	e := &equations{key: item.Key}
-	if e.anchors, err = group.DecodeCiphertexts(s.anchorBytes()); err != nil {
+	return l.equations(item)
+}
+
+func (l *layout) equations(item Item) (*equations, error) {
+	anchors, err := group.DecodeCiphertexts(item.Statement.anchorBytes())
+	if err != nil {
 		return nil, fmt.Errorf("%w: anchors: %w", ErrStatement, err)
 	}
+	e := &equations{key: item.Key, anchors: anchors}
 	parts, err := l.split(item.Report)
 	if err != nil {
 		return nil, err
@@ -48,7 +52,7 @@ func newEquations(item Item) (*equations, error) {
 	}
 	e.f, e.beta, e.rho = response[:l.columns], response[l.columns], response[l.columns+1]
 
-	c := firstChallenges(item.Key, s, l, parts.ciphertexts, parts.commitments)
+	c := firstChallenges(item.Key, item.Statement, l, parts.ciphertexts, parts.commitments)
 	if err := c.second(parts.mask, parts.q); err != nil {
 		return nil, err
 	}

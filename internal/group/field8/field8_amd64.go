@@ -1,0 +1,152 @@
+//go:build !purego
+
+package field8
+
+import (
+	"unsafe"
+
+	"filippo.io/edwards25519/field"
+	"golang.org/x/sys/cpu"
+)
+
+// Lanes is the number of field elements in an Element.
+const Lanes = 8
+
+// Supported says whether this processor can run the package.
+var Supported = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA && limbsAsExpected()
+
+// Element holds limb k of lane i at [k][i], in radix 2^51. Every operation takes
+// limbs up to 2^52 − 38 and returns limbs below 2^51 + 2^15, and its result may
+// be one of its arguments. It is fastest when aligned to 64 bytes.
+type Element [5][Lanes]uint64
+
+// Mask has bit i set for lane i.
+type Mask uint8
+
+// limbs looks inside the library's element, which has our radix. Going through
+// its encoding would cost more than the arithmetic.
+func limbs(e *field.Element) *[5]uint64 {
+	return (*[5]uint64)(unsafe.Pointer(e))
+}
+
+// limbsAsExpected turns the package off if the library ever changes its layout.
+func limbsAsExpected() bool {
+	e, _ := new(field.Element).SetBytes([]byte{0: 1, 6: 2 << 3, 12: 3 << 6, 19: 4 << 1, 25: 5 << 4, 31: 0})
+	return unsafe.Sizeof(*e) == 40 && *limbs(e) == [5]uint64{1, 2, 3, 4, 5}
+}
+
+// SetLane sets lane i to e.
+func (v *Element) SetLane(i int, e *field.Element) {
+	l := limbs(e)
+	v[0][i], v[1][i], v[2][i], v[3][i], v[4][i] = l[0], l[1], l[2], l[3], l[4]
+}
+
+// Lane sets e to lane i.
+func (v *Element) Lane(i int, e *field.Element) {
+	l := limbs(e)
+	l[0], l[1], l[2], l[3], l[4] = v[0][i], v[1][i], v[2][i], v[3][i], v[4][i]
+}
+
+// Broadcast sets every lane to e.
+func (v *Element) Broadcast(e *field.Element) *Element { return v.Choose(0, e, e) }
+
+// Choose sets the lanes in m to a, and the others to b.
+func (v *Element) Choose(m Mask, a, b *field.Element) *Element {
+	choose(v, limbs(a), limbs(b), m)
+	return v
+}
+
+// Take sets the lanes in m to those of a, and leaves the others.
+func (v *Element) Take(m Mask, a *Element) *Element { take(v, a, m); return v }
+
+// Add sets v = a + b.
+func (v *Element) Add(a, b *Element) *Element { add(v, a, b); return v }
+
+// Subtract sets v = a − b.
+func (v *Element) Subtract(a, b *Element) *Element { subtract(v, a, b); return v }
+
+// Multiply sets v = a·b.
+func (v *Element) Multiply(a, b *Element) *Element { multiply(v, a, b); return v }
+
+// Square sets v = a².
+func (v *Element) Square(a *Element) *Element { square(v, a, 1); return v }
+
+// Classify returns the lanes that are 0, and those whose least residue is odd,
+// which RFC 9496 calls negative.
+func (v *Element) Classify() (zero, negative Mask) { return classify(v) }
+
+// Pow22523 sets v = a^(2^252 − 3), the heart of a square root.
+func (v *Element) Pow22523(a *Element) *Element {
+	// shift sets v = x^(2^n)·y. Each name is a^(2^k − 1), an exponent of k ones.
+	shift := func(v, x *Element, n int, y *Element) {
+		var t Element
+		square(&t, x, n)
+		multiply(v, &t, y)
+	}
+	var ones, ones5, ones10, ones50 Element
+	shift(&ones, a, 1, a)
+	shift(&ones, &ones, 2, &ones)
+	shift(&ones5, &ones, 1, a)
+	shift(&ones10, &ones5, 5, &ones5)
+	shift(&ones, &ones10, 10, &ones10)
+	shift(&ones, &ones, 20, &ones)
+	shift(&ones50, &ones, 10, &ones10)
+	shift(&ones, &ones50, 50, &ones50)
+	shift(&ones, &ones, 100, &ones)
+	shift(&ones, &ones, 50, &ones50)
+	shift(v, &ones, 2, a)
+	return v
+}
+
+// Quad is four Elements, such as the coordinates of eight points.
+type Quad struct {
+	X, Y, Z, T Element
+	_          [4][Lanes]uint64
+}
+
+// Row is one lane of a Quad, padded to three cache lines.
+type Row struct {
+	X, Y, Z, T field.Element
+	_          [4]uint64
+}
+
+// Gather sets lane i to rows[i]. Moving whole rows and transposing them is far
+// cheaper than the processor's own gather and scatter instructions.
+func (q *Quad) Gather(rows *[Lanes]*Row) { gather(q, rows) }
+
+// Scatter sets rows[i] to lane i.
+func (q *Quad) Scatter(rows *[Lanes]*Row) { scatter(q, rows) }
+
+// Prefetch asks the cache for the rows, and for as much as a row from e on.
+//
+//go:noescape
+func Prefetch(rows *[Lanes]*Row, e *field.Element)
+
+//go:noescape
+func choose(v *Element, a, b *[5]uint64, m Mask)
+
+//go:noescape
+func take(v, a *Element, m Mask)
+
+//go:noescape
+func add(v, a, b *Element)
+
+//go:noescape
+func subtract(v, a, b *Element)
+
+//go:noescape
+func multiply(v, a, b *Element)
+
+// square squares n times, for n of 1 or more.
+//
+//go:noescape
+func square(v, a *Element, n int)
+
+//go:noescape
+func classify(a *Element) (zero, negative Mask)
+
+//go:noescape
+func gather(q *Quad, rows *[Lanes]*Row)
+
+//go:noescape
+func scatter(q *Quad, rows *[Lanes]*Row)

@@ -1,0 +1,252 @@
+//go:build !purego
+
+#include "textflag.h"
+
+// Z0-Z4 hold the first operand and the result, and Z5-Z9 the second operand.
+// Column k of a product collects low halves in Z(10+k) and high halves in Z(19+k).
+
+#define MASK Z30
+#define NINETEEN Z31
+
+DATA constants<>+0(SB)/8, $0x7ffffffffffff  // 2^51 − 1
+DATA constants<>+8(SB)/8, $19
+DATA constants<>+16(SB)/8, $0xfffffffffffda // the first limb of 2p
+DATA constants<>+24(SB)/8, $0xffffffffffffe // its other limbs
+DATA constants<>+32(SB)/8, $1
+GLOBL constants<>(SB), RODATA|NOPTR, $40
+
+#define CONSTANTS \
+	VPBROADCASTQ constants<>+0(SB), MASK; \
+	VPBROADCASTQ constants<>+8(SB), NINETEEN
+
+#define LOAD(p, l0, l1, l2, l3, l4) \
+	VMOVDQU64 0(p), l0; \
+	VMOVDQU64 64(p), l1; \
+	VMOVDQU64 128(p), l2; \
+	VMOVDQU64 192(p), l3; \
+	VMOVDQU64 256(p), l4
+
+#define STORE(p) \
+	VMOVDQU64 Z0, 0(p); \
+	VMOVDQU64 Z1, 64(p); \
+	VMOVDQU64 Z2, 128(p); \
+	VMOVDQU64 Z3, 192(p); \
+	VMOVDQU64 Z4, 256(p); \
+	VZEROUPPER
+
+// CARRY brings limbs below 2^61 to below 2^51 + 19·2^10.
+#define CARRY \
+	VPSRLQ $51, Z0, Z5; VPANDQ MASK, Z0, Z0; \
+	VPSRLQ $51, Z1, Z6; VPANDQ MASK, Z1, Z1; \
+	VPSRLQ $51, Z2, Z7; VPANDQ MASK, Z2, Z2; \
+	VPSRLQ $51, Z3, Z8; VPANDQ MASK, Z3, Z3; \
+	VPSRLQ $51, Z4, Z9; VPANDQ MASK, Z4, Z4; \
+	VPMADD52LUQ NINETEEN, Z9, Z0; \
+	VPADDQ Z5, Z1, Z1; \
+	VPADDQ Z6, Z2, Z2; \
+	VPADDQ Z7, Z3, Z3; \
+	VPADDQ Z8, Z4, Z4
+
+#define CLEAR(a, b, c) VPXORQ a, a, a; VPXORQ b, b, b; VPXORQ c, c, c
+
+#define CLEAR_COLUMNS \
+	CLEAR(Z10, Z11, Z12); CLEAR(Z13, Z14, Z15); CLEAR(Z16, Z17, Z18); \
+	CLEAR(Z19, Z20, Z21); CLEAR(Z22, Z23, Z24); CLEAR(Z25, Z26, Z27)
+
+#define PRODUCT(a, b, low, high) VPMADD52LUQ a, b, low; VPMADD52HUQ a, b, high
+
+// A high half counts units of 2^52, so it goes into the next column twice.
+#define MERGE(high, next) VPADDQ high, high, high; VPADDQ high, next, next
+
+// 2^255 is 19, so column k + 5 goes into column k 19 times.
+#define FOLD(upper, lower, out) VPMULLQ NINETEEN, upper, upper; VPADDQ upper, lower, out
+
+// A column has at most 5 low and 5 high halves, each below 2^52. So it is below
+// 15·2^52 once merged, and below 300·2^52 < 2^61 once folded.
+#define REDUCE \
+	MERGE(Z19, Z11); MERGE(Z20, Z12); MERGE(Z21, Z13); MERGE(Z22, Z14); \
+	MERGE(Z23, Z15); MERGE(Z24, Z16); MERGE(Z25, Z17); MERGE(Z26, Z18); \
+	VPADDQ Z27, Z27, Z27; \
+	FOLD(Z15, Z10, Z0); FOLD(Z16, Z11, Z1); FOLD(Z17, Z12, Z2); FOLD(Z18, Z13, Z3); FOLD(Z27, Z14, Z4); \
+	CARRY
+
+// func multiply(v, a, b *Element)
+TEXT ·multiply(SB), NOSPLIT, $0-24
+	MOVQ v+0(FP), DI
+	MOVQ a+8(FP), AX
+	MOVQ b+16(FP), BX
+	CONSTANTS
+	LOAD(AX, Z0, Z1, Z2, Z3, Z4)
+	LOAD(BX, Z5, Z6, Z7, Z8, Z9)
+	CLEAR_COLUMNS
+	PRODUCT(Z0, Z5, Z10, Z19); PRODUCT(Z0, Z6, Z11, Z20); PRODUCT(Z0, Z7, Z12, Z21); PRODUCT(Z0, Z8, Z13, Z22); PRODUCT(Z0, Z9, Z14, Z23)
+	PRODUCT(Z1, Z5, Z11, Z20); PRODUCT(Z1, Z6, Z12, Z21); PRODUCT(Z1, Z7, Z13, Z22); PRODUCT(Z1, Z8, Z14, Z23); PRODUCT(Z1, Z9, Z15, Z24)
+	PRODUCT(Z2, Z5, Z12, Z21); PRODUCT(Z2, Z6, Z13, Z22); PRODUCT(Z2, Z7, Z14, Z23); PRODUCT(Z2, Z8, Z15, Z24); PRODUCT(Z2, Z9, Z16, Z25)
+	PRODUCT(Z3, Z5, Z13, Z22); PRODUCT(Z3, Z6, Z14, Z23); PRODUCT(Z3, Z7, Z15, Z24); PRODUCT(Z3, Z8, Z16, Z25); PRODUCT(Z3, Z9, Z17, Z26)
+	PRODUCT(Z4, Z5, Z14, Z23); PRODUCT(Z4, Z6, Z15, Z24); PRODUCT(Z4, Z7, Z16, Z25); PRODUCT(Z4, Z8, Z17, Z26); PRODUCT(Z4, Z9, Z18, Z27)
+	REDUCE
+	STORE(DI)
+	RET
+
+#define DOUBLE(low, high) VPADDQ low, low, low; VPADDQ high, high, high
+
+// func square(v, a *Element, n int)
+TEXT ·square(SB), NOSPLIT, $0-24
+	MOVQ v+0(FP), DI
+	MOVQ a+8(FP), AX
+	MOVQ n+16(FP), CX
+	CONSTANTS
+	LOAD(AX, Z0, Z1, Z2, Z3, Z4)
+
+again:
+	// Products of two different limbs count twice.
+	CLEAR_COLUMNS
+	PRODUCT(Z0, Z1, Z11, Z20); PRODUCT(Z0, Z2, Z12, Z21); PRODUCT(Z0, Z3, Z13, Z22); PRODUCT(Z0, Z4, Z14, Z23)
+	PRODUCT(Z1, Z2, Z13, Z22); PRODUCT(Z1, Z3, Z14, Z23); PRODUCT(Z1, Z4, Z15, Z24)
+	PRODUCT(Z2, Z3, Z15, Z24); PRODUCT(Z2, Z4, Z16, Z25)
+	PRODUCT(Z3, Z4, Z17, Z26)
+	DOUBLE(Z11, Z20); DOUBLE(Z12, Z21); DOUBLE(Z13, Z22); DOUBLE(Z14, Z23); DOUBLE(Z15, Z24); DOUBLE(Z16, Z25); DOUBLE(Z17, Z26)
+	PRODUCT(Z0, Z0, Z10, Z19); PRODUCT(Z1, Z1, Z12, Z21); PRODUCT(Z2, Z2, Z14, Z23); PRODUCT(Z3, Z3, Z16, Z25); PRODUCT(Z4, Z4, Z18, Z27)
+	REDUCE
+	DECQ CX
+	JNZ  again
+	STORE(DI)
+	RET
+
+#define LIMBWISE(op, p) \
+	op 0(p), Z0, Z0; op 64(p), Z1, Z1; op 128(p), Z2, Z2; op 192(p), Z3, Z3; op 256(p), Z4, Z4
+
+// func add(v, a, b *Element)
+TEXT ·add(SB), NOSPLIT, $0-24
+	MOVQ v+0(FP), DI
+	MOVQ a+8(FP), AX
+	MOVQ b+16(FP), BX
+	CONSTANTS
+	LOAD(AX, Z0, Z1, Z2, Z3, Z4)
+	LIMBWISE(VPADDQ, BX)
+	CARRY
+	STORE(DI)
+	RET
+
+// func subtract(v, a, b *Element)
+TEXT ·subtract(SB), NOSPLIT, $0-24
+	MOVQ v+0(FP), DI
+	MOVQ a+8(FP), AX
+	MOVQ b+16(FP), BX
+	CONSTANTS
+
+	// Start from 2p, so that no limb goes below 0.
+	VPBROADCASTQ constants<>+16(SB), Z0
+	VPBROADCASTQ constants<>+24(SB), Z1
+	VMOVDQA64    Z1, Z2
+	VMOVDQA64    Z1, Z3
+	VMOVDQA64    Z1, Z4
+	LIMBWISE(VPADDQ, AX)
+	LIMBWISE(VPSUBQ, BX)
+	CARRY
+	STORE(DI)
+	RET
+
+#define RIPPLE(from, to) VPSRLQ $51, from, Z5; VPADDQ Z5, to, to
+#define OVERFLOW(limb) VPADDQ limb, Z5, Z5; VPSRLQ $51, Z5, Z5
+
+// func classify(a *Element) (zero, negative Mask)
+TEXT ·classify(SB), NOSPLIT, $0-10
+	MOVQ a+0(FP), AX
+	CONSTANTS
+	LOAD(AX, Z0, Z1, Z2, Z3, Z4)
+	CARRY
+
+	// The value is now below 2p, and is p or more if adding 19 reaches 2^255.
+	// Then take p away: add 19, and drop bit 255.
+	VMOVDQA64   NINETEEN, Z5
+	OVERFLOW(Z0); OVERFLOW(Z1); OVERFLOW(Z2); OVERFLOW(Z3); OVERFLOW(Z4)
+	VPMADD52LUQ NINETEEN, Z5, Z0
+	RIPPLE(Z0, Z1); RIPPLE(Z1, Z2); RIPPLE(Z2, Z3); RIPPLE(Z3, Z4)
+
+	VPTESTMQ.BCST constants<>+32(SB), Z0, K2
+	VPORQ         Z1, Z0, Z0
+	VPORQ         Z2, Z0, Z0
+	VPORQ         Z3, Z0, Z0
+	VPORQ         Z4, Z0, Z0
+	VPTESTNMQ     MASK, Z0, K1
+	KMOVB         K1, zero+8(FP)
+	KMOVB         K2, negative+9(FP)
+	VZEROUPPER
+	RET
+
+#define CHOOSE(offset, limb) VPBROADCASTQ offset(BX), limb; VPBROADCASTQ offset(AX), K1, limb
+
+// func choose(v *Element, a, b *[5]uint64, m Mask)
+TEXT ·choose(SB), NOSPLIT, $0-25
+	MOVQ  v+0(FP), DI
+	MOVQ  a+8(FP), AX
+	MOVQ  b+16(FP), BX
+	KMOVB m+24(FP), K1
+	CHOOSE(0, Z0); CHOOSE(8, Z1); CHOOSE(16, Z2); CHOOSE(24, Z3); CHOOSE(32, Z4)
+	STORE(DI)
+	RET
+
+#define TAKE(offset, limb) VMOVDQU64 offset(AX), K1, limb
+
+// func take(v, a *Element, m Mask)
+TEXT ·take(SB), NOSPLIT, $0-17
+	MOVQ  v+0(FP), DI
+	MOVQ  a+8(FP), AX
+	KMOVB m+16(FP), K1
+	LOAD(DI, Z0, Z1, Z2, Z3, Z4)
+	TAKE(0, Z0); TAKE(64, Z1); TAKE(128, Z2); TAKE(192, Z3); TAKE(256, Z4)
+	STORE(DI)
+	RET
+
+#define INTERLEAVE(a, b, even, odd) VPUNPCKLQDQ b, a, even; VPUNPCKHQDQ b, a, odd
+#define SHUFFLE(a, b, even, odd) VSHUFI64X2 $0x88, b, a, even; VSHUFI64X2 $0xdd, b, a, odd
+
+// TRANSPOSE turns the 8 by 8 matrix in Z0-Z7 into Z8-Z15.
+#define TRANSPOSE \
+	INTERLEAVE(Z0, Z1, Z8, Z9); INTERLEAVE(Z2, Z3, Z10, Z11); INTERLEAVE(Z4, Z5, Z12, Z13); INTERLEAVE(Z6, Z7, Z14, Z15); \
+	SHUFFLE(Z8, Z10, Z0, Z2); SHUFFLE(Z9, Z11, Z1, Z3); SHUFFLE(Z12, Z14, Z4, Z6); SHUFFLE(Z13, Z15, Z5, Z7); \
+	SHUFFLE(Z0, Z4, Z8, Z12); SHUFFLE(Z1, Z5, Z9, Z13); SHUFFLE(Z2, Z6, Z10, Z14); SHUFFLE(Z3, Z7, Z11, Z15)
+
+// In both directions SI lists the rows, CX is the offset in a row, and DI walks
+// through the Quad.
+#define GATHER(i, from) MOVQ (8*i)(SI), AX; VMOVDQU64 (AX)(CX*1), from
+#define SCATTER(i, to) MOVQ (8*i)(SI), AX; VMOVDQU64 to, (AX)(CX*1)
+#define GET(i, from) VMOVDQU64 (64*i)(DI), from
+#define PUT(i, to) VMOVDQU64 to, (64*i)(DI)
+
+#define TRANSPOSE_THIRDS(in, out) \
+	XORQ CX, CX; \
+third: \
+	in(0, Z0); in(1, Z1); in(2, Z2); in(3, Z3); in(4, Z4); in(5, Z5); in(6, Z6); in(7, Z7); \
+	TRANSPOSE; \
+	out(0, Z8); out(1, Z9); out(2, Z10); out(3, Z11); out(4, Z12); out(5, Z13); out(6, Z14); out(7, Z15); \
+	ADDQ $512, DI; \
+	ADDQ $64, CX; \
+	CMPQ CX, $192; \
+	JNE  third; \
+	VZEROUPPER
+
+// func gather(q *Quad, rows *[Lanes]*Row)
+TEXT ·gather(SB), NOSPLIT, $0-16
+	MOVQ q+0(FP), DI
+	MOVQ rows+8(FP), SI
+	TRANSPOSE_THIRDS(GATHER, PUT)
+	RET
+
+// func scatter(q *Quad, rows *[Lanes]*Row)
+TEXT ·scatter(SB), NOSPLIT, $0-16
+	MOVQ q+0(FP), DI
+	MOVQ rows+8(FP), SI
+	TRANSPOSE_THIRDS(GET, SCATTER)
+	RET
+
+#define PREFETCH(pointer) MOVQ pointer, AX; PREFETCHT0 0(AX); PREFETCHT0 64(AX); PREFETCHT0 128(AX)
+
+// func Prefetch(rows *[Lanes]*Row, e *field.Element)
+TEXT ·Prefetch(SB), NOSPLIT, $0-16
+	MOVQ rows+0(FP), SI
+	PREFETCH(0(SI)); PREFETCH(8(SI)); PREFETCH(16(SI)); PREFETCH(24(SI))
+	PREFETCH(32(SI)); PREFETCH(40(SI)); PREFETCH(48(SI)); PREFETCH(56(SI))
+	PREFETCH(e+8(FP))
+	RET

@@ -18,6 +18,11 @@ const (
 	tableSize = 2 * babySteps // slots of 8 bytes: 2 MB, half full
 	stepMask  = 2*babySteps - 1
 
+	// The table is for the base tableScale·G. Interpolating any shares of up to 12
+	// members leaves a denominator that divides 11!, so such a point reaches the
+	// table by a small multiplication where dividing would take a full one.
+	tableScale = 39_916_800
+
 	// pointsPerInversion is about where the shared inversion stops showing.
 	pointsPerInversion = 128
 )
@@ -30,7 +35,7 @@ var sharedBabyTable = sync.OnceValue(newBabyTable)
 
 func newBabyTable() babyTable {
 	table := make(babyTable, tableSize)
-	step, next := timesFour(generator), identity
+	step, next := tableMultiple(1), identity
 	batch := make([]extended, 0, 8*pointsPerInversion)
 	for first := 0; first <= babySteps; first += len(batch) {
 		for batch = batch[:0]; len(batch) < cap(batch) && first+len(batch) <= babySteps; {
@@ -48,16 +53,16 @@ func newBabyTable() babyTable {
 	return table
 }
 
-// find returns the logarithm of p if it is within babySteps of centre, given the
-// fingerprint of p − centre·G. A fingerprint is only a hint, so each is confirmed.
-func (t babyTable) find(fingerprint, centre uint64, p *Point) (uint64, bool) {
+// find returns the logarithm of p to base if it is within babySteps of centre,
+// given the fingerprint of their difference. That is only a hint, so it is confirmed.
+func (t babyTable) find(fingerprint, centre uint64, base, p *Point) (uint64, bool) {
 	for slot := fingerprint % tableSize; t[slot] != 0; slot = (slot + 1) % tableSize {
 		if t[slot]&^stepMask != fingerprint&^stepMask {
 			continue
 		}
 		i := t[slot]&stepMask - 1
 		for _, m := range [...]uint64{centre - i, centre + i} {
-			if multipleOfGenerator(m).Equal(p) {
+			if times(int64(m), base).Equal(p) {
 				return m, true
 			}
 		}
@@ -66,19 +71,19 @@ func (t babyTable) find(fingerprint, centre uint64, p *Point) (uint64, bool) {
 }
 
 // VarTimeLogarithms returns for each point the m from 0 to its bound for which
-// it is m·G, or an error that names a point that has none. The points must be
-// public. Time grows with m, or with the bound if there is no m, by about 7 ms
-// for each 2^32: the caller keeps bounds reasonable. The first call builds a
-// table of 2 MB.
-func VarTimeLogarithms(points []Point, bounds []uint64) ([]uint64, error) {
+// it is m·scale·G, or an error that names a point that has none. The points must
+// be public, and scale positive. Time grows with m, or with the bound if there is
+// no m, by about 10 ms for each 2^32: the caller keeps bounds reasonable. The
+// first call builds a table of 2 MB.
+func VarTimeLogarithms(points []Point, scale int64, bounds []uint64) ([]uint64, error) {
 	mustMatch(len(bounds), len(points))
-	table := sharedBabyTable()
-	start, stride := stepBack(babySteps), stepBack(giantStep)
+	table, base, rescale := sharedBabyTable(), times(scale, Generator()), rescaler(scale)
+	start, stride := tableMultiple(-babySteps), tableMultiple(-giantStep)
 	logarithms := make([]uint64, len(points))
-	cursors := make([]extended, len(points)) // 4·(point − centre·G)
+	cursors := make([]extended, len(points)) // tableMultiple(m − centre)
 	pending := make([]int, len(points))
 	for i := range points {
-		cursors[i], pending[i] = timesFour(*points[i].get()), i
+		cursors[i], pending[i] = timesFour(rescale(&points[i])), i
 		cursors[i].add(&cursors[i], &start)
 	}
 	var batch []extended
@@ -97,7 +102,7 @@ func VarTimeLogarithms(points []Point, bounds []uint64) ([]uint64, error) {
 		for k, i := range pending {
 			found := false
 			for s := 0; s < steps && !found; s++ {
-				logarithms[i], found = table.find(prints[k*steps+s], centre+uint64(s)*giantStep, &points[i])
+				logarithms[i], found = table.find(prints[k*steps+s], centre+uint64(s)*giantStep, base, &points[i])
 			}
 			if logarithms[i] > bounds[i] || !found && nextCentre-babySteps > bounds[i] {
 				return nil, fmt.Errorf("point %d is not a count from 0 to %d", i, bounds[i])
@@ -111,19 +116,28 @@ func VarTimeLogarithms(points []Point, bounds []uint64) ([]uint64, error) {
 	return logarithms, nil
 }
 
-func multipleOfGenerator(m uint64) *Point {
-	return new(Point).VarTimeSmallMult([]int64{int64(m)}, []Point{*Generator()})
+// rescaler returns the function that takes m·scale·G to m·tableScale·G.
+func rescaler(scale int64) func(*Point) *Point {
+	if tableScale%scale == 0 {
+		return func(p *Point) *Point { return times(tableScale/scale, p) }
+	}
+	ratio := new(Scalar).Invert(ScalarFromInt64(scale))
+	ratio.Multiply(ratio, ScalarFromInt64(tableScale))
+	return func(p *Point) *Point { return new(Point).ScalarMult(ratio, p) }
 }
 
-// stepBack returns −4m·G.
-func stepBack(m uint64) extended {
-	return timesFour(*new(Point).Neg(multipleOfGenerator(m)).get())
+// tableMultiple returns the curve point that stands for m in the table.
+func tableMultiple(m int64) extended { return timesFour(times(m*tableScale, Generator())) }
+
+func times(k int64, p *Point) *Point {
+	return new(Point).VarTimeSmallMult([]int64{k}, []Point{*p})
 }
 
-func timesFour(p extended) extended {
-	p.double()
-	p.double()
-	return p
+func timesFour(p *Point) extended {
+	e := *p.get()
+	e.double()
+	e.double()
+	return e
 }
 
 // fingerprints returns the low 64 bits of each point's y, with one inversion in all.

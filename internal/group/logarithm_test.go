@@ -32,9 +32,19 @@ func TestLogarithms(t *testing.T) {
 		many[i] = rand.Uint64N(1 << (i % 24))
 	}
 	for _, counts := range append(slices.Collect(slices.Chunk(edges, 1)), nil, edges, many) {
-		got, err := VarTimeLogarithms(decodedMultiples(t, counts), counts) // each is at its bound
+		got, err := VarTimeLogarithms(decodedMultiples(t, counts), 1, counts) // each is at its bound
 		if err != nil || !slices.Equal(got, counts) {
 			t.Errorf("logarithms of %v: %v, %v", counts, got, err)
+		}
+	}
+}
+
+func TestScaledLogarithms(t *testing.T) {
+	const m = giantStep + 9
+	for _, scale := range []int64{275, tableScale, 13, math.MaxInt64} {
+		p := new(Point).ScalarMult(ScalarFromInt64(scale), new(Point).CountBaseMult(m))
+		if got, err := VarTimeLogarithms([]Point{*p}, scale, []uint64{m}); err != nil || got[0] != m {
+			t.Errorf("at scale %d: %v, %v", scale, got, err)
 		}
 	}
 }
@@ -47,7 +57,7 @@ func TestLogarithmsRefuse(t *testing.T) {
 		"minus one":           new(Point).Neg(Generator()),
 		"any other point":     HashToPoint("test", nil),
 	} {
-		if got, err := VarTimeLogarithms([]Point{*Generator(), *p}, []uint64{1, bound}); err == nil {
+		if got, err := VarTimeLogarithms([]Point{*Generator(), *p}, 1, []uint64{1, bound}); err == nil {
 			t.Errorf("%s has logarithm %d", name, got[1])
 		}
 	}
@@ -79,7 +89,7 @@ func BenchmarkLogarithms(b *testing.B) {
 			}
 			points := decodedMultiples(b, counts)
 			for b.Loop() {
-				if _, err := VarTimeLogarithms(points, counts); err != nil {
+				if _, err := VarTimeLogarithms(points, 1, counts); err != nil {
 					b.Fatal(err)
 				}
 			}

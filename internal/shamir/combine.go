@@ -11,11 +11,11 @@ import (
 type Combiner struct {
 	weights []group.Scalar
 
-	// The same as fractions over one denominator, or nil if they are not small.
-	// For 9 members of 12 they have some 20 bits where a scalar has 253.
+	// The same as fractions over one denominator. For 9 members of 12 they have
+	// some 15 bits where a scalar has 253. If they are not small, numerators is
+	// nil and denominator 1.
 	numerators  []int64
 	denominator int64
-	inverse     group.Scalar // of the denominator
 }
 
 // Adder returns the combiner that adds n values.
@@ -31,9 +31,7 @@ func Adder(n int) *Combiner {
 // members, who must be distinct, or the secret times P from each share times P.
 func Interpolator(members []uint32) *Combiner {
 	c := &Combiner{weights: lagrange(members)}
-	if c.numerators, c.denominator = smallFractions(members); c.numerators != nil {
-		c.inverse.Invert(group.ScalarFromInt64(c.denominator))
-	}
+	c.numerators, c.denominator = smallFractions(members)
 	return c
 }
 
@@ -51,15 +49,23 @@ func (c *Combiner) Scalars(shares []group.Scalar) *group.Scalar {
 
 // Points combines points, which must be public.
 func (c *Combiner) Points(shares []group.Point) *group.Point {
+	if c.denominator == 1 {
+		return c.Numerator(shares)
+	}
+	return new(group.Point).VarTimeMultiScalarMult(c.weights, shares)
+}
+
+// Numerator returns [Combiner.Points] times [Combiner.Denominator], which for a
+// few members takes a tenth of the time.
+func (c *Combiner) Numerator(shares []group.Point) *group.Point {
 	if c.numerators == nil {
 		return new(group.Point).VarTimeMultiScalarMult(c.weights, shares)
 	}
-	p := new(group.Point).VarTimeSmallMult(c.numerators, shares)
-	if c.denominator == 1 {
-		return p
-	}
-	return p.VarTimeMultiScalarMult([]group.Scalar{c.inverse}, []group.Point{*p})
+	return new(group.Point).VarTimeSmallMult(c.numerators, shares)
 }
+
+// Denominator returns the positive integer by which [Combiner.Numerator] is too large.
+func (c *Combiner) Denominator() int64 { return c.denominator }
 
 // lagrange returns λ_i = Π_{k≠i} x_k / (x_k − x_i).
 func lagrange(members []uint32) []group.Scalar {
@@ -82,7 +88,7 @@ func lagrange(members []uint32) []group.Scalar {
 }
 
 // smallFractions returns each λ_i over their least common denominator, or nil
-// if any of these integers takes more than 64 bits.
+// and 1 if any of these integers takes more than 64 bits.
 func smallFractions(members []uint32) (numerators []int64, denominator int64) {
 	fractions := make([]big.Rat, len(members))
 	common := big.NewInt(1)
@@ -97,13 +103,13 @@ func smallFractions(members []uint32) (numerators []int64, denominator int64) {
 		d := fractions[i].SetFrac(above, below).Denom()
 		common.Mul(common, new(big.Int).Quo(d, new(big.Int).GCD(nil, nil, common, d)))
 		if !common.IsInt64() {
-			return nil, 0
+			return nil, 1
 		}
 	}
 	for i := range fractions {
 		n := fractions[i].Mul(&fractions[i], new(big.Rat).SetInt(common)).Num()
 		if !n.IsInt64() {
-			return nil, 0
+			return nil, 1
 		}
 		numerators = append(numerators, n.Int64())
 	}

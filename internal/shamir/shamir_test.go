@@ -28,10 +28,14 @@ func TestInterpolation(t *testing.T) {
 		if (c.Scalars(shares).Equal(&f[0]) == 1) != enough || c.Points(publicShares).Equal(&commitment[0]) != enough {
 			t.Fatalf("%d shares at threshold %d", len(members), threshold)
 		}
+		scaled := new(group.Point).ScalarMult(group.ScalarFromInt64(c.Denominator()), c.Points(publicShares))
+		if !c.Numerator(publicShares).Equal(scaled) {
+			t.Fatal("the small fractions are not Lagrange's coefficients")
+		}
 	})
 }
 
-func BenchmarkPoints(b *testing.B) {
+func BenchmarkNumerator(b *testing.B) {
 	points := make([]group.Point, 9)
 	for i := range points {
 		points[i].ScalarBaseMult(group.RandomScalar())
@@ -44,7 +48,7 @@ func BenchmarkPoints(b *testing.B) {
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				c.Points(points)
+				c.Numerator(points)
 			}
 		})
 	}

@@ -5,7 +5,8 @@
 //     them, with [Key.Report].
 //  2. Check. Each member checks reports in batches, with [Key.CheckReports],
 //     against statements that it builds itself from the ledger.
-//  3. Sum. Once the ledger has sealed a cohort, each member calls [Key.Sum].
+//  3. Sum. Once the ledger has sealed a cohort, each member calls [Key.Sum], or
+//     [Pile.Sum] if it has added the reports up as they came.
 //  4. Share. Each member publishes [KeyShare.Share] of that sum.
 //  5. Open. Anyone checks the shares with [Sum.CheckShares] and gets the counts
 //     from any t of them with [Sum.Open], or checks counts that someone else

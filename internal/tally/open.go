@@ -21,14 +21,17 @@ func (s *Sum) Open(shares []*Share) ([]uint64, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open: %w", err)
 	}
+	// Each plain[j] is scale·(B_j − Σ λ_i D_ij), which needs small integers only.
+	scale := interpolate.Denominator()
 	plain, d := make([]group.Point, len(s.b)), make([]group.Point, len(shares))
 	for j := range plain {
 		for i, share := range shares {
 			d[i] = share.d[j]
 		}
-		plain[j].Sub(&s.b[j], interpolate.Points(d))
+		plain[j].VarTimeSmallMult([]int64{scale}, s.b[j:j+1])
+		plain[j].Sub(&plain[j], interpolate.Numerator(d))
 	}
-	counts, err := group.VarTimeLogarithms(plain, s.bounds)
+	counts, err := group.VarTimeLogarithms(plain, scale, s.bounds)
 	if err != nil {
 		return nil, fmt.Errorf("open: the proofs hold, yet %w: keep the evidence, for a proof is broken", err)
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // MaxCount bounds what a sum's counts could add up to, and so the time that
-// opening takes: about 7 ms for a count of 2^32, and 0.1 s for one of 2^36.
+// opening takes: about 10 ms for a count of 2^32, and 16 times that for 2^36.
 const MaxCount = 1 << 36
 
 // A Sum is the total of a cohort's checked reports, and the only thing that a

@@ -57,7 +57,7 @@ func TestTooFewSharesOpenNothing(t *testing.T) {
 	}
 	for n := 8; n <= 9; n++ {
 		plain := new(group.Point).Sub(&sum.b[0], shamir.Interpolator(upTo(n)).Points(d[:n]))
-		if _, err := group.VarTimeLogarithms([]group.Point{*plain}, sum.bounds); (err == nil) != (n == 9) {
+		if _, err := group.VarTimeLogarithms([]group.Point{*plain}, 1, sum.bounds); (err == nil) != (n == 9) {
 			t.Errorf("with %d shares: %v", n, err)
 		}
 	}
@@ -113,17 +113,41 @@ func TestSumRefuses(t *testing.T) {
 	fx, other := newFixture(t, 1, 0), newFixture(t, 1, 0)
 	reports := fx.check(fx.report(9, []uint64{1}, []uint64{1, 2}))
 	for reason, cohort := range map[string][]*Report{
-		"no reports":                    nil,
-		"report 0 has not been checked": {{}},
-		"report 1 has not been checked": {reports[0], nil},
-		"another key":                   other.check(other.report(9, []uint64{1})),
-		"opens 2 counts":                reports,
-		"a hospital counts once":        {reports[0], fx.check(fx.report(9, []uint64{2}))[0]},
-		"too large to open":             fx.check(fx.report(MaxBound, slices.Repeat([][]uint64{{0}}, MaxCount/MaxBound+1)...)),
+		"no reports":                         nil,
+		"0: the report has not been checked": {{}},
+		"1: the report has not been checked": {reports[0], nil},
+		"another key":                        other.check(other.report(9, []uint64{1})),
+		"opens 2 counts":                     reports,
+		"a hospital counts once":             {reports[0], fx.check(fx.report(9, []uint64{2}))[0]},
+		"too large to open":                  fx.check(fx.report(MaxBound, slices.Repeat([][]uint64{{0}}, MaxCount/MaxBound+1)...)),
 	} {
 		_, err := fx.key.Sum(nil, cohort)
 		wantRefusal(t, err, reason)
 	}
+}
+
+func TestPileIsTheSumOfWhatRemains(t *testing.T) {
+	fx := newFixture(t, 1, 0)
+	sent := fx.report(9, []uint64{1}, []uint64{2}, []uint64{4})
+	reports, pile := fx.check(sent), fx.key.NewPile()
+	for _, report := range reports {
+		must(t, pile.Add(report))
+	}
+	whole, err := pile.Sum([]byte(testContext))
+	must(t, err, pile.Remove(reports[2]))
+
+	// Taking off what was never put on would open a difference of two reports.
+	secondReport := fx.check(fx.report(9, []uint64{3}))[0]
+	for _, absent := range []*Report{nil, {}, reports[2], secondReport} {
+		wantRefusal(t, pile.Remove(absent), "not on the pile")
+	}
+	rest, err := pile.Sum([]byte(testContext))
+	must(t, err)
+	if rest.digest != fx.sum(sent[:2]).digest || rest.bounds[0] != 18 {
+		t.Error("the pile is not the sum of the first two reports")
+	}
+	must(t, rest.CheckCounts(fx.checkedShares(rest, fx.shares...), []uint64{3}))
+	must(t, whole.CheckCounts(fx.checkedShares(whole, fx.shares...), []uint64{7}))
 }
 
 func TestStepsDoNotMix(t *testing.T) {

@@ -787,6 +787,7 @@ type Vouch struct {
 	Shared        []uint64               `protobuf:"varint,4,rep,packed,name=shared,proto3" json:"shared,omitempty"` // tallies whose share it has sent
 	Openings      []*Opening             `protobuf:"bytes,5,rep,name=openings,proto3" json:"openings,omitempty"`
 	FalseShares   []*ShareRef            `protobuf:"bytes,6,rep,name=false_shares,json=falseShares,proto3" json:"false_shares,omitempty"`
+	ClockMs       int64                  `protobuf:"varint,7,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // the member's own, with offers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -861,6 +862,13 @@ func (x *Vouch) GetFalseShares() []*ShareRef {
 		return x.FalseShares
 	}
 	return nil
+}
+
+func (x *Vouch) GetClockMs() int64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
 }
 
 type ReportRef struct {
@@ -1564,14 +1572,15 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\bceremony\x18\x01 \x01(\rR\bceremony\x12\x14\n" +
 	"\x04deal\x18\x02 \x01(\fH\x00R\x04deal\x12\x18\n" +
 	"\x06review\x18\x03 \x01(\fH\x00R\x06reviewB\t\n" +
-	"\amessage\"\xb1\x02\n" +
+	"\amessage\"\xcc\x02\n" +
 	"\x05Vouch\x12-\n" +
 	"\x06offers\x18\x01 \x03(\v2\x15.tallyboard.v1.SignedR\x06offers\x122\n" +
 	"\areports\x18\x02 \x03(\v2\x18.tallyboard.v1.ReportRefR\areports\x12=\n" +
 	"\rfalse_reports\x18\x03 \x03(\v2\x18.tallyboard.v1.ReportRefR\ffalseReports\x12\x16\n" +
 	"\x06shared\x18\x04 \x03(\x04R\x06shared\x122\n" +
 	"\bopenings\x18\x05 \x03(\v2\x16.tallyboard.v1.OpeningR\bopenings\x12:\n" +
-	"\ffalse_shares\x18\x06 \x03(\v2\x17.tallyboard.v1.ShareRefR\vfalseShares\"I\n" +
+	"\ffalse_shares\x18\x06 \x03(\v2\x17.tallyboard.v1.ShareRefR\vfalseShares\x12\x19\n" +
+	"\bclock_ms\x18\a \x01(\x03R\aclockMs\"I\n" +
 	"\tReportRef\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\rR\x04seat\x12\x12\n" +

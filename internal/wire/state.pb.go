@@ -640,7 +640,6 @@ func (x *Member) GetCard() *Card {
 type Ceremony struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Record        []byte                 `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
-	RoundMs       uint32                 `protobuf:"varint,2,opt,name=round_ms,json=roundMs,proto3" json:"round_ms,omitempty"` // how long the present round has run
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -680,13 +679,6 @@ func (x *Ceremony) GetRecord() []byte {
 		return x.Record
 	}
 	return nil
-}
-
-func (x *Ceremony) GetRoundMs() uint32 {
-	if x != nil {
-		return x.RoundMs
-	}
-	return 0
 }
 
 // CollectiveKey is what a finished ceremony gave.
@@ -1295,6 +1287,7 @@ type Duty struct {
 	IdleProposers []uint32               `protobuf:"varint,5,rep,packed,name=idle_proposers,json=idleProposers,proto3" json:"idle_proposers,omitempty"`
 	Delivered     uint64                 `protobuf:"varint,6,opt,name=delivered,proto3" json:"delivered,omitempty"`                                  // the newest tally that it has reported on
 	LateVouchers  []uint32               `protobuf:"varint,7,rep,packed,name=late_vouchers,json=lateVouchers,proto3" json:"late_vouchers,omitempty"` // members that saw a good report come after the seal
+	Barred        bool                   `protobuf:"varint,8,opt,name=barred,proto3" json:"barred,omitempty"`                                        // its last report was false
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1378,6 +1371,13 @@ func (x *Duty) GetLateVouchers() []uint32 {
 	return nil
 }
 
+func (x *Duty) GetBarred() bool {
+	if x != nil {
+		return x.Barred
+	}
+	return false
+}
+
 type Team struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Card          *Card                  `protobuf:"bytes,1,opt,name=card,proto3" json:"card,omitempty"`
@@ -1459,10 +1459,11 @@ type Agenda struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tallies       uint64                 `protobuf:"varint,1,opt,name=tallies,proto3" json:"tallies,omitempty"` // how many there have been; they are numbered from 1
 	Offers        []*Offer               `protobuf:"bytes,2,rep,name=offers,proto3" json:"offers,omitempty"`
-	Collecting    []uint64               `protobuf:"varint,3,rep,packed,name=collecting,proto3" json:"collecting,omitempty"` // tallies that are not sealed
-	Opening       []uint64               `protobuf:"varint,4,rep,packed,name=opening,proto3" json:"opening,omitempty"`       // sealed and not published
-	Owing         []string               `protobuf:"bytes,5,rep,name=owing,proto3" json:"owing,omitempty"`                   // hospitals that owe a report
-	Ceremony      uint32                 `protobuf:"varint,6,opt,name=ceremony,proto3" json:"ceremony,omitempty"`            // the one under way, or 0
+	Collecting    []uint64               `protobuf:"varint,3,rep,packed,name=collecting,proto3" json:"collecting,omitempty"`   // tallies that are not sealed
+	Opening       []uint64               `protobuf:"varint,4,rep,packed,name=opening,proto3" json:"opening,omitempty"`         // sealed and not published
+	Owing         []string               `protobuf:"bytes,5,rep,name=owing,proto3" json:"owing,omitempty"`                     // hospitals that owe a report
+	Ceremony      uint32                 `protobuf:"varint,6,opt,name=ceremony,proto3" json:"ceremony,omitempty"`              // the one under way, or 0
+	RoundMs       uint32                 `protobuf:"varint,7,opt,name=round_ms,json=roundMs,proto3" json:"round_ms,omitempty"` // how long its present round has run
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1539,12 +1540,20 @@ func (x *Agenda) GetCeremony() uint32 {
 	return 0
 }
 
+func (x *Agenda) GetRoundMs() uint32 {
+	if x != nil {
+		return x.RoundMs
+	}
+	return 0
+}
+
 // Offer is a submission whose model too few members hold for it to be saved.
 type Offer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Submission    *Signed                `protobuf:"bytes,1,opt,name=submission,proto3" json:"submission,omitempty"`
 	Vouchers      []uint32               `protobuf:"varint,2,rep,packed,name=vouchers,proto3" json:"vouchers,omitempty"`
-	AgeMs         uint32                 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	ClocksMs      []int64                `protobuf:"varint,3,rep,packed,name=clocks_ms,json=clocksMs,proto3" json:"clocks_ms,omitempty"` // what each voucher's clock read
+	AgeMs         uint32                 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1589,6 +1598,13 @@ func (x *Offer) GetSubmission() *Signed {
 func (x *Offer) GetVouchers() []uint32 {
 	if x != nil {
 		return x.Vouchers
+	}
+	return nil
+}
+
+func (x *Offer) GetClocksMs() []int64 {
+	if x != nil {
+		return x.ClocksMs
 	}
 	return nil
 }
@@ -2541,10 +2557,9 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\tkey_epoch\x18\x03 \x01(\rR\bkeyEpoch\"A\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12'\n" +
-	"\x04card\x18\x02 \x01(\v2\x13.tallyboard.v1.CardR\x04card\"=\n" +
+	"\x04card\x18\x02 \x01(\v2\x13.tallyboard.v1.CardR\x04card\"\"\n" +
 	"\bCeremony\x12\x16\n" +
-	"\x06record\x18\x01 \x01(\fR\x06record\x12\x19\n" +
-	"\bround_ms\x18\x02 \x01(\rR\aroundMs\"=\n" +
+	"\x06record\x18\x01 \x01(\fR\x06record\"=\n" +
 	"\rCollectiveKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
 	"\bceremony\x18\x02 \x01(\rR\bceremony\"D\n" +
@@ -2587,7 +2602,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x06duties\x18\x02 \x03(\v2\x13.tallyboard.v1.DutyR\x06duties\x12\x1b\n" +
 	"\tsilent_ms\x18\x03 \x01(\rR\bsilentMs\x12)\n" +
 	"\x10silent_proposers\x18\x04 \x03(\rR\x0fsilentProposers\x12!\n" +
-	"\fheard_height\x18\x05 \x01(\x04R\vheardHeight\"\xc7\x01\n" +
+	"\fheard_height\x18\x05 \x01(\x04R\vheardHeight\"\xdf\x01\n" +
 	"\x04Duty\x12\x14\n" +
 	"\x05panel\x18\x01 \x01(\tR\x05panel\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\rR\x04seat\x12\x12\n" +
@@ -2595,7 +2610,8 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\aidle_ms\x18\x04 \x01(\rR\x06idleMs\x12%\n" +
 	"\x0eidle_proposers\x18\x05 \x03(\rR\ridleProposers\x12\x1c\n" +
 	"\tdelivered\x18\x06 \x01(\x04R\tdelivered\x12#\n" +
-	"\rlate_vouchers\x18\a \x03(\rR\flateVouchers\"\x8d\x01\n" +
+	"\rlate_vouchers\x18\a \x03(\rR\flateVouchers\x12\x16\n" +
+	"\x06barred\x18\b \x01(\bR\x06barred\"\x8d\x01\n" +
 	"\x04Team\x12'\n" +
 	"\x04card\x18\x01 \x01(\v2\x13.tallyboard.v1.CardR\x04card\x12\x1e\n" +
 	"\n" +
@@ -2603,7 +2619,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"challenges\x12\x10\n" +
 	"\x03day\x18\x03 \x01(\rR\x03day\x12\x12\n" +
 	"\x04used\x18\x04 \x01(\rR\x04used\x12\x16\n" +
-	"\x06latest\x18\x05 \x01(\x04R\x06latest\"\xbc\x01\n" +
+	"\x06latest\x18\x05 \x01(\x04R\x06latest\"\xd7\x01\n" +
 	"\x06Agenda\x12\x18\n" +
 	"\atallies\x18\x01 \x01(\x04R\atallies\x12,\n" +
 	"\x06offers\x18\x02 \x03(\v2\x14.tallyboard.v1.OfferR\x06offers\x12\x1e\n" +
@@ -2612,13 +2628,15 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"collecting\x12\x18\n" +
 	"\aopening\x18\x04 \x03(\x04R\aopening\x12\x14\n" +
 	"\x05owing\x18\x05 \x03(\tR\x05owing\x12\x1a\n" +
-	"\bceremony\x18\x06 \x01(\rR\bceremony\"q\n" +
+	"\bceremony\x18\x06 \x01(\rR\bceremony\x12\x19\n" +
+	"\bround_ms\x18\a \x01(\rR\aroundMs\"\x8e\x01\n" +
 	"\x05Offer\x125\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\n" +
 	"submission\x12\x1a\n" +
-	"\bvouchers\x18\x02 \x03(\rR\bvouchers\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\rR\x05ageMs\"\x1e\n" +
+	"\bvouchers\x18\x02 \x03(\rR\bvouchers\x12\x1b\n" +
+	"\tclocks_ms\x18\x03 \x03(\x03R\bclocksMs\x12\x15\n" +
+	"\x06age_ms\x18\x04 \x01(\rR\x05ageMs\"\x1e\n" +
 	"\x06Number\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\"\xb1\x02\n" +
 	"\x05Tally\x12\x16\n" +

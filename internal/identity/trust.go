@@ -1,0 +1,126 @@
+package identity
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// MaxMembers bounds a consortium. Consensus sends a number of messages that grows with its square.
+const MaxMembers = 256
+
+// Faulty returns f, the most members out of n that may fail or lie.
+func Faulty(n int) int { return (n - 1) / 3 }
+
+// Quorum returns how many members out of n the ledger needs: more than two thirds.
+func Quorum(n int) int { return 2*n/3 + 1 }
+
+// Trust is a checked trust file: the one thing that a client takes on trust.
+// Get it once, and not from the member whose answers it is to check.
+type Trust struct {
+	Genesis *wire.Genesis
+	// ID names the consortium in every signature. It covers everything but the
+	// members' addresses, which can be edited when one of them moves.
+	ID []byte
+}
+
+// NewTrust checks genesis.
+func NewTrust(genesis *wire.Genesis) (*Trust, error) {
+	if err := CheckName(genesis.GetName()); err != nil {
+		return nil, err
+	}
+	if err := CheckMembers(genesis.Members, int(genesis.Threshold)); err != nil {
+		return nil, err
+	}
+	bare := proto.CloneOf(genesis)
+	for _, card := range bare.Members {
+		card.ApiAddress, card.LedgerAddress = "", ""
+	}
+	return &Trust{Genesis: genesis, ID: wire.Digest("consortium", wire.Encode(bare))}, nil
+}
+
+// CheckMembers checks that these members, with this t, can form a consortium.
+func CheckMembers(cards []*wire.Card, threshold int) error {
+	n := len(cards)
+	if n < 1 || n > MaxMembers {
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "a consortium has 1 to %d members, not %d", MaxMembers, n)
+	}
+	if threshold <= Faulty(n) || threshold > Quorum(n) {
+		return wire.Refuse(wire.Reason_REASON_MALFORMED,
+			"with %d members the threshold must be from %d to %d, not %d", n, Faulty(n)+1, Quorum(n), threshold)
+	}
+	owners := map[string]string{}
+	for _, card := range cards {
+		if err := CheckMemberCard(card); err != nil {
+			return err
+		}
+		for _, unique := range []string{card.Name, string(card.Key), string(card.VoteKey), string(card.LinkKey), string(card.DealKey)} {
+			if other, taken := owners[unique]; taken {
+				return wire.Refuse(wire.Reason_REASON_CONFLICT, "%s and %s share a name or a key; each member needs its own", other, card.Name)
+			}
+			owners[unique] = card.Name
+		}
+	}
+	return nil
+}
+
+// ReadTrust reads and checks a trust file.
+func ReadTrust(path string) (*Trust, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("reading the trust file: %w", err)
+	}
+	trust, err := ParseTrust(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return trust, nil
+}
+
+// ParseTrust checks the content of a trust file.
+func ParseTrust(data []byte) (*Trust, error) {
+	genesis := new(wire.Genesis)
+	if err := protojson.Unmarshal(data, genesis); err != nil {
+		return nil, fmt.Errorf("not a trust file: %w", err)
+	}
+	return NewTrust(genesis)
+}
+
+// Write saves the trust file.
+func (t *Trust) Write(path string) error { return writeJSON(path, t.Genesis) }
+
+// Roster returns the founding members as the ledger lists them, without their addresses.
+func (t *Trust) Roster() *wire.Roster {
+	roster := &wire.Roster{Threshold: t.Genesis.Threshold}
+	for id, card := range t.Genesis.Members {
+		card = proto.CloneOf(card)
+		card.ApiAddress, card.LedgerAddress = "", ""
+		roster.Members = append(roster.Members, &wire.Member{Id: uint32(id), Card: card})
+	}
+	return roster
+}
+
+// MemberByKey returns the member of roster with this identity key, or nil.
+func MemberByKey(roster *wire.Roster, key []byte) *wire.Member {
+	for _, member := range roster.GetMembers() {
+		if bytes.Equal(member.Card.GetKey(), key) {
+			return member
+		}
+	}
+	return nil
+}
+
+// MemberByID returns the member of roster with this id, or nil.
+func MemberByID(roster *wire.Roster, id uint32) *wire.Member {
+	for _, member := range roster.GetMembers() {
+		if member.Id == id {
+			return member
+		}
+	}
+	return nil
+}

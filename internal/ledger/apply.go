@@ -1,0 +1,214 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/dkg"
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/merkle"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+const (
+	// MaxEntryBytes bounds one signed entry.
+	MaxEntryBytes = 256 << 10
+	// maxBlockMs is the most that one block adds to any timer. An outage of the ledger then
+	// costs nobody more than one slow block does (rule 5).
+	maxBlockMs = 500
+)
+
+// Outcome is what a block led to.
+type Outcome struct {
+	Checkpoint *wire.Checkpoint
+	Writes     []merkle.Write // for the store
+	Verdicts   []error        // for each entry, nil or a wire.Refusal
+}
+
+// Genesis returns the state before the first block.
+func Genesis(trust *identity.Trust) (_ *Outcome, err error) {
+	defer catch(&err)
+	tree := merkle.New(new(merkle.Memory))
+	v := NewView(&wire.Checkpoint{Consortium: trust.ID, TimeMs: trust.Genesis.FoundedMs}, tree)
+	roster := trust.Roster()
+	rosters.put(v, only, roster)
+	for _, member := range roster.Members {
+		parties.put(v, bytesID(member.Card.Key), &wire.Party{Role: wire.Role_ROLE_MEMBER, Name: member.Card.Name})
+	}
+	if err := v.beginKeyGeneration(roster, 1); err != nil {
+		return nil, err
+	}
+	return v.outcome(tree, nil)
+}
+
+// Apply runs a block on the store, whose state is that of the checkpoint prev.
+func Apply(store merkle.Reader, prev *wire.Checkpoint, block *wire.Block) (_ *Outcome, err error) {
+	defer catch(&err)
+	if block.Height != prev.Height+1 {
+		return nil, fmt.Errorf("block %d cannot follow block %d", block.Height, prev.Height)
+	}
+	tree := merkle.New(store)
+	s := newStep(tree, &wire.Checkpoint{
+		Consortium: prev.Consortium,
+		Height:     block.Height,
+		TimeMs:     max(block.TimeMs, prev.TimeMs),
+		History:    NextHistory(prev.History, wire.Encode(block)),
+	})
+
+	// Each block adds at least 1 ms. A state that changes is what makes consensus go on to the
+	// next block, so the ledger runs for exactly as long as some timer does.
+	elapsedMs := uint32(min(max(s.at.TimeMs-prev.TimeMs, 1), maxBlockMs))
+	// Before the entries, so that a sign of life in this block has the last word.
+	s.timeHospitals(elapsedMs, block.Proposer)
+
+	verdicts := make([]error, len(block.Entries))
+	for i, entry := range block.Entries {
+		verdicts[i] = s.apply(entry)
+	}
+
+	s.timeKeyGeneration(elapsedMs)
+	s.settleOffers(elapsedMs)
+	s.sealReady()
+	return s.outcome(tree, verdicts)
+}
+
+// Try returns the verdict that an entry would get in the block after at. It changes nothing.
+func Try(store merkle.Reader, at *wire.Checkpoint, entry []byte) (err error) {
+	defer catch(&err)
+	next := &wire.Checkpoint{Consortium: at.Consortium, Height: at.Height + 1, TimeMs: at.TimeMs}
+	return newStep(merkle.New(store), next).apply(entry)
+}
+
+// NextHistory extends a checkpoint's hash chain by one encoded block.
+func NextHistory(history, block []byte) []byte { return wire.Digest("history", history, block) }
+
+func (v *View) outcome(tree *merkle.Tree, verdicts []error) (*Outcome, error) {
+	root, writes, err := tree.Update(v.changes())
+	if err != nil {
+		return nil, err
+	}
+	v.at.Root = root[:]
+	return &Outcome{Checkpoint: v.at, Writes: writes, Verdicts: verdicts}, nil
+}
+
+// step is one block being applied. There is no undoing, so each rule makes
+// all its checks before its first change.
+type step struct {
+	*View
+	roster *wire.Roster
+	agenda *wire.Agenda
+	faulty int // f
+	quorum int
+
+	// What may have become ready for a seal in this block.
+	stirredTallies map[uint64]bool
+	stirredPanels  map[string]bool
+
+	parsedCeremonies map[uint32]*dkg.Ceremony // parsing checks every deal again
+}
+
+func newStep(tree *merkle.Tree, at *wire.Checkpoint) *step {
+	v := NewView(at, tree)
+	roster := rosters.must(v, only)
+	return &step{
+		View:           v,
+		roster:         roster,
+		agenda:         agendas.edit(v, only),
+		faulty:         identity.Faulty(len(roster.Members)),
+		quorum:         identity.Quorum(len(roster.Members)),
+		stirredTallies: map[uint64]bool{},
+		stirredPanels:  map[string]bool{},
+
+		parsedCeremonies: map[uint32]*dkg.Ceremony{},
+	}
+}
+
+func (s *step) now() *wire.Moment { return &wire.Moment{Height: s.at.Height, TimeMs: s.at.TimeMs} }
+
+func (s *step) apply(data []byte) error {
+	if len(data) > MaxEntryBytes {
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "an entry may have %d bytes, and this one has %d", MaxEntryBytes, len(data))
+	}
+	entry, author, err := identity.Parse[wire.Entry](s.at.Consortium, data)
+	if err != nil {
+		return err
+	}
+	switch step := entry.Step.(type) {
+	case *wire.Entry_Approve:
+		return asMember(s, author, s.approve, step.Approve)
+	case *wire.Entry_Dealing:
+		return asMember(s, author, s.deal, step.Dealing)
+	case *wire.Entry_Vouch:
+		return asMember(s, author, s.vouch, step.Vouch)
+	case *wire.Entry_Enrol:
+		return asHospital(s, author, s.enrol, step.Enrol)
+	case *wire.Entry_Working:
+		return asHospital(s, author, s.working, step.Working)
+	case *wire.Entry_Invite:
+		return s.invite(author, step.Invite)
+	case *wire.Entry_Open:
+		return s.open(author, step.Open)
+	default:
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "this entry is empty")
+	}
+}
+
+func asMember[T any](s *step, author []byte, rule func(member uint32, arg T) error, arg T) error {
+	member := identity.MemberByKey(s.roster, author)
+	if member == nil {
+		return wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "only a member may send this; use a member's key")
+	}
+	return rule(member.Id, arg)
+}
+
+func asHospital[T any](s *step, author []byte, rule func(*wire.Hospital, T) error, arg T) error {
+	party := parties.get(s.View, bytesID(author))
+	if party.GetRole() != wire.Role_ROLE_HOSPITAL {
+		return wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "this key is not an admitted hospital's; send its card to the members")
+	}
+	return rule(hospitals.must(s.View, party.Name), arg)
+}
+
+// vouch counts each item by itself. One that is stale or false is passed over and spoils no other,
+// because members vouch for what they saw a moment ago.
+func (s *step) vouch(member uint32, vouch *wire.Vouch) error {
+	counted := false
+	note := func(changed bool) { counted = counted || changed }
+	for _, submission := range vouch.Offers {
+		note(s.vouchOffer(member, submission, vouch.ClockMs))
+	}
+	for _, ref := range vouch.FalseReports {
+		note(s.accuseHospital(member, ref))
+	}
+	for _, ref := range vouch.Reports {
+		note(s.vouchReport(member, ref))
+	}
+	for _, number := range vouch.Shared {
+		note(s.noteShare(member, number))
+	}
+	for _, ref := range vouch.FalseShares {
+		note(s.accuseMember(member, ref))
+	}
+	for _, opening := range vouch.Openings {
+		note(s.vouchOpening(member, opening))
+	}
+	if !counted {
+		return wire.Refuse(wire.Reason_REASON_REPLAYED, "this vouch holds nothing new")
+	}
+	return nil
+}
+
+// add appends item to a small set, and reports whether it was new.
+func add[T comparable](set *[]T, item T) bool {
+	if slices.Contains(*set, item) {
+		return false
+	}
+	*set = append(*set, item)
+	return true
+}
+
+func remove[T comparable](set *[]T, item T) {
+	if i := slices.Index(*set, item); i >= 0 {
+		*set = slices.Delete(*set, i, i+1)
+	}
+}

@@ -1,0 +1,51 @@
+package ledger
+
+import "github.com/tallyboard/tallyboard/internal/wire"
+
+// A board is a list that only grows, under a hash chain whose end is in the state. A client that
+// reaches that end knows that no score was changed or left out, and needs only the new rows next time.
+
+// NextChain extends a board's hash chain by one encoded row. The chain starts empty.
+func NextChain(chain, row []byte) []byte { return wire.Digest("board", chain, row) }
+
+// Board returns the length and the end of the chain of a challenge's board.
+func (v *View) Board(challenge string) (_ *wire.Board, err error) {
+	defer catch(&err)
+	return boards.edit(v, challenge), nil
+}
+
+// EncodedRow returns a row of a challenge's board, counted from 0, as it was hashed.
+func (v *View) EncodedRow(challenge string, n uint64) ([]byte, error) {
+	return v.state.Get([]byte(rows.prefix + pairID(challenge, numberID(n))))
+}
+
+// RowOf returns the row of a published tally.
+func RowOf(t *wire.Tally) (*wire.Row, error) {
+	submission, err := SubmissionOf(t)
+	if err != nil {
+		return nil, err
+	}
+	return &wire.Row{
+		Tally:       t.Number,
+		Id:          t.Id,
+		Team:        t.Team,
+		Title:       submission.Title,
+		Model:       submission.Model,
+		SavedMs:     t.GetSaved().GetTimeMs(),
+		PublishedMs: t.GetResult().GetAt().GetTimeMs(),
+		Cohort:      t.GetSeal().GetCohort(),
+		Counts:      t.GetResult().GetCounts(),
+	}, nil
+}
+
+func (s *step) addRow(t *wire.Tally) {
+	row, err := RowOf(t)
+	if err != nil {
+		panic(readFailure{err})
+	}
+	challenge := panels.must(s.View, t.Panel).Challenge
+	board := boards.edit(s.View, challenge)
+	rows.put(s.View, pairID(challenge, numberID(board.Rows)), row)
+	board.Rows++
+	board.Chain = NextChain(board.Chain, wire.Encode(row))
+}

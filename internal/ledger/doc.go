@@ -1,0 +1,28 @@
+// Package ledger is the consortium's rules, as a pure state machine.
+//
+// It has no disk, network or clock. The same state and the same block give the same result on
+// every member, in an audit, and in a simulation. Its caller must:
+//
+//  1. call [Genesis] once, on an empty store, and apply the writes;
+//  2. pass each block that consensus decides to [Apply], in order, with the checkpoint
+//     before it, and apply the writes, all or none, before the next.
+//
+// No entry can make Apply fail or panic. One that breaks a rule is refused, and changes nothing.
+// An error from Apply means that the store is broken, and the member must stop.
+//
+// A [View] reads the state. Members read their whole store through one. Clients, hospitals and
+// the receipt checker read the part that a witness proves, with the same code.
+//
+// # The life of a tally
+//
+// Bodies never reach the ledger. Each member vouches for those that it has checked and synced,
+// and the rules count the vouchers:
+//
+//	offered     a member vouches for a submission's model            submit.go
+//	saved       a quorum has, and the team has quota left
+//	collecting  a report counts once a quorum vouches for it         reports.go
+//	sealed      nobody more is awaited, and a safe cohort exists     presence.go, seal.go
+//	published   a quorum opened the cohort's sum to the same counts  publish.go
+//
+// docs/architecture.md gives the rules, by the numbers that comments here refer to.
+package ledger

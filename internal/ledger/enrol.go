@@ -1,0 +1,94 @@
+package ledger
+
+import (
+	"encoding/binary"
+
+	"github.com/tallyboard/tallyboard/internal/scorecard"
+	"github.com/tallyboard/tallyboard/internal/tally"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+const (
+	maxSeats = 4096
+	// MaxRecords bounds one hospital's set, so that any sum over a panel can be opened.
+	MaxRecords = tally.MaxCount / maxSeats
+)
+
+// EnrolmentStatement returns what the class counts of an enrolment must prove.
+func EnrolmentStatement(consortium []byte, panel string, spec *wire.ChallengeSpec, e *wire.Enrolment) (*tally.Statement, error) {
+	context := wire.Digest("enrolment", consortium, []byte(panel), e.Key, e.Commitment, binary.BigEndian.AppendUint64(nil, e.Records))
+	return scorecard.EnrolmentStatement(context, len(spec.Classes), e.Records)
+}
+
+// enrol ties a hospital to its records and their class counts (rule 8).
+func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
+	panel, err := s.Panel(enrol.Panel)
+	if err != nil {
+		return rethrow(err)
+	}
+	challenge, name := challenges.must(s.View, panel.Challenge), hospital.Card.Name
+	e := &wire.Enrolment{Seat: uint32(len(panel.Seats)), Key: hospital.Card.Key, Commitment: enrol.Commitment, Records: enrol.Records}
+	earlier := enrolments.get(s.View, pairID(enrol.Panel, name))
+	if earlier != nil {
+		e.Seat, e.Revision = earlier.Seat, earlier.Revision+1
+	}
+	switch {
+	case enrol.Revision != e.Revision:
+		return wire.Refuse(wire.Reason_REASON_REPLAYED, "the next enrolment of %s in %s must be revision %d", name, enrol.Panel, e.Revision)
+	case earlier != nil && challenge.Open:
+		return wire.Refuse(wire.Reason_REASON_CONFLICT, "%s has opened, so the records of %s are frozen; restore the ones that it enrolled", panel.Challenge, name)
+	case e.Seat >= maxSeats:
+		return wire.Refuse(wire.Reason_REASON_CONFLICT, "%s is full, with %d hospitals", enrol.Panel, maxSeats)
+	case len(e.Commitment) != wire.HashSize || e.Records < 1 || e.Records > MaxRecords:
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "an enrolment commits to a set of 1 to %d records", MaxRecords)
+	}
+	if err := Layout(challenge.Spec).Admits(e.Records); err != nil {
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "%v", err)
+	}
+	if e.Anchors, err = s.checkClassCounts(enrol, challenge, e); err != nil {
+		return err
+	}
+
+	enrolments.put(s.View, pairID(enrol.Panel, name), e)
+	if earlier != nil {
+		panel.Seats[e.Seat].Records = e.Records
+		return nil
+	}
+	panel.Seats = append(panel.Seats, &wire.Seat{Hospital: name, Records: e.Records})
+	hospital.Duties = append(hospital.Duties, &wire.Duty{Panel: enrol.Panel, Seat: e.Seat})
+	if challenge.Open {
+		s.formCell(enrol.Panel)
+	}
+	return nil
+}
+
+// checkClassCounts returns the anchors of an enrolment. It is the one proof that the rules check
+// themselves: it is small, and comes once for each hospital and panel.
+func (s *step) checkClassCounts(enrol *wire.Enrol, challenge *wire.Challenge, e *wire.Enrolment) ([]byte, error) {
+	key, err := s.Key(challenge.KeyEpoch)
+	if err != nil {
+		return nil, rethrow(err)
+	}
+	statement, err := EnrolmentStatement(s.at.Consortium, enrol.Panel, challenge.Spec, e)
+	if err != nil {
+		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "%v", err)
+	}
+	anchors, err := key.CheckEnrolment(statement, enrol.ClassCounts)
+	if err != nil {
+		return nil, wire.Refuse(wire.Reason_REASON_BAD_PROOF, "the enrolled class counts: %v", err)
+	}
+	var encoded []byte
+	for _, anchor := range anchors {
+		encoded = append(encoded, anchor.Ciphertext[:]...)
+	}
+	return encoded, nil
+}
+
+func anchorsOf(e *wire.Enrolment) []tally.Anchor {
+	const size = len(tally.Anchor{}.Ciphertext)
+	anchors := make([]tally.Anchor, len(e.Anchors)/size)
+	for i := range anchors {
+		anchors[i] = tally.Anchor{Ciphertext: [size]byte(e.Anchors[i*size:]), Bound: e.Records}
+	}
+	return anchors
+}

@@ -1,0 +1,81 @@
+package ledger
+
+import (
+	"bytes"
+
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/tally"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// Form is what one hospital must prove for one tally. Every part of it comes from the ledger and
+// none from the hospital, which is what keeps a report from being moved, copied or bent.
+type Form struct {
+	Consortium []byte
+	Tally      *wire.Tally
+	Spec       *wire.ChallengeSpec
+	Enrolment  *wire.Enrolment
+	Key        *tally.Key
+}
+
+// Form returns the form for a hospital on a tally's panel.
+func (v *View) Form(t *wire.Tally, hospital string) (_ *Form, err error) {
+	defer catch(&err)
+	f := &Form{Consortium: v.at.Consortium, Tally: t, Spec: v.specOf(t.Panel)}
+	if f.Enrolment, err = v.Enrolment(t.Panel, hospital); err != nil {
+		return nil, err
+	}
+	if f.Key, err = v.Key(v.keyEpochOf(t)); err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+// KeyEpochOf returns the epoch of the key that a tally is under.
+func (v *View) KeyEpochOf(t *wire.Tally) (_ uint32, err error) {
+	defer catch(&err)
+	return v.keyEpochOf(t), nil
+}
+
+func (v *View) keyEpochOf(t *wire.Tally) uint32 {
+	return challenges.must(v, panels.must(v, t.Panel).Challenge).KeyEpoch
+}
+
+// Statement returns what the report must prove. The tally's id covers the team, the challenge and the model.
+func (f *Form) Statement() (*tally.Statement, error) {
+	e := f.Enrolment
+	context := wire.Digest("report", f.Consortium, f.Tally.Id, []byte(f.Tally.Panel), e.Key, e.Commitment)
+	return Layout(f.Spec).Statement(context, e.Records, anchorsOf(e))
+}
+
+// Body signs a proved report.
+func (f *Form) Body(hospital *identity.Key, proved []byte) []byte {
+	return wire.Encode(hospital.Sign(f.Consortium, &wire.Report{Tally: f.Tally.Number, TallyId: f.Tally.Id, Proved: proved}))
+}
+
+// Sent readies a report for Key.CheckReports, once identity.Parse has checked its signature.
+func (f *Form) Sent(report *wire.Report, author []byte) (tally.SentReport, error) {
+	if report.Tally != f.Tally.Number || !bytes.Equal(report.TallyId, f.Tally.Id) || !bytes.Equal(author, f.Enrolment.Key) {
+		return tally.SentReport{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "this report is for another tally, or from another hospital")
+	}
+	statement, err := f.Statement()
+	return tally.SentReport{Statement: statement, Opened: Layout(f.Spec).Opened(), Bytes: report.Proved}, err
+}
+
+// SumContext returns the context of a sealed tally's sum. A share made in it holds for no other cohort.
+func SumContext(consortium []byte, t *wire.Tally) []byte {
+	return wire.Digest("sum", append([][]byte{consortium, t.Id}, t.GetSeal().GetReports()...)...)
+}
+
+// OpenShare checks that a member signed a share for this tally, and readies it for Sum.CheckShares.
+func OpenShare(consortium []byte, roster *wire.Roster, t *wire.Tally, signed *wire.Signed) (tally.SentShare, error) {
+	share, err := identity.Open[wire.Share](consortium, signed)
+	if err != nil {
+		return tally.SentShare{}, err
+	}
+	member := identity.MemberByKey(roster, signed.Author)
+	if member == nil || share.Tally != t.Number || !bytes.Equal(share.TallyId, t.Id) {
+		return tally.SentShare{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "this share is for another tally, or not from a member")
+	}
+	return tally.SentShare{Member: member.Id, Bytes: share.Proved}, nil
+}

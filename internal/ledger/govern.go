@@ -1,0 +1,135 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// MotionID names a motion. Members who approve the same bytes approve the same motion.
+func MotionID(motion *wire.Motion) []byte { return wire.Digest("motion", wire.Encode(motion)) }
+
+// approve counts a member's approval. A motion takes f+1, so at least one honest member
+// has looked at each hospital: made-up ones would defeat K (rule 11).
+func (s *step) approve(member uint32, motion *wire.Motion) error {
+	ballot := ballots.edit(s.View, bytesID(MotionID(motion)))
+	switch {
+	case ballot.Passed:
+		return wire.Refuse(wire.Reason_REASON_REPLAYED, "this motion has passed already")
+	case slices.Contains(ballot.Approvals, member):
+		return wire.Refuse(wire.Reason_REASON_REPLAYED, "this member has approved this motion already")
+	}
+	enact, err := s.consider(motion)
+	if err != nil {
+		return err
+	}
+	ballot.Approvals = append(ballot.Approvals, member)
+	if len(ballot.Approvals) > s.faulty {
+		ballot.Passed = true
+		enact()
+	}
+	return nil
+}
+
+// consider checks a motion, and returns what passing it does.
+func (s *step) consider(motion *wire.Motion) (enact func(), err error) {
+	switch to := motion.To.(type) {
+	case *wire.Motion_AdmitHospital:
+		return s.considerHospital(to.AdmitHospital)
+	case *wire.Motion_AdmitChallenge:
+		return s.considerChallenge(to.AdmitChallenge)
+	default:
+		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "this motion is empty")
+	}
+}
+
+func (s *step) considerHospital(card *wire.Card) (func(), error) {
+	if err := s.checkNewCard(card); err != nil {
+		return nil, err
+	}
+	if hospitals.get(s.View, card.Name) != nil {
+		return nil, wire.Refuse(wire.Reason_REASON_CONFLICT, "another hospital is named %s; ask this one for a card with another name", card.Name)
+	}
+	return func() {
+		parties.put(s.View, bytesID(card.Key), &wire.Party{Role: wire.Role_ROLE_HOSPITAL, Name: card.Name})
+		hospitals.put(s.View, card.Name, &wire.Hospital{Card: card})
+		add(&directories.edit(s.View, only).Hospitals, card.Name)
+	}, nil
+}
+
+func (s *step) considerChallenge(spec *wire.ChallengeSpec) (func(), error) {
+	if err := CheckSpec(spec); err != nil {
+		return nil, err
+	}
+	if challenges.get(s.View, spec.Name) != nil {
+		return nil, wire.Refuse(wire.Reason_REASON_CONFLICT, "another challenge is named %s; choose another name", spec.Name)
+	}
+	if s.roster.KeyEpoch == 0 {
+		return nil, wire.Refuse(wire.Reason_REASON_NOT_OPEN, "the members are still generating their key; wait until \"tallyboard consortium show\" lists it")
+	}
+	return func() {
+		challenges.put(s.View, spec.Name, &wire.Challenge{Spec: spec, KeyEpoch: s.roster.KeyEpoch})
+		panels.put(s.View, TestPanel(spec.Name), &wire.Panel{Challenge: spec.Name})
+		add(&directories.edit(s.View, only).Challenges, spec.Name)
+	}, nil
+}
+
+func (s *step) checkNewCard(card *wire.Card) error {
+	if err := identity.CheckCard(card); err != nil {
+		return err
+	}
+	if owner := parties.get(s.View, bytesID(card.Key)); owner != nil {
+		return wire.Refuse(wire.Reason_REASON_CONFLICT, "the key on the card of %s already belongs to %s; each party needs its own", card.Name, owner.Name)
+	}
+	return nil
+}
+
+func (s *step) invite(author []byte, invite *wire.Invite) error {
+	if _, err := s.organised(author, invite.Challenge); err != nil {
+		return err
+	}
+	card := invite.Team
+	team := teams.get(s.View, card.GetName())
+	if team == nil {
+		if err := s.checkNewCard(card); err != nil {
+			return err
+		}
+		team = &wire.Team{Card: card}
+		teams.put(s.View, card.Name, team)
+		parties.put(s.View, bytesID(card.Key), &wire.Party{Role: wire.Role_ROLE_TEAM, Name: card.Name})
+	}
+	if !bytes.Equal(team.Card.Key, card.Key) {
+		return wire.Refuse(wire.Reason_REASON_CONFLICT, "another team is named %s; ask this one for a card with another name", card.Name)
+	}
+	if !add(&team.Challenges, invite.Challenge) {
+		return wire.Refuse(wire.Reason_REASON_REPLAYED, "%s is invited to %s already", card.Name, invite.Challenge)
+	}
+	return nil
+}
+
+// open lets teams submit, and freezes the test sets (rule 6).
+func (s *step) open(author []byte, open *wire.Open) error {
+	challenge, err := s.organised(author, open.Challenge)
+	if err != nil {
+		return err
+	}
+	if challenge.Open {
+		return wire.Refuse(wire.Reason_REASON_REPLAYED, "%s is open already", open.Challenge)
+	}
+	challenge.Open = true
+	s.formCell(TestPanel(open.Challenge))
+	return nil
+}
+
+func (s *step) organised(author []byte, name string) (*wire.Challenge, error) {
+	challenge, err := s.Challenge(name)
+	if err != nil {
+		return nil, rethrow(err)
+	}
+	if !bytes.Equal(challenge.Spec.Organiser, author) {
+		return nil, wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "only the organiser of %s may do this; use the organiser's key", name)
+	}
+	return challenge, nil
+}

@@ -1,0 +1,46 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// HasAccused reports whether it is no use for a member to accuse this party over this tally:
+// it has done so already, or the lie is on record.
+func HasAccused(progress *wire.Progress, member uint32, role wire.Role, accused uint32, faulty int) bool {
+	return slices.ContainsFunc(progress.Accusations, func(a *wire.Accusation) bool {
+		return a.Role == role && a.Accused == accused && (len(a.Accusers) > faulty || slices.Contains(a.Accusers, member))
+	})
+}
+
+// accuse counts one member's accusation. With f+1 on the same evidence, an honest member has
+// checked it and keeps it, and the lie goes on record.
+func (s *step) accuse(member uint32, t *wire.Tally, accusation *wire.Accusation, name, what string) (counted, proved bool) {
+	progress := progresses.edit(s.View, numberID(t.Number))
+	if HasAccused(progress, member, accusation.Role, accusation.Accused, s.faulty) {
+		return false, false
+	}
+	same := slices.IndexFunc(progress.Accusations, func(a *wire.Accusation) bool {
+		return a.Role == accusation.Role && a.Accused == accusation.Accused && bytes.Equal(a.Evidence, accusation.Evidence)
+	})
+	if same >= 0 {
+		accusation = progress.Accusations[same]
+	} else {
+		progress.Accusations = append(progress.Accusations, accusation)
+	}
+	accusation.Accusers = append(accusation.Accusers, member)
+	if len(accusation.Accusers) <= s.faulty {
+		return true, false
+	}
+	s.recordLie(&wire.Lie{Liar: &wire.Party{Role: accusation.Role, Name: name}, What: what, Tally: t.Number, Evidence: accusation.Evidence})
+	return true, true
+}
+
+func (s *step) recordLie(lie *wire.Lie) {
+	directory := directories.edit(s.View, only)
+	directory.Lies++
+	lie.At = s.now()
+	lies.put(s.View, numberID(directory.Lies), lie)
+}

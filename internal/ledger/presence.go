@@ -1,0 +1,137 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// Rule 5: the ledger waits for every hospital that is making progress, however busy.
+//
+// Two timers run while a hospital keeps a tally waiting: one since its last sign of life, and
+// one, for each panel, since its last delivery. They stop when they make it absent and keep
+// their values, so a hospital that is away costs one wait, not one for each score.
+
+// Absent reports whether tallies on a panel have stopped waiting for a hospital.
+func Absent(hospital *wire.Hospital, duty *wire.Duty, spec *wire.ChallengeSpec, faulty int) bool {
+	silent := hospital.SilentMs >= spec.SilenceMs && len(hospital.SilentProposers) > faulty
+	return silent || Stalled(duty, spec, faulty)
+}
+
+// Stalled reports whether a hospital is absent until it delivers a good report, even a late one.
+func Stalled(duty *wire.Duty, spec *wire.ChallengeSpec, faulty int) bool {
+	return duty.Barred || duty.IdleMs >= spec.StallMs && len(duty.IdleProposers) > faulty
+}
+
+// DutyOn returns a hospital's duty on a panel, or nil.
+func DutyOn(hospital *wire.Hospital, panel string) *wire.Duty {
+	for _, duty := range hospital.Duties {
+		if duty.Panel == panel {
+			return duty
+		}
+	}
+	return nil
+}
+
+func (s *step) absent(hospital *wire.Hospital, duty *wire.Duty) bool {
+	return Absent(hospital, duty, s.specOf(duty.Panel), s.faulty)
+}
+
+func (v *View) specOf(panel string) *wire.ChallengeSpec {
+	return challenges.must(v, panels.must(v, panel).Challenge).Spec
+}
+
+// seated returns the hospital in a seat and its duty there, or nils if there is no such seat.
+func (v *View) seated(panel string, seat uint32) (*wire.Hospital, *wire.Duty) {
+	seats := panels.must(v, panel).Seats
+	if uint64(seat) >= uint64(len(seats)) {
+		return nil, nil
+	}
+	hospital := hospitals.must(v, seats[seat].Hospital)
+	return hospital, DutyOn(hospital, panel)
+}
+
+func (s *step) timeHospitals(elapsedMs, proposer uint32) {
+	// It takes blocks from f+1 proposers, so that no censor can make a hospital look absent.
+	run := func(timerMs *uint32, proposers *[]uint32) {
+		*timerMs += elapsedMs
+		if len(*proposers) <= s.faulty {
+			add(proposers, proposer)
+		}
+	}
+	for _, name := range s.agenda.Owing {
+		hospital := hospitals.must(s.View, name)
+		var awaited []*wire.Duty
+		for _, duty := range hospital.Duties {
+			if len(duty.Owed) > 0 && !s.absent(hospital, duty) {
+				awaited = append(awaited, duty)
+			}
+		}
+		if len(awaited) > 0 {
+			run(&hospital.SilentMs, &hospital.SilentProposers)
+		}
+		for _, duty := range awaited {
+			run(&duty.IdleMs, &duty.IdleProposers)
+			if s.absent(hospital, duty) {
+				s.stirredPanels[duty.Panel] = true
+			}
+		}
+	}
+}
+
+func (s *step) working(hospital *wire.Hospital, working *wire.Working) error {
+	if working.SeenHeight < hospital.HeardHeight || working.SeenHeight >= s.at.Height {
+		return wire.Refuse(wire.Reason_REASON_REPLAYED, "the ledger has a newer sign of life from %s", hospital.Card.Name)
+	}
+	hospital.HeardHeight = s.at.Height
+	hospital.SilentMs, hospital.SilentProposers = 0, nil
+	return nil
+}
+
+// delivered credits a hospital with a good report on t.
+func (s *step) delivered(hospital *wire.Hospital, duty *wire.Duty, t *wire.Tally) {
+	hospital.SilentMs, hospital.SilentProposers = 0, nil
+	duty.Delivered = max(duty.Delivered, t.Number)
+	for _, other := range hospital.Duties {
+		// Work for one panel excuses the wait on another, but brings nobody back there.
+		stalled := Stalled(other, s.specOf(other.Panel), s.faulty)
+		if stalled && other == duty || !stalled && !s.passesOver(other, t) {
+			other.IdleMs, other.IdleProposers, other.LateVouchers, other.Barred = 0, nil, nil, false
+		}
+	}
+	s.release(hospital, duty, t.Number)
+}
+
+// passesOver reports whether t is much newer than something that the hospital still owes.
+// Such a delivery is no progress: it could otherwise hold back one team's score for ever.
+func (s *step) passesOver(duty *wire.Duty, t *wire.Tally) bool {
+	if len(duty.Owed) == 0 {
+		return false
+	}
+	oldest := tallies.must(s.View, numberID(duty.Owed[0]))
+	return t.Saved.TimeMs-oldest.Saved.TimeMs > int64(s.specOf(duty.Panel).StallMs)
+}
+
+// oblige makes the hospital in a seat owe a report on a tally, which must be its newest.
+func (s *step) oblige(panel string, seat uint32, number uint64) {
+	hospital, duty := s.seated(panel, seat)
+	if !owes(hospital) {
+		s.agenda.Owing = append(s.agenda.Owing, hospital.Card.Name)
+	}
+	duty.Owed = append(duty.Owed, number)
+}
+
+func (s *step) release(hospital *wire.Hospital, duty *wire.Duty, number uint64) {
+	if !slices.Contains(duty.Owed, number) {
+		return
+	}
+	remove(&duty.Owed, number)
+	if !owes(hospital) {
+		remove(&s.agenda.Owing, hospital.Card.Name)
+	}
+	s.stirredTallies[number] = true
+}
+
+func owes(hospital *wire.Hospital) bool {
+	return slices.ContainsFunc(hospital.Duties, func(duty *wire.Duty) bool { return len(duty.Owed) > 0 })
+}

@@ -1,0 +1,65 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// opening returns a tally that is sealed and not published, or nil.
+func (s *step) opening(number uint64) *wire.Tally {
+	if t := tallies.get(s.View, numberID(number)); t.GetSeal() != nil && t.Result == nil {
+		return t
+	}
+	return nil
+}
+
+func (s *step) noteShare(member uint32, number uint64) bool {
+	return s.opening(number) != nil && add(&progresses.edit(s.View, numberID(number)).Shared, member)
+}
+
+func (s *step) accuseMember(member uint32, ref *wire.ShareRef) bool {
+	t, accused := s.opening(ref.Tally), identity.MemberByID(s.roster, ref.Member)
+	if t == nil || accused == nil || len(ref.Hash) != wire.HashSize {
+		return false
+	}
+	accusation := &wire.Accusation{Role: wire.Role_ROLE_MEMBER, Accused: ref.Member, Evidence: ref.Hash}
+	counted, _ := s.accuse(member, t, accusation, accused.Card.Name, "signed a false decryption share")
+	return counted
+}
+
+// HasClaimed reports whether a member's opening of a tally has been counted.
+func HasClaimed(progress *wire.Progress, member uint32) bool {
+	return slices.ContainsFunc(progress.Claims, func(c *wire.Claim) bool { return slices.Contains(c.Members, member) })
+}
+
+// vouchOpening counts a member's word on a tally's plaintext. Any t good shares give the same one,
+// so honest members agree whichever shares reached them first.
+func (s *step) vouchOpening(member uint32, opening *wire.Opening) bool {
+	t := s.opening(opening.Tally)
+	if t == nil || len(opening.ShareSet) != wire.HashSize || len(opening.Counts) != Layout(s.specOf(t.Panel)).Opened() {
+		return false
+	}
+	progress := progresses.edit(s.View, numberID(t.Number))
+	if HasClaimed(progress, member) {
+		return false
+	}
+	i := slices.IndexFunc(progress.Claims, func(c *wire.Claim) bool { return slices.Equal(c.Counts, opening.Counts) })
+	if i < 0 {
+		i = len(progress.Claims)
+		progress.Claims = append(progress.Claims, &wire.Claim{Counts: opening.Counts})
+	}
+	claim := progress.Claims[i]
+	claim.Members = append(claim.Members, member)
+	if !slices.ContainsFunc(claim.ShareSets, func(hash []byte) bool { return string(hash) == string(opening.ShareSet) }) {
+		claim.ShareSets = append(claim.ShareSets, opening.ShareSet)
+	}
+	if len(claim.Members) >= s.quorum {
+		t.Result = &wire.Result{At: s.now(), Counts: claim.Counts, ShareSets: claim.ShareSets}
+		progresses.remove(s.View, numberID(t.Number))
+		remove(&s.agenda.Opening, t.Number)
+		s.addRow(t)
+	}
+	return true
+}

@@ -1,0 +1,66 @@
+package ledger
+
+import "github.com/tallyboard/tallyboard/internal/wire"
+
+// Answer reads every record that answers a query. A member runs it over a merkle.Recorder and
+// proves what it read; the client can then call, on the witness, the methods named here:
+//
+//	consortium  Roster, Directory, Agenda, and Key for the roster's epoch
+//	challenge   Challenge, Key, Board, and Panel for its test panel
+//	hospital    Hospital, and for each duty Panel, Enrolment, Challenge and Key
+//	team        Team
+//	submission  Submission, Status
+//	tally       Tally, Status
+//	motion      Ballot, Roster
+//	lie         Lie
+//
+// That something does not exist is an answer too, and no error.
+func (v *View) Answer(query *wire.Query) error {
+	err := v.answer(query)
+	if wire.ReasonOf(err) == wire.Reason_REASON_NOT_FOUND {
+		return nil
+	}
+	return err
+}
+
+func (v *View) answer(query *wire.Query) (err error) {
+	defer catch(&err)
+	var t *wire.Tally
+	switch about := query.GetAbout().(type) {
+	case *wire.Query_Consortium:
+		directories.get(v, only)
+		agendas.get(v, only)
+		keys.get(v, numberID(rosters.must(v, only).KeyEpoch))
+	case *wire.Query_Challenge:
+		if _, err = v.Challenge(about.Challenge); err == nil {
+			v.readPanel(TestPanel(about.Challenge))
+			boards.get(v, about.Challenge)
+		}
+	case *wire.Query_Hospital:
+		for _, duty := range hospitals.get(v, about.Hospital).GetDuties() {
+			v.readPanel(duty.Panel)
+			enrolments.get(v, pairID(duty.Panel, about.Hospital))
+		}
+	case *wire.Query_Team:
+		_, err = v.Team(about.Team)
+	case *wire.Query_Submission:
+		t, err = v.Submission(about.Submission)
+	case *wire.Query_Tally:
+		t, err = v.Tally(about.Tally)
+	case *wire.Query_Motion:
+		ballots.get(v, bytesID(about.Motion))
+		rosters.get(v, only)
+	case *wire.Query_Lie:
+		lies.get(v, numberID(about.Lie))
+	default:
+		err = wire.Refuse(wire.Reason_REASON_MALFORMED, "this query is empty")
+	}
+	if t != nil {
+		_, err = v.Status(t)
+	}
+	return err
+}
+
+func (v *View) readPanel(name string) {
+	keys.get(v, numberID(challenges.must(v, panels.must(v, name).Challenge).KeyEpoch))
+}

@@ -1,0 +1,134 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// collect starts a tally: every hospital in a cell of its panel now owes a report.
+func (s *step) collect(t *wire.Tally) {
+	s.agenda.Collecting = append(s.agenda.Collecting, t.Number)
+	s.stirredTallies[t.Number] = true
+	for _, cell := range panels.must(s.View, t.Panel).Cells {
+		for _, seat := range cell.Seats {
+			s.oblige(t.Panel, seat, t.Number)
+		}
+	}
+}
+
+// Candidates returns the reports from one seat that members have vouched for.
+func Candidates(progress *wire.Progress, seat uint32) []*wire.Candidate {
+	from, to := seatRange(progress, seat)
+	return progress.Candidates[from:to]
+}
+
+// Counted returns the report that counts for a seat, or nil.
+func Counted(progress *wire.Progress, seat uint32) *wire.Candidate {
+	for _, candidate := range Candidates(progress, seat) {
+		if candidate.Counted {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// seatRange finds a seat among the candidates, which are kept in order of seat.
+func seatRange(progress *wire.Progress, seat uint32) (from, to int) {
+	all := progress.Candidates
+	from = sort.Search(len(all), func(i int) bool { return all[i].Seat >= seat })
+	to = sort.Search(len(all), func(i int) bool { return all[i].Seat > seat })
+	return from, to
+}
+
+// locate returns what a reference is about, or nils if it is about nothing.
+func (s *step) locate(ref *wire.ReportRef) (*wire.Tally, *wire.Hospital, *wire.Duty) {
+	t := tallies.get(s.View, numberID(ref.Tally))
+	if t == nil || len(ref.Hash) != wire.HashSize {
+		return nil, nil, nil
+	}
+	hospital, duty := s.seated(t.Panel, ref.Seat)
+	if hospital == nil {
+		return nil, nil, nil
+	}
+	return t, hospital, duty
+}
+
+// vouchReport counts a member's word that it has checked and synced a report. A restored hospital
+// may sign a second good one, which is no lie: the first to reach a quorum counts (rule 3).
+func (s *step) vouchReport(member uint32, ref *wire.ReportRef) bool {
+	t, hospital, duty := s.locate(ref)
+	if t == nil {
+		return false
+	}
+	if t.Seal != nil {
+		return s.vouchLate(member, hospital, duty, t)
+	}
+	progress := progresses.edit(s.View, numberID(t.Number))
+	if Counted(progress, ref.Seat) != nil {
+		return false
+	}
+	candidate := findOrPropose(progress, member, ref)
+	if candidate == nil || !add(&candidate.Vouchers, member) {
+		return false
+	}
+	if len(candidate.Vouchers) >= s.quorum {
+		candidate.Counted = true
+		s.stirredTallies[t.Number] = true
+		s.delivered(hospital, duty, t)
+	}
+	return true
+}
+
+// findOrPropose lets each member bring in one candidate for a seat, which bounds what liars can add.
+func findOrPropose(progress *wire.Progress, member uint32, ref *wire.ReportRef) *wire.Candidate {
+	from, to := seatRange(progress, ref.Seat)
+	proposed := false
+	for _, candidate := range progress.Candidates[from:to] {
+		if bytes.Equal(candidate.Hash, ref.Hash) {
+			return candidate
+		}
+		proposed = proposed || candidate.Vouchers[0] == member
+	}
+	if proposed {
+		return nil
+	}
+	candidate := &wire.Candidate{Seat: ref.Seat, Hash: ref.Hash}
+	progress.Candidates = slices.Insert(progress.Candidates, to, candidate)
+	return candidate
+}
+
+// WantsLate reports whether a report on a sealed tally would bring a stalled hospital back.
+// Nobody waits for such a hospital, so a slow one might never beat a seal.
+func WantsLate(duty *wire.Duty, spec *wire.ChallengeSpec, faulty int, number uint64) bool {
+	return Stalled(duty, spec, faulty) && number > duty.Delivered
+}
+
+func (s *step) vouchLate(member uint32, hospital *wire.Hospital, duty *wire.Duty, t *wire.Tally) bool {
+	if !WantsLate(duty, s.specOf(t.Panel), s.faulty, t.Number) || !add(&duty.LateVouchers, member) {
+		return false
+	}
+	if len(duty.LateVouchers) > s.faulty {
+		s.delivered(hospital, duty, t)
+	}
+	return true
+}
+
+// accuseHospital counts a member's word that a hospital signed a report with a false proof.
+// Once that is on record nobody waits for the hospital until it delivers a good one.
+func (s *step) accuseHospital(member uint32, ref *wire.ReportRef) bool {
+	t, hospital, duty := s.locate(ref)
+	if t == nil || t.Result != nil {
+		return false
+	}
+	accusation := &wire.Accusation{Role: wire.Role_ROLE_HOSPITAL, Accused: ref.Seat, Evidence: ref.Hash}
+	counted, proved := s.accuse(member, t, accusation, hospital.Card.Name, "signed a report with a false proof")
+	if proved {
+		duty.Barred, duty.LateVouchers = true, nil
+		s.release(hospital, duty, t.Number)
+		s.stirredPanels[t.Panel] = true
+	}
+	return counted
+}

@@ -1,0 +1,127 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/cohort"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// sealReady seals each tally that waits for nobody and has a safe cohort, oldest first.
+// No entry asks for a seal, so no proposer has a say in the cohort (rule 5).
+func (s *step) sealReady() {
+	if len(s.stirredTallies) == 0 && len(s.stirredPanels) == 0 {
+		return
+	}
+	awaited := s.awaitedTallies()
+	s.agenda.Collecting = slices.DeleteFunc(s.agenda.Collecting, func(number uint64) (sealed bool) {
+		if awaited[number] || !s.stirredTallies[number] && len(s.stirredPanels) == 0 {
+			return false
+		}
+		return s.seal(tallies.must(s.View, numberID(number)))
+	})
+}
+
+// awaitedTallies returns those that a hospital which is not absent has yet to report on.
+func (s *step) awaitedTallies() map[uint64]bool {
+	awaited := map[uint64]bool{}
+	for _, name := range s.agenda.Owing {
+		hospital := hospitals.must(s.View, name)
+		for _, duty := range hospital.Duties {
+			if s.absent(hospital, duty) {
+				continue
+			}
+			for _, number := range duty.Owed {
+				awaited[number] = true
+			}
+		}
+	}
+	return awaited
+}
+
+func (s *step) seal(t *wire.Tally) bool {
+	panel := panels.must(s.View, t.Panel)
+	progress := progresses.edit(s.View, numberID(t.Number))
+	rule := s.cohortRule(t.Panel)
+	if len(panel.Cells) == 0 {
+		progress.Held = fmt.Sprintf("%d of %d hospitals have enrolled", len(panel.Seats), rule.K)
+		return false
+	}
+	seats, cells, err := rule.Choose(fromCells(panel.Cells), func(seat int) bool { return Counted(progress, uint32(seat)) != nil })
+	if err != nil {
+		progress.Held = err.Error()
+		return false
+	}
+	panel.Cells = toCells(cells)
+
+	t.Seal = &wire.Seal{At: s.now()}
+	for _, seat := range slices.Sorted(slices.Values(seats)) {
+		t.Seal.Cohort = append(t.Seal.Cohort, uint32(seat))
+		t.Seal.Reports = append(t.Seal.Reports, Counted(progress, uint32(seat)).Hash)
+	}
+	for seat := range uint32(len(panel.Seats)) {
+		if Counted(progress, seat) == nil {
+			hospital, duty := s.seated(t.Panel, seat)
+			s.release(hospital, duty, t.Number)
+		}
+	}
+	progress.Candidates, progress.Held = nil, ""
+	s.agenda.Opening = append(s.agenda.Opening, t.Number)
+	return true
+}
+
+// formCell puts the hospitals that are in no cell into a new one, if that exposes none of them.
+// So latecomers join K at a time (rule 6).
+func (s *step) formCell(name string) {
+	panel := panels.must(s.View, name)
+	s.stirredPanels[name] = true
+	// Seats are taken in order, and a new cell takes all that wait.
+	first := len(slices.Concat(fromCells(panel.Cells)...))
+	var waiting []int
+	for seat := first; seat < len(panel.Seats); seat++ {
+		waiting = append(waiting, seat)
+	}
+	// The first cell is never subtracted from anything, so it only needs K.
+	if rule := s.cohortRule(name); len(waiting) < rule.K || first > 0 && !rule.CanForm(waiting) {
+		return
+	}
+	panel.Cells = append(panel.Cells, toCells([][]int{waiting})...)
+	for _, number := range s.agenda.Collecting {
+		if tallies.must(s.View, numberID(number)).Panel != name {
+			continue
+		}
+		for _, seat := range waiting {
+			s.oblige(name, uint32(seat), number)
+		}
+	}
+}
+
+func (v *View) cohortRule(panel string) cohort.Rule {
+	rule := cohort.Rule{K: int(v.specOf(panel).MinHospitals)}
+	for _, seat := range panels.must(v, panel).Seats {
+		rule.Records = append(rule.Records, seat.Records)
+	}
+	return rule
+}
+
+func fromCells(cells []*wire.Cell) [][]int {
+	out := make([][]int, len(cells))
+	for i, cell := range cells {
+		for _, seat := range cell.Seats {
+			out[i] = append(out[i], int(seat))
+		}
+	}
+	return out
+}
+
+func toCells(cells [][]int) []*wire.Cell {
+	out := make([]*wire.Cell, len(cells))
+	for i, cell := range cells {
+		out[i] = new(wire.Cell)
+		for _, seat := range cell {
+			out[i].Seats = append(out[i].Seats, uint32(seat))
+		}
+	}
+	return out
+}

@@ -1,0 +1,65 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// Stage is how far a saved submission has come. It never goes back.
+type Stage string
+
+// The stages, in order.
+const (
+	Collecting Stage = "collecting"
+	Opening    Stage = "opening"
+	Published  Stage = "published"
+)
+
+// Status is a saved submission, with what it takes to describe it.
+type Status struct {
+	Stage Stage
+	// WaitsFor says what has come so far, such as "4 of 5 hospitals" or "8 of 9 shares".
+	WaitsFor string
+	// Held says why no cohort could be sealed when last tried, if that was so.
+	Held string
+
+	Tally      *wire.Tally
+	Submission *wire.Submission
+	Team       *wire.Team
+	Spec       *wire.ChallengeSpec
+	Panel      *wire.Panel
+}
+
+// Status describes a tally.
+func (v *View) Status(t *wire.Tally) (_ *Status, err error) {
+	defer catch(&err)
+	s := &Status{Tally: t, Team: teams.must(v, t.Team), Spec: v.specOf(t.Panel), Panel: panels.must(v, t.Panel)}
+	if s.Submission, err = SubmissionOf(t); err != nil {
+		return nil, err
+	}
+	if t.Result != nil {
+		s.Stage = Published
+		return s, nil
+	}
+	progress := progresses.edit(v, numberID(t.Number))
+	if t.Seal != nil {
+		threshold := int(rosters.must(v, only).Threshold)
+		s.Stage, s.WaitsFor = Opening, fmt.Sprintf("%d of %d shares", min(len(progress.Shared), threshold), threshold)
+		return s, nil
+	}
+	reported, asked := 0, 0
+	for _, cell := range s.Panel.Cells {
+		for _, seat := range cell.Seats {
+			asked++
+			if Counted(progress, seat) != nil {
+				reported++
+			}
+		}
+	}
+	if asked == 0 {
+		reported, asked = len(s.Panel.Seats), int(s.Spec.MinHospitals)
+	}
+	s.Stage, s.WaitsFor, s.Held = Collecting, fmt.Sprintf("%d of %d hospitals", reported, asked), progress.Held
+	return s, nil
+}

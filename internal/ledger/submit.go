@@ -1,0 +1,189 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+const (
+	// DailyQuota is how many submissions a team can have saved in a UTC day, over all challenges (rule 9).
+	DailyQuota = 20
+
+	dayMs            = 24 * 60 * 60 * 1000
+	maxTitleBytes    = 80
+	maxOffersPerTeam = 2 * DailyQuota
+	offerLifeMs      = 20_000
+	// staleMs is how far a block's time may lag the clocks of those who vouch in it.
+	staleMs = 2_000
+)
+
+// Day returns the UTC day of a time, counted from 1970.
+func Day(timeMs int64) uint32 { return uint32(timeMs / dayMs) }
+
+// DayEnd returns the moment at which a day's quota resets.
+func DayEnd(day uint32) time.Time { return time.UnixMilli((int64(day) + 1) * dayMs).UTC() }
+
+// QuotaLeft returns how many more submissions a team can have saved on a day.
+func QuotaLeft(team *wire.Team, day uint32) int {
+	if team.Day != day {
+		return DailyQuota
+	}
+	return DailyQuota - int(team.Used)
+}
+
+// SubmissionID names a submission. It leaves out the title and the day, so that a team which
+// sends the same model again, whenever and through whichever member, is counted once (rule 9).
+func SubmissionID(consortium, teamKey []byte, submission *wire.Submission) []byte {
+	return wire.Digest("submission", consortium, teamKey, []byte(submission.Challenge), submission.Model)
+}
+
+// Request is a signed submission that the rules allow, as far as they can tell without its model.
+type Request struct {
+	ID         []byte
+	Submission *wire.Submission
+	Team       *wire.Team
+	Challenge  *wire.Challenge
+	Saved      bool // it is on the ledger already
+}
+
+// CheckSubmission refuses a submission that cannot be saved on the day that it names.
+func (v *View) CheckSubmission(signed *wire.Signed) (_ *Request, err error) {
+	defer catch(&err)
+	submission, err := identity.Open[wire.Submission](v.at.Consortium, signed)
+	if err != nil {
+		return nil, err
+	}
+	if len(submission.Model) != wire.HashSize {
+		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "a submission names its model by SHA-256")
+	}
+	if err := CheckText("a submission's title", submission.Title, maxTitleBytes); err != nil {
+		return nil, err
+	}
+	r := &Request{ID: SubmissionID(v.at.Consortium, signed.Author, submission), Submission: submission}
+	if r.Team, err = v.Team(signed.Author); err != nil {
+		return nil, err
+	}
+	if r.Challenge, err = v.Challenge(submission.Challenge); err != nil {
+		return nil, err
+	}
+	r.Saved = submissions.get(v, bytesID(r.ID)) != nil
+	switch name := r.Team.Card.Name; {
+	case r.Saved:
+	case !slices.Contains(r.Team.Challenges, submission.Challenge):
+		return nil, wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "%s is not invited to %s; ask its organiser", name, submission.Challenge)
+	case !r.Challenge.Open:
+		return nil, wire.Refuse(wire.Reason_REASON_NOT_OPEN, "%s has not opened yet; ask its organiser when it will", submission.Challenge)
+	case submission.Day < Day(v.at.TimeMs):
+		return nil, WrongDay(Day(v.at.TimeMs))
+	case QuotaLeft(r.Team, submission.Day) == 0:
+		return nil, wire.Refuse(wire.Reason_REASON_QUOTA, "%s has used its %d submissions for today; the quota resets at %s",
+			name, DailyQuota, DayEnd(submission.Day).Format("2006-01-02 15:04 MST"))
+	}
+	return r, nil
+}
+
+// WrongDay returns the refusal of a submission that does not ask for today's quota.
+func WrongDay(today uint32) error {
+	return &wire.Refusal{Reason: wire.Reason_REASON_WRONG_DAY, Day: today, Message: "this submission is dated for another day; send it again"}
+}
+
+// FindOffer returns the offer of this signed submission, or nil.
+func FindOffer(agenda *wire.Agenda, signed *wire.Signed) *wire.Offer {
+	for _, offer := range agenda.Offers {
+		if string(offer.Submission.Signature) == string(signed.GetSignature()) && proto.Equal(offer.Submission, signed) {
+			return offer
+		}
+	}
+	return nil
+}
+
+func (s *step) vouchOffer(member uint32, signed *wire.Signed, clockMs int64) bool {
+	offer := FindOffer(s.agenda, signed)
+	if offer == nil {
+		request, err := s.CheckSubmission(signed)
+		if rethrow(err) != nil || request.Saved || s.offersBy(signed.Author) >= maxOffersPerTeam {
+			return false
+		}
+		offer = &wire.Offer{Submission: signed}
+		s.agenda.Offers = append(s.agenda.Offers, offer)
+	}
+	if !add(&offer.Vouchers, member) {
+		return false
+	}
+	offer.ClocksMs = append(offer.ClocksMs, clockMs)
+	return true
+}
+
+func (s *step) offersBy(teamKey []byte) (n int) {
+	for _, offer := range s.agenda.Offers {
+		if string(offer.Submission.Author) == string(teamKey) {
+			n++
+		}
+	}
+	return n
+}
+
+// settleOffers saves each offer that is ready, in the order that they came, and drops those that
+// are refused or too old. A team sends a dropped one again, and is then told why.
+func (s *step) settleOffers(elapsedMs uint32) {
+	s.agenda.Offers = slices.DeleteFunc(s.agenda.Offers, func(offer *wire.Offer) (done bool) {
+		offer.AgeMs += elapsedMs
+		if len(offer.Vouchers) >= s.quorum && s.timeIsFresh(offer) {
+			request, err := s.CheckSubmission(offer.Submission)
+			if rethrow(err) != nil || request.Saved {
+				return true
+			}
+			if request.Submission.Day == Day(s.at.TimeMs) {
+				s.save(offer.Submission, request)
+				return true
+			}
+		}
+		return offer.AgeMs > offerLifeMs
+	})
+}
+
+// timeIsFresh reports whether some honest voucher's clock agrees that this block's time is not
+// long past. A block carries the time at which the one before it was decided, so the first
+// block after a quiet night says that it is still yesterday.
+func (s *step) timeIsFresh(offer *wire.Offer) bool {
+	agree := 0
+	for _, clockMs := range offer.ClocksMs {
+		if clockMs <= s.at.TimeMs+staleMs {
+			agree++
+		}
+	}
+	return agree > s.faulty
+}
+
+func (s *step) save(signed *wire.Signed, request *Request) {
+	team := request.Team
+	if team.Day != request.Submission.Day {
+		team.Day, team.Used = request.Submission.Day, 0
+	}
+	team.Used++
+
+	s.agenda.Tallies++
+	t := &wire.Tally{
+		Number:     s.agenda.Tallies,
+		Id:         request.ID,
+		Panel:      TestPanel(request.Submission.Challenge),
+		Team:       team.Card.Name,
+		Previous:   team.Latest,
+		Submission: signed,
+		Saved:      s.now(),
+	}
+	team.Latest = t.Number
+	tallies.put(s.View, numberID(t.Number), t)
+	submissions.put(s.View, bytesID(t.Id), &wire.Number{Tally: t.Number})
+	s.collect(t)
+}
+
+// SubmissionOf returns what the team signed for a tally. The rules checked that signature.
+func SubmissionOf(t *wire.Tally) (*wire.Submission, error) {
+	return wire.Decode[wire.Submission](t.GetSubmission().GetPayload())
+}

@@ -1,0 +1,62 @@
+// Package receipt checks the evidence for one score, offline, against the trust file alone.
+//
+// It imports no server code. A member makes a receipt by proving the ledger records that [Read]
+// reads, and adding the cohort's reports and t shares. Every byte of a receipt is checked:
+// there is nothing in one that could be changed without [Verifier.Verify] failing.
+package receipt
+
+import (
+	"github.com/tallyboard/tallyboard/internal/dkg"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/tally"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// NotProved lists what a receipt does not prove. Show it wherever a score is shown.
+var NotProved = []string{
+	"That each hospital really ran this model: it could report counts that are possible but false.",
+	"That the enrolled records are real patients, or rightly labelled.",
+	"That the total reveals nothing: a crafted model can probe exact sums for a site or a patient, and a class that only one hospital holds shows that hospital's row.",
+	"That nobody colluded: t members together can decrypt any report, and all but one hospital of a cell can learn the last one's counts.",
+	"That quotas and the rule against subtraction held for other scores; \"tallyboard audit\" checks those.",
+}
+
+// Records are the ledger's records behind one published score.
+type Records struct {
+	Tally  *wire.Tally
+	roster *wire.Roster
+	panel  *wire.Panel
+	forms  []*ledger.Form // in the cohort's order
+	key    *tally.Key
+	keygen *dkg.Ceremony
+}
+
+// Read returns the records behind a published tally.
+func Read(v *ledger.View, number uint64) (r *Records, err error) {
+	r = new(Records)
+	if r.Tally, err = v.Tally(number); err != nil {
+		return nil, err
+	}
+	if r.Tally.Result == nil {
+		return nil, wire.Refuse(wire.Reason_REASON_NOT_OPEN, "this submission has no score yet; \"tallyboard status\" says what it waits for")
+	}
+	if r.roster, err = v.Roster(); err != nil {
+		return nil, err
+	}
+	if r.panel, err = v.Panel(r.Tally.Panel); err != nil {
+		return nil, err
+	}
+	for _, seat := range r.Tally.Seal.Cohort {
+		form, err := v.Form(r.Tally, r.panel.Seats[seat].Hospital)
+		if err != nil {
+			return nil, err
+		}
+		r.forms, r.key = append(r.forms, form), form.Key
+	}
+	epoch, err := v.KeyEpochOf(r.Tally)
+	if err != nil {
+		return nil, err
+	}
+	r.keygen, err = v.KeyCeremony(epoch)
+	return r, err
+}

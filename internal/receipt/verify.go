@@ -1,0 +1,238 @@
+package receipt
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/tallyboard/tallyboard/internal/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/score"
+	"github.com/tallyboard/tallyboard/internal/tally"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// batchSize bounds memory for a wide cohort. Larger batches are no faster.
+const batchSize = 64
+
+// Verifier checks receipts. It is safe for concurrent use.
+type Verifier struct {
+	trust       *identity.Trust
+	checkpoints *checkpoint.Verifier
+}
+
+// NewVerifier returns a verifier for the consortium that trust names.
+func NewVerifier(trust *identity.Trust) *Verifier {
+	return &Verifier{trust: trust, checkpoints: checkpoint.NewVerifier(trust)}
+}
+
+// Proved is what a good receipt shows.
+type Proved struct {
+	Score *score.Score `json:"score"`
+	// Height is that of the checkpoint which the receipt rests on.
+	Height    uint64   `json:"height"`
+	Steps     []Step   `json:"steps"`
+	NotProved []string `json:"not_proved"`
+}
+
+// Step is one link in the chain of proof.
+type Step struct {
+	Name   string `json:"name"`
+	Detail string `json:"detail"`
+}
+
+// Failure is the error for a bad receipt.
+type Failure struct {
+	Passed []Step
+	Step   string // the name of the one that failed
+	Err    error
+}
+
+func (f *Failure) Error() string {
+	return fmt.Sprintf("the receipt fails at the step %q: %v", f.Step, f.Err)
+}
+
+func (f *Failure) Unwrap() error { return f.Err }
+
+// Verify checks a receipt in full. Its error is a [*Failure].
+// The caller must still see that the score is for the submission that it expected.
+func (v *Verifier) Verify(data []byte) (*Proved, error) {
+	c := &check{Verifier: v, data: data}
+	var passed []Step
+	for _, step := range []struct {
+		name string
+		run  func() (detail string, err error)
+	}{
+		{"ledger", c.ledger},
+		{"key", c.collectiveKey},
+		{"submission", c.submission},
+		{"cohort", c.cohort},
+		{"reports", c.reportsAndSum},
+		{"shares", c.decryptionShares},
+		{"counts", c.counts},
+		{"metrics", c.metrics},
+	} {
+		detail, err := step.run()
+		if err != nil {
+			return nil, &Failure{Passed: passed, Step: step.name, Err: err}
+		}
+		passed = append(passed, Step{Name: step.name, Detail: detail})
+	}
+	return &Proved{Score: c.score, Height: c.height, Steps: passed, NotProved: NotProved}, nil
+}
+
+// check is one receipt being checked. Each step fills in what later ones need.
+type check struct {
+	*Verifier
+	data []byte
+
+	receipt *wire.Receipt
+	height  uint64
+	*Records
+	sum    *tally.Sum
+	shares []*tally.Share
+	score  *score.Score
+}
+
+func (c *check) ledger() (_ string, err error) {
+	if c.receipt, err = wire.Decode[wire.Receipt](c.data); err != nil {
+		return "", err
+	}
+	at, state, err := c.checkpoints.Witness(c.receipt.Witness)
+	if err != nil {
+		return "", err
+	}
+	if c.Records, err = Read(ledger.NewView(at, state), c.receipt.Tally); err != nil {
+		return "", err
+	}
+	c.height = at.Height
+	return fmt.Sprintf("%d of the %d members of %s signed the checkpoint at height %d, which holds every record used below",
+		len(c.receipt.Witness.Certificate.Endorsements), len(c.roster.Members), c.trust.Genesis.Name, at.Height), nil
+}
+
+func (c *check) collectiveKey() (string, error) {
+	config, key := c.keygen.Config(), c.keygen.Key()
+	if key == nil || !key.Equal(c.key) || !bytes.Equal(config.Context, c.trust.ID) {
+		return "", errors.New("the challenge's key is not the one that the recorded key generation gave")
+	}
+	for _, dealer := range config.Members {
+		if !bytes.Equal(identity.MemberByID(c.roster, dealer.ID).GetCard().GetDealKey(), dealer.DealKey[:]) {
+			return "", errors.New("the key was dealt to someone who is not a member")
+		}
+	}
+	return fmt.Sprintf("the key follows from the recorded key generation, with no dealer, and takes %d of %d members to use",
+		key.Threshold(), len(config.Members)), nil
+}
+
+func (c *check) submission() (string, error) {
+	submission, err := identity.Open[wire.Submission](c.trust.ID, c.Tally.Submission)
+	if err != nil {
+		return "", err
+	}
+	if !bytes.Equal(c.Tally.Id, ledger.SubmissionID(c.trust.ID, c.Tally.Submission.Author, submission)) || submission.Challenge != c.panel.Challenge {
+		return "", errors.New("the tally is not for the submission that the team signed")
+	}
+	return fmt.Sprintf("%s signed the model with SHA-256 %x for %s, and it was saved at height %d",
+		c.Tally.Team, submission.Model, submission.Challenge, c.Tally.Saved.Height), nil
+}
+
+func (c *check) cohort() (string, error) {
+	least := int(c.forms[0].Spec.MinHospitals)
+	if len(c.forms) < max(least, ledger.MinHospitals) {
+		return "", fmt.Errorf("the cohort has %d hospitals, and must have at least %d", len(c.forms), least)
+	}
+	return fmt.Sprintf("%d of %d hospitals were sealed as the cohort at height %d; the least allowed is %d",
+		len(c.forms), len(c.panel.Seats), c.Tally.Seal.At.Height, least), nil
+}
+
+func (c *check) reportsAndSum() (_ string, err error) {
+	if len(c.receipt.Reports) != len(c.forms) {
+		return "", fmt.Errorf("there are %d reports for a cohort of %d", len(c.receipt.Reports), len(c.forms))
+	}
+	pile := c.key.NewPile()
+	for from := 0; from < len(c.forms); from += batchSize {
+		if err := c.addReports(pile, from, min(from+batchSize, len(c.forms))); err != nil {
+			return "", err
+		}
+	}
+	if c.sum, err = pile.Sum(ledger.SumContext(c.trust.ID, c.Tally)); err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("each of the %d hospitals signed its report, and proved that its encrypted counts are in range and add up to the test set that it committed to; their sum was recomputed",
+		len(c.forms)), nil
+}
+
+func (c *check) addReports(pile *tally.Pile, from, to int) error {
+	blame := func(i int, err error) error {
+		return fmt.Errorf("the report of %s: %w", c.panel.Seats[c.Tally.Seal.Cohort[i]].Hospital, err)
+	}
+	sent := make([]tally.SentReport, to-from)
+	for i := from; i < to; i++ {
+		if !bytes.Equal(wire.Hash(c.receipt.Reports[i]), c.Tally.Seal.Reports[i]) {
+			return blame(i, errors.New("it is not the one that the ledger sealed"))
+		}
+		report, author, err := identity.Parse[wire.Report](c.trust.ID, c.receipt.Reports[i])
+		if err == nil {
+			sent[i-from], err = c.forms[i].Sent(report, author)
+		}
+		if err != nil {
+			return blame(i, err)
+		}
+	}
+	reports, errs := c.key.CheckReports(sent)
+	for i, err := range errs {
+		if err == nil {
+			err = pile.Add(reports[i])
+		}
+		if err != nil {
+			return blame(from+i, err)
+		}
+	}
+	return nil
+}
+
+func (c *check) decryptionShares() (_ string, err error) {
+	if c.shares, err = CheckShares(c.trust.ID, c.roster, c.Tally, c.sum, c.receipt.Shares); err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("%d members each signed a decryption share of that sum, and proved it correct", len(c.shares)), nil
+}
+
+// CheckShares checks that set holds exactly t good shares of sum, in order of member.
+func CheckShares(consortium []byte, roster *wire.Roster, t *wire.Tally, sum *tally.Sum, set *wire.ShareSet) ([]*tally.Share, error) {
+	if n, threshold := len(set.GetShares()), sum.Threshold(); n != threshold {
+		return nil, fmt.Errorf("there are %d shares where there must be %d", n, threshold)
+	}
+	sent := make([]tally.SentShare, len(set.Shares))
+	for i, signed := range set.Shares {
+		var err error
+		if sent[i], err = ledger.OpenShare(consortium, roster, t, signed); err != nil {
+			return nil, err
+		}
+		if i > 0 && sent[i].Member <= sent[i-1].Member {
+			return nil, errors.New("the shares are not from distinct members in order")
+		}
+	}
+	shares, errs := sum.CheckShares(sent)
+	return shares, errors.Join(errs...)
+}
+
+func (c *check) counts() (string, error) {
+	if err := c.sum.CheckCounts(c.shares, c.Tally.Result.Counts); err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("the %d counts published at height %d are exactly the plaintext of the sum",
+		len(c.Tally.Result.Counts), c.Tally.Result.At.Height), nil
+}
+
+func (c *check) metrics() (string, error) {
+	row, err := ledger.RowOf(c.Tally)
+	if err != nil {
+		return "", err
+	}
+	if c.score, err = score.Of(c.forms[0].Spec, c.panel, row); err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("every metric was computed here, from those counts over %d records", c.score.Records), nil
+}

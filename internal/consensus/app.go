@@ -1,0 +1,121 @@
+package consensus
+
+import (
+	"context"
+	"crypto/sha256"
+	"strings"
+	"sync"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// refused is the code for "no" in any answer to CometBFT.
+const refused = 1
+
+// app presents a Machine to CometBFT.
+type app struct {
+	abci.BaseApplication
+	machine Machine
+	fail    func(error)
+	voters  map[string]uint32 // members' ids, by consensus address
+	links   map[string]bool   // members' link ids
+
+	mu       sync.Mutex
+	expected map[[sha256.Size]byte]int // entries that Node.Offer is handing over
+}
+
+func newApp(machine Machine, roster *wire.Roster, fail func(error)) *app {
+	a := &app{machine: machine, fail: fail, voters: map[string]uint32{}, links: map[string]bool{}, expected: map[[sha256.Size]byte]int{}}
+	for _, member := range roster.Members {
+		a.voters[string(ed25519.PubKey(member.Card.VoteKey).Address())] = member.Id
+		a.links[string(linkID(member.Card))] = true
+	}
+	return a
+}
+
+func (a *app) Info(context.Context, *abci.RequestInfo) (*abci.ResponseInfo, error) {
+	head := a.machine.Head()
+	return &abci.ResponseInfo{LastBlockHeight: int64(head.Height), LastBlockAppHash: head.Root}, nil
+}
+
+func (a *app) InitChain(context.Context, *abci.RequestInitChain) (*abci.ResponseInitChain, error) {
+	return &abci.ResponseInitChain{AppHash: a.machine.Head().Root}, nil
+}
+
+// Query is how CometBFT asks whether to keep a new connection. Only members get one.
+func (a *app) Query(_ context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
+	if id, ok := strings.CutPrefix(req.Path, "/p2p/filter/id/"); ok && !a.links[id] {
+		return &abci.ResponseQuery{Code: refused, Log: "not a member"}, nil
+	}
+	return &abci.ResponseQuery{}, nil
+}
+
+// expect lets entry through CheckTx until done is called.
+func (a *app) expect(entry []byte) (done func()) {
+	hash := sha256.Sum256(entry)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.expected[hash]++
+	return func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if a.expected[hash]--; a.expected[hash] == 0 {
+			delete(a.expected, hash)
+		}
+	}
+}
+
+// CheckTx refuses entries that a peer pushes through CometBFT's own gossip,
+// which would go around the member's limits.
+func (a *app) CheckTx(_ context.Context, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+	hash := sha256.Sum256(req.Tx)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.expected[hash] == 0 {
+		return &abci.ResponseCheckTx{Code: refused}, nil
+	}
+	return &abci.ResponseCheckTx{}, nil
+}
+
+func (a *app) PrepareProposal(ctx context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	req.Txs = req.Txs[:min(len(req.Txs), maxBlockEntries)]
+	return a.BaseApplication.PrepareProposal(ctx, req)
+}
+
+// ProcessProposal looks at no entry, so that checking proofs and fetching bodies never hold up a vote.
+func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+	if len(req.Txs) > maxBlockEntries {
+		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
+	}
+	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
+}
+
+func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	next, err := a.machine.Execute(&wire.Block{
+		Height:   uint64(req.Height),
+		TimeMs:   req.Time.UnixMilli(),
+		Proposer: a.voters[string(req.ProposerAddress)],
+		Entries:  req.Txs,
+	})
+	if err != nil {
+		a.fail(err)
+		return nil, err
+	}
+	// To CometBFT every entry succeeds, so that it remembers each and drops late copies.
+	results := make([]*abci.ExecTxResult, len(req.Txs))
+	for i := range results {
+		results[i] = new(abci.ExecTxResult)
+	}
+	return &abci.ResponseFinalizeBlock{TxResults: results, AppHash: next.Root}, nil
+}
+
+func (a *app) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
+	if err := a.machine.Commit(); err != nil {
+		a.fail(err)
+		return nil, err
+	}
+	return &abci.ResponseCommit{}, nil
+}

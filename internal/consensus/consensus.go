@@ -1,0 +1,170 @@
+// Package consensus orders entries into blocks, with an embedded CometBFT node.
+//
+// It is the only package that knows about CometBFT. A member gives it a [Machine] to run blocks on,
+// and hands it entries with [Node.Offer]. An entry waits in memory only, and is not passed on:
+// whoever wants one ordered offers it to every member, until it appears in a block.
+package consensus
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/node"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/proxy"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/link"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// Machine is the state machine that blocks run on. Its methods are called one at a time.
+// After a restart it may be behind, and is then given the blocks that it lacks.
+type Machine interface {
+	// Head returns the checkpoint of the last block that was committed.
+	Head() *wire.Checkpoint
+	// Execute runs the next block, and keeps the outcome to itself.
+	Execute(*wire.Block) (*wire.Checkpoint, error)
+	// Commit makes the last outcome the state. By now the block is synced to disk.
+	Commit() error
+}
+
+// Config says who this node is and where it lives.
+type Config struct {
+	Dir    string
+	Listen string
+	Key    *identity.Key
+	Trust  *identity.Trust
+	Routes link.Routes
+	Log    *slog.Logger
+	// Fail is called if the machine fails. The member must then stop.
+	Fail func(error)
+}
+
+// Node is a running consensus node.
+type Node struct {
+	node *node.Node
+	app  *app
+	stop context.CancelFunc
+}
+
+// Start replays the blocks that machine lacks, and then joins the other members.
+func Start(c Config, machine Machine) (*Node, error) {
+	settings, err := newSettings(c)
+	if err != nil {
+		return nil, err
+	}
+	signer, err := openSigner(c.Key, settings)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{app: newApp(machine, c.Trust.Roster(), c.Fail)}
+	n.node, err = node.NewNode(
+		settings,
+		signer,
+		&p2p.NodeKey{PrivKey: ed25519.PrivKey(c.Key.LinkKey())},
+		// Each kind of call has its own lock, so offering an entry does not wait for a block to run.
+		proxy.NewConnSyncLocalClientCreator(n.app),
+		func() (*types.GenesisDoc, error) { return genesis(c.Trust) },
+		config.DefaultDBProvider,
+		node.DefaultMetricsProvider(settings.Instrumentation),
+		logger{c.Log, c.Fail},
+	)
+	if err != nil {
+		return nil, fmt.Errorf("opening the ledger in %s: %w", c.Dir, err)
+	}
+	if err := n.node.Start(); err != nil {
+		return nil, fmt.Errorf("starting the ledger on %s: %w", c.Listen, err)
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	n.stop = stop
+	go n.keepLinks(ctx, peers(c))
+	return n, nil
+}
+
+// Stop leaves consensus and closes the node's files.
+func (n *Node) Stop() {
+	n.stop()
+	if n.node.Stop() == nil {
+		n.node.Wait()
+	}
+}
+
+// ErrFull means that too many entries are waiting already.
+var ErrFull = errors.New("too many entries are waiting for a block")
+
+// Offer holds an entry for the next block that this member proposes. Offering one twice does no harm.
+func (n *Node) Offer(entry []byte) error {
+	defer n.app.expect(entry)()
+	err := n.node.Mempool().CheckTx(entry, nil, mempool.TxInfo{})
+	if _, full := errors.AsType[mempool.ErrMempoolIsFull](err); full {
+		return ErrFull
+	}
+	if errors.Is(err, mempool.ErrTxInCache) {
+		return nil
+	}
+	return err
+}
+
+// keepLinks dials any member that is not connected. CometBFT would wait five seconds at first,
+// and hours in the end, which would make every outage that much longer.
+func (n *Node) keepLinks(ctx context.Context, peers map[p2p.ID]string) {
+	network := n.node.Switch().(*p2p.Switch)
+	self := n.node.NodeInfo().ID()
+	for pass := 0; ctx.Err() == nil; pass++ {
+		for id, address := range peers {
+			// Two that dial each other at once may both hang up, so one of them does so only rarely.
+			if network.Peers().Has(id) || id < self && pass%8 != 4 {
+				continue
+			}
+			go func() {
+				if peer, err := p2p.NewNetAddressString(p2p.IDAddressString(id, address)); err == nil {
+					_ = network.DialPeerWithAddress(peer) // the next pass tries again
+				}
+			}()
+		}
+		time.Sleep(250 * time.Millisecond)
+	}
+}
+
+// peers returns the other members' ledger addresses.
+func peers(c Config) map[p2p.ID]string {
+	addresses := map[p2p.ID]string{}
+	for _, card := range c.Trust.Genesis.Members {
+		if bytes.Equal(card.Key, c.Key.Public()) {
+			continue
+		}
+		addresses[linkID(card)] = card.LedgerAddress
+		if moved, ok := c.Routes.Ledger[card.Name]; ok {
+			addresses[linkID(card)] = moved
+		}
+	}
+	return addresses
+}
+
+func linkID(card *wire.Card) p2p.ID { return p2p.PubKeyToID(ed25519.PubKey(card.LinkKey)) }
+
+// genesis derives CometBFT's first document from the trust file, the same on every member.
+func genesis(trust *identity.Trust) (*types.GenesisDoc, error) {
+	doc := &types.GenesisDoc{
+		ChainID:         "tallyboard-" + hex.EncodeToString(trust.ID[:16]),
+		GenesisTime:     time.UnixMilli(trust.Genesis.FoundedMs).UTC(),
+		ConsensusParams: types.DefaultConsensusParams(),
+	}
+	doc.ConsensusParams.Block.MaxBytes = maxBlockBytes
+	doc.ConsensusParams.Evidence.MaxBytes = maxBlockBytes / 16
+	for _, card := range trust.Genesis.Members {
+		// Every member has the same power for good: lowering one's would shrink the quorum.
+		doc.Validators = append(doc.Validators, types.GenesisValidator{Name: card.Name, PubKey: ed25519.PubKey(card.VoteKey), Power: 1})
+	}
+	return doc, doc.ValidateAndComplete()
+}

@@ -1,0 +1,85 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	cmtjson "github.com/cometbft/cometbft/libs/json"
+	"github.com/cometbft/cometbft/privval"
+
+	"github.com/tallyboard/tallyboard/internal/durable"
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+)
+
+const (
+	maxBlockBytes = 2 << 20
+	// maxBlockEntries bounds the signatures that a lying proposer can make everyone check.
+	maxBlockEntries = 1024
+)
+
+func newSettings(c Config) (*config.Config, error) {
+	s := config.DefaultConfig().SetRoot(c.Dir)
+	s.Moniker = identity.Fingerprint(c.Key.Public())
+	s.FilterPeers = true // see app.Query
+	s.RPC.ListenAddress = ""
+	s.TxIndex.Indexer = "null"
+	s.Storage.DiscardABCIResponses = true
+
+	s.P2P.ListenAddress = "tcp://" + c.Listen
+	s.P2P.PexReactor = false
+	s.P2P.AddrBookStrict = false
+	s.P2P.AllowDuplicateIP = true
+	s.P2P.MaxNumInboundPeers = 2 * identity.MaxMembers
+	s.P2P.HandshakeTimeout = 3 * time.Second
+	s.P2P.FlushThrottleTimeout = 2 * time.Millisecond
+	s.P2P.MaxPacketMsgPayloadSize = 64 << 10
+	s.P2P.SendRate, s.P2P.RecvRate = 100<<20, 100<<20
+
+	// Members send each entry straight to each other: n messages, where flooding takes n².
+	s.Mempool.Broadcast = false
+	s.Mempool.Recheck = false
+	s.Mempool.Size = 20_000
+	s.Mempool.CacheSize = 100_000
+	s.Mempool.MaxTxBytes = ledger.MaxEntryBytes
+	s.Mempool.MaxTxsBytes = 64 << 20
+
+	// A dead proposer costs one TimeoutPropose. The deltas let a slow network through in a later round.
+	s.Consensus.CreateEmptyBlocks = false
+	s.Consensus.TimeoutCommit = 100 * time.Millisecond
+	s.Consensus.TimeoutPropose, s.Consensus.TimeoutProposeDelta = 500*time.Millisecond, 100*time.Millisecond
+	s.Consensus.TimeoutPrevote, s.Consensus.TimeoutPrevoteDelta = 100*time.Millisecond, 100*time.Millisecond
+	s.Consensus.TimeoutPrecommit, s.Consensus.TimeoutPrecommitDelta = 50*time.Millisecond, 100*time.Millisecond
+	s.Consensus.PeerGossipSleepDuration = 10 * time.Millisecond
+
+	for _, file := range []string{s.PrivValidatorStateFile(), s.P2P.AddrBookFile()} {
+		if err := durable.MkdirAll(filepath.Dir(file), 0o700); err != nil {
+			return nil, err
+		}
+	}
+	return s, s.ValidateBasic()
+}
+
+// openSigner returns the signer of votes, with its record of what it last signed.
+// Its key is derived, and never written.
+func openSigner(key *identity.Key, s *config.Config) (*privval.FilePV, error) {
+	path := s.PrivValidatorStateFile()
+	signer := privval.NewFilePV(ed25519.PrivKey(key.VoteKey()), "", path)
+	last, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return signer, nil
+	}
+	if err == nil {
+		err = cmtjson.Unmarshal(last, &signer.LastSignState)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("reading the last vote from %s: %w", path, err)
+	}
+	return signer, nil
+}

@@ -1,0 +1,196 @@
+// Package mesh is a member's links to the other members, beside consensus.
+//
+// Small notes go out on one stream to each peer and may be lost, so whoever sends one must be
+// ready to send it again. Bodies are asked for by hash. A dead or paused peer costs a bounded
+// queue, and delays nobody else.
+package mesh
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/link"
+	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/wire/wireconnect"
+)
+
+const (
+	queueNotes   = 1024
+	batchBytes   = 512 << 10
+	redialAfter  = 200 * time.Millisecond
+	maxRelays    = 256 // in flight to one peer
+	hedgeAfter   = 300 * time.Millisecond
+	fetchTimeout = 10 * time.Second
+)
+
+// Mesh is safe for concurrent use.
+type Mesh struct {
+	peers []*peer
+}
+
+type peer struct {
+	id      uint32
+	public  wireconnect.PublicServiceClient
+	private wireconnect.PeerServiceClient
+	// gossip has a connection of its own, so that no note waits behind a model.
+	gossip wireconnect.PeerServiceClient
+	queue  chan *wire.Note
+	relays chan struct{}
+}
+
+// New returns the mesh of the member that holds key. Nothing is sent before Run.
+func New(key *identity.Key, trust *identity.Trust, routes link.Routes) (*Mesh, error) {
+	m := new(Mesh)
+	limit := connect.WithReadMaxBytes(link.MaxRequest)
+	for id, card := range trust.Genesis.Members {
+		if bytes.Equal(card.Key, key.Public()) {
+			continue
+		}
+		bulk, err := link.Dial(key, card, routes)
+		if err != nil {
+			return nil, err
+		}
+		quick, err := link.Dial(key, card, routes)
+		if err != nil {
+			return nil, err
+		}
+		m.peers = append(m.peers, &peer{
+			id:      uint32(id),
+			public:  wireconnect.NewPublicServiceClient(bulk, bulk.URL, limit),
+			private: wireconnect.NewPeerServiceClient(bulk, bulk.URL, limit),
+			gossip:  wireconnect.NewPeerServiceClient(quick, quick.URL, limit),
+			queue:   make(chan *wire.Note, queueNotes),
+			relays:  make(chan struct{}, maxRelays),
+		})
+	}
+	return m, nil
+}
+
+// Run sends notes until ctx ends.
+func (m *Mesh) Run(ctx context.Context) {
+	var streams sync.WaitGroup
+	for _, p := range m.peers {
+		streams.Go(func() {
+			for ctx.Err() == nil {
+				p.stream(ctx)
+				time.Sleep(redialAfter)
+				for len(p.queue) > 0 {
+					<-p.queue // stale by the time that the peer is back
+				}
+			}
+		})
+	}
+	streams.Wait()
+}
+
+func (p *peer) stream(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := p.gossip.Gossip(ctx)
+	for err == nil {
+		select {
+		case note := <-p.queue:
+			err = stream.Send(p.batch(note))
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+}
+
+// batch adds whatever else is waiting.
+func (p *peer) batch(first *wire.Note) *wire.Notes {
+	batch := &wire.Notes{Notes: []*wire.Note{first}}
+	for size := proto.Size(first); size < batchBytes && len(p.queue) > 0; {
+		note := <-p.queue
+		batch.Notes = append(batch.Notes, note)
+		size += proto.Size(note)
+	}
+	return batch
+}
+
+// Broadcast queues a note for every peer. It never waits.
+func (m *Mesh) Broadcast(note *wire.Note) {
+	for _, p := range m.peers {
+		p.send(note)
+	}
+}
+
+// Send queues a note for one peer. It never waits.
+func (m *Mesh) Send(to uint32, note *wire.Note) {
+	for _, p := range m.peers {
+		if p.id == to {
+			p.send(note)
+		}
+	}
+}
+
+func (p *peer) send(note *wire.Note) {
+	select {
+	case p.queue <- note:
+	default:
+	}
+}
+
+// Relay hands a submission to every peer, without waiting. A peer that misses it
+// fetches the model when it sees the offer on the ledger.
+func (m *Mesh) Relay(ctx context.Context, request *wire.SubmitRequest) {
+	for _, p := range m.peers {
+		select {
+		case p.relays <- struct{}{}:
+		default:
+			continue
+		}
+		go func() {
+			defer func() { <-p.relays }()
+			ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+			defer cancel()
+			_, _ = p.private.Relay(ctx, request)
+		}()
+	}
+}
+
+// FetchModel gets a model from any peer, asking the likely holders first.
+func (m *Mesh) FetchModel(ctx context.Context, hash []byte, holders []uint32) ([]byte, error) {
+	return m.fetch(ctx, hash, holders, func(ctx context.Context, p *peer) (*wire.Body, error) {
+		return p.private.CopyModel(ctx, &wire.ModelRequest{Hash: hash})
+	})
+}
+
+// FetchEvidence gets a report or shares from any peer, asking the likely holders first.
+func (m *Mesh) FetchEvidence(ctx context.Context, tallyID, hash []byte, holders []uint32) ([]byte, error) {
+	return m.fetch(ctx, hash, holders, func(ctx context.Context, p *peer) (*wire.Body, error) {
+		return p.public.GetEvidence(ctx, &wire.EvidenceRequest{TallyId: tallyID, Hash: hash})
+	})
+}
+
+func (m *Mesh) fetch(ctx context.Context, hash []byte, holders []uint32, get func(context.Context, *peer) (*wire.Body, error)) ([]byte, error) {
+	var likely, others []*peer
+	for _, i := range rand.Perm(len(m.peers)) {
+		if p := m.peers[i]; slices.Contains(holders, p.id) {
+			likely = append(likely, p)
+		} else {
+			others = append(others, p)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	return link.Hedge(ctx, append(likely, others...), hedgeAfter, func(ctx context.Context, p *peer) ([]byte, error) {
+		body, err := get(ctx, p)
+		if err != nil {
+			return nil, err
+		}
+		if !bytes.Equal(wire.Hash(body.Data), hash) {
+			return nil, errors.New("a member sent a body with the wrong hash")
+		}
+		return body.Data, nil
+	})
+}

@@ -1,0 +1,203 @@
+// Package replica is a member's copy of the ledger.
+//
+// It runs blocks through the ledger's rules, signs the checkpoint after each, and gathers the other
+// members' signatures. So it has two states to offer: the latest, on which the member acts, and the
+// certified one, a moment older, of which it can give proof.
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/merkle"
+	"github.com/tallyboard/tallyboard/internal/statedb"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// Peers sends notes to the other members, without waiting and without promise.
+type Peers interface {
+	Broadcast(*wire.Note)
+	Send(to uint32, note *wire.Note)
+}
+
+// Config is what a replica needs.
+type Config struct {
+	DB    *statedb.DB
+	Key   *identity.Key
+	Trust *identity.Trust
+	Peers Peers
+	// Committed is told of each block and its entries' verdicts. It must not wait.
+	Committed func(*wire.Block, []error)
+}
+
+// Replica is safe for concurrent use, and is a consensus.Machine.
+type Replica struct {
+	Config
+	self   uint32
+	roster *wire.Roster
+
+	// Between Execute and Commit. Only consensus touches these.
+	block   *wire.Block
+	outcome *ledger.Outcome
+
+	mu           sync.Mutex
+	recent       []*state // by rising height, each holding its snapshot; never empty
+	certified    *state   // nil until there is one; holds its snapshot too
+	endorsements map[uint32][]*endorsement
+	polls        polls
+
+	advanced, proved signal
+}
+
+// state is the ledger after one block.
+type state struct {
+	at          *wire.Checkpoint
+	snapshot    *statedb.Snapshot
+	certificate *wire.Certificate // set once, before the state becomes Replica.certified
+}
+
+// Open returns the replica in a database, which may be new.
+func Open(c Config) (*Replica, error) {
+	r := &Replica{Config: c, roster: c.Trust.Roster(), endorsements: map[uint32][]*endorsement{}}
+	self := identity.MemberByKey(r.roster, c.Key.Public())
+	if self == nil {
+		return nil, fmt.Errorf("this key is not that of a member of %s; check the key and the trust file", c.Trust.Genesis.Name)
+	}
+	r.self = self.Id
+	head, err := r.loadHead()
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(head.Consortium, c.Trust.ID) {
+		return nil, errors.New("the data folder belongs to another consortium; check the trust file, or use another folder")
+	}
+	return r, r.advance(head)
+}
+
+func (r *Replica) loadHead() (*wire.Checkpoint, error) {
+	_, stored, err := r.DB.Head()
+	if err != nil {
+		return nil, err
+	}
+	if stored != nil {
+		return wire.Decode[wire.Checkpoint](stored)
+	}
+	genesis, err := ledger.Genesis(r.Trust)
+	if err != nil {
+		return nil, err
+	}
+	return genesis.Checkpoint, r.DB.Commit(0, wire.Encode(genesis.Checkpoint), nil, genesis.Writes)
+}
+
+// Close lets go of the database.
+func (r *Replica) Close() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, s := range r.recent {
+		s.snapshot.Release()
+	}
+	if r.certified != nil {
+		r.certified.snapshot.Release()
+	}
+}
+
+// Self returns this member's id.
+func (r *Replica) Self() uint32 { return r.self }
+
+// Roster returns the members. The caller must not change it.
+func (r *Replica) Roster() *wire.Roster { return r.roster }
+
+// Head returns the latest checkpoint.
+func (r *Replica) Head() *wire.Checkpoint {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.latest().at
+}
+
+func (r *Replica) latest() *state { return r.recent[len(r.recent)-1] }
+
+// Execute runs the next block.
+func (r *Replica) Execute(block *wire.Block) (_ *wire.Checkpoint, err error) {
+	r.block = block
+	if r.outcome, err = ledger.Apply(r.DB, r.Head(), block); err != nil {
+		return nil, fmt.Errorf("running block %d: %w", block.Height, err)
+	}
+	return r.outcome.Checkpoint, nil
+}
+
+// Commit stores what Execute gave. It does not sync: a restart may find an earlier state,
+// and consensus, which has synced the blocks, then replays them.
+func (r *Replica) Commit() error {
+	at := r.outcome.Checkpoint
+	if err := r.DB.Commit(at.Height, wire.Encode(at), wire.Encode(r.block), r.outcome.Writes); err != nil {
+		return err
+	}
+	if err := r.advance(at); err != nil {
+		return err
+	}
+	r.Committed(r.block, r.outcome.Verdicts)
+	return nil
+}
+
+// Advanced returns a channel that is closed when the latest state next changes.
+// Take it before reading, so as to miss nothing.
+func (r *Replica) Advanced() <-chan struct{} { return r.advanced.next() }
+
+// Read runs a function on the latest state.
+func (r *Replica) Read(read func(*ledger.View) error) error {
+	s, err := r.hold(r.latest)
+	if err != nil {
+		return err
+	}
+	defer s.snapshot.Release()
+	return read(ledger.NewView(s.at, merkle.New(s.snapshot)))
+}
+
+// Try returns the verdict that an entry would get if it came next.
+func (r *Replica) Try(entry []byte) error {
+	s, err := r.hold(r.latest)
+	if err != nil {
+		return err
+	}
+	defer s.snapshot.Release()
+	return ledger.Try(s.snapshot, s.at, entry)
+}
+
+// hold returns the state that pick chooses. The caller must release its snapshot.
+func (r *Replica) hold(pick func() *state) (*state, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s := pick()
+	if s == nil || !s.snapshot.Retain() {
+		return nil, ErrNotCurrent
+	}
+	return s, nil
+}
+
+// signal wakes all who wait for something to change.
+type signal struct {
+	mu sync.Mutex
+	ch chan struct{}
+}
+
+func (s *signal) next() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ch == nil {
+		s.ch = make(chan struct{})
+	}
+	return s.ch
+}
+
+func (s *signal) fire() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ch != nil {
+		close(s.ch)
+		s.ch = nil
+	}
+}

@@ -219,8 +219,10 @@ func TestSmallStateTakesLittleDisk(t *testing.T) {
 	db, err := Open(dir)
 	must(t, err)
 	defer db.Close()
-	commit(t, db, 1, 3)
-	must(t, db.Sync())
+	for height := range uint64(2) { // Pebble would reserve space at the second write
+		commit(t, db, height, height)
+		must(t, db.Sync())
+	}
 	logs, _ := filepath.Glob(filepath.Join(dir, "*.log"))
 	var stat syscall.Stat_t
 	must(t, syscall.Stat(logs[0], &stat))

@@ -61,7 +61,7 @@ func (v *View) CheckSubmission(signed *wire.Signed) (_ *Request, err error) {
 	if len(submission.Model) != wire.HashSize {
 		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "a submission names its model by SHA-256")
 	}
-	if err := CheckText("a submission's title", submission.Title, maxTitleBytes); err != nil {
+	if err := CheckTitle(submission.Title); err != nil {
 		return nil, err
 	}
 	r := &Request{ID: SubmissionID(v.at.Consortium, signed.Author, submission), Submission: submission}
@@ -86,6 +86,9 @@ func (v *View) CheckSubmission(signed *wire.Signed) (_ *Request, err error) {
 	}
 	return r, nil
 }
+
+// CheckTitle refuses a submission's title that is too long or is not plain text.
+func CheckTitle(title string) error { return CheckText("a submission's title", title, maxTitleBytes) }
 
 // WrongDay returns the refusal of a submission that does not ask for today's quota.
 func WrongDay(today uint32) error {

@@ -1,0 +1,199 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/link"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// errFalse marks an answer that no honest member would give.
+var errFalse = errors.New("its answer is false")
+
+func falseAnswer(err error) error { return fmt.Errorf("%w: %v", errFalse, err) }
+
+// ask returns the first answer that passes check, or a refusal that f+1 members give.
+//
+// It asks one member, and one more each time that a call fails or the pace's delay passes.
+// Unlike link.Hedge it has no rounds: each member that it has turned to is asked again and again
+// on its own, so one that holds a call open cannot keep the others from being retried.
+//
+// Checks run one at a time, and the delay does not run meanwhile: a client that is short of
+// cores must not take that for a slow member. A check fails with REASON_NOT_FOUND where the
+// answer proves an absence, and that counts as a refusal.
+func ask[R, T any](ctx context.Context, c *Client, p *pace, send func(context.Context, *member) (R, error), check func(R) (T, error)) (none T, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	q := &poll{unasked: c.preferred(), silent: map[*member]time.Time{}, failures: map[*member]error{}, faulty: identity.Faulty(len(c.members))}
+	replies := make(chan reply[R])
+	delay := p.delay()
+	for more := 1; ; {
+		for _, m := range q.take(more) {
+			go persist(ctx, m, send, replies)
+		}
+		more = 1
+		select {
+		case r := <-replies:
+			value, err := judge(r, check)
+			if err == nil {
+				p.observe(r.took)
+				q.settle(r.from, delay)
+				return value, nil
+			}
+			if ctx.Err() != nil {
+				return none, q.gaveUp(ctx)
+			}
+			if q.note(r.from, err) {
+				more = len(q.unasked)
+			}
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return none, q.gaveUp(ctx)
+		}
+		// While more members may yet speak, hold out for the same words as well as the same
+		// reason: the words might otherwise be a liar's.
+		if refusal := q.refusal(q.expectsMore(delay)); refusal != nil {
+			return none, refusal
+		}
+	}
+}
+
+type reply[R any] struct {
+	from   *member
+	answer R
+	err    error
+	took   time.Duration
+}
+
+// persist asks one member until ctx ends.
+func persist[R any](ctx context.Context, m *member, send func(context.Context, *member) (R, error), replies chan<- reply[R]) {
+	for failures := 1; ; failures++ {
+		began := time.Now()
+		answer, err := send(ctx, m)
+		select {
+		case replies <- reply[R]{from: m, answer: answer, err: err, took: time.Since(began)}:
+		case <-ctx.Done():
+			return
+		}
+		wait := max(backoff(failures), link.RetryAfter(err))
+		if err == nil {
+			// The answer is being checked, and another is of use only if that fails.
+			wait = max(wait, longestDelay)
+		}
+		if !sleep(ctx, wait) {
+			return
+		}
+	}
+}
+
+// judge returns a reply's value, or a bare *wire.Refusal, or another error.
+func judge[R, T any](r reply[R], check func(R) (T, error)) (value T, err error) {
+	if refusal := link.Refusal(r.err); refusal != nil {
+		return value, refusal
+	}
+	if r.err != nil {
+		return value, r.err
+	}
+	if value, err = check(r.answer); err == nil {
+		return value, nil
+	}
+	if absent, ok := err.(*wire.Refusal); ok && absent.Reason == wire.Reason_REASON_NOT_FOUND {
+		return value, absent
+	}
+	return value, falseAnswer(err)
+}
+
+// poll is where one call stands with each member.
+type poll struct {
+	faulty   int
+	unasked  []*member
+	silent   map[*member]time.Time // asked at this time, and not yet heard from
+	failures map[*member]error     // the latest of each
+}
+
+func (q *poll) take(n int) []*member {
+	next := q.unasked[:min(n, len(q.unasked))]
+	q.unasked = q.unasked[len(next):]
+	for _, m := range next {
+		q.silent[m] = time.Now()
+	}
+	return next
+}
+
+// note records a failure, and reports whether it was a refusal.
+func (q *poll) note(m *member, err error) (refused bool) {
+	delete(q.silent, m)
+	q.failures[m] = err
+	if _, refused = err.(*wire.Refusal); !refused {
+		m.fail(err)
+	}
+	return refused
+}
+
+// settle benches those who sat on a call, or refused it, that the winner could answer.
+func (q *poll) settle(winner *member, delay time.Duration) {
+	winner.answered()
+	for m, asked := range q.silent {
+		if m != winner && time.Since(asked) >= delay && asked.Before(q.silent[winner]) {
+			m.bench(0)
+		}
+	}
+	for m, err := range q.failures {
+		if _, refused := err.(*wire.Refusal); refused && m != winner {
+			m.bench(0)
+		}
+	}
+}
+
+func (q *poll) expectsMore(delay time.Duration) bool {
+	for _, asked := range q.silent {
+		if time.Since(asked) < delay {
+			return true
+		}
+	}
+	return len(q.unasked) > 0
+}
+
+// refusal returns the refusal that more than f members give, in the words that most of them use.
+func (q *poll) refusal(sameWords bool) (agreed *wire.Refusal) {
+	most := 0
+	for _, err := range q.failures {
+		refusal, ok := err.(*wire.Refusal)
+		if !ok {
+			continue
+		}
+		reasons, words := 0, 0
+		for _, err := range q.failures {
+			if other, ok := err.(*wire.Refusal); ok && other.Reason == refusal.Reason && other.Day == refusal.Day {
+				reasons++
+				if other.Message == refusal.Message {
+					words++
+				}
+			}
+		}
+		if reasons > q.faulty && (!sameWords || words > q.faulty) && words > most {
+			agreed, most = refusal, words
+		}
+	}
+	return agreed
+}
+
+// gaveUp says what went wrong with a few of the members. It wraps none of their errors,
+// since the caller would take one member's refusal for the consortium's.
+func (q *poll) gaveUp(ctx context.Context) error {
+	const shown = 4
+	var lines []string
+	for m, err := range q.failures {
+		lines = append(lines, fmt.Sprintf("\n  %s: %.200s", m.name, strings.ReplaceAll(err.Error(), "\n", " ")))
+	}
+	for m := range q.silent {
+		lines = append(lines, fmt.Sprintf("\n  %s: no answer", m.name))
+	}
+	return fmt.Errorf("no member gave a proved answer (%w); check that a quorum of them is running and can be reached%s",
+		context.Cause(ctx), strings.Join(lines[:min(len(lines), shown)], ""))
+}

@@ -1,0 +1,137 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/score"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// board is a challenge's proved rows at one height. It is never changed, so calls can share it.
+type board struct {
+	rows   []*wire.Row
+	chain  []byte
+	seats  int
+	scores []*score.Score
+	groups []Group
+}
+
+type boardCache struct {
+	mu     sync.Mutex
+	latest *board
+}
+
+// newRows are the rows that a board lacks, proved by a view.
+type newRows struct {
+	view  *ledger.View
+	rows  [][]byte
+	chain []byte
+}
+
+// Leaderboard returns every score of a challenge. It fetches only the rows that the client
+// has not seen, and proves that none was changed or left out. Treat the result as read-only.
+func (c *Client) Leaderboard(ctx context.Context, challenge string) (*Leaderboard, error) {
+	if err := identity.CheckName(challenge); err != nil {
+		return nil, err
+	}
+	entry, _ := c.boards.LoadOrStore(challenge, &boardCache{latest: new(board)})
+	cache := entry.(*boardCache)
+	cache.mu.Lock()
+	known := cache.latest
+	cache.mu.Unlock()
+	// Read after the cache, so that every answer has at least the rows that are known.
+	minHeight := c.Height()
+
+	return ask(ctx, c, &c.downloads,
+		func(ctx context.Context, m *member) (*newRows, error) {
+			return c.fetchRows(ctx, m, challenge, known, minHeight)
+		},
+		func(fetched *newRows) (*Leaderboard, error) {
+			admitted, err := fetched.view.Challenge(challenge)
+			if err != nil {
+				return nil, err
+			}
+			next, err := known.extend(admitted.Spec, fetched)
+			if err != nil {
+				return nil, err
+			}
+			cache.mu.Lock()
+			if len(next.rows) >= len(cache.latest.rows) {
+				cache.latest = next
+			}
+			cache.mu.Unlock()
+			return &Leaderboard{
+				Challenge: challenge, RankBy: admitted.Spec.RankBy, Height: fetched.view.At().Height,
+				Groups: next.groups, Scores: next.scores,
+			}, nil
+		})
+}
+
+// fetchRows takes every page from one member, who is then to blame if the chain does not close.
+func (c *Client) fetchRows(ctx context.Context, m *member, challenge string, known *board, minHeight uint64) (*newRows, error) {
+	fetched := &newRows{chain: known.chain}
+	for have := uint64(len(known.rows)); ; {
+		page, err := m.api.GetBoard(ctx, &wire.BoardRequest{Challenge: challenge, From: have, MinHeight: minHeight})
+		if err != nil {
+			return nil, err
+		}
+		if fetched.view, err = c.view(page.Witness, aboutChallenge(challenge), minHeight); err != nil {
+			return nil, falseAnswer(err)
+		}
+		if _, err := fetched.view.Challenge(challenge); err != nil {
+			return fetched, nil // a proved absence, which the caller finds again
+		}
+		end, err := fetched.view.Board(challenge)
+		if err != nil {
+			return nil, falseAnswer(err)
+		}
+		for _, row := range page.Rows {
+			fetched.chain = ledger.NextChain(fetched.chain, row)
+		}
+		fetched.rows = append(fetched.rows, page.Rows...)
+		have += uint64(len(page.Rows))
+		switch {
+		case have == end.Rows && bytes.Equal(fetched.chain, end.Chain):
+			return fetched, nil
+		case have >= end.Rows || len(page.Rows) == 0:
+			return nil, falseAnswer(errors.New("the rows are not those that the ledger holds"))
+		}
+	}
+}
+
+func (b *board) extend(spec *wire.ChallengeSpec, fetched *newRows) (*board, error) {
+	panel, err := fetched.view.Panel(ledger.TestPanel(spec.Name))
+	if err != nil {
+		return nil, err
+	}
+	if len(fetched.rows) == 0 && len(panel.Seats) == b.seats {
+		return b, nil
+	}
+	next := &board{rows: slices.Clip(b.rows), chain: fetched.chain, seats: len(panel.Seats)}
+	for _, data := range fetched.rows {
+		row, err := wire.Decode[wire.Row](data)
+		if err != nil {
+			return nil, err
+		}
+		next.rows = append(next.rows, row)
+	}
+	// A latecomer changes the coverage of every score.
+	if next.seats == b.seats {
+		next.scores = slices.Clip(b.scores)
+	}
+	for _, row := range next.rows[len(next.scores):] {
+		s, err := score.Of(spec, panel, row)
+		if err != nil {
+			return nil, err
+		}
+		next.scores = append(next.scores, s)
+	}
+	next.groups = rank(next.scores, spec.RankBy)
+	return next, nil
+}

@@ -1,0 +1,177 @@
+// Package client talks to a consortium without trusting any one of its members.
+//
+// Make one [Client] with [New] and share it: any number of goroutines and teams can use its
+// connections at once. A team calls [Client.Submit] and then [Client.Wait].
+//
+// Every call keeps to these rules:
+//
+//   - An answer is checked against a witness, and is never older than one that the client
+//     had seen when the call began (rule 10 of docs/architecture.md).
+//   - A member that is slow, down or lying is passed over, and is asked last from then on.
+//   - A refusal is believed only when f+1 members give it. It is then a [*wire.Refusal].
+//   - Any other trouble is waited out, so give each call a context that ends.
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tallyboard/tallyboard/internal/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/link"
+	"github.com/tallyboard/tallyboard/internal/receipt"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// Client is one party's way to a consortium. It is safe for concurrent use.
+type Client struct {
+	trust       *identity.Trust
+	key         *identity.Key
+	members     []*member
+	checkpoints *checkpoint.Verifier
+	receipts    *receipt.Verifier
+
+	height atomic.Uint64
+	boards sync.Map // by challenge, a *boardCache
+
+	// Each kind of call has its own idea of how long is too long.
+	reads, writes, downloads pace
+
+	life  context.Context // of probes, which outlast the call that starts them
+	close context.CancelFunc
+}
+
+// New returns a client, which dials on first use. The key signs what [Client.Post] sends.
+// It may be nil, since reading takes no key and a team passes its own to [Client.Submit].
+func New(trust *identity.Trust, key *identity.Key, routes link.Routes) (*Client, error) {
+	c := &Client{
+		trust:       trust,
+		key:         key,
+		checkpoints: checkpoint.NewVerifier(trust),
+		receipts:    receipt.NewVerifier(trust),
+		reads:       pace{least: readDelay},
+		writes:      pace{least: writeDelay},
+		downloads:   pace{least: downloadDelay},
+	}
+	for _, card := range trust.Genesis.Members {
+		m, err := newMember(key, card, routes)
+		if err != nil {
+			return nil, err
+		}
+		c.members = append(c.members, m)
+	}
+	c.life, c.close = context.WithCancel(context.Background())
+	return c, nil
+}
+
+// Close drops the connections. No call may be under way.
+func (c *Client) Close() {
+	c.close()
+	for _, m := range c.members {
+		m.link.CloseIdleConnections()
+	}
+}
+
+// Height returns the greatest height that the client has seen proved.
+func (c *Client) Height() uint64 { return c.height.Load() }
+
+// Remember makes the client refuse answers from below a height, such as an earlier run's Height.
+func (c *Client) Remember(height uint64) {
+	for seen := c.height.Load(); seen < height; seen = c.height.Load() {
+		c.height.CompareAndSwap(seen, height)
+	}
+}
+
+// Read returns a view that answers the query: [ledger.View.Answer] says which methods it supports.
+func (c *Client) Read(ctx context.Context, query *wire.Query) (*ledger.View, error) {
+	return lookUp(ctx, c, query, func(v *ledger.View) (*ledger.View, error) { return v, nil })
+}
+
+// lookUp returns what pick finds in the answer to a query. If it finds nothing, that counts as one
+// member's refusal: a liar could have proved the absence at a height that is long past.
+func lookUp[T any](ctx context.Context, c *Client, query *wire.Query, pick func(*ledger.View) (T, error)) (found T, err error) {
+	if err := checkNames(query); err != nil {
+		return found, err
+	}
+	request := &wire.ReadRequest{Query: query, MinHeight: c.Height()}
+	return ask(ctx, c, &c.reads,
+		func(ctx context.Context, m *member) (*wire.Witness, error) { return m.api.Read(ctx, request) },
+		func(w *wire.Witness) (T, error) {
+			view, err := c.view(w, query, request.MinHeight)
+			if err != nil {
+				return found, err
+			}
+			return pick(view)
+		})
+}
+
+func checkNames(query *wire.Query) error {
+	switch about := query.GetAbout().(type) {
+	case *wire.Query_Challenge:
+		return identity.CheckName(about.Challenge)
+	case *wire.Query_Hospital:
+		return identity.CheckName(about.Hospital)
+	}
+	return nil
+}
+
+// view checks that w is signed, is from minHeight or later, and answers the whole query.
+func (c *Client) view(w *wire.Witness, query *wire.Query, minHeight uint64) (*ledger.View, error) {
+	at, state, err := c.checkpoints.Witness(w)
+	if err != nil {
+		return nil, err
+	}
+	if at.Height < minHeight {
+		return nil, fmt.Errorf("it is from height %d, and height %d has been seen already", at.Height, minHeight)
+	}
+	view := ledger.NewView(at, state)
+	if err := view.Answer(query); err != nil {
+		return nil, err
+	}
+	c.Remember(at.Height)
+	return view, nil
+}
+
+// Consortium returns a view with the roster, the directory, the agenda and the collective key.
+func (c *Client) Consortium(ctx context.Context) (*ledger.View, error) {
+	return c.Read(ctx, aboutConsortium())
+}
+
+// Challenge returns an admitted challenge and the hospitals enrolled in it.
+func (c *Client) Challenge(ctx context.Context, name string) (*wire.Challenge, *wire.Panel, error) {
+	var panel *wire.Panel
+	challenge, err := lookUp(ctx, c, aboutChallenge(name), func(v *ledger.View) (challenge *wire.Challenge, err error) {
+		if challenge, err = v.Challenge(name); err == nil {
+			panel, err = v.Panel(ledger.TestPanel(name))
+		}
+		return challenge, err
+	})
+	return challenge, panel, err
+}
+
+// Team returns the team that owns a public key.
+func (c *Client) Team(ctx context.Context, key []byte) (*wire.Team, error) {
+	query := &wire.Query{About: &wire.Query_Team{Team: key}}
+	return lookUp(ctx, c, query, func(v *ledger.View) (*wire.Team, error) { return v.Team(key) })
+}
+
+// Lie returns recorded misconduct. Lies are numbered from 1 to the directory's count.
+func (c *Client) Lie(ctx context.Context, number uint64) (*wire.Lie, error) {
+	query := &wire.Query{About: &wire.Query_Lie{Lie: number}}
+	return lookUp(ctx, c, query, func(v *ledger.View) (*wire.Lie, error) { return v.Lie(number) })
+}
+
+func aboutConsortium() *wire.Query {
+	return &wire.Query{About: &wire.Query_Consortium{Consortium: new(wire.Empty)}}
+}
+
+func aboutChallenge(name string) *wire.Query {
+	return &wire.Query{About: &wire.Query_Challenge{Challenge: name}}
+}
+
+func aboutSubmission(id []byte) *wire.Query {
+	return &wire.Query{About: &wire.Query_Submission{Submission: id}}
+}

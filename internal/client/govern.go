@@ -1,0 +1,97 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+var errNoKey = errors.New("this client has no key to sign with")
+
+// Post signs an entry with the client's key, and returns once a member says that it was accepted.
+//
+// That is the one answer which carries no proof, so confirm the entry's effect with a read.
+// REASON_REPLAYED can mean that this very call got the entry in, through another member.
+func (c *Client) Post(ctx context.Context, entry *wire.Entry) error {
+	_, err := c.post(ctx, entry)
+	return err
+}
+
+// post returns the member that claims to have got the entry in.
+func (c *Client) post(ctx context.Context, entry *wire.Entry) (*member, error) {
+	if c.key == nil {
+		return nil, errNoKey
+	}
+	return ask(ctx, c, &c.writes,
+		func(ctx context.Context, m *member) (*member, error) {
+			_, err := m.api.Post(ctx, c.key.SignEntry(c.trust.ID, proto.CloneOf(entry)))
+			return m, err
+		},
+		func(m *member) (*member, error) { return m, nil })
+}
+
+// enact posts an entry until a proved read shows its effect. So it is safe to call again.
+func (c *Client) enact(ctx context.Context, entry *wire.Entry, query *wire.Query, done func(*ledger.View) bool) error {
+	for failures := 0; ; failures++ {
+		carrier, err := c.post(ctx, entry)
+		if err != nil && wire.ReasonOf(err) != wire.Reason_REASON_REPLAYED {
+			return err
+		}
+		view, err := c.Read(ctx, query)
+		if err != nil || done(view) {
+			return err
+		}
+		if carrier != nil {
+			carrier.bench(0)
+		}
+		sleep(ctx, backoff(failures))
+	}
+}
+
+// Approve adds the approval of the client's member to a motion, and returns its ballot so far.
+func (c *Client) Approve(ctx context.Context, motion *wire.Motion) (ballot *wire.Ballot, err error) {
+	if c.key == nil {
+		return nil, errNoKey
+	}
+	self := identity.MemberByKey(c.trust.Roster(), c.key.Public())
+	if self == nil {
+		return nil, wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "only a member of %s can admit; use a member's key", c.trust.Genesis.Name)
+	}
+	id := ledger.MotionID(motion)
+	entry := &wire.Entry{Step: &wire.Entry_Approve{Approve: motion}}
+	err = c.enact(ctx, entry, &wire.Query{About: &wire.Query_Motion{Motion: id}}, func(v *ledger.View) bool {
+		ballot, _ = v.Ballot(id)
+		return ballot.GetPassed() || slices.Contains(ballot.GetApprovals(), self.Id)
+	})
+	return ballot, err
+}
+
+// Invite lets a team submit to a challenge that the client's key organises.
+func (c *Client) Invite(ctx context.Context, challenge string, team *wire.Card) error {
+	if err := errors.Join(identity.CheckName(challenge), identity.CheckCard(team)); err != nil {
+		return err
+	}
+	entry := &wire.Entry{Step: &wire.Entry_Invite{Invite: &wire.Invite{Challenge: challenge, Team: team}}}
+	return c.enact(ctx, entry, &wire.Query{About: &wire.Query_Team{Team: team.Key}}, func(v *ledger.View) bool {
+		invited, _ := v.Team(team.Key)
+		return slices.Contains(invited.GetChallenges(), challenge)
+	})
+}
+
+// Open lets teams submit to a challenge that the client's key organises, and freezes its test sets.
+func (c *Client) Open(ctx context.Context, challenge string) error {
+	if err := identity.CheckName(challenge); err != nil {
+		return err
+	}
+	entry := &wire.Entry{Step: &wire.Entry_Open{Open: &wire.Open{Challenge: challenge}}}
+	return c.enact(ctx, entry, aboutChallenge(challenge), func(v *ledger.View) bool {
+		opened, _ := v.Challenge(challenge)
+		return opened.GetOpen()
+	})
+}

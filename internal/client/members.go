@@ -1,0 +1,119 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/link"
+	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/wire/wireconnect"
+)
+
+// A member that fails is benched: it is asked only after all the others. Its time on the bench
+// doubles with each failure in a row, and ends with a probe, so that no caller waits to find out
+// that it is still down.
+const (
+	shortestBench = time.Second
+	longestBench  = 30 * time.Second
+	liarsBench    = 5 * time.Minute
+	probeTimeout  = 2 * time.Second
+)
+
+// member is a link, and what the client remembers of the member at its far end.
+type member struct {
+	name string
+	link *link.Link
+	api  wireconnect.PublicServiceClient
+
+	mu      sync.Mutex
+	benched time.Time     // until when, or zero
+	term    time.Duration // of its last benching, if it has answered no call since
+	probing bool
+}
+
+func newMember(self *identity.Key, card *wire.Card, routes link.Routes) (*member, error) {
+	l, err := link.Dial(self, card, routes)
+	if err != nil {
+		return nil, err
+	}
+	api := wireconnect.NewPublicServiceClient(l, l.URL, connect.WithReadMaxBytes(link.MaxResponse))
+	return &member{name: card.Name, link: l, api: api}, nil
+}
+
+// bench sets the member aside for at least this long.
+func (m *member) bench(least time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := time.Now()
+	// Calls that fail together count as one failure.
+	if now.After(m.benched) {
+		m.term = min(max(2*m.term, shortestBench), longestBench)
+	}
+	if until := now.Add(max(m.term, least)); until.After(m.benched) {
+		m.benched = until
+	}
+}
+
+// fail benches the member for as long as this error deserves.
+func (m *member) fail(err error) {
+	if errors.Is(err, errFalse) {
+		m.bench(liarsBench)
+	} else {
+		m.bench(link.RetryAfter(err))
+	}
+}
+
+// answered notes a good answer. It does not cut a benching short, or a liar could do that at will.
+func (m *member) answered() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.term = 0
+}
+
+// preferred returns every member: first those in good standing, in a random order that spreads
+// the load, and then the benched, soonest back first.
+func (c *Client) preferred() []*member {
+	benched := make(map[*member]int64, len(c.members))
+	for _, m := range c.members {
+		m.mu.Lock()
+		if !m.benched.IsZero() {
+			benched[m] = m.benched.UnixNano()
+			if !m.probing && time.Now().After(m.benched) {
+				m.probing = true
+				go c.probe(m)
+			}
+		}
+		m.mu.Unlock()
+	}
+	members := slices.Clone(c.members)
+	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	slices.SortStableFunc(members, func(a, b *member) int { return cmp.Compare(benched[a], benched[b]) })
+	return members
+}
+
+func (c *Client) probe(m *member) {
+	ctx, cancel := context.WithTimeout(c.life, probeTimeout)
+	defer cancel()
+	request := &wire.ReadRequest{Query: aboutConsortium(), MinHeight: c.Height()}
+	witness, err := m.api.Read(ctx, request)
+	if err == nil {
+		_, err = c.view(witness, request.Query, request.MinHeight)
+	}
+	if err != nil {
+		m.bench(0)
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.probing = false
+	if time.Now().After(m.benched) {
+		m.benched = time.Time{}
+	}
+}

@@ -1,0 +1,50 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+)
+
+// The least that a call waits for one member before it also asks another.
+const (
+	readDelay     = 300 * time.Millisecond
+	downloadDelay = 500 * time.Millisecond
+	writeDelay    = time.Second // a write takes a few blocks
+
+	longestDelay = 4 * time.Second
+)
+
+// pace learns how long a kind of call takes. With a fixed delay, a consortium that is slow
+// because it is busy would get every call several times over.
+type pace struct {
+	least   time.Duration
+	typical atomic.Int64 // a moving average, from which a race may drop a sample
+}
+
+func (p *pace) delay() time.Duration {
+	return min(max(3*time.Duration(p.typical.Load()), p.least), longestDelay)
+}
+
+func (p *pace) observe(took time.Duration) {
+	typical := p.typical.Load()
+	p.typical.Store(typical + (int64(min(took, longestDelay))-typical)/8)
+}
+
+// backoff returns the wait after a number of failures in a row. It is spread at random,
+// so that the callers who sat out an outage do not all return at once.
+func backoff(failures int) time.Duration {
+	wait := 50 * time.Millisecond << min(failures, 5)
+	return wait/2 + rand.N(wait)
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,148 @@
+package client
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/score"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// Status is where a saved submission stood at one height.
+type Status struct {
+	ID         []byte `json:"-"`
+	Submission string `json:"submission"` // the id in hex
+	Tally      uint64 `json:"tally"`
+	Challenge  string `json:"challenge"`
+	Team       string `json:"team"`
+	Title      string `json:"title,omitempty"`
+	Model      string `json:"model_sha256"`
+
+	Saved       time.Time `json:"saved"`
+	SavedHeight uint64    `json:"saved_height"`
+	Height      uint64    `json:"height"`
+
+	// These three are as in [ledger.Status].
+	Stage    ledger.Stage `json:"stage"`
+	WaitsFor string       `json:"waits_for,omitempty"`
+	Held     string       `json:"held,omitempty"`
+	// Score is set once it is published. It rests on the word of a quorum; its receipt shows more.
+	Score *score.Score `json:"score,omitempty"`
+
+	QuotaLeft   int       `json:"quota_left"`
+	QuotaResets time.Time `json:"quota_resets"`
+
+	// Previous is the team's tally before this one, or 0.
+	Previous uint64 `json:"-"`
+}
+
+// Submit signs a model with a team's key, and returns once a witness proves that it is saved.
+// Sending the same model to the same challenge again is harmless, and takes no more quota.
+func (c *Client) Submit(ctx context.Context, team *identity.Key, challenge string, model []byte, title string) (*Status, error) {
+	if err := errors.Join(identity.CheckName(challenge), ledger.CheckTitle(title)); err != nil {
+		return nil, err
+	}
+	if len(model) > ledger.MaxModelBytes {
+		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "the model is too large: no challenge allows more than %d bytes", ledger.MaxModelBytes)
+	}
+	submission := &wire.Submission{Challenge: challenge, Model: wire.Hash(model), Title: title, Day: ledger.Day(time.Now().UnixMilli())}
+	id, seen := ledger.SubmissionID(c.trust.ID, team.Public(), submission), c.Height()
+	for failures := 0; ; failures++ {
+		status, err := c.submit(ctx, id, &wire.SubmitRequest{Submission: team.Sign(c.trust.ID, submission), Model: model})
+		if refusal, _ := err.(*wire.Refusal); refusal.GetReason() == wire.Reason_REASON_WRONG_DAY {
+			// Our clock is off, or it is midnight and the members' clocks differ for a moment.
+			submission.Day = refusal.Day
+			sleep(ctx, backoff(failures))
+			continue
+		}
+		if err == nil && status.Height < seen {
+			// A witness of any age proves that it is saved, but not how far it has come.
+			return c.Status(ctx, id)
+		}
+		return status, err
+	}
+}
+
+func (c *Client) submit(ctx context.Context, id []byte, request *wire.SubmitRequest) (*Status, error) {
+	return ask(ctx, c, &c.writes,
+		func(ctx context.Context, m *member) (*wire.Witness, error) { return m.api.Submit(ctx, request) },
+		func(w *wire.Witness) (*Status, error) {
+			status, err := c.statusIn(w, id, 0)
+			if err != nil {
+				return nil, falseAnswer(err) // even a proved absence, in this reply
+			}
+			return status, nil
+		})
+}
+
+// Status returns where a submission stands, by its id.
+func (c *Client) Status(ctx context.Context, id []byte) (*Status, error) {
+	return lookUp(ctx, c, aboutSubmission(id), func(v *ledger.View) (*Status, error) { return statusOfSubmission(v, id) })
+}
+
+// TallyStatus is Status by the number of the submission's tally.
+func (c *Client) TallyStatus(ctx context.Context, number uint64) (*Status, error) {
+	return lookUp(ctx, c, &wire.Query{About: &wire.Query_Tally{Tally: number}}, func(v *ledger.View) (*Status, error) {
+		t, err := v.Tally(number)
+		if err != nil {
+			return nil, err
+		}
+		return statusOf(v, t)
+	})
+}
+
+func (c *Client) statusIn(w *wire.Witness, id []byte, minHeight uint64) (*Status, error) {
+	view, err := c.view(w, aboutSubmission(id), minHeight)
+	if err != nil {
+		return nil, err
+	}
+	return statusOfSubmission(view, id)
+}
+
+func statusOfSubmission(v *ledger.View, id []byte) (*Status, error) {
+	t, err := v.Submission(id)
+	if err != nil {
+		return nil, err
+	}
+	return statusOf(v, t)
+}
+
+func statusOf(v *ledger.View, t *wire.Tally) (*Status, error) {
+	s, err := v.Status(t)
+	if err != nil {
+		return nil, err
+	}
+	// A quiet ledger makes no blocks, so its time can be days old.
+	today := max(ledger.Day(v.At().TimeMs), ledger.Day(time.Now().UnixMilli()))
+	status := &Status{
+		ID:          t.Id,
+		Submission:  hex.EncodeToString(t.Id),
+		Tally:       t.Number,
+		Challenge:   s.Submission.Challenge,
+		Team:        t.Team,
+		Title:       s.Submission.Title,
+		Model:       hex.EncodeToString(s.Submission.Model),
+		Saved:       time.UnixMilli(t.Saved.TimeMs).UTC(),
+		SavedHeight: t.Saved.Height,
+		Height:      v.At().Height,
+		Stage:       s.Stage,
+		WaitsFor:    s.WaitsFor,
+		Held:        s.Held,
+		QuotaLeft:   ledger.QuotaLeft(s.Team, today),
+		QuotaResets: ledger.DayEnd(today),
+		Previous:    t.Previous,
+	}
+	if s.Stage != ledger.Published {
+		return status, nil
+	}
+	row, err := ledger.RowOf(t)
+	if err != nil {
+		return nil, err
+	}
+	status.Score, err = score.Of(s.Spec, s.Panel, row)
+	return status, err
+}

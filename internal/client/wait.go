@@ -1,0 +1,128 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// A member can hold a stream open and say nothing, or feed it old news, and neither can be told
+// from a score that is not ready. So a wait follows two members, and each for a short turn.
+// Turns grow with the wait, since a change of members costs each side a witness.
+const (
+	followers    = 2
+	shortestTurn = time.Second
+	longestTurn  = 8 * time.Second
+)
+
+// Wait returns a submission's receipt, checked in full, as soon as its score is published.
+// Unless progress is nil, Wait calls it whenever the stage or what it waits for changes.
+func (c *Client) Wait(ctx context.Context, id []byte, progress func(*Status)) (*Receipt, error) {
+	if _, err := c.WaitPublished(ctx, id, progress); err != nil {
+		return nil, err
+	}
+	return c.Receipt(ctx, id)
+}
+
+// WaitPublished is Wait without the receipt.
+func (c *Client) WaitPublished(ctx context.Context, id []byte, progress func(*Status)) (*Status, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	w := &watch{Client: c, id: id, minHeight: c.Height(), began: time.Now(), news: make(chan *Status)}
+	for i := range followers {
+		go w.follow(ctx, i)
+	}
+	for last := new(Status); ; {
+		var status *Status
+		select {
+		case status = <-w.news:
+		case <-ctx.Done():
+			return nil, fmt.Errorf("stopped waiting for the score (%w); a saved submission goes on, and \"tallyboard status\" shows it", context.Cause(ctx))
+		}
+		if status == nil {
+			// A stream may lag, so its word that nothing is saved needs a second opinion.
+			var err error
+			if status, err = c.Status(ctx, id); err != nil {
+				return nil, err
+			}
+		}
+		if status.Height <= last.Height {
+			continue
+		}
+		if progress != nil && (status.Stage != last.Stage || status.WaitsFor != last.WaitsFor || status.Held != last.Held) {
+			progress(status)
+		}
+		if last = status; status.Stage == ledger.Published {
+			return status, nil
+		}
+	}
+}
+
+// watch is what the followers of one submission share.
+type watch struct {
+	*Client
+	id        []byte
+	minHeight uint64
+	began     time.Time
+	news      chan *Status // nil says that there is no such submission
+
+	choosing sync.Mutex
+	followed [followers]*member
+}
+
+func (w *watch) follow(ctx context.Context, follower int) {
+	for failures := 0; ctx.Err() == nil; {
+		m := w.next(follower)
+		turn := min(max(time.Since(w.began)/2, shortestTurn), longestTurn)
+		// Out of step, so that both are seldom between members at once.
+		turn += turn / 2 * time.Duration(follower)
+		if w.listen(ctx, m, turn) {
+			failures = 0
+		} else if ctx.Err() == nil {
+			m.bench(0)
+			sleep(ctx, backoff(failures))
+			failures++
+		}
+	}
+}
+
+// next moves a follower to the best member that nobody is following now, if there is one.
+func (w *watch) next(follower int) *member {
+	w.choosing.Lock()
+	defer w.choosing.Unlock()
+	members := w.preferred()
+	best := max(slices.IndexFunc(members, func(m *member) bool { return !slices.Contains(w.followed[:], m) }), 0)
+	w.followed[follower] = members[best]
+	return members[best]
+}
+
+// listen passes on one member's news for a turn, and reports whether the member served it well.
+func (w *watch) listen(ctx context.Context, m *member, turn time.Duration) (served bool) {
+	// Cancelled, not timed out: a deadline would reach the member, which would end the stream a little early.
+	turnCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(turn, cancel).Stop()
+	stream, err := m.api.Watch(turnCtx, &wire.ReadRequest{Query: aboutSubmission(w.id), MinHeight: w.minHeight})
+	if err != nil {
+		return false
+	}
+	defer stream.Close()
+	for stream.Receive() {
+		status, err := w.statusIn(stream.Msg(), w.id, w.minHeight)
+		if err != nil && wire.ReasonOf(err) != wire.Reason_REASON_NOT_FOUND {
+			m.bench(liarsBench)
+			return false
+		}
+		select {
+		case w.news <- status:
+			served = true
+		case <-ctx.Done():
+		}
+	}
+	return served && turnCtx.Err() != nil
+}

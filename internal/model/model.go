@@ -41,7 +41,8 @@ type Task struct {
 type Model struct {
 	// Cost estimates the nanoseconds that one core spends on one record.
 	Cost uint64
-	// The input has the shape [N, Task.Shape...], and is FLOAT or DOUBLE.
+	// The input has the shape [N, Shape...], and is FLOAT or DOUBLE.
+	Shape     []int // the task's
 	InputName string
 	InputType onnx.DataType
 	Outputs   Outputs
@@ -78,6 +79,7 @@ func Admit(file []byte, task Task) (*Model, error) {
 	input := g.runnable.Input[0]
 	return &Model{
 		Cost:      g.usage.cost(),
+		Shape:     slices.Clone(task.Shape),
 		InputName: input.Name,
 		InputType: input.Type.TensorType.ElemType,
 		Outputs:   outputs,

@@ -1,0 +1,80 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Features holds a set's features in sealed memory, which every child maps and
+// nobody can change. It is safe for concurrent use until it is closed.
+type Features struct {
+	file    *os.File
+	mapping []byte
+	width   int
+}
+
+// NewFeatures copies row-major values, width for each record, out of the heap.
+// The caller can then drop its own copy, and read [Features.Values] instead.
+func NewFeatures(values []float32, width int) (*Features, error) {
+	if width <= 0 || len(values) == 0 || len(values)%width != 0 {
+		return nil, fmt.Errorf("%d values do not make records of %d features", len(values), width)
+	}
+	content := unsafe.Slice((*byte)(unsafe.Pointer(&values[0])), len(values)*featureBytes)
+	file, err := sealedFile(content)
+	if err != nil {
+		return nil, fmt.Errorf("cannot put the features in shared memory: %w", err)
+	}
+	mapping, err := mapFeatures(int(file.Fd()), len(values))
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &Features{file: file, mapping: mapping, width: width}, nil
+}
+
+// Len returns the number of records.
+func (f *Features) Len() int { return len(f.mapping) / featureBytes / f.width }
+
+// Values returns the features, without copying them. Writing to the slice, or
+// reading it after Close, crashes the process.
+func (f *Features) Values() []float32 { return asFloats(f.mapping) }
+
+// Close frees the memory. No run may be using it.
+func (f *Features) Close() error {
+	return errors.Join(unix.Munmap(f.mapping), f.file.Close())
+}
+
+const featureBytes = 4
+
+func sealedFile(content []byte) (*os.File, error) {
+	const name = "tallyboard-features"
+	fd, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
+	if err != nil {
+		return nil, err
+	}
+	file := os.NewFile(uintptr(fd), name)
+	if _, err = file.Write(content); err == nil {
+		_, err = unix.FcntlInt(file.Fd(), unix.F_ADD_SEALS, unix.F_SEAL_WRITE|unix.F_SEAL_SHRINK|unix.F_SEAL_GROW|unix.F_SEAL_SEAL)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// mapFeatures maps privately, since older kernels refuse any shared mapping of
+// a sealed file. Pages that are only read are shared all the same.
+func mapFeatures(fd, values int) ([]byte, error) {
+	mapping, err := unix.Mmap(fd, 0, values*featureBytes, unix.PROT_READ, unix.MAP_PRIVATE)
+	if err != nil {
+		return nil, fmt.Errorf("cannot map the features: %w", err)
+	}
+	return mapping, nil
+}
+
+func asFloats(mapping []byte) []float32 {
+	return unsafe.Slice((*float32)(unsafe.Pointer(&mapping[0])), len(mapping)/featureBytes)
+}

@@ -1,0 +1,169 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"runtime"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallyboard/tallyboard/internal/model"
+)
+
+// A process is the parent's hold on one child. One goroutine uses it at a time,
+// except that any may call kill.
+type process struct {
+	cmd    *exec.Cmd
+	socket *net.UnixConn
+	kill   func()
+	exited chan struct{} // closed once cmd.ProcessState is set
+	ready  bool
+}
+
+// startProcess returns without waiting for the child to be ready. The child is
+// killed when ctx ends, and counts in running until it has been reaped.
+func startProcess(ctx context.Context, running *sync.WaitGroup, library string, support Support) (*process, error) {
+	ours, theirs, err := socketPair()
+	if err != nil {
+		return nil, err
+	}
+	defer theirs.Close()
+
+	ctx, kill := context.WithCancel(ctx)
+	// This path stays the running program even if its file is replaced. The
+	// standard streams are left nil, which makes them /dev/null.
+	cmd := exec.CommandContext(ctx, "/proc/self/exe")
+	cmd.Args = childArguments(library, support)
+	cmd.Env = childEnvironment
+	cmd.Dir = "/"
+	cmd.ExtraFiles = []*os.File{theirs}
+	// In a group of its own, the child is spared a Ctrl-C that is meant for the parent.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+
+	p := &process{cmd: cmd, socket: ours, kill: kill, exited: make(chan struct{})}
+	started := make(chan error)
+	running.Go(func() {
+		// Pdeathsig fires when the thread that started the child ends, so that
+		// thread is kept from other goroutines, which might end it.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		defer close(p.exited)
+		err := cmd.Start()
+		if started <- err; err == nil {
+			cmd.Wait() // the outcome is in cmd.ProcessState
+		}
+	})
+	if err := <-started; err != nil {
+		p.discard()
+		return nil, fmt.Errorf("starting a child: %w", err)
+	}
+	return p, nil
+}
+
+func socketPair() (ours *net.UnixConn, theirs *os.File, err error) {
+	fds, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, nil, fmt.Errorf("making a socket for a child: %w", err)
+	}
+	file, theirs := os.NewFile(uintptr(fds[0]), "child"), os.NewFile(uintptr(fds[1]), "parent")
+	defer file.Close()
+	conn, err := net.FileConn(file)
+	if err != nil {
+		return nil, nil, errors.Join(err, theirs.Close())
+	}
+	return conn.(*net.UnixConn), theirs, nil
+}
+
+func (p *process) awaitReady() error {
+	if p.ready {
+		return nil
+	}
+	problem, err := readFrame(p.socket, maxReadyBytes)
+	if err != nil {
+		return fmt.Errorf("a child ended as it started (%v)", p.outcome())
+	}
+	if len(problem) > 0 {
+		return fmt.Errorf("a child could not start: %s", problem)
+	}
+	p.ready = true
+	return nil
+}
+
+// run gives the child its one job.
+func (p *process) run(j *job, features *Features) ([]model.Prediction, error) {
+	if err := p.awaitReady(); err != nil {
+		return nil, err
+	}
+	if err := p.limitMemory(j.memoryBytes); err != nil {
+		return nil, fmt.Errorf("limiting a child's memory: %w", err)
+	}
+	if err := sendJob(p.socket, j, features); err != nil {
+		return nil, fmt.Errorf("a child ended before it had its model (%v)", p.outcome())
+	}
+	predictions, err := readPredictions(p.socket, j)
+	if err == nil || errors.Is(err, errInvalidPrediction) {
+		return predictions, err
+	}
+	// The exit status is the child's to choose, so it is not repeated.
+	switch status := p.outcome().Sys().(syscall.WaitStatus); {
+	case status.Signaled():
+		return nil, fmt.Errorf("the child was ended by a signal (%v)", status.Signal())
+	case status.ExitStatus() == exitModelCrashed:
+		return allFailed(j.Records), nil
+	}
+	return nil, errors.New("the child gave up; the machine may be short of memory")
+}
+
+// limitMemory lets the child's writable memory grow by so many bytes. RLIMIT_AS
+// would not do, since Go and the C library reserve far more than they use.
+func (p *process) limitMemory(growth uint64) error {
+	pid := p.cmd.Process.Pid
+	statm, err := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
+	if err != nil {
+		return err
+	}
+	var other, dataPages uint64
+	if _, err := fmt.Sscan(string(statm), &other, &other, &other, &other, &other, &dataPages); err != nil {
+		return err
+	}
+	// A reaped child's number may be reused, and must not be given a limit.
+	if p.hasExited() {
+		return os.ErrProcessDone
+	}
+	var limit unix.Rlimit
+	if err := unix.Prlimit(pid, unix.RLIMIT_DATA, nil, &limit); err != nil {
+		return err
+	}
+	limit.Max = min(limit.Cur, dataPages*uint64(os.Getpagesize())+growth)
+	limit.Cur = limit.Max
+	return unix.Prlimit(pid, unix.RLIMIT_DATA, &limit, nil)
+}
+
+func (p *process) hasExited() bool {
+	select {
+	case <-p.exited:
+		return true
+	default:
+		return false
+	}
+}
+
+// outcome ends the child and says how it ended. A child that is already
+// exiting keeps its own status.
+func (p *process) outcome() *os.ProcessState {
+	p.kill()
+	<-p.exited
+	return p.cmd.ProcessState
+}
+
+// discard ends the child without waiting for it.
+func (p *process) discard() {
+	p.kill()
+	p.socket.Close()
+}

@@ -1,0 +1,143 @@
+package sandbox
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	onnxruntime "github.com/yalue/onnxruntime_go"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyboard/tallyboard/internal/model"
+	"github.com/tallyboard/tallyboard/internal/onnx"
+)
+
+// predict is a child's task. Its error is always the machine's trouble.
+func predict(j *job, features []float32) ([]byte, error) {
+	reply := make([]byte, j.Records*predictionBytes)
+	s, loaded, err := newSession(j)
+	if err != nil {
+		return nil, err
+	}
+	if !loaded {
+		putPredictions(reply, allFailed(j.Records))
+		return reply, nil
+	}
+	// The session is not destroyed: exiting frees it faster.
+	var (
+		threads errgroup.Group
+		taken   atomic.Int64
+	)
+	for range j.Threads {
+		threads.Go(func() error {
+			for {
+				start := int(taken.Add(1)-1) * j.Batch
+				if start >= j.Records {
+					return nil
+				}
+				end := min(start+j.Batch, j.Records)
+				predictions, err := s.predictBatch(features[start*j.width() : end*j.width()])
+				if err != nil {
+					return err
+				}
+				putPredictions(reply[start*predictionBytes:], predictions)
+			}
+		})
+	}
+	return reply, threads.Wait()
+}
+
+// A session is a loaded model. Any number of threads may run it at once.
+type session struct {
+	*job
+	runtime     *onnxruntime.DynamicAdvancedSession
+	outputNames []string
+}
+
+func newSession(j *job) (s *session, loaded bool, err error) {
+	options, err := onnxruntime.NewSessionOptions()
+	if err != nil {
+		return nil, false, err
+	}
+	defer options.Destroy()
+	// The runtime's own threads would split sums, and so round them, by their number.
+	if err := errors.Join(options.SetIntraOpNumThreads(1), options.SetInterOpNumThreads(1)); err != nil {
+		return nil, false, err
+	}
+	s = &session{job: j}
+	for _, name := range []string{j.Outputs.Label, j.Outputs.Scores} {
+		if name != "" {
+			s.outputNames = append(s.outputNames, name)
+		}
+	}
+	loaded, err = attempt(func() (err error) {
+		s.runtime, err = onnxruntime.NewDynamicAdvancedSessionWithONNXData(j.Model, []string{j.InputName}, s.outputNames, options)
+		return err
+	})
+	return s, loaded, err
+}
+
+// predictBatch runs each record of a batch alone if the model gives an error on
+// the whole, so that one record cannot make its neighbours fail.
+func (s *session) predictBatch(features []float32) ([]model.Prediction, error) {
+	predictions, ok, err := s.run(features)
+	if ok || err != nil {
+		return predictions, err
+	}
+	for record := range slices.Chunk(features, s.width()) {
+		alone, ok, err := s.run(record)
+		if err != nil {
+			return nil, err
+		}
+		if !ok {
+			alone = allFailed(1)
+		}
+		predictions = append(predictions, alone...)
+	}
+	return predictions, nil
+}
+
+// run calls the runtime once. If the model gives an error, ok is false.
+func (s *session) run(features []float32) (predictions []model.Prediction, ok bool, err error) {
+	records := len(features) / s.width()
+	input, err := s.input(records, features)
+	if err != nil {
+		return nil, false, err
+	}
+	defer input.Destroy()
+	outputs := make([]onnxruntime.Value, len(s.outputNames))
+	if ok, err := attempt(func() error { return s.runtime.Run([]onnxruntime.Value{input}, outputs) }); !ok {
+		return nil, false, err
+	}
+	var (
+		labels []int64
+		scores []float64
+	)
+	for _, output := range outputs {
+		defer output.Destroy()
+		switch tensor := output.(type) {
+		case *onnxruntime.Tensor[int64]:
+			labels = tensor.GetData()
+		case *onnxruntime.Tensor[float64]:
+			scores = tensor.GetData()
+		}
+	}
+	// Outputs of a shape that admission did not foresee are the model's doing too.
+	predictions, err = s.Outputs.Predict(records, labels, scores)
+	return predictions, err == nil, nil
+}
+
+func (s *session) input(records int, features []float32) (onnxruntime.Value, error) {
+	shape := onnxruntime.Shape{int64(records)}
+	for _, size := range s.Shape {
+		shape = append(shape, int64(size))
+	}
+	if s.InputType == onnx.DataType_FLOAT {
+		return onnxruntime.NewTensor(shape, features)
+	}
+	doubles := make([]float64, len(features))
+	for i, v := range features {
+		doubles[i] = float64(v)
+	}
+	return onnxruntime.NewTensor(shape, doubles)
+}

@@ -35,7 +35,7 @@ func (n *node) classes(attribute string) int64 {
 // out because with two classes the runtime does not write the second score.
 func (n *node) scores(width int64) value {
 	if n.choice("post_transform", "NONE", "LOGISTIC", "SOFTMAX") != "NONE" {
-		n.work += product(width, transcendental)
+		n.work += product(width, scattering.narrow)
 	}
 	return value{elem: f32, shape: shape{batch, width}}
 }
@@ -76,7 +76,7 @@ func oneHot(n *node) (value, error) {
 	if len(slices.Compact(slices.Sorted(slices.Values(categories)))) != len(categories) {
 		return value{}, errors.New("it lists a category twice")
 	}
-	n.work = product(n.in[0].shape.elements(), transcendental)
+	n.work = slow.over(n.in[0])
 	return value{elem: f32, shape: slices.Concat(n.in[0].shape, shape{int64(len(categories))})}, nil
 }
 

@@ -42,7 +42,7 @@ func conv(n *node) (value, error) {
 	if depthwise := weights[1] == 1 && weights[0] == groups; depthwise {
 		filters = 2 * wholeVectors(groups)
 	}
-	n.work = product(sides.elements(), weights[1:].elements(), filters, perMultiply) + groups*perMatrix
+	n.work = product(sides.elements(), weights[1:].elements(), filters, perMultiply) + groups*perMatrix + blockedWork(out)
 	n.scratchBytes = blockedBytes(in) + blockedBytes(out)
 	// The runtime may unfold one image at a time, and widens the weights to whole vectors.
 	n.storedBytes += product(sides.elements(), weights[1:].elements()) +
@@ -54,16 +54,17 @@ func maxPool(n *node) (value, error) {
 	if n.flag("storage_order", minOpset, 0) {
 		return value{}, errors.New("its storage_order must be 0")
 	}
-	return pool(n, 10)
+	return pool(n, 10, smooth.narrow)
 }
 
 func averagePool(n *node) (value, error) {
 	n.flag("count_include_pad", minOpset, 0)
-	return pool(n, 19)
+	return pool(n, 19, branching.narrow)
 }
 
-// pool is given the opset from which the operator has dilations.
-func pool(n *node, dilationsSince int64) (value, error) {
+// pool is given the opset from which the operator has dilations, and its work
+// for each element under the kernel when the channels do not fill vectors.
+func pool(n *node, dilationsSince int64, perElement picoseconds) (value, error) {
 	in := n.in[0].shape
 	if err := checkImage(in); err != nil {
 		return value{}, err
@@ -80,7 +81,10 @@ func pool(n *node, dilationsSince int64) (value, error) {
 		}
 	}
 	out := slices.Concat(in[:2], sides)
-	n.work = product(out.elements(), shape(w.kernel).elements(), arithmetic)
+	if len(in) == 4 && in[1]%vectorWidth == 0 {
+		perElement = copying.narrow
+	}
+	n.work = product(out.elements(), shape(w.kernel).elements(), perElement) + blockedWork(in)
 	n.scratchBytes = blockedBytes(in) + blockedBytes(out)
 	return value{elem: f32, shape: out}, nil
 }
@@ -109,6 +113,8 @@ func blockedBytes(image shape) int64 {
 	}
 	return product(4, wholeVectors(image[1]), image[2:].elements())
 }
+
+func blockedWork(image shape) picoseconds { return product(blockedBytes(image)/4, copying.narrow) }
 
 func readWindow(n *node, kernel []int64, dilationsSince int64) window {
 	axes := len(n.in[0].shape) - 2

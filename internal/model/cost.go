@@ -7,21 +7,31 @@ type picoseconds = int64
 
 const nanosecond picoseconds = 1000
 
-// These were fitted to ONNX Runtime on one core; see journal/admission.md.
-const (
-	// For each element of a node's largest tensor.
-	copying        picoseconds = 200
-	arithmetic     picoseconds = 300
-	comparing      picoseconds = 1000
-	vectorised     picoseconds = 1000 // a smooth function that has a SIMD kernel
-	transcendental picoseconds = 10_000
+// A rate is the work of going over a tensor once.
+type rate struct {
+	narrow, wide picoseconds // for each element, of up to four bytes or of eight
+	row          picoseconds // for each run along the last axis
+}
 
-	perRow      = 4 * nanosecond    // for each run along the last axis
-	perMatrix   = 60 * nanosecond   // for each call of the matrix kernel
-	perMultiply = picoseconds(25)   // for each single-precision multiply-add in it
-	perBranch   = 5 * nanosecond    // for each level of each tree
-	perWeight   = 1 * nanosecond    // for each weight at the leaf reached
-	perNode     = 2000 * nanosecond // for each batch
+// The figures here were fitted to ONNX Runtime; see journal/admission.md.
+var (
+	copying     = rate{narrow: 200, wide: 400}
+	simple      = rate{narrow: 400, wide: 800}
+	smooth      = rate{narrow: 1000, wide: 7000} // only FLOAT has vector kernels
+	branching   = rate{narrow: 2500, wide: 2500}
+	pairing     = rate{narrow: 300, wide: 600, row: 10 * nanosecond}
+	scanning    = rate{narrow: 1500, wide: 2000, row: 4 * nanosecond}
+	normalising = rate{narrow: 1000, wide: 7000, row: 16 * nanosecond}
+	scattering  = rate{narrow: 6000, wide: 10_000, row: 10 * nanosecond}
+	slow        = rate{narrow: 10_000, wide: 20_000, row: 10 * nanosecond}
+)
+
+const (
+	perMultiply picoseconds = 25        // each multiply-add of FLOAT in a matrix kernel
+	perMatrix   picoseconds = 120_000   // each call of that kernel
+	perBranch   picoseconds = 6000      // each level of each tree
+	perWeight   picoseconds = 1500      // each weight at the leaf reached
+	perNode     picoseconds = 2_000_000 // each node, once for a batch
 
 	// Kernels work on this many columns or channels at once, needed or not.
 	vectorWidth = 16
@@ -55,10 +65,10 @@ func (u *usage) addValue(v value) {
 }
 
 func (u *usage) addNode(n *node, op operator, out value) {
-	work := passWork(out, op.rate)
+	work := op.rate.over(out)
 	for _, in := range n.in {
 		if in.shape.batched() == out.shape.batched() {
-			work = max(work, passWork(in, op.rate))
+			work = max(work, op.rate.over(in))
 		}
 	}
 	work += n.work
@@ -73,17 +83,13 @@ func (u *usage) addNode(n *node, op operator, out value) {
 	}
 }
 
-// passWork is the work of going over a tensor once.
-func passWork(v value, rate picoseconds) picoseconds {
-	elements := v.shape.elements()
+func (r rate) over(v value) picoseconds {
+	element := r.narrow
 	if elementBytes[v.elem] == 8 {
-		rate *= 2
+		element = r.wide
 	}
-	rows := int64(1)
-	if last := len(v.shape) - 1; last >= 0 {
-		rows = v.shape[:last].elements()
-	}
-	return elements*rate + rows*perRow
+	rows := v.shape[:max(len(v.shape)-1, 0)].elements()
+	return product(v.shape.elements(), element) + product(rows, r.row)
 }
 
 func wholeVectors(size int64) int64 { return ceilDiv(size, vectorWidth) * vectorWidth }

@@ -68,7 +68,7 @@ func multiply(n *node, a, b shape) (value, error) {
 	out := value{elem: n.in[0].elem, shape: slices.Concat(stack, shape{rows, columns})}
 	n.work = multiplyWork(out.elem, out.shape[:len(out.shape)-1].elements(), inner, columns)
 	if len(b) > 2 { // each pair of matrices is laid out and multiplied by itself
-		n.work += product(stack.elements(), perMatrix+product(b[len(b)-2:].elements(), arithmetic))
+		n.work += product(stack.elements(), perMatrix+product(b[len(b)-2:].elements(), copying.narrow))
 		n.scratchBytes = product(stack.elements(), 128)
 	}
 	return out, nil

@@ -27,9 +27,6 @@ func isNaN(n *node) (value, error) {
 }
 
 func clip(n *node) (value, error) {
-	if n.in[0].elem == f64 {
-		n.since(12, "clipping DOUBLE")
-	}
 	if len(n.in) > 1 {
 		n.since(11, "giving bounds as inputs")
 	} else if n.opset < 11 {
@@ -78,7 +75,7 @@ func broadcastInputs(n *node, elem onnx.DataType) (value, error) {
 	}
 	// The runtime takes the inputs two at a time.
 	extra := int64(max(len(n.in)-2, 0))
-	n.work = product(extra, passWork(out, comparing))
+	n.work = product(extra, pairing.over(out))
 	n.scratchBytes = min(extra, 2) * out.bytes()
 	return out, nil
 }
@@ -130,11 +127,9 @@ func foldable(apply func(a, b int64) int64) func(*node) (value, error) {
 			!a.span.within(-maxFolded, maxFolded) || !b.span.within(-maxFolded, maxFolded) {
 			return out, err
 		}
-		results := make([]integer, out.shape.elements())
-		for i := range results {
-			results[i].n = apply(a.known[i%len(a.known)].n, b.known[i%len(b.known)].n)
-		}
-		return folded(i64, out.shape, results), nil
+		return folded(i64, out.shape, func(i int) integer {
+			return integer{n: apply(a.known[i%len(a.known)].n, b.known[i%len(b.known)].n)}
+		}), nil
 	}
 }
 

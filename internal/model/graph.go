@@ -155,6 +155,10 @@ func (g *graph) addNode(source *onnx.Node) error {
 	if err != nil {
 		return err
 	}
+	// Omitted inputs at the end mean nothing, but crash the runtime's LayerNormalization.
+	for len(source.Input) > 0 && source.Input[len(source.Input)-1] == "" {
+		source.Input = source.Input[:len(source.Input)-1]
+	}
 	n, err := g.bind(source, op, g.opsets[domain])
 	if err != nil {
 		return err

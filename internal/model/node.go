@@ -145,9 +145,6 @@ func (n *node) listedAxes(inputSince int64) []int64 {
 		n.since(inputSince, "giving axes as an input")
 		return n.fixedList(1)
 	}
-	if len(n.in) > 1 {
-		n.failf("its second input has no name; remove it")
-	}
 	if n.opset < inputSince {
 		return n.ints("axes")
 	}

@@ -19,7 +19,7 @@ const (
 // What the decoder allocates for one item, apart from its contents.
 const (
 	messageBytes = 256
-	stringBytes  = 24
+	stringBytes  = 64 // with the garbage from growing a list of them
 	numberBytes  = 8
 )
 

@@ -3,6 +3,7 @@ package model
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 )
 
@@ -43,11 +44,11 @@ func concat(n *node) (value, error) {
 		}
 		size += in.shape[axis]
 		known = append(known, in.known...)
-		n.work += passWork(in, 0)
+		n.work += pairing.over(in)
 	}
 	out := first.shape.with(axis, size)
-	if int64(len(known)) == size {
-		return folded(first.elem, out, known), nil
+	if len(out) == 1 && int64(len(known)) == size {
+		return folded(first.elem, out, func(i int) integer { return known[i] }), nil
 	}
 	return value{elem: first.elem, shape: out}, nil
 }
@@ -78,18 +79,14 @@ func gather(n *node) (value, error) {
 	if in.known == nil || indices.known == nil {
 		return in.part(out), nil
 	}
-	var picked []integer
-	for _, index := range indices.known {
-		picked = append(picked, in.known[clamp(index.n, size)])
-	}
-	return folded(in.elem, out, picked), nil
+	return folded(in.elem, out, func(i int) integer { return in.known[clamp(indices.known[i].n, size)] }), nil
 }
 
 func slice(n *node) (value, error) {
 	in := n.in[0]
 	starts, ends, listed, steps := sliceArguments(n)
 	if len(starts) == 0 || len(ends) != len(starts) || len(listed) != len(starts) || len(steps) != len(starts) {
-		return value{}, errors.New("its starts, ends, axes and steps must have one length")
+		return value{}, errors.New("its starts, ends, axes and steps must have one entry for each axis that it cuts")
 	}
 	axes, err := n.axes(listed, len(in.shape))
 	if err != nil {
@@ -112,15 +109,12 @@ func slice(n *node) (value, error) {
 	if in.known == nil {
 		return in.part(out), nil
 	}
-	var picked []integer
-	for i := range out[0] {
-		picked = append(picked, in.known[clamp(starts[0], in.shape[0])+i*steps[0]])
-	}
-	return folded(in.elem, out, picked), nil
+	first := clamp(starts[0], in.shape[0])
+	return folded(in.elem, out, func(i int) integer { return in.known[first+int64(i)*steps[0]] }), nil
 }
 
 // toTheEnd is how exporters write the end of x[:].
-const toTheEnd = 1<<63 - 1
+const toTheEnd = math.MaxInt64
 
 // sliceArguments reads attributes before opset 10, and inputs from then on.
 func sliceArguments(n *node) (starts, ends, axes, steps []int64) {
@@ -129,6 +123,9 @@ func sliceArguments(n *node) (starts, ends, axes, steps []int64) {
 	} else {
 		n.since(10, "giving bounds as inputs")
 		starts, ends = n.fixedList(1), n.fixedList(2)
+	}
+	if len(starts) > maxRank {
+		return nil, nil, nil, nil
 	}
 	if n.has(3) {
 		axes = n.fixedList(3)

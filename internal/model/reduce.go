@@ -63,7 +63,7 @@ func softmax(n *node) (value, error) {
 		return value{}, errMixes
 	}
 	if axis != len(in.shape)-1 { // the runtime moves the axis to the end and back
-		n.work = in.shape.with(axis, 1).elements()*perRow + 2*passWork(in, comparing)
+		n.work = in.shape.with(axis, 1).elements()*normalising.row + 2*simple.over(in)
 		n.scratchBytes = 2 * in.bytes()
 	}
 	return unary()(n)

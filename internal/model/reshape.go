@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/onnx"
 )
 
 func identity(n *node) (value, error) { return n.in[0], nil }
@@ -23,14 +25,10 @@ func constantNode(n *node) (value, error) {
 	case "value_floats":
 		return value{elem: f32, shape: shape{int64(len(n.floats(name)))}}, nil
 	case "value_int":
-		return folded(i64, nil, []integer{{n: n.int(name, 0)}}), nil
+		return constant(onnx.NewTensor([]int64{n.int(name, 0)}))
 	case "value_ints":
 		list := n.ints(name)
-		elements := make([]integer, len(list))
-		for i := range list {
-			elements[i].n = list[i]
-		}
-		return folded(i64, shape{int64(len(list))}, elements), nil
+		return constant(onnx.NewTensor(list, len(list)))
 	}
 	return value{}, errors.New("its value must be a dense tensor of numbers")
 }
@@ -60,11 +58,9 @@ func shapeOf(n *node) (value, error) {
 		start, end := clamp(n.int("start", 0), rank), clamp(n.int("end", rank), rank)
 		s = s[start:max(start, end)]
 	}
-	sizes := make([]integer, len(s))
-	for i, size := range s {
-		sizes[i] = integer{n: size, batchSize: size == batch}
-	}
-	return folded(i64, shape{int64(len(s))}, sizes), nil
+	return folded(i64, shape{int64(len(s))}, func(i int) integer {
+		return integer{n: s[i], batchSize: s[i] == batch}
+	}), nil
 }
 
 // clamp turns a position that may count from the end into one from 0 to size.

@@ -152,7 +152,7 @@ func (e *ensemble) walk(t tree, id int64, depth int, features int64) (picosecond
 	case node == nil:
 		return 0, fmt.Errorf("a branch leads to node %d, which does not exist", id)
 	case node.reached:
-		return 0, fmt.Errorf("node %d is reached twice: a tree may have no cycles or shared branches (in LightGBM, use no categorical features)", id)
+		return 0, fmt.Errorf("node %d is reached twice: a tree may have no cycles or shared branches", id)
 	case depth > maxTreeDepth:
 		return 0, fmt.Errorf("it is more than %d deep; limit the trees' depth", maxTreeDepth)
 	}
@@ -168,12 +168,23 @@ func (e *ensemble) walk(t tree, id int64, depth int, features int64) (picosecond
 	if e.features[i] < 0 || e.features[i] >= features {
 		return 0, fmt.Errorf("node %d reads feature %d, and there are %d", id, e.features[i], features)
 	}
+	if next := t.node(e.ifFalse[i]); next != nil && e.testSameSet(i, next.index) {
+		work, err := e.walk(t, e.ifFalse[i], depth+1, features)
+		return perBranch + work, err
+	}
 	ifTrue, err := e.walk(t, e.ifTrue[i], depth+1, features)
 	if err != nil {
 		return 0, err
 	}
 	ifFalse, err := e.walk(t, e.ifFalse[i], depth+1, features)
 	return perBranch + max(ifTrue, ifFalse), err
+}
+
+// testSameSet recognises the one way in which nodes may share a branch: LightGBM
+// writes a test for a set of categories as a chain of tests for each.
+func (e *ensemble) testSameSet(i, j int) bool {
+	return string(e.modes[i]) == "BRANCH_EQ" && string(e.modes[j]) == "BRANCH_EQ" &&
+		e.features[i] == e.features[j] && e.ifTrue[i] == e.ifTrue[j]
 }
 
 // tree returns the tree with the given id, or one with no nodes.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/onnx"
@@ -78,17 +79,21 @@ func (v value) reshaped(s shape) value {
 // part returns a tensor made of some of v's elements, in any order.
 func (v value) part(s shape) value { return value{elem: v.elem, shape: s, span: v.span} }
 
-// folded returns a tensor whose elements admission has worked out.
-func folded(elem onnx.DataType, s shape, elements []integer) value {
-	v := value{elem: elem, shape: s, known: elements}
-	if len(elements) > 0 && !v.holdsBatchSize() {
-		v.span = &span{elements[0].n, elements[0].n}
-		for _, e := range elements {
-			v.span.low, v.span.high = min(v.span.low, e.n), max(v.span.high, e.n)
+// folded returns an integer tensor whose elements admission has worked out.
+func folded(elem onnx.DataType, s shape, at func(i int) integer) value {
+	v := value{elem: elem, shape: s}
+	bounds, bounded := span{math.MaxInt64, math.MinInt64}, true
+	count := int(s.elements())
+	for i := range count {
+		e := at(i)
+		bounds = span{min(bounds.low, e.n), max(bounds.high, e.n)}
+		bounded = bounded && !e.batchSize
+		if len(s) <= 1 && count <= maxKnown {
+			v.known = append(v.known, e)
 		}
 	}
-	if len(s) > 1 || len(elements) > maxKnown {
-		v.known = nil
+	if bounded {
+		v.span = &bounds
 	}
 	return v
 }
@@ -109,7 +114,7 @@ func constant(t *onnx.Tensor) (value, error) {
 		return value{}, fmt.Errorf("its data does not fit its shape %d; export the model again", t.Dims)
 	}
 	if integers.has(v.elem) {
-		return folded(v.elem, v.shape, storedIntegers(t)), nil
+		return folded(v.elem, v.shape, func(i int) integer { return integer{n: storedInteger(t, i)} }), nil
 	}
 	if v.elem == boolean && (slices.ContainsFunc(t.RawData, func(b byte) bool { return b > 1 }) ||
 		slices.ContainsFunc(t.Int32Data, func(b int32) bool { return b != 0 && b != 1 })) {
@@ -136,19 +141,14 @@ func holdsItsShape(t *onnx.Tensor, v value) bool {
 	return own == listed && int64(own) == v.shape.elements()
 }
 
-func storedIntegers(t *onnx.Tensor) []integer {
-	elements := make([]integer, shape(t.Dims).elements())
-	for i := range elements {
-		switch raw := len(t.RawData) > 0; {
-		case raw && t.DataType == i64:
-			elements[i].n = int64(binary.LittleEndian.Uint64(t.RawData[8*i:]))
-		case raw:
-			elements[i].n = int64(int32(binary.LittleEndian.Uint32(t.RawData[4*i:])))
-		case t.DataType == i64:
-			elements[i].n = t.Int64Data[i]
-		default:
-			elements[i].n = int64(t.Int32Data[i])
-		}
+func storedInteger(t *onnx.Tensor, i int) int64 {
+	switch raw := len(t.RawData) > 0; {
+	case raw && t.DataType == i64:
+		return int64(binary.LittleEndian.Uint64(t.RawData[8*i:]))
+	case raw:
+		return int64(int32(binary.LittleEndian.Uint32(t.RawData[4*i:])))
+	case t.DataType == i64:
+		return t.Int64Data[i]
 	}
-	return elements
+	return int64(t.Int32Data[i])
 }

@@ -15,6 +15,9 @@ type Tree []TreeNode
 // Forest adds a TreeEnsembleClassifier over x, and returns its two outputs: the
 // class of each record, as [N] int64, and the sums of the leaves' weights, as
 // [N, classes] float, after transform ("NONE", "SOFTMAX" or "LOGISTIC").
+//
+// With two classes, give each leaf one weight, which counts for class 1. Given
+// two, ONNX Runtime picks class 1 whenever its sum is positive.
 func (b *Builder) Forest(x string, trees []Tree, classes int, transform string) (label, scores string) {
 	var (
 		treeIDs, nodeIDs, features = Ints("nodes_treeids"), Ints("nodes_nodeids"), Ints("nodes_featureids")

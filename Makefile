@@ -42,3 +42,9 @@ lint:
 .PHONY: generate
 generate:
 	go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate
+
+# The row proof at its largest sizes, and on the portable arithmetic that other processors use.
+.PHONY: test-proofs
+test-proofs:
+	go test ./internal/rowproof -large
+	go test -tags purego ./internal/group/... ./internal/rowproof

@@ -299,3 +299,23 @@ func differences(a, b []group.Scalar) []group.Scalar {
 	}
 	return d
 }
+
+// A proof verifies whatever its blinding is, so only a direct look can tell.
+func TestEverySecretIsFreshAndFullSize(t *testing.T) {
+	s, w := sample()
+	seen := map[group.Scalar]bool{}
+	for range 2 {
+		p := newProver(newLayout(s.Bounds), w.Counts)
+		secrets := slices.Concat(p.s, p.p, p.beta, []group.Scalar{p.rStar})
+		_, openings, err := Prove(testKey, s, w)
+		for _, o := range must(openings, err) {
+			secrets = append(secrets, o.Randomness)
+		}
+		for k, secret := range secrets {
+			if seen[secret] || bytes.Equal(secret.Bytes()[24:], make([]byte, 8)) {
+				t.Fatalf("secret %d is repeated or short", k)
+			}
+			seen[secret] = true
+		}
+	}
+}

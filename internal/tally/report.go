@@ -38,6 +38,20 @@ func (k *Key) Report(statement *Statement, counts []uint64, anchors []Opening) (
 	return report, err
 }
 
+// SeededReport is [Key.Report] for a hospital that wants to show later, with
+// [Key.Encrypts], what the report holds. seed fixes the ciphertexts' randomness,
+// and must be secret and uniform.
+func (k *Key) SeededReport(statement *Statement, counts []uint64, anchors []Opening, seed [32]byte) ([]byte, error) {
+	report, _, err := rowproof.Prove(k.proofKey, statement, rowproof.Witness{Counts: counts, Anchors: anchors, Seed: &seed})
+	return report, err
+}
+
+// Encrypts reports whether the ciphertexts in report are those that
+// [Key.SeededReport] makes of these counts. It does not check the proof.
+func (k *Key) Encrypts(statement *Statement, report []byte, counts []uint64, seed [32]byte) bool {
+	return rowproof.Encrypts(k.proofKey, statement, report, k.Openings(statement, counts, seed))
+}
+
 // A SentReport is a report as it arrives, with what the ledger says it must prove.
 type SentReport struct {
 	// Statement must never come from the hospital.

@@ -1,0 +1,149 @@
+package hospital
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// ErrNotTrue means that an audit ran to its end, and the report is not what the model gives.
+var ErrNotTrue = errors.New("the report does not hold what the model gives on the enrolled records")
+
+// Finding describes a report that an audit found true. It holds none of the report's counts.
+type Finding struct {
+	Challenge string `json:"challenge"`
+	Team      string `json:"team"`
+	Tally     uint64 `json:"tally"`
+	Model     string `json:"model"`  // its hash, in hex
+	Report    string `json:"report"` // the hash that the ledger sealed, in hex
+	Records   uint64 `json:"records"`
+	// Ciphertexts is how many were made again and found the same, of which Lanes are lanes.
+	Ciphertexts int `json:"ciphertexts"`
+	Lanes       int `json:"lanes"`
+}
+
+// Audit shows that this hospital's part of a score was true. It fetches the sealed report and the
+// model, runs the model on the enrolled records, encrypts the counts again, and compares every
+// ciphertext. It can run beside [Run]. The program must have called sandbox.Main.
+func Audit(ctx context.Context, cfg *Config, submissionID []byte) (*Finding, error) {
+	s, err := openSite(cfg)
+	if err != nil {
+		return nil, err
+	}
+	defer s.close()
+	form, err := s.readForm(ctx, submissionID)
+	if err != nil {
+		return nil, err
+	}
+	t := form.Tally
+	place := slices.Index(t.GetSeal().GetCohort(), form.Enrolment.Seat)
+	if place < 0 {
+		return nil, fmt.Errorf("no sealed cohort of this submission has %s in it, so there is no report to audit", s.name)
+	}
+	hash := t.Seal.Reports[place]
+	kept, err := findNote(cfg.Data, hash)
+	if err != nil {
+		return nil, err
+	}
+	body, err := s.fetch(ctx, hash, func(ctx context.Context, m *member) (*wire.Body, error) {
+		return m.public.GetEvidence(ctx, &wire.EvidenceRequest{TallyId: t.Id, Hash: hash})
+	})
+	if err != nil {
+		return nil, fmt.Errorf("fetching the report: %w", err)
+	}
+	model, err := s.fetchModel(ctx, t)
+	if err != nil {
+		return nil, err
+	}
+	counts, err := s.recount(ctx, cfg, form, model)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkReport(form, body, kept, counts); err != nil {
+		return nil, err
+	}
+	return &Finding{
+		Challenge: form.Spec.Name, Team: t.Team, Tally: t.Number,
+		Model: fmt.Sprintf("%x", wire.Hash(model)), Report: fmt.Sprintf("%x", hash),
+		Records: form.Enrolment.Records, Ciphertexts: len(counts), Lanes: len(counts) - ledger.Layout(form.Spec).Opened(),
+	}, nil
+}
+
+func (s *site) readForm(ctx context.Context, submissionID []byte) (*ledger.Form, error) {
+	view, err := s.read(ctx, &wire.Query{About: &wire.Query_Submission{Submission: submissionID}})
+	if err != nil {
+		return nil, err
+	}
+	t, err := view.Submission(submissionID)
+	if err != nil {
+		return nil, err
+	}
+	self, record, err := s.readSelf(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if ledger.DutyOn(record, t.Panel) == nil {
+		return nil, fmt.Errorf("%s has not enrolled in %s, so there is no report to audit", s.name, t.Panel)
+	}
+	return self.Form(t, s.name)
+}
+
+// recount runs a model afresh on the records that the ledger says were enrolled.
+func (s *site) recount(ctx context.Context, cfg *Config, form *ledger.Form, file []byte) ([]uint64, error) {
+	i := slices.IndexFunc(cfg.Challenges, func(c Challenge) bool { return c.Name == form.Spec.Name })
+	if i < 0 {
+		return nil, fmt.Errorf("the settings do not list %s; add it with the records that were enrolled", form.Spec.Name)
+	}
+	path := cfg.Challenges[i].Records
+	set, err := loadTestSet(path, form.Spec, s.key, s.trust.ID)
+	if err != nil {
+		return nil, err
+	}
+	if !set.matches(form.Enrolment) {
+		return nil, fmt.Errorf("%s is not the set that was enrolled; restore the enrolled records", path)
+	}
+	m, err := set.admit(file)
+	if err != nil {
+		return nil, err
+	}
+	pool, err := newPool(cfg)
+	if err != nil {
+		return nil, err
+	}
+	defer pool.Close()
+	return set.count(ctx, pool, m, cfg.cores())
+}
+
+// checkReport returns nil only if body encrypts exactly counts. A ciphertext has one plaintext,
+// so no note can make a false report pass. The note's own counts only explain a failure.
+func checkReport(form *ledger.Form, body []byte, kept *note, counts []uint64) error {
+	report, author, err := identity.Parse[wire.Report](form.Consortium, body)
+	if err != nil {
+		return err
+	}
+	sent, err := form.Sent(report, author)
+	if err != nil {
+		return err
+	}
+	encrypts := func(counts []uint64) bool {
+		return form.Key.Encrypts(sent.Statement, sent.Bytes, counts, [seedSize]byte(kept.Seed))
+	}
+	if encrypts(counts) {
+		return nil
+	}
+	if len(kept.Counts) != len(counts) || !encrypts(kept.Counts) {
+		return fmt.Errorf("%w, or its note is damaged: the note does not open it either", ErrNotTrue)
+	}
+	differing := 0
+	for i := range counts {
+		if counts[i] != kept.Counts[i] {
+			differing++
+		}
+	}
+	return fmt.Errorf("%w: %d of its %d counts differ (another kind of processor can round a close call the other way)", ErrNotTrue, differing, len(counts))
+}

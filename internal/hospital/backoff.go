@@ -1,0 +1,23 @@
+package hospital
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+)
+
+// backoff returns a wait that doubles with each earlier try, from first up to most. A random
+// part of it is left out, so that hospitals which failed together do not return together.
+func backoff(earlier int, first, most time.Duration) time.Duration {
+	wait := min(first<<min(earlier, 16), most)
+	return wait - rand.N(wait/4)
+}
+
+// sleep waits, and reports whether ctx is still alive.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

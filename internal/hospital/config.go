@@ -1,0 +1,120 @@
+package hospital
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"runtime"
+
+	"github.com/BurntSushi/toml"
+
+	"github.com/tallyboard/tallyboard/internal/durable"
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/link"
+)
+
+// Config is a hospital's TOML file. In the file, a relative path starts from the file's folder.
+type Config struct {
+	// Name is the one on the card that the members admitted.
+	Name string `toml:"name"`
+	// Key is the identity key's file. It and the records are all that must be backed up.
+	Key string `toml:"key"`
+	// Trust is the consortium's trust file.
+	Trust string `toml:"trust"`
+	// Data is the folder for what an audit needs. That includes this hospital's own
+	// results in the clear, so guard it like the records.
+	Data string `toml:"data"`
+
+	// Cores is how many cores run models and make proofs. The default is all of them.
+	Cores int `toml:"cores,omitzero"`
+	// RunModelsWithoutASandbox lets the hospital start on a system that offers no sandbox.
+	// A flaw in ONNX Runtime would then give a team all the rights of this process.
+	RunModelsWithoutASandbox bool `toml:"run_models_without_a_sandbox,omitempty"`
+
+	// Routes says how to reach members, where that differs from the trust file.
+	Routes link.Routes `toml:"routes,omitempty"`
+
+	// Challenges are those that the operator joins. A running hospital notices changes to
+	// this list and to the files that it names. Any other change takes a restart.
+	Challenges []Challenge `toml:"challenge,omitempty"`
+
+	path string // of the file, if it was read from one
+}
+
+// Challenge is a challenge that the operator joins.
+type Challenge struct {
+	Name string `toml:"name"`
+	// Records is the test set, a .csv or .parquet file. Keep it listed and unchanged
+	// for as long as the hospital may join other challenges, which must not overlap it.
+	Records string `toml:"records"`
+}
+
+// ReadConfig reads and checks a hospital's file.
+func ReadConfig(path string) (*Config, error) {
+	cfg := &Config{path: path}
+	meta, err := toml.DecodeFile(path, cfg)
+	if err != nil {
+		return nil, fmt.Errorf("reading the hospital's settings in %s: %w", path, err)
+	}
+	if unknown := meta.Undecoded(); len(unknown) > 0 {
+		return nil, fmt.Errorf("%s: there is no setting %q; check its spelling", path, unknown[0].String())
+	}
+	if err := cfg.check(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	paths := []*string{&cfg.Key, &cfg.Trust, &cfg.Data}
+	for i := range cfg.Challenges {
+		paths = append(paths, &cfg.Challenges[i].Records)
+	}
+	for _, p := range paths {
+		if !filepath.IsAbs(*p) {
+			*p = filepath.Join(filepath.Dir(path), *p)
+		}
+	}
+	return cfg, nil
+}
+
+// Write saves the settings, with their paths as they stand.
+func (c *Config) Write(path string) error {
+	if err := c.check(); err != nil {
+		return err
+	}
+	var text bytes.Buffer
+	encoder := toml.NewEncoder(&text)
+	encoder.Indent = ""
+	if err := encoder.Encode(c); err != nil {
+		return err
+	}
+	return durable.WriteFile(path, text.Bytes(), 0o644)
+}
+
+func (c *Config) check() error {
+	if err := identity.CheckName(c.Name); err != nil {
+		return fmt.Errorf("give the name on the hospital's card: %w", err)
+	}
+	if c.Key == "" || c.Trust == "" || c.Data == "" {
+		return errors.New("give key, trust and data: the identity key, the trust file and a data folder")
+	}
+	if c.Cores < 0 {
+		return errors.New("cores must be at least 1; leave it out to use them all")
+	}
+	listed := map[string]bool{}
+	for _, challenge := range c.Challenges {
+		if err := identity.CheckName(challenge.Name); err != nil {
+			return fmt.Errorf("a challenge: %w", err)
+		}
+		if challenge.Records == "" || listed[challenge.Name] {
+			return fmt.Errorf("list the challenge %s once, with its records file", challenge.Name)
+		}
+		listed[challenge.Name] = true
+	}
+	return nil
+}
+
+func (c *Config) cores() int {
+	if c.Cores == 0 {
+		return runtime.GOMAXPROCS(0)
+	}
+	return c.Cores
+}

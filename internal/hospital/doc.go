@@ -1,0 +1,22 @@
+// Package hospital is the program that a hospital runs beside its records.
+//
+// [Run] enrols the test sets that a [Config] lists, and reports on every model that the ledger
+// asks it to. [Enrol] does only the first of those. [Audit] shows, on the hospital's own
+// premises, that a past report was true.
+//
+// A hospital only dials out, and takes no member's word for anything. What it has enrolled and
+// what it owes are read from the ledger with proof, so a restart needs nothing from its disk.
+// Its only output is its reports: no count, and no failure of a model, is logged or sent
+// (rule 7 of docs/architecture.md).
+//
+// Each part owns its state, and hands the next an immutable value:
+//
+//	registrar  keeps the ledger's enrolments in step with the files     watch.go, registrar.go, enrol.go
+//	follower   keeps the newest proved statement of what is owed        follow.go, duties.go
+//	foreman    starts a job for each owed tally, and stops the others   foreman.go
+//	job        fetches, runs, proves, notes and delivers one report     job.go, testset.go
+//	scheduler  says which job gets memory and cores next                scheduler.go, gate.go
+//	notebook   keeps on disk what an audit needs                        notebook.go, audit.go
+//	courier    takes reports to every member                            courier.go, route.go
+//	presence   says "working" when the ledger has waited a while        presence.go
+package hospital

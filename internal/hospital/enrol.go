@@ -1,0 +1,110 @@
+package hospital
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tallyboard/tallyboard/internal/tally"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// Enrolment is what the ledger says that the hospital has committed to in one challenge.
+type Enrolment struct {
+	Challenge string `json:"challenge"`
+	Records   uint64 `json:"records"`
+	// Revision is 0, and one more for each change of records before the challenge opened.
+	Revision   uint32 `json:"revision"`
+	Commitment string `json:"commitment"` // in hex
+	// Open means that the challenge has opened, so the records are frozen.
+	Open bool `json:"open"`
+}
+
+// Enrol enrols the records of each challenge that cfg lists, unless the ledger has them already.
+// It returns the enrolments that are in order, with an error that explains each of the others.
+// Unlike [Run], it does not wait for the hospital or a challenge to be admitted.
+func Enrol(ctx context.Context, cfg *Config) ([]Enrolment, error) {
+	s, err := openSite(cfg)
+	if err != nil {
+		return nil, err
+	}
+	defer s.close()
+	if len(cfg.Challenges) == 0 {
+		return nil, errors.New("the settings list no challenge; add a [[challenge]] with its name and its records file")
+	}
+	standings, err := newRegistrar(s).settle(ctx, cfg.Challenges, func([]*standing) {})
+	var enrolments []Enrolment
+	for _, st := range standings {
+		switch e := st.enrolment; {
+		case st.path == "":
+		case st.problem != nil:
+			err = errors.Join(err, fmt.Errorf("%s: %w", st.challenge, st.problem))
+		default:
+			enrolments = append(enrolments, Enrolment{st.challenge, e.Records, e.Revision, fmt.Sprintf("%x", e.Commitment), st.open})
+		}
+	}
+	return enrolments, err
+}
+
+// A standing is where the hospital stands in one challenge, which it has enrolled in or has listed.
+type standing struct {
+	challenge string
+	open      bool
+	key       *tally.Key
+	enrolment *wire.Enrolment // nil if the ledger has none
+
+	path    string   // of the records; empty if the operator does not list the challenge
+	set     *testSet // nil if they cannot be read
+	problem error    // why the hospital will not report, or nil
+}
+
+var (
+	errNotListed = errors.New("the settings do not list this challenge, in which the hospital has enrolled")
+	// errUnenrolled is the one problem that the hospital can put right by itself.
+	errUnenrolled = errors.New("the ledger does not show these records enrolled yet")
+)
+
+// judge says what stands in the way of each set. Those that the ledger has come first, oldest first.
+//
+// Rule 6 holds within one panel. Records that are on two could be exposed by subtracting a sum on
+// one from a sum on the other, and only the hospital can see that, so it must refuse.
+func judge(standings []*standing) {
+	for i, st := range standings {
+		switch {
+		case st.problem != nil:
+		case st.set.matches(st.enrolment):
+			// A member might have held back an enrolment, and posted it when it had come to overlap.
+			st.problem = st.disjoint(standings[:i])
+		case st.enrolment != nil && st.open:
+			st.problem = fmt.Errorf("%s is not the set that was enrolled, and the challenge has opened; restore the enrolled records", st.path)
+		default:
+			if st.problem = st.mayEnrol(standings); st.problem == nil {
+				st.problem = errUnenrolled
+			}
+		}
+	}
+}
+
+func (st *standing) mayEnrol(all []*standing) error {
+	for _, other := range all {
+		if other != st && other.enrolment != nil && !other.set.matches(other.enrolment) {
+			return fmt.Errorf("cannot check that %s shares no record with those enrolled in %s; list that challenge with exactly the records that were enrolled",
+				st.path, other.challenge)
+		}
+	}
+	return st.disjoint(all)
+}
+
+// disjoint refuses a set that shares records with an enrolled one.
+func (st *standing) disjoint(others []*standing) error {
+	for _, other := range others {
+		if other == st || !other.set.matches(other.enrolment) {
+			continue
+		}
+		if st.set.overlap(other.set) > 0 {
+			return fmt.Errorf("%s shares records with %s, which is enrolled in %s; scores on the two could be subtracted to expose this hospital, so use other records, or give both an id column if they only look alike",
+				st.path, other.path, other.challenge)
+		}
+	}
+	return nil
+}

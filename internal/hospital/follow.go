@@ -1,0 +1,132 @@
+package hospital
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/link"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+const (
+	// maxStreams caps the f+1 streams that would make sure of an honest one.
+	maxStreams = 4
+	// A member sends something every five seconds.
+	quietLimit = 7 * time.Second
+	// lagLimit is how long a member may take to reach a height that another has shown.
+	lagLimit = 2 * time.Second
+)
+
+var (
+	errQuiet   = errors.New("it has gone quiet")
+	errLagging = errors.New("it lags behind the others")
+	errHungUp  = errors.New("it ended the stream")
+)
+
+// A follower listens to several members, and keeps the newest duties that any of them has proved.
+type follower struct {
+	*site
+	log    *slog.Logger
+	duties latest[*duties]
+
+	accepting sync.Mutex // held from reading duties to replacing them
+}
+
+func newFollower(s *site, log *slog.Logger) *follower {
+	f := &follower{site: s, log: log}
+	f.duties.set(new(duties))
+	return f
+}
+
+func (f *follower) run(ctx context.Context) {
+	// A member that is given up goes to the back, so no two streams share one.
+	unused := make(chan *member, len(f.members))
+	for _, m := range f.members {
+		unused <- m
+	}
+	var streams sync.WaitGroup
+	for range min(f.faulty()+1, maxStreams) {
+		streams.Go(func() {
+			for failures := 0; ; failures++ {
+				m, start := <-unused, time.Now()
+				err := f.listen(ctx, m)
+				unused <- m
+				if time.Since(start) > 2*quietLimit {
+					failures = 0
+				}
+				if !sleep(ctx, max(backoff(failures, 50*time.Millisecond, 2*time.Second), min(link.RetryAfter(err), lagLimit))) {
+					return
+				}
+				// One member's failure is routine. Say something once a stream has tried them all.
+				level := slog.LevelDebug
+				if failures+1 == len(f.members) {
+					level = slog.LevelWarn
+				}
+				f.log.Log(ctx, level, "cannot follow a member; trying the next", "member", m.name, "reason", err)
+			}
+		})
+	}
+	streams.Wait()
+}
+
+// listen returns the reason for which it gave a member up.
+func (f *follower) listen(ctx context.Context, m *member) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	quiet := time.AfterFunc(quietLimit, func() { cancel(errQuiet) })
+	defer quiet.Stop()
+	defer cancel(nil)
+	stream, err := m.hospital.Duties(ctx, new(wire.Empty))
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	defer cancel(nil) // before Close, which would wait for the member
+
+	var target uint64 // the best height known, at the time below
+	var since time.Time
+	for stream.Receive() {
+		quiet.Reset(quietLimit)
+		height := stream.Msg().GetCertificate().GetCheckpoint().GetHeight()
+		best, err := f.accept(stream.Msg(), height)
+		switch {
+		case err != nil:
+			return err
+		case height >= target:
+			target, since = best, time.Now()
+		case time.Since(since) > lagLimit:
+			return errLagging
+		}
+	}
+	if stream.Err() == nil {
+		return errHungUp
+	}
+	return errors.Join(context.Cause(ctx), stream.Err())
+}
+
+// accept takes in a witness that claims a height, and returns the best height known.
+//
+// One that is not the newest is dropped unread. It has nothing to add: a tally that it
+// carries, and that is still owed, came with the newest too.
+func (f *follower) accept(witness *wire.Witness, height uint64) (uint64, error) {
+	f.accepting.Lock()
+	defer f.accepting.Unlock()
+	known, _ := f.duties.get()
+	if height <= known.height {
+		return known.height, nil
+	}
+	at, state, err := f.verifier.Witness(witness)
+	if err != nil {
+		return 0, err
+	}
+	next, err := known.next(ledger.NewView(at, state), f.name)
+	if err != nil {
+		return 0, err
+	}
+	f.client.Remember(next.height)
+	f.duties.set(next)
+	return next.height, nil
+}

@@ -1,0 +1,113 @@
+package hospital
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallyboard/tallyboard/internal/durable"
+	"github.com/tallyboard/tallyboard/internal/sandbox"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// An Option is for programs that wrap a hospital, such as tests. No setting leads to one.
+type Option struct{ calls connect.ClientOption }
+
+// WithInterceptors passes the hospital's calls to wire's HospitalService through interceptors.
+func WithInterceptors(interceptors ...connect.Interceptor) Option {
+	return Option{connect.WithInterceptors(interceptors...)}
+}
+
+// hospital is what the parts of a running hospital share. Each field is safe for concurrent use.
+type hospital struct {
+	*site
+	log       *slog.Logger
+	pool      *sandbox.Pool
+	notebook  *notebook
+	scheduler *scheduler
+	courier   *courier
+	duties    *latest[*duties]  // set by the follower
+	sets      *latest[testSets] // set by the watcher
+}
+
+// Run is the hospital, until ctx ends. It returns an error only if it cannot start: later trouble
+// is logged and waited out. The program must have called sandbox.Main.
+//
+// If cfg came from [ReadConfig], its list of challenges follows that file.
+func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) error {
+	s, err := openSite(cfg, options...)
+	if err != nil {
+		return err
+	}
+	defer s.close()
+	lock, err := durable.Lock(cfg.Data)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+
+	follower := newFollower(s, log)
+	h := &hospital{site: s, log: log, scheduler: newScheduler(cfg.cores()), courier: newCourier(ctx, s), duties: &follower.duties, sets: new(latest[testSets])}
+	if h.notebook, err = openNotebook(cfg.Data); err != nil {
+		return err
+	}
+	defer h.notebook.close()
+	if h.pool, err = newPool(cfg); err != nil {
+		return err
+	}
+	defer h.pool.Close()
+	support := sandbox.Probe()
+	log.Info("hospital started", "name", cfg.Name, "cores", cfg.cores(), "sandbox", support.String())
+	if !support.Sufficient() {
+		log.Warn("models run without a sandbox, as the settings allow")
+	}
+
+	w := &watcher{hospital: h, registrar: newRegistrar(s), configPath: cfg.path, listed: cfg.Challenges, said: map[string]string{}}
+	var parts sync.WaitGroup
+	parts.Go(func() { w.run(ctx) })
+	parts.Go(func() { h.work(ctx) })
+	parts.Go(func() { h.stayPresent(ctx) })
+	if h.awaitEnrolment(ctx) {
+		follower.run(ctx)
+	}
+	parts.Wait()
+	return nil
+}
+
+// awaitEnrolment reports whether the hospital came to have a set to report with, before ctx ended.
+func (h *hospital) awaitEnrolment(ctx context.Context) bool {
+	for {
+		sets, changed := h.sets.get()
+		if len(sets) > 0 {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+func newPool(cfg *Config) (*sandbox.Pool, error) {
+	pool, err := sandbox.NewPool(sandbox.Options{AllowUnconfined: cfg.RunModelsWithoutASandbox})
+	if errors.Is(err, sandbox.ErrUnsupported) {
+		return nil, fmt.Errorf("%w; move to a system that does, or accept the risk with run_models_without_a_sandbox = true", err)
+	}
+	return pool, err
+}
+
+func newCourier(life context.Context, s *site) *courier {
+	c := &courier{life: life}
+	for _, m := range s.members {
+		c.routes = append(c.routes, &route{call: func(ctx context.Context, body []byte) error {
+			_, err := m.hospital.Deliver(ctx, &wire.Body{Data: body})
+			return err
+		}})
+	}
+	return c
+}

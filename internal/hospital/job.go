@@ -1,0 +1,124 @@
+package hospital
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/model"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// A stage is how far a job has come.
+type stage int32
+
+const (
+	waiting stage = iota
+	running
+	delivering
+	finished
+)
+
+// A job makes and delivers the report on one tally. The foreman ends it when the ledger no longer asks.
+type job struct {
+	*hospital
+	form   ledger.Form
+	set    *testSet
+	turn   turn
+	cancel context.CancelFunc
+	stage  atomic.Int32
+}
+
+func (j *job) reached() stage { return stage(j.stage.Load()) }
+func (j *job) reach(s stage)  { j.stage.Store(int32(s)) }
+
+// run starts over after any trouble, which therefore never becomes a count (rule 7).
+func (j *job) run(ctx context.Context, shelf *ticket) {
+	for failures := 0; ; failures++ {
+		err := j.attempt(ctx, shelf)
+		if err == nil || ctx.Err() != nil {
+			j.reach(finished)
+			return
+		}
+		j.reach(waiting)
+		j.log.Warn("could not report; will try again", "tally", j.form.Tally.Number, "reason", err)
+		if !sleep(ctx, backoff(failures, 250*time.Millisecond, 15*time.Second)) {
+			return
+		}
+		shelf = j.scheduler.queueToFetch(j.turn)
+	}
+}
+
+// attempt passes the gates in one order, shelf, outbox, cores, so no two jobs wait for each other.
+func (j *job) attempt(ctx context.Context, shelf *ticket) error {
+	defer shelf.release()
+	m, err := j.fetch(ctx, shelf)
+	if err != nil {
+		return err
+	}
+	statement, err := j.form.Statement()
+	if err != nil {
+		return err
+	}
+	outbox := j.scheduler.queueToReport(j.turn, len(statement.Bounds))
+	defer outbox.release()
+	if _, err := outbox.wait(ctx); err != nil {
+		return err
+	}
+	body, kept, err := j.compute(ctx, m)
+	if err != nil {
+		return err
+	}
+	shelf.release()
+	if err := j.notebook.keep(wire.Hash(body), kept); err != nil {
+		return fmt.Errorf("noting the report for audits: %w", err)
+	}
+	j.reach(delivering)
+	return j.deliver(ctx, body)
+}
+
+func (j *job) fetch(ctx context.Context, shelf *ticket) (*model.Model, error) {
+	if _, err := shelf.wait(ctx); err != nil {
+		return nil, err
+	}
+	file, err := j.fetchModel(ctx, j.form.Tally)
+	if err != nil {
+		return nil, err
+	}
+	defer shelf.shrink(modelUnits(len(file), j.form.Spec))
+	return j.set.admit(file)
+}
+
+func (j *job) compute(ctx context.Context, m *model.Model) (body []byte, kept note, err error) {
+	ticket := j.scheduler.queueToRun(j.turn, j.set.work(m))
+	defer ticket.release()
+	cores, err := ticket.wait(ctx)
+	if err != nil {
+		return nil, kept, err
+	}
+	j.reach(running)
+	counts, err := j.set.count(ctx, j.pool, m, cores)
+	if err != nil {
+		return nil, kept, err
+	}
+	ticket.shrink(1)
+	return j.set.report(&j.form, j.key, counts)
+}
+
+// deliver sends the same bytes for as long as the ledger shows them owed.
+// An acknowledgement proves nothing: the member may have lied, or lost its vouch in a restart.
+func (j *job) deliver(ctx context.Context, body []byte) error {
+	for rounds := 0; ; rounds++ {
+		if err := j.courier.deliver(ctx, body); err != nil {
+			return err
+		}
+		if !sleep(ctx, backoff(rounds, 4*time.Second, 15*time.Second)) {
+			return ctx.Err()
+		}
+		if d, _ := j.duties.get(); d.owed[j.form.Tally.Number] == nil {
+			return nil
+		}
+	}
+}

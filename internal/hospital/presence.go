@@ -1,0 +1,46 @@
+package hospital
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// stayPresent sends a sign of life whenever the ledger has waited a quarter of the silence that
+// would make this hospital absent (rule 5). One that is idle or quick sends none. The ledger keeps
+// the timer of one that was away, so that one speaks as soon as it is back.
+func (h *hospital) stayPresent(ctx context.Context) {
+	for ctx.Err() == nil {
+		d, newDuties := h.duties.get()
+		sets, newSets := h.sets.get()
+		silence := d.silence(sets)
+		if silence == 0 || time.Duration(d.record.SilentMs)*time.Millisecond < silence/4 {
+			select {
+			case <-newDuties:
+			case <-newSets:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		// An acceptance is only one member's word. If the record still says the same after
+		// a pause, the entry goes again, most likely through another member.
+		posting, cancel := context.WithTimeout(ctx, max(silence/2, 5*time.Second))
+		err := h.client.Post(posting, &wire.Entry{Step: &wire.Entry_Working{Working: &wire.Working{SeenHeight: d.height}}})
+		cancel()
+		h.log.Debug("sent a sign of life", "height", d.height, "error", err)
+		sleep(ctx, min(max(silence/8, 600*time.Millisecond), 2*time.Second))
+	}
+}
+
+// silence returns the shortest that a challenge allows, among those that the hospital can report
+// on. It is 0 if there are none: to say "working" would then only keep everybody waiting.
+func (d *duties) silence(sets testSets) (shortest time.Duration) {
+	for panel, form := range d.forms {
+		allowed := time.Duration(form.Spec.SilenceMs) * time.Millisecond
+		if d.setFor(panel, sets) != nil && (shortest == 0 || allowed < shortest) {
+			shortest = allowed
+		}
+	}
+	return shortest
+}

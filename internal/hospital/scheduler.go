@@ -1,0 +1,85 @@
+package hospital
+
+import (
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+const (
+	// The shelf holds the models that are being fetched, waiting or running. It fits four of the
+	// largest that a challenge allows, or about fifty small ones.
+	shelfUnits        = 256
+	largestModelUnits = shelfUnits / 4
+	smallModelUnits   = 4
+
+	// outboxBytes bounds the reports that are being made, or that the ledger has yet to count.
+	outboxBytes = 12 << 20
+
+	// A run takes spare cores until it is as short as briefRun, and waits for
+	// as many as it needs to be no longer than longRun.
+	briefRun = 50 * time.Millisecond
+	longRun  = time.Second
+)
+
+// A scheduler says which job goes next. Every gate serves the one that is due first.
+//
+// A score waits for its slowest hospital, so it pays for all hospitals to work in much the same
+// order. That is the ledger's order, with a job set back for its team's other jobs and for its weight.
+type scheduler struct {
+	shelf, outbox, cores gate
+}
+
+func newScheduler(cores int) *scheduler {
+	return &scheduler{shelf: gate{capacity: shelfUnits}, outbox: gate{capacity: outboxBytes}, cores: gate{capacity: cores}}
+}
+
+// A turn is a job's place in the order.
+type turn struct {
+	due time.Time
+	// The ledger takes a delivery for no progress if it passes over work that is older by the
+	// stall time. No job is set back by more than a third of that.
+	latest time.Time
+}
+
+// firstTurn places a tally whose team has so many jobs here already.
+// It takes a whole day's quota of them to set it back all the way.
+func firstTurn(t *wire.Tally, spec *wire.ChallengeSpec, teamJobs int) turn {
+	saved, allowance := time.UnixMilli(t.Saved.TimeMs), time.Duration(spec.StallMs)*time.Millisecond/3
+	return turn{due: saved, latest: saved.Add(allowance)}.setBack(allowance / ledger.DailyQuota * time.Duration(teamJobs))
+}
+
+func (t turn) setBack(d time.Duration) turn {
+	t.due = t.due.Add(min(d, t.latest.Sub(t.due)))
+	return t
+}
+
+// queueToFetch asks for room for the largest model, since the ledger does not give a model's size.
+func (s *scheduler) queueToFetch(t turn) *ticket {
+	return s.shelf.queue(t.due, largestModelUnits, largestModelUnits)
+}
+
+// modelUnits returns the room that a fetched model keeps on the shelf.
+func modelUnits(size int, spec *wire.ChallengeSpec) int {
+	return max(smallModelUnits, ceilDiv(size*largestModelUnits, int(spec.MaxModelBytes)))
+}
+
+// queueToReport asks for room in the outbox, for a report with so many ciphertexts.
+func (s *scheduler) queueToReport(t turn, ciphertexts int) *ticket {
+	size := 8<<10 + 80*ciphertexts
+	return s.outbox.queue(t.due, size, size)
+}
+
+// queueToRun asks for cores for a run that would take one core so long.
+func (s *scheduler) queueToRun(t turn, work time.Duration) *ticket {
+	cores := s.cores.capacity
+	shortest := work / time.Duration(cores)
+	if shortest > longRun && cores > 1 {
+		cores-- // a run cannot be interrupted, so a long one leaves a core for light models
+	}
+	toFinishIn := func(d time.Duration) int { return max(1, min(cores, ceilDiv(int(work), int(d)))) }
+	return s.cores.queue(t.setBack(2*shortest).due, toFinishIn(longRun), toFinishIn(briefRun))
+}
+
+func ceilDiv(a, b int) int { return (a + b - 1) / b }

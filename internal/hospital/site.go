@@ -1,0 +1,183 @@
+package hospital
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallyboard/tallyboard/internal/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/link"
+	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/wire/wireconnect"
+)
+
+const (
+	// askTimeout bounds a question to the ledger, which the client would otherwise ask for ever.
+	askTimeout = 20 * time.Second
+	// hedgeDelay is how long one member has to send a body before the next is asked as well.
+	hedgeDelay   = time.Second
+	fetchTimeout = 2 * time.Minute
+)
+
+// A site is who this hospital is, and its ways to the members. It is safe for concurrent use.
+type site struct {
+	name     string
+	key      *identity.Key
+	trust    *identity.Trust
+	verifier *checkpoint.Verifier
+	client   *client.Client
+	// Each hospital lists the members from a different one on, which spreads the load.
+	members []*member
+	// supplier is the place in members of the last one to send a good body.
+	supplier atomic.Int64
+}
+
+type member struct {
+	name     string
+	link     *link.Link
+	public   wireconnect.PublicServiceClient
+	hospital wireconnect.HospitalServiceClient
+}
+
+func openSite(cfg *Config, options ...Option) (_ *site, err error) {
+	if err := cfg.check(); err != nil {
+		return nil, err
+	}
+	s := &site{name: cfg.Name}
+	if s.key, err = identity.ReadKey(cfg.Key); err != nil {
+		return nil, err
+	}
+	if s.trust, err = identity.ReadTrust(cfg.Trust); err != nil {
+		return nil, err
+	}
+	s.verifier = checkpoint.NewVerifier(s.trust)
+
+	// Hashes and ciphertexts do not compress, and weights hardly.
+	settings := []connect.ClientOption{connect.WithReadMaxBytes(link.MaxRequest), connect.WithAcceptCompression("gzip", nil, nil)}
+	for _, option := range options {
+		settings = append(settings, option.calls)
+	}
+	cards := s.trust.Genesis.Members
+	for _, card := range rotated(cards, int(binary.BigEndian.Uint16(s.key.Public()))) {
+		l, err := link.Dial(s.key, card, cfg.Routes)
+		if err != nil {
+			return nil, err
+		}
+		s.members = append(s.members, &member{
+			name:     card.Name,
+			link:     l,
+			public:   wireconnect.NewPublicServiceClient(l, l.URL, settings...),
+			hospital: wireconnect.NewHospitalServiceClient(l, l.URL, settings...),
+		})
+	}
+	if s.client, err = client.New(s.trust, s.key, cfg.Routes); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *site) close() {
+	s.client.Close()
+	for _, m := range s.members {
+		m.link.CloseIdleConnections()
+	}
+}
+
+func (s *site) faulty() int { return identity.Faulty(len(s.members)) }
+
+func (s *site) read(ctx context.Context, query *wire.Query) (*ledger.View, error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	return s.client.Read(ctx, query)
+}
+
+// readSelf returns this hospital's record, in a view that also has its enrolments.
+func (s *site) readSelf(ctx context.Context) (*ledger.View, *wire.Hospital, error) {
+	view, err := s.read(ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: s.name}})
+	if err != nil {
+		return nil, nil, err
+	}
+	record, err := view.Hospital(s.name)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !bytes.Equal(record.Card.Key, s.key.Public()) {
+		return nil, nil, fmt.Errorf("the members admitted %s with another key; check the name and the key in the settings", s.name)
+	}
+	return view, record, nil
+}
+
+// catchUp makes sure that no later read is older than this call. A lying member can prove a
+// state from long ago, but one of any f+1 is honest, and answers only when it is current.
+func (s *site) catchUp(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	asked := s.members[:2*s.faulty()+1]
+	answers := make(chan error, len(asked))
+	for _, m := range asked {
+		go func() {
+			witness, err := m.public.Read(ctx, &wire.ReadRequest{Query: &wire.Query{About: &wire.Query_Consortium{Consortium: new(wire.Empty)}}})
+			if err == nil {
+				err = s.verifier.Certificate(witness.GetCertificate())
+			}
+			if err == nil {
+				s.client.Remember(witness.Certificate.Checkpoint.Height)
+			}
+			answers <- err
+		}()
+	}
+	for good, bad := 0, 0; good <= s.faulty(); {
+		if err := <-answers; err == nil {
+			good++
+		} else if bad++; bad > s.faulty() {
+			return fmt.Errorf("too few members could say how far the ledger has come; try again: %w", err)
+		}
+	}
+	return nil
+}
+
+// fetch returns the body with this hash, from whichever member gives it first.
+func (s *site) fetch(ctx context.Context, hash []byte, get func(context.Context, *member) (*wire.Body, error)) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	return link.Hedge(ctx, rotated(s.members, int(s.supplier.Load())), hedgeDelay, func(ctx context.Context, m *member) ([]byte, error) {
+		body, err := get(ctx, m)
+		if err == nil && !bytes.Equal(wire.Hash(body.Data), hash) {
+			err = errors.New("it sent other bytes than the ledger names")
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", m.name, err)
+		}
+		s.supplier.Store(int64(slices.Index(s.members, m)))
+		return body.Data, nil
+	})
+}
+
+func (s *site) fetchModel(ctx context.Context, t *wire.Tally) ([]byte, error) {
+	submission, err := ledger.SubmissionOf(t)
+	if err != nil {
+		return nil, err
+	}
+	file, err := s.fetch(ctx, submission.Model, func(ctx context.Context, m *member) (*wire.Body, error) {
+		return m.hospital.GetModel(ctx, &wire.Number{Tally: t.Number})
+	})
+	if err != nil {
+		return nil, fmt.Errorf("fetching the model: %w", err)
+	}
+	return file, nil
+}
+
+func rotated[T any](list []T, first int) []T {
+	first %= len(list)
+	return slices.Concat(list[first:], list[:first])
+}

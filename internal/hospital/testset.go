@@ -1,0 +1,141 @@
+package hospital
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"runtime"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/challenge"
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/model"
+	"github.com/tallyboard/tallyboard/internal/records"
+	"github.com/tallyboard/tallyboard/internal/sandbox"
+	"github.com/tallyboard/tallyboard/internal/scorecard"
+	"github.com/tallyboard/tallyboard/internal/tally"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+const seedSize = 32
+
+// testSets are the sets that the hospital may report with, by panel.
+type testSets map[string]*testSet
+
+// A testSet is this hospital's records for one challenge, with the secrets that tie its reports
+// to them (rule 8). The secrets derive from the identity key. It is immutable.
+type testSet struct {
+	spec *wire.ChallengeSpec
+	// The features live outside the heap, in memory that is freed when the testSet is collected.
+	records  *records.Set
+	features *sandbox.Features
+
+	commitment  []byte
+	classCounts []uint64
+	anchorSeed  [seedSize]byte
+	statement   *tally.Statement // about the class counts
+}
+
+func loadTestSet(path string, spec *wire.ChallengeSpec, key *identity.Key, consortium []byte) (*testSet, error) {
+	loaded, err := records.Load(path, challenge.Schema(spec))
+	if err != nil {
+		return nil, err
+	}
+	size, panel := uint64(loaded.Len()), ledger.TestPanel(spec.Name)
+	if size > ledger.MaxRecords {
+		return nil, fmt.Errorf("%s has %d records, and a hospital can enrol at most %d", path, size, ledger.MaxRecords)
+	}
+	if err := ledger.Layout(spec).Admits(size); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	commitment := loaded.Commitment(key.Derive("commitment salt", consortium, []byte(panel)))
+	s := &testSet{spec: spec, records: loaded, commitment: commitment[:], anchorSeed: key.Derive("anchor seed", consortium, []byte(panel))}
+	if s.classCounts, err = scorecard.ClassCounts(loaded.Labels, len(spec.Classes)); err != nil {
+		return nil, err
+	}
+	if s.statement, err = ledger.EnrolmentStatement(consortium, panel, spec, &wire.Enrolment{Key: key.Public(), Commitment: s.commitment, Records: size}); err != nil {
+		return nil, err
+	}
+	if s.features, err = sandbox.NewFeatures(loaded.Features, len(spec.Features)); err != nil {
+		return nil, err
+	}
+	loaded.Features = s.features.Values()
+	runtime.AddCleanup(s, func(features *sandbox.Features) { features.Close() }, s.features)
+	return s, nil
+}
+
+// matches reports whether these are the records that were enrolled. Either may be nil.
+func (s *testSet) matches(e *wire.Enrolment) bool {
+	return s != nil && e != nil && bytes.Equal(s.commitment, e.Commitment)
+}
+
+// overlap returns how many of the records are also in other.
+func (s *testSet) overlap(other *testSet) int {
+	defer runtime.KeepAlive(s)
+	defer runtime.KeepAlive(other)
+	return records.Overlap(other.records, s.records)
+}
+
+func (s *testSet) enrolment(key *tally.Key, revision uint32) (*wire.Enrol, error) {
+	classCounts, err := key.Enrol(s.statement, s.classCounts, s.anchorSeed)
+	if err != nil {
+		return nil, err
+	}
+	return &wire.Enrol{
+		Panel:       ledger.TestPanel(s.spec.Name),
+		Revision:    revision,
+		Commitment:  s.commitment,
+		Records:     uint64(s.records.Len()),
+		ClassCounts: classCounts,
+	}, nil
+}
+
+// admit repeats the members' admission, which the hospital does not take on trust.
+func (s *testSet) admit(file []byte) (*model.Model, error) {
+	m, err := model.Admit(file, challenge.Task(s.spec))
+	if err != nil {
+		return nil, fmt.Errorf("refusing a model that the members admitted; check that all run the same version: %w", err)
+	}
+	return m, nil
+}
+
+// work estimates how long m takes on one core.
+func (s *testSet) work(m *model.Model) time.Duration {
+	return time.Duration(float64(m.Cost) * float64(s.records.Len()))
+}
+
+// count runs m and returns the counts of a report. An error is the machine's, never the model's:
+// the records on which the model fails get the default class, and nobody is told (rule 7).
+func (s *testSet) count(ctx context.Context, pool *sandbox.Pool, m *model.Model, cores int) ([]uint64, error) {
+	defer runtime.KeepAlive(s)
+	predictions, err := pool.Run(ctx, m, s.features, cores)
+	if err != nil {
+		return nil, err
+	}
+	classes, risks := make([]int, len(predictions)), make([]float32, len(predictions))
+	for i, p := range predictions {
+		if p.Failed {
+			p = model.Prediction{Class: int(s.spec.DefaultClass), Risk: float64(s.spec.DefaultClass)}
+		}
+		classes[i], risks[i] = p.Class, float32(p.Risk)
+	}
+	return ledger.Layout(s.spec).Count(s.records.Labels, classes, risks)
+}
+
+// report returns the signed body of a report, and the note that an audit of it needs.
+// The seed is fresh and not derived, so a hospital on an old disk cannot use one twice.
+func (s *testSet) report(form *ledger.Form, key *identity.Key, counts []uint64) ([]byte, note, error) {
+	statement, err := form.Statement()
+	if err != nil {
+		return nil, note{}, err
+	}
+	var seed [seedSize]byte
+	rand.Read(seed[:])
+	proved, err := form.Key.SeededReport(statement, counts, form.Key.Openings(s.statement, s.classCounts, s.anchorSeed), seed)
+	if err != nil {
+		return nil, note{}, err
+	}
+	return form.Body(key, proved), note{Tally: form.Tally.Number, Seed: seed[:], Counts: counts}, nil
+}

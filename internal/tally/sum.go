@@ -59,9 +59,6 @@ const digestSize = 32
 // Threshold returns the number of shares that open the sum.
 func (s *Sum) Threshold() int { return s.key.Threshold() }
 
-// Bounds returns the most that each count of the sum can be.
-func (s *Sum) Bounds() []uint64 { return slices.Clone(s.bounds) }
-
 func appendPoints(b []byte, points []group.Point) []byte {
 	for i := range points {
 		b = points[i].AppendTo(b)

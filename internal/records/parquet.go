@@ -19,7 +19,9 @@ const (
 )
 
 func readParquet(file *io.SectionReader, b *builder) (err error) {
-	// The library panics on some damaged files.
+	// The library panics on some damaged files. It also believes the lengths in
+	// a file's metadata, so a crafted one can exhaust memory, and that cannot be
+	// recovered from. Load only the operator's own files, never a peer's.
 	defer func() {
 		if r := recover(); r != nil {
 			err = fmt.Errorf("damaged Parquet file: %v", r)

@@ -15,6 +15,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tallyboard/tallyboard/internal/model"
+	"github.com/tallyboard/tallyboard/internal/onnx"
 	"github.com/tallyboard/tallyboard/internal/ort"
 )
 
@@ -45,6 +47,28 @@ func TestPredictionsDoNotDependOnCores(t *testing.T) {
 		})
 	}
 	runs.Wait()
+}
+
+// Each batch is converted to doubles, so this run also makes the child collect
+// garbage, which must work under the filter.
+func TestImagesOfDoubles(t *testing.T) {
+	const records, side = 4 * maxBatch, 64
+	b := onnx.NewBuilder()
+	pixels := b.Op("Flatten", []string{b.Input("x", onnx.DataType_DOUBLE, 1, side, side)})
+	b.Output(b.Op("ReduceMax", []string{pixels}, onnx.Ints("axes", 1)), onnx.DataType_DOUBLE, 1)
+	m, err := model.Admit(b.Model().Bytes(), model.Task{Shape: []int{1, side, side}, Classes: 2})
+	if err != nil {
+		t.Fatal(err)
+	}
+	values := make([]float32, records*side*side)
+	for i := range records {
+		values[i*side*side+i] = float32(i) / records
+	}
+	for i, got := range mustRun(t, testPool(t, Options{}, Probe()), m, testFeatures(t, values, side*side), 1) {
+		if got.Failed || got.Risk != float64(i)/records {
+			t.Fatalf("record %d: got %+v", i, got)
+		}
+	}
 }
 
 func TestWrongWidthIsAnError(t *testing.T) {

@@ -1,0 +1,76 @@
+# The sandbox
+
+A hospital runs a stranger's model next to patients' records. Admission narrows what a model can ask for, but ONNX Runtime
+is 29 MB of C++, so we assume that a model can take over the process that runs it. That process must then be able to do
+nothing but return predictions.
+
+All figures are from a shared 32-core machine that was busy (load 9 to 35), with Linux 7.3 and ONNX Runtime 1.31.1.
+Compare them with each other, not with a quiet machine.
+
+## What is enough
+
+This kernel offers seccomp filters and Landlock ABI 11, but many hospitals' kernels will lack Landlock. We require seccomp
+and add Landlock where it exists. The allowlist has 29 calls, and none takes a path, makes a socket or a process, or names
+another process, so it is a whole sandbox by itself. The tests make 14 attempts from inside a real child, under both, under
+seccomp alone and under neither, and under Landlock alone where it should suffice. All fail under seccomp alone and all
+succeed under neither, as root and as `nobody`. In ordinary runs, strace shows the filter refusing only `clone3`.
+
+**We meant to use `elastic/go-seccomp-bpf` v1.6.0, and did not.** We printed its program for two conditional rules,
+"`tgkill` if the pid is 777" and "`mmap` without `PROT_EXEC`". When the first condition fails, the program jumps to the next
+rule with the argument still in the accumulator, and compares it with `mmap`'s number, 9. So `tgkill(9, ...)` is judged by
+`mmap`'s rule and can be allowed. It also ignores the result by which the kernel says that a thread did not take the
+filter. Our compiler is 13 lines, every rule ends in a verdict, and a test runs its output in a BPF interpreter against a
+plain reading of the rules.
+
+**The first test of `external_data` showed nothing.** Its model failed in the sandbox, but also outside: the runtime's
+optimiser stops at a one-element external tensor before reading it. With 512 elements, an unconfined child returns the
+file's content as a risk, and a confined one does not. Only the unconfined control revealed this.
+
+## Whose fault is it
+
+A model's error must become a failed record, or the model could signal by making a hospital fall silent. The machine's
+trouble must become a retry, or a bad day would be published as a score. Three cases blur the line.
+
+- **No memory** comes back from the runtime as an error like any other. Matching its text would let a model forge it, since
+  the text repeats names from the model. We read the thread's `errno` instead. A test raises the memory limit from 64 KiB
+  until the run succeeds. With the check removed, its first run "succeeds" with wrong predictions.
+- **A crash.** The runtime checks for integer division by zero, but dividing the least integer by -1 kills it with SIGFPE,
+  and a record can decide whether that happens. Admission refuses such a division, but there may be other crashes. So a
+  fault that the processor raises inside the runtime, with no failed allocation before it, counts as the model's. It fails
+  all records: finding the guilty ones would take a new process for each. The same signal sent by someone is an error.
+- **A call that the filter refuses,** on a system with other libraries, would make every model seem to fail. Each child
+  therefore runs a model of our own after locking down, and is not ready until the answer is right.
+
+If a batch gives an error, each of its records is run alone. Bisecting would be quicker for one bad record, but would run
+every record 11 times when all are bad, and the model chooses which. Batches have fixed boundaries, and threads take whole
+batches from one loaded model, so the number of cores cannot change any rounding.
+
+## What a start costs
+
+No process sees two teams' models, so 40 hospitals start 40 processes for each submission. CPU time of a child's whole life
+with a trivial model, as means of 61 children, twice each:
+
+| child | without CometBFT | with CometBFT linked |
+| --- | --- | --- |
+| empty environment | 51, 52 ms | 108, 106 ms |
+| `GOMAXPROCS=1 GOGC=off` until the job arrives (chosen) | 50, 50 ms | 67, 69 ms |
+| that, and huge pages for malloc | 49, 51 ms | 70, 80 ms |
+
+We had guessed that CometBFT's initialisers would cost 3 to 5 ms. They doubled the cost. Two of its protobuf packages take
+16 ms, and most of the rest went away once Go stopped collecting garbage on 32 cores while they ran. Huge pages removed
+over 40% of the page faults and saved no time. The child's environment is thus two constants, and nothing of the parent's.
+
+The pool keeps a child ready, so this is CPU but seldom wait. With a ready child, a 32-64-2 network took 3.3 ms for one
+record, 18 ms for 50,000, and 116 ms for 470,000, or 36 ms on 8 cores (`go test -bench . ./internal/sandbox`).
+
+**What is left.** In a C program, loading the library took 4 to 6 ms, creating the runtime's environment 19 to 24 ms, and
+the first session 4 to 6 ms. Forking after all that and creating a session took 4.1 to 4.7 ms. A fork server could thus save
+most of the 68 ms, but Go cannot fork, so the child would have to be written in C. We have not built it. A separate small
+executable would save the 18 ms between the two columns.
+
+## Known limits
+
+- A child that a model has taken over can still hang or exit, and its running time is visible.
+- Threads are not limited in number. `RLIMIT_DATA` limits writable memory, which such a child could get around by making
+  pages read-only. It is first in line for the kernel's out-of-memory killer.
+- The allowlist is written for arm64 too, but has been run only on x86-64 with glibc 2.36.

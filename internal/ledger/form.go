@@ -31,10 +31,19 @@ func (v *View) Form(t *wire.Tally, hospital string) (_ *Form, err error) {
 	return f, nil
 }
 
-// KeyEpochOf returns the epoch of the key that a tally is under.
-func (v *View) KeyEpochOf(t *wire.Tally) (_ uint32, err error) {
+// Terms is what it takes to sum and open a tally.
+type Terms struct {
+	Epoch  uint32 // of the key
+	Key    *tally.Key
+	Opened int // how many counts are opened
+}
+
+// Terms returns the terms of a tally.
+func (v *View) Terms(t *wire.Tally) (terms Terms, err error) {
 	defer catch(&err)
-	return v.keyEpochOf(t), nil
+	terms = Terms{Epoch: v.keyEpochOf(t), Opened: Layout(v.specOf(t.Panel)).Opened()}
+	terms.Key, err = v.Key(terms.Epoch)
+	return terms, err
 }
 
 func (v *View) keyEpochOf(t *wire.Tally) uint32 {

@@ -51,12 +51,13 @@ func Read(v *ledger.View, number uint64) (r *Records, err error) {
 		if err != nil {
 			return nil, err
 		}
-		r.forms, r.key = append(r.forms, form), form.Key
+		r.forms = append(r.forms, form)
 	}
-	epoch, err := v.KeyEpochOf(r.Tally)
+	terms, err := v.Terms(r.Tally)
 	if err != nil {
 		return nil, err
 	}
-	r.keygen, err = v.KeyCeremony(epoch)
+	r.key = terms.Key
+	r.keygen, err = v.KeyCeremony(terms.Epoch)
 	return r, err
 }

@@ -1,0 +1,152 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallyboard/tallyboard/internal/bodies"
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/link"
+	"github.com/tallyboard/tallyboard/internal/replica"
+	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/wire/wireconnect"
+)
+
+// maxReportBytes fits a report with a ciphertext for each of the most records that can have one.
+const maxReportBytes = 4 << 20
+
+func (m *member) handler() http.Handler {
+	options := func(maxBytes int) connect.HandlerOption {
+		return connect.WithHandlerOptions(
+			connect.WithReadMaxBytes(maxBytes),
+			// Ciphertexts do not shrink, and trying costs more than checking their proofs.
+			connect.WithCompression("gzip", nil, nil),
+			connect.WithInterceptors(errorCodes{}),
+		)
+	}
+	mux := http.NewServeMux()
+	mux.Handle(wireconnect.NewPublicServiceHandler(publicAPI{m}, options(link.MaxRequest)))
+	path, hospitals := wireconnect.NewHospitalServiceHandler(hospitalAPI{m}, options(maxReportBytes))
+	mux.Handle(path, only(hospitals, func(ctx context.Context) error { _, err := m.callingHospital(ctx); return err }))
+	path, peers := wireconnect.NewPeerServiceHandler(peerAPI{m}, options(link.MaxRequest))
+	mux.Handle(path, only(peers, func(ctx context.Context) error { _, err := m.callingMember(ctx); return err }))
+	return mux
+}
+
+// only turns a caller away before any of its request is read (rule 11).
+func only(next http.Handler, allow func(context.Context) error) http.Handler {
+	errorWriter := connect.NewErrorWriter()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := allow(r.Context()); err != nil {
+			_ = errorWriter.Write(w, r, withCode(err))
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (m *member) callingMember(ctx context.Context) (*wire.Member, error) {
+	if peer := identity.MemberByKey(m.replica.Roster(), link.Caller(ctx)); peer != nil {
+		return peer, nil
+	}
+	return nil, wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "this call is for members")
+}
+
+func (m *member) callingHospital(ctx context.Context) (string, error) {
+	return read(m.replica, func(v *ledger.View) (string, error) { return hospitalName(v, link.Caller(ctx)) })
+}
+
+func hospitalName(v *ledger.View, key []byte) (string, error) {
+	party, err := v.Party(key)
+	if err != nil && wire.ReasonOf(err) != wire.Reason_REASON_NOT_FOUND {
+		return "", err
+	}
+	if party.GetRole() != wire.Role_ROLE_HOSPITAL {
+		return "", wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "this key is not an admitted hospital's; send its card to the members")
+	}
+	return party.Name, nil
+}
+
+// readTally runs a function on a tally. Whoever names one may have heard of it from a quicker
+// member, so it waits a moment for one that it does not know.
+func (m *member) readTally(ctx context.Context, number uint64, use func(*ledger.View, *wire.Tally) error) error {
+	for timeout := time.After(2 * time.Second); ; {
+		advanced, found := m.replica.Advanced(), false
+		err := m.replica.Read(func(v *ledger.View) error {
+			t, err := v.Tally(number)
+			if found = wire.ReasonOf(err) != wire.Reason_REASON_NOT_FOUND; err != nil {
+				return err
+			}
+			return use(v, t)
+		})
+		if found {
+			return err
+		}
+		select {
+		case <-advanced:
+		case <-timeout:
+			return replica.ErrNotCurrent
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// firmly runs a check, and lets a refusal stand only if it holds once this member is known to be current.
+func (m *member) firmly(ctx context.Context, check func() error) error {
+	err := check()
+	if reason := wire.ReasonOf(err); reason == wire.Reason_REASON_UNSPECIFIED || reason == wire.Reason_REASON_MALFORMED || reason == wire.Reason_REASON_BAD_SIGNATURE {
+		return err // no state could change these
+	}
+	if err := m.replica.Confirm(ctx); err != nil {
+		return err
+	}
+	return check()
+}
+
+// errorCodes gives each handler's error the code that tells a caller what to do.
+type errorCodes struct{}
+
+func (errorCodes) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		response, err := next(ctx, request)
+		return response, withCode(err)
+	}
+}
+
+func (errorCodes) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
+		return withCode(next(ctx, stream))
+	}
+}
+
+func (errorCodes) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}
+
+func withCode(err error) error {
+	// Only this member's own verdict may travel as one: a peer's error is not passed on as it is.
+	switch _, coded := err.(*connect.Error); {
+	case err == nil || coded:
+		return err
+	case wire.ReasonOf(err) != wire.Reason_REASON_UNSPECIFIED:
+		return link.Send(err)
+	case errors.Is(err, bodies.ErrMissing):
+		return connect.NewError(connect.CodeNotFound, bodies.ErrMissing)
+	default:
+		return connect.NewError(connect.CodeUnavailable, errors.New(err.Error()))
+	}
+}
+
+// hashOf refuses bytes from a caller that cannot be a hash or an id.
+func hashOf(b []byte) (bodies.Hash, error) {
+	if len(b) != wire.HashSize {
+		return bodies.Hash{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "a hash or an id has %d bytes, not %d", wire.HashSize, len(b))
+	}
+	return bodies.Hash(b), nil
+}

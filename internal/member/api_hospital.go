@@ -1,0 +1,116 @@
+package member
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/replica"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+const (
+	dutiesPace      = 500 * time.Millisecond
+	dutiesKeepAlive = 5 * time.Second
+)
+
+type hospitalAPI struct{ *member }
+
+func (api hospitalAPI) Duties(ctx context.Context, _ *wire.Empty, stream *connect.ServerStream[wire.Witness]) error {
+	name, err := api.callingHospital(ctx)
+	if err != nil {
+		return err
+	}
+	if err := api.replica.Reach(ctx, api.replica.Head().Height); err != nil {
+		return err
+	}
+	for feed := (dutyFeed{hospital: name}); ; {
+		certified := api.replica.Certified()
+		var witness *wire.Witness
+		err := api.replica.ReadCertified(func(v *ledger.View, reading *replica.Reading) error {
+			due, err := feed.read(v)
+			if due {
+				witness, err = reading.Witness()
+			}
+			return err
+		})
+		if witness != nil && err == nil {
+			err = stream.Send(witness)
+		}
+		if err != nil {
+			return err
+		}
+		select {
+		case <-certified:
+		case <-time.After(time.Until(feed.next)):
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// dutyFeed is what one stream has told a hospital.
+type dutyFeed struct {
+	hospital string
+	record   *wire.Hospital
+	owed     map[uint64]bool
+	sent     time.Time
+	next     time.Time // when to look again, even if no block comes
+}
+
+// read reads the hospital's record and its new tallies, and reports whether they are due to be sent.
+func (f *dutyFeed) read(v *ledger.View) (due bool, err error) {
+	record, err := v.Hospital(f.hospital)
+	if err != nil {
+		return false, err
+	}
+	owed := map[uint64]bool{}
+	for _, duty := range record.Duties {
+		for _, number := range duty.Owed {
+			if owed[number] = true; f.owed[number] {
+				continue
+			}
+			if _, err := v.Tally(number); err != nil {
+				return false, err
+			}
+			due = true
+		}
+	}
+	if f.next = f.sent.Add(dutiesKeepAlive); !proto.Equal(record, f.record) {
+		f.next = f.sent.Add(dutiesPace)
+	}
+	if !due && time.Now().Before(f.next) {
+		return false, nil
+	}
+	f.record, f.owed, f.sent, f.next = record, owed, time.Now(), time.Now().Add(dutiesKeepAlive)
+	return true, nil
+}
+
+func (api hospitalAPI) GetModel(ctx context.Context, request *wire.Number) (*wire.Body, error) {
+	name, err := api.callingHospital(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var t *wire.Tally
+	err = api.readTally(ctx, request.Tally, func(v *ledger.View, found *wire.Tally) error {
+		t = found
+		_, err := v.Enrolment(t.Panel, name)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	file, err := api.savedModel(ctx, t)
+	return &wire.Body{Data: file}, err
+}
+
+func (api hospitalAPI) Deliver(ctx context.Context, request *wire.Body) (*wire.Empty, error) {
+	a, err := api.identify(ctx, request.Data)
+	if err != nil {
+		return nil, err
+	}
+	return new(wire.Empty), api.takeReport(a)
+}

@@ -1,0 +1,102 @@
+package member
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/tally"
+)
+
+const (
+	// Most of a batch's gain comes with its first few reports, so it is not worth a long wait.
+	maxBatch    = 32
+	batchLinger = 5 * time.Millisecond
+)
+
+// checker verifies reports' proofs in batches, on every core, away from consensus.
+type checker struct {
+	queue chan *check
+}
+
+type check struct {
+	key  *tally.Key
+	sent tally.SentReport
+	done chan struct{}
+
+	report *tally.Report
+	err    error
+}
+
+// falseProof is the checker's verdict on a bad report, as opposed to a failure to check it.
+type falseProof struct{ error }
+
+func newChecker() *checker { return &checker{queue: make(chan *check)} }
+
+func (c *checker) check(ctx context.Context, key *tally.Key, sent tally.SentReport) (*tally.Report, error) {
+	job := &check{key: key, sent: sent, done: make(chan struct{})}
+	select {
+	case c.queue <- job:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	select {
+	case <-job.done:
+		return job.report, job.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (c *checker) run(ctx context.Context) {
+	cores := make(chan struct{}, runtime.GOMAXPROCS(0))
+	for {
+		// Taking the core first lets a batch grow for as long as all are busy.
+		cores <- struct{}{}
+		batch := c.gather(ctx)
+		if batch == nil {
+			return
+		}
+		go func() {
+			defer func() { <-cores }()
+			verify(batch)
+		}()
+	}
+}
+
+func (c *checker) gather(ctx context.Context) (batch []*check) {
+	var linger <-chan time.Time
+	for len(batch) < maxBatch {
+		select {
+		case job := <-c.queue:
+			if batch = append(batch, job); linger == nil {
+				linger = time.After(batchLinger)
+			}
+		case <-linger:
+			return batch
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return batch
+}
+
+func verify(batch []*check) {
+	byKey := map[*tally.Key][]*check{}
+	for _, job := range batch {
+		byKey[job.key] = append(byKey[job.key], job)
+	}
+	for key, jobs := range byKey {
+		sent := make([]tally.SentReport, len(jobs))
+		for i, job := range jobs {
+			sent[i] = job.sent
+		}
+		reports, errs := key.CheckReports(sent)
+		for i, job := range jobs {
+			if job.report = reports[i]; errs[i] != nil {
+				job.err = falseProof{errs[i]}
+			}
+			close(job.done)
+		}
+	}
+}

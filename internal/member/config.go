@@ -1,0 +1,40 @@
+package member
+
+import (
+	"fmt"
+
+	"github.com/tallyboard/tallyboard/internal/config"
+	"github.com/tallyboard/tallyboard/internal/link"
+)
+
+// Config is a member's settings file. Paths in it are relative to the file.
+type Config struct {
+	// Key is the identity key, the one file that a member must back up.
+	Key string `toml:"key"`
+	// Trust is the consortium's trust file.
+	Trust string `toml:"trust"`
+	// Data is the folder for the ledger and the bodies.
+	Data string `toml:"data"`
+
+	// APIListen and LedgerListen are where to listen, if not at the addresses on the member's card.
+	APIListen    string `toml:"api_listen,omitempty"`
+	LedgerListen string `toml:"ledger_listen,omitempty"`
+
+	Routes link.Routes `toml:"routes,omitempty"`
+}
+
+// ReadConfig reads a settings file.
+func ReadConfig(path string) (*Config, error) {
+	c := new(Config)
+	if err := config.Read(path, c); err != nil {
+		return nil, err
+	}
+	if c.Key == "" || c.Trust == "" || c.Data == "" {
+		return nil, fmt.Errorf("%s: give key, trust and data: the identity key, the trust file and a data folder", path)
+	}
+	config.Resolve(path, &c.Key, &c.Trust, &c.Data)
+	return c, nil
+}
+
+// Write saves the settings.
+func (c *Config) Write(path string) error { return config.Write(path, c) }

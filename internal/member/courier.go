@@ -1,0 +1,129 @@
+package member
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/mesh"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+const (
+	resendAfter = time.Second
+	giveUpAfter = time.Minute
+)
+
+var errNotOrdered = errors.New("the ledger has not ordered this entry; it needs a quorum of members, so try again when they are up")
+
+// courier sees entries onto the ledger. It offers each to every member, since any may propose the
+// next block, and repeats the same bytes until a block holds them. So an outage adds no backlog.
+type courier struct {
+	mesh  *mesh.Mesh
+	offer func(entry []byte) error // to this member's own consensus node
+
+	mu      sync.Mutex
+	parcels map[[sha256.Size]byte]*parcel
+}
+
+// parcel is an entry on its way. The fields below done are set before it is closed.
+type parcel struct {
+	entry   []byte
+	sent    time.Time
+	done    chan struct{}
+	at      *wire.Moment
+	verdict error
+}
+
+func newCourier(mesh *mesh.Mesh) *courier {
+	return &courier{mesh: mesh, parcels: map[[sha256.Size]byte]*parcel{}}
+}
+
+// send never waits for the ledger.
+func (c *courier) send(entry []byte) *parcel {
+	hash := sha256.Sum256(entry)
+	c.mu.Lock()
+	p, known := c.parcels[hash]
+	if !known {
+		p = &parcel{entry: entry, sent: time.Now(), done: make(chan struct{})}
+		c.parcels[hash] = p
+	}
+	c.mu.Unlock()
+	if !known {
+		c.spread(entry)
+	}
+	return p
+}
+
+func (c *courier) spread(entry []byte) {
+	c.mesh.Broadcast(&wire.Note{Is: &wire.Note_Entry{Entry: entry}})
+	_ = c.offer(entry) // if there is no room now, there may be on the next round
+}
+
+// wait returns the ledger's verdict on the entry.
+func (p *parcel) wait(ctx context.Context) error {
+	select {
+	case <-p.done:
+		return p.verdict
+	case <-ctx.Done():
+		return errNotOrdered
+	}
+}
+
+func (c *courier) committed(block *wire.Block, verdicts []error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, entry := range block.Entries {
+		hash := sha256.Sum256(entry)
+		if p := c.parcels[hash]; p != nil {
+			p.at, p.verdict = &wire.Moment{Height: block.Height, TimeMs: block.TimeMs}, verdicts[i]
+			close(p.done)
+			delete(c.parcels, hash)
+		}
+	}
+}
+
+func (c *courier) run(ctx context.Context) {
+	for sleep(ctx, resendAfter/2) {
+		for _, entry := range c.overdue() {
+			c.spread(entry)
+		}
+	}
+}
+
+func (c *courier) overdue() (entries [][]byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for hash, p := range c.parcels {
+		switch age := time.Since(p.sent); {
+		case age > giveUpAfter:
+			p.verdict = errNotOrdered
+			close(p.done)
+			delete(c.parcels, hash)
+		case age > resendAfter:
+			entries = append(entries, p.entry)
+		}
+	}
+	return entries
+}
+
+// sleep reports whether ctx is still alive after d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func closed(ch <-chan struct{}) bool {
+	select {
+	case <-ch:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,93 @@
+package member
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/bodies"
+	"github.com/tallyboard/tallyboard/internal/challenge"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/model"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// midnightSlack is how far from this member's clock a submission's day may begin or end.
+const midnightSlack = 10 * time.Second
+
+// checkOffer refuses a submission that this member would not vouch for, whatever its model.
+func (m *member) checkOffer(signed *wire.Signed) (*ledger.Request, error) {
+	request, err := read(m.replica, func(v *ledger.View) (*ledger.Request, error) { return v.CheckSubmission(signed) })
+	if err != nil || request.Saved {
+		return request, err
+	}
+	// A quiet ledger's time is that of its last block, so only a clock knows what day it is.
+	now, day := time.Now(), request.Submission.Day
+	if day < ledger.Day(now.Add(-midnightSlack).UnixMilli()) || day > ledger.Day(now.Add(midnightSlack).UnixMilli()) {
+		return nil, ledger.WrongDay(ledger.Day(now.UnixMilli()))
+	}
+	return request, nil
+}
+
+// admit refuses a file that is not the submitted model, or may not run (rule 7).
+func admit(request *ledger.Request, file []byte) error {
+	if !bytes.Equal(wire.Hash(file), request.Submission.Model) {
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "the file is not the model that the submission names")
+	}
+	if _, err := model.Admit(file, challenge.Task(request.Challenge.Spec)); err != nil {
+		return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%v", err)
+	}
+	return nil
+}
+
+// vouchOffer syncs an admitted model to disk, and only then vouches for it (rule 3).
+func (m *member) vouchOffer(signed *wire.Signed, request *ledger.Request, file []byte) error {
+	if err := m.put(m.models, request.Submission.Model, file); err != nil {
+		return err
+	}
+	m.vouches.add(&wire.Vouch{Offers: []*wire.Signed{signed}})
+	return nil
+}
+
+// chaseOffer vouches for an offer on the ledger whose model never came here.
+func (m *member) chaseOffer(ctx context.Context, offer *wire.Offer) error {
+	request, err := m.checkOffer(offer.Submission)
+	if err != nil || request.Saved {
+		return err
+	}
+	file, err := m.findModel(ctx, request.Submission.Model, offer.Vouchers)
+	if err != nil {
+		return err
+	}
+	if err := admit(request, file); err != nil {
+		return err
+	}
+	return m.vouchOffer(offer.Submission, request, file)
+}
+
+// findModel returns a model from this member's disk, or else from a peer.
+func (m *member) findModel(ctx context.Context, hash []byte, holders []uint32) ([]byte, error) {
+	file, err := m.models.Get(bodies.Hash(hash), bodies.Hash(hash))
+	if errors.Is(err, bodies.ErrMissing) {
+		return m.mesh.FetchModel(ctx, hash, holders)
+	}
+	return file, err
+}
+
+// savedModel returns the model of a tally, and leaves it on this member's disk.
+func (m *member) savedModel(ctx context.Context, t *wire.Tally) ([]byte, error) {
+	submission, err := ledger.SubmissionOf(t)
+	if err != nil {
+		return nil, err
+	}
+	hash := bodies.Hash(submission.Model)
+	file, err := m.models.Get(hash, hash)
+	if !errors.Is(err, bodies.ErrMissing) {
+		return file, err
+	}
+	if file, err = m.mesh.FetchModel(ctx, hash[:], nil); err != nil {
+		return nil, err
+	}
+	return file, m.put(m.models, hash[:], file)
+}

@@ -1,0 +1,207 @@
+package member
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/tally"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// opener opens one sealed tally. Shares go straight from member to member, and each member opens
+// from the first t good ones to reach it, so nobody waits for a slow member or for a block.
+type opener struct {
+	*member
+	d   *docket
+	t   *wire.Tally
+	sum *tally.Sum
+
+	own     *wire.Signed // nil if this member has no key share
+	good    map[uint32]goodShare
+	accused map[uint32]bool
+	opening *wire.Opening
+
+	sharedTicket, openingTicket *ticket
+}
+
+type goodShare struct {
+	signed *wire.Signed
+	share  *tally.Share
+}
+
+// open runs until the tally is published. t comes from this member's own ledger, and is sealed.
+func (m *member) open(d *docket, t *wire.Tally) {
+	o := &opener{member: m, d: d, t: t, good: map[uint32]goodShare{}, accused: map[uint32]bool{}}
+	for tick := time.Tick(resendAfter); ; {
+		err := o.advance()
+		if err != nil && d.life.Err() == nil {
+			m.log.Warn("opening a tally", "tally", t.Number, "error", err)
+		}
+		changed := d.changed
+		if err != nil {
+			changed = nil // or each share would bring another try at once
+		}
+		select {
+		case <-changed:
+		case <-tick:
+			if o.repeat() {
+				return
+			}
+		case <-d.life.Done():
+			return
+		}
+	}
+}
+
+// advance does as much as can be done now.
+func (o *opener) advance() (err error) {
+	if o.sum == nil {
+		if o.sum, err = o.sumOf(o.d.life, o.d, o.t); err != nil {
+			return err
+		}
+		if err := o.sendShare(); err != nil {
+			o.log.Warn("this member cannot share, and opens with the others' shares", "tally", o.t.Number, "error", err)
+		}
+	}
+	if o.opening != nil {
+		return nil
+	}
+	if err := o.checkShares(); err != nil || len(o.good) < o.sum.Threshold() {
+		return err
+	}
+	return o.openSum()
+}
+
+func (o *opener) sendShare() error {
+	proved, err := o.keyholder.share(o.d.epoch, o.sum)
+	if err != nil {
+		return err
+	}
+	o.own = o.key.Sign(o.trust.ID, &wire.Share{Tally: o.t.Number, TallyId: o.t.Id, Proved: proved})
+	o.mesh.Broadcast(&wire.Note{Is: &wire.Note_Share{Share: o.own}})
+	o.sharedTicket = o.vouches.add(&wire.Vouch{Shared: []uint64{o.t.Number}})
+	o.d.putShare(o.replica.Self(), o.own)
+	return nil
+}
+
+// checkShares checks the shares that have come, in one batch, once they could be enough.
+func (o *opener) checkShares() error {
+	o.d.mu.Lock()
+	maps.DeleteFunc(o.d.shares, func(member uint32, _ *wire.Signed) bool { return o.good[member].share != nil })
+	var unchecked map[uint32]*wire.Signed
+	if len(o.good)+len(o.d.shares) >= o.sum.Threshold() {
+		unchecked, o.d.shares = o.d.shares, map[uint32]*wire.Signed{}
+	}
+	o.d.mu.Unlock()
+
+	var sent []tally.SentShare
+	for member, signed := range unchecked {
+		if share, err := ledger.OpenShare(o.trust.ID, o.replica.Roster(), o.t, signed); err == nil && share.Member == member {
+			sent = append(sent, share)
+		}
+	}
+	shares, errs := o.sum.CheckShares(sent)
+	for i, s := range sent {
+		if errs[i] == nil {
+			o.good[s.Member] = goodShare{unchecked[s.Member], shares[i]}
+		} else if err := o.accuse(s.Member, wire.Encode(unchecked[s.Member]), errs[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o *opener) accuse(member uint32, evidence []byte, flaw error) error {
+	if o.accused[member] {
+		return nil
+	}
+	o.accused[member] = true
+	o.log.Warn("a member signed a false share", "tally", o.t.Number, "error", flaw)
+	if err := o.put(o.evidence, o.t.Id, evidence); err != nil {
+		return err
+	}
+	o.vouches.add(&wire.Vouch{FalseShares: []*wire.ShareRef{{Tally: o.t.Number, Member: member, Hash: wire.Hash(evidence)}}})
+	return nil
+}
+
+// openSum syncs the shares to disk before it vouches, so that a published score always has a receipt.
+func (o *opener) openSum() error {
+	set := new(wire.ShareSet)
+	var shares []*tally.Share
+	for _, member := range slices.Sorted(maps.Keys(o.good))[:o.sum.Threshold()] {
+		set.Shares, shares = append(set.Shares, o.good[member].signed), append(shares, o.good[member].share)
+	}
+	counts, err := o.sum.Open(shares)
+	if err != nil {
+		return err
+	}
+	body := wire.Encode(set)
+	if err := o.put(o.evidence, o.t.Id, body); err != nil {
+		return err
+	}
+	o.opening = &wire.Opening{Tally: o.t.Number, Counts: counts, ShareSet: wire.Hash(body)}
+	o.openingTicket = o.vouches.add(&wire.Vouch{Openings: []*wire.Opening{o.opening}})
+	return nil
+}
+
+// repeat sends again whatever the ledger shows to be missing, and reports whether the tally is published.
+func (o *opener) repeat() (published bool) {
+	var progress *wire.Progress
+	err := o.replica.Read(func(v *ledger.View) error {
+		t, err := v.Tally(o.t.Number)
+		if published = t.GetResult() != nil; err == nil {
+			progress, err = v.Progress(o.t.Number)
+		}
+		return err
+	})
+	if err != nil || published {
+		return published
+	}
+	self := o.replica.Self()
+	if o.own != nil {
+		for _, peer := range o.replica.Roster().Members {
+			if !ledger.HasClaimed(progress, peer.Id) {
+				o.mesh.Send(peer.Id, &wire.Note{Is: &wire.Note_Share{Share: o.own}})
+			}
+		}
+		if !slices.Contains(progress.Shared, self) && o.sharedTicket.lapsed() {
+			o.sharedTicket = o.vouches.add(&wire.Vouch{Shared: []uint64{o.t.Number}})
+		}
+	}
+	if o.opening != nil && !ledger.HasClaimed(progress, self) && o.openingTicket.lapsed() {
+		o.openingTicket = o.vouches.add(&wire.Vouch{Openings: []*wire.Opening{o.opening}})
+	}
+	return false
+}
+
+// takeShare keeps a peer's share for the opener. It may come before this member has seen the seal.
+func (m *member) takeShare(from *wire.Member, signed *wire.Signed) {
+	share, err := wire.Decode[wire.Share](signed.GetPayload())
+	if err != nil || !bytes.Equal(signed.GetAuthor(), from.Card.Key) {
+		return
+	}
+	d := m.dockets.find(share.Tally)
+	if d == nil {
+		d, _ = read(m.replica, func(v *ledger.View) (*docket, error) {
+			t, err := v.Tally(share.Tally)
+			if err != nil || t.Result != nil {
+				return nil, err
+			}
+			return m.docketFor(v, t)
+		})
+	}
+	const envelope = 256
+	if d != nil && len(signed.Payload)+len(signed.Signature) <= tally.ShareSize(d.opened)+envelope {
+		d.putShare(from.Id, signed)
+	}
+}
+
+func (d *docket) putShare(member uint32, signed *wire.Signed) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.shares[member] = signed
+	nudge(d.changed)
+}

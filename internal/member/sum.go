@@ -1,0 +1,133 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"maps"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyboard/tallyboard/internal/bodies"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/tally"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// sumOf returns the sum of exactly the reports in a tally's seal, each of which this member has
+// checked itself (rule 4). As a rule they are on the docket's pile already, and nothing else is.
+func (m *member) sumOf(ctx context.Context, d *docket, t *wire.Tally) (*tally.Sum, error) {
+	d.summing.Lock()
+	defer d.summing.Unlock()
+	if d.sum != nil {
+		return d.sum, nil
+	}
+	d.mu.Lock()
+	d.seal = t.Seal
+	piled := maps.Clone(d.piled)
+	d.mu.Unlock()
+
+	// Strays go first, so that the seat of one is free for the report that the seal names.
+	strays := newBatch()
+	for seat, hash := range piled {
+		if !inSeal(t.Seal, seat, hash) {
+			strays.Go(func() error { return m.unpile(ctx, d, seat, hash) })
+		}
+	}
+	if err := strays.Wait(); err != nil {
+		d.clearPile() // it cannot be put right, so the next try starts afresh
+		return nil, err
+	}
+	missing := newBatch()
+	for i, seat := range t.Seal.Cohort {
+		if hash := bodies.Hash(t.Seal.Reports[i]); piled[seat] != hash {
+			missing.Go(func() error { return m.pile(ctx, d, seat, hash) })
+		}
+	}
+	if err := missing.Wait(); err != nil {
+		return nil, err
+	}
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.pileIsSeal() {
+		return nil, errors.New("the pile of reports is not the sealed cohort")
+	}
+	sum, err := d.pile.Sum(ledger.SumContext(m.trust.ID, t))
+	d.sum = sum
+	return sum, err
+}
+
+func newBatch() *errgroup.Group {
+	batch := new(errgroup.Group)
+	batch.SetLimit(2 * maxBatch)
+	return batch
+}
+
+// pileIsSeal is the last look before a share can exist. The caller holds the lock.
+func (d *docket) pileIsSeal() bool {
+	for seat, hash := range d.piled {
+		if !inSeal(d.seal, seat, hash) {
+			return false
+		}
+	}
+	return len(d.piled) == len(d.seal.Cohort)
+}
+
+func (d *docket) clearPile() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.pile = d.key.NewPile()
+	clear(d.piled)
+}
+
+// pile puts a sealed report on the pile and on the disk.
+func (m *member) pile(ctx context.Context, d *docket, seat uint32, hash bodies.Hash) error {
+	d.mu.Lock()
+	held := d.reports[hash]
+	d.mu.Unlock()
+	if held != nil {
+		<-held.done // it came from the hospital, and may still be in a batch
+	}
+	d.mu.Lock()
+	piled := d.piled[seat] == hash
+	d.mu.Unlock()
+	if piled {
+		return nil
+	}
+	body, report, err := m.recheck(ctx, d, seat, hash)
+	if err != nil {
+		return err
+	}
+	if err := m.put(m.evidence, d.id, body); err != nil {
+		return err
+	}
+	return d.add(seat, hash, report)
+}
+
+func (m *member) unpile(ctx context.Context, d *docket, seat uint32, hash bodies.Hash) error {
+	_, report, err := m.recheck(ctx, d, seat, hash)
+	if err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.piled, seat)
+	return d.pile.Remove(report)
+}
+
+// recheck finds a report by its hash, and checks it as that of this seat and tally.
+func (m *member) recheck(ctx context.Context, d *docket, seat uint32, hash bodies.Hash) ([]byte, *tally.Report, error) {
+	body, err := m.findEvidence(ctx, d.id, hash[:], nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	a, err := m.identify(ctx, body)
+	if err != nil {
+		return nil, nil, err
+	}
+	if a.form.Tally.Number != d.number || a.seat() != seat {
+		return nil, nil, errors.New("the ledger names a report from another seat or tally")
+	}
+	report, err := m.checker.check(ctx, a.form.Key, a.sent)
+	return body, report, err
+}

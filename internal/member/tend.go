@@ -1,0 +1,166 @@
+package member
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tallyboard/tallyboard/internal/bodies"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// reviewEvery is how often a member looks for bodies that it lacks and vouches that got lost.
+// A body is fetched only if it is missing twice in a row, since most are just on their way.
+const reviewEvery = 250 * time.Millisecond
+
+// tend does whatever the ledger's agenda needs from this member and has not had.
+func (m *member) tend(ctx context.Context) {
+	for tick, review := time.Tick(reviewEvery), false; ; {
+		advanced := m.replica.Advanced()
+		err := m.replica.Read(func(v *ledger.View) error {
+			agenda, err := v.Agenda()
+			if err != nil {
+				return err
+			}
+			if err := m.startOpeners(v, agenda); err != nil || !review {
+				return err
+			}
+			return m.review(v, agenda)
+		})
+		if err != nil {
+			m.fail(err) // the member's own state cannot be read
+		}
+		select {
+		case <-advanced:
+			review = false
+		case <-tick:
+			review = true
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (m *member) startOpeners(v *ledger.View, agenda *wire.Agenda) error {
+	for _, number := range agenda.Opening {
+		if d := m.dockets.find(number); d != nil && d.opening {
+			continue
+		}
+		t, err := v.Tally(number)
+		if err != nil {
+			return err
+		}
+		d, err := m.docketFor(v, t)
+		if err != nil {
+			return err
+		}
+		d.opening = true
+		go m.open(d, t)
+	}
+	return nil
+}
+
+func (m *member) review(v *ledger.View, agenda *wire.Agenda) error {
+	m.dockets.retire(agenda)
+	wanted := map[string]errand{}
+	for _, offer := range agenda.Offers {
+		if !slices.Contains(offer.Vouchers, m.replica.Self()) {
+			wanted[string(offer.Submission.Signature)] = func(ctx context.Context) error { return m.chaseOffer(ctx, offer) }
+		}
+	}
+	for _, number := range agenda.Collecting {
+		if err := m.reviewReports(v, number, wanted); err != nil {
+			return err
+		}
+	}
+	m.errands.want(m.life, wanted, func(err error) { m.log.Debug("fetching a body", "error", err) })
+	return nil
+}
+
+// reviewReports vouches again for reports whose vouch did not count, and wants those that only others hold.
+func (m *member) reviewReports(v *ledger.View, number uint64, wanted map[string]errand) error {
+	progress, err := v.Progress(number)
+	d := m.dockets.find(number)
+	if err != nil || d == nil && len(progress.Candidates) == 0 {
+		return err
+	}
+	if d == nil {
+		t, err := v.Tally(number)
+		if err != nil {
+			return err
+		}
+		if d, err = m.docketFor(v, t); err != nil {
+			return err
+		}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	vouched := map[bodies.Hash]bool{}
+	for _, c := range progress.Candidates {
+		vouched[bodies.Hash(c.Hash)] = slices.Contains(c.Vouchers, m.replica.Self())
+		if counted := ledger.Counted(progress, c.Seat); d.reports[bodies.Hash(c.Hash)] == nil && (counted == nil || counted == c) {
+			wanted[string(d.id)+string(c.Hash)] = func(ctx context.Context) error { return m.chaseReport(ctx, d.id, c) }
+		}
+	}
+	for hash, held := range d.reports {
+		if closed(held.done) && !vouched[hash] && held.ticket.lapsed() && ledger.Counted(progress, held.seat) == nil {
+			held.ticket = m.vouches.add(&wire.Vouch{Reports: []*wire.ReportRef{{Tally: number, Seat: held.seat, Hash: hash[:]}}})
+		}
+	}
+	return nil
+}
+
+type errand func(context.Context) error
+
+// errands runs fetches in the background: each at most once at a time, a bounded number in all,
+// and ever more rarely for one that keeps failing, as that of a body which a liar made up does.
+type errands struct {
+	mu    sync.Mutex
+	known map[string]*errandState
+	slots *semaphore.Weighted
+}
+
+type errandState struct {
+	running  bool
+	failures int
+	due      time.Time
+}
+
+// want replaces the list of errands, and starts those that were on the last one too.
+func (e *errands) want(ctx context.Context, wanted map[string]errand, failed func(error)) {
+	const maxRunning = 64
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.slots == nil {
+		e.slots = semaphore.NewWeighted(maxRunning)
+	}
+	known := make(map[string]*errandState, len(wanted))
+	for name, run := range wanted {
+		state := e.known[name]
+		if state == nil {
+			known[name] = new(errandState)
+			continue
+		}
+		known[name] = state
+		if state.running || time.Now().Before(state.due) || !e.slots.TryAcquire(1) {
+			continue
+		}
+		state.running = true
+		go func() {
+			err := run(ctx)
+			e.slots.Release(1)
+			e.mu.Lock()
+			defer e.mu.Unlock()
+			state.running, state.due = false, time.Now().Add(resendAfter<<min(state.failures, 3))
+			if err != nil {
+				state.failures++
+				failed(err)
+			}
+		}()
+	}
+	e.known = known
+}

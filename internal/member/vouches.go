@@ -1,0 +1,98 @@
+package member
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// vouchEvery is the least time between two of a member's vouches: a fraction of a block, so it
+// adds little to a wait, and long enough that one signature covers dozens of reports.
+const vouchEvery = 30 * time.Millisecond
+
+// vouches gathers what this member has to say into few entries.
+type vouches struct {
+	key        *identity.Key
+	consortium []byte
+	courier    *courier
+	wake       chan struct{}
+
+	mu    sync.Mutex
+	queue []*ticket // only the last takes more items
+}
+
+// ticket is the entry that an item went into.
+type ticket struct {
+	vouch *wire.Vouch
+	bytes int
+	ended chan struct{} // closed a moment after the entry was ordered, or given up on
+}
+
+// lapsed reports whether an item that the ledger does not show should be vouched for again.
+// It is true for no ticket at all.
+func (t *ticket) lapsed() bool { return t == nil || closed(t.ended) }
+
+func newVouches(key *identity.Key, consortium []byte, courier *courier) *vouches {
+	return &vouches{key: key, consortium: consortium, courier: courier, wake: make(chan struct{}, 1)}
+}
+
+// add queues the items in part.
+func (v *vouches) add(part *wire.Vouch) *ticket {
+	size := proto.Size(part)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if len(v.queue) == 0 || v.queue[len(v.queue)-1].bytes+size > ledger.MaxEntryBytes/2 {
+		v.queue = append(v.queue, &ticket{vouch: new(wire.Vouch), ended: make(chan struct{})})
+	}
+	t := v.queue[len(v.queue)-1]
+	proto.Merge(t.vouch, part)
+	t.bytes += size
+	nudge(v.wake)
+	return t
+}
+
+func (v *vouches) run(ctx context.Context) {
+	for {
+		select {
+		case <-v.wake:
+		case <-ctx.Done():
+			return
+		}
+		v.mu.Lock()
+		queue := v.queue
+		v.queue = nil
+		v.mu.Unlock()
+		for _, t := range queue {
+			v.send(ctx, t)
+		}
+		sleep(ctx, vouchEvery)
+	}
+}
+
+func (v *vouches) send(ctx context.Context, t *ticket) {
+	vouch := t.vouch
+	t.vouch = nil
+	if len(vouch.Offers) > 0 {
+		vouch.ClockMs = time.Now().UnixMilli()
+	}
+	p := v.courier.send(wire.Encode(v.key.SignEntry(v.consortium, &wire.Entry{Step: &wire.Entry_Vouch{Vouch: vouch}})))
+	go func() {
+		_ = p.wait(ctx) // the state shows what counted
+		sleep(ctx, resendAfter)
+		close(t.ended)
+	}()
+}
+
+// nudge wakes whoever waits on a channel with room for one.
+func nudge(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,45 @@
+package hospital
+
+import (
+	"path/filepath"
+	"reflect"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/link"
+)
+
+func TestConfigPathsStartFromItsFolder(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, "hospital.toml")
+	cfg := Config{
+		Name: "north", Key: "north.key", Trust: "/etc/trust.json", Data: "data", Cores: 2,
+		Routes:     link.Routes{API: map[string]string{"first": "10.0.0.1:7000"}},
+		Challenges: []Challenge{{"sepsis", "sets/sepsis.csv"}},
+	}
+	if err := cfg.Write(path); err != nil {
+		t.Fatal(err)
+	}
+	cfg.Key, cfg.Data, cfg.Challenges[0].Records, cfg.path = dir+"/north.key", dir+"/data", dir+"/sets/sepsis.csv", path
+	if got := must(ReadConfig(path)); !reflect.DeepEqual(*got, cfg) {
+		t.Errorf("read %+v, want %+v", *got, cfg)
+	}
+}
+
+func TestConfigRefusals(t *testing.T) {
+	const base = "name = 'north'\nkey = 'k'\ntrust = 't'\ndata = 'd'\n"
+	const sepsis = "[[challenge]]\nname = 'sepsis'\nrecords = 'r.csv'\n"
+	for text, want := range map[string]string{
+		base + sepsis:                                "",
+		base + "sandbox = false":                     `no setting "sandbox"`,
+		base + sepsis + "labels = 'l.csv'":           `no setting "challenge.labels"`,
+		base + "run_models_without_a_sandbox = 'no'": "incompatible types",
+		base + "cores = -1":                          "cores must be",
+		base + sepsis + sepsis:                       "list the challenge sepsis once",
+		base + "[[challenge]]\nname = 'sepsis'":      "with its records file",
+		"name = 'north'":                             "give key, trust and data",
+		"":                                           "the name on the hospital's card",
+	} {
+		_, err := ReadConfig(writeFile(t, "hospital.toml", text))
+		wantError(t, err, want)
+	}
+}

@@ -1,0 +1,77 @@
+package hospital
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+func TestJudge(t *testing.T) {
+	var (
+		first     = setOf(t, "first", "1,well", "2,ill")
+		relabeled = setOf(t, "first", "1,ill", "2,ill")
+		apart     = setOf(t, "second", "3,well", "4,ill")
+		sharing   = setOf(t, "second", "3,well", "2,well")
+	)
+	// at is a standing with a set on disk, and perhaps another on the ledger.
+	at := func(onDisk, enrolled *testSet, open bool) *standing {
+		st := &standing{set: onDisk, open: open, path: "records.csv"}
+		if onDisk == nil {
+			st.path, st.problem = "", errNotListed
+		}
+		if enrolled != nil {
+			st.enrolment = &wire.Enrolment{Commitment: enrolled.commitment}
+		}
+		return st
+	}
+	const (
+		ready, enrols, unlisted  = "", "not show these records enrolled", "do not list"
+		frozen, overlaps, unseen = "has opened; restore", "shares records with", "cannot check"
+	)
+	for name, c := range map[string]struct {
+		standings []*standing
+		want      []string
+	}{
+		"a first set":                     {[]*standing{at(first, nil, false)}, []string{enrols}},
+		"a latecomer":                     {[]*standing{at(first, nil, true)}, []string{enrols}},
+		"an enrolled set":                 {[]*standing{at(first, first, true)}, []string{ready}},
+		"a label changed before opening":  {[]*standing{at(relabeled, first, false)}, []string{enrols}},
+		"a label changed after opening":   {[]*standing{at(relabeled, first, true)}, []string{frozen}},
+		"a second set":                    {[]*standing{at(first, first, true), at(apart, nil, false)}, []string{ready, enrols}},
+		"one record in common":            {[]*standing{at(first, first, true), at(sharing, nil, false)}, []string{ready, overlaps}},
+		"a revision that would overlap":   {[]*standing{at(sharing, apart, false), at(first, first, true)}, []string{overlaps, ready}},
+		"the first set unlisted":          {[]*standing{at(nil, first, true), at(apart, nil, false)}, []string{unlisted, unseen}},
+		"the first set swapped":           {[]*standing{at(relabeled, first, true), at(apart, nil, false)}, []string{frozen, unseen}},
+		"an overlap that got enrolled":    {[]*standing{at(first, first, true), at(sharing, sharing, true)}, []string{ready, overlaps}},
+		"one lost set stops no other set": {[]*standing{at(nil, first, true), at(apart, apart, true)}, []string{unlisted, ready}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			judge(c.standings)
+			for i, st := range c.standings {
+				wantError(t, st.problem, c.want[i])
+			}
+		})
+	}
+}
+
+func TestCommitmentNeedsOnlyTheKeyAndTheRecords(t *testing.T) {
+	path := writeFile(t, "records.csv", "y,note,x\nwell,a,1\nill,b,2.0\n")
+	commitment := func(challenge string, key *identity.Key) []byte {
+		return must(loadTestSet(path, testSpec(challenge), key, testConsortium)).commitment
+	}
+	same := setOf(t, "first", "1,well", "2,ill").commitment
+	if !bytes.Equal(commitment("first", testKey), same) {
+		t.Error("the same records and key gave another commitment")
+	}
+	if bytes.Equal(commitment("first", identity.NewKey()), same) || bytes.Equal(commitment("second", testKey), same) {
+		t.Error("the salt does not depend on the key and the panel")
+	}
+}
+
+func TestBadRowIsNamed(t *testing.T) {
+	_, err := loadTestSet(writeFile(t, "records.csv", "x,y\n1,well\nhigh,ill\n"), testSpec("first"), testKey, testConsortium)
+	wantError(t, err, "row 2")
+	wantError(t, err, `"x"`)
+}

@@ -1,0 +1,125 @@
+package hospital
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+const ms = time.Millisecond
+
+// A task is a run in simulated time, counted from the start.
+type task struct {
+	saved, work time.Duration
+	teamJobs    int
+
+	began, ended time.Duration
+	cores        int
+}
+
+func simulate(t *testing.T, cores int, tasks []*task) {
+	synctest.Test(t, func(t *testing.T) {
+		s, start := newScheduler(cores), time.Now()
+		var runs sync.WaitGroup
+		for _, k := range tasks {
+			time.Sleep(time.Until(start.Add(k.saved)))
+			tally := &wire.Tally{Saved: &wire.Moment{TimeMs: time.Now().UnixMilli()}}
+			ticket := s.queueToRun(firstTurn(tally, testSpec("first"), k.teamJobs), k.work)
+			runs.Go(func() {
+				defer ticket.release()
+				k.cores, k.began = must(ticket.wait(t.Context())), time.Since(start)
+				time.Sleep(k.work / time.Duration(k.cores))
+				k.ended = time.Since(start)
+			})
+		}
+		runs.Wait()
+	})
+}
+
+func TestLightModelPassesHeavyOnes(t *testing.T) {
+	light := &task{saved: 10 * ms, work: 20 * ms}
+	simulate(t, 1, []*task{{work: 500 * ms}, {work: 500 * ms}, {work: 500 * ms}, light})
+	if light.began != 500*ms {
+		t.Errorf("it began at %v, and not when the first run ended", light.began)
+	}
+}
+
+func TestLongRunIsSplitAndLeavesACore(t *testing.T) {
+	long, next, light := &task{work: 28 * time.Second}, &task{work: 28 * time.Second}, &task{saved: time.Second, work: 20 * ms}
+	simulate(t, 8, []*task{long, next, light})
+	if long.cores != 7 || next.cores != 7 || light.began != light.saved {
+		t.Errorf("the long runs had %d and %d cores, and the light one waited %v", long.cores, next.cores, light.began-light.saved)
+	}
+}
+
+func TestSpareCoresAreTakenOnlyWhenNobodyWaits(t *testing.T) {
+	tasks := []*task{{work: 400 * ms}, {work: 400 * ms}, {work: 400 * ms}, {work: 400 * ms}}
+	simulate(t, 4, tasks)
+	for i, want := range []int{4, 1, 1, 2} {
+		if tasks[i].cores != want {
+			t.Errorf("run %d had %d cores, want %d", i, tasks[i].cores, want)
+		}
+	}
+}
+
+func TestBusyTeamBlocksNobody(t *testing.T) {
+	var tasks []*task
+	for earlier := range 20 {
+		tasks = append(tasks, &task{work: 300 * ms, teamJobs: earlier})
+	}
+	other := &task{saved: 100 * ms, work: 300 * ms}
+	simulate(t, 1, append(tasks, other))
+	if other.began != 300*ms {
+		t.Errorf("the other team began at %v, and not after the busy team's first run", other.began)
+	}
+}
+
+func TestOverloadKeepsTheBudgetAndPassesNothingOver(t *testing.T) {
+	for seed, cores := range []int{1, 2, 3, 8} {
+		random := rand.New(rand.NewPCG(uint64(seed), 0))
+		var tasks []*task
+		for i := range 600 {
+			work := []time.Duration{10 * ms, 10 * ms, 300 * ms, 300 * ms, 300 * ms, 30 * time.Second}[random.IntN(6)]
+			tasks = append(tasks, &task{saved: time.Duration(i) * 200 * ms, work: work, teamJobs: random.IntN(40)})
+		}
+		simulate(t, cores, tasks)
+		for _, a := range tasks {
+			busy := 0
+			for _, b := range tasks {
+				if b.began <= a.began && a.began < b.ended {
+					busy += b.cores
+				}
+				if b.began < a.began && b.saved-a.saved > 20*time.Second {
+					t.Fatalf("%d cores: work saved at %v passed over work saved at %v", cores, b.saved, a.saved)
+				}
+			}
+			if busy > cores {
+				t.Fatalf("%d of %d cores were busy at %v", busy, cores, a.began)
+			}
+		}
+	}
+}
+
+func TestGateLosesNothing(t *testing.T) {
+	g, now := &gate{capacity: 4}, time.Now()
+	tickets := []*ticket{g.queue(now, 9, 9), g.queue(now, 3, 3), g.queue(now, 1, 1)}
+	want := func(held ...int) {
+		t.Helper()
+		if got := []int{tickets[0].held, tickets[1].held, tickets[2].held}; !slices.Equal(got, held) || g.taken != held[0]+held[1]+held[2] {
+			t.Fatalf("the tickets hold %v and the gate counts %d, want %v", got, g.taken, held)
+		}
+	}
+	want(4, 0, 0)
+	tickets[0].shrink(2)
+	want(2, 0, 0) // the last would fit, and waits its turn
+	tickets[1].release()
+	want(2, 0, 1)
+	tickets[0].release()
+	tickets[0].release()
+	want(0, 0, 1)
+}

@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/link"
 	"github.com/tallyboard/tallyboard/internal/wire"
@@ -44,7 +42,7 @@ func newMember(self *identity.Key, card *wire.Card, routes link.Routes) (*member
 	if err != nil {
 		return nil, err
 	}
-	api := wireconnect.NewPublicServiceClient(l, l.URL, connect.WithReadMaxBytes(link.MaxResponse))
+	api := wireconnect.NewPublicServiceClient(l, l.URL, link.Reading(link.MaxResponse))
 	return &member{name: card.Name, link: l, api: api}, nil
 }
 

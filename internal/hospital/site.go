@@ -24,7 +24,7 @@ import (
 const (
 	// askTimeout bounds a question to the ledger, which the client would otherwise ask for ever.
 	askTimeout = 20 * time.Second
-	// hedgeDelay is how long one member has to send a body before the next is asked as well.
+	// hedgeDelay is how long one member has to send a model before the next is asked as well.
 	hedgeDelay   = time.Second
 	fetchTimeout = 2 * time.Minute
 )
@@ -38,7 +38,7 @@ type site struct {
 	client   *client.Client
 	// Each hospital lists the members from a different one on, which spreads the load.
 	members []*member
-	// supplier is the place in members of the last one to send a good body.
+	// supplier is the place in members of the last one to send a model.
 	supplier atomic.Int64
 }
 
@@ -63,7 +63,7 @@ func openSite(cfg *Config, options ...Option) (_ *site, err error) {
 	s.verifier = checkpoint.NewVerifier(s.trust)
 
 	// Hashes and ciphertexts do not compress, and weights hardly.
-	settings := []connect.ClientOption{connect.WithReadMaxBytes(link.MaxRequest), connect.WithAcceptCompression("gzip", nil, nil)}
+	settings := []connect.ClientOption{link.Reading(link.MaxRequest), connect.WithAcceptCompression("gzip", nil, nil)}
 	for _, option := range options {
 		settings = append(settings, option.calls)
 	}
@@ -146,13 +146,17 @@ func (s *site) catchUp(ctx context.Context) error {
 	return nil
 }
 
-// fetch returns the body with this hash, from whichever member gives it first.
-func (s *site) fetch(ctx context.Context, hash []byte, get func(context.Context, *member) (*wire.Body, error)) ([]byte, error) {
+// fetchModel returns a tally's model, from whichever member gives it first.
+func (s *site) fetchModel(ctx context.Context, t *wire.Tally) ([]byte, error) {
+	submission, err := ledger.SubmissionOf(t)
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	return link.Hedge(ctx, rotated(s.members, int(s.supplier.Load())), hedgeDelay, func(ctx context.Context, m *member) ([]byte, error) {
-		body, err := get(ctx, m)
-		if err == nil && !bytes.Equal(wire.Hash(body.Data), hash) {
+	file, err := link.Hedge(ctx, rotated(s.members, int(s.supplier.Load())), hedgeDelay, func(ctx context.Context, m *member) ([]byte, error) {
+		body, err := m.hospital.GetModel(ctx, &wire.Number{Tally: t.Number})
+		if err == nil && !bytes.Equal(wire.Hash(body.Data), submission.Model) {
 			err = errors.New("it sent other bytes than the ledger names")
 		}
 		if err != nil {
@@ -160,16 +164,6 @@ func (s *site) fetch(ctx context.Context, hash []byte, get func(context.Context,
 		}
 		s.supplier.Store(int64(slices.Index(s.members, m)))
 		return body.Data, nil
-	})
-}
-
-func (s *site) fetchModel(ctx context.Context, t *wire.Tally) ([]byte, error) {
-	submission, err := ledger.SubmissionOf(t)
-	if err != nil {
-		return nil, err
-	}
-	file, err := s.fetch(ctx, submission.Model, func(ctx context.Context, m *member) (*wire.Body, error) {
-		return m.hospital.GetModel(ctx, &wire.Number{Tally: t.Number})
 	})
 	if err != nil {
 		return nil, fmt.Errorf("fetching the model: %w", err)

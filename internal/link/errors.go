@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
@@ -52,8 +53,9 @@ func Refusal(err error) *wire.Refusal {
 		return nil
 	}
 	for _, detail := range failure.Details() {
-		value, _ := detail.Value()
-		if refusal, ok := value.(*wire.Refusal); ok {
+		// Not detail.Value, which would parse whatever type the sender names.
+		refusal := new(wire.Refusal)
+		if detail.Type() == string(proto.MessageName(refusal)) && wire.Unmarshal(detail.Bytes(), refusal) == nil {
 			return refusal
 		}
 	}

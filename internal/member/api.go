@@ -23,7 +23,7 @@ const maxReportBytes = 4 << 20
 func (m *member) handler() http.Handler {
 	options := func(maxBytes int) connect.HandlerOption {
 		return connect.WithHandlerOptions(
-			connect.WithReadMaxBytes(maxBytes),
+			link.Reading(maxBytes),
 			// Ciphertexts do not shrink, and trying costs more than checking their proofs.
 			connect.WithCompression("gzip", nil, nil),
 			connect.WithInterceptors(errorCodes{}),

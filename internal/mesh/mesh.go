@@ -14,7 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/identity"
@@ -50,7 +49,7 @@ type peer struct {
 // New returns the mesh of the member that holds key. Nothing is sent before Run.
 func New(key *identity.Key, trust *identity.Trust, routes link.Routes) (*Mesh, error) {
 	m := new(Mesh)
-	limit := connect.WithReadMaxBytes(link.MaxRequest)
+	limit := link.Reading(link.MaxRequest)
 	for id, card := range trust.Genesis.Members {
 		if bytes.Equal(card.Key, key.Public()) {
 			continue

@@ -40,7 +40,7 @@ func Decode[T any, P Pointer[T]](data []byte) (P, error) {
 	m := P(new(T))
 	name := m.ProtoReflect().Descriptor().Name()
 	// The library's own message is left out: it varies from build to build, on purpose.
-	if (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, m) != nil {
+	if Unmarshal(data, m) != nil {
 		return nil, Refuse(Reason_REASON_MALFORMED, "these bytes are not a %s", name)
 	}
 	if !bytes.Equal(Encode(m), data) {

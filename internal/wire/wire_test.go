@@ -3,6 +3,8 @@ package wire
 import (
 	"bytes"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
 )
 
 func TestDecodeAllowsOneEncoding(t *testing.T) {
@@ -19,6 +21,21 @@ func TestDecodeAllowsOneEncoding(t *testing.T) {
 		"cut short":           good[:3],
 	} {
 		if _, err := Decode[ReportRef](data); ReasonOf(err) != Reason_REASON_MALFORMED {
+			t.Errorf("%s: got %v", flaw, err)
+		}
+	}
+}
+
+func TestUnmarshalRefusesWhatWouldCostTooMuch(t *testing.T) {
+	for flaw, c := range map[string]struct {
+		data []byte
+		into proto.Message
+	}{
+		"a packed list in many pieces": {bytes.Repeat([]byte{0x12, 1, 7}, 50_000), new(Opening)},
+		"the same, by merging":         {bytes.Repeat([]byte{0x22, 3, 0x22, 1, 7}, 50_000), new(Entry)},
+		"a flood of empty messages":    {bytes.Repeat([]byte{0x0a, 0}, 50_000), new(Notes)},
+	} {
+		if err := Unmarshal(c.data, c.into); err != errCostly {
 			t.Errorf("%s: got %v", flaw, err)
 		}
 	}

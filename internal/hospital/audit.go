@@ -50,9 +50,9 @@ func Audit(ctx context.Context, cfg *Config, submissionID []byte) (*Finding, err
 	if err != nil {
 		return nil, err
 	}
-	body, err := s.fetch(ctx, hash, func(ctx context.Context, m *member) (*wire.Body, error) {
-		return m.public.GetEvidence(ctx, &wire.EvidenceRequest{TallyId: t.Id, Hash: hash})
-	})
+	asking, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	body, err := s.client.Evidence(asking, t.Id, hash)
 	if err != nil {
 		return nil, fmt.Errorf("fetching the report: %w", err)
 	}

@@ -1,15 +1,11 @@
 package hospital
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"runtime"
 
-	"github.com/BurntSushi/toml"
-
-	"github.com/tallyboard/tallyboard/internal/durable"
+	"github.com/tallyboard/tallyboard/internal/config"
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/link"
 )
@@ -53,24 +49,15 @@ type Challenge struct {
 // ReadConfig reads and checks a hospital's file.
 func ReadConfig(path string) (*Config, error) {
 	cfg := &Config{path: path}
-	meta, err := toml.DecodeFile(path, cfg)
-	if err != nil {
-		return nil, fmt.Errorf("reading the hospital's settings in %s: %w", path, err)
-	}
-	if unknown := meta.Undecoded(); len(unknown) > 0 {
-		return nil, fmt.Errorf("%s: there is no setting %q; check its spelling", path, unknown[0].String())
+	if err := config.Read(path, cfg); err != nil {
+		return nil, err
 	}
 	if err := cfg.check(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	paths := []*string{&cfg.Key, &cfg.Trust, &cfg.Data}
+	config.Resolve(path, &cfg.Key, &cfg.Trust, &cfg.Data)
 	for i := range cfg.Challenges {
-		paths = append(paths, &cfg.Challenges[i].Records)
-	}
-	for _, p := range paths {
-		if !filepath.IsAbs(*p) {
-			*p = filepath.Join(filepath.Dir(path), *p)
-		}
+		config.Resolve(path, &cfg.Challenges[i].Records)
 	}
 	return cfg, nil
 }
@@ -80,13 +67,7 @@ func (c *Config) Write(path string) error {
 	if err := c.check(); err != nil {
 		return err
 	}
-	var text bytes.Buffer
-	encoder := toml.NewEncoder(&text)
-	encoder.Indent = ""
-	if err := encoder.Encode(c); err != nil {
-		return err
-	}
-	return durable.WriteFile(path, text.Bytes(), 0o644)
+	return config.Write(path, c)
 }
 
 func (c *Config) check() error {

@@ -22,15 +22,15 @@ func (h *hospital) work(ctx context.Context) {
 	defer f.running.Wait()
 	for ctx.Err() == nil {
 		d, newDuties := h.duties.get()
-		sets, newSets := h.sets.get()
-		for _, j := range unwanted(f.jobs, d, sets, h.faulty()) {
+		seats, newSeats := h.seats.get()
+		for _, j := range unwanted(f.jobs, d, seats, h.faulty()) {
 			j.cancel()
 			delete(f.jobs, j.form.Tally.Number)
 		}
-		f.start(ctx, d, sets)
+		f.start(ctx, d, seats)
 		select {
 		case <-newDuties:
-		case <-newSets:
+		case <-newSeats:
 		case <-ctx.Done():
 		}
 	}
@@ -40,13 +40,13 @@ func (h *hospital) work(ctx context.Context) {
 //
 // Nobody waits for a stalled hospital, so if it dropped each job at the seal it might never finish
 // one. It keeps one on each such panel, since a late report is how it returns (rule 5).
-func unwanted(jobs map[uint64]*job, d *duties, sets testSets, faulty int) (dropped []*job) {
+func unwanted(jobs map[uint64]*job, d *duties, seats seats, faulty int) (dropped []*job) {
 	late := map[string]*job{} // by panel
 	for _, number := range slices.Sorted(maps.Keys(jobs)) {
 		j := jobs[number]
 		panel := j.form.Tally.Panel
 		switch kept := late[panel]; {
-		case d.setFor(panel, sets) == nil:
+		case seats.ready(panel) == nil:
 		case d.owed[number] != nil:
 			continue
 		case j.reached() == finished || !ledger.WantsLate(ledger.DutyOn(d.record, panel), j.form.Spec, faulty, number):
@@ -62,7 +62,7 @@ func unwanted(jobs map[uint64]*job, d *duties, sets testSets, faulty int) (dropp
 	return dropped
 }
 
-func (f *foreman) start(ctx context.Context, d *duties, sets testSets) {
+func (f *foreman) start(ctx context.Context, d *duties, seats seats) {
 	teamJobs := map[string]int{}
 	for _, j := range f.jobs {
 		if j.reached() < delivering {
@@ -72,12 +72,12 @@ func (f *foreman) start(ctx context.Context, d *duties, sets testSets) {
 	var fresh []*job
 	for _, number := range slices.Sorted(maps.Keys(d.owed)) {
 		t := d.owed[number]
-		set := d.setFor(t.Panel, sets)
-		if f.jobs[number] != nil || set == nil {
+		seat := seats.ready(t.Panel)
+		if f.jobs[number] != nil || seat == nil {
 			continue
 		}
-		j := &job{hospital: f.hospital, form: d.forms[t.Panel], set: set}
-		j.form.Tally, j.turn = t, firstTurn(t, set.spec, teamJobs[t.Team])
+		j := &job{hospital: f.hospital, form: seat.form, set: seat.set}
+		j.form.Tally, j.turn = t, firstTurn(t, j.form.Spec, teamJobs[t.Team])
 		teamJobs[t.Team]++
 		f.jobs[number], fresh = j, append(fresh, j)
 	}

@@ -9,24 +9,25 @@ import (
 )
 
 func TestUnwanted(t *testing.T) {
-	set, panel := setOf(t, "first", "1,well"), ledger.TestPanel("first")
-	form := ledger.Form{Spec: set.spec, Enrolment: &wire.Enrolment{Commitment: set.commitment}}
+	panel := ledger.TestPanel("first")
+	form := ledger.Form{Spec: testSpec("first")}
+	ready := &seat{frozen: true}
 	for name, c := range map[string]struct {
 		duty   *wire.Duty
-		set    *testSet
+		seat   *seat
 		stages []stage // of the jobs on tallies 1, 2 and so on
 		want   []uint64
 	}{
-		"sealed":                  {&wire.Duty{Owed: []uint64{2}}, set, []stage{delivering, waiting, running}, []uint64{1, 3}},
-		"records changed":         {&wire.Duty{Owed: []uint64{1}}, setOf(t, "first", "1,ill"), []stage{running}, []uint64{1}},
+		"sealed":                  {&wire.Duty{Owed: []uint64{2}}, ready, []stage{delivering, waiting, running}, []uint64{1, 3}},
+		"not read since opening":  {&wire.Duty{Owed: []uint64{1}}, new(seat), []stage{running}, []uint64{1}},
 		"records gone":            {&wire.Duty{Owed: []uint64{1}}, nil, []stage{running}, []uint64{1}},
-		"stalled, furthest":       {&wire.Duty{IdleMs: 60_000, IdleProposers: []uint32{0, 1}}, set, []stage{running, delivering, waiting}, []uint64{1, 3}},
-		"stalled, first running":  {&wire.Duty{Barred: true, Owed: []uint64{3}}, set, []stage{running, running, waiting}, []uint64{2}},
-		"stalled, none under way": {&wire.Duty{Barred: true}, set, []stage{waiting, waiting}, []uint64{1}},
-		"stalled, of no more use": {&wire.Duty{Barred: true, Delivered: 1}, set, []stage{delivering, finished, waiting}, []uint64{1, 2}},
+		"stalled, furthest":       {&wire.Duty{IdleMs: 60_000, IdleProposers: []uint32{0, 1}}, ready, []stage{running, delivering, waiting}, []uint64{1, 3}},
+		"stalled, first running":  {&wire.Duty{Barred: true, Owed: []uint64{3}}, ready, []stage{running, running, waiting}, []uint64{2}},
+		"stalled, none under way": {&wire.Duty{Barred: true}, ready, []stage{waiting, waiting}, []uint64{1}},
+		"stalled, of no more use": {&wire.Duty{Barred: true, Delivered: 1}, ready, []stage{delivering, finished, waiting}, []uint64{1, 2}},
 	} {
 		c.duty.Panel = panel
-		d := &duties{record: &wire.Hospital{Duties: []*wire.Duty{c.duty}}, forms: map[string]ledger.Form{panel: form}, owed: map[uint64]*wire.Tally{}}
+		d := &duties{record: &wire.Hospital{Duties: []*wire.Duty{c.duty}}, owed: map[uint64]*wire.Tally{}}
 		jobs := map[uint64]*job{}
 		for i, stage := range c.stages {
 			j, number := &job{form: form}, uint64(i+1)
@@ -37,7 +38,7 @@ func TestUnwanted(t *testing.T) {
 			}
 		}
 		var got []uint64
-		for _, j := range unwanted(jobs, d, testSets{panel: c.set}, 1) {
+		for _, j := range unwanted(jobs, d, seats{panel: c.seat}, 1) {
 			got = append(got, j.form.Tally.Number)
 		}
 		if slices.Sort(got); !slices.Equal(got, c.want) {

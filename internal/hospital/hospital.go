@@ -30,8 +30,8 @@ type hospital struct {
 	notebook  *notebook
 	scheduler *scheduler
 	courier   *courier
-	duties    *latest[*duties]  // set by the follower
-	sets      *latest[testSets] // set by the watcher
+	duties    *latest[*duties] // set by the follower
+	seats     *latest[seats]   // set by the watcher
 }
 
 // Run is the hospital, until ctx ends. It returns an error only if it cannot start: later trouble
@@ -51,7 +51,7 @@ func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) 
 	defer lock.Close()
 
 	follower := newFollower(s, log)
-	h := &hospital{site: s, log: log, scheduler: newScheduler(cfg.cores()), courier: newCourier(ctx, s), duties: &follower.duties, sets: new(latest[testSets])}
+	h := &hospital{site: s, log: log, scheduler: newScheduler(cfg.cores()), courier: newCourier(ctx, s), duties: &follower.duties, seats: new(latest[seats])}
 	if h.notebook, err = openNotebook(cfg.Data); err != nil {
 		return err
 	}
@@ -66,9 +66,8 @@ func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) 
 		log.Warn("models run without a sandbox, as the settings allow")
 	}
 
-	w := &watcher{hospital: h, registrar: newRegistrar(s), configPath: cfg.path, listed: cfg.Challenges, said: map[string]string{}}
 	var parts sync.WaitGroup
-	parts.Go(func() { w.run(ctx) })
+	parts.Go(func() { newWatcher(h, cfg).run(ctx) })
 	parts.Go(func() { h.work(ctx) })
 	parts.Go(func() { h.stayPresent(ctx) })
 	if h.awaitEnrolment(ctx) {
@@ -78,11 +77,11 @@ func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) 
 	return nil
 }
 
-// awaitEnrolment reports whether the hospital came to have a set to report with, before ctx ended.
+// awaitEnrolment reports whether the hospital came to have a seat, before ctx ended.
 func (h *hospital) awaitEnrolment(ctx context.Context) bool {
 	for {
-		sets, changed := h.sets.get()
-		if len(sets) > 0 {
+		seats, changed := h.seats.get()
+		if len(seats) > 0 {
 			return true
 		}
 		select {

@@ -13,12 +13,12 @@ import (
 func (h *hospital) stayPresent(ctx context.Context) {
 	for ctx.Err() == nil {
 		d, newDuties := h.duties.get()
-		sets, newSets := h.sets.get()
-		silence := d.silence(sets)
-		if silence == 0 || time.Duration(d.record.SilentMs)*time.Millisecond < silence/4 {
+		seats, newSeats := h.seats.get()
+		silence := seats.silence()
+		if silence == 0 || time.Duration(d.record.GetSilentMs())*time.Millisecond < silence/4 {
 			select {
 			case <-newDuties:
-			case <-newSets:
+			case <-newSeats:
 			case <-ctx.Done():
 			}
 			continue
@@ -35,10 +35,10 @@ func (h *hospital) stayPresent(ctx context.Context) {
 
 // silence returns the shortest that a challenge allows, among those that the hospital can report
 // on. It is 0 if there are none: to say "working" would then only keep everybody waiting.
-func (d *duties) silence(sets testSets) (shortest time.Duration) {
-	for panel, form := range d.forms {
-		allowed := time.Duration(form.Spec.SilenceMs) * time.Millisecond
-		if d.setFor(panel, sets) != nil && (shortest == 0 || allowed < shortest) {
+func (s seats) silence() (shortest time.Duration) {
+	for _, seat := range s {
+		allowed := time.Duration(seat.form.Spec.SilenceMs) * time.Millisecond
+		if seat.frozen && (shortest == 0 || allowed < shortest) {
 			shortest = allowed
 		}
 	}

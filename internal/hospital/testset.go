@@ -21,9 +21,6 @@ import (
 
 const seedSize = 32
 
-// testSets are the sets that the hospital may report with, by panel.
-type testSets map[string]*testSet
-
 // A testSet is this hospital's records for one challenge, with the secrets that tie its reports
 // to them (rule 8). The secrets derive from the identity key. It is immutable.
 type testSet struct {

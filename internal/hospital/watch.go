@@ -12,7 +12,7 @@ import (
 const (
 	lookAtFiles = 2 * time.Second
 	// While something is wrong, the ledger is read again after a quarter of the time
-	// since the files last changed, within these bounds.
+	// since anything last changed, within these bounds.
 	soonestRetry = 200 * time.Millisecond
 	latestRetry  = 30 * time.Second
 )
@@ -25,36 +25,63 @@ type watcher struct {
 
 	configPath string
 	listed     []Challenge
+	asked      map[string]bool   // panels on which a report has been owed
 	said       map[string]string // the last news on each subject, so that none is repeated
+}
+
+func newWatcher(h *hospital, cfg *Config) *watcher {
+	return &watcher{
+		hospital: h, registrar: newRegistrar(h.site), configPath: cfg.path, listed: cfg.Challenges,
+		asked: map[string]bool{}, said: map[string]string{},
+	}
 }
 
 func (w *watcher) run(ctx context.Context) {
 	var (
-		stamp          string
-		changed, retry time.Time // retry is zero when all is settled
+		stamp   string
+		changed time.Time
+		retry   <-chan time.Time // nil when all is settled
+		looks   = time.Tick(lookAtFiles)
 	)
-	for {
-		if now := w.look(); now != stamp {
-			stamp, changed, retry = now, time.Now(), time.Now()
-		}
-		wait := lookAtFiles
-		if !retry.IsZero() && time.Until(retry) <= 0 {
-			retry = time.Time{}
-			if !w.settle(ctx) {
-				retry = time.Now().Add(min(max(time.Since(changed)/4, soonestRetry), latestRetry))
+	for due := true; ctx.Err() == nil; {
+		if due {
+			if now := w.look(); now != stamp {
+				stamp, changed = now, time.Now()
+			}
+			if retry = nil; !w.settle(ctx) {
+				retry = time.After(min(max(time.Since(changed)/4, soonestRetry), latestRetry))
 			}
 		}
-		if !retry.IsZero() {
-			wait = min(wait, time.Until(retry))
+		d, newDuties := w.duties.get()
+		if due = w.newlyAsked(d); due {
+			changed = time.Now()
+			continue
 		}
-		if !sleep(ctx, wait) {
-			return
+		select {
+		case <-retry:
+			due = true
+		case <-looks:
+			due = w.look() != stamp
+		case <-newDuties:
+		case <-ctx.Done():
 		}
 	}
 }
 
-// look reads the list of challenges again. It returns text that changes when the list does,
-// or its files, or the hospital's enrolments, which another process may have made.
+// newlyAsked reports whether work has come for the first time on a panel whose seat is not ready.
+// Most often, that is how the hospital learns that the challenge has opened.
+func (w *watcher) newlyAsked(d *duties) (found bool) {
+	seats, _ := w.seats.get()
+	for _, duty := range d.record.GetDuties() {
+		if len(duty.Owed) > 0 && !w.asked[duty.Panel] {
+			w.asked[duty.Panel] = true
+			found = found || seats.ready(duty.Panel) == nil
+		}
+	}
+	return found
+}
+
+// look reads the list of challenges again. It returns text that changes when the list or its files do.
 func (w *watcher) look() string {
 	if w.configPath != "" {
 		if cfg, err := ReadConfig(w.configPath); err != nil {
@@ -64,12 +91,7 @@ func (w *watcher) look() string {
 			delete(w.said, "settings")
 		}
 	}
-	d, _ := w.duties.get()
-	revisions := map[string]uint32{}
-	for panel, form := range d.forms {
-		revisions[panel] = form.Enrolment.Revision
-	}
-	stamp := fmt.Sprint(w.listed, revisions)
+	stamp := fmt.Sprint(w.listed)
 	for _, c := range w.listed {
 		stamp += stampOf(c.Records)
 	}
@@ -100,13 +122,14 @@ func (w *watcher) settle(ctx context.Context) bool {
 }
 
 func (w *watcher) publish(standings []*standing) {
-	sets := testSets{}
+	found := seats{}
 	for _, st := range standings {
 		if st.problem == nil {
-			sets[ledger.TestPanel(st.challenge)] = st.set
+			form := ledger.Form{Consortium: w.trust.ID, Spec: st.set.spec, Enrolment: st.enrolment, Key: st.key}
+			found[ledger.TestPanel(st.challenge)] = &seat{set: st.set, form: form, frozen: st.open}
 		}
 	}
-	w.sets.set(sets)
+	w.seats.set(found)
 }
 
 func (w *watcher) say(level slog.Level, subject, message string, args ...any) {

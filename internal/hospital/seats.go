@@ -1,0 +1,23 @@
+package hospital
+
+import "github.com/tallyboard/tallyboard/internal/ledger"
+
+// A seat is an enrolment that the hospital has the records for. It is immutable.
+type seat struct {
+	set  *testSet
+	form ledger.Form // with no tally filled in
+	// frozen means that the form was read after the challenge opened. One from before might since
+	// have been revised by another process, and a report on it would go on record as a lie.
+	frozen bool
+}
+
+// seats are kept by panel.
+type seats map[string]*seat
+
+// ready returns the seat from which the hospital can report on a panel, or nil.
+func (s seats) ready(panel string) *seat {
+	if found := s[panel]; found != nil && found.frozen {
+		return found
+	}
+	return nil
+}

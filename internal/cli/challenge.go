@@ -1,0 +1,164 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyboard/tallyboard/internal/challenge"
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+func (a *app) challenge() *cobra.Command {
+	return group("challenge", "See challenges, or organise one",
+		a.challengeList(), a.challengeShow(), a.challengeTemplate(), a.challengeInvite(), a.challengeOpen())
+}
+
+// challengeInfo is an admitted challenge, and who has enrolled in it.
+type challengeInfo struct {
+	*challenge.File
+	Open      bool     `json:"open"`
+	Hospitals []string `json:"hospitals"`
+	Records   uint64   `json:"records"`
+	spec      *wire.ChallengeSpec
+}
+
+func readChallenge(ctx context.Context, c *connection, name string) (*challengeInfo, error) {
+	admitted, panel, err := c.Challenge(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	info := &challengeInfo{File: challenge.FileOf(admitted.Spec), Open: admitted.Open, Hospitals: []string{}, spec: admitted.Spec}
+	for _, seat := range panel.Seats {
+		info.Hospitals = append(info.Hospitals, seat.Hospital)
+		info.Records += seat.Records
+	}
+	return info, nil
+}
+
+func (c *challengeInfo) state() string {
+	if c.Open {
+		return "open"
+	}
+	return "not yet open"
+}
+
+func (c *challengeInfo) write(w io.Writer) {
+	fmt.Fprintf(w, "challenge\t%s\ntitle\t%s\nstate\t%s\n", c.Name, c.Title, c.state())
+	fmt.Fprintf(w, "hospitals\t%d with %d records: %s\n", len(c.Hospitals), c.Records, few(c.Hospitals))
+	fmt.Fprintf(w, "a score\tcovers at least %d hospitals, and is ranked by %s\n", c.MinHospitals, c.RankBy)
+	fmt.Fprintf(w, "a model\ttakes records of shape %v, in at most %d bytes and at a cost of at most %d\n",
+		challenge.Task(c.spec).Shape, c.MaxModelBytes, c.MaxModelCost)
+	fmt.Fprintf(w, "features\t%s\nclasses\t%s\n", strings.Join(c.Features, ", "), strings.Join(c.Classes, ", "))
+	fmt.Fprintf(w, "label column\t%s\ndefault class\t%s\n", c.Label, c.DefaultClass)
+	if c.Description != "" {
+		fmt.Fprintf(w, "\n%s\n", c.Description)
+	}
+}
+
+func (a *app) challengeList() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "List the admitted challenges", Args: cobra.NoArgs}
+	a.online(cmd, "", func(ctx context.Context, c *connection, _ []string) error {
+		o, err := readOverview(ctx, c)
+		if err != nil {
+			return err
+		}
+		infos := make([]*challengeInfo, len(o.Challenges))
+		for i, name := range o.Challenges {
+			if infos[i], err = readChallenge(ctx, c, name); err != nil {
+				return err
+			}
+		}
+		return a.print(infos, func(w io.Writer) {
+			fmt.Fprintln(w, "NAME\tSTATE\tCLASSES\tHOSPITALS\tRECORDS\tTITLE")
+			for _, c := range infos {
+				fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%d\t%s\n", c.Name, c.state(), len(c.Classes), len(c.Hospitals), c.Records, c.Title)
+			}
+		})
+	})
+	return cmd
+}
+
+func (a *app) challengeShow() *cobra.Command {
+	cmd := &cobra.Command{Use: "show NAME", Short: "Show what a challenge asks of a model", Args: cobra.ExactArgs(1)}
+	asFile := cmd.Flags().Bool("toml", false, `print its challenge file, with which "tallyboard model check" works offline`)
+	a.online(cmd, "", func(ctx context.Context, c *connection, args []string) error {
+		info, err := readChallenge(ctx, c, args[0])
+		if err != nil {
+			return err
+		}
+		if *asFile {
+			return a.print(info, func(io.Writer) { a.stdout.Write(info.Encode()) })
+		}
+		return a.print(info, info.write)
+	})
+	return cmd
+}
+
+func (a *app) challengeTemplate() *cobra.Command {
+	return &cobra.Command{
+		Use:   "template",
+		Short: "Print a challenge file to start from",
+		Args:  cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			return a.print(map[string]string{"template": challenge.Template}, func(w io.Writer) { io.WriteString(w, challenge.Template) })
+		},
+	}
+}
+
+func (a *app) challengeInvite() *cobra.Command {
+	cmd := &cobra.Command{Use: "invite NAME CARD...", Short: "Let teams submit to a challenge", Args: cobra.MinimumNArgs(2)}
+	a.online(cmd, "organiser", func(ctx context.Context, c *connection, args []string) error {
+		cards, err := readCards(args[1:], identity.CheckCard)
+		if err != nil {
+			return err
+		}
+		var teams []string
+		var work errgroup.Group
+		work.SetLimit(postsAtOnce)
+		for _, card := range cards {
+			teams = append(teams, card.Name)
+			work.Go(func() error { return c.Invite(ctx, args[0], card) })
+		}
+		if err := work.Wait(); err != nil {
+			return err
+		}
+		return a.print(map[string]any{"challenge": args[0], "invited": teams}, func(w io.Writer) {
+			for _, team := range teams {
+				fmt.Fprintf(w, "%s is invited to %s\n", team, args[0])
+			}
+		})
+	})
+	return cmd
+}
+
+func (a *app) challengeOpen() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "open NAME",
+		Short: "Start taking submissions",
+		Long: `Start taking submissions. This cannot be undone: the enrolled test sets are frozen, and hospitals
+that enrol later join K at a time. "tallyboard challenge show" says who has enrolled.`,
+		Args: cobra.ExactArgs(1),
+	}
+	a.online(cmd, "organiser", func(ctx context.Context, c *connection, args []string) error {
+		if err := c.Open(ctx, args[0]); err != nil {
+			return err
+		}
+		info, err := readChallenge(ctx, c, args[0])
+		if err != nil {
+			return err
+		}
+		if len(info.Hospitals) < int(info.MinHospitals) {
+			a.note("warning: scores will stay pending until %d hospitals have enrolled.", info.MinHospitals)
+		}
+		return a.print(info, func(w io.Writer) {
+			fmt.Fprintf(w, "%s is open, with %d hospitals and %d records\n", info.Name, len(info.Hospitals), info.Records)
+		})
+	})
+	return cmd
+}

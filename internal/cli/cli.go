@@ -1,0 +1,145 @@
+// Package cli holds the commands of the tallyboard binary.
+//
+// Results go to stdout, as text or with --json as one JSON value, and everything else goes to
+// stderr. To add a command, write a method of app that returns it, and list that in app.root.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// The exit statuses besides 0.
+const (
+	exitFailed = 1
+	exitUsage  = 2
+)
+
+// fromEnvironment lists the flags that a variable can set: TALLYBOARD_TRUST for --trust.
+var fromEnvironment = []string{"trust", "key", "challenge", "config", "proxy", "timeout"}
+
+// app is one run of the binary.
+type app struct {
+	stdout, stderr io.Writer
+	json           bool
+	ran            bool // the command line was understood
+	printed        bool // stdout has had its one result
+}
+
+// Main runs the command on the command line, and returns the exit status.
+func Main() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // a second Ctrl-C ends the process at once
+
+	a := &app{stdout: plainText{os.Stdout}, stderr: plainText{os.Stderr}}
+	cmd, err := a.root().ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	a.note("tallyboard: %v", err)
+	if a.json && !a.printed {
+		a.print(failureOf(err), nil)
+	}
+	if !a.ran {
+		a.note("Run %q for usage.", cmd.CommandPath()+" --help")
+		return exitUsage
+	}
+	return exitFailed
+}
+
+func (a *app) root() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "tallyboard",
+		Short: "Trusted scores for medical AI models, on records that never leave their hospitals",
+		Long: `Trusted scores for medical AI models, on records that never leave their hospitals.
+
+To try it, run "tallyboard up". The flags --trust, --key, --challenge, --config, --proxy and
+--timeout can also be set by variables such as TALLYBOARD_TRUST.`,
+		SilenceErrors:     true,
+		SilenceUsage:      true,
+		PersistentPreRunE: a.prepare,
+	}
+	root.PersistentFlags().BoolVar(&a.json, "json", false, "print the result, or the error, as JSON")
+	section := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title})
+		for _, cmd := range commands {
+			cmd.GroupID = title
+			root.AddCommand(cmd)
+		}
+	}
+	section("Scoring models:", a.submit(), a.status(), a.leaderboard(), a.model())
+	section("Checking scores:", a.receipt(), a.verify())
+	section("Setting up:", a.keygen(), a.consortium(), a.member(), a.hospital(), a.challenge())
+	section("On one machine:", a.up())
+	return root
+}
+
+func (a *app) prepare(cmd *cobra.Command, _ []string) error {
+	for _, name := range fromEnvironment {
+		variable := "TALLYBOARD_" + strings.ToUpper(name)
+		if flag, value := cmd.Flags().Lookup(name), os.Getenv(variable); flag != nil && !flag.Changed && value != "" {
+			if err := cmd.Flags().Set(name, value); err != nil {
+				return fmt.Errorf("%s: %w", variable, err)
+			}
+		}
+	}
+	if err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups()); err != nil {
+		return err
+	}
+	a.ran = !cmd.HasSubCommands()
+	return nil
+}
+
+// group returns a command that only holds others.
+func group(name, short string, commands ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   name,
+		Short: short,
+		// Without these two, a mistyped subcommand would print the help and succeed.
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(commands...)
+	return cmd
+}
+
+// requiredFlag adds a flag that the command cannot do without.
+func requiredFlag(cmd *cobra.Command, value *string, name, usage string) {
+	if slices.Contains(fromEnvironment, name) {
+		usage += " (or TALLYBOARD_" + strings.ToUpper(name) + ")"
+	}
+	cmd.Flags().StringVar(value, name, "", usage)
+	cmd.MarkFlagRequired(name)
+}
+
+// failure is an error in JSON. Reason is set for a refusal, and is for scripts to branch on.
+type failure struct {
+	Error  string `json:"error"`
+	Reason string `json:"reason,omitempty"`
+}
+
+func failureOf(err error) failure {
+	f := failure{Error: err.Error()}
+	if reason := wire.ReasonOf(err); reason != wire.Reason_REASON_UNSPECIFIED {
+		f.Reason = enumName(reason)
+	}
+	return f
+}
+
+// enumName turns REASON_BAD_MODEL into bad_model.
+func enumName(value fmt.Stringer) string {
+	_, name, _ := strings.Cut(value.String(), "_")
+	return strings.ToLower(name)
+}

@@ -1,0 +1,203 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+func (a *app) consortium() *cobra.Command {
+	return group("consortium", "Found a consortium, or see its state", a.consortiumCreate(), a.consortiumShow())
+}
+
+func (a *app) consortiumCreate() *cobra.Command {
+	var out string
+	var threshold uint32
+	cmd := &cobra.Command{
+		Use:   "create NAME CARD...",
+		Short: "Write the trust file from the members' cards",
+		Args:  cobra.MinimumNArgs(2),
+		RunE: func(_ *cobra.Command, args []string) error {
+			cards, err := readCards(args[1:], identity.CheckMemberCard)
+			if err != nil {
+				return err
+			}
+			quorum := uint32(identity.Quorum(len(cards)))
+			trust, err := identity.NewTrust(&wire.Genesis{
+				Name: args[0], FoundedMs: time.Now().UnixMilli(), Threshold: cmp.Or(threshold, quorum), Members: cards,
+			})
+			if err != nil {
+				return err
+			}
+			if err := checkNew(out); err != nil {
+				return err
+			}
+			if err := trust.Write(out); err != nil {
+				return err
+			}
+			a.warnOfWeakness(len(cards), int(trust.Genesis.Threshold))
+			defer a.note("Send %s to every party, and have each compare its fingerprint with you by another channel.", out)
+			founding := foundingOf(trust)
+			return a.print(founding, founding.write)
+		},
+	}
+	cmd.Flags().StringVarP(&out, "out", "o", "trust.json", "the `FILE` to write")
+	cmd.Flags().Uint32Var(&threshold, "threshold", 0, "how many members it takes to open a score (default: the ledger's quorum)")
+	return cmd
+}
+
+func (a *app) warnOfWeakness(members, threshold int) {
+	if quorum := identity.Quorum(members); threshold < quorum {
+		a.note("warning: with a threshold of %d, that many members together can decrypt any report. Yet scores still need %d members up, since the ledger stops first.",
+			threshold, quorum)
+	}
+	if identity.Faulty(members) == 0 {
+		a.note("warning: it takes 4 members to withstand one that fails or lies.")
+	}
+}
+
+// checkNew keeps a command from replacing a file that the user may have no copy of.
+func checkNew(path string) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s exists; remove it, or choose another name", path)
+	}
+	return nil
+}
+
+// founding is what the trust file says.
+type founding struct {
+	Name        string       `json:"name"`
+	Fingerprint string       `json:"fingerprint"`
+	Quorum      int          `json:"quorum"`
+	Threshold   uint32       `json:"threshold"`
+	Members     []memberInfo `json:"members"`
+}
+
+type memberInfo struct {
+	Name        string `json:"name"`
+	Fingerprint string `json:"fingerprint"`
+	API         string `json:"api"`
+}
+
+func foundingOf(trust *identity.Trust) founding {
+	g := trust.Genesis
+	f := founding{Name: g.Name, Fingerprint: identity.Fingerprint(trust.ID), Quorum: identity.Quorum(len(g.Members)), Threshold: g.Threshold}
+	for _, card := range g.Members {
+		f.Members = append(f.Members, memberInfo{card.Name, identity.Fingerprint(card.Key), card.ApiAddress})
+	}
+	return f
+}
+
+func (f founding) write(w io.Writer) {
+	fmt.Fprintf(w, "consortium\t%s\nfingerprint\t%s\n", f.Name, f.Fingerprint)
+	fmt.Fprintf(w, "members\t%d; the ledger needs %d, and %d open a score\n", len(f.Members), f.Quorum, f.Threshold)
+	for _, m := range f.Members {
+		fmt.Fprintf(w, "\t%s\t%s\t%s\n", m.Name, m.Fingerprint, m.API)
+	}
+}
+
+// overview is what the ledger says.
+type overview struct {
+	founding
+	Height      uint64    `json:"height"`
+	Key         string    `json:"collective_key,omitempty"` // empty until it has been generated
+	Hospitals   []string  `json:"hospitals"`
+	Challenges  []string  `json:"challenges"`
+	Submissions uint64    `json:"submissions"`
+	Pending     int       `json:"pending"`
+	LieCount    uint64    `json:"lie_count"`
+	Lies        []lieInfo `json:"lies"` // the latest, newest first
+}
+
+type lieInfo struct {
+	Role     string    `json:"role"`
+	Name     string    `json:"name"`
+	What     string    `json:"what"`
+	At       time.Time `json:"at"`
+	Tally    uint64    `json:"tally,omitempty"`
+	Evidence string    `json:"evidence,omitempty"`
+}
+
+func (a *app) consortiumShow() *cobra.Command {
+	var wait bool
+	var lies uint64
+	cmd := &cobra.Command{Use: "show", Short: "Show the members, key, hospitals, challenges and recorded lies", Args: cobra.NoArgs}
+	cmd.Flags().BoolVar(&wait, "wait", false, "wait until the members have generated their key")
+	cmd.Flags().Uint64Var(&lies, "lies", 20, "how many of the latest lies to show")
+	a.online(cmd, "", func(ctx context.Context, c *connection, _ []string) error {
+		o, err := readOverview(ctx, c)
+		for err == nil && wait && o.Key == "" {
+			time.Sleep(100 * time.Millisecond)
+			o, err = readOverview(ctx, c)
+		}
+		if err != nil {
+			return err
+		}
+		for back := range min(lies, o.LieCount) {
+			lie, err := c.Lie(ctx, o.LieCount-back)
+			if err != nil {
+				return err
+			}
+			o.Lies = append(o.Lies, lieInfo{
+				Role: enumName(lie.Liar.GetRole()), Name: lie.Liar.GetName(), What: lie.What,
+				At: time.UnixMilli(lie.At.GetTimeMs()).UTC(), Tally: lie.Tally, Evidence: hex.EncodeToString(lie.Evidence),
+			})
+		}
+		return a.print(o, o.write)
+	})
+	return cmd
+}
+
+func readOverview(ctx context.Context, c *connection) (*overview, error) {
+	view, err := c.Consortium(ctx)
+	if err != nil {
+		return nil, err
+	}
+	directory, directoryErr := view.Directory()
+	agenda, agendaErr := view.Agenda()
+	key, keyErr := collectiveKey(view)
+	if err := errors.Join(directoryErr, agendaErr, keyErr); err != nil {
+		return nil, err
+	}
+	return &overview{
+		founding: foundingOf(c.trust), Height: view.At().Height, Key: key,
+		Hospitals: orEmpty(directory.Hospitals), Challenges: orEmpty(directory.Challenges),
+		Submissions: agenda.Tallies, Pending: len(agenda.Collecting) + len(agenda.Opening),
+		LieCount: directory.Lies, Lies: []lieInfo{},
+	}, nil
+}
+
+func collectiveKey(view *ledger.View) (string, error) {
+	roster, err := view.Roster()
+	if roster.GetKeyEpoch() == 0 {
+		return "", err
+	}
+	key, err := view.Key(roster.KeyEpoch)
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("%x", key.Collective()), nil
+}
+
+func (o *overview) write(w io.Writer) {
+	o.founding.write(w)
+	fmt.Fprintf(w, "height\t%d\n", o.Height)
+	fmt.Fprintf(w, "collective key\t%s\n", cmp.Or(o.Key, "still being generated"))
+	fmt.Fprintf(w, "hospitals\t%s\nchallenges\t%s\n", few(o.Hospitals), few(o.Challenges))
+	fmt.Fprintf(w, "submissions\t%d, of which %d pending\n", o.Submissions, o.Pending)
+	fmt.Fprintf(w, "recorded lies\t%d\n", o.LieCount)
+	for _, lie := range o.Lies {
+		fmt.Fprintf(w, "\t%s\t%s %s\t%s\n", lie.At.Format(timeFormat), lie.Role, lie.Name, lie.What)
+	}
+}

@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/tallyboard/tallyboard/internal/durable"
+	"github.com/tallyboard/tallyboard/internal/identity"
+)
+
+const stateVariable = "TALLYBOARD_STATE"
+
+// syncHeight raises the client's height and the one on disk to the greater of the two,
+// so that no answer goes back in time from one command to the next (rule 10).
+func syncHeight(c *connection) error {
+	dir, err := stateFolder()
+	if err != nil {
+		return err
+	}
+	folder, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	// Without the lock, two commands that end together could leave the lower of their heights.
+	if err := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX); err != nil {
+		return err
+	}
+	path := filepath.Join(dir, identity.Fingerprint(c.trust.ID)+".height")
+	var kept uint64
+	text, err := os.ReadFile(path)
+	if err == nil {
+		kept, err = strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if c.Remember(kept); c.Height() == kept {
+		return nil
+	}
+	return durable.WriteFile(path, fmt.Appendln(nil, c.Height()), 0o600)
+}
+
+func stateFolder() (string, error) {
+	dir := os.Getenv(stateVariable)
+	if base := os.Getenv("XDG_STATE_HOME"); dir == "" && base != "" {
+		dir = filepath.Join(base, "tallyboard")
+	}
+	if dir == "" {
+		home, err := os.UserHomeDir()
+		if err != nil {
+			return "", err
+		}
+		dir = filepath.Join(home, ".local", "state", "tallyboard")
+	}
+	return dir, durable.MkdirAll(dir, 0o700)
+}

@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+func (a *app) keygen() *cobra.Command {
+	var api, ledger string
+	member := a.keygenFor("member", `Send the card to whoever runs "tallyboard consortium create".`,
+		func(key *identity.Key, name string) (*wire.Card, error) {
+			card := key.MemberCard(name, api, ledger)
+			return card, identity.CheckMemberCard(card)
+		})
+	requiredFlag(member, &api, "api", "the `HOST:PORT` at which everyone reaches this member")
+	requiredFlag(member, &ledger, "ledger", "the `HOST:PORT` at which other members reach its ledger")
+
+	plain := func(key *identity.Key, name string) (*wire.Card, error) { return key.Card(name), nil }
+	return group("keygen", "Make a private key, and the public card that goes with it",
+		member,
+		a.keygenFor("hospital", `Send the card to the members, who run "tallyboard member admit hospital".`, plain),
+		a.keygenFor("team", `Send the card to a challenge's organiser, who runs "tallyboard challenge invite".`, plain),
+		a.keygenFor("organiser", `Name the card in a challenge file; "tallyboard challenge template" prints one.`, plain),
+	)
+}
+
+func (a *app) keygenFor(party, next string, cardOf func(key *identity.Key, name string) (*wire.Card, error)) *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:   party + " NAME",
+		Short: "Write the " + party + "'s NAME.key and NAME.card",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			key, name := identity.NewKey(), args[0]
+			card, err := cardOf(key, name)
+			if err != nil {
+				return err
+			}
+			if err := key.WriteWithCard(dir, card); err != nil {
+				return err
+			}
+			made := struct {
+				Key         string `json:"key"`
+				Card        string `json:"card"`
+				Fingerprint string `json:"fingerprint"`
+			}{identity.KeyPath(dir, name), identity.CardPath(dir, name), identity.Fingerprint(card.Key)}
+			defer a.note("%s", next)
+			return a.print(made, func(w io.Writer) {
+				fmt.Fprintf(w, "key\t%s (secret; back it up)\ncard\t%s (public)\nfingerprint\t%s\n", made.Key, made.Card, made.Fingerprint)
+			})
+		},
+	}
+	cmd.Flags().StringVar(&dir, "dir", ".", "the `FOLDER` to write to")
+	return cmd
+}
+
+// readCards reads and checks every card, so that a bad one stops a command before it changes anything.
+func readCards(paths []string, check func(*wire.Card) error) (cards []*wire.Card, _ error) {
+	for _, path := range paths {
+		card, err := identity.ReadCard(path)
+		if err != nil {
+			return nil, err
+		}
+		if err := check(card); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		cards = append(cards, card)
+	}
+	return cards, nil
+}

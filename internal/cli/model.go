@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyboard/tallyboard/internal/challenge"
+	"github.com/tallyboard/tallyboard/internal/model"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+func (a *app) model() *cobra.Command {
+	return group("model", "Try a model before submitting it", a.modelCheck())
+}
+
+// modelReport is the result of a check that passed.
+type modelReport struct {
+	Challenge string `json:"challenge"`
+	Model     string `json:"model_sha256"`
+	Bytes     int    `json:"bytes"`
+	MaxBytes  uint32 `json:"max_bytes"`
+	Cost      uint64 `json:"cost"`
+	MaxCost   uint64 `json:"max_cost"`
+	Trial     *trial `json:"trial"`
+}
+
+func (a *app) modelCheck() *cobra.Command {
+	var nameOrFile, sample string
+	cmd := &cobra.Command{
+		Use:   "check MODEL.onnx --challenge NAME",
+		Short: "Run admission and a trial on this machine, at no cost in quota",
+		Long: `Check a model as the members will, then run it in the hospitals' sandbox on sample records.
+The model does not leave this machine, and no quota is used.`,
+		Args: cobra.ExactArgs(1),
+	}
+	r := new(remote)
+	requiredFlag(cmd, &nameOrFile, "challenge", "the challenge's `NAME`, or its .toml file to work offline")
+	cmd.Flags().StringVar(&sample, "sample", "", "a .csv or .parquet `FILE` of records, with or without labels (default: random numbers)")
+	cmd.Flags().StringVar(&r.trustFile, "trust", "", trustUsage+", to find a challenge by name")
+	r.linkFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		file, err := readModel(args[0])
+		if err != nil {
+			return err
+		}
+		spec, err := a.findSpec(cmd, r, nameOrFile)
+		if err != nil {
+			return err
+		}
+		admitted, err := model.Admit(file, challenge.Task(spec))
+		if err != nil {
+			return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%s would be refused: %v", args[0], err)
+		}
+		report := &modelReport{
+			Challenge: spec.Name, Model: hex.EncodeToString(wire.Hash(file)),
+			Bytes: len(file), MaxBytes: spec.MaxModelBytes, Cost: admitted.Cost, MaxCost: spec.MaxModelCost,
+		}
+		if report.Trial, err = runTrial(cmd.Context(), admitted, spec, sample); err != nil {
+			return err
+		}
+		for _, warning := range report.Trial.Warnings {
+			a.note("warning: %s", warning)
+		}
+		return a.print(report, report.write)
+	}
+	return cmd
+}
+
+func (a *app) findSpec(cmd *cobra.Command, r *remote, nameOrFile string) (spec *wire.ChallengeSpec, err error) {
+	if strings.ContainsAny(nameOrFile, "./") { // which no name does
+		return challenge.Read(nameOrFile)
+	}
+	if r.trustFile == "" {
+		return nil, errors.New("give --trust to find a challenge by its name, or give its .toml file as --challenge")
+	}
+	err = a.connect(cmd, r, func(ctx context.Context, c *connection) error {
+		admitted, _, err := c.Challenge(ctx, nameOrFile)
+		spec = admitted.GetSpec()
+		return err
+	})
+	return spec, err
+}
+
+func (r *modelReport) write(w io.Writer) {
+	fmt.Fprintf(w, "admission\tpassed for %s\n", r.Challenge)
+	fmt.Fprintf(w, "size\t%d bytes, of at most %d\ncost\t%d, of at most %d\n", r.Bytes, r.MaxBytes, r.Cost, r.MaxCost)
+	r.Trial.write(w)
+}

@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"unicode"
+	"unicode/utf8"
+)
+
+const (
+	timeFormat = "2006-01-02 15:04:05 MST"
+	lineWidth  = 100
+)
+
+// print writes a command's result: the value with --json, and otherwise whatever text writes.
+// Tabs in the text line up as columns.
+func (a *app) print(value any, text func(w io.Writer)) error {
+	a.printed = true
+	if a.json {
+		encoder := json.NewEncoder(a.stdout)
+		encoder.SetEscapeHTML(false)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(value)
+	}
+	w := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
+	text(w)
+	return w.Flush()
+}
+
+// note writes a line that is no part of the result.
+func (a *app) note(format string, args ...any) { fmt.Fprintf(a.stderr, format+"\n", args...) }
+
+// plainText keeps other people's text, such as a member's error, from taking over a terminal.
+// It writes an unsafe character as \uXXXX, which inside a JSON string still means the same.
+type plainText struct{ io.Writer }
+
+func (p plainText) Write(text []byte) (int, error) {
+	safe := make([]byte, 0, len(text))
+	for _, r := range string(text) {
+		if r != '\n' && r != '\t' && unicode.In(r, unicode.Cc, unicode.Bidi_Control, unicode.Zl, unicode.Zp) {
+			safe = fmt.Appendf(safe, `\u%04x`, r)
+		} else {
+			safe = utf8.AppendRune(safe, r)
+		}
+	}
+	if _, err := p.Writer.Write(safe); err != nil {
+		return 0, err
+	}
+	return len(text), nil
+}
+
+// wrap writes text in lines of a readable width, the first behind lead and the rest below it.
+func wrap(w io.Writer, lead, text string) {
+	line := lead
+	for i, word := range strings.Fields(text) {
+		if i > 0 && len(line)+1+len(word) > lineWidth {
+			fmt.Fprintln(w, line)
+			line = strings.Repeat(" ", len(lead))
+		} else if i > 0 {
+			line += " "
+		}
+		line += word
+	}
+	fmt.Fprintln(w, line)
+}
+
+// few lists the start of a long list.
+func few(names []string) string {
+	const most = 8
+	switch {
+	case len(names) == 0:
+		return "none"
+	case len(names) <= most:
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+}
+
+// orEmpty makes JSON show an empty list as [] and not as null.
+func orEmpty[T any](list []T) []T { return append([]T{}, list...) }

@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/durable"
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/receipt"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+func (a *app) receipt() *cobra.Command {
+	cmd := &cobra.Command{Use: "receipt SUBMISSION", Short: "Fetch, check and save the receipt for a score", Args: cobra.ExactArgs(1)}
+	out := cmd.Flags().StringP("out", "o", "", "the `FILE` to write (default CHALLENGE-NUMBER.receipt)")
+	a.online(cmd, "", func(ctx context.Context, c *connection, args []string) error {
+		status, err := findSubmission(ctx, c, args[0])
+		if err != nil {
+			return err
+		}
+		if status.Score == nil {
+			return wire.Refuse(wire.Reason_REASON_NOT_OPEN, "submission %d has no score yet (%s); wait for it with \"tallyboard status %[1]d --wait\"", status.Tally, stage(status))
+		}
+		fetched, err := c.Receipt(ctx, status.ID)
+		if err != nil {
+			return err
+		}
+		saved, err := saveReceipt(fetched, *out)
+		if err != nil {
+			return err
+		}
+		return a.print(saved, saved.write)
+	})
+	return cmd
+}
+
+type savedReceipt struct {
+	File string `json:"receipt"`
+	*receipt.Proved
+}
+
+func saveReceipt(r *client.Receipt, path string) (*savedReceipt, error) {
+	path = cmp.Or(path, fmt.Sprintf("%s-%d.receipt", r.Score.Challenge, r.Score.Tally))
+	if err := durable.WriteFile(path, r.Data, 0o644); err != nil {
+		return nil, fmt.Errorf("saving the receipt: %w; fetch it again with \"tallyboard receipt %d --out FILE\"", err, r.Score.Tally)
+	}
+	return &savedReceipt{File: path, Proved: r.Proved}, nil
+}
+
+func (s *savedReceipt) write(w io.Writer) {
+	writeScore(w, s.Score)
+	fmt.Fprintf(w, "\nThe receipt was checked in full, and is in %s. \"tallyboard verify\" checks it again, offline.\n", s.File)
+	writeNotProved(w)
+}
+
+func (a *app) verify() *cobra.Command {
+	var trustFile string
+	cmd := &cobra.Command{
+		Use:   "verify RECEIPT --trust FILE",
+		Short: "Check a receipt offline, against the trust file alone",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			trust, err := identity.ReadTrust(trustFile)
+			if err != nil {
+				return err
+			}
+			data, err := os.ReadFile(args[0])
+			if err != nil {
+				return fmt.Errorf("reading the receipt: %w", err)
+			}
+			proved, err := receipt.NewVerifier(trust).Verify(data)
+			if err != nil {
+				return a.printRejection(err)
+			}
+			result := struct {
+				Valid bool `json:"valid"`
+				*receipt.Proved
+			}{true, proved}
+			return a.print(result, func(w io.Writer) {
+				writeSteps(w, proved.Steps)
+				fmt.Fprintf(w, "\nThe receipt is valid for %s (%s).\n\n", trust.Genesis.Name, identity.Fingerprint(trust.ID))
+				writeScore(w, proved.Score)
+				writeNotProved(w)
+			})
+		},
+	}
+	requiredFlag(cmd, &trustFile, "trust", trustUsage)
+	return cmd
+}
+
+func (a *app) printRejection(err error) error {
+	failed, ok := errors.AsType[*receipt.Failure](err)
+	if !ok {
+		return err
+	}
+	result := struct {
+		Valid  bool           `json:"valid"`
+		Steps  []receipt.Step `json:"steps"`
+		Failed string         `json:"failed_step"`
+		Error  string         `json:"error"`
+	}{false, orEmpty(failed.Passed), failed.Step, failed.Error()}
+	printErr := a.print(result, func(w io.Writer) {
+		writeSteps(w, failed.Passed)
+		fmt.Fprintf(w, "FAIL  %s\n", failed.Step)
+	})
+	return errors.Join(fmt.Errorf("%w\nDo not rely on this score", err), printErr)
+}
+
+func writeSteps(w io.Writer, steps []receipt.Step) {
+	for _, step := range steps {
+		wrap(w, fmt.Sprintf("ok    %-12s", step.Name), step.Detail)
+	}
+}

@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"strings"
+
+	"github.com/tallyboard/tallyboard/internal/metrics"
+	"github.com/tallyboard/tallyboard/internal/receipt"
+	"github.com/tallyboard/tallyboard/internal/score"
+)
+
+// widestMatrix is the most classes whose matrix still fits a terminal. JSON has it whatever its size.
+const widestMatrix = 12
+
+// shownMetrics are those that text output has room for.
+var shownMetrics = []string{"accuracy", "balanced_accuracy", "macro_f1", "sensitivity", "specificity", "auroc"}
+
+func writeScore(w io.Writer, s *score.Score) {
+	writeSubmission(w, s.Tally, s.Submission, s.Challenge, s.Team, s.Title)
+	fmt.Fprintf(w, "published\t%s\n", s.Published.Format(timeFormat))
+	fmt.Fprintf(w, "covers\t%s\n", coverage(s.Hospitals, s.Records, s.Coverage))
+	writeMetrics(w, s.Metrics)
+	writeMatrix(w, s.Classes, s.Matrix)
+}
+
+func writeSubmission(w io.Writer, tally uint64, id, challenge, team, title string) {
+	fmt.Fprintf(w, "submission\t%d (%s)\nchallenge\t%s\nteam\t%s\n", tally, id, challenge, team)
+	if title != "" {
+		fmt.Fprintf(w, "title\t%s\n", title)
+	}
+}
+
+func coverage(hospitals []string, records uint64, share float64) string {
+	// Rounded down, so that only a score which leaves out nobody shows as 100%.
+	return fmt.Sprintf("%d hospitals with %d records, %.1f%% of those enrolled", len(hospitals), records, math.Floor(1000*share)/10)
+}
+
+func writeMetrics(w io.Writer, m metrics.Metrics) {
+	for _, name := range shownMetrics {
+		if value, _ := m.Named(name); value != nil {
+			fmt.Fprintf(w, "%s\t%s\n", strings.ReplaceAll(name, "_", " "), figure(value))
+		}
+	}
+}
+
+func figure(value *float64) string {
+	if value == nil {
+		return "-"
+	}
+	return fmt.Sprintf("%.4f", *value)
+}
+
+func writeMatrix(w io.Writer, classes []string, matrix [][]uint64) {
+	if len(classes) > widestMatrix {
+		return
+	}
+	fmt.Fprintf(w, "\ntrue \\ predicted\t%s\n", strings.Join(classes, "\t"))
+	for i, row := range matrix {
+		fmt.Fprint(w, classes[i])
+		for _, count := range row {
+			fmt.Fprintf(w, "\t%d", count)
+		}
+		fmt.Fprintln(w)
+	}
+}
+
+// writeNotProved goes wherever a score is shown.
+func writeNotProved(w io.Writer) {
+	fmt.Fprintln(w, "\nWhat a receipt does not prove:")
+	for _, limit := range receipt.NotProved {
+		wrap(w, "  - ", limit)
+	}
+}

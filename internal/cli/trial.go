@@ -1,0 +1,139 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime"
+
+	"github.com/tallyboard/tallyboard/internal/challenge"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/metrics"
+	"github.com/tallyboard/tallyboard/internal/model"
+	"github.com/tallyboard/tallyboard/internal/records"
+	"github.com/tallyboard/tallyboard/internal/sandbox"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+const randomRecords = 256
+
+// trial is how a model did on sample records.
+type trial struct {
+	Sample  string `json:"sample,omitempty"` // empty for random numbers
+	Records int    `json:"records"`
+	Failed  int    `json:"failed"`
+	// Disagreeing counts the records whose class, of two, is not the one that risk > 0.5 gives.
+	Disagreeing int      `json:"disagreeing"`
+	Warnings    []string `json:"warnings"`
+
+	// These need labels.
+	Classes []string         `json:"classes,omitempty"`
+	Matrix  [][]uint64       `json:"matrix,omitempty"`
+	Metrics *metrics.Metrics `json:"metrics,omitempty"`
+}
+
+func runTrial(ctx context.Context, m *model.Model, spec *wire.ChallengeSpec, sample string) (*trial, error) {
+	set, err := loadSample(sample, challenge.Schema(spec))
+	if err != nil {
+		return nil, err
+	}
+	predictions, err := predict(ctx, m, set)
+	if err != nil {
+		return nil, fmt.Errorf("the model passed admission, but cannot be tried on this machine: %w", err)
+	}
+	t := &trial{Sample: sample, Records: len(predictions), Warnings: []string{}}
+	classes, risks := make([]int, t.Records), make([]float32, t.Records)
+	for i, p := range predictions {
+		if p.Failed {
+			t.Failed++
+			p = model.Prediction{Class: int(spec.DefaultClass), Risk: float64(spec.DefaultClass)}
+		}
+		if len(spec.Classes) == 2 && (p.Risk > 0.5) != (p.Class == 1) {
+			t.Disagreeing++
+		}
+		classes[i], risks[i] = p.Class, float32(p.Risk)
+	}
+	if t.Failed == t.Records {
+		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL,
+			"the model passed admission, but gave an error or NaN on all %d records; if submitted, it would use quota and be scored as always predicting %q",
+			t.Records, spec.Classes[spec.DefaultClass])
+	}
+	t.warn(spec)
+	if set.Labels == nil {
+		return t, nil
+	}
+	return t, t.score(spec, set.Labels, classes, risks)
+}
+
+func loadSample(path string, schema records.Schema) (*records.Set, error) {
+	if path == "" {
+		rng := rand.New(rand.NewPCG(0, 0)) // the same verdict each time
+		set := &records.Set{Schema: schema, Features: make([]float32, randomRecords*len(schema.Features))}
+		for i := range set.Features {
+			set.Features[i] = rng.Float32()
+		}
+		return set, nil
+	}
+	set, err := records.Load(path, schema)
+	if _, badRow := errors.AsType[*records.RowError](err); err != nil && !badRow {
+		return records.LoadUnlabelled(path, schema)
+	}
+	return set, err
+}
+
+func predict(ctx context.Context, m *model.Model, set *records.Set) ([]model.Prediction, error) {
+	features, err := sandbox.NewFeatures(set.Features, len(set.Schema.Features))
+	if err != nil {
+		return nil, err
+	}
+	defer features.Close()
+	pool, err := sandbox.NewPool(sandbox.Options{})
+	if err != nil {
+		return nil, err
+	}
+	defer pool.Close()
+	return pool.Run(ctx, m, features, runtime.GOMAXPROCS(0))
+}
+
+func (t *trial) warn(spec *wire.ChallengeSpec) {
+	if t.Failed > 0 {
+		t.Warnings = append(t.Warnings, fmt.Sprintf(
+			"the model gave an error or NaN on %d of %d records. Hospitals count such records as %q, and will not tell you.",
+			t.Failed, t.Records, spec.Classes[spec.DefaultClass]))
+	}
+	if t.Disagreeing > 0 && spec.Bins > 0 {
+		t.Warnings = append(t.Warnings, fmt.Sprintf(
+			"on %d of %d records the model's label disagrees with risk > 0.5. Their risk is moved to the label's side of 0.5, which changes AUROC. Rescale the risk so that your cut-off lies at 0.5.",
+			t.Disagreeing, t.Records))
+	}
+}
+
+func (t *trial) score(spec *wire.ChallengeSpec, labels, classes []int, risks []float32) error {
+	layout := ledger.Layout(spec)
+	layout.PerRecord = false // lanes are not shown, and would limit the sample's size
+	counts, err := layout.Count(labels, classes, risks)
+	if err != nil {
+		return err
+	}
+	matrix, histogram, err := layout.Split(counts[:layout.Opened()])
+	if err != nil {
+		return err
+	}
+	figures, err := metrics.Compute(matrix, histogram)
+	t.Classes, t.Matrix, t.Metrics = spec.Classes, matrix, &figures
+	return err
+}
+
+func (t *trial) write(w io.Writer) {
+	source := "of " + t.Sample
+	if t.Sample == "" {
+		source = "of random numbers (give --sample for real ones)"
+	}
+	fmt.Fprintf(w, "trial\tanswered %d of %d records %s\n", t.Records-t.Failed, t.Records, source)
+	if t.Metrics != nil {
+		writeMetrics(w, *t.Metrics)
+		writeMatrix(w, t.Classes, t.Matrix)
+	}
+}

@@ -1,0 +1,150 @@
+package local
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyboard/tallyboard/internal/bench/synth"
+	"github.com/tallyboard/tallyboard/internal/bench/workload"
+	"github.com/tallyboard/tallyboard/internal/challenge"
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/records"
+)
+
+const (
+	samplesFolder = "samples"
+	sampleFile    = "sample.csv"
+	sampleRecords = 2000
+)
+
+// Sizes says how large a consortium to lay out.
+type Sizes struct {
+	Members   int
+	Threshold int // 0 means the quorum
+	Teams     int
+	// These two are for synthetic records.
+	Hospitals int
+	Records   int // of one hospital in one challenge, on average
+}
+
+// LayOutSample lays out a consortium to try things on. Its challenges, "diagnosis" with ten classes
+// and "mortality" with two, have synthetic records, and come with what [Consortium.Samples] lists.
+func LayOutSample(dir, binary string, sizes Sizes) (*Consortium, error) {
+	w := &workload.Workload{
+		Name:      "sample",
+		Members:   sizes.Members,
+		Threshold: cmp.Or(sizes.Threshold, identity.Quorum(sizes.Members)),
+		Hospitals: workload.Hospitals{Count: sizes.Hospitals, Records: sizes.Hospitals * sizes.Records, SizeSkew: 0.5},
+		Teams:     workload.Teams{Count: sizes.Teams},
+		Challenges: []workload.Challenge{
+			{Name: "diagnosis", Share: 1, Classes: 10, Features: 32, Ciphertexts: 200, LabelSkew: 1, MinHospitals: ledger.MinHospitals},
+			{Name: "mortality", Share: 1, Classes: 2, Features: 32, Ciphertexts: 200, LabelSkew: 1, MinHospitals: ledger.MinHospitals},
+		},
+		Models: []workload.Model{
+			{Kind: workload.Linear, Share: 1},
+			{Kind: workload.MLP, Share: 1, Hidden: []int{64}},
+			{Kind: workload.Trees, Share: 1, Trees: 30, Depth: 6},
+		},
+		Phases: []workload.Phase{{Submissions: 1}},
+	}
+	drawn, err := workload.Draw(w)
+	if err != nil {
+		return nil, err
+	}
+	// In place of the drawn arrivals, one model of each kind for each challenge.
+	drawn.Arrivals = nil
+	for c := range w.Challenges {
+		for _, model := range w.Models {
+			drawn.Arrivals = append(drawn.Arrivals, workload.Arrival{Challenge: c, Model: model, Original: len(drawn.Arrivals)})
+		}
+	}
+	world := synth.New(drawn)
+	plan, err := Synthetic(w, world)
+	if err != nil {
+		return nil, err
+	}
+	c, err := LayOut(dir, binary, plan)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.writeSamples(drawn, world); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Consortium) writeSamples(plan *workload.Plan, world *synth.World) error {
+	var work errgroup.Group
+	for i, spec := range plan.Challenges {
+		folder := filepath.Join(c.Dir, samplesFolder, spec.Name)
+		if err := os.MkdirAll(folder, 0o755); err != nil {
+			return errors.Join(err, work.Wait())
+		}
+		work.Go(func() error {
+			public := world.PublicSample(i)
+			sample := records.Set{Schema: public.Schema, Features: public.Features[:sampleRecords*spec.Features], Labels: public.Labels[:sampleRecords]}
+			return sample.Save(filepath.Join(folder, sampleFile))
+		})
+	}
+	for i, arrival := range plan.Arrivals {
+		path := filepath.Join(c.Dir, samplesFolder, plan.Challenges[arrival.Challenge].Name, string(arrival.Model.Kind)+".onnx")
+		work.Go(func() error { return os.WriteFile(path, world.Model(i), 0o644) })
+	}
+	return work.Wait()
+}
+
+// Samples returns the paths of a challenge's public sample data and models, if it has any.
+func (c *Consortium) Samples(challenge string) (data string, models []string) {
+	folder := filepath.Join(samplesFolder, challenge)
+	names, _ := c.list(folder, ".onnx")
+	for _, name := range names {
+		data = filepath.Join(c.Dir, folder, sampleFile)
+		models = append(models, filepath.Join(c.Dir, folder, name+".onnx"))
+	}
+	return data, models
+}
+
+// LayOutOwn lays out a consortium for one challenge file, with a hospital for each
+// .csv or .parquet file in a folder. The hospitals read the files where they are.
+func LayOutOwn(dir, binary string, sizes Sizes, challengeFile, recordsFolder string) (*Consortium, error) {
+	if sizes.Teams < 1 {
+		return nil, errors.New("there must be at least one team")
+	}
+	file, err := challenge.ReadFile(challengeFile)
+	if err != nil {
+		return nil, err
+	}
+	if recordsFolder, err = filepath.Abs(recordsFolder); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(recordsFolder)
+	if err != nil {
+		return nil, err
+	}
+	plan := Plan{Members: sizes.Members, Threshold: sizes.Threshold, Teams: Names("team", sizes.Teams)}
+	var paths []string
+	for _, entry := range entries {
+		if extension := filepath.Ext(entry.Name()); extension == ".csv" || extension == ".parquet" {
+			plan.Hospitals = append(plan.Hospitals, strings.TrimSuffix(entry.Name(), extension))
+			paths = append(paths, filepath.Join(recordsFolder, entry.Name()))
+		}
+	}
+	if least := max(int(file.MinHospitals), ledger.MinHospitals); len(paths) < least {
+		return nil, fmt.Errorf("a score takes %d hospitals, so %s needs that many .csv or .parquet files, not %d", least, recordsFolder, len(paths))
+	}
+	schema := records.Schema{Features: file.Features, Label: file.Label, Classes: file.Classes}
+	plan.Challenges = []Challenge{{File: file, Records: func(hospital int, _ string) (string, error) {
+		// A bad row is better named here than in the hospital's log.
+		_, err := records.Load(paths[hospital], schema)
+		return paths[hospital], err
+	}}}
+	return LayOut(dir, binary, plan)
+}

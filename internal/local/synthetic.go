@@ -1,0 +1,45 @@
+package local
+
+import (
+	"path/filepath"
+
+	"github.com/tallyboard/tallyboard/internal/bench/synth"
+	"github.com/tallyboard/tallyboard/internal/bench/workload"
+	"github.com/tallyboard/tallyboard/internal/challenge"
+	"github.com/tallyboard/tallyboard/internal/scorecard"
+)
+
+// Synthetic returns the plan of a workload's consortium, whose hospitals hold the world's records.
+// Members, hospitals and teams keep their indexes.
+func Synthetic(w *workload.Workload, world *synth.World) (Plan, error) {
+	plan := Plan{
+		Members:   w.Members,
+		Threshold: w.Threshold,
+		Hospitals: Names(string(hospitalRole), w.Hospitals.Count),
+		Teams:     Names("team", w.Teams.Count),
+	}
+	for i, c := range w.Challenges {
+		layout, err := scorecard.Fit(c.Classes, c.Ciphertexts)
+		if err != nil {
+			return Plan{}, err
+		}
+		schema := world.Schema(i)
+		plan.Challenges = append(plan.Challenges, Challenge{
+			File: &challenge.File{
+				Name:         c.Name,
+				Title:        "Synthetic records",
+				Features:     schema.Features,
+				Label:        schema.Label,
+				Classes:      schema.Classes,
+				MinHospitals: uint32(c.MinHospitals),
+				Bins:         new(uint32(layout.Bins)),
+				Lanes:        new(uint32(layout.Lanes)),
+			},
+			Records: func(hospital int, folder string) (string, error) {
+				file := c.Name + ".parquet"
+				return file, world.TestSet(i, hospital).Save(filepath.Join(folder, file))
+			},
+		})
+	}
+	return plan, nil
+}

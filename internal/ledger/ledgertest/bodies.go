@@ -1,0 +1,123 @@
+package ledgertest
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/scorecard"
+	"github.com/tallyboard/tallyboard/internal/tally"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// labels returns a hospital's labels: the classes in turn.
+func labels(records uint64, spec *wire.ChallengeSpec) []int {
+	labels := make([]int, records)
+	for i := range labels {
+		labels[i] = i % len(spec.Classes)
+	}
+	return labels
+}
+
+// enrolled returns the arguments of tally.Key.Enrol.
+func (c *Consortium) enrolled(hospital string, spec *wire.ChallengeSpec, e *wire.Enrolment) (*tally.Statement, []uint64, [32]byte) {
+	return Must(ledger.EnrolmentStatement(c.Trust.ID, ledger.TestPanel(spec.Name), spec, e)),
+		Must(scorecard.ClassCounts(labels(e.Records, spec), len(spec.Classes))),
+		c.Key(hospital).Derive("test enrolment")
+}
+
+// Enrolment returns what [Consortium.Enrol] signs.
+func (c *Consortium) Enrolment(hospital, challenge string, records uint64, revision uint32) *wire.Enrol {
+	v := c.View()
+	admitted := Must(v.Challenge(challenge))
+	e := &wire.Enrolment{Key: c.Key(hospital).Public(), Commitment: wire.Hash(fmt.Append(nil, hospital, records)), Records: records}
+	proved := Must(Must(v.Key(admitted.KeyEpoch)).Enrol(c.enrolled(hospital, admitted.Spec, e)))
+	return &wire.Enrol{Panel: ledger.TestPanel(challenge), Revision: revision, Commitment: e.Commitment, Records: records, ClassCounts: proved}
+}
+
+func (c *Consortium) form(number uint64, seat uint32) (hospital string, _ *ledger.Form) {
+	v, t := c.View(), c.Tally(number)
+	hospital = Must(v.Panel(t.Panel)).Seats[seat].Hospital
+	return hospital, Must(v.Form(t, hospital))
+}
+
+// Counts returns the plaintext of a seat's report on a tally.
+func (c *Consortium) Counts(number uint64, seat uint32) []uint64 {
+	_, form := c.form(number, seat)
+	labels := labels(form.Enrolment.Records, form.Spec)
+	predicted, risks := make([]int, len(labels)), make([]float32, len(labels))
+	for i := range labels {
+		predicted[i] = (i + int(number) + int(seat)) / 3 % len(form.Spec.Classes)
+		risks[i] = 0.1 + 0.8*float32(min(predicted[i], 1))
+	}
+	return Must(ledger.Layout(form.Spec).Count(labels, predicted, risks))
+}
+
+// Report returns the body of a good report. Each call gives a different one.
+func (c *Consortium) Report(number uint64, seat uint32) []byte {
+	hospital, form := c.form(number, seat)
+	anchors := form.Key.Openings(c.enrolled(hospital, form.Spec, form.Enrolment))
+	return form.Body(c.Key(hospital), Must(form.Key.Report(Must(form.Statement()), c.Counts(number, seat), anchors)))
+}
+
+// FalseReport returns a body that the hospital has signed, and whose proof is false.
+func (c *Consortium) FalseReport(number uint64, seat uint32) []byte {
+	hospital, form := c.form(number, seat)
+	report, _, _ := identity.Parse[wire.Report](c.Trust.ID, c.Report(number, seat))
+	report.Proved[len(report.Proved)-32] ^= 1
+	return form.Body(c.Key(hospital), report.Proved)
+}
+
+// Keep stores a report, and returns what members vouch for.
+func (c *Consortium) Keep(number uint64, seat uint32, body []byte) *wire.ReportRef {
+	return &wire.ReportRef{Tally: number, Seat: seat, Hash: c.KeepBody(body)}
+}
+
+// KeepBody stores a body, and returns its hash.
+func (c *Consortium) KeepBody(body []byte) []byte {
+	hash := wire.Hash(body)
+	c.Bodies[string(hash)] = body
+	return hash
+}
+
+// Sum returns the sum of a sealed tally, whose reports must have been kept and be good.
+func (c *Consortium) Sum(number uint64) *tally.Sum {
+	t := c.Tally(number)
+	var sent []tally.SentReport
+	for i, seat := range t.Seal.Cohort {
+		_, form := c.form(number, seat)
+		report, author, err := identity.Parse[wire.Report](c.Trust.ID, c.Bodies[string(t.Seal.Reports[i])])
+		sent = append(sent, Must(form.Sent(Must(report, err), author)))
+	}
+	key := Must(c.View().Terms(t)).Key
+	reports, errs := key.CheckReports(sent)
+	return Must(key.Sum(ledger.SumContext(c.Trust.ID, t), Must(reports, errors.Join(errs...))))
+}
+
+// Share returns a member's signed share of a tally's sum.
+func (c *Consortium) Share(number uint64, member uint32, sum *tally.Sum) *wire.Signed {
+	v, t := c.View(), c.Tally(number)
+	keyShare := Must(Must(v.KeyCeremony(Must(v.Terms(t)).Epoch)).Share(c.Member(member).DealKey()))
+	return c.Member(member).Sign(c.Trust.ID, &wire.Share{Tally: number, TallyId: t.Id, Proved: Must(keyShare.Share(sum))})
+}
+
+// FalseShare returns a share that the member has signed, and whose proof is false.
+func (c *Consortium) FalseShare(number uint64, member uint32, sum *tally.Sum) *wire.Signed {
+	share := Must(wire.Decode[wire.Share](c.Share(number, member, sum).Payload))
+	share.Proved[len(share.Proved)-32] ^= 1
+	return c.Member(member).Sign(c.Trust.ID, share)
+}
+
+// Opening opens a sealed tally with the first t members' shares, and keeps those.
+func (c *Consortium) Opening(number uint64) *wire.Opening {
+	sum, set := c.Sum(number), new(wire.ShareSet)
+	var sent []tally.SentShare
+	for _, member := range c.Everyone()[:sum.Threshold()] {
+		signed := c.Share(number, member, sum)
+		set.Shares = append(set.Shares, signed)
+		sent = append(sent, Must(ledger.OpenShare(c.Trust.ID, c.Trust.Roster(), c.Tally(number), signed)))
+	}
+	shares, _ := sum.CheckShares(sent)
+	return &wire.Opening{Tally: number, Counts: Must(sum.Open(shares)), ShareSet: c.KeepBody(wire.Encode(set))}
+}

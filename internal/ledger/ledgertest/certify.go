@@ -1,0 +1,54 @@
+package ledgertest
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/merkle"
+	"github.com/tallyboard/tallyboard/internal/receipt"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// Certify has a quorum sign a checkpoint, true or not.
+func (c *Consortium) Certify(at *wire.Checkpoint) *wire.Certificate {
+	certificate := &wire.Certificate{Checkpoint: proto.CloneOf(at)}
+	for _, member := range c.Quorum() {
+		certificate.Endorsements = append(certificate.Endorsements, &wire.Endorsement{Member: member, Signature: checkpoint.Sign(c.Member(member), at)})
+	}
+	return certificate
+}
+
+// Witness returns certified proof of what a function reads from the present state.
+func (c *Consortium) Witness(read func(*ledger.View)) *wire.Witness {
+	tree := merkle.New(c.Store)
+	keys := merkle.NewRecorder(tree)
+	read(ledger.NewView(c.At, keys))
+	return &wire.Witness{Certificate: c.Certify(c.At), Proof: Must(tree.Prove(keys.Keys()))}
+}
+
+// Receipt gathers whatever evidence there is for a published tally, without checking it.
+func (c *Consortium) Receipt(number uint64) *wire.Receipt {
+	t := c.Tally(number)
+	r := &wire.Receipt{Tally: number, Witness: c.Witness(func(v *ledger.View) { _, _ = receipt.Read(v, number) })}
+	for _, hash := range t.GetSeal().GetReports() {
+		r.Reports = append(r.Reports, c.Bodies[string(hash)])
+	}
+	for _, hash := range t.GetResult().GetShareSets() {
+		if body := c.Bodies[string(hash)]; body != nil {
+			r.Shares = Must(wire.Decode[wire.ShareSet](body))
+		}
+	}
+	return r
+}
+
+// Forge changes the record under a key of the state behind the rules' back, as a quorum of liars could.
+func Forge[T any, P wire.Pointer[T]](c *Consortium, key string, change func(P)) {
+	tree := merkle.New(c.Store)
+	record := Must(wire.Decode[T, P](Must(tree.Get([]byte(key)))))
+	change(record)
+	root, writes, err := tree.Update([]merkle.Write{{Key: []byte(key), Value: wire.Encode(record)}})
+	c.Store.Apply(Must(writes, err))
+	c.At = proto.CloneOf(c.At)
+	c.At.Root = root[:]
+}

@@ -1,0 +1,152 @@
+// Package ledgertest plays a whole consortium against the ledger's real rules, in memory.
+//
+// Keys, key generation and enrolments are real. Reports and shares are real where a test asks
+// for them, with [Consortium.Score] and its parts; [Consortium.Pretend] uses made-up hashes,
+// which the rules cannot tell apart. One process holds every secret, so this is for tests only.
+//
+// Methods named for an entry return it signed and encoded, for [Consortium.Block]. The others
+// run blocks themselves, and panic if the rules refuse.
+package ledgertest
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/merkle"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// StepMs is the time between two calls of [Consortium.Block].
+const StepMs = 100
+
+// Founded is when every test consortium begins.
+var Founded = time.Date(2030, time.March, 1, 12, 0, 0, 0, time.UTC)
+
+// Consortium is a ledger and everybody's keys. It is for one goroutine.
+type Consortium struct {
+	Trust  *identity.Trust
+	Store  *merkle.Memory
+	At     *wire.Checkpoint
+	Blocks []*wire.Block
+	// Bodies holds the real reports and shares made so far, by hash.
+	Bodies map[string][]byte
+
+	keys map[string]*identity.Key
+}
+
+// Found returns a consortium of n members at its genesis, before key generation.
+func Found(n, threshold int) *Consortium {
+	c := &Consortium{Store: new(merkle.Memory), Bodies: map[string][]byte{}, keys: map[string]*identity.Key{}}
+	genesis := &wire.Genesis{Name: "test", FoundedMs: Founded.UnixMilli(), Threshold: uint32(threshold)}
+	for id := range uint32(n) {
+		genesis.Members = append(genesis.Members, c.Member(id).MemberCard(MemberName(id), "localhost:1", "localhost:2"))
+	}
+	c.Trust = Must(identity.NewTrust(genesis))
+	c.commit(Must(ledger.Genesis(c.Trust)))
+	return c
+}
+
+// New returns a consortium of n members who have generated their key. t is the quorum.
+func New(n int) *Consortium {
+	c := Found(n, identity.Quorum(n))
+	for range 2 { // deals, then reviews
+		c.Accept(Each(c.Everyone(), c.Dealing)...)
+	}
+	return c
+}
+
+// Clone returns a copy that goes its own way, which is far cheaper than a new set-up.
+func (c *Consortium) Clone() *Consortium {
+	return &Consortium{Trust: c.Trust, Store: c.Store.Clone(), At: c.At, Blocks: slices.Clip(c.Blocks), Bodies: maps.Clone(c.Bodies), keys: maps.Clone(c.keys)}
+}
+
+// Key returns the key of the party with this name, and makes it on first use.
+func (c *Consortium) Key(name string) *identity.Key {
+	if c.keys[name] == nil {
+		c.keys[name] = identity.NewKey()
+	}
+	return c.keys[name]
+}
+
+// MemberName returns "m0", "m1" and so on.
+func MemberName(id uint32) string { return fmt.Sprint("m", id) }
+
+// Member returns a member's key.
+func (c *Consortium) Member(id uint32) *identity.Key { return c.Key(MemberName(id)) }
+
+// Everyone returns the ids of all members.
+func (c *Consortium) Everyone() []uint32 {
+	ids := make([]uint32, len(c.Trust.Genesis.Members))
+	for i := range ids {
+		ids[i] = uint32(i)
+	}
+	return ids
+}
+
+// Quorum returns the ids of the first members who make a quorum.
+func (c *Consortium) Quorum() []uint32 {
+	return c.Everyone()[:identity.Quorum(len(c.Trust.Genesis.Members))]
+}
+
+// Faulty returns f.
+func (c *Consortium) Faulty() int { return identity.Faulty(len(c.Trust.Genesis.Members)) }
+
+// View reads the present state.
+func (c *Consortium) View() *ledger.View { return ledger.NewView(c.At, merkle.New(c.Store)) }
+
+// Tally returns a tally that must exist.
+func (c *Consortium) Tally(number uint64) *wire.Tally { return Must(c.View().Tally(number)) }
+
+// BlockAt runs the next block, with this time and proposer.
+func (c *Consortium) BlockAt(timeMs int64, proposer uint32, entries ...[]byte) *ledger.Outcome {
+	block := &wire.Block{Height: c.At.Height + 1, TimeMs: timeMs, Proposer: proposer, Entries: entries}
+	outcome := Must(ledger.Apply(c.Store, c.At, block))
+	c.Blocks = append(c.Blocks, block)
+	c.commit(outcome)
+	return outcome
+}
+
+// Block runs the next block a moment after the last. Members take turns to propose.
+func (c *Consortium) Block(entries ...[]byte) *ledger.Outcome {
+	return c.BlockAt(c.At.TimeMs+StepMs, c.NextProposer(), entries...)
+}
+
+// NextProposer returns the member whose turn it is.
+func (c *Consortium) NextProposer() uint32 {
+	return uint32(c.At.Height % uint64(len(c.Trust.Genesis.Members)))
+}
+
+// Accept runs a block in which every entry must count.
+func (c *Consortium) Accept(entries ...[]byte) {
+	for i, verdict := range c.Block(entries...).Verdicts {
+		if verdict != nil {
+			panic(fmt.Sprintf("ledgertest: entry %d of block %d: %v", i, c.At.Height, verdict))
+		}
+	}
+}
+
+func (c *Consortium) commit(outcome *ledger.Outcome) {
+	c.Store.Apply(outcome.Writes)
+	c.At = outcome.Checkpoint
+}
+
+// Each returns one entry from each of these members.
+func Each(members []uint32, entry func(member uint32) []byte) [][]byte {
+	entries := make([][]byte, len(members))
+	for i, member := range members {
+		entries[i] = entry(member)
+	}
+	return entries
+}
+
+// Must returns value, and panics on an error.
+func Must[T any](value T, err error) T {
+	if err != nil {
+		panic(fmt.Sprint("ledgertest: ", err))
+	}
+	return value
+}

@@ -1,0 +1,103 @@
+package ledgertest
+
+import (
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// Organiser is the name of the party who organises the challenges that [Consortium.Spec] describes.
+const Organiser = "organiser"
+
+// Entry returns an entry signed by the party with this name.
+func (c *Consortium) Entry(author string, entry *wire.Entry) []byte {
+	return wire.Encode(c.Key(author).SignEntry(c.Trust.ID, entry))
+}
+
+// Dealing returns a member's next message in the newest key generation, or nil if it has none.
+func (c *Consortium) Dealing(member uint32) []byte {
+	v := c.View()
+	number := Must(v.Agenda()).Ceremony
+	if number == 0 {
+		number = uint32(Must(v.KeyCeremony(Must(v.Roster()).KeyEpoch)).Config().Epoch)
+	}
+	message := Must(v.Ceremony(number)).Next(c.Member(member).DealKey(), nil)
+	if message == nil {
+		return nil
+	}
+	dealing := &wire.Dealing{Ceremony: number, Message: &wire.Dealing_Review{Review: message.Review}}
+	if message.Deal != nil {
+		dealing.Message = &wire.Dealing_Deal{Deal: message.Deal}
+	}
+	return c.Entry(MemberName(member), &wire.Entry{Step: &wire.Entry_Dealing{Dealing: dealing}})
+}
+
+// Spec describes a small two-class challenge with the usual timers. Change it before it is admitted.
+func (c *Consortium) Spec(name string) *wire.ChallengeSpec {
+	return &wire.ChallengeSpec{
+		Name: name, Organiser: c.Key(Organiser).Public(),
+		Features: []string{"x"}, Label: "y", Classes: []string{"no", "yes"}, Lanes: 2,
+		MinHospitals: ledger.MinHospitals, SilenceMs: 10_000, StallMs: 60_000,
+		MaxModelBytes: 1 << 20, MaxModelCost: 1 << 20, RankBy: "accuracy",
+	}
+}
+
+// HospitalMotion returns the motion to admit a hospital.
+func (c *Consortium) HospitalMotion(name string) *wire.Motion {
+	return &wire.Motion{To: &wire.Motion_AdmitHospital{AdmitHospital: c.Key(name).Card(name)}}
+}
+
+// ChallengeMotion returns the motion to admit a challenge.
+func ChallengeMotion(spec *wire.ChallengeSpec) *wire.Motion {
+	return &wire.Motion{To: &wire.Motion_AdmitChallenge{AdmitChallenge: spec}}
+}
+
+// Approve returns a member's approval of a motion.
+func (c *Consortium) Approve(member uint32, motion *wire.Motion) []byte {
+	return c.Entry(MemberName(member), &wire.Entry{Step: &wire.Entry_Approve{Approve: motion}})
+}
+
+// Pass has f+1 members approve each motion.
+func (c *Consortium) Pass(motions ...*wire.Motion) {
+	var entries [][]byte
+	for _, motion := range motions {
+		for _, member := range c.Everyone()[:c.Faulty()+1] {
+			entries = append(entries, c.Approve(member, motion))
+		}
+	}
+	c.Accept(entries...)
+}
+
+// Enrol returns a hospital's enrolment of this many records, with a real proof.
+func (c *Consortium) Enrol(hospital, challenge string, records uint64, revision uint32) []byte {
+	return c.Entry(hospital, &wire.Entry{Step: &wire.Entry_Enrol{Enrol: c.Enrolment(hospital, challenge, records, revision)}})
+}
+
+// Invite returns the organiser's invitation of a team.
+func (c *Consortium) Invite(challenge, team string) []byte {
+	return c.Entry(Organiser, &wire.Entry{Step: &wire.Entry_Invite{Invite: &wire.Invite{Challenge: challenge, Team: c.Key(team).Card(team)}}})
+}
+
+// Open returns the organiser's opening of a challenge.
+func (c *Consortium) Open(challenge string) []byte {
+	return c.Entry(Organiser, &wire.Entry{Step: &wire.Entry_Open{Open: &wire.Open{Challenge: challenge}}})
+}
+
+// Working returns a hospital's sign of life.
+func (c *Consortium) Working(hospital string) []byte {
+	return c.Entry(hospital, &wire.Entry{Step: &wire.Entry_Working{Working: &wire.Working{SeenHeight: c.At.Height}}})
+}
+
+// Vouch returns a member's vouch.
+func (c *Consortium) Vouch(member uint32, vouch *wire.Vouch) []byte {
+	return c.Entry(MemberName(member), &wire.Entry{Step: &wire.Entry_Vouch{Vouch: vouch}})
+}
+
+// Vouches returns the same vouch from each of these members.
+func (c *Consortium) Vouches(members []uint32, vouch *wire.Vouch) [][]byte {
+	return Each(members, func(member uint32) []byte { return c.Vouch(member, vouch) })
+}
+
+// Submission returns a team's submission, for a day's quota, of a model that is known by any name.
+func (c *Consortium) Submission(team, challenge, model string, day uint32) *wire.Signed {
+	return c.Key(team).Sign(c.Trust.ID, &wire.Submission{Challenge: challenge, Model: wire.Hash([]byte(model)), Title: model, Day: day})
+}

@@ -82,7 +82,7 @@ To try it, run "tallyboard up". The flags --trust, --key, --challenge, --config,
 	section("Scoring models:", a.submit(), a.status(), a.leaderboard(), a.model())
 	section("Checking scores:", a.receipt(), a.verify())
 	section("Setting up:", a.keygen(), a.consortium(), a.member(), a.hospital(), a.challenge())
-	section("On one machine:", a.up())
+	section("On one machine:", a.up(), a.bench())
 	return root
 }
 

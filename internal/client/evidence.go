@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/link"
 	"github.com/tallyboard/tallyboard/internal/receipt"
@@ -16,6 +17,8 @@ type Receipt struct {
 	*receipt.Proved
 	// Data is the file that "tallyboard verify" checks.
 	Data []byte `json:"-"`
+	// CheckTime is how long the check took.
+	CheckTime time.Duration `json:"-"`
 }
 
 // Receipt returns the receipt of a published submission. A score never changes,
@@ -25,6 +28,7 @@ func (c *Client) Receipt(ctx context.Context, id []byte) (*Receipt, error) {
 	return ask(ctx, c, &c.downloads,
 		func(ctx context.Context, m *member) (*wire.Body, error) { return m.api.GetReceipt(ctx, request) },
 		func(body *wire.Body) (*Receipt, error) {
+			began := time.Now()
 			proved, err := c.receipts.Verify(body.Data)
 			if err != nil {
 				return nil, err
@@ -33,7 +37,7 @@ func (c *Client) Receipt(ctx context.Context, id []byte) (*Receipt, error) {
 				return nil, errors.New("the receipt is for another submission")
 			}
 			c.Remember(proved.Height)
-			return &Receipt{Proved: proved, Data: body.Data}, nil
+			return &Receipt{Proved: proved, Data: body.Data, CheckTime: time.Since(began)}, nil
 		})
 }
 

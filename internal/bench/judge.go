@@ -1,0 +1,147 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/bench/clear"
+	"github.com/tallyboard/tallyboard/internal/bench/synth"
+	"github.com/tallyboard/tallyboard/internal/bench/workload"
+	"github.com/tallyboard/tallyboard/internal/records"
+	"github.com/tallyboard/tallyboard/internal/score"
+)
+
+// A verdict has a sentence for each thing that went wrong.
+type verdict struct {
+	wrong, lost, broken []string
+	// The clear took this much CPU time for so many scores.
+	clearCPU    time.Duration
+	clearScores int
+}
+
+func judge(ctx context.Context, plan *workload.Plan, world *synth.World, h *history) (*verdict, error) {
+	v := new(verdict)
+	for _, a := range h.attempts {
+		if err := h.checkKept(a); err != nil {
+			v.lost = append(v.lost, fmt.Sprintf("%v: %v", a, err))
+		}
+	}
+	for _, check := range promises {
+		v.broken = append(v.broken, check(plan, h)...)
+	}
+	return v, v.compare(ctx, plan, world, h)
+}
+
+func (a *attempt) String() string {
+	return fmt.Sprintf("submission %.12s (%s, from %s, due at %.1f s)", a.submission, a.Model.Kind, a.team, a.Due.Seconds())
+}
+
+// checkKept returns an error if a was confirmed as saved, and it or its score is no longer as it was shown.
+func (h *history) checkKept(a *attempt) error {
+	shown := h.shown.versions[a.submission]
+	switch {
+	case a.confirmation == nil:
+		return nil
+	case a.final == nil:
+		return fmt.Errorf("it was saved, and cannot be read back: %w", a.finalErr)
+	case a.final.Tally != a.confirmation.Tally || a.final.SavedHeight != a.confirmation.SavedHeight:
+		return errors.New("it has moved to another place on the ledger")
+	case len(shown) == 0:
+		return nil
+	case a.final.Score == nil || h.board[a.submission] == nil:
+		return errors.New("its score was shown, and is gone")
+	case len(shown) > 1 || !reflect.DeepEqual(a.final.Score, shown[0]):
+		return errors.New("its score has changed")
+	}
+	return nil
+}
+
+// compare checks every score that was ever shown against the clear, whether or not its team got a receipt.
+func (v *verdict) compare(ctx context.Context, plan *workload.Plan, world *synth.World, h *history) error {
+	sets, err := testSets(ctx, plan, world)
+	if err != nil {
+		return err
+	}
+	var jobs []clear.Job
+	var owners []*attempt
+	var scores []*score.Score
+	for i, a := range h.attempts {
+		for _, s := range h.shown.versions[a.submission] {
+			cohort, err := h.cohortOf(s)
+			if err = errors.Join(err, checkSubject(a, s)); err != nil {
+				v.wrong = append(v.wrong, fmt.Sprintf("%v: %v", a, err))
+				continue
+			}
+			c := plan.Challenges[a.Challenge]
+			job := clear.Job{Model: func() []byte { return world.Model(i) }, Bins: clear.Bins(c.Classes, c.Ciphertexts)}
+			for _, hospital := range cohort {
+				job.Sets = append(job.Sets, sets[a.Challenge][hospital])
+			}
+			jobs, owners, scores = append(jobs, job), append(owners, a), append(scores, s)
+		}
+	}
+	results, err := clear.CountAll(ctx, jobs)
+	if err != nil {
+		return fmt.Errorf("counting in the clear: %w", err)
+	}
+	for i, result := range results {
+		v.clearCPU += result.CPU
+		v.clearScores++
+		if err := checkCounts(scores[i], result.Counts); err != nil {
+			v.wrong = append(v.wrong, fmt.Sprintf("%v: %v", owners[i], err))
+		}
+	}
+	return nil
+}
+
+// testSets makes the records afresh, by challenge and hospital, so that nothing comes from a hospital's disk.
+func testSets(ctx context.Context, plan *workload.Plan, world *synth.World) ([][]*records.Set, error) {
+	hospitals := plan.Hospitals.Count
+	sets := make([]*records.Set, len(plan.Challenges)*hospitals)
+	err := forEach(ctx, len(sets), runtime.GOMAXPROCS(0), func(i int) error {
+		sets[i] = world.TestSet(i/hospitals, i%hospitals)
+		return nil
+	})
+	return slices.Collect(slices.Chunk(sets, hospitals)), err
+}
+
+// cohortOf returns the indexes of the hospitals that a score names, in rising order.
+func (h *history) cohortOf(s *score.Score) (cohort []int, err error) {
+	for i, name := range h.hospitals {
+		if slices.Contains(s.Hospitals, name) {
+			cohort = append(cohort, i)
+		}
+	}
+	if len(cohort) == 0 || len(cohort) != len(s.Hospitals) {
+		return cohort, fmt.Errorf("its score names %q, which is no set of this run's hospitals", s.Hospitals)
+	}
+	return cohort, nil
+}
+
+func checkSubject(a *attempt, s *score.Score) error {
+	if a.Expect == workload.RefusedMalformed {
+		return errors.New("it has a score, and is no model")
+	}
+	if s.Team != a.team || s.Challenge != a.challenge || s.Model != a.modelHash {
+		return fmt.Errorf("its score is for model %.12s of %s in %s", s.Model, s.Team, s.Challenge)
+	}
+	return nil
+}
+
+func checkCounts(s *score.Score, want []uint64) error {
+	got := slices.Concat(slices.Concat(s.Matrix, s.Histogram)...)
+	if len(got) != len(want) {
+		return fmt.Errorf("its score has %d counts, and the clear has %d", len(got), len(want))
+	}
+	for i := range want {
+		if got[i] != want[i] {
+			return fmt.Errorf("count %d of its score is %d, and %d in the clear", i, got[i], want[i])
+		}
+	}
+	return nil
+}

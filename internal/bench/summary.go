@@ -1,0 +1,52 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"text/tabwriter"
+)
+
+// Summarise writes the report for people to read.
+func (r *Report) Summarise(to io.Writer) {
+	w := tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
+	line := func(name, format string, args ...any) {
+		fmt.Fprintf(w, "  %s\t%s\n", name, fmt.Sprintf(format, args...))
+	}
+	seconds := func(f Figure) string { return f.show(3, " s") }
+
+	fmt.Fprintf(w, "\n%s, seed %d\n", r.Name, r.Seed)
+	line("submitted", "%d: %d scored, %d refused, %d pending", r.Submitted, r.Scored, r.Refused, r.Pending)
+	line("verdict", "%d wrong, %d lost, %d promises broken", r.Wrong, r.Lost, len(r.PromisesBroken))
+	line("coverage", "%s of the records on average, %d hospitals at least", (100*r.CoverageMean).show(1, "%"), r.CoverageMinHospitals)
+	line("wait", "p50 %s\tp99 %s\tmax %s", seconds(r.WaitP50), seconds(r.WaitP99), seconds(r.WaitMax))
+	for _, s := range r.Stages {
+		line("  until "+s.Until, "p50 %s\tp99 %s", seconds(s.P50), seconds(s.P99))
+	}
+	line("reads", "%d, p99 %s", r.Reads, r.ReadP99MS.show(1, " ms"))
+	line("throughput", "%s scores an hour", r.ScoresPerHour.show(0, ""))
+	line("CPU for a score", "%s in all, against %s in the clear", seconds(r.TotalCPUPerScore), seconds(r.ClearCPUPerScore))
+	line("", "%s a member, %s a hospital, %s the clients", seconds(r.MemberCPUPerScore), seconds(r.HospitalCPUPerReport), seconds(r.ClientCPUPerScore))
+	line("peak memory", "%s a member, %s a hospital, %s a sandbox", r.MemberRSSMax.show(0, " MiB"), r.HospitalRSSMax.show(0, " MiB"), r.SandboxRSSMax.show(0, " MiB"))
+	line("bytes for a score", "%s of a member's disk, %d in the largest receipt", r.MemberDiskPerScore.show(0, ""), r.ReceiptBytesMax)
+	w.Flush()
+
+	list(to, "Wrong", r.verdict.wrong)
+	list(to, "Lost", r.verdict.lost)
+	list(to, "Promises broken", r.PromisesBroken)
+	list(to, "Never scored", r.unscored)
+	fmt.Fprintln(to)
+}
+
+func list(w io.Writer, heading string, findings []string) {
+	const shown = 10
+	if len(findings) == 0 {
+		return
+	}
+	fmt.Fprintf(w, "\n%s:\n", heading)
+	for _, finding := range findings[:min(len(findings), shown)] {
+		fmt.Fprintf(w, "  %s\n", finding)
+	}
+	if len(findings) > shown {
+		fmt.Fprintf(w, "  and %d more\n", len(findings)-shown)
+	}
+}

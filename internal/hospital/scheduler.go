@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// The shelf holds the models that are being fetched, waiting or running. It fits four of the
-	// largest that a challenge allows, or about fifty small ones.
-	shelfUnits        = 256
-	largestModelUnits = shelfUnits / 4
+	// The shelf holds the models that are being fetched, waiting or running. It fits three of the
+	// largest that a challenge allows, or about thirty small ones.
+	shelfUnits        = 192
+	largestModelUnits = shelfUnits / 3
 	smallModelUnits   = 4
 
 	// outboxBytes bounds the reports that are being made, or that the ledger has yet to count.
@@ -21,6 +21,8 @@ const (
 	// as many as it needs to be no longer than longRun.
 	briefRun = 50 * time.Millisecond
 	longRun  = time.Second
+	// maxRuns bounds the children, and the predictions in memory. With more cores, each run has more.
+	maxRuns = 8
 )
 
 // A scheduler says which job goes next. Every gate serves the one that is due first.
@@ -73,12 +75,12 @@ func (s *scheduler) queueToReport(t turn, ciphertexts int) *ticket {
 
 // queueToRun asks for cores for a run that would take one core so long.
 func (s *scheduler) queueToRun(t turn, work time.Duration) *ticket {
-	cores := s.cores.capacity
+	cores, fewest := s.cores.capacity, ceilDiv(s.cores.capacity, maxRuns)
 	shortest := work / time.Duration(cores)
 	if shortest > longRun && cores > 1 {
-		cores-- // a run cannot be interrupted, so a long one leaves a core for light models
+		cores -= fewest // a run cannot be interrupted, so a long one leaves room for light models
 	}
-	toFinishIn := func(d time.Duration) int { return max(1, min(cores, ceilDiv(int(work), int(d)))) }
+	toFinishIn := func(d time.Duration) int { return max(fewest, min(cores, ceilDiv(int(work), int(d)))) }
 	return s.cores.queue(t.setBack(2*shortest).due, toFinishIn(longRun), toFinishIn(briefRun))
 }
 

@@ -80,7 +80,7 @@ func TestBusyTeamBlocksNobody(t *testing.T) {
 }
 
 func TestOverloadKeepsTheBudgetAndPassesNothingOver(t *testing.T) {
-	for seed, cores := range []int{1, 2, 3, 8} {
+	for seed, cores := range []int{1, 2, 3, 8, 30} {
 		random := rand.New(rand.NewPCG(uint64(seed), 0))
 		var tasks []*task
 		for i := range 600 {
@@ -89,17 +89,17 @@ func TestOverloadKeepsTheBudgetAndPassesNothingOver(t *testing.T) {
 		}
 		simulate(t, cores, tasks)
 		for _, a := range tasks {
-			busy := 0
+			busy, runs := 0, 0
 			for _, b := range tasks {
 				if b.began <= a.began && a.began < b.ended {
-					busy += b.cores
+					busy, runs = busy+b.cores, runs+1
 				}
 				if b.began < a.began && b.saved-a.saved > 20*time.Second {
 					t.Fatalf("%d cores: work saved at %v passed over work saved at %v", cores, b.saved, a.saved)
 				}
 			}
-			if busy > cores {
-				t.Fatalf("%d of %d cores were busy at %v", busy, cores, a.began)
+			if busy > cores || runs > maxRuns {
+				t.Fatalf("%d runs had %d of %d cores at %v", runs, busy, cores, a.began)
 			}
 		}
 	}

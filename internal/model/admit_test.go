@@ -106,7 +106,11 @@ func TestRunnableHoldsOnlyWhatWasUnderstood(t *testing.T) {
 	if bytes.Contains(m.Runnable(), []byte(marker)) {
 		t.Error("the runnable file holds bytes that admission did not check")
 	}
-	if inputs := m.runnable.Graph.Node[0].Input; len(inputs) != 2 {
+	runnable, err := parse(m.Runnable())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if inputs := runnable.Graph.Node[0].Input; len(inputs) != 2 {
 		t.Errorf("LayerNormalization has the inputs %q, which crash the runtime", inputs)
 	}
 }

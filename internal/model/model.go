@@ -48,7 +48,7 @@ type Model struct {
 	Outputs   Outputs
 
 	usage    usage
-	runnable *onnx.Model
+	runnable []byte // encoded, since a parsed forest takes four times the memory
 }
 
 // Admit checks a submitted file. Its errors are written for the team that made
@@ -84,13 +84,14 @@ func Admit(file []byte, task Task) (*Model, error) {
 		InputType: input.Type.TensorType.ElemType,
 		Outputs:   outputs,
 		usage:     g.usage,
-		runnable:  g.model(),
+		runnable:  g.model().Bytes(),
 	}, nil
 }
 
 // Runnable returns the file to hand to ONNX Runtime. It holds only what
 // admission understood, and its outputs are as m.Outputs describes.
-func (m *Model) Runnable() []byte { return m.runnable.Bytes() }
+// The caller must not change it.
+func (m *Model) Runnable() []byte { return m.runnable }
 
 // Memory bounds the bytes that the runtime needs to load the model and run a
 // batch of so many records, beyond what it needs for an empty model.

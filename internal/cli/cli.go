@@ -65,8 +65,8 @@ func (a *app) root() *cobra.Command {
 		Short: "Trusted scores for medical AI models, on records that never leave their hospitals",
 		Long: `Trusted scores for medical AI models, on records that never leave their hospitals.
 
-To try it, run "tallyboard up". The flags --trust, --key, --challenge, --config, --proxy and
---timeout can also be set by variables such as TALLYBOARD_TRUST.`,
+To see it work, run "tallyboard demo". The flags --trust, --key, --challenge, --config, --proxy
+and --timeout can also be set by variables such as TALLYBOARD_TRUST.`,
 		SilenceErrors:     true,
 		SilenceUsage:      true,
 		PersistentPreRunE: a.prepare,
@@ -80,9 +80,9 @@ To try it, run "tallyboard up". The flags --trust, --key, --challenge, --config,
 		}
 	}
 	section("Scoring models:", a.submit(), a.status(), a.leaderboard(), a.model())
-	section("Checking scores:", a.receipt(), a.verify())
+	section("Checking scores:", a.receipt(), a.verify(), a.audit())
 	section("Setting up:", a.keygen(), a.consortium(), a.member(), a.hospital(), a.challenge())
-	section("On one machine:", a.up(), a.bench())
+	section("On one machine:", a.demo(), a.up(), a.bench())
 	return root
 }
 

@@ -1,0 +1,127 @@
+package audit
+
+import (
+	"fmt"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/merkle"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// Record follows what the ledger writes, block by block, and checks it against the promises.
+// It knows the state only by the keys in docs/protocol.md, and shares no code with the rules.
+type Record struct {
+	// Each by the id that follows its table's name in a key.
+	tallies    map[string]*wire.Tally
+	challenges map[string]*wire.Challenge
+	panels     map[string]*wire.Panel
+	enrolments map[string]*wire.Enrolment
+	boards     map[string]*wire.Board
+	rows       map[string]*wire.Row
+	lies       map[string]*wire.Lie
+
+	// Only a change can break these two, so they are kept up as the writes come.
+	seals, testSets Check
+}
+
+// NewRecord returns the record of a ledger that has not begun.
+func NewRecord() *Record {
+	return &Record{
+		tallies: map[string]*wire.Tally{}, challenges: map[string]*wire.Challenge{}, panels: map[string]*wire.Panel{},
+		enrolments: map[string]*wire.Enrolment{}, boards: map[string]*wire.Board{}, rows: map[string]*wire.Row{}, lies: map[string]*wire.Lie{},
+	}
+}
+
+// Observe takes the writes that led to a checkpoint. Call it for the genesis and for each block, in order.
+func (r *Record) Observe(at *wire.Checkpoint, storeWrites []merkle.Write) error {
+	// Challenges go last, because a test set may still change in the block that opens one.
+	for _, challenges := range []bool{false, true} {
+		for _, w := range storeWrites {
+			key, isValue := strings.CutPrefix(string(w.Key), merkle.ValuePrefix)
+			table, id, _ := strings.Cut(key, "/")
+			if !isValue || challenges != (table == "challenge") {
+				continue
+			}
+			if err := r.observe(at, table, id, w.Value); err != nil {
+				return fmt.Errorf("the record %s at height %d: %w", key, at.Height, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (r *Record) observe(at *wire.Checkpoint, table, id string, value []byte) error {
+	switch table {
+	case "tally":
+		return replace(r.tallies, id, value, func(old, t *wire.Tally) { r.tallyChanged(at, old, t) })
+	case "challenge":
+		return replace(r.challenges, id, value, func(old, c *wire.Challenge) {
+			if old != nil && (!proto.Equal(old.Spec, c.Spec) || old.KeyEpoch != c.KeyEpoch || old.Open && !c.Open) {
+				r.testSets.find("the terms of %s changed at height %d", id, at.Height)
+			}
+		})
+	case "panel":
+		return replace(r.panels, id, value, func(old, p *wire.Panel) {
+			for i, seat := range old.GetSeats() {
+				if i >= len(p.Seats) || p.Seats[i].Hospital != seat.Hospital || r.isOpen(id) && p.Seats[i].Records != seat.Records {
+					r.testSets.find("the seat of %s on %s changed at height %d", seat.Hospital, id, at.Height)
+				}
+			}
+		})
+	case "enrolment":
+		return replace(r.enrolments, id, value, func(old, _ *wire.Enrolment) {
+			if old != nil && r.isOpen(id) {
+				r.testSets.find("the enrolment %s changed at height %d, after its challenge opened", id, at.Height)
+			}
+		})
+	case "board":
+		return replace(r.boards, id, value, func(_, _ *wire.Board) {})
+	case "row":
+		return replace(r.rows, id, value, func(old, _ *wire.Row) {
+			if old != nil {
+				r.seals.find("row %s changed at height %d", id, at.Height)
+			}
+		})
+	case "lie":
+		return replace(r.lies, id, value, func(_, _ *wire.Lie) {})
+	}
+	return nil
+}
+
+// replace stores a record's new value, which is empty if it was deleted. old is nil for a new one.
+func replace[T any, P wire.Pointer[T]](table map[string]P, id string, value []byte, changed func(old, next P)) error {
+	next := P(new(T))
+	if err := proto.Unmarshal(value, next); err != nil {
+		return err
+	}
+	changed(table[id], next)
+	table[id] = next
+	return nil
+}
+
+// isOpen takes the id of a panel or an enrolment, which starts with its challenge's name.
+func (r *Record) isOpen(id string) bool {
+	challenge, _, _ := strings.Cut(id, "/")
+	return r.challenges[challenge].GetOpen()
+}
+
+// tallyChanged allows a tally to gain a seal and then a result, each dated to its own block, and nothing else.
+func (r *Record) tallyChanged(at *wire.Checkpoint, old, t *wire.Tally) {
+	now := &wire.Moment{Height: at.Height, TimeMs: at.TimeMs}
+	allowed := proto.CloneOf(old)
+	if old == nil {
+		allowed = proto.CloneOf(t)
+		allowed.Saved, allowed.Seal, allowed.Result = now, nil, nil
+	}
+	if allowed.Seal == nil && proto.Equal(t.Seal.GetAt(), now) {
+		allowed.Seal = t.Seal
+	}
+	if old.GetSeal() != nil && old.Result == nil && proto.Equal(t.Result.GetAt(), now) {
+		allowed.Result = t.Result
+	}
+	if !proto.Equal(allowed, t) {
+		r.seals.find("tally %d was changed, misdated or taken out of order at height %d", allowed.Number, at.Height)
+	}
+}

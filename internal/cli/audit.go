@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyboard/tallyboard/internal/audit"
+)
+
+func (a *app) audit() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "audit",
+		Short: "Replay the whole public record, and check every score and promise in it",
+		Long: `Replay the whole public record, and check every score and promise in it.
+
+It needs only the trust file, and trusts no member. It fetches and checks the evidence for every
+score, so it can take a long time. --timeout applies to each piece of evidence, not to the whole.`,
+		Args: cobra.NoArgs,
+	}
+	var r *remote
+	r = a.online(cmd, "", func(_ context.Context, c *connection, _ []string) error {
+		a.note("Replaying the ledger of %s and checking every score's evidence.", c.trust.Genesis.Name)
+		report, err := audit.Run(cmd.Context(), audit.Config{Trust: c.trust, Client: c.Client, Patience: max(r.timeout, 0)})
+		if err != nil {
+			return fmt.Errorf("the audit could not be finished: %w", err)
+		}
+		err = a.print(report, func(w io.Writer) {
+			writeChecks(w, report.Checks)
+			if report.Passed {
+				fmt.Fprintf(w, "\nThe record of %s is in order up to height %d (%s).\n", c.trust.Genesis.Name, report.Height, report.Time.Format(timeFormat))
+				fmt.Fprintln(w, "An audit cannot show that a hospital really ran a model, or that its records are real.")
+			}
+		})
+		if !report.Passed {
+			return errors.Join(errors.New("the audit failed; keep this output, and show it to the members"), err)
+		}
+		return err
+	})
+	return cmd
+}
+
+func writeChecks(w io.Writer, checks []audit.Check) {
+	const most = 10
+	for _, check := range checks {
+		if len(check.Findings) == 0 {
+			wrap(w, fmt.Sprintf("ok    %-13s", check.Name), check.Claim)
+		}
+		for _, finding := range check.Findings[:min(len(check.Findings), most)] {
+			wrap(w, fmt.Sprintf("FAIL  %-13s", check.Name), finding)
+		}
+		if more := len(check.Findings) - most; more > 0 {
+			wrap(w, fmt.Sprintf("FAIL  %-13s", check.Name), fmt.Sprintf("and %d more, which --json lists", more))
+		}
+	}
+}

@@ -75,16 +75,18 @@ func persist[R any](ctx context.Context, m *member, send func(context.Context, *
 	for failures := 1; ; failures++ {
 		began := time.Now()
 		answer, err := send(ctx, m)
+		// Before err is handed on, since looking into it can write to it.
+		wait := max(backoff(failures), link.RetryAfter(err))
 		select {
 		case replies <- reply[R]{from: m, answer: answer, err: err, took: time.Since(began)}:
 		case <-ctx.Done():
 			return
 		}
-		wait := max(backoff(failures), link.RetryAfter(err))
 		if err == nil {
 			// The answer is being checked, and another is of use only if that fails.
 			wait = max(wait, longestDelay)
 		}
+		// Before err is passed on, since reading a Connect error's headers can write to it.
 		if !sleep(ctx, wait) {
 			return
 		}

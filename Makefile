@@ -10,6 +10,15 @@ VENV := .cache/venv
 build: runtime
 	go build -trimpath -o bin/tallyboard ./cmd/tallyboard
 
+.PHONY: demo bench
+demo: build
+	@bin/tallyboard demo
+
+# For another workload, name its file: make bench WORKLOAD=workloads/desk.json
+WORKLOAD ?= workloads/smoke.json
+bench: build
+	@bin/tallyboard bench $(WORKLOAD)
+
 runtime: $(RUNTIME)
 
 # The library moves into place last and whole, so that an interrupted run starts again.

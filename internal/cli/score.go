@@ -66,9 +66,11 @@ func writeMatrix(w io.Writer, classes []string, matrix [][]uint64) {
 	}
 }
 
+const notProvedHeading = "What a receipt does not prove:"
+
 // writeNotProved goes wherever a score is shown.
 func writeNotProved(w io.Writer) {
-	fmt.Fprintln(w, "\nWhat a receipt does not prove:")
+	fmt.Fprintln(w, "\n"+notProvedHeading)
 	for _, limit := range receipt.NotProved {
 		wrap(w, "  - ", limit)
 	}

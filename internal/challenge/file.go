@@ -6,13 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/BurntSushi/toml"
 
+	"github.com/tallyboard/tallyboard/internal/config"
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/model"
@@ -72,21 +71,12 @@ func Read(path string) (*wire.ChallengeSpec, error) {
 
 // ReadFile parses a challenge file, and does not yet check its settings.
 func ReadFile(path string) (*File, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("reading the challenge file: %w", err)
-	}
-	const hint = `"tallyboard challenge template" shows every setting`
 	f := new(File)
-	meta, err := toml.Decode(string(data), f)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w; %s", path, err, hint)
+	if err := config.Read(path, f); err != nil {
+		return nil, fmt.Errorf(`%w ("tallyboard challenge template" shows every setting)`, err)
 	}
-	if unknown := meta.Undecoded(); len(unknown) > 0 {
-		return nil, fmt.Errorf("%s: there is no setting %q; %s", path, unknown[0].String(), hint)
-	}
-	if f.Organiser != "" && !filepath.IsAbs(f.Organiser) {
-		f.Organiser = filepath.Join(filepath.Dir(path), f.Organiser)
+	if f.Organiser != "" {
+		config.Resolve(path, &f.Organiser)
 	}
 	return f, nil
 }

@@ -1,0 +1,36 @@
+package client
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/metrics"
+	"github.com/tallyboard/tallyboard/internal/score"
+)
+
+func TestScoresAreRankedOnlyWithinACohort(t *testing.T) {
+	var scores []*score.Score
+	add := func(accuracy *float64, hospitals ...string) {
+		scores = append(scores, &score.Score{
+			Tally: uint64(len(scores) + 1), Hospitals: hospitals, Records: uint64(len(hospitals)), Metrics: metrics.Metrics{Accuracy: accuracy},
+		})
+	}
+	add(new(0.99), "a", "b")
+	add(nil, "a", "b", "c")
+	add(new(0.0), "a", "b", "c")
+	add(new(0.8), "a", "b", "c")
+	add(new(0.8), "a", "b", "c")
+	add(new(0.5), "a", "c") // as many records as the first, but other ones
+
+	var got string
+	for _, group := range rank(scores, "accuracy") {
+		got += fmt.Sprint(group.Hospitals)
+		for _, s := range group.Scores {
+			got += fmt.Sprintf(" %d:#%d", s.Rank, s.Tally)
+		}
+		got += "\n"
+	}
+	if want := "[a b c] 1:#4 1:#5 3:#3 4:#2\n[a b] 1:#1\n[a c] 1:#6\n"; got != want {
+		t.Errorf("got\n%swant\n%s", got, want)
+	}
+}

@@ -73,7 +73,8 @@ func (w *watcher) run(ctx context.Context) {
 func (w *watcher) newlyAsked(d *duties) (found bool) {
 	seats, _ := w.seats.get()
 	for _, duty := range d.record.GetDuties() {
-		if len(duty.Owed) > 0 && !w.asked[duty.Panel] {
+		// One that was away for the whole wait owes nothing any more, and only the timer tells.
+		if (len(duty.Owed) > 0 || duty.IdleMs > 0) && !w.asked[duty.Panel] {
 			w.asked[duty.Panel] = true
 			found = found || seats.ready(duty.Panel) == nil
 		}

@@ -39,7 +39,14 @@ $(VENV)/installed: tools/requirements.txt
 	touch $@
 
 test: lint runtime venv
-	go test -race ./...
+	go test -race $$(go list ./... | grep -v /internal/e2e)
+	$(MAKE) test-e2e
+
+# These build the binary themselves, so go test cannot tell when its cached result is stale.
+# One of them runs a consortium that is built with -race.
+.PHONY: test-e2e
+test-e2e: runtime venv
+	go test -count=1 -timeout 15m ./internal/e2e
 
 lint:
 	@unformatted=$$(gofmt -l $$(git ls-files '*.go')); \

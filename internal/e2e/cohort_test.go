@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/local"
 	"github.com/tallyboard/tallyboard/internal/onnx"
 	"github.com/tallyboard/tallyboard/internal/score"
 	"github.com/tallyboard/tallyboard/internal/wire"
@@ -69,6 +70,7 @@ func TestANearCopyCannotExposeADroppedHospital(t *testing.T) {
 			t.Errorf("the three sums set hospitals %v apart", group)
 		}
 	}
+	c.audit()
 }
 
 func subtract(a, b [][]uint64) (difference [][]uint64) {
@@ -127,6 +129,33 @@ func TestAnAbsentHospitalCostsOneWaitAndComesBack(t *testing.T) {
 	c.scoreOver(10, c.submit(k.linear(5)))
 }
 
+// A hospital learns that a challenge has opened from its first job. This one misses that job
+// altogether: its streams end before the job exists, and the seal releases it before it is back.
+func TestAHospitalThatMissedItsFirstJobComesBack(t *testing.T) {
+	const away = 3
+	k := newTask("sepsis", 10)
+	c := layOut(t, setup{tasks: []*task{k}})
+	ok(t, c.StartMembers(c.ctx))
+	ok(t, c.Admit(c.ctx))
+	ok(t, c.StartHospitals(c.ctx))
+	ok(t, c.Invite(c.ctx))
+	c.awaitLog(c.Hospitals[away], "enrolled and ready")
+	c.Hospitals[away].Pause()
+	each(c.Members, (*local.Node).Kill)
+	c.restart(c.Members...)
+	ok(t, c.Open(c.ctx))
+	c.score(c.submit(k.linear(1)))
+
+	c.Hospitals[away].Resume()
+	c.awaitPresent(k, away)
+	c.scoreOver(10, c.submit(k.linear(2)))
+}
+
+func (c *cluster) awaitLog(n *local.Node, words string) {
+	c.t.Helper()
+	c.await(func() error { return atLeast(1, strings.Count(n.LogTail(), words), "lines of the log say "+words) })
+}
+
 func (c *cluster) presence(k *task, hospital int) (_ *wire.Hospital, absent bool) {
 	c.t.Helper()
 	name := c.Hospitals[hospital].Name
@@ -163,4 +192,5 @@ func TestLatecomersJoinFiveAtATime(t *testing.T) {
 	c.enrolUpTo(10)
 	c.scoreOver(10, c.submit(k.linear(3)))
 	c.scoreOver(5, early)
+	c.audit()
 }

@@ -1,6 +1,6 @@
 // Package e2e tests the real binary, with every member and hospital in a process of its own.
 //
-//	go test -count=1 ./internal/e2e     (after "make runtime venv")
+//	make test-e2e
 //
 // Each test starts its own consortium, and as many run at once as the machine has room for.
 // Tests wait for conditions and assert nothing about speed. Every expected count is worked out in

@@ -133,7 +133,8 @@ func (c *cluster) held(s submission, waitsFor string) (status *client.Status) {
 	return status
 }
 
-// checkAgreement checks that every member has the same scores in the same order, and this many.
+// checkAgreement checks that every member has the same scores in the same order, and this many,
+// and that the record passes an audit.
 func (c *cluster) checkAgreement(k *task, scores int) {
 	c.t.Helper()
 	board, err := c.Client.Leaderboard(c.ctx, k.file.Name)
@@ -154,6 +155,15 @@ func (c *cluster) checkAgreement(k *task, scores int) {
 		if len(page.Rows) != scores || !reflect.DeepEqual(page.Rows, first) {
 			c.t.Fatalf("%s shows %d scores, which are not the %d that the others show", c.Members[i].Name, len(page.Rows), scores)
 		}
+	}
+	c.audit()
+}
+
+// audit runs the check that an outsider would run on the public record.
+func (c *cluster) audit() {
+	c.t.Helper()
+	if out, code := c.run("audit", "--trust", c.TrustFile(), "--timeout", "0"); code != 0 {
+		c.t.Errorf("the audit ended with %d:\n%s", code, out)
 	}
 }
 

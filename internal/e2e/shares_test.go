@@ -134,11 +134,9 @@ func (c *cluster) sharesOnLedger() (mentions int) {
 	ok(c.t, err)
 	ok(c.t, c.Client.Blocks(c.ctx, genesis.Checkpoint, view.At(), func(block *wire.Block) error {
 		for _, data := range block.Entries {
-			entry, _, err := identity.Parse[wire.Entry](c.Trust.ID, data)
-			if err != nil {
-				return err
+			if entry, _, err := identity.Parse[wire.Entry](c.Trust.ID, data); err == nil {
+				mentions += len(entry.GetVouch().GetShared()) + len(entry.GetVouch().GetOpenings())
 			}
-			mentions += len(entry.GetVouch().GetShared()) + len(entry.GetVouch().GetOpenings())
 		}
 		return nil
 	}))

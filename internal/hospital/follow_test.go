@@ -1,0 +1,67 @@
+package hospital
+
+import (
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/merkle"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+func TestFollowerTakesOnlyNewerProvedDuties(t *testing.T) {
+	member, dir := identity.NewKey(), t.TempDir()
+	trust := must(identity.NewTrust(&wire.Genesis{Name: "solo", Threshold: 1, Members: []*wire.Card{member.MemberCard("first", "localhost:1", "localhost:2")}}))
+	cfg := &Config{Name: "north", Key: filepath.Join(dir, "key"), Trust: filepath.Join(dir, "trust"), Data: dir}
+	wantError(t, trust.Write(cfg.Trust), "")
+	wantError(t, testKey.Write(cfg.Key), "")
+	f := newFollower(must(openSite(cfg)), nil)
+	defer f.close()
+
+	// witness shows a record that owes some tallies, and carries some of those.
+	witness := func(signer *identity.Key, height uint64, owed, carried []uint64) *wire.Witness {
+		state := []merkle.Write{{Key: []byte("hospital/north"), Value: wire.Encode(&wire.Hospital{Duties: []*wire.Duty{{Panel: "p", Owed: owed}}})}}
+		shown := [][]byte{state[0].Key}
+		for _, number := range owed {
+			key := fmt.Appendf(nil, "tally/%d", number)
+			state = append(state, merkle.Write{Key: key, Value: wire.Encode(&wire.Tally{Number: number})})
+			if slices.Contains(carried, number) {
+				shown = append(shown, key)
+			}
+		}
+		store := new(merkle.Memory)
+		root, writes, err := merkle.New(store).Update(state)
+		wantError(t, err, "")
+		store.Apply(writes)
+		c := &wire.Checkpoint{Consortium: trust.ID, Height: height, Root: root[:]}
+		return &wire.Witness{
+			Certificate: &wire.Certificate{Checkpoint: c, Endorsements: []*wire.Endorsement{{Signature: checkpoint.Sign(signer, c)}}},
+			Proof:       must(merkle.New(store).Prove(shown)),
+		}
+	}
+	for _, step := range []struct {
+		witness *wire.Witness
+		refusal string
+		height  uint64
+		owed    []uint64
+	}{
+		{witness(member, 5, []uint64{1, 2}, []uint64{1, 2}), "", 5, []uint64{1, 2}},
+		{witness(member, 7, []uint64{2, 3}, []uint64{3}), "", 7, []uint64{2, 3}},
+		{witness(member, 6, []uint64{1, 2}, []uint64{1, 2}), "", 7, []uint64{2, 3}},
+		{witness(identity.NewKey(), 9, []uint64{4}, []uint64{4}), "signature", 7, []uint64{2, 3}},
+		{witness(member, 9, []uint64{3, 4}, nil), "tally 4 is owed and was not sent", 7, []uint64{2, 3}},
+		{new(wire.Witness), "", 7, []uint64{2, 3}},
+		{witness(member, 8, nil, nil), "", 8, nil},
+	} {
+		_, err := f.accept(step.witness, step.witness.GetCertificate().GetCheckpoint().GetHeight())
+		wantError(t, err, step.refusal)
+		d, _ := f.duties.get()
+		if owed := slices.Sorted(maps.Keys(d.owed)); d.height != step.height || !slices.Equal(owed, step.owed) {
+			t.Errorf("owes %v at height %d, want %v at %d", owed, d.height, step.owed, step.height)
+		}
+	}
+}

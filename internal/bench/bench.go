@@ -71,7 +71,9 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (*Report, e
 		return nil, err
 	}
 	report, err := r.run(ctx)
-	if ctx.Err() == nil && (err != nil || report.Err() != nil || report.Pending > 0) {
+	if err != nil && ctx.Err() != nil {
+		err = errors.New("the run was interrupted")
+	} else if err != nil || report.Err() != nil || report.Pending > 0 {
 		r.say("the nodes' folders and logs are kept in %s", r.folder)
 		return report, err
 	}

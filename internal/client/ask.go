@@ -86,7 +86,6 @@ func persist[R any](ctx context.Context, m *member, send func(context.Context, *
 			// The answer is being checked, and another is of use only if that fails.
 			wait = max(wait, longestDelay)
 		}
-		// Before err is passed on, since reading a Connect error's headers can write to it.
 		if !sleep(ctx, wait) {
 			return
 		}

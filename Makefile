@@ -64,3 +64,10 @@ generate:
 test-proofs:
 	go test ./internal/rowproof -large
 	go test -tags purego ./internal/group/... ./internal/rowproof
+
+# The ledger's rules under schedules from fresh seeds, and a receipt changed at every byte.
+SCHEDULES ?= 10000
+.PHONY: test-simulation
+test-simulation:
+	go test ./internal/ledger/simulation -run TestSchedules -v -timeout 0 -schedules $(SCHEDULES)
+	go test ./internal/receipt -run TestAnyChangedByte -every-byte

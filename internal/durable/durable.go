@@ -10,8 +10,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-
-	"golang.org/x/sys/unix"
 )
 
 // WriteFile replaces the file at path with data. A crash may leave a temporary
@@ -45,7 +43,7 @@ func MkdirAll(path string, perm fs.FileMode) error {
 	// A folder that already exists may have been made by a process that died
 	// before it synced, so every level is synced, not only the new ones.
 	for child, parent := path, filepath.Dir(path); parent != child; child, parent = parent, filepath.Dir(parent) {
-		if unix.Access(parent, unix.R_OK|unix.W_OK) != nil {
+		if !canChange(parent) {
 			break // nothing at or above this level is our work
 		}
 		if err := SyncDir(parent); err != nil {

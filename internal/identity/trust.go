@@ -37,6 +37,9 @@ func NewTrust(genesis *wire.Genesis) (*Trust, error) {
 	if err := CheckMembers(genesis.Members, int(genesis.Threshold)); err != nil {
 		return nil, err
 	}
+	if genesis.FoundedMs < 0 {
+		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "founded_ms is the time of founding in milliseconds since 1970, and cannot be negative")
+	}
 	bare := proto.CloneOf(genesis)
 	for _, card := range bare.Members {
 		card.ApiAddress, card.LedgerAddress = "", ""

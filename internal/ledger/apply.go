@@ -57,17 +57,17 @@ func Apply(store merkle.Reader, prev *wire.Checkpoint, block *wire.Block) (_ *Ou
 
 	// Each block adds at least 1 ms. A state that changes is what makes consensus go on to the
 	// next block, so the ledger runs for exactly as long as some timer does.
-	elapsedMs := uint32(min(max(s.at.TimeMs-prev.TimeMs, 1), maxBlockMs))
+	s.elapsedMs, s.proposer = uint32(min(max(s.at.TimeMs-prev.TimeMs, 1), maxBlockMs)), block.Proposer
 	// Before the entries, so that a sign of life in this block has the last word.
-	s.timeHospitals(elapsedMs, block.Proposer)
+	s.timeHospitals()
 
 	verdicts := make([]error, len(block.Entries))
 	for i, entry := range block.Entries {
 		verdicts[i] = s.apply(entry)
 	}
 
-	s.timeKeyGeneration(elapsedMs)
-	s.settleOffers(elapsedMs)
+	s.timeKeyGeneration()
+	s.settleOffers()
 	s.sealReady()
 	return s.outcome(tree, verdicts)
 }
@@ -99,6 +99,9 @@ type step struct {
 	agenda *wire.Agenda
 	faulty int // f
 	quorum int
+
+	elapsedMs uint32 // what this block adds to timers
+	proposer  uint32
 
 	// What may have become ready for a seal in this block.
 	stirredTallies map[uint64]bool

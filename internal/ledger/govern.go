@@ -8,6 +8,13 @@ import (
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
+const (
+	// maxBacklog bounds the ballots that one member can leave open. It lets a member be the
+	// first to approve every hospital of a full panel.
+	maxBacklog = maxSeats
+	maxTeams   = 10_000 // in one challenge
+)
+
 // MotionID names a motion. Members who approve the same bytes approve the same motion.
 func MotionID(motion *wire.Motion) []byte { return wire.Digest("motion", wire.Encode(motion)) }
 
@@ -25,8 +32,16 @@ func (s *step) approve(member uint32, motion *wire.Motion) error {
 	if err != nil {
 		return err
 	}
+	if len(ballot.Approvals) == 0 {
+		backlog := backlogs.edit(s.View, numberID(member))
+		if backlog.Motions >= maxBacklog {
+			return wire.Refuse(wire.Reason_REASON_QUOTA, "this member has brought %d motions that have not passed; ask another to approve this one first", maxBacklog)
+		}
+		backlog.Motions++
+	}
 	ballot.Approvals = append(ballot.Approvals, member)
 	if len(ballot.Approvals) > s.faulty {
+		backlogs.edit(s.View, numberID(ballot.Approvals[0])).Motions--
 		ballot.Passed = true
 		enact()
 	}
@@ -87,8 +102,12 @@ func (s *step) checkNewCard(card *wire.Card) error {
 }
 
 func (s *step) invite(author []byte, invite *wire.Invite) error {
-	if _, err := s.organised(author, invite.Challenge); err != nil {
+	challenge, err := s.organised(author, invite.Challenge)
+	if err != nil {
 		return err
+	}
+	if challenge.Teams >= maxTeams {
+		return wire.Refuse(wire.Reason_REASON_QUOTA, "%s is full, with %d teams", invite.Challenge, maxTeams)
 	}
 	card := invite.Team
 	team := teams.get(s.View, card.GetName())
@@ -106,6 +125,7 @@ func (s *step) invite(author []byte, invite *wire.Invite) error {
 	if !add(&team.Challenges, invite.Challenge) {
 		return wire.Refuse(wire.Reason_REASON_REPLAYED, "%s is invited to %s already", card.Name, invite.Challenge)
 	}
+	challenge.Teams++
 	return nil
 }
 

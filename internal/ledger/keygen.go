@@ -37,7 +37,7 @@ func (v *View) beginKeyGeneration(roster *wire.Roster, number uint32) error {
 	}
 	v.storeCeremony(number, ceremony)
 	agenda := agendas.edit(v, only)
-	agenda.Ceremony, agenda.RoundMs = number, 0
+	agenda.Ceremony, agenda.RoundMs, agenda.RoundProposers = number, 0, nil
 	return nil
 }
 
@@ -64,12 +64,15 @@ func (s *step) deal(member uint32, dealing *wire.Dealing) error {
 	})
 }
 
-func (s *step) timeKeyGeneration(elapsedMs uint32) {
+func (s *step) timeKeyGeneration() {
 	if s.agenda.Ceremony == 0 {
 		return
 	}
-	s.agenda.RoundMs = min(s.agenda.RoundMs+elapsedMs, roundLimitMs)
-	if s.agenda.RoundMs == roundLimitMs {
+	expired := func() bool { return len(s.agenda.RoundProposers) > s.faulty }
+	if !expired() {
+		s.runTimer(&s.agenda.RoundMs, &s.agenda.RoundProposers, roundLimitMs)
+	}
+	if expired() {
 		rethrow(s.advanceCeremony(s.agenda.Ceremony, func(ceremony *dkg.Ceremony) error {
 			ceremony.Deadline()
 			return nil
@@ -100,7 +103,7 @@ func (s *step) advanceCeremony(number uint32, change func(*dkg.Ceremony) error) 
 	if ceremony.Round() == round {
 		return nil
 	}
-	s.agenda.RoundMs = 0
+	s.agenda.RoundMs, s.agenda.RoundProposers = 0, nil
 	switch ceremony.Round() {
 	case dkg.Finished:
 		s.agenda.Ceremony = 0

@@ -51,27 +51,32 @@ func (v *View) seated(panel string, seat uint32) (*wire.Hospital, *wire.Duty) {
 	return hospital, DutyOn(hospital, panel)
 }
 
-func (s *step) timeHospitals(elapsedMs, proposer uint32) {
-	// It takes blocks from f+1 proposers, so that no censor can make a hospital look absent.
-	run := func(timerMs *uint32, proposers *[]uint32) {
-		*timerMs += elapsedMs
-		if len(*proposers) <= s.faulty {
-			add(proposers, proposer)
-		}
+// runTimer adds this block to a timer. One has expired only after blocks from f+1 proposers have
+// come past its limit: one of them was honest, and would have held whatever is being waited for.
+// Earlier blocks prove nothing, since there may have been nothing to put in them yet.
+func (s *step) runTimer(timerMs *uint32, proposers *[]uint32, limitMs uint32) {
+	*timerMs += s.elapsedMs
+	if *timerMs >= limitMs && len(*proposers) <= s.faulty {
+		add(proposers, s.proposer)
 	}
+}
+
+func (s *step) timeHospitals() {
 	for _, name := range s.agenda.Owing {
 		hospital := hospitals.must(s.View, name)
 		var awaited []*wire.Duty
+		shortestMs := uint32(maxTimerMs)
 		for _, duty := range hospital.Duties {
 			if len(duty.Owed) > 0 && !s.absent(hospital, duty) {
 				awaited = append(awaited, duty)
+				shortestMs = min(shortestMs, s.specOf(duty.Panel).SilenceMs)
 			}
 		}
 		if len(awaited) > 0 {
-			run(&hospital.SilentMs, &hospital.SilentProposers)
+			s.runTimer(&hospital.SilentMs, &hospital.SilentProposers, shortestMs)
 		}
 		for _, duty := range awaited {
-			run(&duty.IdleMs, &duty.IdleProposers)
+			s.runTimer(&duty.IdleMs, &duty.IdleProposers, s.specOf(duty.Panel).StallMs)
 			if s.absent(hospital, duty) {
 				s.stirredPanels[duty.Panel] = true
 			}
@@ -91,19 +96,19 @@ func (s *step) working(hospital *wire.Hospital, working *wire.Working) error {
 // delivered credits a hospital with a good report on t.
 func (s *step) delivered(hospital *wire.Hospital, duty *wire.Duty, t *wire.Tally) {
 	hospital.SilentMs, hospital.SilentProposers = 0, nil
-	duty.Delivered = max(duty.Delivered, t.Number)
+	duty.Delivered, duty.LateVouchers = max(duty.Delivered, t.Number), nil
 	for _, other := range hospital.Duties {
 		// Work for one panel excuses the wait on another, but brings nobody back there.
-		stalled := Stalled(other, s.specOf(other.Panel), s.faulty)
-		if stalled && other == duty || !stalled && !s.passesOver(other, t) {
-			other.IdleMs, other.IdleProposers, other.LateVouchers, other.Barred = 0, nil, nil, false
+		if !s.passesOver(other, t) && (other == duty || !Stalled(other, s.specOf(other.Panel), s.faulty)) {
+			other.IdleMs, other.IdleProposers, other.Barred = 0, nil, false
 		}
 	}
 	s.release(hospital, duty, t.Number)
 }
 
 // passesOver reports whether t is much newer than something that the hospital still owes.
-// Such a delivery is no progress: it could otherwise hold back one team's score for ever.
+// Such a delivery is no progress, and ends no stall: a hospital could otherwise hold back one
+// team's score for ever.
 func (s *step) passesOver(duty *wire.Duty, t *wire.Tally) bool {
 	if len(duty.Owed) == 0 {
 		return false
@@ -112,13 +117,15 @@ func (s *step) passesOver(duty *wire.Duty, t *wire.Tally) bool {
 	return t.Saved.TimeMs-oldest.Saved.TimeMs > int64(s.specOf(duty.Panel).StallMs)
 }
 
-// oblige makes the hospital in a seat owe a report on a tally, which must be its newest.
+// oblige makes the hospital in a seat owe a report on a tally, if it does not already.
 func (s *step) oblige(panel string, seat uint32, number uint64) {
 	hospital, duty := s.seated(panel, seat)
 	if !owes(hospital) {
 		s.agenda.Owing = append(s.agenda.Owing, hospital.Card.Name)
 	}
-	duty.Owed = append(duty.Owed, number)
+	if i, owed := slices.BinarySearch(duty.Owed, number); !owed {
+		duty.Owed = slices.Insert(duty.Owed, i, number)
+	}
 }
 
 func (s *step) release(hospital *wire.Hospital, duty *wire.Duty, number uint64) {

@@ -8,13 +8,22 @@ import (
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
-// collect starts a tally: every hospital in a cell of its panel now owes a report.
+// collect starts a tally.
 func (s *step) collect(t *wire.Tally) {
 	s.agenda.Collecting = append(s.agenda.Collecting, t.Number)
 	s.stirredTallies[t.Number] = true
+	s.ask(t)
+}
+
+// ask makes every hospital in a cell of a tally's panel owe a report, unless it has one counted.
+// A latecomer may have reported before it was in a cell.
+func (s *step) ask(t *wire.Tally) {
+	progress := progresses.edit(s.View, numberID(t.Number))
 	for _, cell := range panels.must(s.View, t.Panel).Cells {
 		for _, seat := range cell.Seats {
-			s.oblige(t.Panel, seat, t.Number)
+			if Counted(progress, seat) == nil {
+				s.oblige(t.Panel, seat, t.Number)
+			}
 		}
 	}
 }

@@ -51,6 +51,8 @@ func (s *step) seal(t *wire.Tally) bool {
 	seats, cells, err := rule.Choose(fromCells(panel.Cells), func(seat int) bool { return Counted(progress, uint32(seat)) != nil })
 	if err != nil {
 		progress.Held = err.Error()
+		// One whose report was false owes nothing now, and this tally cannot do without it.
+		s.ask(t)
 		return false
 	}
 	panel.Cells = toCells(cells)
@@ -88,11 +90,8 @@ func (s *step) formCell(name string) {
 	}
 	panel.Cells = append(panel.Cells, toCells([][]int{waiting})...)
 	for _, number := range s.agenda.Collecting {
-		if tallies.must(s.View, numberID(number)).Panel != name {
-			continue
-		}
-		for _, seat := range waiting {
-			s.oblige(name, uint32(seat), number)
+		if t := tallies.must(s.View, numberID(number)); t.Panel == name {
+			s.ask(t)
 		}
 	}
 }

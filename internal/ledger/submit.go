@@ -14,10 +14,12 @@ const (
 	// DailyQuota is how many submissions a team can have saved in a UTC day, over all challenges (rule 9).
 	DailyQuota = 20
 
-	dayMs            = 24 * 60 * 60 * 1000
-	maxTitleBytes    = 80
-	maxOffersPerTeam = 2 * DailyQuota
-	offerLifeMs      = 20_000
+	dayMs         = 24 * 60 * 60 * 1000
+	maxTitleBytes = 80
+	offerLifeMs   = 20_000
+	// maxOffers bounds those of one team that one member has brought in. Were it a bound on the
+	// team alone, a liar could fill it with submissions whose models the others have refused.
+	maxOffers = 2 * DailyQuota
 	// staleMs is how far a block's time may lag the clocks of those who vouch in it.
 	staleMs = 2_000
 )
@@ -109,7 +111,7 @@ func (s *step) vouchOffer(member uint32, signed *wire.Signed, clockMs int64) boo
 	offer := FindOffer(s.agenda, signed)
 	if offer == nil {
 		request, err := s.CheckSubmission(signed)
-		if rethrow(err) != nil || request.Saved || s.offersBy(signed.Author) >= maxOffersPerTeam {
+		if rethrow(err) != nil || request.Saved || s.offersBy(member, signed.Author) >= maxOffers {
 			return false
 		}
 		offer = &wire.Offer{Submission: signed}
@@ -122,9 +124,9 @@ func (s *step) vouchOffer(member uint32, signed *wire.Signed, clockMs int64) boo
 	return true
 }
 
-func (s *step) offersBy(teamKey []byte) (n int) {
+func (s *step) offersBy(member uint32, teamKey []byte) (n int) {
 	for _, offer := range s.agenda.Offers {
-		if string(offer.Submission.Author) == string(teamKey) {
+		if offer.Vouchers[0] == member && string(offer.Submission.Author) == string(teamKey) {
 			n++
 		}
 	}
@@ -133,9 +135,9 @@ func (s *step) offersBy(teamKey []byte) (n int) {
 
 // settleOffers saves each offer that is ready, in the order that they came, and drops those that
 // are refused or too old. A team sends a dropped one again, and is then told why.
-func (s *step) settleOffers(elapsedMs uint32) {
+func (s *step) settleOffers() {
 	s.agenda.Offers = slices.DeleteFunc(s.agenda.Offers, func(offer *wire.Offer) (done bool) {
-		offer.AgeMs += elapsedMs
+		offer.AgeMs += s.elapsedMs
 		if len(offer.Vouchers) >= s.quorum && s.timeIsFresh(offer) {
 			request, err := s.CheckSubmission(offer.Submission)
 			if rethrow(err) != nil || request.Saved {

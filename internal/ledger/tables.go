@@ -20,6 +20,7 @@ var (
 	keys        = newTable[wire.CollectiveKey]("key/")   // by epoch
 	parties     = newTable[wire.Party]("party/")         // by public key
 	ballots     = newTable[wire.Ballot]("ballot/")       // by the motion's id
+	backlogs    = newTable[wire.Backlog]("backlog/")     // by the member's id
 	hospitals   = newTable[wire.Hospital]("hospital/")   // by name
 	teams       = newTable[wire.Team]("team/")           // by name
 	challenges  = newTable[wire.Challenge]("challenge/") // by name

@@ -58,7 +58,7 @@ func Dial(self *identity.Key, member *wire.Card, routes Routes) (*Link, error) {
 		// The check below, against a pinned key, takes the place of the usual one.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if !bytes.Equal(peerKey(&state), member.Key) {
+			if key := peerKey(&state); key == nil || !bytes.Equal(key, member.Key) {
 				return fmt.Errorf("the server is not %s; check its address in the trust file", member.Name)
 			}
 			return nil
@@ -91,7 +91,9 @@ func Dial(self *identity.Key, member *wire.Card, routes Routes) (*Link, error) {
 	if moved, ok := routes.API[member.Name]; ok {
 		address = moved
 	}
-	return &Link{Client: &http.Client{Transport: transport}, URL: "https://" + address}, nil
+	// A lying member could otherwise send the caller, in the clear, to any address inside its own site.
+	noRedirects := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	return &Link{Client: &http.Client{Transport: transport, CheckRedirect: noRedirects}, URL: "https://" + address}, nil
 }
 
 // NewServer returns a server for handler, to be started with ServeTLS(listener, "", "").

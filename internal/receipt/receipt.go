@@ -6,6 +6,8 @@
 package receipt
 
 import (
+	"fmt"
+
 	"github.com/tallyboard/tallyboard/internal/dkg"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/tally"
@@ -24,8 +26,10 @@ var NotProved = []string{
 // Records are the ledger's records behind one published score.
 type Records struct {
 	Tally  *wire.Tally
+	team   *wire.Team
 	roster *wire.Roster
 	panel  *wire.Panel
+	spec   *wire.ChallengeSpec
 	forms  []*ledger.Form // in the cohort's order
 	key    *tally.Key
 	keygen *dkg.Ceremony
@@ -40,13 +44,29 @@ func Read(v *ledger.View, number uint64) (r *Records, err error) {
 	if r.Tally.Result == nil {
 		return nil, wire.Refuse(wire.Reason_REASON_NOT_OPEN, "this submission has no score yet; \"tallyboard status\" says what it waits for")
 	}
+	if r.Tally.Number != number || r.Tally.Saved == nil || r.Tally.Seal.GetAt() == nil || r.Tally.Result.At == nil {
+		return nil, fmt.Errorf("the record of tally %d is not whole", number)
+	}
+	if r.team, err = v.Team(r.Tally.Submission.GetAuthor()); err != nil {
+		return nil, err
+	}
 	if r.roster, err = v.Roster(); err != nil {
 		return nil, err
 	}
 	if r.panel, err = v.Panel(r.Tally.Panel); err != nil {
 		return nil, err
 	}
+	challenge, err := v.Challenge(r.panel.Challenge)
+	if err != nil {
+		return nil, err
+	}
+	if r.spec = challenge.Spec; r.spec == nil {
+		return nil, fmt.Errorf("the record of %.60q is not whole", r.panel.Challenge)
+	}
 	for _, seat := range r.Tally.Seal.Cohort {
+		if uint64(seat) >= uint64(len(r.panel.Seats)) {
+			return nil, fmt.Errorf("the cohort names seat %d, which is empty", seat)
+		}
 		form, err := v.Form(r.Tally, r.panel.Seats[seat].Hospital)
 		if err != nil {
 			return nil, err

@@ -4,8 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/dkg"
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/score"
@@ -113,13 +117,18 @@ func (c *check) ledger() (_ string, err error) {
 
 func (c *check) collectiveKey() (string, error) {
 	config, key := c.keygen.Config(), c.keygen.Key()
-	if key == nil || !key.Equal(c.key) || !bytes.Equal(config.Context, c.trust.ID) {
+	if key == nil || !key.Equal(c.key) || !bytes.Equal(config.Context, c.trust.ID) || config.Previous != nil {
 		return "", errors.New("the challenge's key is not the one that the recorded key generation gave")
 	}
-	for _, dealer := range config.Members {
-		if !bytes.Equal(identity.MemberByID(c.roster, dealer.ID).GetCard().GetDealKey(), dealer.DealKey[:]) {
-			return "", errors.New("the key was dealt to someone who is not a member")
-		}
+	founders := c.trust.Roster()
+	if !slices.EqualFunc(c.roster.Members, founders.Members, func(a, b *wire.Member) bool { return proto.Equal(a, b) }) {
+		return "", errors.New("the ledger's members are not those in the trust file")
+	}
+	holds := func(holder dkg.Member, member *wire.Member) bool {
+		return holder.ID == member.Id && bytes.Equal(holder.DealKey[:], member.Card.DealKey)
+	}
+	if !slices.EqualFunc(config.Members, founders.Members, holds) || config.Threshold != int(founders.Threshold) {
+		return "", errors.New("the key was not dealt to the members in the trust file, with its threshold")
 	}
 	return fmt.Sprintf("the key follows from the recorded key generation, with no dealer, and takes %d of %d members to use",
 		key.Threshold(), len(config.Members)), nil
@@ -133,14 +142,34 @@ func (c *check) submission() (string, error) {
 	if !bytes.Equal(c.Tally.Id, ledger.SubmissionID(c.trust.ID, c.Tally.Submission.Author, submission)) || submission.Challenge != c.panel.Challenge {
 		return "", errors.New("the tally is not for the submission that the team signed")
 	}
+	if c.team.Card.GetName() != c.Tally.Team {
+		return "", errors.New("the tally is credited to another team than the one that signed it")
+	}
+	if c.spec.GetName() != submission.Challenge {
+		return "", errors.New("the tally was scored on the terms of another challenge")
+	}
+	if err := ledger.CheckSpec(c.spec); err != nil {
+		return "", err
+	}
 	return fmt.Sprintf("%s signed the model with SHA-256 %x for %s, and it was saved at height %d",
 		c.Tally.Team, submission.Model, submission.Challenge, c.Tally.Saved.Height), nil
 }
 
 func (c *check) cohort() (string, error) {
-	least := int(c.forms[0].Spec.MinHospitals)
-	if len(c.forms) < max(least, ledger.MinHospitals) {
+	seal, least := c.Tally.Seal, int(c.spec.MinHospitals)
+	keys := map[string]bool{}
+	for i, form := range c.forms {
+		seat := c.panel.Seats[seal.Cohort[i]]
+		if keys[string(form.Enrolment.Key)] || form.Enrolment.Records != seat.Records {
+			return "", fmt.Errorf("%s is in the cohort twice, or with other records than it enrolled", seat.Hospital)
+		}
+		keys[string(form.Enrolment.Key)] = true
+	}
+	if len(c.forms) < least {
 		return "", fmt.Errorf("the cohort has %d hospitals, and must have at least %d", len(c.forms), least)
+	}
+	if len(seal.Reports) != len(c.forms) {
+		return "", fmt.Errorf("the seal names %d reports for a cohort of %d", len(seal.Reports), len(c.forms))
 	}
 	return fmt.Sprintf("%d of %d hospitals were sealed as the cohort at height %d; the least allowed is %d",
 		len(c.forms), len(c.panel.Seats), c.Tally.Seal.At.Height, least), nil
@@ -231,7 +260,7 @@ func (c *check) metrics() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if c.score, err = score.Of(c.forms[0].Spec, c.panel, row); err != nil {
+	if c.score, err = score.Of(c.spec, c.panel, row); err != nil {
 		return "", err
 	}
 	return fmt.Sprintf("every metric was computed here, from those counts over %d records", c.score.Records), nil

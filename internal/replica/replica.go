@@ -102,6 +102,7 @@ func (r *Replica) Close() {
 	}
 	if r.certified != nil {
 		r.certified.snapshot.Release()
+		r.certified = nil // or a late signature could release it again
 	}
 }
 

@@ -899,18 +899,64 @@ func (x *Ballot) GetPassed() bool {
 	return false
 }
 
+// Backlog counts the motions that a member was the first to approve, and that have not passed.
+type Backlog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Motions       uint32                 `protobuf:"varint,1,opt,name=motions,proto3" json:"motions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backlog) Reset() {
+	*x = Backlog{}
+	mi := &file_tallyboard_v1_state_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backlog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backlog) ProtoMessage() {}
+
+func (x *Backlog) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_state_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
+func (*Backlog) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Backlog) GetMotions() uint32 {
+	if x != nil {
+		return x.Motions
+	}
+	return 0
+}
+
 type Challenge struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Spec          *ChallengeSpec         `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
 	KeyEpoch      uint32                 `protobuf:"varint,2,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
 	Open          bool                   `protobuf:"varint,3,opt,name=open,proto3" json:"open,omitempty"`
+	Teams         uint32                 `protobuf:"varint,4,opt,name=teams,proto3" json:"teams,omitempty"` // how many are invited
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +968,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +981,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Challenge) GetSpec() *ChallengeSpec {
@@ -959,6 +1005,13 @@ func (x *Challenge) GetOpen() bool {
 	return false
 }
 
+func (x *Challenge) GetTeams() uint32 {
+	if x != nil {
+		return x.Teams
+	}
+	return 0
+}
+
 // Panel is the hospitals enrolled for one use of their records, and the history of
 // their cells. A hospital's seat is its place in the list.
 type Panel struct {
@@ -972,7 +1025,7 @@ type Panel struct {
 
 func (x *Panel) Reset() {
 	*x = Panel{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1037,7 @@ func (x *Panel) String() string {
 func (*Panel) ProtoMessage() {}
 
 func (x *Panel) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1050,7 @@ func (x *Panel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Panel.ProtoReflect.Descriptor instead.
 func (*Panel) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Panel) GetChallenge() string {
@@ -1031,7 +1084,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1096,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1109,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Seat) GetHospital() string {
@@ -1082,7 +1135,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1147,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1160,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{16}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Cell) GetSeats() []uint32 {
@@ -1131,7 +1184,7 @@ type Enrolment struct {
 
 func (x *Enrolment) Reset() {
 	*x = Enrolment{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1196,7 @@ func (x *Enrolment) String() string {
 func (*Enrolment) ProtoMessage() {}
 
 func (x *Enrolment) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1209,7 @@ func (x *Enrolment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrolment.ProtoReflect.Descriptor instead.
 func (*Enrolment) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{17}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Enrolment) GetSeat() uint32 {
@@ -1207,7 +1260,7 @@ type Hospital struct {
 	Card            *Card                  `protobuf:"bytes,1,opt,name=card,proto3" json:"card,omitempty"`
 	Duties          []*Duty                `protobuf:"bytes,2,rep,name=duties,proto3" json:"duties,omitempty"`                                                  // one for each panel that it sits on
 	SilentMs        uint32                 `protobuf:"varint,3,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`                             // ledger running time since its last sign of life, while it owed a report
-	SilentProposers []uint32               `protobuf:"varint,4,rep,packed,name=silent_proposers,json=silentProposers,proto3" json:"silent_proposers,omitempty"` // whose blocks made up that time
+	SilentProposers []uint32               `protobuf:"varint,4,rep,packed,name=silent_proposers,json=silentProposers,proto3" json:"silent_proposers,omitempty"` // whose blocks have come since that time ran out
 	HeardHeight     uint64                 `protobuf:"varint,5,opt,name=heard_height,json=heardHeight,proto3" json:"heard_height,omitempty"`                    // of its last Working entry
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -1215,7 +1268,7 @@ type Hospital struct {
 
 func (x *Hospital) Reset() {
 	*x = Hospital{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1280,7 @@ func (x *Hospital) String() string {
 func (*Hospital) ProtoMessage() {}
 
 func (x *Hospital) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1293,7 @@ func (x *Hospital) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hospital.ProtoReflect.Descriptor instead.
 func (*Hospital) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{18}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Hospital) GetCard() *Card {
@@ -1294,7 +1347,7 @@ type Duty struct {
 
 func (x *Duty) Reset() {
 	*x = Duty{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1359,7 @@ func (x *Duty) String() string {
 func (*Duty) ProtoMessage() {}
 
 func (x *Duty) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1372,7 @@ func (x *Duty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duty.ProtoReflect.Descriptor instead.
 func (*Duty) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{19}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Duty) GetPanel() string {
@@ -1391,7 +1444,7 @@ type Team struct {
 
 func (x *Team) Reset() {
 	*x = Team{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1456,7 @@ func (x *Team) String() string {
 func (*Team) ProtoMessage() {}
 
 func (x *Team) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1469,7 @@ func (x *Team) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Team.ProtoReflect.Descriptor instead.
 func (*Team) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{20}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Team) GetCard() *Card {
@@ -1456,21 +1509,22 @@ func (x *Team) GetLatest() uint64 {
 
 // Agenda is the ledger's unfinished business.
 type Agenda struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tallies       uint64                 `protobuf:"varint,1,opt,name=tallies,proto3" json:"tallies,omitempty"` // how many there have been; they are numbered from 1
-	Offers        []*Offer               `protobuf:"bytes,2,rep,name=offers,proto3" json:"offers,omitempty"`
-	Collecting    []uint64               `protobuf:"varint,3,rep,packed,name=collecting,proto3" json:"collecting,omitempty"`   // tallies that are not sealed
-	Opening       []uint64               `protobuf:"varint,4,rep,packed,name=opening,proto3" json:"opening,omitempty"`         // sealed and not published
-	Owing         []string               `protobuf:"bytes,5,rep,name=owing,proto3" json:"owing,omitempty"`                     // hospitals that owe a report
-	Ceremony      uint32                 `protobuf:"varint,6,opt,name=ceremony,proto3" json:"ceremony,omitempty"`              // the one under way, or 0
-	RoundMs       uint32                 `protobuf:"varint,7,opt,name=round_ms,json=roundMs,proto3" json:"round_ms,omitempty"` // how long its present round has run
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Tallies        uint64                 `protobuf:"varint,1,opt,name=tallies,proto3" json:"tallies,omitempty"` // how many there have been; they are numbered from 1
+	Offers         []*Offer               `protobuf:"bytes,2,rep,name=offers,proto3" json:"offers,omitempty"`
+	Collecting     []uint64               `protobuf:"varint,3,rep,packed,name=collecting,proto3" json:"collecting,omitempty"`                               // tallies that are not sealed
+	Opening        []uint64               `protobuf:"varint,4,rep,packed,name=opening,proto3" json:"opening,omitempty"`                                     // sealed and not published
+	Owing          []string               `protobuf:"bytes,5,rep,name=owing,proto3" json:"owing,omitempty"`                                                 // hospitals that owe a report
+	Ceremony       uint32                 `protobuf:"varint,6,opt,name=ceremony,proto3" json:"ceremony,omitempty"`                                          // the one under way, or 0
+	RoundMs        uint32                 `protobuf:"varint,7,opt,name=round_ms,json=roundMs,proto3" json:"round_ms,omitempty"`                             // how long its present round has run
+	RoundProposers []uint32               `protobuf:"varint,8,rep,packed,name=round_proposers,json=roundProposers,proto3" json:"round_proposers,omitempty"` // whose blocks have come since its time ran out
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Agenda) Reset() {
 	*x = Agenda{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1536,7 @@ func (x *Agenda) String() string {
 func (*Agenda) ProtoMessage() {}
 
 func (x *Agenda) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1549,7 @@ func (x *Agenda) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda.ProtoReflect.Descriptor instead.
 func (*Agenda) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{21}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Agenda) GetTallies() uint64 {
@@ -1547,6 +1601,13 @@ func (x *Agenda) GetRoundMs() uint32 {
 	return 0
 }
 
+func (x *Agenda) GetRoundProposers() []uint32 {
+	if x != nil {
+		return x.RoundProposers
+	}
+	return nil
+}
+
 // Offer is a submission whose model too few members hold for it to be saved.
 type Offer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1560,7 +1621,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1633,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1646,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{22}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Offer) GetSubmission() *Signed {
@@ -1626,7 +1687,7 @@ type Number struct {
 
 func (x *Number) Reset() {
 	*x = Number{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1699,7 @@ func (x *Number) String() string {
 func (*Number) ProtoMessage() {}
 
 func (x *Number) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1712,7 @@ func (x *Number) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Number.ProtoReflect.Descriptor instead.
 func (*Number) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{23}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Number) GetTally() uint64 {
@@ -1679,7 +1740,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1752,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1765,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{24}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Tally) GetNumber() uint64 {
@@ -1780,7 +1841,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1853,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1866,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{25}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Moment) GetHeight() uint64 {
@@ -1833,7 +1894,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1906,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1919,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{26}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Seal) GetAt() *Moment {
@@ -1893,7 +1954,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +1966,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +1979,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{27}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Result) GetAt() *Moment {
@@ -1956,7 +2017,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2029,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2042,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{28}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Progress) GetCandidates() []*Candidate {
@@ -2032,7 +2093,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2105,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2118,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{29}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Candidate) GetSeat() uint32 {
@@ -2100,7 +2161,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2173,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2186,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{30}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Claim) GetCounts() []uint64 {
@@ -2161,7 +2222,7 @@ type Accusation struct {
 
 func (x *Accusation) Reset() {
 	*x = Accusation{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2234,7 @@ func (x *Accusation) String() string {
 func (*Accusation) ProtoMessage() {}
 
 func (x *Accusation) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2247,7 @@ func (x *Accusation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accusation.ProtoReflect.Descriptor instead.
 func (*Accusation) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{31}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Accusation) GetRole() Role {
@@ -2231,7 +2292,7 @@ type Lie struct {
 
 func (x *Lie) Reset() {
 	*x = Lie{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2304,7 @@ func (x *Lie) String() string {
 func (*Lie) ProtoMessage() {}
 
 func (x *Lie) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2317,7 @@ func (x *Lie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lie.ProtoReflect.Descriptor instead.
 func (*Lie) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{32}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Lie) GetLiar() *Party {
@@ -2305,7 +2366,7 @@ type Board struct {
 
 func (x *Board) Reset() {
 	*x = Board{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2317,7 +2378,7 @@ func (x *Board) String() string {
 func (*Board) ProtoMessage() {}
 
 func (x *Board) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2330,7 +2391,7 @@ func (x *Board) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Board.ProtoReflect.Descriptor instead.
 func (*Board) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{33}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Board) GetRows() uint64 {
@@ -2364,7 +2425,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2437,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2450,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{34}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Row) GetTally() uint64 {
@@ -2467,7 +2528,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +2540,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +2553,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{35}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -2574,11 +2635,14 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x04lies\x18\x03 \x01(\x04R\x04lies\">\n" +
 	"\x06Ballot\x12\x1c\n" +
 	"\tapprovals\x18\x01 \x03(\rR\tapprovals\x12\x16\n" +
-	"\x06passed\x18\x02 \x01(\bR\x06passed\"n\n" +
+	"\x06passed\x18\x02 \x01(\bR\x06passed\"#\n" +
+	"\aBacklog\x12\x18\n" +
+	"\amotions\x18\x01 \x01(\rR\amotions\"\x84\x01\n" +
 	"\tChallenge\x120\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1c.tallyboard.v1.ChallengeSpecR\x04spec\x12\x1b\n" +
 	"\tkey_epoch\x18\x02 \x01(\rR\bkeyEpoch\x12\x12\n" +
-	"\x04open\x18\x03 \x01(\bR\x04open\"{\n" +
+	"\x04open\x18\x03 \x01(\bR\x04open\x12\x14\n" +
+	"\x05teams\x18\x04 \x01(\rR\x05teams\"{\n" +
 	"\x05Panel\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12)\n" +
 	"\x05seats\x18\x02 \x03(\v2\x13.tallyboard.v1.SeatR\x05seats\x12)\n" +
@@ -2619,7 +2683,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"challenges\x12\x10\n" +
 	"\x03day\x18\x03 \x01(\rR\x03day\x12\x12\n" +
 	"\x04used\x18\x04 \x01(\rR\x04used\x12\x16\n" +
-	"\x06latest\x18\x05 \x01(\x04R\x06latest\"\xd7\x01\n" +
+	"\x06latest\x18\x05 \x01(\x04R\x06latest\"\x80\x02\n" +
 	"\x06Agenda\x12\x18\n" +
 	"\atallies\x18\x01 \x01(\x04R\atallies\x12,\n" +
 	"\x06offers\x18\x02 \x03(\v2\x14.tallyboard.v1.OfferR\x06offers\x12\x1e\n" +
@@ -2629,7 +2693,8 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\aopening\x18\x04 \x03(\x04R\aopening\x12\x14\n" +
 	"\x05owing\x18\x05 \x03(\tR\x05owing\x12\x1a\n" +
 	"\bceremony\x18\x06 \x01(\rR\bceremony\x12\x19\n" +
-	"\bround_ms\x18\a \x01(\rR\aroundMs\"\x8e\x01\n" +
+	"\bround_ms\x18\a \x01(\rR\aroundMs\x12'\n" +
+	"\x0fround_proposers\x18\b \x03(\rR\x0eroundProposers\"\x8e\x01\n" +
 	"\x05Offer\x125\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\n" +
@@ -2743,7 +2808,7 @@ func file_tallyboard_v1_state_proto_rawDescGZIP() []byte {
 }
 
 var file_tallyboard_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tallyboard_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_tallyboard_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_tallyboard_v1_state_proto_goTypes = []any{
 	(Role)(0),             // 0: tallyboard.v1.Role
 	(Reason)(0),           // 1: tallyboard.v1.Reason
@@ -2760,63 +2825,64 @@ var file_tallyboard_v1_state_proto_goTypes = []any{
 	(*Party)(nil),         // 12: tallyboard.v1.Party
 	(*Directory)(nil),     // 13: tallyboard.v1.Directory
 	(*Ballot)(nil),        // 14: tallyboard.v1.Ballot
-	(*Challenge)(nil),     // 15: tallyboard.v1.Challenge
-	(*Panel)(nil),         // 16: tallyboard.v1.Panel
-	(*Seat)(nil),          // 17: tallyboard.v1.Seat
-	(*Cell)(nil),          // 18: tallyboard.v1.Cell
-	(*Enrolment)(nil),     // 19: tallyboard.v1.Enrolment
-	(*Hospital)(nil),      // 20: tallyboard.v1.Hospital
-	(*Duty)(nil),          // 21: tallyboard.v1.Duty
-	(*Team)(nil),          // 22: tallyboard.v1.Team
-	(*Agenda)(nil),        // 23: tallyboard.v1.Agenda
-	(*Offer)(nil),         // 24: tallyboard.v1.Offer
-	(*Number)(nil),        // 25: tallyboard.v1.Number
-	(*Tally)(nil),         // 26: tallyboard.v1.Tally
-	(*Moment)(nil),        // 27: tallyboard.v1.Moment
-	(*Seal)(nil),          // 28: tallyboard.v1.Seal
-	(*Result)(nil),        // 29: tallyboard.v1.Result
-	(*Progress)(nil),      // 30: tallyboard.v1.Progress
-	(*Candidate)(nil),     // 31: tallyboard.v1.Candidate
-	(*Claim)(nil),         // 32: tallyboard.v1.Claim
-	(*Accusation)(nil),    // 33: tallyboard.v1.Accusation
-	(*Lie)(nil),           // 34: tallyboard.v1.Lie
-	(*Board)(nil),         // 35: tallyboard.v1.Board
-	(*Row)(nil),           // 36: tallyboard.v1.Row
-	(*Refusal)(nil),       // 37: tallyboard.v1.Refusal
-	(*ShareSet)(nil),      // 38: tallyboard.v1.ShareSet
-	(*Card)(nil),          // 39: tallyboard.v1.Card
-	(*ChallengeSpec)(nil), // 40: tallyboard.v1.ChallengeSpec
-	(*Signed)(nil),        // 41: tallyboard.v1.Signed
+	(*Backlog)(nil),       // 15: tallyboard.v1.Backlog
+	(*Challenge)(nil),     // 16: tallyboard.v1.Challenge
+	(*Panel)(nil),         // 17: tallyboard.v1.Panel
+	(*Seat)(nil),          // 18: tallyboard.v1.Seat
+	(*Cell)(nil),          // 19: tallyboard.v1.Cell
+	(*Enrolment)(nil),     // 20: tallyboard.v1.Enrolment
+	(*Hospital)(nil),      // 21: tallyboard.v1.Hospital
+	(*Duty)(nil),          // 22: tallyboard.v1.Duty
+	(*Team)(nil),          // 23: tallyboard.v1.Team
+	(*Agenda)(nil),        // 24: tallyboard.v1.Agenda
+	(*Offer)(nil),         // 25: tallyboard.v1.Offer
+	(*Number)(nil),        // 26: tallyboard.v1.Number
+	(*Tally)(nil),         // 27: tallyboard.v1.Tally
+	(*Moment)(nil),        // 28: tallyboard.v1.Moment
+	(*Seal)(nil),          // 29: tallyboard.v1.Seal
+	(*Result)(nil),        // 30: tallyboard.v1.Result
+	(*Progress)(nil),      // 31: tallyboard.v1.Progress
+	(*Candidate)(nil),     // 32: tallyboard.v1.Candidate
+	(*Claim)(nil),         // 33: tallyboard.v1.Claim
+	(*Accusation)(nil),    // 34: tallyboard.v1.Accusation
+	(*Lie)(nil),           // 35: tallyboard.v1.Lie
+	(*Board)(nil),         // 36: tallyboard.v1.Board
+	(*Row)(nil),           // 37: tallyboard.v1.Row
+	(*Refusal)(nil),       // 38: tallyboard.v1.Refusal
+	(*ShareSet)(nil),      // 39: tallyboard.v1.ShareSet
+	(*Card)(nil),          // 40: tallyboard.v1.Card
+	(*ChallengeSpec)(nil), // 41: tallyboard.v1.ChallengeSpec
+	(*Signed)(nil),        // 42: tallyboard.v1.Signed
 }
 var file_tallyboard_v1_state_proto_depIdxs = []int32{
 	3,  // 0: tallyboard.v1.Certificate.checkpoint:type_name -> tallyboard.v1.Checkpoint
 	5,  // 1: tallyboard.v1.Certificate.endorsements:type_name -> tallyboard.v1.Endorsement
 	4,  // 2: tallyboard.v1.Witness.certificate:type_name -> tallyboard.v1.Certificate
 	6,  // 3: tallyboard.v1.Receipt.witness:type_name -> tallyboard.v1.Witness
-	38, // 4: tallyboard.v1.Receipt.shares:type_name -> tallyboard.v1.ShareSet
+	39, // 4: tallyboard.v1.Receipt.shares:type_name -> tallyboard.v1.ShareSet
 	9,  // 5: tallyboard.v1.Roster.members:type_name -> tallyboard.v1.Member
-	39, // 6: tallyboard.v1.Member.card:type_name -> tallyboard.v1.Card
+	40, // 6: tallyboard.v1.Member.card:type_name -> tallyboard.v1.Card
 	0,  // 7: tallyboard.v1.Party.role:type_name -> tallyboard.v1.Role
-	40, // 8: tallyboard.v1.Challenge.spec:type_name -> tallyboard.v1.ChallengeSpec
-	17, // 9: tallyboard.v1.Panel.seats:type_name -> tallyboard.v1.Seat
-	18, // 10: tallyboard.v1.Panel.cells:type_name -> tallyboard.v1.Cell
-	39, // 11: tallyboard.v1.Hospital.card:type_name -> tallyboard.v1.Card
-	21, // 12: tallyboard.v1.Hospital.duties:type_name -> tallyboard.v1.Duty
-	39, // 13: tallyboard.v1.Team.card:type_name -> tallyboard.v1.Card
-	24, // 14: tallyboard.v1.Agenda.offers:type_name -> tallyboard.v1.Offer
-	41, // 15: tallyboard.v1.Offer.submission:type_name -> tallyboard.v1.Signed
-	41, // 16: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
-	27, // 17: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
-	28, // 18: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
-	29, // 19: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
-	27, // 20: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
-	27, // 21: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
-	31, // 22: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
-	32, // 23: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
-	33, // 24: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
+	41, // 8: tallyboard.v1.Challenge.spec:type_name -> tallyboard.v1.ChallengeSpec
+	18, // 9: tallyboard.v1.Panel.seats:type_name -> tallyboard.v1.Seat
+	19, // 10: tallyboard.v1.Panel.cells:type_name -> tallyboard.v1.Cell
+	40, // 11: tallyboard.v1.Hospital.card:type_name -> tallyboard.v1.Card
+	22, // 12: tallyboard.v1.Hospital.duties:type_name -> tallyboard.v1.Duty
+	40, // 13: tallyboard.v1.Team.card:type_name -> tallyboard.v1.Card
+	25, // 14: tallyboard.v1.Agenda.offers:type_name -> tallyboard.v1.Offer
+	42, // 15: tallyboard.v1.Offer.submission:type_name -> tallyboard.v1.Signed
+	42, // 16: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
+	28, // 17: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
+	29, // 18: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
+	30, // 19: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
+	28, // 20: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
+	28, // 21: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
+	32, // 22: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
+	33, // 23: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
+	34, // 24: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
 	0,  // 25: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
 	12, // 26: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
-	27, // 27: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
+	28, // 27: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
 	1,  // 28: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
 	29, // [29:29] is the sub-list for method output_type
 	29, // [29:29] is the sub-list for method input_type
@@ -2837,7 +2903,7 @@ func file_tallyboard_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_state_proto_rawDesc), len(file_tallyboard_v1_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

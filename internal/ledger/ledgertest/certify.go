@@ -44,10 +44,17 @@ func (c *Consortium) Receipt(number uint64) *wire.Receipt {
 
 // Forge changes the record under a key of the state behind the rules' back, as a quorum of liars could.
 func Forge[T any, P wire.Pointer[T]](c *Consortium, key string, change func(P)) {
+	c.ForgeBytes(key, func(value []byte) []byte {
+		record := Must(wire.Decode[T, P](value))
+		change(record)
+		return wire.Encode(record)
+	})
+}
+
+// ForgeBytes is [Forge] for a value that need not be a record at all.
+func (c *Consortium) ForgeBytes(key string, change func([]byte) []byte) {
 	tree := merkle.New(c.Store)
-	record := Must(wire.Decode[T, P](Must(tree.Get([]byte(key)))))
-	change(record)
-	root, writes, err := tree.Update([]merkle.Write{{Key: []byte(key), Value: wire.Encode(record)}})
+	root, writes, err := tree.Update([]merkle.Write{{Key: []byte(key), Value: change(Must(tree.Get([]byte(key))))}})
 	c.Store.Apply(Must(writes, err))
 	c.At = proto.CloneOf(c.At)
 	c.At.Root = root[:]

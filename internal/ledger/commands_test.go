@@ -1,0 +1,217 @@
+package ledger_test
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// run plays one line. Commands that make entries can be joined by "&", to share a block.
+func (s *scenario) run(text string) {
+	c := parseCommand(text)
+	switch w := c.words; w[0] {
+	case "found": // N T: a new consortium with no key yet
+		s.Consortium, s.known = ledgertest.Found(int(number(w[1])), int(number(w[2]))), map[string]string{}
+	case "members": // N: a new consortium with its key
+		s.Consortium, s.known = ledgertest.New(int(number(w[1]))), map[string]string{"key1": "is ready"}
+	case "launch": // CHALLENGE HOSPITALS: admit, enrol 10 records each, invite ada and bob, and open
+		records := make([]uint64, number(w[2]))
+		for i := range records {
+			records[i] = 10
+			s.known[fmt.Sprint("hospital", i)] = "is admitted"
+		}
+		s.Launch(s.spec(w[1], c), records, "ada", "bob")
+		s.printChanges("")
+	case "hold": // COMMAND: sign its entries now, for "release"
+		s.held = s.entries(parseCommand(strings.TrimPrefix(text, "hold")))
+	case "skip": // DURATION: the ledger stands still
+		s.skipMs += millis(w[1])
+	case "wait":
+		s.wait(c)
+	case "rest": // whether an empty block would change the state
+		root := s.At.Root
+		s.print("%v", bytes.Equal(root, s.Clone().Block().Checkpoint.Root))
+	case "status": // TALLY
+		status := ledgertest.Must(s.View().Status(s.Tally(number(w[1]))))
+		s.print("%s", strings.TrimRight(fmt.Sprintf("%s; %s; %s", status.Stage, status.WaitsFor, status.Held), "; "))
+	case "owes": // HOSPITAL, on its first panel
+		s.print("%v", ledgertest.Must(s.View().Hospital(w[1])).Duties[0].Owed)
+	case "counts": // TALLY SEAT: which of a seat's reports the seal names
+		hash := s.Tally(number(w[1])).Seal.Reports[number(w[2])]
+		for _, variant := range []string{"a", "b", "c"} {
+			if bytes.Equal(hash, ledgertest.MadeUp(number(w[1]), uint32(number(w[2])), variant).Hash) {
+				s.print("variant %s", variant)
+			}
+		}
+	case "quota": // TEAM
+		team := ledgertest.Must(s.View().Team(s.Key(w[1]).Public()))
+		s.print("%d left", ledger.QuotaLeft(team, ledger.Day(s.At.TimeMs)))
+	case "check": // TEAM CHALLENGE MODEL: what a member would tell the team
+		request, err := s.View().CheckSubmission(s.submission(w[1], w[2], w[3], c))
+		if err == nil && request.Saved {
+			s.print("saved already")
+		} else {
+			s.print("%s", describe(err))
+		}
+	default:
+		var entries [][]byte
+		for part := range strings.SplitSeq(text, "&") {
+			entries = append(entries, s.entries(parseCommand(part))...)
+		}
+		s.block(entries)
+	}
+}
+
+// wait DURATION runs a block every half second. Options: proposers=MEMBERS; working=HOSPITALS, which
+// speak in every block; and busy=SEATS, which also report in every block on a new submission to sepsis.
+func (s *scenario) wait(c command) {
+	proposers := list(c.option("proposers", formatList(s.Everyone())))
+	for i := range millis(c.words[1]) / 500 {
+		entries := s.entries(parseCommand("working ," + c.option("working", "")))
+		if busy := c.option("busy", ""); busy != "" {
+			quorum, latest := formatList(s.Quorum()), ledgertest.Must(s.View().Agenda()).Tallies
+			entries = append(entries, s.entries(parseCommand(fmt.Sprintf("offer %s bob sepsis %d", quorum, s.At.Height)))...)
+			if i > 0 {
+				entries = append(entries, s.entries(parseCommand(fmt.Sprintf("report %s %d %s", quorum, latest, busy)))...)
+			}
+		}
+		s.step(500, proposers[int(i)%len(proposers)], entries)
+		s.printChanges(fmt.Sprintf("%v: ", time.Duration(i+1)*500*time.Millisecond))
+	}
+}
+
+// entries makes a command's entries. Options: by=NAME signs them with another key, and
+// flaw=signature, consortium or encoding spoils them.
+func (s *scenario) entries(c command) [][]byte {
+	entries := s.honestEntries(c)
+	for i, data := range entries {
+		signed := ledgertest.Must(wire.Decode[wire.Signed](data))
+		entry := ledgertest.Must(wire.Decode[wire.Entry](signed.Payload))
+		switch flaw := c.options["flaw"]; {
+		case c.options["by"] != "":
+			entries[i] = s.Entry(c.options["by"], entry)
+		case flaw == "signature":
+			signed.Signature[0] ^= 1
+			entries[i] = wire.Encode(signed)
+		case flaw == "consortium":
+			entries[i] = wire.Encode(s.Member(0).Sign(wire.Hash(nil), entry))
+		case flaw == "encoding":
+			entries[i] = append(data, 0x78, 1) // an unknown field
+		}
+	}
+	return entries
+}
+
+func (s *scenario) honestEntries(c command) (entries [][]byte) {
+	w := c.words
+	who := func(entry func(uint32) []byte) [][]byte { return ledgertest.Each(list(w[1]), entry) }
+	switch w[0] {
+	case "tick": // an empty block
+		return nil
+	case "again": // the last block's entries, byte for byte
+		return s.last
+	case "release":
+		return s.held
+	case "empty": // an entry with no step
+		return [][]byte{s.Entry("m0", new(wire.Entry))}
+	case "huge":
+		return [][]byte{s.Vouch(0, &wire.Vouch{Shared: make([]uint64, ledger.MaxEntryBytes)})}
+	case "deal", "review": // MEMBERS: each sends what is due
+		return who(s.Dealing)
+	case "cheat": // MEMBERS: deals with bad shares
+		return who(s.BadDeal)
+	case "garble": // MEMBERS: deals that anyone can see are bad
+		return who(func(m uint32) []byte {
+			dealing := &wire.Dealing{Ceremony: uint32(number(c.option("ceremony", "1"))), Message: &wire.Dealing_Deal{Deal: []byte("noise")}}
+			return s.Entry(ledgertest.MemberName(m), &wire.Entry{Step: &wire.Entry_Dealing{Dealing: dealing}})
+		})
+	case "approve": // MEMBERS hospital|challenge NAME
+		motion := ledgertest.ChallengeMotion(s.spec(w[3], c))
+		if w[2] == "hospital" {
+			motion.To = &wire.Motion_AdmitHospital{AdmitHospital: s.Key(c.option("key", w[3])).Card(w[3])}
+		}
+		return who(func(m uint32) []byte { return s.Approve(m, motion) })
+	case "admit": // HOSPITALS
+		for _, h := range list(w[1]) {
+			entries = append(entries, s.honestEntries(parseCommand(fmt.Sprintf("approve 0-%d hospital h%d", s.Faulty(), h)))...)
+		}
+		return entries
+	case "enrol": // HOSPITALS CHALLENGE
+		return who(func(h uint32) []byte {
+			name := ledgertest.HospitalName(h)
+			enrol := s.Enrolment(c.option("copy", name), w[2], number(c.option("records", "10")), uint32(number(c.option("revision", "0"))))
+			enrol.Records = number(c.option("claim", fmt.Sprint(enrol.Records)))
+			enrol.Panel = c.option("panel", enrol.Panel)
+			return s.Entry(name, &wire.Entry{Step: &wire.Entry_Enrol{Enrol: enrol}})
+		})
+	case "invite": // CHALLENGE TEAM
+		invite := &wire.Invite{Challenge: w[1], Team: s.Key(c.option("key", w[2])).Card(w[2])}
+		return [][]byte{s.Entry(ledgertest.Organiser, &wire.Entry{Step: &wire.Entry_Invite{Invite: invite}})}
+	case "open": // CHALLENGE
+		return [][]byte{s.Open(w[1])}
+	case "working": // HOSPITALS
+		return who(func(h uint32) []byte {
+			working := &wire.Working{SeenHeight: s.At.Height + number(c.option("ahead", "0"))}
+			return s.Entry(ledgertest.HospitalName(h), &wire.Entry{Step: &wire.Entry_Working{Working: working}})
+		})
+	}
+	return s.Vouches(list(w[1]), s.vouch(c))
+}
+
+func (s *scenario) vouch(c command) *wire.Vouch {
+	v, w, variant := new(wire.Vouch), c.words, c.option("variant", "a")
+	if w[0] == "offer" { // MEMBERS TEAM CHALLENGE MODELS, with clock= ahead of the last block
+		v.ClockMs = s.At.TimeMs + millis(c.option("clock", "0s"))
+		for _, model := range list(w[4]) {
+			v.Offers = append(v.Offers, s.submission(w[2], w[3], fmt.Sprint(model), c))
+		}
+		return v
+	}
+	tally := number(w[2])
+	switch w[0] {
+	case "report": // MEMBERS TALLY SEATS
+		for _, seat := range list(w[3]) {
+			v.Reports = append(v.Reports, ledgertest.MadeUp(tally, seat, variant))
+		}
+	case "false-report": // MEMBERS TALLY SEAT
+		v.FalseReports = append(v.FalseReports, ledgertest.MadeUp(tally, uint32(number(w[3])), "false "+variant))
+	case "false-share": // MEMBERS TALLY MEMBER
+		v.FalseShares = append(v.FalseShares, &wire.ShareRef{Tally: tally, Member: uint32(number(w[3])), Hash: wire.Hash([]byte(variant))})
+	case "shared": // MEMBERS TALLY
+		v.Shared = []uint64{tally}
+	case "opened": // MEMBERS TALLY COUNTS
+		v.Openings = []*wire.Opening{{Tally: tally, ShareSet: wire.Hash(nil)}}
+		for _, count := range list(w[3]) {
+			v.Openings[0].Counts = append(v.Openings[0].Counts, uint64(count))
+		}
+	default:
+		panic("unknown command " + w[0])
+	}
+	return v
+}
+
+func (s *scenario) spec(name string, c command) *wire.ChallengeSpec {
+	spec := s.Spec(name)
+	spec.MinHospitals = uint32(number(c.option("k", "5")))
+	spec.SilenceMs, spec.StallMs = uint32(millis(c.option("silence", "10s"))), uint32(millis(c.option("stall", "60s")))
+	return spec
+}
+
+// submission takes day=N, counted from the founding on March 1, title=TEXT and signature=bad.
+func (s *scenario) submission(team, challenge, model string, c command) *wire.Signed {
+	signed := s.Key(team).Sign(s.Trust.ID, &wire.Submission{
+		Challenge: challenge,
+		Model:     wire.Hash([]byte(model)),
+		Title:     strings.ReplaceAll(c.options["title"], `\e`, "\x1b"),
+		Day:       ledger.Day(ledgertest.Founded.UnixMilli()) + uint32(number(c.option("day", "0"))),
+	})
+	if c.options["signature"] == "bad" {
+		signed.Signature[0] ^= 1
+	}
+	return signed
+}

@@ -1,0 +1,170 @@
+package simulation
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/audit"
+	"github.com/tallyboard/tallyboard/internal/cohort"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// checker holds what only the simulation knows: who is honest, and what was really sent.
+// The promises that an outsider can check are left to the audit's record.
+type checker struct {
+	record   *audit.Record
+	good     []string            // the reports whose proofs would hold
+	vouchers map[string][]uint32 // of each body, as ordered
+	cells    map[string][][]int  // by panel, worked out from the cohorts
+	stages   map[uint64]int      // how far each tally has been checked
+	lies     uint64
+}
+
+func reportName(ref *wire.ReportRef) string { return fmt.Sprint(ref.Tally, ref.Seat, ref.Hash) }
+
+func (w *world) noteVouch(member uint32, vouch *wire.Vouch) {
+	note := func(body string) {
+		if !slices.Contains(w.vouchers[body], member) {
+			w.vouchers[body] = append(w.vouchers[body], member)
+		}
+	}
+	for _, signed := range vouch.GetOffers() {
+		note(string(signed.Signature))
+	}
+	for _, ref := range vouch.GetReports() {
+		note(reportName(ref))
+	}
+}
+
+func (w *world) observe(outcome *ledger.Outcome) {
+	err := w.record.Observe(outcome.Checkpoint, outcome.Writes)
+	w.require(err == nil, "%v", err)
+}
+
+// checkRecord covers the whole history: quotas, saved stays saved, one seal, K, rule 6 and the boards.
+func (w *world) checkRecord() {
+	for _, check := range w.record.Check() {
+		w.require(len(check.Findings) == 0, "%s: %q", check.Name, check.Findings)
+	}
+}
+
+func (w *world) check() {
+	for _, name := range challenges {
+		w.checkPanel(ledger.TestPanel(name))
+	}
+	for number := uint64(1); number <= w.agenda.Tallies; number++ {
+		if w.stages[number] < 3 {
+			w.checkTally(w.tally(number))
+		}
+	}
+	for ; w.lies < ledgertest.Must(w.view.Directory()).Lies; w.lies++ {
+		lie := ledgertest.Must(w.view.Lie(w.lies + 1))
+		forger := func(h *hospital) bool { return h.name == lie.Liar.Name && h.conduct == forging }
+		w.require(slices.ContainsFunc(w.hospitals, forger), "an honest party is on record: %v", lie)
+		w.events["lies recorded"]++
+	}
+}
+
+func (w *world) checkPanel(name string) {
+	panel, spec := ledgertest.Must(w.view.Panel(name)), w.spec(name)
+	var newCell []int
+	known := len(slices.Concat(w.cells[name]...))
+	for _, cell := range panel.Cells {
+		for _, seat := range cell.Seats {
+			if int(seat) >= known {
+				newCell = append(newCell, int(seat))
+			}
+		}
+	}
+	if newCell != nil {
+		w.cells[name] = append(w.cells[name], newCell)
+		w.events["cells of latecomers"] += min(known, 1)
+	}
+	for seat := range panel.Seats {
+		h := w.hospitals[seat]
+		record := ledgertest.Must(w.view.Hospital(h.name))
+		if duty := ledger.DutyOn(record, name); ledger.Absent(record, duty, spec, w.Faulty()) {
+			w.require(!h.isHealthy(), "the healthy %s is absent from %s: %v", h.name, name, record)
+			if ledger.Stalled(duty, spec, w.Faulty()) {
+				w.events["hospitals stalled"] = 1
+			} else {
+				w.events["hospitals silent"] = 1
+			}
+		}
+	}
+}
+
+func (w *world) checkTally(t *wire.Tally) {
+	if w.stages[t.Number] == 0 {
+		w.stages[t.Number]++
+		i := slices.IndexFunc(w.submissions, func(s *submission) bool { return bytes.Equal(s.id, t.Id) })
+		w.require(i >= 0 && !w.submissions[i].badModel, "tally %d is for a model that no honest member holds", t.Number)
+		w.require(len(w.vouchers[string(t.Submission.Signature)]) >= len(w.Quorum()), "tally %d was saved without a quorum", t.Number)
+	}
+	if t.Seal == nil && ledgertest.Must(w.view.Progress(t.Number)).Held != "" {
+		w.events["tallies held"] = 1
+	}
+	if w.stages[t.Number] == 1 && t.Seal != nil {
+		w.stages[t.Number]++
+		w.checkSeal(t)
+	}
+	if t.Result != nil {
+		w.stages[t.Number]++
+		w.require(slices.Equal(t.Result.Counts, plaintext(t)), "tally %d has the false counts %v", t.Number, t.Result.Counts)
+		w.events["scores"]++
+	}
+}
+
+func (w *world) checkSeal(t *wire.Tally) {
+	for i, seat := range t.Seal.Cohort {
+		name := reportName(&wire.ReportRef{Tally: t.Number, Seat: seat, Hash: t.Seal.Reports[i]})
+		w.require(slices.Contains(w.good, name), "tally %d is sealed on a false report from seat %d", t.Number, seat)
+		w.require(len(w.vouchers[name]) >= len(w.Quorum()), "tally %d is sealed on a report that no quorum holds", t.Number)
+	}
+
+	// The cohort must cover as much as rule 6 would allow with every healthy hospital's report in.
+	rule := cohort.Rule{K: ledger.MinHospitals}
+	for _, seat := range ledgertest.Must(w.view.Panel(t.Panel)).Seats {
+		rule.Records = append(rule.Records, seat.Records)
+	}
+	in := func(seat int) bool { return slices.Contains(t.Seal.Cohort, uint32(seat)) }
+	best, _, _ := rule.Choose(w.cells[t.Panel], func(seat int) bool { return in(seat) || w.hospitals[seat].isHealthy() })
+	var lost int64
+	for _, seat := range best {
+		lost += int64(rule.Records[seat])
+	}
+	for _, seat := range t.Seal.Cohort {
+		lost -= int64(rule.Records[seat])
+	}
+	w.require(lost <= 0, "tally %d is sealed on %v, and could have had %v", t.Number, t.Seal.Cohort, best)
+
+	var cells [][]int
+	for _, cell := range w.cells[t.Panel] {
+		parts := map[bool][]int{}
+		for _, seat := range cell {
+			parts[in(seat)] = append(parts[in(seat)], seat)
+		}
+		if len(parts) == 1 {
+			cells = append(cells, cell)
+		} else {
+			cells = append(cells, parts[true], parts[false])
+			w.events["cells split"]++
+		}
+	}
+	w.cells[t.Panel] = cells
+}
+
+// checkQuotaIsSpent sees that a team is refused only when it really has 20 saved on that day.
+func (w *world) checkQuotaIsSpent(s *submission) {
+	saved := 0
+	for number := uint64(1); number <= w.agenda.Tallies; number++ {
+		if t := w.tally(number); t.Team == s.team && ledger.Day(t.Saved.TimeMs) == s.day {
+			saved++
+		}
+	}
+	w.require(saved == 20, "%s is refused with %d saved", s.team, saved)
+	w.events["quotas used up"] = 1
+}

@@ -1,0 +1,155 @@
+package simulation
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+type member struct {
+	id         uint32
+	skewMs     int64
+	pausedTill int
+	sent       map[string]int // the turn in which each item was last vouched for
+	lostOne    bool           // its last vouch was lost, so the next will not be
+}
+
+// castMembers makes up to f members liars or paused.
+func (w *world) castMembers() {
+	for i, id := range w.rand.Perm(len(w.Everyone())) {
+		m := &member{id: uint32(id), skewMs: w.rand.Int64N(6_000) - 3_000, sent: map[string]int{}}
+		if i < w.Faulty() && w.chance(75) {
+			w.liars = append(w.liars, m.id)
+			continue
+		}
+		if i < w.Faulty() {
+			m.pausedTill = w.rand.IntN(w.healAt)
+		}
+		w.members = append(w.members, m)
+	}
+}
+
+func (w *world) membersAct() {
+	for _, m := range w.members {
+		if w.turn < m.pausedTill {
+			continue
+		}
+		if vouch := w.honestVouch(m); proto.Size(vouch) > 0 {
+			vouch.ClockMs = w.nowMs + m.skewMs
+			if m.lostOne = !m.lostOne && !w.healed() && w.chance(10); !m.lostOne {
+				w.vouch(m.id, vouch)
+			}
+		}
+	}
+	for _, liar := range w.liars {
+		if !w.healed() && w.chance(50) {
+			w.vouch(liar, w.lyingVouch())
+		}
+		if !w.healed() && len(w.ordered) > 0 && w.chance(25) {
+			w.send(parcel{entry: pick(w, w.ordered...)})
+		}
+	}
+}
+
+func (w *world) vouch(member uint32, vouch *wire.Vouch) {
+	w.send(parcel{entry: w.Vouch(member, vouch), member: member, vouch: vouch})
+}
+
+// honestVouch lists what the member holds and the ledger does not show.
+func (w *world) honestVouch(m *member) *wire.Vouch {
+	v := new(wire.Vouch)
+	due := func(item string) bool {
+		if last, sent := m.sent[item]; sent && w.turn < last+resendTurns {
+			return false
+		}
+		m.sent[item] = w.turn
+		return true
+	}
+	for _, s := range w.submissions {
+		// A member allows a few seconds either side of its own midnight.
+		today := s.signed != nil && ledger.Day(w.nowMs+m.skewMs-10_000) <= s.day && s.day <= ledger.Day(w.nowMs+m.skewMs+10_000)
+		if today && !s.answered && !s.badModel && !slices.Contains(ledger.FindOffer(w.agenda, s.signed).GetVouchers(), m.id) && due(string(s.signed.Signature)) {
+			v.Offers = append(v.Offers, s.signed)
+		}
+	}
+	for _, r := range w.reports {
+		if list := w.listFor(m, r, v); list != nil && due(string(r.ref.Hash)) {
+			*list = append(*list, r.ref)
+		}
+	}
+	for _, number := range w.agenda.Opening {
+		if !ledger.HasClaimed(ledgertest.Must(w.view.Progress(number)), m.id) && due(fmt.Sprint(number)) {
+			v.Shared = append(v.Shared, number)
+			v.Openings = append(v.Openings, &wire.Opening{Tally: number, Counts: plaintext(w.tally(number)), ShareSet: wire.Hash(nil)})
+		}
+	}
+	return v
+}
+
+// listFor returns the list in v in which a member would now put a report, or nil.
+func (w *world) listFor(m *member, r *report, v *wire.Vouch) *[]*wire.ReportRef {
+	t, progress := w.tally(r.ref.Tally), ledgertest.Must(w.view.Progress(r.ref.Tally))
+	var vouchers []uint32
+	for _, candidate := range ledger.Candidates(progress, r.ref.Seat) {
+		if bytes.Equal(candidate.Hash, r.ref.Hash) {
+			vouchers = candidate.Vouchers
+		}
+	}
+	canFetch := slices.ContainsFunc(vouchers, func(id uint32) bool { return !slices.Contains(w.liars, id) })
+	switch {
+	case !slices.Contains(r.sentTo, m.id) && !canFetch:
+	case r.isFalse:
+		if t.Seal == nil && !ledger.HasAccused(progress, m.id, wire.Role_ROLE_HOSPITAL, r.ref.Seat, w.Faulty()) {
+			return &v.FalseReports
+		}
+	case t.Seal != nil:
+		duty := ledger.DutyOn(ledgertest.Must(w.view.Hospital(ledgertest.HospitalName(r.ref.Seat))), t.Panel)
+		if w.turn < r.made+2*resendTurns && ledger.WantsLate(duty, w.spec(t.Panel), w.Faulty(), t.Number) {
+			return &v.Reports
+		}
+	case ledger.Counted(progress, r.ref.Seat) == nil && !slices.Contains(vouchers, m.id):
+		return &v.Reports
+	}
+	return nil
+}
+
+// lyingVouch mixes truth with falsehood. Liars agree on their made-up hashes and counts.
+func (w *world) lyingVouch() *wire.Vouch {
+	v := &wire.Vouch{ClockMs: pick(w, 0, w.nowMs, w.nowMs+1e9, -1<<63, 1<<63-1)}
+	for _, s := range w.submissions {
+		if len(s.everSigned) > 0 && w.chance(15) {
+			v.Offers = append(v.Offers, pick(w, s.everSigned...))
+		}
+	}
+	for _, r := range w.reports {
+		if w.chance(20) {
+			list := pick(w, &v.Reports, &v.Reports, &v.FalseReports)
+			*list = append(*list, r.ref)
+		}
+	}
+	for range 3 {
+		number := uint64(w.rand.IntN(int(w.agenda.Tallies) + 2))
+		v.Reports = append(v.Reports, ledgertest.MadeUp(number, w.rand.Uint32N(21), "by a liar"))
+		v.Openings = append(v.Openings, &wire.Opening{Tally: number, Counts: []uint64{9, 9, 9, 9}, ShareSet: wire.Hash(nil)})
+		v.FalseShares = append(v.FalseShares, &wire.ShareRef{Tally: number, Member: w.members[0].id, Hash: wire.Hash(nil)})
+	}
+	return v
+}
+
+// plaintext stands in for the sum of a sealed tally. It differs for any other cohort.
+func plaintext(t *wire.Tally) []uint64 {
+	hash := wire.Digest("plaintext", t.Seal.Reports...)
+	return []uint64{uint64(hash[0]), uint64(hash[1]), uint64(hash[2]), t.Number}
+}
+
+func (w *world) tally(number uint64) *wire.Tally { return ledgertest.Must(w.view.Tally(number)) }
+
+func (w *world) spec(panel string) *wire.ChallengeSpec {
+	return ledgertest.Must(w.view.Challenge(ledgertest.Must(w.view.Panel(panel)).Challenge)).Spec
+}

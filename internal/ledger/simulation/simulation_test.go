@@ -1,0 +1,94 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	oneSeed   = flag.Uint64("seed", 0, "play only this schedule")
+	schedules = flag.Int("schedules", 0, "play this many schedules from fresh seeds, in place of the usual ones")
+)
+
+// usualSchedules are played on every run, with seeds from 1.
+const usualSchedules = 200
+
+func seeds() (seeds []uint64) {
+	if *oneSeed != 0 {
+		return []uint64{*oneSeed}
+	}
+	for range *schedules {
+		seeds = append(seeds, rand.Uint64())
+	}
+	for seed := uint64(1); *schedules == 0 && seed <= usualSchedules; seed++ {
+		seeds = append(seeds, seed)
+	}
+	return seeds
+}
+
+func TestSchedules(t *testing.T) {
+	var (
+		group errgroup.Group
+		mu    sync.Mutex
+		seen  = map[string]int{}
+	)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, seed := range seeds() {
+		group.Go(func() error {
+			events, err := play(seed)
+			if err != nil {
+				t.Errorf("-seed %d: %v", seed, err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for event, n := range events {
+				seen[event] += n
+			}
+			return nil
+		})
+	}
+	_ = group.Wait()
+	for _, event := range slices.Sorted(maps.Keys(seen)) {
+		t.Logf("%9d  %s", seen[event], event)
+	}
+	// Schedules that never reach the hard cases would pass for nothing.
+	for _, event := range []string{"quotas used up", "days changed", "cells split", "cells of latecomers", "tallies held", "hospitals silent", "hospitals stalled", "lies recorded"} {
+		if seen[event] == 0 && *oneSeed == 0 {
+			t.Errorf("no schedule had %s", event)
+		}
+	}
+}
+
+func TestASeedReplays(t *testing.T) {
+	first, _ := play(3)
+	if second, _ := play(3); !maps.Equal(first, second) {
+		t.Errorf("one seed gave\n%v and then\n%v", first, second)
+	}
+}
+
+// play runs one schedule, and counts what happened in it.
+func play(seed uint64) (events map[string]int, err error) {
+	w := newWorld(seed)
+	defer func() {
+		if failure := recover(); failure != nil {
+			events, err = w.events, fmt.Errorf("block %d: %v", w.At.Height, failure)
+		}
+	}()
+	for w.turn < w.healAt {
+		w.step()
+	}
+	for !w.settled() {
+		w.require(w.turn < w.healAt+turnsToHeal, "no progress after healing: %v", w.agenda)
+		w.step()
+	}
+	w.checkRecord()
+	return w.events, nil
+}

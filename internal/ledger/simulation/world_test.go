@@ -1,0 +1,207 @@
+package simulation
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/tallyboard/tallyboard/internal/audit"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/merkle"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// A turn is one block. Delays are counted in turns, so that the bounds within which
+// a hospital counts as healthy hold through an outage of the ledger too.
+const (
+	silenceMs   = 2_000
+	stallMs     = 6_000
+	resendTurns = 3
+	turnsToHeal = 200
+	latecomers  = 6
+)
+
+var (
+	challenges = []string{"sepsis", "stroke"}
+	teams      = []string{"ada", "bob"}
+)
+
+// A start is a consortium whose challenges are open. Schedules share them, since they are slow to make.
+type start struct {
+	c          *ledgertest.Consortium
+	history    []*ledger.Outcome
+	enrolments [][]byte // of latecomers to the first challenge
+}
+
+var starts sync.Map // by size, a func() *start
+
+func startOf(members, hospitals int) *start {
+	once, _ := starts.LoadOrStore([2]int{members, hospitals}, sync.OnceValue(func() *start {
+		s := &start{c: ledgertest.New(members)}
+		var records []uint64
+		for i := range hospitals {
+			records = append(records, uint64(60/(1+i)))
+		}
+		for i, name := range challenges {
+			spec := s.c.Spec(name)
+			spec.SilenceMs, spec.StallMs = silenceMs<<i, stallMs<<i
+			s.c.Launch(spec, records[:hospitals-i*hospitals/4], teams...)
+		}
+		for i := range latecomers {
+			name := ledgertest.HospitalName(uint32(hospitals + i))
+			s.c.Pass(s.c.HospitalMotion(name))
+			s.enrolments = append(s.enrolments, s.c.Enrol(name, challenges[0], 10, 0))
+		}
+		store := new(merkle.Memory)
+		s.history = []*ledger.Outcome{ledgertest.Must(ledger.Genesis(s.c.Trust))}
+		for i, block := range s.c.Blocks {
+			store.Apply(s.history[i].Writes)
+			s.history = append(s.history, ledgertest.Must(ledger.Apply(store, s.history[i].Checkpoint, block)))
+		}
+		return s
+	}))
+	return once.(func() *start)()
+}
+
+type world struct {
+	*ledgertest.Consortium
+	rand   *rand.Rand
+	events map[string]int
+
+	turn, healAt int
+	nowMs        int64 // the true time
+	decidedMs    int64 // when the last block was decided, which is the next one's time
+	censoredTill int   // until this turn only liars propose
+	network      []*parcel
+	ordered      [][]byte
+
+	members     []*member
+	liars       []uint32
+	hospitals   []*hospital
+	submissions []*submission
+	reports     []*report
+
+	// The state after the last block.
+	view   *ledger.View
+	agenda *wire.Agenda
+	checker
+}
+
+// A parcel is an entry on its way to a block.
+type parcel struct {
+	entry  []byte
+	due    int
+	member uint32      // with vouch
+	vouch  *wire.Vouch // if that is what it is
+}
+
+func newWorld(seed uint64) *world {
+	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), events: map[string]int{"schedules": 1}}
+	hospitals := pick(w, 6, 8, 11, 14)
+	s := startOf(pick(w, 4, 4, 4, 4, 4, 4, 4, 7, 7, 12), hospitals)
+	w.Consortium, w.healAt = s.c.Clone(), 15+w.rand.IntN(45)
+	w.checker = checker{record: audit.NewRecord(), vouchers: map[string][]uint32{}, cells: map[string][][]int{}, stages: map[uint64]int{}}
+	for _, outcome := range s.history {
+		w.observe(outcome)
+	}
+	w.decidedMs, w.nowMs = w.At.TimeMs, w.At.TimeMs
+	if w.chance(40) {
+		w.nowMs = ledger.DayEnd(ledger.Day(w.nowMs)).UnixMilli() - w.rand.Int64N(15_000)
+	}
+	w.castMembers()
+	w.castHospitals(hospitals, s.enrolments)
+	w.castTeams()
+	w.look()
+	return w
+}
+
+func (w *world) chance(percent int) bool { return w.rand.IntN(100) < percent }
+
+func pick[T any](w *world, among ...T) T { return among[w.rand.IntN(len(among))] }
+
+func (w *world) healed() bool { return w.turn >= w.healAt }
+
+func (w *world) require(holds bool, format string, args ...any) {
+	if !holds {
+		panic(fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) look() {
+	w.view = w.View()
+	w.agenda = ledgertest.Must(w.view.Agenda())
+}
+
+// send gets an entry to the proposers in this turn or the next, and sometimes again much later.
+func (w *world) send(p parcel) {
+	again := p
+	p.due, again.due = w.turn+w.rand.IntN(2), w.turn+w.rand.IntN(30)
+	w.network = append(w.network, &p)
+	if !w.healed() && w.chance(5) {
+		w.network = append(w.network, &again)
+	}
+}
+
+func (w *world) step() {
+	w.nowMs += 50 + w.rand.Int64N(650)
+	if !w.healed() && w.chance(2) {
+		w.nowMs += pick[int64](w, 5_000, 90_000, 13*3_600_000)
+		w.events["outages"]++
+	}
+	w.teamsAct()
+	w.hospitalsAct()
+	w.membersAct()
+
+	proposer, entries := w.propose()
+	before := w.At
+	outcome := w.BlockAt(w.decidedMs, proposer, entries...)
+	w.decidedMs = w.nowMs + w.rand.Int64N(600) - 300 // a median of skewed clocks, which can go back
+	w.events["blocks"]++
+	w.events["entries"] += len(entries)
+	if ledger.Day(before.TimeMs) != ledger.Day(w.At.TimeMs) {
+		w.events["days changed"]++
+	}
+	w.observe(outcome)
+	w.look()
+	w.check()
+	w.turn++
+}
+
+// propose makes a block, in any order. A liar leaves out whatever it likes.
+func (w *world) propose() (proposer uint32, entries [][]byte) {
+	proposer = w.NextProposer()
+	if len(w.liars) > 0 && !w.healed() && w.chance(3) {
+		w.censoredTill = w.turn + w.rand.IntN(25)
+	}
+	if w.turn < w.censoredTill && !w.healed() {
+		proposer = pick(w, w.liars...)
+	}
+	censors := 0
+	if slices.Contains(w.liars, proposer) {
+		censors = pick(w, 50, 100, 100)
+	}
+	w.rand.Shuffle(len(w.network), func(i, j int) { w.network[i], w.network[j] = w.network[j], w.network[i] })
+	w.network = slices.DeleteFunc(w.network, func(p *parcel) bool {
+		if p.due > w.turn || w.chance(censors) {
+			return false
+		}
+		entries = append(entries, p.entry)
+		w.noteVouch(p.member, p.vouch)
+		return true
+	})
+	w.ordered = append(w.ordered, entries...)
+	return proposer, entries
+}
+
+// settled reports whether every submission has its score or its refusal, and the ledger is at rest.
+func (w *world) settled() bool {
+	if len(w.agenda.Collecting)+len(w.agenda.Opening)+len(w.agenda.Owing)+len(w.agenda.Offers) > 0 ||
+		slices.ContainsFunc(w.submissions, func(s *submission) bool { return !s.answered && !s.badModel }) {
+		return false
+	}
+	w.require(bytes.Equal(w.At.Root, w.Clone().Block().Checkpoint.Root), "the state changes with nothing on the agenda")
+	return true
+}

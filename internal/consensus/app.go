@@ -104,12 +104,16 @@ func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (
 		a.fail(err)
 		return nil, err
 	}
-	// To CometBFT every entry succeeds, so that it remembers each and drops late copies.
-	results := make([]*abci.ExecTxResult, len(req.Txs))
+	return &abci.ResponseFinalizeBlock{TxResults: results(len(req.Txs)), AppHash: next.Root}, nil
+}
+
+// results tells CometBFT that every entry succeeded, so that it remembers each and drops late copies.
+func results(entries int) []*abci.ExecTxResult {
+	results := make([]*abci.ExecTxResult, entries)
 	for i := range results {
 		results[i] = new(abci.ExecTxResult)
 	}
-	return &abci.ResponseFinalizeBlock{TxResults: results, AppHash: next.Root}, nil
+	return results
 }
 
 func (a *app) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
@@ -117,5 +121,14 @@ func (a *app) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit
 		a.fail(err)
 		return nil, err
 	}
-	return &abci.ResponseCommit{}, nil
+	height := int64(a.machine.Head().Height)
+	if height%pruneEvery != 0 || height <= keepBlocks {
+		return &abci.ResponseCommit{}, nil
+	}
+	// A block that is forgotten cannot be replayed after a loss of power.
+	if err := a.machine.Sync(); err != nil {
+		a.fail(err)
+		return nil, err
+	}
+	return &abci.ResponseCommit{RetainHeight: height - keepBlocks}, nil
 }

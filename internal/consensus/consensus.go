@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"time"
 
+	dbm "github.com/cometbft/cometbft-db"
 	"github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/mempool"
@@ -36,6 +37,8 @@ type Machine interface {
 	Execute(*wire.Block) (*wire.Checkpoint, error)
 	// Commit makes the last outcome the state. By now the block is synced to disk.
 	Commit() error
+	// Sync returns once every commit would survive a loss of power.
+	Sync() error
 }
 
 // Config says who this node is and where it lives.
@@ -43,6 +46,7 @@ type Config struct {
 	Dir    string
 	Listen string
 	Key    *identity.Key
+	Signer *Signer
 	Trust  *identity.Trust
 	Routes link.Routes
 	Log    *slog.Logger
@@ -52,35 +56,41 @@ type Config struct {
 
 // Node is a running consensus node.
 type Node struct {
-	node *node.Node
-	app  *app
-	stop context.CancelFunc
+	node   *node.Node
+	app    *app
+	stores *stores
+	votes  *lastVotes
+	stop   context.CancelFunc
 }
 
 // Start replays the blocks that machine lacks, and then joins the other members.
-func Start(c Config, machine Machine) (*Node, error) {
+func Start(c Config, machine Machine) (_ *Node, err error) {
 	settings, err := newSettings(c)
 	if err != nil {
 		return nil, err
 	}
-	signer, err := openSigner(c.Key, settings)
-	if err != nil {
-		return nil, err
-	}
-	n := &Node{app: newApp(machine, c.Trust.Roster(), c.Fail)}
+	n := &Node{app: newApp(machine, c.Trust.Roster(), c.Fail), stores: newStores(c.Dir), votes: newLastVotes()}
+	defer func() {
+		if err != nil {
+			n.stores.close()
+		}
+	}()
 	n.node, err = node.NewNode(
 		settings,
-		signer,
+		c.Signer,
 		&p2p.NodeKey{PrivKey: ed25519.PrivKey(c.Key.LinkKey())},
 		// Each kind of call has its own lock, so offering an entry does not wait for a block to run.
 		proxy.NewConnSyncLocalClientCreator(n.app),
 		func() (*types.GenesisDoc, error) { return genesis(c.Trust) },
-		config.DefaultDBProvider,
+		func(db *config.DBContext) (dbm.DB, error) { return n.stores.open(db.ID) },
 		node.DefaultMetricsProvider(settings.Instrumentation),
 		logger{c.Log, c.Fail},
 	)
 	if err != nil {
 		return nil, fmt.Errorf("opening the ledger in %s: %w", c.Dir, err)
+	}
+	if err := n.votes.follow(n.node.EventBus()); err != nil {
+		return nil, err
 	}
 	if err := n.node.Start(); err != nil {
 		return nil, fmt.Errorf("starting the ledger on %s: %w", c.Listen, err)
@@ -97,6 +107,7 @@ func (n *Node) Stop() {
 	if n.node.Stop() == nil {
 		n.node.Wait()
 	}
+	n.stores.close()
 }
 
 // ErrFull means that too many entries are waiting already.
@@ -153,15 +164,19 @@ func peers(c Config) map[p2p.ID]string {
 
 func linkID(card *wire.Card) p2p.ID { return p2p.PubKeyToID(ed25519.PubKey(card.LinkKey)) }
 
+func chainID(trust *identity.Trust) string { return "tallyboard-" + hex.EncodeToString(trust.ID[:16]) }
+
 // genesis derives CometBFT's first document from the trust file, the same on every member.
 func genesis(trust *identity.Trust) (*types.GenesisDoc, error) {
 	doc := &types.GenesisDoc{
-		ChainID:         "tallyboard-" + hex.EncodeToString(trust.ID[:16]),
+		ChainID:         chainID(trust),
 		GenesisTime:     time.UnixMilli(trust.Genesis.FoundedMs).UTC(),
 		ConsensusParams: types.DefaultConsensusParams(),
 	}
 	doc.ConsensusParams.Block.MaxBytes = maxBlockBytes
-	doc.ConsensusParams.Evidence.MaxBytes = maxBlockBytes / 16
+	// No block carries CometBFT's evidence of double signing: it is checked against the block
+	// that it is about, and a member that started from a snapshot would stop for lack of that block.
+	doc.ConsensusParams.Evidence = types.EvidenceParams{MaxAgeNumBlocks: evidenceBlocks, MaxAgeDuration: time.Millisecond}
 	for _, card := range trust.Genesis.Members {
 		// Every member has the same power for good: lowering one's would shrink the quorum.
 		doc.Validators = append(doc.Validators, types.GenesisValidator{Name: card.Name, PubKey: ed25519.PubKey(card.VoteKey), Power: 1})

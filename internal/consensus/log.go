@@ -16,7 +16,7 @@ type logger struct {
 	fail func(error)
 }
 
-func (l logger) Debug(string, ...any)          {}
+func (l logger) Debug(string, ...any)         {}
 func (l logger) Info(msg string, args ...any) { l.to.Debug(msg, args...) }
 func (l logger) Warn(msg string, args ...any) { l.to.Debug(msg, args...) }
 

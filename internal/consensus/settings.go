@@ -1,17 +1,10 @@
 package consensus
 
 import (
-	"errors"
-	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/cometbft/cometbft/config"
-	"github.com/cometbft/cometbft/crypto/ed25519"
-	cmtjson "github.com/cometbft/cometbft/libs/json"
-	"github.com/cometbft/cometbft/privval"
 
 	"github.com/tallyboard/tallyboard/internal/durable"
 	"github.com/tallyboard/tallyboard/internal/identity"
@@ -22,6 +15,12 @@ const (
 	maxBlockBytes = 2 << 20
 	// maxBlockEntries bounds the signatures that a lying proposer can make everyone check.
 	maxBlockEntries = 1024
+
+	// Consensus keeps only its last blocks, with their votes. The member archives all of them without,
+	// and one that has fallen further behind than this starts from a snapshot.
+	keepBlocks     = 2000
+	pruneEvery     = 200
+	evidenceBlocks = 16
 )
 
 func newSettings(c Config) (*config.Config, error) {
@@ -58,28 +57,10 @@ func newSettings(c Config) (*config.Config, error) {
 	s.Consensus.TimeoutPrecommit, s.Consensus.TimeoutPrecommitDelta = 50*time.Millisecond, 100*time.Millisecond
 	s.Consensus.PeerGossipSleepDuration = 10 * time.Millisecond
 
-	for _, file := range []string{s.PrivValidatorStateFile(), s.P2P.AddrBookFile()} {
+	for _, file := range []string{s.Consensus.WalFile(), s.P2P.AddrBookFile()} {
 		if err := durable.MkdirAll(filepath.Dir(file), 0o700); err != nil {
 			return nil, err
 		}
 	}
 	return s, s.ValidateBasic()
-}
-
-// openSigner returns the signer of votes, with its record of what it last signed.
-// Its key is derived, and never written.
-func openSigner(key *identity.Key, s *config.Config) (*privval.FilePV, error) {
-	path := s.PrivValidatorStateFile()
-	signer := privval.NewFilePV(ed25519.PrivKey(key.VoteKey()), "", path)
-	last, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return signer, nil
-	}
-	if err == nil {
-		err = cmtjson.Unmarshal(last, &signer.LastSignState)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("reading the last vote from %s: %w", path, err)
-	}
-	return signer, nil
 }

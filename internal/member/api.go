@@ -29,22 +29,29 @@ func (m *member) handler() http.Handler {
 			connect.WithInterceptors(errorCodes{}),
 		)
 	}
+	isMember := func(ctx context.Context) error { _, err := m.callingMember(ctx); return err }
+	isHospital := func(ctx context.Context) error { _, err := m.callingHospital(ctx); return err }
 	mux := http.NewServeMux()
-	mux.Handle(wireconnect.NewPublicServiceHandler(publicAPI{m}, options(link.MaxRequest)))
-	path, hospitals := wireconnect.NewHospitalServiceHandler(hospitalAPI{m}, options(maxReportBytes))
-	mux.Handle(path, only(hospitals, func(ctx context.Context) error { _, err := m.callingHospital(ctx); return err }))
-	path, peers := wireconnect.NewPeerServiceHandler(peerAPI{m}, options(link.MaxRequest))
-	mux.Handle(path, only(peers, func(ctx context.Context) error { _, err := m.callingMember(ctx); return err }))
+	path, handler := wireconnect.NewRecoveryServiceHandler(recoveryAPI{m}, options(1<<10))
+	mux.Handle(path, only(handler, isMember))
+	path, handler = wireconnect.NewPeerServiceHandler(peerAPI{m}, options(link.MaxRequest))
+	mux.Handle(path, only(handler, isMember, m.isFollowing))
+	path, handler = wireconnect.NewHospitalServiceHandler(hospitalAPI{m}, options(maxReportBytes))
+	mux.Handle(path, only(handler, m.isCaughtUp, isHospital))
+	path, handler = wireconnect.NewPublicServiceHandler(publicAPI{m}, options(link.MaxRequest))
+	mux.Handle(path, only(handler, m.isCaughtUp))
 	return mux
 }
 
 // only turns a caller away before any of its request is read (rule 11).
-func only(next http.Handler, allow func(context.Context) error) http.Handler {
+func only(next http.Handler, conditions ...func(context.Context) error) http.Handler {
 	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := allow(r.Context()); err != nil {
-			_ = errorWriter.Write(w, r, withCode(err))
-			return
+		for _, condition := range conditions {
+			if err := condition(r.Context()); err != nil {
+				_ = errorWriter.Write(w, r, withCode(err))
+				return
+			}
 		}
 		next.ServeHTTP(w, r)
 	})

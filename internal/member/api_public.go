@@ -188,11 +188,8 @@ func (api publicAPI) GetBoard(ctx context.Context, request *wire.BoardRequest) (
 }
 
 func (api publicAPI) GetBlocks(_ context.Context, request *wire.BlocksRequest) (*wire.Blocks, error) {
-	page, size := new(wire.Blocks), 0
-	return page, api.db.Blocks(request.From, request.To, func(_ uint64, block []byte) bool {
-		page.Blocks, size = append(page.Blocks, block), size+len(block)
-		return size < maxPageBytes
-	})
+	blocks, err := api.replica.Blocks(request.From, request.To)
+	return &wire.Blocks{Blocks: blocks}, err
 }
 
 func (api publicAPI) GetEvidence(_ context.Context, request *wire.EvidenceRequest) (*wire.Body, error) {

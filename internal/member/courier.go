@@ -37,8 +37,8 @@ type parcel struct {
 	verdict error
 }
 
-func newCourier(mesh *mesh.Mesh) *courier {
-	return &courier{mesh: mesh, parcels: map[[sha256.Size]byte]*parcel{}}
+func newCourier(mesh *mesh.Mesh, offer func([]byte) error) *courier {
+	return &courier{mesh: mesh, offer: offer, parcels: map[[sha256.Size]byte]*parcel{}}
 }
 
 // send never waits for the ledger.

@@ -8,6 +8,7 @@
 //	reports.go   check a report's proof, store it, vouch for it
 //	opening.go   sum a sealed cohort, send a share, open from the first t, vouch for the counts
 //	keyholder.go deal and review in key generation
+//	recover.go   come back from any disk: old, empty, or just behind
 //
 // Each of these starts when a message arrives. None depends on that: tend.go compares the ledger's
 // agenda with what this member has done, and does whatever is missing. So a member keeps no
@@ -23,6 +24,7 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/singleflight"
 
@@ -37,9 +39,10 @@ import (
 )
 
 type member struct {
-	key   *identity.Key
-	trust *identity.Trust
-	log   *slog.Logger
+	config *Config
+	key    *identity.Key
+	trust  *identity.Trust
+	log    *slog.Logger
 
 	// life ends when the member stops. Work that must outlast the request that caused it runs under it.
 	life context.Context
@@ -50,6 +53,12 @@ type member struct {
 	evidence *bodies.Store // a pack for each tally: its reports and shares
 	mesh     *mesh.Mesh
 	replica  *replica.Replica
+	signer   *consensus.Signer
+
+	// How far the start has come.
+	startHeight uint64                         // of the last block on disk, which the state may lag
+	node        atomic.Pointer[consensus.Node] // nil until consensus runs
+	caughtUp    chan struct{}
 
 	courier   *courier
 	vouches   *vouches
@@ -61,66 +70,63 @@ type member struct {
 }
 
 // Run runs a member until ctx ends, which is no error, or until it cannot go on safely.
-func Run(ctx context.Context, c *Config, log *slog.Logger) (err error) {
-	m := &member{log: log, checker: newChecker()}
-	m.life, m.fail = context.WithCancelCause(ctx)
-	defer m.fail(nil)
-	if m.key, err = identity.ReadKey(c.Key); err != nil {
-		return err
-	}
-	if m.trust, err = identity.ReadTrust(c.Trust); err != nil {
-		return err
-	}
-	closeStores, err := m.openStores(c.Data)
-	defer closeStores()
+func Run(ctx context.Context, c *Config, log *slog.Logger) error {
+	key, err := identity.ReadKey(c.Key)
 	if err != nil {
 		return err
 	}
-	if err := m.serve(c); err != nil {
+	trust, err := identity.ReadTrust(c.Trust)
+	if err != nil {
 		return err
 	}
-	if ctx.Err() != nil {
-		return nil
+	lock, err := durable.Lock(c.Data)
+	if err != nil {
+		return err
 	}
-	return context.Cause(m.life)
-}
-
-// openStores claims the data folder. The caller must call closeAll, even after an error.
-func (m *member) openStores(dir string) (closeAll func(), err error) {
-	var opened []interface{ Close() error }
-	closeAll = func() {
-		for i := len(opened) - 1; i >= 0; i-- {
-			if err := opened[i].Close(); err != nil {
-				m.log.Warn("closing the data folder", "error", err)
-			}
+	defer lock.Close()
+	for {
+		m := &member{config: c, key: key, trust: trust, log: log, checker: newChecker(), caughtUp: make(chan struct{})}
+		m.life, m.fail = context.WithCancelCause(ctx)
+		m.fail(m.run())
+		switch cause := context.Cause(m.life); {
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(cause, errStartAgain):
+			log.Info(cause.Error())
+		default:
+			return cause
 		}
 	}
-	lock, err := durable.Lock(dir)
-	if err != nil {
-		return closeAll, err
-	}
-	opened = append(opened, lock)
-	if m.db, err = statedb.Open(filepath.Join(dir, "state")); err != nil {
-		return closeAll, err
-	}
-	opened = append(opened, m.db)
-	if m.models, err = bodies.Open(filepath.Join(dir, "models")); err != nil {
-		return closeAll, err
-	}
-	opened = append(opened, m.models)
-	if m.evidence, err = bodies.Open(filepath.Join(dir, "evidence")); err != nil {
-		return closeAll, err
-	}
-	opened = append(opened, m.evidence)
-	return closeAll, nil
 }
 
-// serve runs every part of the member until its life ends.
-func (m *member) serve(c *Config) (err error) {
-	if m.mesh, err = mesh.New(m.key, m.trust, c.Routes); err != nil {
+// run opens the data folder, and runs every part of the member until its life ends.
+func (m *member) run() (err error) {
+	if err := m.adoptRestored(); err != nil {
 		return err
 	}
-	m.courier = newCourier(m.mesh)
+	if m.db, err = statedb.Open(m.path(ledgerDir, stateDir)); err != nil {
+		return err
+	}
+	defer m.db.Close()
+	if m.models, err = bodies.Open(m.path("models")); err != nil {
+		return err
+	}
+	defer m.models.Close()
+	if m.evidence, err = bodies.Open(m.path("evidence")); err != nil {
+		return err
+	}
+	defer m.evidence.Close()
+	if m.signer, err = consensus.OpenSigner(m.path("last-vote.json"), m.key, m.trust); err != nil {
+		return err
+	}
+	if m.startHeight, err = consensus.StoredHeight(m.path(ledgerDir, consensusDir)); err != nil {
+		return err
+	}
+	if m.mesh, err = mesh.New(m.key, m.trust, m.config.Routes); err != nil {
+		return err
+	}
+	defer m.mesh.Close()
+	m.courier = newCourier(m.mesh, func(entry []byte) error { return m.node.Load().Offer(entry) })
 	m.replica, err = replica.Open(replica.Config{DB: m.db, Key: m.key, Trust: m.trust, Peers: m.mesh, Committed: m.courier.committed})
 	if err != nil {
 		return err
@@ -128,39 +134,59 @@ func (m *member) serve(c *Config) (err error) {
 	defer m.replica.Close()
 	m.vouches = newVouches(m.key, m.trust.ID, m.courier)
 	m.keyholder = newKeyholder(m.key, m.replica, m.courier, m.log)
+	return m.serve()
+}
 
-	card := m.trust.Genesis.Members[m.replica.Self()]
-	node, err := consensus.Start(consensus.Config{
-		Dir:    filepath.Join(c.Data, "consensus"),
-		Listen: cmp.Or(c.LedgerListen, card.LedgerAddress),
-		Key:    m.key,
-		Trust:  m.trust,
-		Routes: c.Routes,
-		Log:    m.log,
-		Fail:   m.fail,
-	}, m.replica)
-	if err != nil {
-		return err
+// serve goes through the three stages of a start, which recover.go explains.
+func (m *member) serve() error {
+	var parts sync.WaitGroup
+	defer parts.Wait()
+	start := func(runs ...func(context.Context)) {
+		for _, run := range runs {
+			parts.Go(func() { run(m.life) })
+		}
 	}
-	defer node.Stop()
-	m.courier.offer = node.Offer
-
-	listener, err := net.Listen("tcp", cmp.Or(c.APIListen, card.ApiAddress))
+	card := m.trust.Genesis.Members[m.replica.Self()]
+	listener, err := net.Listen("tcp", cmp.Or(m.config.APIListen, card.ApiAddress))
 	if err != nil {
 		return fmt.Errorf("serving the API (api_listen sets another address): %w", err)
 	}
 	server := link.NewServer(m.key, m.handler(), m.log)
-	m.log.Info("member is up", "name", card.Name, "api", listener.Addr(), "height", m.replica.Head().Height)
-
-	var parts sync.WaitGroup
-	for _, run := range []func(context.Context){m.mesh.Run, m.replica.Run, m.courier.run, m.vouches.run, m.checker.run, m.keyholder.run, m.tend, m.sweep} {
-		parts.Go(func() { run(m.life) })
-	}
+	defer server.Close()
 	parts.Go(func() { m.fail(server.ServeTLS(listener, "", "")) })
+
+	if err := m.recall(); err != nil {
+		m.fail(err)
+		return err
+	}
+	node, err := consensus.Start(consensus.Config{
+		Dir:    m.path(ledgerDir, consensusDir),
+		Listen: cmp.Or(m.config.LedgerListen, card.LedgerAddress),
+		Key:    m.key,
+		Signer: m.signer,
+		Trust:  m.trust,
+		Routes: m.config.Routes,
+		Log:    m.log,
+		Fail:   m.fail,
+	}, m.replica)
+	if err != nil {
+		m.fail(err)
+		return err
+	}
+	defer node.Stop()
+	m.node.Store(node)
+	start(m.mesh.Run, m.replica.Run, m.courier.run, m.watchLag)
+
+	if m.catchUpAtStart() {
+		m.log.Info("member is up", "name", card.Name, "api", listener.Addr(), "height", m.replica.Head().Height)
+		start(m.vouches.run, m.checker.run, m.keyholder.run, m.tend, m.sweep, m.scrub, m.backfill)
+	}
 	<-m.life.Done()
-	server.Close()
-	parts.Wait()
 	return nil
+}
+
+func (m *member) path(elements ...string) string {
+	return filepath.Join(m.config.Data, filepath.Join(elements...))
 }
 
 // put stores a body and syncs it. A member that cannot do that must not go on vouching, so it stops.

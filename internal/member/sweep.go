@@ -2,7 +2,6 @@ package member
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,51 +14,100 @@ import (
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
-// sweptNote holds the number up to which this member has had every tally's bodies.
-const sweptNote = "swept"
+// scrubEvery is the pause between two readings of every body.
+const scrubEvery = 6 * time.Hour
 
-// sweep fetches the bodies of tallies that were published without this member,
-// so that each ends up with all of them however long it was away.
+// sweep fetches the bodies of new tallies that went by without this member.
 func (m *member) sweep(ctx context.Context) {
-	var next uint64 = 1
-	if note, _ := m.db.Note(sweptNote); len(note) == 8 {
-		next += binary.BigEndian.Uint64(note)
-	}
-	var waiting []uint64 // rising
-	for noted := next - 1; sleep(ctx, 2*time.Second); {
+	var (
+		next    uint64
+		waiting []uint64
+	)
+	for ok := true; ok; ok = sleep(ctx, 2*time.Second) {
 		agenda, err := read(m.replica, (*ledger.View).Agenda)
 		if err != nil {
 			continue
 		}
+		if next == 0 { // older ones are for scrub
+			next, waiting = agenda.Tallies+1, slices.Concat(agenda.Collecting, agenda.Opening)
+		}
 		for ; next <= agenda.Tallies; next++ {
 			waiting = append(waiting, next)
 		}
-		waiting = slices.DeleteFunc(waiting, func(number uint64) bool { return ctx.Err() == nil && m.sweepOne(ctx, number) })
-		swept := next - 1
-		if len(waiting) > 0 {
-			swept = waiting[0] - 1
+		waiting = slices.DeleteFunc(waiting, func(number uint64) bool {
+			if ctx.Err() != nil || m.dockets.find(number) != nil {
+				return false // a docket means that the tally is still being worked on
+			}
+			published, err := m.complete(ctx, number)
+			return published && err == nil
+		})
+	}
+}
+
+// scrub reads every body that the ledger names, newest first, and fetches again what is missing or
+// damaged. It runs at each start, which is how an empty disk fills, and takes at most half a core.
+func (m *member) scrub(ctx context.Context) {
+	for failed := 0; ctx.Err() == nil; failed = 0 {
+		each := func(count uint64, mend func(context.Context, uint64) error) {
+			for number := count; number > 0 && ctx.Err() == nil; number-- {
+				began := time.Now()
+				if err := mend(ctx, number); err != nil {
+					failed++
+				}
+				sleep(ctx, min(time.Since(began), time.Second))
+			}
 		}
-		if swept != noted && m.db.SetNote(sweptNote, binary.BigEndian.AppendUint64(nil, swept)) == nil {
-			noted = swept
+		directory, _ := read(m.replica, (*ledger.View).Directory)
+		agenda, _ := read(m.replica, (*ledger.View).Agenda)
+		each(directory.GetLies(), m.completeLie)
+		each(agenda.GetTallies(), func(ctx context.Context, number uint64) error {
+			_, err := m.complete(ctx, number)
+			return err
+		})
+		if failed > 0 && ctx.Err() == nil {
+			m.log.Warn("some bodies are missing here, and no member gave them", "tallies", failed)
+			sleep(ctx, 10*time.Second)
+		} else {
+			sleep(ctx, scrubEvery)
 		}
 	}
 }
 
-func (m *member) sweepOne(ctx context.Context, number uint64) (complete bool) {
-	if m.dockets.find(number) != nil {
-		return false // its opener is still at it
-	}
+// complete leaves on this member's disk a tally's model and, if it is published, its evidence.
+func (m *member) complete(ctx context.Context, number uint64) (published bool, err error) {
 	t, err := read(m.replica, func(v *ledger.View) (*wire.Tally, error) { return v.Tally(number) })
-	if err != nil || t.Result == nil {
-		return false
+	if err != nil {
+		return false, err
 	}
-	if _, err = m.savedModel(ctx, t); err == nil {
-		_, _, err = m.evidenceOf(ctx, t)
+	if _, err = m.savedModel(ctx, t); t.Result != nil {
+		_, _, evidenceErr := m.evidenceOf(ctx, t)
+		err = errors.Join(err, evidenceErr)
 	}
 	if err != nil && ctx.Err() == nil {
-		m.log.Warn("fetching a published tally's bodies", "tally", number, "error", err)
+		m.log.Debug("fetching a tally's bodies", "tally", number, "error", err)
 	}
-	return err == nil
+	return t.Result != nil, err
+}
+
+func (m *member) completeLie(ctx context.Context, number uint64) error {
+	var (
+		lie *wire.Lie
+		t   *wire.Tally
+	)
+	err := m.replica.Read(func(v *ledger.View) (err error) {
+		if lie, err = v.Lie(number); err == nil && lie.Tally != 0 {
+			t, err = v.Tally(lie.Tally)
+		}
+		return err
+	})
+	if t == nil {
+		return err // its evidence is on the ledger itself
+	}
+	body, err := m.findEvidence(ctx, t.Id, lie.Evidence, nil)
+	if err != nil {
+		return err
+	}
+	return m.put(m.evidence, t.Id, body)
 }
 
 // evidenceOf returns the reports and shares of a published tally. It fetches and stores

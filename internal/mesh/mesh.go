@@ -34,12 +34,14 @@ const (
 // Mesh is safe for concurrent use.
 type Mesh struct {
 	peers []*peer
+	links []*link.Link
 }
 
 type peer struct {
-	id      uint32
-	public  wireconnect.PublicServiceClient
-	private wireconnect.PeerServiceClient
+	id       uint32
+	public   wireconnect.PublicServiceClient
+	private  wireconnect.PeerServiceClient
+	recovery wireconnect.RecoveryServiceClient
 	// gossip has a connection of its own, so that no note waits behind a model.
 	gossip wireconnect.PeerServiceClient
 	queue  chan *wire.Note
@@ -62,16 +64,41 @@ func New(key *identity.Key, trust *identity.Trust, routes link.Routes) (*Mesh, e
 		if err != nil {
 			return nil, err
 		}
+		m.links = append(m.links, bulk, quick)
 		m.peers = append(m.peers, &peer{
-			id:      uint32(id),
-			public:  wireconnect.NewPublicServiceClient(bulk, bulk.URL, limit),
-			private: wireconnect.NewPeerServiceClient(bulk, bulk.URL, limit),
-			gossip:  wireconnect.NewPeerServiceClient(quick, quick.URL, limit),
-			queue:   make(chan *wire.Note, queueNotes),
-			relays:  make(chan struct{}, maxRelays),
+			id:       uint32(id),
+			public:   wireconnect.NewPublicServiceClient(bulk, bulk.URL, limit),
+			private:  wireconnect.NewPeerServiceClient(bulk, bulk.URL, limit),
+			recovery: wireconnect.NewRecoveryServiceClient(bulk, bulk.URL, limit),
+			gossip:   wireconnect.NewPeerServiceClient(quick, quick.URL, limit),
+			queue:    make(chan *wire.Note, queueNotes),
+			relays:   make(chan struct{}, maxRelays),
 		})
 	}
 	return m, nil
+}
+
+// Close hangs up.
+func (m *Mesh) Close() {
+	for _, l := range m.links {
+		l.CloseIdleConnections()
+	}
+}
+
+// Source is a peer that a starting member can learn from.
+type Source struct {
+	ID uint32
+	wireconnect.RecoveryServiceClient
+	wireconnect.PublicServiceClient
+}
+
+// Sources returns every peer, in a new random order.
+func (m *Mesh) Sources() []Source {
+	sources := make([]Source, len(m.peers))
+	for i, j := range rand.Perm(len(m.peers)) {
+		sources[i] = Source{m.peers[j].id, m.peers[j].recovery, m.peers[j].public}
+	}
+	return sources
 }
 
 // Run sends notes until ctx ends.

@@ -91,6 +91,26 @@ func (r *Replica) endorse(from uint32, e *endorsement) {
 	r.proved.fire()
 }
 
+// Behind returns how many blocks this member lacks that some honest member has run.
+func (r *Replica) Behind() uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var heights []uint64
+	for _, held := range r.endorsements {
+		heights = append(heights, held[len(held)-1].Height)
+	}
+	head := r.latest().at.Height
+	return max(Assured(heights, identity.Faulty(len(r.roster.Members))), head) - head
+}
+
+// Assured returns the greatest height that some honest member has reached, given each one's claim.
+func Assured(heights []uint64, faulty int) uint64 {
+	if len(heights) <= faulty {
+		return 0
+	}
+	return slices.Sorted(slices.Values(heights))[len(heights)-1-faulty]
+}
+
 func (r *Replica) endorsementAt(member uint32, height uint64) *endorsement {
 	for _, e := range slices.Backward(r.endorsements[member]) {
 		if e.Height == height {

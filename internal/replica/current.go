@@ -94,7 +94,7 @@ func (r *Replica) answered(p *poll) bool {
 
 func (r *Replica) ping(p *poll) {
 	p.pinged = time.Now()
-	p.note(r.self, r.latest().at.Height)
+	p.note(r.self, r.claimedHeight())
 	r.Peers.Broadcast(&wire.Note{Is: &wire.Note_Ping{Ping: &wire.Sounding{Nonce: p.nonce}}})
 }
 
@@ -105,9 +105,21 @@ func (p *poll) note(member uint32, height uint64) {
 	}
 }
 
+// Expect tells the replica of a height that it may have reached, and signed, on a disk that it has
+// lost. Until it is there again it claims that height in polls, so as to hide no certificate.
+func (r *Replica) Expect(height uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.floor = height
+}
+
+func (r *Replica) claimedHeight() uint64 { return max(r.latest().at.Height, r.floor) }
+
 // Pinged answers a peer's poll.
 func (r *Replica) Pinged(from uint32, ping *wire.Sounding) {
-	r.Peers.Send(from, &wire.Note{Is: &wire.Note_Pong{Pong: &wire.Sounding{Nonce: ping.GetNonce(), Height: r.Head().Height}}})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.Peers.Send(from, &wire.Note{Is: &wire.Note_Pong{Pong: &wire.Sounding{Nonce: ping.GetNonce(), Height: r.claimedHeight()}}})
 }
 
 // Ponged takes a peer's answer to a poll.

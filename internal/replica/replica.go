@@ -49,6 +49,7 @@ type Replica struct {
 	certified    *state   // nil until there is one; holds its snapshot too
 	endorsements map[uint32][]*endorsement
 	polls        polls
+	floor        uint64 // see Expect
 
 	advanced, proved signal
 }
@@ -143,6 +144,9 @@ func (r *Replica) Commit() error {
 	r.Committed(r.block, r.outcome.Verdicts)
 	return nil
 }
+
+// Sync returns once every commit would survive a loss of power.
+func (r *Replica) Sync() error { return r.DB.Sync() }
 
 // Advanced returns a channel that is closed when the latest state next changes.
 // Take it before reading, so as to miss nothing.

@@ -85,6 +85,18 @@ func (db *DB) Commit(height uint64, head, block []byte, storeWrites []merkle.Wri
 	})
 }
 
+// Archive stores blocks from before a restored state, the first of them at this height, and syncs.
+func (db *DB) Archive(first uint64, blocks [][]byte) error {
+	return db.write(pebble.Sync, func(batch *pebble.Batch) error {
+		for i, block := range blocks {
+			if err := set(batch, blockKey(first+uint64(i)), block); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
 // Sync returns once every earlier commit would survive a loss of power.
 func (db *DB) Sync() error {
 	return db.write(pebble.Sync, func(batch *pebble.Batch) error { return batch.LogData(nil, nil) })

@@ -24,6 +24,180 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Recollection struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Votes         [][]byte               `protobuf:"bytes,2,rep,name=votes,proto3" json:"votes,omitempty"` // the caller's latest, and its latest precommit for a block
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recollection) Reset() {
+	*x = Recollection{}
+	mi := &file_tallyboard_v1_api_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recollection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recollection) ProtoMessage() {}
+
+func (x *Recollection) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_api_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
+func (*Recollection) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Recollection) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Recollection) GetVotes() [][]byte {
+	if x != nil {
+		return x.Votes
+	}
+	return nil
+}
+
+// SnapshotPart is some records, each proved under the certificate in the first part.
+type SnapshotPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Certificate   *Certificate           `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Keys          [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Proof         []byte                 `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotPart) Reset() {
+	*x = SnapshotPart{}
+	mi := &file_tallyboard_v1_api_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotPart) ProtoMessage() {}
+
+func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_api_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotPart.ProtoReflect.Descriptor instead.
+func (*SnapshotPart) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SnapshotPart) GetCertificate() *Certificate {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+func (x *SnapshotPart) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *SnapshotPart) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+// Footing is in CometBFT's encodings. Honest members give the same state, byte for byte.
+type Footing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	State         []byte                 `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	Block         []byte                 `protobuf:"bytes,2,opt,name=block,proto3" json:"block,omitempty"`
+	Commit        []byte                 `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Footing) Reset() {
+	*x = Footing{}
+	mi := &file_tallyboard_v1_api_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Footing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Footing) ProtoMessage() {}
+
+func (x *Footing) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_api_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Footing.ProtoReflect.Descriptor instead.
+func (*Footing) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Footing) GetState() []byte {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *Footing) GetBlock() []byte {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
+func (x *Footing) GetCommit() []byte {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -32,7 +206,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[0]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -44,7 +218,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[0]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -57,7 +231,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{0}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{3}
 }
 
 type Body struct {
@@ -69,7 +243,7 @@ type Body struct {
 
 func (x *Body) Reset() {
 	*x = Body{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[1]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -81,7 +255,7 @@ func (x *Body) String() string {
 func (*Body) ProtoMessage() {}
 
 func (x *Body) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[1]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -94,7 +268,7 @@ func (x *Body) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Body.ProtoReflect.Descriptor instead.
 func (*Body) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{1}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Body) GetData() []byte {
@@ -123,7 +297,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[2]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -135,7 +309,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[2]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -148,7 +322,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{2}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Query) GetAbout() isQuery_About {
@@ -292,7 +466,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[3]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +478,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[3]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +491,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{3}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadRequest) GetQuery() *Query {
@@ -344,7 +518,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[4]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +530,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[4]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +543,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{4}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SubmitRequest) GetSubmission() *Signed {
@@ -396,7 +570,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[5]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +582,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[5]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +595,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{5}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReceiptRequest) GetSubmission() []byte {
@@ -449,7 +623,7 @@ type BoardRequest struct {
 
 func (x *BoardRequest) Reset() {
 	*x = BoardRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[6]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +635,7 @@ func (x *BoardRequest) String() string {
 func (*BoardRequest) ProtoMessage() {}
 
 func (x *BoardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[6]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +648,7 @@ func (x *BoardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoardRequest.ProtoReflect.Descriptor instead.
 func (*BoardRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{6}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BoardRequest) GetChallenge() string {
@@ -510,7 +684,7 @@ type BoardPage struct {
 
 func (x *BoardPage) Reset() {
 	*x = BoardPage{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[7]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +696,7 @@ func (x *BoardPage) String() string {
 func (*BoardPage) ProtoMessage() {}
 
 func (x *BoardPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[7]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +709,7 @@ func (x *BoardPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoardPage.ProtoReflect.Descriptor instead.
 func (*BoardPage) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BoardPage) GetWitness() *Witness {
@@ -562,7 +736,7 @@ type BlocksRequest struct {
 
 func (x *BlocksRequest) Reset() {
 	*x = BlocksRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[8]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +748,7 @@ func (x *BlocksRequest) String() string {
 func (*BlocksRequest) ProtoMessage() {}
 
 func (x *BlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[8]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +761,7 @@ func (x *BlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlocksRequest.ProtoReflect.Descriptor instead.
 func (*BlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BlocksRequest) GetFrom() uint64 {
@@ -613,7 +787,7 @@ type Blocks struct {
 
 func (x *Blocks) Reset() {
 	*x = Blocks{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[9]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +799,7 @@ func (x *Blocks) String() string {
 func (*Blocks) ProtoMessage() {}
 
 func (x *Blocks) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[9]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +812,7 @@ func (x *Blocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocks.ProtoReflect.Descriptor instead.
 func (*Blocks) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Blocks) GetBlocks() [][]byte {
@@ -658,7 +832,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +844,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +857,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EvidenceRequest) GetTallyId() []byte {
@@ -709,7 +883,7 @@ type ModelRequest struct {
 
 func (x *ModelRequest) Reset() {
 	*x = ModelRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +895,7 @@ func (x *ModelRequest) String() string {
 func (*ModelRequest) ProtoMessage() {}
 
 func (x *ModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +908,7 @@ func (x *ModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelRequest.ProtoReflect.Descriptor instead.
 func (*ModelRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ModelRequest) GetHash() []byte {
@@ -753,7 +927,7 @@ type Notes struct {
 
 func (x *Notes) Reset() {
 	*x = Notes{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +939,7 @@ func (x *Notes) String() string {
 func (*Notes) ProtoMessage() {}
 
 func (x *Notes) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +952,7 @@ func (x *Notes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notes.ProtoReflect.Descriptor instead.
 func (*Notes) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Notes) GetNotes() []*Note {
@@ -804,7 +978,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +990,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +1003,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Note) GetIs() isNote_Is {
@@ -928,7 +1102,7 @@ type SignedHeight struct {
 
 func (x *SignedHeight) Reset() {
 	*x = SignedHeight{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1114,7 @@ func (x *SignedHeight) String() string {
 func (*SignedHeight) ProtoMessage() {}
 
 func (x *SignedHeight) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1127,7 @@ func (x *SignedHeight) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedHeight.ProtoReflect.Descriptor instead.
 func (*SignedHeight) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SignedHeight) GetHeight() uint64 {
@@ -981,7 +1155,7 @@ type Sounding struct {
 
 func (x *Sounding) Reset() {
 	*x = Sounding{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1167,7 @@ func (x *Sounding) String() string {
 func (*Sounding) ProtoMessage() {}
 
 func (x *Sounding) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1180,7 @@ func (x *Sounding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sounding.ProtoReflect.Descriptor instead.
 func (*Sounding) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Sounding) GetNonce() uint64 {
@@ -1027,7 +1201,18 @@ var File_tallyboard_v1_api_proto protoreflect.FileDescriptor
 
 const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x17tallyboard/v1/api.proto\x12\rtallyboard.v1\x1a\x19tallyboard/v1/entry.proto\x1a\x19tallyboard/v1/state.proto\"\a\n" +
+	"\x17tallyboard/v1/api.proto\x12\rtallyboard.v1\x1a\x19tallyboard/v1/entry.proto\x1a\x19tallyboard/v1/state.proto\"<\n" +
+	"\fRecollection\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05votes\x18\x02 \x03(\fR\x05votes\"v\n" +
+	"\fSnapshotPart\x12<\n" +
+	"\vcertificate\x18\x01 \x01(\v2\x1a.tallyboard.v1.CertificateR\vcertificate\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x14\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\"M\n" +
+	"\aFooting\x12\x14\n" +
+	"\x05state\x18\x01 \x01(\fR\x05state\x12\x14\n" +
+	"\x05block\x18\x02 \x01(\fR\x05block\x12\x16\n" +
+	"\x06commit\x18\x03 \x01(\fR\x06commit\"\a\n" +
 	"\x05Empty\"\x1a\n" +
 	"\x04Body\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\x84\x02\n" +
@@ -1110,7 +1295,12 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"\vPeerService\x126\n" +
 	"\x06Gossip\x12\x14.tallyboard.v1.Notes\x1a\x14.tallyboard.v1.Empty(\x01\x12;\n" +
 	"\x05Relay\x12\x1c.tallyboard.v1.SubmitRequest\x1a\x14.tallyboard.v1.Empty\x12=\n" +
-	"\tCopyModel\x12\x1b.tallyboard.v1.ModelRequest\x1a\x13.tallyboard.v1.BodyB0Z.github.com/tallyboard/tallyboard/internal/wireb\x06proto3"
+	"\tCopyModel\x12\x1b.tallyboard.v1.ModelRequest\x1a\x13.tallyboard.v1.Body2\xcf\x01\n" +
+	"\x0fRecoveryService\x12;\n" +
+	"\x06Recall\x12\x14.tallyboard.v1.Empty\x1a\x1b.tallyboard.v1.Recollection\x12B\n" +
+	"\vGetSnapshot\x12\x14.tallyboard.v1.Empty\x1a\x1b.tallyboard.v1.SnapshotPart0\x01\x12;\n" +
+	"\n" +
+	"GetFooting\x12\x15.tallyboard.v1.Moment\x1a\x16.tallyboard.v1.FootingB0Z.github.com/tallyboard/tallyboard/internal/wireb\x06proto3"
 
 var (
 	file_tallyboard_v1_api_proto_rawDescOnce sync.Once
@@ -1124,72 +1314,83 @@ func file_tallyboard_v1_api_proto_rawDescGZIP() []byte {
 	return file_tallyboard_v1_api_proto_rawDescData
 }
 
-var file_tallyboard_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_tallyboard_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_tallyboard_v1_api_proto_goTypes = []any{
-	(*Empty)(nil),           // 0: tallyboard.v1.Empty
-	(*Body)(nil),            // 1: tallyboard.v1.Body
-	(*Query)(nil),           // 2: tallyboard.v1.Query
-	(*ReadRequest)(nil),     // 3: tallyboard.v1.ReadRequest
-	(*SubmitRequest)(nil),   // 4: tallyboard.v1.SubmitRequest
-	(*ReceiptRequest)(nil),  // 5: tallyboard.v1.ReceiptRequest
-	(*BoardRequest)(nil),    // 6: tallyboard.v1.BoardRequest
-	(*BoardPage)(nil),       // 7: tallyboard.v1.BoardPage
-	(*BlocksRequest)(nil),   // 8: tallyboard.v1.BlocksRequest
-	(*Blocks)(nil),          // 9: tallyboard.v1.Blocks
-	(*EvidenceRequest)(nil), // 10: tallyboard.v1.EvidenceRequest
-	(*ModelRequest)(nil),    // 11: tallyboard.v1.ModelRequest
-	(*Notes)(nil),           // 12: tallyboard.v1.Notes
-	(*Note)(nil),            // 13: tallyboard.v1.Note
-	(*SignedHeight)(nil),    // 14: tallyboard.v1.SignedHeight
-	(*Sounding)(nil),        // 15: tallyboard.v1.Sounding
-	(*Signed)(nil),          // 16: tallyboard.v1.Signed
-	(*Witness)(nil),         // 17: tallyboard.v1.Witness
-	(*Number)(nil),          // 18: tallyboard.v1.Number
-	(*Moment)(nil),          // 19: tallyboard.v1.Moment
+	(*Recollection)(nil),    // 0: tallyboard.v1.Recollection
+	(*SnapshotPart)(nil),    // 1: tallyboard.v1.SnapshotPart
+	(*Footing)(nil),         // 2: tallyboard.v1.Footing
+	(*Empty)(nil),           // 3: tallyboard.v1.Empty
+	(*Body)(nil),            // 4: tallyboard.v1.Body
+	(*Query)(nil),           // 5: tallyboard.v1.Query
+	(*ReadRequest)(nil),     // 6: tallyboard.v1.ReadRequest
+	(*SubmitRequest)(nil),   // 7: tallyboard.v1.SubmitRequest
+	(*ReceiptRequest)(nil),  // 8: tallyboard.v1.ReceiptRequest
+	(*BoardRequest)(nil),    // 9: tallyboard.v1.BoardRequest
+	(*BoardPage)(nil),       // 10: tallyboard.v1.BoardPage
+	(*BlocksRequest)(nil),   // 11: tallyboard.v1.BlocksRequest
+	(*Blocks)(nil),          // 12: tallyboard.v1.Blocks
+	(*EvidenceRequest)(nil), // 13: tallyboard.v1.EvidenceRequest
+	(*ModelRequest)(nil),    // 14: tallyboard.v1.ModelRequest
+	(*Notes)(nil),           // 15: tallyboard.v1.Notes
+	(*Note)(nil),            // 16: tallyboard.v1.Note
+	(*SignedHeight)(nil),    // 17: tallyboard.v1.SignedHeight
+	(*Sounding)(nil),        // 18: tallyboard.v1.Sounding
+	(*Certificate)(nil),     // 19: tallyboard.v1.Certificate
+	(*Signed)(nil),          // 20: tallyboard.v1.Signed
+	(*Witness)(nil),         // 21: tallyboard.v1.Witness
+	(*Number)(nil),          // 22: tallyboard.v1.Number
+	(*Moment)(nil),          // 23: tallyboard.v1.Moment
 }
 var file_tallyboard_v1_api_proto_depIdxs = []int32{
-	0,  // 0: tallyboard.v1.Query.consortium:type_name -> tallyboard.v1.Empty
-	2,  // 1: tallyboard.v1.ReadRequest.query:type_name -> tallyboard.v1.Query
-	16, // 2: tallyboard.v1.SubmitRequest.submission:type_name -> tallyboard.v1.Signed
-	17, // 3: tallyboard.v1.BoardPage.witness:type_name -> tallyboard.v1.Witness
-	13, // 4: tallyboard.v1.Notes.notes:type_name -> tallyboard.v1.Note
-	14, // 5: tallyboard.v1.Note.endorsement:type_name -> tallyboard.v1.SignedHeight
-	16, // 6: tallyboard.v1.Note.share:type_name -> tallyboard.v1.Signed
-	15, // 7: tallyboard.v1.Note.ping:type_name -> tallyboard.v1.Sounding
-	15, // 8: tallyboard.v1.Note.pong:type_name -> tallyboard.v1.Sounding
-	3,  // 9: tallyboard.v1.PublicService.Read:input_type -> tallyboard.v1.ReadRequest
-	3,  // 10: tallyboard.v1.PublicService.Watch:input_type -> tallyboard.v1.ReadRequest
-	4,  // 11: tallyboard.v1.PublicService.Submit:input_type -> tallyboard.v1.SubmitRequest
-	16, // 12: tallyboard.v1.PublicService.Post:input_type -> tallyboard.v1.Signed
-	5,  // 13: tallyboard.v1.PublicService.GetReceipt:input_type -> tallyboard.v1.ReceiptRequest
-	6,  // 14: tallyboard.v1.PublicService.GetBoard:input_type -> tallyboard.v1.BoardRequest
-	8,  // 15: tallyboard.v1.PublicService.GetBlocks:input_type -> tallyboard.v1.BlocksRequest
-	10, // 16: tallyboard.v1.PublicService.GetEvidence:input_type -> tallyboard.v1.EvidenceRequest
-	0,  // 17: tallyboard.v1.HospitalService.Duties:input_type -> tallyboard.v1.Empty
-	18, // 18: tallyboard.v1.HospitalService.GetModel:input_type -> tallyboard.v1.Number
-	1,  // 19: tallyboard.v1.HospitalService.Deliver:input_type -> tallyboard.v1.Body
-	12, // 20: tallyboard.v1.PeerService.Gossip:input_type -> tallyboard.v1.Notes
-	4,  // 21: tallyboard.v1.PeerService.Relay:input_type -> tallyboard.v1.SubmitRequest
-	11, // 22: tallyboard.v1.PeerService.CopyModel:input_type -> tallyboard.v1.ModelRequest
-	17, // 23: tallyboard.v1.PublicService.Read:output_type -> tallyboard.v1.Witness
-	17, // 24: tallyboard.v1.PublicService.Watch:output_type -> tallyboard.v1.Witness
-	17, // 25: tallyboard.v1.PublicService.Submit:output_type -> tallyboard.v1.Witness
-	19, // 26: tallyboard.v1.PublicService.Post:output_type -> tallyboard.v1.Moment
-	1,  // 27: tallyboard.v1.PublicService.GetReceipt:output_type -> tallyboard.v1.Body
-	7,  // 28: tallyboard.v1.PublicService.GetBoard:output_type -> tallyboard.v1.BoardPage
-	9,  // 29: tallyboard.v1.PublicService.GetBlocks:output_type -> tallyboard.v1.Blocks
-	1,  // 30: tallyboard.v1.PublicService.GetEvidence:output_type -> tallyboard.v1.Body
-	17, // 31: tallyboard.v1.HospitalService.Duties:output_type -> tallyboard.v1.Witness
-	1,  // 32: tallyboard.v1.HospitalService.GetModel:output_type -> tallyboard.v1.Body
-	0,  // 33: tallyboard.v1.HospitalService.Deliver:output_type -> tallyboard.v1.Empty
-	0,  // 34: tallyboard.v1.PeerService.Gossip:output_type -> tallyboard.v1.Empty
-	0,  // 35: tallyboard.v1.PeerService.Relay:output_type -> tallyboard.v1.Empty
-	1,  // 36: tallyboard.v1.PeerService.CopyModel:output_type -> tallyboard.v1.Body
-	23, // [23:37] is the sub-list for method output_type
-	9,  // [9:23] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	19, // 0: tallyboard.v1.SnapshotPart.certificate:type_name -> tallyboard.v1.Certificate
+	3,  // 1: tallyboard.v1.Query.consortium:type_name -> tallyboard.v1.Empty
+	5,  // 2: tallyboard.v1.ReadRequest.query:type_name -> tallyboard.v1.Query
+	20, // 3: tallyboard.v1.SubmitRequest.submission:type_name -> tallyboard.v1.Signed
+	21, // 4: tallyboard.v1.BoardPage.witness:type_name -> tallyboard.v1.Witness
+	16, // 5: tallyboard.v1.Notes.notes:type_name -> tallyboard.v1.Note
+	17, // 6: tallyboard.v1.Note.endorsement:type_name -> tallyboard.v1.SignedHeight
+	20, // 7: tallyboard.v1.Note.share:type_name -> tallyboard.v1.Signed
+	18, // 8: tallyboard.v1.Note.ping:type_name -> tallyboard.v1.Sounding
+	18, // 9: tallyboard.v1.Note.pong:type_name -> tallyboard.v1.Sounding
+	6,  // 10: tallyboard.v1.PublicService.Read:input_type -> tallyboard.v1.ReadRequest
+	6,  // 11: tallyboard.v1.PublicService.Watch:input_type -> tallyboard.v1.ReadRequest
+	7,  // 12: tallyboard.v1.PublicService.Submit:input_type -> tallyboard.v1.SubmitRequest
+	20, // 13: tallyboard.v1.PublicService.Post:input_type -> tallyboard.v1.Signed
+	8,  // 14: tallyboard.v1.PublicService.GetReceipt:input_type -> tallyboard.v1.ReceiptRequest
+	9,  // 15: tallyboard.v1.PublicService.GetBoard:input_type -> tallyboard.v1.BoardRequest
+	11, // 16: tallyboard.v1.PublicService.GetBlocks:input_type -> tallyboard.v1.BlocksRequest
+	13, // 17: tallyboard.v1.PublicService.GetEvidence:input_type -> tallyboard.v1.EvidenceRequest
+	3,  // 18: tallyboard.v1.HospitalService.Duties:input_type -> tallyboard.v1.Empty
+	22, // 19: tallyboard.v1.HospitalService.GetModel:input_type -> tallyboard.v1.Number
+	4,  // 20: tallyboard.v1.HospitalService.Deliver:input_type -> tallyboard.v1.Body
+	15, // 21: tallyboard.v1.PeerService.Gossip:input_type -> tallyboard.v1.Notes
+	7,  // 22: tallyboard.v1.PeerService.Relay:input_type -> tallyboard.v1.SubmitRequest
+	14, // 23: tallyboard.v1.PeerService.CopyModel:input_type -> tallyboard.v1.ModelRequest
+	3,  // 24: tallyboard.v1.RecoveryService.Recall:input_type -> tallyboard.v1.Empty
+	3,  // 25: tallyboard.v1.RecoveryService.GetSnapshot:input_type -> tallyboard.v1.Empty
+	23, // 26: tallyboard.v1.RecoveryService.GetFooting:input_type -> tallyboard.v1.Moment
+	21, // 27: tallyboard.v1.PublicService.Read:output_type -> tallyboard.v1.Witness
+	21, // 28: tallyboard.v1.PublicService.Watch:output_type -> tallyboard.v1.Witness
+	21, // 29: tallyboard.v1.PublicService.Submit:output_type -> tallyboard.v1.Witness
+	23, // 30: tallyboard.v1.PublicService.Post:output_type -> tallyboard.v1.Moment
+	4,  // 31: tallyboard.v1.PublicService.GetReceipt:output_type -> tallyboard.v1.Body
+	10, // 32: tallyboard.v1.PublicService.GetBoard:output_type -> tallyboard.v1.BoardPage
+	12, // 33: tallyboard.v1.PublicService.GetBlocks:output_type -> tallyboard.v1.Blocks
+	4,  // 34: tallyboard.v1.PublicService.GetEvidence:output_type -> tallyboard.v1.Body
+	21, // 35: tallyboard.v1.HospitalService.Duties:output_type -> tallyboard.v1.Witness
+	4,  // 36: tallyboard.v1.HospitalService.GetModel:output_type -> tallyboard.v1.Body
+	3,  // 37: tallyboard.v1.HospitalService.Deliver:output_type -> tallyboard.v1.Empty
+	3,  // 38: tallyboard.v1.PeerService.Gossip:output_type -> tallyboard.v1.Empty
+	3,  // 39: tallyboard.v1.PeerService.Relay:output_type -> tallyboard.v1.Empty
+	4,  // 40: tallyboard.v1.PeerService.CopyModel:output_type -> tallyboard.v1.Body
+	0,  // 41: tallyboard.v1.RecoveryService.Recall:output_type -> tallyboard.v1.Recollection
+	1,  // 42: tallyboard.v1.RecoveryService.GetSnapshot:output_type -> tallyboard.v1.SnapshotPart
+	2,  // 43: tallyboard.v1.RecoveryService.GetFooting:output_type -> tallyboard.v1.Footing
+	27, // [27:44] is the sub-list for method output_type
+	10, // [10:27] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_api_proto_init() }
@@ -1199,7 +1400,7 @@ func file_tallyboard_v1_api_proto_init() {
 	}
 	file_tallyboard_v1_entry_proto_init()
 	file_tallyboard_v1_state_proto_init()
-	file_tallyboard_v1_api_proto_msgTypes[2].OneofWrappers = []any{
+	file_tallyboard_v1_api_proto_msgTypes[5].OneofWrappers = []any{
 		(*Query_Consortium)(nil),
 		(*Query_Challenge)(nil),
 		(*Query_Hospital)(nil),
@@ -1209,7 +1410,7 @@ func file_tallyboard_v1_api_proto_init() {
 		(*Query_Motion)(nil),
 		(*Query_Lie)(nil),
 	}
-	file_tallyboard_v1_api_proto_msgTypes[13].OneofWrappers = []any{
+	file_tallyboard_v1_api_proto_msgTypes[16].OneofWrappers = []any{
 		(*Note_Entry)(nil),
 		(*Note_Endorsement)(nil),
 		(*Note_Share)(nil),
@@ -1222,9 +1423,9 @@ func file_tallyboard_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_api_proto_rawDesc), len(file_tallyboard_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
-			NumServices:   3,
+			NumServices:   4,
 		},
 		GoTypes:           file_tallyboard_v1_api_proto_goTypes,
 		DependencyIndexes: file_tallyboard_v1_api_proto_depIdxs,

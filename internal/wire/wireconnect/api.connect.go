@@ -30,6 +30,8 @@ const (
 	HospitalServiceName = "tallyboard.v1.HospitalService"
 	// PeerServiceName is the fully-qualified name of the PeerService service.
 	PeerServiceName = "tallyboard.v1.PeerService"
+	// RecoveryServiceName is the fully-qualified name of the RecoveryService service.
+	RecoveryServiceName = "tallyboard.v1.RecoveryService"
 )
 
 // These constants are the fully-qualified names of the RPCs defined in this package. They're
@@ -71,6 +73,14 @@ const (
 	PeerServiceRelayProcedure = "/tallyboard.v1.PeerService/Relay"
 	// PeerServiceCopyModelProcedure is the fully-qualified name of the PeerService's CopyModel RPC.
 	PeerServiceCopyModelProcedure = "/tallyboard.v1.PeerService/CopyModel"
+	// RecoveryServiceRecallProcedure is the fully-qualified name of the RecoveryService's Recall RPC.
+	RecoveryServiceRecallProcedure = "/tallyboard.v1.RecoveryService/Recall"
+	// RecoveryServiceGetSnapshotProcedure is the fully-qualified name of the RecoveryService's
+	// GetSnapshot RPC.
+	RecoveryServiceGetSnapshotProcedure = "/tallyboard.v1.RecoveryService/GetSnapshot"
+	// RecoveryServiceGetFootingProcedure is the fully-qualified name of the RecoveryService's
+	// GetFooting RPC.
+	RecoveryServiceGetFootingProcedure = "/tallyboard.v1.RecoveryService/GetFooting"
 )
 
 // PublicServiceClient is a client for the tallyboard.v1.PublicService service.
@@ -643,4 +653,140 @@ func (UnimplementedPeerServiceHandler) Relay(context.Context, *wire.SubmitReques
 
 func (UnimplementedPeerServiceHandler) CopyModel(context.Context, *wire.ModelRequest) (*wire.Body, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.PeerService.CopyModel is not implemented"))
+}
+
+// RecoveryServiceClient is a client for the tallyboard.v1.RecoveryService service.
+type RecoveryServiceClient interface {
+	// Recall tells the caller how far the ledger has come, and what the caller last signed.
+	Recall(context.Context, *wire.Empty) (*wire.Recollection, error)
+	// GetSnapshot sends a certified state, in order of key.
+	GetSnapshot(context.Context, *wire.Empty) (*connect.ServerStreamForClient[wire.SnapshotPart], error)
+	// GetFooting returns what consensus needs to go on from a recent height.
+	GetFooting(context.Context, *wire.Moment) (*wire.Footing, error)
+}
+
+// NewRecoveryServiceClient constructs a client for the tallyboard.v1.RecoveryService service. By
+// default, it uses the Connect protocol with the binary Protobuf Codec, asks for gzipped responses,
+// and sends uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the
+// connect.WithGRPC() or connect.WithGRPCWeb() options.
+//
+// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
+// http://api.acme.com or https://acme.com/grpc).
+func NewRecoveryServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) RecoveryServiceClient {
+	baseURL = strings.TrimRight(baseURL, "/")
+	recoveryServiceMethods := wire.File_tallyboard_v1_api_proto.Services().ByName("RecoveryService").Methods()
+	return &recoveryServiceClient{
+		recall: connect.NewClient[wire.Empty, wire.Recollection](
+			httpClient,
+			baseURL+RecoveryServiceRecallProcedure,
+			connect.WithSchema(recoveryServiceMethods.ByName("Recall")),
+			connect.WithClientOptions(opts...),
+		),
+		getSnapshot: connect.NewClient[wire.Empty, wire.SnapshotPart](
+			httpClient,
+			baseURL+RecoveryServiceGetSnapshotProcedure,
+			connect.WithSchema(recoveryServiceMethods.ByName("GetSnapshot")),
+			connect.WithClientOptions(opts...),
+		),
+		getFooting: connect.NewClient[wire.Moment, wire.Footing](
+			httpClient,
+			baseURL+RecoveryServiceGetFootingProcedure,
+			connect.WithSchema(recoveryServiceMethods.ByName("GetFooting")),
+			connect.WithClientOptions(opts...),
+		),
+	}
+}
+
+// recoveryServiceClient implements RecoveryServiceClient.
+type recoveryServiceClient struct {
+	recall      *connect.Client[wire.Empty, wire.Recollection]
+	getSnapshot *connect.Client[wire.Empty, wire.SnapshotPart]
+	getFooting  *connect.Client[wire.Moment, wire.Footing]
+}
+
+// Recall calls tallyboard.v1.RecoveryService.Recall.
+func (c *recoveryServiceClient) Recall(ctx context.Context, req *wire.Empty) (*wire.Recollection, error) {
+	response, err := c.recall.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetSnapshot calls tallyboard.v1.RecoveryService.GetSnapshot.
+func (c *recoveryServiceClient) GetSnapshot(ctx context.Context, req *wire.Empty) (*connect.ServerStreamForClient[wire.SnapshotPart], error) {
+	return c.getSnapshot.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// GetFooting calls tallyboard.v1.RecoveryService.GetFooting.
+func (c *recoveryServiceClient) GetFooting(ctx context.Context, req *wire.Moment) (*wire.Footing, error) {
+	response, err := c.getFooting.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RecoveryServiceHandler is an implementation of the tallyboard.v1.RecoveryService service.
+type RecoveryServiceHandler interface {
+	// Recall tells the caller how far the ledger has come, and what the caller last signed.
+	Recall(context.Context, *wire.Empty) (*wire.Recollection, error)
+	// GetSnapshot sends a certified state, in order of key.
+	GetSnapshot(context.Context, *wire.Empty, *connect.ServerStream[wire.SnapshotPart]) error
+	// GetFooting returns what consensus needs to go on from a recent height.
+	GetFooting(context.Context, *wire.Moment) (*wire.Footing, error)
+}
+
+// NewRecoveryServiceHandler builds an HTTP handler from the service implementation. It returns the
+// path on which to mount the handler and the handler itself.
+//
+// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
+// and JSON codecs. They also support gzip compression.
+func NewRecoveryServiceHandler(svc RecoveryServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
+	recoveryServiceMethods := wire.File_tallyboard_v1_api_proto.Services().ByName("RecoveryService").Methods()
+	recoveryServiceRecallHandler := connect.NewUnaryHandlerSimple(
+		RecoveryServiceRecallProcedure,
+		svc.Recall,
+		connect.WithSchema(recoveryServiceMethods.ByName("Recall")),
+		connect.WithHandlerOptions(opts...),
+	)
+	recoveryServiceGetSnapshotHandler := connect.NewServerStreamHandlerSimple(
+		RecoveryServiceGetSnapshotProcedure,
+		svc.GetSnapshot,
+		connect.WithSchema(recoveryServiceMethods.ByName("GetSnapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
+	recoveryServiceGetFootingHandler := connect.NewUnaryHandlerSimple(
+		RecoveryServiceGetFootingProcedure,
+		svc.GetFooting,
+		connect.WithSchema(recoveryServiceMethods.ByName("GetFooting")),
+		connect.WithHandlerOptions(opts...),
+	)
+	return "/tallyboard.v1.RecoveryService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case RecoveryServiceRecallProcedure:
+			recoveryServiceRecallHandler.ServeHTTP(w, r)
+		case RecoveryServiceGetSnapshotProcedure:
+			recoveryServiceGetSnapshotHandler.ServeHTTP(w, r)
+		case RecoveryServiceGetFootingProcedure:
+			recoveryServiceGetFootingHandler.ServeHTTP(w, r)
+		default:
+			http.NotFound(w, r)
+		}
+	})
+}
+
+// UnimplementedRecoveryServiceHandler returns CodeUnimplemented from all methods.
+type UnimplementedRecoveryServiceHandler struct{}
+
+func (UnimplementedRecoveryServiceHandler) Recall(context.Context, *wire.Empty) (*wire.Recollection, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.RecoveryService.Recall is not implemented"))
+}
+
+func (UnimplementedRecoveryServiceHandler) GetSnapshot(context.Context, *wire.Empty, *connect.ServerStream[wire.SnapshotPart]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.RecoveryService.GetSnapshot is not implemented"))
+}
+
+func (UnimplementedRecoveryServiceHandler) GetFooting(context.Context, *wire.Moment) (*wire.Footing, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.RecoveryService.GetFooting is not implemented"))
 }

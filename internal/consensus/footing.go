@@ -1,0 +1,106 @@
+package consensus
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	cmtstate "github.com/cometbft/cometbft/proto/tendermint/state"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// Footing returns what another member needs to start consensus after the block at this height.
+// CometBFT's own state sync would need its RPC server, and takes proposers' turns on one peer's word.
+func (n *Node) Footing(height uint64) (*wire.Footing, error) {
+	h, blocks := int64(height), n.node.BlockStore()
+	states, err := n.stores.states()
+	if err != nil {
+		return nil, err
+	}
+	s, err := states.Load()
+	if err != nil {
+		return nil, err
+	}
+	if h < 1 || h > s.LastBlockHeight {
+		return nil, fmt.Errorf("this member has not run block %d", h)
+	}
+	block, meta, commit := blocks.LoadBlock(h), blocks.LoadBlockMeta(h), blocks.LoadSeenCommit(h)
+	if block == nil || meta == nil || commit == nil {
+		return nil, fmt.Errorf("this member no longer has block %d", h)
+	}
+	for i, set := range []**types.ValidatorSet{&s.LastValidators, &s.Validators, &s.NextValidators} {
+		if *set, err = states.LoadValidators(h + int64(i)); err != nil {
+			return nil, err
+		}
+	}
+	// Everything below is the same on every member. The state's root comes with the snapshot.
+	s.LastBlockHeight, s.LastBlockID, s.LastBlockTime = h, meta.BlockID, block.Time
+	s.LastHeightValidatorsChanged, s.LastHeightConsensusParamsChanged = h+2, h+1
+	s.LastResultsHash, s.AppHash, s.Version.Software = state.TxResultsHash(results(len(block.Txs))), nil, ""
+
+	footing := &wire.Footing{State: s.Bytes()}
+	encoded, err := block.ToProto()
+	if err != nil {
+		return nil, err
+	}
+	if footing.Block, err = encoded.Marshal(); err != nil {
+		return nil, err
+	}
+	footing.Commit, err = commit.ToProto().Marshal()
+	return footing, err
+}
+
+// Plant prepares an empty folder for a node that starts at a certified checkpoint. f+1 members must have
+// given the same footing.State. The rest of the footing is checked against that.
+func Plant(dir string, at *wire.Checkpoint, footing *wire.Footing) error {
+	s, block, commit, err := decodeFooting(footing)
+	if err != nil {
+		return err
+	}
+	parts, err := block.MakePartSet(types.BlockPartSizeBytes)
+	if err != nil {
+		return err
+	}
+	if uint64(s.LastBlockHeight) != at.Height || !bytes.Equal(block.Hash(), s.LastBlockID.Hash) || !parts.HasHeader(s.LastBlockID.PartSetHeader) {
+		return errors.New("the block is not the one at the snapshot's height")
+	}
+	if err := s.LastValidators.VerifyCommit(s.ChainID, s.LastBlockID, s.LastBlockHeight, commit); err != nil {
+		return err
+	}
+	s.AppHash = at.Root
+
+	stores := newStores(dir)
+	defer stores.close()
+	blocks, err := stores.blocks()
+	if err != nil {
+		return err
+	}
+	states, err := stores.states()
+	if err != nil {
+		return err
+	}
+	blocks.SaveBlock(block, parts, commit)
+	return states.Bootstrap(*s)
+}
+
+func decodeFooting(footing *wire.Footing) (*state.State, *types.Block, *types.Commit, error) {
+	var (
+		encodedState  cmtstate.State
+		encodedBlock  cmtproto.Block
+		encodedCommit cmtproto.Commit
+	)
+	if len(footing.Block)+len(footing.Commit) > 2*maxBlockBytes {
+		return nil, nil, nil, errors.New("the block is too large")
+	}
+	if err := errors.Join(encodedState.Unmarshal(footing.State), encodedBlock.Unmarshal(footing.Block), encodedCommit.Unmarshal(footing.Commit)); err != nil {
+		return nil, nil, nil, err
+	}
+	s, stateErr := state.FromProto(&encodedState)
+	block, blockErr := types.BlockFromProto(&encodedBlock)
+	commit, commitErr := types.CommitFromProto(&encodedCommit)
+	return s, block, commit, errors.Join(stateErr, blockErr, commitErr)
+}

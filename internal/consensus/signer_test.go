@@ -1,0 +1,102 @@
+package consensus
+
+import (
+	"bytes"
+	"path/filepath"
+	"testing"
+	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"github.com/tallyboard/tallyboard/internal/identity"
+)
+
+const (
+	prevote   = cmtproto.PrevoteType
+	precommit = cmtproto.PrecommitType
+)
+
+var trust = &identity.Trust{ID: make([]byte, 32)}
+
+func openSigner(t *testing.T, dir string, key *identity.Key) *Signer {
+	t.Helper()
+	s, err := OpenSigner(filepath.Join(dir, "vote"), key, trust)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+// vote returns the signed vote, or nil if the signer refused. Block 0 is a vote for no block.
+func vote(s *Signer, height int64, round int32, kind cmtproto.SignedMsgType, block byte) []byte {
+	v := &cmtproto.Vote{Type: kind, Height: height, Round: round, Timestamp: time.Now(), ValidatorAddress: s.file.Key.Address}
+	if block != 0 {
+		hash := bytes.Repeat([]byte{block}, 32)
+		v.BlockID = cmtproto.BlockID{Hash: hash, PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: hash}}
+	}
+	if s.SignVote(s.chain, v) != nil {
+		return nil
+	}
+	v.ExtensionSignature = nil
+	data, _ := v.Marshal()
+	return data
+}
+
+func TestASignerOnAnEmptyDiskKeepsItsWord(t *testing.T) {
+	key := identity.NewKey()
+	lost := openSigner(t, t.TempDir(), key)
+	heard := [][]byte{vote(lost, 10, 1, precommit, 'A'), vote(lost, 10, 2, prevote, 'A')}
+
+	for _, c := range []struct {
+		what    string
+		height  int64
+		round   int32
+		kind    cmtproto.SignedMsgType
+		block   byte
+		allowed bool
+	}{
+		{"an earlier height", 9, 5, prevote, 'B', false},
+		{"an earlier round", 10, 1, precommit, 'B', false},
+		{"the same step", 10, 2, prevote, 0, false},
+		{"another block than the one it is locked on", 10, 3, prevote, 'B', false},
+		{"the next step, which the ledger may be waiting for", 10, 2, precommit, 'A', true},
+		{"no block, in a later round", 10, 3, prevote, 0, true},
+		{"the next height", 11, 0, prevote, 'B', true},
+	} {
+		s := openSigner(t, t.TempDir(), key)
+		if !s.Recall(heard, 0) {
+			t.Fatal("it did not notice the forgotten votes")
+		}
+		if signed := vote(s, c.height, c.round, c.kind, c.block) != nil; signed != c.allowed {
+			t.Errorf("%s: signed is %v", c.what, signed)
+		}
+	}
+}
+
+func TestPeersCannotSilenceASigner(t *testing.T) {
+	key, dir := identity.NewKey(), t.TempDir()
+	own := vote(openSigner(t, dir, key), 10, 0, precommit, 'A')
+	forged := vote(openSigner(t, t.TempDir(), identity.NewKey()), 1000, 0, prevote, 'A')
+
+	s := openSigner(t, dir, key)
+	if s.Recall([][]byte{own, forged, []byte("junk"), nil}, 9) {
+		t.Error("it took an intact disk for an old one")
+	}
+	if vote(s, 10, 0, precommit, 'B') != nil {
+		t.Error("it signed against the vote on its own disk")
+	}
+	if vote(s, 10, 1, prevote, 'B') == nil {
+		t.Error("it refused to go on")
+	}
+}
+
+func TestASignerSkipsDecidedHeights(t *testing.T) {
+	s := openSigner(t, t.TempDir(), identity.NewKey())
+	s.Recall(nil, 10)
+	if vote(s, 10, 7, prevote, 'A') != nil || s.SignProposal(s.chain, &cmtproto.Proposal{Height: 10}) == nil {
+		t.Error("it signed at a height that is decided")
+	}
+	if vote(s, 11, 0, prevote, 'A') == nil {
+		t.Error("it refused the next height")
+	}
+}

@@ -1,0 +1,82 @@
+package consensus
+
+import (
+	"context"
+	"sync"
+
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// lastVotes remembers what each member last signed, for when that member has forgotten.
+type lastVotes struct {
+	mu            sync.Mutex
+	latest, locks map[string]*types.Vote // by consensus address
+}
+
+func newLastVotes() *lastVotes {
+	return &lastVotes{latest: map[string]*types.Vote{}, locks: map[string]*types.Vote{}}
+}
+
+func (l *lastVotes) follow(bus *types.EventBus) error {
+	// Unbuffered, because CometBFT drops a subscriber whose buffer fills.
+	votes, err := bus.SubscribeUnbuffered(context.Background(), "last votes", types.EventQueryVote)
+	if err != nil {
+		return err
+	}
+	go func() {
+		for {
+			select {
+			case event := <-votes.Out():
+				l.note(event.Data().(types.EventDataVote).Vote)
+			case <-votes.Canceled():
+				return
+			}
+		}
+	}()
+	return nil
+}
+
+func (l *lastVotes) note(vote *types.Vote) {
+	keep := func(in map[string]*types.Vote) {
+		if last := in[string(vote.ValidatorAddress)]; last == nil || positionOf(vote).after(positionOf(last)) {
+			in[string(vote.ValidatorAddress)] = vote
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if keep(l.latest); isLock(vote) {
+		keep(l.locks)
+	}
+}
+
+// LastVotes returns what this node last heard from a member, for that member's [Signer.Recall].
+func (n *Node) LastVotes(member *wire.Card) (votes [][]byte) {
+	address := string(ed25519.PubKey(member.VoteKey).Address())
+	n.votes.mu.Lock()
+	defer n.votes.mu.Unlock()
+	for _, vote := range []*types.Vote{n.votes.latest[address], n.votes.locks[address]} {
+		if vote == nil {
+			continue
+		}
+		if data, err := vote.ToProto().Marshal(); err == nil {
+			votes = append(votes, data)
+		}
+	}
+	return votes
+}
+
+func decodeVote(data []byte) (*types.Vote, error) {
+	var encoded cmtproto.Vote
+	if err := encoded.Unmarshal(data); err != nil {
+		return nil, err
+	}
+	vote, err := types.VoteFromProto(&encoded)
+	if err != nil {
+		return nil, err
+	}
+	return vote, vote.ValidateBasic()
+}

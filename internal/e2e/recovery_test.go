@@ -1,0 +1,143 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/local"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// Each test ends by making the member that came back one of exactly a quorum. So the next score
+// needs its vote, its vouches and its key share.
+
+func TestAMemberComesBackFromASnapshot(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k}})
+	early := c.submitAll(k.linears(0, 3)...)
+	c.scoreOver(5, early...)
+	c.grow(150)
+
+	wiped, d := c.Members[3], c.doors(nil)[3]
+	wiped.Kill()
+	ok(t, os.RemoveAll(wiped.Data()))
+	c.restart(wiped)
+	for _, s := range early {
+		c.await(func() error {
+			reports, shareSets := c.onDisk(wiped, s)
+			return atLeast(6, reports+shareSets, "bodies are on its disk")
+		})
+	}
+	c.expectInLog(wiped, "the snapshot is restored")
+	c.await(func() error {
+		page, err := d.GetBlocks(c.ctx, &wire.BlocksRequest{From: 1, To: 100})
+		if err != nil {
+			return err
+		}
+		return atLeast(100, len(page.Blocks), "early blocks are back")
+	})
+
+	c.Members[0].Kill()
+	c.scoreOver(5, c.submit(k.linear(3)))
+	wiped.Kill()
+	c.restart(wiped)
+	c.scoreOver(5, c.submit(k.linear(4)))
+}
+
+func TestAMemberOnAnOldOrEmptyDiskComesBackWhenTheLedgerNeedsIt(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k}})
+	victim, backup := c.Members[3], filepath.Join(c.Dir, "backup")
+	victim.Kill()
+	ok(t, os.CopyFS(backup, os.DirFS(victim.Data())))
+	c.restart(victim)
+	c.Members[0].Kill()
+
+	for round, disk := range []string{backup, t.TempDir()} {
+		before := c.submit(k.linear(2 * round))
+		c.scoreOver(5, before)
+		victim.Kill()
+		ok(t, os.RemoveAll(victim.Data()))
+		ok(t, os.CopyFS(victim.Data(), os.DirFS(disk)))
+		c.restart(victim)
+
+		// Its very first answer already has the score.
+		var witness *wire.Witness
+		d := c.doors(nil)[3]
+		c.await(func() (err error) {
+			witness, err = d.Read(c.ctx, &wire.ReadRequest{Query: about(before)})
+			return err
+		})
+		if tally, err := c.view(witness).Submission(before.id); tally.GetResult() == nil {
+			t.Fatalf("round %d: the member answered before it had caught up: %v", round, err)
+		}
+		c.scoreOver(5, c.submit(k.linear(2*round+1)))
+	}
+	c.expectInLog(victim, "old or empty")
+}
+
+func TestAMemberThatWasPausedForLongCatchesUp(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k}})
+	c.Members[3].Pause()
+	c.grow(60)
+	c.Members[3].Resume()
+	c.Members[0].Kill()
+	c.scoreOver(5, c.submit(k.linear(0)))
+}
+
+func TestDamagedBodiesAreFetchedAgain(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k}})
+	s := c.submit(k.linear(0))
+	c.scoreOver(5, s)
+	victim, d := c.Members[3], c.doors(c.keyOf(c.Hospitals[0]))[3]
+	c.receiptFrom(d, s)
+
+	damaged := 0
+	for _, store := range []string{"models", "evidence"} {
+		ok(t, filepath.WalkDir(filepath.Join(victim.Data(), store), func(path string, entry os.DirEntry, err error) error {
+			if err != nil || entry.IsDir() {
+				return err
+			}
+			data, err := os.ReadFile(path)
+			for i := 100; i < len(data); i += 200 {
+				data[i] ^= 1
+			}
+			damaged++
+			ok(t, err)
+			return os.WriteFile(path, data, 0o600)
+		}))
+	}
+	ok(t, atLeast(2, damaged, "packs were found"))
+	c.receiptFrom(d, s)
+	if body, err := d.hospital.GetModel(c.ctx, &wire.Number{Tally: s.tally}); err != nil || !bytes.Equal(body.Data, s.file) {
+		t.Errorf("it gave no model, or a damaged one: %v", err)
+	}
+}
+
+// grow makes the ledger longer by at least so many blocks.
+func (c *cluster) grow(blocks uint64) {
+	c.t.Helper()
+	height := func() uint64 {
+		v, err := c.Client.Read(c.ctx, &wire.Query{About: &wire.Query_Consortium{Consortium: new(wire.Empty)}})
+		ok(c.t, err)
+		return v.At().Height
+	}
+	for goal := height() + blocks; height() < goal; {
+		key := identity.NewKey()
+		card := key.Card(fmt.Sprintf("team-%x", key.Public()[:8]))
+		ok(c.t, c.Client.Post(c.ctx, &wire.Entry{Step: &wire.Entry_Invite{Invite: &wire.Invite{Challenge: c.Challenges[0].Name, Team: card}}}))
+	}
+}
+
+func (c *cluster) expectInLog(n *local.Node, text string) {
+	c.t.Helper()
+	if log, _ := os.ReadFile(n.Log()); !bytes.Contains(log, []byte(text)) {
+		c.t.Errorf("the log of %s never says %q", n.Name, text)
+	}
+}

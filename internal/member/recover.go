@@ -1,0 +1,155 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/replica"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// A member cannot tell whether its disk is the one that it left, so every start has three stages (rule 10):
+//
+//  1. Recall. It asks enough peers to make a quorum what it last signed, and how far the ledger has
+//     come. If that is far, it restores a snapshot (restore.go) and starts again.
+//  2. Follow. It runs consensus, and signs only what comes after anything that it may have signed.
+//  3. Serve. Once a quorum confirms that it is current, it answers, vouches and shares.
+//
+// Bodies grow with the ledger's age, so it does not wait for them: it fetches any that a request needs
+// before it answers, and the rest in the background (sweep.go).
+
+// errStartAgain ends a member's life without ending its process.
+var errStartAgain = errors.New("starting again")
+
+var errStarting = errors.New("this member is catching up, and answers nothing until it has; ask another")
+
+const (
+	// snapshotLag is how many missing blocks make a snapshot quicker than running them.
+	snapshotLag = 128
+	// maxLag is how many blocks a running member may miss before it starts again. Consensus passes
+	// on old blocks one at a time, hardly faster than it makes new ones, where a start fetches them in bulk.
+	maxLag = 48
+)
+
+func (m *member) isFollowing(context.Context) error {
+	if m.node.Load() == nil {
+		return errStarting
+	}
+	return nil
+}
+
+func (m *member) isCaughtUp(context.Context) error {
+	if !closed(m.caughtUp) {
+		return errStarting
+	}
+	return nil
+}
+
+func (m *member) recall() error {
+	answers, err := m.askPeers()
+	if err != nil {
+		return err
+	}
+	var (
+		heights []uint64
+		votes   [][]byte
+	)
+	for _, answer := range answers {
+		heights, votes = append(heights, answer.Height), append(votes, answer.Votes[:min(len(answer.Votes), 2)]...)
+	}
+	decided := replica.Assured(heights, m.faulty())
+	if m.signer.Recall(votes, decided) {
+		m.log.Warn("the data folder is old or empty: peers hold votes of this member that it does not")
+	}
+	m.replica.Expect(m.signer.Decided())
+	if decided > m.startHeight+snapshotLag {
+		m.log.Info("restoring a snapshot", "height", m.startHeight, "ledger", decided)
+		return m.restore(decided)
+	}
+	return nil
+}
+
+// askPeers waits until enough peers have answered to make a quorum with this member.
+// With fewer than that the ledger is not running, so waiting costs nothing.
+func (m *member) askPeers() ([]*wire.Recollection, error) {
+	ctx, cancel := context.WithCancel(m.life)
+	defer cancel()
+	sources := m.mesh.Sources()
+	arrivals := make(chan *wire.Recollection, len(sources))
+	for _, source := range sources {
+		go func() {
+			for ok := true; ok; ok = sleep(ctx, 200*time.Millisecond) {
+				if answer, err := source.Recall(ctx, new(wire.Empty)); err == nil {
+					arrivals <- answer
+					return
+				}
+			}
+		}()
+	}
+	var (
+		answers []*wire.Recollection
+		enough  <-chan time.Time
+		needed  = identity.Quorum(len(sources)+1) - 1
+		remind  = time.Tick(10 * time.Second)
+	)
+	for len(answers) < len(sources) {
+		if len(answers) == needed && enough == nil {
+			enough = time.After(200 * time.Millisecond) // each further answer makes a forgotten vote less likely
+		}
+		select {
+		case answer := <-arrivals:
+			answers = append(answers, answer)
+		case <-enough:
+			return answers, nil
+		case <-remind:
+			m.log.Info("waiting for other members to start", "answered", len(answers), "needed", needed)
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return answers, nil
+}
+
+// catchUpAtStart reports whether the member caught up before its life ended.
+func (m *member) catchUpAtStart() bool {
+	for m.replica.Confirm(m.life) != nil {
+		if m.life.Err() != nil {
+			return false
+		}
+	}
+	close(m.caughtUp)
+	return true
+}
+
+// watchLag starts the member again if it has fallen far behind and is not closing the gap.
+func (m *member) watchLag(ctx context.Context) {
+	// A start that is fetching blocks in bulk gets some seconds to show it.
+	for earlier, ok := uint64(0), sleep(ctx, 3*time.Second); ok; ok = sleep(ctx, time.Second) {
+		lag := m.replica.Behind()
+		if earlier > maxLag && lag > max(maxLag, earlier*3/4) {
+			m.fail(fmt.Errorf("%d blocks behind the others; %w", lag, errStartAgain))
+		}
+		earlier = lag
+	}
+}
+
+// backfill fetches the blocks from before a snapshot, from one peer after another until they are right.
+func (m *member) backfill(ctx context.Context) {
+	for ok := true; ok; ok = sleep(ctx, 5*time.Second) {
+		for _, source := range m.mesh.Sources() {
+			err := m.replica.Backfill(func(from, to uint64) ([][]byte, error) {
+				ctx, cancel := context.WithTimeout(ctx, partTimeout)
+				defer cancel()
+				page, err := source.GetBlocks(ctx, &wire.BlocksRequest{From: from, To: to})
+				return page.GetBlocks(), err
+			})
+			if err == nil {
+				return
+			}
+			m.log.Debug("fetching early blocks", "error", err)
+		}
+	}
+}

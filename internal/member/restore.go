@@ -1,0 +1,140 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/consensus"
+	"github.com/tallyboard/tallyboard/internal/durable"
+	"github.com/tallyboard/tallyboard/internal/mesh"
+	"github.com/tallyboard/tallyboard/internal/replica"
+	"github.com/tallyboard/tallyboard/internal/statedb"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// A snapshot is built in restoringDir, renamed to restoredDir once it is whole and synced,
+// and takes the place of ledgerDir at the next start. A crash at any point leaves one whole ledger.
+const (
+	ledgerDir    = "ledger"
+	restoringDir = "ledger.restoring"
+	restoredDir  = "ledger.restored"
+
+	stateDir     = "state"
+	consensusDir = "consensus"
+)
+
+// partTimeout is how long a peer has for each part of a snapshot, or page of blocks.
+const partTimeout = 10 * time.Second
+
+func (m *member) adoptRestored() error {
+	if _, err := os.Stat(m.path(restoredDir)); errors.Is(err, fs.ErrNotExist) {
+		return os.RemoveAll(m.path(restoringDir))
+	}
+	if err := os.RemoveAll(m.path(ledgerDir)); err != nil {
+		return err
+	}
+	if err := os.Rename(m.path(restoredDir), m.path(ledgerDir)); err != nil {
+		return err
+	}
+	return durable.SyncDir(m.config.Data)
+}
+
+// restore fetches a snapshot near the given height. It returns nil if no peer can give one, as when the
+// ledger needs this member before it can certify anything: the member then fetches blocks instead.
+func (m *member) restore(height uint64) error {
+	ctx, cancel := context.WithCancel(m.life)
+	defer cancel()
+	for _, source := range m.mesh.Sources() {
+		if err := os.RemoveAll(m.path(restoringDir)); err != nil {
+			return err
+		}
+		if err := m.restoreFrom(ctx, source, height); err != nil {
+			m.log.Info("a member gave no snapshot", "member", source.ID, "error", err)
+			continue
+		}
+		if err := os.Rename(m.path(restoringDir), m.path(restoredDir)); err != nil {
+			return err
+		}
+		return fmt.Errorf("the snapshot is restored; %w", errStartAgain)
+	}
+	return m.life.Err()
+}
+
+func (m *member) restoreFrom(ctx context.Context, source mesh.Source, height uint64) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// The first part is small, so a paused peer is soon passed over.
+	stall := time.AfterFunc(partTimeout/5, cancel)
+	defer stall.Stop()
+	stream, err := source.GetSnapshot(ctx, new(wire.Empty))
+	if err != nil {
+		return err
+	}
+	next := func() (*wire.SnapshotPart, error) {
+		if !stream.Receive() {
+			return nil, errors.Join(stream.Err(), io.EOF)
+		}
+		stall.Reset(partTimeout)
+		return stream.Msg(), nil
+	}
+	first, err := next()
+	if err != nil {
+		return err
+	}
+	if err := checkpoint.NewVerifier(m.trust).Certificate(first.Certificate); err != nil {
+		return err
+	}
+	at := first.Certificate.Checkpoint
+	if at.Height+snapshotLag/2 < height {
+		return fmt.Errorf("its snapshot is old, from height %d", at.Height)
+	}
+	if err := m.plantConsensus(ctx, at); err != nil {
+		return err
+	}
+	db, err := statedb.Open(m.path(restoringDir, stateDir))
+	if err != nil {
+		return err
+	}
+	return errors.Join(replica.Restore(db, at, next), db.Close())
+}
+
+// plantConsensus sets consensus up at a checkpoint, from a footing on whose state f+1 peers agree.
+func (m *member) plantConsensus(ctx context.Context, at *wire.Checkpoint) error {
+	ctx, cancel := context.WithTimeout(ctx, partTimeout/2)
+	defer cancel()
+	sources := m.mesh.Sources()
+	arrivals := make(chan *wire.Footing, len(sources))
+	for _, source := range sources {
+		go func() {
+			footing, _ := source.GetFooting(ctx, &wire.Moment{Height: at.Height})
+			arrivals <- footing
+		}()
+	}
+	byState := map[string][]*wire.Footing{}
+	for range sources {
+		footing := <-arrivals
+		if footing == nil {
+			continue
+		}
+		agreeing := append(byState[string(footing.State)], footing)
+		if byState[string(footing.State)] = agreeing; len(agreeing) <= m.faulty() {
+			continue
+		}
+		var errs []error
+		for _, footing := range agreeing {
+			err := consensus.Plant(m.path(restoringDir, consensusDir), at, footing)
+			if err == nil {
+				return nil
+			}
+			errs = append(errs, err)
+		}
+		return errors.Join(errs...)
+	}
+	return fmt.Errorf("too few members agree on the state of consensus at height %d", at.Height)
+}

@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/tallyboard/tallyboard/internal/merkle"
+	"github.com/tallyboard/tallyboard/internal/statedb"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// A part is full at either size. Only the last may be less, so a liar cannot drag a snapshot out.
+const (
+	partKeys  = 512
+	partBytes = 2 << 20
+)
+
+// Snapshot sends the certified state in parts. The first has the certificate and no records.
+func (r *Replica) Snapshot(send func(*wire.SnapshotPart) error) error {
+	s, err := r.hold(func() *state { return r.certified })
+	if err != nil {
+		return err
+	}
+	defer s.snapshot.Release()
+	if err := send(&wire.SnapshotPart{Certificate: s.certificate}); err != nil {
+		return err
+	}
+	for from := []byte{}; ; {
+		part, size := new(wire.SnapshotPart), 0
+		err := s.snapshot.Entries(from, func(key, value []byte) bool {
+			part.Keys, size = append(part.Keys, key), size+len(value)
+			return len(part.Keys) < partKeys && size < partBytes
+		})
+		if err != nil || len(part.Keys) == 0 {
+			return err
+		}
+		if part.Proof, err = merkle.New(s.snapshot).Prove(part.Keys); err != nil {
+			return err
+		}
+		if err := send(part); err != nil {
+			return err
+		}
+		from = append(bytes.Clone(part.Keys[len(part.Keys)-1]), 0)
+	}
+}
+
+// Restore fills an empty database with the state at a certified checkpoint, from the parts that next
+// returns. Each record is proved before it is written, and reaching the root shows that none is missing.
+func Restore(db *statedb.DB, at *wire.Checkpoint, next func() (*wire.SnapshotPart, error)) error {
+	var last []byte
+	for {
+		part, err := next()
+		if err != nil {
+			return fmt.Errorf("the snapshot stopped short: %w", err)
+		}
+		proved, err := merkle.Verify(merkle.Hash(at.Root), part.Proof)
+		if err != nil {
+			return err
+		}
+		writes, size := make([]merkle.Write, len(part.Keys)), 0
+		for i, key := range part.Keys {
+			value, err := proved.Get(key)
+			if err != nil || value == nil || bytes.Compare(key, last) <= 0 {
+				return errors.New("the snapshot has a record that is out of order, or not in the state")
+			}
+			writes[i], last, size = merkle.Write{Key: key, Value: value}, key, size+len(value)
+		}
+		root, storeWrites, err := merkle.New(db).Update(writes)
+		if err != nil {
+			return err
+		}
+		if err := db.Commit(at.Height, wire.Encode(at), nil, storeWrites); err != nil {
+			return err
+		}
+		if root == merkle.Hash(at.Root) {
+			return db.SetNote(gapNote, wire.Encode(at))
+		}
+		if len(part.Keys) < partKeys && size < partBytes {
+			return errors.New("the snapshot leaves records out")
+		}
+	}
+}

@@ -40,5 +40,5 @@ The test for each of those promises failed.
 
 ## Cost
 
-The 19 tests took 69 s, builds included, on a shared and very busy 32-core machine. Most of a
-test's time is spent waiting out rule 5's ten seconds, or for room to run.
+The 19 tests took 69 s, builds included, on a shared and very busy 32-core machine, and 241 s in a
+fresh clone held to two of its cores, of which the race-built consortium took 140 s.

@@ -55,9 +55,7 @@ func ask[R, T any](ctx context.Context, c *Client, p *pace, send func(context.Co
 		case <-ctx.Done():
 			return none, q.gaveUp(ctx)
 		}
-		// While more members may yet speak, hold out for the same words as well as the same
-		// reason: the words might otherwise be a liar's.
-		if refusal := q.refusal(q.expectsMore(delay)); refusal != nil {
+		if refusal := q.refusal(); refusal != nil {
 			return none, refusal
 		}
 	}
@@ -115,6 +113,7 @@ type poll struct {
 	unasked  []*member
 	silent   map[*member]time.Time // asked at this time, and not yet heard from
 	failures map[*member]error     // the latest of each
+	agreedAt time.Time             // when more than f first refused for one reason
 }
 
 func (q *poll) take(n int) []*member {
@@ -151,35 +150,37 @@ func (q *poll) settle(winner *member, delay time.Duration) {
 	}
 }
 
-func (q *poll) expectsMore(delay time.Duration) bool {
-	for _, asked := range q.silent {
-		if time.Since(asked) < delay {
-			return true
-		}
+// refusal returns what more than f members refuse with, or nil. Their words are passed on only if
+// that many use the same ones: a liar could give the true reason with advice of its own.
+func (q *poll) refusal() *wire.Refusal {
+	type reason struct {
+		wire.Reason
+		day uint32
 	}
-	return len(q.unasked) > 0
-}
-
-// refusal returns the refusal that more than f members give, in the words that most of them use.
-func (q *poll) refusal(sameWords bool) (agreed *wire.Refusal) {
-	most := 0
+	type words struct {
+		reason
+		message string
+	}
+	byReason, byWords := map[reason]int{}, map[words]int{}
+	var agreed *wire.Refusal
 	for _, err := range q.failures {
 		refusal, ok := err.(*wire.Refusal)
 		if !ok {
 			continue
 		}
-		reasons, words := 0, 0
-		for _, err := range q.failures {
-			if other, ok := err.(*wire.Refusal); ok && other.Reason == refusal.Reason && other.Day == refusal.Day {
-				reasons++
-				if other.Message == refusal.Message {
-					words++
-				}
-			}
+		w := words{reason{refusal.Reason, refusal.Day}, refusal.Message}
+		if byWords[w]++; byWords[w] > q.faulty {
+			return refusal
 		}
-		if reasons > q.faulty && (!sameWords || words > q.faulty) && words > most {
-			agreed, most = refusal, words
+		if byReason[w.reason]++; byReason[w.reason] > q.faulty {
+			agreed = &wire.Refusal{Reason: w.Reason, Day: w.day, Message: fmt.Sprintf("the members refuse this as %v, but differ on why; try again later", w.Reason)}
 		}
+	}
+	if agreed != nil && q.agreedAt.IsZero() {
+		q.agreedAt = time.Now()
+	}
+	if time.Since(q.agreedAt) < longestDelay {
+		return nil // more of them may yet speak
 	}
 	return agreed
 }

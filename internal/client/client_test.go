@@ -153,10 +153,16 @@ func (s *scene) testRefusals(t *testing.T) {
 		t.Errorf("a true refusal came as %v", err)
 	}
 
+	// With one honest member beside the liar, the reason is sure and the words are not.
+	down := failing(errors.New("down"))
+	_, err = through(t, s.Consortium, liar, down, down).Submit(s.ctx, identity.NewKey(), challenge, s.model(0), "")
+	if wire.ReasonOf(err) != wire.Reason_REASON_NOT_FOUND || strings.Contains(err.Error(), "evil") {
+		t.Errorf("a refusal in differing words came as %v", err)
+	}
+
 	// One member's word stays that, however often it is repeated and when the caller gives up.
 	ctx, cancel := context.WithTimeout(s.ctx, time.Second)
 	defer cancel()
-	down := failing(errors.New("down"))
 	_, err = through(t, s.Consortium, liar, down, down, down).Status(ctx, s.first.ID)
 	if !errors.Is(err, context.DeadlineExceeded) || wire.ReasonOf(err) != wire.Reason_REASON_UNSPECIFIED {
 		t.Errorf("a lone refusal came as %v", err)

@@ -158,7 +158,7 @@ func TestRun(t *testing.T) {
 			test.play(c, &m)
 			var patience time.Duration
 			if test.neverProved {
-				patience = 8 * time.Second
+				patience = 20 * time.Second
 			}
 			report := m.audit(t, patience)
 			names, findings := failed(report.Checks)

@@ -46,8 +46,11 @@ func TestCertificate(t *testing.T) {
 		if err := v.Certificate(certificate); err != nil {
 			t.Fatal(err)
 		}
-		if change(certificate); v.Certificate(certificate) == nil || v.Certificate(certificate) == nil {
-			t.Errorf("%s: accepted", name)
+		change(certificate)
+		for try := range 2 {
+			if v.Certificate(certificate) == nil {
+				t.Errorf("%s: accepted at try %d", name, try+1)
+			}
 		}
 	}
 }

@@ -58,6 +58,7 @@ var theLive = sync.OnceValue(func() *live {
 
 // FuzzEntries signs whatever the fuzzer makes with the keys of every role. The seed bends the
 // samples field by field, since the keys in them differ from run to run; raw is an entry as it comes.
+// Run it with -fuzzminimizetime 1x: fresh nonces make coverage vary, so minimising never ends early.
 func FuzzEntries(f *testing.F) {
 	for seed := range uint64(60) {
 		f.Add(seed, wire.Encode(theLive().samples[seed%10]))

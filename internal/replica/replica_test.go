@@ -142,11 +142,11 @@ func TestALiarNeitherSpoilsNorFakesACertificate(t *testing.T) {
 	r := n.replicas[0]
 	forged := &wire.Checkpoint{Consortium: n.Trust.ID, Height: 1, Root: wire.Hash(nil)}
 	r.Endorsed(liar, nil)
-	r.Endorsed(liar, &wire.SignedHeight{Height: 1, Signature: checkpoint.Sign(n.Member(liar), forged)})
-	r.Endorsed(liar, &wire.SignedHeight{Height: 1, Signature: checkpoint.Sign(n.Member(1), n.At)})
 	for i := range uint64(1000) {
 		r.Endorsed(liar, &wire.SignedHeight{Height: math.MaxUint64 - i, Signature: make([]byte, 64)})
 	}
+	r.Endorsed(liar, &wire.SignedHeight{Height: 1, Signature: checkpoint.Sign(n.Member(liar), forged)})
+	r.Endorsed(liar, &wire.SignedHeight{Height: 1, Signature: checkpoint.Sign(n.Member(1), n.At)})
 	n.deliverAll()
 	if got := n.certified(0); got != 0 || len(r.endorsements[liar]) > window {
 		t.Fatalf("with two good signatures it proves height %d, and keeps %d of the liar's", got, len(r.endorsements[liar]))

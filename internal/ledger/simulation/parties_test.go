@@ -12,7 +12,8 @@ import (
 type submission struct {
 	team, challenge, model string
 	turn                   int
-	badModel               bool // no honest member vouches for it
+	aheadMs                int64 // of the team's clock
+	badModel               bool  // no honest member vouches for it
 
 	day        uint32
 	signed     *wire.Signed
@@ -25,6 +26,7 @@ func (w *world) castTeams() {
 	count, burstAt := 1+w.rand.IntN(6), w.rand.IntN(w.healAt)
 	for i := range count + pick(w, 0, 0, 0, 0, 0, 0, 0, 23) {
 		s := &submission{team: pick(w, teams...), challenge: pick(w, "sepsis", "sepsis", "stroke"), model: fmt.Sprint(i), turn: w.rand.IntN(w.healAt)}
+		s.aheadMs = pick[int64](w, 0, 0, 5_000)
 		if s.badModel = w.chance(10); i >= count {
 			s.team, s.turn, s.badModel = teams[0], burstAt, false
 		}
@@ -38,7 +40,7 @@ func (w *world) teamsAct() {
 		if s.answered || w.turn < s.turn {
 			continue
 		}
-		if today := max(ledger.Day(w.nowMs), ledger.Day(w.At.TimeMs)); s.day != today {
+		if today := max(ledger.Day(w.nowMs+s.aheadMs), ledger.Day(w.At.TimeMs)); s.day != today {
 			s.day, s.signed = today, w.Submission(s.team, s.challenge, s.model, today)
 			s.id = ledger.SubmissionID(w.Trust.ID, s.signed.Author, ledgertest.Must(wire.Decode[wire.Submission](s.signed.Payload)))
 			s.everSigned = append(s.everSigned, s.signed)

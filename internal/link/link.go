@@ -109,6 +109,7 @@ func NewServer(self *identity.Key, handler http.Handler, log *slog.Logger) *http
 			ClientAuth:             tls.RequestClientCert,
 			SessionTicketsDisabled: true,
 		},
+		ConnContext:       withConn,
 		ReadHeaderTimeout: 2 * dialTimeout,
 		IdleTimeout:       5 * time.Minute,
 		MaxHeaderBytes:    16 << 10,

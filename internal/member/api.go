@@ -17,44 +17,44 @@ import (
 	"github.com/tallyboard/tallyboard/internal/wire/wireconnect"
 )
 
-// maxReportBytes fits a report with a ciphertext for each of the most records that can have one.
-const maxReportBytes = 4 << 20
-
 func (m *member) handler() http.Handler {
-	options := func(maxBytes int) connect.HandlerOption {
-		return connect.WithHandlerOptions(
-			link.Reading(maxBytes),
-			// Ciphertexts do not shrink, and trying costs more than checking their proofs.
-			connect.WithCompression("gzip", nil, nil),
-			connect.WithInterceptors(errorCodes{}),
-		)
-	}
+	options := connect.WithHandlerOptions(
+		connect.WithConditionalHandlerOptions(readLimit),
+		// Ciphertexts do not shrink, and trying costs more than checking their proofs.
+		connect.WithCompression("gzip", nil, nil),
+		connect.WithInterceptors(errorCodes{}),
+	)
 	isMember := func(ctx context.Context) error { _, err := m.callingMember(ctx); return err }
 	isHospital := func(ctx context.Context) error { _, err := m.callingHospital(ctx); return err }
 	mux := http.NewServeMux()
-	path, handler := wireconnect.NewRecoveryServiceHandler(recoveryAPI{m}, options(1<<10))
+	path, handler := wireconnect.NewRecoveryServiceHandler(recoveryAPI{m}, options)
 	mux.Handle(path, only(handler, isMember))
-	path, handler = wireconnect.NewPeerServiceHandler(peerAPI{m}, options(link.MaxRequest))
+	path, handler = wireconnect.NewPeerServiceHandler(peerAPI{m}, options)
 	mux.Handle(path, only(handler, isMember, m.isFollowing))
-	path, handler = wireconnect.NewHospitalServiceHandler(hospitalAPI{m}, options(maxReportBytes))
+	path, handler = wireconnect.NewHospitalServiceHandler(hospitalAPI{m}, options)
 	mux.Handle(path, only(handler, m.isCaughtUp, isHospital))
-	path, handler = wireconnect.NewPublicServiceHandler(publicAPI{m}, options(link.MaxRequest))
+	path, handler = wireconnect.NewPublicServiceHandler(publicAPI{m}, options)
 	mux.Handle(path, only(handler, m.isCaughtUp))
-	return mux
+	return m.metered(mux)
 }
 
 // only turns a caller away before any of its request is read (rule 11).
 func only(next http.Handler, conditions ...func(context.Context) error) http.Handler {
-	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		for _, condition := range conditions {
 			if err := condition(r.Context()); err != nil {
-				_ = errorWriter.Write(w, r, withCode(err))
+				writeError(w, r, err)
 				return
 			}
 		}
 		next.ServeHTTP(w, r)
 	})
+}
+
+var errorWriter = connect.NewErrorWriter()
+
+func writeError(w http.ResponseWriter, r *http.Request, err error) {
+	_ = errorWriter.Write(w, r, withCode(err)) // it fails only if the caller is gone
 }
 
 func (m *member) callingMember(ctx context.Context) (*wire.Member, error) {
@@ -107,8 +107,9 @@ func (m *member) readTally(ctx context.Context, number uint64, use func(*ledger.
 // firmly runs a check, and lets a refusal stand only if it holds once this member is known to be current.
 func (m *member) firmly(ctx context.Context, check func() error) error {
 	err := check()
-	if reason := wire.ReasonOf(err); reason == wire.Reason_REASON_UNSPECIFIED || reason == wire.Reason_REASON_MALFORMED || reason == wire.Reason_REASON_BAD_SIGNATURE {
-		return err // no state could change these
+	switch wire.ReasonOf(err) {
+	case wire.Reason_REASON_UNSPECIFIED, wire.Reason_REASON_MALFORMED, wire.Reason_REASON_BAD_SIGNATURE, wire.Reason_REASON_BAD_MODEL:
+		return err // no later state could change these
 	}
 	if err := m.replica.Confirm(ctx); err != nil {
 		return err

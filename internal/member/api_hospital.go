@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/link"
 	"github.com/tallyboard/tallyboard/internal/replica"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
@@ -108,9 +109,17 @@ func (api hospitalAPI) GetModel(ctx context.Context, request *wire.Number) (*wir
 }
 
 func (api hospitalAPI) Deliver(ctx context.Context, request *wire.Body) (*wire.Empty, error) {
-	a, err := api.identify(ctx, request.Data)
-	if err != nil {
+	// Good reports are bounded by what a hospital owes. Anything else it could send without end.
+	caller := link.Caller(ctx)
+	if err := take(api.limits.badReports, caller, 0, "this hospital has sent too many bad reports"); err != nil {
 		return nil, err
 	}
-	return new(wire.Empty), api.takeReport(a)
+	a, err := api.identify(ctx, request.Data)
+	if err == nil {
+		err = api.takeReport(a)
+	}
+	if wire.ReasonOf(err) != wire.Reason_REASON_UNSPECIFIED {
+		api.limits.badReports.Take(string(caller), 1)
+	}
+	return new(wire.Empty), err
 }

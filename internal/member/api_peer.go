@@ -17,6 +17,9 @@ func (api peerAPI) Gossip(ctx context.Context, stream *connect.ClientStream[wire
 	}
 	for stream.Receive() {
 		for _, note := range stream.Msg().Notes {
+			if !api.limits.allowNote(from, note) {
+				continue
+			}
 			switch is := note.Is.(type) {
 			case *wire.Note_Entry:
 				_ = api.courier.offer(is.Entry) // its sender repeats it
@@ -34,16 +37,19 @@ func (api peerAPI) Gossip(ctx context.Context, stream *connect.ClientStream[wire
 	return new(wire.Empty), stream.Err()
 }
 
-func (api peerAPI) Relay(_ context.Context, request *wire.SubmitRequest) (*wire.Empty, error) {
+func (api peerAPI) Relay(ctx context.Context, request *wire.SubmitRequest) (*wire.Empty, error) {
 	offer, err := api.checkOffer(request.Submission)
 	if err != nil {
 		return nil, err
 	}
-	if err := admit(offer, request.Model); err != nil {
+	if err := api.inTurn(ctx, func() error { return admit(offer, request.Model) }); err != nil {
 		return nil, err
 	}
 	if offer.Saved {
 		return new(wire.Empty), api.put(api.models, offer.Submission.Model, request.Model)
+	}
+	if err := api.makeRoom(offer); err != nil {
+		return nil, err
 	}
 	return new(wire.Empty), api.vouchOffer(request.Submission, offer, request.Model)
 }

@@ -33,7 +33,21 @@ func (api publicAPI) Read(ctx context.Context, request *wire.ReadRequest) (*wire
 	if err := api.catchUp(ctx, request.MinHeight); err != nil {
 		return nil, err
 	}
-	return api.replica.Prove(func(v *ledger.View) error { return v.Answer(request.Query) })
+	return api.prove(ctx, func(v *ledger.View) error { return v.Answer(request.Query) })
+}
+
+// readCertified is the replica's method, in the caller's turn.
+func (api publicAPI) readCertified(ctx context.Context, read func(*ledger.View, *replica.Reading) error) error {
+	return api.inTurn(ctx, func() error { return api.replica.ReadCertified(read) })
+}
+
+// prove is the replica's method, in the caller's turn.
+func (api publicAPI) prove(ctx context.Context, read func(*ledger.View) error) (witness *wire.Witness, err error) {
+	err = api.inTurn(ctx, func() (err error) {
+		witness, err = api.replica.Prove(read)
+		return err
+	})
+	return witness, err
 }
 
 func (api publicAPI) Watch(ctx context.Context, request *wire.ReadRequest, stream *connect.ServerStream[wire.Witness]) error {
@@ -43,7 +57,7 @@ func (api publicAPI) Watch(ctx context.Context, request *wire.ReadRequest, strea
 	for sent := replica.Mark(nil); ; {
 		certified := api.replica.Certified()
 		var witness *wire.Witness
-		err := api.replica.ReadCertified(func(v *ledger.View, reading *replica.Reading) (err error) {
+		err := api.readCertified(ctx, func(v *ledger.View, reading *replica.Reading) (err error) {
 			if reading.Unchanged(sent) {
 				return nil
 			}
@@ -72,14 +86,16 @@ func (api publicAPI) Watch(ctx context.Context, request *wire.ReadRequest, strea
 func (api publicAPI) Submit(ctx context.Context, request *wire.SubmitRequest) (*wire.Witness, error) {
 	var offer *ledger.Request
 	check := func() (err error) {
-		offer, err = api.checkOffer(request.Submission)
-		return err
+		if offer, err = api.checkOffer(request.Submission); err != nil || offer.Saved {
+			return err
+		}
+		return admit(offer, request.Model)
 	}
-	if err := api.firmly(ctx, check); err != nil {
+	if err := api.firmly(ctx, func() error { return api.inTurn(ctx, check) }); err != nil {
 		return nil, err
 	}
 	if !offer.Saved {
-		if err := admit(offer, request.Model); err != nil {
+		if err := api.makeRoom(offer); err != nil {
 			return nil, err
 		}
 		api.mesh.Relay(api.life, request)
@@ -122,9 +138,20 @@ func (api publicAPI) Post(ctx context.Context, signed *wire.Signed) (*wire.Momen
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
 	defer cancel()
 	entry := wire.Encode(signed)
+	try := func() error { return api.replica.Try(entry) }
 	// Trying it first keeps strangers' entries, and mistakes, out of the blocks.
-	if err := api.firmly(ctx, func() error { return api.replica.Try(entry) }); err != nil {
+	if err := api.firmly(ctx, func() error { return api.inTurn(ctx, try) }); err != nil {
 		return nil, err
+	}
+	rates := api.limits.posts
+	if _, err := read(api.replica, func(v *ledger.View) (string, error) { return hospitalName(v, signed.Author) }); err == nil {
+		rates = api.limits.beats
+	}
+	// Anyone can send an entry that is on its way again, and that must not use up its author's rate.
+	if !api.courier.carries(entry) {
+		if err := take(rates, signed.Author, 1, "this key has sent too many entries"); err != nil {
+			return nil, err
+		}
 	}
 	parcel := api.courier.send(entry)
 	if err := parcel.wait(ctx); err != nil {
@@ -145,7 +172,7 @@ func (api publicAPI) GetReceipt(ctx context.Context, request *wire.ReceiptReques
 	err := api.firmly(ctx, func() (err error) {
 		t, err = read(api.replica, func(v *ledger.View) (*wire.Tally, error) { return v.Submission(request.Submission) })
 		if err == nil {
-			r.Witness, err = api.replica.Prove(func(v *ledger.View) error {
+			r.Witness, err = api.prove(ctx, func(v *ledger.View) error {
 				records, err := receipt.Read(v, t.Number)
 				if err == nil {
 					t = records.Tally
@@ -170,7 +197,7 @@ func (api publicAPI) GetBoard(ctx context.Context, request *wire.BoardRequest) (
 		return nil, err
 	}
 	page := new(wire.BoardPage)
-	return page, api.replica.ReadCertified(func(v *ledger.View, reading *replica.Reading) (err error) {
+	return page, api.readCertified(ctx, func(v *ledger.View, reading *replica.Reading) (err error) {
 		if err := v.Answer(&wire.Query{About: &wire.Query_Challenge{Challenge: request.Challenge}}); err != nil {
 			return err
 		}
@@ -187,12 +214,15 @@ func (api publicAPI) GetBoard(ctx context.Context, request *wire.BoardRequest) (
 	})
 }
 
-func (api publicAPI) GetBlocks(_ context.Context, request *wire.BlocksRequest) (*wire.Blocks, error) {
-	blocks, err := api.replica.Blocks(request.From, request.To)
-	return &wire.Blocks{Blocks: blocks}, err
+func (api publicAPI) GetBlocks(ctx context.Context, request *wire.BlocksRequest) (*wire.Blocks, error) {
+	page := new(wire.Blocks)
+	return page, api.inTurn(ctx, func() (err error) {
+		page.Blocks, err = api.replica.Blocks(request.From, request.To)
+		return err
+	})
 }
 
-func (api publicAPI) GetEvidence(_ context.Context, request *wire.EvidenceRequest) (*wire.Body, error) {
+func (api publicAPI) GetEvidence(ctx context.Context, request *wire.EvidenceRequest) (*wire.Body, error) {
 	pack, err := hashOf(request.TallyId)
 	if err != nil {
 		return nil, err
@@ -201,6 +231,9 @@ func (api publicAPI) GetEvidence(_ context.Context, request *wire.EvidenceReques
 	if err != nil {
 		return nil, err
 	}
-	body, err := api.evidence.Get(pack, hash)
-	return &wire.Body{Data: body}, err
+	body := new(wire.Body)
+	return body, api.inTurn(ctx, func() (err error) {
+		body.Data, err = api.evidence.Get(pack, hash)
+		return err
+	})
 }

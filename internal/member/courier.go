@@ -57,6 +57,13 @@ func (c *courier) send(entry []byte) *parcel {
 	return p
 }
 
+func (c *courier) carries(entry []byte) bool {
+	hash := sha256.Sum256(entry)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.parcels[hash] != nil
+}
+
 func (c *courier) spread(entry []byte) {
 	c.mesh.Broadcast(&wire.Note{Is: &wire.Note_Entry{Entry: entry}})
 	_ = c.offer(entry) // if there is no room now, there may be on the next round

@@ -21,7 +21,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -62,6 +61,7 @@ type member struct {
 
 	courier   *courier
 	vouches   *vouches
+	limits    *limits
 	checker   *checker
 	keyholder *keyholder
 	dockets   dockets
@@ -85,7 +85,7 @@ func Run(ctx context.Context, c *Config, log *slog.Logger) error {
 	}
 	defer lock.Close()
 	for {
-		m := &member{config: c, key: key, trust: trust, log: log, checker: newChecker(), caughtUp: make(chan struct{})}
+		m := &member{config: c, key: key, trust: trust, log: log, checker: newChecker(), limits: newLimits(), caughtUp: make(chan struct{})}
 		m.life, m.fail = context.WithCancelCause(ctx)
 		m.fail(m.run())
 		switch cause := context.Cause(m.life); {
@@ -147,7 +147,7 @@ func (m *member) serve() error {
 		}
 	}
 	card := m.trust.Genesis.Members[m.replica.Self()]
-	listener, err := net.Listen("tcp", cmp.Or(m.config.APIListen, card.ApiAddress))
+	listener, err := link.Listen(cmp.Or(m.config.APIListen, card.ApiAddress))
 	if err != nil {
 		return fmt.Errorf("serving the API (api_listen sets another address): %w", err)
 	}

@@ -41,6 +41,15 @@ func admit(request *ledger.Request, file []byte) error {
 	return nil
 }
 
+// makeRoom bounds the models that a team can leave on this member's disk. Quota does not:
+// a model is stored before the ledger decides, and many can race for the last place.
+func (m *member) makeRoom(request *ledger.Request) error {
+	if held, _ := m.models.List(bodies.Hash(request.Submission.Model)); len(held) > 0 {
+		return nil
+	}
+	return take(m.limits.models, request.Team.Card.Key, 1, "this team has sent too many models")
+}
+
 // vouchOffer syncs an admitted model to disk, and only then vouches for it (rule 3).
 func (m *member) vouchOffer(signed *wire.Signed, request *ledger.Request, file []byte) error {
 	if err := m.put(m.models, request.Submission.Model, file); err != nil {

@@ -133,6 +133,9 @@ func (m *member) takeLateReport(a *arrival) error {
 	if err != nil || !ledger.WantsLate(ledger.DutyOn(hospital, t.Panel), a.form.Spec, m.faulty(), t.Number) {
 		return err
 	}
+	if err := take(m.limits.lateReports, hospital.Card.Key, 1, "this hospital has sent too many late reports"); err != nil {
+		return err
+	}
 	_, err = m.checker.check(m.life, a.form.Key, a.sent)
 	if _, isFalse := errors.AsType[falseProof](err); isFalse {
 		return wire.Refuse(wire.Reason_REASON_BAD_PROOF, "%v", err)

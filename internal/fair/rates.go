@@ -1,0 +1,45 @@
+package fair
+
+import (
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/time/rate"
+)
+
+// remembered is how many parties' rates are kept. One that is forgotten starts afresh.
+const remembered = 8192
+
+// Rates limits each party's use of what is never given back, such as disk or room on the ledger.
+type Rates struct {
+	perSecond rate.Limit
+	burst     int
+
+	mu     sync.Mutex
+	owners *simplelru.LRU[string, *rate.Limiter]
+}
+
+// NewRates returns rates that allow each party burst at once, and perSecond in the long run.
+func NewRates(perSecond float64, burst int) *Rates {
+	owners, _ := simplelru.NewLRU[string, *rate.Limiter](remembered, nil) // fails only for no room
+	return &Rates{perSecond: rate.Limit(perSecond), burst: burst, owners: owners}
+}
+
+// Take takes n and returns 0, or takes nothing and returns how long owner must wait.
+// With n = 0 it tells whether owner has anything left.
+func (r *Rates) Take(owner string, n int) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	limiter, ok := r.owners.Get(owner)
+	if !ok {
+		limiter = rate.NewLimiter(r.perSecond, r.burst)
+		r.owners.Add(owner, limiter)
+	}
+	now := time.Now()
+	if short := float64(max(n, 1)) - limiter.TokensAt(now); short > 0 {
+		return max(time.Duration(short/float64(r.perSecond)*float64(time.Second)), 1)
+	}
+	limiter.AllowN(now, n)
+	return 0
+}

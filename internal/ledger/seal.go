@@ -43,14 +43,8 @@ func (s *step) awaitedTallies() map[uint64]bool {
 func (s *step) seal(t *wire.Tally) bool {
 	panel := panels.must(s.View, t.Panel)
 	progress := progresses.edit(s.View, numberID(t.Number))
-	rule := s.cohortRule(t.Panel)
-	if len(panel.Cells) == 0 {
-		progress.Held = fmt.Sprintf("%d of %d hospitals have enrolled", len(panel.Seats), rule.K)
-		return false
-	}
-	seats, cells, err := rule.Choose(fromCells(panel.Cells), func(seat int) bool { return Counted(progress, uint32(seat)) != nil })
-	if err != nil {
-		progress.Held = err.Error()
+	seats, cells, err := s.chooseCohort(t.Panel, progress)
+	if progress.Held = err != nil; progress.Held {
 		// One whose report was false owes nothing now, and this tally cannot do without it.
 		s.ask(t)
 		return false
@@ -68,9 +62,19 @@ func (s *step) seal(t *wire.Tally) bool {
 			s.release(hospital, duty, t.Number)
 		}
 	}
-	progress.Candidates, progress.Held = nil, ""
+	progress.Candidates = nil
 	s.agenda.Opening = append(s.agenda.Opening, t.Number)
 	return true
+}
+
+// chooseCohort applies rule 6 to the reports that count. Its error is for people, so it is
+// never stored: members that worded it differently would disagree on the state.
+func (v *View) chooseCohort(name string, progress *wire.Progress) (seats []int, cells [][]int, err error) {
+	panel, rule := panels.must(v, name), v.cohortRule(name)
+	if len(panel.Cells) == 0 {
+		return nil, nil, fmt.Errorf("%d of %d hospitals have enrolled", len(panel.Seats), rule.K)
+	}
+	return rule.Choose(fromCells(panel.Cells), func(seat int) bool { return Counted(progress, uint32(seat)) != nil })
 }
 
 // formCell puts the hospitals that are in no cell into a new one, if that exposes none of them.

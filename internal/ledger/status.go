@@ -21,7 +21,7 @@ type Status struct {
 	Stage Stage
 	// WaitsFor says what has come so far, such as "4 of 5 hospitals" or "8 of 9 shares".
 	WaitsFor string
-	// Held says why no cohort could be sealed when last tried, if that was so.
+	// Held says why no cohort can be sealed, once the ledger has tried.
 	Held string
 
 	Tally      *wire.Tally
@@ -60,6 +60,11 @@ func (v *View) Status(t *wire.Tally) (_ *Status, err error) {
 	if asked == 0 {
 		reported, asked = len(s.Panel.Seats), int(s.Spec.MinHospitals)
 	}
-	s.Stage, s.WaitsFor, s.Held = Collecting, fmt.Sprintf("%d of %d hospitals", reported, asked), progress.Held
+	s.Stage, s.WaitsFor = Collecting, fmt.Sprintf("%d of %d hospitals", reported, asked)
+	if progress.Held {
+		if _, _, why := v.chooseCohort(t.Panel, progress); why != nil {
+			s.Held = why.Error()
+		}
+	}
 	return s, nil
 }

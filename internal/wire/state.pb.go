@@ -2007,7 +2007,7 @@ func (x *Result) GetShareSets() [][]byte {
 type Progress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Candidates    []*Candidate           `protobuf:"bytes,1,rep,name=candidates,proto3" json:"candidates,omitempty"`
-	Held          string                 `protobuf:"bytes,2,opt,name=held,proto3" json:"held,omitempty"` // why no cohort can be sealed, when nobody more is awaited
+	Held          bool                   `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"` // nobody more was awaited, and no cohort could be sealed
 	Shared        []uint32               `protobuf:"varint,3,rep,packed,name=shared,proto3" json:"shared,omitempty"`
 	Claims        []*Claim               `protobuf:"bytes,4,rep,name=claims,proto3" json:"claims,omitempty"`
 	Accusations   []*Accusation          `protobuf:"bytes,5,rep,name=accusations,proto3" json:"accusations,omitempty"`
@@ -2052,11 +2052,11 @@ func (x *Progress) GetCandidates() []*Candidate {
 	return nil
 }
 
-func (x *Progress) GetHeld() string {
+func (x *Progress) GetHeld() bool {
 	if x != nil {
 		return x.Held
 	}
-	return ""
+	return false
 }
 
 func (x *Progress) GetShared() []uint32 {
@@ -2732,7 +2732,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"candidates\x18\x01 \x03(\v2\x18.tallyboard.v1.CandidateR\n" +
 	"candidates\x12\x12\n" +
-	"\x04held\x18\x02 \x01(\tR\x04held\x12\x16\n" +
+	"\x04held\x18\x02 \x01(\bR\x04held\x12\x16\n" +
 	"\x06shared\x18\x03 \x03(\rR\x06shared\x12,\n" +
 	"\x06claims\x18\x04 \x03(\v2\x14.tallyboard.v1.ClaimR\x06claims\x12;\n" +
 	"\vaccusations\x18\x05 \x03(\v2\x19.tallyboard.v1.AccusationR\vaccusations\"i\n" +

@@ -104,7 +104,7 @@ func (w *world) checkTally(t *wire.Tally) {
 		w.require(i >= 0 && !w.submissions[i].badModel, "tally %d is for a model that no honest member holds", t.Number)
 		w.require(len(w.vouchers[string(t.Submission.Signature)]) >= len(w.Quorum()), "tally %d was saved without a quorum", t.Number)
 	}
-	if t.Seal == nil && ledgertest.Must(w.view.Progress(t.Number)).Held != "" {
+	if t.Seal == nil && ledgertest.Must(w.view.Progress(t.Number)).Held {
 		w.events["tallies held"] = 1
 	}
 	if w.stages[t.Number] == 1 && t.Seal != nil {

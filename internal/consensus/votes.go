@@ -55,10 +55,10 @@ func (l *lastVotes) note(vote *types.Vote) {
 
 // LastVotes returns what this node last heard from a member, for that member's [Signer.Recall].
 func (n *Node) LastVotes(member *wire.Card) (votes [][]byte) {
-	address := string(ed25519.PubKey(member.VoteKey).Address())
+	address := ed25519.PubKey(member.VoteKey).Address()
 	n.votes.mu.Lock()
 	defer n.votes.mu.Unlock()
-	for _, vote := range []*types.Vote{n.votes.latest[address], n.votes.locks[address]} {
+	for _, vote := range []*types.Vote{n.votes.latest[string(address)], n.votes.locks[string(address)]} {
 		if vote == nil {
 			continue
 		}

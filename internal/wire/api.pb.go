@@ -290,6 +290,7 @@ type Query struct {
 	//	*Query_Tally
 	//	*Query_Motion
 	//	*Query_Lie
+	//	*Query_Job
 	About         isQuery_About `protobuf_oneof:"about"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -404,6 +405,15 @@ func (x *Query) GetLie() uint64 {
 	return 0
 }
 
+func (x *Query) GetJob() []byte {
+	if x != nil {
+		if x, ok := x.About.(*Query_Job); ok {
+			return x.Job
+		}
+	}
+	return nil
+}
+
 type isQuery_About interface {
 	isQuery_About()
 }
@@ -440,6 +450,10 @@ type Query_Lie struct {
 	Lie uint64 `protobuf:"varint,8,opt,name=lie,proto3,oneof"`
 }
 
+type Query_Job struct {
+	Job []byte `protobuf:"bytes,20,opt,name=job,proto3,oneof"` // by id
+}
+
 func (*Query_Consortium) isQuery_About() {}
 
 func (*Query_Challenge) isQuery_About() {}
@@ -455,6 +469,8 @@ func (*Query_Tally) isQuery_About() {}
 func (*Query_Motion) isQuery_About() {}
 
 func (*Query_Lie) isQuery_About() {}
+
+func (*Query_Job) isQuery_About() {}
 
 type ReadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -563,6 +579,7 @@ func (x *SubmitRequest) GetModel() []byte {
 type ReceiptRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Submission    []byte                 `protobuf:"bytes,1,opt,name=submission,proto3" json:"submission,omitempty"`
+	Tally         uint64                 `protobuf:"varint,20,opt,name=tally,proto3" json:"tally,omitempty"` // in its place, for a round of training
 	MinHeight     uint64                 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -603,6 +620,13 @@ func (x *ReceiptRequest) GetSubmission() []byte {
 		return x.Submission
 	}
 	return nil
+}
+
+func (x *ReceiptRequest) GetTally() uint64 {
+	if x != nil {
+		return x.Tally
+	}
+	return 0
 }
 
 func (x *ReceiptRequest) GetMinHeight() uint64 {
@@ -1215,7 +1239,7 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"\x06commit\x18\x03 \x01(\fR\x06commit\"\a\n" +
 	"\x05Empty\"\x1a\n" +
 	"\x04Body\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\x84\x02\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\x98\x02\n" +
 	"\x05Query\x126\n" +
 	"\n" +
 	"consortium\x18\x01 \x01(\v2\x14.tallyboard.v1.EmptyH\x00R\n" +
@@ -1228,7 +1252,8 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"submission\x12\x16\n" +
 	"\x05tally\x18\x06 \x01(\x04H\x00R\x05tally\x12\x18\n" +
 	"\x06motion\x18\a \x01(\fH\x00R\x06motion\x12\x12\n" +
-	"\x03lie\x18\b \x01(\x04H\x00R\x03lieB\a\n" +
+	"\x03lie\x18\b \x01(\x04H\x00R\x03lie\x12\x12\n" +
+	"\x03job\x18\x14 \x01(\fH\x00R\x03jobB\a\n" +
 	"\x05about\"X\n" +
 	"\vReadRequest\x12*\n" +
 	"\x05query\x18\x01 \x01(\v2\x14.tallyboard.v1.QueryR\x05query\x12\x1d\n" +
@@ -1238,11 +1263,12 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"submission\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\n" +
 	"submission\x12\x14\n" +
-	"\x05model\x18\x02 \x01(\fR\x05model\"O\n" +
+	"\x05model\x18\x02 \x01(\fR\x05model\"e\n" +
 	"\x0eReceiptRequest\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\fR\n" +
-	"submission\x12\x1d\n" +
+	"submission\x12\x14\n" +
+	"\x05tally\x18\x14 \x01(\x04R\x05tally\x12\x1d\n" +
 	"\n" +
 	"min_height\x18\x02 \x01(\x04R\tminHeight\"_\n" +
 	"\fBoardRequest\x12\x1c\n" +
@@ -1409,6 +1435,7 @@ func file_tallyboard_v1_api_proto_init() {
 		(*Query_Tally)(nil),
 		(*Query_Motion)(nil),
 		(*Query_Lie)(nil),
+		(*Query_Job)(nil),
 	}
 	file_tallyboard_v1_api_proto_msgTypes[16].OneofWrappers = []any{
 		(*Note_Entry)(nil),

@@ -26,6 +26,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Architecture int32
+
+const (
+	Architecture_ARCHITECTURE_UNSPECIFIED Architecture = 0
+	Architecture_ARCHITECTURE_LOGISTIC    Architecture = 1
+	Architecture_ARCHITECTURE_SOFTMAX     Architecture = 2
+	Architecture_ARCHITECTURE_NETWORK     Architecture = 3
+)
+
+// Enum value maps for Architecture.
+var (
+	Architecture_name = map[int32]string{
+		0: "ARCHITECTURE_UNSPECIFIED",
+		1: "ARCHITECTURE_LOGISTIC",
+		2: "ARCHITECTURE_SOFTMAX",
+		3: "ARCHITECTURE_NETWORK",
+	}
+	Architecture_value = map[string]int32{
+		"ARCHITECTURE_UNSPECIFIED": 0,
+		"ARCHITECTURE_LOGISTIC":    1,
+		"ARCHITECTURE_SOFTMAX":     2,
+		"ARCHITECTURE_NETWORK":     3,
+	}
+)
+
+func (x Architecture) Enum() *Architecture {
+	p := new(Architecture)
+	*p = x
+	return p
+}
+
+func (x Architecture) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Architecture) Descriptor() protoreflect.EnumDescriptor {
+	return file_tallyboard_v1_entry_proto_enumTypes[0].Descriptor()
+}
+
+func (Architecture) Type() protoreflect.EnumType {
+	return &file_tallyboard_v1_entry_proto_enumTypes[0]
+}
+
+func (x Architecture) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Architecture.Descriptor instead.
+func (Architecture) EnumDescriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{0}
+}
+
 // Signed is the envelope of every entry, report and share.
 type Signed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -265,6 +317,9 @@ type Entry struct {
 	//	*Entry_Working
 	//	*Entry_Invite
 	//	*Entry_Open
+	//	*Entry_Consent
+	//	*Entry_Train
+	//	*Entry_Stop
 	Step          isEntry_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -377,6 +432,33 @@ func (x *Entry) GetOpen() *Open {
 	return nil
 }
 
+func (x *Entry) GetConsent() *Consent {
+	if x != nil {
+		if x, ok := x.Step.(*Entry_Consent); ok {
+			return x.Consent
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetTrain() *JobSpec {
+	if x != nil {
+		if x, ok := x.Step.(*Entry_Train); ok {
+			return x.Train
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetStop() *Stop {
+	if x != nil {
+		if x, ok := x.Step.(*Entry_Stop); ok {
+			return x.Stop
+		}
+	}
+	return nil
+}
+
 type isEntry_Step interface {
 	isEntry_Step()
 }
@@ -409,6 +491,18 @@ type Entry_Open struct {
 	Open *Open `protobuf:"bytes,8,opt,name=open,proto3,oneof"` // by an organiser
 }
 
+type Entry_Consent struct {
+	Consent *Consent `protobuf:"bytes,20,opt,name=consent,proto3,oneof"` // by a hospital
+}
+
+type Entry_Train struct {
+	Train *JobSpec `protobuf:"bytes,21,opt,name=train,proto3,oneof"` // by a team
+}
+
+type Entry_Stop struct {
+	Stop *Stop `protobuf:"bytes,22,opt,name=stop,proto3,oneof"` // by a team
+}
+
 func (*Entry_Approve) isEntry_Step() {}
 
 func (*Entry_Dealing) isEntry_Step() {}
@@ -422,6 +516,12 @@ func (*Entry_Working) isEntry_Step() {}
 func (*Entry_Invite) isEntry_Step() {}
 
 func (*Entry_Open) isEntry_Step() {}
+
+func (*Entry_Consent) isEntry_Step() {}
+
+func (*Entry_Train) isEntry_Step() {}
+
+func (*Entry_Stop) isEntry_Step() {}
 
 // Motion is something that takes several members' approval.
 type Motion struct {
@@ -1341,6 +1441,323 @@ func (x *Submission) GetDay() uint32 {
 	return 0
 }
 
+// Consent says which training jobs a hospital joins.
+type Consent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Panel         string                 `protobuf:"bytes,1,opt,name=panel,proto3" json:"panel,omitempty"`
+	Revision      uint32                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"` // 1, then one more for each change
+	Policy        *Policy                `protobuf:"bytes,3,opt,name=policy,proto3" json:"policy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Consent) Reset() {
+	*x = Consent{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Consent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Consent) ProtoMessage() {}
+
+func (x *Consent) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Consent.ProtoReflect.Descriptor instead.
+func (*Consent) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Consent) GetPanel() string {
+	if x != nil {
+		return x.Panel
+	}
+	return ""
+}
+
+func (x *Consent) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Consent) GetPolicy() *Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+// Policy allows a job if it names the job or its team, and the budget has room for it.
+type Policy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AnyTeam       bool                   `protobuf:"varint,1,opt,name=any_team,json=anyTeam,proto3" json:"any_team,omitempty"`
+	Teams         []string               `protobuf:"bytes,2,rep,name=teams,proto3" json:"teams,omitempty"`
+	Jobs          [][]byte               `protobuf:"bytes,3,rep,name=jobs,proto3" json:"jobs,omitempty"`                             // by id
+	Budget        uint64                 `protobuf:"varint,4,opt,name=budget,proto3" json:"budget,omitempty"`                        // over all jobs, as a privacy cost
+	ExactSums     bool                   `protobuf:"varint,5,opt,name=exact_sums,json=exactSums,proto3" json:"exact_sums,omitempty"` // also join jobs without noise, which no budget covers
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Policy) Reset() {
+	*x = Policy{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Policy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Policy) ProtoMessage() {}
+
+func (x *Policy) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Policy.ProtoReflect.Descriptor instead.
+func (*Policy) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Policy) GetAnyTeam() bool {
+	if x != nil {
+		return x.AnyTeam
+	}
+	return false
+}
+
+func (x *Policy) GetTeams() []string {
+	if x != nil {
+		return x.Teams
+	}
+	return nil
+}
+
+func (x *Policy) GetJobs() [][]byte {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+func (x *Policy) GetBudget() uint64 {
+	if x != nil {
+		return x.Budget
+	}
+	return 0
+}
+
+func (x *Policy) GetExactSums() bool {
+	if x != nil {
+		return x.ExactSums
+	}
+	return false
+}
+
+// JobSpec is a team's description of a training job.
+type JobSpec struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Challenge         string                 `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Title             string                 `protobuf:"bytes,2,opt,name=title,proto3" json:"title,omitempty"`
+	Architecture      Architecture           `protobuf:"varint,3,opt,name=architecture,proto3,enum=tallyboard.v1.Architecture" json:"architecture,omitempty"`
+	Hidden            uint32                 `protobuf:"varint,4,opt,name=hidden,proto3" json:"hidden,omitempty"` // a network's units
+	Rounds            uint32                 `protobuf:"varint,5,opt,name=rounds,proto3" json:"rounds,omitempty"`
+	LearningRateMilli uint32                 `protobuf:"varint,6,opt,name=learning_rate_milli,json=learningRateMilli,proto3" json:"learning_rate_milli,omitempty"`
+	MomentumMilli     uint32                 `protobuf:"varint,7,opt,name=momentum_milli,json=momentumMilli,proto3" json:"momentum_milli,omitempty"`
+	ClipMilli         uint32                 `protobuf:"varint,8,opt,name=clip_milli,json=clipMilli,proto3" json:"clip_milli,omitempty"` // the greatest L2 norm of one record's gradient
+	// The model sees each feature as (value - centre) / scale.
+	Centres []float32 `protobuf:"fixed32,9,rep,packed,name=centres,proto3" json:"centres,omitempty"`
+	Scales  []float32 `protobuf:"fixed32,10,rep,packed,name=scales,proto3" json:"scales,omitempty"`
+	// The privacy cost of each round: the rho of zCDP, in billionths. 0 asks for exact sums.
+	RoundCost     uint64  `protobuf:"varint,11,opt,name=round_cost,json=roundCost,proto3" json:"round_cost,omitempty"`
+	Delta         float64 `protobuf:"fixed64,12,opt,name=delta,proto3" json:"delta,omitempty"` // at which the job's epsilon is stated
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobSpec) Reset() {
+	*x = JobSpec{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobSpec) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobSpec) ProtoMessage() {}
+
+func (x *JobSpec) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobSpec.ProtoReflect.Descriptor instead.
+func (*JobSpec) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *JobSpec) GetChallenge() string {
+	if x != nil {
+		return x.Challenge
+	}
+	return ""
+}
+
+func (x *JobSpec) GetTitle() string {
+	if x != nil {
+		return x.Title
+	}
+	return ""
+}
+
+func (x *JobSpec) GetArchitecture() Architecture {
+	if x != nil {
+		return x.Architecture
+	}
+	return Architecture_ARCHITECTURE_UNSPECIFIED
+}
+
+func (x *JobSpec) GetHidden() uint32 {
+	if x != nil {
+		return x.Hidden
+	}
+	return 0
+}
+
+func (x *JobSpec) GetRounds() uint32 {
+	if x != nil {
+		return x.Rounds
+	}
+	return 0
+}
+
+func (x *JobSpec) GetLearningRateMilli() uint32 {
+	if x != nil {
+		return x.LearningRateMilli
+	}
+	return 0
+}
+
+func (x *JobSpec) GetMomentumMilli() uint32 {
+	if x != nil {
+		return x.MomentumMilli
+	}
+	return 0
+}
+
+func (x *JobSpec) GetClipMilli() uint32 {
+	if x != nil {
+		return x.ClipMilli
+	}
+	return 0
+}
+
+func (x *JobSpec) GetCentres() []float32 {
+	if x != nil {
+		return x.Centres
+	}
+	return nil
+}
+
+func (x *JobSpec) GetScales() []float32 {
+	if x != nil {
+		return x.Scales
+	}
+	return nil
+}
+
+func (x *JobSpec) GetRoundCost() uint64 {
+	if x != nil {
+		return x.RoundCost
+	}
+	return 0
+}
+
+func (x *JobSpec) GetDelta() float64 {
+	if x != nil {
+		return x.Delta
+	}
+	return 0
+}
+
+type Stop struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           []byte                 `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stop) Reset() {
+	*x = Stop{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stop) ProtoMessage() {}
+
+func (x *Stop) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stop.ProtoReflect.Descriptor instead.
+func (*Stop) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Stop) GetJob() []byte {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
 // Report is the payload of a report body, signed by the hospital.
 type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1353,7 +1770,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1782,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1795,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{16}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Report) GetTally() uint64 {
@@ -1414,7 +1831,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1843,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1856,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{17}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Share) GetTally() uint64 {
@@ -1473,7 +1890,7 @@ type ShareSet struct {
 
 func (x *ShareSet) Reset() {
 	*x = ShareSet{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1902,7 @@ func (x *ShareSet) String() string {
 func (*ShareSet) ProtoMessage() {}
 
 func (x *ShareSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1915,7 @@ func (x *ShareSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareSet.ProtoReflect.Descriptor instead.
 func (*ShareSet) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{18}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShareSet) GetShares() []*Signed {
@@ -1531,7 +1948,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\n" +
 	"founded_ms\x18\x02 \x01(\x03R\tfoundedMs\x12\x1c\n" +
 	"\tthreshold\x18\x03 \x01(\rR\tthreshold\x12-\n" +
-	"\amembers\x18\x04 \x03(\v2\x13.tallyboard.v1.CardR\amembers\"\xf8\x02\n" +
+	"\amembers\x18\x04 \x03(\v2\x13.tallyboard.v1.CardR\amembers\"\x87\x04\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x121\n" +
 	"\aapprove\x18\x02 \x01(\v2\x15.tallyboard.v1.MotionH\x00R\aapprove\x122\n" +
@@ -1540,7 +1957,10 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x05enrol\x18\x05 \x01(\v2\x14.tallyboard.v1.EnrolH\x00R\x05enrol\x122\n" +
 	"\aworking\x18\x06 \x01(\v2\x16.tallyboard.v1.WorkingH\x00R\aworking\x12/\n" +
 	"\x06invite\x18\a \x01(\v2\x15.tallyboard.v1.InviteH\x00R\x06invite\x12)\n" +
-	"\x04open\x18\b \x01(\v2\x13.tallyboard.v1.OpenH\x00R\x04openB\x06\n" +
+	"\x04open\x18\b \x01(\v2\x13.tallyboard.v1.OpenH\x00R\x04open\x122\n" +
+	"\aconsent\x18\x14 \x01(\v2\x16.tallyboard.v1.ConsentH\x00R\aconsent\x12.\n" +
+	"\x05train\x18\x15 \x01(\v2\x16.tallyboard.v1.JobSpecH\x00R\x05train\x12)\n" +
+	"\x04stop\x18\x16 \x01(\v2\x13.tallyboard.v1.StopH\x00R\x04stopB\x06\n" +
 	"\x04step\"\x95\x01\n" +
 	"\x06Motion\x12<\n" +
 	"\x0eadmit_hospital\x18\x01 \x01(\v2\x13.tallyboard.v1.CardH\x00R\radmitHospital\x12G\n" +
@@ -1614,7 +2034,36 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x14\n" +
 	"\x05model\x18\x02 \x01(\fR\x05model\x12\x14\n" +
 	"\x05title\x18\x03 \x01(\tR\x05title\x12\x10\n" +
-	"\x03day\x18\x04 \x01(\rR\x03day\"Q\n" +
+	"\x03day\x18\x04 \x01(\rR\x03day\"j\n" +
+	"\aConsent\x12\x14\n" +
+	"\x05panel\x18\x01 \x01(\tR\x05panel\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\rR\brevision\x12-\n" +
+	"\x06policy\x18\x03 \x01(\v2\x15.tallyboard.v1.PolicyR\x06policy\"\x84\x01\n" +
+	"\x06Policy\x12\x19\n" +
+	"\bany_team\x18\x01 \x01(\bR\aanyTeam\x12\x14\n" +
+	"\x05teams\x18\x02 \x03(\tR\x05teams\x12\x12\n" +
+	"\x04jobs\x18\x03 \x03(\fR\x04jobs\x12\x16\n" +
+	"\x06budget\x18\x04 \x01(\x04R\x06budget\x12\x1d\n" +
+	"\n" +
+	"exact_sums\x18\x05 \x01(\bR\texactSums\"\x8b\x03\n" +
+	"\aJobSpec\x12\x1c\n" +
+	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x14\n" +
+	"\x05title\x18\x02 \x01(\tR\x05title\x12?\n" +
+	"\farchitecture\x18\x03 \x01(\x0e2\x1b.tallyboard.v1.ArchitectureR\farchitecture\x12\x16\n" +
+	"\x06hidden\x18\x04 \x01(\rR\x06hidden\x12\x16\n" +
+	"\x06rounds\x18\x05 \x01(\rR\x06rounds\x12.\n" +
+	"\x13learning_rate_milli\x18\x06 \x01(\rR\x11learningRateMilli\x12%\n" +
+	"\x0emomentum_milli\x18\a \x01(\rR\rmomentumMilli\x12\x1d\n" +
+	"\n" +
+	"clip_milli\x18\b \x01(\rR\tclipMilli\x12\x18\n" +
+	"\acentres\x18\t \x03(\x02R\acentres\x12\x16\n" +
+	"\x06scales\x18\n" +
+	" \x03(\x02R\x06scales\x12\x1d\n" +
+	"\n" +
+	"round_cost\x18\v \x01(\x04R\troundCost\x12\x14\n" +
+	"\x05delta\x18\f \x01(\x01R\x05delta\"\x18\n" +
+	"\x04Stop\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\fR\x03job\"Q\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x19\n" +
 	"\btally_id\x18\x02 \x01(\fR\atallyId\x12\x16\n" +
@@ -1624,7 +2073,12 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\btally_id\x18\x02 \x01(\fR\atallyId\x12\x16\n" +
 	"\x06proved\x18\x03 \x01(\fR\x06proved\"9\n" +
 	"\bShareSet\x12-\n" +
-	"\x06shares\x18\x01 \x03(\v2\x15.tallyboard.v1.SignedR\x06sharesB0Z.github.com/tallyboard/tallyboard/internal/wireb\x06proto3"
+	"\x06shares\x18\x01 \x03(\v2\x15.tallyboard.v1.SignedR\x06shares*{\n" +
+	"\fArchitecture\x12\x1c\n" +
+	"\x18ARCHITECTURE_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15ARCHITECTURE_LOGISTIC\x10\x01\x12\x18\n" +
+	"\x14ARCHITECTURE_SOFTMAX\x10\x02\x12\x18\n" +
+	"\x14ARCHITECTURE_NETWORK\x10\x03B0Z.github.com/tallyboard/tallyboard/internal/wireb\x06proto3"
 
 var (
 	file_tallyboard_v1_entry_proto_rawDescOnce sync.Once
@@ -1638,51 +2092,62 @@ func file_tallyboard_v1_entry_proto_rawDescGZIP() []byte {
 	return file_tallyboard_v1_entry_proto_rawDescData
 }
 
-var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_tallyboard_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_tallyboard_v1_entry_proto_goTypes = []any{
-	(*Signed)(nil),        // 0: tallyboard.v1.Signed
-	(*Card)(nil),          // 1: tallyboard.v1.Card
-	(*Genesis)(nil),       // 2: tallyboard.v1.Genesis
-	(*Entry)(nil),         // 3: tallyboard.v1.Entry
-	(*Motion)(nil),        // 4: tallyboard.v1.Motion
-	(*ChallengeSpec)(nil), // 5: tallyboard.v1.ChallengeSpec
-	(*Dealing)(nil),       // 6: tallyboard.v1.Dealing
-	(*Vouch)(nil),         // 7: tallyboard.v1.Vouch
-	(*ReportRef)(nil),     // 8: tallyboard.v1.ReportRef
-	(*ShareRef)(nil),      // 9: tallyboard.v1.ShareRef
-	(*Opening)(nil),       // 10: tallyboard.v1.Opening
-	(*Enrol)(nil),         // 11: tallyboard.v1.Enrol
-	(*Working)(nil),       // 12: tallyboard.v1.Working
-	(*Invite)(nil),        // 13: tallyboard.v1.Invite
-	(*Open)(nil),          // 14: tallyboard.v1.Open
-	(*Submission)(nil),    // 15: tallyboard.v1.Submission
-	(*Report)(nil),        // 16: tallyboard.v1.Report
-	(*Share)(nil),         // 17: tallyboard.v1.Share
-	(*ShareSet)(nil),      // 18: tallyboard.v1.ShareSet
+	(Architecture)(0),     // 0: tallyboard.v1.Architecture
+	(*Signed)(nil),        // 1: tallyboard.v1.Signed
+	(*Card)(nil),          // 2: tallyboard.v1.Card
+	(*Genesis)(nil),       // 3: tallyboard.v1.Genesis
+	(*Entry)(nil),         // 4: tallyboard.v1.Entry
+	(*Motion)(nil),        // 5: tallyboard.v1.Motion
+	(*ChallengeSpec)(nil), // 6: tallyboard.v1.ChallengeSpec
+	(*Dealing)(nil),       // 7: tallyboard.v1.Dealing
+	(*Vouch)(nil),         // 8: tallyboard.v1.Vouch
+	(*ReportRef)(nil),     // 9: tallyboard.v1.ReportRef
+	(*ShareRef)(nil),      // 10: tallyboard.v1.ShareRef
+	(*Opening)(nil),       // 11: tallyboard.v1.Opening
+	(*Enrol)(nil),         // 12: tallyboard.v1.Enrol
+	(*Working)(nil),       // 13: tallyboard.v1.Working
+	(*Invite)(nil),        // 14: tallyboard.v1.Invite
+	(*Open)(nil),          // 15: tallyboard.v1.Open
+	(*Submission)(nil),    // 16: tallyboard.v1.Submission
+	(*Consent)(nil),       // 17: tallyboard.v1.Consent
+	(*Policy)(nil),        // 18: tallyboard.v1.Policy
+	(*JobSpec)(nil),       // 19: tallyboard.v1.JobSpec
+	(*Stop)(nil),          // 20: tallyboard.v1.Stop
+	(*Report)(nil),        // 21: tallyboard.v1.Report
+	(*Share)(nil),         // 22: tallyboard.v1.Share
+	(*ShareSet)(nil),      // 23: tallyboard.v1.ShareSet
 }
 var file_tallyboard_v1_entry_proto_depIdxs = []int32{
-	1,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
-	4,  // 1: tallyboard.v1.Entry.approve:type_name -> tallyboard.v1.Motion
-	6,  // 2: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
-	7,  // 3: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
-	11, // 4: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
-	12, // 5: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
-	13, // 6: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
-	14, // 7: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
-	1,  // 8: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
-	5,  // 9: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
-	0,  // 10: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.Signed
-	8,  // 11: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
-	8,  // 12: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
-	10, // 13: tallyboard.v1.Vouch.openings:type_name -> tallyboard.v1.Opening
-	9,  // 14: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
-	1,  // 15: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	0,  // 16: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	2,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
+	5,  // 1: tallyboard.v1.Entry.approve:type_name -> tallyboard.v1.Motion
+	7,  // 2: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
+	8,  // 3: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
+	12, // 4: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
+	13, // 5: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
+	14, // 6: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
+	15, // 7: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
+	17, // 8: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
+	19, // 9: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
+	20, // 10: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
+	2,  // 11: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
+	6,  // 12: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
+	1,  // 13: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.Signed
+	9,  // 14: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
+	9,  // 15: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
+	11, // 16: tallyboard.v1.Vouch.openings:type_name -> tallyboard.v1.Opening
+	10, // 17: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
+	2,  // 18: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
+	18, // 19: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	0,  // 20: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	1,  // 21: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }
@@ -1698,6 +2163,9 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Entry_Working)(nil),
 		(*Entry_Invite)(nil),
 		(*Entry_Open)(nil),
+		(*Entry_Consent)(nil),
+		(*Entry_Train)(nil),
+		(*Entry_Stop)(nil),
 	}
 	file_tallyboard_v1_entry_proto_msgTypes[4].OneofWrappers = []any{
 		(*Motion_AdmitHospital)(nil),
@@ -1712,13 +2180,14 @@ func file_tallyboard_v1_entry_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_entry_proto_rawDesc), len(file_tallyboard_v1_entry_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   19,
+			NumEnums:      1,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_tallyboard_v1_entry_proto_goTypes,
 		DependencyIndexes: file_tallyboard_v1_entry_proto_depIdxs,
+		EnumInfos:         file_tallyboard_v1_entry_proto_enumTypes,
 		MessageInfos:      file_tallyboard_v1_entry_proto_msgTypes,
 	}.Build()
 	File_tallyboard_v1_entry_proto = out.File

@@ -524,6 +524,59 @@ func (x *Receipt) GetShares() *ShareSet {
 	return nil
 }
 
+// JobReceipt heads the evidence for a trained model. A Receipt for each round follows it.
+type JobReceipt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           []byte                 `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	Witness       *Witness               `protobuf:"bytes,2,opt,name=witness,proto3" json:"witness,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobReceipt) Reset() {
+	*x = JobReceipt{}
+	mi := &file_tallyboard_v1_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobReceipt) ProtoMessage() {}
+
+func (x *JobReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobReceipt.ProtoReflect.Descriptor instead.
+func (*JobReceipt) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *JobReceipt) GetJob() []byte {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
+func (x *JobReceipt) GetWitness() *Witness {
+	if x != nil {
+		return x.Witness
+	}
+	return nil
+}
+
 type Roster struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Members       []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"` // by rising id
@@ -535,7 +588,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[6]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +600,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[6]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +613,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{6}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Roster) GetMembers() []*Member {
@@ -594,7 +647,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[7]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +659,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[7]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +672,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{7}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Member) GetId() uint32 {
@@ -646,7 +699,7 @@ type Ceremony struct {
 
 func (x *Ceremony) Reset() {
 	*x = Ceremony{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[8]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +711,7 @@ func (x *Ceremony) String() string {
 func (*Ceremony) ProtoMessage() {}
 
 func (x *Ceremony) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[8]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +724,7 @@ func (x *Ceremony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ceremony.ProtoReflect.Descriptor instead.
 func (*Ceremony) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{8}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Ceremony) GetRecord() []byte {
@@ -692,7 +745,7 @@ type CollectiveKey struct {
 
 func (x *CollectiveKey) Reset() {
 	*x = CollectiveKey{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[9]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +757,7 @@ func (x *CollectiveKey) String() string {
 func (*CollectiveKey) ProtoMessage() {}
 
 func (x *CollectiveKey) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[9]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +770,7 @@ func (x *CollectiveKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectiveKey.ProtoReflect.Descriptor instead.
 func (*CollectiveKey) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{9}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CollectiveKey) GetKey() []byte {
@@ -745,7 +798,7 @@ type Party struct {
 
 func (x *Party) Reset() {
 	*x = Party{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[10]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +810,7 @@ func (x *Party) String() string {
 func (*Party) ProtoMessage() {}
 
 func (x *Party) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[10]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +823,7 @@ func (x *Party) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Party.ProtoReflect.Descriptor instead.
 func (*Party) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{10}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Party) GetRole() Role {
@@ -798,7 +851,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[11]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +863,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[11]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +876,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{11}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Directory) GetHospitals() []string {
@@ -857,7 +910,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[12]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +922,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[12]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +935,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{12}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Ballot) GetApprovals() []uint32 {
@@ -909,7 +962,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +974,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +987,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Backlog) GetMotions() uint32 {
@@ -956,7 +1009,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1021,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1034,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Challenge) GetSpec() *ChallengeSpec {
@@ -1025,7 +1078,7 @@ type Panel struct {
 
 func (x *Panel) Reset() {
 	*x = Panel{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1090,7 @@ func (x *Panel) String() string {
 func (*Panel) ProtoMessage() {}
 
 func (x *Panel) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1103,7 @@ func (x *Panel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Panel.ProtoReflect.Descriptor instead.
 func (*Panel) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Panel) GetChallenge() string {
@@ -1084,7 +1137,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1149,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1162,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{16}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Seat) GetHospital() string {
@@ -1135,7 +1188,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1200,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1213,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{17}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Cell) GetSeats() []uint32 {
@@ -1184,7 +1237,7 @@ type Enrolment struct {
 
 func (x *Enrolment) Reset() {
 	*x = Enrolment{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1249,7 @@ func (x *Enrolment) String() string {
 func (*Enrolment) ProtoMessage() {}
 
 func (x *Enrolment) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1262,7 @@ func (x *Enrolment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrolment.ProtoReflect.Descriptor instead.
 func (*Enrolment) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{18}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Enrolment) GetSeat() uint32 {
@@ -1268,7 +1321,7 @@ type Hospital struct {
 
 func (x *Hospital) Reset() {
 	*x = Hospital{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1333,7 @@ func (x *Hospital) String() string {
 func (*Hospital) ProtoMessage() {}
 
 func (x *Hospital) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1346,7 @@ func (x *Hospital) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hospital.ProtoReflect.Descriptor instead.
 func (*Hospital) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{19}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Hospital) GetCard() *Card {
@@ -1341,13 +1394,14 @@ type Duty struct {
 	Delivered     uint64                 `protobuf:"varint,6,opt,name=delivered,proto3" json:"delivered,omitempty"`                                  // the newest tally that it has reported on
 	LateVouchers  []uint32               `protobuf:"varint,7,rep,packed,name=late_vouchers,json=lateVouchers,proto3" json:"late_vouchers,omitempty"` // members that saw a good report come after the seal
 	Barred        bool                   `protobuf:"varint,8,opt,name=barred,proto3" json:"barred,omitempty"`                                        // its last report was false
+	Spent         uint64                 `protobuf:"varint,20,opt,name=spent,proto3" json:"spent,omitempty"`                                         // the privacy cost of the rounds that it was in, or has agreed to be in
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Duty) Reset() {
 	*x = Duty{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1413,7 @@ func (x *Duty) String() string {
 func (*Duty) ProtoMessage() {}
 
 func (x *Duty) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1426,7 @@ func (x *Duty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duty.ProtoReflect.Descriptor instead.
 func (*Duty) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{20}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Duty) GetPanel() string {
@@ -1431,20 +1485,30 @@ func (x *Duty) GetBarred() bool {
 	return false
 }
 
+func (x *Duty) GetSpent() uint64 {
+	if x != nil {
+		return x.Spent
+	}
+	return 0
+}
+
 type Team struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Card          *Card                  `protobuf:"bytes,1,opt,name=card,proto3" json:"card,omitempty"`
 	Challenges    []string               `protobuf:"bytes,2,rep,name=challenges,proto3" json:"challenges,omitempty"`
 	Day           uint32                 `protobuf:"varint,3,opt,name=day,proto3" json:"day,omitempty"`
 	Used          uint32                 `protobuf:"varint,4,opt,name=used,proto3" json:"used,omitempty"`     // on that day
-	Latest        uint64                 `protobuf:"varint,5,opt,name=latest,proto3" json:"latest,omitempty"` // its newest tally
+	Latest        uint64                 `protobuf:"varint,5,opt,name=latest,proto3" json:"latest,omitempty"` // its newest submission's tally
+	LatestJob     []byte                 `protobuf:"bytes,20,opt,name=latest_job,json=latestJob,proto3" json:"latest_job,omitempty"`
+	JobsDay       uint32                 `protobuf:"varint,21,opt,name=jobs_day,json=jobsDay,proto3" json:"jobs_day,omitempty"`
+	JobsUsed      uint32                 `protobuf:"varint,22,opt,name=jobs_used,json=jobsUsed,proto3" json:"jobs_used,omitempty"` // on that day
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Team) Reset() {
 	*x = Team{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1520,7 @@ func (x *Team) String() string {
 func (*Team) ProtoMessage() {}
 
 func (x *Team) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1533,7 @@ func (x *Team) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Team.ProtoReflect.Descriptor instead.
 func (*Team) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{21}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Team) GetCard() *Card {
@@ -1507,6 +1571,27 @@ func (x *Team) GetLatest() uint64 {
 	return 0
 }
 
+func (x *Team) GetLatestJob() []byte {
+	if x != nil {
+		return x.LatestJob
+	}
+	return nil
+}
+
+func (x *Team) GetJobsDay() uint32 {
+	if x != nil {
+		return x.JobsDay
+	}
+	return 0
+}
+
+func (x *Team) GetJobsUsed() uint32 {
+	if x != nil {
+		return x.JobsUsed
+	}
+	return 0
+}
+
 // Agenda is the ledger's unfinished business.
 type Agenda struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1518,13 +1603,14 @@ type Agenda struct {
 	Ceremony       uint32                 `protobuf:"varint,6,opt,name=ceremony,proto3" json:"ceremony,omitempty"`                                          // the one under way, or 0
 	RoundMs        uint32                 `protobuf:"varint,7,opt,name=round_ms,json=roundMs,proto3" json:"round_ms,omitempty"`                             // how long its present round has run
 	RoundProposers []uint32               `protobuf:"varint,8,rep,packed,name=round_proposers,json=roundProposers,proto3" json:"round_proposers,omitempty"` // whose blocks have come since its time ran out
+	Jobs           [][]byte               `protobuf:"bytes,20,rep,name=jobs,proto3" json:"jobs,omitempty"`                                                  // training jobs that have not ended
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Agenda) Reset() {
 	*x = Agenda{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1622,7 @@ func (x *Agenda) String() string {
 func (*Agenda) ProtoMessage() {}
 
 func (x *Agenda) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1635,7 @@ func (x *Agenda) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda.ProtoReflect.Descriptor instead.
 func (*Agenda) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{22}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Agenda) GetTallies() uint64 {
@@ -1608,6 +1694,13 @@ func (x *Agenda) GetRoundProposers() []uint32 {
 	return nil
 }
 
+func (x *Agenda) GetJobs() [][]byte {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
 // Offer is a submission whose model too few members hold for it to be saved.
 type Offer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1621,7 +1714,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1726,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1739,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{23}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Offer) GetSubmission() *Signed {
@@ -1687,7 +1780,7 @@ type Number struct {
 
 func (x *Number) Reset() {
 	*x = Number{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1792,7 @@ func (x *Number) String() string {
 func (*Number) ProtoMessage() {}
 
 func (x *Number) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1805,7 @@ func (x *Number) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Number.ProtoReflect.Descriptor instead.
 func (*Number) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{24}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Number) GetTally() uint64 {
@@ -1724,23 +1817,27 @@ func (x *Number) GetTally() uint64 {
 
 // Tally is written three times: when saved, when sealed and when published.
 type Tally struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Id            []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Panel         string                 `protobuf:"bytes,3,opt,name=panel,proto3" json:"panel,omitempty"`
-	Team          string                 `protobuf:"bytes,4,opt,name=team,proto3" json:"team,omitempty"`
-	Previous      uint64                 `protobuf:"varint,5,opt,name=previous,proto3" json:"previous,omitempty"` // the team's tally before this one
-	Submission    *Signed                `protobuf:"bytes,6,opt,name=submission,proto3" json:"submission,omitempty"`
-	Saved         *Moment                `protobuf:"bytes,7,opt,name=saved,proto3" json:"saved,omitempty"`
-	Seal          *Seal                  `protobuf:"bytes,8,opt,name=seal,proto3" json:"seal,omitempty"`
-	Result        *Result                `protobuf:"bytes,9,opt,name=result,proto3" json:"result,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Number     uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Id         []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Panel      string                 `protobuf:"bytes,3,opt,name=panel,proto3" json:"panel,omitempty"`
+	Team       string                 `protobuf:"bytes,4,opt,name=team,proto3" json:"team,omitempty"`
+	Previous   uint64                 `protobuf:"varint,5,opt,name=previous,proto3" json:"previous,omitempty"` // the team's tally before this one
+	Submission *Signed                `protobuf:"bytes,6,opt,name=submission,proto3" json:"submission,omitempty"`
+	Saved      *Moment                `protobuf:"bytes,7,opt,name=saved,proto3" json:"saved,omitempty"`
+	Seal       *Seal                  `protobuf:"bytes,8,opt,name=seal,proto3" json:"seal,omitempty"`
+	Result     *Result                `protobuf:"bytes,9,opt,name=result,proto3" json:"result,omitempty"`
+	// A round of a training job has these, and no submission or previous tally.
+	Job           []byte  `protobuf:"bytes,20,opt,name=job,proto3" json:"job,omitempty"`
+	Round         uint32  `protobuf:"varint,21,opt,name=round,proto3" json:"round,omitempty"`    // 0 draws the first weights
+	Dropped       *Moment `protobuf:"bytes,22,opt,name=dropped,proto3" json:"dropped,omitempty"` // its job stopped before the seal, so it is never opened
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1849,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1862,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{25}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Tally) GetNumber() uint64 {
@@ -1831,6 +1928,152 @@ func (x *Tally) GetResult() *Result {
 	return nil
 }
 
+func (x *Tally) GetJob() []byte {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
+func (x *Tally) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Tally) GetDropped() *Moment {
+	if x != nil {
+		return x.Dropped
+	}
+	return nil
+}
+
+// Job is a training job, and the model so far.
+type Job struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Spec          *JobSpec               `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
+	Team          string                 `protobuf:"bytes,3,opt,name=team,proto3" json:"team,omitempty"`
+	Started       *Moment                `protobuf:"bytes,4,opt,name=started,proto3" json:"started,omitempty"`
+	Seats         []uint32               `protobuf:"varint,5,rep,packed,name=seats,proto3" json:"seats,omitempty"`     // the hospitals that take part, rising
+	Tallies       []uint64               `protobuf:"varint,6,rep,packed,name=tallies,proto3" json:"tallies,omitempty"` // by round
+	Finished      uint32                 `protobuf:"varint,7,opt,name=finished,proto3" json:"finished,omitempty"`      // how many of those have gone into the weights
+	Weights       []int64                `protobuf:"zigzag64,8,rep,packed,name=weights,proto3" json:"weights,omitempty"`
+	Velocity      []int64                `protobuf:"zigzag64,9,rep,packed,name=velocity,proto3" json:"velocity,omitempty"`
+	Stopped       string                 `protobuf:"bytes,10,opt,name=stopped,proto3" json:"stopped,omitempty"` // why it ends early, if it does
+	Ended         *Moment                `protobuf:"bytes,11,opt,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Job) Reset() {
+	*x = Job{}
+	mi := &file_tallyboard_v1_state_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Job) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Job) ProtoMessage() {}
+
+func (x *Job) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_state_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Job.ProtoReflect.Descriptor instead.
+func (*Job) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Job) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Job) GetSpec() *JobSpec {
+	if x != nil {
+		return x.Spec
+	}
+	return nil
+}
+
+func (x *Job) GetTeam() string {
+	if x != nil {
+		return x.Team
+	}
+	return ""
+}
+
+func (x *Job) GetStarted() *Moment {
+	if x != nil {
+		return x.Started
+	}
+	return nil
+}
+
+func (x *Job) GetSeats() []uint32 {
+	if x != nil {
+		return x.Seats
+	}
+	return nil
+}
+
+func (x *Job) GetTallies() []uint64 {
+	if x != nil {
+		return x.Tallies
+	}
+	return nil
+}
+
+func (x *Job) GetFinished() uint32 {
+	if x != nil {
+		return x.Finished
+	}
+	return 0
+}
+
+func (x *Job) GetWeights() []int64 {
+	if x != nil {
+		return x.Weights
+	}
+	return nil
+}
+
+func (x *Job) GetVelocity() []int64 {
+	if x != nil {
+		return x.Velocity
+	}
+	return nil
+}
+
+func (x *Job) GetStopped() string {
+	if x != nil {
+		return x.Stopped
+	}
+	return ""
+}
+
+func (x *Job) GetEnded() *Moment {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
 type Moment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
@@ -1841,7 +2084,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +2096,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +2109,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{26}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Moment) GetHeight() uint64 {
@@ -1894,7 +2137,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +2149,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +2162,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{27}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Seal) GetAt() *Moment {
@@ -1954,7 +2197,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2209,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2222,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{28}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Result) GetAt() *Moment {
@@ -2017,7 +2260,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2272,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2285,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{29}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Progress) GetCandidates() []*Candidate {
@@ -2093,7 +2336,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2348,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2361,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{30}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Candidate) GetSeat() uint32 {
@@ -2161,7 +2404,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2416,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2429,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{31}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Claim) GetCounts() []uint64 {
@@ -2222,7 +2465,7 @@ type Accusation struct {
 
 func (x *Accusation) Reset() {
 	*x = Accusation{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2477,7 @@ func (x *Accusation) String() string {
 func (*Accusation) ProtoMessage() {}
 
 func (x *Accusation) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2490,7 @@ func (x *Accusation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accusation.ProtoReflect.Descriptor instead.
 func (*Accusation) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{32}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Accusation) GetRole() Role {
@@ -2292,7 +2535,7 @@ type Lie struct {
 
 func (x *Lie) Reset() {
 	*x = Lie{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2547,7 @@ func (x *Lie) String() string {
 func (*Lie) ProtoMessage() {}
 
 func (x *Lie) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2560,7 @@ func (x *Lie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lie.ProtoReflect.Descriptor instead.
 func (*Lie) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{33}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Lie) GetLiar() *Party {
@@ -2366,7 +2609,7 @@ type Board struct {
 
 func (x *Board) Reset() {
 	*x = Board{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2378,7 +2621,7 @@ func (x *Board) String() string {
 func (*Board) ProtoMessage() {}
 
 func (x *Board) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2391,7 +2634,7 @@ func (x *Board) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Board.ProtoReflect.Descriptor instead.
 func (*Board) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{34}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Board) GetRows() uint64 {
@@ -2425,7 +2668,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2680,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2693,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{35}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Row) GetTally() uint64 {
@@ -2528,7 +2771,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2540,7 +2783,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2553,7 +2796,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{36}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -2611,7 +2854,11 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x120\n" +
 	"\awitness\x18\x02 \x01(\v2\x16.tallyboard.v1.WitnessR\awitness\x12\x18\n" +
 	"\areports\x18\x03 \x03(\fR\areports\x12/\n" +
-	"\x06shares\x18\x04 \x01(\v2\x17.tallyboard.v1.ShareSetR\x06shares\"t\n" +
+	"\x06shares\x18\x04 \x01(\v2\x17.tallyboard.v1.ShareSetR\x06shares\"P\n" +
+	"\n" +
+	"JobReceipt\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\fR\x03job\x120\n" +
+	"\awitness\x18\x02 \x01(\v2\x16.tallyboard.v1.WitnessR\awitness\"t\n" +
 	"\x06Roster\x12/\n" +
 	"\amembers\x18\x01 \x03(\v2\x15.tallyboard.v1.MemberR\amembers\x12\x1c\n" +
 	"\tthreshold\x18\x02 \x01(\rR\tthreshold\x12\x1b\n" +
@@ -2666,7 +2913,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x06duties\x18\x02 \x03(\v2\x13.tallyboard.v1.DutyR\x06duties\x12\x1b\n" +
 	"\tsilent_ms\x18\x03 \x01(\rR\bsilentMs\x12)\n" +
 	"\x10silent_proposers\x18\x04 \x03(\rR\x0fsilentProposers\x12!\n" +
-	"\fheard_height\x18\x05 \x01(\x04R\vheardHeight\"\xdf\x01\n" +
+	"\fheard_height\x18\x05 \x01(\x04R\vheardHeight\"\xf5\x01\n" +
 	"\x04Duty\x12\x14\n" +
 	"\x05panel\x18\x01 \x01(\tR\x05panel\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\rR\x04seat\x12\x12\n" +
@@ -2675,7 +2922,8 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x0eidle_proposers\x18\x05 \x03(\rR\ridleProposers\x12\x1c\n" +
 	"\tdelivered\x18\x06 \x01(\x04R\tdelivered\x12#\n" +
 	"\rlate_vouchers\x18\a \x03(\rR\flateVouchers\x12\x16\n" +
-	"\x06barred\x18\b \x01(\bR\x06barred\"\x8d\x01\n" +
+	"\x06barred\x18\b \x01(\bR\x06barred\x12\x14\n" +
+	"\x05spent\x18\x14 \x01(\x04R\x05spent\"\xe4\x01\n" +
 	"\x04Team\x12'\n" +
 	"\x04card\x18\x01 \x01(\v2\x13.tallyboard.v1.CardR\x04card\x12\x1e\n" +
 	"\n" +
@@ -2683,7 +2931,11 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"challenges\x12\x10\n" +
 	"\x03day\x18\x03 \x01(\rR\x03day\x12\x12\n" +
 	"\x04used\x18\x04 \x01(\rR\x04used\x12\x16\n" +
-	"\x06latest\x18\x05 \x01(\x04R\x06latest\"\x80\x02\n" +
+	"\x06latest\x18\x05 \x01(\x04R\x06latest\x12\x1d\n" +
+	"\n" +
+	"latest_job\x18\x14 \x01(\fR\tlatestJob\x12\x19\n" +
+	"\bjobs_day\x18\x15 \x01(\rR\ajobsDay\x12\x1b\n" +
+	"\tjobs_used\x18\x16 \x01(\rR\bjobsUsed\"\x94\x02\n" +
 	"\x06Agenda\x12\x18\n" +
 	"\atallies\x18\x01 \x01(\x04R\atallies\x12,\n" +
 	"\x06offers\x18\x02 \x03(\v2\x14.tallyboard.v1.OfferR\x06offers\x12\x1e\n" +
@@ -2694,7 +2946,8 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x05owing\x18\x05 \x03(\tR\x05owing\x12\x1a\n" +
 	"\bceremony\x18\x06 \x01(\rR\bceremony\x12\x19\n" +
 	"\bround_ms\x18\a \x01(\rR\aroundMs\x12'\n" +
-	"\x0fround_proposers\x18\b \x03(\rR\x0eroundProposers\"\x8e\x01\n" +
+	"\x0fround_proposers\x18\b \x03(\rR\x0eroundProposers\x12\x12\n" +
+	"\x04jobs\x18\x14 \x03(\fR\x04jobs\"\x8e\x01\n" +
 	"\x05Offer\x125\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\n" +
@@ -2703,7 +2956,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\tclocks_ms\x18\x03 \x03(\x03R\bclocksMs\x12\x15\n" +
 	"\x06age_ms\x18\x04 \x01(\rR\x05ageMs\"\x1e\n" +
 	"\x06Number\x12\x14\n" +
-	"\x05tally\x18\x01 \x01(\x04R\x05tally\"\xb1\x02\n" +
+	"\x05tally\x18\x01 \x01(\x04R\x05tally\"\x8a\x03\n" +
 	"\x05Tally\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -2715,7 +2968,23 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"submission\x12+\n" +
 	"\x05saved\x18\a \x01(\v2\x15.tallyboard.v1.MomentR\x05saved\x12'\n" +
 	"\x04seal\x18\b \x01(\v2\x13.tallyboard.v1.SealR\x04seal\x12-\n" +
-	"\x06result\x18\t \x01(\v2\x15.tallyboard.v1.ResultR\x06result\"9\n" +
+	"\x06result\x18\t \x01(\v2\x15.tallyboard.v1.ResultR\x06result\x12\x10\n" +
+	"\x03job\x18\x14 \x01(\fR\x03job\x12\x14\n" +
+	"\x05round\x18\x15 \x01(\rR\x05round\x12/\n" +
+	"\adropped\x18\x16 \x01(\v2\x15.tallyboard.v1.MomentR\adropped\"\xcf\x02\n" +
+	"\x03Job\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
+	"\x04spec\x18\x02 \x01(\v2\x16.tallyboard.v1.JobSpecR\x04spec\x12\x12\n" +
+	"\x04team\x18\x03 \x01(\tR\x04team\x12/\n" +
+	"\astarted\x18\x04 \x01(\v2\x15.tallyboard.v1.MomentR\astarted\x12\x14\n" +
+	"\x05seats\x18\x05 \x03(\rR\x05seats\x12\x18\n" +
+	"\atallies\x18\x06 \x03(\x04R\atallies\x12\x1a\n" +
+	"\bfinished\x18\a \x01(\rR\bfinished\x12\x18\n" +
+	"\aweights\x18\b \x03(\x12R\aweights\x12\x1a\n" +
+	"\bvelocity\x18\t \x03(\x12R\bvelocity\x12\x18\n" +
+	"\astopped\x18\n" +
+	" \x01(\tR\astopped\x12+\n" +
+	"\x05ended\x18\v \x01(\v2\x15.tallyboard.v1.MomentR\x05ended\"9\n" +
 	"\x06Moment\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"_\n" +
@@ -2808,7 +3077,7 @@ func file_tallyboard_v1_state_proto_rawDescGZIP() []byte {
 }
 
 var file_tallyboard_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tallyboard_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_tallyboard_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_tallyboard_v1_state_proto_goTypes = []any{
 	(Role)(0),             // 0: tallyboard.v1.Role
 	(Reason)(0),           // 1: tallyboard.v1.Reason
@@ -2818,77 +3087,85 @@ var file_tallyboard_v1_state_proto_goTypes = []any{
 	(*Endorsement)(nil),   // 5: tallyboard.v1.Endorsement
 	(*Witness)(nil),       // 6: tallyboard.v1.Witness
 	(*Receipt)(nil),       // 7: tallyboard.v1.Receipt
-	(*Roster)(nil),        // 8: tallyboard.v1.Roster
-	(*Member)(nil),        // 9: tallyboard.v1.Member
-	(*Ceremony)(nil),      // 10: tallyboard.v1.Ceremony
-	(*CollectiveKey)(nil), // 11: tallyboard.v1.CollectiveKey
-	(*Party)(nil),         // 12: tallyboard.v1.Party
-	(*Directory)(nil),     // 13: tallyboard.v1.Directory
-	(*Ballot)(nil),        // 14: tallyboard.v1.Ballot
-	(*Backlog)(nil),       // 15: tallyboard.v1.Backlog
-	(*Challenge)(nil),     // 16: tallyboard.v1.Challenge
-	(*Panel)(nil),         // 17: tallyboard.v1.Panel
-	(*Seat)(nil),          // 18: tallyboard.v1.Seat
-	(*Cell)(nil),          // 19: tallyboard.v1.Cell
-	(*Enrolment)(nil),     // 20: tallyboard.v1.Enrolment
-	(*Hospital)(nil),      // 21: tallyboard.v1.Hospital
-	(*Duty)(nil),          // 22: tallyboard.v1.Duty
-	(*Team)(nil),          // 23: tallyboard.v1.Team
-	(*Agenda)(nil),        // 24: tallyboard.v1.Agenda
-	(*Offer)(nil),         // 25: tallyboard.v1.Offer
-	(*Number)(nil),        // 26: tallyboard.v1.Number
-	(*Tally)(nil),         // 27: tallyboard.v1.Tally
-	(*Moment)(nil),        // 28: tallyboard.v1.Moment
-	(*Seal)(nil),          // 29: tallyboard.v1.Seal
-	(*Result)(nil),        // 30: tallyboard.v1.Result
-	(*Progress)(nil),      // 31: tallyboard.v1.Progress
-	(*Candidate)(nil),     // 32: tallyboard.v1.Candidate
-	(*Claim)(nil),         // 33: tallyboard.v1.Claim
-	(*Accusation)(nil),    // 34: tallyboard.v1.Accusation
-	(*Lie)(nil),           // 35: tallyboard.v1.Lie
-	(*Board)(nil),         // 36: tallyboard.v1.Board
-	(*Row)(nil),           // 37: tallyboard.v1.Row
-	(*Refusal)(nil),       // 38: tallyboard.v1.Refusal
-	(*ShareSet)(nil),      // 39: tallyboard.v1.ShareSet
-	(*Card)(nil),          // 40: tallyboard.v1.Card
-	(*ChallengeSpec)(nil), // 41: tallyboard.v1.ChallengeSpec
-	(*Signed)(nil),        // 42: tallyboard.v1.Signed
+	(*JobReceipt)(nil),    // 8: tallyboard.v1.JobReceipt
+	(*Roster)(nil),        // 9: tallyboard.v1.Roster
+	(*Member)(nil),        // 10: tallyboard.v1.Member
+	(*Ceremony)(nil),      // 11: tallyboard.v1.Ceremony
+	(*CollectiveKey)(nil), // 12: tallyboard.v1.CollectiveKey
+	(*Party)(nil),         // 13: tallyboard.v1.Party
+	(*Directory)(nil),     // 14: tallyboard.v1.Directory
+	(*Ballot)(nil),        // 15: tallyboard.v1.Ballot
+	(*Backlog)(nil),       // 16: tallyboard.v1.Backlog
+	(*Challenge)(nil),     // 17: tallyboard.v1.Challenge
+	(*Panel)(nil),         // 18: tallyboard.v1.Panel
+	(*Seat)(nil),          // 19: tallyboard.v1.Seat
+	(*Cell)(nil),          // 20: tallyboard.v1.Cell
+	(*Enrolment)(nil),     // 21: tallyboard.v1.Enrolment
+	(*Hospital)(nil),      // 22: tallyboard.v1.Hospital
+	(*Duty)(nil),          // 23: tallyboard.v1.Duty
+	(*Team)(nil),          // 24: tallyboard.v1.Team
+	(*Agenda)(nil),        // 25: tallyboard.v1.Agenda
+	(*Offer)(nil),         // 26: tallyboard.v1.Offer
+	(*Number)(nil),        // 27: tallyboard.v1.Number
+	(*Tally)(nil),         // 28: tallyboard.v1.Tally
+	(*Job)(nil),           // 29: tallyboard.v1.Job
+	(*Moment)(nil),        // 30: tallyboard.v1.Moment
+	(*Seal)(nil),          // 31: tallyboard.v1.Seal
+	(*Result)(nil),        // 32: tallyboard.v1.Result
+	(*Progress)(nil),      // 33: tallyboard.v1.Progress
+	(*Candidate)(nil),     // 34: tallyboard.v1.Candidate
+	(*Claim)(nil),         // 35: tallyboard.v1.Claim
+	(*Accusation)(nil),    // 36: tallyboard.v1.Accusation
+	(*Lie)(nil),           // 37: tallyboard.v1.Lie
+	(*Board)(nil),         // 38: tallyboard.v1.Board
+	(*Row)(nil),           // 39: tallyboard.v1.Row
+	(*Refusal)(nil),       // 40: tallyboard.v1.Refusal
+	(*ShareSet)(nil),      // 41: tallyboard.v1.ShareSet
+	(*Card)(nil),          // 42: tallyboard.v1.Card
+	(*ChallengeSpec)(nil), // 43: tallyboard.v1.ChallengeSpec
+	(*Signed)(nil),        // 44: tallyboard.v1.Signed
+	(*JobSpec)(nil),       // 45: tallyboard.v1.JobSpec
 }
 var file_tallyboard_v1_state_proto_depIdxs = []int32{
 	3,  // 0: tallyboard.v1.Certificate.checkpoint:type_name -> tallyboard.v1.Checkpoint
 	5,  // 1: tallyboard.v1.Certificate.endorsements:type_name -> tallyboard.v1.Endorsement
 	4,  // 2: tallyboard.v1.Witness.certificate:type_name -> tallyboard.v1.Certificate
 	6,  // 3: tallyboard.v1.Receipt.witness:type_name -> tallyboard.v1.Witness
-	39, // 4: tallyboard.v1.Receipt.shares:type_name -> tallyboard.v1.ShareSet
-	9,  // 5: tallyboard.v1.Roster.members:type_name -> tallyboard.v1.Member
-	40, // 6: tallyboard.v1.Member.card:type_name -> tallyboard.v1.Card
-	0,  // 7: tallyboard.v1.Party.role:type_name -> tallyboard.v1.Role
-	41, // 8: tallyboard.v1.Challenge.spec:type_name -> tallyboard.v1.ChallengeSpec
-	18, // 9: tallyboard.v1.Panel.seats:type_name -> tallyboard.v1.Seat
-	19, // 10: tallyboard.v1.Panel.cells:type_name -> tallyboard.v1.Cell
-	40, // 11: tallyboard.v1.Hospital.card:type_name -> tallyboard.v1.Card
-	22, // 12: tallyboard.v1.Hospital.duties:type_name -> tallyboard.v1.Duty
-	40, // 13: tallyboard.v1.Team.card:type_name -> tallyboard.v1.Card
-	25, // 14: tallyboard.v1.Agenda.offers:type_name -> tallyboard.v1.Offer
-	42, // 15: tallyboard.v1.Offer.submission:type_name -> tallyboard.v1.Signed
-	42, // 16: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
-	28, // 17: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
-	29, // 18: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
-	30, // 19: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
-	28, // 20: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
-	28, // 21: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
-	32, // 22: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
-	33, // 23: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
-	34, // 24: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
-	0,  // 25: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
-	12, // 26: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
-	28, // 27: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
-	1,  // 28: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	41, // 4: tallyboard.v1.Receipt.shares:type_name -> tallyboard.v1.ShareSet
+	6,  // 5: tallyboard.v1.JobReceipt.witness:type_name -> tallyboard.v1.Witness
+	10, // 6: tallyboard.v1.Roster.members:type_name -> tallyboard.v1.Member
+	42, // 7: tallyboard.v1.Member.card:type_name -> tallyboard.v1.Card
+	0,  // 8: tallyboard.v1.Party.role:type_name -> tallyboard.v1.Role
+	43, // 9: tallyboard.v1.Challenge.spec:type_name -> tallyboard.v1.ChallengeSpec
+	19, // 10: tallyboard.v1.Panel.seats:type_name -> tallyboard.v1.Seat
+	20, // 11: tallyboard.v1.Panel.cells:type_name -> tallyboard.v1.Cell
+	42, // 12: tallyboard.v1.Hospital.card:type_name -> tallyboard.v1.Card
+	23, // 13: tallyboard.v1.Hospital.duties:type_name -> tallyboard.v1.Duty
+	42, // 14: tallyboard.v1.Team.card:type_name -> tallyboard.v1.Card
+	26, // 15: tallyboard.v1.Agenda.offers:type_name -> tallyboard.v1.Offer
+	44, // 16: tallyboard.v1.Offer.submission:type_name -> tallyboard.v1.Signed
+	44, // 17: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
+	30, // 18: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
+	31, // 19: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
+	32, // 20: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
+	30, // 21: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
+	45, // 22: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
+	30, // 23: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
+	30, // 24: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
+	30, // 25: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
+	30, // 26: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
+	34, // 27: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
+	35, // 28: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
+	36, // 29: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
+	0,  // 30: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
+	13, // 31: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
+	30, // 32: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
+	1,  // 33: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_state_proto_init() }
@@ -2903,7 +3180,7 @@ func file_tallyboard_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_state_proto_rawDesc), len(file_tallyboard_v1_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

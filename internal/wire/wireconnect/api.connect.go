@@ -93,7 +93,7 @@ type PublicServiceClient interface {
 	Submit(context.Context, *wire.SubmitRequest) (*wire.Witness, error)
 	// Post returns once an entry has been ordered and accepted.
 	Post(context.Context, *wire.Signed) (*wire.Moment, error)
-	// GetReceipt returns the evidence for a published score.
+	// GetReceipt returns the evidence for a published score, or for a round of training.
 	GetReceipt(context.Context, *wire.ReceiptRequest) (*wire.Body, error)
 	// GetBoard returns a challenge and its scores from a given row on. It is current, like Read.
 	GetBoard(context.Context, *wire.BoardRequest) (*wire.BoardPage, error)
@@ -255,7 +255,7 @@ type PublicServiceHandler interface {
 	Submit(context.Context, *wire.SubmitRequest) (*wire.Witness, error)
 	// Post returns once an entry has been ordered and accepted.
 	Post(context.Context, *wire.Signed) (*wire.Moment, error)
-	// GetReceipt returns the evidence for a published score.
+	// GetReceipt returns the evidence for a published score, or for a round of training.
 	GetReceipt(context.Context, *wire.ReceiptRequest) (*wire.Body, error)
 	// GetBoard returns a challenge and its scores from a given row on. It is current, like Read.
 	GetBoard(context.Context, *wire.BoardRequest) (*wire.BoardPage, error)
@@ -383,7 +383,7 @@ func (UnimplementedPublicServiceHandler) GetEvidence(context.Context, *wire.Evid
 type HospitalServiceClient interface {
 	// Duties sends the caller's record at once when it has new work, at most twice a second
 	// when it changes otherwise, and every five seconds regardless. Each witness also holds
-	// every owed tally that the stream has not carried yet.
+	// every owed tally that the stream has not carried yet, and for a round its job.
 	Duties(context.Context, *wire.Empty) (*connect.ServerStreamForClient[wire.Witness], error)
 	// GetModel returns the model of a tally on whose panel the caller sits.
 	GetModel(context.Context, *wire.Number) (*wire.Body, error)
@@ -457,7 +457,7 @@ func (c *hospitalServiceClient) Deliver(ctx context.Context, req *wire.Body) (*w
 type HospitalServiceHandler interface {
 	// Duties sends the caller's record at once when it has new work, at most twice a second
 	// when it changes otherwise, and every five seconds regardless. Each witness also holds
-	// every owed tally that the stream has not carried yet.
+	// every owed tally that the stream has not carried yet, and for a round its job.
 	Duties(context.Context, *wire.Empty, *connect.ServerStream[wire.Witness]) error
 	// GetModel returns the model of a tally on whose panel the caller sits.
 	GetModel(context.Context, *wire.Number) (*wire.Body, error)

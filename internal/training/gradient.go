@@ -1,0 +1,145 @@
+package training
+
+import (
+	"math/bits"
+	"slices"
+)
+
+// clipUnits is the clipping norm, in the units of a count.
+const clipUnits = 1 << 10
+
+// Records is a labelled set that fits a job's challenge, with every feature finite.
+type Records struct {
+	Features []float32 // one record after another
+	Labels   []int
+}
+
+// gradient returns the sum of the records' clipped gradients of the cross-entropy, in the units of
+// a count. The sum is exact and is rounded once, so the order of the records does not matter.
+func (p *Plan) gradient(weights []int64, records Records) []int64 {
+	sum, pass, width := make([]int64, p.Parameters), p.newPass(weights), p.Layers[0].Inputs
+	for i, label := range records.Labels {
+		pass.forward(records.Features[i*width:][:width])
+		pass.backward(label)
+		pass.clipErrors()
+		pass.addTo(sum)
+	}
+	for i := range sum {
+		sum[i] = divide(sum[i], p.clip*(One/clipUnits))
+	}
+	return sum
+}
+
+// Predict returns the class that the weights give each record.
+func (p *Plan) Predict(weights []int64, features []float32) (classes []int) {
+	pass := p.newPass(weights)
+	for record := range slices.Chunk(features, p.Layers[0].Inputs) {
+		pass.forward(record)
+		classes = append(classes, slices.Index(pass.logits, slices.Max(pass.logits)))
+	}
+	return classes
+}
+
+// A pass takes one record after another through the model. A layer's gradient is the outer
+// product of its errors and its inputs, so it is never written out.
+//
+// Nothing overflows: inputs are within 2^20, weights 2^24 and errors 2^26, and there are under 2^11 weights.
+type pass struct {
+	*Plan
+	weights []int64
+	inputs  [][]int64 // for each layer, ending with the One that its biases multiply
+	errors  [][]int64 // for each layer, the loss's derivative by each output
+	logits  []int64   // for each class; with one output, that of class 0 stays 0
+	odds    []int64
+}
+
+func (p *Plan) newPass(weights []int64) *pass {
+	s := &pass{Plan: p, weights: weights, logits: make([]int64, p.Classes), odds: make([]int64, p.Classes)}
+	for _, l := range p.Layers {
+		s.inputs = append(s.inputs, append(make([]int64, l.Inputs), One))
+		s.errors = append(s.errors, make([]int64, l.Outputs))
+	}
+	return s
+}
+
+func (s *pass) forward(record []float32) {
+	for i, value := range record {
+		s.inputs[0][i] = scaled(value, s.Spec.Centres[i], s.Spec.Scales[i])
+	}
+	for n, l := range s.Layers {
+		for j := range l.Outputs {
+			z := dot(l.Row(s.weights, j), s.inputs[n]) >> fractionBits
+			if n+1 < len(s.Layers) {
+				s.inputs[n+1][j] = min(max(z, 0), MaxActivation*One)
+			} else {
+				s.logits[s.Classes-l.Outputs+j] = z
+			}
+		}
+	}
+}
+
+func (s *pass) backward(label int) {
+	top, total := slices.Max(s.logits), int64(0)
+	for class, logit := range s.logits {
+		s.odds[class] = decay(top - logit)
+		total += s.odds[class]
+	}
+	s.odds[label] -= total
+	last := len(s.Layers) - 1
+	out := s.errors[last]
+	for j, odds := range s.odds[s.Classes-len(out):] {
+		out[j] = divide(odds*One, total)
+	}
+	if last == 0 {
+		return
+	}
+	for unit := range s.errors[0] {
+		var sum int64
+		if activation := s.inputs[1][unit]; activation > 0 && activation < MaxActivation*One {
+			for j, e := range out {
+				sum += e * s.Layers[1].Row(s.weights, j)[unit]
+			}
+		}
+		s.errors[0][unit] = divide(sum, One)
+	}
+}
+
+// clipErrors scales the gradient down to the clipping norm. The norm is rounded up and the errors
+// towards zero, so the bound holds exactly.
+func (s *pass) clipErrors() {
+	const dropped = 40 // of the squared norm's 64 fraction bits
+	var square uint64
+	for n := range s.Layers {
+		high, low := bits.Mul64(uint64(dot(s.errors[n], s.errors[n])), uint64(dot(s.inputs[n], s.inputs[n])))
+		square += high<<(64-dropped) + low>>dropped + 1
+	}
+	norm := int64(ceilSqrt(square)) << (dropped/2 - fractionBits)
+	if norm <= s.clip {
+		return
+	}
+	for _, errors := range s.errors {
+		for j := range errors {
+			errors[j] = errors[j] * s.clip / norm
+		}
+	}
+}
+
+// addTo adds the gradient, with 32 fraction bits.
+func (s *pass) addTo(sum []int64) {
+	for n, l := range s.Layers {
+		for j, e := range s.errors[n] {
+			row := l.Row(sum, j)
+			for i, input := range s.inputs[n] {
+				row[i] += e * input
+			}
+		}
+	}
+}
+
+func dot(a, b []int64) (sum int64) {
+	b = b[:len(a)]
+	for i := range a {
+		sum += a[i] * b[i]
+	}
+	return sum
+}

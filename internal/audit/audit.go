@@ -3,7 +3,7 @@
 // [Run] replays every block through the ledger's rules, and must arrive at the checkpoint that a
 // quorum signs today. That shows that the members followed the rules. Since the rules could be
 // wrong, a [Record] then checks what they wrote against the promises, with none of their code.
-// Last comes the evidence that lies beside the ledger: that of every score, and of every lie.
+// Last comes the evidence that lies beside the ledger: that of every score, trained model and lie.
 package audit
 
 import (
@@ -68,7 +68,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if len(replay.Findings) > 0 {
 		return report, nil // the rest would be about a state that nobody signed
 	}
-	report.Checks = append(append(report.Checks, a.record.Check()...), a.scores(ctx), a.lies(ctx))
+	report.Checks = append(append(report.Checks, a.record.Check()...), a.scores(ctx), a.models(ctx), a.lies(ctx))
 	report.Passed = true
 	for _, check := range report.Checks {
 		report.Passed = report.Passed && len(check.Findings) == 0

@@ -42,7 +42,7 @@ func (a *auditor) each(ctx context.Context, c *Check, n int, check func(ctx cont
 }
 
 func (a *auditor) scores(ctx context.Context) Check {
-	published := slices.DeleteFunc(a.record.inOrder(), func(t *wire.Tally) bool { return t.Result == nil })
+	published := slices.DeleteFunc(a.record.inOrder(), func(t *wire.Tally) bool { return t.Result == nil || t.Job != nil })
 	reports := 0
 	for _, t := range published {
 		reports += len(t.Seal.GetReports())

@@ -28,7 +28,8 @@ func (r *Record) Check() []Check {
 	seals.Name, seals.Claim = "seals", fmt.Sprintf(
 		"%d of %d tallies have been sealed, each once and before its score; no submission, seal or score ever changed or disappeared", len(sealed), len(tallies))
 	testSets.Name, testSets.Claim = "test sets", fmt.Sprintf("none of the %d enrolled test sets changed after its challenge opened", len(r.enrolments))
-	return []Check{quotas(tallies), seals, testSets, r.cohorts(sealed), r.subtraction(sealed), r.checkBoards(tallies)}
+	submissions := slices.DeleteFunc(tallies, func(t *wire.Tally) bool { return t.Job != nil })
+	return []Check{quotas(submissions), seals, testSets, r.cohorts(sealed), r.subtraction(sealed), r.checkBoards(submissions), r.budgets(sealed)}
 }
 
 func (r *Record) inOrder() []*wire.Tally {

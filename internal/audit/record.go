@@ -21,6 +21,8 @@ type Record struct {
 	boards     map[string]*wire.Board
 	rows       map[string]*wire.Row
 	lies       map[string]*wire.Lie
+	jobs       map[string]*wire.Job
+	allowances map[string]allowance
 
 	// Only a change can break these two, so they are kept up as the writes come.
 	seals, testSets Check
@@ -31,6 +33,7 @@ func NewRecord() *Record {
 	return &Record{
 		tallies: map[string]*wire.Tally{}, challenges: map[string]*wire.Challenge{}, panels: map[string]*wire.Panel{},
 		enrolments: map[string]*wire.Enrolment{}, boards: map[string]*wire.Board{}, rows: map[string]*wire.Row{}, lies: map[string]*wire.Lie{},
+		jobs: map[string]*wire.Job{}, allowances: map[string]allowance{},
 	}
 }
 
@@ -84,6 +87,14 @@ func (r *Record) observe(at *wire.Checkpoint, table, id string, value []byte) er
 				r.seals.find("row %s changed at height %d", id, at.Height)
 			}
 		})
+	case "job":
+		return replace(r.jobs, id, value, func(old, job *wire.Job) {
+			if old != nil && (!proto.Equal(old.Spec, job.Spec) || job.Finished < old.Finished || old.Ended != nil) {
+				r.seals.find("the job %s changed its terms, lost rounds or went on after its end, at height %d", id, at.Height)
+			}
+		})
+	case "consent":
+		return r.observeConsent(id, value)
 	case "lie":
 		return replace(r.lies, id, value, func(_, _ *wire.Lie) {})
 	}
@@ -108,6 +119,7 @@ func (r *Record) isOpen(id string) bool {
 }
 
 // tallyChanged allows a tally to gain a seal and then a result, each dated to its own block, and nothing else.
+// A round of training may be dropped instead.
 func (r *Record) tallyChanged(at *wire.Checkpoint, old, t *wire.Tally) {
 	now := &wire.Moment{Height: at.Height, TimeMs: at.TimeMs}
 	allowed := proto.CloneOf(old)
@@ -115,7 +127,10 @@ func (r *Record) tallyChanged(at *wire.Checkpoint, old, t *wire.Tally) {
 		allowed = proto.CloneOf(t)
 		allowed.Saved, allowed.Seal, allowed.Result = now, nil, nil
 	}
-	if allowed.Seal == nil && proto.Equal(t.Seal.GetAt(), now) {
+	if allowed.Seal == nil && allowed.Dropped == nil && allowed.Job != nil && proto.Equal(t.Dropped, now) {
+		allowed.Dropped = now
+	}
+	if allowed.Seal == nil && allowed.Dropped == nil && proto.Equal(t.Seal.GetAt(), now) {
 		allowed.Seal = t.Seal
 	}
 	if old.GetSeal() != nil && old.Result == nil && proto.Equal(t.Result.GetAt(), now) {

@@ -110,14 +110,14 @@ func (f founding) write(w io.Writer) {
 // overview is what the ledger says.
 type overview struct {
 	founding
-	Height      uint64    `json:"height"`
-	Key         string    `json:"collective_key,omitempty"` // empty until it has been generated
-	Hospitals   []string  `json:"hospitals"`
-	Challenges  []string  `json:"challenges"`
-	Submissions uint64    `json:"submissions"`
-	Pending     int       `json:"pending"`
-	LieCount    uint64    `json:"lie_count"`
-	Lies        []lieInfo `json:"lies"` // the latest, newest first
+	Height     uint64    `json:"height"`
+	Key        string    `json:"collective_key,omitempty"` // empty until it has been generated
+	Hospitals  []string  `json:"hospitals"`
+	Challenges []string  `json:"challenges"`
+	Tallies    uint64    `json:"tallies"` // submissions, and rounds of training
+	Pending    int       `json:"pending"`
+	LieCount   uint64    `json:"lie_count"`
+	Lies       []lieInfo `json:"lies"` // the latest, newest first
 }
 
 type lieInfo struct {
@@ -173,7 +173,7 @@ func readOverview(ctx context.Context, c *connection) (*overview, error) {
 	return &overview{
 		founding: foundingOf(c.trust), Height: view.At().Height, Key: key,
 		Hospitals: orEmpty(directory.Hospitals), Challenges: orEmpty(directory.Challenges),
-		Submissions: agenda.Tallies, Pending: len(agenda.Collecting) + len(agenda.Opening),
+		Tallies: agenda.Tallies, Pending: len(agenda.Collecting) + len(agenda.Opening),
 		LieCount: directory.Lies, Lies: []lieInfo{},
 	}, nil
 }
@@ -195,7 +195,7 @@ func (o *overview) write(w io.Writer) {
 	fmt.Fprintf(w, "height\t%d\n", o.Height)
 	fmt.Fprintf(w, "collective key\t%s\n", cmp.Or(o.Key, "still being generated"))
 	fmt.Fprintf(w, "hospitals\t%s\nchallenges\t%s\n", few(o.Hospitals), few(o.Challenges))
-	fmt.Fprintf(w, "submissions\t%d, of which %d pending\n", o.Submissions, o.Pending)
+	fmt.Fprintf(w, "tallies\t%d submissions and rounds of training, of which %d pending\n", o.Tallies, o.Pending)
 	fmt.Fprintf(w, "recorded lies\t%d\n", o.LieCount)
 	for _, lie := range o.Lies {
 		fmt.Fprintf(w, "\t%s\t%s %s\t%s\n", lie.At.Format(timeFormat), lie.Role, lie.Name, lie.What)

@@ -91,6 +91,9 @@ func (c *Client) TallyStatus(ctx context.Context, number uint64) (*Status, error
 		if err != nil {
 			return nil, err
 		}
+		if t.Job != nil {
+			return nil, wire.Refuse(wire.Reason_REASON_NOT_FOUND, "tally %d is a round of the training job %x, and no submission", number, t.Job)
+		}
 		return statusOf(v, t)
 	})
 }

@@ -3,6 +3,7 @@ package group
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync"
 
 	"filippo.io/edwards25519/field"
@@ -76,44 +77,71 @@ func (t babyTable) find(fingerprint, centre uint64, base, p *Point) (uint64, boo
 // no m, by about 10 ms for each 2^32: the caller keeps bounds reasonable. The
 // first call builds a table of 2 MB.
 func VarTimeLogarithms(points []Point, scale int64, bounds []uint64) ([]uint64, error) {
+	return VarTimeLogarithmsNear(points, scale, bounds, make([]uint64, len(points)))
+}
+
+// VarTimeLogarithmsNear is [VarTimeLogarithms], but searches outward from a hint for each point,
+// which must be within its bound. Time grows with the distance from the hint.
+func VarTimeLogarithmsNear(points []Point, scale int64, bounds, hints []uint64) ([]uint64, error) {
 	mustMatch(len(bounds), len(points))
-	table, base, rescale := sharedBabyTable(), times(scale, Generator()), rescaler(scale)
-	start, stride := tableMultiple(-babySteps), tableMultiple(-giantStep)
-	logarithms := make([]uint64, len(points))
-	cursors := make([]extended, len(points)) // tableMultiple(m − centre)
-	pending := make([]int, len(points))
-	for i := range points {
-		cursors[i], pending[i] = timesFour(rescale(&points[i])), i
-		cursors[i].add(&cursors[i], &start)
-	}
+	mustMatch(len(hints), len(points))
+	table, base := sharedBabyTable(), times(scale, Generator())
+	logarithms, found := make([]uint64, len(points)), make([]bool, len(points))
 	var batch []extended
-	for centre := uint64(babySteps); len(pending) > 0; {
-		// The fewer points remain, the further each walks before the next inversion.
-		steps := (pointsPerInversion + len(pending) - 1) / len(pending)
+	for walks := startWalks(points, scale, hints); len(walks) > 0; {
+		// The fewer walks remain, the further each goes before the next inversion.
+		steps := (pointsPerInversion + len(walks) - 1) / len(walks)
 		batch = batch[:0]
-		for _, i := range pending {
+		for _, w := range walks {
 			for range steps {
-				batch = append(batch, cursors[i])
-				cursors[i].add(&cursors[i], &stride)
+				batch = append(batch, w.cursor)
+				w.cursor.add(&w.cursor, w.stride)
 			}
 		}
-		prints, nextCentre := fingerprints(batch), centre+uint64(steps)*giantStep
-		remaining := pending[:0]
-		for k, i := range pending {
-			found := false
-			for s := 0; s < steps && !found; s++ {
-				logarithms[i], found = table.find(prints[k*steps+s], centre+uint64(s)*giantStep, base, &points[i])
+		for k, fingerprint := range fingerprints(batch) {
+			w := walks[k/steps]
+			if !found[w.point] {
+				logarithms[w.point], found[w.point] = table.find(fingerprint, uint64(w.centre), base, &points[w.point])
 			}
-			if logarithms[i] > bounds[i] || !found && nextCentre-babySteps > bounds[i] {
-				return nil, fmt.Errorf("point %d is not a count from 0 to %d", i, bounds[i])
-			}
-			if !found {
-				remaining = append(remaining, i)
-			}
+			w.centre += w.step
 		}
-		pending, centre = remaining, nextCentre
+		walks = slices.DeleteFunc(walks, func(w *walk) bool {
+			return found[w.point] || w.step > 0 && uint64(w.centre-babySteps) > bounds[w.point] || w.centre+babySteps < 0
+		})
+	}
+	for i := range points {
+		if !found[i] || logarithms[i] > bounds[i] {
+			return nil, fmt.Errorf("point %d is not a count from 0 to %d", i, bounds[i])
+		}
 	}
 	return logarithms, nil
+}
+
+// A walk takes giant steps in one direction, in search of one point's logarithm m.
+type walk struct {
+	point        int
+	centre, step int64
+	cursor       extended  // tableMultiple(m − centre)
+	stride       *extended // tableMultiple(−step)
+}
+
+func startWalks(points []Point, scale int64, hints []uint64) (walks []*walk) {
+	rescale, up, down := rescaler(scale), tableMultiple(-giantStep), tableMultiple(giantStep)
+	var start extended
+	for i, hint := range hints {
+		w := walk{point: i, centre: max(int64(hint), babySteps), step: giantStep, cursor: timesFour(rescale(&points[i])), stride: &up}
+		if i == 0 || hint != hints[i-1] {
+			start = tableMultiple(-w.centre)
+		}
+		w.cursor.add(&w.cursor, &start)
+		walks = append(walks, &w)
+		if w.centre > babySteps {
+			back := walk{point: i, centre: w.centre - giantStep, step: -giantStep, stride: &down}
+			back.cursor.add(&w.cursor, &down)
+			walks = append(walks, &back)
+		}
+	}
+	return walks
 }
 
 // rescaler returns the function that takes m·scale·G to m·tableScale·G.

@@ -95,12 +95,12 @@ func (s *site) readForm(ctx context.Context, submissionID []byte) (*ledger.Form,
 
 // recount runs a model afresh on the records that the ledger says were enrolled.
 func (s *site) recount(ctx context.Context, cfg *Config, form *ledger.Form, file []byte) ([]uint64, error) {
-	i := slices.IndexFunc(cfg.Challenges, func(c Challenge) bool { return c.Name == form.Spec.Name })
+	i := slices.IndexFunc(cfg.Challenges, func(c Challenge) bool { return c.Name == form.Spec.Name && c.Records != "" })
 	if i < 0 {
 		return nil, fmt.Errorf("the settings do not list %s; add it with the records that were enrolled", form.Spec.Name)
 	}
 	path := cfg.Challenges[i].Records
-	set, err := loadTestSet(path, form.Spec, s.key, s.trust.ID)
+	set, err := loadRecordSet(path, form.Tally.Panel, form.Spec, s.key, s.trust.ID)
 	if err != nil {
 		return nil, err
 	}

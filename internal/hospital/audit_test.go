@@ -15,7 +15,7 @@ import (
 )
 
 // enrolled returns the form that the ledger would give for a tally, once it had checked set's enrolment.
-func enrolled(set *testSet) *ledger.Form {
+func enrolled(set *recordSet) *ledger.Form {
 	key := tallytest.New(4, 3).Key
 	enrol := must(set.enrolment(key, 0))
 	e := &wire.Enrolment{Key: testKey.Public(), Commitment: enrol.Commitment, Records: enrol.Records}
@@ -27,7 +27,7 @@ func enrolled(set *testSet) *ledger.Form {
 }
 
 // reportOf returns a report that members would accept, whether or not it is true.
-func reportOf(t *testing.T, set *testSet, form *ledger.Form, counts []uint64) ([]byte, *note) {
+func reportOf(t *testing.T, set *recordSet, form *ledger.Form, counts []uint64) ([]byte, *note) {
 	t.Helper()
 	body, kept, err := set.report(form, testKey, counts)
 	wantError(t, err, "")
@@ -44,7 +44,7 @@ func TestAuditPassesOnlyATrueReport(t *testing.T) {
 	b := onnx.NewBuilder()
 	b.Output(b.Op("Sqrt", []string{b.Input("x", onnx.DataType_FLOAT, 1)}), onnx.DataType_FLOAT, 1)
 	form := enrolled(set)
-	cfg := &Config{Challenges: []Challenge{{"first", writeFile(t, "records.csv", "x,y\n0.01,well\n0.81,well\n0.81,ill\n-1,well\n")}}}
+	cfg := &Config{Challenges: []Challenge{{Name: "first", Records: writeFile(t, "records.csv", "x,y\n0.01,well\n0.81,well\n0.81,ill\n-1,well\n")}}}
 	s := &site{key: testKey, trust: &identity.Trust{ID: testConsortium}}
 	counts := must(s.recount(t.Context(), cfg, form, b.Model().Bytes()))
 	matrix, histogram, lanes := []uint64{1, 2, 0, 1}, []uint64{1, 2, 0, 1}, []uint64{2, 0}

@@ -43,7 +43,9 @@ type Challenge struct {
 	Name string `toml:"name"`
 	// Records is the test set, a .csv or .parquet file. Keep it listed and unchanged
 	// for as long as the hospital may join other challenges, which must not overlap it.
-	Records string `toml:"records"`
+	Records string `toml:"records,omitempty"`
+	// Training is optional, and a hospital can have it without a test set.
+	Training Training `toml:"training,omitempty"`
 }
 
 // ReadConfig reads and checks a hospital's file.
@@ -57,7 +59,11 @@ func ReadConfig(path string) (*Config, error) {
 	}
 	config.Resolve(path, &cfg.Key, &cfg.Trust, &cfg.Data)
 	for i := range cfg.Challenges {
-		config.Resolve(path, &cfg.Challenges[i].Records)
+		for _, records := range []*string{&cfg.Challenges[i].Records, &cfg.Challenges[i].Training.Records} {
+			if *records != "" {
+				config.Resolve(path, records)
+			}
+		}
 	}
 	return cfg, nil
 }
@@ -85,12 +91,13 @@ func (c *Config) check() error {
 		if err := identity.CheckName(challenge.Name); err != nil {
 			return fmt.Errorf("a challenge: %w", err)
 		}
-		if challenge.Records == "" || listed[challenge.Name] {
+		if challenge.Records+challenge.Training.Records == "" || listed[challenge.Name] {
 			return fmt.Errorf("list the challenge %s once, with its records file", challenge.Name)
 		}
 		listed[challenge.Name] = true
 	}
-	return nil
+	_, err := listings(c.Challenges)
+	return err
 }
 
 func (c *Config) cores() int {

@@ -14,7 +14,7 @@ func TestConfigPathsStartFromItsFolder(t *testing.T) {
 	cfg := Config{
 		Name: "north", Key: "north.key", Trust: "/etc/trust.json", Data: "data", Cores: 2,
 		Routes:     link.Routes{API: map[string]string{"first": "10.0.0.1:7000"}},
-		Challenges: []Challenge{{"sepsis", "sets/sepsis.csv"}},
+		Challenges: []Challenge{{Name: "sepsis", Records: "sets/sepsis.csv"}},
 	}
 	if err := cfg.Write(path); err != nil {
 		t.Fatal(err)

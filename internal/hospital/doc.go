@@ -1,7 +1,7 @@
 // Package hospital is the program that a hospital runs beside its records.
 //
-// [Run] enrols the test sets that a [Config] lists, and reports on every model that the ledger
-// asks it to. [Enrol] does only the first of those. [Audit] shows, on the hospital's own
+// [Run] enrols the records that a [Config] lists, and reports on every model and round of training
+// that the ledger asks it to. [Enrol] does only the first of those. [Audit] shows, on the hospital's own
 // premises, that a past report was true.
 //
 // A hospital only dials out, and takes no member's word for anything. What it has enrolled and
@@ -14,7 +14,8 @@
 //	registrar  keeps the ledger's enrolments in step with the files     watch.go, registrar.go, enrol.go
 //	follower   keeps the newest proved statement of what is owed        follow.go, duties.go
 //	foreman    starts a job for each owed tally, and stops the others   foreman.go
-//	job        fetches, runs, proves, notes and delivers one report     job.go, testset.go
+//	job        fetches, runs, proves, notes and delivers one report     job.go, recordset.go
+//	           or, for a round of training, checks, computes and proves round.go, policy.go
 //	scheduler  says which job gets memory and cores next                scheduler.go, gate.go
 //	notebook   keeps on disk what an audit needs                        notebook.go, audit.go
 //	courier    takes reports to every member                            courier.go, route.go

@@ -12,6 +12,7 @@ type duties struct {
 	height uint64
 	record *wire.Hospital
 	owed   map[uint64]*wire.Tally
+	jobs   map[uint64]*wire.Job // by tally, for rounds of training
 }
 
 // next reads a later state. A stream carries each owed tally only once, so those that d has are kept.
@@ -20,13 +21,13 @@ func (d *duties) next(view *ledger.View, name string) (*duties, error) {
 	if err != nil {
 		return nil, err
 	}
-	next := &duties{height: view.At().Height, record: record, owed: map[uint64]*wire.Tally{}}
+	next := &duties{height: view.At().Height, record: record, owed: map[uint64]*wire.Tally{}, jobs: map[uint64]*wire.Job{}}
 	for _, duty := range record.Duties {
 		for _, number := range duty.Owed {
-			if next.owed[number] = d.owed[number]; next.owed[number] != nil {
+			if next.owed[number], next.jobs[number] = d.owed[number], d.jobs[number]; next.owed[number] != nil {
 				continue
 			}
-			if next.owed[number], err = view.Tally(number); err != nil {
+			if next.owed[number], next.jobs[number], err = view.Work(number); err != nil {
 				return nil, fmt.Errorf("tally %d is owed and was not sent: %w", number, err)
 			}
 		}

@@ -5,19 +5,24 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tallyboard/tallyboard/internal/privacy"
 	"github.com/tallyboard/tallyboard/internal/tally"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
-// Enrolment is what the ledger says that the hospital has committed to in one challenge.
+// Enrolment is what the ledger says that the hospital has committed to with one set of records.
 type Enrolment struct {
 	Challenge string `json:"challenge"`
+	Panel     string `json:"panel"`
 	Records   uint64 `json:"records"`
 	// Revision is 0, and one more for each change of records before the challenge opened.
 	Revision   uint32 `json:"revision"`
 	Commitment string `json:"commitment"` // in hex
 	// Open means that the challenge has opened, so the records are frozen.
 	Open bool `json:"open"`
+	// EpsilonSpent is, for a training set with a budget, what its jobs add up to, at the budget's delta.
+	// It counts running jobs in full, and jobs without noise not at all.
+	EpsilonSpent *float64 `json:"epsilon_spent,omitempty"`
 }
 
 // Enrol enrols the records of each challenge that cfg lists, unless the ledger has them already.
@@ -35,31 +40,44 @@ func Enrol(ctx context.Context, cfg *Config) ([]Enrolment, error) {
 	standings, err := newRegistrar(s).settle(ctx, cfg.Challenges, func([]*standing) {})
 	var enrolments []Enrolment
 	for _, st := range standings {
-		switch e := st.enrolment; {
+		switch {
 		case st.path == "":
 		case st.problem != nil:
-			err = errors.Join(err, fmt.Errorf("%s: %w", st.challenge, st.problem))
+			err = errors.Join(err, fmt.Errorf("%s: %w", st.panel, st.problem))
 		default:
-			enrolments = append(enrolments, Enrolment{st.challenge, e.Records, e.Revision, fmt.Sprintf("%x", e.Commitment), st.open})
+			enrolments = append(enrolments, st.describe())
 		}
 	}
 	return enrolments, err
 }
 
-// A standing is where the hospital stands in one challenge, which it has enrolled in or has listed.
+func (st *standing) describe() Enrolment {
+	e := Enrolment{
+		Challenge: st.challenge, Panel: st.panel, Open: st.open,
+		Records: st.enrolment.Records, Revision: st.enrolment.Revision, Commitment: fmt.Sprintf("%x", st.enrolment.Commitment),
+	}
+	if st.delta != 0 {
+		e.EpsilonSpent = new(privacy.Epsilon(st.spent, st.delta))
+	}
+	return e
+}
+
+// A standing is where the hospital stands on one panel, which it has enrolled in or has listed.
 type standing struct {
-	challenge string
+	listing // with no path and no policy if the operator does not list the records
+
 	open      bool
 	key       *tally.Key
 	enrolment *wire.Enrolment // nil if the ledger has none
+	consent   *wire.Consent   // likewise
+	spent     uint64
 
-	path    string   // of the records; empty if the operator does not list the challenge
-	set     *testSet // nil if they cannot be read
-	problem error    // why the hospital will not report, or nil
+	set     *recordSet // nil if the records cannot be read
+	problem error      // why the hospital will not report, or nil
 }
 
 var (
-	errNotListed = errors.New("the settings do not list this challenge, in which the hospital has enrolled")
+	errNotListed = errors.New("the settings do not list these records, which the hospital has enrolled")
 	// errUnenrolled is the one problem that the hospital can put right by itself.
 	errUnenrolled = errors.New("the ledger does not show these records enrolled yet")
 )
@@ -88,8 +106,8 @@ func judge(standings []*standing) {
 func (st *standing) mayEnrol(all []*standing) error {
 	for _, other := range all {
 		if other != st && other.enrolment != nil && !other.set.matches(other.enrolment) {
-			return fmt.Errorf("cannot check that %s shares no record with those enrolled in %s; list that challenge with exactly the records that were enrolled",
-				st.path, other.challenge)
+			return fmt.Errorf("cannot check that %s shares no record with those enrolled in %s; list exactly the records that were enrolled there",
+				st.path, other.panel)
 		}
 	}
 	return st.disjoint(all)
@@ -102,8 +120,8 @@ func (st *standing) disjoint(others []*standing) error {
 			continue
 		}
 		if st.set.overlap(other.set) > 0 {
-			return fmt.Errorf("%s shares records with %s, which is enrolled in %s; scores on the two could be subtracted to expose this hospital, so use other records, or give both an id column if they only look alike",
-				st.path, other.path, other.challenge)
+			return fmt.Errorf("%s shares records with %s, which is enrolled in %s; sums over the two could be subtracted to expose this hospital, so use other records, or give both an id column if they only look alike",
+				st.path, other.path, other.panel)
 		}
 	}
 	return nil

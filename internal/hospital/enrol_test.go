@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -16,8 +17,8 @@ func TestJudge(t *testing.T) {
 		sharing   = setOf(t, "second", "3,well", "2,well")
 	)
 	// at is a standing with a set on disk, and perhaps another on the ledger.
-	at := func(onDisk, enrolled *testSet, open bool) *standing {
-		st := &standing{set: onDisk, open: open, path: "records.csv"}
+	at := func(onDisk, enrolled *recordSet, open bool) *standing {
+		st := &standing{set: onDisk, open: open, listing: listing{path: "records.csv"}}
 		if onDisk == nil {
 			st.path, st.problem = "", errNotListed
 		}
@@ -59,7 +60,7 @@ func TestJudge(t *testing.T) {
 func TestCommitmentNeedsOnlyTheKeyAndTheRecords(t *testing.T) {
 	path := writeFile(t, "records.csv", "y,note,x\nwell,a,1\nill,b,2.0\n")
 	commitment := func(challenge string, key *identity.Key) []byte {
-		return must(loadTestSet(path, testSpec(challenge), key, testConsortium)).commitment
+		return must(loadRecordSet(path, ledger.TestPanel(challenge), testSpec(challenge), key, testConsortium)).commitment
 	}
 	same := setOf(t, "first", "1,well", "2,ill").commitment
 	if !bytes.Equal(commitment("first", testKey), same) {
@@ -71,7 +72,7 @@ func TestCommitmentNeedsOnlyTheKeyAndTheRecords(t *testing.T) {
 }
 
 func TestBadRowIsNamed(t *testing.T) {
-	_, err := loadTestSet(writeFile(t, "records.csv", "x,y\n1,well\nhigh,ill\n"), testSpec("first"), testKey, testConsortium)
+	_, err := loadRecordSet(writeFile(t, "records.csv", "x,y\n1,well\nhigh,ill\n"), ledger.TestPanel("first"), testSpec("first"), testKey, testConsortium)
 	wantError(t, err, "row 2")
 	wantError(t, err, `"x"`)
 }

@@ -77,7 +77,7 @@ func (f *foreman) start(ctx context.Context, d *duties, seats seats) {
 			continue
 		}
 		j := &job{hospital: f.hospital, form: seat.form, set: seat.set}
-		j.form.Tally, j.turn = t, firstTurn(t, j.form.Spec, teamJobs[t.Team])
+		j.form.Tally, j.form.Job, j.turn = t, d.jobs[number], firstTurn(t, j.form.Spec, teamJobs[t.Team])
 		teamJobs[t.Team]++
 		f.jobs[number], fresh = j, append(fresh, j)
 	}

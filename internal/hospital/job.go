@@ -25,7 +25,7 @@ const (
 type job struct {
 	*hospital
 	form   ledger.Form
-	set    *testSet
+	set    *recordSet
 	turn   turn
 	cancel context.CancelFunc
 	stage  atomic.Int32
@@ -36,8 +36,12 @@ func (j *job) reach(s stage)  { j.stage.Store(int32(s)) }
 
 // run starts over after any trouble, which therefore never becomes a count (rule 7).
 func (j *job) run(ctx context.Context, shelf *ticket) {
+	attempt := j.score
+	if j.form.Job != nil {
+		attempt = j.train
+	}
 	for failures := 0; ; failures++ {
-		err := j.attempt(ctx, shelf)
+		err := attempt(ctx, shelf)
 		if err == nil || ctx.Err() != nil {
 			j.reach(finished)
 			return
@@ -51,8 +55,9 @@ func (j *job) run(ctx context.Context, shelf *ticket) {
 	}
 }
 
-// attempt passes the gates in one order, shelf, outbox, cores, so no two jobs wait for each other.
-func (j *job) attempt(ctx context.Context, shelf *ticket) error {
+// score is an attempt at a submission. It passes the gates in one order, shelf, outbox, cores,
+// so no two jobs wait for each other.
+func (j *job) score(ctx context.Context, shelf *ticket) error {
 	defer shelf.release()
 	m, err := j.fetch(ctx, shelf)
 	if err != nil {

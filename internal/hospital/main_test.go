@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/sandbox"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
@@ -39,10 +40,10 @@ func writeFile(t *testing.T, name, content string) string {
 }
 
 // setOf returns a challenge's set with these rows, each a feature and a label.
-func setOf(t *testing.T, challenge string, rows ...string) *testSet {
+func setOf(t *testing.T, challenge string, rows ...string) *recordSet {
 	t.Helper()
 	path := writeFile(t, "records.csv", "x,y\n"+strings.Join(rows, "\n")+"\n")
-	return must(loadTestSet(path, testSpec(challenge), testKey, testConsortium))
+	return must(loadRecordSet(path, ledger.TestPanel(challenge), testSpec(challenge), testKey, testConsortium))
 }
 
 func must[T any](value T, err error) T {

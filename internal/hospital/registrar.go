@@ -1,6 +1,7 @@
 package hospital
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
@@ -15,20 +16,24 @@ import (
 // It is for one goroutine.
 type registrar struct {
 	*site
-	files map[string]recordsFile // by challenge
+	files map[string]recordsFile // by panel
 }
 
 // A recordsFile is the outcome of reading a file, kept until the file changes.
 type recordsFile struct {
 	stamp string
-	set   *testSet
+	set   *recordSet
 }
 
 func newRegistrar(s *site) *registrar { return &registrar{site: s, files: map[string]recordsFile{}} }
 
 // settle enrols what can be enrolled, and returns where the hospital then stands.
 // Each reading of the ledger also goes to seen, so that work need not wait for an enrolment.
-func (r *registrar) settle(ctx context.Context, listed []Challenge, seen func([]*standing)) ([]*standing, error) {
+func (r *registrar) settle(ctx context.Context, challenges []Challenge, seen func([]*standing)) ([]*standing, error) {
+	listed, err := listings(challenges)
+	if err != nil {
+		return nil, err
+	}
 	// Enrolments go in one at a time, each judged against a ledger that has the one before.
 	tried := map[string]error{}
 	for current := false; ; current = true {
@@ -39,17 +44,17 @@ func (r *registrar) settle(ctx context.Context, listed []Challenge, seen func([]
 		seen(standings)
 		var next *standing
 		for _, st := range slices.Backward(standings) {
-			if outcome, done := tried[st.challenge]; st.problem == errUnenrolled && !done {
+			if outcome, done := tried[st.panel]; st.problem == errUnenrolled && !done {
 				next = st
 			} else if st.problem == errUnenrolled && outcome != nil {
 				st.problem = fmt.Errorf("enrolling: %w", outcome)
 			}
 		}
 		if next == nil {
-			return standings, nil
+			return standings, r.postPolicies(ctx, standings)
 		}
 		if current {
-			tried[next.challenge] = r.enrol(ctx, next)
+			tried[next.panel] = r.enrol(ctx, next)
 		}
 		if err := r.catchUp(ctx); err != nil {
 			return nil, err
@@ -71,8 +76,24 @@ func (r *registrar) enrol(ctx context.Context, st *standing) error {
 	return r.client.Post(ctx, &wire.Entry{Step: &wire.Entry_Enrol{Enrol: enrol}})
 }
 
+// postPolicies makes the ledger's policies those of the operator. One for records that are
+// no longer listed is withdrawn, so that no job waits for them.
+func (r *registrar) postPolicies(ctx context.Context, standings []*standing) error {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	for _, st := range standings {
+		if st.enrolment == nil || bytes.Equal(wire.Encode(st.policy), wire.Encode(st.consent.GetPolicy())) {
+			continue
+		}
+		if err := r.client.SetPolicy(ctx, r.name, st.panel, st.policy); err != nil {
+			return fmt.Errorf("posting the policy for %s: %w", st.panel, err)
+		}
+	}
+	return nil
+}
+
 // survey reads the ledger and the files, and judges them. It changes nothing on the ledger.
-func (r *registrar) survey(ctx context.Context, listed []Challenge) ([]*standing, error) {
+func (r *registrar) survey(ctx context.Context, listed []listing) ([]*standing, error) {
 	self, record, err := r.readSelf(ctx)
 	if err != nil {
 		return nil, err
@@ -83,25 +104,28 @@ func (r *registrar) survey(ctx context.Context, listed []Challenge) ([]*standing
 		if err != nil {
 			return nil, err
 		}
-		st := &standing{challenge: panel.Challenge, problem: errNotListed}
+		st := &standing{listing: listing{challenge: panel.Challenge, panel: duty.Panel}, spent: duty.Spent, problem: errNotListed}
 		if st.enrolment, err = self.Enrolment(duty.Panel, r.name); err != nil {
+			return nil, err
+		}
+		if st.consent, err = self.Consent(duty.Panel, r.name); err != nil {
 			return nil, err
 		}
 		standings = append(standings, st)
 	}
 
 	files := map[string]recordsFile{}
-	for _, c := range listed {
+	for _, l := range listed {
 		view := self
-		i := slices.IndexFunc(standings, func(st *standing) bool { return st.challenge == c.Name })
+		i := slices.IndexFunc(standings, func(st *standing) bool { return st.panel == l.panel })
 		if i < 0 {
-			if view, err = r.read(ctx, &wire.Query{About: &wire.Query_Challenge{Challenge: c.Name}}); err != nil {
+			if view, err = r.read(ctx, &wire.Query{About: &wire.Query_Challenge{Challenge: l.challenge}}); err != nil {
 				return nil, err
 			}
-			i, standings = len(standings), append(standings, &standing{challenge: c.Name})
+			i, standings = len(standings), append(standings, new(standing))
 		}
-		standings[i].path = c.Records
-		files[c.Name], standings[i].problem = r.fill(standings[i], view)
+		standings[i].listing = l
+		files[l.panel], standings[i].problem = r.fill(standings[i], view)
 	}
 	r.files = files
 	judge(standings)
@@ -118,12 +142,12 @@ func (r *registrar) fill(st *standing, view *ledger.View) (file recordsFile, err
 	if st.key, err = view.Key(challenge.KeyEpoch); err != nil {
 		return file, err
 	}
-	file = r.files[st.challenge]
+	file = r.files[st.panel]
 	if stamp := stampOf(st.path); file.set == nil || file.stamp != stamp {
 		// Reading leaves several times the set's size in garbage, which an idle process would keep.
 		defer debug.FreeOSMemory()
 		file.stamp = stamp
-		file.set, err = loadTestSet(st.path, challenge.Spec, r.key, r.trust.ID)
+		file.set, err = loadRecordSet(st.path, st.panel, challenge.Spec, r.key, r.trust.ID)
 	}
 	st.set = file.set
 	return file, err

@@ -46,9 +46,12 @@ type turn struct {
 }
 
 // firstTurn places a tally whose team has so many jobs here already.
-// It takes a whole day's quota of them to set it back all the way.
+// It takes a whole day's quota of them to set it back all the way, where a round of training starts.
 func firstTurn(t *wire.Tally, spec *wire.ChallengeSpec, teamJobs int) turn {
 	saved, allowance := time.UnixMilli(t.Saved.TimeMs), time.Duration(spec.StallMs)*time.Millisecond/3
+	if t.Job != nil {
+		teamJobs = ledger.DailyQuota
+	}
 	return turn{due: saved, latest: saved.Add(allowance)}.setBack(allowance / ledger.DailyQuota * time.Duration(teamJobs))
 }
 

@@ -1,11 +1,15 @@
 package hospital
 
-import "github.com/tallyboard/tallyboard/internal/ledger"
+import (
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
 
 // A seat is an enrolment that the hospital has the records for. It is immutable.
 type seat struct {
-	set  *testSet
-	form ledger.Form // with no tally filled in
+	set    *recordSet
+	form   ledger.Form  // with no tally filled in
+	policy *wire.Policy // the operator's, on a training panel
 	// frozen means that the form was read after the challenge opened. One from before might since
 	// have been revised by another process, and a report on it would go on record as a lie.
 	frozen bool

@@ -94,7 +94,7 @@ func (w *watcher) look() string {
 	}
 	stamp := fmt.Sprint(w.listed)
 	for _, c := range w.listed {
-		stamp += stampOf(c.Records)
+		stamp += stampOf(c.Records) + stampOf(c.Training.Records)
 	}
 	return stamp
 }
@@ -111,12 +111,11 @@ func (w *watcher) settle(ctx context.Context) bool {
 	delete(w.said, "ledger")
 	settled := true
 	for _, st := range standings {
-		panel := ledger.TestPanel(st.challenge)
 		if st.problem == nil {
-			w.say(slog.LevelInfo, panel, "enrolled and ready to report", "challenge", st.challenge, "revision", st.enrolment.Revision)
+			w.say(slog.LevelInfo, st.panel, "enrolled and ready to report", "panel", st.panel, "revision", st.enrolment.Revision)
 			continue
 		}
-		w.say(slog.LevelWarn, panel, "not reporting", "challenge", st.challenge, "reason", st.problem)
+		w.say(slog.LevelWarn, st.panel, "not reporting", "panel", st.panel, "reason", st.problem)
 		settled = settled && st.problem == errNotListed
 	}
 	return settled
@@ -127,7 +126,7 @@ func (w *watcher) publish(standings []*standing) {
 	for _, st := range standings {
 		if st.problem == nil {
 			form := ledger.Form{Consortium: w.trust.ID, Spec: st.set.spec, Enrolment: st.enrolment, Key: st.key}
-			found[ledger.TestPanel(st.challenge)] = &seat{set: st.set, form: form, frozen: st.open}
+			found[st.panel] = &seat{set: st.set, form: form, policy: st.policy, frozen: st.open}
 		}
 	}
 	w.seats.set(found)

@@ -147,6 +147,12 @@ func (s *step) apply(data []byte) error {
 		return asHospital(s, author, s.enrol, step.Enrol)
 	case *wire.Entry_Working:
 		return asHospital(s, author, s.working, step.Working)
+	case *wire.Entry_Consent:
+		return asHospital(s, author, s.consent, step.Consent)
+	case *wire.Entry_Train:
+		return s.train(author, step.Train)
+	case *wire.Entry_Stop:
+		return s.stop(author, step.Stop)
 	case *wire.Entry_Invite:
 		return s.invite(author, step.Invite)
 	case *wire.Entry_Open:

@@ -24,5 +24,8 @@
 //	sealed      nobody more is awaited, and a safe cohort exists     presence.go, seal.go
 //	published   a quorum opened the cohort's sum to the same counts  publish.go
 //
+// A round of a training job is a tally too. The rules start it themselves, at collecting, and take
+// its counts into the job's weights: job.go, round.go and consent.go.
+//
 // docs/architecture.md gives the rules, by the numbers that comments here refer to.
 package ledger

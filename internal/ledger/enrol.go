@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/scorecard"
 	"github.com/tallyboard/tallyboard/internal/tally"
+	"github.com/tallyboard/tallyboard/internal/training"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -18,6 +19,28 @@ const (
 func EnrolmentStatement(consortium []byte, panel string, spec *wire.ChallengeSpec, e *wire.Enrolment) (*tally.Statement, error) {
 	context := wire.Digest("enrolment", consortium, []byte(panel), e.Key, e.Commitment, binary.BigEndian.AppendUint64(nil, e.Records))
 	return scorecard.EnrolmentStatement(context, len(spec.Classes), e.Records)
+}
+
+// CheckSetSize refuses a set of so many records on one of a challenge's panels.
+func CheckSetSize(panel string, spec *wire.ChallengeSpec, records uint64) error {
+	most, admits := uint64(MaxRecords), Layout(spec).Admits(records)
+	if panel == TrainingPanel(spec.Name) {
+		most, admits = training.MaxRecords, nil
+	}
+	if records < 1 || records > most {
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "a hospital can enrol 1 to %d records in %s, not %d", most, panel, records)
+	}
+	if admits != nil {
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "%v", admits)
+	}
+	return nil
+}
+
+func recordsOn(panel *wire.Panel) (total uint64) {
+	for _, seat := range panel.Seats {
+		total += seat.Records
+	}
+	return total
 }
 
 // enrol ties a hospital to its records and their class counts (rule 8).
@@ -39,11 +62,14 @@ func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 		return wire.Refuse(wire.Reason_REASON_CONFLICT, "%s has opened, so the records of %s are frozen; restore the ones that it enrolled", panel.Challenge, name)
 	case e.Seat >= maxSeats:
 		return wire.Refuse(wire.Reason_REASON_CONFLICT, "%s is full, with %d hospitals", enrol.Panel, maxSeats)
-	case len(e.Commitment) != wire.HashSize || e.Records < 1 || e.Records > MaxRecords:
-		return wire.Refuse(wire.Reason_REASON_MALFORMED, "an enrolment commits to a set of 1 to %d records", MaxRecords)
+	case len(e.Commitment) != wire.HashSize:
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "an enrolment commits to its records with a hash")
 	}
-	if err := Layout(challenge.Spec).Admits(e.Records); err != nil {
-		return wire.Refuse(wire.Reason_REASON_MALFORMED, "%v", err)
+	if err := CheckSetSize(enrol.Panel, challenge.Spec, e.Records); err != nil {
+		return err
+	}
+	if enrol.Panel == TrainingPanel(panel.Challenge) && recordsOn(panel)-earlier.GetRecords()+e.Records > training.MaxPanelRecords {
+		return wire.Refuse(wire.Reason_REASON_CONFLICT, "%s has room for %d records in all; enrol fewer", enrol.Panel, training.MaxPanelRecords)
 	}
 	if e.Anchors, err = s.checkClassCounts(enrol, challenge, e); err != nil {
 		return err

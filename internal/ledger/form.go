@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/tally"
+	"github.com/tallyboard/tallyboard/internal/training"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -13,6 +14,7 @@ import (
 type Form struct {
 	Consortium []byte
 	Tally      *wire.Tally
+	Job        *wire.Job // if the tally is a round of one
 	Spec       *wire.ChallengeSpec
 	Enrolment  *wire.Enrolment
 	Key        *tally.Key
@@ -21,7 +23,7 @@ type Form struct {
 // Form returns the form for a hospital on a tally's panel.
 func (v *View) Form(t *wire.Tally, hospital string) (_ *Form, err error) {
 	defer catch(&err)
-	f := &Form{Consortium: v.at.Consortium, Tally: t, Spec: v.specOf(t.Panel)}
+	f := &Form{Consortium: v.at.Consortium, Tally: t, Job: v.jobOf(t), Spec: v.specOf(t.Panel)}
 	if f.Enrolment, err = v.Enrolment(t.Panel, hospital); err != nil {
 		return nil, err
 	}
@@ -36,25 +38,51 @@ type Terms struct {
 	Epoch  uint32 // of the key
 	Key    *tally.Key
 	Opened int // how many counts are opened
+	// Centred means that the counts are likely to be near half their bounds, not near 0.
+	Centred bool
 }
 
 // Terms returns the terms of a tally.
 func (v *View) Terms(t *wire.Tally) (terms Terms, err error) {
 	defer catch(&err)
-	terms = Terms{Epoch: v.keyEpochOf(t), Opened: Layout(v.specOf(t.Panel)).Opened()}
+	terms = Terms{Epoch: v.keyEpochOf(t), Opened: v.opened(t), Centred: t.Job != nil}
 	terms.Key, err = v.Key(terms.Epoch)
 	return terms, err
+}
+
+func (v *View) opened(t *wire.Tally) int {
+	if job := v.jobOf(t); job != nil {
+		return v.planOf(job).Opened(t.Round)
+	}
+	return Layout(v.specOf(t.Panel)).Opened()
 }
 
 func (v *View) keyEpochOf(t *wire.Tally) uint32 {
 	return challenges.must(v, panels.must(v, t.Panel).Challenge).KeyEpoch
 }
 
-// Statement returns what the report must prove. The tally's id covers the team, the challenge and the model.
+// Plan returns the plan of the form's job.
+func (f *Form) Plan() (*training.Plan, error) { return training.NewPlan(f.Job.Spec, f.Spec) }
+
+// Statement returns what the report must prove. The tally's id covers the team, the challenge, and
+// the model or the round's weights.
 func (f *Form) Statement() (*tally.Statement, error) {
+	statement, _, err := f.statement()
+	return statement, err
+}
+
+func (f *Form) statement() (_ *tally.Statement, opened int, _ error) {
 	e := f.Enrolment
 	context := wire.Digest("report", f.Consortium, f.Tally.Id, []byte(f.Tally.Panel), e.Key, e.Commitment)
-	return Layout(f.Spec).Statement(context, e.Records, anchorsOf(e))
+	if f.Job == nil {
+		statement, err := Layout(f.Spec).Statement(context, e.Records, anchorsOf(e))
+		return statement, Layout(f.Spec).Opened(), err
+	}
+	plan, err := f.Plan()
+	if err != nil {
+		return nil, 0, err
+	}
+	return plan.Statement(context, f.Tally.Round, e.Records), plan.Opened(f.Tally.Round), nil
 }
 
 // Body signs a proved report.
@@ -67,8 +95,8 @@ func (f *Form) Sent(report *wire.Report, author []byte) (tally.SentReport, error
 	if report.Tally != f.Tally.Number || !bytes.Equal(report.TallyId, f.Tally.Id) || !bytes.Equal(author, f.Enrolment.Key) {
 		return tally.SentReport{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "this report is for another tally, or from another hospital")
 	}
-	statement, err := f.Statement()
-	return tally.SentReport{Statement: statement, Opened: Layout(f.Spec).Opened(), Bytes: report.Proved}, err
+	statement, opened, err := f.statement()
+	return tally.SentReport{Statement: statement, Opened: opened, Bytes: report.Proved}, err
 }
 
 // SumContext returns the context of a sealed tally's sum. A share made in it holds for no other cohort.

@@ -87,6 +87,7 @@ func (s *step) considerChallenge(spec *wire.ChallengeSpec) (func(), error) {
 	return func() {
 		challenges.put(s.View, spec.Name, &wire.Challenge{Spec: spec, KeyEpoch: s.roster.KeyEpoch})
 		panels.put(s.View, TestPanel(spec.Name), &wire.Panel{Challenge: spec.Name})
+		panels.put(s.View, TrainingPanel(spec.Name), &wire.Panel{Challenge: spec.Name})
 		add(&directories.edit(s.View, only).Challenges, spec.Name)
 	}, nil
 }
@@ -129,7 +130,7 @@ func (s *step) invite(author []byte, invite *wire.Invite) error {
 	return nil
 }
 
-// open lets teams submit, and freezes the test sets (rule 6).
+// open lets teams submit, and freezes the test and training sets (rule 6).
 func (s *step) open(author []byte, open *wire.Open) error {
 	challenge, err := s.organised(author, open.Challenge)
 	if err != nil {
@@ -140,6 +141,7 @@ func (s *step) open(author []byte, open *wire.Open) error {
 	}
 	challenge.Open = true
 	s.formCell(TestPanel(open.Challenge))
+	s.formCell(TrainingPanel(open.Challenge))
 	return nil
 }
 

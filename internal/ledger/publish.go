@@ -38,7 +38,7 @@ func HasClaimed(progress *wire.Progress, member uint32) bool {
 // so honest members agree whichever shares reached them first.
 func (s *step) vouchOpening(member uint32, opening *wire.Opening) bool {
 	t := s.opening(opening.Tally)
-	if t == nil || len(opening.ShareSet) != wire.HashSize || len(opening.Counts) != Layout(s.specOf(t.Panel)).Opened() {
+	if t == nil || len(opening.ShareSet) != wire.HashSize || len(opening.Counts) != s.opened(t) {
 		return false
 	}
 	progress := progresses.edit(s.View, numberID(t.Number))
@@ -59,7 +59,11 @@ func (s *step) vouchOpening(member uint32, opening *wire.Opening) bool {
 		t.Result = &wire.Result{At: s.now(), Counts: claim.Counts, ShareSets: claim.ShareSets}
 		progresses.remove(s.View, numberID(t.Number))
 		remove(&s.agenda.Opening, t.Number)
-		s.addRow(t)
+		if job := s.jobOf(t); job != nil {
+			s.finishRound(job, t)
+		} else {
+			s.addRow(t)
+		}
 	}
 	return true
 }

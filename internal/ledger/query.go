@@ -7,10 +7,11 @@ import "github.com/tallyboard/tallyboard/internal/wire"
 //
 //	consortium  Roster, Directory, Agenda, and Key for the roster's epoch
 //	challenge   Challenge, Key, Board, and Panel for its test panel
-//	hospital    Hospital, and for each duty Panel, Enrolment, Challenge and Key
+//	hospital    Hospital, and for each duty Panel, Enrolment, Consent, Challenge and Key
 //	team        Team
 //	submission  Submission, Status
 //	tally       Tally, Status
+//	job         Job, JobStatus
 //	motion      Ballot, Roster
 //	lie         Lie
 //
@@ -40,6 +41,7 @@ func (v *View) answer(query *wire.Query) (err error) {
 		for _, duty := range hospitals.get(v, about.Hospital).GetDuties() {
 			v.readPanel(duty.Panel)
 			enrolments.get(v, pairID(duty.Panel, about.Hospital))
+			consents.get(v, pairID(duty.Panel, about.Hospital))
 		}
 	case *wire.Query_Team:
 		_, err = v.Team(about.Team)
@@ -47,6 +49,8 @@ func (v *View) answer(query *wire.Query) (err error) {
 		t, err = v.Submission(about.Submission)
 	case *wire.Query_Tally:
 		t, err = v.Tally(about.Tally)
+	case *wire.Query_Job:
+		_, err = v.JobStatus(about.Job)
 	case *wire.Query_Motion:
 		ballots.get(v, bytesID(about.Motion))
 		rosters.get(v, only)

@@ -15,17 +15,32 @@ func (s *step) collect(t *wire.Tally) {
 	s.ask(t)
 }
 
-// ask makes every hospital in a cell of a tally's panel owe a report, unless it has one counted.
+// ask makes every hospital that can be in a tally's cohort owe a report, unless it has one counted.
 // A latecomer may have reported before it was in a cell.
 func (s *step) ask(t *wire.Tally) {
 	progress := progresses.edit(s.View, numberID(t.Number))
-	for _, cell := range panels.must(s.View, t.Panel).Cells {
-		for _, seat := range cell.Seats {
-			if Counted(progress, seat) == nil {
-				s.oblige(t.Panel, seat, t.Number)
-			}
+	for _, seat := range s.asked(t) {
+		if Counted(progress, seat) == nil {
+			s.oblige(t.Panel, seat, t.Number)
 		}
 	}
+}
+
+// asked returns the seats that can be in a tally's cohort, rising. A job keeps to those that it started with.
+func (v *View) asked(t *wire.Tally) []uint32 {
+	if job := v.jobOf(t); job != nil {
+		return job.Seats
+	}
+	return celled(panels.must(v, t.Panel))
+}
+
+// celled returns the seats that are in a cell, rising.
+func celled(panel *wire.Panel) (seats []uint32) {
+	for _, cell := range panel.Cells {
+		seats = append(seats, cell.Seats...)
+	}
+	slices.Sort(seats)
+	return seats
 }
 
 // Candidates returns the reports from one seat that members have vouched for.
@@ -55,7 +70,7 @@ func seatRange(progress *wire.Progress, seat uint32) (from, to int) {
 // locate returns what a reference is about, or nils if it is about nothing.
 func (s *step) locate(ref *wire.ReportRef) (*wire.Tally, *wire.Hospital, *wire.Duty) {
 	t := tallies.get(s.View, numberID(ref.Tally))
-	if t == nil || len(ref.Hash) != wire.HashSize {
+	if t == nil || t.Dropped != nil || len(ref.Hash) != wire.HashSize {
 		return nil, nil, nil
 	}
 	hospital, duty := s.seated(t.Panel, ref.Seat)

@@ -43,7 +43,7 @@ func (s *step) awaitedTallies() map[uint64]bool {
 func (s *step) seal(t *wire.Tally) bool {
 	panel := panels.must(s.View, t.Panel)
 	progress := progresses.edit(s.View, numberID(t.Number))
-	seats, cells, err := s.chooseCohort(t.Panel, progress)
+	seats, cells, err := s.chooseCohort(t, progress)
 	if progress.Held = err != nil; progress.Held {
 		// One whose report was false owes nothing now, and this tally cannot do without it.
 		s.ask(t)
@@ -62,6 +62,7 @@ func (s *step) seal(t *wire.Tally) bool {
 			s.release(hospital, duty, t.Number)
 		}
 	}
+	s.refundLeftOut(t)
 	progress.Candidates = nil
 	s.agenda.Opening = append(s.agenda.Opening, t.Number)
 	return true
@@ -69,12 +70,15 @@ func (s *step) seal(t *wire.Tally) bool {
 
 // chooseCohort applies rule 6 to the reports that count. Its error is for people, so it is
 // never stored: members that worded it differently would disagree on the state.
-func (v *View) chooseCohort(name string, progress *wire.Progress) (seats []int, cells [][]int, err error) {
-	panel, rule := panels.must(v, name), v.cohortRule(name)
+func (v *View) chooseCohort(t *wire.Tally, progress *wire.Progress) (seats []int, cells [][]int, err error) {
+	panel, rule, asked := panels.must(v, t.Panel), v.cohortRule(t.Panel), v.asked(t)
 	if len(panel.Cells) == 0 {
 		return nil, nil, fmt.Errorf("%d of %d hospitals have enrolled", len(panel.Seats), rule.K)
 	}
-	return rule.Choose(fromCells(panel.Cells), func(seat int) bool { return Counted(progress, uint32(seat)) != nil })
+	return rule.Choose(fromCells(panel.Cells), func(seat int) bool {
+		_, isAsked := slices.BinarySearch(asked, uint32(seat))
+		return isAsked && Counted(progress, uint32(seat)) != nil
+	})
 }
 
 // formCell puts the hospitals that are in no cell into a new one, if that exposes none of them.

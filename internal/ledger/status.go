@@ -14,6 +14,8 @@ const (
 	Collecting Stage = "collecting"
 	Opening    Stage = "opening"
 	Published  Stage = "published"
+	// Dropped is for a round whose job stopped while it was collecting.
+	Dropped Stage = "dropped"
 )
 
 // Status is a saved submission, with what it takes to describe it.
@@ -25,7 +27,7 @@ type Status struct {
 	Held string
 
 	Tally      *wire.Tally
-	Submission *wire.Submission
+	Submission *wire.Submission // empty for a round of training
 	Team       *wire.Team
 	Spec       *wire.ChallengeSpec
 	Panel      *wire.Panel
@@ -42,6 +44,10 @@ func (v *View) Status(t *wire.Tally) (_ *Status, err error) {
 		s.Stage = Published
 		return s, nil
 	}
+	if t.Dropped != nil {
+		s.Stage = Dropped
+		return s, nil
+	}
 	progress := progresses.edit(v, numberID(t.Number))
 	if t.Seal != nil {
 		threshold := int(rosters.must(v, only).Threshold)
@@ -49,12 +55,10 @@ func (v *View) Status(t *wire.Tally) (_ *Status, err error) {
 		return s, nil
 	}
 	reported, asked := 0, 0
-	for _, cell := range s.Panel.Cells {
-		for _, seat := range cell.Seats {
-			asked++
-			if Counted(progress, seat) != nil {
-				reported++
-			}
+	for _, seat := range v.asked(t) {
+		asked++
+		if Counted(progress, seat) != nil {
+			reported++
 		}
 	}
 	if asked == 0 {
@@ -62,7 +66,7 @@ func (v *View) Status(t *wire.Tally) (_ *Status, err error) {
 	}
 	s.Stage, s.WaitsFor = Collecting, fmt.Sprintf("%d of %d hospitals", reported, asked)
 	if progress.Held {
-		if _, _, why := v.chooseCohort(t.Panel, progress); why != nil {
+		if _, _, why := v.chooseCohort(t, progress); why != nil {
 			s.Held = why.Error()
 		}
 	}

@@ -14,9 +14,10 @@ const (
 	// DailyQuota is how many submissions a team can have saved in a UTC day, over all challenges (rule 9).
 	DailyQuota = 20
 
-	dayMs         = 24 * 60 * 60 * 1000
-	maxTitleBytes = 80
-	offerLifeMs   = 20_000
+	dayMs           = 24 * 60 * 60 * 1000
+	quotaTimeFormat = "2006-01-02 15:04 MST"
+	maxTitleBytes   = 80
+	offerLifeMs     = 20_000
 	// maxOffers bounds those of one team that one member has brought in. Were it a bound on the
 	// team alone, a liar could fill it with submissions whose models the others have refused.
 	maxOffers = 2 * DailyQuota
@@ -74,19 +75,27 @@ func (v *View) CheckSubmission(signed *wire.Signed) (_ *Request, err error) {
 		return nil, err
 	}
 	r.Saved = submissions.get(v, bytesID(r.ID)) != nil
-	switch name := r.Team.Card.Name; {
+	switch shutOut := mayEnter(r.Team, r.Challenge); {
 	case r.Saved:
-	case !slices.Contains(r.Team.Challenges, submission.Challenge):
-		return nil, wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "%s is not invited to %s; ask its organiser", name, submission.Challenge)
-	case !r.Challenge.Open:
-		return nil, wire.Refuse(wire.Reason_REASON_NOT_OPEN, "%s has not opened yet; ask its organiser when it will", submission.Challenge)
+	case shutOut != nil:
+		return nil, shutOut
 	case submission.Day < Day(v.at.TimeMs):
 		return nil, WrongDay(Day(v.at.TimeMs))
 	case QuotaLeft(r.Team, submission.Day) == 0:
 		return nil, wire.Refuse(wire.Reason_REASON_QUOTA, "%s has used its %d submissions for today; the quota resets at %s",
-			name, DailyQuota, DayEnd(submission.Day).Format("2006-01-02 15:04 MST"))
+			r.Team.Card.Name, DailyQuota, DayEnd(submission.Day).Format(quotaTimeFormat))
 	}
 	return r, nil
+}
+
+func mayEnter(team *wire.Team, challenge *wire.Challenge) error {
+	switch name := challenge.Spec.Name; {
+	case !slices.Contains(team.Challenges, name):
+		return wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "%s is not invited to %s; ask its organiser", team.Card.Name, name)
+	case !challenge.Open:
+		return wire.Refuse(wire.Reason_REASON_NOT_OPEN, "%s has not opened yet; ask its organiser when it will", name)
+	}
+	return nil
 }
 
 // CheckTitle refuses a submission's title that is too long or is not plain text.

@@ -29,6 +29,8 @@ var (
 	submissions = newTable[wire.Number]("submission/")   // by id
 	tallies     = newTable[wire.Tally]("tally/")         // by number
 	progresses  = newTable[wire.Progress]("progress/")   // by the tally's number
+	jobs        = newTable[wire.Job]("job/")             // by id
+	consents    = newTable[wire.Consent]("consent/")     // by panel and hospital
 	boards      = newTable[wire.Board]("board/")         // by challenge
 	rows        = newTable[wire.Row]("row/")             // by challenge and number, from 0
 	lies        = newTable[wire.Lie]("lie/")             // by number, from 1

@@ -74,7 +74,7 @@ func (f *dutyFeed) read(v *ledger.View) (due bool, err error) {
 			if owed[number] = true; f.owed[number] {
 				continue
 			}
-			if _, err := v.Tally(number); err != nil {
+			if _, _, err := v.Work(number); err != nil {
 				return false, err
 			}
 			due = true
@@ -97,7 +97,9 @@ func (api hospitalAPI) GetModel(ctx context.Context, request *wire.Number) (*wir
 	}
 	var t *wire.Tally
 	err = api.readTally(ctx, request.Tally, func(v *ledger.View, found *wire.Tally) error {
-		t = found
+		if t = found; t.Job != nil {
+			return wire.Refuse(wire.Reason_REASON_NOT_FOUND, "a round of training has no model file")
+		}
 		_, err := v.Enrolment(t.Panel, name)
 		return err
 	})

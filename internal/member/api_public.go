@@ -170,7 +170,12 @@ func (api publicAPI) GetReceipt(ctx context.Context, request *wire.ReceiptReques
 	)
 	// A score never changes, so a member that has it need not confirm that it is current.
 	err := api.firmly(ctx, func() (err error) {
-		t, err = read(api.replica, func(v *ledger.View) (*wire.Tally, error) { return v.Submission(request.Submission) })
+		t, err = read(api.replica, func(v *ledger.View) (*wire.Tally, error) {
+			if request.Tally != 0 {
+				return v.Tally(request.Tally)
+			}
+			return v.Submission(request.Submission)
+		})
 		if err == nil {
 			r.Witness, err = api.prove(ctx, func(v *ledger.View) error {
 				records, err := receipt.Read(v, t.Number)

@@ -16,11 +16,12 @@ import (
 // docket is this member's work on one tally. It is a cache: all of it can be had again from the
 // disk, the ledger and the peers. Its size does not grow with the reports that it has summed.
 type docket struct {
-	number uint64
-	id     []byte
-	epoch  uint32
-	key    *tally.Key
-	opened int // how many counts the tally opens
+	number  uint64
+	id      []byte
+	epoch   uint32
+	key     *tally.Key
+	opened  int  // how many counts the tally opens
+	centred bool // they are likely to be near half their bounds
 
 	// life ends a little after the tally is published.
 	life    context.Context
@@ -96,6 +97,7 @@ func newDocket(v *ledger.View, t *wire.Tally) (*docket, error) {
 		epoch:   terms.Epoch,
 		key:     terms.Key,
 		opened:  terms.Opened,
+		centred: terms.Centred,
 		changed: make(chan struct{}, 1),
 		reports: map[bodies.Hash]*heldReport{},
 		seats:   map[uint32]int{},

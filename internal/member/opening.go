@@ -134,7 +134,11 @@ func (o *opener) openSum() error {
 	for _, member := range slices.Sorted(maps.Keys(o.good))[:o.sum.Threshold()] {
 		set.Shares, shares = append(set.Shares, o.good[member].signed), append(shares, o.good[member].share)
 	}
-	counts, err := o.sum.Open(shares)
+	open := o.sum.Open
+	if o.d.centred {
+		open = o.sum.OpenCentred
+	}
+	counts, err := open(shares)
 	if err != nil {
 		return err
 	}

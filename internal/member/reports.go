@@ -51,6 +51,9 @@ func (m *member) identify(ctx context.Context, body []byte) (*arrival, error) {
 // takeReport returns once a report is checked and on disk, or is of no use.
 func (m *member) takeReport(a *arrival) error {
 	t := a.form.Tally
+	if t.Dropped != nil {
+		return nil
+	}
 	if t.Seal != nil && !inSeal(t.Seal, a.seat(), a.hash) {
 		return m.takeLateReport(a)
 	}

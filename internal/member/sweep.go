@@ -74,19 +74,22 @@ func (m *member) scrub(ctx context.Context) {
 }
 
 // complete leaves on this member's disk a tally's model and, if it is published, its evidence.
-func (m *member) complete(ctx context.Context, number uint64) (published bool, err error) {
+func (m *member) complete(ctx context.Context, number uint64) (final bool, err error) {
 	t, err := read(m.replica, func(v *ledger.View) (*wire.Tally, error) { return v.Tally(number) })
 	if err != nil {
 		return false, err
 	}
-	if _, err = m.savedModel(ctx, t); t.Result != nil {
+	if t.Job == nil {
+		_, err = m.savedModel(ctx, t)
+	}
+	if t.Result != nil {
 		_, _, evidenceErr := m.evidenceOf(ctx, t)
 		err = errors.Join(err, evidenceErr)
 	}
 	if err != nil && ctx.Err() == nil {
 		m.log.Debug("fetching a tally's bodies", "tally", number, "error", err)
 	}
-	return t.Result != nil, err
+	return t.Result != nil || t.Dropped != nil, err
 }
 
 func (m *member) completeLie(ctx context.Context, number uint64) error {

@@ -1,8 +1,10 @@
-// Package receipt checks the evidence for one score, offline, against the trust file alone.
+// Package receipt checks the evidence for one score or one trained model, offline, against the trust file alone.
 //
 // It imports no server code. A member makes a receipt by proving the ledger records that [Read]
 // reads, and adding the cohort's reports and t shares. Every byte of a receipt is checked:
 // there is nothing in one that could be changed without [Verifier.Verify] failing.
+//
+// A training job's receipt is a stream with one such receipt for each round: see [Verifier.VerifyJob].
 package receipt
 
 import (

@@ -63,27 +63,41 @@ func (f *Failure) Unwrap() error { return f.Err }
 // The caller must still see that the score is for the submission that it expected.
 func (v *Verifier) Verify(data []byte) (*Proved, error) {
 	c := &check{Verifier: v, data: data}
-	var passed []Step
-	for _, step := range []struct {
-		name string
-		run  func() (detail string, err error)
-	}{
+	passed, err := take(c.steps(step{"submission", c.submission}, step{"metrics", c.metrics}))
+	if err != nil {
+		return nil, err
+	}
+	return &Proved{Score: c.score, Height: c.height, Steps: passed, NotProved: NotProved}, nil
+}
+
+type step struct {
+	name string
+	run  func() (detail string, err error)
+}
+
+// steps returns what is checked of any tally, given the steps for what it is about and for what its counts mean.
+func (c *check) steps(subject, meaning step) []step {
+	return []step{
 		{"ledger", c.ledger},
 		{"key", c.collectiveKey},
-		{"submission", c.submission},
+		subject,
 		{"cohort", c.cohort},
 		{"reports", c.reportsAndSum},
 		{"shares", c.decryptionShares},
 		{"counts", c.counts},
-		{"metrics", c.metrics},
-	} {
+		meaning,
+	}
+}
+
+func take(steps []step) (passed []Step, _ error) {
+	for _, step := range steps {
 		detail, err := step.run()
 		if err != nil {
 			return nil, &Failure{Passed: passed, Step: step.name, Err: err}
 		}
 		passed = append(passed, Step{Name: step.name, Detail: detail})
 	}
-	return &Proved{Score: c.score, Height: c.height, Steps: passed, NotProved: NotProved}, nil
+	return passed, nil
 }
 
 // check is one receipt being checked. Each step fills in what later ones need.
@@ -135,6 +149,9 @@ func (c *check) collectiveKey() (string, error) {
 }
 
 func (c *check) submission() (string, error) {
+	if c.Tally.Job != nil {
+		return "", errors.New("this is the receipt for one round of a training job, and not for a score")
+	}
 	submission, err := identity.Open[wire.Submission](c.trust.ID, c.Tally.Submission)
 	if err != nil {
 		return "", err

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -169,7 +170,9 @@ func (r *Replica) Try(entry []byte) error {
 		return err
 	}
 	defer s.snapshot.Release()
-	return ledger.Try(s.snapshot, s.at, entry)
+	// An idle ledger's time stands still, so by that alone yesterday's quota would never reset.
+	at := &wire.Checkpoint{Consortium: s.at.Consortium, Height: s.at.Height, TimeMs: max(s.at.TimeMs, time.Now().UnixMilli())}
+	return ledger.Try(s.snapshot, at, entry)
 }
 
 // hold returns the state that pick chooses. The caller must release its snapshot.

@@ -49,26 +49,33 @@ type Predictions struct {
 // ZipMap form and as plain tensors. The files last as long as the test.
 func Export(t testing.TB) []Task {
 	t.Helper()
-	root, err := ort.ModuleRoot()
-	if err != nil {
-		t.Fatal(err)
-	}
-	var stderr bytes.Buffer
-	cmd := exec.CommandContext(t.Context(), filepath.Join(root, ".cache/venv/bin/python"), "-", t.TempDir())
-	cmd.Stdin, cmd.Stderr = bytes.NewReader(script), &stderr
-	cmd.Env = append(os.Environ(), "ORT_DISABLE_TELEMETRY=1", "OMP_NUM_THREADS=1", "OPENBLAS_NUM_THREADS=1")
-	out, err := cmd.Output()
-	if err != nil {
-		t.Fatalf("exporting models (has `make venv` been run?): %v\n%s", err, &stderr)
-	}
 	var tasks []Task
-	if err := json.Unmarshal(out, &tasks); err != nil {
-		t.Fatal(err)
-	}
+	Python(t, script, &tasks, t.TempDir())
 	for i, task := range tasks {
+		var err error
 		if tasks[i].Set, err = records.Load(task.Path, task.Schema); err != nil {
 			t.Fatal(err)
 		}
 	}
 	return tasks
+}
+
+// Python runs a script in that environment, and decodes the JSON that it prints into result.
+func Python(t testing.TB, script []byte, result any, args ...string) {
+	t.Helper()
+	root, err := ort.ModuleRoot()
+	if err != nil {
+		t.Fatal(err)
+	}
+	var stderr bytes.Buffer
+	cmd := exec.CommandContext(t.Context(), filepath.Join(root, ".cache/venv/bin/python"), append([]string{"-"}, args...)...)
+	cmd.Stdin, cmd.Stderr = bytes.NewReader(script), &stderr
+	cmd.Env = append(os.Environ(), "ORT_DISABLE_TELEMETRY=1", "OMP_NUM_THREADS=1", "OPENBLAS_NUM_THREADS=1")
+	out, err := cmd.Output()
+	if err != nil {
+		t.Fatalf("running Python (has `make venv` been run?): %v\n%s", err, &stderr)
+	}
+	if err := json.Unmarshal(out, result); err != nil {
+		t.Fatal(err)
+	}
 }

@@ -17,6 +17,19 @@ var ErrTooFewShares = errors.New("too few shares")
 // members. Nil entries and a member's second share are passed over, so the
 // result of [Sum.CheckShares] can be used as it is.
 func (s *Sum) Open(shares []*Share) ([]uint64, error) {
+	return s.open(shares, make([]uint64, len(s.bounds)))
+}
+
+// OpenCentred is [Sum.Open], but quickest when the counts are near half their bounds.
+func (s *Sum) OpenCentred(shares []*Share) ([]uint64, error) {
+	middles := make([]uint64, len(s.bounds))
+	for j, bound := range s.bounds {
+		middles[j] = bound / 2
+	}
+	return s.open(shares, middles)
+}
+
+func (s *Sum) open(shares []*Share, hints []uint64) ([]uint64, error) {
 	shares, interpolate, err := s.choose(shares)
 	if err != nil {
 		return nil, fmt.Errorf("open: %w", err)
@@ -31,7 +44,7 @@ func (s *Sum) Open(shares []*Share) ([]uint64, error) {
 		plain[j].VarTimeSmallMult([]int64{scale}, s.b[j:j+1])
 		plain[j].Sub(&plain[j], interpolate.Numerator(d))
 	}
-	counts, err := group.VarTimeLogarithms(plain, scale, s.bounds)
+	counts, err := group.VarTimeLogarithmsNear(plain, scale, s.bounds, hints)
 	if err != nil {
 		return nil, fmt.Errorf("open: the proofs hold, yet %w: keep the evidence, for a proof is broken", err)
 	}

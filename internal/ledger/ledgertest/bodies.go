@@ -21,19 +21,23 @@ func labels(records uint64, spec *wire.ChallengeSpec) []int {
 }
 
 // enrolled returns the arguments of tally.Key.Enrol.
-func (c *Consortium) enrolled(hospital string, spec *wire.ChallengeSpec, e *wire.Enrolment) (*tally.Statement, []uint64, [32]byte) {
-	return Must(ledger.EnrolmentStatement(c.Trust.ID, ledger.TestPanel(spec.Name), spec, e)),
+func (c *Consortium) enrolled(hospital, panel string, spec *wire.ChallengeSpec, e *wire.Enrolment) (*tally.Statement, []uint64, [32]byte) {
+	return Must(ledger.EnrolmentStatement(c.Trust.ID, panel, spec, e)),
 		Must(scorecard.ClassCounts(labels(e.Records, spec), len(spec.Classes))),
 		c.Key(hospital).Derive("test enrolment")
 }
 
 // Enrolment returns what [Consortium.Enrol] signs.
 func (c *Consortium) Enrolment(hospital, challenge string, records uint64, revision uint32) *wire.Enrol {
+	return c.enrolment(hospital, challenge, ledger.TestPanel(challenge), records, revision)
+}
+
+func (c *Consortium) enrolment(hospital, challenge, panel string, records uint64, revision uint32) *wire.Enrol {
 	v := c.View()
 	admitted := Must(v.Challenge(challenge))
 	e := &wire.Enrolment{Key: c.Key(hospital).Public(), Commitment: wire.Hash(fmt.Append(nil, hospital, records)), Records: records}
-	proved := Must(Must(v.Key(admitted.KeyEpoch)).Enrol(c.enrolled(hospital, admitted.Spec, e)))
-	return &wire.Enrol{Panel: ledger.TestPanel(challenge), Revision: revision, Commitment: e.Commitment, Records: records, ClassCounts: proved}
+	proved := Must(Must(v.Key(admitted.KeyEpoch)).Enrol(c.enrolled(hospital, panel, admitted.Spec, e)))
+	return &wire.Enrol{Panel: panel, Revision: revision, Commitment: e.Commitment, Records: records, ClassCounts: proved}
 }
 
 func (c *Consortium) form(number uint64, seat uint32) (hospital string, _ *ledger.Form) {
@@ -44,7 +48,10 @@ func (c *Consortium) form(number uint64, seat uint32) (hospital string, _ *ledge
 
 // Counts returns the plaintext of a seat's report on a tally.
 func (c *Consortium) Counts(number uint64, seat uint32) []uint64 {
-	_, form := c.form(number, seat)
+	hospital, form := c.form(number, seat)
+	if form.Job != nil {
+		return c.roundCounts(hospital, form)
+	}
 	labels := labels(form.Enrolment.Records, form.Spec)
 	predicted, risks := make([]int, len(labels)), make([]float32, len(labels))
 	for i := range labels {
@@ -57,7 +64,10 @@ func (c *Consortium) Counts(number uint64, seat uint32) []uint64 {
 // Report returns the body of a good report. Each call gives a different one.
 func (c *Consortium) Report(number uint64, seat uint32) []byte {
 	hospital, form := c.form(number, seat)
-	anchors := form.Key.Openings(c.enrolled(hospital, form.Spec, form.Enrolment))
+	var anchors []tally.Opening
+	if form.Job == nil {
+		anchors = form.Key.Openings(c.enrolled(hospital, form.Tally.Panel, form.Spec, form.Enrolment))
+	}
 	return form.Body(c.Key(hospital), Must(form.Key.Report(Must(form.Statement()), c.Counts(number, seat), anchors)))
 }
 

@@ -56,4 +56,6 @@ func dense(b *onnx.Builder, x string, layer training.Layer, weights []int64) str
 	}, onnx.Int("transB", 1))
 }
 
-func scalar(b *onnx.Builder, value float32) string { return b.Constant(onnx.NewTensor([]float32{value})) }
+func scalar(b *onnx.Builder, value float32) string {
+	return b.Constant(onnx.NewTensor([]float32{value}))
+}

@@ -21,11 +21,12 @@ import (
 
 const seedSize = 32
 
-// A testSet is this hospital's records for one challenge, with the secrets that tie its reports
+// A recordSet is this hospital's records on one panel, with the secrets that tie its reports
 // to them (rule 8). The secrets derive from the identity key. It is immutable.
-type testSet struct {
-	spec *wire.ChallengeSpec
-	// The features live outside the heap, in memory that is freed when the testSet is collected.
+type recordSet struct {
+	panel string
+	spec  *wire.ChallengeSpec
+	// The features live outside the heap, in memory that is freed when the recordSet is collected.
 	records  *records.Set
 	features *sandbox.Features
 
@@ -35,20 +36,17 @@ type testSet struct {
 	statement   *tally.Statement // about the class counts
 }
 
-func loadTestSet(path string, spec *wire.ChallengeSpec, key *identity.Key, consortium []byte) (*testSet, error) {
+func loadRecordSet(path, panel string, spec *wire.ChallengeSpec, key *identity.Key, consortium []byte) (*recordSet, error) {
 	loaded, err := records.Load(path, challenge.Schema(spec))
 	if err != nil {
 		return nil, err
 	}
-	size, panel := uint64(loaded.Len()), ledger.TestPanel(spec.Name)
-	if size > ledger.MaxRecords {
-		return nil, fmt.Errorf("%s has %d records, and a hospital can enrol at most %d", path, size, ledger.MaxRecords)
-	}
-	if err := ledger.Layout(spec).Admits(size); err != nil {
+	size := uint64(loaded.Len())
+	if err := ledger.CheckSetSize(panel, spec, size); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	commitment := loaded.Commitment(key.Derive("commitment salt", consortium, []byte(panel)))
-	s := &testSet{spec: spec, records: loaded, commitment: commitment[:], anchorSeed: key.Derive("anchor seed", consortium, []byte(panel))}
+	s := &recordSet{panel: panel, spec: spec, records: loaded, commitment: commitment[:], anchorSeed: key.Derive("anchor seed", consortium, []byte(panel))}
 	if s.classCounts, err = scorecard.ClassCounts(loaded.Labels, len(spec.Classes)); err != nil {
 		return nil, err
 	}
@@ -64,24 +62,24 @@ func loadTestSet(path string, spec *wire.ChallengeSpec, key *identity.Key, conso
 }
 
 // matches reports whether these are the records that were enrolled. Either may be nil.
-func (s *testSet) matches(e *wire.Enrolment) bool {
+func (s *recordSet) matches(e *wire.Enrolment) bool {
 	return s != nil && e != nil && bytes.Equal(s.commitment, e.Commitment)
 }
 
 // overlap returns how many of the records are also in other.
-func (s *testSet) overlap(other *testSet) int {
+func (s *recordSet) overlap(other *recordSet) int {
 	defer runtime.KeepAlive(s)
 	defer runtime.KeepAlive(other)
 	return records.Overlap(other.records, s.records)
 }
 
-func (s *testSet) enrolment(key *tally.Key, revision uint32) (*wire.Enrol, error) {
+func (s *recordSet) enrolment(key *tally.Key, revision uint32) (*wire.Enrol, error) {
 	classCounts, err := key.Enrol(s.statement, s.classCounts, s.anchorSeed)
 	if err != nil {
 		return nil, err
 	}
 	return &wire.Enrol{
-		Panel:       ledger.TestPanel(s.spec.Name),
+		Panel:       s.panel,
 		Revision:    revision,
 		Commitment:  s.commitment,
 		Records:     uint64(s.records.Len()),
@@ -90,7 +88,7 @@ func (s *testSet) enrolment(key *tally.Key, revision uint32) (*wire.Enrol, error
 }
 
 // admit repeats the members' admission, which the hospital does not take on trust.
-func (s *testSet) admit(file []byte) (*model.Model, error) {
+func (s *recordSet) admit(file []byte) (*model.Model, error) {
 	m, err := model.Admit(file, challenge.Task(s.spec))
 	if err != nil {
 		return nil, fmt.Errorf("refusing a model that the members admitted; check that all run the same version: %w", err)
@@ -99,13 +97,13 @@ func (s *testSet) admit(file []byte) (*model.Model, error) {
 }
 
 // work estimates how long m takes on one core.
-func (s *testSet) work(m *model.Model) time.Duration {
+func (s *recordSet) work(m *model.Model) time.Duration {
 	return time.Duration(float64(m.Cost) * float64(s.records.Len()))
 }
 
 // count runs m and returns the counts of a report. An error is the machine's, never the model's:
 // the records on which the model fails get the default class, and nobody is told (rule 7).
-func (s *testSet) count(ctx context.Context, pool *sandbox.Pool, m *model.Model, cores int) ([]uint64, error) {
+func (s *recordSet) count(ctx context.Context, pool *sandbox.Pool, m *model.Model, cores int) ([]uint64, error) {
 	defer runtime.KeepAlive(s)
 	predictions, err := pool.Run(ctx, m, s.features, cores)
 	if err != nil {
@@ -123,7 +121,7 @@ func (s *testSet) count(ctx context.Context, pool *sandbox.Pool, m *model.Model,
 
 // report returns the signed body of a report, and the note that an audit of it needs.
 // The seed is fresh and not derived, so a hospital on an old disk cannot use one twice.
-func (s *testSet) report(form *ledger.Form, key *identity.Key, counts []uint64) ([]byte, note, error) {
+func (s *recordSet) report(form *ledger.Form, key *identity.Key, counts []uint64) ([]byte, note, error) {
 	statement, err := form.Statement()
 	if err != nil {
 		return nil, note{}, err

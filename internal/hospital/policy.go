@@ -1,0 +1,82 @@
+package hospital
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/privacy"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// AnyTeam, among a [Training]'s teams, stands for every team that the organiser invites.
+const AnyTeam = "*"
+
+// Training is a hospital's training set for one challenge, and the jobs that it joins with it.
+// All but the records is posted on the ledger, and can be changed at any time.
+type Training struct {
+	// Records is a .csv or .parquet file that shares no record with any other set of the hospital's.
+	Records string `toml:"records"`
+	// The hospital joins the jobs of these Teams, and these Jobs, by id.
+	Teams []string `toml:"teams,omitempty"`
+	Jobs  []string `toml:"jobs,omitempty"`
+	// Epsilon and Delta are the budget of these records, over all jobs together, for ever.
+	Epsilon float64 `toml:"epsilon,omitzero"`
+	Delta   float64 `toml:"delta,omitzero"`
+	// AllowExactSums also joins jobs without noise. No budget covers those: enough exact
+	// sums can give away a record.
+	AllowExactSums bool `toml:"allow_exact_sums,omitempty"`
+}
+
+// policy returns the settings as the ledger keeps them.
+func (t Training) policy() (_ *wire.Policy, err error) {
+	policy := &wire.Policy{ExactSums: t.AllowExactSums}
+	for _, team := range t.Teams {
+		if team == AnyTeam {
+			policy.AnyTeam = true
+		} else {
+			policy.Teams = append(policy.Teams, team)
+		}
+	}
+	for _, text := range t.Jobs {
+		id, err := hex.DecodeString(text)
+		if err != nil {
+			return nil, fmt.Errorf("%q is not the id of a job", text)
+		}
+		policy.Jobs = append(policy.Jobs, id)
+	}
+	if t.Epsilon != 0 || t.Delta != 0 {
+		if policy.Budget, err = privacy.Budget(t.Epsilon, t.Delta); err != nil {
+			return nil, err
+		}
+	} else if len(t.Teams)+len(t.Jobs) > 0 && !t.AllowExactSums {
+		return nil, errors.New("give epsilon and delta, the budget of these records over all jobs")
+	}
+	return policy, ledger.CheckPolicy(policy)
+}
+
+// A listing is one set of records that the operator lists.
+type listing struct {
+	challenge, panel, path string
+	policy                 *wire.Policy // for a training set
+	delta                  float64      // of its budget
+}
+
+// listings puts test sets first, so that where two sets overlap, it is the training set that is refused.
+func listings(challenges []Challenge) (_ []listing, err error) {
+	var tests, trainings []listing
+	for _, c := range challenges {
+		if c.Records != "" {
+			tests = append(tests, listing{challenge: c.Name, panel: ledger.TestPanel(c.Name), path: c.Records})
+		}
+		l := listing{challenge: c.Name, panel: ledger.TrainingPanel(c.Name), path: c.Training.Records, delta: c.Training.Delta}
+		if l.policy, err = c.Training.policy(); err != nil {
+			return nil, fmt.Errorf("training in %s: %w", c.Name, err)
+		}
+		if l.path != "" {
+			trainings = append(trainings, l)
+		}
+	}
+	return append(tests, trainings...), nil
+}

@@ -1,0 +1,173 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/training"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// DailyJobs is how many training jobs a team can start in a UTC day. It runs one at a time.
+const DailyJobs = 5
+
+// TrainingPanel returns the name of the panel that holds a challenge's training sets. It has its
+// own cells, so K and rule 6 hold over all the rounds of all its jobs.
+func TrainingPanel(challenge string) string { return pairID(challenge, "training") }
+
+func panelOf(job *wire.Job) string { return TrainingPanel(job.Spec.Challenge) }
+
+// JobID names a job. A team that sends the same one again starts nothing new.
+func JobID(consortium, teamKey []byte, spec *wire.JobSpec) []byte {
+	return wire.Digest("job", consortium, teamKey, wire.Encode(spec))
+}
+
+// CheckJob returns the plan of a job that is fit to run on a challenge.
+func CheckJob(spec *wire.JobSpec, challenge *wire.ChallengeSpec) (*training.Plan, error) {
+	if err := CheckText("a job's title", spec.Title, maxTitleBytes); err != nil {
+		return nil, err
+	}
+	plan, err := training.NewPlan(spec, challenge)
+	if err != nil {
+		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "%v", err)
+	}
+	return plan, nil
+}
+
+// Job returns a training job.
+func (v *View) Job(id []byte) (*wire.Job, error) {
+	return jobs.find(v, bytesID(id), "there is no training job %.32x; check the id", id)
+}
+
+func (s *step) train(author []byte, spec *wire.JobSpec) error {
+	team, err := s.Team(author)
+	if err != nil {
+		return rethrow(err)
+	}
+	challenge, err := s.Challenge(spec.Challenge)
+	if err != nil {
+		return rethrow(err)
+	}
+	job := &wire.Job{Id: JobID(s.at.Consortium, author, spec), Spec: spec, Team: team.Card.Name, Started: s.now()}
+	if jobs.get(s.View, bytesID(job.Id)) != nil {
+		return wire.Refuse(wire.Reason_REASON_REPLAYED, "this job has been started already; to run it again, give it another title")
+	}
+	if err := mayEnter(team, challenge); err != nil {
+		return err
+	}
+	plan, err := CheckJob(spec, challenge.Spec)
+	if err != nil {
+		return err
+	}
+	if err := s.checkJobQuota(team); err != nil {
+		return err
+	}
+	if err := s.recruit(job, plan.Cost()); err != nil {
+		return err
+	}
+
+	if today := Day(s.at.TimeMs); team.JobsDay != today {
+		team.JobsDay, team.JobsUsed = today, 0
+	}
+	team.JobsUsed, team.LatestJob = team.JobsUsed+1, job.Id
+	for _, seat := range job.Seats {
+		_, duty := s.seated(panelOf(job), seat)
+		duty.Spent += plan.Cost()
+	}
+	jobs.put(s.View, bytesID(job.Id), job)
+	s.agenda.Jobs = append(s.agenda.Jobs, job.Id)
+	s.beginRound(job)
+	return nil
+}
+
+func (s *step) checkJobQuota(team *wire.Team) error {
+	if latest := jobs.get(s.View, bytesID(team.LatestJob)); latest != nil && latest.Ended == nil {
+		return wire.Refuse(wire.Reason_REASON_QUOTA, "%s runs one job at a time, and %x has not ended; wait for it, or run \"tallyboard train stop\"", team.Card.Name, latest.Id)
+	}
+	if today := Day(s.at.TimeMs); team.JobsDay == today && team.JobsUsed >= DailyJobs {
+		return wire.Refuse(wire.Reason_REASON_QUOTA, "%s has started its %d training jobs for today; the quota resets at %s",
+			team.Card.Name, DailyJobs, DayEnd(today).Format(quotaTimeFormat))
+	}
+	return nil
+}
+
+// recruit seats the hospitals whose policies allow a job, and refuses it if they make no safe cohort.
+func (s *step) recruit(job *wire.Job, cost uint64) error {
+	name := panelOf(job)
+	panel, objections := panels.must(s.View, name), map[Objection]int{}
+	for _, seat := range celled(panel) {
+		hospital, duty := s.seated(name, seat)
+		policy := consents.get(s.View, pairID(name, hospital.Card.Name)).GetPolicy()
+		if objection := Objects(policy, job, duty.Spent+cost); objection != "" {
+			objections[objection]++
+		} else {
+			job.Seats = append(job.Seats, seat)
+		}
+	}
+	if s.canSeal(job) {
+		return nil
+	}
+	k := int(s.specOf(name).MinHospitals)
+	if len(panel.Cells) == 0 {
+		return wire.Refuse(wire.Reason_REASON_NOT_OPEN, "%d hospitals have enrolled training records in %s, and a job takes %d; ask its organiser", len(panel.Seats), panel.Challenge, k)
+	}
+	why := fmt.Sprintf("%d hospitals would join this job, and it takes %d", len(job.Seats), k)
+	if len(job.Seats) >= k {
+		why = fmt.Sprintf("%d hospitals would join this job, but leaving out the others would expose one", len(job.Seats))
+	}
+	for _, objection := range []Objection{NotListed, NeedsNoise, OverBudget} {
+		if n := objections[objection]; n > 0 {
+			why += fmt.Sprintf("; at %d, %s", n, objection)
+		}
+	}
+	return wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "%s. Lower its epsilon, or ask the hospitals to allow the job %x", why, job.Id)
+}
+
+// canSeal reports whether a job's hospitals would make a safe cohort if they all reported.
+func (s *step) canSeal(job *wire.Job) bool {
+	cells := fromCells(panels.must(s.View, panelOf(job)).Cells)
+	_, _, err := s.cohortRule(panelOf(job)).Choose(cells, func(seat int) bool { return slices.Contains(job.Seats, uint32(seat)) })
+	return err == nil
+}
+
+func (s *step) stop(author []byte, stop *wire.Stop) error {
+	team, err := s.Team(author)
+	if err != nil {
+		return rethrow(err)
+	}
+	job, err := s.Job(stop.Job)
+	switch {
+	case err != nil:
+		return rethrow(err)
+	case job.Team != team.Card.Name:
+		return wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "only %s can stop this job", job.Team)
+	case job.Ended != nil || job.Stopped != "":
+		return wire.Refuse(wire.Reason_REASON_REPLAYED, "this job has stopped already")
+	}
+	s.stopJob(job, "its team stopped it")
+	return nil
+}
+
+// stopJob starts no more rounds. One that is sealed is still opened, and counts.
+func (s *step) stopJob(job *wire.Job, why string) {
+	job.Stopped = why
+	round := s.latestRound(job)
+	for _, seat := range job.Seats {
+		hospital, duty := s.seated(round.Panel, seat)
+		duty.Spent -= unsealedCost(job, round)
+		s.release(hospital, duty, round.Number)
+	}
+	if round.Seal == nil {
+		round.Dropped = s.now()
+		progresses.remove(s.View, numberID(round.Number))
+		remove(&s.agenda.Collecting, round.Number)
+	}
+	if round.Seal == nil || round.Result != nil {
+		s.endJob(job)
+	}
+}
+
+func (s *step) endJob(job *wire.Job) {
+	job.Ended, job.Velocity = s.now(), nil
+	s.agenda.Jobs = slices.DeleteFunc(s.agenda.Jobs, func(id []byte) bool { return string(id) == string(job.Id) })
+}

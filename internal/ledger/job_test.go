@@ -1,0 +1,223 @@
+package ledger_test
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/training"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+const roundCost = 50_000_000
+
+// tenRounds is a policy with a budget for ten rounds.
+func tenRounds() *wire.Policy { return &wire.Policy{AnyTeam: true, Budget: 10 * roundCost} }
+
+var trainers = sync.OnceValue(func() *lt.Consortium {
+	c := lt.New(4)
+	c.LaunchTraining(c.Spec("sepsis"), 10, tenRounds(), "ada", "bob")
+	return c
+})
+
+func titled(title string, rounds uint32) *wire.JobSpec {
+	spec := lt.JobSpec("sepsis", rounds, roundCost)
+	spec.Title = title
+	return spec
+}
+
+func wantRoundsSpent(t *testing.T, c *lt.Consortium, seat uint32, rounds uint64) {
+	t.Helper()
+	duty := ledger.DutyOn(lt.Must(c.View().Hospital(lt.HospitalName(seat))), ledger.TrainingPanel("sepsis"))
+	if duty.Spent != rounds*roundCost {
+		t.Errorf("seat %d has spent %d, want the cost of %d rounds", seat, duty.Spent, rounds)
+	}
+}
+
+func wantJobRefusal(t *testing.T, c *lt.Consortium, entry []byte, reason wire.Reason, words string) {
+	t.Helper()
+	if err := c.Block(entry).Verdicts[0]; wire.ReasonOf(err) != reason || !strings.Contains(err.Error(), words) {
+		t.Errorf("got %v (%v), want %v with %q", err, wire.ReasonOf(err), reason, words)
+	}
+}
+
+func wantNoTraining(t *testing.T, c *lt.Consortium) {
+	t.Helper()
+	if a := lt.Must(c.View().Agenda()); len(a.Jobs)+len(a.Collecting)+len(a.Opening)+len(a.Owing) > 0 {
+		t.Errorf("the agenda still has %v", a)
+	}
+}
+
+func TestAJobRunsRoundAfterRoundAndEnds(t *testing.T) {
+	c := trainers().Clone()
+	id := c.Start("ada", titled("", 3))
+	wantRoundsSpent(t, c, 0, 3)
+	c.PlayRounds(id, 4)
+	job := c.Job(id)
+	if job.Ended == nil || job.Stopped != "" || job.Finished != 4 || job.Weights[0] < training.One/4 {
+		t.Errorf("the job ended as %v", job)
+	}
+	for round, number := range job.Tallies[1:] {
+		if c.Tally(number).Saved.Height != c.Tally(job.Tallies[round]).Result.At.Height {
+			t.Errorf("round %d did not start in the block that published the one before", round+1)
+		}
+	}
+	if lt.Must(c.View().Board("sepsis")).Rows != 0 {
+		t.Error("a round is on the leaderboard")
+	}
+	wantRoundsSpent(t, c, 9, 3)
+	wantNoTraining(t, c)
+	wantJobRefusal(t, c, c.Train("ada", titled("", 3)), wire.Reason_REASON_REPLAYED, "already")
+}
+
+func TestBadJobsAreRefused(t *testing.T) {
+	network := wire.Architecture_ARCHITECTURE_NETWORK
+	for words, spoil := range map[string]func(*wire.JobSpec){
+		"2002 parameters":      func(s *wire.JobSpec) { s.Architecture, s.Hidden = network, 667 },
+		"a network needs":      func(s *wire.JobSpec) { s.Architecture, s.Hidden = network, math.MaxUint32 },
+		"only a network":       func(s *wire.JobSpec) { s.Hidden = 1 },
+		"logistic, softmax":    func(s *wire.JobSpec) { s.Architecture = 9 },
+		"a scale for each":     func(s *wire.JobSpec) { s.Scales = nil },
+		"a finite centre":      func(s *wire.JobSpec) { s.Centres[0] = float32(math.NaN()) },
+		"a finite scale":       func(s *wire.JobSpec) { s.Scales[0] = 0 },
+		"not 0":                func(s *wire.JobSpec) { s.Rounds = 0 },
+		"not 501":              func(s *wire.JobSpec) { s.Rounds = 501 },
+		"learning_rate":        func(s *wire.JobSpec) { s.LearningRateMilli = math.MaxUint32 },
+		"momentum":             func(s *wire.JobSpec) { s.MomentumMilli = 1000 },
+		"clip":                 func(s *wire.JobSpec) { s.ClipMilli = 0 },
+		"epsilon is out":       func(s *wire.JobSpec) { s.RoundCost = 1 << 63 }, // two rounds would wrap to 0
+		"out of range":         func(s *wire.JobSpec) { s.RoundCost = 0 },       // it states a delta, and has no noise
+		"more noise":           func(s *wire.JobSpec) { s.RoundCost = 1 },
+		"delta must":           func(s *wire.JobSpec) { s.Delta = math.NaN() },
+		"title must be plain ": func(s *wire.JobSpec) { s.Title = "\x1b[2J" },
+	} {
+		c, spec := trainers().Clone(), titled("", 2)
+		spoil(spec)
+		wantJobRefusal(t, c, c.Train("ada", spec), wire.Reason_REASON_MALFORMED, words)
+		wantRoundsSpent(t, c, 0, 0)
+	}
+	c := trainers().Clone()
+	c.Pass(lt.ChallengeMotion(c.Spec("stroke")))
+	c.Accept(c.Invite("stroke", "eve"))
+	wantJobRefusal(t, c, c.Train("eve", titled("", 2)), wire.Reason_REASON_NOT_ALLOWED, "not invited")
+	wantJobRefusal(t, c, c.Train("h0", titled("", 2)), wire.Reason_REASON_NOT_FOUND, "unknown team")
+	wantJobRefusal(t, c, c.Train("eve", lt.JobSpec("stroke", 2, roundCost)), wire.Reason_REASON_NOT_OPEN, "has not opened")
+	c.Accept(c.Open("stroke"))
+	wantJobRefusal(t, c, c.Train("eve", lt.JobSpec("stroke", 2, roundCost)), wire.Reason_REASON_NOT_OPEN, "0 hospitals have enrolled")
+	wantJobRefusal(t, c, c.Train("ada", lt.JobSpec("sepsis", 2, 0)), wire.Reason_REASON_NOT_ALLOWED, "at 10, the policy allows no job without noise")
+	wantJobRefusal(t, c, c.EnrolTraining("h0", "stroke", training.MaxRecords+1), wire.Reason_REASON_MALFORMED, "can enrol 1 to")
+}
+
+func TestABudgetCoversAllJobsAndGetsBackWhatWasNotOpened(t *testing.T) {
+	c := trainers().Clone()
+	first := c.Start("ada", titled("", 8))
+	wantJobRefusal(t, c, c.Train("bob", titled("", 3)), wire.Reason_REASON_NOT_ALLOWED, "at 10, too little of the privacy budget")
+	c.PlayRounds(first, 3)
+	wantJobRefusal(t, c, c.Stop("bob", first), wire.Reason_REASON_NOT_ALLOWED, "only ada")
+
+	dropped, weights := c.LatestRound(first), c.Job(first).Weights
+	c.Accept(c.Stop("ada", first))
+	wantRoundsSpent(t, c, 0, 2)
+	wantNoTraining(t, c)
+	for seat := range uint32(10) {
+		c.Block(c.Vouches(c.Quorum(), &wire.Vouch{Reports: []*wire.ReportRef{lt.MadeUp(dropped, seat, "")}})...)
+	}
+	if job := c.Job(first); c.Tally(dropped).Seal != nil || job.Finished != 3 || !slices.Equal(job.Weights, weights) {
+		t.Errorf("after its stop, the job is %v", job)
+	}
+
+	// A round that is sealed may be opened, so it is paid for, and counts.
+	second := c.Start("bob", titled("", 8))
+	c.PlayRounds(second, 1)
+	c.Collect(c.LatestRound(second))
+	c.Accept(c.Stop("bob", second))
+	wantJobRefusal(t, c, c.Stop("bob", second), wire.Reason_REASON_REPLAYED, "already")
+	c.Publish(c.LatestRound(second))
+	if job := c.Job(second); job.Finished != 2 || job.Ended == nil {
+		t.Errorf("the job ended as %v", job)
+	}
+	wantRoundsSpent(t, c, 0, 3)
+	wantNoTraining(t, c)
+}
+
+func TestAHospitalThatDeclinesIsNeitherAwaitedNorSummed(t *testing.T) {
+	c := trainers().Clone()
+	spec := titled("", 2)
+	id := ledger.JobID(c.Trust.ID, c.Key("ada").Public(), spec)
+	c.Accept(
+		c.Consent("h0", "sepsis", &wire.Policy{Teams: []string{"bob"}, Budget: 10 * roundCost}),
+		c.Consent("h1", "sepsis", &wire.Policy{Jobs: [][]byte{id}, Budget: 10 * roundCost}))
+	c.Start("ada", spec)
+	if owing := lt.Must(c.View().Agenda()).Owing; slices.Contains(owing, "h0") || !slices.Contains(owing, "h1") {
+		t.Errorf("the job waits for %v", owing)
+	}
+	c.PlayRounds(id, 3) // with reports from h0 as well
+	cohort := c.Tally(c.LatestRound(id)).Seal.Cohort
+	if len(cohort) != 5 || slices.Contains(cohort, 0) {
+		t.Fatalf("the cohort is %v, and leaving out fewer than five would expose them", cohort)
+	}
+	for seat := range uint32(10) {
+		if slices.Contains(cohort, seat) {
+			wantRoundsSpent(t, c, seat, 2)
+		} else {
+			wantRoundsSpent(t, c, seat, 0)
+		}
+	}
+
+	// The cells outlive the job: with one out of each, no later job has a cohort.
+	c.Accept(c.Consent(lt.HospitalName(cohort[0]), "sepsis", nil))
+	wantJobRefusal(t, c, c.Train("ada", titled("again", 2)), wire.Reason_REASON_NOT_ALLOWED, "would expose")
+}
+
+func TestAHospitalCanWithdraw(t *testing.T) {
+	c := trainers().Clone()
+	id := c.Start("ada", titled("", 5))
+	c.PlayRounds(id, 2)
+	old := c.Consent("h0", "sepsis", tenRounds())
+	c.Accept(c.Consent("h0", "sepsis", &wire.Policy{AnyTeam: true, Budget: 4 * roundCost}))
+	wantJobRefusal(t, c, old, wire.Reason_REASON_REPLAYED, "revision 3")
+	wantRoundsSpent(t, c, 0, 1)
+	c.PlayRounds(id, 1)
+	cohort := c.Tally(c.Job(id).Tallies[2]).Seal.Cohort
+	if slices.Contains(cohort, 0) {
+		t.Fatal("a hospital that withdrew was summed")
+	}
+	c.Accept(c.Consent(lt.HospitalName(cohort[0]), "sepsis", nil))
+	if job := c.Job(id); job.Ended == nil || job.Finished != 3 || !strings.Contains(job.Stopped, "withdrawn") {
+		t.Errorf("with no cohort left, the job is %v", job)
+	}
+	wantRoundsSpent(t, c, cohort[0], 2)
+	wantRoundsSpent(t, c, cohort[1], 2)
+	wantNoTraining(t, c)
+}
+
+func TestATeamsJobsAreLimited(t *testing.T) {
+	c := trainers().Clone()
+	for i := range ledger.DailyJobs {
+		id := c.Start("ada", titled(strings.Repeat("x", i), 1))
+		wantJobRefusal(t, c, c.Train("ada", titled("beside", 1)), wire.Reason_REASON_QUOTA, "one job at a time")
+		c.Accept(c.Stop("ada", id))
+	}
+	wantJobRefusal(t, c, c.Train("ada", titled("more", 1)), wire.Reason_REASON_QUOTA, "resets at 2030-03-02")
+	c.BlockAt(ledger.DayEnd(ledger.Day(c.At.TimeMs)).UnixMilli(), 0)
+	c.Start("ada", titled("more", 1))
+}
+
+func TestAJobThatDivergesKeepsItsLastWeights(t *testing.T) {
+	c := trainers().Clone()
+	spec := titled("", 5)
+	spec.LearningRateMilli = 1_000_000
+	id := c.Start("ada", spec)
+	c.PlayRounds(id, 1)
+	first := c.Job(id).Weights
+	c.PlayRounds(id, 1)
+	if job := c.Job(id); job.Ended == nil || job.Finished != 1 || !slices.Equal(job.Weights, first) || !strings.Contains(job.Stopped, "diverged in round 1") {
+		t.Errorf("the job ended as %v", job)
+	}
+	wantRoundsSpent(t, c, 0, 1)
+	wantNoTraining(t, c)
+}

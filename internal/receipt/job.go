@@ -1,0 +1,160 @@
+package receipt
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/privacy"
+	"github.com/tallyboard/tallyboard/internal/training"
+	"github.com/tallyboard/tallyboard/internal/training/export"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// NotProvedOfJob lists what a job's receipt does not prove. Show it wherever a trained model is handed over.
+var NotProvedOfJob = []string{
+	"That each hospital really computed its update from its records: it could report one that is within bounds but false.",
+	"That each hospital added its noise. Epsilon holds for a round if at least K hospitals of its cohort did, and kept it secret.",
+	"That the enrolled records are real patients, or rightly labelled.",
+	"That nobody colluded: t members together can decrypt any report, which has only its own share of the noise.",
+	"That the rule against subtraction held over other jobs; \"tallyboard audit\" checks that.",
+}
+
+// Trained is what a good receipt for a training job shows.
+type Trained struct {
+	Job       string `json:"job"`
+	Challenge string `json:"challenge"`
+	Team      string `json:"team"`
+	Title     string `json:"title,omitempty"`
+	// Rounds is how many of the planned ones are in the model, not counting round 0.
+	Rounds     uint32 `json:"rounds"`
+	Planned    uint32 `json:"planned_rounds"`
+	Stopped    string `json:"stopped,omitempty"`
+	Parameters int    `json:"parameters"`
+	// Hospitals are those in any of the rounds, and Records are theirs.
+	Hospitals []string `json:"hospitals"`
+	Records   uint64   `json:"records"`
+	// Epsilon is that of all the planned rounds. It is nil for a job without noise.
+	Epsilon *float64 `json:"epsilon"`
+	Delta   float64  `json:"delta,omitempty"`
+
+	Model     []byte  `json:"-"` // the ONNX file
+	ModelHash string  `json:"model_sha256"`
+	Weights   []int64 `json:"-"`
+
+	Steps     []Step   `json:"steps"`
+	NotProved []string `json:"not_proved"`
+}
+
+// A Replay checks a job's receipt one round at a time, and keeps only the weights between them.
+// Call [Replay.Round] for as long as [Replay.Next] names one, and then [Replay.Finish].
+// Every error is a [*Failure]. It is for one goroutine.
+type Replay struct {
+	verifier *Verifier
+	*ledger.JobStatus
+	round  uint32
+	state  training.State
+	seats  map[uint32]bool
+	passed []Step
+}
+
+// Replay checks the head of a job's receipt, an encoded wire.JobReceipt.
+func (v *Verifier) Replay(head []byte) (*Replay, error) {
+	r := &Replay{verifier: v, seats: map[uint32]bool{}}
+	var err error
+	if r.passed, err = take([]step{{"job", func() (string, error) { return r.readHead(head) }}}); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *Replay) readHead(data []byte) (string, error) {
+	head, err := wire.Decode[wire.JobReceipt](data)
+	if err != nil {
+		return "", err
+	}
+	at, state, err := r.verifier.checkpoints.Witness(head.Witness)
+	if err != nil {
+		return "", err
+	}
+	if r.JobStatus, err = ledger.NewView(at, state).JobStatus(head.Job); err != nil {
+		return "", err
+	}
+	if r.Job.Finished == 0 {
+		return "", errors.New("this job has no weights, since not even its round 0 has finished")
+	}
+	return fmt.Sprintf("a quorum of %s signed the checkpoint at height %d, which holds the job that %s started at height %d",
+		r.verifier.trust.Genesis.Name, at.Height, r.Job.Team, r.Job.Started.Height), nil
+}
+
+// Next returns the number of the tally whose receipt comes next, if one does.
+func (r *Replay) Next() (tally uint64, more bool) {
+	if r.round == r.Job.Finished {
+		return 0, false
+	}
+	return r.Job.Tallies[r.round], true
+}
+
+// Round checks the next round's receipt in full, and takes its sum into the weights.
+// After an error it can be called again, with another.
+func (r *Replay) Round(data []byte) error {
+	c := &check{Verifier: r.verifier, data: data}
+	var next training.State
+	_, err := take(c.steps(
+		step{"place", func() (string, error) {
+			if number, _ := r.Next(); c.Tally.Number != number || !bytes.Equal(c.Tally.Id, ledger.RoundID(r.Job.Id, r.round, r.state.Weights)) {
+				return "", errors.New("this is not the job's next round, on the weights that the earlier ones give")
+			}
+			return "", nil
+		}},
+		step{"weights", func() (_ string, err error) {
+			next, err = r.Plan.Advance(r.state, r.round, c.Tally.Result.Counts, ledger.CohortRecords(c.panel, c.Tally))
+			return "", err
+		}},
+	))
+	if failed, ok := errors.AsType[*Failure](err); ok {
+		return r.fail(fmt.Sprintf("round %d, %s", r.round, failed.Step), failed.Err)
+	}
+	for _, seat := range c.Tally.Seal.Cohort {
+		r.seats[seat] = r.round > 0
+	}
+	r.state, r.round = next, r.round+1
+	return nil
+}
+
+func (r *Replay) fail(step string, err error) error {
+	return &Failure{Passed: r.passed, Step: step, Err: err}
+}
+
+// Finish returns the model that follows from the rounds.
+func (r *Replay) Finish() (*Trained, error) {
+	job := r.Job
+	if _, more := r.Next(); more || !slices.Equal(r.state.Weights, job.Weights) {
+		return nil, r.fail("weights", errors.New("the rounds do not lead to the weights on the ledger"))
+	}
+	model := export.ONNX(r.Plan, r.Latest.Spec, r.state.Weights)
+	t := &Trained{
+		Job: hex.EncodeToString(job.Id), Challenge: job.Spec.Challenge, Team: job.Team, Title: job.Spec.Title,
+		Rounds: job.Finished - 1, Planned: job.Spec.Rounds, Stopped: job.Stopped, Parameters: r.Plan.Parameters,
+		Delta: job.Spec.Delta, Model: model, ModelHash: hex.EncodeToString(wire.Hash(model)), Weights: r.state.Weights,
+		Hospitals: []string{}, NotProved: NotProvedOfJob,
+	}
+	if !r.Plan.Exact() {
+		t.Epsilon = new(privacy.Epsilon(r.Plan.Cost(), job.Spec.Delta))
+	}
+	for number, seat := range r.Latest.Panel.Seats {
+		if r.seats[uint32(number)] {
+			t.Hospitals, t.Records = append(t.Hospitals, seat.Hospital), t.Records+seat.Records
+		}
+	}
+	t.Steps = append(r.passed,
+		Step{"rounds", fmt.Sprintf("in each of the %d rounds and in round 0, the key came from the recorded key generation, a cohort of at least %d hospitals was sealed, each signed its report and proved it within bounds, and the published counts are the plaintext of their sum",
+			t.Rounds, r.Latest.Spec.MinHospitals)},
+		Step{"weights", "the first weights follow from the lots that hospitals drew in round 0, and each step from them was computed again here"},
+		Step{"model", "the model file was written here from the last weights, and has the SHA-256 " + t.ModelHash},
+	)
+	return t, nil
+}

@@ -1,0 +1,81 @@
+package receipt_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/receipt"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// jobParts returns the head of a job's receipt, and its rounds.
+func jobParts(c *ledgertest.Consortium, id []byte) [][]byte {
+	witness := c.Witness(func(v *ledger.View) { _, _ = v.JobStatus(id) })
+	parts, job := [][]byte{wire.Encode(&wire.JobReceipt{Job: id, Witness: witness})}, c.Job(id)
+	for _, number := range job.Tallies[:job.Finished] {
+		parts = append(parts, wire.Encode(c.Receipt(number)))
+	}
+	return parts
+}
+
+func jobFile(parts ...[]byte) []byte {
+	var file bytes.Buffer
+	_ = receipt.WriteJobHead(&file, parts[0])
+	for _, part := range parts[1:] {
+		_ = receipt.WritePart(&file, part)
+	}
+	return file.Bytes()
+}
+
+func TestAJobsReceipt(t *testing.T) {
+	c := ledgertest.New(4)
+	c.LaunchTraining(c.Spec("sepsis"), 5, &wire.Policy{AnyTeam: true, ExactSums: true}, "ada", "bob")
+	id, other := c.Start("ada", ledgertest.JobSpec("sepsis", 2, 0)), c.Start("bob", ledgertest.JobSpec("sepsis", 2, 0))
+	c.PlayRounds(id, 3)
+	c.PlayRounds(other, 2)
+	parts, verifier := jobParts(c, id), receipt.NewVerifier(c.Trust)
+	good := jobFile(parts...)
+	trained, err := verifier.VerifyJob(bytes.NewReader(good))
+	if err != nil || trained.Rounds != 2 || trained.Records != 60 || trained.Epsilon != nil || !slices.Equal(trained.Weights, c.Job(id).Weights) {
+		t.Fatalf("got %+v, %v", trained, err)
+	}
+	if _, err := verifier.Verify(parts[2]); err == nil {
+		t.Error("a round passed as a score")
+	}
+
+	// These are what a quorum of liars could sign.
+	wrongWeights, wrongSum := c.Clone(), c.Clone()
+	ledgertest.Forge(wrongWeights, fmt.Sprintf("job/%x", id), func(job *wire.Job) { job.Weights[1]++ })
+	ledgertest.Forge(wrongSum, fmt.Sprint("tally/", c.LatestRound(id)), func(t *wire.Tally) { t.Result.Counts[0]++ })
+	for name, flawed := range map[string]struct {
+		file []byte
+		step string
+	}{
+		"other weights":       {jobFile(jobParts(wrongWeights, id)...), "weights"},
+		"another sum":         {jobFile(jobParts(wrongSum, id)...), "round 2, counts"},
+		"a round left out":    {jobFile(parts[0], parts[1], parts[3]), "round 1, place"},
+		"another job's round": {jobFile(parts[0], parts[1], jobParts(c, other)[2], parts[3]), "round 1, place"},
+		"no last round":       {jobFile(parts[:3]...), "round 2"},
+		"a byte short":        {good[:len(good)-1], "round 2"},
+		"a byte more":         {append(slices.Clone(good), 0), "rounds"},
+		"a huge length":       {append(jobFile(parts[0]), 0xff, 0xff, 0xff, 0xff), "round 0"},
+		"a score's form":      {parts[1], "job"},
+	} {
+		_, err := verifier.VerifyJob(bytes.NewReader(flawed.file))
+		if failure, ok := errors.AsType[*receipt.Failure](err); !ok || failure.Step != flawed.step {
+			t.Errorf("%s: got %v, want a failure at %q", name, err, flawed.step)
+		}
+	}
+	for at := 0; at < len(good); at += len(good) / 60 {
+		changed := slices.Clone(good)
+		changed[at] ^= 1
+		if _, err := verifier.VerifyJob(bytes.NewReader(changed)); err == nil {
+			t.Errorf("byte %d can be changed", at)
+		}
+	}
+}

@@ -71,3 +71,9 @@ SCHEDULES ?= 10000
 test-simulation:
 	go test ./internal/ledger/simulation -run TestSchedules -v -timeout 0 -schedules $(SCHEDULES)
 	go test ./internal/receipt -run TestAnyChangedByte -every-byte
+
+# Joint training on the digits with real nodes, and then the tables of docs/training.md.
+.PHONY: test-training
+test-training: runtime venv
+	go test ./internal/e2e -run JointTraining -long -v
+	go test ./internal/training -run Study -study -v

@@ -73,7 +73,7 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (*Report, e
 	report, err := r.run(ctx)
 	if err != nil && ctx.Err() != nil {
 		err = errors.New("the run was interrupted")
-	} else if err != nil || report.Err() != nil || report.Pending > 0 {
+	} else if err != nil || report.Err() != nil || report.Pending+len(report.untrained) > 0 {
 		r.say("the nodes' folders and logs are kept in %s", r.folder)
 		return report, err
 	}
@@ -85,8 +85,6 @@ func checkSupported(w *workload.Workload) error {
 	switch {
 	case len(w.Faults) > 0:
 		key = "faults"
-	case len(w.Training) > 0:
-		key = "training"
 	case slices.ContainsFunc(w.Challenges, func(c workload.Challenge) bool { return c.ProveInference }):
 		key = "prove_inference"
 	default:
@@ -156,6 +154,9 @@ func (r *run) layOut(models []modelFile) (*local.Consortium, error) {
 	}
 	for i, a := range r.plan.Arrivals {
 		models[i].makeRoom(layout.Challenges[a.Challenge].File)
+	}
+	if err := r.addTrainingSets(&layout); err != nil {
+		return nil, err
 	}
 	return local.LayOut(filepath.Join(r.folder, "consortium"), r.Binary, layout)
 }

@@ -26,12 +26,13 @@ const progressEvery = 5 * time.Second
 // A driver plays the teams and the readers.
 type driver struct {
 	*run
-	trust   *identity.Trust
-	clients []*client.Client // all that it has made
-	sends   []*send          // by arrival
-	readers []*reader
-	history *history
-	start   time.Time
+	trust    *identity.Trust
+	clients  []*client.Client // all that it has made
+	sends    []*send          // by arrival
+	readers  []*reader
+	trainers []*trainer
+	history  *history
+	start    time.Time
 
 	sent, refused, scored atomic.Int64 // for the progress line
 }
@@ -71,7 +72,7 @@ func newDriver(r *run, c *local.Consortium, models []modelFile) (_ *driver, err 
 		s.submission = hex.EncodeToString(s.id)
 		d.sends, d.history.attempts = append(d.sends, s), append(d.history.attempts, s.attempt)
 	}
-	return d, d.addReaders()
+	return d, errors.Join(d.addReaders(), d.addTrainers(c))
 }
 
 func (d *driver) newClient() (*client.Client, error) {
@@ -101,6 +102,9 @@ func (d *driver) drive(ctx context.Context, start time.Time) (*history, error) {
 	teams, sending := errgroup.WithContext(running)
 	for _, s := range d.sends {
 		teams.Go(func() error { return d.send(sending, s) })
+	}
+	for _, t := range d.trainers {
+		teams.Go(func() error { return d.train(sending, t) })
 	}
 	reads.Go(func() { d.playReads(running, sending) })
 	err := teams.Wait()

@@ -17,6 +17,7 @@ type history struct {
 	hospitals []string   // their names, by the plan's index
 	attempts  []*attempt // by arrival
 	reads     []*read
+	jobs      []*trainingRun
 	// shown holds every score that a client was shown, by any call.
 	shown sightings
 	// board holds the scores on the leaderboards after the run, by submission.

@@ -34,6 +34,9 @@ type Report struct {
 	CoverageMean         Figure `json:"coverage_mean"`
 	CoverageMinHospitals int    `json:"coverage_min_hospitals"`
 
+	TrainingJobsDone int    `json:"training_jobs_done"`
+	TrainingRound    Figure `json:"training_round_s"`
+
 	TotalCPUPerScore     Figure `json:"total_cpu_s_per_score"`
 	ClearCPUPerScore     Figure `json:"clear_cpu_s_per_score"`
 	ClientCPUPerScore    Figure `json:"client_cpu_s_per_score"`
@@ -47,8 +50,9 @@ type Report struct {
 
 	PromisesBroken []string `json:"promises_broken"`
 
-	verdict  *verdict
-	unscored []string // why each endless wait was so
+	verdict   *verdict
+	unscored  []string // why each endless wait was so
+	untrained []string // why each unfinished training job was so
 }
 
 // A Stage is one part of the wait, from the end of the stage before.
@@ -80,6 +84,7 @@ func newReport(plan *workload.Plan, h *history, c *cost, v *verdict) *Report {
 	}
 	r.countOutcomes(h)
 	r.measureWaits(h)
+	r.measureTraining(h)
 	reports := r.measureCoverage(plan, h)
 	r.measureCost(c, reports)
 	return r

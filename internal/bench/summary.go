@@ -23,6 +23,9 @@ func (r *Report) Summarise(to io.Writer) {
 		line("  until "+s.Until, "p50 %s\tp99 %s", seconds(s.P50), seconds(s.P99))
 	}
 	line("reads", "%d, p99 %s", r.Reads, r.ReadP99MS.show(1, " ms"))
+	if jobs := r.TrainingJobsDone + len(r.untrained); jobs > 0 {
+		line("training", "%d of %d jobs done, %s a round", r.TrainingJobsDone, jobs, seconds(r.TrainingRound))
+	}
 	line("throughput", "%s scores an hour", r.ScoresPerHour.show(0, ""))
 	line("CPU for a score", "%s in all, against %s in the clear", seconds(r.TotalCPUPerScore), seconds(r.ClearCPUPerScore))
 	line("", "%s a member, %s a hospital, %s the clients", seconds(r.MemberCPUPerScore), seconds(r.HospitalCPUPerReport), seconds(r.ClientCPUPerScore))
@@ -34,6 +37,7 @@ func (r *Report) Summarise(to io.Writer) {
 	list(to, "Lost", r.verdict.lost)
 	list(to, "Promises broken", r.PromisesBroken)
 	list(to, "Never scored", r.unscored)
+	list(to, "Never trained", r.untrained)
 	fmt.Fprintln(to)
 }
 

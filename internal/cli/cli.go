@@ -80,13 +80,14 @@ and --timeout can also be set by variables such as TALLYBOARD_TRUST.`,
 		}
 	}
 	section("Scoring models:", a.submit(), a.status(), a.leaderboard(), a.model())
+	section("Training models:", a.train())
 	section("Checking scores:", a.receipt(), a.verify(), a.audit())
 	section("Setting up:", a.keygen(), a.consortium(), a.member(), a.hospital(), a.challenge())
 	section("On one machine:", a.demo(), a.up(), a.bench())
 	return root
 }
 
-func (a *app) prepare(cmd *cobra.Command, _ []string) error {
+func (a *app) prepare(cmd *cobra.Command, args []string) error {
 	for _, name := range fromEnvironment {
 		variable := "TALLYBOARD_" + strings.ToUpper(name)
 		if flag, value := cmd.Flags().Lookup(name), os.Getenv(variable); flag != nil && !flag.Changed && value != "" {
@@ -98,7 +99,7 @@ func (a *app) prepare(cmd *cobra.Command, _ []string) error {
 	if err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups()); err != nil {
 		return err
 	}
-	a.ran = !cmd.HasSubCommands()
+	a.ran = !cmd.HasSubCommands() || len(args) > 0
 	return nil
 }
 

@@ -22,6 +22,7 @@ import (
 const (
 	demoChallenge = "mortality"
 	demoReceipt   = "score.receipt"
+	demoModel     = "joint.onnx"
 	demoForgery   = "forged.receipt"
 
 	// A machine with less than either gets the small consortium.
@@ -45,7 +46,7 @@ type tour struct {
 func (a *app) demo() *cobra.Command {
 	return &cobra.Command{
 		Use:   "demo",
-		Short: "Score a few models on a consortium that lasts a minute, and explain each step",
+		Short: "Score a few models and train one, on a consortium that lasts a minute, and explain each step",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			t := &tour{out: a.stdout}
@@ -91,6 +92,7 @@ func (t *tour) run(ctx context.Context) (err error) {
 		{"Read the leaderboard", t.leaderboard},
 		{"Check a receipt", t.verify},
 		{"Try to cheat", t.tamper},
+		{"Train a model together", t.train},
 	} {
 		fmt.Fprintf(t.out, "\n== %d. %s ==\n", i+1, step.heading)
 		if err := step.take(ctx); err != nil {
@@ -186,6 +188,21 @@ func (t *tour) tamper(ctx context.Context) error {
 		return err
 	}
 	t.say("It is refused, as it would be after a change to any other bit.")
+	return nil
+}
+
+func (t *tour) train(ctx context.Context) error {
+	t.say("The hospitals also hold training records. In each round of a job they encrypt and prove a gradient, with noise for differential privacy, " +
+		"and the members decrypt only the total. The ledger takes the step, and starts the next round. The result is an ONNX file, which is scored like any other.")
+	key := t.short(t.consortium.Teams[0].KeyFile)
+	for _, args := range [][]string{
+		{"train", t.short(t.consortium.SampleJob(demoChallenge)), "--key", key, "--out", demoModel},
+		{"submit", demoModel, "--challenge", demoChallenge, "--key", key, "--title", "trained together", "--wait"},
+	} {
+		if err := t.show(ctx, args...); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

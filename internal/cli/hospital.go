@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -29,6 +30,12 @@ add a [[challenge]] table, with name and records, to that file. A running hospit
 	}
 	files := nodeFlags(cmd, "hospital")
 	joins := cmd.Flags().StringArray("join", nil, "join a challenge with a .csv or .parquet test set, as `CHALLENGE=FILE`; may be repeated")
+	trains := cmd.Flags().StringArray("train", nil, "enrol a training set, apart from the test set, as `CHALLENGE=FILE`; may be repeated")
+	var policy hospital.Training
+	cmd.Flags().StringSliceVar(&policy.Teams, "train-for", nil, "the `TEAMS` whose training jobs the hospital joins, or * for all")
+	cmd.Flags().Float64Var(&policy.Epsilon, "epsilon", 0, "each training set's privacy budget, over all jobs")
+	cmd.Flags().Float64Var(&policy.Delta, "delta", 0, "the delta of that budget, such as 1e-6")
+	cmd.MarkFlagsRequiredTogether("train", "train-for", "epsilon", "delta")
 	cmd.Flags().IntVar(&cfg.Cores, "cores", 0, "how many cores to use (default: all)")
 	cmd.Flags().StringVar(&cfg.Routes.Proxy, "proxy", "", proxyUsage)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
@@ -37,15 +44,20 @@ add a [[challenge]] table, with name and records, to that file. A running hospit
 			return err
 		}
 		cfg.Name, cfg.Key, cfg.Trust, cfg.Data = args[0], files.fromConfig(files.key), files.fromConfig(files.trust), files.fromConfig(files.data)
-		for _, join := range *joins {
-			name, path, ok := strings.Cut(join, "=")
+		for i, set := range slices.Concat(*joins, *trains) {
+			name, path, ok := strings.Cut(set, "=")
 			if !ok {
-				return fmt.Errorf("--join takes CHALLENGE=FILE, not %q", join)
+				return fmt.Errorf("--join and --train take CHALLENGE=FILE, not %q", set)
 			}
 			if _, err := os.Stat(path); err != nil {
 				return fmt.Errorf("the records for %s: %w", name, err)
 			}
-			cfg.Challenges = append(cfg.Challenges, hospital.Challenge{Name: name, Records: files.fromConfig(path)})
+			if path = files.fromConfig(path); i < len(*joins) {
+				cfg.Challenges = append(cfg.Challenges, hospital.Challenge{Name: name, Records: path})
+			} else {
+				policy.Records = path
+				cfg.AddTraining(name, policy)
+			}
 		}
 		if err := cfg.Write(*files.config); err != nil {
 			return err
@@ -96,9 +108,13 @@ itself. This command says at once what is wrong, and is safe to run again.`,
 			return err
 		}
 		return errors.Join(err, a.print(enrolments, func(w io.Writer) {
-			fmt.Fprintln(w, "CHALLENGE\tRECORDS\tFROZEN\tCOMMITMENT")
+			fmt.Fprintln(w, "SET\tRECORDS\tFROZEN\tEPSILON SPENT\tCOMMITMENT")
 			for _, e := range enrolments {
-				fmt.Fprintf(w, "%s\t%d\t%t\t%s\n", e.Challenge, e.Records, e.Open, e.Commitment)
+				spent := "-"
+				if e.EpsilonSpent != nil {
+					spent = fmt.Sprintf("%.3g", *e.EpsilonSpent)
+				}
+				fmt.Fprintf(w, "%s\t%d\t%t\t%s\t%s\n", e.Panel, e.Records, e.Open, spent, e.Commitment)
 			}
 		}))
 	}

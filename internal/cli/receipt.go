@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -61,17 +62,29 @@ func (s *savedReceipt) write(w io.Writer) {
 }
 
 func (a *app) verify() *cobra.Command {
-	var trustFile string
+	var trustFile, modelFile string
 	cmd := &cobra.Command{
 		Use:   "verify RECEIPT --trust FILE",
-		Short: "Check a receipt offline, against the trust file alone",
+		Short: "Check the receipt for a score or a trained model offline, against the trust file alone",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			trust, err := identity.ReadTrust(trustFile)
 			if err != nil {
 				return err
 			}
-			data, err := os.ReadFile(args[0])
+			opened, err := os.Open(args[0])
+			if err != nil {
+				return fmt.Errorf("reading the receipt: %w", err)
+			}
+			defer opened.Close()
+			file := bufio.NewReader(opened)
+			if receipt.IsJob(file) {
+				return a.verifyJob(trust, file, modelFile)
+			}
+			if modelFile != "" {
+				return errors.New("--model is for the receipt of a training job, and this is not one")
+			}
+			data, err := io.ReadAll(file)
 			if err != nil {
 				return fmt.Errorf("reading the receipt: %w", err)
 			}
@@ -84,15 +97,20 @@ func (a *app) verify() *cobra.Command {
 				*receipt.Proved
 			}{true, proved}
 			return a.print(result, func(w io.Writer) {
-				writeSteps(w, proved.Steps)
-				fmt.Fprintf(w, "\nThe receipt is valid for %s (%s).\n\n", trust.Genesis.Name, identity.Fingerprint(trust.ID))
+				writeValid(w, trust, proved.Steps)
 				writeScore(w, proved.Score)
 				writeNotProved(w)
 			})
 		},
 	}
 	requiredFlag(cmd, &trustFile, "trust", trustUsage)
+	cmd.Flags().StringVar(&modelFile, "model", "", "for a training job, also check that this `FILE` is its model")
 	return cmd
+}
+
+func writeValid(w io.Writer, trust *identity.Trust, steps []receipt.Step) {
+	writeSteps(w, steps)
+	fmt.Fprintf(w, "\nThe receipt is valid for %s (%s).\n\n", trust.Genesis.Name, identity.Fingerprint(trust.ID))
 }
 
 func (a *app) printRejection(err error) error {
@@ -110,7 +128,7 @@ func (a *app) printRejection(err error) error {
 		writeSteps(w, failed.Passed)
 		fmt.Fprintf(w, "FAIL  %s\n", failed.Step)
 	})
-	return errors.Join(fmt.Errorf("%w\nDo not rely on this score", err), printErr)
+	return errors.Join(fmt.Errorf("%w\nDo not rely on it", err), printErr)
 }
 
 func writeSteps(w io.Writer, steps []receipt.Step) {

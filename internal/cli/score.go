@@ -69,9 +69,11 @@ func writeMatrix(w io.Writer, classes []string, matrix [][]uint64) {
 const notProvedHeading = "What a receipt does not prove:"
 
 // writeNotProved goes wherever a score is shown.
-func writeNotProved(w io.Writer) {
+func writeNotProved(w io.Writer) { writeCautions(w, receipt.NotProved) }
+
+func writeCautions(w io.Writer, notProved []string) {
 	fmt.Fprintln(w, "\n"+notProvedHeading)
-	for _, limit := range receipt.NotProved {
+	for _, limit := range notProved {
 		wrap(w, "  - ", limit)
 	}
 }

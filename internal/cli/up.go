@@ -27,7 +27,8 @@ func (a *app) up() *cobra.Command {
 with its own key, folder and log. Run it again on the same folder to carry on where it stopped.
 
 By default there are two challenges on synthetic records, with sample data and sample models.
-For a challenge of your own, give its file and a folder with a .csv or .parquet file for each hospital.`,
+For a challenge of your own, give its file and a folder with a .csv or .parquet file for each hospital.
+Training sets go in its subfolder "training", under the same names. Hospitals here join any training job.`,
 		Args: cobra.NoArgs,
 	}
 	var dir string
@@ -111,6 +112,7 @@ type sampleFiles struct {
 	Name   string   `json:"name"`
 	Sample string   `json:"sample,omitempty"`
 	Models []string `json:"models,omitempty"`
+	Job    string   `json:"training_job,omitempty"`
 }
 
 type process struct {
@@ -132,7 +134,7 @@ func runningOf(c *local.Consortium) *running {
 	}
 	for _, spec := range c.Challenges {
 		sample, models := c.Samples(spec.Name)
-		r.Challenges = append(r.Challenges, sampleFiles{spec.Name, sample, models})
+		r.Challenges = append(r.Challenges, sampleFiles{spec.Name, sample, models, c.SampleJob(spec.Name)})
 	}
 	return r
 }
@@ -158,6 +160,9 @@ func (r *running) write(w io.Writer) {
 		"leaderboard --challenge " + first.Name,
 	} {
 		fmt.Fprintf(w, "  %s %s\n", self, command)
+	}
+	if first.Job != "" {
+		fmt.Fprintf(w, "  %s train %s --out trained.onnx\n", self, shellWord(first.Job))
 	}
 	fmt.Fprintln(w, "\nPress Ctrl-C to stop.")
 }

@@ -7,6 +7,7 @@ package durable
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -15,12 +16,20 @@ import (
 // WriteFile replaces the file at path with data. A crash may leave a temporary
 // file beside it, whose name starts with a dot and which nothing reads.
 func WriteFile(path string, data []byte, perm fs.FileMode) error {
+	return Write(path, perm, func(file io.Writer) error {
+		_, err := file.Write(data)
+		return err
+	})
+}
+
+// Write is [WriteFile] for content that comes bit by bit. If write fails, the file stays as it was.
+func Write(path string, perm fs.FileMode, write func(io.Writer) error) error {
 	dir := filepath.Dir(path)
 	temp, err := os.CreateTemp(dir, "."+filepath.Base(path)+".*")
 	if err != nil {
 		return err
 	}
-	_, err = temp.Write(data)
+	err = write(temp)
 	if err = errors.Join(err, temp.Chmod(perm), temp.Sync(), temp.Close()); err == nil {
 		err = os.Rename(temp.Name(), path)
 	}

@@ -33,10 +33,13 @@ var room = make(chan struct{}, max(runtime.NumCPU()/4, 2))
 
 // setup describes a consortium.
 type setup struct {
-	members   int // 4 unless set
-	tasks     []*task
-	race      bool
-	configure func(c *local.Consortium, index int, cfg *member.Config) error
+	members int // 4 unless set
+	tasks   []*task
+	// These are for challenges that are no task.
+	challenges []local.Challenge
+	hospitals  int
+	race       bool
+	configure  func(c *local.Consortium, index int, cfg *member.Config) error
 }
 
 // cluster is one test's consortium. Its methods fail that test.
@@ -86,8 +89,8 @@ func layOut(t *testing.T, s setup) *cluster {
 		binary, err = raceBinary()
 	}
 	ok(t, err)
-	plan := local.Plan{Members: cmp.Or(s.members, 4), Teams: local.Names("team", 3), ConfigureMember: s.configure}
-	hospitals := 0
+	plan := local.Plan{Members: cmp.Or(s.members, 4), Teams: local.Names("team", 3), Challenges: s.challenges, ConfigureMember: s.configure}
+	hospitals := s.hospitals
 	for _, k := range s.tasks {
 		plan.Challenges, hospitals = append(plan.Challenges, k.plan()), max(hospitals, len(k.sets))
 	}

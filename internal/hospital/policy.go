@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/privacy"
@@ -27,6 +28,15 @@ type Training struct {
 	// AllowExactSums also joins jobs without noise. No budget covers those: enough exact
 	// sums can give away a record.
 	AllowExactSums bool `toml:"allow_exact_sums,omitempty"`
+}
+
+// AddTraining lists a training set, beside the challenge's test set if that is listed.
+func (c *Config) AddTraining(challenge string, t Training) {
+	if i := slices.IndexFunc(c.Challenges, func(c Challenge) bool { return c.Name == challenge && c.Training.Records == "" }); i >= 0 {
+		c.Challenges[i].Training = t
+	} else {
+		c.Challenges = append(c.Challenges, Challenge{Name: challenge, Training: t})
+	}
 }
 
 // policy returns the settings as the ledger keeps them.

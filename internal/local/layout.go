@@ -53,6 +53,8 @@ type Challenge struct {
 	// Records returns the path of a hospital's test set, or "" if it does not join. It may write
 	// the set to the hospital's folder, and return a path from there. It is called concurrently.
 	Records func(hospital int, folder string) (string, error)
+	// Training, unless it is nil, likewise returns a hospital's training set and its policy.
+	Training func(hospital int, folder string) (hospital.Training, error)
 }
 
 // Names returns n names that sort in the order of their numbers, such as team-01 to team-12.
@@ -190,6 +192,16 @@ func (c *Consortium) layOutHospital(plan Plan, index int, n *Node) error {
 		}
 		if path != "" {
 			cfg.Challenges = append(cfg.Challenges, hospital.Challenge{Name: planned.File.Name, Records: path})
+		}
+		if planned.Training == nil {
+			continue
+		}
+		training, err := planned.Training(index, n.Folder)
+		if err != nil {
+			return fmt.Errorf("the training records of %s: %w", n.Name, err)
+		}
+		if training.Records != "" {
+			cfg.AddTraining(planned.File.Name, training)
 		}
 	}
 	if plan.ConfigureHospital != nil {

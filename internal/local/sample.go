@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,14 +14,18 @@ import (
 	"github.com/tallyboard/tallyboard/internal/bench/synth"
 	"github.com/tallyboard/tallyboard/internal/bench/workload"
 	"github.com/tallyboard/tallyboard/internal/challenge"
+	"github.com/tallyboard/tallyboard/internal/config"
+	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/records"
+	"github.com/tallyboard/tallyboard/internal/training/jobfile"
 )
 
 const (
 	samplesFolder = "samples"
 	sampleFile    = "sample.csv"
+	sampleJob     = "job.toml"
 	sampleRecords = 2000
 )
 
@@ -70,6 +75,9 @@ func LayOutSample(dir, binary string, sizes Sizes) (*Consortium, error) {
 	if err != nil {
 		return nil, err
 	}
+	for i := range plan.Challenges {
+		plan.Challenges[i].Training = SyntheticTraining(world, i)
+	}
 	c, err := LayOut(dir, binary, plan)
 	if err != nil {
 		return nil, err
@@ -88,6 +96,11 @@ func (c *Consortium) writeSamples(plan *workload.Plan, world *synth.World) error
 		if err := os.MkdirAll(folder, 0o755); err != nil {
 			return errors.Join(err, work.Wait())
 		}
+		job := &jobfile.File{Challenge: spec.Name, Model: "softmax", Rounds: 20, Epsilon: 4, Delta: TrainingDelta, ScaleLike: sampleFile}
+		if spec.Classes == 2 {
+			job.Model = "logistic"
+		}
+		work.Go(func() error { return config.Write(filepath.Join(folder, sampleJob), job) })
 		work.Go(func() error {
 			public := world.PublicSample(i)
 			sample := records.Set{Schema: public.Schema, Features: public.Features[:sampleRecords*spec.Features], Labels: public.Labels[:sampleRecords]}
@@ -112,8 +125,18 @@ func (c *Consortium) Samples(challenge string) (data string, models []string) {
 	return data, models
 }
 
+// SampleJob returns the path of a training job for a challenge, or "" if it has none.
+func (c *Consortium) SampleJob(challenge string) string {
+	path := filepath.Join(c.Dir, samplesFolder, challenge, sampleJob)
+	if _, err := os.Stat(path); err != nil {
+		return ""
+	}
+	return path
+}
+
 // LayOutOwn lays out a consortium for one challenge file, with a hospital for each
 // .csv or .parquet file in a folder. The hospitals read the files where they are.
+// One that has a file of the same name in the subfolder "training" joins any training job with it.
 func LayOutOwn(dir, binary string, sizes Sizes, challengeFile, recordsFolder string) (*Consortium, error) {
 	if sizes.Teams < 1 {
 		return nil, errors.New("there must be at least one team")
@@ -146,5 +169,13 @@ func LayOutOwn(dir, binary string, sizes Sizes, challengeFile, recordsFolder str
 		_, err := records.Load(paths[hospital], schema)
 		return paths[hospital], err
 	}}}
+	plan.Challenges[0].Training = func(index int, _ string) (hospital.Training, error) {
+		path := filepath.Join(recordsFolder, "training", filepath.Base(paths[index]))
+		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+			return hospital.Training{}, nil
+		}
+		_, err := records.Load(path, schema)
+		return generous(path), err
+	}
 	return LayOut(dir, binary, plan)
 }

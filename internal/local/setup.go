@@ -11,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -117,14 +118,19 @@ func (c *Consortium) motions(ctx context.Context) (motions []*wire.Motion, _ err
 
 // StartHospitals starts the hospitals, and waits until each has enrolled in every challenge that it joins.
 func (c *Consortium) StartHospitals(ctx context.Context) error {
-	joined := map[string][]*Node{}
+	joined, trains := map[string][]*Node{}, map[*Node][]string{}
 	for _, n := range c.Hospitals {
 		cfg, err := hospital.ReadConfig(n.Config())
 		if err != nil {
 			return err
 		}
 		for _, challenge := range cfg.Challenges {
-			joined[challenge.Name] = append(joined[challenge.Name], n)
+			if challenge.Records != "" {
+				joined[challenge.Name] = append(joined[challenge.Name], n)
+			}
+			if t := challenge.Training; t.Records != "" && len(t.Teams)+len(t.Jobs) > 0 {
+				trains[n] = append(trains[n], ledger.TrainingPanel(challenge.Name))
+			}
 		}
 	}
 	return c.step(ctx, func(ctx context.Context, work *errgroup.Group) error {
@@ -134,7 +140,27 @@ func (c *Consortium) StartHospitals(ctx context.Context) error {
 		for _, spec := range c.Challenges {
 			work.Go(func() error { return c.awaitEnrolment(ctx, spec.Name, joined[spec.Name]) })
 		}
+		for n, panels := range trains {
+			work.Go(func() error { return c.awaitPolicies(ctx, n, panels) })
+		}
 		return nil
+	})
+}
+
+// awaitPolicies waits until a hospital has enrolled its training sets, and posted its policies for them.
+func (c *Consortium) awaitPolicies(ctx context.Context, n *Node, panels []string) error {
+	return poll(ctx, func() (string, error) {
+		view, err := c.Client.Read(ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: n.Name}})
+		if err != nil {
+			return "", err
+		}
+		for _, panel := range panels {
+			// Until the hospital has enrolled, the answer says nothing of its policy.
+			if consent, _ := view.Consent(panel, n.Name); consent.GetRevision() == 0 {
+				return fmt.Sprintf("%s to enrol in %s; see %s", n.Name, panel, n.Log()), nil
+			}
+		}
+		return "", nil
 	})
 }
 

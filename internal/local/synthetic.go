@@ -1,11 +1,14 @@
 package local
 
 import (
+	"fmt"
 	"path/filepath"
 
 	"github.com/tallyboard/tallyboard/internal/bench/synth"
 	"github.com/tallyboard/tallyboard/internal/bench/workload"
 	"github.com/tallyboard/tallyboard/internal/challenge"
+	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/privacy"
 	"github.com/tallyboard/tallyboard/internal/scorecard"
 )
 
@@ -42,4 +45,20 @@ func Synthetic(w *workload.Workload, world *synth.World) (Plan, error) {
 		})
 	}
 	return plan, nil
+}
+
+// TrainingDelta is the delta of the budgets that this package gives hospitals.
+const TrainingDelta = 1e-6
+
+// generous is the policy of a hospital that is there to be tried out. No real one should copy it.
+func generous(records string) hospital.Training {
+	return hospital.Training{Records: records, Teams: []string{hospital.AnyTeam}, Epsilon: privacy.MaxEpsilon, Delta: TrainingDelta, AllowExactSums: true}
+}
+
+// SyntheticTraining returns a [Challenge]'s Training, for the world's training sets.
+func SyntheticTraining(world *synth.World, challenge int) func(int, string) (hospital.Training, error) {
+	return func(index int, folder string) (hospital.Training, error) {
+		file := fmt.Sprintf("training-%d.parquet", challenge)
+		return generous(file), world.TrainingSet(challenge, index).Save(filepath.Join(folder, file))
+	}
 }

@@ -17,11 +17,10 @@ var study = flag.Bool("study", false, "print the tables of docs/training.md")
 
 func planFor(t *testing.T, d *trainingtest.Data, f *jobfile.File) *training.Plan {
 	challenge := &wire.ChallengeSpec{Name: d.Name, Features: d.Schema.Features, Classes: d.Schema.Classes, MinHospitals: 5}
-	spec, err := f.Spec(challenge)
+	plan, err := f.Plan(challenge)
 	if err != nil {
 		t.Error(err)
 	}
-	plan, _ := training.NewPlan(spec, challenge)
 	return plan
 }
 

@@ -136,6 +136,9 @@ func (w *Workload) PhasesEnd() time.Duration {
 // Deadline returns when a run stops waiting for pending scores: the drain follows the phases and every fault that ends.
 func (w *Workload) Deadline() time.Duration {
 	calm := w.PhasesEnd()
+	for _, job := range w.Training {
+		calm = max(calm, job.At.Duration())
+	}
 	for _, fault := range w.Faults {
 		if fault.For != nil {
 			calm = max(calm, fault.End())

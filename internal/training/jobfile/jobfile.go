@@ -1,6 +1,6 @@
 // Package jobfile reads the short file in which a team describes a training job.
 //
-// [Template] is a file to start from. [Read] parses one, and [File.Spec] fits it to its challenge.
+// [Template] is a file to start from. [Read] parses one, and [File.Plan] fits it to its challenge.
 package jobfile
 
 import (
@@ -17,6 +17,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/privacy"
 	"github.com/tallyboard/tallyboard/internal/records"
+	"github.com/tallyboard/tallyboard/internal/training"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -74,8 +75,8 @@ func Read(path string) (*File, error) {
 	return f, nil
 }
 
-// Spec fills in the defaults, and checks the result against the challenge as the ledger will.
-func (f *File) Spec(c *wire.ChallengeSpec) (_ *wire.JobSpec, err error) {
+// Plan fills in the defaults, and checks the result against the challenge as the ledger will.
+func (f *File) Plan(c *wire.ChallengeSpec) (_ *training.Plan, err error) {
 	spec := &wire.JobSpec{
 		Challenge:         c.Name,
 		Title:             f.Title,
@@ -104,8 +105,7 @@ func (f *File) Spec(c *wire.ChallengeSpec) (_ *wire.JobSpec, err error) {
 		}
 		spec.Centres, spec.Scales = append(spec.Centres, pair[0]), append(spec.Scales, pair[1])
 	}
-	_, err = ledger.CheckJob(spec, c)
-	return spec, err
+	return ledger.CheckJob(spec, c)
 }
 
 // thousandths gives a number that does not fit a value which no setting allows.

@@ -108,13 +108,13 @@ itself. This command says at once what is wrong, and is safe to run again.`,
 			return err
 		}
 		return errors.Join(err, a.print(enrolments, func(w io.Writer) {
-			fmt.Fprintln(w, "SET\tRECORDS\tFROZEN\tEPSILON SPENT\tCOMMITMENT")
+			fmt.Fprintln(w, "CHALLENGE\tRECORDS\tUSE\tFROZEN\tEPSILON SPENT\tCOMMITMENT")
 			for _, e := range enrolments {
 				spent := "-"
 				if e.EpsilonSpent != nil {
 					spent = fmt.Sprintf("%.3g", *e.EpsilonSpent)
 				}
-				fmt.Fprintf(w, "%s\t%d\t%t\t%s\t%s\n", e.Panel, e.Records, e.Open, spent, e.Commitment)
+				fmt.Fprintf(w, "%s\t%d\t%s\t%t\t%s\t%s\n", e.Challenge, e.Records, e.Use, e.Open, spent, e.Commitment)
 			}
 		}))
 	}

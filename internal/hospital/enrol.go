@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 
 	"github.com/tallyboard/tallyboard/internal/privacy"
 	"github.com/tallyboard/tallyboard/internal/tally"
@@ -13,7 +14,7 @@ import (
 // Enrolment is what the ledger says that the hospital has committed to with one set of records.
 type Enrolment struct {
 	Challenge string `json:"challenge"`
-	Panel     string `json:"panel"`
+	Use       string `json:"use"` // test or training
 	Records   uint64 `json:"records"`
 	// Revision is 0, and one more for each change of records before the challenge opened.
 	Revision   uint32 `json:"revision"`
@@ -53,7 +54,7 @@ func Enrol(ctx context.Context, cfg *Config) ([]Enrolment, error) {
 
 func (st *standing) describe() Enrolment {
 	e := Enrolment{
-		Challenge: st.challenge, Panel: st.panel, Open: st.open,
+		Challenge: st.challenge, Use: path.Base(st.panel), Open: st.open,
 		Records: st.enrolment.Records, Revision: st.enrolment.Revision, Commitment: fmt.Sprintf("%x", st.enrolment.Commitment),
 	}
 	if st.delta != 0 {

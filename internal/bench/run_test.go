@@ -51,6 +51,7 @@ func TestMain(m *testing.M) {
 func TestOneFalseLabelMakesEveryScoreOfItsChallengeWrong(t *testing.T) {
 	t.Setenv("TMPDIR", t.TempDir())
 	w, out := must(workload.Parse([]byte(tiny))), t.TempDir()
+	w.Training = []workload.Training{{Rounds: 2, Parameters: 50}}
 	var scores [2]int
 	for _, a := range must(workload.Draw(w)).Arrivals {
 		if a.Expect == workload.Scored {
@@ -70,7 +71,7 @@ func TestOneFalseLabelMakesEveryScoreOfItsChallengeWrong(t *testing.T) {
 	if r.Wrong != scores[1] || r.Err() == nil {
 		t.Errorf("wrong is %d with the error %v, want %d and an error", r.Wrong, r.Err(), scores[1])
 	}
-	if r.Submitted != 5 || r.Scored != scored || r.Refused != 5-scored || r.Lost != 0 || len(r.PromisesBroken) != 0 || r.CoverageMean != 1 {
+	if r.Submitted != 5 || r.Scored != scored || r.Refused != 5-scored || r.Lost != 0 || len(r.PromisesBroken) != 0 || r.CoverageMean != 1 || r.TrainingJobsDone != 1 {
 		t.Errorf("all else should be well: %+v", r)
 	}
 	if line := must(json.Marshal(r)); bytes.Contains(line, []byte("null")) {
@@ -95,7 +96,7 @@ func TestOneFalseLabelMakesEveryScoreOfItsChallengeWrong(t *testing.T) {
 }
 
 func TestWhatCannotBePlayedIsRefusedByName(t *testing.T) {
-	for file, key := range map[string]string{"churn": "faults", "training": "training", "proved": "prove_inference"} {
+	for file, key := range map[string]string{"churn": "faults", "proved": "prove_inference"} {
 		w := must(workload.Load("../../workloads/" + file + ".json"))
 		if _, err := bench.Run(t.Context(), w, bench.Options{}); err == nil || !strings.Contains(err.Error(), key) {
 			t.Errorf("%s: got %v, want an error that names %s", file, err, key)

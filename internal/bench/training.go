@@ -11,10 +11,10 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/bench/workload"
 	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/jobreceipt"
 	"github.com/tallyboard/tallyboard/internal/link"
 	"github.com/tallyboard/tallyboard/internal/local"
 	"github.com/tallyboard/tallyboard/internal/privacy"
-	"github.com/tallyboard/tallyboard/internal/receipt"
 	"github.com/tallyboard/tallyboard/internal/training/jobfile"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
@@ -27,7 +27,7 @@ type trainingRun struct {
 	workload.Training
 
 	ended   time.Duration // when the team first heard that it had
-	trained *receipt.Trained
+	trained *jobreceipt.Trained
 	trouble error
 }
 

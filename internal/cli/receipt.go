@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/durable"
 	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/jobreceipt"
 	"github.com/tallyboard/tallyboard/internal/receipt"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
@@ -78,7 +79,7 @@ func (a *app) verify() *cobra.Command {
 			}
 			defer opened.Close()
 			file := bufio.NewReader(opened)
-			if receipt.IsJob(file) {
+			if jobreceipt.Detect(file) {
 				return a.verifyJob(trust, file, modelFile)
 			}
 			if modelFile != "" {

@@ -17,6 +17,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/durable"
 	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/jobreceipt"
 	"github.com/tallyboard/tallyboard/internal/receipt"
 )
 
@@ -48,7 +49,7 @@ func (a *app) awaitModel(ctx context.Context, c *connection, id []byte, files *t
 	a.note("checking all %d rounds", job.Rounds)
 	files.Model = cmp.Or(files.Model, fmt.Sprintf("%s-%.8s.onnx", job.Challenge, job.Job))
 	files.Receipt = cmp.Or(files.Receipt, strings.TrimSuffix(files.Model, filepath.Ext(files.Model))+".receipt")
-	var trained *receipt.Trained
+	var trained *jobreceipt.Trained
 	err = durable.Write(files.Receipt, 0o644, func(file io.Writer) (err error) {
 		trained, err = c.JobReceipt(ctx, id, file)
 		return err
@@ -61,7 +62,7 @@ func (a *app) awaitModel(ctx context.Context, c *connection, id []byte, files *t
 	}
 	result := struct {
 		*trainedFiles
-		*receipt.Trained
+		*jobreceipt.Trained
 	}{files, trained}
 	err = a.print(result, func(w io.Writer) {
 		writeTrained(w, trained)
@@ -93,7 +94,7 @@ func (a *app) jobProgress() func(*client.Job) {
 	}
 }
 
-func writeTrained(w io.Writer, t *receipt.Trained) {
+func writeTrained(w io.Writer, t *jobreceipt.Trained) {
 	fmt.Fprintf(w, "job\t%s\nchallenge\t%s\nteam\t%s\n", t.Job, t.Challenge, t.Team)
 	fmt.Fprintf(w, "rounds\t%d of %d\n", t.Rounds, t.Planned)
 	if t.Stopped != "" {
@@ -110,7 +111,7 @@ func writeTrained(w io.Writer, t *receipt.Trained) {
 
 // verifyJob checks a job's receipt and, unless modelFile is empty, that this is its model.
 func (a *app) verifyJob(trust *identity.Trust, file io.Reader, modelFile string) error {
-	trained, err := receipt.NewVerifier(trust).VerifyJob(file)
+	trained, err := jobreceipt.Verify(trust, file)
 	if err != nil {
 		return a.printRejection(err)
 	}
@@ -126,7 +127,7 @@ func (a *app) verifyJob(trust *identity.Trust, file io.Reader, modelFile string)
 	}
 	result := struct {
 		Valid bool `json:"valid"`
-		*receipt.Trained
+		*jobreceipt.Trained
 	}{true, trained}
 	return a.print(result, func(w io.Writer) {
 		writeValid(w, trust, trained.Steps)

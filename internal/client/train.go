@@ -8,8 +8,8 @@ import (
 	"io"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/jobreceipt"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/receipt"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -110,7 +110,7 @@ func (c *Client) WaitJob(ctx context.Context, id []byte, progress func(*Job)) (*
 
 // JobReceipt checks every round that a job has finished, writes the receipt for them to file,
 // and returns the model that follows.
-func (c *Client) JobReceipt(ctx context.Context, id []byte, file io.Writer) (*receipt.Trained, error) {
+func (c *Client) JobReceipt(ctx context.Context, id []byte, file io.Writer) (*jobreceipt.Trained, error) {
 	var head []byte
 	request := &wire.ReadRequest{Query: aboutJob(id), MinHeight: c.Height()}
 	_, err := ask(ctx, c, &c.reads,
@@ -126,11 +126,11 @@ func (c *Client) JobReceipt(ctx context.Context, id []byte, file io.Writer) (*re
 	if err != nil {
 		return nil, err
 	}
-	replay, err := c.receipts.Replay(head)
+	replay, err := jobreceipt.NewReplay(c.trust, head)
 	if err != nil {
 		return nil, err
 	}
-	if err := receipt.WriteJobHead(file, head); err != nil {
+	if err := jobreceipt.WriteHead(file, head); err != nil {
 		return nil, err
 	}
 	for number, more := replay.Next(); more; number, more = replay.Next() {
@@ -139,7 +139,7 @@ func (c *Client) JobReceipt(ctx context.Context, id []byte, file io.Writer) (*re
 			func(ctx context.Context, m *member) (*wire.Body, error) { return m.api.GetReceipt(ctx, request) },
 			func(body *wire.Body) ([]byte, error) { return body.Data, replay.Round(body.Data) })
 		if err == nil {
-			err = receipt.WritePart(file, round)
+			err = jobreceipt.WritePart(file, round)
 		}
 		if err != nil {
 			return nil, err

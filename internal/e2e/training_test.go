@@ -15,9 +15,9 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/config"
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/jobreceipt"
 	"github.com/tallyboard/tallyboard/internal/link"
 	"github.com/tallyboard/tallyboard/internal/local"
-	"github.com/tallyboard/tallyboard/internal/receipt"
 	"github.com/tallyboard/tallyboard/internal/training"
 	"github.com/tallyboard/tallyboard/internal/training/jobfile"
 	"github.com/tallyboard/tallyboard/internal/training/trainingtest"
@@ -86,7 +86,7 @@ func (c *trial) awaitRounds(id []byte, rounds int) (job *client.Job) {
 }
 
 // checkAgainstClear compares a job with the same training in one process, from the same lots.
-func (c *trial) checkAgainstClear(plan *training.Plan, id []byte, trained *receipt.Trained) {
+func (c *trial) checkAgainstClear(plan *training.Plan, id []byte, trained *jobreceipt.Trained) {
 	c.t.Helper()
 	view, err := c.Client.Read(c.ctx, &wire.Query{About: &wire.Query_Job{Job: id}})
 	ok(c.t, err)
@@ -119,7 +119,7 @@ func TestJointTrainingMatchesTheClearAndScikitLearn(t *testing.T) {
 			file, err := os.Open(filepath.Join(c.Dir, "joint.receipt"))
 			ok(t, err)
 			defer file.Close()
-			trained, err := receipt.NewVerifier(c.Trust).VerifyJob(file)
+			trained, err := jobreceipt.Verify(c.Trust, file)
 			ok(t, err)
 			team, err := c.team.Team(c.ctx, c.Teams[0].Key.Public())
 			ok(t, err)

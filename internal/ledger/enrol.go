@@ -28,7 +28,7 @@ func CheckSetSize(panel string, spec *wire.ChallengeSpec, records uint64) error 
 		most, admits = training.MaxRecords, nil
 	}
 	if records < 1 || records > most {
-		return wire.Refuse(wire.Reason_REASON_MALFORMED, "a hospital can enrol 1 to %d records in %s, not %d", most, panel, records)
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "an enrolment commits to a set of 1 to %d records", most)
 	}
 	if admits != nil {
 		return wire.Refuse(wire.Reason_REASON_MALFORMED, "%v", admits)

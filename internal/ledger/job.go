@@ -36,7 +36,11 @@ func CheckJob(spec *wire.JobSpec, challenge *wire.ChallengeSpec) (*training.Plan
 
 // Job returns a training job.
 func (v *View) Job(id []byte) (*wire.Job, error) {
-	return jobs.find(v, bytesID(id), "there is no training job %.32x; check the id", id)
+	job, err := jobs.find(v, bytesID(id), "there is no training job %.32x; check the id", id)
+	if err == nil && (job.Spec == nil || job.Started == nil || len(job.Tallies) == 0 || uint64(job.Finished) > uint64(len(job.Tallies))) {
+		return nil, fmt.Errorf("the record of the job %.32x is not whole", id)
+	}
+	return job, err
 }
 
 func (s *step) train(author []byte, spec *wire.JobSpec) error {

@@ -109,7 +109,7 @@ func TestBadJobsAreRefused(t *testing.T) {
 	c.Accept(c.Open("stroke"))
 	wantJobRefusal(t, c, c.Train("eve", lt.JobSpec("stroke", 2, roundCost)), wire.Reason_REASON_NOT_OPEN, "0 hospitals have enrolled")
 	wantJobRefusal(t, c, c.Train("ada", lt.JobSpec("sepsis", 2, 0)), wire.Reason_REASON_NOT_ALLOWED, "at 10, the policy allows no job without noise")
-	wantJobRefusal(t, c, c.EnrolTraining("h0", "stroke", training.MaxRecords+1), wire.Reason_REASON_MALFORMED, "can enrol 1 to")
+	wantJobRefusal(t, c, c.EnrolTraining("h0", "stroke", training.MaxRecords+1), wire.Reason_REASON_MALFORMED, "1 to 1048576 records")
 }
 
 func TestABudgetCoversAllJobsAndGetsBackWhatWasNotOpened(t *testing.T) {

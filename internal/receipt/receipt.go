@@ -1,10 +1,10 @@
-// Package receipt checks the evidence for one score or one trained model, offline, against the trust file alone.
+// Package receipt checks the evidence for one score, offline, against the trust file alone.
 //
 // It imports no server code. A member makes a receipt by proving the ledger records that [Read]
 // reads, and adding the cohort's reports and t shares. Every byte of a receipt is checked:
 // there is nothing in one that could be changed without [Verifier.Verify] failing.
 //
-// A training job's receipt is a stream with one such receipt for each round: see [Verifier.VerifyJob].
+// A round of training has a receipt of the same form. Package jobreceipt strings those together.
 package receipt
 
 import (
@@ -28,7 +28,8 @@ var NotProved = []string{
 // Records are the ledger's records behind one published score.
 type Records struct {
 	Tally  *wire.Tally
-	team   *wire.Team
+	team   *wire.Team // of a submission
+	job    *wire.Job  // of a round
 	roster *wire.Roster
 	panel  *wire.Panel
 	spec   *wire.ChallengeSpec
@@ -49,7 +50,12 @@ func Read(v *ledger.View, number uint64) (r *Records, err error) {
 	if r.Tally.Number != number || r.Tally.Saved == nil || r.Tally.Seal.GetAt() == nil || r.Tally.Result.At == nil {
 		return nil, fmt.Errorf("the record of tally %d is not whole", number)
 	}
-	if r.team, err = v.Team(r.Tally.Submission.GetAuthor()); err != nil {
+	if r.Tally.Job != nil {
+		r.job, err = v.Job(r.Tally.Job)
+	} else {
+		r.team, err = v.Team(r.Tally.Submission.GetAuthor())
+	}
+	if err != nil {
 		return nil, err
 	}
 	if r.roster, err = v.Roster(); err != nil {

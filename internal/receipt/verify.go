@@ -63,7 +63,7 @@ func (f *Failure) Unwrap() error { return f.Err }
 // The caller must still see that the score is for the submission that it expected.
 func (v *Verifier) Verify(data []byte) (*Proved, error) {
 	c := &check{Verifier: v, data: data}
-	passed, err := take(c.steps(step{"submission", c.submission}, step{"metrics", c.metrics}))
+	passed, err := take(append(c.steps(step{"submission", c.submission}), step{"metrics", c.metrics}))
 	if err != nil {
 		return nil, err
 	}
@@ -75,8 +75,8 @@ type step struct {
 	run  func() (detail string, err error)
 }
 
-// steps returns what is checked of any tally, given the steps for what it is about and for what its counts mean.
-func (c *check) steps(subject, meaning step) []step {
+// steps returns what is checked of any tally, given the step for what it is about.
+func (c *check) steps(subject step) []step {
 	return []step{
 		{"ledger", c.ledger},
 		{"key", c.collectiveKey},
@@ -85,7 +85,6 @@ func (c *check) steps(subject, meaning step) []step {
 		{"reports", c.reportsAndSum},
 		{"shares", c.decryptionShares},
 		{"counts", c.counts},
-		meaning,
 	}
 }
 

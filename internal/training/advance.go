@@ -27,6 +27,9 @@ func (p *Plan) Advance(state State, round uint32, sum, cohort []uint64) (State, 
 	for _, n := range cohort {
 		offset, records = offset+p.offset(n), records+int64(n)
 	}
+	if records < 1 || records > MaxPanelRecords {
+		return State{}, fmt.Errorf("a cohort cannot have %d records", records)
+	}
 	rate, momentum := int64(p.Spec.LearningRateMilli), int64(p.Spec.MomentumMilli)
 	for i := range next.Weights {
 		// Only noise can take a mean of clipped gradients past the clipping norm.

@@ -49,6 +49,9 @@ func (l Layer) Row(weights []int64, output int) []int64 {
 
 // NewPlan refuses a job that cannot be run on a challenge. It does not look at the job's texts.
 func NewPlan(spec *wire.JobSpec, challenge *wire.ChallengeSpec) (*Plan, error) {
+	if len(challenge.GetFeatures()) < 1 || len(challenge.Classes) < 2 || challenge.MinHospitals < 1 {
+		return nil, errors.New("the challenge is not one that the ledger admits")
+	}
 	p := &Plan{Spec: spec, Classes: len(challenge.Classes), clip: int64(spec.ClipMilli) * One / milli}
 	if err := p.layOut(len(challenge.Features)); err != nil {
 		return nil, err

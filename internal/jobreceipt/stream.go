@@ -1,4 +1,4 @@
-package receipt
+package jobreceipt
 
 import (
 	"bufio"
@@ -7,24 +7,27 @@ import (
 	"errors"
 	"fmt"
 	"io"
+
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/receipt"
 )
 
-// A job's receipt is a file of jobMagic, the head, and a receipt for each finished round.
+// A job's receipt is a file of magic, the head, and a receipt for each finished round.
 // Each of those parts comes behind its length, as four bytes.
 const (
-	jobMagic     = "tallyboard job receipt 1\n"
+	magic        = "tallyboard job receipt 1\n"
 	maxPartBytes = 1 << 28
 )
 
-// IsJob reports whether a file is the receipt of a training job and not of a score. It consumes nothing.
-func IsJob(file *bufio.Reader) bool {
-	start, _ := file.Peek(len(jobMagic))
-	return string(start) == jobMagic
+// Detect reports whether a file is the receipt of a training job and not of a score. It consumes nothing.
+func Detect(file *bufio.Reader) bool {
+	start, _ := file.Peek(len(magic))
+	return string(start) == magic
 }
 
-// WriteJobHead starts a job's receipt. Add each round's receipt with [WritePart].
-func WriteJobHead(w io.Writer, head []byte) error {
-	if _, err := io.WriteString(w, jobMagic); err != nil {
+// WriteHead starts a job's receipt. Add each round's receipt with [WritePart].
+func WriteHead(w io.Writer, head []byte) error {
+	if _, err := io.WriteString(w, magic); err != nil {
 		return err
 	}
 	return WritePart(w, head)
@@ -39,19 +42,19 @@ func WritePart(w io.Writer, part []byte) error {
 	return err
 }
 
-// VerifyJob checks a job's receipt in full, holding one round in memory at a time. Its error is a
-// [*Failure]. The caller must still see that it is for the job, or the model, that it expected.
-func (v *Verifier) VerifyJob(from io.Reader) (*Trained, error) {
+// Verify checks a job's receipt in full, holding one round in memory at a time. Its error is a
+// [*receipt.Failure]. The caller must still see that it is for the job, or the model, that it expected.
+func Verify(trust *identity.Trust, from io.Reader) (*Trained, error) {
 	file := bufio.NewReader(from)
-	if !IsJob(file) {
-		return nil, &Failure{Step: "job", Err: errors.New("this is not the receipt of a training job")}
+	if !Detect(file) {
+		return nil, &receipt.Failure{Step: "job", Err: errors.New("this is not the receipt of a training job")}
 	}
-	file.Discard(len(jobMagic))
+	file.Discard(len(magic))
 	head, err := readPart(file)
 	if err != nil {
-		return nil, &Failure{Step: "job", Err: err}
+		return nil, &receipt.Failure{Step: "job", Err: err}
 	}
-	r, err := v.Replay(head)
+	r, err := NewReplay(trust, head)
 	if err != nil {
 		return nil, err
 	}

@@ -1,4 +1,4 @@
-package receipt_test
+package jobreceipt_test
 
 import (
 	"bytes"
@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/jobreceipt"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/receipt"
@@ -25,9 +26,9 @@ func jobParts(c *ledgertest.Consortium, id []byte) [][]byte {
 
 func jobFile(parts ...[]byte) []byte {
 	var file bytes.Buffer
-	_ = receipt.WriteJobHead(&file, parts[0])
+	_ = jobreceipt.WriteHead(&file, parts[0])
 	for _, part := range parts[1:] {
-		_ = receipt.WritePart(&file, part)
+		_ = jobreceipt.WritePart(&file, part)
 	}
 	return file.Bytes()
 }
@@ -40,7 +41,7 @@ func TestAJobsReceipt(t *testing.T) {
 	c.PlayRounds(other, 2)
 	parts, verifier := jobParts(c, id), receipt.NewVerifier(c.Trust)
 	good := jobFile(parts...)
-	trained, err := verifier.VerifyJob(bytes.NewReader(good))
+	trained, err := jobreceipt.Verify(c.Trust, bytes.NewReader(good))
 	if err != nil || trained.Rounds != 2 || trained.Records != 60 || trained.Epsilon != nil || !slices.Equal(trained.Weights, c.Job(id).Weights) {
 		t.Fatalf("got %+v, %v", trained, err)
 	}
@@ -66,15 +67,30 @@ func TestAJobsReceipt(t *testing.T) {
 		"a huge length":       {append(jobFile(parts[0]), 0xff, 0xff, 0xff, 0xff), "round 0"},
 		"a score's form":      {parts[1], "job"},
 	} {
-		_, err := verifier.VerifyJob(bytes.NewReader(flawed.file))
+		_, err := jobreceipt.Verify(c.Trust, bytes.NewReader(flawed.file))
 		if failure, ok := errors.AsType[*receipt.Failure](err); !ok || failure.Step != flawed.step {
 			t.Errorf("%s: got %v, want a failure at %q", name, err, flawed.step)
+		}
+	}
+	for name, spoil := range map[string]func(*wire.Job){
+		"no spec":         func(job *wire.Job) { job.Spec = nil },
+		"no rounds":       func(job *wire.Job) { job.Tallies = nil },
+		"no start":        func(job *wire.Job) { job.Started = nil },
+		"too many rounds": func(job *wire.Job) { job.Finished = 9 },
+		"another step":    func(job *wire.Job) { job.Spec.LearningRateMilli++ },
+		"another model":   func(job *wire.Job) { job.Spec.Architecture = wire.Architecture_ARCHITECTURE_SOFTMAX },
+	} {
+		forged := c.Clone()
+		ledgertest.Forge(forged, fmt.Sprintf("job/%x", id), spoil)
+		head := wire.Encode(&wire.JobReceipt{Job: id, Witness: forged.Witness(func(v *ledger.View) { _, _ = v.JobStatus(id) })})
+		if _, err := jobreceipt.Verify(c.Trust, bytes.NewReader(jobFile(append([][]byte{head}, parts[1:]...)...))); err == nil {
+			t.Errorf("a job with %s passed", name)
 		}
 	}
 	for at := 0; at < len(good); at += len(good) / 60 {
 		changed := slices.Clone(good)
 		changed[at] ^= 1
-		if _, err := verifier.VerifyJob(bytes.NewReader(changed)); err == nil {
+		if _, err := jobreceipt.Verify(c.Trust, bytes.NewReader(changed)); err == nil {
 			t.Errorf("byte %d can be changed", at)
 		}
 	}

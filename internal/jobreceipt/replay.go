@@ -1,21 +1,29 @@
-package receipt
+// Package jobreceipt checks the evidence for a trained model, offline, against the trust file alone.
+//
+// A job's receipt is a stream: proof of the job's record, then a receipt for each finished round.
+// [Verify] checks a file. A client that fetches the parts checks them with a [Replay], and writes
+// them with [WriteHead] and [WritePart]. Either way the model file is written afresh from the
+// replayed weights, so its bytes rest on nothing else.
+package jobreceipt
 
 import (
-	"bytes"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/privacy"
+	"github.com/tallyboard/tallyboard/internal/receipt"
 	"github.com/tallyboard/tallyboard/internal/training"
 	"github.com/tallyboard/tallyboard/internal/training/export"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
-// NotProvedOfJob lists what a job's receipt does not prove. Show it wherever a trained model is handed over.
-var NotProvedOfJob = []string{
+// NotProved lists what a job's receipt does not prove. Show it wherever a trained model is handed over.
+var NotProved = []string{
 	"That each hospital really computed its update from its records: it could report one that is within bounds but false.",
 	"That each hospital added its noise. Epsilon holds for a round if at least K hospitals of its cohort did, and kept it secret.",
 	"That the enrolled records are real patients, or rightly labelled.",
@@ -45,38 +53,39 @@ type Trained struct {
 	ModelHash string  `json:"model_sha256"`
 	Weights   []int64 `json:"-"`
 
-	Steps     []Step   `json:"steps"`
-	NotProved []string `json:"not_proved"`
+	Steps     []receipt.Step `json:"steps"`
+	NotProved []string       `json:"not_proved"`
 }
 
 // A Replay checks a job's receipt one round at a time, and keeps only the weights between them.
 // Call [Replay.Round] for as long as [Replay.Next] names one, and then [Replay.Finish].
-// Every error is a [*Failure]. It is for one goroutine.
+// Every error is a [*receipt.Failure]. It is for one goroutine.
 type Replay struct {
-	verifier *Verifier
+	rounds *receipt.Verifier
 	*ledger.JobStatus
 	round  uint32
 	state  training.State
 	seats  map[uint32]bool
-	passed []Step
+	passed []receipt.Step
 }
 
-// Replay checks the head of a job's receipt, an encoded wire.JobReceipt.
-func (v *Verifier) Replay(head []byte) (*Replay, error) {
-	r := &Replay{verifier: v, seats: map[uint32]bool{}}
-	var err error
-	if r.passed, err = take([]step{{"job", func() (string, error) { return r.readHead(head) }}}); err != nil {
-		return nil, err
+// NewReplay checks the head of a job's receipt, an encoded wire.JobReceipt.
+func NewReplay(trust *identity.Trust, head []byte) (*Replay, error) {
+	r := &Replay{rounds: receipt.NewVerifier(trust), seats: map[uint32]bool{}}
+	detail, err := r.readHead(trust, head)
+	if err != nil {
+		return nil, r.fail("job", err)
 	}
+	r.passed = []receipt.Step{{Name: "job", Detail: detail}}
 	return r, nil
 }
 
-func (r *Replay) readHead(data []byte) (string, error) {
+func (r *Replay) readHead(trust *identity.Trust, data []byte) (string, error) {
 	head, err := wire.Decode[wire.JobReceipt](data)
 	if err != nil {
 		return "", err
 	}
-	at, state, err := r.verifier.checkpoints.Witness(head.Witness)
+	at, state, err := checkpoint.NewVerifier(trust).Witness(head.Witness)
 	if err != nil {
 		return "", err
 	}
@@ -87,7 +96,7 @@ func (r *Replay) readHead(data []byte) (string, error) {
 		return "", errors.New("this job has no weights, since not even its round 0 has finished")
 	}
 	return fmt.Sprintf("a quorum of %s signed the checkpoint at height %d, which holds the job that %s started at height %d",
-		r.verifier.trust.Genesis.Name, at.Height, r.Job.Team, r.Job.Started.Height), nil
+		trust.Genesis.Name, at.Height, r.Job.Team, r.Job.Started.Height), nil
 }
 
 // Next returns the number of the tally whose receipt comes next, if one does.
@@ -101,24 +110,15 @@ func (r *Replay) Next() (tally uint64, more bool) {
 // Round checks the next round's receipt in full, and takes its sum into the weights.
 // After an error it can be called again, with another.
 func (r *Replay) Round(data []byte) error {
-	c := &check{Verifier: r.verifier, data: data}
-	var next training.State
-	_, err := take(c.steps(
-		step{"place", func() (string, error) {
-			if number, _ := r.Next(); c.Tally.Number != number || !bytes.Equal(c.Tally.Id, ledger.RoundID(r.Job.Id, r.round, r.state.Weights)) {
-				return "", errors.New("this is not the job's next round, on the weights that the earlier ones give")
-			}
-			return "", nil
-		}},
-		step{"weights", func() (_ string, err error) {
-			next, err = r.Plan.Advance(r.state, r.round, c.Tally.Result.Counts, ledger.CohortRecords(c.panel, c.Tally))
-			return "", err
-		}},
-	))
-	if failed, ok := errors.AsType[*Failure](err); ok {
+	t, cohort, err := r.rounds.VerifyRound(data, r.JobStatus, r.round, r.state.Weights)
+	if failed, ok := errors.AsType[*receipt.Failure](err); ok {
 		return r.fail(fmt.Sprintf("round %d, %s", r.round, failed.Step), failed.Err)
 	}
-	for _, seat := range c.Tally.Seal.Cohort {
+	next, err := r.Plan.Advance(r.state, r.round, t.Result.Counts, cohort)
+	if err != nil {
+		return r.fail("weights", err)
+	}
+	for _, seat := range t.Seal.Cohort {
 		r.seats[seat] = r.round > 0
 	}
 	r.state, r.round = next, r.round+1
@@ -126,7 +126,7 @@ func (r *Replay) Round(data []byte) error {
 }
 
 func (r *Replay) fail(step string, err error) error {
-	return &Failure{Passed: r.passed, Step: step, Err: err}
+	return &receipt.Failure{Passed: r.passed, Step: step, Err: err}
 }
 
 // Finish returns the model that follows from the rounds.
@@ -140,7 +140,7 @@ func (r *Replay) Finish() (*Trained, error) {
 		Job: hex.EncodeToString(job.Id), Challenge: job.Spec.Challenge, Team: job.Team, Title: job.Spec.Title,
 		Rounds: job.Finished - 1, Planned: job.Spec.Rounds, Stopped: job.Stopped, Parameters: r.Plan.Parameters,
 		Delta: job.Spec.Delta, Model: model, ModelHash: hex.EncodeToString(wire.Hash(model)), Weights: r.state.Weights,
-		Hospitals: []string{}, NotProved: NotProvedOfJob,
+		Hospitals: []string{}, NotProved: NotProved,
 	}
 	if !r.Plan.Exact() {
 		t.Epsilon = new(privacy.Epsilon(r.Plan.Cost(), job.Spec.Delta))
@@ -151,10 +151,10 @@ func (r *Replay) Finish() (*Trained, error) {
 		}
 	}
 	t.Steps = append(r.passed,
-		Step{"rounds", fmt.Sprintf("in each of the %d rounds and in round 0, the key came from the recorded key generation, a cohort of at least %d hospitals was sealed, each signed its report and proved it within bounds, and the published counts are the plaintext of their sum",
+		receipt.Step{Name: "rounds", Detail: fmt.Sprintf("in each of the %d rounds and in round 0, the key came from the recorded key generation, a cohort of at least %d hospitals was sealed, each signed its report and proved it within bounds, and the published counts are the plaintext of their sum",
 			t.Rounds, r.Latest.Spec.MinHospitals)},
-		Step{"weights", "the first weights follow from the lots that hospitals drew in round 0, and each step from them was computed again here"},
-		Step{"model", "the model file was written here from the last weights, and has the SHA-256 " + t.ModelHash},
+		receipt.Step{Name: "weights", Detail: "the first weights follow from the lots that hospitals drew in round 0, and each step from them was computed again here"},
+		receipt.Step{Name: "model", Detail: "the model file was written here from the last weights, and has the SHA-256 " + t.ModelHash},
 	)
 	return t, nil
 }

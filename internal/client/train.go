@@ -46,7 +46,7 @@ func jobOf(s *ledger.JobStatus) *Job {
 	j := &Job{
 		ID: job.Id, Job: hex.EncodeToString(job.Id), Challenge: job.Spec.Challenge, Team: job.Team, Title: job.Spec.Title,
 		Hospitals: len(job.Seats), Rounds: max(job.Finished, 1) - 1, Planned: job.Spec.Rounds, HasWeights: job.Finished > 0,
-		Round: s.Latest.Tally.Round, Started: time.UnixMilli(job.Started.TimeMs).UTC(), Stopped: job.Stopped,
+		Round: s.Latest.Tally.Round, Started: time.UnixMilli(job.Started.TimeMs).UTC(), Stopped: ledger.WhyStopped(job),
 	}
 	if job.Ended != nil {
 		j.Ended = time.UnixMilli(job.Ended.TimeMs).UTC()
@@ -79,7 +79,7 @@ func (c *Client) Train(ctx context.Context, spec *wire.JobSpec) (*Job, error) {
 func (c *Client) StopJob(ctx context.Context, id []byte) error {
 	return c.enact(ctx, &wire.Entry{Step: &wire.Entry_Stop{Stop: &wire.Stop{Job: id}}}, aboutJob(id), func(v *ledger.View) bool {
 		job, _ := v.Job(id)
-		return job.GetEnded() != nil || job.GetStopped() != ""
+		return job.GetEnded() != nil || ledger.WhyStopped(job) != ""
 	})
 }
 

@@ -138,7 +138,7 @@ func (r *Replay) Finish() (*Trained, error) {
 	model := export.ONNX(r.Plan, r.Latest.Spec, r.state.Weights)
 	t := &Trained{
 		Job: hex.EncodeToString(job.Id), Challenge: job.Spec.Challenge, Team: job.Team, Title: job.Spec.Title,
-		Rounds: job.Finished - 1, Planned: job.Spec.Rounds, Stopped: job.Stopped, Parameters: r.Plan.Parameters,
+		Rounds: job.Finished - 1, Planned: job.Spec.Rounds, Stopped: ledger.WhyStopped(job), Parameters: r.Plan.Parameters,
 		Delta: job.Spec.Delta, Model: model, ModelHash: hex.EncodeToString(wire.Hash(model)), Weights: r.state.Weights,
 		Hospitals: []string{}, NotProved: NotProved,
 	}

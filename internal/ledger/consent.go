@@ -79,7 +79,7 @@ func (s *step) consent(hospital *wire.Hospital, consent *wire.Consent) error {
 	// Newest first, so that a smaller budget goes to the jobs that have come furthest.
 	for _, id := range slices.Backward(slices.Clone(s.agenda.Jobs)) {
 		job := jobs.must(s.View, bytesID(id))
-		if panelOf(job) == duty.Panel && slices.Contains(job.Seats, duty.Seat) && job.Stopped == "" && Objects(consent.Policy, job, duty.Spent) != "" {
+		if panelOf(job) == duty.Panel && slices.Contains(job.Seats, duty.Seat) && job.Stopped == nil && Objects(consent.Policy, job, duty.Spent) != "" {
 			s.leave(job, hospital, duty)
 		}
 	}
@@ -92,7 +92,7 @@ func (s *step) leave(job *wire.Job, hospital *wire.Hospital, duty *wire.Duty) {
 	remove(&job.Seats, duty.Seat)
 	s.release(hospital, duty, round.Number)
 	if unsealedRounds(job, round) > 0 && !s.canSeal(job) {
-		s.stopJob(job, "so many hospitals have withdrawn that no safe cohort is left")
+		s.stopJob(job, wire.Cause_CAUSE_WITHDRAWALS)
 	}
 }
 

@@ -145,16 +145,16 @@ func (s *step) stop(author []byte, stop *wire.Stop) error {
 		return rethrow(err)
 	case job.Team != team.Card.Name:
 		return wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "only %s can stop this job", job.Team)
-	case job.Ended != nil || job.Stopped != "":
+	case job.Ended != nil || job.Stopped != nil:
 		return wire.Refuse(wire.Reason_REASON_REPLAYED, "this job has stopped already")
 	}
-	s.stopJob(job, "its team stopped it")
+	s.stopJob(job, wire.Cause_CAUSE_TEAM)
 	return nil
 }
 
 // stopJob starts no more rounds. One that is sealed is still opened, and counts.
-func (s *step) stopJob(job *wire.Job, why string) {
-	job.Stopped = why
+func (s *step) stopJob(job *wire.Job, cause wire.Cause) {
+	job.Stopped = &cause
 	round := s.latestRound(job)
 	for _, seat := range job.Seats {
 		hospital, duty := s.seated(round.Panel, seat)
@@ -169,6 +169,19 @@ func (s *step) stopJob(job *wire.Job, why string) {
 	if round.Seal == nil || round.Result != nil {
 		s.endJob(job)
 	}
+}
+
+// WhyStopped says why a job ends early, or is "" if it does not.
+func WhyStopped(job *wire.Job) string {
+	switch job.GetStopped() {
+	case wire.Cause_CAUSE_TEAM:
+		return "its team stopped it"
+	case wire.Cause_CAUSE_WITHDRAWALS:
+		return "so many hospitals have withdrawn that no safe cohort is left"
+	case wire.Cause_CAUSE_DIVERGENCE:
+		return fmt.Sprintf("the weights diverged in round %d, passing %d; lower learning_rate or clip, or check the scaling", job.Finished, training.MaxWeight)
+	}
+	return ""
 }
 
 func (s *step) endJob(job *wire.Job) {

@@ -58,7 +58,7 @@ func TestAJobRunsRoundAfterRoundAndEnds(t *testing.T) {
 	wantRoundsSpent(t, c, 0, 3)
 	c.PlayRounds(id, 4)
 	job := c.Job(id)
-	if job.Ended == nil || job.Stopped != "" || job.Finished != 4 || job.Weights[0] < training.One/4 {
+	if job.Ended == nil || job.Stopped != nil || job.Finished != 4 || job.Weights[0] < training.One/4 {
 		t.Errorf("the job ended as %v", job)
 	}
 	for round, number := range job.Tallies[1:] {
@@ -187,7 +187,7 @@ func TestAHospitalCanWithdraw(t *testing.T) {
 		t.Fatal("a hospital that withdrew was summed")
 	}
 	c.Accept(c.Consent(lt.HospitalName(cohort[0]), "sepsis", nil))
-	if job := c.Job(id); job.Ended == nil || job.Finished != 3 || !strings.Contains(job.Stopped, "withdrawn") {
+	if job := c.Job(id); job.Ended == nil || job.Finished != 3 || !strings.Contains(ledger.WhyStopped(job), "withdrawn") {
 		t.Errorf("with no cohort left, the job is %v", job)
 	}
 	wantRoundsSpent(t, c, cohort[0], 2)
@@ -215,7 +215,7 @@ func TestAJobThatDivergesKeepsItsLastWeights(t *testing.T) {
 	c.PlayRounds(id, 1)
 	first := c.Job(id).Weights
 	c.PlayRounds(id, 1)
-	if job := c.Job(id); job.Ended == nil || job.Finished != 1 || !slices.Equal(job.Weights, first) || !strings.Contains(job.Stopped, "diverged in round 1") {
+	if job := c.Job(id); job.Ended == nil || job.Finished != 1 || !slices.Equal(job.Weights, first) || !strings.Contains(ledger.WhyStopped(job), "diverged in round 1") {
 		t.Errorf("the job ended as %v", job)
 	}
 	wantRoundsSpent(t, c, 0, 1)

@@ -74,10 +74,10 @@ func (s *step) finishRound(job *wire.Job, t *wire.Tally) {
 		job.Weights, job.Velocity, job.Finished = state.Weights, state.Velocity, t.Round+1
 	}
 	switch {
-	case job.Stopped != "":
+	case job.Stopped != nil:
 		s.endJob(job)
 	case diverged != nil:
-		s.stopJob(job, diverged.Error())
+		s.stopJob(job, wire.Cause_CAUSE_DIVERGENCE)
 	case t.Round == job.Spec.Rounds:
 		s.endJob(job)
 	default:

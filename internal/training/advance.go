@@ -37,7 +37,7 @@ func (p *Plan) Advance(state State, round uint32, sum, cohort []uint64) (State, 
 		next.Velocity[i] = divide(momentum*state.Velocity[i]-rate*mean, milli)
 		w := state.Weights[i] + next.Velocity[i]
 		if w != clamp(w, MaxWeight*One) {
-			return State{}, fmt.Errorf("the weights diverged in round %d, passing %d; lower learning_rate or clip, or check the scaling", round, MaxWeight)
+			return State{}, fmt.Errorf("the weights diverge in round %d", round)
 		}
 		next.Weights[i] = w
 	}

@@ -75,6 +75,58 @@ func (Role) EnumDescriptor() ([]byte, []int) {
 	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{0}
 }
 
+type Cause int32
+
+const (
+	Cause_CAUSE_UNSPECIFIED Cause = 0
+	Cause_CAUSE_TEAM        Cause = 1
+	Cause_CAUSE_WITHDRAWALS Cause = 2
+	Cause_CAUSE_DIVERGENCE  Cause = 3
+)
+
+// Enum value maps for Cause.
+var (
+	Cause_name = map[int32]string{
+		0: "CAUSE_UNSPECIFIED",
+		1: "CAUSE_TEAM",
+		2: "CAUSE_WITHDRAWALS",
+		3: "CAUSE_DIVERGENCE",
+	}
+	Cause_value = map[string]int32{
+		"CAUSE_UNSPECIFIED": 0,
+		"CAUSE_TEAM":        1,
+		"CAUSE_WITHDRAWALS": 2,
+		"CAUSE_DIVERGENCE":  3,
+	}
+)
+
+func (x Cause) Enum() *Cause {
+	p := new(Cause)
+	*p = x
+	return p
+}
+
+func (x Cause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Cause) Descriptor() protoreflect.EnumDescriptor {
+	return file_tallyboard_v1_state_proto_enumTypes[1].Descriptor()
+}
+
+func (Cause) Type() protoreflect.EnumType {
+	return &file_tallyboard_v1_state_proto_enumTypes[1]
+}
+
+func (x Cause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Cause.Descriptor instead.
+func (Cause) EnumDescriptor() ([]byte, []int) {
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{1}
+}
+
 type Reason int32
 
 const (
@@ -135,11 +187,11 @@ func (x Reason) String() string {
 }
 
 func (Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_tallyboard_v1_state_proto_enumTypes[1].Descriptor()
+	return file_tallyboard_v1_state_proto_enumTypes[2].Descriptor()
 }
 
 func (Reason) Type() protoreflect.EnumType {
-	return &file_tallyboard_v1_state_proto_enumTypes[1]
+	return &file_tallyboard_v1_state_proto_enumTypes[2]
 }
 
 func (x Reason) Number() protoreflect.EnumNumber {
@@ -148,7 +200,7 @@ func (x Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reason.Descriptor instead.
 func (Reason) EnumDescriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{1}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{2}
 }
 
 // Block is all that the rules learn from consensus.
@@ -1961,7 +2013,7 @@ type Job struct {
 	Finished      uint32                 `protobuf:"varint,7,opt,name=finished,proto3" json:"finished,omitempty"`      // how many of those have gone into the weights
 	Weights       []int64                `protobuf:"zigzag64,8,rep,packed,name=weights,proto3" json:"weights,omitempty"`
 	Velocity      []int64                `protobuf:"zigzag64,9,rep,packed,name=velocity,proto3" json:"velocity,omitempty"`
-	Stopped       string                 `protobuf:"bytes,10,opt,name=stopped,proto3" json:"stopped,omitempty"` // why it ends early, if it does
+	Stopped       *Cause                 `protobuf:"varint,10,opt,name=stopped,proto3,enum=tallyboard.v1.Cause,oneof" json:"stopped,omitempty"` // if it ends early
 	Ended         *Moment                `protobuf:"bytes,11,opt,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2060,11 +2112,11 @@ func (x *Job) GetVelocity() []int64 {
 	return nil
 }
 
-func (x *Job) GetStopped() string {
-	if x != nil {
-		return x.Stopped
+func (x *Job) GetStopped() Cause {
+	if x != nil && x.Stopped != nil {
+		return *x.Stopped
 	}
-	return ""
+	return Cause_CAUSE_UNSPECIFIED
 }
 
 func (x *Job) GetEnded() *Moment {
@@ -2971,7 +3023,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x06result\x18\t \x01(\v2\x15.tallyboard.v1.ResultR\x06result\x12\x10\n" +
 	"\x03job\x18\x14 \x01(\fR\x03job\x12\x14\n" +
 	"\x05round\x18\x15 \x01(\rR\x05round\x12/\n" +
-	"\adropped\x18\x16 \x01(\v2\x15.tallyboard.v1.MomentR\adropped\"\xcf\x02\n" +
+	"\adropped\x18\x16 \x01(\v2\x15.tallyboard.v1.MomentR\adropped\"\xf6\x02\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
 	"\x04spec\x18\x02 \x01(\v2\x16.tallyboard.v1.JobSpecR\x04spec\x12\x12\n" +
@@ -2981,10 +3033,12 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\atallies\x18\x06 \x03(\x04R\atallies\x12\x1a\n" +
 	"\bfinished\x18\a \x01(\rR\bfinished\x12\x18\n" +
 	"\aweights\x18\b \x03(\x12R\aweights\x12\x1a\n" +
-	"\bvelocity\x18\t \x03(\x12R\bvelocity\x12\x18\n" +
+	"\bvelocity\x18\t \x03(\x12R\bvelocity\x123\n" +
 	"\astopped\x18\n" +
-	" \x01(\tR\astopped\x12+\n" +
-	"\x05ended\x18\v \x01(\v2\x15.tallyboard.v1.MomentR\x05ended\"9\n" +
+	" \x01(\x0e2\x14.tallyboard.v1.CauseH\x00R\astopped\x88\x01\x01\x12+\n" +
+	"\x05ended\x18\v \x01(\v2\x15.tallyboard.v1.MomentR\x05endedB\n" +
+	"\n" +
+	"\b_stopped\"9\n" +
 	"\x06Moment\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"_\n" +
@@ -3048,7 +3102,13 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vROLE_MEMBER\x10\x01\x12\x11\n" +
 	"\rROLE_HOSPITAL\x10\x02\x12\r\n" +
-	"\tROLE_TEAM\x10\x03*\x91\x02\n" +
+	"\tROLE_TEAM\x10\x03*[\n" +
+	"\x05Cause\x12\x15\n" +
+	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"CAUSE_TEAM\x10\x01\x12\x15\n" +
+	"\x11CAUSE_WITHDRAWALS\x10\x02\x12\x14\n" +
+	"\x10CAUSE_DIVERGENCE\x10\x03*\x91\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_MALFORMED\x10\x01\x12\x18\n" +
@@ -3076,96 +3136,98 @@ func file_tallyboard_v1_state_proto_rawDescGZIP() []byte {
 	return file_tallyboard_v1_state_proto_rawDescData
 }
 
-var file_tallyboard_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_tallyboard_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_tallyboard_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_tallyboard_v1_state_proto_goTypes = []any{
 	(Role)(0),             // 0: tallyboard.v1.Role
-	(Reason)(0),           // 1: tallyboard.v1.Reason
-	(*Block)(nil),         // 2: tallyboard.v1.Block
-	(*Checkpoint)(nil),    // 3: tallyboard.v1.Checkpoint
-	(*Certificate)(nil),   // 4: tallyboard.v1.Certificate
-	(*Endorsement)(nil),   // 5: tallyboard.v1.Endorsement
-	(*Witness)(nil),       // 6: tallyboard.v1.Witness
-	(*Receipt)(nil),       // 7: tallyboard.v1.Receipt
-	(*JobReceipt)(nil),    // 8: tallyboard.v1.JobReceipt
-	(*Roster)(nil),        // 9: tallyboard.v1.Roster
-	(*Member)(nil),        // 10: tallyboard.v1.Member
-	(*Ceremony)(nil),      // 11: tallyboard.v1.Ceremony
-	(*CollectiveKey)(nil), // 12: tallyboard.v1.CollectiveKey
-	(*Party)(nil),         // 13: tallyboard.v1.Party
-	(*Directory)(nil),     // 14: tallyboard.v1.Directory
-	(*Ballot)(nil),        // 15: tallyboard.v1.Ballot
-	(*Backlog)(nil),       // 16: tallyboard.v1.Backlog
-	(*Challenge)(nil),     // 17: tallyboard.v1.Challenge
-	(*Panel)(nil),         // 18: tallyboard.v1.Panel
-	(*Seat)(nil),          // 19: tallyboard.v1.Seat
-	(*Cell)(nil),          // 20: tallyboard.v1.Cell
-	(*Enrolment)(nil),     // 21: tallyboard.v1.Enrolment
-	(*Hospital)(nil),      // 22: tallyboard.v1.Hospital
-	(*Duty)(nil),          // 23: tallyboard.v1.Duty
-	(*Team)(nil),          // 24: tallyboard.v1.Team
-	(*Agenda)(nil),        // 25: tallyboard.v1.Agenda
-	(*Offer)(nil),         // 26: tallyboard.v1.Offer
-	(*Number)(nil),        // 27: tallyboard.v1.Number
-	(*Tally)(nil),         // 28: tallyboard.v1.Tally
-	(*Job)(nil),           // 29: tallyboard.v1.Job
-	(*Moment)(nil),        // 30: tallyboard.v1.Moment
-	(*Seal)(nil),          // 31: tallyboard.v1.Seal
-	(*Result)(nil),        // 32: tallyboard.v1.Result
-	(*Progress)(nil),      // 33: tallyboard.v1.Progress
-	(*Candidate)(nil),     // 34: tallyboard.v1.Candidate
-	(*Claim)(nil),         // 35: tallyboard.v1.Claim
-	(*Accusation)(nil),    // 36: tallyboard.v1.Accusation
-	(*Lie)(nil),           // 37: tallyboard.v1.Lie
-	(*Board)(nil),         // 38: tallyboard.v1.Board
-	(*Row)(nil),           // 39: tallyboard.v1.Row
-	(*Refusal)(nil),       // 40: tallyboard.v1.Refusal
-	(*ShareSet)(nil),      // 41: tallyboard.v1.ShareSet
-	(*Card)(nil),          // 42: tallyboard.v1.Card
-	(*ChallengeSpec)(nil), // 43: tallyboard.v1.ChallengeSpec
-	(*Signed)(nil),        // 44: tallyboard.v1.Signed
-	(*JobSpec)(nil),       // 45: tallyboard.v1.JobSpec
+	(Cause)(0),            // 1: tallyboard.v1.Cause
+	(Reason)(0),           // 2: tallyboard.v1.Reason
+	(*Block)(nil),         // 3: tallyboard.v1.Block
+	(*Checkpoint)(nil),    // 4: tallyboard.v1.Checkpoint
+	(*Certificate)(nil),   // 5: tallyboard.v1.Certificate
+	(*Endorsement)(nil),   // 6: tallyboard.v1.Endorsement
+	(*Witness)(nil),       // 7: tallyboard.v1.Witness
+	(*Receipt)(nil),       // 8: tallyboard.v1.Receipt
+	(*JobReceipt)(nil),    // 9: tallyboard.v1.JobReceipt
+	(*Roster)(nil),        // 10: tallyboard.v1.Roster
+	(*Member)(nil),        // 11: tallyboard.v1.Member
+	(*Ceremony)(nil),      // 12: tallyboard.v1.Ceremony
+	(*CollectiveKey)(nil), // 13: tallyboard.v1.CollectiveKey
+	(*Party)(nil),         // 14: tallyboard.v1.Party
+	(*Directory)(nil),     // 15: tallyboard.v1.Directory
+	(*Ballot)(nil),        // 16: tallyboard.v1.Ballot
+	(*Backlog)(nil),       // 17: tallyboard.v1.Backlog
+	(*Challenge)(nil),     // 18: tallyboard.v1.Challenge
+	(*Panel)(nil),         // 19: tallyboard.v1.Panel
+	(*Seat)(nil),          // 20: tallyboard.v1.Seat
+	(*Cell)(nil),          // 21: tallyboard.v1.Cell
+	(*Enrolment)(nil),     // 22: tallyboard.v1.Enrolment
+	(*Hospital)(nil),      // 23: tallyboard.v1.Hospital
+	(*Duty)(nil),          // 24: tallyboard.v1.Duty
+	(*Team)(nil),          // 25: tallyboard.v1.Team
+	(*Agenda)(nil),        // 26: tallyboard.v1.Agenda
+	(*Offer)(nil),         // 27: tallyboard.v1.Offer
+	(*Number)(nil),        // 28: tallyboard.v1.Number
+	(*Tally)(nil),         // 29: tallyboard.v1.Tally
+	(*Job)(nil),           // 30: tallyboard.v1.Job
+	(*Moment)(nil),        // 31: tallyboard.v1.Moment
+	(*Seal)(nil),          // 32: tallyboard.v1.Seal
+	(*Result)(nil),        // 33: tallyboard.v1.Result
+	(*Progress)(nil),      // 34: tallyboard.v1.Progress
+	(*Candidate)(nil),     // 35: tallyboard.v1.Candidate
+	(*Claim)(nil),         // 36: tallyboard.v1.Claim
+	(*Accusation)(nil),    // 37: tallyboard.v1.Accusation
+	(*Lie)(nil),           // 38: tallyboard.v1.Lie
+	(*Board)(nil),         // 39: tallyboard.v1.Board
+	(*Row)(nil),           // 40: tallyboard.v1.Row
+	(*Refusal)(nil),       // 41: tallyboard.v1.Refusal
+	(*ShareSet)(nil),      // 42: tallyboard.v1.ShareSet
+	(*Card)(nil),          // 43: tallyboard.v1.Card
+	(*ChallengeSpec)(nil), // 44: tallyboard.v1.ChallengeSpec
+	(*Signed)(nil),        // 45: tallyboard.v1.Signed
+	(*JobSpec)(nil),       // 46: tallyboard.v1.JobSpec
 }
 var file_tallyboard_v1_state_proto_depIdxs = []int32{
-	3,  // 0: tallyboard.v1.Certificate.checkpoint:type_name -> tallyboard.v1.Checkpoint
-	5,  // 1: tallyboard.v1.Certificate.endorsements:type_name -> tallyboard.v1.Endorsement
-	4,  // 2: tallyboard.v1.Witness.certificate:type_name -> tallyboard.v1.Certificate
-	6,  // 3: tallyboard.v1.Receipt.witness:type_name -> tallyboard.v1.Witness
-	41, // 4: tallyboard.v1.Receipt.shares:type_name -> tallyboard.v1.ShareSet
-	6,  // 5: tallyboard.v1.JobReceipt.witness:type_name -> tallyboard.v1.Witness
-	10, // 6: tallyboard.v1.Roster.members:type_name -> tallyboard.v1.Member
-	42, // 7: tallyboard.v1.Member.card:type_name -> tallyboard.v1.Card
+	4,  // 0: tallyboard.v1.Certificate.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	6,  // 1: tallyboard.v1.Certificate.endorsements:type_name -> tallyboard.v1.Endorsement
+	5,  // 2: tallyboard.v1.Witness.certificate:type_name -> tallyboard.v1.Certificate
+	7,  // 3: tallyboard.v1.Receipt.witness:type_name -> tallyboard.v1.Witness
+	42, // 4: tallyboard.v1.Receipt.shares:type_name -> tallyboard.v1.ShareSet
+	7,  // 5: tallyboard.v1.JobReceipt.witness:type_name -> tallyboard.v1.Witness
+	11, // 6: tallyboard.v1.Roster.members:type_name -> tallyboard.v1.Member
+	43, // 7: tallyboard.v1.Member.card:type_name -> tallyboard.v1.Card
 	0,  // 8: tallyboard.v1.Party.role:type_name -> tallyboard.v1.Role
-	43, // 9: tallyboard.v1.Challenge.spec:type_name -> tallyboard.v1.ChallengeSpec
-	19, // 10: tallyboard.v1.Panel.seats:type_name -> tallyboard.v1.Seat
-	20, // 11: tallyboard.v1.Panel.cells:type_name -> tallyboard.v1.Cell
-	42, // 12: tallyboard.v1.Hospital.card:type_name -> tallyboard.v1.Card
-	23, // 13: tallyboard.v1.Hospital.duties:type_name -> tallyboard.v1.Duty
-	42, // 14: tallyboard.v1.Team.card:type_name -> tallyboard.v1.Card
-	26, // 15: tallyboard.v1.Agenda.offers:type_name -> tallyboard.v1.Offer
-	44, // 16: tallyboard.v1.Offer.submission:type_name -> tallyboard.v1.Signed
-	44, // 17: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
-	30, // 18: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
-	31, // 19: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
-	32, // 20: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
-	30, // 21: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
-	45, // 22: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
-	30, // 23: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
-	30, // 24: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
-	30, // 25: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
-	30, // 26: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
-	34, // 27: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
-	35, // 28: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
-	36, // 29: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
-	0,  // 30: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
-	13, // 31: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
-	30, // 32: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
-	1,  // 33: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	44, // 9: tallyboard.v1.Challenge.spec:type_name -> tallyboard.v1.ChallengeSpec
+	20, // 10: tallyboard.v1.Panel.seats:type_name -> tallyboard.v1.Seat
+	21, // 11: tallyboard.v1.Panel.cells:type_name -> tallyboard.v1.Cell
+	43, // 12: tallyboard.v1.Hospital.card:type_name -> tallyboard.v1.Card
+	24, // 13: tallyboard.v1.Hospital.duties:type_name -> tallyboard.v1.Duty
+	43, // 14: tallyboard.v1.Team.card:type_name -> tallyboard.v1.Card
+	27, // 15: tallyboard.v1.Agenda.offers:type_name -> tallyboard.v1.Offer
+	45, // 16: tallyboard.v1.Offer.submission:type_name -> tallyboard.v1.Signed
+	45, // 17: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
+	31, // 18: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
+	32, // 19: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
+	33, // 20: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
+	31, // 21: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
+	46, // 22: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
+	31, // 23: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
+	1,  // 24: tallyboard.v1.Job.stopped:type_name -> tallyboard.v1.Cause
+	31, // 25: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
+	31, // 26: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
+	31, // 27: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
+	35, // 28: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
+	36, // 29: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
+	37, // 30: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
+	0,  // 31: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
+	14, // 32: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
+	31, // 33: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
+	2,  // 34: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_state_proto_init() }
@@ -3174,12 +3236,13 @@ func file_tallyboard_v1_state_proto_init() {
 		return
 	}
 	file_tallyboard_v1_entry_proto_init()
+	file_tallyboard_v1_state_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_state_proto_rawDesc), len(file_tallyboard_v1_state_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,

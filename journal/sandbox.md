@@ -63,10 +63,32 @@ over 40% of the page faults and saved no time. The child's environment is thus t
 The pool keeps a child ready, so this is CPU but seldom wait. With a ready child, a 32-64-2 network took 3.3 ms for one
 record, 18 ms for 50,000, and 116 ms for 470,000, or 36 ms on 8 cores (`go test -bench . ./internal/sandbox`).
 
-**What is left.** In a C program, loading the library took 4 to 6 ms, creating the runtime's environment 19 to 24 ms, and
-the first session 4 to 6 ms. Forking after all that and creating a session took 4.1 to 4.7 ms. A fork server could thus save
-most of the 68 ms, but Go cannot fork, so the child would have to be written in C. We have not built it. A separate small
-executable would save the 18 ms between the two columns.
+## Forking before Go starts
+
+Those 68 ms came to 2.7 CPU-seconds for each score, more than the models themselves take in the clear, and would have
+filled a one-core hospital at the rush's 11.7 submissions a second. In a C program, loading the library took 4 to 6 ms,
+creating the runtime's environment 19 to 24 ms, and the first session 4 to 6 ms. Forking after all that took 4.1 to 4.7 ms.
+
+| option | CPU for a child | why not |
+| --- | --- | --- |
+| Start the program afresh | 60, 59, 59 ms | |
+| Keep a child for each team | not built | 300 teams at 40 MB each, in every hospital. Most teams submit too rarely for a cache. |
+| A whole child in C | about 4.5 ms, in the prototype | The code that faces a hostile model would be the one part that is not memory safe. |
+| A second, small executable | saves about 12 ms | Two files that must be of one version. |
+| **A C constructor that forks before Go's runtime starts** | 21, 23, 23 ms | |
+
+The first and last rows are three alternating runs of `BenchmarkStart`, 200 children each, on the shared machine.
+
+Go cannot fork once it runs, but a C constructor runs before it does, as in runc. So 70 lines of C set ONNX Runtime up and
+then make a copy for each run, and each copy goes on into Go. The copies are made with `CLONE_PARENT`. With a plain fork they
+would be the forker's children: the hospital could not wait for them, and had the forker ignored them, their CPU time would
+have vanished from the benchmark.
+
+A child also does its work from its package's `init`, not from `main`. Go happens to initialise that package before
+CometBFT's, which take 12 of the 14 ms. Should the order change, children get slower and nothing else.
+
+What remains is spread thin: Go's own start, its threads, and page faults. The price is that all copies share one layout
+of the address space, so a model that learnt an address in one run could use it in the next, if it had a way to tell its author.
 
 ## Known limits
 

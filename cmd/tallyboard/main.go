@@ -6,10 +6,8 @@ import (
 	"os"
 
 	"github.com/tallyboard/tallyboard/internal/cli"
-	"github.com/tallyboard/tallyboard/internal/sandbox"
 )
 
 func main() {
-	sandbox.Main() // returns only if this process is not a model's sandbox
 	os.Exit(cli.Main())
 }

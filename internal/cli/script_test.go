@@ -17,11 +17,9 @@ import (
 	"github.com/tallyboard/tallyboard/internal/local/localtest"
 	"github.com/tallyboard/tallyboard/internal/onnx"
 	"github.com/tallyboard/tallyboard/internal/ort"
-	"github.com/tallyboard/tallyboard/internal/sandbox"
 )
 
 func TestMain(m *testing.M) {
-	sandbox.Main()
 	testscript.Main(m, map[string]func(){"tallyboard": func() { os.Exit(cli.Main()) }})
 }
 

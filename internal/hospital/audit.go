@@ -29,7 +29,7 @@ type Finding struct {
 
 // Audit shows that this hospital's part of a score was true. It fetches the sealed report and the
 // model, runs the model on the enrolled records, encrypts the counts again, and compares every
-// ciphertext. It can run beside [Run]. The program must have called sandbox.Main.
+// ciphertext. It can run beside [Run].
 func Audit(ctx context.Context, cfg *Config, submissionID []byte) (*Finding, error) {
 	s, err := openSite(cfg)
 	if err != nil {

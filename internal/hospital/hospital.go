@@ -35,7 +35,7 @@ type hospital struct {
 }
 
 // Run is the hospital, until ctx ends. It returns an error only if it cannot start: later trouble
-// is logged and waited out. The program must have called sandbox.Main.
+// is logged and waited out.
 //
 // If cfg came from [ReadConfig], its list of challenges follows that file.
 func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) error {

@@ -9,14 +9,8 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/sandbox"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
-
-func TestMain(m *testing.M) {
-	sandbox.Main()
-	m.Run()
-}
 
 var (
 	testKey        = identity.NewKey()

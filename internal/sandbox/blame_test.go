@@ -177,8 +177,8 @@ func TestKilledChildIsAnError(t *testing.T) {
 			t.Fatal(err)
 		}
 		go func() {
-			eventually(func() bool { return isHanging(child.cmd.Process.Pid) })
-			child.cmd.Process.Signal(signal)
+			eventually(func() bool { return isHanging(child.os.Pid) })
+			child.os.Signal(signal)
 		}()
 		if got, err := pool.run(t.Context(), hostileJob("hang", ""), features); err == nil || got != nil {
 			t.Errorf("%v: got %+v, %v", signal, got, err)

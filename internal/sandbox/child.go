@@ -16,35 +16,29 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ort"
 )
 
-// childName takes the place of the program's name in a child's arguments.
-const childName = "tallyboard-sandbox"
-
-// childEnvironment holds nothing of the parent's. It keeps Go from starting
-// threads and collecting garbage while the program's packages initialise, which
-// would be over a third of what a child costs.
-var childEnvironment = []string{"GOMAXPROCS=1", "GOGC=off"}
-
-var mainCalled bool
-
-// Main returns at once, unless this process is a pool's child: then it does the
-// child's work and exits. Call it before anything else in main or TestMain.
-func Main() { mainWith(predict) }
+// childEnvironment holds nothing of the parent's. It keeps Go from starting threads and
+// collecting garbage before there is work, and the runtime from reporting to its makers.
+var childEnvironment = []string{"GOMAXPROCS=1", "GOGC=off", "ORT_DISABLE_TELEMETRY=1"}
 
 // A task turns a job and its features into the reply.
 type task func(*job, []float32) ([]byte, error)
 
-func mainWith(t task) {
-	mainCalled = true
-	if len(os.Args) != 4 || os.Args[0] != childName {
+// childTask is a variable so that tests can play a runtime that a model has taken over.
+var childTask task = predict
+
+// A child does its work here and exits, without waiting for main: the rest of the
+// program's packages take longer to initialise than all that a child does.
+func init() {
+	if len(os.Args) != childArguments || os.Args[0] != childName {
 		return
 	}
-	if serve(t, os.Args[1:]) != nil {
+	if serve(childTask, os.Args[1:]) != nil {
 		unix.Exit(exitTrouble)
 	}
 	unix.Exit(0)
 }
 
-func childArguments(library string, support Support) []string {
+func argumentsFor(library string, support Support) []string {
 	return []string{childName, library, strconv.FormatBool(support.Seccomp), strconv.Itoa(support.Landlock)}
 }
 
@@ -93,13 +87,17 @@ func prepare(arguments []string) error {
 	return nil
 }
 
-// selfTest runs a model of our own. On a system whose libraries need a call that
-// the filter refuses, every model would otherwise seem to fail by its own fault.
-// It also builds the runtime's table of kernels while nobody is waiting.
-func selfTest() error {
+// trialModel returns a model of our own, which negates one feature.
+func trialModel() (*model.Model, error) {
 	b := onnx.NewBuilder()
 	b.Output(b.Op("Neg", []string{b.Input("x", onnx.DataType_FLOAT, 1)}), onnx.DataType_FLOAT, 1)
-	m, err := model.Admit(b.Model().Bytes(), model.Task{Shape: []int{1}, Classes: 2})
+	return model.Admit(b.Model().Bytes(), model.Task{Shape: []int{1}, Classes: 2})
+}
+
+// selfTest runs the trial model. On a system whose libraries need a call that
+// the filter refuses, every model would otherwise seem to fail by its own fault.
+func selfTest() error {
+	m, err := trialModel()
 	if err != nil {
 		return err
 	}

@@ -10,8 +10,13 @@ import (
 	"github.com/tallyboard/tallyboard/internal/onnx"
 )
 
+// Variables are set before any init function runs.
+var _ = func() task {
+	childTask = predictOrMisbehave
+	return childTask
+}()
+
 func TestMain(m *testing.M) {
-	mainWith(predictOrMisbehave)
 	if role := roles[os.Getenv(roleVariable)]; role != nil {
 		role()
 		return

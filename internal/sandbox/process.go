@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"os/exec"
-	"runtime"
 	"sync"
 	"syscall"
 
@@ -19,55 +17,39 @@ import (
 // A process is the parent's hold on one child. One goroutine uses it at a time,
 // except that any may call kill.
 type process struct {
-	cmd    *exec.Cmd
+	os     *os.Process
 	socket *net.UnixConn
 	kill   func()
-	exited chan struct{} // closed once cmd.ProcessState is set
+	exited chan struct{} // closed once state is set
+	state  *os.ProcessState
 	ready  bool
 }
 
 // startProcess returns without waiting for the child to be ready. The child is
 // killed when ctx ends, and counts in running until it has been reaped.
-func startProcess(ctx context.Context, running *sync.WaitGroup, library string, support Support) (*process, error) {
-	ours, theirs, err := socketPair()
+func startProcess(ctx context.Context, running *sync.WaitGroup, from *forker) (*process, error) {
+	ours, theirs, err := socketPair(unix.SOCK_STREAM)
 	if err != nil {
 		return nil, err
 	}
 	defer theirs.Close()
-
-	ctx, kill := context.WithCancel(ctx)
-	// This path stays the running program even if its file is replaced. The
-	// standard streams are left nil, which makes them /dev/null.
-	cmd := exec.CommandContext(ctx, "/proc/self/exe")
-	cmd.Args = childArguments(library, support)
-	cmd.Env = childEnvironment
-	cmd.Dir = "/"
-	cmd.ExtraFiles = []*os.File{theirs}
-	// In a group of its own, the child is spared a Ctrl-C that is meant for the parent.
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
-
-	p := &process{cmd: cmd, socket: ours, kill: kill, exited: make(chan struct{})}
-	started := make(chan error)
-	running.Go(func() {
-		// Pdeathsig fires when the thread that started the child ends, so that
-		// thread is kept from other goroutines, which might end it.
-		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
-		defer close(p.exited)
-		err := cmd.Start()
-		if started <- err; err == nil {
-			cmd.Wait() // the outcome is in cmd.ProcessState
-		}
-	})
-	if err := <-started; err != nil {
-		p.discard()
+	child, err := from.fork(theirs)
+	if err != nil {
+		ours.Close()
 		return nil, fmt.Errorf("starting a child: %w", err)
 	}
+	ctx, kill := context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() { child.Kill() })
+	p := &process{os: child, socket: ours, kill: kill, exited: make(chan struct{})}
+	running.Go(func() {
+		defer close(p.exited)
+		p.state, _ = child.Wait() // it is this process's child, and nobody else waits for it
+	})
 	return p, nil
 }
 
-func socketPair() (ours *net.UnixConn, theirs *os.File, err error) {
-	fds, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+func socketPair(kind int) (ours *net.UnixConn, theirs *os.File, err error) {
+	fds, err := unix.Socketpair(unix.AF_UNIX, kind|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, nil, fmt.Errorf("making a socket for a child: %w", err)
 	}
@@ -123,7 +105,7 @@ func (p *process) run(j *job, features *Features) ([]model.Prediction, error) {
 // limitMemory lets the child's writable memory grow by so many bytes. RLIMIT_AS
 // would not do, since Go and the C library reserve far more than they use.
 func (p *process) limitMemory(growth uint64) error {
-	pid := p.cmd.Process.Pid
+	pid := p.os.Pid
 	statm, err := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
 	if err != nil {
 		return err
@@ -159,7 +141,7 @@ func (p *process) hasExited() bool {
 func (p *process) outcome() *os.ProcessState {
 	p.kill()
 	<-p.exited
-	return p.cmd.ProcessState
+	return p.state
 }
 
 // discard ends the child without waiting for it.

@@ -28,9 +28,6 @@ import (
 // size that it chose itself, checks every value, and repeats none in an error.
 
 const (
-	// parentFD is the child's end of the socket.
-	parentFD = 3
-
 	maxReadyBytes = 4 << 10
 
 	// A prediction is a class, or failedClass, in 4 bytes, then a risk in 8.

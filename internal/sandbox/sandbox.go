@@ -1,13 +1,12 @@
 // Package sandbox runs other people's models on a hospital's records.
 //
-// Each run happens in a process of its own: this program, started again, which
-// loads ONNX Runtime and gives up its rights before it is sent a model. It can
+// Each run happens in a process of its own: a fresh copy of this program, with
+// ONNX Runtime loaded, which gives up its rights before it is sent a model. It can
 // then compute, and talk to its parent, and nothing else. It is never sent
 // labels or a second model, and whatever it prints is discarded.
 //
-//  1. Call [Main] first in main, and in TestMain.
-//  2. Make one [Pool] for the process, and one [Features] for each set.
-//  3. Call [Pool.Run] for each model that package model has admitted.
+//  1. Make one [Pool] for the process, and one [Features] for each set.
+//  2. Call [Pool.Run] for each model that package model has admitted.
 //
 // What a model does wrong is a prediction that has failed. What the machine
 // does wrong is an error, and the caller should try again.
@@ -53,9 +52,10 @@ type Pool struct {
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
-	mu   sync.Mutex // held to start a child, so that none starts after Close
-	warm []*process
-	idle *time.Timer
+	mu     sync.Mutex // held to start a child, so that none starts after Close
+	forker *forker    // nil when the pool is idle
+	warm   []*process
+	idle   *time.Timer
 }
 
 // NewPool checks that models can be run here, by running a trivial one in a
@@ -69,10 +69,6 @@ func NewPool(options Options) (*Pool, error) {
 }
 
 func newPool(options Options, support Support) (*Pool, error) {
-	if !mainCalled {
-		// Each child would run the whole program, and start children of its own.
-		return nil, errors.New("sandbox.Main must be called first in main or TestMain")
-	}
 	library, err := ort.Find()
 	if err != nil {
 		return nil, err
@@ -157,13 +153,26 @@ func (p *Pool) pop() *process {
 
 func (p *Pool) fill(count int) error {
 	for len(p.warm) < count {
-		child, err := startProcess(p.ctx, &p.running, p.library, p.support)
+		child, err := p.start()
 		if err != nil {
 			return err
 		}
 		p.warm = append(p.warm, child)
 	}
 	return nil
+}
+
+func (p *Pool) start() (child *process, err error) {
+	if p.forker != nil {
+		if child, err = startProcess(p.ctx, &p.running, p.forker); err == nil {
+			return child, nil
+		}
+		p.forker.discard() // it may have been killed
+	}
+	if p.forker, err = startForker(p.ctx, &p.running, p.library, p.support); err != nil {
+		return nil, err
+	}
+	return startProcess(p.ctx, &p.running, p.forker)
 }
 
 // release lets the waiting children go. The next run starts new ones.
@@ -173,6 +182,10 @@ func (p *Pool) release() {
 	p.idle.Stop()
 	for len(p.warm) > 0 {
 		p.pop().discard()
+	}
+	if p.forker != nil {
+		p.forker.discard()
+		p.forker = nil
 	}
 }
 

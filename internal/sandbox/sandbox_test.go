@@ -107,7 +107,7 @@ func TestCloseEndsRuns(t *testing.T) {
 	pool, features := testPool(t, Options{}, Probe()), testFeatures(t, []float32{1}, 1)
 	child := nextChild(pool)
 	go func() {
-		eventually(func() bool { return isHanging(child.cmd.Process.Pid) })
+		eventually(func() bool { return isHanging(child.os.Pid) })
 		pool.Close()
 	}()
 	if _, err := pool.run(t.Context(), hostileJob("hang", ""), features); err == nil {
@@ -129,7 +129,7 @@ func TestBrokenLibraryIsReportedAtOnce(t *testing.T) {
 var roles = map[string]func(){
 	"parent of a hanging child": func() {
 		pool := must(NewPool(Options{}))
-		fmt.Println(nextChild(pool).cmd.Process.Pid)
+		fmt.Println(nextChild(pool).os.Pid)
 		must(pool.run(context.Background(), hostileJob("hang", ""), must(NewFeatures([]float32{1}, 1))))
 	},
 	"on a system without seccomp": func() {

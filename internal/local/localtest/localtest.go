@@ -16,15 +16,13 @@ import (
 	"github.com/tallyboard/tallyboard/internal/bench/workload"
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/local"
-	"github.com/tallyboard/tallyboard/internal/sandbox"
 )
 
 // Challenge is the name of the one challenge in a [Small] plan.
 const Challenge = "mortality"
 
-// Main returns at once, unless this process was started as a node or as a sandbox.
+// Main returns at once, unless this process was started as a node.
 func Main() {
-	sandbox.Main()
 	if len(os.Args) > 1 && (os.Args[1] == "member" || os.Args[1] == "hospital") {
 		os.Exit(cli.Main())
 	}

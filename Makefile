@@ -40,7 +40,12 @@ $(VENV)/installed: tools/requirements.txt
 
 test: lint runtime venv
 	go test -race $$(go list ./... | grep -v /internal/e2e)
-	$(MAKE) test-e2e
+	$(MAKE) test-portable test-e2e
+
+# Members on different processors must agree, so the vectors also run without our assembly.
+.PHONY: test-portable
+test-portable:
+	go test -tags purego -run '^TestVectors' ./internal/rowproof ./internal/tally ./internal/dkg
 
 # These build the binary themselves, so go test cannot tell when its cached result is stale.
 # One of them runs a consortium that is built with -race.
@@ -63,7 +68,13 @@ generate:
 .PHONY: test-proofs
 test-proofs:
 	go test ./internal/rowproof -large
-	go test -tags purego ./internal/group/... ./internal/rowproof
+	go test -tags purego ./internal/group/... ./internal/rowproof ./internal/tally ./internal/dkg
+
+# Every fuzz target in turn, each on all cores.
+FUZZTIME ?= 10s
+.PHONY: fuzz
+fuzz: runtime
+	tools/fuzz.sh $(FUZZTIME)
 
 # The ledger's rules under schedules from fresh seeds, and a receipt changed at every byte.
 SCHEDULES ?= 10000

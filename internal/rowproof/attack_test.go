@@ -145,6 +145,34 @@ func TestAttackPartLeftOutOfTheHash(t *testing.T) {
 	}
 }
 
+// Copying a whole report takes no secret, so only the context stands in the way.
+func TestAttackContextWithoutTheProver(t *testing.T) {
+	victim, w := sample()
+	copier := *victim
+	victim.Context, copier.Context = []byte("tally 1"), []byte("tally 1")
+	expect(t, Item{testKey, &copier, prove(t, testKey, victim, w)}, nil)
+
+	victim.Context, copier.Context = []byte("hospital 7, tally 1"), []byte("hospital 8, tally 1")
+	expect(t, Item{testKey, &copier, prove(t, testKey, victim, w)}, ErrCommitments)
+}
+
+// The other two equations never look at A_j, and adding G to it takes the secret
+// key off the count.
+func TestAttackRandomnessEquationLeftOut(t *testing.T) {
+	f := sampleForger()
+	f.rewrite = func(part string, b []byte) {
+		if part == "ciphertexts" {
+			addToPoint(b, 0, scalar(1), pointG)
+		}
+	}
+	item := f.item(f.report())
+	careless := weighted{equations: must(newEquations(item)), z: weights{0: *group.RandomWeight(), 2: *group.RandomWeight()}}
+	if !residue([]weighted{careless}).IsIdentity() || decryptsTo(&careless.ciphertexts[0], &f.m[0]) {
+		t.Fatal("the attack should work against a verifier of two equations")
+	}
+	expect(t, item, ErrRandomness)
+}
+
 // forgeWithEqualGenerators moves the double pole from J to H.
 func forgeWithEqualGenerators() Item {
 	f := sampleForger().stuff(0, scalar(billion))

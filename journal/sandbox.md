@@ -84,8 +84,9 @@ then make a copy for each run, and each copy goes on into Go. The copies are mad
 would be the forker's children: the hospital could not wait for them, and had the forker ignored them, their CPU time would
 have vanished from the benchmark.
 
-A child also does its work from its package's `init`, not from `main`. Go happens to initialise that package before
-CometBFT's, which take 12 of the 14 ms. Should the order change, children get slower and nothing else.
+A child also does its work from its package's `init`, not from `main`. We expected that to skip all of CometBFT's
+initialisers, 12 of the 14 ms. It skips about a third of the 14: the package needs `net` and `testing`, whose turn comes
+late. `BenchmarkStart` does not link CometBFT, so the real program's children cost some 7 ms more than the table says.
 
 What remains is spread thin: Go's own start, its threads, and page faults. The price is that all copies share one layout
 of the address space, so a model that learnt an address in one run could use it in the next, if it had a way to tell its author.

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallyboard/tallyboard/internal/durable"
+	"github.com/tallyboard/tallyboard/internal/monitor"
 	"github.com/tallyboard/tallyboard/internal/sandbox"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
@@ -49,6 +50,11 @@ func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) 
 		return err
 	}
 	defer lock.Close()
+	stopMonitor, err := monitor.Serve(cfg.Monitor, log)
+	if err != nil {
+		return err
+	}
+	defer stopMonitor()
 
 	follower := newFollower(s, log)
 	h := &hospital{site: s, log: log, scheduler: newScheduler(cfg.cores()), courier: newCourier(ctx, s), duties: &follower.duties, seats: new(latest[seats])}

@@ -8,8 +8,11 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/model"
+	"github.com/tallyboard/tallyboard/internal/monitor"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
+
+var steps = monitor.NewSteps("hospital")
 
 // A stage is how far a job has come.
 type stage int32
@@ -85,6 +88,7 @@ func (j *job) score(ctx context.Context, shelf *ticket) error {
 }
 
 func (j *job) fetch(ctx context.Context, shelf *ticket) (*model.Model, error) {
+	defer steps.Time("fetch")()
 	if _, err := shelf.wait(ctx); err != nil {
 		return nil, err
 	}
@@ -99,16 +103,20 @@ func (j *job) fetch(ctx context.Context, shelf *ticket) (*model.Model, error) {
 func (j *job) compute(ctx context.Context, m *model.Model) (body []byte, kept note, err error) {
 	ticket := j.scheduler.queueToRun(j.turn, j.set.work(m))
 	defer ticket.release()
+	queued := steps.Time("queue")
 	cores, err := ticket.wait(ctx)
-	if err != nil {
+	if queued(); err != nil {
 		return nil, kept, err
 	}
 	j.reach(running)
+	ran := steps.Time("run")
 	counts, err := j.set.count(ctx, j.pool, m, cores)
+	ran()
 	if err != nil {
 		return nil, kept, err
 	}
 	ticket.shrink(1)
+	defer steps.Time("prove")()
 	return j.set.report(&j.form, j.key, counts)
 }
 
@@ -116,7 +124,9 @@ func (j *job) compute(ctx context.Context, m *model.Model) (body []byte, kept no
 // An acknowledgement proves nothing: the member may have lied, or lost its vouch in a restart.
 func (j *job) deliver(ctx context.Context, body []byte) error {
 	for rounds := 0; ; rounds++ {
-		if err := j.courier.deliver(ctx, body); err != nil {
+		delivered := steps.Time("deliver")
+		err := j.courier.deliver(ctx, body)
+		if delivered(); err != nil {
 			return err
 		}
 		if !sleep(ctx, backoff(rounds, 4*time.Second, 15*time.Second)) {

@@ -167,8 +167,11 @@ func (c *Consortium) layOutChallenges(challenges []Challenge) error {
 	return nil
 }
 
+// monitorAddress gives each node any free port. Its log says which.
+const monitorAddress = "127.0.0.1:0"
+
 func (c *Consortium) layOutMember(plan Plan, index int, n *Node) error {
-	cfg := &member.Config{Key: identity.KeyPath("", n.Name), Trust: trustFile, Data: dataFolder}
+	cfg := &member.Config{Key: identity.KeyPath("", n.Name), Trust: trustFile, Data: dataFolder, Monitor: monitorAddress}
 	if plan.ConfigureMember != nil {
 		if err := plan.ConfigureMember(c, index, cfg); err != nil {
 			return err
@@ -184,7 +187,7 @@ func (c *Consortium) layOutHospital(plan Plan, index int, n *Node) error {
 	if err := newParty(n.Folder, n.Name); err != nil {
 		return err
 	}
-	cfg := &hospital.Config{Name: n.Name, Key: identity.KeyPath("", n.Name), Trust: trustFile, Data: dataFolder}
+	cfg := &hospital.Config{Name: n.Name, Key: identity.KeyPath("", n.Name), Trust: trustFile, Data: dataFolder, Monitor: monitorAddress}
 	for _, planned := range plan.Challenges {
 		path, err := planned.Records(index, n.Folder)
 		if err != nil {

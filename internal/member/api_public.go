@@ -23,6 +23,7 @@ type publicAPI struct{ *member }
 
 // catchUp returns once this member's answers cannot take the caller, or anyone, back in time (rule 10).
 func (m *member) catchUp(ctx context.Context, minHeight uint64) error {
+	defer steps.Time("confirm")()
 	if err := m.replica.Confirm(ctx); err != nil {
 		return err
 	}
@@ -161,6 +162,7 @@ func (api publicAPI) Post(ctx context.Context, signed *wire.Signed) (*wire.Momen
 }
 
 func (api publicAPI) GetReceipt(ctx context.Context, request *wire.ReceiptRequest) (*wire.Body, error) {
+	defer steps.Time("receipt")()
 	if err := api.replica.Reach(ctx, request.MinHeight); err != nil {
 		return nil, err
 	}

@@ -34,6 +34,7 @@ type falseProof struct{ error }
 func newChecker() *checker { return &checker{queue: make(chan *check)} }
 
 func (c *checker) check(ctx context.Context, key *tally.Key, sent tally.SentReport) (*tally.Report, error) {
+	defer steps.Time("check_report")()
 	job := &check{key: key, sent: sent, done: make(chan struct{})}
 	select {
 	case c.queue <- job:
@@ -82,6 +83,7 @@ func (c *checker) gather(ctx context.Context) (batch []*check) {
 }
 
 func verify(batch []*check) {
+	defer steps.Time("check_batch")()
 	byKey := map[*tally.Key][]*check{}
 	for _, job := range batch {
 		byKey[job.key] = append(byKey[job.key], job)

@@ -33,6 +33,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/link"
 	"github.com/tallyboard/tallyboard/internal/mesh"
+	"github.com/tallyboard/tallyboard/internal/monitor"
 	"github.com/tallyboard/tallyboard/internal/replica"
 	"github.com/tallyboard/tallyboard/internal/statedb"
 )
@@ -84,6 +85,11 @@ func Run(ctx context.Context, c *Config, log *slog.Logger) error {
 		return err
 	}
 	defer lock.Close()
+	stopMonitor, err := monitor.Serve(c.Monitor, log)
+	if err != nil {
+		return err
+	}
+	defer stopMonitor()
 	for {
 		m := &member{config: c, key: key, trust: trust, log: log, checker: newChecker(), limits: newLimits(), caughtUp: make(chan struct{})}
 		m.life, m.fail = context.WithCancelCause(ctx)
@@ -191,6 +197,7 @@ func (m *member) path(elements ...string) string {
 
 // put stores a body and syncs it. A member that cannot do that must not go on vouching, so it stops.
 func (m *member) put(store *bodies.Store, pack, body []byte) error {
+	defer steps.Time("store")()
 	err := store.Put(bodies.Item{Pack: bodies.Hash(pack), Data: body})
 	if errors.Is(err, bodies.ErrFailed) {
 		m.fail(err)

@@ -76,6 +76,7 @@ func (o *opener) advance() (err error) {
 }
 
 func (o *opener) sendShare() error {
+	defer steps.Time("share")()
 	proved, err := o.keyholder.share(o.d.epoch, o.sum)
 	if err != nil {
 		return err
@@ -129,6 +130,7 @@ func (o *opener) accuse(member uint32, evidence []byte, flaw error) error {
 
 // openSum syncs the shares to disk before it vouches, so that a published score always has a receipt.
 func (o *opener) openSum() error {
+	defer steps.Time("open")()
 	set := new(wire.ShareSet)
 	var shares []*tally.Share
 	for _, member := range slices.Sorted(maps.Keys(o.good))[:o.sum.Threshold()] {

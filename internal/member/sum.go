@@ -16,6 +16,7 @@ import (
 // sumOf returns the sum of exactly the reports in a tally's seal, each of which this member has
 // checked itself (rule 4). As a rule they are on the docket's pile already, and nothing else is.
 func (m *member) sumOf(ctx context.Context, d *docket, t *wire.Tally) (*tally.Sum, error) {
+	defer steps.Time("sum")()
 	d.summing.Lock()
 	defer d.summing.Unlock()
 	if d.sum != nil {

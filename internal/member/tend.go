@@ -65,6 +65,7 @@ func (m *member) startOpeners(v *ledger.View, agenda *wire.Agenda) error {
 }
 
 func (m *member) review(v *ledger.View, agenda *wire.Agenda) error {
+	m.gauge(v.At(), agenda)
 	m.dockets.retire(agenda)
 	wanted := map[string]errand{}
 	for _, offer := range agenda.Offers {

@@ -83,7 +83,9 @@ func (v *vouches) send(ctx context.Context, t *ticket) {
 	}
 	p := v.courier.send(wire.Encode(v.key.SignEntry(v.consortium, &wire.Entry{Step: &wire.Entry_Vouch{Vouch: vouch}})))
 	go func() {
+		ordered := steps.Time("order_vouch")
 		_ = p.wait(ctx) // the state shows what counted
+		ordered()
 		sleep(ctx, resendAfter)
 		close(t.ended)
 	}()

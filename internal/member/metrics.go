@@ -1,0 +1,24 @@
+package member
+
+import (
+	"github.com/tallyboard/tallyboard/internal/monitor"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+var (
+	steps = monitor.NewSteps("member")
+
+	heightGauge     = monitor.NewGauge("member", "height", "The last block that this member has run.")
+	behindGauge     = monitor.NewGauge("member", "blocks_behind", "How many more some honest member has run.")
+	offersGauge     = monitor.NewGauge("member", "offers", "Submissions that are not saved yet.")
+	collectingGauge = monitor.NewGauge("member", "tallies_collecting", "Tallies that wait for reports.")
+	openingGauge    = monitor.NewGauge("member", "tallies_opening", "Tallies that wait for shares.")
+)
+
+func (m *member) gauge(at *wire.Checkpoint, agenda *wire.Agenda) {
+	heightGauge.Set(float64(at.Height))
+	behindGauge.Set(float64(m.replica.Behind()))
+	offersGauge.Set(float64(len(agenda.Offers)))
+	collectingGauge.Set(float64(len(agenda.Collecting)))
+	openingGauge.Set(float64(len(agenda.Opening)))
+}

@@ -88,3 +88,8 @@ test-simulation:
 test-training: runtime venv
 	go test ./internal/e2e -run JointTraining -long -v
 	go test ./internal/training -run Study -study -v
+
+# Some 2,500 blocks on real processes, so that consensus forgets its first ones. It takes about six minutes.
+.PHONY: test-pruning
+test-pruning: runtime
+	go test -count=1 -timeout 35m ./internal/e2e -run Pruned -pruning

@@ -24,7 +24,7 @@ A caller with a key that the ledger knows is charged by that key. Anyone else is
 | what | bound | beyond it |
 | --- | --- | --- |
 | connections | 8,192; 200 handshakes a second from one address | the largest holder's oldest is closed |
-| requests under way | 384 MiB, claimed before a byte is read | the same |
+| requests under way | 384 MiB for known keys and 256 for strangers, claimed before a byte is read | the same |
 | models stored for a team | 60, then one a minute | told when to try again |
 | entries sent through a member | 50 a second for a key; 4 for a hospital | the same |
 | bad or late reports | 4 a second for a hospital | the same |

@@ -64,6 +64,8 @@ type Store struct {
 	write func(f *os.File, b []byte, offset int64) (int, error)
 	sync  func(f *os.File) error
 
+	calls sync.RWMutex // read-locked by each call under way
+
 	mu     sync.Mutex
 	packs  map[Hash]*slot
 	idle   list.List // of the slots that nobody uses, oldest first
@@ -168,8 +170,10 @@ func (s *Store) Err() error {
 	return s.err
 }
 
-// Close releases the store's files. Calls still under way may fail.
+// Close waits for the calls under way, and releases the store's files.
 func (s *Store) Close() error {
+	s.calls.Lock()
+	defer s.calls.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.err = cmp.Or(s.err, errClosed)
@@ -180,6 +184,8 @@ func (s *Store) Close() error {
 // use runs do on a pack, and then waits until the pack is synced as far as the
 // offset that do returns. If the file was deleted meanwhile, it starts again.
 func (s *Store) use(id Hash, flag int, do func(*pack) (end int64, err error)) error {
+	s.calls.RLock()
+	defer s.calls.RUnlock()
 	slot := s.acquire(id)
 	defer s.release(slot)
 	for range maxAttempts {

@@ -19,6 +19,7 @@ const refused = 1
 type app struct {
 	abci.BaseApplication
 	machine Machine
+	signer  *Signer
 	fail    func(error)
 	voters  map[string]uint32 // members' ids, by consensus address
 	links   map[string]bool   // members' link ids
@@ -87,7 +88,8 @@ func (a *app) PrepareProposal(ctx context.Context, req *abci.RequestPreparePropo
 
 // ProcessProposal looks at no entry, so that checking proofs and fetching bodies never hold up a vote.
 func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
-	if len(req.Txs) > maxBlockEntries {
+	// Left to the signer, a block that it must refuse would get no vote at all, and the round might never end.
+	if len(req.Txs) > maxBlockEntries || a.signer.lockedAgainst(req.Height, req.Hash) {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
 	}
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil

@@ -75,6 +75,14 @@ func Start(c Config, machine Machine) (_ *Node, err error) {
 			n.stores.close()
 		}
 	}()
+	blocks, err := n.stores.blocks()
+	if err != nil {
+		return nil, err
+	}
+	if err := mendWAL(settings.Consensus.WalFile(), blocks.Height()); err != nil {
+		return nil, fmt.Errorf("mending the log of votes in %s: %w", c.Dir, err)
+	}
+	n.app.signer = c.Signer
 	n.node, err = node.NewNode(
 		settings,
 		c.Signer,

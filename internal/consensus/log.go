@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"strings"
+	"syscall"
 
 	"github.com/cometbft/cometbft/libs/log"
 )
@@ -21,11 +23,21 @@ func (l logger) Info(msg string, args ...any) { l.to.Debug(msg, args...) }
 func (l logger) Warn(msg string, args ...any) { l.to.Debug(msg, args...) }
 
 func (l logger) Error(msg string, args ...any) {
-	l.to.Warn(msg, args...)
 	// After a panic, CometBFT stops voting and leaves the process up. This line is its only sign.
 	if strings.HasPrefix(msg, "CONSENSUS FAILURE") {
-		l.fail(errors.New("consensus has stopped: " + fmt.Sprint(args[:min(len(args), 2)]...)))
+		defer l.fail(stopIfFull(errors.New("consensus has stopped: " + fmt.Sprint(args[:min(len(args), 2)]...))))
 	}
+	l.to.Warn(msg, args...)
+}
+
+// stopIfFull ends the process if err comes of a full disk, where CometBFT would panic. A restart
+// recovers as it does from any crash. CometBFT passes some errors on only as text.
+func stopIfFull(err error) error {
+	if err != nil && strings.Contains(err.Error(), syscall.ENOSPC.Error()) {
+		slog.Error("the disk is full; see that it has room, then restart", "cause", err)
+		os.Exit(1)
+	}
+	return err
 }
 
 func (l logger) With(args ...any) log.Logger { return logger{l.to.With(args...), l.fail} }

@@ -120,11 +120,16 @@ func (s *Signer) SignVote(chain string, vote *cmtproto.Vote) error {
 	if !votePosition(vote.Height, vote.Round, vote.Type).after(s.spent) {
 		return errSpent
 	}
-	// CometBFT has forgotten the lock, and could otherwise help a second block to a quorum.
-	if block := vote.BlockID.Hash; s.lock != nil && s.lock.Height == vote.Height && len(block) > 0 && !bytes.Equal(block, s.lock.BlockID.Hash) {
+	if s.lockedAgainst(vote.Height, vote.BlockID.Hash) {
 		return errSpent
 	}
 	return s.synced(s.file.SignVote(chain, vote))
+}
+
+// lockedAgainst reports whether a recalled lock rules a block out. CometBFT has forgotten
+// the lock, and could otherwise help a second block to a quorum.
+func (s *Signer) lockedAgainst(height int64, block []byte) bool {
+	return s.lock != nil && s.lock.Height == height && len(block) > 0 && !bytes.Equal(block, s.lock.BlockID.Hash)
 }
 
 // synced finishes CometBFT's write, which renames a file and does not sync its folder.

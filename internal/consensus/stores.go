@@ -8,6 +8,8 @@ import (
 	dbm "github.com/cometbft/cometbft-db"
 	"github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/store"
+
+	"github.com/tallyboard/tallyboard/internal/durable"
 )
 
 // stores owns CometBFT's databases, so that this package can read them too, and close them last.
@@ -36,6 +38,10 @@ func (s *stores) open(name string) (dbm.DB, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.dbs[name] == nil {
+		// LevelDB syncs what is in its folder, and not the folder's own entry.
+		if err := durable.MkdirAll(filepath.Join(s.dir, name+".db"), 0o700); err != nil {
+			return nil, err
+		}
 		db, err := dbm.NewGoLevelDB(name, s.dir)
 		if err != nil {
 			return nil, err
@@ -81,5 +87,13 @@ func (db *lingering) Get(key []byte) ([]byte, error) {
 	}
 	return value, err
 }
+
+func (db *lingering) SetSync(key, value []byte) error { return stopIfFull(db.DB.SetSync(key, value)) }
+
+func (db *lingering) NewBatch() dbm.Batch { return batch{db.DB.NewBatch()} }
+
+type batch struct{ dbm.Batch }
+
+func (b batch) WriteSync() error { return stopIfFull(b.Batch.WriteSync()) }
 
 func (db *lingering) Close() error { return nil }

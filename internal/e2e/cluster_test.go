@@ -40,6 +40,8 @@ type setup struct {
 	hospitals  int
 	race       bool
 	configure  func(c *local.Consortium, index int, cfg *member.Config) error
+	mayStop    bool          // the test reads Crashes itself
+	patience   time.Duration // if not the usual
 }
 
 // cluster is one test's consortium. Its methods fail that test.
@@ -101,12 +103,16 @@ func layOut(t *testing.T, s setup) *cluster {
 	ok(t, err)
 
 	ctx, end := context.WithCancelCause(context.Background())
+	patience, crashes := cmp.Or(s.patience, patience), consortium.Crashes()
+	if s.mayStop {
+		crashes = nil
+	}
 	timer := time.AfterFunc(patience, func() { end(fmt.Errorf("the test has run for %v", patience)) })
 	watched := make(chan struct{})
 	go func() {
 		defer close(watched)
 		select {
-		case crash := <-consortium.Crashes():
+		case crash := <-crashes:
 			t.Error(crash)
 			end(crash)
 		case <-ctx.Done():

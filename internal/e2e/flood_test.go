@@ -29,7 +29,7 @@ func TestFloodsAreToldToWaitAndStarveNobody(t *testing.T) {
 	for i, d := range c.doors(nil) {
 		l, err := link.Dial(nil, c.Trust.Genesis.Members[i], link.Routes{})
 		ok(t, err)
-		f.add("uploads that never end", 8, func(ctx context.Context, _ int) error { return promiseMuch(ctx, l) })
+		f.add("uploads that never end", 8, func(ctx context.Context, _ int) error { return promise(ctx, l, link.MaxRequest) })
 		f.add("reads", 8, func(ctx context.Context, _ int) error {
 			_, err := d.GetReceipt(ctx, &wire.ReceiptRequest{Submission: first.id})
 			return err
@@ -117,8 +117,8 @@ func (f *flood) timesToldToWait(kind string) int {
 	return f.told[kind]
 }
 
-// promiseMuch announces the largest submission, and sends none of it.
-func promiseMuch(ctx context.Context, l *link.Link) error {
+// promise announces a submission of some size, and sends none of it.
+func promise(ctx context.Context, l *link.Link, size int64) error {
 	nothing, never := io.Pipe()
 	defer never.Close()
 	defer context.AfterFunc(ctx, func() { never.Close() })()
@@ -126,7 +126,7 @@ func promiseMuch(ctx context.Context, l *link.Link) error {
 	if err != nil {
 		return err
 	}
-	request.ContentLength = link.MaxRequest
+	request.ContentLength = size
 	request.Header.Set("Content-Type", "application/proto")
 	response, err := l.Do(request)
 	if err != nil {

@@ -131,7 +131,10 @@ func (c *cluster) grow(blocks uint64) {
 	for goal := height() + blocks; height() < goal; {
 		key := identity.NewKey()
 		card := key.Card(fmt.Sprintf("team-%x", key.Public()[:8]))
-		ok(c.t, c.Client.Post(c.ctx, &wire.Entry{Step: &wire.Entry_Invite{Invite: &wire.Invite{Challenge: c.Challenges[0].Name, Team: card}}}))
+		err := c.Client.Post(c.ctx, &wire.Entry{Step: &wire.Entry_Invite{Invite: &wire.Invite{Challenge: c.Challenges[0].Name, Team: card}}})
+		if wire.ReasonOf(err) != wire.Reason_REASON_REPLAYED { // the team is new, so this very call got it in
+			ok(c.t, err)
+		}
 	}
 }
 

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -20,7 +18,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/bodies"
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/link"
 	"github.com/tallyboard/tallyboard/internal/local"
 	"github.com/tallyboard/tallyboard/internal/wire"
 	"github.com/tallyboard/tallyboard/internal/wire/wireconnect"
@@ -162,16 +159,11 @@ func (l *listener) Gossip(_ context.Context, stream *connect.ClientStream[wire.N
 	return new(wire.Empty), stream.Err()
 }
 
-// listenAs kills a member, and answers at its address with its key.
+// listenAs puts a listener in a member's place.
 func (c *cluster) listenAs(member int) *listener {
 	c.t.Helper()
-	c.Members[member].Kill()
-	socket, err := net.Listen("tcp", c.Trust.Genesis.Members[member].ApiAddress)
-	ok(c.t, err)
 	l, mux := new(listener), http.NewServeMux()
 	mux.Handle(wireconnect.NewPeerServiceHandler(l))
-	server := link.NewServer(c.keyOf(c.Members[member]), mux, slog.New(slog.DiscardHandler))
-	go server.ServeTLS(socket, "", "")
-	c.t.Cleanup(func() { server.Close() })
+	c.serveAs(member, mux)
 	return l
 }

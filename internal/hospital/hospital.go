@@ -27,6 +27,7 @@ func WithInterceptors(interceptors ...connect.Interceptor) Option {
 type hospital struct {
 	*site
 	log       *slog.Logger
+	fail      context.CancelCauseFunc // stops it
 	pool      *sandbox.Pool
 	notebook  *notebook
 	scheduler *scheduler
@@ -35,8 +36,8 @@ type hospital struct {
 	seats     *latest[seats]   // set by the watcher
 }
 
-// Run is the hospital, until ctx ends. It returns an error only if it cannot start: later trouble
-// is logged and waited out.
+// Run is the hospital, until ctx ends. It returns an error only if it cannot start or its disk fails:
+// other trouble is logged and waited out.
 //
 // If cfg came from [ReadConfig], its list of challenges follows that file.
 func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) error {
@@ -56,8 +57,11 @@ func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) 
 	}
 	defer stopMonitor()
 
+	outer := ctx
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
 	follower := newFollower(s, log)
-	h := &hospital{site: s, log: log, scheduler: newScheduler(cfg.cores()), courier: newCourier(ctx, s), duties: &follower.duties, seats: new(latest[seats])}
+	h := &hospital{site: s, log: log, fail: fail, scheduler: newScheduler(cfg.cores()), courier: newCourier(ctx, s), duties: &follower.duties, seats: new(latest[seats])}
 	if h.notebook, err = openNotebook(cfg.Data); err != nil {
 		return err
 	}
@@ -80,7 +84,10 @@ func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) 
 		follower.run(ctx)
 	}
 	parts.Wait()
-	return nil
+	if outer.Err() != nil {
+		return nil
+	}
+	return context.Cause(ctx)
 }
 
 // awaitEnrolment reports whether the hospital came to have a seat, before ctx ended.

@@ -81,7 +81,9 @@ func (j *job) score(ctx context.Context, shelf *ticket) error {
 	}
 	shelf.release()
 	if err := j.notebook.keep(wire.Hash(body), kept); err != nil {
-		return fmt.Errorf("noting the report for audits: %w", err)
+		// Trying again would hold every score up for the stall time, and trust a sync that follows a failed one.
+		j.fail(fmt.Errorf("noting a report for audits; check that the disk is sound and has room, then restart: %w", err))
+		return err
 	}
 	j.reach(delivering)
 	return j.deliver(ctx, body)

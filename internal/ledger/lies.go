@@ -7,8 +7,15 @@ import (
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
-// HasAccused reports whether it is no use for a member to accuse this party over this tally:
-// it has done so already, or the lie is on record.
+// OnRecord reports whether a party's lie over this tally is on record.
+func OnRecord(progress *wire.Progress, role wire.Role, accused uint32, faulty int) bool {
+	return slices.ContainsFunc(progress.Accusations, func(a *wire.Accusation) bool {
+		return a.Role == role && a.Accused == accused && len(a.Accusers) > faulty
+	})
+}
+
+// HasAccused reports whether it is no use for a member to bring new evidence against this party
+// over this tally: it has accused it already, or the lie is on record.
 func HasAccused(progress *wire.Progress, member uint32, role wire.Role, accused uint32, faulty int) bool {
 	return slices.ContainsFunc(progress.Accusations, func(a *wire.Accusation) bool {
 		return a.Role == role && a.Accused == accused && (len(a.Accusers) > faulty || slices.Contains(a.Accusers, member))
@@ -16,21 +23,27 @@ func HasAccused(progress *wire.Progress, member uint32, role wire.Role, accused 
 }
 
 // accuse counts one member's accusation. With f+1 on the same evidence, an honest member has
-// checked it and keeps it, and the lie goes on record.
+// checked it and keeps it, and the lie goes on record. A liar may give each member different
+// evidence, so one that has brought its own can still join another's accusation.
 func (s *step) accuse(member uint32, t *wire.Tally, accusation *wire.Accusation, name, what string) (counted, proved bool) {
 	progress := progresses.edit(s.View, numberID(t.Number))
-	if HasAccused(progress, member, accusation.Role, accusation.Accused, s.faulty) {
+	if OnRecord(progress, accusation.Role, accusation.Accused, s.faulty) {
 		return false, false
 	}
 	same := slices.IndexFunc(progress.Accusations, func(a *wire.Accusation) bool {
 		return a.Role == accusation.Role && a.Accused == accusation.Accused && bytes.Equal(a.Evidence, accusation.Evidence)
 	})
-	if same >= 0 {
+	switch {
+	case same >= 0:
 		accusation = progress.Accusations[same]
-	} else {
+	case HasAccused(progress, member, accusation.Role, accusation.Accused, s.faulty):
+		return false, false
+	default:
 		progress.Accusations = append(progress.Accusations, accusation)
 	}
-	accusation.Accusers = append(accusation.Accusers, member)
+	if !add(&accusation.Accusers, member) {
+		return false, false
+	}
 	if len(accusation.Accusers) <= s.faulty {
 		return true, false
 	}

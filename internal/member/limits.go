@@ -18,8 +18,11 @@ import (
 // limits keeps a flood from any one party, or from strangers, from starving the others.
 // What it turns away is told when to try again, and nothing that was saved is ever dropped.
 type limits struct {
-	memory *fair.Pool  // for requests under way, in bytes
-	cores  *fair.Turns // for the public's requests, which leave half of the machine to the main job
+	// For requests under way, in bytes. Strangers have their own: with enough addresses, each of
+	// theirs is a smaller holder than any member.
+	memory, strangersMemory *fair.Pool
+
+	cores *fair.Turns // for the public's requests, which leave half of the machine to the main job
 
 	// Each of these is by the key that signed the thing, whoever brings it.
 	models      *fair.Rates // that a team makes this member store
@@ -34,8 +37,9 @@ type limits struct {
 
 func newLimits() *limits {
 	return &limits{
-		memory: fair.NewPool(384 << 20),
-		cores:  fair.NewTurns(max(runtime.GOMAXPROCS(0)/2, 2)),
+		memory:          fair.NewPool(384 << 20),
+		strangersMemory: fair.NewPool(256 << 20),
+		cores:           fair.NewTurns(max(runtime.GOMAXPROCS(0)/2, 2)),
 
 		models:      fair.NewRates(1.0/60, 3*ledger.DailyQuota),
 		posts:       fair.NewRates(50, 2000),
@@ -86,7 +90,10 @@ func (m *member) metered(next http.Handler) http.Handler {
 	const overhead = 48 << 10 // a goroutine, buffers, and a small answer
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, err := read(m.replica, func(v *ledger.View) (*wire.Party, error) { return v.Party(link.Caller(r.Context())) })
-		owner := link.Own(r.Context(), err == nil)
+		owner, memory := link.Own(r.Context(), err == nil), m.limits.memory
+		if err != nil {
+			memory = m.limits.strangersMemory
+		}
 		ctx, cancel := context.WithCancel(context.WithValue(r.Context(), ownerKey{}, owner))
 		defer cancel()
 
@@ -95,7 +102,7 @@ func (m *member) metered(next http.Handler) http.Handler {
 			size.request = int(min(r.ContentLength, int64(size.request)))
 		}
 		// A request is held twice: as it came, and parsed.
-		claim := m.limits.memory.Claim(owner, overhead+2*size.request+size.answer, func() {
+		claim := memory.Claim(owner, overhead+2*size.request+size.answer, func() {
 			cancel()
 			// A handler that is reading or writing does not look at its context.
 			control := http.NewResponseController(w)

@@ -113,6 +113,7 @@ func (m *member) run() (err error) {
 	if m.db, err = statedb.Open(m.path(ledgerDir, stateDir)); err != nil {
 		return err
 	}
+	defer m.db.Wait() // for handlers and openers, which may still be reading
 	defer m.db.Close()
 	if m.models, err = bodies.Open(m.path("models")); err != nil {
 		return err

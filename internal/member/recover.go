@@ -138,9 +138,14 @@ func (m *member) watchLag(ctx context.Context) {
 
 // backfill fetches the blocks from before a snapshot, from one peer after another until they are right.
 func (m *member) backfill(ctx context.Context) {
-	for ok := true; ok; ok = sleep(ctx, 5*time.Second) {
+	// A liar could send a block now and then for days, so each peer has a time, which grows if all need more.
+	for ok, allowed := true, time.Minute; ok; ok, allowed = sleep(ctx, 5*time.Second), min(2*allowed, 24*time.Hour) {
 		for _, source := range m.mesh.Sources() {
+			began := time.Now()
 			err := m.replica.Backfill(func(from, to uint64) ([][]byte, error) {
+				if time.Since(began) > allowed {
+					return nil, context.DeadlineExceeded
+				}
 				ctx, cancel := context.WithTimeout(ctx, partTimeout)
 				defer cancel()
 				page, err := source.GetBlocks(ctx, &wire.BlocksRequest{From: from, To: to})

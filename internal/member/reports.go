@@ -2,6 +2,7 @@ package member
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -160,6 +161,19 @@ func (m *member) chaseReport(ctx context.Context, tallyID []byte, candidate *wir
 		return err
 	}
 	return m.takeReport(a)
+}
+
+// chaseAccusation joins another member's accusation of a hospital, once it has checked the evidence.
+func (m *member) chaseAccusation(ctx context.Context, d *docket, a *wire.Accusation) error {
+	body, _, err := m.recheck(ctx, d, a.Accused, bodies.Hash(a.Evidence))
+	if _, isFalse := errors.AsType[falseProof](err); !isFalse {
+		return cmp.Or(err, errors.New("a member accuses a hospital over a good report"))
+	}
+	if err := m.put(m.evidence, d.id, body); err != nil {
+		return err
+	}
+	m.vouches.add(&wire.Vouch{FalseReports: []*wire.ReportRef{{Tally: d.number, Seat: a.Accused, Hash: a.Evidence}}})
+	return nil
 }
 
 // findEvidence returns a report or shares from this member's disk, or else from a peer.

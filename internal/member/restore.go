@@ -61,6 +61,10 @@ func (m *member) restore(height uint64) error {
 		if err := os.Rename(m.path(restoringDir), m.path(restoredDir)); err != nil {
 			return err
 		}
+		// Or a loss of power could keep half of the old ledger's removal, and not this.
+		if err := durable.SyncDir(m.config.Data); err != nil {
+			return err
+		}
 		return fmt.Errorf("the snapshot is restored; %w", errStartAgain)
 	}
 	return m.life.Err()

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -86,7 +87,7 @@ func (m *member) review(v *ledger.View, agenda *wire.Agenda) error {
 func (m *member) reviewReports(v *ledger.View, number uint64, wanted map[string]errand) error {
 	progress, err := v.Progress(number)
 	d := m.dockets.find(number)
-	if err != nil || d == nil && len(progress.Candidates) == 0 {
+	if err != nil || d == nil && len(progress.Candidates)+len(progress.Accusations) == 0 {
 		return err
 	}
 	if d == nil {
@@ -96,6 +97,11 @@ func (m *member) reviewReports(v *ledger.View, number uint64, wanted map[string]
 		}
 		if d, err = m.docketFor(v, t); err != nil {
 			return err
+		}
+	}
+	for _, a := range progress.Accusations {
+		if a.Role == wire.Role_ROLE_HOSPITAL && !slices.Contains(a.Accusers, m.replica.Self()) && !ledger.OnRecord(progress, a.Role, a.Accused, m.faulty()) {
+			wanted[fmt.Sprint("accusation", number, a.Accused, a.Evidence)] = func(ctx context.Context) error { return m.chaseAccusation(ctx, d, a) }
 		}
 	}
 	d.mu.Lock()

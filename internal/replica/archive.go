@@ -42,32 +42,58 @@ func (r *Replica) gap() (*wire.Checkpoint, error) {
 }
 
 // Backfill fetches the blocks from before a restored state, if any are missing. Without it the public
-// record would be lost once every member had been restored. They count only when their hash chain
-// reaches the checkpoint's; after an error, try again with another source.
+// record would be lost once every member had been restored. After an error, try again with another source.
+//
+// Only the last block shows whether the hash chain is the ledger's, and until then a liar could fill
+// the disk. So it reads them twice, and stores nothing the first time.
 func (r *Replica) Backfill(fetch func(from, to uint64) ([][]byte, error)) error {
 	gap, err := r.gap()
 	if gap == nil {
 		return err
 	}
+	histories := map[uint64][]byte{} // after each page, by its first height
+	err = eachPage(gap, fetch, func(from uint64, _ [][]byte, history []byte) error {
+		histories[from] = history
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	err = eachPage(gap, fetch, func(from uint64, blocks [][]byte, history []byte) error {
+		if !bytes.Equal(history, histories[from]) {
+			return errFalseBlocks
+		}
+		return r.DB.Archive(from, blocks)
+	})
+	if err != nil {
+		return err
+	}
+	return r.DB.SetNote(gapNote, nil)
+}
+
+var errFalseBlocks = errors.New("a member sent blocks that are not the ledger's")
+
+// eachPage visits the blocks up to a checkpoint, and returns nil if they lead to it.
+func eachPage(to *wire.Checkpoint, fetch func(from, to uint64) ([][]byte, error), visit func(from uint64, blocks [][]byte, history []byte) error) error {
 	var history []byte
-	for from := uint64(1); from <= gap.Height; {
-		blocks, err := fetch(from, gap.Height)
+	for from := uint64(1); from <= to.Height; {
+		blocks, err := fetch(from, to.Height)
 		if err != nil {
 			return err
 		}
-		if len(blocks) == 0 || uint64(len(blocks)) > gap.Height-from+1 {
+		if len(blocks) == 0 || uint64(len(blocks)) > to.Height-from+1 {
 			return errors.New("a member sent the wrong number of blocks")
 		}
 		for _, block := range blocks {
 			history = ledger.NextHistory(history, block)
 		}
-		if err := r.DB.Archive(from, blocks); err != nil {
+		if err := visit(from, blocks, history); err != nil {
 			return err
 		}
 		from += uint64(len(blocks))
 	}
-	if !bytes.Equal(history, gap.History) {
-		return errors.New("a member sent blocks that are not the ledger's")
+	if !bytes.Equal(history, to.History) {
+		return errFalseBlocks
 	}
-	return r.DB.SetNote(gapNote, nil)
+	return nil
 }

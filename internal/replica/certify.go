@@ -69,7 +69,7 @@ func (r *Replica) Endorsed(from uint32, signed *wire.SignedHeight) {
 }
 
 func (r *Replica) endorse(from uint32, e *endorsement) {
-	if r.endorsementAt(from, e.Height) != nil {
+	if r.closed || r.endorsementAt(from, e.Height) != nil {
 		return
 	}
 	held := append(r.endorsements[from], e)

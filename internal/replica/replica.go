@@ -50,6 +50,7 @@ type Replica struct {
 	certified    *state   // nil until there is one; holds its snapshot too
 	endorsements map[uint32][]*endorsement
 	polls        polls
+	closed       bool   // a late signature must not take hold of a state again
 	floor        uint64 // see Expect
 
 	advanced, proved signal
@@ -104,8 +105,8 @@ func (r *Replica) Close() {
 	}
 	if r.certified != nil {
 		r.certified.snapshot.Release()
-		r.certified = nil // or a late signature could release it again
 	}
+	r.certified, r.closed = nil, true
 }
 
 // Self returns this member's id.

@@ -41,6 +41,7 @@ type DB struct {
 	view
 	pebble *pebble.DB
 	closed atomic.Bool
+	freed  chan struct{}
 }
 
 // Open opens the database in dir, making it if need be.
@@ -58,7 +59,12 @@ func open(dir string, fs vfs.FS) (*DB, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the state database in %s: %w", dir, err)
 	}
-	return &DB{view: view{p, newReferences(p.Close)}, pebble: p}, nil
+	freed := make(chan struct{})
+	free := func() error {
+		defer close(freed)
+		return p.Close()
+	}
+	return &DB{view: view{p, newReferences(free)}, pebble: p, freed: freed}, nil
 }
 
 // Commit applies the writes from [merkle.Tree.Update], replaces the head, and
@@ -119,6 +125,9 @@ func (db *DB) Close() error {
 	}
 	return errors.Join(db.Sync(), db.refs.release())
 }
+
+// Wait returns once the files of a closed database are closed, so that its folder can be opened again.
+func (db *DB) Wait() { <-db.freed }
 
 func (db *DB) write(opts *pebble.WriteOptions, fill func(*pebble.Batch) error) error {
 	if !db.refs.retain() {

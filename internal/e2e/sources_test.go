@@ -1,0 +1,107 @@
+package e2e
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallyboard/tallyboard/internal/link"
+	"github.com/tallyboard/tallyboard/internal/local"
+	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/wire/wireconnect"
+)
+
+// falseSource passes on what an honest member gives a starting one, with something wrong in each answer.
+type falseSource struct {
+	honest    wireconnect.RecoveryServiceClient
+	snapshots atomic.Int64
+}
+
+func (f *falseSource) Recall(context.Context, *wire.Empty) (*wire.Recollection, error) {
+	return &wire.Recollection{Height: math.MaxUint64, Votes: [][]byte{[]byte("junk")}}, nil
+}
+
+func (f *falseSource) GetFooting(ctx context.Context, at *wire.Moment) (*wire.Footing, error) {
+	footing, err := f.honest.GetFooting(ctx, at)
+	if err == nil {
+		footing.Block[len(footing.Block)/2] ^= 1
+	}
+	return footing, err
+}
+
+func (f *falseSource) GetSnapshot(ctx context.Context, _ *wire.Empty, to *connect.ServerStream[wire.SnapshotPart]) error {
+	from, err := f.honest.GetSnapshot(ctx, new(wire.Empty))
+	for err == nil && from.Receive() {
+		part := from.Msg()
+		if len(part.Keys) > 0 {
+			part.Keys = part.Keys[1:]
+			f.snapshots.Add(1)
+		}
+		err = to.Send(part)
+	}
+	return err
+}
+
+func TestALyingSnapshotSourceIsPassedOver(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k}})
+	early := c.submit(k.linear(0))
+	c.scoreOver(5, early)
+	c.grow(140)
+
+	honest, err := link.Dial(c.keyOf(c.Members[0]), c.Trust.Genesis.Members[1], link.Routes{})
+	ok(t, err)
+	defer honest.CloseIdleConnections()
+	liar, mux := &falseSource{honest: wireconnect.NewRecoveryServiceClient(honest, honest.URL)}, http.NewServeMux()
+	mux.Handle(wireconnect.NewRecoveryServiceHandler(liar))
+	c.serveAs(0, mux)
+
+	// Sources are tried in a random order.
+	victim, d := c.Members[3], c.doors(nil)[3]
+	for liar.snapshots.Load() == 0 {
+		c.wipe(victim)
+		c.receiptFrom(d, early)
+	}
+	c.expectInLog(victim, "gave no snapshot")
+	c.scoreOver(5, c.submit(k.linear(1)))
+}
+
+// A member that cannot replay its log forgets the block that it was locked on, and its own votes.
+func TestARestoredMemberCanReplayItsVotes(t *testing.T) {
+	c := start(t, setup{tasks: []*task{newTask("sepsis", 5)}})
+	c.grow(140)
+	victim := c.Members[3]
+	c.wipe(victim)
+	c.await(func() error { return atLeast(2, timesInLog(victim, "member is up"), "starts have ended") })
+	// It joins consensus a moment after it serves. With another member down, this block shows that it has.
+	c.Members[0].Kill()
+	c.grow(1)
+	if timesInLog(victim, "catchup replay") > 0 {
+		t.Errorf("%s cannot be replayed", filepath.Join(victim.Data(), "ledger"))
+	}
+}
+
+func timesInLog(n *local.Node, words string) int {
+	log, _ := os.ReadFile(n.Log())
+	return strings.Count(string(log), words)
+}
+
+// serveAs kills a member, and answers at its address with its key.
+func (c *cluster) serveAs(member int, handler http.Handler) {
+	c.t.Helper()
+	c.Members[member].Kill()
+	socket, err := net.Listen("tcp", c.Trust.Genesis.Members[member].ApiAddress)
+	ok(c.t, err)
+	server := link.NewServer(c.keyOf(c.Members[member]), handler, slog.New(slog.DiscardHandler))
+	go server.ServeTLS(socket, "", "")
+	c.t.Cleanup(func() { server.Close() })
+}

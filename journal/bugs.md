@@ -1,0 +1,33 @@
+# Bugs
+
+Each bug that got past its author: how it was found, and the fix.
+
+## From a hostile reading of recovery and floods
+
+All were found by reading the member, the hospital and CometBFT's own start-up code. Each test named here failed before its fix.
+
+| what could happen | shown by | fix |
+| --- | --- | --- |
+| **One stranger stopped the service.** With 150 addresses, each promising 1.5 MiB and sending nothing, the largest holder of memory was a member's own stream of notes. It was evicted and could not come back. | `TestAStrangerWithManyAddressesCannotCutMembersOff` | Strangers have a pool of their own. |
+| **A member could forget its lock.** CometBFT replays its log of votes only from a mark, and writes none after a snapshot, a bulk fetch, or a kill just after a block is stored. It logs that and goes on, free to help a second block at that height. | `TestARestoredMemberCanReplayItsVotes` | Each start rewrites the log with the mark, and without any torn end. |
+| **A round could hang.** A member that had recalled a lock signed nothing when another block was proposed, and a round with exactly a quorum up needs every vote. | `TestARecalledLockLeavesAVoteForEveryProposal` | It rejects the proposal, and so votes for no block. |
+| **One liar could fill a restored member's disk.** Early blocks were stored before their hash chain was checked, at up to 33 MB each. | `TestNoBlockFromALiarReachesTheDisk` | They are read twice, and stored only the second time. Each source also has a time limit. |
+| **A vouched body could be overwritten** when a member started again inside its process: a slow write by the old store landed at the new store's offset. | `TestNoWriteOutlivesItsStore` | Closing a store waits for its calls. |
+| **That restart could end the process,** since a request still held the database's lock. A late signature could also take hold of it for good. | `TestAFolderOpensAgainThoughAReaderWasSlow`, `TestAClosedReplicaLetsGoOfItsDatabase` | The member waits for the files to close, and a closed replica takes no signature. |
+| **A false report that differed for each member was never recorded,** since no f+1 had the same evidence. | `TestAFalseReportThatDiffersForEachMemberGoesOnRecord` | Members fetch and check each other's evidence, and may join an accusation after bringing their own. |
+| **A full disk was no clean stop.** A member ended in a panic from CometBFT. A hospital ran each model again and again, and said that it was working. | `TestAFullDiskStopsANodeUntilThereIsRoom`, on a tmpfs in a user namespace | Both exit, and say what to do. |
+
+Two folders' entries were never synced: that of a restored snapshot, before the old ledger is removed, and those of CometBFT's
+databases. They are now. No test here can drop unsynced writes, so these two rest on reading alone.
+
+Two guesses were wrong. Torn ends on CometBFT's log, LevelDB's journals and Pebble's did no harm even before the fixes. And
+CometBFT's cache of ordered entries looked like a way to block an entry for good, but every entry has a nonce.
+
+Still open:
+
+- A member that restores a snapshot drops its own archive of blocks, and fetches it again. If all do so before any has
+  finished, the early blocks are gone: scores and receipts stay, and `tallyboard audit` cannot run.
+- Certificates are kept in memory. If all restart, and the quorum needs a member whose disk is empty or over 2,000 blocks old,
+  nobody can give it a snapshot until one more member is back.
+- A recalled lock lasts for its whole height, even if a later round would have released it.
+- A false *share* that differs for each member is refused, and not recorded: the tally is published too soon for that.

@@ -1,18 +1,18 @@
 // Package bench runs a workload against real nodes and judges what they did.
 // workloads/README.md describes the workload and every figure.
 //
-// [Run] takes these steps, and the clock runs only during the second:
+// [Run] does it all on this machine. For several, call [LayOut] once and [Play] on each. Either way,
+// package player runs the nodes and their faults, and the driver takes these steps. The clock runs
+// only during the second.
 //
-//  1. Prepare: write every model to disk, lay out a consortium and bring it up.
+//  1. Prepare: write every model to disk, and set the consortium up through its public API.
 //  2. Drive: play the arrivals and the reads through package client, and write down a history.
 //  3. Read back: ask the ledger again for everything that was sent.
-//  4. Judge: stop the nodes, run every scored model in the clear, and check the history.
-//
-// Driving needs only a trust file, the teams' keys and a start time, and judging needs only the plan
-// and the history. Neither touches a process, so the nodes may be anywhere.
+//  4. Judge: have the players run every scored model in the clear, and check the history.
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,8 +20,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/bench/clear"
+	"github.com/tallyboard/tallyboard/internal/bench/meter"
+	"github.com/tallyboard/tallyboard/internal/bench/player"
 	"github.com/tallyboard/tallyboard/internal/bench/synth"
 	"github.com/tallyboard/tallyboard/internal/bench/workload"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -32,6 +36,9 @@ import (
 // setUpTimeout is generous: it is there so that a consortium that cannot come up says what it lacks.
 const setUpTimeout = 15 * time.Minute
 
+// startLead is the time that players get to hear when the clock starts.
+const startLead = 500 * time.Millisecond
+
 // Options say where a run finds its nodes and leaves its output.
 type Options struct {
 	// Binary is the tallyboard program that the nodes run.
@@ -40,6 +47,9 @@ type Options struct {
 	Out string
 	// Progress is told each step, and how far the load has come.
 	Progress io.Writer
+	// NotBefore is the earliest time at which the clock may start.
+	NotBefore time.Time
+	Checker   Checker
 }
 
 // run is what the steps of one run share.
@@ -48,15 +58,13 @@ type run struct {
 	plan   *workload.Plan
 	world  *synth.World
 	folder string // of the models and the nodes
+	troupe *player.Troupe
 }
 
 // Run runs a workload. An error means that it could not be run to its end; what the system did
 // wrong is in the report. Unless all is well, the nodes' folders and logs are kept.
 func Run(ctx context.Context, w *workload.Workload, options Options) (*Report, error) {
-	if err := checkSupported(w); err != nil {
-		return nil, err
-	}
-	plan, err := workload.Draw(w)
+	r, err := newRun(w, options)
 	if err != nil {
 		return nil, err
 	}
@@ -66,11 +74,10 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (*Report, e
 	if err := prepareOut(options.Out); err != nil {
 		return nil, err
 	}
-	r := &run{Options: options, plan: plan, world: synth.New(plan)}
 	if r.folder, err = os.MkdirTemp("", "tallyboard-bench-"); err != nil {
 		return nil, err
 	}
-	report, err := r.run(ctx)
+	report, err := r.driveHere(ctx)
 	if err != nil && ctx.Err() != nil {
 		err = errors.New("the run was interrupted")
 	} else if err != nil || report.Err() != nil || report.Pending+len(report.untrained) > 0 {
@@ -80,44 +87,65 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (*Report, e
 	return report, errors.Join(err, os.RemoveAll(r.folder))
 }
 
-func checkSupported(w *workload.Workload) error {
-	var key string
-	switch {
-	case len(w.Faults) > 0:
-		key = "faults"
-	case slices.ContainsFunc(w.Challenges, func(c workload.Challenge) bool { return c.ProveInference }):
-		key = "prove_inference"
-	default:
-		return nil
+func newRun(w *workload.Workload, options Options) (*run, error) {
+	if err := checkSupported(w); err != nil {
+		return nil, err
 	}
-	return fmt.Errorf("this version cannot play a workload with %q; remove that key to run the rest", key)
+	plan, err := workload.Draw(w)
+	if err != nil {
+		return nil, err
+	}
+	return &run{Options: options, plan: plan, world: synth.New(plan)}, nil
 }
 
-func (r *run) run(ctx context.Context) (*Report, error) {
-	h, cost, err := r.play(ctx)
+func checkSupported(w *workload.Workload) error {
+	if slices.ContainsFunc(w.Challenges, func(c workload.Challenge) bool { return c.ProveInference }) {
+		return errors.New(`this version cannot play a workload with "prove_inference"; remove that key to run the rest`)
+	}
+	return nil
+}
+
+// parties returns who takes part, and what each holds.
+func (r *run) parties() (local.Plan, error) {
+	parties, err := local.Synthetic(r.plan.Workload, r.world)
 	if err != nil {
+		return parties, err
+	}
+	parties.Teams = append(parties.Teams, local.Names(visitor, r.Checker.Visitors)...)
+	err = r.addTrainingSets(&parties)
+	return parties, err
+}
+
+func (r *run) modelsFolder() string { return filepath.Join(r.folder, "models") }
+
+// conduct takes the players through a run, and gives up as soon as one of them fails.
+func (r *run) conduct(ctx context.Context, layout *player.Layout, c *local.Consortium, models []modelFile) (_ *Report, err error) {
+	if r.troupe, err = player.Gather(layout); err != nil {
 		return nil, err
 	}
-	r.say("running the scored models in the clear")
-	v, err := judge(ctx, r.plan, r.world, h)
+	defer r.troupe.Dismiss()
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	go func() { end(r.troupe.Trouble(ctx)) }()
+
+	h, cost, err := r.play(ctx, c, models)
+	var v *verdict
+	if err == nil {
+		r.say("running the scored models in the clear")
+		v, err = judge(r.plan, h, func(questions []player.Question) ([][]clear.Result, error) { return r.count(ctx, h, questions) })
+	}
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	return newReport(r.plan, h, cost, v), keepScores(r.Out, h)
 }
 
+func (r *run) announce(ctx context.Context, news player.Notice) ([]player.Status, error) {
+	return r.troupe.Announce(ctx, news, func(hosts []string) { r.say("waiting for %s", strings.Join(hosts, ", ")) })
+}
+
 // play takes the steps that need the nodes.
-func (r *run) play(ctx context.Context) (*history, *cost, error) {
-	r.say("making %d models, and the records of %d hospitals", len(r.plan.Arrivals), r.plan.Hospitals.Count)
-	models, err := writeModels(ctx, filepath.Join(r.folder, "models"), r.plan, r.world)
-	if err != nil {
-		return nil, nil, err
-	}
-	c, err := r.layOut(models)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer c.Close()
+func (r *run) play(ctx context.Context, c *local.Consortium, models []modelFile) (*history, *cost, error) {
 	if err := r.bringUp(ctx, c); err != nil {
 		return nil, nil, err
 	}
@@ -126,60 +154,72 @@ func (r *run) play(ctx context.Context) (*history, *cost, error) {
 		return nil, nil, err
 	}
 	defer d.close()
-
-	gauges, err := startGauges(c)
+	start, err := r.startClock(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	r.say("the clock starts")
-	h, driveErr := d.drive(ctx, time.Now())
-	cost, err := gauges.stop()
-	if err := errors.Join(driveErr, err); err != nil {
+	endChecker, err := d.beginChecker(ctx, c, start)
+	if err != nil {
 		return nil, nil, err
 	}
+	cpuBefore := meter.OwnCPU()
+	h, err := d.drive(ctx, start)
+	if err != nil {
+		return nil, nil, err
+	}
+	clientCPU := meter.OwnCPU() - cpuBefore
 	r.say("the clock has stopped; reading everything back from the ledger")
-	if err := d.readBack(ctx); err != nil {
+	statuses, err := r.announce(ctx, player.Notice{Stage: player.Stopped})
+	if err != nil {
 		return nil, nil, err
 	}
-	for len(c.Crashes()) > 0 {
-		h.crashes = append(h.crashes, <-c.Crashes())
-	}
-	return h, cost, nil
+	d.awaitMembers(ctx)
+	return h, costOf(statuses, clientCPU), errors.Join(d.readBack(ctx), d.noteLiars(), endChecker())
 }
 
-func (r *run) layOut(models []modelFile) (*local.Consortium, error) {
-	layout, err := local.Synthetic(r.plan.Workload, r.world)
-	if err != nil {
-		return nil, err
-	}
-	for i, a := range r.plan.Arrivals {
-		models[i].makeRoom(layout.Challenges[a.Challenge].File)
-	}
-	if err := r.addTrainingSets(&layout); err != nil {
-		return nil, err
-	}
-	return local.LayOut(filepath.Join(r.folder, "consortium"), r.Binary, layout)
-}
-
-// bringUp returns when the clock can start.
 func (r *run) bringUp(ctx context.Context, c *local.Consortium) error {
+	r.say("making the records of %d hospitals", r.plan.Hospitals.Count)
+	if _, err := r.announce(ctx, player.Notice{Stage: player.Starting}); err != nil {
+		return err
+	}
 	setUp, cancel := context.WithTimeout(ctx, setUpTimeout)
 	defer cancel()
 	if err := c.Up(setUp, func(step string) { r.say("%s", step) }); err != nil {
 		return err
 	}
-	if err := keepTrust(r.Out, c.Trust); err != nil {
-		return err
-	}
-	start, err := startWithinOneDay(time.Now(), r.plan.Deadline())
+	_, err := r.announce(ctx, player.Notice{Stage: player.SetUp})
+	return errors.Join(err, keepTrust(r.Out, c.Trust))
+}
+
+// startClock agrees a time with the players, and returns when it has come.
+func (r *run) startClock(ctx context.Context) (time.Time, error) {
+	soonest := time.Now().Add(max(startLead, time.Until(r.NotBefore)))
+	start, err := startWithinOneDay(soonest, r.plan.Deadline())
 	if err != nil {
-		return err
+		return start, err
 	}
-	if wait := time.Until(start); wait > 0 {
-		r.say("quotas reset at midnight UTC, which this run must not cross: waiting %v", wait.Round(time.Second))
+	if start.After(soonest) {
+		r.say("quotas reset at midnight UTC, which this run must not cross")
 	}
+	r.say("the clock starts at %s, which is %.1f in Unix time", start.Format(time.TimeOnly), float64(start.UnixMilli())/1000)
+	r.troupe.Publish(player.Notice{Stage: player.Running, Start: start})
 	sleepUntil(ctx, start)
-	return ctx.Err()
+	return start, ctx.Err()
+}
+
+// count returns each machine's answers, and adds the crashes that it saw to the history.
+func (r *run) count(ctx context.Context, h *history, questions []player.Question) (answers [][]clear.Result, _ error) {
+	statuses, err := r.announce(ctx, player.Notice{Stage: player.Counting, Questions: questions})
+	for _, s := range statuses {
+		answers = append(answers, s.Answers)
+		for _, crash := range s.Crashes {
+			h.crashes = append(h.crashes, errors.New(crash))
+		}
+		if s.Restarts > 0 && r.plan.OutsideFaultsUntil == 0 {
+			h.crashes = append(h.crashes, errors.New("a machine's player was restarted, and the run expects no faults from outside"))
+		}
+	}
+	return answers, err
 }
 
 // startWithinOneDay returns the first time from now at which a run of this length stays clear of

@@ -95,6 +95,10 @@ func (d *driver) now() time.Duration { return time.Since(d.start) }
 // Its error is the driver's own, such as a full disk, and never the consortium's.
 func (d *driver) drive(ctx context.Context, start time.Time) (*history, error) {
 	d.start = start
+	scout, err := d.newClient()
+	if err != nil {
+		return nil, err
+	}
 	running, stop := context.WithDeadline(ctx, start.Add(d.plan.Deadline()))
 	var progress, reads sync.WaitGroup
 	progress.Go(func() { d.showProgress(running) })
@@ -107,7 +111,8 @@ func (d *driver) drive(ctx context.Context, start time.Time) (*history, error) {
 		teams.Go(func() error { return d.train(sending, t) })
 	}
 	reads.Go(func() { d.playReads(running, sending) })
-	err := teams.Wait()
+	reads.Go(func() { d.followFaults(running, scout) })
+	err = teams.Wait()
 	if err == nil {
 		reads.Wait()
 	}
@@ -130,6 +135,7 @@ func (d *driver) send(ctx context.Context, s *send) error {
 	d.sent.Add(1)
 	s.confirmation, err = s.client.Submit(ctx, s.key, s.challenge, model, s.title)
 	if errors.As(err, &s.refusal) {
+		s.refused = d.now()
 		d.refused.Add(1)
 		return nil
 	}

@@ -23,6 +23,13 @@ type history struct {
 	// board holds the scores on the leaderboards after the run, by submission.
 	board   map[string]*score.Score
 	crashes []error
+	// stuck has an error for each member that gave no answer after the run.
+	stuck []error
+	// lies are those on the ledger, and liars the nodes that were told to lie.
+	lies  []*wire.Lie
+	liars []string
+	// findings are the checker's.
+	findings []string
 }
 
 // An attempt is what became of one arrival. A time is 0 if that moment never came.
@@ -31,6 +38,7 @@ type attempt struct {
 	submission, team, challenge, modelHash string
 
 	sent      time.Duration
+	refused   time.Duration
 	saved     time.Duration
 	sealed    time.Duration // when the team first heard that it was
 	published time.Duration // likewise
@@ -57,13 +65,15 @@ type read struct {
 
 // sightings keeps each different version of each score. It is safe for concurrent use.
 type sightings struct {
+	ignored []string // teams, set before the run
+
 	mu       sync.Mutex
 	versions map[string][]*score.Score // by submission, in the order first seen
 }
 
 // add ignores nil.
 func (s *sightings) add(seen *score.Score) {
-	if seen == nil {
+	if seen == nil || slices.Contains(s.ignored, seen.Team) {
 		return
 	}
 	s.mu.Lock()

@@ -1,18 +1,15 @@
 package bench
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"reflect"
-	"runtime"
 	"slices"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/bench/clear"
-	"github.com/tallyboard/tallyboard/internal/bench/synth"
+	"github.com/tallyboard/tallyboard/internal/bench/player"
 	"github.com/tallyboard/tallyboard/internal/bench/workload"
-	"github.com/tallyboard/tallyboard/internal/records"
 	"github.com/tallyboard/tallyboard/internal/score"
 )
 
@@ -24,8 +21,14 @@ type verdict struct {
 	clearScores int
 }
 
-func judge(ctx context.Context, plan *workload.Plan, world *synth.World, h *history) (*verdict, error) {
+// A counter returns, for each machine, its answer to each question.
+type counter func([]player.Question) ([][]clear.Result, error)
+
+func judge(plan *workload.Plan, h *history, count counter) (*verdict, error) {
 	v := new(verdict)
+	if err := v.compare(h, count); err != nil {
+		return nil, err
+	}
 	for _, a := range h.attempts {
 		if err := h.checkKept(a); err != nil {
 			v.lost = append(v.lost, fmt.Sprintf("%v: %v", a, err))
@@ -34,7 +37,7 @@ func judge(ctx context.Context, plan *workload.Plan, world *synth.World, h *hist
 	for _, check := range promises {
 		v.broken = append(v.broken, check(plan, h)...)
 	}
-	return v, v.compare(ctx, plan, world, h)
+	return v, nil
 }
 
 func (a *attempt) String() string {
@@ -62,12 +65,8 @@ func (h *history) checkKept(a *attempt) error {
 }
 
 // compare checks every score that was ever shown against the clear, whether or not its team got a receipt.
-func (v *verdict) compare(ctx context.Context, plan *workload.Plan, world *synth.World, h *history) error {
-	sets, err := testSets(ctx, plan, world)
-	if err != nil {
-		return err
-	}
-	var jobs []clear.Job
+func (v *verdict) compare(h *history, count counter) error {
+	var questions []player.Question
 	var owners []*attempt
 	var scores []*score.Score
 	for i, a := range h.attempts {
@@ -77,19 +76,19 @@ func (v *verdict) compare(ctx context.Context, plan *workload.Plan, world *synth
 				v.wrong = append(v.wrong, fmt.Sprintf("%v: %v", a, err))
 				continue
 			}
-			c := plan.Challenges[a.Challenge]
-			job := clear.Job{Model: func() []byte { return world.Model(i) }, Bins: clear.Bins(c.Classes, c.Ciphertexts)}
-			for _, hospital := range cohort {
-				job.Sets = append(job.Sets, sets[a.Challenge][hospital])
-			}
-			jobs, owners, scores = append(jobs, job), append(owners, a), append(scores, s)
+			questions = append(questions, player.Question{Arrival: i, Hospitals: cohort})
+			owners, scores = append(owners, a), append(scores, s)
 		}
 	}
-	results, err := clear.CountAll(ctx, jobs)
+	answers, err := count(questions)
 	if err != nil {
-		return fmt.Errorf("counting in the clear: %w", err)
+		return err
 	}
-	for i, result := range results {
+	for i := range questions {
+		var result clear.Result
+		for _, machine := range answers {
+			result.Add(machine[i])
+		}
 		v.clearCPU += result.CPU
 		v.clearScores++
 		if err := checkCounts(scores[i], result.Counts); err != nil {
@@ -97,17 +96,6 @@ func (v *verdict) compare(ctx context.Context, plan *workload.Plan, world *synth
 		}
 	}
 	return nil
-}
-
-// testSets makes the records afresh, by challenge and hospital, so that nothing comes from a hospital's disk.
-func testSets(ctx context.Context, plan *workload.Plan, world *synth.World) ([][]*records.Set, error) {
-	hospitals := plan.Hospitals.Count
-	sets := make([]*records.Set, len(plan.Challenges)*hospitals)
-	err := forEach(ctx, len(sets), runtime.GOMAXPROCS(0), func(i int) error {
-		sets[i] = world.TestSet(i/hospitals, i%hospitals)
-		return nil
-	})
-	return slices.Collect(slices.Chunk(sets, hospitals)), err
 }
 
 // cohortOf returns the indexes of the hospitals that a score names, in rising order.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/bench/clear"
+	"github.com/tallyboard/tallyboard/internal/bench/player"
 	"github.com/tallyboard/tallyboard/internal/bench/synth"
 	"github.com/tallyboard/tallyboard/internal/bench/workload"
 	"github.com/tallyboard/tallyboard/internal/client"
@@ -95,7 +96,11 @@ func (s *scene) unsave(arrival int, expect workload.Outcome, refusal *wire.Refus
 }
 
 func (s *scene) report() *Report {
-	v, err := judge(s.t.Context(), s.plan, s.world, s.history)
+	v, err := judge(s.plan, s.history, func(questions []player.Question) ([][]clear.Result, error) {
+		even, evenErr := player.Answer(s.t.Context(), s.plan, s.world, []int{0, 2, 4, 6, 8}, questions)
+		odd, oddErr := player.Answer(s.t.Context(), s.plan, s.world, []int{1, 3, 5, 7, 9}, questions)
+		return [][]clear.Result{even, odd}, errors.Join(evenErr, oddErr)
+	})
 	if err != nil {
 		s.t.Fatal(err)
 	}
@@ -104,6 +109,7 @@ func (s *scene) report() *Report {
 
 func TestEachDefectIsFound(t *testing.T) {
 	overQuota := &wire.Refusal{Reason: wire.Reason_REASON_QUOTA}
+	blamed := []*wire.Lie{{Liar: &wire.Party{Name: "member-3"}}}
 	for name, c := range map[string]struct {
 		spoil       func(*scene)
 		wrong, lost int
@@ -133,15 +139,19 @@ func TestEachDefectIsFound(t *testing.T) {
 		"another score at the end": {spoil: func(s *scene) { s.attempts[0].final.Score = s.trueScore(0, 5) }, lost: 1},
 		"another score on the way": {spoil: func(s *scene) { s.shown.add(s.trueScore(0, 5)) }, lost: 1, broken: "2 different scores"},
 
-		"over quota, and saved": {spoil: func(s *scene) { s.attempts[0].Expect = workload.RefusedOverQuota }, broken: "should have been refused as over quota"},
-		"malformed, and scored": {spoil: func(s *scene) { s.attempts[0].Expect = workload.RefusedMalformed }, wrong: 1, broken: "should have been refused as malformed"},
-		"the wrong reason":      {spoil: func(s *scene) { s.unsave(0, workload.RefusedMalformed, overQuota) }, broken: "was told"},
-		"refused, and saved":    {spoil: func(s *scene) { s.attempts[0].refusal = overQuota }, broken: "is on the ledger"},
-		"unknown once saved":    {spoil: func(s *scene) { s.reads = []*read{{Read: workload.Read{Due: time.Minute}, absent: true}} }, broken: "unknown to a read"},
-		"a score from nowhere":  {spoil: func(s *scene) { s.shown.add(&score.Score{Submission: "other"}) }, broken: "nobody sent it"},
-		"a cohort under K":      {spoil: func(s *scene) { s.publish(0, s.trueScore(0, 4)) }, broken: "on 4 hospitals"},
-		"one hospital left out": {spoil: func(s *scene) { s.publish(0, s.trueScore(0, 9)) }, broken: "expose [hospital-10]"},
-		"a crash":               {spoil: func(s *scene) { s.crashes = []error{errors.New("member-1 has stopped")} }, broken: "member-1"},
+		"over quota, and saved":    {spoil: func(s *scene) { s.attempts[0].Expect = workload.RefusedOverQuota }, broken: "should have been refused as over quota"},
+		"malformed, and scored":    {spoil: func(s *scene) { s.attempts[0].Expect = workload.RefusedMalformed }, wrong: 1, broken: "should have been refused as malformed"},
+		"the wrong reason":         {spoil: func(s *scene) { s.unsave(0, workload.RefusedMalformed, overQuota) }, broken: "was told"},
+		"refused, and saved":       {spoil: func(s *scene) { s.attempts[0].refusal = overQuota }, broken: "is on the ledger"},
+		"unknown once saved":       {spoil: func(s *scene) { s.reads = []*read{{Read: workload.Read{Due: time.Minute}, absent: true}} }, broken: "unknown to a read"},
+		"a score from nowhere":     {spoil: func(s *scene) { s.shown.add(&score.Score{Submission: "other"}) }, broken: "nobody sent it"},
+		"a cohort under K":         {spoil: func(s *scene) { s.publish(0, s.trueScore(0, 4)) }, broken: "on 4 hospitals"},
+		"one hospital left out":    {spoil: func(s *scene) { s.publish(0, s.trueScore(0, 9)) }, broken: "expose [hospital-10]"},
+		"a member that stays away": {spoil: func(s *scene) { s.stuck = []error{errors.New("member-2 has not come back")} }, broken: "member-2"},
+		"a liar blamed":            {spoil: func(s *scene) { s.lies, s.liars = blamed, []string{"member-3"} }},
+		"an honest node blamed":    {spoil: func(s *scene) { s.lies = blamed }, broken: "member-3 told no lie"},
+		"the checker's finding":    {spoil: func(s *scene) { s.findings = []string{"a leak"} }, broken: "a leak"},
+		"a crash":                  {spoil: func(s *scene) { s.crashes = []error{errors.New("member-1 has stopped")} }, broken: "member-1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScene(t)
@@ -166,9 +176,9 @@ func TestOnlyAnArrivalThatShouldBeScoredHasAnEndlessWait(t *testing.T) {
 		counts  string
 		waits   string
 	}{
-		{workload.RefusedOverQuota, refusal, `"refused":1,"scored":2,"pending":0`, `"wait_p50_s":5,"wait_p99_s":5,"wait_max_s":5,"saved_p99_s":1`},
-		{workload.Scored, refusal, `"refused":1,"scored":2,"pending":0`, `"wait_p50_s":5,"wait_p99_s":null,"wait_max_s":null,"saved_p99_s":null`},
-		{workload.Scored, nil, `"refused":0,"scored":2,"pending":1`, `"wait_p50_s":5,"wait_p99_s":null,"wait_max_s":null,"saved_p99_s":null`},
+		{workload.RefusedOverQuota, refusal, `"refused":1,"scored":2,"pending":0`, `"wait_p50_s":5,"wait_p99_s":5,"wait_max_s":5,"wait_p99_last_minute_s":5,"drained_after_faults_s":0,"saved_p99_s":1`},
+		{workload.Scored, refusal, `"refused":1,"scored":2,"pending":0`, `"wait_p50_s":5,"wait_p99_s":null,"wait_max_s":null,"wait_p99_last_minute_s":null,"drained_after_faults_s":0,"saved_p99_s":null`},
+		{workload.Scored, nil, `"refused":0,"scored":2,"pending":1`, `"wait_p50_s":5,"wait_p99_s":null,"wait_max_s":null,"wait_p99_last_minute_s":null,"drained_after_faults_s":0,"saved_p99_s":null`},
 	} {
 		s := newScene(t)
 		s.unsave(0, c.expect, c.refusal)
@@ -186,6 +196,18 @@ func TestAWaitRunsFromWhenItWasDue(t *testing.T) {
 	}
 	if r := s.report(); r.WaitMax != 4.75 || r.SavedP99 != 0.75 {
 		t.Errorf("got a wait of %v s, and saved after %v s", r.WaitMax, r.SavedP99)
+	}
+}
+
+func TestDrainingEndsAtTheFirstMomentWithNothingWaiting(t *testing.T) {
+	at := func(due, answered time.Duration) *attempt {
+		return &attempt{Arrival: workload.Arrival{Due: due * time.Second}, checked: answered * time.Second}
+	}
+	h := &history{attempts: []*attempt{at(1, 2), at(3, 12), at(11, 15), at(16, 0)}}
+	for from, want := range map[time.Duration]string{2: "0 s", 10: "5 s", 15: "0 s", 20: "endless"} {
+		if got := h.drainedAfter(from*time.Second).show(0, " s"); got != want {
+			t.Errorf("after %d s: got %s, want %s", from, got, want)
+		}
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tallyboard/tallyboard/internal/bench/synth"
 	"github.com/tallyboard/tallyboard/internal/bench/workload"
 	"github.com/tallyboard/tallyboard/internal/challenge"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -26,9 +25,14 @@ type modelFile struct {
 	cost  uint64 // as admission reckons it; 0 if it is malformed
 }
 
-func writeModels(ctx context.Context, folder string, plan *workload.Plan, world *synth.World) ([]modelFile, error) {
-	if err := os.Mkdir(folder, 0o700); err != nil {
-		return nil, err
+// makeModels writes every arrival's model to a folder, or with "" only measures them.
+func (r *run) makeModels(ctx context.Context, folder string) ([]modelFile, error) {
+	plan, world := r.plan, r.world
+	r.say("making %d models", len(plan.Arrivals))
+	if folder != "" {
+		if err := os.Mkdir(folder, 0o700); err != nil {
+			return nil, err
+		}
 	}
 	files := make([]modelFile, len(plan.Arrivals))
 	err := forEach(ctx, len(files), runtime.GOMAXPROCS(0), func(i int) error {
@@ -42,6 +46,9 @@ func writeModels(ctx context.Context, folder string, plan *workload.Plan, world 
 				return fmt.Errorf("no challenge could admit this workload's %s models: %w", a.Model.Kind, err)
 			}
 			files[i].cost = admitted.Cost
+		}
+		if folder == "" {
+			return nil
 		}
 		return os.WriteFile(files[i].path, data, 0o600)
 	})

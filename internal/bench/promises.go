@@ -17,6 +17,9 @@ var promises = []func(*workload.Plan, *history) []string{
 	scoresWereAskedFor,
 	cohortsExposeNobody,
 	nodesDoNotCrash,
+	membersComeBack,
+	onlyLiarsAreBlamed,
+	theCheckerFindsNothing,
 }
 
 func flawsAreRefused(_ *workload.Plan, h *history) (broken []string) {

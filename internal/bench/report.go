@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/bench/workload"
@@ -25,6 +26,8 @@ type Report struct {
 	WaitP50       Figure  `json:"wait_p50_s"`
 	WaitP99       Figure  `json:"wait_p99_s"`
 	WaitMax       Figure  `json:"wait_max_s"`
+	WaitP99Last   Figure  `json:"wait_p99_last_minute_s"`
+	Drained       Figure  `json:"drained_after_faults_s"`
 	SavedP99      Figure  `json:"saved_p99_s"`
 	Stages        []Stage `json:"wait_stages"`
 	Reads         int     `json:"reads"`
@@ -48,6 +51,7 @@ type Report struct {
 	ReceiptBytesMax      int    `json:"receipt_bytes_max"`
 	MemberDiskPerScore   Figure `json:"member_disk_bytes_per_score"`
 
+	LiesRecorded   int      `json:"lies_recorded"`
 	PromisesBroken []string `json:"promises_broken"`
 
 	verdict   *verdict
@@ -76,6 +80,17 @@ func (r *Report) Err() error {
 	return fmt.Errorf("the run failed: wrong %d, lost %d, promises broken %d", r.Wrong, r.Lost, len(r.PromisesBroken))
 }
 
+// maxDrain is how long the work that faults have left may take.
+const maxDrain = 60 * time.Second
+
+// Unfinished returns an error if an arrival never got its answer, or the last fault took too long to get over.
+func (r *Report) Unfinished() error {
+	if r.Pending+len(r.unscored) > 0 || r.Drained > Figure(maxDrain.Seconds()) {
+		return fmt.Errorf("the run did not finish its work: %d pending, %d never scored, drained after %s", r.Pending, len(r.unscored), r.Drained.show(1, " s"))
+	}
+	return nil
+}
+
 func newReport(plan *workload.Plan, h *history, c *cost, v *verdict) *Report {
 	r := &Report{
 		Name: plan.Name, Seed: plan.Seed,
@@ -83,7 +98,11 @@ func newReport(plan *workload.Plan, h *history, c *cost, v *verdict) *Report {
 		ClearCPUPerScore: ratio(v.clearCPU.Seconds(), v.clearScores),
 	}
 	r.countOutcomes(h)
-	r.measureWaits(h)
+	r.LiesRecorded = len(h.lies)
+	if end := plan.FaultsEnd(); end > 0 {
+		r.Drained = h.drainedAfter(end)
+	}
+	r.measureWaits(plan, h)
 	r.measureTraining(h)
 	reports := r.measureCoverage(plan, h)
 	r.measureCost(c, reports)
@@ -123,14 +142,17 @@ func (a *attempt) whyUnscored() string {
 	return fmt.Sprint(a.trouble)
 }
 
-func (r *Report) measureWaits(h *history) {
-	var whole, reads waits
+func (r *Report) measureWaits(plan *workload.Plan, h *history) {
+	var whole, last, reads waits
 	var stages [len(stageNames)]waits
 	for _, a := range h.attempts {
 		if a.Expect != workload.Scored {
 			continue
 		}
 		whole.add(a.Due, a.checked)
+		if a.Due >= plan.PhasesEnd()-time.Minute {
+			last.add(a.Due, a.checked)
+		}
 		from := a.Due
 		for i, until := range a.stageEnds() {
 			stages[i].add(from, until)
@@ -140,7 +162,7 @@ func (r *Report) measureWaits(h *history) {
 		}
 	}
 	r.WaitP50, r.WaitP99, r.WaitMax = whole.percentile(50), whole.percentile(99), whole.percentile(100)
-	r.SavedP99 = stages[0].percentile(99)
+	r.WaitP99Last, r.SavedP99 = last.percentile(99), stages[0].percentile(99)
 	for i, name := range stageNames {
 		r.Stages = append(r.Stages, Stage{Until: name, P50: stages[i].percentile(50), P99: stages[i].percentile(99)})
 	}
@@ -170,13 +192,17 @@ func (r *Report) measureCoverage(plan *workload.Plan, h *history) (reports int) 
 }
 
 func (r *Report) measureCost(c *cost, reports int) {
-	members, hospitals := combined(c.members), combined(c.hospitals)
+	members, hospitals := combined(c.Members), combined(c.Hospitals)
 	r.TotalCPUPerScore = ratio((members.CPU + hospitals.CPU + c.clientCPU).Seconds(), r.Scored)
 	r.ClientCPUPerScore = ratio(c.clientCPU.Seconds(), r.Scored)
-	r.MemberCPUPerScore = ratio(members.CPU.Seconds(), r.Scored*len(c.members))
+	r.MemberCPUPerScore = ratio(members.CPU.Seconds(), r.Scored*len(c.Members))
 	r.HospitalCPUPerReport = ratio(hospitals.CPU.Seconds(), reports)
 	r.MemberRSSMax = Figure(members.PeakBytes) / mib
 	r.HospitalRSSMax = Figure(hospitals.PeakBytes) / mib
 	r.SandboxRSSMax = Figure(hospitals.ChildPeakBytes) / mib
-	r.MemberDiskPerScore = ratio(c.memberDiskBytes, r.Scored*len(c.members))
+	r.MemberDiskPerScore = ratio(c.MemberDiskBytes, r.Scored*len(c.Members))
+	if c.restarts > 0 {
+		unknown := Figure(math.NaN())
+		r.TotalCPUPerScore, r.MemberCPUPerScore, r.HospitalCPUPerReport = unknown, unknown, unknown
+	}
 }

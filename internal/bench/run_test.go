@@ -96,7 +96,7 @@ func TestOneFalseLabelMakesEveryScoreOfItsChallengeWrong(t *testing.T) {
 }
 
 func TestWhatCannotBePlayedIsRefusedByName(t *testing.T) {
-	for file, key := range map[string]string{"churn": "faults", "proved": "prove_inference"} {
+	for file, key := range map[string]string{"proved": "prove_inference"} {
 		w := must(workload.Load("../../workloads/" + file + ".json"))
 		if _, err := bench.Run(t.Context(), w, bench.Options{}); err == nil || !strings.Contains(err.Error(), key) {
 			t.Errorf("%s: got %v, want an error that names %s", file, err, key)

@@ -22,6 +22,10 @@ func (r *Report) Summarise(to io.Writer) {
 	for _, s := range r.Stages {
 		line("  until "+s.Until, "p50 %s\tp99 %s", seconds(s.P50), seconds(s.P99))
 	}
+	line("last minute", "p99 %s", seconds(r.WaitP99Last))
+	if r.Drained > 0 || r.LiesRecorded > 0 {
+		line("faults", "nothing was waiting %s after the last; %d lies recorded", r.Drained.show(1, " s"), r.LiesRecorded)
+	}
 	line("reads", "%d, p99 %s", r.Reads, r.ReadP99MS.show(1, " ms"))
 	if jobs := r.TrainingJobsDone + len(r.untrained); jobs > 0 {
 		line("training", "%d of %d jobs done, %s a round", r.TrainingJobsDone, jobs, seconds(r.TrainingRound))

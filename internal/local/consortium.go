@@ -30,10 +30,11 @@ type Consortium struct {
 	// Client has the organiser's key, and serves for any team's calls too.
 	Client *client.Client
 
-	binary  string
-	lock    io.Closer
-	ports   ports
-	crashes chan error
+	binary    string
+	lock      io.Closer // nil after Join
+	elsewhere bool
+	ports     ports
+	crashes   chan error
 }
 
 // Team is a team that is invited to every challenge.
@@ -46,6 +47,19 @@ type Team struct {
 // Load reads a folder that [LayOut] wrote. A member whose port has been taken since gets another.
 func Load(dir, binary string) (*Consortium, error) {
 	return open(dir, binary, (*Consortium).reclaim)
+}
+
+// Join reads a folder that was laid out with [Plan.Elsewhere], or a copy of it. Any number of
+// processes may, and each runs only those nodes whose Elsewhere it clears.
+func Join(dir, binary string) (_ *Consortium, err error) {
+	c := &Consortium{binary: binary, crashes: make(chan error, 64), elsewhere: true}
+	if c.Dir, err = filepath.Abs(dir); err != nil {
+		return nil, err
+	}
+	if c.Trust, err = identity.ReadTrust(c.TrustFile()); err != nil {
+		return nil, err
+	}
+	return c, c.read()
 }
 
 func open(dir, binary string, prepare func(*Consortium) error) (_ *Consortium, err error) {
@@ -147,7 +161,7 @@ func (c *Consortium) list(folder, suffix string) (names []string, _ error) {
 func (r role) folder() string { return string(r) + "s" }
 
 func (c *Consortium) node(r role, name string) *Node {
-	return &Node{Name: name, Folder: filepath.Join(c.Dir, r.folder(), name), Binary: c.binary, role: r, crashes: c.crashes}
+	return &Node{Name: name, Folder: filepath.Join(c.Dir, r.folder(), name), Binary: c.binary, Elsewhere: c.elsewhere, role: r, crashes: c.crashes}
 }
 
 func (c *Consortium) clientOf(keyFile string) (*client.Client, error) {
@@ -173,16 +187,23 @@ func (c *Consortium) ClaimAddress() (string, error) { return c.ports.claimAny() 
 // During a step of set-up, that step takes the error and fails with it.
 func (c *Consortium) Crashes() <-chan error { return c.crashes }
 
-// Close stops every node and waits for it. The folder stays.
-func (c *Consortium) Close() {
+// Stop stops every node and waits for it.
+func (c *Consortium) Stop() {
 	var stopping sync.WaitGroup
 	for _, n := range slices.Concat(c.Hospitals, c.Members) {
 		stopping.Go(n.Stop)
 	}
 	stopping.Wait()
+}
+
+// Close stops every node, and gives up the folder, which stays.
+func (c *Consortium) Close() {
+	c.Stop()
 	if c.Client != nil {
 		c.Client.Close()
 	}
 	c.ports.release()
-	c.lock.Close()
+	if c.lock != nil {
+		c.lock.Close()
+	}
 }

@@ -40,6 +40,10 @@ type Plan struct {
 	Teams      []string
 	Challenges []Challenge
 
+	// Elsewhere, unless it is nil, is for nodes that other processes run: see [Join]. It is called
+	// twice for each member, and gives its addresses. No records are made until [Plan.WriteRecords].
+	Elsewhere func(c *Consortium, member int) (address string, err error)
+
 	// These may change a node's settings before they are written. They are called concurrently,
 	// once c.Trust is set.
 	ConfigureMember   func(c *Consortium, index int, cfg *member.Config) error
@@ -52,6 +56,7 @@ type Challenge struct {
 	File *challenge.File
 	// Records returns the path of a hospital's test set, or "" if it does not join. It may write
 	// the set to the hospital's folder, and return a path from there. It is called concurrently.
+	// With no folder, it only says what the path will be.
 	Records func(hospital int, folder string) (string, error)
 	// Training, unless it is nil, likewise returns a hospital's training set and its policy.
 	Training func(hospital int, folder string) (hospital.Training, error)
@@ -97,7 +102,11 @@ func (c *Consortium) clear() {
 
 func (c *Consortium) layOut(plan Plan) error {
 	members := Names(string(memberRole), plan.Members)
-	if err := c.found(members, cmp.Or(plan.Threshold, identity.Quorum(plan.Members))); err != nil {
+	address := func(c *Consortium, _ int) (string, error) { return c.ClaimAddress() }
+	if c.elsewhere = plan.Elsewhere != nil; c.elsewhere {
+		address = plan.Elsewhere
+	}
+	if err := c.found(members, cmp.Or(plan.Threshold, identity.Quorum(plan.Members)), address); err != nil {
 		return err
 	}
 	if err := c.layOutChallenges(plan.Challenges); err != nil {
@@ -121,12 +130,12 @@ func (c *Consortium) layOut(plan Plan) error {
 }
 
 // found makes the members' keys, and the trust file from their cards.
-func (c *Consortium) found(members []string, threshold int) (err error) {
+func (c *Consortium) found(members []string, threshold int, address func(*Consortium, int) (string, error)) (err error) {
 	genesis := &wire.Genesis{Name: "local", FoundedMs: time.Now().UnixMilli(), Threshold: uint32(threshold)}
-	for _, name := range members {
+	for id, name := range members {
 		var addresses [2]string
 		for i := range addresses {
-			if addresses[i], err = c.ClaimAddress(); err != nil {
+			if addresses[i], err = address(c, id); err != nil {
 				return err
 			}
 		}
@@ -188,24 +197,12 @@ func (c *Consortium) layOutHospital(plan Plan, index int, n *Node) error {
 		return err
 	}
 	cfg := &hospital.Config{Name: n.Name, Key: identity.KeyPath("", n.Name), Trust: trustFile, Data: dataFolder, Monitor: monitorAddress}
-	for _, planned := range plan.Challenges {
-		path, err := planned.Records(index, n.Folder)
-		if err != nil {
-			return fmt.Errorf("the records of %s: %w", n.Name, err)
-		}
-		if path != "" {
-			cfg.Challenges = append(cfg.Challenges, hospital.Challenge{Name: planned.File.Name, Records: path})
-		}
-		if planned.Training == nil {
-			continue
-		}
-		training, err := planned.Training(index, n.Folder)
-		if err != nil {
-			return fmt.Errorf("the training records of %s: %w", n.Name, err)
-		}
-		if training.Records != "" {
-			cfg.AddTraining(planned.File.Name, training)
-		}
+	folder := n.Folder
+	if c.elsewhere {
+		folder = ""
+	}
+	if err := plan.addRecords(cfg, index, folder); err != nil {
+		return err
 	}
 	if plan.ConfigureHospital != nil {
 		if err := plan.ConfigureHospital(c, index, cfg); err != nil {
@@ -216,6 +213,34 @@ func (c *Consortium) layOutHospital(plan Plan, index int, n *Node) error {
 		return err
 	}
 	return cfg.Write(n.Config())
+}
+
+// WriteRecords makes the records that a layout with [Plan.Elsewhere] left out of a hospital's folder.
+func (p Plan) WriteRecords(index int, folder string) error {
+	return p.addRecords(&hospital.Config{Name: p.Hospitals[index]}, index, folder)
+}
+
+func (p Plan) addRecords(cfg *hospital.Config, index int, folder string) error {
+	for _, planned := range p.Challenges {
+		path, err := planned.Records(index, folder)
+		if err != nil {
+			return fmt.Errorf("the records of %s: %w", cfg.Name, err)
+		}
+		if path != "" {
+			cfg.Challenges = append(cfg.Challenges, hospital.Challenge{Name: planned.File.Name, Records: path})
+		}
+		if planned.Training == nil {
+			continue
+		}
+		training, err := planned.Training(index, folder)
+		if err != nil {
+			return fmt.Errorf("the training records of %s: %w", cfg.Name, err)
+		}
+		if training.Records != "" {
+			cfg.AddTraining(planned.File.Name, training)
+		}
+	}
+	return nil
 }
 
 func newParty(folder, name string) error {

@@ -7,11 +7,14 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/prometheus/procfs"
 
 	"github.com/tallyboard/tallyboard/internal/identity"
 )
@@ -23,9 +26,12 @@ type Node struct {
 	Name   string
 	Folder string
 	// Binary is what Start runs, as "BINARY member run --config FILE" or the same for a hospital.
-	// Env is added to its environment. Change these only while the node is down.
-	Binary string
-	Env    []string
+	// Wrapper comes after BINARY, and Env is added to its environment. Change these only while the node is down.
+	Binary  string
+	Wrapper []string
+	Env     []string
+	// Elsewhere says that another process runs the node, so that Start does nothing.
+	Elsewhere bool
 
 	role    role
 	crashes chan<- error
@@ -56,7 +62,7 @@ func (n *Node) Log() string { return filepath.Join(n.Folder, "log") }
 func (n *Node) Start() error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.process.running() {
+	if n.Elsewhere || n.process.running() {
 		return nil
 	}
 	log, err := os.OpenFile(n.Log(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
@@ -64,7 +70,7 @@ func (n *Node) Start() error {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command(n.Binary, string(n.role), "run", "--config", n.Config())
+	cmd := exec.Command(n.Binary, slices.Concat(n.Wrapper, []string{string(n.role), "run", "--config", n.Config()})...)
 	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), n.Env...)
 	// A group of its own keeps Ctrl-C from it, and lets a signal reach a hospital's children too.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
@@ -117,8 +123,21 @@ func (n *Node) PID() int {
 	return n.process.pid
 }
 
-// Pause freezes the node.
-func (n *Node) Pause() { n.signal(syscall.SIGSTOP) }
+// Pause freezes the node, and waits until all its threads have stopped.
+func (n *Node) Pause() {
+	n.signal(syscall.SIGSTOP)
+	for pid := n.PID(); pid != 0 && !stopped(pid); pid = n.PID() {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func stopped(pid int) bool {
+	threads, _ := procfs.AllThreads(pid) // none, if it has just ended
+	return !slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+		stat, err := thread.Stat()
+		return err == nil && strings.Contains("RSD", stat.State)
+	})
+}
 
 // Resume undoes Pause.
 func (n *Node) Resume() { n.signal(syscall.SIGCONT) }

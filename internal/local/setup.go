@@ -76,7 +76,7 @@ func (c *Consortium) Admit(ctx context.Context) error {
 		approvers = append(approvers, approver)
 	}
 	return c.step(ctx, func(ctx context.Context, work *errgroup.Group) error {
-		motions, err := c.motions(ctx)
+		motions, err := c.motions(ctx, c.Hospitals)
 		for _, motion := range motions {
 			for _, approver := range approvers {
 				work.Go(func() error {
@@ -89,7 +89,7 @@ func (c *Consortium) Admit(ctx context.Context) error {
 	})
 }
 
-func (c *Consortium) motions(ctx context.Context) (motions []*wire.Motion, _ error) {
+func (c *Consortium) motions(ctx context.Context, hospitals []*Node) (motions []*wire.Motion, _ error) {
 	view, err := c.Client.Consortium(ctx)
 	if err != nil {
 		return nil, err
@@ -103,7 +103,7 @@ func (c *Consortium) motions(ctx context.Context) (motions []*wire.Motion, _ err
 			motions = append(motions, &wire.Motion{To: &wire.Motion_AdmitChallenge{AdmitChallenge: spec}})
 		}
 	}
-	for _, n := range c.Hospitals {
+	for _, n := range hospitals {
 		if slices.Contains(admitted.Hospitals, n.Name) {
 			continue
 		}
@@ -114,6 +114,17 @@ func (c *Consortium) motions(ctx context.Context) (motions []*wire.Motion, _ err
 		motions = append(motions, &wire.Motion{To: &wire.Motion_AdmitHospital{AdmitHospital: card}})
 	}
 	return motions, nil
+}
+
+// AwaitAdmission waits until another process has had these hospitals admitted, and every challenge.
+func (c *Consortium) AwaitAdmission(ctx context.Context, hospitals []*Node) error {
+	return poll(ctx, func() (string, error) {
+		motions, err := c.motions(ctx, hospitals)
+		if len(motions) > 0 {
+			return "admission", err
+		}
+		return "", err
+	})
 }
 
 // StartHospitals starts the hospitals, and waits until each has enrolled in every challenge that it joins.

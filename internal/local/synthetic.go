@@ -9,6 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/challenge"
 	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/privacy"
+	"github.com/tallyboard/tallyboard/internal/records"
 	"github.com/tallyboard/tallyboard/internal/scorecard"
 )
 
@@ -40,11 +41,19 @@ func Synthetic(w *workload.Workload, world *synth.World) (Plan, error) {
 			},
 			Records: func(hospital int, folder string) (string, error) {
 				file := c.Name + ".parquet"
-				return file, world.TestSet(i, hospital).Save(filepath.Join(folder, file))
+				return file, save(folder, file, func() *records.Set { return world.TestSet(i, hospital) })
 			},
 		})
 	}
 	return plan, nil
+}
+
+// save does nothing if there is no folder.
+func save(folder, file string, set func() *records.Set) error {
+	if folder == "" {
+		return nil
+	}
+	return set().Save(filepath.Join(folder, file))
 }
 
 // TrainingDelta is the delta of the budgets that this package gives hospitals.
@@ -59,6 +68,6 @@ func generous(records string) hospital.Training {
 func SyntheticTraining(world *synth.World, challenge int) func(int, string) (hospital.Training, error) {
 	return func(index int, folder string) (hospital.Training, error) {
 		file := fmt.Sprintf("training-%d.parquet", challenge)
-		return generous(file), world.TrainingSet(challenge, index).Save(filepath.Join(folder, file))
+		return generous(file), save(folder, file, func() *records.Set { return world.TrainingSet(challenge, index) })
 	}
 }

@@ -22,6 +22,7 @@ func (m *member) handler() http.Handler {
 		connect.WithConditionalHandlerOptions(readLimit),
 		// Ciphertexts do not shrink, and trying costs more than checking their proofs.
 		connect.WithCompression("gzip", nil, nil),
+		m.calls,
 		connect.WithInterceptors(errorCodes{}),
 	)
 	isMember := func(ctx context.Context) error { _, err := m.callingMember(ctx); return err }

@@ -25,6 +25,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/tallyboard/tallyboard/internal/bodies"
@@ -43,6 +44,7 @@ type member struct {
 	key    *identity.Key
 	trust  *identity.Trust
 	log    *slog.Logger
+	calls  connect.Option // for every call that it serves, or makes to a peer
 
 	// life ends when the member stops. Work that must outlast the request that caused it runs under it.
 	life context.Context
@@ -71,7 +73,7 @@ type member struct {
 }
 
 // Run runs a member until ctx ends, which is no error, or until it cannot go on safely.
-func Run(ctx context.Context, c *Config, log *slog.Logger) error {
+func Run(ctx context.Context, c *Config, log *slog.Logger, options ...Option) error {
 	key, err := identity.ReadKey(c.Key)
 	if err != nil {
 		return err
@@ -91,7 +93,7 @@ func Run(ctx context.Context, c *Config, log *slog.Logger) error {
 	}
 	defer stopMonitor()
 	for {
-		m := &member{config: c, key: key, trust: trust, log: log, checker: newChecker(), limits: newLimits(), caughtUp: make(chan struct{})}
+		m := &member{config: c, key: key, trust: trust, log: log, calls: joined(options), checker: newChecker(), limits: newLimits(), caughtUp: make(chan struct{})}
 		m.life, m.fail = context.WithCancelCause(ctx)
 		m.fail(m.run())
 		switch cause := context.Cause(m.life); {
@@ -129,7 +131,7 @@ func (m *member) run() (err error) {
 	if m.startHeight, err = consensus.StoredHeight(m.path(ledgerDir, consensusDir)); err != nil {
 		return err
 	}
-	if m.mesh, err = mesh.New(m.key, m.trust, m.config.Routes); err != nil {
+	if m.mesh, err = mesh.New(m.key, m.trust, m.config.Routes, m.calls); err != nil {
 		return err
 	}
 	defer m.mesh.Close()

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/identity"
@@ -49,9 +50,9 @@ type peer struct {
 }
 
 // New returns the mesh of the member that holds key. Nothing is sent before Run.
-func New(key *identity.Key, trust *identity.Trust, routes link.Routes) (*Mesh, error) {
+func New(key *identity.Key, trust *identity.Trust, routes link.Routes, calls connect.ClientOption) (*Mesh, error) {
 	m := new(Mesh)
-	limit := link.Reading(link.MaxRequest)
+	limit := connect.WithClientOptions(link.Reading(link.MaxRequest), calls)
 	for id, card := range trust.Genesis.Members {
 		if bytes.Equal(card.Key, key.Public()) {
 			continue

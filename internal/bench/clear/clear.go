@@ -25,9 +25,24 @@ import (
 // A Result is one score worked out in the clear.
 type Result struct {
 	// Counts is the confusion matrix, row-major by true label, then the histogram of risk: label 0's bins, then label 1's.
-	Counts []uint64
+	Counts []uint64 `json:"counts,omitempty"`
 	// CPU is the time that the runtime took to create one session and run it on all the records. It leaves out counting.
-	CPU time.Duration
+	CPU time.Duration `json:"cpu_ns,omitempty"`
+	// Loading is the part of CPU that went to creating the session.
+	Loading time.Duration `json:"loading_ns,omitempty"`
+}
+
+// Add adds the result of the same model on other records. The model is charged for being loaded only once.
+func (r *Result) Add(other Result) {
+	if r.Counts == nil {
+		*r = other
+		r.Counts = slices.Clone(other.Counts)
+		return
+	}
+	r.CPU += other.CPU - other.Loading
+	for i, count := range other.Counts {
+		r.Counts[i] += count
+	}
 }
 
 // A Job is one score to work out.
@@ -86,6 +101,7 @@ func Count(model []byte, sets []*records.Set, bins int) (Result, error) {
 		return Result{}, err
 	}
 	defer s.close()
+	loading := s.cpu
 
 	c := counter{classes: classes, bins: bins, counts: make([]uint64, classes*classes+2*bins)}
 	for i, set := range sets {
@@ -93,7 +109,7 @@ func Count(model []byte, sets []*records.Set, bins int) (Result, error) {
 			return Result{}, fmt.Errorf("set %d: %w", i, err)
 		}
 	}
-	return Result{Counts: c.counts, CPU: s.cpu}, nil
+	return Result{Counts: c.counts, CPU: s.cpu, Loading: loading}, nil
 }
 
 type counter struct {

@@ -1,15 +1,16 @@
 // Package meter measures what processes on this machine use, from /proc.
 //
-// Call [Start] when the clock starts and [Meter.Stop] when it stops, while the processes still run.
+// Call [Start] when the clock starts, [Meter.Watch] for each process, and [Meter.Stop] while they
+// still run. A node that is killed and started again keeps its name: call [Meter.Settle] just before
+// the kill, and Watch again after the start.
+//
 // CPU time is exact to the kernel's tick of 10 ms for each process, and includes its children, ended
 // or not. A process's own peak memory is exact. Its children's is sampled, so it is a lower bound.
 package meter
 
 import (
-	"fmt"
-	"maps"
-	"runtime"
-	"slices"
+	"cmp"
+	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -21,103 +22,117 @@ const (
 	tick        = 10 * time.Millisecond // the unit of /proc's times on every Linux
 )
 
-// Usage is what one process used.
+// Usage is what one node used.
 type Usage struct {
-	// CPU is the time from Start to Stop, the children's included.
-	CPU time.Duration
+	// CPU is the time while it was watched, the children's included.
+	CPU time.Duration `json:"cpu_ns"`
 	// PeakBytes is the most resident memory of the process itself, since it began.
-	PeakBytes uint64
-	// ChildPeakBytes is the most resident memory of any one child.
-	ChildPeakBytes uint64
+	PeakBytes uint64 `json:"peak_bytes"`
+	// ChildPeakBytes is the most resident memory of any one child or grandchild.
+	ChildPeakBytes uint64 `json:"child_peak_bytes"`
 }
 
-// A Meter watches some processes, and the one that it runs in.
+// A Meter watches some processes. It is safe for concurrent use.
 type Meter struct {
-	proc      procfs.FS
-	before    map[int]time.Duration // the CPU time of each process that is watched, by id
-	ownBefore time.Duration
+	proc procfs.FS
+	stop chan struct{}
 
-	// The sampler owns these until it has sent its CPU time on sampled.
-	parents    map[int]int // of every process at the last sample
-	childPeaks map[int]uint64
-	stop       chan struct{}
-	sampled    chan time.Duration
+	mu      sync.Mutex
+	parents map[int]int // of every process at the last sample
+	watched map[string]watch
+	usage   map[string]Usage
 }
 
-// Start begins to measure the processes with these ids.
-func Start(pids []int) (*Meter, error) {
+type watch struct {
+	pid    int
+	before time.Duration
+}
+
+// Start returns a meter that watches nothing yet.
+func Start() (*Meter, error) {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
 		return nil, err
 	}
-	m := &Meter{proc: proc, childPeaks: map[int]uint64{}, stop: make(chan struct{}), sampled: make(chan time.Duration)}
-	if m.before, err = m.cpu(pids); err != nil {
-		return nil, err
-	}
-	for _, pid := range pids {
-		if _, running := m.before[pid]; !running {
-			return nil, fmt.Errorf("process %d is not running", pid)
+	m := &Meter{proc: proc, stop: make(chan struct{}), watched: map[string]watch{}, usage: map[string]Usage{}}
+	m.sample()
+	go func() {
+		for {
+			select {
+			case <-time.After(sampleEvery):
+				m.sample()
+			case <-m.stop:
+				return
+			}
 		}
-	}
-	m.ownBefore = clock(unix.CLOCK_PROCESS_CPUTIME_ID)
-	go m.sample()
+	}()
 	return m, nil
 }
 
-// Stop returns the usage of each process that still runs, by id, and the CPU time of this one,
-// without its children's or the meter's own.
-func (m *Meter) Stop() (usage map[int]Usage, own time.Duration, err error) {
+// Watch charges what a process uses from now on to a name. It ignores 0, which is a node that is down.
+func (m *Meter) Watch(name string, pid int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if pid != 0 {
+		m.watched[name] = watch{pid, m.cpu(pid)}
+	}
+}
+
+// Settle stops watching a name's process, and keeps what it has used.
+func (m *Meter) Settle(name string) {
+	m.sample()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.settle(name)
+}
+
+func (m *Meter) settle(name string) {
+	if w, watched := m.watched[name]; watched {
+		u := m.usage[name]
+		u.CPU += max(m.cpu(w.pid)-w.before, 0) // one that crashed shows nothing
+		u.PeakBytes = max(u.PeakBytes, m.peak(w.pid))
+		m.usage[name] = u
+		delete(m.watched, name)
+	}
+}
+
+// Stop returns the usage of each name.
+func (m *Meter) Stop() map[string]Usage {
 	close(m.stop)
-	sampling := <-m.sampled
-	own = clock(unix.CLOCK_PROCESS_CPUTIME_ID) - m.ownBefore - sampling
-	after, err := m.cpu(slices.Collect(maps.Keys(m.before)))
-	usage = map[int]Usage{}
-	for pid, cpu := range after {
-		usage[pid] = Usage{CPU: cpu - m.before[pid], PeakBytes: m.peak(pid), ChildPeakBytes: m.childPeaks[pid]}
+	m.sample()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for name := range m.watched {
+		m.settle(name)
 	}
-	return usage, own, err
+	usage := m.usage
+	m.usage = map[string]Usage{}
+	return usage
 }
 
-// cpu returns the CPU time so far of each process that runs, with that of its children.
-func (m *Meter) cpu(pids []int) (map[int]time.Duration, error) {
-	all, err := m.proc.AllProcs()
-	if err != nil {
-		return nil, fmt.Errorf("listing processes: %w", err)
-	}
-	own, children := map[int]time.Duration{}, map[int]time.Duration{}
-	for _, p := range all {
-		if stat, err := p.Stat(); err == nil { // it may have ended since it was listed
+// cpu returns the CPU time so far of a process, with that of its children.
+func (m *Meter) cpu(pid int) (total time.Duration) {
+	if p, err := m.proc.Proc(pid); err == nil {
+		if stat, err := p.Stat(); err == nil { // it may have ended
 			// The kernel adds a child's time to CUTime and CSTime only once the child is reaped.
-			own[p.PID] = time.Duration(int(stat.UTime+stat.STime)+stat.CUTime+stat.CSTime) * tick
-			children[stat.PPID] += own[p.PID]
+			total = time.Duration(int(stat.UTime+stat.STime)+stat.CUTime+stat.CSTime) * tick
+		}
+		for child, parent := range m.parents {
+			if parent == pid {
+				total += m.cpu(child)
+			}
 		}
 	}
-	times := map[int]time.Duration{}
-	for _, pid := range pids {
-		if cpu, running := own[pid]; running {
-			times[pid] = cpu + children[pid]
-		}
-	}
-	return times, nil
+	return total
 }
 
-// sample keeps to one thread, so that what it costs can be told from what it measures.
 func (m *Meter) sample() {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	began := clock(unix.CLOCK_THREAD_CPUTIME_ID)
-	for {
-		m.sampleChildren()
-		select {
-		case <-time.After(sampleEvery):
-		case <-m.stop:
-			m.sampled <- clock(unix.CLOCK_THREAD_CPUTIME_ID) - began
-			return
-		}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	names := make(map[int]string, len(m.watched))
+	for name, w := range m.watched {
+		names[w.pid] = name
 	}
-}
-
-func (m *Meter) sampleChildren() {
 	all, _ := m.proc.AllProcs() // a sample can be missed
 	parents := make(map[int]int, len(all))
 	for _, p := range all {
@@ -130,8 +145,11 @@ func (m *Meter) sampleChildren() {
 			continue
 		}
 		parents[p.PID] = parent
-		if _, watched := m.before[parent]; watched {
-			m.childPeaks[parent] = max(m.childPeaks[parent], m.peak(p.PID))
+		// A sandbox is a child of the process that a hospital forks them from.
+		if name := cmp.Or(names[parent], names[m.parents[parent]]); name != "" {
+			u := m.usage[name]
+			u.ChildPeakBytes = max(u.ChildPeakBytes, m.peak(p.PID))
+			m.usage[name] = u
 		}
 	}
 	m.parents = parents
@@ -147,8 +165,9 @@ func (m *Meter) peak(pid int) uint64 {
 	return status.VmHWM
 }
 
-func clock(id int32) time.Duration {
+// OwnCPU returns the CPU time so far of this process, without its children's.
+func OwnCPU() time.Duration {
 	var now unix.Timespec
-	unix.ClockGettime(id, &now) // fails only for a clock that does not exist
+	unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &now) // fails only for a clock that does not exist
 	return time.Duration(now.Nano())
 }

@@ -34,7 +34,7 @@ func TestMain(m *testing.M) {
 			panic(err)
 		}
 		defer unix.Munmap(memory)
-		for clock(unix.CLOCK_PROCESS_CPUTIME_ID) < childCPU {
+		for OwnCPU() < childCPU {
 			runtime.Gosched()
 		}
 	default:
@@ -69,34 +69,25 @@ func (p *process) end() {
 	p.Wait()
 }
 
-func TestChildrenCountInCPUAndHaveTheirOwnPeak(t *testing.T) {
-	node := start("node")
-	defer node.end()
-	m, err := Start([]int{node.Process.Pid})
+func TestChildrenAndEarlierLivesCount(t *testing.T) {
+	m, err := Start()
 	if err != nil {
 		t.Fatal(err)
 	}
-	node.in.Write([]byte{0})
-	node.awaitWork()
-	usage, _, err := m.Stop()
-	if err != nil {
-		t.Fatal(err)
+	for range 2 {
+		node := start("node")
+		m.Watch("node", node.Process.Pid)
+		node.in.Write([]byte{0})
+		node.awaitWork()
+		m.sample() // and the one in Settle make sure of the child that stays, however slow the machine
+		m.Settle("node")
+		node.end()
 	}
-	// Two more samples make sure of the child that stays, however slow the machine.
-	m.sampleChildren()
-	m.sampleChildren()
-
-	u := usage[node.Process.Pid]
-	if u.CPU < 2*childCPU-4*tick {
-		t.Errorf("got %v of CPU time, and the children alone took %v", u.CPU, 2*childCPU)
+	u := m.Stop()["node"]
+	if u.CPU < 4*childCPU-8*tick {
+		t.Errorf("got %v of CPU time, and the children alone took %v", u.CPU, 4*childCPU)
 	}
-	if child := m.childPeaks[node.Process.Pid]; child < childBytes || u.PeakBytes == 0 || u.PeakBytes >= childBytes {
-		t.Errorf("got peaks of %d for the node and %d for a child, which holds %d", u.PeakBytes, child, childBytes)
-	}
-}
-
-func TestAProcessThatIsDownIsAnError(t *testing.T) {
-	if _, err := Start([]int{0}); err == nil {
-		t.Error("no error")
+	if u.ChildPeakBytes < childBytes || u.PeakBytes == 0 || u.PeakBytes >= childBytes {
+		t.Errorf("got peaks of %d for the node and %d for a child, which holds %d", u.PeakBytes, u.ChildPeakBytes, childBytes)
 	}
 }

@@ -47,7 +47,22 @@ const (
 	Rollback Action = "rollback"
 	Stall    Action = "stall"
 	Cheat    Action = "cheat"
+	Copy     Action = "copy"
+	Split    Action = "split"
+	Discard  Action = "discard"
+	Bluff    Action = "bluff"
+	Censor   Action = "censor"
+	Mislead  Action = "mislead"
 )
+
+var (
+	anyNode      = []Action{Kill, Pause, Cut, Slow, Wipe, Rollback}
+	memberLies   = []Action{Cheat, Discard, Bluff, Censor, Mislead}
+	hospitalLies = []Action{Cheat, Stall, Copy, Split}
+)
+
+// IsLie reports whether a node must take part in the action itself, which a shipped one cannot.
+func (a Action) IsLie() bool { return !slices.Contains(anyNode, a) }
 
 // End returns when f is over, which for a fault without For is later than any run.
 func (f Fault) End() time.Duration {
@@ -103,6 +118,28 @@ func (w *Workload) Victims(leaders map[int][]int) ([][]int, error) {
 		}
 	}
 	return victims, nil
+}
+
+// Decided reports whether [Workload.Victims] has all the leaders that it needs for a fault.
+func (w *Workload) Decided(fault int, leaders map[int][]int) bool {
+	f := w.Faults[fault]
+	for i, other := range w.Faults {
+		if !f.Who.IsHospital() && other.Who == Proposer && other.At <= f.At && leaders[i] == nil {
+			return false
+		}
+	}
+	return true
+}
+
+// Suspects returns, for each fault of a plan, every node that it may come to hit.
+func (p *Plan) Suspects() [][]int {
+	suspects, _ := p.Victims(nil) // Draw has checked that they suffice
+	for i := range p.Faults {
+		if !p.Decided(i, nil) {
+			suspects[i] = indexes(p.Members)
+		}
+	}
+	return suspects
 }
 
 // choosingOrder puts faults on the largest hospitals first, since no other hospital will do, then the rest by start.

@@ -50,6 +50,7 @@ func (w *Workload) validate() error {
 	within(p, "teams.over_quota_share", w.Teams.OverQuotaShare, 0, 1)
 	within(p, "reads_per_second", w.ReadsPerSecond, 0, maxRate)
 	within(p, "drain_seconds", w.Drain, 0, maxSeconds)
+	within(p, "outside_faults_until", w.OutsideFaultsUntil, 0, maxSeconds)
 	w.validateChallenges(p)
 	w.validateModels(p)
 	w.validatePhases(p)
@@ -146,8 +147,12 @@ func (w *Workload) validateFault(p *problems, key string, f Fault) {
 	}
 	oneOf(p, key+"who", f.Who, Member, Proposer, Hospital, LargestHospital)
 	within(p, key+"count", f.Count, 1, w.nodes(f.Who))
-	oneOf(p, key+"do", f.Do, Kill, Pause, Cut, Slow, Wipe, Rollback, Stall, Cheat)
-	p.require(f.Do != Stall || f.Who.IsHospital(), key+"do", "%q is only for hospitals", Stall)
+	oneOf(p, key+"do", f.Do, slices.Concat(anyNode, hospitalLies, memberLies[1:])...)
+	if member, hospital := slices.Contains(memberLies, f.Do), slices.Contains(hospitalLies, f.Do); f.Who.IsHospital() {
+		p.require(hospital || !member, key+"do", "%q is only for members", f.Do)
+	} else {
+		p.require(member || !hospital, key+"do", "%q is only for hospitals", f.Do)
+	}
 	if f.Do == Slow {
 		within(p, key+"delay_ms", f.DelayMS, 1, 1000*maxSeconds)
 	} else {

@@ -29,6 +29,8 @@ type Workload struct {
 	Training       []Training  `json:"training,omitempty"`
 	Faults         []Fault     `json:"faults,omitempty"`
 	Drain          Seconds     `json:"drain_seconds"`
+	// OutsideFaultsUntil is when the last of the faults ends that someone else plays.
+	OutsideFaultsUntil Seconds `json:"outside_faults_until,omitempty"`
 }
 
 // Hospitals says how the test records of each challenge are spread.
@@ -133,16 +135,25 @@ func (w *Workload) PhasesEnd() time.Duration {
 	return end
 }
 
-// Deadline returns when a run stops waiting for pending scores: the drain follows the phases and every fault that ends.
-func (w *Workload) Deadline() time.Duration {
-	calm := w.PhasesEnd()
+// FaultsEnd returns when the last fault ends, of those that do. It is 0 if there is none.
+func (w *Workload) FaultsEnd() time.Duration {
+	end := w.OutsideFaultsUntil.Duration()
+	for _, fault := range w.Faults {
+		if fault.For != nil {
+			end = max(end, fault.End())
+		}
+	}
+	return end
+}
+
+// Calm returns when the phases are over, and every fault that ends, and every job is due.
+func (w *Workload) Calm() time.Duration {
+	calm := max(w.PhasesEnd(), w.FaultsEnd())
 	for _, job := range w.Training {
 		calm = max(calm, job.At.Duration())
 	}
-	for _, fault := range w.Faults {
-		if fault.For != nil {
-			calm = max(calm, fault.End())
-		}
-	}
-	return calm + w.Drain.Duration()
+	return calm
 }
+
+// Deadline returns when a run stops waiting for pending scores.
+func (w *Workload) Deadline() time.Duration { return w.Calm() + w.Drain.Duration() }

@@ -21,9 +21,9 @@ import (
 // Challenge is the name of the one challenge in a [Small] plan.
 const Challenge = "mortality"
 
-// Main returns at once, unless this process was started as a node.
+// Main returns at once, unless this process was started as a node or a benchmark's player.
 func Main() {
-	if len(os.Args) > 1 && (os.Args[1] == "member" || os.Args[1] == "hospital") {
+	if len(os.Args) > 1 && slices.Contains([]string{"member", "hospital", "bench"}, os.Args[1]) {
 		os.Exit(cli.Main())
 	}
 }

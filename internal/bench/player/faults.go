@@ -1,0 +1,106 @@
+package player
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyboard/tallyboard/internal/bench/rogue"
+	"github.com/tallyboard/tallyboard/internal/bench/workload"
+)
+
+// playFaults plays every fault while the clock runs, and ends those that outlast it.
+func (p *player) playFaults(life, running context.Context, start time.Time) error {
+	work, running := errgroup.WithContext(running)
+	for i, f := range p.Plan.Faults {
+		work.Go(func() error {
+			if time.Since(start) > f.End() || !sleepUntil(running, start.Add(f.At.Duration())) {
+				return nil
+			}
+			victims, err := p.victims(running, i)
+			for _, victim := range victims {
+				work.Go(func() error { return p.playFault(life, running, start, f, p.nodesOf(f)[victim]) })
+			}
+			return err
+		})
+	}
+	return work.Wait()
+}
+
+// victims waits, for a fault on members, until the driver has said who led at each earlier one on the proposer.
+func (p *player) victims(running context.Context, fault int) ([]int, error) {
+	m, err := p.memory.await(running, func(m memory) bool { return p.Plan.Decided(fault, m.Notice.Leaders) })
+	if err != nil {
+		return nil, nil // the clock stopped first
+	}
+	victims, err := p.Plan.Victims(m.Notice.Leaders)
+	if err != nil {
+		return nil, err
+	}
+	return victims[fault], nil
+}
+
+func (p *player) playFault(life, running context.Context, start time.Time, f workload.Fault, n *node) error {
+	if !n.own && f.Do != workload.Cut {
+		return nil
+	}
+	n.turn.Lock()
+	defer n.turn.Unlock()
+	say := func(what string) {
+		if n.own {
+			p.Say("%4.0f s: %s %s on %s", time.Since(start).Seconds(), f.Do, what, n.Name)
+		}
+	}
+	say("begins")
+	undo, err := p.inflict(f, n)
+	if err == nil {
+		if f.For != nil {
+			sleepUntil(running, start.Add(f.End()))
+		} else {
+			<-running.Done()
+		}
+		if life.Err() != nil {
+			return nil
+		}
+		err = undo()
+	}
+	if err != nil {
+		return fmt.Errorf("playing %s on %s: %w", f.Do, n.Name, err)
+	}
+	say("ends")
+	return nil
+}
+
+func (p *player) inflict(f workload.Fault, n *node) (undo func() error, err error) {
+	switch f.Do {
+	case workload.Pause:
+		n.Pause()
+		return func() error { n.Resume(); return nil }, nil
+	case workload.Cut:
+		n.network.SetCut(true)
+		return func() error { n.network.SetCut(false); return nil }, nil
+	case workload.Slow:
+		n.network.SetDelay(time.Duration(f.DelayMS) * time.Millisecond)
+		return func() error { n.network.SetDelay(0); return nil }, nil
+	case workload.Kill, workload.Wipe, workload.Rollback:
+		p.meter.Settle(n.Name)
+		n.Kill()
+		if f.Do != workload.Kill {
+			err = os.RemoveAll(n.Data())
+		}
+		if f.Do == workload.Rollback {
+			err = errors.Join(err, CopyTree(n.backup(), n.Data()))
+		}
+		return func() error {
+			err := n.Start()
+			p.meter.Watch(n.Name, n.PID())
+			return err
+		}, err
+	default:
+		return func() error { return rogue.Tell(n.Folder, "") }, rogue.Tell(n.Folder, f.Do)
+	}
+}

@@ -1,0 +1,111 @@
+package player
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+// A Troupe is the players of a run, as the driver sees them.
+type Troupe struct {
+	layout   *Layout
+	notice   *bulletin[Notice]
+	statuses *bulletin[[]Status] // by machine
+	stop     func()
+}
+
+// Gather begins to publish notices and to read every player's status.
+func Gather(l *Layout) (*Troupe, error) {
+	t := &Troupe{layout: l, notice: newBulletin(Notice{Stage: Starting}), statuses: newBulletin(make([]Status, len(l.Machines)))}
+	stopServing, err := t.notice.serve(l.listenFor(l.Driver), l.Run)
+	if err != nil {
+		return nil, fmt.Errorf("serving the driver's notices: %w", err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	t.stop = func() { cancel(); stopServing() }
+	for i, m := range l.Machines {
+		go follow(ctx, m.Address, l.Run, func(s Status) {
+			t.statuses.change(func(all *[]Status) {
+				*all = slices.Clone(*all)
+				(*all)[i] = s
+			})
+		})
+	}
+	return t, nil
+}
+
+// Dismiss tells the players that the run is over.
+func (t *Troupe) Dismiss() {
+	t.notice.change(func(n *Notice) { *n = Notice{Stage: Over} })
+	time.Sleep(250 * time.Millisecond) // for a player that is between two reads
+	t.stop()
+}
+
+// Publish moves the run to a stage. The notice need hold only what is new.
+func (t *Troupe) Publish(news Notice) {
+	t.notice.change(func(n *Notice) {
+		if n.Stage, n.Questions = news.Stage, news.Questions; !news.Start.IsZero() {
+			n.Start = news.Start
+		}
+	})
+}
+
+// Announce is Publish, and then waits until every player has done its part in that stage.
+// Waiting is told now and then which hosts are awaited.
+func (t *Troupe) Announce(ctx context.Context, news Notice, waiting func(hosts []string)) ([]Status, error) {
+	t.Publish(news)
+	for {
+		var awaited []string
+		patience, cancel := context.WithTimeout(ctx, 15*time.Second)
+		statuses, err := t.statuses.await(patience, func(all []Status) bool {
+			awaited = nil
+			for i, s := range all {
+				if s.Stage < news.Stage {
+					awaited = append(awaited, t.layout.Machines[i].Host)
+				}
+			}
+			return awaited == nil
+		})
+		cancel()
+		if err == nil || ctx.Err() != nil {
+			return statuses, context.Cause(ctx)
+		}
+		waiting(awaited)
+	}
+}
+
+// NameLeaders says who was due to lead the ledger when a fault on the proposer began.
+func (t *Troupe) NameLeaders(fault int, members []int) {
+	t.notice.change(func(n *Notice) {
+		leaders := map[int][]int{fault: members}
+		maps.Copy(leaders, n.Leaders)
+		n.Leaders = leaders
+	})
+}
+
+// Leaders returns all that NameLeaders has been told.
+func (t *Troupe) Leaders() map[int][]int {
+	n, _, _ := t.notice.get()
+	return n.Leaders
+}
+
+// Trouble returns once a player has failed, a node has crashed during set-up, or ctx has ended.
+func (t *Troupe) Trouble(ctx context.Context) (trouble error) {
+	_, err := t.statuses.await(ctx, func(all []Status) bool {
+		for i, s := range all {
+			if s.Failure == "" && s.Stage < SetUp && len(s.Crashes) > 0 {
+				s.Failure = s.Crashes[0]
+			}
+			if s.Failure != "" {
+				trouble = fmt.Errorf("on %s: %s", t.layout.Machines[i].Host, s.Failure)
+			}
+		}
+		return trouble != nil
+	})
+	if err != nil {
+		return err
+	}
+	return trouble
+}

@@ -1,0 +1,147 @@
+// Package relay cuts and slows TCP connections in user space, so that a benchmark needs no root.
+//
+// Give each node an [End], open a relay with [Open] for each way that must be able to fail, and have
+// callers dial the relay. A cut is silent, as a pulled cable is: nothing is refused or closed,
+// and what was sent meanwhile arrives when it is over, if anyone still listens.
+package relay
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	chunkBytes = 64 << 10
+	// chunksInFlight bounds what one direction holds. Beyond it the sender blocks, as on a full window.
+	chunksInFlight = 4096
+)
+
+// An End is the state of one node's network. The zero value, and nil, are sound.
+type End struct {
+	mu     sync.Mutex
+	delay  time.Duration
+	mended chan struct{} // nil unless it is cut
+}
+
+// SetCut stops or resumes all traffic through this end's relays.
+func (e *End) SetCut(cut bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if cut && e.mended == nil {
+		e.mended = make(chan struct{})
+	} else if !cut && e.mended != nil {
+		close(e.mended)
+		e.mended = nil
+	}
+}
+
+// SetDelay sets what is added to all that this end sends.
+func (e *End) SetDelay(delay time.Duration) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.delay = delay
+}
+
+func (e *End) state() (delay time.Duration, mended <-chan struct{}) {
+	if e == nil {
+		return 0, nil
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.delay, e.mended
+}
+
+// A Way says where a relay leads, and which ends affect it.
+type Way struct {
+	Target string
+	// Nothing passes while any of Cuts is cut.
+	Cuts []*End
+	// The delay of Caller is added to what the caller sends, and that of Callee to the answers.
+	Caller, Callee *End
+}
+
+// Open relays connections from an address until ctx ends. It returns the address that it listens on.
+func Open(ctx context.Context, address string, way Way) (string, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return "", err
+	}
+	context.AfterFunc(ctx, func() { listener.Close() })
+	go func() {
+		for ctx.Err() == nil {
+			if caller, err := listener.Accept(); err == nil {
+				go way.join(ctx, caller)
+			} else {
+				time.Sleep(10 * time.Millisecond) // out of files, which passes
+			}
+		}
+	}()
+	return listener.Addr().String(), nil
+}
+
+func (w Way) join(ctx context.Context, caller net.Conn) {
+	defer caller.Close()
+	if !w.awaitClear(ctx) {
+		return
+	}
+	callee, err := new(net.Dialer).DialContext(ctx, "tcp", w.Target)
+	if err != nil {
+		return
+	}
+	defer callee.Close()
+	ctx, hangUp := context.WithCancel(ctx)
+	go func() { w.carry(ctx, caller, callee, w.Caller); hangUp() }()
+	go func() { w.carry(ctx, callee, caller, w.Callee); hangUp() }()
+	<-ctx.Done()
+}
+
+// A chunk without data is the end of the stream, which is delayed and held like the rest.
+type chunk struct {
+	data []byte
+	due  time.Time
+}
+
+func (w Way) carry(ctx context.Context, from, to net.Conn, sender *End) {
+	chunks := make(chan chunk, chunksInFlight)
+	go read(ctx, from, sender, chunks)
+	for c := range chunks {
+		time.Sleep(time.Until(c.due))
+		if !w.awaitClear(ctx) || c.data == nil {
+			return
+		}
+		if _, err := to.Write(c.data); err != nil {
+			return
+		}
+	}
+}
+
+func read(ctx context.Context, from net.Conn, sender *End, chunks chan<- chunk) {
+	defer close(chunks)
+	for buffer, more := make([]byte, chunkBytes), true; more; {
+		n, _ := from.Read(buffer) // an error comes with no bytes
+		delay, _ := sender.state()
+		select {
+		case chunks <- chunk{append([]byte(nil), buffer[:n]...), time.Now().Add(delay)}:
+			more = n > 0
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// awaitClear reports whether traffic could pass before ctx ended.
+func (w Way) awaitClear(ctx context.Context) bool {
+	for _, end := range w.Cuts {
+		if _, mended := end.state(); mended != nil {
+			select {
+			case <-mended:
+				return w.awaitClear(ctx)
+			case <-ctx.Done():
+				return false
+			}
+		}
+	}
+	return true
+}

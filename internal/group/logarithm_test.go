@@ -39,6 +39,24 @@ func TestLogarithms(t *testing.T) {
 	}
 }
 
+func TestLogarithmsNearAHint(t *testing.T) {
+	const bound = 7*giantStep + 3
+	counts := []uint64{0, 1, bound - 1, bound}
+	for edge := uint64(babySteps); edge < bound; edge += babySteps {
+		counts = append(counts, edge-1, edge, edge+1)
+	}
+	points, bounds := decodedMultiples(t, counts), slices.Repeat([]uint64{bound}, len(counts))
+	for _, hint := range []uint64{1, babySteps + 1, giantStep, 3*giantStep + 1, bound} {
+		hints := slices.Repeat([]uint64{hint}, len(counts))
+		if got, err := VarTimeLogarithmsNear(points, 1, bounds, hints); err != nil || !slices.Equal(got, counts) {
+			t.Errorf("from %d: %v, %v", hint, got, err)
+		}
+		if got, err := VarTimeLogarithmsNear([]Point{*new(Point).Neg(Generator())}, 1, bounds[:1], hints[:1]); err == nil {
+			t.Errorf("from %d, minus one has the logarithm %d", hint, got)
+		}
+	}
+}
+
 func TestScaledLogarithms(t *testing.T) {
 	const m = giantStep + 9
 	for _, scale := range []int64{275, tableScale, 13, math.MaxInt64} {

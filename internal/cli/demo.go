@@ -197,7 +197,7 @@ func (t *tour) train(ctx context.Context) error {
 	key := t.short(t.consortium.Teams[0].KeyFile)
 	for _, args := range [][]string{
 		{"train", t.short(t.consortium.SampleJob(demoChallenge)), "--key", key, "--out", demoModel},
-		{"submit", demoModel, "--challenge", demoChallenge, "--key", key, "--title", "trained together", "--wait"},
+		{"submit", demoModel, "--challenge", demoChallenge, "--key", key, "--title", "joint", "--wait"},
 	} {
 		if err := t.show(ctx, args...); err != nil {
 			return err

@@ -7,6 +7,7 @@
 package jobreceipt
 
 import (
+	"bytes"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -91,6 +92,9 @@ func (r *Replay) readHead(trust *identity.Trust, data []byte) (string, error) {
 	}
 	if r.JobStatus, err = ledger.NewView(at, state).JobStatus(head.Job); err != nil {
 		return "", err
+	}
+	if !bytes.Equal(r.Job.Id, head.Job) || !bytes.Equal(head.Job, ledger.JobID(trust.ID, r.Latest.Team.Card.GetKey(), r.Job.Spec)) {
+		return "", errors.New("the job's id is not that of its team and its terms")
 	}
 	if r.Job.Finished == 0 {
 		return "", errors.New("this job has no weights, since not even its round 0 has finished")

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/model"
 	"github.com/tallyboard/tallyboard/internal/monitor"
+	"github.com/tallyboard/tallyboard/internal/tally"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -66,15 +67,11 @@ func (j *job) score(ctx context.Context, shelf *ticket) error {
 	if err != nil {
 		return err
 	}
-	statement, err := j.form.Statement()
+	_, outbox, err := j.enterOutbox(ctx)
 	if err != nil {
 		return err
 	}
-	outbox := j.scheduler.queueToReport(j.turn, len(statement.Bounds))
 	defer outbox.release()
-	if _, err := outbox.wait(ctx); err != nil {
-		return err
-	}
 	body, kept, err := j.compute(ctx, m)
 	if err != nil {
 		return err
@@ -87,6 +84,20 @@ func (j *job) score(ctx context.Context, shelf *ticket) error {
 	}
 	j.reach(delivering)
 	return j.deliver(ctx, body)
+}
+
+// enterOutbox waits for room for the report, and returns what it must prove.
+func (j *job) enterOutbox(ctx context.Context) (*tally.Statement, *ticket, error) {
+	statement, err := j.form.Statement()
+	if err != nil {
+		return nil, nil, err
+	}
+	outbox := j.scheduler.queueToReport(j.turn, len(statement.Bounds))
+	if _, err := outbox.wait(ctx); err != nil {
+		outbox.release()
+		return nil, nil, err
+	}
+	return statement, outbox, nil
 }
 
 func (j *job) fetch(ctx context.Context, shelf *ticket) (*model.Model, error) {

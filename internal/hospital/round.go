@@ -19,15 +19,11 @@ func (j *job) train(ctx context.Context, shelf *ticket) error {
 	if err != nil {
 		return err
 	}
-	statement, err := j.form.Statement()
+	statement, outbox, err := j.enterOutbox(ctx)
 	if err != nil {
 		return err
 	}
-	outbox := j.scheduler.queueToReport(j.turn, len(statement.Bounds))
 	defer outbox.release()
-	if _, err := outbox.wait(ctx); err != nil {
-		return err
-	}
 	core := j.scheduler.queueToRun(j.turn, 0)
 	defer core.release()
 	if _, err := core.wait(ctx); err != nil {

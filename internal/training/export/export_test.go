@@ -3,7 +3,6 @@ package export_test
 import (
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/challenge"
@@ -14,11 +13,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/training/jobfile"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
-
-func TestMain(m *testing.M) {
-	sandbox.Main()
-	os.Exit(m.Run())
-}
 
 func must[T any](value T, err error) T {
 	if err != nil {

@@ -98,7 +98,7 @@ func (s *recordSet) admit(file []byte) (*model.Model, error) {
 
 // work estimates how long m takes on one core.
 func (s *recordSet) work(m *model.Model) time.Duration {
-	return time.Duration(float64(m.Cost) * float64(s.records.Len()))
+	return time.Duration(float64(m.UsualCost) * float64(s.records.Len()))
 }
 
 // count runs m and returns the counts of a report. An error is the machine's, never the model's:

@@ -37,6 +37,8 @@ const (
 	vectorWidth = 16
 	// Work that is done once for a batch is shared among this many records.
 	usualBatch = 1024
+	// Package forest does the work of trees about this many times as fast; see journal/forests.md.
+	forestSpeedup = 4
 )
 
 const (
@@ -54,6 +56,8 @@ const (
 type usage struct {
 	recordWork, batchWork   picoseconds
 	recordBytes, fixedBytes int64
+	treeWork                picoseconds // the part of recordWork that is spent in trees
+	ensembles               int
 }
 
 func (u *usage) addValue(v value) {
@@ -76,6 +80,10 @@ func (u *usage) addNode(n *node, op operator, out value) {
 	u.fixedBytes += nodeBytes + weightCopies*n.storedBytes
 	if out.shape.batched() {
 		u.recordWork += work
+		u.treeWork += n.treeWork
+		if n.treeWork > 0 {
+			u.ensembles++
+		}
 		u.recordBytes += arenaSlack * n.scratchBytes
 	} else {
 		u.batchWork += work
@@ -96,6 +104,14 @@ func wholeVectors(size int64) int64 { return ceilDiv(size, vectorWidth) * vector
 
 func (u usage) cost() uint64 {
 	return uint64(ceilDiv(u.recordWork+u.batchWork/usualBatch, nanosecond))
+}
+
+// usualCost is cost if package forest takes the trees, as it does nearly every lone ensemble.
+func (u usage) usualCost() uint64 {
+	if u.ensembles == 1 {
+		u.recordWork -= u.treeWork - u.treeWork/forestSpeedup
+	}
+	return u.cost()
 }
 
 func (u usage) check(maxCost uint64) error {

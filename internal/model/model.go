@@ -39,8 +39,11 @@ type Task struct {
 
 // A Model has passed admission. It is safe for concurrent use.
 type Model struct {
-	// Cost estimates the nanoseconds that one core spends on one record.
+	// Cost estimates the nanoseconds that ONNX Runtime spends on one record, on one
+	// core. It is what a task limits, since a hospital may have to pay it in full.
 	Cost uint64
+	// UsualCost is what a hospital can expect to pay, which is less for trees.
+	UsualCost uint64
 	// The input has the shape [N, Shape...], and is FLOAT or DOUBLE.
 	Shape     []int // the task's
 	InputName string
@@ -79,6 +82,7 @@ func Admit(file []byte, task Task) (*Model, error) {
 	input := g.runnable.Input[0]
 	return &Model{
 		Cost:      g.usage.cost(),
+		UsualCost: g.usage.usualCost(),
 		Shape:     slices.Clone(task.Shape),
 		InputName: input.Name,
 		InputType: input.Type.TensorType.ElemType,
@@ -92,6 +96,9 @@ func Admit(file []byte, task Task) (*Model, error) {
 // admission understood, and its outputs are as m.Outputs describes.
 // The caller must not change it.
 func (m *Model) Runnable() []byte { return m.runnable }
+
+// HasTrees reports whether the model has a tree ensemble.
+func (m *Model) HasTrees() bool { return m.usage.ensembles > 0 }
 
 // Memory bounds the bytes that the runtime needs to load the model and run a
 // batch of so many records, beyond what it needs for an empty model.

@@ -27,6 +27,7 @@ type node struct {
 	work         picoseconds // for one record, or in all if the result is not batched
 	scratchBytes int64       // likewise
 	storedBytes  int64       // in attributes
+	treeWork     picoseconds // the part of work that is spent in trees
 }
 
 // run applies an operator's rule, and then the checks that all operators share.

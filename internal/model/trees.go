@@ -73,8 +73,9 @@ func checkEnsemble(n *node, prefix string, columns int64) error {
 		if err != nil {
 			return fmt.Errorf("tree %d: %w", t.id, err)
 		}
-		n.work += work
+		n.treeWork += work
 	}
+	n.work += n.treeWork
 	n.scratchBytes = 16 * columns
 	return nil
 }

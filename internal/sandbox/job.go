@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/model"
 	"github.com/tallyboard/tallyboard/internal/onnx"
@@ -25,6 +26,7 @@ type job struct {
 	InputType onnx.DataType
 	Shape     []int // of one record
 	Outputs   model.Outputs
+	Trees     bool // the model has a tree ensemble
 
 	Records int
 	// Batch depends on the model alone, and threads take whole batches. The
@@ -47,7 +49,7 @@ func newJob(m *model.Model, features *Features, cores int) (*job, error) {
 func jobFor(m *model.Model, records, cores int) *job {
 	j := &job{
 		Model: m.Runnable(), InputName: m.InputName, InputType: m.InputType, Shape: m.Shape, Outputs: m.Outputs,
-		Records: records, Batch: maxBatch,
+		Trees: m.HasTrees(), Records: records, Batch: maxBatch,
 	}
 	fixed := m.Memory(0)
 	for j.Batch > 1 && m.Memory(j.Batch)-fixed > batchBytes {
@@ -64,6 +66,10 @@ func jobFor(m *model.Model, records, cores int) *job {
 // Most runs end before they reach it.
 func (j *job) heapBytes() int64 {
 	return int64(len(j.Model) + j.Records*predictionBytes + (1+j.Threads)*batchBytes)
+}
+
+func (j *job) outputNames() []string {
+	return slices.DeleteFunc([]string{j.Outputs.Label, j.Outputs.Scores}, func(name string) bool { return name == "" })
 }
 
 func (j *job) batches() int { return (j.Records + j.Batch - 1) / j.Batch }

@@ -15,11 +15,11 @@ import (
 // predict is a child's task. Its error is always the machine's trouble.
 func predict(j *job, features []float32) ([]byte, error) {
 	reply := make([]byte, j.Records*predictionBytes)
-	s, loaded, err := newSession(j)
+	s, err := newSession(j, features)
 	if err != nil {
 		return nil, err
 	}
-	if !loaded {
+	if s == nil {
 		putPredictions(reply, allFailed(j.Records))
 		return reply, nil
 	}
@@ -50,31 +50,61 @@ func predict(j *job, features []float32) ([]byte, error) {
 // A session is a loaded model. Any number of threads may run it at once.
 type session struct {
 	*job
-	runtime     *onnxruntime.DynamicAdvancedSession
-	outputNames []string
+	engine engine
 }
 
-func newSession(j *job) (s *session, loaded bool, err error) {
+// An engine computes a model's outputs for a batch, which the caller must
+// destroy. It returns none if the model gives an error.
+type engine interface {
+	run(inputs ...onnxruntime.Value) (outputs []onnxruntime.Value, trouble error)
+}
+
+// A graph is an ONNX file that the runtime has loaded.
+type graph struct {
+	runtime *onnxruntime.DynamicAdvancedSession
+	outputs int
+}
+
+// loadGraph returns nil if the runtime refuses the file.
+func loadGraph(file []byte, inputs, outputs []string) (*graph, error) {
 	options, err := onnxruntime.NewSessionOptions()
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	defer options.Destroy()
 	// The runtime's own threads would split sums, and so round them, by their number.
 	if err := errors.Join(options.SetIntraOpNumThreads(1), options.SetInterOpNumThreads(1)); err != nil {
-		return nil, false, err
+		return nil, err
 	}
-	s = &session{job: j}
-	for _, name := range []string{j.Outputs.Label, j.Outputs.Scores} {
-		if name != "" {
-			s.outputNames = append(s.outputNames, name)
-		}
-	}
-	loaded, err = attempt(func() (err error) {
-		s.runtime, err = onnxruntime.NewDynamicAdvancedSessionWithONNXData(j.Model, []string{j.InputName}, s.outputNames, options)
+	g := &graph{outputs: len(outputs)}
+	if ok, err := attempt(func() (err error) {
+		g.runtime, err = onnxruntime.NewDynamicAdvancedSessionWithONNXData(file, inputs, outputs, options)
 		return err
-	})
-	return s, loaded, err
+	}); !ok {
+		return nil, err
+	}
+	return g, nil
+}
+
+func (g *graph) run(inputs ...onnxruntime.Value) ([]onnxruntime.Value, error) {
+	outputs := make([]onnxruntime.Value, g.outputs)
+	if ok, err := attempt(func() error { return g.runtime.Run(inputs, outputs) }); !ok {
+		return nil, err
+	}
+	return outputs, nil
+}
+
+// newSession returns nil if the runtime refuses the model.
+func newSession(j *job, features []float32) (*session, error) {
+	whole, err := loadGraph(j.Model, []string{j.InputName}, j.outputNames())
+	if whole == nil {
+		return nil, err
+	}
+	s := &session{job: j, engine: whole}
+	if j.Trees {
+		return s.withForest(features)
+	}
+	return s, nil
 }
 
 // predictBatch runs each record of a batch alone if the model gives an error on
@@ -97,7 +127,7 @@ func (s *session) predictBatch(features []float32) ([]model.Prediction, error) {
 	return predictions, nil
 }
 
-// run calls the runtime once. If the model gives an error, ok is false.
+// run calls the engine once. If the model gives an error, ok is false.
 func (s *session) run(features []float32) (predictions []model.Prediction, ok bool, err error) {
 	records := len(features) / s.width()
 	input, err := s.input(records, features)
@@ -105,8 +135,8 @@ func (s *session) run(features []float32) (predictions []model.Prediction, ok bo
 		return nil, false, err
 	}
 	defer input.Destroy()
-	outputs := make([]onnxruntime.Value, len(s.outputNames))
-	if ok, err := attempt(func() error { return s.runtime.Run([]onnxruntime.Value{input}, outputs) }); !ok {
+	outputs, err := s.engine.run(input)
+	if outputs == nil {
 		return nil, false, err
 	}
 	var (

@@ -1,0 +1,125 @@
+package forest
+
+import (
+	"errors"
+	"slices"
+)
+
+// A finish turns the sums of the trees into labels and scores.
+type finish struct {
+	classifier bool
+	width      int
+	base       []float32
+	divisor    float32 // the number of trees, if a regressor averages them
+	transform  string
+
+	// With two classes, these decide how the runtime reads the sums.
+	single   bool // only the first class has weights, and they count for the second
+	negative bool // some weight is below zero
+}
+
+func newFinish(a attributes, classifier bool, trees int) finish {
+	f := finish{
+		classifier: classifier, width: int(a["n_targets"].GetI()), divisor: 1,
+		base: a["base_values"].GetFloats(), transform: string(a["post_transform"].GetS()),
+	}
+	if classifier {
+		f.width = len(a["classlabels_int64s"].GetInts())
+	}
+	if string(a["aggregate_function"].GetS()) == "AVERAGE" {
+		f.divisor = float32(trees)
+	}
+	return f
+}
+
+// setScored takes the scores that get a weight for every record, and for any.
+// The runtime tells a score that got none from one that is zero; we do not.
+func (f *finish) setScored(always, ever []bool) error {
+	if f.classifier && f.width == 2 {
+		f.single = !ever[1]
+		if len(f.base) > 1 || len(f.base) == 1 && !f.single {
+			return errors.New("the two classes' base values are in an unusual form")
+		}
+		if f.single {
+			always = always[:1]
+		}
+	}
+	if slices.Contains(always, false) {
+		return errors.New("a score may get no weight")
+	}
+	return nil
+}
+
+// apply changes sums to scores, and returns a classifier's labels.
+func (f *finish) apply(sums []float32) (labels []int64) {
+	if f.single {
+		return f.applySingle(sums)
+	}
+	if len(f.base) > 0 || f.divisor != 1 {
+		for row := range slices.Chunk(sums, f.width) {
+			for i := range row {
+				if row[i] /= f.divisor; len(f.base) > 0 {
+					row[i] += f.base[i]
+				}
+			}
+		}
+	}
+	if f.classifier {
+		labels = make([]int64, len(sums)/f.width)
+		for i := range labels {
+			labels[i] = label(sums[i*f.width:][:f.width])
+		}
+	}
+	switch {
+	case f.width == 1: // the runtime ignores the transform
+	case f.transform == "LOGISTIC":
+		logistic(sums)
+	case f.transform == "SOFTMAX":
+		softmax(sums, f.width)
+	}
+	return labels
+}
+
+// label returns the first of the greatest sums. Of two, only the second counts.
+func label(sums []float32) int64 {
+	if len(sums) == 2 {
+		return above(sums[1], 0)
+	}
+	best, greatest := 0, sums[0]
+	for class, sum := range sums {
+		if sum > greatest {
+			best, greatest = class, sum
+		}
+	}
+	return int64(best)
+}
+
+// applySingle reads one sum as a probability or as a margin.
+func (f *finish) applySingle(sums []float32) []int64 {
+	limit, margin := float32(0.5), f.negative || f.transform == "LOGISTIC"
+	if f.negative {
+		limit = 0
+	}
+	labels := make([]int64, len(sums)/2)
+	for i := range labels {
+		sum := sums[2*i]
+		if len(f.base) > 0 {
+			sum += f.base[0]
+		}
+		labels[i], sums[2*i], sums[2*i+1] = above(sum, limit), 1-sum, sum
+		if margin {
+			sums[2*i] = -sum
+		}
+	}
+	if f.transform == "LOGISTIC" {
+		logistic(sums)
+	}
+	return labels
+}
+
+func above(x, limit float32) int64 {
+	if x > limit {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,159 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/bench/workload"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+const (
+	// returnTime is how long a hospital may take to be counted on again. The documents give no figure.
+	returnTime = 30 * time.Second
+	// clockSlack allows for the ledger's time, which trails ours.
+	clockSlack = 5 * time.Second
+)
+
+// A group is some of a panel's seats.
+type group []uint32
+
+// divide returns the seats for which in holds, and the rest.
+func (g group) divide(in func(seat uint32) bool) (yes, no group) {
+	for _, seat := range g {
+		if in(seat) {
+			yes = append(yes, seat)
+		} else {
+			no = append(no, seat)
+		}
+	}
+	return yes, no
+}
+
+func (g group) has(seat uint32) bool { return slices.Contains(g, seat) }
+
+// k is never below the 5 that is promised, whatever the ledger says.
+func (p *Panel) k() int { return max(5, int(p.Spec.GetMinHospitals())) }
+
+func (p *Panel) everyone() (all group) {
+	for seat := range p.Seats {
+		all = append(all, uint32(seat))
+	}
+	return all
+}
+
+func (p *Panel) names(g group) (names []string) {
+	for _, seat := range g {
+		names = append(names, p.Seats[seat].Hospital)
+	}
+	slices.Sort(names)
+	return names
+}
+
+// mayBeCell reports whether rule 6 lets a split leave this part.
+func (p *Panel) mayBeCell(g group) bool {
+	var total, most uint64
+	for _, seat := range g {
+		total, most = total+p.Seats[seat].Records, max(most, p.Seats[seat].Records)
+	}
+	return len(g) >= p.k() && 4*most <= 3*total
+}
+
+// couldKeep looks for a split of a cell that keeps those who were kept, and more of the healthy.
+// It tries runs of hospitals of like size as company for the sick, so it may miss one, and never makes one up.
+func (p *Panel) couldKeep(cell, kept, sick group) bool {
+	_, spare := cell.divide(func(seat uint32) bool { return kept.has(seat) || sick.has(seat) })
+	if len(sick) == 0 {
+		return len(spare) > 0
+	}
+	slices.SortFunc(spare, func(a, b uint32) int { return cmp.Compare(p.Seats[a].Records, p.Seats[b].Records) })
+	for company := range min(len(spare), 2*p.k()) {
+		for i := 0; i+company <= len(spare); i++ {
+			if p.mayBeCell(slices.Concat(sick, spare[i:i+company])) && p.mayBeCell(slices.Concat(kept, spare[:i], spare[i+company:])) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// checkCohorts follows a panel's cells through its seals. Every hospital enrols before a run starts.
+func (q *inquiry) checkCohorts(p *Panel) {
+	sealed := slices.DeleteFunc(slices.Clone(q.Ledger.Tallies), func(t *wire.Tally) bool { return t.Seal == nil || q.Ledger.Panels[t.Panel] != p })
+	slices.SortStableFunc(sealed, func(a, b *wire.Tally) int { return cmp.Compare(a.Seal.At.GetHeight(), b.Seal.At.GetHeight()) })
+	cells, cohorts, away := []group{p.everyone()}, []group(nil), q.absences(sealed)
+	for _, t := range sealed {
+		cohort := group(t.Seal.Cohort)
+		if len(cohort) < p.k() {
+			q.broken(AtLeastK, "tally %d covers %d hospitals, and K is %d", t.Number, len(cohort), p.k())
+		}
+		if !slices.ContainsFunc(cohorts, func(g group) bool { return slices.Equal(g, cohort) }) {
+			cohorts = append(cohorts, cohort)
+		}
+		var next []group
+		for _, cell := range cells {
+			in, out := cell.divide(cohort.has)
+			if len(in) == 0 || len(out) == 0 {
+				next = append(next, cell)
+			} else if next = append(next, in, out); !p.mayBeCell(in) || !p.mayBeCell(out) {
+				q.broken(NoSubtraction, "tally %d splits a cell into %v and %v", t.Number, p.names(in), p.names(out))
+			}
+			sick, healthy := out.divide(func(seat uint32) bool {
+				return slices.ContainsFunc(away, func(f Fault) bool {
+					return f.Node == p.Seats[seat].Hospital && f.overlaps(timeOf(t.Saved), timeOf(t.Seal.At).Add(clockSlack))
+				})
+			})
+			if !q.Schedule.Incomplete && !isRound(t) && p.couldKeep(cell, in, sick) {
+				q.broken(HealthyKeepPlace, "tally %d, saved at %s and sealed at %s, leaves out %v, which is more than the absence of %v requires",
+					t.Number, q.when(timeOf(t.Saved)), q.when(timeOf(t.Seal.At)), p.names(healthy), p.names(sick))
+			}
+		}
+		cells = next
+	}
+	if leak := exposed(cohorts, cells, p.k()); leak != nil {
+		q.broken(NoSubtraction, "the sums of %s can be combined to cover only %v", p.Name, p.names(leak))
+	}
+}
+
+// absences lengthens each fault by the time that a hospital takes to return. By rule 5, one that stalled
+// or cheated is absent until it delivers, which takes a new job.
+func (q *inquiry) absences(sealed []*wire.Tally) []Fault {
+	faults := slices.Clone(q.Schedule.Faults)
+	for i, f := range faults {
+		if f.To.IsZero() {
+			continue
+		}
+		if f.Do == workload.Stall || f.Do == workload.Cheat {
+			if job := slices.IndexFunc(sealed, func(t *wire.Tally) bool { return timeOf(t.Saved).After(f.To) }); job >= 0 {
+				f.To = timeOf(sealed[job].Saved)
+			}
+		}
+		faults[i].To = f.To.Add(returnTime)
+	}
+	return faults
+}
+
+// checkLies wants every liar on record whose false report was awaited, and nobody else.
+func (q *inquiry) checkLies() {
+	recorded := map[string]bool{}
+	for _, lie := range q.Ledger.Lies {
+		name := lie.Liar.GetName()
+		if recorded[name] = true; !q.Schedule.lied(name, time.Time{}, timeOf(lie.At).Add(clockSlack)) {
+			q.broken(LiesOnRecord, "%s was honest, and is on record for %q in tally %d", name, lie.What, lie.Tally)
+		}
+	}
+	for _, f := range q.Schedule.Faults {
+		if f.Do != workload.Cheat || recorded[f.Node] {
+			continue
+		}
+		for _, t := range q.Ledger.submissions() {
+			seated := slices.ContainsFunc(q.Ledger.Panels[t.Panel].Seats, func(s *wire.Seat) bool { return s.Hospital == f.Node })
+			during := t.Seal != nil && timeOf(t.Saved).After(f.From.Add(clockSlack)) && (f.To.IsZero() || timeOf(t.Seal.At).Add(clockSlack).Before(f.To))
+			if seated && during {
+				q.broken(LiesOnRecord, "%s sent false proofs throughout tally %d, and is not on record", f.Node, t.Number)
+				break
+			}
+		}
+	}
+}

@@ -1,0 +1,278 @@
+package checker
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+const (
+	// comeBack is how long a member has, once the load is over, to give what it is asked for.
+	comeBack    = time.Minute
+	readTimeout = 5 * time.Minute // for the whole ledger
+	readsAtOnce = 32
+	retryAfter  = 250 * time.Millisecond
+)
+
+// Finish ends the watch, once the load and the faults are over, and returns its history. It looks for
+// secrets in all that it fetches. What the consortium fails to give is a finding, and no error.
+func (w *Watcher) Finish(ctx context.Context, schedule Schedule, secrets *Secrets) (*History, error) {
+	defer w.Close()
+	h := &w.history
+	h.Schedule = schedule
+	now := time.Now()
+	present := slices.DeleteFunc(slices.Clone(w.observers), func(o *observer) bool {
+		return slices.ContainsFunc(schedule.Faults, func(f Fault) bool { return f.Node == o.member && f.overlaps(now, now) })
+	})
+	if len(present) >= quorum(h.Genesis) {
+		w.settle(ctx, present)
+	}
+	w.Close()
+	h.End = time.Now()
+	if len(present) < quorum(h.Genesis) {
+		return h, ctx.Err() // by rule 10, nobody may answer
+	}
+
+	reading, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	ledger, err := w.readLedger(reading, present)
+	if err != nil {
+		w.found(Finding{NeverLost, fmt.Sprintf("the ledger cannot be read after the run: %v", err)})
+		return h, ctx.Err()
+	}
+	h.Ledger, h.Clear = ledger, secrets.clearCounts(ledger)
+	w.found(secrets.searchLedger(ledger)...)
+	w.found(secrets.searchReceipts(w.askEveryone(ctx, present, ledger))...)
+	return h, ctx.Err()
+}
+
+// settle waits for the scores of the checker's own team, for which nobody else does.
+func (w *Watcher) settle(ctx context.Context, present []*observer) {
+	if w.Team == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, backlogLimit)
+	defer cancel()
+	defer context.AfterFunc(ctx, w.stop)()
+	w.racing.Wait()
+	// What is still pending when this gives up is judged from the ledger.
+	_ = w.readAny(ctx, present, 0, consortiumQuery, func(s *state) {
+		if agenda := new(wire.Agenda); s.read(agenda, "agenda") && len(agenda.Collecting)+len(agenda.Opening) > 0 {
+			s.err = errors.New("scores are pending")
+		}
+	})
+}
+
+var consortiumQuery = &wire.Query{About: &wire.Query_Consortium{Consortium: new(wire.Empty)}}
+
+// fromAny tries the members in turn, beginning with a given one, until one succeeds or ctx ends.
+func fromAny(ctx context.Context, members []*observer, first int, try func(*observer) error) error {
+	for i := first; ; i++ {
+		o := members[i%len(members)]
+		err := try(o)
+		if err == nil {
+			return nil
+		}
+		if !sleep(ctx, retryAfter) {
+			return fmt.Errorf("%s: %w", o.member, err)
+		}
+	}
+}
+
+// readAny gives look a state that is as new as any seen so far.
+func (w *Watcher) readAny(ctx context.Context, members []*observer, first int, q *wire.Query, look func(*state)) error {
+	height := w.height.Load()
+	return fromAny(ctx, members, first, func(o *observer) error {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		witness, err := o.api.Read(ctx, &wire.ReadRequest{Query: q, MinHeight: height})
+		if err != nil {
+			return err
+		}
+		s := openWitness(w.Trust.Genesis, w.Trust.ID, witness)
+		if s.err == nil && s.at.Height < height {
+			return fmt.Errorf("it answers from height %d, below %d", s.at.Height, height)
+		}
+		look(s)
+		return s.err
+	})
+}
+
+func (w *Watcher) readLedger(ctx context.Context, members []*observer) (*Ledger, error) {
+	l, agenda, directory := &Ledger{Panels: map[string]*Panel{}}, new(wire.Agenda), new(wire.Directory)
+	err := w.readAny(ctx, members, 0, consortiumQuery, func(s *state) {
+		l.Top = s.at
+		s.read(agenda, "agenda")
+		s.read(directory, "directory")
+	})
+	if err != nil {
+		return nil, err
+	}
+	raise(&w.height, l.Top.Height)
+
+	var work errgroup.Group
+	work.SetLimit(readsAtOnce)
+	work.Go(func() error {
+		return fromAny(ctx, members, int(uint64(w.Plan.Seed)%uint64(len(members))), func(o *observer) (err error) {
+			l.Blocks, err = o.readBlocks(ctx, l.Top)
+			return err
+		})
+	})
+	for i, planned := range w.Plan.Challenges {
+		p := &Panel{Name: testPanel(planned.Name)}
+		l.Panels[p.Name] = p
+		work.Go(func() error {
+			return fromAny(ctx, members, i, func(o *observer) error { return o.readChallenge(ctx, planned.Name, p) })
+		})
+	}
+	l.Tallies, l.Lies = make([]*wire.Tally, agenda.Tallies), make([]*wire.Lie, directory.Lies)
+	for i := range l.Tallies {
+		number := uint64(i + 1)
+		work.Go(func() error {
+			return w.readAny(ctx, members, i, &wire.Query{About: &wire.Query_Tally{Tally: number}}, func(s *state) {
+				if l.Tallies[i] = asOf(s.tally(number), l.Top.Height); l.Tallies[i] == nil && s.err == nil {
+					s.err = fmt.Errorf("tally %d of %d is missing", number, agenda.Tallies)
+				}
+			})
+		})
+	}
+	for i := range l.Lies {
+		l.Lies[i] = new(wire.Lie)
+		work.Go(func() error {
+			return w.readAny(ctx, members, i, &wire.Query{About: &wire.Query_Lie{Lie: uint64(i + 1)}}, func(s *state) { s.read(l.Lies[i], "lie/%d", i+1) })
+		})
+	}
+	if err := work.Wait(); err != nil {
+		return nil, err
+	}
+	return l, w.readTrainingPanels(ctx, members, l)
+}
+
+func (w *Watcher) readTrainingPanels(ctx context.Context, members []*observer, l *Ledger) error {
+	for _, t := range l.Tallies {
+		if !isRound(t) || l.Panels[t.Panel] != nil {
+			continue
+		}
+		panel := new(wire.Panel)
+		err := w.readAny(ctx, members, 0, &wire.Query{About: &wire.Query_Tally{Tally: t.Number}}, func(s *state) { s.read(panel, "panel/%s", t.Panel) })
+		if tests := l.Panels[testPanel(panel.Challenge)]; err != nil || tests == nil {
+			return errors.Join(fmt.Errorf("the panel %q belongs to no challenge", t.Panel), err)
+		}
+		l.Panels[t.Panel] = &Panel{Name: t.Panel, Spec: l.Panels[testPanel(panel.Challenge)].Spec, Seats: panel.Seats}
+	}
+	return nil
+}
+
+// asOf returns a tally as it must have stood at a height, which is nil before it was saved.
+func asOf(t *wire.Tally, height uint64) *wire.Tally {
+	if t == nil || t.Saved.GetHeight() > height {
+		return nil
+	}
+	then := proto.CloneOf(t)
+	if t.Seal.GetAt().GetHeight() > height {
+		then.Seal = nil
+	}
+	if t.Result.GetAt().GetHeight() > height {
+		then.Result = nil
+	}
+	if t.Dropped.GetHeight() > height {
+		then.Dropped = nil
+	}
+	return then
+}
+
+// readBlocks returns the blocks that lead to a checkpoint.
+func (o *observer) readBlocks(ctx context.Context, top *wire.Checkpoint) (blocks []*wire.Block, err error) {
+	var chain []byte
+	for uint64(len(blocks)) < top.Height {
+		asking, cancel := context.WithTimeout(ctx, callTimeout)
+		page, err := o.api.GetBlocks(asking, &wire.BlocksRequest{From: uint64(len(blocks)) + 1, To: top.Height})
+		if cancel(); len(page.GetBlocks()) == 0 {
+			return nil, errors.Join(fmt.Errorf("it gives no block %d", len(blocks)+1), err)
+		}
+		for _, data := range page.Blocks {
+			b := new(wire.Block)
+			if err := proto.Unmarshal(data, b); err != nil {
+				return nil, err
+			}
+			blocks, chain = append(blocks, b), digest("history", chain, data)
+		}
+	}
+	if !bytes.Equal(chain, top.History) {
+		return nil, fmt.Errorf("its blocks do not lead to the checkpoint at height %d", top.Height)
+	}
+	return blocks, nil
+}
+
+// readChallenge fills p, with the whole board.
+func (o *observer) readChallenge(ctx context.Context, name string, p *Panel) error {
+	p.Rows = nil
+	for held := new(wire.Board); ; {
+		asking, cancel := context.WithTimeout(ctx, callTimeout)
+		page, err := o.api.GetBoard(asking, &wire.BoardRequest{Challenge: name, From: held.Rows, MinHeight: o.height.Load()})
+		if cancel(); err != nil {
+			return err
+		}
+		s, challenge, panel, board := openWitness(o.Trust.Genesis, o.Trust.ID, page.Witness), new(wire.Challenge), new(wire.Panel), new(wire.Board)
+		s.read(challenge, "challenge/%s", name)
+		s.read(panel, "panel/%s", testPanel(name))
+		s.read(board, "board/%s", name)
+		p.Spec, p.Seats, p.Rows = challenge.Spec, panel.Seats, append(p.Rows, page.Rows...)
+		if extend(held, page.Rows...); s.err != nil || proto.Equal(held, board) {
+			return s.err
+		}
+		if len(page.Rows) == 0 || held.Rows >= board.Rows {
+			return fmt.Errorf("its rows of %s are not those of its witness", name)
+		}
+	}
+}
+
+// askEveryone has each member give every board and a few receipts, the oldest among them, whatever
+// befell its disk. It returns the receipts, by tally.
+func (w *Watcher) askEveryone(ctx context.Context, members []*observer, l *Ledger) map[uint64]*wire.Receipt {
+	ctx, cancel := context.WithTimeout(ctx, comeBack)
+	defer cancel()
+	published := slices.DeleteFunc(l.submissions(), func(t *wire.Tally) bool { return t.Result == nil })
+	var mu sync.Mutex
+	receipts := map[uint64]*wire.Receipt{}
+	var asking sync.WaitGroup
+	for i, o := range members {
+		must := func(what string, try func(*observer) error) {
+			if err := fromAny(ctx, []*observer{o}, 0, try); err != nil && !w.history.Schedule.Incomplete {
+				w.found(Finding{MembersComeBack, fmt.Sprintf("%v after the run, no %s from %v", comeBack, what, err)})
+			}
+		}
+		asking.Go(func() {
+			for _, c := range w.Plan.Challenges {
+				must("board of "+c.Name, func(o *observer) error { return o.readChallenge(ctx, c.Name, new(Panel)) })
+			}
+			if len(published) == 0 {
+				return
+			}
+			for _, place := range slices.Compact([]int{0, i * len(published) / len(members), len(published) - 1}) {
+				t := published[place]
+				must(fmt.Sprint("receipt of tally ", t.Number), func(o *observer) error {
+					r := o.readReceipt(ctx, t)
+					if r == nil {
+						return errors.New("it gives none that is good")
+					}
+					mu.Lock()
+					defer mu.Unlock()
+					receipts[t.Number] = r
+					return nil
+				})
+			}
+		})
+	}
+	asking.Wait()
+	return receipts
+}

@@ -1,0 +1,72 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/bench/workload"
+)
+
+// A Schedule is the harm that was done during a run.
+type Schedule struct {
+	Faults []Fault
+	// Incomplete says that other harm may have been done too, though no node lied. Then nothing can be
+	// said of how long things took, or of who was left out.
+	Incomplete bool
+}
+
+// A Fault is harm done to one node, at the times when that really happened.
+type Fault struct {
+	Node     string
+	Do       workload.Action
+	From, To time.Time // To is zero if it never ended
+}
+
+func (f Fault) overlaps(from, to time.Time) bool {
+	return f.From.Before(to) && (f.To.IsZero() || f.To.After(from))
+}
+
+// lied reports whether a node was made to lie at any time in a span.
+func (s Schedule) lied(node string, from, to time.Time) bool {
+	return slices.ContainsFunc(s.Faults, func(f Fault) bool {
+		return f.Node == node && f.Do == workload.Cheat && f.overlaps(from, to)
+	})
+}
+
+// A span is a stretch of time.
+type span struct{ from, to time.Time }
+
+func (s span) holds(t time.Time) bool { return !t.Before(s.from) && t.Before(s.to) }
+
+// spans returns the longest stretches of the run throughout which the faults in force meet a condition.
+func (h *History) spans(condition func(inForce []Fault) bool) (spans []span) {
+	edges := []time.Time{h.Start, h.End}
+	for _, f := range h.Schedule.Faults {
+		edges = append(edges, f.From, f.To)
+	}
+	edges = slices.DeleteFunc(edges, func(t time.Time) bool { return t.Before(h.Start) || t.After(h.End) })
+	slices.SortFunc(edges, time.Time.Compare)
+	edges = slices.CompactFunc(edges, time.Time.Equal)
+	for i, to := range edges[1:] {
+		from := edges[i]
+		inForce := slices.DeleteFunc(slices.Clone(h.Schedule.Faults), func(f Fault) bool { return !f.overlaps(from, to) })
+		switch last := len(spans) - 1; {
+		case !condition(inForce):
+		case last >= 0 && spans[last].to.Equal(from):
+			spans[last].to = to
+		default:
+			spans = append(spans, span{from, to})
+		}
+	}
+	return spans
+}
+
+// membersWithout counts the members that suffer none of these faults, the harmless kinds aside.
+func (h *History) membersWithout(faults []Fault, harmless ...workload.Action) (n int) {
+	for _, m := range h.Genesis.Members {
+		if !slices.ContainsFunc(faults, func(f Fault) bool { return f.Node == m.Name && !slices.Contains(harmless, f.Do) }) {
+			n++
+		}
+	}
+	return n
+}

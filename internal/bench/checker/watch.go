@@ -1,0 +1,136 @@
+package checker
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/bench/synth"
+	"github.com/tallyboard/tallyboard/internal/bench/workload"
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/link"
+	"github.com/tallyboard/tallyboard/internal/receipt"
+	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/wire/wireconnect"
+)
+
+const (
+	// The observers' load over all members. A run without faults measures speed, and is barely touched.
+	readsPerSecond, quietReadsPerSecond = 40, 2
+	receiptEvery                        = 2 * time.Second
+
+	// callTimeout lets a call wait out a short pause, after which a member is most likely to be stale.
+	callTimeout = 10 * time.Second
+)
+
+// A Setting is what the checker knows before a run.
+type Setting struct {
+	Trust *identity.Trust
+	Plan  *workload.Plan
+	World *synth.World
+	// Team is the key of [TeamName], which must be invited to every challenge. It is nil in a run without faults.
+	Team *identity.Key
+}
+
+// A Watcher records a run.
+type Watcher struct {
+	Setting
+	observers []*observer
+	verifier  *receipt.Verifier
+	stop      context.CancelFunc
+	watching  sync.WaitGroup
+	racing    sync.WaitGroup
+
+	// The greatest that any observer has seen: asking the others about these finds one that lags.
+	height, newest, published atomic.Uint64
+
+	mu      sync.Mutex // guards the calls and findings of history
+	history History
+}
+
+// Watch starts the observers, which run until [Watcher.Finish] or [Watcher.Close]. The load begins at start.
+func Watch(ctx context.Context, s Setting, start time.Time) (*Watcher, error) {
+	w := &Watcher{
+		Setting: s, verifier: receipt.NewVerifier(s.Trust),
+		history: History{Genesis: s.Trust.Genesis, Consortium: s.Trust.ID, Start: start},
+	}
+	for _, card := range s.Trust.Genesis.Members {
+		l, err := link.Dial(nil, card, link.Routes{})
+		if err != nil {
+			return nil, err
+		}
+		api := wireconnect.NewPublicServiceClient(l, l.URL, link.Reading(link.MaxResponse))
+		w.observers = append(w.observers, &observer{Watcher: w, member: card.Name, link: l, api: api, boards: map[string]*wire.Board{}})
+	}
+	ctx, w.stop = context.WithCancel(ctx)
+	round := time.Duration(len(w.observers)) * time.Second
+	for i, o := range w.observers {
+		if s.Team == nil {
+			w.watching.Go(func() { w.repeat(ctx, i, round/quietReadsPerSecond, o.readSomething) })
+			continue
+		}
+		w.watching.Go(func() { w.repeat(ctx, i, round/readsPerSecond, o.readSomething) })
+		w.watching.Go(func() { w.repeat(ctx, i, time.Duration(len(w.observers))*receiptEvery, o.readNewestReceipt) })
+	}
+	if s.Team != nil {
+		w.racing.Go(func() { w.race(ctx) })
+	}
+	return w, nil
+}
+
+// repeat makes one call at a time, so a member that hangs gathers no pile of them.
+func (w *Watcher) repeat(ctx context.Context, observer int, every time.Duration, call func(context.Context, *rand.Rand)) {
+	rng := rand.New(rand.NewPCG(uint64(w.Plan.Seed), uint64(observer)))
+	for sleep(ctx, time.Duration(2*rng.Float64()*float64(every))) {
+		call(ctx, rng)
+	}
+}
+
+// Close stops the observers and drops their connections.
+func (w *Watcher) Close() {
+	w.stop()
+	w.racing.Wait()
+	w.watching.Wait()
+	for _, o := range w.observers {
+		o.link.CloseIdleConnections()
+	}
+}
+
+func (w *Watcher) record(c Call) {
+	if c.answered() {
+		raise(&w.height, c.Height)
+		raise(&w.newest, c.Tally.GetNumber())
+		if c.Tally.GetResult() != nil {
+			raise(&w.published, c.Tally.Number)
+		}
+	}
+	if c.Returned.IsZero() && c.Kind != Submit {
+		return // a read without an answer says nothing
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.history.Calls = append(w.history.Calls, c)
+}
+
+func (w *Watcher) found(findings ...Finding) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.history.Findings = append(w.history.Findings, findings...)
+}
+
+func raise(greatest *atomic.Uint64, to uint64) {
+	for old := greatest.Load(); old < to && !greatest.CompareAndSwap(old, to); {
+		old = greatest.Load()
+	}
+}
+
+// sleep reports whether ctx outlasted it.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

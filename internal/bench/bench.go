@@ -8,7 +8,7 @@
 //  1. Prepare: write every model to disk, and set the consortium up through its public API.
 //  2. Drive: play the arrivals and the reads through package client, and write down a history.
 //  3. Read back: ask the ledger again for everything that was sent.
-//  4. Judge: have the players run every scored model in the clear, and check the history.
+//  4. Judge: have the players run every scored model in the clear, and have package checker judge the history.
 package bench
 
 import (
@@ -23,6 +23,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/bench/checker"
 	"github.com/tallyboard/tallyboard/internal/bench/clear"
 	"github.com/tallyboard/tallyboard/internal/bench/meter"
 	"github.com/tallyboard/tallyboard/internal/bench/player"
@@ -49,7 +50,8 @@ type Options struct {
 	Progress io.Writer
 	// NotBefore is the earliest time at which the clock may start.
 	NotBefore time.Time
-	Checker   Checker
+	// Tap makes members record their traffic, for the checker to search.
+	Tap bool
 }
 
 // run is what the steps of one run share.
@@ -111,7 +113,9 @@ func (r *run) parties() (local.Plan, error) {
 	if err != nil {
 		return parties, err
 	}
-	parties.Teams = append(parties.Teams, local.Names(visitor, r.Checker.Visitors)...)
+	if checker.NeedsTeam(r.plan.Workload) {
+		parties.Teams = append(parties.Teams, checker.TeamName)
+	}
 	err = r.addTrainingSets(&parties)
 	return parties, err
 }
@@ -132,7 +136,7 @@ func (r *run) conduct(ctx context.Context, layout *player.Layout, c *local.Conso
 	var v *verdict
 	if err == nil {
 		r.say("running the scored models in the clear")
-		v, err = judge(r.plan, h, func(questions []player.Question) ([][]clear.Result, error) { return r.count(ctx, h, questions) })
+		v, err = judge(h, func(questions []player.Question) ([][]clear.Result, error) { return r.count(ctx, h, questions) })
 	}
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
@@ -158,10 +162,11 @@ func (r *run) play(ctx context.Context, c *local.Consortium, models []modelFile)
 	if err != nil {
 		return nil, nil, err
 	}
-	endChecker, err := d.beginChecker(ctx, c, start)
+	watcher, err := r.watch(ctx, c, start)
 	if err != nil {
 		return nil, nil, err
 	}
+	defer watcher.Close()
 	cpuBefore := meter.OwnCPU()
 	h, err := d.drive(ctx, start)
 	if err != nil {
@@ -173,8 +178,11 @@ func (r *run) play(ctx context.Context, c *local.Consortium, models []modelFile)
 	if err != nil {
 		return nil, nil, err
 	}
-	d.awaitMembers(ctx)
-	return h, costOf(statuses, clientCPU), errors.Join(d.readBack(ctx), d.noteLiars(), endChecker())
+	if err := d.readBack(ctx); err != nil {
+		return nil, nil, err
+	}
+	h.record, err = watcher.Finish(ctx, r.schedule(start, statuses))
+	return h, costOf(statuses, clientCPU), err
 }
 
 func (r *run) bringUp(ctx context.Context, c *local.Consortium) error {
@@ -207,16 +215,16 @@ func (r *run) startClock(ctx context.Context) (time.Time, error) {
 	return start, ctx.Err()
 }
 
-// count returns each machine's answers, and adds the crashes that it saw to the history.
+// count returns each machine's answers, and adds what it found to the history.
 func (r *run) count(ctx context.Context, h *history, questions []player.Question) (answers [][]clear.Result, _ error) {
 	statuses, err := r.announce(ctx, player.Notice{Stage: player.Counting, Questions: questions})
 	for _, s := range statuses {
-		answers = append(answers, s.Answers)
+		answers, h.record.Findings = append(answers, s.Answers), append(h.record.Findings, s.Leaks...)
 		for _, crash := range s.Crashes {
-			h.crashes = append(h.crashes, errors.New(crash))
+			h.found(checker.NoCrash, crash)
 		}
 		if s.Restarts > 0 && r.plan.OutsideFaultsUntil == 0 {
-			h.crashes = append(h.crashes, errors.New("a machine's player was restarted, and the run expects no faults from outside"))
+			h.found(checker.NoCrash, "a machine's player was restarted, and the run expects no faults from outside")
 		}
 	}
 	return answers, err

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/bench/checker"
 	"github.com/tallyboard/tallyboard/internal/bench/workload"
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/score"
@@ -21,15 +22,9 @@ type history struct {
 	// shown holds every score that a client was shown, by any call.
 	shown sightings
 	// board holds the scores on the leaderboards after the run, by submission.
-	board   map[string]*score.Score
-	crashes []error
-	// stuck has an error for each member that gave no answer after the run.
-	stuck []error
-	// lies are those on the ledger, and liars the nodes that were told to lie.
-	lies  []*wire.Lie
-	liars []string
-	// findings are the checker's.
-	findings []string
+	board map[string]*score.Score
+	// record is the checker's own history. The players' findings go straight into it.
+	record *checker.History
 }
 
 // An attempt is what became of one arrival. A time is 0 if that moment never came.
@@ -65,15 +60,13 @@ type read struct {
 
 // sightings keeps each different version of each score. It is safe for concurrent use.
 type sightings struct {
-	ignored []string // teams, set before the run
-
 	mu       sync.Mutex
 	versions map[string][]*score.Score // by submission, in the order first seen
 }
 
-// add ignores nil.
+// add ignores nil, and the scores that the checker has asked for and judges itself.
 func (s *sightings) add(seen *score.Score) {
-	if seen == nil || slices.Contains(s.ignored, seen.Team) {
+	if seen == nil || seen.Team == checker.TeamName {
 		return
 	}
 	s.mu.Lock()

@@ -24,7 +24,7 @@ type verdict struct {
 // A counter returns, for each machine, its answer to each question.
 type counter func([]player.Question) ([][]clear.Result, error)
 
-func judge(plan *workload.Plan, h *history, count counter) (*verdict, error) {
+func judge(h *history, count counter) (*verdict, error) {
 	v := new(verdict)
 	if err := v.compare(h, count); err != nil {
 		return nil, err
@@ -34,9 +34,7 @@ func judge(plan *workload.Plan, h *history, count counter) (*verdict, error) {
 			v.lost = append(v.lost, fmt.Sprintf("%v: %v", a, err))
 		}
 	}
-	for _, check := range promises {
-		v.broken = append(v.broken, check(plan, h)...)
-	}
+	v.broken = h.brokenPromises()
 	return v, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/bench/checker"
 	"github.com/tallyboard/tallyboard/internal/bench/clear"
 	"github.com/tallyboard/tallyboard/internal/bench/player"
 	"github.com/tallyboard/tallyboard/internal/bench/synth"
@@ -49,6 +50,7 @@ func newScene(t *testing.T) *scene {
 	plan, world := setting()
 	s := &scene{t: t, plan: plan, world: world}
 	s.history = &history{hospitals: local.Names("hospital", 10), board: map[string]*score.Score{}}
+	s.record = &checker.History{Genesis: new(wire.Genesis), Start: time.Now(), End: time.Now().Add(time.Hour)}
 	for i, arrival := range plan.Arrivals {
 		s.attempts = append(s.attempts, &attempt{
 			Arrival: arrival, submission: fmt.Sprint(i), confirmation: new(client.Status),
@@ -96,7 +98,7 @@ func (s *scene) unsave(arrival int, expect workload.Outcome, refusal *wire.Refus
 }
 
 func (s *scene) report() *Report {
-	v, err := judge(s.plan, s.history, func(questions []player.Question) ([][]clear.Result, error) {
+	v, err := judge(s.history, func(questions []player.Question) ([][]clear.Result, error) {
 		even, evenErr := player.Answer(s.t.Context(), s.plan, s.world, []int{0, 2, 4, 6, 8}, questions)
 		odd, oddErr := player.Answer(s.t.Context(), s.plan, s.world, []int{1, 3, 5, 7, 9}, questions)
 		return [][]clear.Result{even, odd}, errors.Join(evenErr, oddErr)
@@ -109,7 +111,6 @@ func (s *scene) report() *Report {
 
 func TestEachDefectIsFound(t *testing.T) {
 	overQuota := &wire.Refusal{Reason: wire.Reason_REASON_QUOTA}
-	blamed := []*wire.Lie{{Liar: &wire.Party{Name: "member-3"}}}
 	for name, c := range map[string]struct {
 		spoil       func(*scene)
 		wrong, lost int
@@ -137,21 +138,13 @@ func TestEachDefectIsFound(t *testing.T) {
 		"scored, then not":         {spoil: func(s *scene) { s.attempts[0].final.Score = nil }, lost: 1},
 		"gone from the board":      {spoil: func(s *scene) { delete(s.board, "0") }, lost: 1},
 		"another score at the end": {spoil: func(s *scene) { s.attempts[0].final.Score = s.trueScore(0, 5) }, lost: 1},
-		"another score on the way": {spoil: func(s *scene) { s.shown.add(s.trueScore(0, 5)) }, lost: 1, broken: "2 different scores"},
+		"another score on the way": {spoil: func(s *scene) { s.shown.add(s.trueScore(0, 5)) }, lost: 1},
 
-		"over quota, and saved":    {spoil: func(s *scene) { s.attempts[0].Expect = workload.RefusedOverQuota }, broken: "should have been refused as over quota"},
-		"malformed, and scored":    {spoil: func(s *scene) { s.attempts[0].Expect = workload.RefusedMalformed }, wrong: 1, broken: "should have been refused as malformed"},
-		"the wrong reason":         {spoil: func(s *scene) { s.unsave(0, workload.RefusedMalformed, overQuota) }, broken: "was told"},
-		"refused, and saved":       {spoil: func(s *scene) { s.attempts[0].refusal = overQuota }, broken: "is on the ledger"},
-		"unknown once saved":       {spoil: func(s *scene) { s.reads = []*read{{Read: workload.Read{Due: time.Minute}, absent: true}} }, broken: "unknown to a read"},
-		"a score from nowhere":     {spoil: func(s *scene) { s.shown.add(&score.Score{Submission: "other"}) }, broken: "nobody sent it"},
-		"a cohort under K":         {spoil: func(s *scene) { s.publish(0, s.trueScore(0, 4)) }, broken: "on 4 hospitals"},
-		"one hospital left out":    {spoil: func(s *scene) { s.publish(0, s.trueScore(0, 9)) }, broken: "expose [hospital-10]"},
-		"a member that stays away": {spoil: func(s *scene) { s.stuck = []error{errors.New("member-2 has not come back")} }, broken: "member-2"},
-		"a liar blamed":            {spoil: func(s *scene) { s.lies, s.liars = blamed, []string{"member-3"} }},
-		"an honest node blamed":    {spoil: func(s *scene) { s.lies = blamed }, broken: "member-3 told no lie"},
-		"the checker's finding":    {spoil: func(s *scene) { s.findings = []string{"a leak"} }, broken: "a leak"},
-		"a crash":                  {spoil: func(s *scene) { s.crashes = []error{errors.New("member-1 has stopped")} }, broken: "member-1"},
+		"malformed, and scored": {spoil: func(s *scene) { s.attempts[0].Expect = workload.RefusedMalformed }, wrong: 1},
+		"unknown once saved": {spoil: func(s *scene) {
+			s.reads = []*read{{Read: workload.Read{Due: time.Minute}, answered: time.Minute, absent: true}}
+		}, broken: "knew nothing of it"},
+		"a player's finding": {spoil: func(s *scene) { s.found(checker.NoCrash, "member-1 has stopped") }, broken: "promise 22: member-1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScene(t)

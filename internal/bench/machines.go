@@ -78,7 +78,7 @@ func (r *run) layOut(dir string, layout *player.Layout, driver string, models []
 	if err != nil {
 		return nil, err
 	}
-	layout.Run, layout.Workload, layout.Tap = hex.EncodeToString(c.Trust.ID[:6]), r.plan.Workload, r.Checker.Tap
+	layout.Run, layout.Workload, layout.Tap = hex.EncodeToString(c.Trust.ID[:6]), r.plan.Workload, r.Tap
 	layout.Driver, err = address(c, driver)
 	for i := 0; i < len(layout.Machines) && err == nil; i++ {
 		layout.Machines[i].Address, err = address(c, layout.Machines[i].Host)

@@ -1,111 +1,87 @@
 package bench
 
 import (
-	"fmt"
+	"context"
 	"slices"
+	"time"
 
+	"github.com/tallyboard/tallyboard/internal/bench/checker"
+	"github.com/tallyboard/tallyboard/internal/bench/player"
 	"github.com/tallyboard/tallyboard/internal/bench/workload"
-	"github.com/tallyboard/tallyboard/internal/cohort"
+	"github.com/tallyboard/tallyboard/internal/local"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
-// promises each return a sentence for every breach that a history shows.
-var promises = []func(*workload.Plan, *history) []string{
-	flawsAreRefused,
-	savedStaysVisible,
-	scoresNeverChange,
-	scoresWereAskedFor,
-	cohortsExposeNobody,
-	nodesDoNotCrash,
-	membersComeBack,
-	onlyLiarsAreBlamed,
-	theCheckerFindsNothing,
+// watch starts the checker. It runs in this process, so it counts in the clients' CPU time.
+func (r *run) watch(ctx context.Context, c *local.Consortium, start time.Time) (*checker.Watcher, error) {
+	setting := checker.Setting{Trust: c.Trust, Plan: r.plan, World: r.world}
+	if checker.NeedsTeam(r.plan.Workload) {
+		setting.Team = c.Teams[r.plan.Teams.Count].Key
+	}
+	return checker.Watch(ctx, setting, start)
 }
 
-func flawsAreRefused(_ *workload.Plan, h *history) (broken []string) {
-	reasons := map[workload.Outcome]wire.Reason{
-		workload.RefusedMalformed: wire.Reason_REASON_BAD_MODEL,
-		workload.RefusedOverQuota: wire.Reason_REASON_QUOTA,
+func (r *run) schedule(start time.Time, statuses []player.Status) (s checker.Schedule) {
+	for _, status := range statuses {
+		s.Faults = append(s.Faults, status.Faults...)
+	}
+	if r.plan.OutsideFaultsUntil > 0 {
+		s.Outside = start.Add(r.plan.OutsideFaultsUntil.Duration())
+	}
+	return s
+}
+
+func (h *history) found(p checker.Promise, evidence string) {
+	h.record.Findings = append(h.record.Findings, checker.Finding{Promise: p, Evidence: evidence})
+}
+
+// brokenPromises has the checker judge its own record together with what the teams and readers saw.
+func (h *history) brokenPromises() (broken []string) {
+	record := *h.record
+	at := func(since time.Duration) (t time.Time) {
+		if since != 0 {
+			t = record.Start.Add(since)
+		}
+		return t
 	}
 	for _, a := range h.attempts {
-		reason, flawed := reasons[a.Expect]
-		switch {
-		case a.refusal != nil && a.final != nil:
-			broken = append(broken, fmt.Sprintf("%v was refused, and is on the ledger", a))
-		case flawed && (a.confirmation != nil || a.final != nil):
-			broken = append(broken, fmt.Sprintf("%v was saved, and should have been %s", a, a.Expect))
-		case flawed && a.refusal != nil && a.refusal.Reason != reason:
-			broken = append(broken, fmt.Sprintf("%v should have been %s, and was told: %v", a, a.Expect, a.refusal))
+		if a.sent != 0 {
+			record.Calls = append(record.Calls, a.asCall(at))
 		}
 	}
-	return broken
-}
-
-func savedStaysVisible(_ *workload.Plan, h *history) (broken []string) {
 	for _, r := range h.reads {
-		if !r.absent {
-			continue
+		if r.absent {
+			record.Calls = append(record.Calls, checker.Call{
+				Kind: checker.Status, Member: checker.AnyMember, Submission: h.attempts[r.Arrival].submission,
+				Sent: record.Start.Add(r.Due), Returned: at(r.answered),
+			})
 		}
-		if a := h.attempts[r.Arrival]; a.confirmation != nil && a.saved < r.Due {
-			broken = append(broken, fmt.Sprintf("%v was saved at %.3f s, and unknown to a read made at %.3f s", a, a.saved.Seconds(), r.Due.Seconds()))
+	}
+	for submission, versions := range h.shown.versions {
+		for _, s := range versions {
+			counts := slices.Concat(slices.Concat(s.Matrix, s.Histogram)...)
+			record.Shown = append(record.Shown, checker.Shown{Submission: submission, Hospitals: s.Hospitals, Counts: counts})
 		}
+	}
+	for _, finding := range record.Check() {
+		broken = append(broken, finding.String())
 	}
 	return broken
 }
 
-func scoresNeverChange(_ *workload.Plan, h *history) (broken []string) {
-	for _, a := range h.attempts {
-		if versions := len(h.shown.versions[a.submission]); versions > 1 {
-			broken = append(broken, fmt.Sprintf("%v was shown with %d different scores", a, versions))
-		}
-	}
-	return broken
+var refusals = map[workload.Outcome]wire.Reason{
+	workload.RefusedMalformed: wire.Reason_REASON_BAD_MODEL,
+	workload.RefusedOverQuota: wire.Reason_REASON_QUOTA,
 }
 
-func scoresWereAskedFor(_ *workload.Plan, h *history) (broken []string) {
-	sent := map[string]bool{}
-	for _, a := range h.attempts {
-		sent[a.submission] = a.sent != 0
+func (a *attempt) asCall(at func(time.Duration) time.Time) checker.Call {
+	c := checker.Call{
+		Kind: checker.Submit, Member: checker.AnyMember, Submission: a.submission, Team: a.team, Challenge: a.challenge,
+		Sent: at(a.sent), Returned: at(max(a.saved, a.refused)), Scored: at(a.checked),
+		MustRefuse: refusals[a.Expect], Refused: a.refusal.GetReason(),
 	}
-	for submission := range h.shown.versions {
-		if !sent[submission] {
-			broken = append(broken, fmt.Sprintf("submission %.12s has a score, and nobody sent it", submission))
-		}
+	if s := a.confirmation; s != nil {
+		c.Height, c.Tally = s.Height, &wire.Tally{Number: s.Tally, Saved: &wire.Moment{Height: s.SavedHeight}}
 	}
-	slices.Sort(broken)
-	return broken
-}
-
-func cohortsExposeNobody(plan *workload.Plan, h *history) (broken []string) {
-	cohorts := make([][][]int, len(plan.Challenges))
-	for _, a := range h.attempts {
-		for _, s := range h.shown.versions[a.submission] {
-			hospitals, _ := h.cohortOf(s) // a name that is false makes the score wrong, and covers nobody
-			if k := plan.Challenges[a.Challenge].MinHospitals; len(hospitals) < k {
-				broken = append(broken, fmt.Sprintf("%v was scored on %d hospitals, and K is %d", a, len(hospitals), k))
-			}
-			cohorts[a.Challenge] = append(cohorts[a.Challenge], hospitals)
-		}
-	}
-	for i, c := range plan.Challenges {
-		leak, err := cohort.Exposed(cohorts[i], c.MinHospitals)
-		if err != nil {
-			broken = append(broken, fmt.Sprintf("the scores of %s may expose a hospital: %v", c.Name, err))
-		}
-		if leak != nil {
-			var names []string
-			for _, hospital := range leak.Hospitals {
-				names = append(names, h.hospitals[hospital])
-			}
-			broken = append(broken, fmt.Sprintf("the scores of %s can be combined to expose %v", c.Name, names))
-		}
-	}
-	return broken
-}
-
-func nodesDoNotCrash(_ *workload.Plan, h *history) (broken []string) {
-	for _, crash := range h.crashes {
-		broken = append(broken, crash.Error())
-	}
-	return broken
+	return c
 }

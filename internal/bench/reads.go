@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -107,9 +106,6 @@ func (d *driver) readBack(ctx context.Context) error {
 			d.history.board[s.Submission] = s
 			d.history.shown.add(s)
 		}
-	}
-	if err := d.readLies(asking, c); err != nil {
-		d.history.stuck = append(d.history.stuck, fmt.Errorf("the ledger's record of lies cannot be read: %w", err))
 	}
 	return forEach(ctx, len(d.sends), readBackAtOnce, func(i int) error {
 		if s := d.sends[i]; s.sent != 0 {

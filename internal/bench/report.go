@@ -98,7 +98,7 @@ func newReport(plan *workload.Plan, h *history, c *cost, v *verdict) *Report {
 		ClearCPUPerScore: ratio(v.clearCPU.Seconds(), v.clearScores),
 	}
 	r.countOutcomes(h)
-	r.LiesRecorded = len(h.lies)
+	r.LiesRecorded = h.record.LiesRecorded()
 	if end := plan.FaultsEnd(); end > 0 {
 		r.Drained = h.drainedAfter(end)
 	}

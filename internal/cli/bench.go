@@ -119,7 +119,7 @@ each machine, and run "tallyboard bench play" there. FOLDER holds secret keys, a
 	hospitals := cmd.Flags().StringSlice("hospitals", nil, "the hosts of hospitals, each as `HOST=CORES`, which get records by their cores")
 	cmd.Flags().IntVar(&hosts.FirstPort, "first-port", 7000, "ports count up from this: two for each member, and one for each host")
 	outside := cmd.Flags().Duration("outside-faults-until", 0, "expect faults from outside until this long after the clock starts")
-	cmd.Flags().BoolVar(&options.Checker.Tap, "tap", false, "make each member record its decrypted traffic")
+	cmd.Flags().BoolVar(&options.Tap, "tap", false, "make each member record its decrypted traffic, and search that for plaintext")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		w, err := load(args[0])
 		if err != nil {

@@ -84,14 +84,14 @@ func TestEachBreachIsFoundAndNothingElse(t *testing.T) {
 		"one more than it takes":      {func(s *scene) { s.fault("h0", workload.Kill, 5, 20); s.score(10, 11, 12, everyone[6:]) }, promises{HealthyKeepPlace}},
 		"still out, long after":       {func(s *scene) { s.fault("h0", workload.Kill, 5, 20); s.score(100, 101, 102, everyone[5:]) }, promises{HealthyKeepPlace}},
 		"out for the ledger's outage": {func(s *scene) { outage(s, 12, 30); s.score(10, 31, 32, everyone[5:]) }, promises{HealthyKeepPlace}},
-		"out for a fault unknown":     {play: func(s *scene) { s.Schedule.Incomplete = true; s.score(10, 11, 12, everyone[5:]) }},
+		"out for a fault unknown":     {play: func(s *scene) { s.Schedule.Outside = s.at(20); s.score(10, 11, 12, everyone[5:]) }},
 		"a near copy on all but one":  {func(s *scene) { s.fault("h0", workload.Kill, 5, 20); s.score(10, 11, 12, everyone[1:]) }, promises{NoSubtraction}},
 		"one hospital is most of a cell": {func(s *scene) {
 			s.panel.Seats[0].Records = 1201
 			s.fault("h0", workload.Kill, 5, 20)
 			s.score(10, 11, 12, everyone[5:])
 		}, promises{NoSubtraction}},
-		"under K":              {func(s *scene) { s.Schedule.Incomplete = true; s.score(10, 11, 12, everyone[:4]) }, promises{AtLeastK, NoSubtraction}},
+		"under K":              {func(s *scene) { s.Schedule.Outside = s.at(20); s.score(10, 11, 12, everyone[:4]) }, promises{AtLeastK, NoSubtraction}},
 		"framed":               {func(s *scene) { lie(s, "h0") }, promises{LiesOnRecord}},
 		"a cheat on record":    {play: func(s *scene) { s.fault("h0", workload.Cheat, 10, 40); s.score(20, 21, 22, everyone[5:]); lie(s, "h0") }},
 		"a cheat unrecorded":   {func(s *scene) { s.fault("h0", workload.Cheat, 10, 40); s.score(20, 21, 22, everyone[5:]) }, promises{LiesOnRecord}},

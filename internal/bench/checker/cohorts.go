@@ -104,7 +104,7 @@ func (q *inquiry) checkCohorts(p *Panel) {
 					return f.Node == p.Seats[seat].Hospital && f.overlaps(timeOf(t.Saved), timeOf(t.Seal.At).Add(clockSlack))
 				})
 			})
-			if !q.Schedule.Incomplete && !isRound(t) && p.couldKeep(cell, in, sick) {
+			if q.Schedule.complete() && !isRound(t) && p.couldKeep(cell, in, sick) {
 				q.broken(HealthyKeepPlace, "tally %d, saved at %s and sealed at %s, leaves out %v, which is more than the absence of %v requires",
 					t.Number, q.when(timeOf(t.Saved)), q.when(timeOf(t.Seal.At)), p.names(healthy), p.names(sick))
 			}
@@ -121,10 +121,7 @@ func (q *inquiry) checkCohorts(p *Panel) {
 func (q *inquiry) absences(sealed []*wire.Tally) []Fault {
 	faults := slices.Clone(q.Schedule.Faults)
 	for i, f := range faults {
-		if f.To.IsZero() {
-			continue
-		}
-		if f.Do == workload.Stall || f.Do == workload.Cheat {
+		if f.Do.IsLie() {
 			if job := slices.IndexFunc(sealed, func(t *wire.Tally) bool { return timeOf(t.Saved).After(f.To) }); job >= 0 {
 				f.To = timeOf(sealed[job].Saved)
 			}
@@ -144,12 +141,12 @@ func (q *inquiry) checkLies() {
 		}
 	}
 	for _, f := range q.Schedule.Faults {
-		if f.Do != workload.Cheat || recorded[f.Node] {
+		if f.Do != workload.Cheat && f.Do != workload.Copy || recorded[f.Node] {
 			continue
 		}
 		for _, t := range q.Ledger.submissions() {
 			seated := slices.ContainsFunc(q.Ledger.Panels[t.Panel].Seats, func(s *wire.Seat) bool { return s.Hospital == f.Node })
-			during := t.Seal != nil && timeOf(t.Saved).After(f.From.Add(clockSlack)) && (f.To.IsZero() || timeOf(t.Seal.At).Add(clockSlack).Before(f.To))
+			during := t.Seal != nil && timeOf(t.Saved).After(f.From.Add(clockSlack)) && timeOf(t.Seal.At).Add(clockSlack).Before(f.To)
 			if seated && during {
 				q.broken(LiesOnRecord, "%s sent false proofs throughout tally %d, and is not on record", f.Node, t.Number)
 				break

@@ -18,45 +18,40 @@ import (
 const (
 	// comeBack is how long a member has, once the load is over, to give what it is asked for.
 	comeBack    = time.Minute
-	readTimeout = 5 * time.Minute // for the whole ledger
+	readTimeout = 2 * time.Minute // for the whole ledger
 	readsAtOnce = 32
 	retryAfter  = 250 * time.Millisecond
 )
 
 // Finish ends the watch, once the load and the faults are over, and returns its history. It looks for
 // secrets in all that it fetches. What the consortium fails to give is a finding, and no error.
-func (w *Watcher) Finish(ctx context.Context, schedule Schedule, secrets *Secrets) (*History, error) {
+func (w *Watcher) Finish(ctx context.Context, schedule Schedule) (*History, error) {
 	defer w.Close()
 	h := &w.history
 	h.Schedule = schedule
-	now := time.Now()
-	present := slices.DeleteFunc(slices.Clone(w.observers), func(o *observer) bool {
-		return slices.ContainsFunc(schedule.Faults, func(f Fault) bool { return f.Node == o.member && f.overlaps(now, now) })
-	})
-	if len(present) >= quorum(h.Genesis) {
-		w.settle(ctx, present)
-	}
+	w.settle(ctx)
 	w.Close()
 	h.End = time.Now()
-	if len(present) < quorum(h.Genesis) {
-		return h, ctx.Err() // by rule 10, nobody may answer
-	}
 
 	reading, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	ledger, err := w.readLedger(reading, present)
+	ledger, err := w.readLedger(reading)
 	if err != nil {
 		w.found(Finding{NeverLost, fmt.Sprintf("the ledger cannot be read after the run: %v", err)})
 		return h, ctx.Err()
 	}
+	secrets, err := NewSecrets(ctx, w.Plan, w.World)
+	if err != nil {
+		return nil, err
+	}
 	h.Ledger, h.Clear = ledger, secrets.clearCounts(ledger)
 	w.found(secrets.searchLedger(ledger)...)
-	w.found(secrets.searchReceipts(w.askEveryone(ctx, present, ledger))...)
+	w.found(secrets.searchReceipts(w.askEveryone(ctx, ledger))...)
 	return h, ctx.Err()
 }
 
 // settle waits for the scores of the checker's own team, for which nobody else does.
-func (w *Watcher) settle(ctx context.Context, present []*observer) {
+func (w *Watcher) settle(ctx context.Context) {
 	if w.Team == nil {
 		return
 	}
@@ -65,7 +60,7 @@ func (w *Watcher) settle(ctx context.Context, present []*observer) {
 	defer context.AfterFunc(ctx, w.stop)()
 	w.racing.Wait()
 	// What is still pending when this gives up is judged from the ledger.
-	_ = w.readAny(ctx, present, 0, consortiumQuery, func(s *state) {
+	_ = w.readAny(ctx, 0, consortiumQuery, func(s *state) {
 		if agenda := new(wire.Agenda); s.read(agenda, "agenda") && len(agenda.Collecting)+len(agenda.Opening) > 0 {
 			s.err = errors.New("scores are pending")
 		}
@@ -89,9 +84,9 @@ func fromAny(ctx context.Context, members []*observer, first int, try func(*obse
 }
 
 // readAny gives look a state that is as new as any seen so far.
-func (w *Watcher) readAny(ctx context.Context, members []*observer, first int, q *wire.Query, look func(*state)) error {
+func (w *Watcher) readAny(ctx context.Context, first int, q *wire.Query, look func(*state)) error {
 	height := w.height.Load()
-	return fromAny(ctx, members, first, func(o *observer) error {
+	return fromAny(ctx, w.observers, first, func(o *observer) error {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		witness, err := o.api.Read(ctx, &wire.ReadRequest{Query: q, MinHeight: height})
@@ -107,9 +102,9 @@ func (w *Watcher) readAny(ctx context.Context, members []*observer, first int, q
 	})
 }
 
-func (w *Watcher) readLedger(ctx context.Context, members []*observer) (*Ledger, error) {
+func (w *Watcher) readLedger(ctx context.Context) (*Ledger, error) {
 	l, agenda, directory := &Ledger{Panels: map[string]*Panel{}}, new(wire.Agenda), new(wire.Directory)
-	err := w.readAny(ctx, members, 0, consortiumQuery, func(s *state) {
+	err := w.readAny(ctx, 0, consortiumQuery, func(s *state) {
 		l.Top = s.at
 		s.read(agenda, "agenda")
 		s.read(directory, "directory")
@@ -122,7 +117,7 @@ func (w *Watcher) readLedger(ctx context.Context, members []*observer) (*Ledger,
 	var work errgroup.Group
 	work.SetLimit(readsAtOnce)
 	work.Go(func() error {
-		return fromAny(ctx, members, int(uint64(w.Plan.Seed)%uint64(len(members))), func(o *observer) (err error) {
+		return fromAny(ctx, w.observers, int(uint64(w.Plan.Seed)%uint64(len(w.observers))), func(o *observer) (err error) {
 			l.Blocks, err = o.readBlocks(ctx, l.Top)
 			return err
 		})
@@ -131,14 +126,14 @@ func (w *Watcher) readLedger(ctx context.Context, members []*observer) (*Ledger,
 		p := &Panel{Name: testPanel(planned.Name)}
 		l.Panels[p.Name] = p
 		work.Go(func() error {
-			return fromAny(ctx, members, i, func(o *observer) error { return o.readChallenge(ctx, planned.Name, p) })
+			return fromAny(ctx, w.observers, i, func(o *observer) error { return o.readChallenge(ctx, planned.Name, p) })
 		})
 	}
 	l.Tallies, l.Lies = make([]*wire.Tally, agenda.Tallies), make([]*wire.Lie, directory.Lies)
 	for i := range l.Tallies {
 		number := uint64(i + 1)
 		work.Go(func() error {
-			return w.readAny(ctx, members, i, &wire.Query{About: &wire.Query_Tally{Tally: number}}, func(s *state) {
+			return w.readAny(ctx, i, &wire.Query{About: &wire.Query_Tally{Tally: number}}, func(s *state) {
 				if l.Tallies[i] = asOf(s.tally(number), l.Top.Height); l.Tallies[i] == nil && s.err == nil {
 					s.err = fmt.Errorf("tally %d of %d is missing", number, agenda.Tallies)
 				}
@@ -148,22 +143,22 @@ func (w *Watcher) readLedger(ctx context.Context, members []*observer) (*Ledger,
 	for i := range l.Lies {
 		l.Lies[i] = new(wire.Lie)
 		work.Go(func() error {
-			return w.readAny(ctx, members, i, &wire.Query{About: &wire.Query_Lie{Lie: uint64(i + 1)}}, func(s *state) { s.read(l.Lies[i], "lie/%d", i+1) })
+			return w.readAny(ctx, i, &wire.Query{About: &wire.Query_Lie{Lie: uint64(i + 1)}}, func(s *state) { s.read(l.Lies[i], "lie/%d", i+1) })
 		})
 	}
 	if err := work.Wait(); err != nil {
 		return nil, err
 	}
-	return l, w.readTrainingPanels(ctx, members, l)
+	return l, w.readTrainingPanels(ctx, l)
 }
 
-func (w *Watcher) readTrainingPanels(ctx context.Context, members []*observer, l *Ledger) error {
+func (w *Watcher) readTrainingPanels(ctx context.Context, l *Ledger) error {
 	for _, t := range l.Tallies {
 		if !isRound(t) || l.Panels[t.Panel] != nil {
 			continue
 		}
 		panel := new(wire.Panel)
-		err := w.readAny(ctx, members, 0, &wire.Query{About: &wire.Query_Tally{Tally: t.Number}}, func(s *state) { s.read(panel, "panel/%s", t.Panel) })
+		err := w.readAny(ctx, 0, &wire.Query{About: &wire.Query_Tally{Tally: t.Number}}, func(s *state) { s.read(panel, "panel/%s", t.Panel) })
 		if tests := l.Panels[testPanel(panel.Challenge)]; err != nil || tests == nil {
 			return errors.Join(fmt.Errorf("the panel %q belongs to no challenge", t.Panel), err)
 		}
@@ -238,16 +233,16 @@ func (o *observer) readChallenge(ctx context.Context, name string, p *Panel) err
 
 // askEveryone has each member give every board and a few receipts, the oldest among them, whatever
 // befell its disk. It returns the receipts, by tally.
-func (w *Watcher) askEveryone(ctx context.Context, members []*observer, l *Ledger) map[uint64]*wire.Receipt {
+func (w *Watcher) askEveryone(ctx context.Context, l *Ledger) map[uint64]*wire.Receipt {
 	ctx, cancel := context.WithTimeout(ctx, comeBack)
 	defer cancel()
 	published := slices.DeleteFunc(l.submissions(), func(t *wire.Tally) bool { return t.Result == nil })
 	var mu sync.Mutex
 	receipts := map[uint64]*wire.Receipt{}
 	var asking sync.WaitGroup
-	for i, o := range members {
+	for i, o := range w.observers {
 		must := func(what string, try func(*observer) error) {
-			if err := fromAny(ctx, []*observer{o}, 0, try); err != nil && !w.history.Schedule.Incomplete {
+			if err := fromAny(ctx, []*observer{o}, 0, try); err != nil {
 				w.found(Finding{MembersComeBack, fmt.Sprintf("%v after the run, no %s from %v", comeBack, what, err)})
 			}
 		}
@@ -258,7 +253,7 @@ func (w *Watcher) askEveryone(ctx context.Context, members []*observer, l *Ledge
 			if len(published) == 0 {
 				return
 			}
-			for _, place := range slices.Compact([]int{0, i * len(published) / len(members), len(published) - 1}) {
+			for _, place := range slices.Compact([]int{0, i * len(published) / len(w.observers), len(published) - 1}) {
 				t := published[place]
 				must(fmt.Sprint("receipt of tally ", t.Number), func(o *observer) error {
 					r := o.readReceipt(ctx, t)

@@ -25,6 +25,14 @@ type History struct {
 	Findings []Finding
 }
 
+// LiesRecorded returns how many lies the ledger holds.
+func (h *History) LiesRecorded() int {
+	if h.Ledger == nil {
+		return 0
+	}
+	return len(h.Ledger.Lies)
+}
+
 // A Kind is what a call asks for.
 type Kind string
 
@@ -97,8 +105,8 @@ type Panel struct {
 
 // A Finding is one breach of a promise.
 type Finding struct {
-	Promise  Promise
-	Evidence string
+	Promise  Promise `json:"promise"`
+	Evidence string  `json:"evidence"`
 }
 
 func (f Finding) String() string { return fmt.Sprintf("promise %d: %s", f.Promise, f.Evidence) }

@@ -21,7 +21,7 @@ const (
 // checkOutages finds what was confirmed while too few members could take part.
 func (q *inquiry) checkOutages() {
 	outages := q.spans(func(faults []Fault) bool {
-		return q.membersWithout(faults, workload.Slow, workload.Cheat) < quorum(q.Genesis)
+		return q.membersUp(faults, true) < quorum(q.Genesis)
 	})
 	firstSent := q.firstSent()
 	for _, outage := range outages {
@@ -62,10 +62,10 @@ func (q *inquiry) reached(m *wire.Moment) time.Time {
 // checkProgress finds standstills while a quorum of honest members was up. By rule 1 that is what
 // "t members are up" asks for, since below the quorum the ledger stops first.
 func (q *inquiry) checkProgress() {
-	if q.Schedule.Incomplete {
+	if !q.Schedule.complete() {
 		return
 	}
-	up := func(faults []Fault) bool { return q.membersWithout(faults, workload.Slow) >= quorum(q.Genesis) }
+	up := func(faults []Fault) bool { return q.membersUp(faults, false) >= quorum(q.Genesis) }
 	var saving, opening []span
 	for _, c := range q.Calls {
 		if c.Kind == Submit && c.Member == AnyMember && c.Refused == 0 && c.MustRefuse == 0 {
@@ -131,11 +131,12 @@ func (q *inquiry) findStandstill(step string, waits, good []span, limit time.Dur
 
 // checkBacklog wants a score, within a minute of the last fault's end, for all that was sent until halfway there.
 func (q *inquiry) checkBacklog() {
-	faults := q.Schedule.Faults
-	if q.Schedule.Incomplete || len(faults) == 0 || slices.ContainsFunc(faults, func(f Fault) bool { return f.To.IsZero() }) {
-		return
+	calm := q.Schedule.Outside
+	for _, f := range q.Schedule.Faults {
+		if f.To.After(calm) {
+			calm = f.To
+		}
 	}
-	calm := slices.MaxFunc(faults, func(a, b Fault) int { return a.To.Compare(b.To) }).To
 	judged := map[string]bool{}
 	for _, c := range q.Calls {
 		t := q.tallies[c.Submission]

@@ -22,6 +22,9 @@ const (
 	paced, racers = 16, 8
 )
 
+// NeedsTeam reports whether the checker submits models of its own. It does not where speed is measured.
+func NeedsTeam(w *workload.Workload) bool { return len(w.Faults) > 0 || w.OutsideFaultsUntil > 0 }
+
 func day(t time.Time) int64 { return t.Unix() / (24 * 60 * 60) }
 
 // race spends the team's quota over the length of the load. The models are copies of one,

@@ -10,26 +10,27 @@ import (
 // A Schedule is the harm that was done during a run.
 type Schedule struct {
 	Faults []Fault
-	// Incomplete says that other harm may have been done too, though no node lied. Then nothing can be
-	// said of how long things took, or of who was left out.
-	Incomplete bool
+	// Outside is when the last of any other harm ended, which made no node lie. If there was some,
+	// nothing can be said of who was left out, or of how long things took until then.
+	Outside time.Time
 }
 
 // A Fault is harm done to one node, at the times when that really happened.
 type Fault struct {
-	Node     string
-	Do       workload.Action
-	From, To time.Time // To is zero if it never ended
+	Node string          `json:"node"`
+	Do   workload.Action `json:"do"`
+	From time.Time       `json:"from"`
+	To   time.Time       `json:"to"`
 }
 
-func (f Fault) overlaps(from, to time.Time) bool {
-	return f.From.Before(to) && (f.To.IsZero() || f.To.After(from))
-}
+func (f Fault) overlaps(from, to time.Time) bool { return f.From.Before(to) && f.To.After(from) }
+
+func (s Schedule) complete() bool { return s.Outside.IsZero() }
 
 // lied reports whether a node was made to lie at any time in a span.
 func (s Schedule) lied(node string, from, to time.Time) bool {
 	return slices.ContainsFunc(s.Faults, func(f Fault) bool {
-		return f.Node == node && f.Do == workload.Cheat && f.overlaps(from, to)
+		return f.Node == node && f.Do.IsLie() && f.overlaps(from.Add(-faultSlack), to)
 	})
 }
 
@@ -61,10 +62,10 @@ func (h *History) spans(condition func(inForce []Fault) bool) (spans []span) {
 	return spans
 }
 
-// membersWithout counts the members that suffer none of these faults, the harmless kinds aside.
-func (h *History) membersWithout(faults []Fault, harmless ...workload.Action) (n int) {
+// membersUp counts the members that take part despite these faults. A slow one does, and a liar may.
+func (h *History) membersUp(faults []Fault, withLiars bool) (n int) {
 	for _, m := range h.Genesis.Members {
-		if !slices.ContainsFunc(faults, func(f Fault) bool { return f.Node == m.Name && !slices.Contains(harmless, f.Do) }) {
+		if !slices.ContainsFunc(faults, func(f Fault) bool { return f.Node == m.Name && f.Do != workload.Slow && !(withLiars && f.Do.IsLie()) }) {
 			n++
 		}
 	}

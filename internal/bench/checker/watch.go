@@ -30,7 +30,7 @@ type Setting struct {
 	Trust *identity.Trust
 	Plan  *workload.Plan
 	World *synth.World
-	// Team is the key of [TeamName], which must be invited to every challenge. It is nil in a run without faults.
+	// Team is the key of [TeamName], which must be invited to every challenge. It is nil unless [NeedsTeam].
 	Team *identity.Key
 }
 

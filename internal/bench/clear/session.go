@@ -7,7 +7,9 @@ import (
 
 	onnxruntime "github.com/yalue/onnxruntime_go"
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/onnx"
 	"github.com/tallyboard/tallyboard/internal/ort"
 )
 
@@ -28,7 +30,6 @@ func newSession(model []byte, features, classes int) (*session, error) {
 	if err := ort.Load(); err != nil {
 		return nil, err
 	}
-	// Asking for the names loads the model an extra time, which is no part of running it and is not timed.
 	input, outputs, err := valueNames(model)
 	if err != nil {
 		return nil, err
@@ -54,16 +55,18 @@ func newSession(model []byte, features, classes int) (*session, error) {
 }
 
 // valueNames returns the name of the input, and those of the probabilities and, if there is one, the label.
+// The runtime could say, but would start a spinning thread on every core to do it.
 func valueNames(model []byte) (input string, outputs []string, err error) {
-	inputs, all, err := onnxruntime.GetInputOutputInfoWithONNXData(model)
-	if err != nil {
+	m := new(onnx.Model)
+	if err := proto.Unmarshal(model, m); err != nil {
 		return "", nil, fmt.Errorf("load the model: %w", err)
 	}
-	byType := map[onnxruntime.TensorElementDataType][]string{}
+	inputs, all, byType := m.Graph.GetInput(), m.Graph.GetOutput(), map[onnx.DataType][]string{}
 	for _, output := range all {
-		byType[output.DataType] = append(byType[output.DataType], output.Name)
+		elements := output.GetType().GetTensorType().GetElemType()
+		byType[elements] = append(byType[elements], output.Name)
 	}
-	probabilities, labels := byType[onnxruntime.TensorElementDataTypeFloat], byType[onnxruntime.TensorElementDataTypeInt64]
+	probabilities, labels := byType[onnx.DataType_FLOAT], byType[onnx.DataType_INT64]
 	if len(inputs) != 1 || len(probabilities) != 1 || len(labels) > 1 || len(all) != 1+len(labels) {
 		return "", nil, errors.New("the model must have one input, one float32 output and at most one other, an int64 label")
 	}

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyboard/tallyboard/internal/bench/checker"
 	"github.com/tallyboard/tallyboard/internal/bench/rogue"
 	"github.com/tallyboard/tallyboard/internal/bench/workload"
 )
@@ -56,7 +58,9 @@ func (p *player) playFault(life, running context.Context, start time.Time, f wor
 		}
 	}
 	say("begins")
+	played := checker.Fault{Node: n.Name, Do: f.Do, From: time.Now(), To: start.Add(min(f.End(), p.Plan.Deadline()))}
 	undo, err := p.inflict(f, n)
+	err = errors.Join(err, p.notePlayed(n, played)) // in case this player does not live to see it end
 	if err == nil {
 		if f.For != nil {
 			sleepUntil(running, start.Add(f.End()))
@@ -66,13 +70,25 @@ func (p *player) playFault(life, running context.Context, start time.Time, f wor
 		if life.Err() != nil {
 			return nil
 		}
-		err = undo()
+		played.To = time.Now()
+		err = errors.Join(undo(), p.notePlayed(n, played))
 	}
 	if err != nil {
 		return fmt.Errorf("playing %s on %s: %w", f.Do, n.Name, err)
 	}
 	say("ends")
 	return nil
+}
+
+// notePlayed keeps a fault's real times, by which the checker judges.
+func (p *player) notePlayed(n *node, f checker.Fault) error {
+	if !n.own {
+		return nil
+	}
+	return p.remember(func(m *memory) {
+		others := slices.DeleteFunc(slices.Clone(m.Status.Faults), func(g checker.Fault) bool { return g.Node == f.Node && g.From.Equal(f.From) })
+		m.Status.Faults = append(others, f)
+	})
 }
 
 func (p *player) inflict(f workload.Fault, n *node) (undo func() error, err error) {

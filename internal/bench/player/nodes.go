@@ -29,6 +29,7 @@ type node struct {
 	// suffers holds all that may be done to it. Only those faults' means are put in its way.
 	suffers map[workload.Action]bool
 	network relay.End
+	monitor string // the address of its metrics
 	// turn is held by the fault that is on it, so that the next begins after that has ended.
 	turn sync.Mutex
 }
@@ -121,10 +122,11 @@ func (p *player) startMember(ctx context.Context, n *node) error {
 		return err
 	}
 	card := p.consortium.Trust.Genesis.Members[n.index]
-	var errs [4]error
+	var errs [5]error
 	cfg.Routes, errs[0] = p.routes(ctx, n, true)
 	cfg.APIListen, errs[1] = p.front(ctx, n, card.ApiAddress)
 	cfg.LedgerListen, errs[2] = p.front(ctx, n, card.LedgerAddress)
+	cfg.Monitor, errs[4] = p.monitor(n)
 	if p.Layout.Tap {
 		n.Wrapper, errs[3] = rogue.Command, rogue.Tap(n.Folder)
 	}
@@ -148,7 +150,15 @@ func (p *player) configureHospital(ctx context.Context, n *node) error {
 	if cfg.Routes, err = p.routes(ctx, n, false); err != nil {
 		return err
 	}
+	if cfg.Monitor, err = p.monitor(n); err != nil {
+		return err
+	}
 	return cfg.Write(n.Config())
+}
+
+func (p *player) monitor(n *node) (_ string, err error) {
+	n.monitor, err = p.consortium.ClaimAddress()
+	return n.monitor, err
 }
 
 // routes leads through a relay to each member with whom a node's traffic may be cut or slowed.

@@ -3,6 +3,7 @@ package player
 import (
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/bench/checker"
 	"github.com/tallyboard/tallyboard/internal/bench/clear"
 	"github.com/tallyboard/tallyboard/internal/bench/meter"
 )
@@ -16,7 +17,7 @@ const (
 	SetUp                     // the challenges are open: players copy the disks that they may roll back to
 	Running                   // from the start time, players measure their nodes and play faults
 	Stopped                   // players stop measuring, and end every fault
-	Counting                  // players stop their nodes, and count in the clear
+	Counting                  // players stop their nodes, search what those left, and count in the clear
 	Over                      // players exit
 )
 
@@ -39,6 +40,10 @@ type Status struct {
 	// Restarts is how often the player was started again while the clock ran.
 	Restarts int  `json:"restarts,omitempty"`
 	Cost     Cost `json:"cost"`
+	// Faults are those that have been played on this machine's nodes.
+	Faults []checker.Fault `json:"faults,omitempty"`
+	// Leaks are the hospitals' secrets that turned up on this machine where they must not be.
+	Leaks []checker.Finding `json:"leaks,omitempty"`
 	// Answers are to the notice's questions, for this machine's hospitals.
 	Answers []clear.Result `json:"answers,omitempty"`
 }

@@ -213,12 +213,15 @@ func (p *player) run(ctx context.Context, n Notice) (err error) {
 }
 
 func (p *player) count(ctx context.Context, n Notice) error {
-	p.consortium.Stop()
+	leaks, err := p.stopAndSearch(ctx)
+	if err != nil {
+		return fmt.Errorf("searching for plaintext: %w", err)
+	}
 	answers, err := Answer(ctx, p.Plan, p.World, p.machine.Hospitals, n.Questions)
 	if err != nil {
 		return fmt.Errorf("counting in the clear: %w", err)
 	}
-	return p.reach(Counting, func(m *memory) { m.Status.Answers = answers })
+	return p.reach(Counting, func(m *memory) { m.Status.Answers, m.Status.Leaks = answers, leaks })
 }
 
 func (p *player) noteCrashes(ctx context.Context) {

@@ -85,12 +85,6 @@ func (t *Troupe) NameLeaders(fault int, members []int) {
 	})
 }
 
-// Leaders returns all that NameLeaders has been told.
-func (t *Troupe) Leaders() map[int][]int {
-	n, _, _ := t.notice.get()
-	return n.Leaders
-}
-
 // Trouble returns once a player has failed, a node has crashed during set-up, or ctx has ended.
 func (t *Troupe) Trouble(ctx context.Context) (trouble error) {
 	_, err := t.statuses.await(ctx, func(all []Status) bool {

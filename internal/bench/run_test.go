@@ -71,7 +71,10 @@ func TestOneFalseLabelMakesEveryScoreOfItsChallengeWrong(t *testing.T) {
 	if r.Wrong != scores[1] || r.Err() == nil {
 		t.Errorf("wrong is %d with the error %v, want %d and an error", r.Wrong, r.Err(), scores[1])
 	}
-	if r.Submitted != 5 || r.Scored != scored || r.Refused != 5-scored || r.Lost != 0 || len(r.PromisesBroken) != 0 || r.CoverageMean != 1 || r.TrainingJobsDone != 1 {
+	if broken := strings.Join(r.PromisesBroken, "\n"); len(r.PromisesBroken) != scores[1] || strings.Count(broken, "promise 4: ") != scores[1] {
+		t.Errorf("the checker should find the same scores wrong, and nothing else: %s", broken)
+	}
+	if r.Submitted != 5 || r.Scored != scored || r.Refused != 5-scored || r.Lost != 0 || r.CoverageMean != 1 || r.TrainingJobsDone != 1 {
 		t.Errorf("all else should be well: %+v", r)
 	}
 	if line := must(json.Marshal(r)); bytes.Contains(line, []byte("null")) {

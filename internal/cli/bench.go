@@ -37,6 +37,7 @@ it on several machines. The nodes' folders are made in TMPDIR, which should be o
 	cmd.AddCommand(a.benchFaults(), a.benchLayOut(), a.benchPlay(), a.benchRogue())
 	load, options := workloadFlags(cmd), a.benchOptions()
 	cmd.Flags().StringVar(&options.Out, "out", "", outUsage)
+	tapFlag(cmd, options)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		w, err := load(args[0])
 		if err != nil {
@@ -50,6 +51,10 @@ it on several machines. The nodes' folders are made in TMPDIR, which should be o
 func (a *app) benchOptions() *bench.Options {
 	binary, _ := os.Executable() // without it, the first node fails to start
 	return &bench.Options{Binary: binary, Progress: a.stderr}
+}
+
+func tapFlag(cmd *cobra.Command, options *bench.Options) {
+	cmd.Flags().BoolVar(&options.Tap, "tap", false, "make each member record its decrypted traffic, and search that for plaintext")
 }
 
 // workloadFlags adds --seed, and returns the reader of a workload file.
@@ -83,6 +88,8 @@ unscored, or is still waiting 60 s after the last fault has ended.`,
 	}
 	seed := cmd.Flags().Int64("seed", 0, "the seed (default: a fresh one)")
 	show := cmd.Flags().Bool("show", false, "print the workload's file, and run nothing")
+	options := a.benchOptions()
+	tapFlag(cmd, options)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if !cmd.Flags().Changed("seed") {
 			*seed = time.Now().UnixNano() % 1e9
@@ -94,7 +101,7 @@ unscored, or is still waiting 60 s after the last fault has ended.`,
 			return err
 		}
 		a.note("seed %d: %d members, %d faults", w.Seed, w.Members, len(w.Faults))
-		report, err := bench.Run(cmd.Context(), w, *a.benchOptions())
+		report, err := bench.Run(cmd.Context(), w, *options)
 		if err == nil {
 			err = report.Unfinished()
 		}
@@ -119,7 +126,7 @@ each machine, and run "tallyboard bench play" there. FOLDER holds secret keys, a
 	hospitals := cmd.Flags().StringSlice("hospitals", nil, "the hosts of hospitals, each as `HOST=CORES`, which get records by their cores")
 	cmd.Flags().IntVar(&hosts.FirstPort, "first-port", 7000, "ports count up from this: two for each member, and one for each host")
 	outside := cmd.Flags().Duration("outside-faults-until", 0, "expect faults from outside until this long after the clock starts")
-	cmd.Flags().BoolVar(&options.Tap, "tap", false, "make each member record its decrypted traffic, and search that for plaintext")
+	tapFlag(cmd, options)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		w, err := load(args[0])
 		if err != nil {

@@ -58,8 +58,8 @@ func newSession(model []byte, features, classes int) (*session, error) {
 // The runtime could say, but would start a spinning thread on every core to do it.
 func valueNames(model []byte) (input string, outputs []string, err error) {
 	m := new(onnx.Model)
-	if err := proto.Unmarshal(model, m); err != nil {
-		return "", nil, fmt.Errorf("load the model: %w", err)
+	if proto.Unmarshal(model, m) != nil || m.Graph == nil {
+		return "", nil, errors.New("load the model: it is no ONNX file")
 	}
 	inputs, all, byType := m.Graph.GetInput(), m.Graph.GetOutput(), map[onnx.DataType][]string{}
 	for _, output := range all {

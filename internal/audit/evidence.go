@@ -94,7 +94,7 @@ func (a *auditor) lies(ctx context.Context) Check {
 
 func (a *auditor) lie(ctx context.Context, lie *wire.Lie) error {
 	if lie.GetTally() == 0 {
-		return nil // a lie in key generation is proved on the ledger, and the replay has judged it again
+		return nil // double signing and lies in key generation are proved on the ledger, and the replay has judged it again
 	}
 	v := a.view()
 	t, err := v.Tally(lie.Tally)
@@ -110,7 +110,7 @@ func (a *auditor) lie(ctx context.Context, lie *wire.Lie) error {
 		return err
 	}
 	if lie.Liar.Role == wire.Role_ROLE_MEMBER {
-		return a.falseShare(ctx, v, terms.Key, t, lie.Liar.Name, body)
+		return a.falseShare(ctx, v, terms.Epoch, t, lie.Liar.Name, body)
 	}
 	sent, err := a.sentReport(v, t, lie.Liar.Name, body)
 	if err != nil {
@@ -135,7 +135,7 @@ func (a *auditor) sentReport(v *ledger.View, t *wire.Tally, hospital string, bod
 	return form.Sent(report, author)
 }
 
-func (a *auditor) falseShare(ctx context.Context, v *ledger.View, key *tally.Key, t *wire.Tally, liar string, body []byte) error {
+func (a *auditor) falseShare(ctx context.Context, v *ledger.View, keyEpoch uint32, t *wire.Tally, liar string, body []byte) error {
 	roster, err := v.Roster()
 	if err != nil {
 		return err
@@ -144,16 +144,24 @@ func (a *auditor) falseShare(ctx context.Context, v *ledger.View, key *tally.Key
 	if err != nil {
 		return err
 	}
-	share, err := ledger.OpenShare(a.Trust.ID, roster, t, signed)
+	claimed, err := wire.Decode[wire.Share](signed.Payload)
 	if err != nil {
 		return err
 	}
-	if identity.MemberByID(roster, share.Member).Card.Name != liar {
-		return errors.New("the share that is held against it is another member's")
+	key, err := v.KeyAsShared(keyEpoch, claimed.Sharing)
+	if err != nil {
+		return err
 	}
 	sum, err := a.sum(ctx, v, key, t)
 	if err != nil {
 		return err
+	}
+	share, err := ledger.OpenShare(a.Trust.ID, roster, t, sum, signed)
+	if err != nil {
+		return err
+	}
+	if identity.ByID(identity.PastAndPresent(roster), share.Member).Card.Name != liar {
+		return errors.New("the share that is held against it is another member's")
 	}
 	if _, errs := sum.CheckShares([]tally.SentShare{share}); errs[0] == nil {
 		return errors.New("the share that is held against it is good")

@@ -42,12 +42,17 @@ func submissionOf(t *wire.Tally) *wire.Submission {
 	return submission
 }
 
-// quotas goes by the key that signed each submission, and by the time of the block that saved it.
+// quotas goes by each submission's team, whichever of its keys signed, and by the time of the block that saved it.
 func quotas(tallies []*wire.Tally) Check {
 	c := Check{Name: "quotas"}
+	owners := map[string]string{} // by key
 	used, most, seen := map[[2]string]int{}, 0, map[[3]string]uint64{}
 	for _, t := range tallies {
-		team, submission := string(t.Submission.GetAuthor()), submissionOf(t)
+		key, submission := string(t.Submission.GetAuthor()), submissionOf(t)
+		if owners[key] == "" {
+			owners[key] = t.Team
+		}
+		team := owners[key]
 		day := time.UnixMilli(t.Saved.GetTimeMs()).UTC().Format(time.DateOnly)
 		if asked := time.Unix(0, 0).UTC().AddDate(0, 0, int(submission.Day)).Format(time.DateOnly); asked != day {
 			c.find("tally %d was saved on %s, and its team asked for %s", t.Number, day, asked)
@@ -57,7 +62,7 @@ func quotas(tallies []*wire.Tally) Check {
 		if most = max(most, n); n > dailyQuota {
 			c.find("tally %d is submission number %d of %s on %s", t.Number, n, t.Team, day)
 		}
-		same := [3]string{team, submission.Challenge, string(submission.Model)}
+		same := [3]string{key, submission.Challenge, string(submission.Model)}
 		if first, twice := seen[same]; twice {
 			c.find("tallies %d and %d are the same submission", first, t.Number)
 		}

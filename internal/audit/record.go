@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/dkg"
 	"github.com/tallyboard/tallyboard/internal/merkle"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
@@ -24,6 +25,9 @@ type Record struct {
 	jobs       map[string]*wire.Job
 	allowances map[string]allowance
 
+	roster    uint32            // the epoch of the one that judges the next block
+	keyMakers map[uint32]uint32 // by a key's epoch, that of the roster which generated it
+
 	// Only a change can break these two, so they are kept up as the writes come.
 	seals, testSets Check
 }
@@ -33,7 +37,7 @@ func NewRecord() *Record {
 	return &Record{
 		tallies: map[string]*wire.Tally{}, challenges: map[string]*wire.Challenge{}, panels: map[string]*wire.Panel{},
 		enrolments: map[string]*wire.Enrolment{}, boards: map[string]*wire.Board{}, rows: map[string]*wire.Row{}, lies: map[string]*wire.Lie{},
-		jobs: map[string]*wire.Job{}, allowances: map[string]allowance{},
+		jobs: map[string]*wire.Job{}, allowances: map[string]allowance{}, keyMakers: map[uint32]uint32{},
 	}
 }
 
@@ -52,6 +56,7 @@ func (r *Record) Observe(at *wire.Checkpoint, storeWrites []merkle.Write) error 
 			}
 		}
 	}
+	r.roster = at.Roster
 	return nil
 }
 
@@ -61,10 +66,20 @@ func (r *Record) observe(at *wire.Checkpoint, table, id string, value []byte) er
 		return replace(r.tallies, id, value, func(old, t *wire.Tally) { r.tallyChanged(at, old, t) })
 	case "challenge":
 		return replace(r.challenges, id, value, func(old, c *wire.Challenge) {
-			if old != nil && (!proto.Equal(old.Spec, c.Spec) || old.KeyEpoch != c.KeyEpoch || old.Open && !c.Open) {
+			if old != nil && (!proto.Equal(old.Spec, c.Spec) || old.Open && (old.KeyEpoch != c.KeyEpoch || !c.Open)) {
 				r.testSets.find("the terms of %s changed at height %d", id, at.Height)
 			}
+			if c.Open && !old.GetOpen() && r.keyMakers[c.KeyEpoch] != r.roster {
+				r.testSets.find("%s opened at height %d with a key that an earlier roster held", id, at.Height)
+			}
 		})
+	case "ceremony":
+		ceremony := new(wire.Ceremony)
+		err := proto.Unmarshal(value, ceremony)
+		if config, configErr := dkg.ConfigOf(ceremony.Record); configErr == nil && config.Previous == nil {
+			r.keyMakers[ceremony.KeyEpoch] = ceremony.Roster
+		}
+		return err
 	case "panel":
 		return replace(r.panels, id, value, func(old, p *wire.Panel) {
 			for i, seat := range old.GetSeats() {
@@ -74,8 +89,8 @@ func (r *Record) observe(at *wire.Checkpoint, table, id string, value []byte) er
 			}
 		})
 	case "enrolment":
-		return replace(r.enrolments, id, value, func(old, _ *wire.Enrolment) {
-			if old != nil && r.isOpen(id) {
+		return replace(r.enrolments, id, value, func(old, next *wire.Enrolment) {
+			if old != nil && r.isOpen(id) && !followsKey(old, next) {
 				r.testSets.find("the enrolment %s changed at height %d, after its challenge opened", id, at.Height)
 			}
 		})
@@ -110,6 +125,13 @@ func replace[T any, P wire.Pointer[T]](table map[string]P, id string, value []by
 	changed(table[id], next)
 	table[id] = next
 	return nil
+}
+
+// followsKey reports whether an enrolment is the same records again, under a later key.
+func followsKey(old, next *wire.Enrolment) bool {
+	allowed := proto.CloneOf(old)
+	allowed.Revision, allowed.Anchors, allowed.KeyEpoch = next.Revision, next.Anchors, next.KeyEpoch
+	return next.KeyEpoch > old.KeyEpoch && proto.Equal(allowed, next)
 }
 
 // isOpen takes the id of a panel or an enrolment, which starts with its challenge's name.

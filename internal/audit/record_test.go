@@ -63,6 +63,7 @@ func TestRecord(t *testing.T) {
 		{"a test set changes", "enrolment/sepsis/test/h0", changed(ledgertest.Must(v.Enrolment("sepsis/test", "h0")), func(e *wire.Enrolment) { e.Records++ }), "test sets"},
 		{"seats change hands", "panel/sepsis/test", changed(panel, func(p *wire.Panel) { slices.Reverse(p.Seats) }), "test sets"},
 		{"a challenge closes again", "challenge/sepsis", changed(challenge, func(c *wire.Challenge) { c.Open = false }), "test sets"},
+		{"an open challenge gets another key", "challenge/sepsis", changed(challenge, func(c *wire.Challenge) { c.KeyEpoch++ }), "test sets"},
 		{"four hospitals", "tally/21", sealed(0, 1, 2, 3), "cohorts,subtraction"},
 		{"a hospital twice", "tally/21", sealed(0, 1, 2, 3, 4, 4), "cohorts"},
 		{"a seat that is empty", "tally/21", sealed(0, 1, 2, 3, 4, 10), "cohorts"},
@@ -83,6 +84,18 @@ func TestRecord(t *testing.T) {
 		if names, findings := failed(record.Check()); strings.Join(names, ",") != test.checks {
 			t.Errorf("%s: findings in %q, want them in %q:\n%s", test.name, names, test.checks, findings)
 		}
+	}
+}
+
+func TestRecordFindsAChallengeOpenedWithAnInheritedKey(t *testing.T) {
+	record := audit.NewRecord()
+	genesis := ledgertest.Must(ledger.Genesis(ledgertest.Found(1, 1).Trust))
+	opened := merkle.Write{Key: []byte(merkle.ValuePrefix + "challenge/sepsis"), Value: wire.Encode(&wire.Challenge{KeyEpoch: 1, Open: true})}
+	for height, writes := range [][]merkle.Write{genesis.Writes, {opened}} {
+		ledgertest.Must(0, record.Observe(&wire.Checkpoint{Height: uint64(height), Roster: 1}, writes))
+	}
+	if _, findings := failed(record.Check()); !strings.Contains(fmt.Sprint(findings), "earlier roster") {
+		t.Errorf("the findings are %s", findings)
 	}
 }
 

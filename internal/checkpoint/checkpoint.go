@@ -5,6 +5,9 @@
 // a Merkle proof makes a witness, which anyone can check with the trust file alone.
 //
 // A member signs only after the block is on its disk, so whatever a witness shows is saved.
+//
+// Members change. A certificate carries the handovers that lead from the trust file to its signers,
+// and a [Verifier] remembers them.
 package checkpoint
 
 import (
@@ -33,18 +36,31 @@ func SignedBy(member *wire.Member, c *wire.Checkpoint, signature []byte) bool {
 
 func digest(c *wire.Checkpoint) []byte { return wire.Digest("checkpoint", wire.Encode(c)) }
 
-// Verifier checks certificates and witnesses. It is safe for concurrent use.
-type Verifier struct {
-	trust  *identity.Trust
-	roster *wire.Roster
+// Since returns cert without the handovers that someone who knows the roster of this epoch has.
+func Since(cert *wire.Certificate, epoch uint32) *wire.Certificate {
+	lacking := min(int(cert.Checkpoint.Roster-min(epoch, cert.Checkpoint.Roster)), len(cert.Handovers))
+	return &wire.Certificate{Checkpoint: cert.Checkpoint, Endorsements: cert.Endorsements, Handovers: cert.Handovers[len(cert.Handovers)-lacking:]}
+}
 
-	mu   sync.Mutex
-	last *wire.Certificate // many answers in a row rest on the same one
+// Verifier checks certificates and witnesses. It is safe for concurrent use.
+//
+// It accepts those of any roster, since an old receipt stays true. A caller that asks about the
+// present uses [Verifier.Fresh].
+type Verifier struct {
+	mu    sync.Mutex
+	trust *identity.Trust
+	since uint64            // a height at which the newest roster was in office; 0 if it came with the trust file
+	last  *wire.Certificate // many answers in a row rest on the same one
 }
 
 // NewVerifier returns a verifier for the consortium that trust names.
-func NewVerifier(trust *identity.Trust) *Verifier {
-	return &Verifier{trust: trust, roster: trust.Roster()}
+func NewVerifier(trust *identity.Trust) *Verifier { return &Verifier{trust: trust} }
+
+// Trust returns the trust file, with every handover that a good certificate has shown since.
+func (v *Verifier) Trust() *identity.Trust {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.trust
 }
 
 // Witness checks w and returns the part of the state that it shows.
@@ -60,37 +76,63 @@ func (v *Verifier) Witness(w *wire.Witness) (*wire.Checkpoint, *merkle.Partial, 
 	return c, state, nil
 }
 
-// Certificate checks that exactly a quorum signed cert. It allows no spare signature,
-// so that no byte of a receipt goes unchecked.
+// Standalone is Witness for a receipt, which must hold every handover, even those that v has seen.
+func (v *Verifier) Standalone(w *wire.Witness) (*wire.Checkpoint, *merkle.Partial, error) {
+	if cert := w.GetCertificate(); uint64(len(cert.GetHandovers())) != uint64(cert.GetCheckpoint().GetRoster()) {
+		return nil, nil, errors.New("the handovers do not lead from the founders to the checkpoint's roster")
+	}
+	return v.Witness(w)
+}
+
+// Fresh is Witness for an answer about the present. It refuses a roster that is known to have handed
+// over by then: in time, enough of its keys may leak to sign anything.
+func (v *Verifier) Fresh(w *wire.Witness) (*wire.Checkpoint, *merkle.Partial, error) {
+	c := w.GetCertificate().GetCheckpoint()
+	v.mu.Lock()
+	outdated := c.GetRoster() < v.trust.Epoch() && c.GetHeight() >= v.since
+	v.mu.Unlock()
+	if outdated {
+		return nil, nil, fmt.Errorf("the checkpoint is signed by roster %d, which has handed over", c.GetRoster())
+	}
+	return v.Witness(w)
+}
+
+// Certificate checks that exactly a quorum of the checkpoint's roster signed it.
 func (v *Verifier) Certificate(cert *wire.Certificate) error {
+	v.mu.Lock()
+	trust, last := v.trust, v.last
+	v.mu.Unlock()
 	c := cert.GetCheckpoint()
-	if !bytes.Equal(c.GetConsortium(), v.trust.ID) {
-		return fmt.Errorf("the checkpoint is not from the consortium in this trust file (%s)", v.trust.Genesis.Name)
+	if !bytes.Equal(c.GetConsortium(), trust.ID) {
+		return fmt.Errorf("the checkpoint is not from the consortium in this trust file (%s)", trust.Genesis.Name)
 	}
 	if len(c.Root) != wire.HashSize {
 		return errors.New("the checkpoint has no state root")
 	}
-	v.mu.Lock()
-	last := v.last
-	v.mu.Unlock()
 	if proto.Equal(cert, last) {
 		return nil
 	}
-	if quorum := identity.Quorum(len(v.roster.Members)); len(cert.Endorsements) != quorum {
-		return fmt.Errorf("the checkpoint has %d signatures where it needs %d", len(cert.Endorsements), quorum)
+	for i, handover := range cert.Handovers {
+		if int64(handover.GetChange().GetRoster()) != int64(c.Roster)-int64(len(cert.Handovers)-i) {
+			return errors.New("the handovers do not lead to the checkpoint's roster")
+		}
 	}
-	for i, e := range cert.Endorsements {
-		member := identity.MemberByID(v.roster, e.GetMember())
-		if member == nil || i > 0 && member.Id <= cert.Endorsements[i-1].GetMember() {
-			return errors.New("the checkpoint's signers are not distinct members in order")
-		}
-		if !SignedBy(member, c, e.GetSignature()) {
-			return fmt.Errorf("the signature of %s on the checkpoint is wrong", member.Card.Name)
-		}
+	trust, err := trust.Extend(cert.Handovers)
+	if err != nil {
+		return err
+	}
+	roster := trust.RosterAt(c.Roster)
+	if roster == nil {
+		return fmt.Errorf("the checkpoint is signed by roster %d, and no handover leads there", c.Roster)
+	}
+	if err := identity.CheckQuorum(roster, "checkpoint", digest(c), cert.Endorsements); err != nil {
+		return err
 	}
 	last = proto.CloneOf(cert)
 	v.mu.Lock()
-	v.last = last
-	v.mu.Unlock()
+	defer v.mu.Unlock()
+	if v.last = last; trust.Epoch() > v.trust.Epoch() {
+		v.trust, v.since = trust, c.Height
+	}
 	return nil
 }

@@ -82,7 +82,7 @@ and --timeout can also be set by variables such as TALLYBOARD_TRUST.`,
 	section("Scoring models:", a.submit(), a.status(), a.leaderboard(), a.model())
 	section("Training models:", a.train())
 	section("Checking scores:", a.receipt(), a.verify(), a.audit())
-	section("Setting up:", a.keygen(), a.consortium(), a.member(), a.hospital(), a.challenge())
+	section("Setting up:", a.keygen(), a.consortium(), a.renounce(), a.member(), a.hospital(), a.challenge())
 	section("On one machine:", a.demo(), a.up(), a.bench())
 	return root
 }

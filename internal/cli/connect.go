@@ -66,6 +66,9 @@ func (a *app) connect(cmd *cobra.Command, r *remote, use func(context.Context, *
 	if c.trust, err = identity.ReadTrust(r.trustFile); err != nil {
 		return err
 	}
+	if c.trust, err = resumeTrust(c.trust); err != nil {
+		return err
+	}
 	if r.keyFile != "" {
 		if c.key, err = identity.ReadKey(r.keyFile); err != nil {
 			return err

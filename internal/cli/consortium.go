@@ -18,7 +18,7 @@ import (
 )
 
 func (a *app) consortium() *cobra.Command {
-	return group("consortium", "Found a consortium, or see its state", a.consortiumCreate(), a.consortiumShow())
+	return group("consortium", "Found a consortium, or see its state", a.consortiumCreate(), a.consortiumShow(), a.consortiumUpdate())
 }
 
 func (a *app) consortiumCreate() *cobra.Command {
@@ -81,6 +81,7 @@ type founding struct {
 	Fingerprint string       `json:"fingerprint"`
 	Quorum      int          `json:"quorum"`
 	Threshold   uint32       `json:"threshold"`
+	Roster      uint32       `json:"roster"` // how many handovers there have been
 	Members     []memberInfo `json:"members"`
 }
 
@@ -92,8 +93,8 @@ type memberInfo struct {
 
 func foundingOf(trust *identity.Trust) founding {
 	g := trust.Genesis
-	f := founding{Name: g.Name, Fingerprint: identity.Fingerprint(trust.ID), Quorum: identity.Quorum(len(g.Members)), Threshold: g.Threshold}
-	for _, card := range g.Members {
+	f := founding{Name: g.Name, Fingerprint: identity.Fingerprint(trust.ID), Quorum: identity.Quorum(len(g.Members)), Threshold: trust.Latest().Threshold, Roster: trust.Epoch()}
+	for _, card := range trust.Cards() {
 		f.Members = append(f.Members, memberInfo{card.Name, identity.Fingerprint(card.Key), card.ApiAddress})
 	}
 	return f
@@ -112,6 +113,7 @@ type overview struct {
 	founding
 	Height     uint64    `json:"height"`
 	Key        string    `json:"collective_key,omitempty"` // empty until it has been generated
+	Change     string    `json:"change,omitempty"`         // of roster, under way
 	Hospitals  []string  `json:"hospitals"`
 	Challenges []string  `json:"challenges"`
 	Tallies    uint64    `json:"tallies"` // submissions, and rounds of training
@@ -166,12 +168,13 @@ func readOverview(ctx context.Context, c *connection) (*overview, error) {
 	}
 	directory, directoryErr := view.Directory()
 	agenda, agendaErr := view.Agenda()
+	succession, successionErr := view.Succession()
 	key, keyErr := collectiveKey(view)
-	if err := errors.Join(directoryErr, agendaErr, keyErr); err != nil {
+	if err := errors.Join(directoryErr, agendaErr, successionErr, keyErr); err != nil {
 		return nil, err
 	}
 	return &overview{
-		founding: foundingOf(c.trust), Height: view.At().Height, Key: key,
+		founding: foundingOf(c.Trust()), Change: describeSuccession(succession), Height: view.At().Height, Key: key,
 		Hospitals: orEmpty(directory.Hospitals), Challenges: orEmpty(directory.Challenges),
 		Tallies: agenda.Tallies, Pending: len(agenda.Collecting) + len(agenda.Opening),
 		LieCount: directory.Lies, Lies: []lieInfo{},
@@ -180,7 +183,7 @@ func readOverview(ctx context.Context, c *connection) (*overview, error) {
 
 func collectiveKey(view *ledger.View) (string, error) {
 	roster, err := view.Roster()
-	if roster.GetKeyEpoch() == 0 {
+	if roster.GetKeyEpoch() == 0 || roster.KeyIsInherited {
 		return "", err
 	}
 	key, err := view.Key(roster.KeyEpoch)
@@ -192,6 +195,9 @@ func collectiveKey(view *ledger.View) (string, error) {
 
 func (o *overview) write(w io.Writer) {
 	o.founding.write(w)
+	if o.Change != "" {
+		fmt.Fprintf(w, "change under way\t%s\n", o.Change)
+	}
 	fmt.Fprintf(w, "height\t%d\n", o.Height)
 	fmt.Fprintf(w, "collective key\t%s\n", cmp.Or(o.Key, "still being generated"))
 	fmt.Fprintf(w, "hospitals\t%s\nchallenges\t%s\n", few(o.Hospitals), few(o.Challenges))

@@ -17,7 +17,7 @@ import (
 const stateVariable = "TALLYBOARD_STATE"
 
 // syncHeight raises the client's height and the one on disk to the greater of the two,
-// so that no answer goes back in time from one command to the next (rule 10).
+// so that no answer goes back in time from one command to the next (rule 10). It keeps new handovers too.
 func syncHeight(c *connection) error {
 	dir, err := stateFolder()
 	if err != nil {
@@ -32,6 +32,11 @@ func syncHeight(c *connection) error {
 	if err := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX); err != nil {
 		return err
 	}
+	if kept, err := c.trust.Resume(keptTrust(dir, c.trust)); err == nil && kept.Epoch() < c.Trust().Epoch() {
+		if err := c.Trust().Write(keptTrust(dir, c.trust)); err != nil {
+			return err
+		}
+	}
 	path := filepath.Join(dir, identity.Fingerprint(c.trust.ID)+".height")
 	var kept uint64
 	text, err := os.ReadFile(path)
@@ -45,6 +50,19 @@ func syncHeight(c *connection) error {
 		return nil
 	}
 	return durable.WriteFile(path, fmt.Appendln(nil, c.Height()), 0o600)
+}
+
+// resumeTrust adds the handovers that earlier commands have seen.
+func resumeTrust(trust *identity.Trust) (*identity.Trust, error) {
+	dir, err := stateFolder()
+	if err != nil {
+		return trust, nil // syncHeight warns of this
+	}
+	return trust.Resume(keptTrust(dir, trust))
+}
+
+func keptTrust(dir string, trust *identity.Trust) string {
+	return filepath.Join(dir, identity.Fingerprint(trust.ID)+".json")
 }
 
 func stateFolder() (string, error) {

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -20,7 +22,7 @@ const postsAtOnce = 32
 
 func (a *app) member() *cobra.Command {
 	admit := group("admit", "Approve a hospital or a challenge; it takes f+1 members", a.admitHospitals(), a.admitChallenge())
-	return group("member", "Run one of the consortium's members", a.memberInit(), a.memberRun(), admit)
+	return group("member", "Run one of the consortium's members", a.memberInit(), a.memberRun(), admit, a.memberReplace(), a.memberThreshold(), a.memberRevoke())
 }
 
 func (a *app) memberInit() *cobra.Command {
@@ -29,20 +31,31 @@ func (a *app) memberInit() *cobra.Command {
 	files := nodeFlags(cmd, "member")
 	cmd.Flags().StringVar(&cfg.APIListen, "api-listen", "", "the `HOST:PORT` to serve the API on (default: the card's)")
 	cmd.Flags().StringVar(&cfg.LedgerListen, "ledger-listen", "", "the `HOST:PORT` to run the ledger on (default: the card's)")
+	join := cmd.Flags().String("join", "", "be a newcomer, with the card in this `FILE`: the node waits until a quorum runs \"member replace\"")
 	cmd.RunE = func(*cobra.Command, []string) error {
 		key, trust, err := files.read()
 		if err != nil {
 			return err
 		}
-		self := identity.MemberByKey(trust.Roster(), key.Public())
-		if self == nil {
-			return fmt.Errorf("%s is not the key of a member of %s; check that the trust file was made with its card", files.key, trust.Genesis.Name)
+		card := identity.MemberByKey(trust.Latest(), key.Public()).GetCard()
+		if *join != "" {
+			cards, err := readCards([]string{*join}, identity.CheckMemberCard)
+			if err != nil {
+				return err
+			}
+			if card = cards[0]; !bytes.Equal(card.Key, key.Public()) {
+				return fmt.Errorf("%s is not the card of %s", *join, files.key)
+			}
+			cfg.APIListen, cfg.LedgerListen = cmp.Or(cfg.APIListen, card.ApiAddress), cmp.Or(cfg.LedgerListen, card.LedgerAddress)
+		}
+		if card == nil {
+			return fmt.Errorf("%s is not the key of a member of %s; check that the trust file was made with its card, or use --join", files.key, trust.Genesis.Name)
 		}
 		cfg.Key, cfg.Trust, cfg.Data = files.fromConfig(files.key), files.fromConfig(files.trust), files.fromConfig(files.data)
 		if err := cfg.Write(*files.config); err != nil {
 			return err
 		}
-		return a.printInit(files, self.Card.Name, trust)
+		return a.printInit(files, card.Name, trust)
 	}
 	return cmd
 }
@@ -97,29 +110,36 @@ type approval struct {
 	Fingerprint string `json:"fingerprint"`
 	Approvals   int    `json:"approvals"`
 	Needed      int    `json:"needed"`
-	Admitted    bool   `json:"admitted"`
+	Passed      bool   `json:"passed"`
 }
 
-// admitting makes cmd approve what read finds in its arguments, as the member in the settings.
+// admitting makes cmd approve what read finds in its arguments.
 func (a *app) admitting(cmd *cobra.Command, read func(paths []string) ([]*approval, error)) *cobra.Command {
+	return a.approving(cmd, "admitted", func(_ context.Context, _ *connection, args []string) ([]*approval, error) { return read(args) })
+}
+
+// approving makes cmd approve motions, as the member in the settings. outcome describes one that has passed.
+func (a *app) approving(cmd *cobra.Command, outcome string, motions func(context.Context, *connection, []string) ([]*approval, error)) *cobra.Command {
 	config, r := configFlag(cmd, "member"), new(remote)
 	r.timeoutFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		approvals, err := read(args)
-		if err != nil {
-			return err
-		}
 		cfg, err := member.ReadConfig(*config)
 		if err != nil {
 			return err
 		}
 		r.trustFile, r.keyFile, r.routes = cfg.Trust, cfg.Key, cfg.Routes
-		return a.connect(cmd, r, func(ctx context.Context, c *connection) error { return a.approve(ctx, c, approvals) })
+		return a.connect(cmd, r, func(ctx context.Context, c *connection) error {
+			approvals, err := motions(ctx, c, args)
+			if err != nil {
+				return err
+			}
+			return a.approve(ctx, c, approvals, outcome)
+		})
 	}
 	return cmd
 }
 
-func (a *app) approve(ctx context.Context, c *connection, approvals []*approval) error {
+func (a *app) approve(ctx context.Context, c *connection, approvals []*approval, outcome string) error {
 	var work errgroup.Group
 	work.SetLimit(postsAtOnce)
 	for _, p := range approvals {
@@ -128,7 +148,8 @@ func (a *app) approve(ctx context.Context, c *connection, approvals []*approval)
 			if err != nil {
 				return fmt.Errorf("approving %s: %w", p.Name, err)
 			}
-			p.Approvals, p.Needed, p.Admitted = len(ballot.Approvals), identity.Faulty(len(c.trust.Genesis.Members))+1, ballot.Passed
+			roster := c.Trust().Latest()
+			p.Approvals, p.Needed, p.Passed = ledger.Approvals(roster, ballot), ledger.ApprovalsNeeded(roster, p.motion), ballot.Passed
 			return nil
 		})
 	}
@@ -137,8 +158,8 @@ func (a *app) approve(ctx context.Context, c *connection, approvals []*approval)
 	}
 	return a.print(approvals, func(w io.Writer) {
 		for _, p := range approvals {
-			state := "admitted"
-			if !p.Admitted {
+			state := outcome
+			if !p.Passed {
 				state = fmt.Sprintf("%d of %d approvals; other members must run this command too", p.Approvals, p.Needed)
 			}
 			fmt.Fprintf(w, "%s\t%s\t%s\n", p.Name, p.Fingerprint, state)

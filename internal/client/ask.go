@@ -191,10 +191,10 @@ func (q *poll) gaveUp(ctx context.Context) error {
 	const shown = 4
 	var lines []string
 	for m, err := range q.failures {
-		lines = append(lines, fmt.Sprintf("\n  %s: %.200s", m.name, strings.ReplaceAll(err.Error(), "\n", " ")))
+		lines = append(lines, fmt.Sprintf("\n  %s: %.200s", m.card().Name, strings.ReplaceAll(err.Error(), "\n", " ")))
 	}
 	for m := range q.silent {
-		lines = append(lines, fmt.Sprintf("\n  %s: no answer", m.name))
+		lines = append(lines, fmt.Sprintf("\n  %s: no answer", m.card().Name))
 	}
 	return fmt.Errorf("no member gave a proved answer (%w); check that a quorum of them is running and can be reached%s",
 		context.Cause(ctx), strings.Join(lines[:min(len(lines), shown)], ""))

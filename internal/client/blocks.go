@@ -43,7 +43,7 @@ func (c *Client) Blocks(ctx context.Context, after, upTo *wire.Checkpoint, visit
 		}
 		m.fail(err)
 		if !sleep(ctx, backoff(failures)) {
-			return fmt.Errorf("no member gave the ledger's blocks (%w); the last one asked was %s: %.200v", context.Cause(ctx), m.name, err)
+			return fmt.Errorf("no member gave the ledger's blocks (%w); the last one asked was %s: %.200v", context.Cause(ctx), m.card().Name, err)
 		}
 	}
 }

@@ -7,6 +7,7 @@
 //
 //   - An answer is checked against a witness, and is never older than one that the client
 //     had seen when the call began (rule 10 of docs/architecture.md).
+//   - A member that has been replaced is no longer asked; its successor is.
 //   - A member that is slow, down or lying is passed over, and is asked last from then on.
 //   - A refusal is believed only when f+1 members give it. It is then a [*wire.Refusal].
 //   - Any other trouble is waited out, so give each call a context that ends.
@@ -56,8 +57,8 @@ func New(trust *identity.Trust, key *identity.Key, routes link.Routes) (*Client,
 		writes:      pace{least: writeDelay},
 		downloads:   pace{least: downloadDelay},
 	}
-	for _, card := range trust.Genesis.Members {
-		m, err := newMember(key, card, routes)
+	for place := range trust.Cards() {
+		m, err := newMember(key, func() *wire.Card { return c.Trust().Cards()[place] }, routes)
 		if err != nil {
 			return nil, err
 		}
@@ -74,6 +75,13 @@ func (c *Client) Close() {
 		m.link.CloseIdleConnections()
 	}
 }
+
+// Trust returns the trust file, with every handover that the client has seen since. Give it to
+// the next client, which then starts from the present members, and takes no word from earlier ones.
+func (c *Client) Trust() *identity.Trust { return c.checkpoints.Trust() }
+
+// Verifier returns what the client checks witnesses with. It follows any handover shown to that.
+func (c *Client) Verifier() *checkpoint.Verifier { return c.checkpoints }
 
 // Height returns the greatest height that the client has seen proved.
 func (c *Client) Height() uint64 { return c.height.Load() }
@@ -96,7 +104,7 @@ func lookUp[T any](ctx context.Context, c *Client, query *wire.Query, pick func(
 	if err := checkNames(query); err != nil {
 		return found, err
 	}
-	request := &wire.ReadRequest{Query: query, MinHeight: c.Height()}
+	request := c.request(query)
 	return ask(ctx, c, &c.reads,
 		func(ctx context.Context, m *member) (*wire.Witness, error) { return m.api.Read(ctx, request) },
 		func(w *wire.Witness) (T, error) {
@@ -108,10 +116,16 @@ func lookUp[T any](ctx context.Context, c *Client, query *wire.Query, pick func(
 		})
 }
 
+func (c *Client) request(query *wire.Query) *wire.ReadRequest {
+	return &wire.ReadRequest{Query: query, MinHeight: c.Height(), Roster: c.Trust().Epoch()}
+}
+
 func checkNames(query *wire.Query) error {
 	switch about := query.GetAbout().(type) {
 	case *wire.Query_Challenge:
 		return identity.CheckName(about.Challenge)
+	case *wire.Query_TeamName:
+		return identity.CheckName(about.TeamName)
 	case *wire.Query_Hospital:
 		return identity.CheckName(about.Hospital)
 	}
@@ -120,7 +134,7 @@ func checkNames(query *wire.Query) error {
 
 // view checks that w is signed, is from minHeight or later, and answers the whole query.
 func (c *Client) view(w *wire.Witness, query *wire.Query, minHeight uint64) (*ledger.View, error) {
-	at, state, err := c.checkpoints.Witness(w)
+	at, state, err := c.checkpoints.Fresh(w)
 	if err != nil {
 		return nil, err
 	}

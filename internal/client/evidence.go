@@ -24,6 +24,7 @@ type Receipt struct {
 // Receipt returns the receipt of a published submission. A score never changes,
 // so the receipt may rest on a checkpoint older than the client's Height.
 func (c *Client) Receipt(ctx context.Context, id []byte) (*Receipt, error) {
+	roster := c.Trust().Epoch()
 	request := &wire.ReceiptRequest{Submission: id, MinHeight: c.Height()}
 	return ask(ctx, c, &c.downloads,
 		func(ctx context.Context, m *member) (*wire.Body, error) { return m.api.GetReceipt(ctx, request) },
@@ -35,6 +36,9 @@ func (c *Client) Receipt(ctx context.Context, id []byte) (*Receipt, error) {
 			}
 			if proved.Score.Submission != hex.EncodeToString(id) {
 				return nil, errors.New("the receipt is for another submission")
+			}
+			if proved.Roster < roster {
+				return nil, errors.New("the receipt is signed by members who have handed over")
 			}
 			c.Remember(proved.Height)
 			return &Receipt{Proved: proved, Data: body.Data, CheckTime: time.Since(began)}, nil

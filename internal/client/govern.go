@@ -59,17 +59,26 @@ func (c *Client) Approve(ctx context.Context, motion *wire.Motion) (ballot *wire
 	if c.key == nil {
 		return nil, errNoKey
 	}
-	self := identity.MemberByKey(c.trust.Roster(), c.key.Public())
-	if self == nil {
-		return nil, wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "only a member of %s can admit; use a member's key", c.trust.Genesis.Name)
-	}
 	id := ledger.MotionID(motion)
 	entry := &wire.Entry{Step: &wire.Entry_Approve{Approve: motion}}
 	err = c.enact(ctx, entry, &wire.Query{About: &wire.Query_Motion{Motion: id}}, func(v *ledger.View) bool {
 		ballot, _ = v.Ballot(id)
-		return ballot.GetPassed() || slices.Contains(ballot.GetApprovals(), self.Id)
+		self := identity.MemberByKey(c.Trust().Latest(), c.key.Public())
+		return ballot.GetPassed() || self != nil && slices.Contains(ballot.GetApprovals(), self.Id)
 	})
 	return ballot, err
+}
+
+// Renounce revokes the client's own key, which must be a hospital's or a team's.
+func (c *Client) Renounce(ctx context.Context) error {
+	if c.key == nil {
+		return errNoKey
+	}
+	entry := &wire.Entry{Step: &wire.Entry_Renounce{Renounce: new(wire.Empty)}}
+	return c.enact(ctx, entry, &wire.Query{About: &wire.Query_Team{Team: c.key.Public()}}, func(v *ledger.View) bool {
+		party, _ := v.Party(c.key.Public())
+		return party.GetRevoked()
+	})
 }
 
 // Invite lets a team submit to a challenge that the client's key organises.

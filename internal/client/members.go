@@ -27,7 +27,7 @@ const (
 
 // member is a link, and what the client remembers of the member at its far end.
 type member struct {
-	name string
+	card func() *wire.Card // of whoever holds this place now
 	link *link.Link
 	api  wireconnect.PublicServiceClient
 
@@ -37,13 +37,13 @@ type member struct {
 	probing bool
 }
 
-func newMember(self *identity.Key, card *wire.Card, routes link.Routes) (*member, error) {
-	l, err := link.Dial(self, card, routes)
+func newMember(self *identity.Key, card func() *wire.Card, routes link.Routes) (*member, error) {
+	l, err := link.DialPlace(self, card, routes)
 	if err != nil {
 		return nil, err
 	}
 	api := wireconnect.NewPublicServiceClient(l, l.URL, link.Reading(link.MaxResponse))
-	return &member{name: card.Name, link: l, api: api}, nil
+	return &member{card: card, link: l, api: api}, nil
 }
 
 // bench sets the member aside for at least this long.
@@ -100,7 +100,7 @@ func (c *Client) preferred() []*member {
 func (c *Client) probe(m *member) {
 	ctx, cancel := context.WithTimeout(c.life, probeTimeout)
 	defer cancel()
-	request := &wire.ReadRequest{Query: aboutConsortium(), MinHeight: c.Height()}
+	request := c.request(aboutConsortium())
 	witness, err := m.api.Read(ctx, request)
 	if err == nil {
 		_, err = c.view(witness, request.Query, request.MinHeight)

@@ -112,7 +112,7 @@ func (c *Client) WaitJob(ctx context.Context, id []byte, progress func(*Job)) (*
 // and returns the model that follows.
 func (c *Client) JobReceipt(ctx context.Context, id []byte, file io.Writer) (*jobreceipt.Trained, error) {
 	var head []byte
-	request := &wire.ReadRequest{Query: aboutJob(id), MinHeight: c.Height()}
+	request := c.request(aboutJob(id))
 	_, err := ask(ctx, c, &c.reads,
 		func(ctx context.Context, m *member) (*wire.Witness, error) { return m.api.Read(ctx, request) },
 		func(w *wire.Witness) (*wire.Job, error) {

@@ -107,7 +107,7 @@ func (w *watch) listen(ctx context.Context, m *member, turn time.Duration) (serv
 	turnCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer time.AfterFunc(turn, cancel).Stop()
-	stream, err := m.api.Watch(turnCtx, &wire.ReadRequest{Query: aboutSubmission(w.id), MinHeight: w.minHeight})
+	stream, err := m.api.Watch(turnCtx, &wire.ReadRequest{Query: aboutSubmission(w.id), MinHeight: w.minHeight, Roster: w.Trust().Epoch()})
 	if err != nil {
 		return false
 	}

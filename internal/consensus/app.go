@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"strings"
@@ -8,7 +9,9 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/p2p"
 
+	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -21,20 +24,20 @@ type app struct {
 	machine Machine
 	signer  *Signer
 	fail    func(error)
-	voters  map[string]uint32 // members' ids, by consensus address
-	links   map[string]bool   // members' link ids
 
 	mu       sync.Mutex
+	peers    map[p2p.ID]string         // their addresses; replaced, never changed
 	expected map[[sha256.Size]byte]int // entries that Node.Offer is handing over
 }
 
-func newApp(machine Machine, roster *wire.Roster, fail func(error)) *app {
-	a := &app{machine: machine, fail: fail, voters: map[string]uint32{}, links: map[string]bool{}, expected: map[[sha256.Size]byte]int{}}
-	for _, member := range roster.Members {
-		a.voters[string(ed25519.PubKey(member.Card.VoteKey).Address())] = member.Id
-		a.links[string(linkID(member.Card))] = true
-	}
-	return a
+func newApp(machine Machine, fail func(error)) *app {
+	return &app{machine: machine, fail: fail, expected: map[[sha256.Size]byte]int{}}
+}
+
+func (a *app) links() map[p2p.ID]string {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.peers
 }
 
 func (a *app) Info(context.Context, *abci.RequestInfo) (*abci.ResponseInfo, error) {
@@ -46,9 +49,9 @@ func (a *app) InitChain(context.Context, *abci.RequestInitChain) (*abci.Response
 	return &abci.ResponseInitChain{AppHash: a.machine.Head().Root}, nil
 }
 
-// Query is how CometBFT asks whether to keep a new connection. Only members get one.
+// Query is how CometBFT asks whether to keep a new connection. Only peers get one.
 func (a *app) Query(_ context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
-	if id, ok := strings.CutPrefix(req.Path, "/p2p/filter/id/"); ok && !a.links[id] {
+	if id, ok := strings.CutPrefix(req.Path, "/p2p/filter/id/"); ok && a.links()[p2p.ID(id)] == "" {
 		return &abci.ResponseQuery{Code: refused, Log: "not a member"}, nil
 	}
 	return &abci.ResponseQuery{}, nil
@@ -96,17 +99,39 @@ func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposa
 }
 
 func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	roster := a.machine.Roster()
 	next, err := a.machine.Execute(&wire.Block{
 		Height:   uint64(req.Height),
 		TimeMs:   req.Time.UnixMilli(),
-		Proposer: a.voters[string(req.ProposerAddress)],
+		Proposer: voter(roster, req.ProposerAddress).GetId(),
 		Entries:  req.Txs,
 	})
 	if err != nil {
 		a.fail(err)
 		return nil, err
 	}
-	return &abci.ResponseFinalizeBlock{TxResults: results(len(req.Txs)), AppHash: next.Root}, nil
+	return &abci.ResponseFinalizeBlock{TxResults: results(len(req.Txs)), AppHash: next.Checkpoint.Root, ValidatorUpdates: updates(roster, next.Roster)}, nil
+}
+
+// voter returns the member with a consensus address. It may have retired, since it votes on for a block.
+func voter(roster *wire.Roster, address []byte) *wire.Member {
+	for _, member := range identity.PastAndPresent(roster) {
+		if bytes.Equal(ed25519.PubKey(member.Card.VoteKey).Address(), address) {
+			return member
+		}
+	}
+	return nil
+}
+
+// updates returns what a block changes among the voters. CometBFT applies that [Lag] blocks later.
+func updates(before, after *wire.Roster) []abci.ValidatorUpdate {
+	if len(after.Retired) == len(before.Retired) {
+		return nil
+	}
+	return []abci.ValidatorUpdate{
+		abci.Ed25519ValidatorUpdate(after.Retired[len(after.Retired)-1].Card.VoteKey, 0),
+		abci.Ed25519ValidatorUpdate(after.Members[len(after.Members)-1].Card.VoteKey, 1),
+	}
 }
 
 // results tells CometBFT that every entry succeeded, so that it remembers each and drops late copies.

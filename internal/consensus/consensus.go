@@ -6,9 +6,8 @@
 package consensus
 
 import (
-	"bytes"
+	"cmp"
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -24,17 +23,23 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/link"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
+
+// Lag is how many blocks after a handover the newcomer first votes, in place of the member that left.
+const Lag = 2
 
 // Machine is the state machine that blocks run on. Its methods are called one at a time.
 // After a restart it may be behind, and is then given the blocks that it lacks.
 type Machine interface {
 	// Head returns the checkpoint of the last block that was committed.
 	Head() *wire.Checkpoint
+	// Roster returns the members after that block.
+	Roster() *wire.Roster
 	// Execute runs the next block, and keeps the outcome to itself.
-	Execute(*wire.Block) (*wire.Checkpoint, error)
+	Execute(*wire.Block) (*ledger.Outcome, error)
 	// Commit makes the last outcome the state. By now the block is synced to disk.
 	Commit() error
 	// Sync returns once every commit would survive a loss of power.
@@ -58,18 +63,20 @@ type Config struct {
 type Node struct {
 	node   *node.Node
 	app    *app
+	chain  string
+	routes link.Routes
 	stores *stores
 	votes  *lastVotes
 	stop   context.CancelFunc
 }
 
-// Start replays the blocks that machine lacks, and then joins the other members.
+// Start replays the blocks that machine lacks, and then joins the peers that [Node.Meet] names.
 func Start(c Config, machine Machine) (_ *Node, err error) {
 	settings, err := newSettings(c)
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{app: newApp(machine, c.Trust.Roster(), c.Fail), stores: newStores(c.Dir), votes: newLastVotes()}
+	n := &Node{app: newApp(machine, c.Fail), chain: ledger.ChainID(c.Trust.ID), routes: c.Routes, stores: newStores(c.Dir), votes: newLastVotes()}
 	defer func() {
 		if err != nil {
 			n.stores.close()
@@ -105,7 +112,7 @@ func Start(c Config, machine Machine) (_ *Node, err error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	n.stop = stop
-	go n.keepLinks(ctx, peers(c))
+	go n.keepLinks(ctx)
 	return n, nil
 }
 
@@ -134,12 +141,18 @@ func (n *Node) Offer(entry []byte) error {
 	return err
 }
 
-// keepLinks dials any member that is not connected. CometBFT would wait five seconds at first,
-// and hours in the end, which would make every outage that much longer.
-func (n *Node) keepLinks(ctx context.Context, peers map[p2p.ID]string) {
+// keepLinks dials any peer that is not connected, and hangs up on others. CometBFT would wait five
+// seconds at first, and hours in the end, which would make every outage that much longer.
+func (n *Node) keepLinks(ctx context.Context) {
 	network := n.node.Switch().(*p2p.Switch)
 	self := n.node.NodeInfo().ID()
 	for pass := 0; ctx.Err() == nil; pass++ {
+		peers := n.app.links()
+		network.Peers().ForEach(func(peer p2p.Peer) {
+			if peers[peer.ID()] == "" {
+				go network.StopPeerGracefully(peer)
+			}
+		})
 		for id, address := range peers {
 			// Two that dial each other at once may both hang up, so one of them does so only rarely.
 			if network.Peers().Has(id) || id < self && pass%8 != 4 {
@@ -155,29 +168,23 @@ func (n *Node) keepLinks(ctx context.Context, peers map[p2p.ID]string) {
 	}
 }
 
-// peers returns the other members' ledger addresses.
-func peers(c Config) map[p2p.ID]string {
-	addresses := map[p2p.ID]string{}
-	for _, card := range c.Trust.Genesis.Members {
-		if bytes.Equal(card.Key, c.Key.Public()) {
-			continue
-		}
-		addresses[linkID(card)] = card.LedgerAddress
-		if moved, ok := c.Routes.Ledger[card.Name]; ok {
-			addresses[linkID(card)] = moved
-		}
+// Meet makes these the only ones that the node talks to. Their cards must have addresses.
+func (n *Node) Meet(members []*wire.Member) {
+	peers := map[p2p.ID]string{}
+	for _, member := range members {
+		peers[linkID(member.Card)] = cmp.Or(n.routes.Ledger[member.Card.Name], member.Card.LedgerAddress)
 	}
-	return addresses
+	n.app.mu.Lock()
+	defer n.app.mu.Unlock()
+	n.app.peers = peers
 }
 
 func linkID(card *wire.Card) p2p.ID { return p2p.PubKeyToID(ed25519.PubKey(card.LinkKey)) }
 
-func chainID(trust *identity.Trust) string { return "tallyboard-" + hex.EncodeToString(trust.ID[:16]) }
-
 // genesis derives CometBFT's first document from the trust file, the same on every member.
 func genesis(trust *identity.Trust) (*types.GenesisDoc, error) {
 	doc := &types.GenesisDoc{
-		ChainID:         chainID(trust),
+		ChainID:         ledger.ChainID(trust.ID),
 		GenesisTime:     time.UnixMilli(trust.Genesis.FoundedMs).UTC(),
 		ConsensusParams: types.DefaultConsensusParams(),
 	}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/durable"
 	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 )
 
 // Signer signs a member's votes, and never two that conflict.
@@ -58,7 +59,7 @@ func positionOf(vote *types.Vote) position { return votePosition(vote.Height, vo
 
 // OpenSigner returns the signer that keeps its last vote at path. Its key is derived, and never written.
 func OpenSigner(path string, key *identity.Key, trust *identity.Trust) (*Signer, error) {
-	s := &Signer{file: privval.NewFilePV(ed25519.PrivKey(key.VoteKey()), "", path), dir: filepath.Dir(path), chain: chainID(trust)}
+	s := &Signer{file: privval.NewFilePV(ed25519.PrivKey(key.VoteKey()), "", path), dir: filepath.Dir(path), chain: ledger.ChainID(trust.ID)}
 	last, err := os.ReadFile(path)
 	if err == nil {
 		err = cmtjson.Unmarshal(last, &s.file.LastSignState)

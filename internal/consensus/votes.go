@@ -69,6 +69,21 @@ func (n *Node) LastVotes(member *wire.Card) (votes [][]byte) {
 	return votes
 }
 
+// DoubleVotes returns the pairs of conflicting votes that this node has seen in the last few blocks.
+func (n *Node) DoubleVotes() (caught []*wire.DoubleSigning) {
+	statement := func(vote *types.Vote) *wire.Statement {
+		return &wire.Statement{Text: types.VoteSignBytes(n.chain, vote.ToProto()), Signature: vote.Signature}
+	}
+	pending, _ := n.node.EvidencePool().PendingEvidence(maxBlockBytes)
+	for _, evidence := range pending {
+		if e, ok := evidence.(*types.DuplicateVoteEvidence); ok {
+			liar := voter(n.app.machine.Roster(), e.VoteA.ValidatorAddress)
+			caught = append(caught, &wire.DoubleSigning{Member: liar.GetId(), Votes: true, First: statement(e.VoteA), Second: statement(e.VoteB)})
+		}
+	}
+	return caught
+}
+
 func decodeVote(data []byte) (*types.Vote, error) {
 	var encoded cmtproto.Vote
 	if err := encoded.Unmarshal(data); err != nil {

@@ -96,6 +96,9 @@ func (c *Ceremony) Config() Config { return c.config.clone() }
 // Round returns what the ceremony is waiting for.
 func (c *Ceremony) Round() Round { return c.round }
 
+// Reviewed reports whether a member has spoken in the latest review round.
+func (c *Ceremony) Reviewed(member uint32) bool { return c.reviewed[member] }
+
 // Key returns the collective key and the members' public shares, or nil unless
 // the ceremony has finished.
 func (c *Ceremony) Key() *tally.Key { return c.key }

@@ -46,6 +46,9 @@ func Parse(record []byte) (*Ceremony, error) {
 	return c, nil
 }
 
+// ConfigOf returns the terms at the head of a record, and checks none of the rest.
+func ConfigOf(record []byte) (Config, error) { return readConfig(&reader{rest: record}) }
+
 func (c *Ceremony) replay(r *reader) error {
 	var add func(sender uint32, message []byte) error
 	switch kind := r.fixed(1)[0]; kind {

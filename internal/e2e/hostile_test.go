@@ -86,8 +86,8 @@ func (c *cluster) lies(s submission, enemy *identity.Key) *wire.Notes {
 		{},
 		{Is: &wire.Note_Entry{Entry: []byte("junk")}},
 		{Is: &wire.Note_Share{Share: new(wire.Signed)}},
-		{Is: &wire.Note_Share{Share: enemy.Sign(c.Trust.ID, &wire.Share{Tally: s.tally, TallyId: s.id, Proved: made})}},
-		{Is: &wire.Note_Endorsement{Endorsement: &wire.SignedHeight{Height: math.MaxUint64, Signature: make([]byte, 64)}}},
+		{Is: &wire.Note_Share{Share: enemy.Sign(c.Trust.ID, &wire.Share{Tally: s.tally, TallyId: s.id, Proved: made, Sharing: 1})}},
+		{Is: &wire.Note_Endorsement{Endorsement: &wire.SignedCheckpoint{Checkpoint: &wire.Checkpoint{Height: math.MaxUint64}, Signature: make([]byte, 64)}}},
 		{Is: &wire.Note_Ping{Ping: new(wire.Sounding)}},
 		{Is: &wire.Note_Pong{Pong: &wire.Sounding{Height: math.MaxUint64}}},
 	}
@@ -106,7 +106,7 @@ func (c *cluster) lies(s submission, enemy *identity.Key) *wire.Notes {
 			Reports:      refs,
 			FalseReports: refs,
 			Shared:       []uint64{0, s.tally, math.MaxUint64},
-			Openings:     []*wire.Opening{{}, {Tally: s.tally, Counts: make([]uint64, 4+2*bins), ShareSet: made}},
+			Openings:     []*wire.Opening{{}, {Tally: s.tally, Counts: make([]uint64, 4+2*bins), ShareSet: made, Sharing: 1}},
 			FalseShares:  []*wire.ShareRef{{}, {Tally: s.tally, Hash: made}, {Tally: s.tally, Member: math.MaxUint32, Hash: made}},
 		}}},
 	} {

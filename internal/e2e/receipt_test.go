@@ -76,7 +76,7 @@ func changeEachField(m protoreflect.Message, path string, seen func(change strin
 		field := fields.Get(i)
 		path, value := path+"."+string(field.Name()), m.Get(field)
 		if field.IsList() {
-			changeList(value.List(), path, seen)
+			changeList(m.Mutable(field).List(), path, seen)
 			continue
 		}
 		had := m.Has(field)
@@ -93,12 +93,20 @@ func changeList(list protoreflect.List, path string, seen func(change string)) {
 		changeValue(list.Get(i), func(v protoreflect.Value) { list.Set(i, v) }, fmt.Sprintf("%s[%d]", path, i), seen)
 	}
 	last := list.Len() - 1
+	list.Append(list.NewElement())
+	seen(path + " with one more")
+	list.Truncate(last + 1)
+	if last < 0 {
+		return
+	}
 	first, final := list.Get(0), list.Get(last)
-	list.Set(last, first)
-	seen(path + " with one twice")
-	list.Set(0, final)
-	seen(path + " out of order")
-	list.Set(0, first)
+	if last > 0 {
+		list.Set(last, first)
+		seen(path + " with one twice")
+		list.Set(0, final)
+		seen(path + " out of order")
+		list.Set(0, first)
+	}
 	list.Truncate(last)
 	seen(path + " with one fewer")
 	list.Append(final)
@@ -119,6 +127,8 @@ func changeValue(value protoreflect.Value, set func(protoreflect.Value), path st
 			changed[at] ^= 1
 			try(fmt.Sprint("at byte ", at), changed)
 		}
+	case string:
+		try("one longer", v+"0")
 	case uint32:
 		try("plus one", v+1)
 	case uint64:

@@ -69,6 +69,7 @@ type standing struct {
 
 	open      bool
 	key       *tally.Key
+	keyEpoch  uint32
 	enrolment *wire.Enrolment // nil if the ledger has none
 	consent   *wire.Consent   // likewise
 	spent     uint64
@@ -94,6 +95,10 @@ func judge(standings []*standing) {
 		case st.set.matches(st.enrolment):
 			// A member might have held back an enrolment, and posted it when it had come to overlap.
 			st.problem = st.disjoint(standings[:i])
+			// The challenge got a new key, since the members changed before it opened.
+			if st.problem == nil && st.enrolment.KeyEpoch != st.keyEpoch {
+				st.problem = errUnenrolled
+			}
 		case st.enrolment != nil && st.open:
 			st.problem = fmt.Errorf("%s is not the set that was enrolled, and the challenge has opened; restore the enrolled records", st.path)
 		default:

@@ -34,10 +34,11 @@ type follower struct {
 	duties latest[*duties]
 
 	accepting sync.Mutex // held from reading duties to replacing them
+	keptEpoch uint32     // under accepting
 }
 
 func newFollower(s *site, log *slog.Logger) *follower {
-	f := &follower{site: s, log: log}
+	f := &follower{site: s, log: log, keptEpoch: s.trust.Epoch()}
 	f.duties.set(new(duties))
 	return f
 }
@@ -66,7 +67,7 @@ func (f *follower) run(ctx context.Context) {
 				if failures+1 == len(f.members) {
 					level = slog.LevelWarn
 				}
-				f.log.Log(ctx, level, "cannot follow a member; trying the next", "member", m.name, "reason", err)
+				f.log.Log(ctx, level, "cannot follow a member; trying the next", "member", m.card().Name, "reason", err)
 			}
 		})
 	}
@@ -118,7 +119,7 @@ func (f *follower) accept(witness *wire.Witness, height uint64) (uint64, error) 
 	if height <= known.height {
 		return known.height, nil
 	}
-	at, state, err := f.verifier.Witness(witness)
+	at, state, err := f.verifier.Fresh(witness)
 	if err != nil {
 		return 0, err
 	}
@@ -128,5 +129,12 @@ func (f *follower) accept(witness *wire.Witness, height uint64) (uint64, error) 
 	}
 	f.client.Remember(next.height)
 	f.duties.set(next)
+	if trust := f.verifier.Trust(); trust.Epoch() > f.keptEpoch {
+		f.keptEpoch = trust.Epoch()
+		f.log.Info("the members have changed", "roster", f.keptEpoch)
+		if err := trust.Write(f.keptTrust); err != nil {
+			f.log.Warn("the next start will have to learn of that again", "error", err)
+		}
+	}
 	return next.height, nil
 }

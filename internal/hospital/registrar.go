@@ -138,7 +138,7 @@ func (r *registrar) fill(st *standing, view *ledger.View) (file recordsFile, err
 	if err != nil {
 		return file, err
 	}
-	st.open = challenge.Open
+	st.open, st.keyEpoch = challenge.Open, challenge.KeyEpoch
 	if st.key, err = view.Key(challenge.KeyEpoch); err != nil {
 		return file, err
 	}

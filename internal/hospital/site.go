@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -31,11 +32,12 @@ const (
 
 // A site is who this hospital is, and its ways to the members. It is safe for concurrent use.
 type site struct {
-	name     string
-	key      *identity.Key
-	trust    *identity.Trust
-	verifier *checkpoint.Verifier
-	client   *client.Client
+	name      string
+	key       *identity.Key
+	trust     *identity.Trust
+	keptTrust string               // the path of a copy with the handovers that the hospital has seen
+	verifier  *checkpoint.Verifier // the client's
+	client    *client.Client
 	// Each hospital lists the members from a different one on, which spreads the load.
 	members []*member
 	// supplier is the place in members of the last one to send a model.
@@ -43,7 +45,7 @@ type site struct {
 }
 
 type member struct {
-	name     string
+	card     func() *wire.Card // of whoever holds this place now
 	link     *link.Link
 	public   wireconnect.PublicServiceClient
 	hospital wireconnect.HospitalServiceClient
@@ -53,36 +55,40 @@ func openSite(cfg *Config, options ...Option) (_ *site, err error) {
 	if err := cfg.check(); err != nil {
 		return nil, err
 	}
-	s := &site{name: cfg.Name}
+	s := &site{name: cfg.Name, keptTrust: filepath.Join(cfg.Data, "trust.json")}
 	if s.key, err = identity.ReadKey(cfg.Key); err != nil {
 		return nil, err
 	}
 	if s.trust, err = identity.ReadTrust(cfg.Trust); err != nil {
 		return nil, err
 	}
-	s.verifier = checkpoint.NewVerifier(s.trust)
+	if s.trust, err = s.trust.Resume(s.keptTrust); err != nil {
+		return nil, err
+	}
+	if s.client, err = client.New(s.trust, s.key, cfg.Routes); err != nil {
+		return nil, err
+	}
+	s.verifier = s.client.Verifier()
 
 	// Hashes and ciphertexts do not compress, and weights hardly.
 	settings := []connect.ClientOption{link.Reading(link.MaxRequest), connect.WithAcceptCompression("gzip", nil, nil)}
 	for _, option := range options {
 		settings = append(settings, option.calls)
 	}
-	cards := s.trust.Genesis.Members
-	for _, card := range rotated(cards, int(binary.BigEndian.Uint16(s.key.Public()))) {
-		l, err := link.Dial(s.key, card, cfg.Routes)
+	for place := range s.trust.Cards() {
+		card := func() *wire.Card { return s.client.Trust().Cards()[place] }
+		l, err := link.DialPlace(s.key, card, cfg.Routes)
 		if err != nil {
 			return nil, err
 		}
 		s.members = append(s.members, &member{
-			name:     card.Name,
+			card:     card,
 			link:     l,
 			public:   wireconnect.NewPublicServiceClient(l, l.URL, settings...),
 			hospital: wireconnect.NewHospitalServiceClient(l, l.URL, settings...),
 		})
 	}
-	if s.client, err = client.New(s.trust, s.key, cfg.Routes); err != nil {
-		return nil, err
-	}
+	s.members = rotated(s.members, int(binary.BigEndian.Uint16(s.key.Public())))
 	return s, nil
 }
 
@@ -114,6 +120,9 @@ func (s *site) readSelf(ctx context.Context) (*ledger.View, *wire.Hospital, erro
 	if !bytes.Equal(record.Card.Key, s.key.Public()) {
 		return nil, nil, fmt.Errorf("the members admitted %s with another key; check the name and the key in the settings", s.name)
 	}
+	if record.Revoked {
+		return nil, nil, ledger.Revoked(&wire.Party{Name: s.name})
+	}
 	return view, record, nil
 }
 
@@ -128,7 +137,7 @@ func (s *site) catchUp(ctx context.Context) error {
 		go func() {
 			witness, err := m.public.Read(ctx, &wire.ReadRequest{Query: &wire.Query{About: &wire.Query_Consortium{Consortium: new(wire.Empty)}}})
 			if err == nil {
-				err = s.verifier.Certificate(witness.GetCertificate())
+				_, _, err = s.verifier.Fresh(witness)
 			}
 			if err == nil {
 				s.client.Remember(witness.Certificate.Checkpoint.Height)
@@ -160,7 +169,7 @@ func (s *site) fetchModel(ctx context.Context, t *wire.Tally) ([]byte, error) {
 			err = errors.New("it sent other bytes than the ledger names")
 		}
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", m.name, err)
+			return nil, fmt.Errorf("%s: %w", m.card().Name, err)
 		}
 		s.supplier.Store(int64(slices.Index(s.members, m)))
 		return body.Data, nil

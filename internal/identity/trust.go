@@ -1,7 +1,6 @@
 package identity
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 
@@ -25,8 +24,11 @@ func Quorum(n int) int { return 2*n/3 + 1 }
 type Trust struct {
 	Genesis *wire.Genesis
 	// ID names the consortium in every signature. It covers everything but the
-	// members' addresses, which can be edited when one of them moves.
+	// members' addresses, which can be edited when one of them moves, and the handovers.
 	ID []byte
+
+	rosters []*wire.Roster // by epoch
+	cards   []*wire.Card
 }
 
 // NewTrust checks genesis.
@@ -40,11 +42,19 @@ func NewTrust(genesis *wire.Genesis) (*Trust, error) {
 	if genesis.FoundedMs < 0 {
 		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "founded_ms is the time of founding in milliseconds since 1970, and cannot be negative")
 	}
-	bare := proto.CloneOf(genesis)
-	for _, card := range bare.Members {
+	bare, founders := proto.CloneOf(genesis), &wire.Roster{Threshold: genesis.Threshold}
+	bare.Handovers = nil
+	for id, card := range bare.Members {
 		card.ApiAddress, card.LedgerAddress = "", ""
+		founders.Members = append(founders.Members, &wire.Member{Id: uint32(id), Card: card})
 	}
-	return &Trust{Genesis: genesis, ID: wire.Digest("consortium", wire.Encode(bare))}, nil
+	t := &Trust{Genesis: genesis, ID: wire.Digest("consortium", wire.Encode(bare)), rosters: []*wire.Roster{founders}, cards: genesis.Members}
+	for _, handover := range genesis.Handovers {
+		if err := t.follow(handover); err != nil {
+			return nil, err
+		}
+	}
+	return t, nil
 }
 
 // CheckMembers checks that these members, with this t, can form a consortium.
@@ -53,15 +63,28 @@ func CheckMembers(cards []*wire.Card, threshold int) error {
 	if n < 1 || n > MaxMembers {
 		return wire.Refuse(wire.Reason_REASON_MALFORMED, "a consortium has 1 to %d members, not %d", MaxMembers, n)
 	}
-	if threshold <= Faulty(n) || threshold > Quorum(n) {
-		return wire.Refuse(wire.Reason_REASON_MALFORMED,
-			"with %d members the threshold must be from %d to %d, not %d", n, Faulty(n)+1, Quorum(n), threshold)
+	if err := checkThreshold(n, threshold); err != nil {
+		return err
 	}
-	owners := map[string]string{}
 	for _, card := range cards {
 		if err := CheckMemberCard(card); err != nil {
 			return err
 		}
+	}
+	return checkDistinct(cards)
+}
+
+func checkThreshold(n, threshold int) error {
+	if threshold <= Faulty(n) || threshold > Quorum(n) {
+		return wire.Refuse(wire.Reason_REASON_MALFORMED,
+			"with %d members the threshold must be from %d to %d, not %d", n, Faulty(n)+1, Quorum(n), threshold)
+	}
+	return nil
+}
+
+func checkDistinct(cards []*wire.Card) error {
+	owners := map[string]string{}
+	for _, card := range cards {
 		for _, unique := range []string{card.Name, string(card.Key), string(card.VoteKey), string(card.LinkKey), string(card.DealKey)} {
 			if other, taken := owners[unique]; taken {
 				return wire.Refuse(wire.Reason_REASON_CONFLICT, "%s and %s share a name or a key; each member needs its own", other, card.Name)
@@ -96,34 +119,3 @@ func ParseTrust(data []byte) (*Trust, error) {
 
 // Write saves the trust file.
 func (t *Trust) Write(path string) error { return writeJSON(path, t.Genesis) }
-
-// Roster returns the founding members as the ledger lists them, without their addresses.
-func (t *Trust) Roster() *wire.Roster {
-	roster := &wire.Roster{Threshold: t.Genesis.Threshold}
-	for id, card := range t.Genesis.Members {
-		card = proto.CloneOf(card)
-		card.ApiAddress, card.LedgerAddress = "", ""
-		roster.Members = append(roster.Members, &wire.Member{Id: uint32(id), Card: card})
-	}
-	return roster
-}
-
-// MemberByKey returns the member of roster with this identity key, or nil.
-func MemberByKey(roster *wire.Roster, key []byte) *wire.Member {
-	for _, member := range roster.GetMembers() {
-		if bytes.Equal(member.Card.GetKey(), key) {
-			return member
-		}
-	}
-	return nil
-}
-
-// MemberByID returns the member of roster with this id, or nil.
-func MemberByID(roster *wire.Roster, id uint32) *wire.Member {
-	for _, member := range roster.GetMembers() {
-		if member.Id == id {
-			return member
-		}
-	}
-	return nil
-}

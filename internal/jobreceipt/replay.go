@@ -86,7 +86,7 @@ func (r *Replay) readHead(trust *identity.Trust, data []byte) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	at, state, err := checkpoint.NewVerifier(trust).Witness(head.Witness)
+	at, state, err := checkpoint.NewVerifier(trust).Standalone(head.Witness)
 	if err != nil {
 		return "", err
 	}

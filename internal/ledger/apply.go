@@ -21,6 +21,7 @@ const (
 // Outcome is what a block led to.
 type Outcome struct {
 	Checkpoint *wire.Checkpoint
+	Roster     *wire.Roster
 	Writes     []merkle.Write // for the store
 	Verdicts   []error        // for each entry, nil or a wire.Refusal
 }
@@ -33,9 +34,9 @@ func Genesis(trust *identity.Trust) (_ *Outcome, err error) {
 	roster := trust.Roster()
 	rosters.put(v, only, roster)
 	for _, member := range roster.Members {
-		parties.put(v, bytesID(member.Card.Key), &wire.Party{Role: wire.Role_ROLE_MEMBER, Name: member.Card.Name})
+		parties.put(v, bytesID(member.Card.Key), memberParty(member))
 	}
-	if err := v.beginKeyGeneration(roster, 1); err != nil {
+	if err := v.beginCeremony(roster, 1); err != nil {
 		return nil, err
 	}
 	return v.outcome(tree, nil)
@@ -66,7 +67,8 @@ func Apply(store merkle.Reader, prev *wire.Checkpoint, block *wire.Block) (_ *Ou
 		verdicts[i] = s.apply(entry)
 	}
 
-	s.timeKeyGeneration()
+	s.timeCeremony()
+	s.handOver()
 	s.settleOffers()
 	s.sealReady()
 	return s.outcome(tree, verdicts)
@@ -83,12 +85,13 @@ func Try(store merkle.Reader, at *wire.Checkpoint, entry []byte) (err error) {
 func NextHistory(history, block []byte) []byte { return wire.Digest("history", history, block) }
 
 func (v *View) outcome(tree *merkle.Tree, verdicts []error) (*Outcome, error) {
+	roster := rosters.must(v, only)
 	root, writes, err := tree.Update(v.changes())
 	if err != nil {
 		return nil, err
 	}
-	v.at.Root = root[:]
-	return &Outcome{Checkpoint: v.at, Writes: writes, Verdicts: verdicts}, nil
+	v.at.Root, v.at.Roster = root[:], roster.Epoch
+	return &Outcome{Checkpoint: v.at, Roster: roster, Writes: writes, Verdicts: verdicts}, nil
 }
 
 // step is one block being applied. There is no undoing, so each rule makes
@@ -140,7 +143,13 @@ func (s *step) apply(data []byte) error {
 	case *wire.Entry_Approve:
 		return asMember(s, author, s.approve, step.Approve)
 	case *wire.Entry_Dealing:
-		return asMember(s, author, s.deal, step.Dealing)
+		return s.deal(author, step.Dealing)
+	case *wire.Entry_HandOver:
+		return asMember(s, author, s.endorseHandover, step.HandOver)
+	case *wire.Entry_Expose:
+		return asMember(s, author, s.expose, step.Expose)
+	case *wire.Entry_Renounce:
+		return s.renounce(author)
 	case *wire.Entry_Vouch:
 		return asMember(s, author, s.vouch, step.Vouch)
 	case *wire.Entry_Enrol:
@@ -165,15 +174,22 @@ func (s *step) apply(data []byte) error {
 func asMember[T any](s *step, author []byte, rule func(member uint32, arg T) error, arg T) error {
 	member := identity.MemberByKey(s.roster, author)
 	if member == nil {
-		return wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "only a member may send this; use a member's key")
+		return errNotAMember()
 	}
 	return rule(member.Id, arg)
+}
+
+func errNotAMember() error {
+	return wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "only a member may send this; use a member's key")
 }
 
 func asHospital[T any](s *step, author []byte, rule func(*wire.Hospital, T) error, arg T) error {
 	party := parties.get(s.View, bytesID(author))
 	if party.GetRole() != wire.Role_ROLE_HOSPITAL {
 		return wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "this key is not an admitted hospital's; send its card to the members")
+	}
+	if party.Revoked {
+		return Revoked(party)
 	}
 	return rule(hospitals.must(s.View, party.Name), arg)
 }

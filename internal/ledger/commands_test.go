@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/wire"
@@ -27,6 +29,13 @@ func (s *scenario) run(text string) {
 		}
 		s.Launch(s.spec(w[1], c), records, "ada", "bob")
 		s.printChanges("")
+	case "change": // RETIRED NEWCOMER: a whole replacement
+		s.Change(s.Replacement(uint32(number(w[1])), uint32(number(w[2]))))
+		s.printChanges("")
+	case "keys": // CHALLENGE
+		challenge := ledgertest.Must(s.View().Challenge(w[1]))
+		key := ledgertest.Must(s.View().Key(challenge.KeyEpoch))
+		s.print("key %d in sharing %d: %d of %s", challenge.KeyEpoch, key.Epoch(), key.Threshold(), formatList(key.Members()))
 	case "hold": // COMMAND: sign its entries now, for "release"
 		s.held = s.entries(parseCommand(strings.TrimPrefix(text, "hold")))
 	case "skip": // DURATION: the ledger stands still
@@ -124,7 +133,7 @@ func (s *scenario) honestEntries(c command) (entries [][]byte) {
 	case "deal", "review": // MEMBERS: each sends what is due
 		return who(s.Dealing)
 	case "cheat": // MEMBERS: deals with bad shares
-		return who(s.BadDeal)
+		return who(func(m uint32) []byte { return s.BadDeal(m) })
 	case "garble": // MEMBERS: deals that anyone can see are bad
 		return who(func(m uint32) []byte {
 			dealing := &wire.Dealing{Ceremony: uint32(number(c.option("ceremony", "1"))), Message: &wire.Dealing_Deal{Deal: []byte("noise")}}
@@ -136,6 +145,27 @@ func (s *scenario) honestEntries(c command) (entries [][]byte) {
 			motion.To = &wire.Motion_AdmitHospital{AdmitHospital: s.Key(c.option("key", w[3])).Card(w[3])}
 		}
 		return who(func(m uint32) []byte { return s.Approve(m, motion) })
+	case "replace", "threshold": // MEMBERS RETIRED NEWCOMER, or MEMBERS T
+		change := &wire.Change{Threshold: uint32(number(w[2]))}
+		if w[0] == "replace" {
+			change = s.Replacement(uint32(number(w[2])), uint32(number(w[3])))
+		}
+		change.Roster = uint32(number(c.option("roster", fmt.Sprint(s.At.Roster))))
+		return who(func(m uint32) []byte { return s.Approve(m, ledgertest.ChangeMotion(change)) })
+	case "hand-over": // MEMBERS, with t= to sign another change
+		change := proto.CloneOf(ledgertest.Must(s.View().Succession()).GetChange())
+		if t := c.options["t"]; t != "" {
+			change.Threshold = uint32(number(t))
+		}
+		return who(func(m uint32) []byte { return s.HandOver(m, change) })
+	case "revoke": // MEMBERS KEY, with successor=KEY
+		revocation := &wire.Revocation{Key: s.Key(w[2]).Public()}
+		if successor := c.options["successor"]; successor != "" {
+			revocation.Successor = s.Key(successor).Public()
+		}
+		return who(func(m uint32) []byte { return s.Approve(m, &wire.Motion{To: &wire.Motion_Revoke{Revoke: revocation}}) })
+	case "renounce": // KEY
+		return [][]byte{s.Entry(w[1], &wire.Entry{Step: &wire.Entry_Renounce{Renounce: new(wire.Empty)}})}
 	case "admit": // HOSPITALS
 		for _, h := range list(w[1]) {
 			entries = append(entries, s.honestEntries(parseCommand(fmt.Sprintf("approve 0-%d hospital h%d", s.Faulty(), h)))...)
@@ -185,7 +215,7 @@ func (s *scenario) vouch(c command) *wire.Vouch {
 	case "shared": // MEMBERS TALLY
 		v.Shared = []uint64{tally}
 	case "opened": // MEMBERS TALLY COUNTS
-		v.Openings = []*wire.Opening{{Tally: tally, ShareSet: wire.Hash(nil)}}
+		v.Openings = []*wire.Opening{{Tally: tally, ShareSet: wire.Hash(nil), Sharing: uint32(number(c.option("sharing", "1")))}}
 		for _, count := range list(w[3]) {
 			v.Openings[0].Counts = append(v.Openings[0].Counts, uint64(count))
 		}

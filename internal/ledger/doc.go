@@ -27,5 +27,7 @@
 // A round of a training job is a tally too. The rules start it themselves, at collecting, and take
 // its counts into the job's weights: job.go, round.go and consent.go.
 //
+// succession.go changes the members, and revoke.go ends the keys of hospitals and teams.
+//
 // docs/architecture.md gives the rules, by the numbers that comments here refer to.
 package ledger

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/tallyboard/tallyboard/internal/scorecard"
@@ -50,15 +51,17 @@ func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 		return rethrow(err)
 	}
 	challenge, name := challenges.must(s.View, panel.Challenge), hospital.Card.Name
-	e := &wire.Enrolment{Seat: uint32(len(panel.Seats)), Key: hospital.Card.Key, Commitment: enrol.Commitment, Records: enrol.Records}
+	e := &wire.Enrolment{Seat: uint32(len(panel.Seats)), Key: hospital.Card.Key, Commitment: enrol.Commitment, Records: enrol.Records, KeyEpoch: challenge.KeyEpoch}
 	earlier := enrolments.get(s.View, pairID(enrol.Panel, name))
 	if earlier != nil {
 		e.Seat, e.Revision = earlier.Seat, earlier.Revision+1
 	}
+	// A challenge gets a new key if the members change before it opens. The same records may follow it there at any time.
+	follows := earlier != nil && earlier.KeyEpoch != e.KeyEpoch && earlier.Records == e.Records && bytes.Equal(earlier.Commitment, e.Commitment)
 	switch {
 	case enrol.Revision != e.Revision:
 		return wire.Refuse(wire.Reason_REASON_REPLAYED, "the next enrolment of %s in %s must be revision %d", name, enrol.Panel, e.Revision)
-	case earlier != nil && challenge.Open:
+	case earlier != nil && challenge.Open && !follows:
 		return wire.Refuse(wire.Reason_REASON_CONFLICT, "%s has opened, so the records of %s are frozen; restore the ones that it enrolled", panel.Challenge, name)
 	case e.Seat >= maxSeats:
 		return wire.Refuse(wire.Reason_REASON_CONFLICT, "%s is full, with %d hospitals", enrol.Panel, maxSeats)

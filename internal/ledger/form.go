@@ -27,6 +27,9 @@ func (v *View) Form(t *wire.Tally, hospital string) (_ *Form, err error) {
 	if f.Enrolment, err = v.Enrolment(t.Panel, hospital); err != nil {
 		return nil, err
 	}
+	if f.Enrolment.KeyEpoch != v.keyEpochOf(t) {
+		return nil, wire.Refuse(wire.Reason_REASON_NOT_OPEN, "%s enrolled under an earlier key, and must enrol again", hospital)
+	}
 	if f.Key, err = v.Key(v.keyEpochOf(t)); err != nil {
 		return nil, err
 	}
@@ -42,11 +45,15 @@ type Terms struct {
 	Centred bool
 }
 
-// Terms returns the terms of a tally.
+// Terms returns the terms of a tally. Until it is published, the sharing of its key can change.
 func (v *View) Terms(t *wire.Tally) (terms Terms, err error) {
 	defer catch(&err)
 	terms = Terms{Epoch: v.keyEpochOf(t), Opened: v.opened(t), Centred: t.Job != nil}
-	terms.Key, err = v.Key(terms.Epoch)
+	if t.Result != nil {
+		terms.Key, err = v.KeyAsShared(terms.Epoch, t.Result.Sharing)
+	} else {
+		terms.Key, err = v.Key(terms.Epoch)
+	}
 	return terms, err
 }
 
@@ -104,15 +111,16 @@ func SumContext(consortium []byte, t *wire.Tally) []byte {
 	return wire.Digest("sum", append([][]byte{consortium, t.Id}, t.GetSeal().GetReports()...)...)
 }
 
-// OpenShare checks that a member signed a share for this tally, and readies it for Sum.CheckShares.
-func OpenShare(consortium []byte, roster *wire.Roster, t *wire.Tally, signed *wire.Signed) (tally.SentShare, error) {
+// OpenShare checks that a member signed a share for this tally, and readies it for sum.CheckShares.
+// A share from another sharing is no false one, so it is refused here. Its author may have retired since.
+func OpenShare(consortium []byte, roster *wire.Roster, t *wire.Tally, sum *tally.Sum, signed *wire.Signed) (tally.SentShare, error) {
 	share, err := identity.Open[wire.Share](consortium, signed)
 	if err != nil {
 		return tally.SentShare{}, err
 	}
-	member := identity.MemberByKey(roster, signed.Author)
-	if member == nil || share.Tally != t.Number || !bytes.Equal(share.TallyId, t.Id) {
-		return tally.SentShare{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "this share is for another tally, or not from a member")
+	member := identity.ByKey(identity.PastAndPresent(roster), signed.Author)
+	if member == nil || share.Tally != t.Number || !bytes.Equal(share.TallyId, t.Id) || uint64(share.Sharing) != sum.Epoch() {
+		return tally.SentShare{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "this share is for another tally or sharing, or not from a member")
 	}
 	return tally.SentShare{Member: member.Id, Bytes: share.Proved}, nil
 }

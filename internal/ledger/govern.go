@@ -18,8 +18,25 @@ const (
 // MotionID names a motion. Members who approve the same bytes approve the same motion.
 func MotionID(motion *wire.Motion) []byte { return wire.Digest("motion", wire.Encode(motion)) }
 
-// approve counts a member's approval. A motion takes f+1, so at least one honest member
-// has looked at each hospital: made-up ones would defeat K (rule 11).
+// ApprovalsNeeded returns how many of a roster's members a motion takes (rule 11). With f+1, an
+// honest member has looked at each hospital: made-up ones would defeat K.
+func ApprovalsNeeded(roster *wire.Roster, motion *wire.Motion) int {
+	if motion.GetChangeRoster() != nil {
+		return identity.Quorum(len(roster.Members))
+	}
+	return identity.Faulty(len(roster.Members)) + 1
+}
+
+// Approvals returns how many of a ballot's approvals count: those of members who have not retired.
+func Approvals(roster *wire.Roster, ballot *wire.Ballot) (n int) {
+	for _, member := range ballot.Approvals {
+		if identity.MemberByID(roster, member) != nil {
+			n++
+		}
+	}
+	return n
+}
+
 func (s *step) approve(member uint32, motion *wire.Motion) error {
 	ballot := ballots.edit(s.View, bytesID(MotionID(motion)))
 	switch {
@@ -40,7 +57,7 @@ func (s *step) approve(member uint32, motion *wire.Motion) error {
 		backlog.Motions++
 	}
 	ballot.Approvals = append(ballot.Approvals, member)
-	if len(ballot.Approvals) > s.faulty {
+	if Approvals(s.roster, ballot) >= ApprovalsNeeded(s.roster, motion) {
 		backlogs.edit(s.View, numberID(ballot.Approvals[0])).Motions--
 		ballot.Passed = true
 		enact()
@@ -55,6 +72,10 @@ func (s *step) consider(motion *wire.Motion) (enact func(), err error) {
 		return s.considerHospital(to.AdmitHospital)
 	case *wire.Motion_AdmitChallenge:
 		return s.considerChallenge(to.AdmitChallenge)
+	case *wire.Motion_ChangeRoster:
+		return s.considerChange(to.ChangeRoster)
+	case *wire.Motion_Revoke:
+		return s.considerRevocation(to.Revoke)
 	default:
 		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "this motion is empty")
 	}
@@ -96,6 +117,10 @@ func (s *step) checkNewCard(card *wire.Card) error {
 	if err := identity.CheckCard(card); err != nil {
 		return err
 	}
+	return s.checkNewKey(card)
+}
+
+func (s *step) checkNewKey(card *wire.Card) error {
 	if owner := parties.get(s.View, bytesID(card.Key)); owner != nil {
 		return wire.Refuse(wire.Reason_REASON_CONFLICT, "the key on the card of %s already belongs to %s; each party needs its own", card.Name, owner.Name)
 	}
@@ -123,6 +148,9 @@ func (s *step) invite(author []byte, invite *wire.Invite) error {
 	if !bytes.Equal(team.Card.Key, card.Key) {
 		return wire.Refuse(wire.Reason_REASON_CONFLICT, "another team is named %s; ask this one for a card with another name", card.Name)
 	}
+	if party := parties.must(s.View, bytesID(card.Key)); party.Revoked {
+		return Revoked(party)
+	}
 	if !add(&team.Challenges, invite.Challenge) {
 		return wire.Refuse(wire.Reason_REASON_REPLAYED, "%s is invited to %s already", card.Name, invite.Challenge)
 	}
@@ -138,6 +166,9 @@ func (s *step) open(author []byte, open *wire.Open) error {
 	}
 	if challenge.Open {
 		return wire.Refuse(wire.Reason_REASON_REPLAYED, "%s is open already", open.Challenge)
+	}
+	if s.roster.KeyIsInherited {
+		return wire.Refuse(wire.Reason_REASON_NOT_OPEN, "the members have changed, and are generating a new key for %s; try again in a minute", open.Challenge)
 	}
 	challenge.Open = true
 	s.formCell(TestPanel(open.Challenge))

@@ -44,7 +44,7 @@ func (v *View) Job(id []byte) (*wire.Job, error) {
 }
 
 func (s *step) train(author []byte, spec *wire.JobSpec) error {
-	team, err := s.Team(author)
+	team, err := s.activeTeam(author)
 	if err != nil {
 		return rethrow(err)
 	}
@@ -135,7 +135,7 @@ func (s *step) canSeal(job *wire.Job) bool {
 }
 
 func (s *step) stop(author []byte, stop *wire.Stop) error {
-	team, err := s.Team(author)
+	team, err := s.activeTeam(author)
 	if err != nil {
 		return rethrow(err)
 	}

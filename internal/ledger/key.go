@@ -14,7 +14,7 @@ import (
 // whole encoding, so it changes no answer.
 var parsedKeys, _ = lru.New[string, *tally.Key](8)
 
-// Key returns the collective key of an epoch.
+// Key returns the collective key of an epoch, as it is shared now.
 func (v *View) Key(epoch uint32) (*tally.Key, error) {
 	stored, err := v.storedKey(epoch)
 	if err != nil {
@@ -31,13 +31,54 @@ func (v *View) Key(epoch uint32) (*tally.Key, error) {
 	return key, nil
 }
 
-// KeyCeremony returns the ceremony that made the key of an epoch.
-func (v *View) KeyCeremony(epoch uint32) (*dkg.Ceremony, error) {
+// Sharing names the way in which a key is shared: it is the number of the ceremony that dealt the shares.
+func Sharing(key *tally.Key) uint32 { return uint32(key.Epoch()) }
+
+// KeyAsShared returns the key of an epoch in one of the sharings that it has had.
+func (v *View) KeyAsShared(epoch, sharing uint32) (*tally.Key, error) {
 	stored, err := v.storedKey(epoch)
 	if err != nil {
 		return nil, err
 	}
-	return v.Ceremony(stored.Ceremony)
+	if n := len(stored.Sharings); n > 0 && stored.Sharings[n-1] == sharing {
+		return v.Key(epoch)
+	}
+	history, err := v.KeyHistory(epoch, sharing)
+	if err != nil {
+		return nil, err
+	}
+	ceremony, err := dkg.Parse(history[len(history)-1].Record)
+	if err != nil {
+		return nil, err
+	}
+	if ceremony.Key() == nil {
+		return nil, fmt.Errorf("key generation %d has not finished", sharing)
+	}
+	return ceremony.Key(), nil
+}
+
+// KeyHistory returns the ceremony that made the key of an epoch, and each resharing up to the given one.
+func (v *View) KeyHistory(epoch, sharing uint32) (history []*wire.Ceremony, err error) {
+	defer catch(&err)
+	stored, err := v.storedKey(epoch)
+	if err != nil {
+		return nil, err
+	}
+	for _, number := range stored.Sharings {
+		if history = append(history, ceremonies.must(v, numberID(number))); number == sharing {
+			return history, nil
+		}
+	}
+	return nil, fmt.Errorf("the key of epoch %d has had no sharing %d", epoch, sharing)
+}
+
+// KeyCeremony returns the ceremony that dealt the present shares of the key of an epoch.
+func (v *View) KeyCeremony(epoch uint32) (*dkg.Ceremony, error) {
+	key, err := v.Key(epoch)
+	if err != nil {
+		return nil, err
+	}
+	return v.Ceremony(Sharing(key))
 }
 
 func (v *View) storedKey(epoch uint32) (*wire.CollectiveKey, error) {

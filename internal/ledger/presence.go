@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -15,7 +16,7 @@ import (
 // Absent reports whether tallies on a panel have stopped waiting for a hospital.
 func Absent(hospital *wire.Hospital, duty *wire.Duty, spec *wire.ChallengeSpec, faulty int) bool {
 	silent := hospital.SilentMs >= spec.SilenceMs && len(hospital.SilentProposers) > faulty
-	return silent || Stalled(duty, spec, faulty)
+	return silent || hospital.Revoked || Stalled(duty, spec, faulty)
 }
 
 // Stalled reports whether a hospital is absent until it delivers a good report, even a late one.
@@ -56,7 +57,7 @@ func (v *View) seated(panel string, seat uint32) (*wire.Hospital, *wire.Duty) {
 // Earlier blocks prove nothing, since there may have been nothing to put in them yet.
 func (s *step) runTimer(timerMs *uint32, proposers *[]uint32, limitMs uint32) {
 	*timerMs += s.elapsedMs
-	if *timerMs >= limitMs && len(*proposers) <= s.faulty {
+	if *timerMs >= limitMs && len(*proposers) <= s.faulty && identity.MemberByID(s.roster, s.proposer) != nil {
 		add(proposers, s.proposer)
 	}
 }
@@ -120,6 +121,9 @@ func (s *step) passesOver(duty *wire.Duty, t *wire.Tally) bool {
 // oblige makes the hospital in a seat owe a report on a tally, if it does not already.
 func (s *step) oblige(panel string, seat uint32, number uint64) {
 	hospital, duty := s.seated(panel, seat)
+	if hospital.Revoked {
+		return
+	}
 	if !owes(hospital) {
 		s.agenda.Owing = append(s.agenda.Owing, hospital.Card.Name)
 	}

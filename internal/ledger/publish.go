@@ -42,7 +42,8 @@ func (s *step) vouchOpening(member uint32, opening *wire.Opening) bool {
 		return false
 	}
 	progress := progresses.edit(s.View, numberID(t.Number))
-	if HasClaimed(progress, member) {
+	sharings := keys.must(s.View, numberID(s.keyEpochOf(t))).Sharings
+	if HasClaimed(progress, member) || opening.Sharing != sharings[len(sharings)-1] {
 		return false
 	}
 	i := slices.IndexFunc(progress.Claims, func(c *wire.Claim) bool { return slices.Equal(c.Counts, opening.Counts) })
@@ -56,7 +57,7 @@ func (s *step) vouchOpening(member uint32, opening *wire.Opening) bool {
 		claim.ShareSets = append(claim.ShareSets, opening.ShareSet)
 	}
 	if len(claim.Members) >= s.quorum {
-		t.Result = &wire.Result{At: s.now(), Counts: claim.Counts, ShareSets: claim.ShareSets}
+		t.Result = &wire.Result{At: s.now(), Counts: claim.Counts, ShareSets: claim.ShareSets, Sharing: opening.Sharing}
 		progresses.remove(s.View, numberID(t.Number))
 		remove(&s.agenda.Opening, t.Number)
 		if job := s.jobOf(t); job != nil {

@@ -5,10 +5,11 @@ import "github.com/tallyboard/tallyboard/internal/wire"
 // Answer reads every record that answers a query. A member runs it over a merkle.Recorder and
 // proves what it read; the client can then call, on the witness, the methods named here:
 //
-//	consortium  Roster, Directory, Agenda, and Key for the roster's epoch
+//	consortium  Roster, Succession, Directory, Agenda, and Key for the roster's epoch
 //	challenge   Challenge, Key, Board, and Panel for its test panel
 //	hospital    Hospital, and for each duty Panel, Enrolment, Consent, Challenge and Key
-//	team        Team
+//	team        Team, Party
+//	team_name   TeamNamed
 //	submission  Submission, Status
 //	tally       Tally, Status
 //	job         Job, JobStatus
@@ -31,6 +32,7 @@ func (v *View) answer(query *wire.Query) (err error) {
 	case *wire.Query_Consortium:
 		directories.get(v, only)
 		agendas.get(v, only)
+		successions.get(v, only)
 		keys.get(v, numberID(rosters.must(v, only).KeyEpoch))
 	case *wire.Query_Challenge:
 		if _, err = v.Challenge(about.Challenge); err == nil {
@@ -45,6 +47,8 @@ func (v *View) answer(query *wire.Query) (err error) {
 		}
 	case *wire.Query_Team:
 		_, err = v.Team(about.Team)
+	case *wire.Query_TeamName:
+		teams.get(v, about.TeamName)
 	case *wire.Query_Submission:
 		t, err = v.Submission(about.Submission)
 	case *wire.Query_Tally:

@@ -74,7 +74,7 @@ func (s *step) locate(ref *wire.ReportRef) (*wire.Tally, *wire.Hospital, *wire.D
 		return nil, nil, nil
 	}
 	hospital, duty := s.seated(t.Panel, ref.Seat)
-	if hospital == nil {
+	if hospital == nil || hospital.Revoked {
 		return nil, nil, nil
 	}
 	return t, hospital, duty

@@ -120,6 +120,12 @@ func (s *scenario) facts(fact func(kind string, n uint32, now string)) {
 		lie := ledgertest.Must(v.Lie(uint64(n + 1)))
 		fact("lie", n+1, fmt.Sprintf("by %s: %s", lie.Liar.Name, lie.What))
 	}
+	if succession := ledgertest.Must(v.Succession()); succession.GetReady() {
+		fact("roster", s.At.Roster, "is handing over")
+	}
+	if s.At.Roster > 0 {
+		fact("members of roster", s.At.Roster, "are "+formatList(s.Everyone()))
+	}
 	if agenda.Ceremony != 0 {
 		fact("key generation", agenda.Ceremony, "is "+ledgertest.Must(v.Ceremony(agenda.Ceremony)).Round().String())
 	} else {

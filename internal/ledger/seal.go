@@ -87,10 +87,15 @@ func (s *step) formCell(name string) {
 	panel := panels.must(s.View, name)
 	s.stirredPanels[name] = true
 	// Seats are taken in order, and a new cell takes all that wait.
-	first := len(slices.Concat(fromCells(panel.Cells)...))
+	first := 0
+	if placed := celled(panel); len(placed) > 0 {
+		first = int(placed[len(placed)-1]) + 1
+	}
 	var waiting []int
 	for seat := first; seat < len(panel.Seats); seat++ {
-		waiting = append(waiting, seat)
+		if !hospitals.must(s.View, panel.Seats[seat].Hospital).Revoked {
+			waiting = append(waiting, seat)
+		}
 	}
 	// The first cell is never subtracted from anything, so it only needs K.
 	if rule := s.cohortRule(name); len(waiting) < rule.K || first > 0 && !rule.CanForm(waiting) {

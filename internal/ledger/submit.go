@@ -68,7 +68,7 @@ func (v *View) CheckSubmission(signed *wire.Signed) (_ *Request, err error) {
 		return nil, err
 	}
 	r := &Request{ID: SubmissionID(v.at.Consortium, signed.Author, submission), Submission: submission}
-	if r.Team, err = v.Team(signed.Author); err != nil {
+	if r.Team, err = v.activeTeam(signed.Author); err != nil {
 		return nil, err
 	}
 	if r.Challenge, err = v.Challenge(submission.Challenge); err != nil {

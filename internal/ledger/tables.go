@@ -14,6 +14,9 @@ import (
 // The state is a map from a table's prefix and an id to an encoded message.
 var (
 	rosters     = newTable[wire.Roster]("roster")
+	successions = newTable[wire.Succession]("succession")
+	handovers   = newTable[wire.Handover]("handover/") // by the epoch of the roster that it ends
+	exposures   = newTable[wire.Exposure]("exposure/") // by the member's id
 	directories = newTable[wire.Directory]("directory")
 	agendas     = newTable[wire.Agenda]("agenda")
 	ceremonies  = newTable[wire.Ceremony]("ceremony/")   // by number

@@ -133,21 +133,26 @@ func (c *Consortium) layOut(plan Plan) error {
 func (c *Consortium) found(members []string, threshold int, address func(*Consortium, int) (string, error)) (err error) {
 	genesis := &wire.Genesis{Name: "local", FoundedMs: time.Now().UnixMilli(), Threshold: uint32(threshold)}
 	for id, name := range members {
-		var addresses [2]string
-		for i := range addresses {
-			if addresses[i], err = address(c, id); err != nil {
-				return err
-			}
-		}
-		key := identity.NewKey()
-		card := key.MemberCard(name, addresses[0], addresses[1])
-		if err := key.WriteWithCard(c.node(memberRole, name).Folder, card); err != nil {
+		card, err := c.newMember(name, func() (string, error) { return address(c, id) })
+		if err != nil {
 			return err
 		}
 		genesis.Members = append(genesis.Members, card)
 	}
 	c.Trust, err = identity.NewTrust(genesis)
 	return err
+}
+
+func (c *Consortium) newMember(name string, address func() (string, error)) (_ *wire.Card, err error) {
+	var addresses [2]string
+	for i := range addresses {
+		if addresses[i], err = address(); err != nil {
+			return nil, err
+		}
+	}
+	key := identity.NewKey()
+	card := key.MemberCard(name, addresses[0], addresses[1])
+	return card, key.WriteWithCard(c.node(memberRole, name).Folder, card)
 }
 
 func (c *Consortium) layOutChallenges(challenges []Challenge) error {

@@ -30,6 +30,7 @@ func (m *member) handler() http.Handler {
 	mux := http.NewServeMux()
 	path, handler := wireconnect.NewRecoveryServiceHandler(recoveryAPI{m}, options)
 	mux.Handle(path, only(handler, isMember))
+	mux.Handle(wireconnect.RecoveryServiceRecallProcedure, handler)
 	path, handler = wireconnect.NewPeerServiceHandler(peerAPI{m}, options)
 	mux.Handle(path, only(handler, isMember, m.isFollowing))
 	path, handler = wireconnect.NewHospitalServiceHandler(hospitalAPI{m}, options)
@@ -59,16 +60,22 @@ func writeError(w http.ResponseWriter, r *http.Request, err error) {
 }
 
 func (m *member) callingMember(ctx context.Context) (*wire.Member, error) {
-	if peer := identity.MemberByKey(m.replica.Roster(), link.Caller(ctx)); peer != nil {
+	if peer := identity.ByKey(*m.peers.Load(), link.Caller(ctx)); peer != nil {
 		return peer, nil
 	}
 	return nil, wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "this call is for members")
 }
 
 func (m *member) callingHospital(ctx context.Context) (string, error) {
-	return read(m.replica, func(v *ledger.View) (string, error) { return hospitalName(v, link.Caller(ctx)) })
+	return read(m.replica, func(v *ledger.View) (string, error) {
+		if party, _ := v.Party(link.Caller(ctx)); party.GetRevoked() {
+			return "", ledger.Revoked(party)
+		}
+		return hospitalName(v, link.Caller(ctx))
+	})
 }
 
+// hospitalName takes a revoked key too, since a seal may hold a report from before.
 func hospitalName(v *ledger.View, key []byte) (string, error) {
 	party, err := v.Party(key)
 	if err != nil && wire.ReasonOf(err) != wire.Reason_REASON_NOT_FOUND {

@@ -34,7 +34,8 @@ func (api hospitalAPI) Duties(ctx context.Context, _ *wire.Empty, stream *connec
 		err := api.replica.ReadCertified(func(v *ledger.View, reading *replica.Reading) error {
 			due, err := feed.read(v)
 			if due {
-				witness, err = reading.Witness()
+				witness, err = reading.WitnessSince(feed.roster)
+				feed.roster = v.At().Roster
 			}
 			return err
 		})
@@ -56,6 +57,7 @@ func (api hospitalAPI) Duties(ctx context.Context, _ *wire.Empty, stream *connec
 // dutyFeed is what one stream has told a hospital.
 type dutyFeed struct {
 	hospital string
+	roster   uint32 // the stream has carried the handovers up to this epoch
 	record   *wire.Hospital
 	owed     map[uint64]bool
 	sent     time.Time
@@ -67,6 +69,9 @@ func (f *dutyFeed) read(v *ledger.View) (due bool, err error) {
 	record, err := v.Hospital(f.hospital)
 	if err != nil {
 		return false, err
+	}
+	if record.Revoked {
+		return false, ledger.Revoked(&wire.Party{Name: f.hospital})
 	}
 	owed := map[uint64]bool{}
 	for _, duty := range record.Duties {

@@ -11,11 +11,11 @@ import (
 type peerAPI struct{ *member }
 
 func (api peerAPI) Gossip(ctx context.Context, stream *connect.ClientStream[wire.Notes]) (*wire.Empty, error) {
-	from, err := api.callingMember(ctx)
-	if err != nil {
-		return nil, err
-	}
 	for stream.Receive() {
+		from, err := api.callingMember(ctx) // each time, since it may have retired
+		if err != nil {
+			return nil, err
+		}
 		for _, note := range stream.Msg().Notes {
 			if !api.limits.allowNote(from, note) {
 				continue

@@ -7,6 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tallyboard/tallyboard/internal/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/receipt"
 	"github.com/tallyboard/tallyboard/internal/replica"
@@ -34,7 +35,11 @@ func (api publicAPI) Read(ctx context.Context, request *wire.ReadRequest) (*wire
 	if err := api.catchUp(ctx, request.MinHeight); err != nil {
 		return nil, err
 	}
-	return api.prove(ctx, func(v *ledger.View) error { return v.Answer(request.Query) })
+	witness, err := api.prove(ctx, func(v *ledger.View) error { return v.Answer(request.Query) })
+	if err == nil {
+		witness.Certificate = checkpoint.Since(witness.Certificate, request.Roster)
+	}
+	return witness, err
 }
 
 // readCertified is the replica's method, in the caller's turn.
@@ -66,7 +71,7 @@ func (api publicAPI) Watch(ctx context.Context, request *wire.ReadRequest, strea
 				return err
 			}
 			if sent, err = reading.Mark(); err == nil {
-				witness, err = reading.Witness()
+				witness, err = reading.WitnessSince(request.Roster)
 			}
 			return err
 		})

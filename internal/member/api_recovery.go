@@ -12,10 +12,11 @@ type recoveryAPI struct{ *member }
 
 func (api recoveryAPI) Recall(ctx context.Context, _ *wire.Empty) (*wire.Recollection, error) {
 	caller, err := api.callingMember(ctx)
-	if err != nil {
-		return nil, err
+	answer := &wire.Recollection{Handovers: api.replica.Company().Handovers, Stranger: err != nil}
+	if answer.Stranger {
+		return answer, nil
 	}
-	answer := &wire.Recollection{Height: max(api.startHeight, api.replica.Head().Height)}
+	answer.Height = max(api.startHeight, api.replica.Head().Height)
 	if node := api.node.Load(); node != nil {
 		answer.Votes = node.LastVotes(caller.Card)
 	}

@@ -18,7 +18,6 @@ import (
 type docket struct {
 	number  uint64
 	id      []byte
-	epoch   uint32
 	key     *tally.Key
 	opened  int  // how many counts the tally opens
 	centred bool // they are likely to be near half their bounds
@@ -94,7 +93,6 @@ func newDocket(v *ledger.View, t *wire.Tally) (*docket, error) {
 	return &docket{
 		number:  t.Number,
 		id:      t.Id,
-		epoch:   terms.Epoch,
 		key:     terms.Key,
 		opened:  terms.Opened,
 		centred: terms.Centred,

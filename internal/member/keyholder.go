@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -23,7 +24,7 @@ type keyholder struct {
 	log     *slog.Logger
 
 	mu     sync.Mutex
-	shares map[uint32]*tally.KeyShare // by epoch
+	shares map[uint32]*tally.KeyShare // by sharing
 }
 
 func newKeyholder(key *identity.Key, replica *replica.Replica, courier *courier, log *slog.Logger) *keyholder {
@@ -32,44 +33,48 @@ func newKeyholder(key *identity.Key, replica *replica.Replica, courier *courier,
 
 // share returns this member's share of a sealed cohort's sum. It is the only use of a key share,
 // and only checked reports can make a sum (rule 4).
-func (k *keyholder) share(epoch uint32, sum *tally.Sum) ([]byte, error) {
-	keyShare, err := k.keyShare(epoch)
+func (k *keyholder) share(sum *tally.Sum) ([]byte, error) {
+	keyShare, err := k.keyShare(uint32(sum.Epoch()))
 	if err != nil {
 		return nil, err
 	}
 	return keyShare.Share(sum)
 }
 
-func (k *keyholder) keyShare(epoch uint32) (*tally.KeyShare, error) {
+func (k *keyholder) keyShare(sharing uint32) (*tally.KeyShare, error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if keyShare := k.shares[epoch]; keyShare != nil {
+	if keyShare := k.shares[sharing]; keyShare != nil {
 		return keyShare, nil
 	}
-	ceremony, err := read(k.replica, func(v *ledger.View) (*dkg.Ceremony, error) { return v.KeyCeremony(epoch) })
+	ceremony, err := read(k.replica, func(v *ledger.View) (*dkg.Ceremony, error) { return v.Ceremony(sharing) })
 	if err != nil {
 		return nil, err
 	}
 	keyShare, err := ceremony.Share(k.key.DealKey())
 	if err == nil {
-		k.shares[epoch] = keyShare
+		k.shares[sharing] = keyShare
 	}
 	return keyShare, err
 }
 
 func (k *keyholder) run(ctx context.Context) {
-	var reviewed uint32 // the newest epoch whose finished ceremony this member has nothing to add to
+	reviewed := map[uint32]bool{} // finished ceremonies to which this member has nothing to add
 	for sleep(ctx, 100*time.Millisecond) {
-		advanced := k.replica.Advanced()
-		ceremony, epoch, err := k.unfinished(reviewed)
+		advanced, spoke := k.replica.Advanced(), false
+		ceremonies, err := k.unfinished(reviewed)
 		if err != nil {
 			k.log.Warn("reading the key generation", "error", err)
 		}
-		if ceremony != nil {
+		for _, ceremony := range ceremonies {
 			if k.speak(ctx, ceremony) {
-				continue
+				spoke = true
+			} else if key := ceremony.Key(); key != nil {
+				reviewed[ledger.Sharing(key)] = true
 			}
-			reviewed = max(reviewed, epoch)
+		}
+		if spoke {
+			continue
 		}
 		select {
 		case <-advanced:
@@ -78,31 +83,45 @@ func (k *keyholder) run(ctx context.Context) {
 	}
 }
 
-// unfinished returns the ceremony under way, or else the one behind a key newer than reviewed, with
-// that key's epoch: a member that was away may have a complaint to make even after the end.
-func (k *keyholder) unfinished(reviewed uint32) (ceremony *dkg.Ceremony, epoch uint32, err error) {
+// unfinished returns the ceremony under way, and those behind each key's present shares that are not
+// reviewed: a member that was away may have a complaint to make even after the end.
+func (k *keyholder) unfinished(reviewed map[uint32]bool) (ceremonies []*dkg.Ceremony, err error) {
 	err = k.replica.Read(func(v *ledger.View) error {
-		agenda, err := v.Agenda()
-		if err != nil {
+		agenda, agendaErr := v.Agenda()
+		roster, rosterErr := v.Roster()
+		if err := errors.Join(agendaErr, rosterErr); err != nil {
 			return err
 		}
-		if agenda.Ceremony != 0 {
-			ceremony, err = v.Ceremony(agenda.Ceremony)
-			return err
+		numbers := []uint32{agenda.Ceremony}
+		for epoch := range roster.KeyEpoch {
+			key, err := v.Key(epoch + 1)
+			if err != nil {
+				return err
+			}
+			numbers = append(numbers, ledger.Sharing(key))
 		}
-		roster, err := v.Roster()
-		if err == nil && roster.KeyEpoch > reviewed {
-			epoch = roster.KeyEpoch
-			ceremony, err = v.KeyCeremony(epoch)
+		for _, number := range numbers {
+			if number == 0 || reviewed[number] {
+				continue
+			}
+			ceremony, err := v.Ceremony(number)
+			if err != nil {
+				return err
+			}
+			ceremonies = append(ceremonies, ceremony)
 		}
-		return err
+		return nil
 	})
-	return ceremony, epoch, err
+	return ceremonies, err
 }
 
 // speak sends this member's next message in a ceremony, and reports whether there was one.
 func (k *keyholder) speak(ctx context.Context, ceremony *dkg.Ceremony) bool {
-	message := ceremony.Next(k.key.DealKey(), nil)
+	var previous *tally.KeyShare
+	if key := ceremony.Config().Previous; key != nil {
+		previous, _ = k.keyShare(ledger.Sharing(key)) // a newcomer has none, and only reviews
+	}
+	message := ceremony.Next(k.key.DealKey(), previous)
 	if message == nil {
 		return false
 	}

@@ -89,9 +89,10 @@ type ownerKey struct{}
 func (m *member) metered(next http.Handler) http.Handler {
 	const overhead = 48 << 10 // a goroutine, buffers, and a small answer
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		_, err := read(m.replica, func(v *ledger.View) (*wire.Party, error) { return v.Party(link.Caller(r.Context())) })
-		owner, memory := link.Own(r.Context(), err == nil), m.limits.memory
-		if err != nil {
+		party, err := read(m.replica, func(v *ledger.View) (*wire.Party, error) { return v.Party(link.Caller(r.Context())) })
+		known := err == nil && !party.Revoked
+		owner, memory := link.Own(r.Context(), known), m.limits.memory
+		if !known {
 			memory = m.limits.strangersMemory
 		}
 		ctx, cancel := context.WithCancel(context.WithValue(r.Context(), ownerKey{}, owner))

@@ -7,7 +7,8 @@
 //	offers.go    check a submitted model, store it, vouch for it
 //	reports.go   check a report's proof, store it, vouch for it
 //	opening.go   sum a sealed cohort, send a share, open from the first t, vouch for the counts
-//	keyholder.go deal and review in key generation
+//	keyholder.go deal and review in key generation and resharing
+//	company.go   follow changes of members, and expose those who sign twice
 //	recover.go   come back from any disk: old, empty, or just behind
 //
 // Each of these starts when a message arrives. None depends on that: tend.go compares the ledger's
@@ -37,12 +38,13 @@ import (
 	"github.com/tallyboard/tallyboard/internal/monitor"
 	"github.com/tallyboard/tallyboard/internal/replica"
 	"github.com/tallyboard/tallyboard/internal/statedb"
+	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
 type member struct {
 	config *Config
 	key    *identity.Key
-	trust  *identity.Trust
+	trust  *identity.Trust // with the handovers known at this start
 	log    *slog.Logger
 	calls  connect.Option // for every call that it serves, or makes to a peer
 
@@ -56,6 +58,8 @@ type member struct {
 	mesh     *mesh.Mesh
 	replica  *replica.Replica
 	signer   *consensus.Signer
+	peers    atomic.Pointer[[]*wire.Member]
+	caught   chan *wire.DoubleSigning
 
 	// How far the start has come.
 	startHeight uint64                         // of the last block on disk, which the state may lag
@@ -72,7 +76,7 @@ type member struct {
 	mending   singleflight.Group // by tally id
 }
 
-// Run runs a member until ctx ends, which is no error, or until it cannot go on safely.
+// Run runs a member until ctx ends or it is replaced, which are no errors, or until it cannot go on safely.
 func Run(ctx context.Context, c *Config, log *slog.Logger, options ...Option) error {
 	key, err := identity.ReadKey(c.Key)
 	if err != nil {
@@ -93,11 +97,17 @@ func Run(ctx context.Context, c *Config, log *slog.Logger, options ...Option) er
 	}
 	defer stopMonitor()
 	for {
-		m := &member{config: c, key: key, trust: trust, log: log, calls: joined(options), checker: newChecker(), limits: newLimits(), caughtUp: make(chan struct{})}
+		m := &member{
+			config: c, key: key, trust: trust, log: log, calls: joined(options), checker: newChecker(), limits: newLimits(),
+			caughtUp: make(chan struct{}), caught: make(chan *wire.DoubleSigning, identity.MaxMembers),
+		}
 		m.life, m.fail = context.WithCancelCause(ctx)
 		m.fail(m.run())
 		switch cause := context.Cause(m.life); {
 		case ctx.Err() != nil:
+			return nil
+		case errors.Is(cause, errRetired):
+			log.Info(cause.Error())
 			return nil
 		case errors.Is(cause, errStartAgain):
 			log.Info(cause.Error())
@@ -131,16 +141,17 @@ func (m *member) run() (err error) {
 	if m.startHeight, err = consensus.StoredHeight(m.path(ledgerDir, consensusDir)); err != nil {
 		return err
 	}
-	if m.mesh, err = mesh.New(m.key, m.trust, m.config.Routes, m.calls); err != nil {
-		return err
-	}
+	m.mesh = mesh.New(m.key, m.config.Routes, m.calls)
 	defer m.mesh.Close()
 	m.courier = newCourier(m.mesh, func(entry []byte) error { return m.node.Load().Offer(entry) })
-	m.replica, err = replica.Open(replica.Config{DB: m.db, Key: m.key, Trust: m.trust, Peers: m.mesh, Committed: m.courier.committed})
+	m.replica, err = replica.Open(replica.Config{DB: m.db, Key: m.key, Trust: m.trust, Peers: m.mesh, Committed: m.courier.committed, Caught: m.catch})
 	if err != nil {
 		return err
 	}
 	defer m.replica.Close()
+	if err := m.resumeTrust(); err != nil {
+		return err
+	}
 	m.vouches = newVouches(m.key, m.trust.ID, m.courier)
 	m.keyholder = newKeyholder(m.key, m.replica, m.courier, m.log)
 	return m.serve()
@@ -155,7 +166,13 @@ func (m *member) serve() error {
 			parts.Go(func() { run(m.life) })
 		}
 	}
-	card := m.trust.Genesis.Members[m.replica.Self()]
+	card, err := m.ownCard()
+	if err != nil {
+		return err
+	}
+	if err := m.meet(m.trust); err != nil {
+		return err
+	}
 	listener, err := link.Listen(cmp.Or(m.config.APIListen, card.ApiAddress))
 	if err != nil {
 		return fmt.Errorf("serving the API (api_listen sets another address): %w", err)
@@ -183,12 +200,13 @@ func (m *member) serve() error {
 		return err
 	}
 	defer node.Stop()
+	node.Meet(*m.peers.Load())
 	m.node.Store(node)
-	start(m.mesh.Run, m.replica.Run, m.courier.run, m.watchLag)
+	start(m.mesh.Run, m.replica.Run, m.courier.run, m.watchLag, m.followCompany, m.handOver)
 
 	if m.catchUpAtStart() {
 		m.log.Info("member is up", "name", card.Name, "api", listener.Addr(), "height", m.replica.Head().Height)
-		start(m.vouches.run, m.checker.run, m.keyholder.run, m.tend, m.sweep, m.scrub, m.backfill)
+		start(m.vouches.run, m.checker.run, m.keyholder.run, m.tend, m.sweep, m.scrub, m.backfill, m.expose)
 	}
 	<-m.life.Done()
 	return nil

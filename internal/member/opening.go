@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/tally"
 	"github.com/tallyboard/tallyboard/internal/wire"
@@ -15,10 +16,14 @@ import (
 // from the first t good ones to reach it, so nobody waits for a slow member or for a block.
 type opener struct {
 	*member
-	d   *docket
-	t   *wire.Tally
-	sum *tally.Sum
+	d *docket
+	t *wire.Tally
+	attempt
+}
 
+// attempt is the work under one sharing of the key. It starts again if the key is reshared.
+type attempt struct {
+	sum     *tally.Sum
 	own     *wire.Signed // nil if this member has no key share
 	good    map[uint32]goodShare
 	accused map[uint32]bool
@@ -34,7 +39,7 @@ type goodShare struct {
 
 // open runs until the tally is published. t comes from this member's own ledger, and is sealed.
 func (m *member) open(d *docket, t *wire.Tally) {
-	o := &opener{member: m, d: d, t: t, good: map[uint32]goodShare{}, accused: map[uint32]bool{}}
+	o := &opener{member: m, d: d, t: t}
 	for tick := time.Tick(resendAfter); ; {
 		err := o.advance()
 		if err != nil && d.life.Err() == nil {
@@ -59,10 +64,12 @@ func (m *member) open(d *docket, t *wire.Tally) {
 // advance does as much as can be done now.
 func (o *opener) advance() (err error) {
 	if o.sum == nil {
-		if o.sum, err = o.sumOf(o.d.life, o.d, o.t); err != nil {
+		sum, err := o.sumToOpen(o.d.life, o.d, o.t)
+		if err != nil {
 			return err
 		}
-		if err := o.sendShare(); err != nil {
+		o.attempt = attempt{sum: sum, good: map[uint32]goodShare{}, accused: map[uint32]bool{}}
+		if err := o.sendShare(); err != nil && identity.MemberByKey(o.replica.Roster(), o.key.Public()) != nil {
 			o.log.Warn("this member cannot share, and opens with the others' shares", "tally", o.t.Number, "error", err)
 		}
 	}
@@ -77,11 +84,11 @@ func (o *opener) advance() (err error) {
 
 func (o *opener) sendShare() error {
 	defer steps.Time("share")()
-	proved, err := o.keyholder.share(o.d.epoch, o.sum)
+	proved, err := o.keyholder.share(o.sum)
 	if err != nil {
 		return err
 	}
-	o.own = o.key.Sign(o.trust.ID, &wire.Share{Tally: o.t.Number, TallyId: o.t.Id, Proved: proved})
+	o.own = o.key.Sign(o.trust.ID, &wire.Share{Tally: o.t.Number, TallyId: o.t.Id, Proved: proved, Sharing: uint32(o.sum.Epoch())})
 	o.mesh.Broadcast(&wire.Note{Is: &wire.Note_Share{Share: o.own}})
 	o.sharedTicket = o.vouches.add(&wire.Vouch{Shared: []uint64{o.t.Number}})
 	o.d.putShare(o.replica.Self(), o.own)
@@ -100,7 +107,7 @@ func (o *opener) checkShares() error {
 
 	var sent []tally.SentShare
 	for member, signed := range unchecked {
-		if share, err := ledger.OpenShare(o.trust.ID, o.replica.Roster(), o.t, signed); err == nil && share.Member == member {
+		if share, err := ledger.OpenShare(o.trust.ID, o.replica.Roster(), o.t, o.sum, signed); err == nil && share.Member == member {
 			sent = append(sent, share)
 		}
 	}
@@ -148,23 +155,32 @@ func (o *opener) openSum() error {
 	if err := o.put(o.evidence, o.t.Id, body); err != nil {
 		return err
 	}
-	o.opening = &wire.Opening{Tally: o.t.Number, Counts: counts, ShareSet: wire.Hash(body)}
+	o.opening = &wire.Opening{Tally: o.t.Number, Counts: counts, ShareSet: wire.Hash(body), Sharing: uint32(o.sum.Epoch())}
 	o.openingTicket = o.vouches.add(&wire.Vouch{Openings: []*wire.Opening{o.opening}})
 	return nil
 }
 
 // repeat sends again whatever the ledger shows to be missing, and reports whether the tally is published.
 func (o *opener) repeat() (published bool) {
-	var progress *wire.Progress
+	var (
+		progress *wire.Progress
+		terms    ledger.Terms
+	)
 	err := o.replica.Read(func(v *ledger.View) error {
 		t, err := v.Tally(o.t.Number)
 		if published = t.GetResult() != nil; err == nil {
 			progress, err = v.Progress(o.t.Number)
 		}
+		if err == nil {
+			terms, err = v.Terms(o.t)
+		}
 		return err
 	})
 	if err != nil || published {
 		return published
+	}
+	if o.sum != nil && o.sum.Epoch() != terms.Key.Epoch() {
+		o.attempt = attempt{}
 	}
 	self := o.replica.Self()
 	if o.own != nil {

@@ -77,14 +77,19 @@ func (m *member) recall() error {
 func (m *member) askPeers() ([]*wire.Recollection, error) {
 	ctx, cancel := context.WithCancel(m.life)
 	defer cancel()
-	sources := m.mesh.Sources()
+	sources := m.mesh.Sources(m.trust.Latest())
 	arrivals := make(chan *wire.Recollection, len(sources))
 	for _, source := range sources {
 		go func() {
 			for ok := true; ok; ok = sleep(ctx, 200*time.Millisecond) {
 				if answer, err := source.Recall(ctx, new(wire.Empty)); err == nil {
-					arrivals <- answer
-					return
+					if err := m.learn(answer.Handovers); err != nil {
+						m.fail(err)
+					}
+					if !answer.Stranger {
+						arrivals <- answer
+						return
+					}
 				}
 			}
 		}()
@@ -92,7 +97,7 @@ func (m *member) askPeers() ([]*wire.Recollection, error) {
 	var (
 		answers []*wire.Recollection
 		enough  <-chan time.Time
-		needed  = identity.Quorum(len(sources)+1) - 1
+		needed  = identity.Quorum(len(m.trust.Cards())) - 1
 		remind  = time.Tick(10 * time.Second)
 	)
 	for len(answers) < len(sources) {
@@ -105,7 +110,11 @@ func (m *member) askPeers() ([]*wire.Recollection, error) {
 		case <-enough:
 			return answers, nil
 		case <-remind:
-			m.log.Info("waiting for other members to start", "answered", len(answers), "needed", needed)
+			awaited := "other members to start"
+			if identity.MemberByKey(m.trust.Latest(), m.key.Public()) == nil {
+				awaited = "a quorum to approve this newcomer, with \"tallyboard member replace\""
+			}
+			m.log.Info("waiting for "+awaited, "answered", len(answers), "needed", needed)
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
@@ -140,7 +149,7 @@ func (m *member) watchLag(ctx context.Context) {
 func (m *member) backfill(ctx context.Context) {
 	// A liar could send a block now and then for days, so each peer has a time, which grows if all need more.
 	for ok, allowed := true, time.Minute; ok; ok, allowed = sleep(ctx, 5*time.Second), min(2*allowed, 24*time.Hour) {
-		for _, source := range m.mesh.Sources() {
+		for _, source := range m.mesh.Sources(m.replica.Roster()) {
 			began := time.Now()
 			err := m.replica.Backfill(func(from, to uint64) ([][]byte, error) {
 				if time.Since(began) > allowed {

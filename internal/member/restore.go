@@ -50,7 +50,7 @@ func (m *member) adoptRestored() error {
 func (m *member) restore(height uint64) error {
 	ctx, cancel := context.WithCancel(m.life)
 	defer cancel()
-	for _, source := range m.mesh.Sources() {
+	for _, source := range m.mesh.Sources(m.trust.Latest()) {
 		if err := os.RemoveAll(m.path(restoringDir)); err != nil {
 			return err
 		}
@@ -112,7 +112,7 @@ func (m *member) restoreFrom(ctx context.Context, source mesh.Source, height uin
 func (m *member) plantConsensus(ctx context.Context, at *wire.Checkpoint) error {
 	ctx, cancel := context.WithTimeout(ctx, partTimeout/2)
 	defer cancel()
-	sources := m.mesh.Sources()
+	sources := m.mesh.Sources(m.trust.Latest())
 	arrivals := make(chan *wire.Footing, len(sources))
 	for _, source := range sources {
 		go func() {

@@ -58,6 +58,19 @@ func (m *member) sumOf(ctx context.Context, d *docket, t *wire.Tally) (*tally.Su
 	return sum, err
 }
 
+// sumToOpen is sumOf for the shares that count now, or that counted when t was published.
+func (m *member) sumToOpen(ctx context.Context, d *docket, t *wire.Tally) (*tally.Sum, error) {
+	sum, err := m.sumOf(ctx, d, t)
+	if err != nil {
+		return nil, err
+	}
+	terms, err := read(m.replica, func(v *ledger.View) (ledger.Terms, error) { return v.Terms(t) })
+	if err != nil {
+		return nil, err
+	}
+	return sum.Reshared(terms.Key)
+}
+
 func newBatch() *errgroup.Group {
 	batch := new(errgroup.Group)
 	batch.SetLimit(2 * maxBatch)

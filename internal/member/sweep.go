@@ -142,7 +142,8 @@ func (m *member) readEvidence(t *wire.Tally) (reports [][]byte, set *wire.ShareS
 	return reports, set, err
 }
 
-// readShareSet finds a set of shares in a tally's pack. Only checked ones are ever put there.
+// readShareSet finds a set of shares in a tally's pack. Only checked ones are ever put there,
+// but one may be from before a resharing.
 func (m *member) readShareSet(t *wire.Tally) (*wire.ShareSet, error) {
 	hashes, err := m.evidence.List(bodies.Hash(t.Id))
 	if err != nil {
@@ -150,12 +151,20 @@ func (m *member) readShareSet(t *wire.Tally) (*wire.ShareSet, error) {
 	}
 	for _, hash := range slices.Backward(hashes) {
 		if body, err := m.evidence.Get(bodies.Hash(t.Id), hash); err == nil {
-			if set, err := wire.Decode[wire.ShareSet](body); err == nil {
+			if set, err := wire.Decode[wire.ShareSet](body); err == nil && sharingOf(set) == t.Result.Sharing {
 				return set, nil
 			}
 		}
 	}
 	return nil, bodies.ErrMissing
+}
+
+func sharingOf(set *wire.ShareSet) uint32 {
+	if len(set.Shares) == 0 {
+		return 0
+	}
+	share, _ := wire.Decode[wire.Share](set.Shares[0].GetPayload())
+	return share.GetSharing()
 }
 
 func (m *member) mend(ctx context.Context, t *wire.Tally) error {
@@ -187,7 +196,7 @@ func (m *member) fetchShareSet(ctx context.Context, t *wire.Tally) (err error) {
 			return err
 		}
 	}
-	sum, err := m.sumOf(ctx, d, t)
+	sum, err := m.sumToOpen(ctx, d, t)
 	if err != nil {
 		return err
 	}

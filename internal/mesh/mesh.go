@@ -34,12 +34,19 @@ const (
 
 // Mesh is safe for concurrent use.
 type Mesh struct {
-	peers []*peer
-	links []*link.Link
+	key     *identity.Key
+	routes  link.Routes
+	calls   connect.ClientOption
+	changed chan struct{}
+
+	mu      sync.Mutex
+	current []*peer // replaced, never changed
 }
 
 type peer struct {
 	id       uint32
+	key      []byte
+	links    []*link.Link
 	public   wireconnect.PublicServiceClient
 	private  wireconnect.PeerServiceClient
 	recovery wireconnect.RecoveryServiceClient
@@ -49,39 +56,69 @@ type peer struct {
 	relays chan struct{}
 }
 
-// New returns the mesh of the member that holds key. Nothing is sent before Run.
-func New(key *identity.Key, trust *identity.Trust, routes link.Routes, calls connect.ClientOption) (*Mesh, error) {
-	m := new(Mesh)
-	limit := connect.WithClientOptions(link.Reading(link.MaxRequest), calls)
-	for id, card := range trust.Genesis.Members {
-		if bytes.Equal(card.Key, key.Public()) {
-			continue
+// New returns the mesh of the member that holds key. It has no peers before Meet, and sends nothing before Run.
+func New(key *identity.Key, routes link.Routes, calls connect.ClientOption) *Mesh {
+	return &Mesh{key: key, routes: routes, calls: calls, changed: make(chan struct{}, 1)}
+}
+
+// Meet makes these the peers, and keeps the links to any that were already. Their cards must have addresses.
+func (m *Mesh) Meet(members []*wire.Member) (err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	peers := make([]*peer, len(members))
+	for i, member := range members {
+		if j := slices.IndexFunc(m.current, func(p *peer) bool { return p.id == member.Id && bytes.Equal(p.key, member.Card.Key) }); j >= 0 {
+			peers[i] = m.current[j]
+		} else if peers[i], err = m.dial(member); err != nil {
+			return err
 		}
-		bulk, err := link.Dial(key, card, routes)
-		if err != nil {
-			return nil, err
-		}
-		quick, err := link.Dial(key, card, routes)
-		if err != nil {
-			return nil, err
-		}
-		m.links = append(m.links, bulk, quick)
-		m.peers = append(m.peers, &peer{
-			id:       uint32(id),
-			public:   wireconnect.NewPublicServiceClient(bulk, bulk.URL, limit),
-			private:  wireconnect.NewPeerServiceClient(bulk, bulk.URL, limit),
-			recovery: wireconnect.NewRecoveryServiceClient(bulk, bulk.URL, limit),
-			gossip:   wireconnect.NewPeerServiceClient(quick, quick.URL, limit),
-			queue:    make(chan *wire.Note, queueNotes),
-			relays:   make(chan struct{}, maxRelays),
-		})
 	}
-	return m, nil
+	m.current = peers
+	select {
+	case m.changed <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+func (m *Mesh) dial(member *wire.Member) (*peer, error) {
+	bulk, err := link.Dial(m.key, member.Card, m.routes)
+	if err != nil {
+		return nil, err
+	}
+	quick, err := link.Dial(m.key, member.Card, m.routes)
+	if err != nil {
+		return nil, err
+	}
+	limit := connect.WithClientOptions(link.Reading(link.MaxRequest), m.calls)
+	return &peer{
+		id:       member.Id,
+		key:      member.Card.Key,
+		links:    []*link.Link{bulk, quick},
+		public:   wireconnect.NewPublicServiceClient(bulk, bulk.URL, limit),
+		private:  wireconnect.NewPeerServiceClient(bulk, bulk.URL, limit),
+		recovery: wireconnect.NewRecoveryServiceClient(bulk, bulk.URL, limit),
+		gossip:   wireconnect.NewPeerServiceClient(quick, quick.URL, limit),
+		queue:    make(chan *wire.Note, queueNotes),
+		relays:   make(chan struct{}, maxRelays),
+	}, nil
+}
+
+func (m *Mesh) peers() []*peer {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.current
 }
 
 // Close hangs up.
 func (m *Mesh) Close() {
-	for _, l := range m.links {
+	for _, p := range m.peers() {
+		p.close()
+	}
+}
+
+func (p *peer) close() {
+	for _, l := range p.links {
 		l.CloseIdleConnections()
 	}
 }
@@ -93,30 +130,58 @@ type Source struct {
 	wireconnect.PublicServiceClient
 }
 
-// Sources returns every peer, in a new random order.
-func (m *Mesh) Sources() []Source {
-	sources := make([]Source, len(m.peers))
-	for i, j := range rand.Perm(len(m.peers)) {
-		sources[i] = Source{m.peers[j].id, m.peers[j].recovery, m.peers[j].public}
+// Sources returns the peers that are on roster, in a new random order.
+func (m *Mesh) Sources(roster *wire.Roster) (sources []Source) {
+	for _, p := range m.shuffled() {
+		if identity.MemberByKey(roster, p.key) != nil {
+			sources = append(sources, Source{p.id, p.recovery, p.public})
+		}
 	}
 	return sources
+}
+
+func (m *Mesh) shuffled() []*peer {
+	peers := slices.Clone(m.peers())
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	return peers
 }
 
 // Run sends notes until ctx ends.
 func (m *Mesh) Run(ctx context.Context) {
 	var streams sync.WaitGroup
-	for _, p := range m.peers {
-		streams.Go(func() {
-			for ctx.Err() == nil {
-				p.stream(ctx)
-				time.Sleep(redialAfter)
-				for len(p.queue) > 0 {
-					<-p.queue // stale by the time that the peer is back
-				}
+	defer streams.Wait()
+	for running := map[*peer]context.CancelFunc{}; ; {
+		peers := m.peers()
+		for p, stop := range running {
+			if !slices.Contains(peers, p) {
+				stop()
+				delete(running, p)
 			}
-		})
+		}
+		for _, p := range peers {
+			if running[p] == nil {
+				ctx, stop := context.WithCancel(ctx)
+				running[p] = stop
+				streams.Go(func() { p.run(ctx) })
+			}
+		}
+		select {
+		case <-m.changed:
+		case <-ctx.Done():
+			return
+		}
 	}
-	streams.Wait()
+}
+
+func (p *peer) run(ctx context.Context) {
+	defer p.close()
+	for ctx.Err() == nil {
+		p.stream(ctx)
+		time.Sleep(redialAfter)
+		for len(p.queue) > 0 {
+			<-p.queue // stale by the time that the peer is back
+		}
+	}
 }
 
 func (p *peer) stream(ctx context.Context) {
@@ -146,14 +211,14 @@ func (p *peer) batch(first *wire.Note) *wire.Notes {
 
 // Broadcast queues a note for every peer. It never waits.
 func (m *Mesh) Broadcast(note *wire.Note) {
-	for _, p := range m.peers {
+	for _, p := range m.peers() {
 		p.send(note)
 	}
 }
 
 // Send queues a note for one peer. It never waits.
 func (m *Mesh) Send(to uint32, note *wire.Note) {
-	for _, p := range m.peers {
+	for _, p := range m.peers() {
 		if p.id == to {
 			p.send(note)
 		}
@@ -170,7 +235,7 @@ func (p *peer) send(note *wire.Note) {
 // Relay hands a submission to every peer, without waiting. A peer that misses it
 // fetches the model when it sees the offer on the ledger.
 func (m *Mesh) Relay(ctx context.Context, request *wire.SubmitRequest) {
-	for _, p := range m.peers {
+	for _, p := range m.peers() {
 		select {
 		case p.relays <- struct{}{}:
 		default:
@@ -201,8 +266,8 @@ func (m *Mesh) FetchEvidence(ctx context.Context, tallyID, hash []byte, holders 
 
 func (m *Mesh) fetch(ctx context.Context, hash []byte, holders []uint32, get func(context.Context, *peer) (*wire.Body, error)) ([]byte, error) {
 	var likely, others []*peer
-	for _, i := range rand.Perm(len(m.peers)) {
-		if p := m.peers[i]; slices.Contains(holders, p.id) {
+	for _, p := range m.shuffled() {
+		if slices.Contains(holders, p.id) {
 			likely = append(likely, p)
 		} else {
 			others = append(others, p)

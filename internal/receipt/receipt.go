@@ -10,7 +10,6 @@ package receipt
 import (
 	"fmt"
 
-	"github.com/tallyboard/tallyboard/internal/dkg"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/tally"
 	"github.com/tallyboard/tallyboard/internal/wire"
@@ -27,15 +26,15 @@ var NotProved = []string{
 
 // Records are the ledger's records behind one published score.
 type Records struct {
-	Tally  *wire.Tally
-	team   *wire.Team // of a submission
-	job    *wire.Job  // of a round
-	roster *wire.Roster
-	panel  *wire.Panel
-	spec   *wire.ChallengeSpec
-	forms  []*ledger.Form // in the cohort's order
-	key    *tally.Key
-	keygen *dkg.Ceremony
+	Tally   *wire.Tally
+	team    *wire.Team // of a submission
+	job     *wire.Job  // of a round
+	roster  *wire.Roster
+	panel   *wire.Panel
+	spec    *wire.ChallengeSpec
+	forms   []*ledger.Form // in the cohort's order
+	key     *tally.Key
+	history []*wire.Ceremony // of the key, up to the sharing that opened the tally
 }
 
 // Read returns the records behind a published tally.
@@ -86,6 +85,6 @@ func Read(v *ledger.View, number uint64) (r *Records, err error) {
 		return nil, err
 	}
 	r.key = terms.Key
-	r.keygen, err = v.KeyCeremony(terms.Epoch)
+	r.history, err = v.KeyHistory(terms.Epoch, r.Tally.Result.Sharing)
 	return r, err
 }

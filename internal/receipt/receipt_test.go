@@ -154,7 +154,7 @@ func TestASignedFalseStateFails(t *testing.T) {
 		"an undated score":                  {"ledger", forgeTally(func(_ consortium, t *wire.Tally) { t.Result.At = nil })},
 		"an empty seat":                     {"ledger", forgeTally(func(_ consortium, t *wire.Tally) { t.Seal.Cohort[5] = 6 })},
 		"no terms":                          {"ledger", forge("challenge/sepsis", func(c *wire.Challenge) { c.Spec = nil })},
-		"a broken record of key generation": {"ledger", forge("ceremony/1", func(c *wire.Ceremony) { c.Record[len(c.Record)-1]++ })},
+		"a broken record of key generation": {"key", forge("ceremony/1", func(c *wire.Ceremony) { c.Record[len(c.Record)-1]++ })},
 
 		"a key from nowhere": {"key", forge("key/1", func(k *wire.CollectiveKey) { k.Key = tallytest.New(4, 3).Key.Bytes() })},
 		"another consortium's key generation": {"key", func(c consortium) {

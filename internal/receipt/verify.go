@@ -35,7 +35,9 @@ func NewVerifier(trust *identity.Trust) *Verifier {
 type Proved struct {
 	Score *score.Score `json:"score"`
 	// Height is that of the checkpoint which the receipt rests on.
-	Height    uint64   `json:"height"`
+	Height uint64 `json:"height"`
+	// Roster is the epoch of the members who signed that checkpoint: 0 for the founders.
+	Roster    uint32   `json:"roster"`
 	Steps     []Step   `json:"steps"`
 	NotProved []string `json:"not_proved"`
 }
@@ -67,7 +69,7 @@ func (v *Verifier) Verify(data []byte) (*Proved, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Proved{Score: c.score, Height: c.height, Steps: passed, NotProved: NotProved}, nil
+	return &Proved{Score: c.score, Height: c.height, Roster: c.roster.Epoch, Steps: passed, NotProved: NotProved}, nil
 }
 
 type step struct {
@@ -116,7 +118,7 @@ func (c *check) ledger() (_ string, err error) {
 	if c.receipt, err = wire.Decode[wire.Receipt](c.data); err != nil {
 		return "", err
 	}
-	at, state, err := c.checkpoints.Witness(c.receipt.Witness)
+	at, state, err := c.checkpoints.Standalone(c.receipt.Witness)
 	if err != nil {
 		return "", err
 	}
@@ -124,27 +126,51 @@ func (c *check) ledger() (_ string, err error) {
 		return "", err
 	}
 	c.height = at.Height
-	return fmt.Sprintf("%d of the %d members of %s signed the checkpoint at height %d, which holds every record used below",
-		len(c.receipt.Witness.Certificate.Endorsements), len(c.roster.Members), c.trust.Genesis.Name, at.Height), nil
+	detail := fmt.Sprintf("%d of the %d members of %s signed the checkpoint at height %d, which holds every record used below",
+		len(c.receipt.Witness.Certificate.Endorsements), len(c.roster.Members), c.trust.Genesis.Name, at.Height)
+	if at.Roster > 0 {
+		detail += fmt.Sprintf("; they are roster %d, and a quorum of each roster since the founders' signed the handover to the next", at.Roster)
+	}
+	return detail, nil
 }
 
 func (c *check) collectiveKey() (string, error) {
-	config, key := c.keygen.Config(), c.keygen.Key()
-	if key == nil || !key.Equal(c.key) || !bytes.Equal(config.Context, c.trust.ID) || config.Previous != nil {
+	trust, epoch := c.checkpoints.Trust(), c.receipt.Witness.Certificate.Checkpoint.Roster
+	same := func(a, b *wire.Member) bool { return proto.Equal(a, b) }
+	if c.roster.Epoch != epoch || !slices.EqualFunc(identity.PastAndPresent(c.roster), identity.PastAndPresent(trust.RosterAt(epoch)), same) {
+		return "", errors.New("the ledger's members are not those in the trust file, or those that they handed over to")
+	}
+	var records [][]byte
+	for _, ceremony := range c.history {
+		records = append(records, ceremony.Record)
+	}
+	last, err := dkg.Verify(records...)
+	if err != nil {
+		return "", fmt.Errorf("the challenge's key is not the one that the recorded key generation gave: %w", err)
+	}
+	if !last.Key().Equal(c.key) {
 		return "", errors.New("the challenge's key is not the one that the recorded key generation gave")
 	}
-	founders := c.trust.Roster()
-	if !slices.EqualFunc(c.roster.Members, founders.Members, func(a, b *wire.Member) bool { return proto.Equal(a, b) }) {
-		return "", errors.New("the ledger's members are not those in the trust file")
+	for _, ceremony := range c.history {
+		if ceremony.Roster > epoch || !dealtTo(trust.RosterAt(ceremony.Roster), trust.ID, ceremony) {
+			return "", errors.New("the key was not dealt to the members in the trust file, or those that they handed over to, with their threshold")
+		}
 	}
+	how := "key generation"
+	if len(records) > 1 {
+		how += fmt.Sprintf(" and resharings (%d)", len(records)-1)
+	}
+	return fmt.Sprintf("the key follows from the recorded %s, with no dealer, and takes %d of %d members to use",
+		how, c.key.Threshold(), len(c.key.Members())), nil
+}
+
+func dealtTo(roster *wire.Roster, consortium []byte, ceremony *wire.Ceremony) bool {
 	holds := func(holder dkg.Member, member *wire.Member) bool {
 		return holder.ID == member.Id && bytes.Equal(holder.DealKey[:], member.Card.DealKey)
 	}
-	if !slices.EqualFunc(config.Members, founders.Members, holds) || config.Threshold != int(founders.Threshold) {
-		return "", errors.New("the key was not dealt to the members in the trust file, with its threshold")
-	}
-	return fmt.Sprintf("the key follows from the recorded key generation, with no dealer, and takes %d of %d members to use",
-		key.Threshold(), len(config.Members)), nil
+	config, err := dkg.ConfigOf(ceremony.Record)
+	return err == nil && bytes.Equal(config.Context, consortium) &&
+		config.Threshold == int(roster.Threshold) && slices.EqualFunc(config.Members, roster.Members, holds)
 }
 
 func (c *check) submission() (string, error) {
@@ -252,7 +278,7 @@ func CheckShares(consortium []byte, roster *wire.Roster, t *wire.Tally, sum *tal
 	sent := make([]tally.SentShare, len(set.Shares))
 	for i, signed := range set.Shares {
 		var err error
-		if sent[i], err = ledger.OpenShare(consortium, roster, t, signed); err != nil {
+		if sent[i], err = ledger.OpenShare(consortium, roster, t, sum, signed); err != nil {
 			return nil, err
 		}
 		if i > 0 && sent[i].Member <= sent[i-1].Member {

@@ -6,19 +6,26 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyboard/tallyboard/internal/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
 // window is how many blocks ahead of a quorum, or behind it, a member can be and still certify.
 const window = 32
 
-// endorsement is a member's signature at some height. It may arrive before this member has
-// the checkpoint to check it against.
+// endorsement is a member's signature on a checkpoint, which may be one that this member has not
+// reached. It is checked only if a certificate needs it.
 type endorsement struct {
-	*wire.SignedHeight
+	*wire.SignedCheckpoint
 	checked, good bool
+}
+
+func (e *endorsement) statement() *wire.Statement {
+	return &wire.Statement{Text: wire.Encode(e.Checkpoint), Signature: e.Signature}
 }
 
 // advance makes the database's present content the latest state, and signs it.
@@ -27,14 +34,20 @@ func (r *Replica) advance(at *wire.Checkpoint) error {
 	if err != nil {
 		return err
 	}
-	own := &wire.SignedHeight{Height: at.Height, Signature: checkpoint.Sign(r.Key, at)}
+	company, err := r.readCompany(at, snapshot)
+	if err != nil {
+		snapshot.Release()
+		return err
+	}
+	own := &wire.SignedCheckpoint{Checkpoint: at, Signature: checkpoint.Sign(r.Key, at)}
 	r.mu.Lock()
-	r.recent = append(r.recent, &state{at: at, snapshot: snapshot})
+	r.recent = append(r.recent, &state{at: at, snapshot: snapshot, company: company})
 	if len(r.recent) > window {
 		r.recent[0].snapshot.Release()
 		r.recent = slices.Delete(r.recent, 0, 1)
 	}
-	r.endorse(r.self, &endorsement{SignedHeight: own, checked: true, good: true})
+	r.own = own
+	r.endorse(company.self, &endorsement{SignedCheckpoint: own, checked: true, good: true})
 	r.mu.Unlock()
 
 	r.Peers.Broadcast(&wire.Note{Is: &wire.Note_Endorsement{Endorsement: own}})
@@ -51,36 +64,42 @@ func (r *Replica) Run(ctx context.Context) {
 			return
 		}
 		r.mu.Lock()
-		own := r.endorsements[r.self]
-		latest := own[len(own)-1].SignedHeight
+		latest := r.own
 		r.mu.Unlock()
 		r.Peers.Broadcast(&wire.Note{Is: &wire.Note_Endorsement{Endorsement: latest}})
 	}
 }
 
 // Endorsed takes a peer's signature on its checkpoint.
-func (r *Replica) Endorsed(from uint32, signed *wire.SignedHeight) {
-	if len(signed.GetSignature()) != ed25519.SignatureSize {
+func (r *Replica) Endorsed(from uint32, signed *wire.SignedCheckpoint) {
+	if len(signed.GetSignature()) != ed25519.SignatureSize || signed.Checkpoint == nil || proto.Size(signed.Checkpoint) > ledger.MaxStatementBytes {
 		return
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.endorse(from, &endorsement{SignedHeight: signed})
+	r.endorse(from, &endorsement{SignedCheckpoint: signed})
 }
 
 func (r *Replica) endorse(from uint32, e *endorsement) {
-	if r.closed || r.endorsementAt(from, e.Height) != nil {
+	if r.closed {
+		return
+	}
+	height := e.Checkpoint.Height
+	if first := r.endorsementAt(from, height); first != nil {
+		if !proto.Equal(first.Checkpoint, e.Checkpoint) {
+			r.Caught(&wire.DoubleSigning{Member: from, First: first.statement(), Second: e.statement()})
+		}
 		return
 	}
 	held := append(r.endorsements[from], e)
 	r.endorsements[from] = held[max(len(held)-window, 0):]
 
-	i := slices.IndexFunc(r.recent, func(s *state) bool { return s.at.Height == e.Height })
-	if i < 0 || r.certified != nil && r.certified.at.Height >= e.Height {
+	i := slices.IndexFunc(r.recent, func(s *state) bool { return s.at.Height == height })
+	if i < 0 || r.certified != nil && r.certified.at.Height >= height {
 		return
 	}
 	s := r.recent[i]
-	if s.certificate = r.certify(s.at); s.certificate == nil || !s.snapshot.Retain() {
+	if s.certificate = r.certify(s); s.certificate == nil || !s.snapshot.Retain() {
 		return
 	}
 	if r.certified != nil {
@@ -96,11 +115,15 @@ func (r *Replica) Behind() uint64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var heights []uint64
-	for _, held := range r.endorsements {
-		heights = append(heights, held[len(held)-1].Height)
+	members := r.latest().company.Roster.Members
+	for id, held := range r.endorsements {
+		if identity.ByID(r.latest().company.Roster.Retired, id) != nil {
+			continue
+		}
+		heights = append(heights, held[len(held)-1].Checkpoint.Height)
 	}
 	head := r.latest().at.Height
-	return max(Assured(heights, identity.Faulty(len(r.roster.Members))), head) - head
+	return max(Assured(heights, identity.Faulty(len(members))), head) - head
 }
 
 // Assured returns the greatest height that some honest member has reached, given each one's claim.
@@ -113,17 +136,18 @@ func Assured(heights []uint64, faulty int) uint64 {
 
 func (r *Replica) endorsementAt(member uint32, height uint64) *endorsement {
 	for _, e := range slices.Backward(r.endorsements[member]) {
-		if e.Height == height {
+		if e.Checkpoint.Height == height {
 			return e
 		}
 	}
 	return nil
 }
 
-// certify returns a certificate for at, or nil if too few members have signed it.
-func (r *Replica) certify(at *wire.Checkpoint) *wire.Certificate {
-	certificate := &wire.Certificate{Checkpoint: at}
-	for _, member := range r.roster.Members {
+// certify returns a certificate for a state, or nil if too few members have signed it.
+func (r *Replica) certify(s *state) *wire.Certificate {
+	at, members := s.at, s.company.Roster.Members
+	certificate := &wire.Certificate{Checkpoint: at, Handovers: s.company.Handovers}
+	for _, member := range members {
 		e := r.endorsementAt(member.Id, at.Height)
 		if e == nil {
 			continue
@@ -134,7 +158,7 @@ func (r *Replica) certify(at *wire.Checkpoint) *wire.Certificate {
 		if e.good {
 			certificate.Endorsements = append(certificate.Endorsements, &wire.Endorsement{Member: member.Id, Signature: e.Signature})
 		}
-		if len(certificate.Endorsements) == identity.Quorum(len(r.roster.Members)) {
+		if len(certificate.Endorsements) == identity.Quorum(len(members)) {
 			return certificate
 		}
 	}

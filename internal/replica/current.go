@@ -24,6 +24,10 @@ const (
 // height. A later certificate would need a quorum too, and the two would share an honest member.
 // So none existed when the request came, and nobody can have been shown anything newer.
 // A liar that claims a great height is simply not among the quorum.
+//
+// The next roster's quorum need not share an honest member with this one's. But it signs nothing
+// until a quorum of this one has handed over, and a member that is ready to do that answers no poll
+// until it has seen the handover, when its height gives it away.
 type poll struct {
 	nonce   uint64
 	heights map[uint32]uint64
@@ -58,6 +62,7 @@ func (r *Replica) Confirm(ctx context.Context) error {
 			r.mu.Lock()
 			if p := r.polls.running; p != nil && time.Since(p.pinged) >= pingAgain {
 				r.ping(p)
+				r.settlePoll()
 			}
 			r.mu.Unlock()
 		}
@@ -83,18 +88,23 @@ func (r *Replica) settlePoll() {
 }
 
 func (r *Replica) answered(p *poll) bool {
-	notAhead := 0
-	for _, height := range p.heights {
-		if r.certified != nil && height <= r.certified.at.Height {
+	if r.certified == nil {
+		return false
+	}
+	notAhead, members := 0, r.certified.company.Roster.Members
+	for _, member := range members {
+		if height, ok := p.heights[member.Id]; ok && height <= r.certified.at.Height {
 			notAhead++
 		}
 	}
-	return notAhead >= identity.Quorum(len(r.roster.Members))
+	return notAhead >= identity.Quorum(len(members))
 }
 
 func (r *Replica) ping(p *poll) {
 	p.pinged = time.Now()
-	p.note(r.self, r.claimedHeight())
+	if !r.handingOver() {
+		p.note(r.latest().company.self, r.claimedHeight())
+	}
 	r.Peers.Broadcast(&wire.Note{Is: &wire.Note_Ping{Ping: &wire.Sounding{Nonce: p.nonce}}})
 }
 
@@ -115,10 +125,15 @@ func (r *Replica) Expect(height uint64) {
 
 func (r *Replica) claimedHeight() uint64 { return max(r.latest().at.Height, r.floor) }
 
+func (r *Replica) handingOver() bool { return r.latest().company.Succession.GetReady() }
+
 // Pinged answers a peer's poll.
 func (r *Replica) Pinged(from uint32, ping *wire.Sounding) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.handingOver() {
+		return
+	}
 	r.Peers.Send(from, &wire.Note{Is: &wire.Note_Pong{Pong: &wire.Sounding{Nonce: ping.GetNonce(), Height: r.claimedHeight()}}})
 }
 

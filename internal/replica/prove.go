@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 
+	"github.com/tallyboard/tallyboard/internal/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/merkle"
 	"github.com/tallyboard/tallyboard/internal/wire"
@@ -67,6 +68,13 @@ func (r *Replica) Prove(read func(*ledger.View) error) (witness *wire.Witness, e
 func (g *Reading) Witness() (*wire.Witness, error) {
 	proof, err := g.tree.Prove(g.keys.Keys())
 	return &wire.Witness{Certificate: g.state.certificate, Proof: proof}, err
+}
+
+// WitnessSince is Witness for someone who knows the roster of this epoch, and needs no handover before it.
+func (g *Reading) WitnessSince(epoch uint32) (*wire.Witness, error) {
+	witness, err := g.Witness()
+	witness.Certificate = checkpoint.Since(witness.Certificate, epoch)
+	return witness, err
 }
 
 // Mark remembers records, to tell cheaply whether an answer that rests on them still stands.

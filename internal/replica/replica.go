@@ -33,21 +33,22 @@ type Config struct {
 	Peers Peers
 	// Committed is told of each block and its entries' verdicts. It must not wait.
 	Committed func(*wire.Block, []error)
+	// Caught is told of a member that signed two checkpoints at one height. It must not wait.
+	Caught func(*wire.DoubleSigning)
 }
 
 // Replica is safe for concurrent use, and is a consensus.Machine.
 type Replica struct {
 	Config
-	self   uint32
-	roster *wire.Roster
 
 	// Between Execute and Commit. Only consensus touches these.
 	block   *wire.Block
 	outcome *ledger.Outcome
 
 	mu           sync.Mutex
-	recent       []*state // by rising height, each holding its snapshot; never empty
-	certified    *state   // nil until there is one; holds its snapshot too
+	recent       []*state               // by rising height, each holding its snapshot; never empty
+	certified    *state                 // nil until there is one; holds its snapshot too
+	own          *wire.SignedCheckpoint // the latest
 	endorsements map[uint32][]*endorsement
 	polls        polls
 	closed       bool   // a late signature must not take hold of a state again
@@ -60,17 +61,13 @@ type Replica struct {
 type state struct {
 	at          *wire.Checkpoint
 	snapshot    *statedb.Snapshot
+	company     *Company
 	certificate *wire.Certificate // set once, before the state becomes Replica.certified
 }
 
-// Open returns the replica in a database, which may be new.
+// Open returns the replica in a database, which may be new. The key need not be a member's yet.
 func Open(c Config) (*Replica, error) {
-	r := &Replica{Config: c, roster: c.Trust.Roster(), endorsements: map[uint32][]*endorsement{}}
-	self := identity.MemberByKey(r.roster, c.Key.Public())
-	if self == nil {
-		return nil, fmt.Errorf("this key is not that of a member of %s; check the key and the trust file", c.Trust.Genesis.Name)
-	}
-	r.self = self.Id
+	r := &Replica{Config: c, endorsements: map[uint32][]*endorsement{}}
 	head, err := r.loadHead()
 	if err != nil {
 		return nil, err
@@ -109,12 +106,6 @@ func (r *Replica) Close() {
 	r.certified, r.closed = nil, true
 }
 
-// Self returns this member's id.
-func (r *Replica) Self() uint32 { return r.self }
-
-// Roster returns the members. The caller must not change it.
-func (r *Replica) Roster() *wire.Roster { return r.roster }
-
 // Head returns the latest checkpoint.
 func (r *Replica) Head() *wire.Checkpoint {
 	r.mu.Lock()
@@ -125,12 +116,12 @@ func (r *Replica) Head() *wire.Checkpoint {
 func (r *Replica) latest() *state { return r.recent[len(r.recent)-1] }
 
 // Execute runs the next block.
-func (r *Replica) Execute(block *wire.Block) (_ *wire.Checkpoint, err error) {
+func (r *Replica) Execute(block *wire.Block) (_ *ledger.Outcome, err error) {
 	r.block = block
 	if r.outcome, err = ledger.Apply(r.DB, r.Head(), block); err != nil {
 		return nil, fmt.Errorf("running block %d: %w", block.Height, err)
 	}
-	return r.outcome.Checkpoint, nil
+	return r.outcome, nil
 }
 
 // Commit stores what Execute gave. It does not sync: a restart may find an earlier state,

@@ -19,6 +19,7 @@ import (
 type network struct {
 	*ledgertest.Consortium
 	t        *testing.T
+	caught   []*wire.DoubleSigning
 	replicas []*Replica
 	notes    []note
 }
@@ -50,7 +51,7 @@ func newNetwork(t *testing.T) *network {
 	for id := range uint32(liar) {
 		db := ledgertest.Must(statedb.Open(t.TempDir()))
 		t.Cleanup(func() { db.Close() })
-		r := ledgertest.Must(Open(Config{DB: db, Key: n.Member(id), Trust: n.Trust, Peers: peers{n, id}, Committed: func(*wire.Block, []error) {}}))
+		r := ledgertest.Must(Open(Config{DB: db, Key: n.Member(id), Trust: n.Trust, Peers: peers{n, id}, Committed: func(*wire.Block, []error) {}, Caught: func(d *wire.DoubleSigning) { n.caught = append(n.caught, d) }}))
 		t.Cleanup(r.Close)
 		n.replicas = append(n.replicas, r)
 	}
@@ -96,7 +97,7 @@ func (n *network) deliverAll() {
 
 func (n *network) liarEndorses(to uint32) {
 	at := n.replicas[to].Head()
-	n.replicas[to].Endorsed(liar, &wire.SignedHeight{Height: at.Height, Signature: checkpoint.Sign(n.Member(liar), at)})
+	n.replicas[to].Endorsed(liar, &wire.SignedCheckpoint{Checkpoint: at, Signature: checkpoint.Sign(n.Member(liar), at)})
 }
 
 // certified returns the height that a member can prove, or -1.
@@ -143,13 +144,16 @@ func TestALiarNeitherSpoilsNorFakesACertificate(t *testing.T) {
 	forged := &wire.Checkpoint{Consortium: n.Trust.ID, Height: 1, Root: wire.Hash(nil)}
 	r.Endorsed(liar, nil)
 	for i := range uint64(1000) {
-		r.Endorsed(liar, &wire.SignedHeight{Height: math.MaxUint64 - i, Signature: make([]byte, 64)})
+		r.Endorsed(liar, &wire.SignedCheckpoint{Checkpoint: &wire.Checkpoint{Height: math.MaxUint64 - i}, Signature: make([]byte, 64)})
 	}
-	r.Endorsed(liar, &wire.SignedHeight{Height: 1, Signature: checkpoint.Sign(n.Member(liar), forged)})
-	r.Endorsed(liar, &wire.SignedHeight{Height: 1, Signature: checkpoint.Sign(n.Member(1), n.At)})
+	r.Endorsed(liar, &wire.SignedCheckpoint{Checkpoint: forged, Signature: checkpoint.Sign(n.Member(liar), forged)})
+	r.Endorsed(liar, &wire.SignedCheckpoint{Checkpoint: n.At, Signature: checkpoint.Sign(n.Member(1), n.At)})
 	n.deliverAll()
 	if got := n.certified(0); got != 0 || len(r.endorsements[liar]) > window {
 		t.Fatalf("with two good signatures it proves height %d, and keeps %d of the liar's", got, len(r.endorsements[liar]))
+	}
+	if len(n.caught) != 1 || n.caught[0].Member != liar {
+		t.Errorf("of the liar's two checkpoints at one height, it caught %v", n.caught)
 	}
 	n.advance(2)
 	n.deliverAll()
@@ -250,9 +254,6 @@ func TestOpenRefusesAnotherConsortiumsData(t *testing.T) {
 	n, other := newNetwork(t), ledgertest.Found(4, 3)
 	config := n.replicas[0].Config
 	config.Key = other.Member(0)
-	if _, err := Open(config); err == nil {
-		t.Error("a stranger opened a replica")
-	}
 	config.Trust = other.Trust
 	if _, err := Open(config); err == nil {
 		t.Error("a member opened another consortium's data")

@@ -16,10 +16,11 @@ const MaxCount = 1 << 36
 // A Sum is the total of a cohort's checked reports, and the only thing that a
 // member can share. It is immutable and safe for concurrent use.
 type Sum struct {
-	key    *Key
-	a, b   []group.Point // the halves of its ciphertexts
-	bounds []uint64
-	digest [digestSize]byte // binds a share to the context, the key and a
+	key     *Key
+	context []byte
+	a, b    []group.Point // the halves of its ciphertexts
+	bounds  []uint64
+	digest  [digestSize]byte // binds a share to the context, the key and a
 }
 
 // Sum adds up the reports of a sealed cohort, in any order. context names the
@@ -45,16 +46,32 @@ func (p *Pile) Sum(context []byte) (*Sum, error) {
 	if slices.Max(p.bounds) > MaxCount {
 		return nil, fmt.Errorf("sum: a count could pass %d, which is too large to open", uint64(MaxCount))
 	}
-	s := &Sum{key: p.key, a: slices.Clone(p.a), b: slices.Clone(p.b), bounds: slices.Clone(p.bounds)}
+	s := Sum{context: slices.Clone(context), a: slices.Clone(p.a), b: slices.Clone(p.b), bounds: slices.Clone(p.bounds)}
+	return s.under(p.key), nil
+}
+
+// Reshared returns the same sum, for shares from another sharing of its key.
+func (s *Sum) Reshared(key *Key) (*Sum, error) {
+	if key.Collective() != s.key.Collective() {
+		return nil, errors.New("sum: it was made under another collective key")
+	}
+	return s.under(key), nil
+}
+
+func (s Sum) under(key *Key) *Sum {
+	s.key = key
 	t := transcript.New("sum")
-	t.Append("context", context)
-	t.Append("key", p.key.encoding)
+	t.Append("context", s.context)
+	t.Append("key", key.encoding)
 	t.Append("A", appendPoints(nil, s.a))
 	s.digest = [digestSize]byte(t.Bytes("digest", digestSize))
-	return s, nil
+	return &s
 }
 
 const digestSize = 32
+
+// Epoch returns that of the sharing whose shares open the sum.
+func (s *Sum) Epoch() uint64 { return s.key.epoch }
 
 // Threshold returns the number of shares that open the sum.
 func (s *Sum) Threshold() int { return s.key.Threshold() }

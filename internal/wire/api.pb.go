@@ -28,6 +28,8 @@ type Recollection struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	Votes         [][]byte               `protobuf:"bytes,2,rep,name=votes,proto3" json:"votes,omitempty"` // the caller's latest, and its latest precommit for a block
+	Handovers     []*Handover            `protobuf:"bytes,3,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	Stranger      bool                   `protobuf:"varint,4,opt,name=stranger,proto3" json:"stranger,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,6 +76,20 @@ func (x *Recollection) GetVotes() [][]byte {
 		return x.Votes
 	}
 	return nil
+}
+
+func (x *Recollection) GetHandovers() []*Handover {
+	if x != nil {
+		return x.Handovers
+	}
+	return nil
+}
+
+func (x *Recollection) GetStranger() bool {
+	if x != nil {
+		return x.Stranger
+	}
+	return false
 }
 
 // SnapshotPart is some records, each proved under the certificate in the first part.
@@ -198,42 +214,6 @@ func (x *Footing) GetCommit() []byte {
 	return nil
 }
 
-type Empty struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Empty) Reset() {
-	*x = Empty{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Empty) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Empty) ProtoMessage() {}
-
-func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Empty.ProtoReflect.Descriptor instead.
-func (*Empty) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{3}
-}
-
 type Body struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
@@ -243,7 +223,7 @@ type Body struct {
 
 func (x *Body) Reset() {
 	*x = Body{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[4]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -255,7 +235,7 @@ func (x *Body) String() string {
 func (*Body) ProtoMessage() {}
 
 func (x *Body) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[4]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -268,7 +248,7 @@ func (x *Body) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Body.ProtoReflect.Descriptor instead.
 func (*Body) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{4}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Body) GetData() []byte {
@@ -291,6 +271,7 @@ type Query struct {
 	//	*Query_Motion
 	//	*Query_Lie
 	//	*Query_Job
+	//	*Query_TeamName
 	About         isQuery_About `protobuf_oneof:"about"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -298,7 +279,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[5]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +291,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[5]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +304,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{5}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Query) GetAbout() isQuery_About {
@@ -414,6 +395,15 @@ func (x *Query) GetJob() []byte {
 	return nil
 }
 
+func (x *Query) GetTeamName() string {
+	if x != nil {
+		if x, ok := x.About.(*Query_TeamName); ok {
+			return x.TeamName
+		}
+	}
+	return ""
+}
+
 type isQuery_About interface {
 	isQuery_About()
 }
@@ -454,6 +444,10 @@ type Query_Job struct {
 	Job []byte `protobuf:"bytes,20,opt,name=job,proto3,oneof"` // by id
 }
 
+type Query_TeamName struct {
+	TeamName string `protobuf:"bytes,9,opt,name=team_name,json=teamName,proto3,oneof"`
+}
+
 func (*Query_Consortium) isQuery_About() {}
 
 func (*Query_Challenge) isQuery_About() {}
@@ -472,17 +466,20 @@ func (*Query_Lie) isQuery_About() {}
 
 func (*Query_Job) isQuery_About() {}
 
+func (*Query_TeamName) isQuery_About() {}
+
 type ReadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Query         *Query                 `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
 	MinHeight     uint64                 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"` // the greatest that the caller has seen
+	Roster        uint32                 `protobuf:"varint,3,opt,name=roster,proto3" json:"roster,omitempty"`                        // the caller has the handovers up to this epoch
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[6]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +491,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[6]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +504,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{6}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadRequest) GetQuery() *Query {
@@ -524,6 +521,13 @@ func (x *ReadRequest) GetMinHeight() uint64 {
 	return 0
 }
 
+func (x *ReadRequest) GetRoster() uint32 {
+	if x != nil {
+		return x.Roster
+	}
+	return 0
+}
+
 type SubmitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Submission    *Signed                `protobuf:"bytes,1,opt,name=submission,proto3" json:"submission,omitempty"`
@@ -534,7 +538,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[7]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +550,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[7]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +563,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SubmitRequest) GetSubmission() *Signed {
@@ -587,7 +591,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[8]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +603,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[8]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +616,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReceiptRequest) GetSubmission() []byte {
@@ -647,7 +651,7 @@ type BoardRequest struct {
 
 func (x *BoardRequest) Reset() {
 	*x = BoardRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[9]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +663,7 @@ func (x *BoardRequest) String() string {
 func (*BoardRequest) ProtoMessage() {}
 
 func (x *BoardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[9]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +676,7 @@ func (x *BoardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoardRequest.ProtoReflect.Descriptor instead.
 func (*BoardRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BoardRequest) GetChallenge() string {
@@ -708,7 +712,7 @@ type BoardPage struct {
 
 func (x *BoardPage) Reset() {
 	*x = BoardPage{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +724,7 @@ func (x *BoardPage) String() string {
 func (*BoardPage) ProtoMessage() {}
 
 func (x *BoardPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +737,7 @@ func (x *BoardPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoardPage.ProtoReflect.Descriptor instead.
 func (*BoardPage) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BoardPage) GetWitness() *Witness {
@@ -760,7 +764,7 @@ type BlocksRequest struct {
 
 func (x *BlocksRequest) Reset() {
 	*x = BlocksRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +776,7 @@ func (x *BlocksRequest) String() string {
 func (*BlocksRequest) ProtoMessage() {}
 
 func (x *BlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +789,7 @@ func (x *BlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlocksRequest.ProtoReflect.Descriptor instead.
 func (*BlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BlocksRequest) GetFrom() uint64 {
@@ -811,7 +815,7 @@ type Blocks struct {
 
 func (x *Blocks) Reset() {
 	*x = Blocks{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +827,7 @@ func (x *Blocks) String() string {
 func (*Blocks) ProtoMessage() {}
 
 func (x *Blocks) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +840,7 @@ func (x *Blocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocks.ProtoReflect.Descriptor instead.
 func (*Blocks) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Blocks) GetBlocks() [][]byte {
@@ -856,7 +860,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +872,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +885,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EvidenceRequest) GetTallyId() []byte {
@@ -907,7 +911,7 @@ type ModelRequest struct {
 
 func (x *ModelRequest) Reset() {
 	*x = ModelRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +923,7 @@ func (x *ModelRequest) String() string {
 func (*ModelRequest) ProtoMessage() {}
 
 func (x *ModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +936,7 @@ func (x *ModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelRequest.ProtoReflect.Descriptor instead.
 func (*ModelRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ModelRequest) GetHash() []byte {
@@ -951,7 +955,7 @@ type Notes struct {
 
 func (x *Notes) Reset() {
 	*x = Notes{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +967,7 @@ func (x *Notes) String() string {
 func (*Notes) ProtoMessage() {}
 
 func (x *Notes) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +980,7 @@ func (x *Notes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notes.ProtoReflect.Descriptor instead.
 func (*Notes) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Notes) GetNotes() []*Note {
@@ -1002,7 +1006,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1018,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1031,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Note) GetIs() isNote_Is {
@@ -1046,7 +1050,7 @@ func (x *Note) GetEntry() []byte {
 	return nil
 }
 
-func (x *Note) GetEndorsement() *SignedHeight {
+func (x *Note) GetEndorsement() *SignedCheckpoint {
 	if x != nil {
 		if x, ok := x.Is.(*Note_Endorsement); ok {
 			return x.Endorsement
@@ -1091,7 +1095,7 @@ type Note_Entry struct {
 }
 
 type Note_Endorsement struct {
-	Endorsement *SignedHeight `protobuf:"bytes,2,opt,name=endorsement,proto3,oneof"`
+	Endorsement *SignedCheckpoint `protobuf:"bytes,2,opt,name=endorsement,proto3,oneof"`
 }
 
 type Note_Share struct {
@@ -1116,29 +1120,29 @@ func (*Note_Ping) isNote_Is() {}
 
 func (*Note_Pong) isNote_Is() {}
 
-type SignedHeight struct {
+type SignedCheckpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Checkpoint    *Checkpoint            `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SignedHeight) Reset() {
-	*x = SignedHeight{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
+func (x *SignedCheckpoint) Reset() {
+	*x = SignedCheckpoint{}
+	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SignedHeight) String() string {
+func (x *SignedCheckpoint) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SignedHeight) ProtoMessage() {}
+func (*SignedCheckpoint) ProtoMessage() {}
 
-func (x *SignedHeight) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
+func (x *SignedCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,19 +1153,19 @@ func (x *SignedHeight) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SignedHeight.ProtoReflect.Descriptor instead.
-func (*SignedHeight) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{17}
+// Deprecated: Use SignedCheckpoint.ProtoReflect.Descriptor instead.
+func (*SignedCheckpoint) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *SignedHeight) GetHeight() uint64 {
+func (x *SignedCheckpoint) GetCheckpoint() *Checkpoint {
 	if x != nil {
-		return x.Height
+		return x.Checkpoint
 	}
-	return 0
+	return nil
 }
 
-func (x *SignedHeight) GetSignature() []byte {
+func (x *SignedCheckpoint) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
 	}
@@ -1179,7 +1183,7 @@ type Sounding struct {
 
 func (x *Sounding) Reset() {
 	*x = Sounding{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1195,7 @@ func (x *Sounding) String() string {
 func (*Sounding) ProtoMessage() {}
 
 func (x *Sounding) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1208,7 @@ func (x *Sounding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sounding.ProtoReflect.Descriptor instead.
 func (*Sounding) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Sounding) GetNonce() uint64 {
@@ -1225,10 +1229,12 @@ var File_tallyboard_v1_api_proto protoreflect.FileDescriptor
 
 const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x17tallyboard/v1/api.proto\x12\rtallyboard.v1\x1a\x19tallyboard/v1/entry.proto\x1a\x19tallyboard/v1/state.proto\"<\n" +
+	"\x17tallyboard/v1/api.proto\x12\rtallyboard.v1\x1a\x19tallyboard/v1/entry.proto\x1a\x19tallyboard/v1/state.proto\"\x8f\x01\n" +
 	"\fRecollection\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
-	"\x05votes\x18\x02 \x03(\fR\x05votes\"v\n" +
+	"\x05votes\x18\x02 \x03(\fR\x05votes\x125\n" +
+	"\thandovers\x18\x03 \x03(\v2\x17.tallyboard.v1.HandoverR\thandovers\x12\x1a\n" +
+	"\bstranger\x18\x04 \x01(\bR\bstranger\"v\n" +
 	"\fSnapshotPart\x12<\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x1a.tallyboard.v1.CertificateR\vcertificate\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x14\n" +
@@ -1236,10 +1242,9 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"\aFooting\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\fR\x05block\x12\x16\n" +
-	"\x06commit\x18\x03 \x01(\fR\x06commit\"\a\n" +
-	"\x05Empty\"\x1a\n" +
+	"\x06commit\x18\x03 \x01(\fR\x06commit\"\x1a\n" +
 	"\x04Body\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\x98\x02\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xb7\x02\n" +
 	"\x05Query\x126\n" +
 	"\n" +
 	"consortium\x18\x01 \x01(\v2\x14.tallyboard.v1.EmptyH\x00R\n" +
@@ -1253,12 +1258,14 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"\x05tally\x18\x06 \x01(\x04H\x00R\x05tally\x12\x18\n" +
 	"\x06motion\x18\a \x01(\fH\x00R\x06motion\x12\x12\n" +
 	"\x03lie\x18\b \x01(\x04H\x00R\x03lie\x12\x12\n" +
-	"\x03job\x18\x14 \x01(\fH\x00R\x03jobB\a\n" +
-	"\x05about\"X\n" +
+	"\x03job\x18\x14 \x01(\fH\x00R\x03job\x12\x1d\n" +
+	"\tteam_name\x18\t \x01(\tH\x00R\bteamNameB\a\n" +
+	"\x05about\"p\n" +
 	"\vReadRequest\x12*\n" +
 	"\x05query\x18\x01 \x01(\v2\x14.tallyboard.v1.QueryR\x05query\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x02 \x01(\x04R\tminHeight\"\\\n" +
+	"min_height\x18\x02 \x01(\x04R\tminHeight\x12\x16\n" +
+	"\x06roster\x18\x03 \x01(\rR\x06roster\"\\\n" +
 	"\rSubmitRequest\x125\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\n" +
@@ -1290,16 +1297,18 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"\fModelRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\"2\n" +
 	"\x05Notes\x12)\n" +
-	"\x05notes\x18\x01 \x03(\v2\x13.tallyboard.v1.NoteR\x05notes\"\xf2\x01\n" +
+	"\x05notes\x18\x01 \x03(\v2\x13.tallyboard.v1.NoteR\x05notes\"\xf6\x01\n" +
 	"\x04Note\x12\x16\n" +
-	"\x05entry\x18\x01 \x01(\fH\x00R\x05entry\x12?\n" +
-	"\vendorsement\x18\x02 \x01(\v2\x1b.tallyboard.v1.SignedHeightH\x00R\vendorsement\x12-\n" +
+	"\x05entry\x18\x01 \x01(\fH\x00R\x05entry\x12C\n" +
+	"\vendorsement\x18\x02 \x01(\v2\x1f.tallyboard.v1.SignedCheckpointH\x00R\vendorsement\x12-\n" +
 	"\x05share\x18\x03 \x01(\v2\x15.tallyboard.v1.SignedH\x00R\x05share\x12-\n" +
 	"\x04ping\x18\x04 \x01(\v2\x17.tallyboard.v1.SoundingH\x00R\x04ping\x12-\n" +
 	"\x04pong\x18\x05 \x01(\v2\x17.tallyboard.v1.SoundingH\x00R\x04pongB\x04\n" +
-	"\x02is\"D\n" +
-	"\fSignedHeight\x12\x16\n" +
-	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1c\n" +
+	"\x02is\"k\n" +
+	"\x10SignedCheckpoint\x129\n" +
+	"\n" +
+	"checkpoint\x18\x01 \x01(\v2\x19.tallyboard.v1.CheckpointR\n" +
+	"checkpoint\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"8\n" +
 	"\bSounding\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x16\n" +
@@ -1340,83 +1349,87 @@ func file_tallyboard_v1_api_proto_rawDescGZIP() []byte {
 	return file_tallyboard_v1_api_proto_rawDescData
 }
 
-var file_tallyboard_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_tallyboard_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_tallyboard_v1_api_proto_goTypes = []any{
-	(*Recollection)(nil),    // 0: tallyboard.v1.Recollection
-	(*SnapshotPart)(nil),    // 1: tallyboard.v1.SnapshotPart
-	(*Footing)(nil),         // 2: tallyboard.v1.Footing
-	(*Empty)(nil),           // 3: tallyboard.v1.Empty
-	(*Body)(nil),            // 4: tallyboard.v1.Body
-	(*Query)(nil),           // 5: tallyboard.v1.Query
-	(*ReadRequest)(nil),     // 6: tallyboard.v1.ReadRequest
-	(*SubmitRequest)(nil),   // 7: tallyboard.v1.SubmitRequest
-	(*ReceiptRequest)(nil),  // 8: tallyboard.v1.ReceiptRequest
-	(*BoardRequest)(nil),    // 9: tallyboard.v1.BoardRequest
-	(*BoardPage)(nil),       // 10: tallyboard.v1.BoardPage
-	(*BlocksRequest)(nil),   // 11: tallyboard.v1.BlocksRequest
-	(*Blocks)(nil),          // 12: tallyboard.v1.Blocks
-	(*EvidenceRequest)(nil), // 13: tallyboard.v1.EvidenceRequest
-	(*ModelRequest)(nil),    // 14: tallyboard.v1.ModelRequest
-	(*Notes)(nil),           // 15: tallyboard.v1.Notes
-	(*Note)(nil),            // 16: tallyboard.v1.Note
-	(*SignedHeight)(nil),    // 17: tallyboard.v1.SignedHeight
-	(*Sounding)(nil),        // 18: tallyboard.v1.Sounding
-	(*Certificate)(nil),     // 19: tallyboard.v1.Certificate
-	(*Signed)(nil),          // 20: tallyboard.v1.Signed
-	(*Witness)(nil),         // 21: tallyboard.v1.Witness
-	(*Number)(nil),          // 22: tallyboard.v1.Number
-	(*Moment)(nil),          // 23: tallyboard.v1.Moment
+	(*Recollection)(nil),     // 0: tallyboard.v1.Recollection
+	(*SnapshotPart)(nil),     // 1: tallyboard.v1.SnapshotPart
+	(*Footing)(nil),          // 2: tallyboard.v1.Footing
+	(*Body)(nil),             // 3: tallyboard.v1.Body
+	(*Query)(nil),            // 4: tallyboard.v1.Query
+	(*ReadRequest)(nil),      // 5: tallyboard.v1.ReadRequest
+	(*SubmitRequest)(nil),    // 6: tallyboard.v1.SubmitRequest
+	(*ReceiptRequest)(nil),   // 7: tallyboard.v1.ReceiptRequest
+	(*BoardRequest)(nil),     // 8: tallyboard.v1.BoardRequest
+	(*BoardPage)(nil),        // 9: tallyboard.v1.BoardPage
+	(*BlocksRequest)(nil),    // 10: tallyboard.v1.BlocksRequest
+	(*Blocks)(nil),           // 11: tallyboard.v1.Blocks
+	(*EvidenceRequest)(nil),  // 12: tallyboard.v1.EvidenceRequest
+	(*ModelRequest)(nil),     // 13: tallyboard.v1.ModelRequest
+	(*Notes)(nil),            // 14: tallyboard.v1.Notes
+	(*Note)(nil),             // 15: tallyboard.v1.Note
+	(*SignedCheckpoint)(nil), // 16: tallyboard.v1.SignedCheckpoint
+	(*Sounding)(nil),         // 17: tallyboard.v1.Sounding
+	(*Handover)(nil),         // 18: tallyboard.v1.Handover
+	(*Certificate)(nil),      // 19: tallyboard.v1.Certificate
+	(*Empty)(nil),            // 20: tallyboard.v1.Empty
+	(*Signed)(nil),           // 21: tallyboard.v1.Signed
+	(*Witness)(nil),          // 22: tallyboard.v1.Witness
+	(*Checkpoint)(nil),       // 23: tallyboard.v1.Checkpoint
+	(*Number)(nil),           // 24: tallyboard.v1.Number
+	(*Moment)(nil),           // 25: tallyboard.v1.Moment
 }
 var file_tallyboard_v1_api_proto_depIdxs = []int32{
-	19, // 0: tallyboard.v1.SnapshotPart.certificate:type_name -> tallyboard.v1.Certificate
-	3,  // 1: tallyboard.v1.Query.consortium:type_name -> tallyboard.v1.Empty
-	5,  // 2: tallyboard.v1.ReadRequest.query:type_name -> tallyboard.v1.Query
-	20, // 3: tallyboard.v1.SubmitRequest.submission:type_name -> tallyboard.v1.Signed
-	21, // 4: tallyboard.v1.BoardPage.witness:type_name -> tallyboard.v1.Witness
-	16, // 5: tallyboard.v1.Notes.notes:type_name -> tallyboard.v1.Note
-	17, // 6: tallyboard.v1.Note.endorsement:type_name -> tallyboard.v1.SignedHeight
-	20, // 7: tallyboard.v1.Note.share:type_name -> tallyboard.v1.Signed
-	18, // 8: tallyboard.v1.Note.ping:type_name -> tallyboard.v1.Sounding
-	18, // 9: tallyboard.v1.Note.pong:type_name -> tallyboard.v1.Sounding
-	6,  // 10: tallyboard.v1.PublicService.Read:input_type -> tallyboard.v1.ReadRequest
-	6,  // 11: tallyboard.v1.PublicService.Watch:input_type -> tallyboard.v1.ReadRequest
-	7,  // 12: tallyboard.v1.PublicService.Submit:input_type -> tallyboard.v1.SubmitRequest
-	20, // 13: tallyboard.v1.PublicService.Post:input_type -> tallyboard.v1.Signed
-	8,  // 14: tallyboard.v1.PublicService.GetReceipt:input_type -> tallyboard.v1.ReceiptRequest
-	9,  // 15: tallyboard.v1.PublicService.GetBoard:input_type -> tallyboard.v1.BoardRequest
-	11, // 16: tallyboard.v1.PublicService.GetBlocks:input_type -> tallyboard.v1.BlocksRequest
-	13, // 17: tallyboard.v1.PublicService.GetEvidence:input_type -> tallyboard.v1.EvidenceRequest
-	3,  // 18: tallyboard.v1.HospitalService.Duties:input_type -> tallyboard.v1.Empty
-	22, // 19: tallyboard.v1.HospitalService.GetModel:input_type -> tallyboard.v1.Number
-	4,  // 20: tallyboard.v1.HospitalService.Deliver:input_type -> tallyboard.v1.Body
-	15, // 21: tallyboard.v1.PeerService.Gossip:input_type -> tallyboard.v1.Notes
-	7,  // 22: tallyboard.v1.PeerService.Relay:input_type -> tallyboard.v1.SubmitRequest
-	14, // 23: tallyboard.v1.PeerService.CopyModel:input_type -> tallyboard.v1.ModelRequest
-	3,  // 24: tallyboard.v1.RecoveryService.Recall:input_type -> tallyboard.v1.Empty
-	3,  // 25: tallyboard.v1.RecoveryService.GetSnapshot:input_type -> tallyboard.v1.Empty
-	23, // 26: tallyboard.v1.RecoveryService.GetFooting:input_type -> tallyboard.v1.Moment
-	21, // 27: tallyboard.v1.PublicService.Read:output_type -> tallyboard.v1.Witness
-	21, // 28: tallyboard.v1.PublicService.Watch:output_type -> tallyboard.v1.Witness
-	21, // 29: tallyboard.v1.PublicService.Submit:output_type -> tallyboard.v1.Witness
-	23, // 30: tallyboard.v1.PublicService.Post:output_type -> tallyboard.v1.Moment
-	4,  // 31: tallyboard.v1.PublicService.GetReceipt:output_type -> tallyboard.v1.Body
-	10, // 32: tallyboard.v1.PublicService.GetBoard:output_type -> tallyboard.v1.BoardPage
-	12, // 33: tallyboard.v1.PublicService.GetBlocks:output_type -> tallyboard.v1.Blocks
-	4,  // 34: tallyboard.v1.PublicService.GetEvidence:output_type -> tallyboard.v1.Body
-	21, // 35: tallyboard.v1.HospitalService.Duties:output_type -> tallyboard.v1.Witness
-	4,  // 36: tallyboard.v1.HospitalService.GetModel:output_type -> tallyboard.v1.Body
-	3,  // 37: tallyboard.v1.HospitalService.Deliver:output_type -> tallyboard.v1.Empty
-	3,  // 38: tallyboard.v1.PeerService.Gossip:output_type -> tallyboard.v1.Empty
-	3,  // 39: tallyboard.v1.PeerService.Relay:output_type -> tallyboard.v1.Empty
-	4,  // 40: tallyboard.v1.PeerService.CopyModel:output_type -> tallyboard.v1.Body
-	0,  // 41: tallyboard.v1.RecoveryService.Recall:output_type -> tallyboard.v1.Recollection
-	1,  // 42: tallyboard.v1.RecoveryService.GetSnapshot:output_type -> tallyboard.v1.SnapshotPart
-	2,  // 43: tallyboard.v1.RecoveryService.GetFooting:output_type -> tallyboard.v1.Footing
-	27, // [27:44] is the sub-list for method output_type
-	10, // [10:27] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	18, // 0: tallyboard.v1.Recollection.handovers:type_name -> tallyboard.v1.Handover
+	19, // 1: tallyboard.v1.SnapshotPart.certificate:type_name -> tallyboard.v1.Certificate
+	20, // 2: tallyboard.v1.Query.consortium:type_name -> tallyboard.v1.Empty
+	4,  // 3: tallyboard.v1.ReadRequest.query:type_name -> tallyboard.v1.Query
+	21, // 4: tallyboard.v1.SubmitRequest.submission:type_name -> tallyboard.v1.Signed
+	22, // 5: tallyboard.v1.BoardPage.witness:type_name -> tallyboard.v1.Witness
+	15, // 6: tallyboard.v1.Notes.notes:type_name -> tallyboard.v1.Note
+	16, // 7: tallyboard.v1.Note.endorsement:type_name -> tallyboard.v1.SignedCheckpoint
+	21, // 8: tallyboard.v1.Note.share:type_name -> tallyboard.v1.Signed
+	17, // 9: tallyboard.v1.Note.ping:type_name -> tallyboard.v1.Sounding
+	17, // 10: tallyboard.v1.Note.pong:type_name -> tallyboard.v1.Sounding
+	23, // 11: tallyboard.v1.SignedCheckpoint.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	5,  // 12: tallyboard.v1.PublicService.Read:input_type -> tallyboard.v1.ReadRequest
+	5,  // 13: tallyboard.v1.PublicService.Watch:input_type -> tallyboard.v1.ReadRequest
+	6,  // 14: tallyboard.v1.PublicService.Submit:input_type -> tallyboard.v1.SubmitRequest
+	21, // 15: tallyboard.v1.PublicService.Post:input_type -> tallyboard.v1.Signed
+	7,  // 16: tallyboard.v1.PublicService.GetReceipt:input_type -> tallyboard.v1.ReceiptRequest
+	8,  // 17: tallyboard.v1.PublicService.GetBoard:input_type -> tallyboard.v1.BoardRequest
+	10, // 18: tallyboard.v1.PublicService.GetBlocks:input_type -> tallyboard.v1.BlocksRequest
+	12, // 19: tallyboard.v1.PublicService.GetEvidence:input_type -> tallyboard.v1.EvidenceRequest
+	20, // 20: tallyboard.v1.HospitalService.Duties:input_type -> tallyboard.v1.Empty
+	24, // 21: tallyboard.v1.HospitalService.GetModel:input_type -> tallyboard.v1.Number
+	3,  // 22: tallyboard.v1.HospitalService.Deliver:input_type -> tallyboard.v1.Body
+	14, // 23: tallyboard.v1.PeerService.Gossip:input_type -> tallyboard.v1.Notes
+	6,  // 24: tallyboard.v1.PeerService.Relay:input_type -> tallyboard.v1.SubmitRequest
+	13, // 25: tallyboard.v1.PeerService.CopyModel:input_type -> tallyboard.v1.ModelRequest
+	20, // 26: tallyboard.v1.RecoveryService.Recall:input_type -> tallyboard.v1.Empty
+	20, // 27: tallyboard.v1.RecoveryService.GetSnapshot:input_type -> tallyboard.v1.Empty
+	25, // 28: tallyboard.v1.RecoveryService.GetFooting:input_type -> tallyboard.v1.Moment
+	22, // 29: tallyboard.v1.PublicService.Read:output_type -> tallyboard.v1.Witness
+	22, // 30: tallyboard.v1.PublicService.Watch:output_type -> tallyboard.v1.Witness
+	22, // 31: tallyboard.v1.PublicService.Submit:output_type -> tallyboard.v1.Witness
+	25, // 32: tallyboard.v1.PublicService.Post:output_type -> tallyboard.v1.Moment
+	3,  // 33: tallyboard.v1.PublicService.GetReceipt:output_type -> tallyboard.v1.Body
+	9,  // 34: tallyboard.v1.PublicService.GetBoard:output_type -> tallyboard.v1.BoardPage
+	11, // 35: tallyboard.v1.PublicService.GetBlocks:output_type -> tallyboard.v1.Blocks
+	3,  // 36: tallyboard.v1.PublicService.GetEvidence:output_type -> tallyboard.v1.Body
+	22, // 37: tallyboard.v1.HospitalService.Duties:output_type -> tallyboard.v1.Witness
+	3,  // 38: tallyboard.v1.HospitalService.GetModel:output_type -> tallyboard.v1.Body
+	20, // 39: tallyboard.v1.HospitalService.Deliver:output_type -> tallyboard.v1.Empty
+	20, // 40: tallyboard.v1.PeerService.Gossip:output_type -> tallyboard.v1.Empty
+	20, // 41: tallyboard.v1.PeerService.Relay:output_type -> tallyboard.v1.Empty
+	3,  // 42: tallyboard.v1.PeerService.CopyModel:output_type -> tallyboard.v1.Body
+	0,  // 43: tallyboard.v1.RecoveryService.Recall:output_type -> tallyboard.v1.Recollection
+	1,  // 44: tallyboard.v1.RecoveryService.GetSnapshot:output_type -> tallyboard.v1.SnapshotPart
+	2,  // 45: tallyboard.v1.RecoveryService.GetFooting:output_type -> tallyboard.v1.Footing
+	29, // [29:46] is the sub-list for method output_type
+	12, // [12:29] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_api_proto_init() }
@@ -1426,7 +1439,7 @@ func file_tallyboard_v1_api_proto_init() {
 	}
 	file_tallyboard_v1_entry_proto_init()
 	file_tallyboard_v1_state_proto_init()
-	file_tallyboard_v1_api_proto_msgTypes[5].OneofWrappers = []any{
+	file_tallyboard_v1_api_proto_msgTypes[4].OneofWrappers = []any{
 		(*Query_Consortium)(nil),
 		(*Query_Challenge)(nil),
 		(*Query_Hospital)(nil),
@@ -1436,8 +1449,9 @@ func file_tallyboard_v1_api_proto_init() {
 		(*Query_Motion)(nil),
 		(*Query_Lie)(nil),
 		(*Query_Job)(nil),
+		(*Query_TeamName)(nil),
 	}
-	file_tallyboard_v1_api_proto_msgTypes[16].OneofWrappers = []any{
+	file_tallyboard_v1_api_proto_msgTypes[15].OneofWrappers = []any{
 		(*Note_Entry)(nil),
 		(*Note_Endorsement)(nil),
 		(*Note_Share)(nil),
@@ -1450,7 +1464,7 @@ func file_tallyboard_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_api_proto_rawDesc), len(file_tallyboard_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

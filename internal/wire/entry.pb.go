@@ -235,11 +235,14 @@ func (x *Card) GetLedgerAddress() string {
 
 // Genesis is the content of the trust file.
 type Genesis struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	FoundedMs     int64                  `protobuf:"varint,2,opt,name=founded_ms,json=foundedMs,proto3" json:"founded_ms,omitempty"`
-	Threshold     uint32                 `protobuf:"varint,3,opt,name=threshold,proto3" json:"threshold,omitempty"`
-	Members       []*Card                `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"` // a member's id is its place here
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	FoundedMs int64                  `protobuf:"varint,2,opt,name=founded_ms,json=foundedMs,proto3" json:"founded_ms,omitempty"`
+	Threshold uint32                 `protobuf:"varint,3,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	Members   []*Card                `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"` // a member's id is its place here
+	// Those since the founding that the file's holder knows of. They prove themselves, and only
+	// say where the present members are, so the consortium's id leaves them out.
+	Handovers     []*Handover `protobuf:"bytes,5,rep,name=handovers,proto3" json:"handovers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +305,188 @@ func (x *Genesis) GetMembers() []*Card {
 	return nil
 }
 
+func (x *Genesis) GetHandovers() []*Handover {
+	if x != nil {
+		return x.Handovers
+	}
+	return nil
+}
+
+// Change leads from one roster to the next. The number of members stays the same.
+type Change struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Roster    uint32                 `protobuf:"varint,1,opt,name=roster,proto3" json:"roster,omitempty"`       // the epoch of the one that it changes; the founders' is 0
+	Threshold uint32                 `protobuf:"varint,2,opt,name=threshold,proto3" json:"threshold,omitempty"` // of the next
+	// Both or neither.
+	Retire        string `protobuf:"bytes,3,opt,name=retire,proto3" json:"retire,omitempty"`
+	Admit         *Card  `protobuf:"bytes,4,opt,name=admit,proto3" json:"admit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Change) GetRoster() uint32 {
+	if x != nil {
+		return x.Roster
+	}
+	return 0
+}
+
+func (x *Change) GetThreshold() uint32 {
+	if x != nil {
+		return x.Threshold
+	}
+	return 0
+}
+
+func (x *Change) GetRetire() string {
+	if x != nil {
+		return x.Retire
+	}
+	return ""
+}
+
+func (x *Change) GetAdmit() *Card {
+	if x != nil {
+		return x.Admit
+	}
+	return nil
+}
+
+// Handover is a change that a quorum of the roster before it has signed.
+type Handover struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Change        *Change                `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
+	Endorsements  []*Endorsement         `protobuf:"bytes,2,rep,name=endorsements,proto3" json:"endorsements,omitempty"` // exactly a quorum, by rising id
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Handover) Reset() {
+	*x = Handover{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Handover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Handover) ProtoMessage() {}
+
+func (x *Handover) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Handover.ProtoReflect.Descriptor instead.
+func (*Handover) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Handover) GetChange() *Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *Handover) GetEndorsements() []*Endorsement {
+	if x != nil {
+		return x.Endorsements
+	}
+	return nil
+}
+
+type Endorsement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Endorsement) Reset() {
+	*x = Endorsement{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Endorsement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Endorsement) ProtoMessage() {}
+
+func (x *Endorsement) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Endorsement.ProtoReflect.Descriptor instead.
+func (*Endorsement) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Endorsement) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Endorsement) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // Entry is one step on the ledger.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -320,6 +505,9 @@ type Entry struct {
 	//	*Entry_Consent
 	//	*Entry_Train
 	//	*Entry_Stop
+	//	*Entry_HandOver
+	//	*Entry_Expose
+	//	*Entry_Renounce
 	Step          isEntry_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -327,7 +515,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[3]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +527,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[3]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +540,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{3}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Entry) GetNonce() uint64 {
@@ -459,6 +647,33 @@ func (x *Entry) GetStop() *Stop {
 	return nil
 }
 
+func (x *Entry) GetHandOver() []byte {
+	if x != nil {
+		if x, ok := x.Step.(*Entry_HandOver); ok {
+			return x.HandOver
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetExpose() *DoubleSigning {
+	if x != nil {
+		if x, ok := x.Step.(*Entry_Expose); ok {
+			return x.Expose
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetRenounce() *Empty {
+	if x != nil {
+		if x, ok := x.Step.(*Entry_Renounce); ok {
+			return x.Renounce
+		}
+	}
+	return nil
+}
+
 type isEntry_Step interface {
 	isEntry_Step()
 }
@@ -503,6 +718,18 @@ type Entry_Stop struct {
 	Stop *Stop `protobuf:"bytes,22,opt,name=stop,proto3,oneof"` // by a team
 }
 
+type Entry_HandOver struct {
+	HandOver []byte `protobuf:"bytes,9,opt,name=hand_over,json=handOver,proto3,oneof"` // by a member: its signature on the change under way
+}
+
+type Entry_Expose struct {
+	Expose *DoubleSigning `protobuf:"bytes,10,opt,name=expose,proto3,oneof"` // by a member
+}
+
+type Entry_Renounce struct {
+	Renounce *Empty `protobuf:"bytes,11,opt,name=renounce,proto3,oneof"` // by a hospital or a team: revokes the key that signs it
+}
+
 func (*Entry_Approve) isEntry_Step() {}
 
 func (*Entry_Dealing) isEntry_Step() {}
@@ -523,6 +750,12 @@ func (*Entry_Train) isEntry_Step() {}
 
 func (*Entry_Stop) isEntry_Step() {}
 
+func (*Entry_HandOver) isEntry_Step() {}
+
+func (*Entry_Expose) isEntry_Step() {}
+
+func (*Entry_Renounce) isEntry_Step() {}
+
 // Motion is something that takes several members' approval.
 type Motion struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -530,6 +763,8 @@ type Motion struct {
 	//
 	//	*Motion_AdmitHospital
 	//	*Motion_AdmitChallenge
+	//	*Motion_ChangeRoster
+	//	*Motion_Revoke
 	To            isMotion_To `protobuf_oneof:"to"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -537,7 +772,7 @@ type Motion struct {
 
 func (x *Motion) Reset() {
 	*x = Motion{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[4]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +784,7 @@ func (x *Motion) String() string {
 func (*Motion) ProtoMessage() {}
 
 func (x *Motion) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[4]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +797,7 @@ func (x *Motion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Motion.ProtoReflect.Descriptor instead.
 func (*Motion) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{4}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Motion) GetTo() isMotion_To {
@@ -590,6 +825,24 @@ func (x *Motion) GetAdmitChallenge() *ChallengeSpec {
 	return nil
 }
 
+func (x *Motion) GetChangeRoster() *Change {
+	if x != nil {
+		if x, ok := x.To.(*Motion_ChangeRoster); ok {
+			return x.ChangeRoster
+		}
+	}
+	return nil
+}
+
+func (x *Motion) GetRevoke() *Revocation {
+	if x != nil {
+		if x, ok := x.To.(*Motion_Revoke); ok {
+			return x.Revoke
+		}
+	}
+	return nil
+}
+
 type isMotion_To interface {
 	isMotion_To()
 }
@@ -602,9 +855,316 @@ type Motion_AdmitChallenge struct {
 	AdmitChallenge *ChallengeSpec `protobuf:"bytes,2,opt,name=admit_challenge,json=admitChallenge,proto3,oneof"`
 }
 
+type Motion_ChangeRoster struct {
+	ChangeRoster *Change `protobuf:"bytes,3,opt,name=change_roster,json=changeRoster,proto3,oneof"`
+}
+
+type Motion_Revoke struct {
+	Revoke *Revocation `protobuf:"bytes,4,opt,name=revoke,proto3,oneof"`
+}
+
 func (*Motion_AdmitHospital) isMotion_To() {}
 
 func (*Motion_AdmitChallenge) isMotion_To() {}
+
+func (*Motion_ChangeRoster) isMotion_To() {}
+
+func (*Motion_Revoke) isMotion_To() {}
+
+type Empty struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Empty) Reset() {
+	*x = Empty{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Empty) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Empty) ProtoMessage() {}
+
+func (x *Empty) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Empty.ProtoReflect.Descriptor instead.
+func (*Empty) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{8}
+}
+
+// Revocation ends a hospital's or a team's key.
+type Revocation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Successor     []byte                 `protobuf:"bytes,2,opt,name=successor,proto3" json:"successor,omitempty"` // a team's new key, if it has one yet
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocation) Reset() {
+	*x = Revocation{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocation) ProtoMessage() {}
+
+func (x *Revocation) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
+func (*Revocation) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Revocation) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Revocation) GetSuccessor() []byte {
+	if x != nil {
+		return x.Successor
+	}
+	return nil
+}
+
+// DoubleSigning is two statements by one member, of which an honest one signs at most one.
+type DoubleSigning struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	Votes         bool                   `protobuf:"varint,2,opt,name=votes,proto3" json:"votes,omitempty"` // they are Votes with their length in front, and not Checkpoints
+	First         *Statement             `protobuf:"bytes,3,opt,name=first,proto3" json:"first,omitempty"`
+	Second        *Statement             `protobuf:"bytes,4,opt,name=second,proto3" json:"second,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DoubleSigning) Reset() {
+	*x = DoubleSigning{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DoubleSigning) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DoubleSigning) ProtoMessage() {}
+
+func (x *DoubleSigning) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DoubleSigning.ProtoReflect.Descriptor instead.
+func (*DoubleSigning) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DoubleSigning) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *DoubleSigning) GetVotes() bool {
+	if x != nil {
+		return x.Votes
+	}
+	return false
+}
+
+func (x *DoubleSigning) GetFirst() *Statement {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+func (x *DoubleSigning) GetSecond() *Statement {
+	if x != nil {
+		return x.Second
+	}
+	return nil
+}
+
+type Statement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Text          []byte                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Statement) Reset() {
+	*x = Statement{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Statement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Statement) ProtoMessage() {}
+
+func (x *Statement) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Statement.ProtoReflect.Descriptor instead.
+func (*Statement) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Statement) GetText() []byte {
+	if x != nil {
+		return x.Text
+	}
+	return nil
+}
+
+func (x *Statement) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// Vote is what consensus has a member sign, in CometBFT's layout.
+type Vote struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Step          uint32                 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"` // 1 for a prevote, 2 for a precommit
+	Height        int64                  `protobuf:"fixed64,2,opt,name=height,proto3" json:"height,omitempty"`
+	Round         int64                  `protobuf:"fixed64,3,opt,name=round,proto3" json:"round,omitempty"`
+	Block         []byte                 `protobuf:"bytes,4,opt,name=block,proto3" json:"block,omitempty"` // empty for a vote for no block
+	Time          []byte                 `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
+	Chain         []byte                 `protobuf:"bytes,6,opt,name=chain,proto3" json:"chain,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vote) Reset() {
+	*x = Vote{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vote) ProtoMessage() {}
+
+func (x *Vote) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vote.ProtoReflect.Descriptor instead.
+func (*Vote) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Vote) GetStep() uint32 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Vote) GetHeight() int64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Vote) GetRound() int64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Vote) GetBlock() []byte {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
+func (x *Vote) GetTime() []byte {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *Vote) GetChain() []byte {
+	if x != nil {
+		return x.Chain
+	}
+	return nil
+}
 
 // ChallengeSpec is an organiser's description of a challenge.
 type ChallengeSpec struct {
@@ -633,7 +1193,7 @@ type ChallengeSpec struct {
 
 func (x *ChallengeSpec) Reset() {
 	*x = ChallengeSpec{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[5]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +1205,7 @@ func (x *ChallengeSpec) String() string {
 func (*ChallengeSpec) ProtoMessage() {}
 
 func (x *ChallengeSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[5]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +1218,7 @@ func (x *ChallengeSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChallengeSpec.ProtoReflect.Descriptor instead.
 func (*ChallengeSpec) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{5}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChallengeSpec) GetName() string {
@@ -802,7 +1362,7 @@ type Dealing struct {
 
 func (x *Dealing) Reset() {
 	*x = Dealing{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[6]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +1374,7 @@ func (x *Dealing) String() string {
 func (*Dealing) ProtoMessage() {}
 
 func (x *Dealing) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[6]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +1387,7 @@ func (x *Dealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dealing.ProtoReflect.Descriptor instead.
 func (*Dealing) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{6}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Dealing) GetCeremony() uint32 {
@@ -894,7 +1454,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[7]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +1466,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[7]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1479,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{7}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Vouch) GetOffers() []*Signed {
@@ -982,7 +1542,7 @@ type ReportRef struct {
 
 func (x *ReportRef) Reset() {
 	*x = ReportRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[8]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1554,7 @@ func (x *ReportRef) String() string {
 func (*ReportRef) ProtoMessage() {}
 
 func (x *ReportRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[8]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1567,7 @@ func (x *ReportRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRef.ProtoReflect.Descriptor instead.
 func (*ReportRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{8}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReportRef) GetTally() uint64 {
@@ -1042,7 +1602,7 @@ type ShareRef struct {
 
 func (x *ShareRef) Reset() {
 	*x = ShareRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[9]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1614,7 @@ func (x *ShareRef) String() string {
 func (*ShareRef) ProtoMessage() {}
 
 func (x *ShareRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[9]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1627,7 @@ func (x *ShareRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRef.ProtoReflect.Descriptor instead.
 func (*ShareRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{9}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShareRef) GetTally() uint64 {
@@ -1097,13 +1657,14 @@ type Opening struct {
 	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
 	Counts        []uint64               `protobuf:"varint,2,rep,packed,name=counts,proto3" json:"counts,omitempty"`
 	ShareSet      []byte                 `protobuf:"bytes,3,opt,name=share_set,json=shareSet,proto3" json:"share_set,omitempty"` // the hash of those shares' body
+	Sharing       uint32                 `protobuf:"varint,4,opt,name=sharing,proto3" json:"sharing,omitempty"`                  // theirs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[10]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1676,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[10]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1689,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{10}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Opening) GetTally() uint64 {
@@ -1152,6 +1713,13 @@ func (x *Opening) GetShareSet() []byte {
 	return nil
 }
 
+func (x *Opening) GetSharing() uint32 {
+	if x != nil {
+		return x.Sharing
+	}
+	return 0
+}
+
 // Enrol commits a hospital to a set of records.
 type Enrol struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1166,7 +1734,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[11]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1746,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[11]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1759,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{11}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Enrol) GetPanel() string {
@@ -1239,7 +1807,7 @@ type Working struct {
 
 func (x *Working) Reset() {
 	*x = Working{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[12]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1819,7 @@ func (x *Working) String() string {
 func (*Working) ProtoMessage() {}
 
 func (x *Working) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[12]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1832,7 @@ func (x *Working) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Working.ProtoReflect.Descriptor instead.
 func (*Working) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{12}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Working) GetSeenHeight() uint64 {
@@ -1284,7 +1852,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1864,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1877,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{13}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Invite) GetChallenge() string {
@@ -1335,7 +1903,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1915,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1928,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{14}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Open) GetChallenge() string {
@@ -1385,7 +1953,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1965,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1978,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{15}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Submission) GetChallenge() string {
@@ -1453,7 +2021,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +2033,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +2046,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{16}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Consent) GetPanel() string {
@@ -1516,7 +2084,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +2096,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +2109,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{17}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Policy) GetAnyTeam() bool {
@@ -1602,7 +2170,7 @@ type JobSpec struct {
 
 func (x *JobSpec) Reset() {
 	*x = JobSpec{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +2182,7 @@ func (x *JobSpec) String() string {
 func (*JobSpec) ProtoMessage() {}
 
 func (x *JobSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +2195,7 @@ func (x *JobSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobSpec.ProtoReflect.Descriptor instead.
 func (*JobSpec) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{18}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *JobSpec) GetChallenge() string {
@@ -1723,7 +2291,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +2303,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +2316,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Stop) GetJob() []byte {
@@ -1770,7 +2338,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +2350,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +2363,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{20}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Report) GetTally() uint64 {
@@ -1824,14 +2392,15 @@ type Share struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
 	TallyId       []byte                 `protobuf:"bytes,2,opt,name=tally_id,json=tallyId,proto3" json:"tally_id,omitempty"`
-	Proved        []byte                 `protobuf:"bytes,3,opt,name=proved,proto3" json:"proved,omitempty"` // partial decryptions and their proof
+	Proved        []byte                 `protobuf:"bytes,3,opt,name=proved,proto3" json:"proved,omitempty"`    // partial decryptions and their proof
+	Sharing       uint32                 `protobuf:"varint,4,opt,name=sharing,proto3" json:"sharing,omitempty"` // the ceremony that dealt the key share
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +2412,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +2425,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{21}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Share) GetTally() uint64 {
@@ -1880,6 +2449,13 @@ func (x *Share) GetProved() []byte {
 	return nil
 }
 
+func (x *Share) GetSharing() uint32 {
+	if x != nil {
+		return x.Sharing
+	}
+	return 0
+}
+
 // ShareSet is the body that holds the t shares which opened a tally.
 type ShareSet struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1890,7 +2466,7 @@ type ShareSet struct {
 
 func (x *ShareSet) Reset() {
 	*x = ShareSet{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +2478,7 @@ func (x *ShareSet) String() string {
 func (*ShareSet) ProtoMessage() {}
 
 func (x *ShareSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +2491,7 @@ func (x *ShareSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareSet.ProtoReflect.Descriptor instead.
 func (*ShareSet) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{22}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ShareSet) GetShares() []*Signed {
@@ -1942,13 +2518,25 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\bdeal_key\x18\x05 \x01(\fR\adealKey\x12\x1f\n" +
 	"\vapi_address\x18\x06 \x01(\tR\n" +
 	"apiAddress\x12%\n" +
-	"\x0eledger_address\x18\a \x01(\tR\rledgerAddress\"\x89\x01\n" +
+	"\x0eledger_address\x18\a \x01(\tR\rledgerAddress\"\xc0\x01\n" +
 	"\aGenesis\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"founded_ms\x18\x02 \x01(\x03R\tfoundedMs\x12\x1c\n" +
 	"\tthreshold\x18\x03 \x01(\rR\tthreshold\x12-\n" +
-	"\amembers\x18\x04 \x03(\v2\x13.tallyboard.v1.CardR\amembers\"\x87\x04\n" +
+	"\amembers\x18\x04 \x03(\v2\x13.tallyboard.v1.CardR\amembers\x125\n" +
+	"\thandovers\x18\x05 \x03(\v2\x17.tallyboard.v1.HandoverR\thandovers\"\x81\x01\n" +
+	"\x06Change\x12\x16\n" +
+	"\x06roster\x18\x01 \x01(\rR\x06roster\x12\x1c\n" +
+	"\tthreshold\x18\x02 \x01(\rR\tthreshold\x12\x16\n" +
+	"\x06retire\x18\x03 \x01(\tR\x06retire\x12)\n" +
+	"\x05admit\x18\x04 \x01(\v2\x13.tallyboard.v1.CardR\x05admit\"y\n" +
+	"\bHandover\x12-\n" +
+	"\x06change\x18\x01 \x01(\v2\x15.tallyboard.v1.ChangeR\x06change\x12>\n" +
+	"\fendorsements\x18\x02 \x03(\v2\x1a.tallyboard.v1.EndorsementR\fendorsements\"C\n" +
+	"\vEndorsement\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x92\x05\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x121\n" +
 	"\aapprove\x18\x02 \x01(\v2\x15.tallyboard.v1.MotionH\x00R\aapprove\x122\n" +
@@ -1960,12 +2548,38 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x04open\x18\b \x01(\v2\x13.tallyboard.v1.OpenH\x00R\x04open\x122\n" +
 	"\aconsent\x18\x14 \x01(\v2\x16.tallyboard.v1.ConsentH\x00R\aconsent\x12.\n" +
 	"\x05train\x18\x15 \x01(\v2\x16.tallyboard.v1.JobSpecH\x00R\x05train\x12)\n" +
-	"\x04stop\x18\x16 \x01(\v2\x13.tallyboard.v1.StopH\x00R\x04stopB\x06\n" +
-	"\x04step\"\x95\x01\n" +
+	"\x04stop\x18\x16 \x01(\v2\x13.tallyboard.v1.StopH\x00R\x04stop\x12\x1d\n" +
+	"\thand_over\x18\t \x01(\fH\x00R\bhandOver\x126\n" +
+	"\x06expose\x18\n" +
+	" \x01(\v2\x1c.tallyboard.v1.DoubleSigningH\x00R\x06expose\x122\n" +
+	"\brenounce\x18\v \x01(\v2\x14.tallyboard.v1.EmptyH\x00R\brenounceB\x06\n" +
+	"\x04step\"\x88\x02\n" +
 	"\x06Motion\x12<\n" +
 	"\x0eadmit_hospital\x18\x01 \x01(\v2\x13.tallyboard.v1.CardH\x00R\radmitHospital\x12G\n" +
-	"\x0fadmit_challenge\x18\x02 \x01(\v2\x1c.tallyboard.v1.ChallengeSpecH\x00R\x0eadmitChallengeB\x04\n" +
-	"\x02to\"\x8f\x04\n" +
+	"\x0fadmit_challenge\x18\x02 \x01(\v2\x1c.tallyboard.v1.ChallengeSpecH\x00R\x0eadmitChallenge\x12<\n" +
+	"\rchange_roster\x18\x03 \x01(\v2\x15.tallyboard.v1.ChangeH\x00R\fchangeRoster\x123\n" +
+	"\x06revoke\x18\x04 \x01(\v2\x19.tallyboard.v1.RevocationH\x00R\x06revokeB\x04\n" +
+	"\x02to\"\a\n" +
+	"\x05Empty\"<\n" +
+	"\n" +
+	"Revocation\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1c\n" +
+	"\tsuccessor\x18\x02 \x01(\fR\tsuccessor\"\x9f\x01\n" +
+	"\rDoubleSigning\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12\x14\n" +
+	"\x05votes\x18\x02 \x01(\bR\x05votes\x12.\n" +
+	"\x05first\x18\x03 \x01(\v2\x18.tallyboard.v1.StatementR\x05first\x120\n" +
+	"\x06second\x18\x04 \x01(\v2\x18.tallyboard.v1.StatementR\x06second\"=\n" +
+	"\tStatement\x12\x12\n" +
+	"\x04text\x18\x01 \x01(\fR\x04text\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x88\x01\n" +
+	"\x04Vote\x12\x12\n" +
+	"\x04step\x18\x01 \x01(\rR\x04step\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x10R\x06height\x12\x14\n" +
+	"\x05round\x18\x03 \x01(\x10R\x05round\x12\x14\n" +
+	"\x05block\x18\x04 \x01(\fR\x05block\x12\x12\n" +
+	"\x04time\x18\x05 \x01(\fR\x04time\x12\x14\n" +
+	"\x05chain\x18\x06 \x01(\fR\x05chain\"\x8f\x04\n" +
 	"\rChallengeSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12 \n" +
@@ -2008,11 +2622,12 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\bShareRef\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\"T\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\"n\n" +
 	"\aOpening\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x1b\n" +
-	"\tshare_set\x18\x03 \x01(\fR\bshareSet\"\x96\x01\n" +
+	"\tshare_set\x18\x03 \x01(\fR\bshareSet\x12\x18\n" +
+	"\asharing\x18\x04 \x01(\rR\asharing\"\x96\x01\n" +
 	"\x05Enrol\x12\x14\n" +
 	"\x05panel\x18\x01 \x01(\tR\x05panel\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\rR\brevision\x12\x1e\n" +
@@ -2067,11 +2682,12 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x06Report\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x19\n" +
 	"\btally_id\x18\x02 \x01(\fR\atallyId\x12\x16\n" +
-	"\x06proved\x18\x03 \x01(\fR\x06proved\"P\n" +
+	"\x06proved\x18\x03 \x01(\fR\x06proved\"j\n" +
 	"\x05Share\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x19\n" +
 	"\btally_id\x18\x02 \x01(\fR\atallyId\x12\x16\n" +
-	"\x06proved\x18\x03 \x01(\fR\x06proved\"9\n" +
+	"\x06proved\x18\x03 \x01(\fR\x06proved\x12\x18\n" +
+	"\asharing\x18\x04 \x01(\rR\asharing\"9\n" +
 	"\bShareSet\x12-\n" +
 	"\x06shares\x18\x01 \x03(\v2\x15.tallyboard.v1.SignedR\x06shares*{\n" +
 	"\fArchitecture\x12\x1c\n" +
@@ -2093,61 +2709,79 @@ func file_tallyboard_v1_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_tallyboard_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(Architecture)(0),     // 0: tallyboard.v1.Architecture
 	(*Signed)(nil),        // 1: tallyboard.v1.Signed
 	(*Card)(nil),          // 2: tallyboard.v1.Card
 	(*Genesis)(nil),       // 3: tallyboard.v1.Genesis
-	(*Entry)(nil),         // 4: tallyboard.v1.Entry
-	(*Motion)(nil),        // 5: tallyboard.v1.Motion
-	(*ChallengeSpec)(nil), // 6: tallyboard.v1.ChallengeSpec
-	(*Dealing)(nil),       // 7: tallyboard.v1.Dealing
-	(*Vouch)(nil),         // 8: tallyboard.v1.Vouch
-	(*ReportRef)(nil),     // 9: tallyboard.v1.ReportRef
-	(*ShareRef)(nil),      // 10: tallyboard.v1.ShareRef
-	(*Opening)(nil),       // 11: tallyboard.v1.Opening
-	(*Enrol)(nil),         // 12: tallyboard.v1.Enrol
-	(*Working)(nil),       // 13: tallyboard.v1.Working
-	(*Invite)(nil),        // 14: tallyboard.v1.Invite
-	(*Open)(nil),          // 15: tallyboard.v1.Open
-	(*Submission)(nil),    // 16: tallyboard.v1.Submission
-	(*Consent)(nil),       // 17: tallyboard.v1.Consent
-	(*Policy)(nil),        // 18: tallyboard.v1.Policy
-	(*JobSpec)(nil),       // 19: tallyboard.v1.JobSpec
-	(*Stop)(nil),          // 20: tallyboard.v1.Stop
-	(*Report)(nil),        // 21: tallyboard.v1.Report
-	(*Share)(nil),         // 22: tallyboard.v1.Share
-	(*ShareSet)(nil),      // 23: tallyboard.v1.ShareSet
+	(*Change)(nil),        // 4: tallyboard.v1.Change
+	(*Handover)(nil),      // 5: tallyboard.v1.Handover
+	(*Endorsement)(nil),   // 6: tallyboard.v1.Endorsement
+	(*Entry)(nil),         // 7: tallyboard.v1.Entry
+	(*Motion)(nil),        // 8: tallyboard.v1.Motion
+	(*Empty)(nil),         // 9: tallyboard.v1.Empty
+	(*Revocation)(nil),    // 10: tallyboard.v1.Revocation
+	(*DoubleSigning)(nil), // 11: tallyboard.v1.DoubleSigning
+	(*Statement)(nil),     // 12: tallyboard.v1.Statement
+	(*Vote)(nil),          // 13: tallyboard.v1.Vote
+	(*ChallengeSpec)(nil), // 14: tallyboard.v1.ChallengeSpec
+	(*Dealing)(nil),       // 15: tallyboard.v1.Dealing
+	(*Vouch)(nil),         // 16: tallyboard.v1.Vouch
+	(*ReportRef)(nil),     // 17: tallyboard.v1.ReportRef
+	(*ShareRef)(nil),      // 18: tallyboard.v1.ShareRef
+	(*Opening)(nil),       // 19: tallyboard.v1.Opening
+	(*Enrol)(nil),         // 20: tallyboard.v1.Enrol
+	(*Working)(nil),       // 21: tallyboard.v1.Working
+	(*Invite)(nil),        // 22: tallyboard.v1.Invite
+	(*Open)(nil),          // 23: tallyboard.v1.Open
+	(*Submission)(nil),    // 24: tallyboard.v1.Submission
+	(*Consent)(nil),       // 25: tallyboard.v1.Consent
+	(*Policy)(nil),        // 26: tallyboard.v1.Policy
+	(*JobSpec)(nil),       // 27: tallyboard.v1.JobSpec
+	(*Stop)(nil),          // 28: tallyboard.v1.Stop
+	(*Report)(nil),        // 29: tallyboard.v1.Report
+	(*Share)(nil),         // 30: tallyboard.v1.Share
+	(*ShareSet)(nil),      // 31: tallyboard.v1.ShareSet
 }
 var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	2,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
-	5,  // 1: tallyboard.v1.Entry.approve:type_name -> tallyboard.v1.Motion
-	7,  // 2: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
-	8,  // 3: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
-	12, // 4: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
-	13, // 5: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
-	14, // 6: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
-	15, // 7: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
-	17, // 8: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
-	19, // 9: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
-	20, // 10: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
-	2,  // 11: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
-	6,  // 12: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
-	1,  // 13: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.Signed
-	9,  // 14: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
-	9,  // 15: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
-	11, // 16: tallyboard.v1.Vouch.openings:type_name -> tallyboard.v1.Opening
-	10, // 17: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
-	2,  // 18: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	18, // 19: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	0,  // 20: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	1,  // 21: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	5,  // 1: tallyboard.v1.Genesis.handovers:type_name -> tallyboard.v1.Handover
+	2,  // 2: tallyboard.v1.Change.admit:type_name -> tallyboard.v1.Card
+	4,  // 3: tallyboard.v1.Handover.change:type_name -> tallyboard.v1.Change
+	6,  // 4: tallyboard.v1.Handover.endorsements:type_name -> tallyboard.v1.Endorsement
+	8,  // 5: tallyboard.v1.Entry.approve:type_name -> tallyboard.v1.Motion
+	15, // 6: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
+	16, // 7: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
+	20, // 8: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
+	21, // 9: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
+	22, // 10: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
+	23, // 11: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
+	25, // 12: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
+	27, // 13: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
+	28, // 14: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
+	11, // 15: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
+	9,  // 16: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
+	2,  // 17: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
+	14, // 18: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
+	4,  // 19: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
+	10, // 20: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
+	12, // 21: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
+	12, // 22: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
+	1,  // 23: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.Signed
+	17, // 24: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
+	17, // 25: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
+	19, // 26: tallyboard.v1.Vouch.openings:type_name -> tallyboard.v1.Opening
+	18, // 27: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
+	2,  // 28: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
+	26, // 29: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	0,  // 30: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	1,  // 31: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }
@@ -2155,7 +2789,7 @@ func file_tallyboard_v1_entry_proto_init() {
 	if File_tallyboard_v1_entry_proto != nil {
 		return
 	}
-	file_tallyboard_v1_entry_proto_msgTypes[3].OneofWrappers = []any{
+	file_tallyboard_v1_entry_proto_msgTypes[6].OneofWrappers = []any{
 		(*Entry_Approve)(nil),
 		(*Entry_Dealing)(nil),
 		(*Entry_Vouch)(nil),
@@ -2166,12 +2800,17 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Entry_Consent)(nil),
 		(*Entry_Train)(nil),
 		(*Entry_Stop)(nil),
+		(*Entry_HandOver)(nil),
+		(*Entry_Expose)(nil),
+		(*Entry_Renounce)(nil),
 	}
-	file_tallyboard_v1_entry_proto_msgTypes[4].OneofWrappers = []any{
+	file_tallyboard_v1_entry_proto_msgTypes[7].OneofWrappers = []any{
 		(*Motion_AdmitHospital)(nil),
 		(*Motion_AdmitChallenge)(nil),
+		(*Motion_ChangeRoster)(nil),
+		(*Motion_Revoke)(nil),
 	}
-	file_tallyboard_v1_entry_proto_msgTypes[6].OneofWrappers = []any{
+	file_tallyboard_v1_entry_proto_msgTypes[14].OneofWrappers = []any{
 		(*Dealing_Deal)(nil),
 		(*Dealing_Review)(nil),
 	}
@@ -2181,7 +2820,7 @@ func file_tallyboard_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_entry_proto_rawDesc), len(file_tallyboard_v1_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

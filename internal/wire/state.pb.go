@@ -280,6 +280,7 @@ type Checkpoint struct {
 	TimeMs        int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	Root          []byte                 `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`       // of the state tree
 	History       []byte                 `protobuf:"bytes,5,opt,name=history,proto3" json:"history,omitempty"` // a hash chain over every block so far
+	Roster        uint32                 `protobuf:"varint,6,opt,name=roster,proto3" json:"roster,omitempty"`  // the epoch of the roster in that state, whose members sign it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,11 +350,20 @@ func (x *Checkpoint) GetHistory() []byte {
 	return nil
 }
 
+func (x *Checkpoint) GetRoster() uint32 {
+	if x != nil {
+		return x.Roster
+	}
+	return 0
+}
+
 // Certificate is a checkpoint that a quorum has signed.
 type Certificate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Checkpoint    *Checkpoint            `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	Endorsements  []*Endorsement         `protobuf:"bytes,2,rep,name=endorsements,proto3" json:"endorsements,omitempty"` // exactly a quorum, by rising id
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Checkpoint   *Checkpoint            `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Endorsements []*Endorsement         `protobuf:"bytes,2,rep,name=endorsements,proto3" json:"endorsements,omitempty"` // exactly a quorum, by rising id
+	// The last so many of those that lead to the checkpoint's roster. A receipt has them all.
+	Handovers     []*Handover `protobuf:"bytes,3,rep,name=handovers,proto3" json:"handovers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,54 +412,9 @@ func (x *Certificate) GetEndorsements() []*Endorsement {
 	return nil
 }
 
-type Endorsement struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Endorsement) Reset() {
-	*x = Endorsement{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Endorsement) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Endorsement) ProtoMessage() {}
-
-func (x *Endorsement) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[3]
+func (x *Certificate) GetHandovers() []*Handover {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Endorsement.ProtoReflect.Descriptor instead.
-func (*Endorsement) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Endorsement) GetMember() uint32 {
-	if x != nil {
-		return x.Member
-	}
-	return 0
-}
-
-func (x *Endorsement) GetSignature() []byte {
-	if x != nil {
-		return x.Signature
+		return x.Handovers
 	}
 	return nil
 }
@@ -465,7 +430,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[4]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +442,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[4]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +455,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{4}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Witness) GetCertificate() *Certificate {
@@ -520,7 +485,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[5]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +497,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[5]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +510,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{5}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Receipt) GetTally() uint64 {
@@ -587,7 +552,7 @@ type JobReceipt struct {
 
 func (x *JobReceipt) Reset() {
 	*x = JobReceipt{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[6]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +564,7 @@ func (x *JobReceipt) String() string {
 func (*JobReceipt) ProtoMessage() {}
 
 func (x *JobReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[6]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +577,7 @@ func (x *JobReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobReceipt.ProtoReflect.Descriptor instead.
 func (*JobReceipt) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{6}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *JobReceipt) GetJob() []byte {
@@ -630,17 +595,21 @@ func (x *JobReceipt) GetWitness() *Witness {
 }
 
 type Roster struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Members       []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"` // by rising id
-	Threshold     uint32                 `protobuf:"varint,2,opt,name=threshold,proto3" json:"threshold,omitempty"`
-	KeyEpoch      uint32                 `protobuf:"varint,3,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"` // the key that new challenges get; 0 until there is one
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Members        []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"` // by rising id
+	Threshold      uint32                 `protobuf:"varint,2,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	KeyEpoch       uint32                 `protobuf:"varint,3,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`                     // the key that new challenges get; 0 until there is one
+	Epoch          uint32                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`                                           // how many handovers there have been
+	Retired        []*Member              `protobuf:"bytes,5,rep,name=retired,proto3" json:"retired,omitempty"`                                        // in the order that they left
+	SinceHeight    uint64                 `protobuf:"varint,6,opt,name=since_height,json=sinceHeight,proto3" json:"since_height,omitempty"`            // of the last handover
+	KeyIsInherited bool                   `protobuf:"varint,7,opt,name=key_is_inherited,json=keyIsInherited,proto3" json:"key_is_inherited,omitempty"` // an earlier roster made the key of key_epoch, so no challenge may open
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[7]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +621,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[7]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +634,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{7}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Roster) GetMembers() []*Member {
@@ -687,6 +656,103 @@ func (x *Roster) GetKeyEpoch() uint32 {
 		return x.KeyEpoch
 	}
 	return 0
+}
+
+func (x *Roster) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Roster) GetRetired() []*Member {
+	if x != nil {
+		return x.Retired
+	}
+	return nil
+}
+
+func (x *Roster) GetSinceHeight() uint64 {
+	if x != nil {
+		return x.SinceHeight
+	}
+	return 0
+}
+
+func (x *Roster) GetKeyIsInherited() bool {
+	if x != nil {
+		return x.KeyIsInherited
+	}
+	return false
+}
+
+// Succession is a change of roster that has passed, and has not taken effect.
+type Succession struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Change        *Change                `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
+	Reshared      []uint32               `protobuf:"varint,2,rep,packed,name=reshared,proto3" json:"reshared,omitempty"` // the ceremonies that have finished, one for each key in use
+	Ready         bool                   `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`              // there are no more, and the change can no longer be overruled
+	Endorsements  []*Endorsement         `protobuf:"bytes,4,rep,name=endorsements,proto3" json:"endorsements,omitempty"` // by rising id
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Succession) Reset() {
+	*x = Succession{}
+	mi := &file_tallyboard_v1_state_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Succession) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Succession) ProtoMessage() {}
+
+func (x *Succession) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_state_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Succession.ProtoReflect.Descriptor instead.
+func (*Succession) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Succession) GetChange() *Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *Succession) GetReshared() []uint32 {
+	if x != nil {
+		return x.Reshared
+	}
+	return nil
+}
+
+func (x *Succession) GetReady() bool {
+	if x != nil {
+		return x.Ready
+	}
+	return false
+}
+
+func (x *Succession) GetEndorsements() []*Endorsement {
+	if x != nil {
+		return x.Endorsements
+	}
+	return nil
 }
 
 type Member struct {
@@ -741,10 +807,12 @@ func (x *Member) GetCard() *Card {
 	return nil
 }
 
-// Ceremony is the public record of one key generation.
+// Ceremony is the public record of one key generation or resharing.
 type Ceremony struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Record        []byte                 `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	KeyEpoch      uint32                 `protobuf:"varint,2,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"` // of the key that it makes or reshares
+	Roster        uint32                 `protobuf:"varint,3,opt,name=roster,proto3" json:"roster,omitempty"`                     // the epoch of the one that gets the shares
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -786,11 +854,26 @@ func (x *Ceremony) GetRecord() []byte {
 	return nil
 }
 
-// CollectiveKey is what a finished ceremony gave.
+func (x *Ceremony) GetKeyEpoch() uint32 {
+	if x != nil {
+		return x.KeyEpoch
+	}
+	return 0
+}
+
+func (x *Ceremony) GetRoster() uint32 {
+	if x != nil {
+		return x.Roster
+	}
+	return 0
+}
+
+// CollectiveKey is a key, as it is shared now.
 type CollectiveKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Ceremony      uint32                 `protobuf:"varint,2,opt,name=ceremony,proto3" json:"ceremony,omitempty"`
+	Sharings      []uint32               `protobuf:"varint,2,rep,packed,name=sharings,proto3" json:"sharings,omitempty"` // the ceremony that made it, and then each that reshared it
+	Rescued       []uint32               `protobuf:"varint,3,rep,packed,name=rescued,proto3" json:"rescued,omitempty"`   // stranded members for whom it has been reshared under this roster
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -832,11 +915,18 @@ func (x *CollectiveKey) GetKey() []byte {
 	return nil
 }
 
-func (x *CollectiveKey) GetCeremony() uint32 {
+func (x *CollectiveKey) GetSharings() []uint32 {
 	if x != nil {
-		return x.Ceremony
+		return x.Sharings
 	}
-	return 0
+	return nil
+}
+
+func (x *CollectiveKey) GetRescued() []uint32 {
+	if x != nil {
+		return x.Rescued
+	}
+	return nil
 }
 
 // Party says whose a key is.
@@ -844,6 +934,7 @@ type Party struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Role          Role                   `protobuf:"varint,1,opt,name=role,proto3,enum=tallyboard.v1.Role" json:"role,omitempty"`
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Revoked       bool                   `protobuf:"varint,3,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -890,6 +981,13 @@ func (x *Party) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *Party) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
 }
 
 type Directory struct {
@@ -1282,7 +1380,8 @@ type Enrolment struct {
 	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"` // the hospital's
 	Commitment    []byte                 `protobuf:"bytes,4,opt,name=commitment,proto3" json:"commitment,omitempty"`
 	Records       uint64                 `protobuf:"varint,5,opt,name=records,proto3" json:"records,omitempty"`
-	Anchors       []byte                 `protobuf:"bytes,6,opt,name=anchors,proto3" json:"anchors,omitempty"` // the class counts' ciphertexts
+	Anchors       []byte                 `protobuf:"bytes,6,opt,name=anchors,proto3" json:"anchors,omitempty"`                    // the class counts' ciphertexts
+	KeyEpoch      uint32                 `protobuf:"varint,7,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"` // of the key that those are under
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1359,6 +1458,13 @@ func (x *Enrolment) GetAnchors() []byte {
 	return nil
 }
 
+func (x *Enrolment) GetKeyEpoch() uint32 {
+	if x != nil {
+		return x.KeyEpoch
+	}
+	return 0
+}
+
 // Hospital is an admitted hospital, what it owes, and how long it has kept others waiting.
 type Hospital struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1367,6 +1473,7 @@ type Hospital struct {
 	SilentMs        uint32                 `protobuf:"varint,3,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`                             // ledger running time since its last sign of life, while it owed a report
 	SilentProposers []uint32               `protobuf:"varint,4,rep,packed,name=silent_proposers,json=silentProposers,proto3" json:"silent_proposers,omitempty"` // whose blocks have come since that time ran out
 	HeardHeight     uint64                 `protobuf:"varint,5,opt,name=heard_height,json=heardHeight,proto3" json:"heard_height,omitempty"`                    // of its last Working entry
+	Revoked         bool                   `protobuf:"varint,6,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1434,6 +1541,13 @@ func (x *Hospital) GetHeardHeight() uint64 {
 		return x.HeardHeight
 	}
 	return 0
+}
+
+func (x *Hospital) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
 }
 
 type Duty struct {
@@ -1656,6 +1770,8 @@ type Agenda struct {
 	RoundMs        uint32                 `protobuf:"varint,7,opt,name=round_ms,json=roundMs,proto3" json:"round_ms,omitempty"`                             // how long its present round has run
 	RoundProposers []uint32               `protobuf:"varint,8,rep,packed,name=round_proposers,json=roundProposers,proto3" json:"round_proposers,omitempty"` // whose blocks have come since its time ran out
 	Jobs           [][]byte               `protobuf:"bytes,20,rep,name=jobs,proto3" json:"jobs,omitempty"`                                                  // training jobs that have not ended
+	Ceremonies     uint32                 `protobuf:"varint,9,opt,name=ceremonies,proto3" json:"ceremonies,omitempty"`                                      // how many have begun
+	Stranding      []uint32               `protobuf:"varint,10,rep,packed,name=stranding,proto3" json:"stranding,omitempty"`                                // epochs of keys of which some member has no share
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1749,6 +1865,20 @@ func (x *Agenda) GetRoundProposers() []uint32 {
 func (x *Agenda) GetJobs() [][]byte {
 	if x != nil {
 		return x.Jobs
+	}
+	return nil
+}
+
+func (x *Agenda) GetCeremonies() uint32 {
+	if x != nil {
+		return x.Ceremonies
+	}
+	return 0
+}
+
+func (x *Agenda) GetStranding() []uint32 {
+	if x != nil {
+		return x.Stranding
 	}
 	return nil
 }
@@ -2243,6 +2373,7 @@ type Result struct {
 	At            *Moment                `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
 	Counts        []uint64               `protobuf:"varint,2,rep,packed,name=counts,proto3" json:"counts,omitempty"`
 	ShareSets     [][]byte               `protobuf:"bytes,3,rep,name=share_sets,json=shareSets,proto3" json:"share_sets,omitempty"` // the body behind each member's opening
+	Sharing       uint32                 `protobuf:"varint,4,opt,name=sharing,proto3" json:"sharing,omitempty"`                     // the ceremony that dealt the key shares which opened it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2296,6 +2427,13 @@ func (x *Result) GetShareSets() [][]byte {
 		return x.ShareSets
 	}
 	return nil
+}
+
+func (x *Result) GetSharing() uint32 {
+	if x != nil {
+		return x.Sharing
+	}
+	return 0
 }
 
 // Progress is the vouching on one tally. It is dropped when the tally is published.
@@ -2580,7 +2718,8 @@ type Lie struct {
 	What          string                 `protobuf:"bytes,2,opt,name=what,proto3" json:"what,omitempty"`
 	At            *Moment                `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
 	Tally         uint64                 `protobuf:"varint,4,opt,name=tally,proto3" json:"tally,omitempty"`
-	Evidence      []byte                 `protobuf:"bytes,5,opt,name=evidence,proto3" json:"evidence,omitempty"` // the hash of a body kept with that tally
+	Evidence      []byte                 `protobuf:"bytes,5,opt,name=evidence,proto3" json:"evidence,omitempty"`                                // the hash of a body kept with that tally
+	DoubleSigning *DoubleSigning         `protobuf:"bytes,6,opt,name=double_signing,json=doubleSigning,proto3" json:"double_signing,omitempty"` // or the evidence itself
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2650,6 +2789,66 @@ func (x *Lie) GetEvidence() []byte {
 	return nil
 }
 
+func (x *Lie) GetDoubleSigning() *DoubleSigning {
+	if x != nil {
+		return x.DoubleSigning
+	}
+	return nil
+}
+
+// Exposure says which kinds of double signing are on record against a member.
+type Exposure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Votes         bool                   `protobuf:"varint,1,opt,name=votes,proto3" json:"votes,omitempty"`
+	Checkpoints   bool                   `protobuf:"varint,2,opt,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Exposure) Reset() {
+	*x = Exposure{}
+	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Exposure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Exposure) ProtoMessage() {}
+
+func (x *Exposure) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Exposure.ProtoReflect.Descriptor instead.
+func (*Exposure) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *Exposure) GetVotes() bool {
+	if x != nil {
+		return x.Votes
+	}
+	return false
+}
+
+func (x *Exposure) GetCheckpoints() bool {
+	if x != nil {
+		return x.Checkpoints
+	}
+	return false
+}
+
 // Board commits to a challenge's scores, in the order of their publication.
 type Board struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2661,7 +2860,7 @@ type Board struct {
 
 func (x *Board) Reset() {
 	*x = Board{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2673,7 +2872,7 @@ func (x *Board) String() string {
 func (*Board) ProtoMessage() {}
 
 func (x *Board) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2686,7 +2885,7 @@ func (x *Board) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Board.ProtoReflect.Descriptor instead.
 func (*Board) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{36}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Board) GetRows() uint64 {
@@ -2720,7 +2919,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2732,7 +2931,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2745,7 +2944,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{37}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Row) GetTally() uint64 {
@@ -2823,7 +3022,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +3034,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +3047,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{38}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -2881,7 +3080,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1a\n" +
 	"\bproposer\x18\x03 \x01(\rR\bproposer\x12\x18\n" +
-	"\aentries\x18\x04 \x03(\fR\aentries\"\x8b\x01\n" +
+	"\aentries\x18\x04 \x03(\fR\aentries\"\xa3\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x1e\n" +
 	"\n" +
@@ -2890,15 +3089,14 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x12\n" +
 	"\x04root\x18\x04 \x01(\fR\x04root\x12\x18\n" +
-	"\ahistory\x18\x05 \x01(\fR\ahistory\"\x88\x01\n" +
+	"\ahistory\x18\x05 \x01(\fR\ahistory\x12\x16\n" +
+	"\x06roster\x18\x06 \x01(\rR\x06roster\"\xbf\x01\n" +
 	"\vCertificate\x129\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x19.tallyboard.v1.CheckpointR\n" +
 	"checkpoint\x12>\n" +
-	"\fendorsements\x18\x02 \x03(\v2\x1a.tallyboard.v1.EndorsementR\fendorsements\"C\n" +
-	"\vEndorsement\x12\x16\n" +
-	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"]\n" +
+	"\fendorsements\x18\x02 \x03(\v2\x1a.tallyboard.v1.EndorsementR\fendorsements\x125\n" +
+	"\thandovers\x18\x03 \x03(\v2\x17.tallyboard.v1.HandoverR\thandovers\"]\n" +
 	"\aWitness\x12<\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x1a.tallyboard.v1.CertificateR\vcertificate\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\"\x9c\x01\n" +
@@ -2910,22 +3108,36 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"JobReceipt\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\fR\x03job\x120\n" +
-	"\awitness\x18\x02 \x01(\v2\x16.tallyboard.v1.WitnessR\awitness\"t\n" +
+	"\awitness\x18\x02 \x01(\v2\x16.tallyboard.v1.WitnessR\awitness\"\x88\x02\n" +
 	"\x06Roster\x12/\n" +
 	"\amembers\x18\x01 \x03(\v2\x15.tallyboard.v1.MemberR\amembers\x12\x1c\n" +
 	"\tthreshold\x18\x02 \x01(\rR\tthreshold\x12\x1b\n" +
-	"\tkey_epoch\x18\x03 \x01(\rR\bkeyEpoch\"A\n" +
+	"\tkey_epoch\x18\x03 \x01(\rR\bkeyEpoch\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\rR\x05epoch\x12/\n" +
+	"\aretired\x18\x05 \x03(\v2\x15.tallyboard.v1.MemberR\aretired\x12!\n" +
+	"\fsince_height\x18\x06 \x01(\x04R\vsinceHeight\x12(\n" +
+	"\x10key_is_inherited\x18\a \x01(\bR\x0ekeyIsInherited\"\xad\x01\n" +
+	"\n" +
+	"Succession\x12-\n" +
+	"\x06change\x18\x01 \x01(\v2\x15.tallyboard.v1.ChangeR\x06change\x12\x1a\n" +
+	"\breshared\x18\x02 \x03(\rR\breshared\x12\x14\n" +
+	"\x05ready\x18\x03 \x01(\bR\x05ready\x12>\n" +
+	"\fendorsements\x18\x04 \x03(\v2\x1a.tallyboard.v1.EndorsementR\fendorsements\"A\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12'\n" +
-	"\x04card\x18\x02 \x01(\v2\x13.tallyboard.v1.CardR\x04card\"\"\n" +
+	"\x04card\x18\x02 \x01(\v2\x13.tallyboard.v1.CardR\x04card\"W\n" +
 	"\bCeremony\x12\x16\n" +
-	"\x06record\x18\x01 \x01(\fR\x06record\"=\n" +
+	"\x06record\x18\x01 \x01(\fR\x06record\x12\x1b\n" +
+	"\tkey_epoch\x18\x02 \x01(\rR\bkeyEpoch\x12\x16\n" +
+	"\x06roster\x18\x03 \x01(\rR\x06roster\"W\n" +
 	"\rCollectiveKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
-	"\bceremony\x18\x02 \x01(\rR\bceremony\"D\n" +
+	"\bsharings\x18\x02 \x03(\rR\bsharings\x12\x18\n" +
+	"\arescued\x18\x03 \x03(\rR\arescued\"^\n" +
 	"\x05Party\x12'\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x13.tallyboard.v1.RoleR\x04role\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"]\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
+	"\arevoked\x18\x03 \x01(\bR\arevoked\"]\n" +
 	"\tDirectory\x12\x1c\n" +
 	"\thospitals\x18\x01 \x03(\tR\thospitals\x12\x1e\n" +
 	"\n" +
@@ -2950,7 +3162,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x04R\arecords\"\x1c\n" +
 	"\x04Cell\x12\x14\n" +
-	"\x05seats\x18\x01 \x03(\rR\x05seats\"\xa1\x01\n" +
+	"\x05seats\x18\x01 \x03(\rR\x05seats\"\xbe\x01\n" +
 	"\tEnrolment\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\rR\brevision\x12\x10\n" +
@@ -2959,13 +3171,15 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"commitment\x18\x04 \x01(\fR\n" +
 	"commitment\x12\x18\n" +
 	"\arecords\x18\x05 \x01(\x04R\arecords\x12\x18\n" +
-	"\aanchors\x18\x06 \x01(\fR\aanchors\"\xcb\x01\n" +
+	"\aanchors\x18\x06 \x01(\fR\aanchors\x12\x1b\n" +
+	"\tkey_epoch\x18\a \x01(\rR\bkeyEpoch\"\xe5\x01\n" +
 	"\bHospital\x12'\n" +
 	"\x04card\x18\x01 \x01(\v2\x13.tallyboard.v1.CardR\x04card\x12+\n" +
 	"\x06duties\x18\x02 \x03(\v2\x13.tallyboard.v1.DutyR\x06duties\x12\x1b\n" +
 	"\tsilent_ms\x18\x03 \x01(\rR\bsilentMs\x12)\n" +
 	"\x10silent_proposers\x18\x04 \x03(\rR\x0fsilentProposers\x12!\n" +
-	"\fheard_height\x18\x05 \x01(\x04R\vheardHeight\"\xf5\x01\n" +
+	"\fheard_height\x18\x05 \x01(\x04R\vheardHeight\x12\x18\n" +
+	"\arevoked\x18\x06 \x01(\bR\arevoked\"\xf5\x01\n" +
 	"\x04Duty\x12\x14\n" +
 	"\x05panel\x18\x01 \x01(\tR\x05panel\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\rR\x04seat\x12\x12\n" +
@@ -2987,7 +3201,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"latest_job\x18\x14 \x01(\fR\tlatestJob\x12\x19\n" +
 	"\bjobs_day\x18\x15 \x01(\rR\ajobsDay\x12\x1b\n" +
-	"\tjobs_used\x18\x16 \x01(\rR\bjobsUsed\"\x94\x02\n" +
+	"\tjobs_used\x18\x16 \x01(\rR\bjobsUsed\"\xd2\x02\n" +
 	"\x06Agenda\x12\x18\n" +
 	"\atallies\x18\x01 \x01(\x04R\atallies\x12,\n" +
 	"\x06offers\x18\x02 \x03(\v2\x14.tallyboard.v1.OfferR\x06offers\x12\x1e\n" +
@@ -2999,7 +3213,12 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\bceremony\x18\x06 \x01(\rR\bceremony\x12\x19\n" +
 	"\bround_ms\x18\a \x01(\rR\aroundMs\x12'\n" +
 	"\x0fround_proposers\x18\b \x03(\rR\x0eroundProposers\x12\x12\n" +
-	"\x04jobs\x18\x14 \x03(\fR\x04jobs\"\x8e\x01\n" +
+	"\x04jobs\x18\x14 \x03(\fR\x04jobs\x12\x1e\n" +
+	"\n" +
+	"ceremonies\x18\t \x01(\rR\n" +
+	"ceremonies\x12\x1c\n" +
+	"\tstranding\x18\n" +
+	" \x03(\rR\tstranding\"\x8e\x01\n" +
 	"\x05Offer\x125\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\n" +
@@ -3045,12 +3264,13 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x04Seal\x12%\n" +
 	"\x02at\x18\x01 \x01(\v2\x15.tallyboard.v1.MomentR\x02at\x12\x16\n" +
 	"\x06cohort\x18\x02 \x03(\rR\x06cohort\x12\x18\n" +
-	"\areports\x18\x03 \x03(\fR\areports\"f\n" +
+	"\areports\x18\x03 \x03(\fR\areports\"\x80\x01\n" +
 	"\x06Result\x12%\n" +
 	"\x02at\x18\x01 \x01(\v2\x15.tallyboard.v1.MomentR\x02at\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x1d\n" +
 	"\n" +
-	"share_sets\x18\x03 \x03(\fR\tshareSets\"\xdb\x01\n" +
+	"share_sets\x18\x03 \x03(\fR\tshareSets\x12\x18\n" +
+	"\asharing\x18\x04 \x01(\rR\asharing\"\xdb\x01\n" +
 	"\bProgress\x128\n" +
 	"\n" +
 	"candidates\x18\x01 \x03(\v2\x18.tallyboard.v1.CandidateR\n" +
@@ -3074,13 +3294,17 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x04role\x18\x01 \x01(\x0e2\x13.tallyboard.v1.RoleR\x04role\x12\x18\n" +
 	"\aaccused\x18\x02 \x01(\rR\aaccused\x12\x1a\n" +
 	"\bevidence\x18\x03 \x01(\fR\bevidence\x12\x1a\n" +
-	"\baccusers\x18\x04 \x03(\rR\baccusers\"\x9c\x01\n" +
+	"\baccusers\x18\x04 \x03(\rR\baccusers\"\xe1\x01\n" +
 	"\x03Lie\x12(\n" +
 	"\x04liar\x18\x01 \x01(\v2\x14.tallyboard.v1.PartyR\x04liar\x12\x12\n" +
 	"\x04what\x18\x02 \x01(\tR\x04what\x12%\n" +
 	"\x02at\x18\x03 \x01(\v2\x15.tallyboard.v1.MomentR\x02at\x12\x14\n" +
 	"\x05tally\x18\x04 \x01(\x04R\x05tally\x12\x1a\n" +
-	"\bevidence\x18\x05 \x01(\fR\bevidence\"1\n" +
+	"\bevidence\x18\x05 \x01(\fR\bevidence\x12C\n" +
+	"\x0edouble_signing\x18\x06 \x01(\v2\x1c.tallyboard.v1.DoubleSigningR\rdoubleSigning\"B\n" +
+	"\bExposure\x12\x14\n" +
+	"\x05votes\x18\x01 \x01(\bR\x05votes\x12 \n" +
+	"\vcheckpoints\x18\x02 \x01(\bR\vcheckpoints\"1\n" +
 	"\x05Board\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\fR\x05chain\"\xd9\x01\n" +
@@ -3137,7 +3361,7 @@ func file_tallyboard_v1_state_proto_rawDescGZIP() []byte {
 }
 
 var file_tallyboard_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tallyboard_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_tallyboard_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_tallyboard_v1_state_proto_goTypes = []any{
 	(Role)(0),             // 0: tallyboard.v1.Role
 	(Cause)(0),            // 1: tallyboard.v1.Cause
@@ -3145,11 +3369,11 @@ var file_tallyboard_v1_state_proto_goTypes = []any{
 	(*Block)(nil),         // 3: tallyboard.v1.Block
 	(*Checkpoint)(nil),    // 4: tallyboard.v1.Checkpoint
 	(*Certificate)(nil),   // 5: tallyboard.v1.Certificate
-	(*Endorsement)(nil),   // 6: tallyboard.v1.Endorsement
-	(*Witness)(nil),       // 7: tallyboard.v1.Witness
-	(*Receipt)(nil),       // 8: tallyboard.v1.Receipt
-	(*JobReceipt)(nil),    // 9: tallyboard.v1.JobReceipt
-	(*Roster)(nil),        // 10: tallyboard.v1.Roster
+	(*Witness)(nil),       // 6: tallyboard.v1.Witness
+	(*Receipt)(nil),       // 7: tallyboard.v1.Receipt
+	(*JobReceipt)(nil),    // 8: tallyboard.v1.JobReceipt
+	(*Roster)(nil),        // 9: tallyboard.v1.Roster
+	(*Succession)(nil),    // 10: tallyboard.v1.Succession
 	(*Member)(nil),        // 11: tallyboard.v1.Member
 	(*Ceremony)(nil),      // 12: tallyboard.v1.Ceremony
 	(*CollectiveKey)(nil), // 13: tallyboard.v1.CollectiveKey
@@ -3178,56 +3402,66 @@ var file_tallyboard_v1_state_proto_goTypes = []any{
 	(*Claim)(nil),         // 36: tallyboard.v1.Claim
 	(*Accusation)(nil),    // 37: tallyboard.v1.Accusation
 	(*Lie)(nil),           // 38: tallyboard.v1.Lie
-	(*Board)(nil),         // 39: tallyboard.v1.Board
-	(*Row)(nil),           // 40: tallyboard.v1.Row
-	(*Refusal)(nil),       // 41: tallyboard.v1.Refusal
-	(*ShareSet)(nil),      // 42: tallyboard.v1.ShareSet
-	(*Card)(nil),          // 43: tallyboard.v1.Card
-	(*ChallengeSpec)(nil), // 44: tallyboard.v1.ChallengeSpec
-	(*Signed)(nil),        // 45: tallyboard.v1.Signed
-	(*JobSpec)(nil),       // 46: tallyboard.v1.JobSpec
+	(*Exposure)(nil),      // 39: tallyboard.v1.Exposure
+	(*Board)(nil),         // 40: tallyboard.v1.Board
+	(*Row)(nil),           // 41: tallyboard.v1.Row
+	(*Refusal)(nil),       // 42: tallyboard.v1.Refusal
+	(*Endorsement)(nil),   // 43: tallyboard.v1.Endorsement
+	(*Handover)(nil),      // 44: tallyboard.v1.Handover
+	(*ShareSet)(nil),      // 45: tallyboard.v1.ShareSet
+	(*Change)(nil),        // 46: tallyboard.v1.Change
+	(*Card)(nil),          // 47: tallyboard.v1.Card
+	(*ChallengeSpec)(nil), // 48: tallyboard.v1.ChallengeSpec
+	(*Signed)(nil),        // 49: tallyboard.v1.Signed
+	(*JobSpec)(nil),       // 50: tallyboard.v1.JobSpec
+	(*DoubleSigning)(nil), // 51: tallyboard.v1.DoubleSigning
 }
 var file_tallyboard_v1_state_proto_depIdxs = []int32{
 	4,  // 0: tallyboard.v1.Certificate.checkpoint:type_name -> tallyboard.v1.Checkpoint
-	6,  // 1: tallyboard.v1.Certificate.endorsements:type_name -> tallyboard.v1.Endorsement
-	5,  // 2: tallyboard.v1.Witness.certificate:type_name -> tallyboard.v1.Certificate
-	7,  // 3: tallyboard.v1.Receipt.witness:type_name -> tallyboard.v1.Witness
-	42, // 4: tallyboard.v1.Receipt.shares:type_name -> tallyboard.v1.ShareSet
-	7,  // 5: tallyboard.v1.JobReceipt.witness:type_name -> tallyboard.v1.Witness
-	11, // 6: tallyboard.v1.Roster.members:type_name -> tallyboard.v1.Member
-	43, // 7: tallyboard.v1.Member.card:type_name -> tallyboard.v1.Card
-	0,  // 8: tallyboard.v1.Party.role:type_name -> tallyboard.v1.Role
-	44, // 9: tallyboard.v1.Challenge.spec:type_name -> tallyboard.v1.ChallengeSpec
-	20, // 10: tallyboard.v1.Panel.seats:type_name -> tallyboard.v1.Seat
-	21, // 11: tallyboard.v1.Panel.cells:type_name -> tallyboard.v1.Cell
-	43, // 12: tallyboard.v1.Hospital.card:type_name -> tallyboard.v1.Card
-	24, // 13: tallyboard.v1.Hospital.duties:type_name -> tallyboard.v1.Duty
-	43, // 14: tallyboard.v1.Team.card:type_name -> tallyboard.v1.Card
-	27, // 15: tallyboard.v1.Agenda.offers:type_name -> tallyboard.v1.Offer
-	45, // 16: tallyboard.v1.Offer.submission:type_name -> tallyboard.v1.Signed
-	45, // 17: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
-	31, // 18: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
-	32, // 19: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
-	33, // 20: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
-	31, // 21: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
-	46, // 22: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
-	31, // 23: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
-	1,  // 24: tallyboard.v1.Job.stopped:type_name -> tallyboard.v1.Cause
-	31, // 25: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
-	31, // 26: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
-	31, // 27: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
-	35, // 28: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
-	36, // 29: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
-	37, // 30: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
-	0,  // 31: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
-	14, // 32: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
-	31, // 33: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
-	2,  // 34: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	43, // 1: tallyboard.v1.Certificate.endorsements:type_name -> tallyboard.v1.Endorsement
+	44, // 2: tallyboard.v1.Certificate.handovers:type_name -> tallyboard.v1.Handover
+	5,  // 3: tallyboard.v1.Witness.certificate:type_name -> tallyboard.v1.Certificate
+	6,  // 4: tallyboard.v1.Receipt.witness:type_name -> tallyboard.v1.Witness
+	45, // 5: tallyboard.v1.Receipt.shares:type_name -> tallyboard.v1.ShareSet
+	6,  // 6: tallyboard.v1.JobReceipt.witness:type_name -> tallyboard.v1.Witness
+	11, // 7: tallyboard.v1.Roster.members:type_name -> tallyboard.v1.Member
+	11, // 8: tallyboard.v1.Roster.retired:type_name -> tallyboard.v1.Member
+	46, // 9: tallyboard.v1.Succession.change:type_name -> tallyboard.v1.Change
+	43, // 10: tallyboard.v1.Succession.endorsements:type_name -> tallyboard.v1.Endorsement
+	47, // 11: tallyboard.v1.Member.card:type_name -> tallyboard.v1.Card
+	0,  // 12: tallyboard.v1.Party.role:type_name -> tallyboard.v1.Role
+	48, // 13: tallyboard.v1.Challenge.spec:type_name -> tallyboard.v1.ChallengeSpec
+	20, // 14: tallyboard.v1.Panel.seats:type_name -> tallyboard.v1.Seat
+	21, // 15: tallyboard.v1.Panel.cells:type_name -> tallyboard.v1.Cell
+	47, // 16: tallyboard.v1.Hospital.card:type_name -> tallyboard.v1.Card
+	24, // 17: tallyboard.v1.Hospital.duties:type_name -> tallyboard.v1.Duty
+	47, // 18: tallyboard.v1.Team.card:type_name -> tallyboard.v1.Card
+	27, // 19: tallyboard.v1.Agenda.offers:type_name -> tallyboard.v1.Offer
+	49, // 20: tallyboard.v1.Offer.submission:type_name -> tallyboard.v1.Signed
+	49, // 21: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
+	31, // 22: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
+	32, // 23: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
+	33, // 24: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
+	31, // 25: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
+	50, // 26: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
+	31, // 27: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
+	1,  // 28: tallyboard.v1.Job.stopped:type_name -> tallyboard.v1.Cause
+	31, // 29: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
+	31, // 30: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
+	31, // 31: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
+	35, // 32: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
+	36, // 33: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
+	37, // 34: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
+	0,  // 35: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
+	14, // 36: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
+	31, // 37: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
+	51, // 38: tallyboard.v1.Lie.double_signing:type_name -> tallyboard.v1.DoubleSigning
+	2,  // 39: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_state_proto_init() }
@@ -3243,7 +3477,7 @@ func file_tallyboard_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_state_proto_rawDesc), len(file_tallyboard_v1_state_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

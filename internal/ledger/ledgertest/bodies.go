@@ -109,7 +109,7 @@ func (c *Consortium) Sum(number uint64) *tally.Sum {
 func (c *Consortium) Share(number uint64, member uint32, sum *tally.Sum) *wire.Signed {
 	v, t := c.View(), c.Tally(number)
 	keyShare := Must(Must(v.KeyCeremony(Must(v.Terms(t)).Epoch)).Share(c.Member(member).DealKey()))
-	return c.Member(member).Sign(c.Trust.ID, &wire.Share{Tally: number, TallyId: t.Id, Proved: Must(keyShare.Share(sum))})
+	return c.Member(member).Sign(c.Trust.ID, &wire.Share{Tally: number, TallyId: t.Id, Proved: Must(keyShare.Share(sum)), Sharing: uint32(sum.Epoch())})
 }
 
 // FalseShare returns a share that the member has signed, and whose proof is false.
@@ -126,8 +126,8 @@ func (c *Consortium) Opening(number uint64) *wire.Opening {
 	for _, member := range c.Everyone()[:sum.Threshold()] {
 		signed := c.Share(number, member, sum)
 		set.Shares = append(set.Shares, signed)
-		sent = append(sent, Must(ledger.OpenShare(c.Trust.ID, c.Trust.Roster(), c.Tally(number), signed)))
+		sent = append(sent, Must(ledger.OpenShare(c.Trust.ID, c.Roster(), c.Tally(number), sum, signed)))
 	}
 	shares, _ := sum.CheckShares(sent)
-	return &wire.Opening{Tally: number, Counts: Must(sum.Open(shares)), ShareSet: c.KeepBody(wire.Encode(set))}
+	return &wire.Opening{Tally: number, Counts: Must(sum.Open(shares)), ShareSet: c.KeepBody(wire.Encode(set)), Sharing: uint32(sum.Epoch())}
 }

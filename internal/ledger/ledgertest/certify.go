@@ -13,6 +13,9 @@ import (
 // Certify has a quorum sign a checkpoint, true or not.
 func (c *Consortium) Certify(at *wire.Checkpoint) *wire.Certificate {
 	certificate := &wire.Certificate{Checkpoint: proto.CloneOf(at)}
+	if at.Roster > 0 {
+		certificate.Handovers = Must(c.View().Handovers())
+	}
 	for _, member := range c.Quorum() {
 		certificate.Endorsements = append(certificate.Endorsements, &wire.Endorsement{Member: member, Signature: checkpoint.Sign(c.Member(member), at)})
 	}

@@ -78,13 +78,20 @@ func MemberName(id uint32) string { return fmt.Sprint("m", id) }
 // Member returns a member's key.
 func (c *Consortium) Member(id uint32) *identity.Key { return c.Key(MemberName(id)) }
 
-// Everyone returns the ids of all members.
-func (c *Consortium) Everyone() []uint32 {
-	ids := make([]uint32, len(c.Trust.Genesis.Members))
-	for i := range ids {
-		ids[i] = uint32(i)
+// Everyone returns the ids of all present members.
+func (c *Consortium) Everyone() (ids []uint32) {
+	for _, member := range c.Roster().Members {
+		ids = append(ids, member.Id)
 	}
 	return ids
+}
+
+// Roster returns the present members.
+func (c *Consortium) Roster() *wire.Roster {
+	if c.At.Roster == 0 {
+		return c.Trust.RosterAt(0)
+	}
+	return Must(c.View().Roster())
 }
 
 // Quorum returns the ids of the first members who make a quorum.
@@ -117,7 +124,8 @@ func (c *Consortium) Block(entries ...[]byte) *ledger.Outcome {
 
 // NextProposer returns the member whose turn it is.
 func (c *Consortium) NextProposer() uint32 {
-	return uint32(c.At.Height % uint64(len(c.Trust.Genesis.Members)))
+	members := c.Roster().Members
+	return members[c.At.Height%uint64(len(members))].Id
 }
 
 // Accept runs a block in which every entry must count.

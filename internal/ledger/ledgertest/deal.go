@@ -10,24 +10,40 @@ import (
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
-// BadDeal returns a deal whose proof is good and whose shares are all bad, which only their
-// owners can see. It follows docs/protocol.md, since package dkg will not make such a thing.
-func (c *Consortium) BadDeal(member uint32) []byte {
+// BadDeal returns a deal whose proof is good and whose shares to the victims, or else to all, are bad,
+// which only their owners can see. It follows docs/protocol.md, since package dkg will not make such a thing.
+func (c *Consortium) BadDeal(member uint32, victims ...uint32) []byte {
 	number := Must(c.View().Agenda()).Ceremony
 	config := Must(c.View().Ceremony(number)).Config()
-	id := transcript.New("dkg-ceremony")
-	id.Append("config", Must(Must(dkg.New(config)).MarshalBinary()))
+	terms := transcript.New("dkg-ceremony")
+	terms.Append("config", Must(Must(dkg.New(config)).MarshalBinary()))
+	id := terms.Bytes("id", 32)
+	begin := func(protocol string) *transcript.Transcript {
+		t := transcript.New(protocol)
+		t.Append("ceremony", id)
+		t.AppendUint64("dealer", uint64(member))
+		return t
+	}
 
 	times := new(group.Point).ScalarBaseMult
 	a0, e, ka, ke := group.RandomScalar(), group.RandomScalar(), group.RandomScalar(), group.RandomScalar()
-	body := shamir.NewPolynomial(a0, config.Threshold).Commit().AppendTo(nil)
+	f := shamir.NewPolynomial(a0, config.Threshold)
+	body := f.Commit().AppendTo(nil)
 	body = times(e).AppendTo(body)
-	for range config.Members {
-		body = append(body, group.RandomScalar().Bytes()...)
+	for _, m := range config.Members {
+		padded := group.RandomScalar()
+		if len(victims) > 0 && !slices.Contains(victims, m.ID) {
+			var dealKey group.Point
+			Must(0, dealKey.Decode(m.DealKey[:]))
+			pad := begin("dkg-pad")
+			pad.AppendUint64("member", uint64(m.ID))
+			pad.AppendPoint("E", times(e))
+			pad.AppendPoint("K", dealKey.ScalarMult(e, &dealKey))
+			padded.Add(pad.Challenge("pad"), f.Share(m.ID))
+		}
+		body = append(body, padded.Bytes()...)
 	}
-	t := transcript.New("dkg-deal")
-	t.Append("ceremony", id.Bytes("id", 32))
-	t.AppendUint64("dealer", uint64(member))
+	t := begin("dkg-deal")
 	t.Append("body", body)
 	t.AppendPoint("Ra", times(ka))
 	t.AppendPoint("Re", times(ke))

@@ -2,6 +2,7 @@ package ledgertest
 
 import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/tally"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -20,7 +21,12 @@ func (c *Consortium) Dealing(member uint32) []byte {
 	if number == 0 {
 		number = uint32(Must(v.KeyCeremony(Must(v.Roster()).KeyEpoch)).Config().Epoch)
 	}
-	message := Must(v.Ceremony(number)).Next(c.Member(member).DealKey(), nil)
+	ceremony, key := Must(v.Ceremony(number)), c.Member(member).DealKey()
+	var previous *tally.KeyShare
+	if reshared := ceremony.Config().Previous; reshared != nil {
+		previous, _ = Must(v.Ceremony(ledger.Sharing(reshared))).Share(key)
+	}
+	message := ceremony.Next(key, previous)
 	if message == nil {
 		return nil
 	}

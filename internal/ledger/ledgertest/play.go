@@ -69,7 +69,7 @@ func (c *Consortium) Pretend(team, challenge, model string) uint64 {
 	c.collect(number, func(seat uint32) *wire.ReportRef { return MadeUp(number, seat, "") })
 	counts := make([]uint64, Must(c.View().Terms(c.Tally(number))).Opened)
 	counts[0] = number
-	c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Openings: []*wire.Opening{{Tally: number, Counts: counts, ShareSet: wire.Hash(nil)}}})...)
+	c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Openings: []*wire.Opening{{Tally: number, Counts: counts, ShareSet: wire.Hash(nil), Sharing: ledger.Sharing(Must(c.View().Terms(c.Tally(number))).Key)}}})...)
 	return number
 }
 

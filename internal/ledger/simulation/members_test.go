@@ -86,7 +86,7 @@ func (w *world) honestVouch(m *member) *wire.Vouch {
 	for _, number := range w.agenda.Opening {
 		if !ledger.HasClaimed(ledgertest.Must(w.view.Progress(number)), m.id) && due(fmt.Sprint(number)) {
 			v.Shared = append(v.Shared, number)
-			v.Openings = append(v.Openings, &wire.Opening{Tally: number, Counts: plaintext(w.tally(number)), ShareSet: wire.Hash(nil)})
+			v.Openings = append(v.Openings, &wire.Opening{Tally: number, Counts: plaintext(w.tally(number)), ShareSet: wire.Hash(nil), Sharing: 1})
 		}
 	}
 	return v
@@ -136,7 +136,7 @@ func (w *world) lyingVouch() *wire.Vouch {
 	for range 3 {
 		number := uint64(w.rand.IntN(int(w.agenda.Tallies) + 2))
 		v.Reports = append(v.Reports, ledgertest.MadeUp(number, w.rand.Uint32N(21), "by a liar"))
-		v.Openings = append(v.Openings, &wire.Opening{Tally: number, Counts: []uint64{9, 9, 9, 9}, ShareSet: wire.Hash(nil)})
+		v.Openings = append(v.Openings, &wire.Opening{Tally: number, Counts: []uint64{9, 9, 9, 9}, ShareSet: wire.Hash(nil), Sharing: 1})
 		v.FalseShares = append(v.FalseShares, &wire.ShareRef{Tally: number, Member: w.members[0].id, Hash: wire.Hash(nil)})
 	}
 	return v

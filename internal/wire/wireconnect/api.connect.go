@@ -8,12 +8,14 @@
 package wireconnect
 
 import (
-	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
-	wire "github.com/tallyboard/tallyboard/internal/wire"
 	http "net/http"
 	strings "strings"
+
+	connect "connectrpc.com/connect"
+
+	wire "github.com/tallyboard/tallyboard/internal/wire"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are
@@ -658,6 +660,7 @@ func (UnimplementedPeerServiceHandler) CopyModel(context.Context, *wire.ModelReq
 // RecoveryServiceClient is a client for the tallyboard.v1.RecoveryService service.
 type RecoveryServiceClient interface {
 	// Recall tells the caller how far the ledger has come, and what the caller last signed.
+	// A stranger, which may be a member that this one has not heard of, gets the handovers alone.
 	Recall(context.Context, *wire.Empty) (*wire.Recollection, error)
 	// GetSnapshot sends a certified state, in order of key.
 	GetSnapshot(context.Context, *wire.Empty) (*connect.ServerStreamForClient[wire.SnapshotPart], error)
@@ -730,6 +733,7 @@ func (c *recoveryServiceClient) GetFooting(ctx context.Context, req *wire.Moment
 // RecoveryServiceHandler is an implementation of the tallyboard.v1.RecoveryService service.
 type RecoveryServiceHandler interface {
 	// Recall tells the caller how far the ledger has come, and what the caller last signed.
+	// A stranger, which may be a member that this one has not heard of, gets the handovers alone.
 	Recall(context.Context, *wire.Empty) (*wire.Recollection, error)
 	// GetSnapshot sends a certified state, in order of key.
 	GetSnapshot(context.Context, *wire.Empty, *connect.ServerStream[wire.SnapshotPart]) error

@@ -1,0 +1,169 @@
+package ledger
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// A change of members, or of t, takes four steps. The old roster goes on scoring until the third.
+//
+//  1. A quorum approves it. Until step 3 begins, a quorum can overrule it with another.
+//  2. Each key in use is reshared to the next roster.
+//  3. A quorum signs the handover, and that block switches the roster and every sharing at once.
+//  4. The new roster generates a key for the challenges that have not opened (rule 2).
+
+// Succession returns the change of roster under way, or nil.
+func (v *View) Succession() (_ *wire.Succession, err error) {
+	defer catch(&err)
+	return successions.get(v, only), nil
+}
+
+// Handovers returns all that lead from the founders to the present roster.
+func (v *View) Handovers() (line []*wire.Handover, err error) {
+	defer catch(&err)
+	for epoch := range rosters.must(v, only).Epoch {
+		line = append(line, handovers.must(v, numberID(epoch)))
+	}
+	return line, nil
+}
+
+// Known returns everyone who has an id: members, those who have retired, and any newcomer.
+func Known(roster *wire.Roster, succession *wire.Succession) []*wire.Member {
+	known := identity.PastAndPresent(roster)
+	if newcomer := identity.Newcomer(roster, succession.GetChange()); newcomer != nil {
+		known = append(known, newcomer)
+	}
+	return known
+}
+
+func (s *step) newcomer() *wire.Member {
+	return identity.Newcomer(s.roster, successions.get(s.View, only).GetChange())
+}
+
+func memberParty(member *wire.Member) *wire.Party {
+	return &wire.Party{Role: wire.Role_ROLE_MEMBER, Name: member.GetCard().GetName()}
+}
+
+func (s *step) considerChange(change *wire.Change) (func(), error) {
+	if _, err := identity.Succeed(s.roster, change); err != nil {
+		return nil, err
+	}
+	switch {
+	case s.roster.KeyEpoch == 0:
+		return nil, wire.Refuse(wire.Reason_REASON_NOT_OPEN, "the founders are still generating their key; wait for that, or found the consortium again")
+	case successions.get(s.View, only).GetReady():
+		return nil, wire.Refuse(wire.Reason_REASON_CONFLICT, "another change is being handed over; make this one again afterwards")
+	}
+	if change.Admit != nil {
+		if err := s.checkNewKey(change.Admit); err != nil {
+			return nil, err
+		}
+	}
+	return func() {
+		successions.put(s.View, only, &wire.Succession{Change: change})
+		if newcomer := s.newcomer(); newcomer != nil {
+			// For good, even if it is overruled: it may have been dealt shares by then.
+			parties.put(s.View, bytesID(newcomer.Card.Key), memberParty(newcomer))
+		}
+		s.nextCeremony()
+	}, nil
+}
+
+func (s *step) successor(succession *wire.Succession) *wire.Roster {
+	next, err := identity.Succeed(s.roster, succession.Change)
+	if err != nil {
+		panic(readFailure{err}) // it was checked when it passed
+	}
+	return next
+}
+
+// advanceSuccession reshares the next key. No key comes into use meanwhile, since none is generated.
+func (s *step) advanceSuccession(succession *wire.Succession) {
+	epochs := s.keysInUse()
+	for _, number := range succession.Reshared {
+		remove(&epochs, ceremonies.must(s.View, numberID(number)).KeyEpoch)
+	}
+	if succession.Ready = len(epochs) == 0; !succession.Ready {
+		rethrow(s.beginCeremony(s.successor(succession), epochs[0]))
+	}
+}
+
+// endorseHandover takes a member's signature on the change. Gathering those here, where a
+// certificate's are gathered in passing, puts the handover in the state, so it cannot be missed.
+func (s *step) endorseHandover(member uint32, signature []byte) error {
+	succession := successions.get(s.View, only)
+	if !succession.GetReady() || len(succession.Endorsements) == s.quorum || HasEndorsed(succession, member) {
+		return wire.Refuse(wire.Reason_REASON_REPLAYED, "no handover waits for this member's signature")
+	}
+	if !ed25519.Verify(identity.MemberByID(s.roster, member).Card.Key, identity.HandoverDigest(s.at.Consortium, succession.Change), signature) {
+		return wire.Refuse(wire.Reason_REASON_BAD_SIGNATURE, "this is not a signature on the change that is being handed over")
+	}
+	succession.Endorsements = append(succession.Endorsements, &wire.Endorsement{Member: member, Signature: signature})
+	slices.SortFunc(succession.Endorsements, func(a, b *wire.Endorsement) int { return cmp.Compare(a.Member, b.Member) })
+	return nil
+}
+
+// HasEndorsed reports whether a member's signature on the handover has been counted.
+func HasEndorsed(succession *wire.Succession, member uint32) bool {
+	return slices.ContainsFunc(succession.Endorsements, func(e *wire.Endorsement) bool { return e.Member == member })
+}
+
+// handOver switches rosters once a quorum has signed. It comes after a block's entries, so they are all judged by one.
+func (s *step) handOver() {
+	succession := successions.get(s.View, only)
+	if len(succession.GetEndorsements()) < s.quorum {
+		return
+	}
+	handovers.put(s.View, numberID(s.roster.Epoch), &wire.Handover{Change: succession.Change, Endorsements: succession.Endorsements})
+	successions.remove(s.View, only)
+	s.roster = s.successor(succession)
+	s.roster.SinceHeight, s.roster.KeyIsInherited = s.at.Height, true
+	rosters.put(s.View, only, s.roster)
+	if succession.Change.Admit != nil {
+		s.forget(s.roster.Retired[len(s.roster.Retired)-1].Id)
+	}
+	s.agenda.Stranding = nil
+	for _, number := range succession.Reshared {
+		epoch := s.adoptSharing(number)
+		keys.must(s.View, numberID(epoch)).Rescued = nil
+		s.noteStranded(epoch)
+	}
+	s.nextCeremony()
+}
+
+// forget takes a retired member's word out of every count that is still open. Its disk no longer
+// holds anything for us (rule 3), and with the newcomer it could make f+1 liars.
+func (s *step) forget(member uint32) {
+	s.agenda.Offers = slices.DeleteFunc(s.agenda.Offers, func(offer *wire.Offer) bool {
+		if i := slices.Index(offer.Vouchers, member); i >= 0 {
+			offer.Vouchers, offer.ClocksMs = slices.Delete(offer.Vouchers, i, i+1), slices.Delete(offer.ClocksMs, i, i+1)
+		}
+		return len(offer.Vouchers) == 0
+	})
+	for _, number := range slices.Concat(s.agenda.Collecting, s.agenda.Opening) {
+		progress := progresses.edit(s.View, numberID(number))
+		progress.Candidates = slices.DeleteFunc(progress.Candidates, func(c *wire.Candidate) bool {
+			if !c.Counted {
+				remove(&c.Vouchers, member)
+			}
+			return len(c.Vouchers) == 0
+		})
+		for _, a := range progress.Accusations {
+			if len(a.Accusers) <= s.faulty {
+				remove(&a.Accusers, member)
+			}
+		}
+	}
+	for _, name := range directories.edit(s.View, only).Hospitals {
+		hospital := hospitals.must(s.View, name)
+		remove(&hospital.SilentProposers, member)
+		for _, duty := range hospital.Duties {
+			remove(&duty.IdleProposers, member)
+			remove(&duty.LateVouchers, member)
+		}
+	}
+}

@@ -42,10 +42,12 @@ test: lint runtime venv
 	go test -race $$(go list ./... | grep -v /internal/e2e)
 	$(MAKE) test-portable test-e2e
 
-# Members on different processors must agree, so the vectors also run without our assembly.
+# Members on different processors must agree, so the vectors also run without our assembly, and with AVX2 alone.
 .PHONY: test-portable
 test-portable:
 	go test -tags purego -run '^TestVectors' ./internal/rowproof ./internal/tally ./internal/dkg
+	go test -exec 'env GODEBUG=cpu.avx512ifma=off' ./internal/group
+	go test -exec 'env GODEBUG=cpu.avx512ifma=off' -run '^TestVectors' ./internal/rowproof ./internal/tally ./internal/dkg
 
 # These build the binary themselves, so go test cannot tell when its cached result is stale.
 # One of them runs a consortium that is built with -race.

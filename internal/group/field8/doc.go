@@ -1,7 +1,10 @@
-// Package field8 computes on eight elements of GF(2^255 − 19) at once, with the
-// 52-bit multipliers of AVX-512 IFMA. Check Supported before any other call.
+// Package field8 computes on eight elements of GF(2^255 − 19) at once: with the
+// 52-bit multipliers of AVX-512 IFMA, or else with the 32-bit ones of AVX2. Both
+// keep the same limbs within the same bounds. Check Supported before any other call.
 //
-// It exists to make verification fast, and is given only public values: secrets
-// stay with filippo.io/edwards25519. The package is empty on other processors and
-// under the purego build tag, and GODEBUG=cpu.avx512ifma=off turns it off.
+// No branch or address depends on an element, a mask or a permutation, so all of
+// those may be secret. The rows given to Gather and Scatter show in the cache.
+//
+// The package is empty on other processors and under the purego build tag.
+// GODEBUG=cpu.avx512ifma=off makes it use AVX2, and cpu.avx2=off turns it off.
 package field8

@@ -13,7 +13,11 @@ import (
 const Lanes = 8
 
 // Supported says whether this processor can run the package.
-var Supported = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA && limbsAsExpected()
+var Supported = cpu.X86.HasAVX2 && limbsAsExpected()
+
+// IFMA says whether the package uses AVX-512 IFMA, which is about three times as
+// fast as AVX2. The assembly reads it.
+var IFMA = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA
 
 // Element holds limb k of lane i at [k][i], in radix 2^51. Every operation takes
 // limbs up to 2^52 − 38 and returns limbs below 2^51 + 2^15, and its result may
@@ -58,6 +62,10 @@ func (v *Element) Choose(m Mask, a, b *field.Element) *Element {
 
 // Take sets the lanes in m to those of a, and leaves the others.
 func (v *Element) Take(m Mask, a *Element) *Element { take(v, a, m); return v }
+
+// Permute sets each lane i to lane from[i] of a. It works in registers, so the
+// cache shows nothing of from.
+func (v *Element) Permute(a *Element, from *[Lanes]uint8) *Element { permute(v, a, from); return v }
 
 // Add sets v = a + b.
 func (v *Element) Add(a, b *Element) *Element { add(v, a, b); return v }
@@ -127,6 +135,9 @@ func choose(v *Element, a, b *[5]uint64, m Mask)
 
 //go:noescape
 func take(v, a *Element, m Mask)
+
+//go:noescape
+func permute(v, a *Element, from *[Lanes]uint8)
 
 //go:noescape
 func add(v, a, b *Element)

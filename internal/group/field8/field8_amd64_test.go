@@ -6,6 +6,7 @@ import (
 	"math/big"
 	"testing"
 
+	"filippo.io/edwards25519/field"
 	"pgregory.net/rapid"
 )
 
@@ -20,7 +21,7 @@ const (
 )
 
 var anyLimb = rapid.OneOf(
-	rapid.SampledFrom([]uint64{0, 1, ones - 19, ones - 18, ones, ones + 1, largest}),
+	rapid.SampledFrom([]uint64{0, 1, ones - 19, ones - 18, ones, ones + 1, largest - 1<<26 + 37, largest}),
 	rapid.Uint64Range(0, largest),
 )
 
@@ -49,19 +50,25 @@ func (v *Element) integer(i int) *big.Int {
 	return n.Mod(n, p)
 }
 
-func requireSupport(t *testing.T) {
+// onEveryPath checks a property with each set of instructions that the processor has.
+func onEveryPath(t *testing.T, property func(*rapid.T)) {
 	if !limbsAsExpected() {
 		t.Fatal("the library's field elements have changed their layout")
 	}
 	if !Supported {
-		t.Skip("this processor has no AVX-512 IFMA")
+		t.Skip("this processor has no AVX2")
 	}
+	if IFMA {
+		t.Run("IFMA", rapid.MakeCheck(property))
+		IFMA = false
+		defer func() { IFMA = true }()
+	}
+	t.Run("AVX2", rapid.MakeCheck(property))
 }
 
 func TestAgreesWithBigIntegers(t *testing.T) {
-	requireSupport(t)
 	exponent := new(big.Int).Rsh(p, 3)
-	rapid.Check(t, func(t *rapid.T) {
+	onEveryPath(t, func(t *rapid.T) {
 		a, b, m := draw(t), draw(t), Mask(rapid.Uint8().Draw(t, "mask"))
 		alias := *a
 		sum, difference, product := new(Element).Add(a, b), new(Element).Subtract(a, b), alias.Multiply(&alias, b)
@@ -69,6 +76,13 @@ func TestAgreesWithBigIntegers(t *testing.T) {
 		zero, negative := a.Classify()
 		taken := *a
 		taken.Take(m, b)
+		from := [Lanes]uint8(rapid.SliceOfN(rapid.Uint8Range(0, Lanes-1), Lanes, Lanes).Draw(t, "from"))
+		permuted := *a
+		permuted.Permute(&permuted, &from)
+		var first, second field.Element
+		a.Lane(0, &first)
+		b.Lane(0, &second)
+		chosen := new(Element).Choose(m, &second, &first)
 		for i := range Lanes {
 			x, y := a.integer(i), b.integer(i)
 			for got, want := range map[*Element]*big.Int{
@@ -88,13 +102,18 @@ func TestAgreesWithBigIntegers(t *testing.T) {
 			if taken.integer(i).Cmp([]*big.Int{x, y}[m>>i&1]) != 0 {
 				t.Fatalf("lane %d is taken wrongly", i)
 			}
+			if chosen.integer(i).Cmp([]*Element{a, b}[m>>i&1].integer(0)) != 0 {
+				t.Fatalf("lane %d is chosen wrongly", i)
+			}
+			if permuted.integer(i).Cmp(a.integer(int(from[i]))) != 0 {
+				t.Fatalf("lane %d is permuted wrongly", i)
+			}
 		}
 	})
 }
 
 func TestRowsAreLanes(t *testing.T) {
-	requireSupport(t)
-	rapid.Check(t, func(t *rapid.T) {
+	onEveryPath(t, func(t *rapid.T) {
 		q := Quad{X: *draw(t), Y: *draw(t), Z: *draw(t), T: *draw(t)}
 		var rows [Lanes]*Row
 		for i := range rows {

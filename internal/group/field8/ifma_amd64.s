@@ -5,6 +5,9 @@
 // Z0-Z4 hold the first operand and the result, and Z5-Z9 the second operand.
 // Column k of a product collects low halves in Z(10+k) and high halves in Z(19+k).
 
+// Each routine starts by handing over to its twin if the processor has no IFMA.
+#define WITHOUT_IFMA(twin) CMPB ·IFMA(SB), $0; JNE 2(PC); JMP twin(SB)
+
 #define MASK Z30
 #define NINETEEN Z31
 
@@ -72,6 +75,7 @@ GLOBL constants<>(SB), RODATA|NOPTR, $40
 
 // func multiply(v, a, b *Element)
 TEXT ·multiply(SB), NOSPLIT, $0-24
+	WITHOUT_IFMA(·multiplyAVX2)
 	MOVQ v+0(FP), DI
 	MOVQ a+8(FP), AX
 	MOVQ b+16(FP), BX
@@ -92,6 +96,7 @@ TEXT ·multiply(SB), NOSPLIT, $0-24
 
 // func square(v, a *Element, n int)
 TEXT ·square(SB), NOSPLIT, $0-24
+	WITHOUT_IFMA(·squareAVX2)
 	MOVQ v+0(FP), DI
 	MOVQ a+8(FP), AX
 	MOVQ n+16(FP), CX
@@ -118,6 +123,7 @@ again:
 
 // func add(v, a, b *Element)
 TEXT ·add(SB), NOSPLIT, $0-24
+	WITHOUT_IFMA(·addAVX2)
 	MOVQ v+0(FP), DI
 	MOVQ a+8(FP), AX
 	MOVQ b+16(FP), BX
@@ -130,6 +136,7 @@ TEXT ·add(SB), NOSPLIT, $0-24
 
 // func subtract(v, a, b *Element)
 TEXT ·subtract(SB), NOSPLIT, $0-24
+	WITHOUT_IFMA(·subtractAVX2)
 	MOVQ v+0(FP), DI
 	MOVQ a+8(FP), AX
 	MOVQ b+16(FP), BX
@@ -152,6 +159,7 @@ TEXT ·subtract(SB), NOSPLIT, $0-24
 
 // func classify(a *Element) (zero, negative Mask)
 TEXT ·classify(SB), NOSPLIT, $0-10
+	WITHOUT_IFMA(·classifyAVX2)
 	MOVQ a+0(FP), AX
 	CONSTANTS
 	LOAD(AX, Z0, Z1, Z2, Z3, Z4)
@@ -179,6 +187,7 @@ TEXT ·classify(SB), NOSPLIT, $0-10
 
 // func choose(v *Element, a, b *[5]uint64, m Mask)
 TEXT ·choose(SB), NOSPLIT, $0-25
+	WITHOUT_IFMA(·chooseAVX2)
 	MOVQ  v+0(FP), DI
 	MOVQ  a+8(FP), AX
 	MOVQ  b+16(FP), BX
@@ -191,11 +200,25 @@ TEXT ·choose(SB), NOSPLIT, $0-25
 
 // func take(v, a *Element, m Mask)
 TEXT ·take(SB), NOSPLIT, $0-17
+	WITHOUT_IFMA(·takeAVX2)
 	MOVQ  v+0(FP), DI
 	MOVQ  a+8(FP), AX
 	KMOVB m+16(FP), K1
 	LOAD(DI, Z0, Z1, Z2, Z3, Z4)
 	TAKE(0, Z0); TAKE(64, Z1); TAKE(128, Z2); TAKE(192, Z3); TAKE(256, Z4)
+	STORE(DI)
+	RET
+
+#define PERMUTE(offset, limb) VPERMQ offset(AX), Z5, limb
+
+// func permute(v, a *Element, from *[Lanes]uint8)
+TEXT ·permute(SB), NOSPLIT, $0-24
+	WITHOUT_IFMA(·permuteAVX2)
+	MOVQ      v+0(FP), DI
+	MOVQ      a+8(FP), AX
+	MOVQ      from+16(FP), BX
+	VPMOVZXBQ (BX), Z5
+	PERMUTE(0, Z0); PERMUTE(64, Z1); PERMUTE(128, Z2); PERMUTE(192, Z3); PERMUTE(256, Z4)
 	STORE(DI)
 	RET
 
@@ -229,6 +252,7 @@ third: \
 
 // func gather(q *Quad, rows *[Lanes]*Row)
 TEXT ·gather(SB), NOSPLIT, $0-16
+	WITHOUT_IFMA(·gatherAVX2)
 	MOVQ q+0(FP), DI
 	MOVQ rows+8(FP), SI
 	TRANSPOSE_THIRDS(GATHER, PUT)
@@ -236,6 +260,7 @@ TEXT ·gather(SB), NOSPLIT, $0-16
 
 // func scatter(q *Quad, rows *[Lanes]*Row)
 TEXT ·scatter(SB), NOSPLIT, $0-16
+	WITHOUT_IFMA(·scatterAVX2)
 	MOVQ q+0(FP), DI
 	MOVQ rows+8(FP), SI
 	TRANSPOSE_THIRDS(GET, SCATTER)

@@ -39,10 +39,13 @@ type tree struct {
 // starts. Their keys, their sums and the tree then stay in the first-level cache.
 const block = 128
 
+// vector is the number of weights that are added at once. Rows are padded to a multiple of it.
+const vector = 8
+
+// scratch holds a block. Lanes beyond its last record hold old keys, and their sums are not used.
 type scratch struct {
-	keys   []uint32 // by group of records, column and lane
-	leaves [block]uint16
-	sums   []float32
+	keys []uint32  // by group of records, column and lane
+	sums []float32 // by record and score
 }
 
 // Width returns the number of scores that each record gets.
@@ -61,47 +64,13 @@ func (f *Forest) Evaluate(values []float32, features int) (labels []int64, score
 	for start := 0; start < records; start += block {
 		count := min(block, records-start)
 		f.putKeys(s.keys, values[start*features:(start+count)*features], features)
-		f.sum(s, count)
+		clear(s.sums)
+		for i := range f.trees { // in the runtime's order, which decides the rounding
+			f.addTree(&f.trees[i], s, count)
+		}
 		for i := range count {
 			copy(scores[(start+i)*width:][:width], s.sums[i*f.stride:])
 		}
 	}
 	return f.finish.apply(scores), scores
-}
-
-// sum adds up the trees in order, as the runtime does: the order decides the rounding.
-func (f *Forest) sum(s *scratch, records int) {
-	clear(s.sums)
-	for i := range f.trees {
-		t := &f.trees[i]
-		nodes := (*nodes)(f.nodes[t.nodes:])
-		// Lanes beyond the last record hold old keys, and their leaves are not used.
-		for start := 0; start < records; start += lanes {
-			t.walk(nodes, (*keys)(s.keys[start*len(f.columns):]), (*[lanes]uint16)(s.leaves[start:]))
-		}
-		if t.width == 1 {
-			addOne(s.sums[t.first:], f.stride, f.weights[t.weights:], s.leaves[:records])
-		} else {
-			addRows(s.sums, f.stride, f.weights[t.weights:], s.leaves[:records])
-		}
-	}
-}
-
-func addOne(sums []float32, stride int, weights []float32, leaves []uint16) {
-	for i, leaf := range leaves {
-		sums[i*stride] += weights[leaf]
-	}
-}
-
-// vector is the number of weights that addRows takes at once.
-const vector = 4
-
-// addRows adds each record's leaf to its sums. Both are width numbers long, a multiple of vector.
-func addRows(sums []float32, width int, weights []float32, leaves []uint16) {
-	for i, leaf := range leaves {
-		for j := 0; j < width; j += vector {
-			s, w := (*[vector]float32)(sums[i*width+j:]), (*[vector]float32)(weights[int(leaf)*width+j:])
-			s[0], s[1], s[2], s[3] = s[0]+w[0], s[1]+w[1], s[2]+w[2], s[3]+w[3]
-		}
-	}
 }

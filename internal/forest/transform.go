@@ -1,34 +1,20 @@
 package forest
 
-/*
-#cgo LDFLAGS: -lm
-#include <math.h>
-#include <stddef.h>
-
-static void exponentiate(float *x, size_t count) {
-	for (size_t i = 0; i < count; i++) x[i] = expf(x[i]);
-}
-*/
-import "C"
-
 import (
 	"math"
 	"slices"
-	"unsafe"
+
+	"github.com/tallyboard/tallyboard/internal/ort"
 )
 
-// exponentiate calls the C library's expf, which is the very function that the
-// runtime calls in this process. Go's own rounds differently.
-func exponentiate(x []float32) {
-	C.exponentiate((*C.float)(unsafe.SliceData(x)), C.size_t(len(x)))
-}
+// The transforms take the runtime's steps in its order, and so round as it does.
 
 func logistic(scores []float32) {
 	powers := make([]float32, len(scores))
 	for i, x := range scores {
 		powers[i] = -float32(math.Abs(float64(x)))
 	}
-	exponentiate(powers)
+	ort.Exp(powers)
 	for i, x := range scores {
 		if scores[i] = 1 / (1 + powers[i]); x < 0 {
 			scores[i] = 1 - scores[i]
@@ -48,7 +34,7 @@ func softmax(scores []float32, width int) {
 			row[i] -= greatest
 		}
 	}
-	exponentiate(scores)
+	ort.Exp(scores)
 	for row := range slices.Chunk(scores, width) {
 		var total float32
 		for _, x := range row {

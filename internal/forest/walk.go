@@ -60,31 +60,39 @@ func (f *Forest) putKeys(keys []uint32, values []float32, features int) {
 	}
 }
 
-func (n *node) step(keys *keys, lane int) uint {
-	var above uint
-	if keys[int(n.key)+lane] > n.threshold { // compiles to no branch
-		above = 1
-	}
-	return uint(uint16(uint(n.next) + above))
-}
-
 // walk finds the leaves of a group of records.
-func (t *tree) walk(nodes *nodes, keys *keys, leaves *[lanes]uint16) {
-	_, _ = nodes[0], keys[0]
-	root := &t.root
-	a, b, c, d := root.step(keys, 0), root.step(keys, 1), root.step(keys, 2), root.step(keys, 3)
-	e, f, g, h := root.step(keys, 4), root.step(keys, 5), root.step(keys, 6), root.step(keys, 7)
-	at := func(i uint) *node { return &nodes[uint16(i)] }
-	for depth := 1; depth < t.maxDepth; depth++ {
-		if depth >= t.minDepth && at(a).threshold&at(b).threshold&at(c).threshold&at(d).threshold&
-			at(e).threshold&at(f).threshold&at(g).threshold&at(h).threshold >= leafMark {
-			break
-		}
-		a, b, c, d = at(a).step(keys, 0), at(b).step(keys, 1), at(c).step(keys, 2), at(d).step(keys, 3)
-		e, f, g, h = at(e).step(keys, 4), at(f).step(keys, 5), at(g).step(keys, 6), at(h).step(keys, 7)
+func walk(t *tree, nodes *nodes, keys *keys, leaves *[lanes]uint16) {
+	var at [lanes]node
+	for lane := range at {
+		at[lane] = t.root
 	}
-	leaves[0], leaves[1], leaves[2], leaves[3] = at(a).leaf(), at(b).leaf(), at(c).leaf(), at(d).leaf()
-	leaves[4], leaves[5], leaves[6], leaves[7] = at(e).leaf(), at(f).leaf(), at(g).leaf(), at(h).leaf()
+	for all := uint32(0); all < leafMark; {
+		all = math.MaxUint32
+		for lane := range at {
+			n := &at[lane]
+			var above uint16
+			if keys[int(n.key)+lane] > n.threshold { // compiles to no branch
+				above = 1
+			}
+			next := &nodes[n.next+above]
+			*n, all = *next, all&next.threshold
+		}
+	}
+	for lane := range at {
+		leaves[lane] = uint16(at[lane].threshold)
+	}
 }
 
-func (n *node) leaf() uint16 { return uint16(n.threshold) }
+// addTreePortable adds to each record's sums the weights of its leaf.
+func (f *Forest) addTreePortable(t *tree, s *scratch, records int) {
+	for start := 0; start < records; start += lanes {
+		var leaves [lanes]uint16
+		walk(t, (*nodes)(f.nodes[t.nodes:]), (*keys)(s.keys[start*len(f.columns):]), &leaves)
+		for lane, leaf := range leaves {
+			sums := s.sums[(start+lane)*f.stride+t.first:][:t.width]
+			for i, weight := range f.weights[t.weights+int(leaf)*t.width:][:t.width] {
+				sums[i] += weight
+			}
+		}
+	}
+}

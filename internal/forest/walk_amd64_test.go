@@ -1,0 +1,11 @@
+package forest
+
+import "testing"
+
+func TestPortableFormMatchesTheRuntime(t *testing.T) {
+	defer func(before bool) { useAssembly = before }(useAssembly)
+	useAssembly = false
+	for seed := range uint64(300) {
+		tryRandom(t, seed)
+	}
+}

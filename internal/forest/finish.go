@@ -29,6 +29,9 @@ func newFinish(a attributes, classifier bool, trees int) finish {
 	if string(a["aggregate_function"].GetS()) == "AVERAGE" {
 		f.divisor = float32(trees)
 	}
+	if f.width == 1 && len(f.base) == 0 {
+		f.base = []float32{0} // which the runtime adds, and so turns a mean of -0 into 0
+	}
 	return f
 }
 

@@ -68,6 +68,7 @@ func randomEnsemble(r *rand.Rand) *ensemble {
 		func() float32 { return pick[float32](r, 0, edges[1], 0.25, 0.5) }, // for ties
 		func() float32 { return pick[float32](r, -0.25, 0, edges[1], 0.25) },
 		func() float32 { return pick[float32](r, 3e38, -3e38, 1, 1e-42) },
+		func() float32 { return pick[float32](r, 0, 1e-45, -1e-45) }, // whose mean is a zero of either sign
 	)
 	all := func(int) (scores []int64) {
 		for _, score := range r.Perm(e.width) {
@@ -109,6 +110,9 @@ func (e *ensemble) grow(depth int) int64 {
 		n.no = int64(len(e.nodes))
 		e.nodes[at], at = n, len(e.nodes)
 		e.nodes, n.threshold = append(e.nodes, testNode{}), number(e.Rand)
+		if e.IntN(50) == 0 {
+			n.missing ^= 1
+		}
 	}
 	n.no = e.grow(short)
 	e.nodes[at] = n
@@ -134,12 +138,14 @@ func (e *ensemble) file() []byte {
 	for tree := range pick(e.Rand, 1, 2, 5, 30, 90) {
 		e.nodes = nil
 		e.grow(e.IntN(depth + 1))
-		for id, n := range e.nodes {
+		ids := e.Perm(len(e.nodes))
+		for i, n := range e.nodes {
+			id := ids[i]
 			ints("nodes_treeids", int64(tree)*gap)
 			ints("nodes_nodeids", int64(id))
 			ints("nodes_featureids", n.feature)
-			ints("nodes_truenodeids", n.yes)
-			ints("nodes_falsenodeids", n.no)
+			ints("nodes_truenodeids", int64(ids[n.yes]))
+			ints("nodes_falsenodeids", int64(ids[n.no]))
 			floats("nodes_values", n.threshold)
 			a := get(onnx.Strings("nodes_modes"))
 			a.Strings = append(a.Strings, []byte(n.mode))
@@ -162,7 +168,7 @@ func (e *ensemble) file() []byte {
 		bases = e.IntN(3)
 	}
 	for range bases {
-		floats("base_values", pick(e.Rand, e.weight(), -e.weight()))
+		floats("base_values", pick(e.Rand, e.weight(), -e.weight(), e.weight(), pick(e.Rand, 0, 1, nan, infinity, -infinity)))
 	}
 	get(onnx.String("post_transform", pick(e.Rand, "NONE", "LOGISTIC", "SOFTMAX")))
 	outputs := 1

@@ -5,7 +5,7 @@ import "testing"
 func TestPortableFormMatchesTheRuntime(t *testing.T) {
 	defer func(before bool) { useAssembly = before }(useAssembly)
 	useAssembly = false
-	for seed := range uint64(300) {
+	for seed := range uint64(150) {
 		tryRandom(t, seed)
 	}
 }

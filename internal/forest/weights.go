@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// maxWeights bounds the table of leaves, which a few weights over many classes would make huge.
+// maxWeights bounds the table of leaves, and those that lead to it.
 const maxWeights = 8 << 20
 
 // addWeights fills the table of leaves. In a boosted model each tree adds to one
@@ -34,15 +34,19 @@ func (c *compiler) addWeights(a attributes, leaves []int) error {
 	}
 	size, always, ever := 0, make([]bool, width), make([]bool, width)
 	for t := range c.trees {
-		tree := &c.trees[t]
+		tree, given := &c.trees[t], 0
 		for score, count := range counts[t*width:][:width] {
 			if count > 0 {
-				tree.first, tree.width = score, tree.width+1
+				tree.first, tree.width, given = score, tree.width+1, given+int(count)
 				always[score], ever[score] = always[score] || int(count) == leaves[t], true
 			}
 		}
 		if tree.width != 1 {
 			tree.first, tree.width = 0, c.stride
+		}
+		// Admission charged for the weights that are given, and not for our zeros.
+		if leaves[t]*tree.width > 4*(given+leaves[t]*vector) {
+			return errors.New("a tree's leaves would be mostly zeros")
 		}
 		tree.weights, size = size, size+leaves[t]*tree.width
 	}

@@ -158,6 +158,15 @@ func TestCostsAreFrozen(t *testing.T) {
 	}
 }
 
+func TestOnlyTreesUsuallyCostLess(t *testing.T) {
+	for _, c := range admitted {
+		m, err := Admit(draw(c.task, c.steps).Bytes(), c.task)
+		if err != nil || m.UsualCost == 0 || m.UsualCost > m.Cost || m.HasTrees() != (m.UsualCost < m.Cost) {
+			t.Errorf("%s: got %+v and %v", c.name, m, err)
+		}
+	}
+}
+
 func TestRefusesImpossibleTasks(t *testing.T) {
 	file := draw(table, linear).Bytes()
 	for _, task := range []Task{{Classes: 2}, {Shape: []int{4}, Classes: 1}, {Shape: []int{-1}, Classes: 2}, {Shape: []int{1 << 20, 1 << 20}, Classes: 2}} {

@@ -38,7 +38,7 @@ const (
 	// Work that is done once for a batch is shared among this many records.
 	usualBatch = 1024
 	// Package forest does the work of trees about this many times as fast; see journal/forests.md.
-	forestSpeedup = 4
+	forestSpeedup = 8
 )
 
 const (
@@ -56,7 +56,7 @@ const (
 type usage struct {
 	recordWork, batchWork   picoseconds
 	recordBytes, fixedBytes int64
-	treeWork                picoseconds // the part of recordWork that is spent in trees
+	treeWork                picoseconds // the part of recordWork that package forest can take
 	ensembles               int
 }
 
@@ -77,13 +77,15 @@ func (u *usage) addNode(n *node, op operator, out value) {
 	}
 	work += n.work
 	u.batchWork += perNode
+	if n.treeWork > 0 {
+		u.ensembles++
+		if n.in[0].elem == f32 {
+			u.treeWork += n.treeWork
+		}
+	}
 	u.fixedBytes += nodeBytes + weightCopies*n.storedBytes
 	if out.shape.batched() {
 		u.recordWork += work
-		u.treeWork += n.treeWork
-		if n.treeWork > 0 {
-			u.ensembles++
-		}
 		u.recordBytes += arenaSlack * n.scratchBytes
 	} else {
 		u.batchWork += work
@@ -106,7 +108,8 @@ func (u usage) cost() uint64 {
 	return uint64(ceilDiv(u.recordWork+u.batchWork/usualBatch, nanosecond))
 }
 
-// usualCost is cost if package forest takes the trees, as it does nearly every lone ensemble.
+// usualCost is cost if package forest takes the trees, as it does nearly every
+// lone ensemble over FLOAT.
 func (u usage) usualCost() uint64 {
 	if u.ensembles == 1 {
 		u.recordWork -= u.treeWork - u.treeWork/forestSpeedup

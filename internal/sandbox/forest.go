@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"math"
 	"slices"
 
 	onnxruntime "github.com/yalue/onnxruntime_go"
@@ -27,14 +28,19 @@ func (s *session) replaceIfSame(other *session, features []float32) (*session, e
 	for i, count := 0, min(trialRecords, s.Batch, s.Records); i < count; i++ {
 		sample = append(sample, features[i*s.Records/count*s.width():][:s.width()]...)
 	}
-	want, ok, err := s.run(sample)
-	if !ok {
+	want, err := s.result(sample)
+	if want == nil {
 		return s, err
 	}
-	if got, _, err := other.run(sample); !slices.Equal(got, want) {
+	got, err := other.result(sample)
+	if got == nil || !slices.Equal(got.labels, want.labels) || !slices.EqualFunc(got.scores, want.scores, sameScore) {
 		return s, err
 	}
 	return other, nil
+}
+
+func sameScore(a, b float64) bool {
+	return math.Float64bits(a) == math.Float64bits(b) || math.IsNaN(a) && math.IsNaN(b)
 }
 
 // A splitGraph is an engine that runs a model as [forest.Parts].

@@ -164,11 +164,11 @@ func TestWhatSurroundsAForest(t *testing.T) {
 }
 
 func TestAnEvaluatorThatDiffersIsNotUsed(t *testing.T) {
-	values, trees := normals(1000*3), fullTrees(0, 1, 1, 3, 2)
-	right, stock := sessions(t, admit(t, forestOf(trees, 3, 2), 3, 2), values)
+	values, trees := normals(1000*3), fullTrees(0, 1, 1, 3, 4)
+	right, stock := sessions(t, admit(t, forestOf(trees, 3, 4), 3, 4), values)
 	weight := &trees[0][1].Weights[0]
 	*weight = math.Nextafter32(*weight, 1)
-	wrong, _ := sessions(t, admit(t, forestOf(trees, 3, 2), 3, 2), values)
+	wrong, _ := sessions(t, admit(t, forestOf(trees, 3, 4), 3, 4), values)
 	if s, err := stock.replaceIfSame(right, values); s != right || err != nil {
 		t.Errorf("the right evaluator was not used: %v", err)
 	}

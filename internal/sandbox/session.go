@@ -129,32 +129,44 @@ func (s *session) predictBatch(features []float32) ([]model.Prediction, error) {
 
 // run calls the engine once. If the model gives an error, ok is false.
 func (s *session) run(features []float32) (predictions []model.Prediction, ok bool, err error) {
-	records := len(features) / s.width()
-	input, err := s.input(records, features)
-	if err != nil {
+	r, err := s.result(features)
+	if r == nil {
 		return nil, false, err
+	}
+	// Outputs of a shape that admission did not foresee are the model's doing too.
+	predictions, err = s.Outputs.Predict(len(features)/s.width(), r.labels, r.scores)
+	return predictions, err == nil, nil
+}
+
+// A result holds a model's outputs for a batch.
+type result struct {
+	labels []int64
+	scores []float64
+}
+
+// result returns nil if the model gives an error.
+func (s *session) result(features []float32) (*result, error) {
+	input, err := s.input(len(features)/s.width(), features)
+	if err != nil {
+		return nil, err
 	}
 	defer input.Destroy()
 	outputs, err := s.engine.run(input)
 	if outputs == nil {
-		return nil, false, err
+		return nil, err
 	}
-	var (
-		labels []int64
-		scores []float64
-	)
+	r := new(result)
 	for _, output := range outputs {
-		defer output.Destroy()
+		// The data is a copy in Go's memory, and outlives its tensor.
 		switch tensor := output.(type) {
 		case *onnxruntime.Tensor[int64]:
-			labels = tensor.GetData()
+			r.labels = tensor.GetData()
 		case *onnxruntime.Tensor[float64]:
-			scores = tensor.GetData()
+			r.scores = tensor.GetData()
 		}
+		output.Destroy()
 	}
-	// Outputs of a shape that admission did not foresee are the model's doing too.
-	predictions, err = s.Outputs.Predict(records, labels, scores)
-	return predictions, err == nil, nil
+	return r, nil
 }
 
 func (s *session) input(records int, features []float32) (onnxruntime.Value, error) {

@@ -12,6 +12,7 @@ All were found by reading the member, the hospital and CometBFT's own start-up c
 | **A member could forget its lock.** CometBFT replays its log of votes only from a mark, and writes none after a snapshot, a bulk fetch, or a kill just after a block is stored. It logs that and goes on, free to help a second block at that height. | `TestARestoredMemberCanReplayItsVotes` | Each start rewrites the log with the mark, and without any torn end. |
 | **A round could hang.** A member that had recalled a lock signed nothing when another block was proposed, and a round with exactly a quorum up needs every vote. | `TestARecalledLockLeavesAVoteForEveryProposal` | It rejects the proposal, and so votes for no block. |
 | **One liar could fill a restored member's disk.** Early blocks were stored before their hash chain was checked, at up to 33 MB each. | `TestNoBlockFromALiarReachesTheDisk` | They are read twice, and stored only the second time. Each source also has a time limit. |
+| **The public record could be lost.** A member that restored a snapshot threw its own archive away, though it might be the last to hold the early blocks. Restarting each in turn on a long ledger would do it. | `TestAMemberKeepsItsBlocksThroughASnapshot` | It keeps the old database, copies the blocks in the background, and fetches only those that it missed. The test still failed: a kill lost blocks that Pebble had only buffered. So the archive is also synced in the background. |
 | **A vouched body could be overwritten** when a member started again inside its process: a slow write by the old store landed at the new store's offset. | `TestNoWriteOutlivesItsStore` | Closing a store waits for its calls. |
 | **That restart could end the process,** since a request still held the database's lock. A late signature could also take hold of it for good. | `TestAFolderOpensAgainThoughAReaderWasSlow`, `TestAClosedReplicaLetsGoOfItsDatabase` | The member waits for the files to close, and a closed replica takes no signature. |
 | **A false report that differed for each member was never recorded,** since no f+1 had the same evidence. | `TestAFalseReportThatDiffersForEachMemberGoesOnRecord` | Members fetch and check each other's evidence, and may join an accusation after bringing their own. |
@@ -23,10 +24,13 @@ databases. They are now. No test here can drop unsynced writes, so these two res
 Two guesses were wrong. Torn ends on CometBFT's log, LevelDB's journals and Pebble's did no harm even before the fixes. And
 CometBFT's cache of ordered entries looked like a way to block an entry for good, but every entry has a nonce.
 
+Pruning had never run. `make test-pruning` now does: four members made some 2,450 blocks, all were killed and started, and one
+was restored. It passed, in 402 s on a shared 32-core machine.
+
 Still open:
 
-- A member that restores a snapshot drops its own archive of blocks, and fetches it again. If all do so before any has
-  finished, the early blocks are gone: scores and receipts stay, and `tallyboard audit` cannot run.
+- A member that restores a snapshot still drops the blocks of the last quarter of a second before a kill, and those
+  after an earlier snapshot whose gap it has not filled. Others hold them, unless all have done the same.
 - Certificates are kept in memory. If all restart, and the quorum needs a member whose disk is empty or over 2,000 blocks old,
   nobody can give it a snapshot until one more member is back.
 - A recalled lock lasts for its whole height, even if a later round would have released it.

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"net"
@@ -14,8 +15,10 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/link"
 	"github.com/tallyboard/tallyboard/internal/local"
+	"github.com/tallyboard/tallyboard/internal/statedb"
 	"github.com/tallyboard/tallyboard/internal/wire"
 	"github.com/tallyboard/tallyboard/internal/wire/wireconnect"
 )
@@ -104,4 +107,41 @@ func (c *cluster) serveAs(member int, handler http.Handler) {
 	server := link.NewServer(c.keyOf(c.Members[member]), handler, slog.New(slog.DiscardHandler))
 	go server.ServeTLS(socket, "", "")
 	c.t.Cleanup(func() { server.Close() })
+}
+
+// As after an upgrade, one member at a time, of a ledger too long to fetch in between.
+func TestAMemberKeepsItsBlocksThroughASnapshot(t *testing.T) {
+	c := start(t, setup{tasks: []*task{newTask("sepsis", 5)}})
+	keeper, d := c.Members[3], c.doors(nil)[3]
+	c.grow(10)
+	c.await(func() error {
+		page, _ := d.GetBlocks(c.ctx, &wire.BlocksRequest{From: 1, To: 10})
+		return atLeast(10, len(page.GetBlocks()), "blocks are archived")
+	})
+	keeper.Kill()
+	c.grow(140)
+
+	// The others are left as a restore leaves them, except that none has anybody to fetch from.
+	each(c.Members[:3], (*local.Node).Kill)
+	for _, n := range c.Members[:3] {
+		db, err := statedb.Open(filepath.Join(n.Data(), "ledger", "state"))
+		ok(t, err)
+		gap := new(wire.Checkpoint)
+		ok(t, db.Blocks(1, 10, func(height uint64, block []byte) bool {
+			gap.Height, gap.History = height, ledger.NextHistory(gap.History, block)
+			return true
+		}))
+		ok(t, errors.Join(db.Archive(1, make([][]byte, 10)), db.SetNote("gap", wire.Encode(gap)), db.Close()))
+	}
+	c.restart(c.Members[:3]...)
+	c.grow(1)
+	c.restart(keeper)
+	for _, d := range c.doors(nil) {
+		c.await(func() error {
+			page, _ := d.GetBlocks(c.ctx, &wire.BlocksRequest{From: 1, To: 100})
+			return atLeast(100, len(page.GetBlocks()), "early blocks are back")
+		})
+	}
+	c.expectInLog(keeper, "the snapshot is restored")
+	c.audit()
 }

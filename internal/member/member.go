@@ -202,7 +202,7 @@ func (m *member) serve() error {
 	defer node.Stop()
 	node.Meet(*m.peers.Load())
 	m.node.Store(node)
-	start(m.mesh.Run, m.replica.Run, m.courier.run, m.watchLag, m.followCompany, m.handOver)
+	start(m.mesh.Run, m.replica.Run, m.courier.run, m.watchLag, m.syncArchive, m.followCompany, m.handOver)
 
 	if m.catchUpAtStart() {
 		m.log.Info("member is up", "name", card.Name, "api", listener.Addr(), "height", m.replica.Head().Height)

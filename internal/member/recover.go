@@ -147,6 +147,9 @@ func (m *member) watchLag(ctx context.Context) {
 
 // backfill fetches the blocks from before a snapshot, from one peer after another until they are right.
 func (m *member) backfill(ctx context.Context) {
+	if err := m.inherit(ctx); err != nil {
+		m.log.Warn("copying the blocks from before the snapshot", "error", err)
+	}
 	// A liar could send a block now and then for days, so each peer has a time, which grows if all need more.
 	for ok, allowed := true, time.Minute; ok; ok, allowed = sleep(ctx, 5*time.Second), min(2*allowed, 24*time.Hour) {
 		for _, source := range m.mesh.Sources(m.replica.Roster()) {

@@ -24,6 +24,7 @@ const (
 	ledgerDir    = "ledger"
 	restoringDir = "ledger.restoring"
 	restoredDir  = "ledger.restored"
+	earlierDir   = "ledger.earlier" // the state that was replaced, until its blocks are copied
 
 	stateDir     = "state"
 	consensusDir = "consensus"
@@ -36,6 +37,14 @@ func (m *member) adoptRestored() error {
 	if _, err := os.Stat(m.path(restoredDir)); errors.Is(err, fs.ErrNotExist) {
 		return os.RemoveAll(m.path(restoringDir))
 	}
+	// If an earlier one is still there, it is the one with the early blocks.
+	err := os.Rename(m.path(ledgerDir, stateDir), m.path(earlierDir))
+	if err != nil && !errors.Is(err, fs.ErrExist) && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := durable.SyncDir(m.config.Data); err != nil {
+		return err
+	}
 	if err := os.RemoveAll(m.path(ledgerDir)); err != nil {
 		return err
 	}
@@ -43,6 +52,21 @@ func (m *member) adoptRestored() error {
 		return err
 	}
 	return durable.SyncDir(m.config.Data)
+}
+
+// inherit copies the blocks that this member held before its last snapshot. Any that it cannot, it fetches.
+func (m *member) inherit(ctx context.Context) error {
+	if _, err := os.Stat(m.path(earlierDir)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	earlier, err := statedb.Open(m.path(earlierDir))
+	if err == nil {
+		err = errors.Join(m.replica.Inherit(ctx, earlier), earlier.Close())
+	}
+	if ctx.Err() != nil {
+		return nil // the next start goes on
+	}
+	return errors.Join(err, os.RemoveAll(m.path(earlierDir)))
 }
 
 // restore fetches a snapshot near the given height. It returns nil if no peer can give one, as when the
@@ -141,4 +165,19 @@ func (m *member) plantConsensus(ctx context.Context, at *wire.Checkpoint) error 
 		return errors.Join(errs...)
 	}
 	return fmt.Errorf("too few members agree on the state of consensus at height %d", at.Height)
+}
+
+// syncArchive keeps the archive on disk close behind consensus, off the path of any block. After
+// a crash consensus would replay the rest, but not if a snapshot takes its place first.
+func (m *member) syncArchive(ctx context.Context) {
+	for ok := true; ok; ok = sleep(ctx, 250*time.Millisecond) {
+		advanced := m.replica.Advanced()
+		if err := m.replica.Sync(); err != nil {
+			m.fail(err)
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+		}
+	}
 }

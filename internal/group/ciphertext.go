@@ -6,12 +6,20 @@ const CiphertextSize = 2 * PointSize
 // Ciphertext is (A, B) = (rG, mG + r·PK), for a count m and randomness r.
 type Ciphertext struct{ A, B Point }
 
-// Encrypt sets c to the encryption of m with randomness r, under the key whose
-// table is given. r must be uniform, secret and used once.
-func (c *Ciphertext) Encrypt(key *Table, m uint64, r *Scalar) *Ciphertext {
-	var mG Point
-	c.A.ScalarBaseMult(r)
-	c.B.Add(c.B.TableMult(r, key), mG.CountBaseMult(m))
+// Encrypt returns the encryption of each count with its randomness, under the key
+// whose table is given. The randomness must be uniform, secret and used once.
+func Encrypt(key *Table, counts []uint64, randomness []Scalar) []Ciphertext {
+	mustMatch(len(randomness), len(counts))
+	c, m := make([]Ciphertext, len(counts)), make([]Scalar, len(counts))
+	a, b := make([]*Point, len(c)), make([]*Point, len(c))
+	for i := range c {
+		a[i], b[i] = &c[i].A, &c[i].B
+		set128(&m[i], counts[i], 0)
+	}
+	r := signedDigits(randomness, digitWidth, scalarDigits)
+	generatorTable().addMults(a, r)
+	key.addMults(b, r)
+	generatorTable().addMults(b, signedDigits(m, digitWidth, countDigits))
 	return c
 }
 
@@ -32,15 +40,24 @@ func (c *Ciphertext) AppendTo(b []byte) []byte {
 	return c.B.AppendTo(c.A.AppendTo(b))
 }
 
+// AppendCiphertexts appends their encodings to b, as AppendPoints does.
+func AppendCiphertexts(b []byte, c []Ciphertext) []byte {
+	return encodeAll(b, halves(c))
+}
+
 // DecodeCiphertexts reads all of b as ciphertexts. The caller bounds len(b).
 func DecodeCiphertexts(b []byte) ([]Ciphertext, error) {
 	c := make([]Ciphertext, len(b)/CiphertextSize)
+	if err := decodeAll(halves(c), b); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+func halves(c []Ciphertext) []*Point {
 	points := make([]*Point, 0, 2*len(c))
 	for i := range c {
 		points = append(points, &c[i].A, &c[i].B)
 	}
-	if err := decodeAll(points, b); err != nil {
-		return nil, err
-	}
-	return c, nil
+	return points
 }

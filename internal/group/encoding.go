@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"filippo.io/edwards25519/field"
 )
@@ -91,6 +92,27 @@ func decodeEach(dst []*Point, b []byte) (good int) {
 // Bytes returns the 32-byte encoding of v.
 func (v *Point) Bytes() []byte {
 	return v.AppendTo(make([]byte, 0, PointSize))
+}
+
+// AppendPoints appends the encodings of the points to b. It can be much faster
+// than AppendTo in a loop.
+func AppendPoints(b []byte, points []Point) []byte {
+	return encodeAll(b, pointers(points))
+}
+
+func encodeAll(b []byte, points []*Point) []byte {
+	b = slices.Grow(b, len(points)*PointSize)
+	if lanes != nil && len(points) >= fewestForLanes {
+		return lanes.encode(b, points)
+	}
+	return encodeEach(b, points)
+}
+
+func encodeEach(b []byte, points []*Point) []byte {
+	for _, p := range points {
+		b = p.AppendTo(b)
+	}
+	return b
 }
 
 // AppendTo appends the encoding of v to b.

@@ -114,7 +114,7 @@ func TestAttackComparingRawCoordinates(t *testing.T) {
 	verdicts := map[bool]int{}
 	for i := range uint64(16) {
 		var computed, sent, residue Point
-		if err := sent.Decode(computed.CountBaseMult(i + 1).Bytes()); err != nil {
+		if err := sent.Decode(computed.ScalarBaseMult(ScalarFromUint64(i + 1)).Bytes()); err != nil {
 			t.Fatal(err)
 		}
 		for weight := range uint64(4) {

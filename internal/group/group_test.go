@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/gtank/ristretto255"
@@ -71,10 +72,51 @@ func TestArithmeticAgreesWithOracle(t *testing.T) {
 			t.Fatal("Equal or IsIdentity disagrees with the oracle")
 		}
 		m := rapid.Uint64().Draw(t, "m")
-		agree(t, "m·G", new(Point).CountBaseMult(m), o().ScalarBaseMult(oracleScalar(ScalarFromUint64(m))))
+		agree(t, "m·G", &Encrypt(generatorTable(), []uint64{m}, make([]Scalar, 1))[0].B, o().ScalarBaseMult(oracleScalar(ScalarFromUint64(m))))
 		block := anyBlock.Draw(t, "block")
 		derived, _ := o().SetUniformBytes(block[:])
 		agree(t, "derived element", fromUniform(block), derived)
+	})
+}
+
+func TestManyAtOnceAgreeWithOracle(t *testing.T) {
+	o := ristretto255.NewIdentityElement
+	key := HashToPoint("test", nil)
+	table, oracleKey := NewTable(key), oraclePoint(t, key)
+	rapid.Check(t, func(t *rapid.T) {
+		n, s := rapid.IntRange(0, 2*laneCount+1).Draw(t, "n"), anyScalar.Draw(t, "s")
+		points, scalars, counts := make([]Point, n), make([]Scalar, n), make([]uint64, n)
+		for i := range n {
+			points[i], scalars[i], counts[i] = *anyPoint.Draw(t, "p"), *anyScalar.Draw(t, "r"), rapid.Uint64().Draw(t, "m")
+		}
+		products, sums, ciphertexts := ScalarMultAll(s, points), slices.Clone(points), Encrypt(table, counts, scalars)
+		AddTableMults(sums, scalars, table)
+		var encoded []byte
+		for i := range n {
+			p, r, m := oraclePoint(t, &points[i]), oracleScalar(&scalars[i]), oracleScalar(ScalarFromUint64(counts[i]))
+			rKey := o().ScalarMult(r, oracleKey)
+			agree(t, "s·p", &products[i], o().ScalarMult(oracleScalar(s), p))
+			agree(t, "p + r·PK", &sums[i], o().Add(p, rKey))
+			encoded = slices.Concat(encoded, o().ScalarBaseMult(r).Bytes(), o().Add(o().ScalarBaseMult(m), rKey).Bytes())
+		}
+		if !bytes.Equal(AppendCiphertexts(nil, ciphertexts), encoded) {
+			t.Fatal("the ciphertexts are not the oracle's")
+		}
+	})
+}
+
+// An element is any of four curve points, and all must encode alike.
+func TestEveryCurvePointOfAnElementEncodesAlike(t *testing.T) {
+	quarter := extended{x: *sqrtM1, z: *feOne}
+	rapid.Check(t, func(t *rapid.T) {
+		p := anyPoint.Draw(t, "p")
+		points := []Point{*p, *p, *p, *p}
+		for i := 1; i < len(points); i++ {
+			points[i].Add(&points[i-1], new(Point).put(quarter))
+		}
+		if got := AppendPoints(nil, points); !bytes.Equal(got, bytes.Repeat(p.Bytes(), 4)) {
+			t.Fatalf("%x encodes as %x", p.Bytes(), got)
+		}
 	})
 }
 
@@ -158,9 +200,10 @@ func TestScalarHelpers(t *testing.T) {
 func TestCiphertextsAdd(t *testing.T) {
 	secret := RandomScalar()
 	key := NewTable(new(Point).ScalarBaseMult(secret))
+	randomness, _ := randomTerms(3)
 	var sum, c Ciphertext
-	for _, m := range []uint64{0, 5, 1 << 32} {
-		sum.Add(&sum, c.Encrypt(key, m, RandomScalar()))
+	for _, c = range Encrypt(key, []uint64{0, 5, 1 << 32}, randomness) {
+		sum.Add(&sum, &c)
 	}
 	decoded, err := DecodeCiphertexts(sum.AppendTo(nil))
 	if err != nil || !decoded[0].Equal(&sum) || decoded[0].Equal(&c) {
@@ -168,7 +211,7 @@ func TestCiphertextsAdd(t *testing.T) {
 	}
 	var plain Point
 	plain.Sub(&sum.B, plain.ScalarMult(secret, &sum.A))
-	if !plain.Equal(new(Point).CountBaseMult(5 + 1<<32)) {
+	if !plain.Equal(new(Point).ScalarBaseMult(ScalarFromUint64(5 + 1<<32))) {
 		t.Fatal("the sum decrypts wrongly")
 	}
 }

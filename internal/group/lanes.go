@@ -1,14 +1,23 @@
 package group
 
-// accelerator holds faster twins of the two routines in which a verifier spends
-// its time. They give the same answers as the portable ones, and see no secrets.
-// The variable lanes holds this processor's, or nil.
+// accelerator holds faster twins of the routines that work on many points. They
+// give the same answers as the portable ones, and those that take secrets run in
+// constant time too. The variable lanes holds this processor's, or nil.
 type accelerator struct {
-	// decode is like decodeEach.
+	// decode is like decodeEach, and encode like encodeEach.
 	decode func(dst []*Point, b []byte) (good int)
+	encode func(b []byte, points []*Point) []byte
 	// windowSums is like the function of that name, for a number of windows that
-	// is a multiple of laneCount.
+	// is a multiple of laneCount. widest is the widest window that pays.
 	windowSums func(points []affine, d digits) []extended
+	widest     int
+	// addTableMults is like Table.addMults.
+	addTableMults func(dst []*Point, d digits, t *Table)
+	// laneSums returns at each i the sum of the products i, i + laneCount and so on.
+	laneSums func(d digits, points []*Point) [laneCount]Point
 }
 
-const laneCount = 8
+const (
+	laneCount      = 8
+	fewestForLanes = 3 // fewer points are quicker one at a time
+)

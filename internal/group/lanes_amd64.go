@@ -3,11 +3,7 @@
 package group
 
 import (
-	"math/bits"
-	"slices"
 	"sync"
-
-	"filippo.io/edwards25519/field"
 
 	"github.com/tallyboard/tallyboard/internal/group/field8"
 )
@@ -16,156 +12,55 @@ var lanes = func() *accelerator {
 	if !field8.Supported {
 		return nil
 	}
-	return &accelerator{decodeInLanes, windowSumsInLanes}
+	a := &accelerator{decodeInLanes, encodeInLanes, windowSumsInLanes, maxWidth, addTableMultsInLanes, laneSums}
+	if field8.IFMA {
+		a.widest = 8 // the buckets of wider ones take longer to fetch than to multiply
+	}
+	return a
 }()
 
 // workspace keeps temporaries on the heap, where they are aligned to cache lines.
 // It holds no pointer, because the allocator would put a header before it.
 type workspace struct {
 	a, b, c, d, e, f, g, h field8.Element
+	zero, one              field8.Element // never changed
 	point, running, total  field8.Quad
 }
 
-var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+var workspaces = sync.Pool{New: func() any {
+	w := new(workspace)
+	w.one.Broadcast(feOne)
+	return w
+}}
 
-func decodeInLanes(dst []*Point, b []byte) (good int) {
-	w := workspaces.Get().(*workspace)
-	defer workspaces.Put(w)
-	for chunk := range slices.Chunk(dst, laneCount) {
-		var bad field8.Mask
-		for i := range laneCount {
-			var s field.Element // spare lanes decode the identity
-			if i < len(chunk) && !parseEncoding(&s, b[(good+i)*PointSize:][:PointSize]) {
-				bad |= 1 << i
-			}
-			w.a.SetLane(i, &s)
-		}
-		bad |= w.decode()
-		for i, p := range chunk[:min(len(chunk), bits.TrailingZeros8(uint8(bad)))] {
-			w.point.X.Lane(i, &p.e.x)
-			w.point.Y.Lane(i, &p.e.y)
-			w.point.T.Lane(i, &p.e.t)
-			p.e.z, p.isSet = *feOne, true
-			good++
-		}
-		if bad != 0 {
-			break
-		}
-	}
-	return good
+func (w *workspace) setIdentity(v *field8.Quad) {
+	v.X, v.Y, v.Z, v.T = w.zero, w.one, w.one, w.zero
 }
 
-// decode follows Point.Decode, from s in w.a to w.point, and returns the lanes
-// that hold no element.
-func (w *workspace) decode() (bad field8.Mask) {
-	s, u1, u2, v, root, ratio, tmp := &w.a, &w.b, &w.c, &w.d, &w.e, &w.f, &w.g
-	x, y, t, one := &w.point.X, &w.point.Y, &w.point.T, w.point.Z.Broadcast(feOne)
-	var zero field8.Element
-	u1.Subtract(one, tmp.Square(s))
-	u2.Add(one, tmp)
-	v.Multiply(v.Square(u1), tmp.Broadcast(feD))
-	v.Subtract(&zero, v.Add(v, ratio.Square(u2)))
-	ratio.Multiply(ratio, v)
-
-	// ratio·root² is 1 or −1 if ratio is a nonzero square, and neither otherwise.
-	// The root's sign does not matter: y uses it twice, and x is made positive.
-	root.Pow22523(ratio)
-	ratio.Multiply(ratio, tmp.Square(root))
-	right, _ := tmp.Subtract(ratio, one).Classify()
-	flipped, _ := tmp.Add(ratio, one).Classify()
-	root.Take(flipped, tmp.Multiply(root, tmp.Broadcast(sqrtM1)))
-
-	denX := u2.Multiply(root, u2)
-	x.Multiply(x.Add(s, s), denX)
-	_, negative := x.Classify()
-	x.Take(negative, tmp.Subtract(&zero, x))
-	y.Multiply(u1, y.Multiply(y.Multiply(root, denX), v))
-	yZero, _ := y.Classify()
-	_, tNegative := t.Multiply(x, y).Classify()
-	return ^(right | flipped) | tNegative | yZero
-}
-
-// windowSumsInLanes gives each of eight windows a lane and its own buckets, so
-// that lanes never meet in a bucket. Bucket 0 swallows the digits that are 0.
-func windowSumsInLanes(points []affine, d digits) []extended {
-	w := workspaces.Get().(*workspace)
-	defer workspaces.Put(w)
-	sums := make([]extended, 0, d.windows)
-	buckets := make([][laneCount]field8.Row, 1<<(d.width-1)+1)
-	for first := 0; first < d.windows; first += laneCount {
-		for b := range buckets {
-			for i := range laneCount {
-				buckets[b][i] = field8.Row{Y: *feOne, Z: *feOne}
-			}
+// setLanes puts up to eight points in v, and the identity in any spare lanes.
+func setLanes(v *field8.Quad, points []*Point) {
+	for i := range laneCount {
+		p := &identity
+		if i < len(points) {
+			p = points[i].get()
 		}
-		// Buckets are picked and fetched a few points before they are needed.
-		const ahead = 4
-		var picks [ahead]pick
-		for k := range len(points) + ahead {
-			p := &picks[k%ahead]
-			if k >= ahead {
-				w.point.Gather(&p.rows)
-				w.addAffine(&points[k-ahead], p.negative)
-				w.point.Scatter(&p.rows)
-			}
-			if k < len(points) {
-				p.set(buckets, (*[laneCount]int16)(d.of(k)[first:]))
-				field8.Prefetch(&p.rows, &points[k].sum)
-			}
-		}
-		w.weigh(buckets)
-		for i := range laneCount {
-			var sum extended
-			w.total.X.Lane(i, &sum.x)
-			w.total.Y.Lane(i, &sum.y)
-			w.total.Z.Lane(i, &sum.z)
-			w.total.T.Lane(i, &sum.t)
-			sums = append(sums, sum)
-		}
-	}
-	return sums
-}
-
-// pick is where one point goes in each lane.
-type pick struct {
-	rows     [laneCount]*field8.Row
-	negative field8.Mask
-}
-
-func (p *pick) set(buckets [][laneCount]field8.Row, digits *[laneCount]int16) {
-	var negative field8.Mask
-	for i, digit := range digits {
-		sign := digit >> 15
-		p.rows[i] = &buckets[(digit^sign)-sign][i]
-		negative |= field8.Mask(sign) & (1 << i)
-	}
-	p.negative = negative
-}
-
-// weigh sets w.total to Σ b·buckets[b].
-func (w *workspace) weigh(buckets [][laneCount]field8.Row) {
-	w.total = field8.Quad{}
-	w.total.Y.Broadcast(feOne)
-	w.total.Z.Broadcast(feOne)
-	w.running = w.total
-	for b := len(buckets) - 1; b > 0; b-- {
-		var rows [laneCount]*field8.Row
-		for i := range rows {
-			rows[i] = &buckets[b][i]
-		}
-		w.point.Gather(&rows)
-		w.add(&w.running, &w.point)
-		w.add(&w.total, &w.running)
+		v.X.SetLane(i, &p.x)
+		v.Y.SetLane(i, &p.y)
+		v.Z.SetLane(i, &p.z)
+		v.T.SetLane(i, &p.t)
 	}
 }
 
-// addAffine adds q to w.point, or in the negative lanes subtracts it.
-func (w *workspace) addAffine(q *affine, negative field8.Mask) {
-	v := &w.point
-	var minusT2D field.Element
-	w.e.Choose(negative, &q.sum, &q.diff)
-	w.f.Choose(negative, &q.diff, &q.sum)
-	w.g.Choose(negative, minusT2D.Negate(&q.t2d), &q.t2d)
+func lane(v *field8.Quad, i int) (p extended) {
+	v.X.Lane(i, &p.x)
+	v.Y.Lane(i, &p.y)
+	v.Z.Lane(i, &p.z)
+	v.T.Lane(i, &p.t)
+	return p
+}
+
+// addAffine adds to v the points whose y − x, y + x and 2dxy are in w.e, w.f and w.g.
+func (w *workspace) addAffine(v *field8.Quad) {
 	w.a.Subtract(&v.Y, &v.X)
 	w.b.Add(&v.Y, &v.X)
 	w.d.Add(&v.Z, &v.Z)
@@ -199,4 +94,29 @@ func (w *workspace) complete(v *field8.Quad) {
 	v.X.Multiply(&w.e, &w.f)
 	v.Y.Multiply(&w.g, &w.h)
 	v.T.Multiply(&w.e, &w.h)
+}
+
+// double doubles v n times. A doubling does not read T, so only the last sets it.
+func (w *workspace) double(v *field8.Quad, n int) {
+	for range n {
+		w.e.Add(&v.X, &v.Y)
+		w.a.Square(&v.X)
+		w.b.Square(&v.Y)
+		w.c.Square(&v.Z)
+		w.e.Square(&w.e)
+		w.h.Add(&w.a, &w.b)
+		w.c.Add(&w.c, &w.c)
+		w.g.Subtract(&w.a, &w.b)
+		w.e.Subtract(&w.h, &w.e)
+		w.f.Add(&w.c, &w.g)
+		v.Y.Multiply(&w.g, &w.h)
+		v.X.Multiply(&w.e, &w.f)
+		v.Z.Multiply(&w.f, &w.g)
+	}
+	v.T.Multiply(&w.e, &w.h)
+}
+
+// negate negates v in the given lanes. It spoils w.h.
+func (w *workspace) negate(v *field8.Element, m field8.Mask) {
+	v.Take(m, w.h.Subtract(&w.zero, v))
 }

@@ -15,7 +15,7 @@ import (
 func decodedMultiples(tb testing.TB, counts []uint64) []Point {
 	points := make([]Point, len(counts))
 	for i, m := range counts {
-		if err := points[i].Decode(new(Point).CountBaseMult(m).Bytes()); err != nil {
+		if err := points[i].Decode(new(Point).ScalarBaseMult(ScalarFromUint64(m)).Bytes()); err != nil {
 			tb.Fatal(err)
 		}
 	}
@@ -60,7 +60,7 @@ func TestLogarithmsNearAHint(t *testing.T) {
 func TestScaledLogarithms(t *testing.T) {
 	const m = giantStep + 9
 	for _, scale := range []int64{275, tableScale, 13, math.MaxInt64} {
-		p := new(Point).ScalarMult(ScalarFromInt64(scale), new(Point).CountBaseMult(m))
+		p := new(Point).ScalarMult(ScalarFromInt64(scale), new(Point).ScalarBaseMult(ScalarFromUint64(m)))
 		if got, err := VarTimeLogarithms([]Point{*p}, scale, []uint64{m}); err != nil || got[0] != m {
 			t.Errorf("at scale %d: %v, %v", scale, got, err)
 		}
@@ -70,8 +70,8 @@ func TestScaledLogarithms(t *testing.T) {
 func TestLogarithmsRefuse(t *testing.T) {
 	const bound = 3*giantStep + 5
 	for name, p := range map[string]*Point{
-		"one above the bound": new(Point).CountBaseMult(bound + 1),
-		"far above the bound": new(Point).CountBaseMult(1 << 40),
+		"one above the bound": new(Point).ScalarBaseMult(ScalarFromUint64(bound + 1)),
+		"far above the bound": new(Point).ScalarBaseMult(ScalarFromUint64(1 << 40)),
 		"minus one":           new(Point).Neg(Generator()),
 		"any other point":     HashToPoint("test", nil),
 	} {

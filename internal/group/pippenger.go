@@ -32,8 +32,7 @@ func (v *Point) VarTimeSum(t *Terms) *Point {
 	n := len(t.points)
 	switch {
 	case lanes != nil && n >= 8:
-		const widest = 8 // wider windows need less arithmetic, but their buckets leave the cache
-		return v.put(pippenger(t, min(bestWidth(n, laneCount), widest), laneCount, lanes.windowSums))
+		return v.put(pippenger(t, min(bestWidth(n, laneCount), lanes.widest), laneCount, lanes.windowSums))
 	case n >= 96:
 		return v.put(pippenger(t, bestWidth(n, 1), 1, windowSums))
 	default: // too few points to fill the buckets
@@ -119,6 +118,7 @@ func (d *digits) of(scalar int) []int16 {
 	return d.all[scalar*d.windows:][:d.windows]
 }
 
+// signedDigits runs in constant time.
 func signedDigits(scalars []Scalar, width, windows int) digits {
 	d := digits{width, windows, make([]int16, len(scalars)*windows)}
 	half, mask := 1<<(width-1), 1<<width-1

@@ -10,6 +10,7 @@ package group
 
 import (
 	"fmt"
+	"slices"
 
 	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
@@ -90,16 +91,40 @@ func (v *Point) ScalarBaseMult(s *Scalar) *Point {
 	return v.TableMult(s, generatorTable())
 }
 
+// ScalarMultAll returns s times each point. It can be much faster than ScalarMult
+// in a loop.
+func ScalarMultAll(s *Scalar, points []Point) []Point {
+	products := make([]Point, len(points))
+	if lanes == nil {
+		for i := range points {
+			products[i].ScalarMult(s, &points[i])
+		}
+		return products
+	}
+	d := signedDigits(slices.Repeat([]Scalar{*s}, laneCount), digitWidth, scalarDigits)
+	for first := 0; first < len(points); first += laneCount {
+		sums := lanes.laneSums(d, pointers(points[first:min(first+laneCount, len(points))]))
+		copy(products[first:], sums[:])
+	}
+	return products
+}
+
 // MultiScalarMult sets v = Σ scalars[i]·points[i]. The lengths must be equal.
 func (v *Point) MultiScalarMult(scalars []Scalar, points []Point) *Point {
 	mustMatch(len(scalars), len(points))
-	// The library builds a table for each point; past this many they leave the cache.
+	// Each point gets a table; past this many they leave the cache.
 	const chunk = 128
 	var sum, part Point
 	for len(points) > 0 {
 		n := min(chunk, len(points))
-		s, p := pointers(scalars[:n]), toLibrary(pointers(points[:n]))
-		sum.Add(&sum, part.put(fromLibrary(edwards25519.NewIdentityPoint().MultiScalarMult(s, p))))
+		if lanes != nil && n >= fewestForLanes {
+			for _, part := range lanes.laneSums(signedDigits(scalars[:n], digitWidth, scalarDigits), pointers(points[:n])) {
+				sum.Add(&sum, &part)
+			}
+		} else {
+			s, p := pointers(scalars[:n]), toLibrary(pointers(points[:n]))
+			sum.Add(&sum, part.put(fromLibrary(edwards25519.NewIdentityPoint().MultiScalarMult(s, p))))
+		}
 		scalars, points = scalars[n:], points[n:]
 	}
 	return v.Set(&sum)

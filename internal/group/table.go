@@ -2,7 +2,6 @@ package group
 
 import (
 	"crypto/subtle"
-	"encoding/binary"
 	"sync"
 )
 
@@ -17,7 +16,7 @@ var generatorTable = sync.OnceValue(func() *Table { return NewTable(Generator())
 
 // NewTable returns the table for p.
 func NewTable(p *Point) *Table {
-	multiples := make([]Point, 2*ScalarSize*8)
+	multiples := make([]Point, scalarDigits*8)
 	base := *p
 	for i := 0; i < len(multiples); i += 8 {
 		multiples[i] = base
@@ -29,27 +28,35 @@ func NewTable(p *Point) *Table {
 	return &Table{toAffine(pointers(multiples))}
 }
 
+// A table's rows are for digits of four bits. A count needs one more for its last carry.
+const digitWidth, scalarDigits, countDigits = 4, 64, 17
+
 // TableMult sets v to s times the table's point.
 func (v *Point) TableMult(s *Scalar, t *Table) *Point {
-	return v.put(t.mult(s.Bytes()))
+	return v.put(t.addMult(identity, signedDigits([]Scalar{*s}, digitWidth, scalarDigits).all))
 }
 
-// CountBaseMult sets v = m·G, faster than ScalarBaseMult.
-func (v *Point) CountBaseMult(m uint64) *Point {
-	var b [9]byte // the ninth byte takes the last carry
-	binary.LittleEndian.PutUint64(b[:], m)
-	return v.put(generatorTable().mult(b[:]))
+// AddTableMults adds scalars[i] times the table's point to each dst[i]. It can be
+// much faster than TableMult in a loop. The lengths must be equal.
+func AddTableMults(dst []Point, scalars []Scalar, t *Table) {
+	mustMatch(len(scalars), len(dst))
+	t.addMults(pointers(dst), signedDigits(scalars, digitWidth, scalarDigits))
 }
 
-// mult multiplies by a little-endian integer whose top two bits are clear,
-// written in digits from −8 to 7.
-func (t *Table) mult(integer []byte) extended {
-	sum := identity
-	carry := int32(0)
-	for i := range 2 * len(integer) {
-		digit := int32(integer[i/2]>>(i%2*4)&15) + carry
-		carry = (digit + 8) >> 4
-		entry := lookUp(t.multiples[8*i:][:8], digit-carry<<4)
+func (t *Table) addMults(dst []*Point, d digits) {
+	if lanes != nil && len(dst) >= fewestForLanes {
+		lanes.addTableMults(dst, d, t)
+		return
+	}
+	for k, p := range dst {
+		p.put(t.addMult(*p.get(), d.of(k)))
+	}
+}
+
+// addMult adds to sum the table's point times the integer with these digits.
+func (t *Table) addMult(sum extended, digits []int16) extended {
+	for i, digit := range digits {
+		entry := lookUp(t.multiples[8*i:][:8], int32(digit))
 		sum.addAffine(&entry)
 	}
 	return sum

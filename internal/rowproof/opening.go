@@ -42,10 +42,9 @@ func Encrypts(key *Key, s *Statement, report []byte, openings []Opening) bool {
 
 // encrypt returns the encoded ciphertexts of the openings.
 func (k *Key) encrypt(openings []Opening) []byte {
-	b := make([]byte, 0, len(openings)*group.CiphertextSize)
-	for j := range openings {
-		var c group.Ciphertext
-		b = c.Encrypt(k.table(), openings[j].Count, &openings[j].Randomness).AppendTo(b)
+	counts, randomness := make([]uint64, len(openings)), make([]group.Scalar, len(openings))
+	for j, opening := range openings {
+		counts[j], randomness[j] = opening.Count, opening.Randomness
 	}
-	return b
+	return group.AppendCiphertexts(nil, group.Encrypt(k.table(), counts, randomness))
 }

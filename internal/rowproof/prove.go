@@ -114,25 +114,19 @@ func randomScalars(n int) []group.Scalar {
 func (p *prover) commit() []byte {
 	g := columnGenerators(len(p.s))
 	basis := group.NewBasis(g)
-	var out []byte
-	for i := range p.b {
-		var c, blind group.Point
-		if i == 0 {
-			c.MultiScalarMult(p.s, g)
-		} else {
-			c.SubsetSum(p.b[i], basis)
-		}
-		c.Add(&c, blind.TableMult(&p.p[i], tableJ()))
-		c.Add(&c, blind.TableMult(&p.beta[i], tableH()))
-		out = c.AppendTo(out)
+	c := make([]group.Point, len(p.b))
+	c[0].MultiScalarMult(p.s, g)
+	for i := 1; i < len(c); i++ {
+		c[i].SubsetSum(p.b[i], basis)
 	}
-	return out
+	group.AddTableMults(c, p.p, tableJ())
+	group.AddTableMults(c, p.beta, tableH())
+	return group.AppendPoints(nil, c)
 }
 
 // mask returns (A*, B*), the encryption of val(s) with randomness r*.
 func (p *prover) mask(key *Key, c *challenges) []byte {
-	var mask group.Ciphertext
-	mask.Encrypt(key.table(), 0, &p.rStar)
+	mask := group.Encrypt(key.table(), []uint64{0}, []group.Scalar{p.rStar})[0]
 	mask.B.Add(&mask.B, new(group.Point).ScalarBaseMult(c.val(p.s)))
 	return mask.AppendTo(nil)
 }

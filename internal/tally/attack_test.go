@@ -40,7 +40,7 @@ func (f *forgery) lie() *forgery {
 
 // commit draws the e_j for the D_j as they stand, and makes honest commitments.
 func (f *forgery) commit() *forgery {
-	_, f.e = f.sum.startProof(f.holder.member, appendPoints(nil, f.d))
+	_, f.e = f.sum.startProof(f.holder.member, group.AppendPoints(nil, f.d))
 	f.r1.ScalarBaseMult(f.k)
 	f.r2.ScalarMult(f.k, new(group.Point).VarTimeMultiScalarMult(f.e, f.sum.a))
 	return f
@@ -48,8 +48,8 @@ func (f *forgery) commit() *forgery {
 
 // challenge draws c from only these commitments.
 func (f *forgery) challenge(commitments ...group.Point) *forgery {
-	t, _ := f.sum.startProof(f.holder.member, appendPoints(nil, f.d))
-	f.c = finishProof(t, appendPoints(nil, commitments))
+	t, _ := f.sum.startProof(f.holder.member, group.AppendPoints(nil, f.d))
+	f.c = finishProof(t, group.AppendPoints(nil, commitments))
 	return f
 }
 
@@ -67,7 +67,7 @@ func (f *forgery) residues() (first, second *group.Point) {
 }
 
 func (f *forgery) sent() SentShare {
-	return SentShare{f.holder.member, append(appendPoints(nil, append(slices.Clone(f.d), f.r1, f.r2)), f.z().Bytes()...)}
+	return SentShare{f.holder.member, append(group.AppendPoints(nil, append(slices.Clone(f.d), f.r1, f.r2)), f.z().Bytes()...)}
 }
 
 func (f *forgery) mustFoolTheCareless(t *testing.T) SentShare {

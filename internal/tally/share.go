@@ -22,11 +22,8 @@ func (s *KeyShare) Share(sum *Sum) ([]byte, error) {
 	if sum == nil || sum.key == nil || !sum.key.Equal(s.key) {
 		return nil, fmt.Errorf("share: the sum was not made with member %d's key, of epoch %d", s.member, s.key.epoch)
 	}
-	d := make([]group.Point, len(sum.a))
-	for j := range d {
-		d[j].ScalarMult(s.secret, &sum.a[j])
-	}
-	return s.prove(sum, appendPoints(make([]byte, 0, ShareSize(len(d))), d)), nil
+	d := group.ScalarMultAll(s.secret, sum.a)
+	return s.prove(sum, group.AppendPoints(make([]byte, 0, ShareSize(len(d))), d)), nil
 }
 
 // prove appends the proof to the encodings of the D_j.
@@ -34,7 +31,7 @@ func (s *KeyShare) prove(sum *Sum, d []byte) []byte {
 	t, e := sum.startProof(s.member, d)
 	k := s.nonce(sum, d)
 	a := new(group.Point).VarTimeMultiScalarMult(e, sum.a)
-	commitments := appendPoints(nil, []group.Point{*new(group.Point).ScalarBaseMult(k), *a.ScalarMult(k, a)})
+	commitments := group.AppendPoints(nil, []group.Point{*new(group.Point).ScalarBaseMult(k), *a.ScalarMult(k, a)})
 	z := k.MultiplyAdd(finishProof(t, commitments), s.secret, k)
 	return append(append(d, commitments...), z.Bytes()...)
 }

@@ -63,7 +63,7 @@ func (s Sum) under(key *Key) *Sum {
 	t := transcript.New("sum")
 	t.Append("context", s.context)
 	t.Append("key", key.encoding)
-	t.Append("A", appendPoints(nil, s.a))
+	t.Append("A", group.AppendPoints(nil, s.a))
 	s.digest = [digestSize]byte(t.Bytes("digest", digestSize))
 	return &s
 }
@@ -75,10 +75,3 @@ func (s *Sum) Epoch() uint64 { return s.key.epoch }
 
 // Threshold returns the number of shares that open the sum.
 func (s *Sum) Threshold() int { return s.key.Threshold() }
-
-func appendPoints(b []byte, points []group.Point) []byte {
-	for i := range points {
-		b = points[i].AppendTo(b)
-	}
-	return b
-}

@@ -60,9 +60,13 @@ With four members as real processes, on a shared and very busy 32-core machine:
 - A dead member was replaced by a newcomer that started from a snapshot, with t going from 3 to 2 and back.
 - Two processes ran with one key, each linked to part of the honest members. Its double vote went on record, and no score changed.
 
-Two checks that were already there found something. The audit took the new key of an unopened challenge for a change of its terms;
-it now allows that, and instead finds any challenge that opens with an earlier roster's key. And the first receipt checker to
-know of sharings took the key from its ceremony whenever the stored one disagreed, so a forged stored key passed unread.
+One run with twelve members and five hospitals took 8.4 s from the first approval to the new key, and then scored with three
+more members dead. A handover was 827 bytes, and a receipt grew from 137 kB to 150 kB, most of it the record of the resharing.
+
+Three checks that were already there found something. A member no longer answered a call made with its own key. The audit
+took the new key of an unopened challenge for a change of its terms; it now allows that, and instead finds any challenge that
+opens with an earlier roster's key. And the first receipt checker to know of sharings took the key from its ceremony whenever
+the stored one disagreed, so a forged stored key passed unread.
 
 ## What stays weak
 

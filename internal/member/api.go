@@ -60,7 +60,7 @@ func writeError(w http.ResponseWriter, r *http.Request, err error) {
 }
 
 func (m *member) callingMember(ctx context.Context) (*wire.Member, error) {
-	if peer := identity.ByKey(*m.peers.Load(), link.Caller(ctx)); peer != nil {
+	if peer := identity.ByKey(*m.members.Load(), link.Caller(ctx)); peer != nil {
 		return peer, nil
 	}
 	return nil, wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "this call is for members")

@@ -74,17 +74,19 @@ func (m *member) meet(trust *identity.Trust) error {
 			members = append(members, roster.Retired[len(roster.Retired)-1])
 		}
 	}
-	var peers []*wire.Member
-	for _, member := range members {
-		if !bytes.Equal(member.Card.Key, m.key.Public()) {
-			peers = append(peers, &wire.Member{Id: member.Id, Card: trust.Card(member)})
-		}
+	for i, member := range members {
+		members[i] = &wire.Member{Id: member.Id, Card: trust.Card(member)}
 	}
-	m.peers.Store(&peers)
+	m.members.Store(&members)
 	if node := m.node.Load(); node != nil {
-		node.Meet(peers)
+		node.Meet(m.peers())
 	}
-	return m.mesh.Meet(peers)
+	return m.mesh.Meet(m.peers())
+}
+
+func (m *member) peers() []*wire.Member {
+	isSelf := func(member *wire.Member) bool { return bytes.Equal(member.Card.Key, m.key.Public()) }
+	return slices.DeleteFunc(slices.Clone(*m.members.Load()), isSelf)
 }
 
 // followCompany keeps this member's links in step with the ledger, and stops the member once it is replaced.

@@ -58,7 +58,7 @@ type member struct {
 	mesh     *mesh.Mesh
 	replica  *replica.Replica
 	signer   *consensus.Signer
-	peers    atomic.Pointer[[]*wire.Member]
+	members  atomic.Pointer[[]*wire.Member] // who may call as one, with their addresses
 	caught   chan *wire.DoubleSigning
 
 	// How far the start has come.
@@ -200,7 +200,7 @@ func (m *member) serve() error {
 		return err
 	}
 	defer node.Stop()
-	node.Meet(*m.peers.Load())
+	node.Meet(m.peers())
 	m.node.Store(node)
 	start(m.mesh.Run, m.replica.Run, m.courier.run, m.watchLag, m.syncArchive, m.followCompany, m.handOver)
 

@@ -8,14 +8,12 @@
 package wireconnect
 
 import (
+	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
+	wire "github.com/tallyboard/tallyboard/internal/wire"
 	http "net/http"
 	strings "strings"
-
-	connect "connectrpc.com/connect"
-
-	wire "github.com/tallyboard/tallyboard/internal/wire"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are

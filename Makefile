@@ -95,3 +95,8 @@ test-training: runtime venv
 .PHONY: test-pruning
 test-pruning: runtime
 	go test -count=1 -timeout 35m ./internal/e2e -run Pruned -pruning
+
+# The history checker against a product with one bug planted for each promise.
+.PHONY: test-planted
+test-planted: runtime
+	go test ./internal/bench/checker -run TestEachPlantedBugIsCaught -planted -count=1 -v -parallel 4 -timeout 0

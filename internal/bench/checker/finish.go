@@ -2,6 +2,7 @@ package checker
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -208,6 +209,21 @@ func (o *observer) readBlocks(ctx context.Context, top *wire.Checkpoint) (blocks
 	return blocks, nil
 }
 
+// compareBlocks holds one page of this member's blocks against the ledger's.
+func (o *observer) compareBlocks(ctx context.Context, l *Ledger, from uint64) error {
+	page, err := o.api.GetBlocks(ctx, &wire.BlocksRequest{From: from, To: l.Top.Height})
+	if len(page.GetBlocks()) == 0 {
+		return cmp.Or(err, errors.New("it gives none"))
+	}
+	for i, data := range page.Blocks {
+		if height := from + uint64(i); height > l.Top.Height || !bytes.Equal(data, encode(l.Blocks[height-1])) {
+			o.found(Finding{OneOrder, fmt.Sprintf("%s gives another block %d than the ledger's", o.member, height)})
+			break
+		}
+	}
+	return nil
+}
+
 // readChallenge fills p, with the whole board.
 func (o *observer) readChallenge(ctx context.Context, name string, p *Panel) error {
 	p.Rows = nil
@@ -231,7 +247,7 @@ func (o *observer) readChallenge(ctx context.Context, name string, p *Panel) err
 	}
 }
 
-// askEveryone has each member give every board and a few receipts, the oldest among them, whatever
+// askEveryone has each member give every board, and some blocks and receipts, the oldest among them, whatever
 // befell its disk. It returns the receipts, by tally.
 func (w *Watcher) askEveryone(ctx context.Context, l *Ledger) map[uint64]*wire.Receipt {
 	ctx, cancel := context.WithTimeout(ctx, comeBack)
@@ -247,6 +263,9 @@ func (w *Watcher) askEveryone(ctx context.Context, l *Ledger) map[uint64]*wire.R
 			}
 		}
 		asking.Go(func() {
+			for _, from := range []uint64{1, 1 + l.Top.Height*uint64(i+1)/uint64(len(w.observers)+1)} {
+				must(fmt.Sprint("block ", from), func(o *observer) error { return o.compareBlocks(ctx, l, from) })
+			}
 			for _, c := range w.Plan.Challenges {
 				must("board of "+c.Name, func(o *observer) error { return o.readChallenge(ctx, c.Name, new(Panel)) })
 			}

@@ -49,7 +49,7 @@ func (c *Client) Submit(ctx context.Context, team *identity.Key, challenge strin
 	if len(model) > ledger.MaxModelBytes {
 		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "the model is too large: no challenge allows more than %d bytes", ledger.MaxModelBytes)
 	}
-	submission := &wire.Submission{Challenge: challenge, Model: wire.Hash(model), Title: title, Day: ledger.Day(time.Now().UnixMilli())}
+	submission := &wire.Submission{Challenge: challenge, Model: wire.Hash(model), ModelBytes: uint32(len(model)), Title: title, Day: ledger.Day(time.Now().UnixMilli())}
 	id, seen := ledger.SubmissionID(c.trust.ID, team.Public(), submission), c.Height()
 	for failures := 0; ; failures++ {
 		status, err := c.submit(ctx, id, &wire.SubmitRequest{Submission: team.Sign(c.trust.ID, submission), Model: model})

@@ -86,7 +86,7 @@ func (f *foreman) start(ctx context.Context, d *duties, seats seats) {
 	for _, j := range fresh {
 		ctx, cancel := context.WithCancel(ctx)
 		j.cancel = cancel
-		shelf := f.scheduler.queueToFetch(j.turn)
+		shelf := f.scheduler.queueToFetch(j.turn, &j.form)
 		f.running.Go(func() { j.run(ctx, shelf) })
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -117,7 +118,11 @@ func newCourier(life context.Context, s *site) *courier {
 	c := &courier{life: life}
 	for _, m := range s.members {
 		c.routes = append(c.routes, &route{call: func(ctx context.Context, body []byte) error {
+			began := time.Now()
 			_, err := m.hospital.Deliver(ctx, &wire.Body{Data: body})
+			if err == nil {
+				s.supplier.acknowledged(m, began)
+			}
 			return err
 		}})
 	}

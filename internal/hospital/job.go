@@ -55,7 +55,7 @@ func (j *job) run(ctx context.Context, shelf *ticket) {
 		if !sleep(ctx, backoff(failures, 250*time.Millisecond, 15*time.Second)) {
 			return
 		}
-		shelf = j.scheduler.queueToFetch(j.turn)
+		shelf = j.scheduler.queueToFetch(j.turn, &j.form)
 	}
 }
 

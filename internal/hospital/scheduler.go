@@ -12,7 +12,7 @@ const (
 	// largest that a challenge allows, or about thirty small ones.
 	shelfUnits        = 192
 	largestModelUnits = shelfUnits / 3
-	smallModelUnits   = 4
+	smallModelUnits   = 6
 
 	// outboxBytes bounds the reports that are being made, or that the ledger has yet to count.
 	outboxBytes = 12 << 20
@@ -60,9 +60,13 @@ func (t turn) setBack(d time.Duration) turn {
 	return t
 }
 
-// queueToFetch asks for room for the largest model, since the ledger does not give a model's size.
-func (s *scheduler) queueToFetch(t turn) *ticket {
-	return s.shelf.queue(t.due, largestModelUnits, largestModelUnits)
+// queueToFetch asks for room for a tally's model, or for the largest if its size is not given.
+func (s *scheduler) queueToFetch(t turn, form *ledger.Form) *ticket {
+	units := largestModelUnits
+	if submission, _ := ledger.SubmissionOf(form.Tally); submission.GetModelBytes() > 0 {
+		units = modelUnits(int(submission.ModelBytes), form.Spec)
+	}
+	return s.shelf.queue(t.due, units, units)
 }
 
 // modelUnits returns the room that a fetched model keeps on the shelf.

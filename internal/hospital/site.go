@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -39,9 +38,8 @@ type site struct {
 	verifier  *checkpoint.Verifier // the client's
 	client    *client.Client
 	// Each hospital lists the members from a different one on, which spreads the load.
-	members []*member
-	// supplier is the place in members of the last one to send a model.
-	supplier atomic.Int64
+	members  []*member
+	supplier supplier
 }
 
 type member struct {
@@ -163,7 +161,8 @@ func (s *site) fetchModel(ctx context.Context, t *wire.Tally) ([]byte, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	file, err := link.Hedge(ctx, rotated(s.members, int(s.supplier.Load())), hedgeDelay, func(ctx context.Context, m *member) ([]byte, error) {
+	first := s.supplier.choice()
+	file, err := link.Hedge(ctx, rotated(s.members, max(slices.Index(s.members, first), 0)), hedgeDelay, func(ctx context.Context, m *member) ([]byte, error) {
 		body, err := m.hospital.GetModel(ctx, &wire.Number{Tally: t.Number})
 		if err == nil && !bytes.Equal(wire.Hash(body.Data), submission.Model) {
 			err = errors.New("it sent other bytes than the ledger names")
@@ -171,7 +170,7 @@ func (s *site) fetchModel(ctx context.Context, t *wire.Tally) ([]byte, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", m.card().Name, err)
 		}
-		s.supplier.Store(int64(slices.Index(s.members, m)))
+		s.supplier.supplied(first, m)
 		return body.Data, nil
 	})
 	if err != nil {

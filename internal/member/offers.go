@@ -33,7 +33,8 @@ func (m *member) checkOffer(signed *wire.Signed) (*ledger.Request, error) {
 // admit refuses a file that is not the submitted model, or may not run (rule 7).
 func admit(request *ledger.Request, file []byte) error {
 	defer steps.Time("admit")()
-	if !bytes.Equal(wire.Hash(file), request.Submission.Model) {
+	size := int(request.Submission.ModelBytes)
+	if !bytes.Equal(wire.Hash(file), request.Submission.Model) || size != 0 && size != len(file) {
 		return wire.Refuse(wire.Reason_REASON_MALFORMED, "the file is not the model that the submission names")
 	}
 	if _, err := model.Admit(file, challenge.Task(request.Challenge.Spec)); err != nil {

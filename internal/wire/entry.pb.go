@@ -1946,7 +1946,9 @@ type Submission struct {
 	Title     string                 `protobuf:"bytes,3,opt,name=title,proto3" json:"title,omitempty"`
 	// The UTC day whose quota it asks for, counted from 1970. It is void on any other
 	// day, so nobody can spend a team's quota tomorrow on what was refused today.
-	Day           uint32 `protobuf:"varint,4,opt,name=day,proto3" json:"day,omitempty"`
+	Day uint32 `protobuf:"varint,4,opt,name=day,proto3" json:"day,omitempty"`
+	// The file's size, so that a hospital can fetch many small models at once. It may be left out.
+	ModelBytes    uint32 `protobuf:"varint,5,opt,name=model_bytes,json=modelBytes,proto3" json:"model_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2005,6 +2007,13 @@ func (x *Submission) GetTitle() string {
 func (x *Submission) GetDay() uint32 {
 	if x != nil {
 		return x.Day
+	}
+	return 0
+}
+
+func (x *Submission) GetModelBytes() uint32 {
+	if x != nil {
+		return x.ModelBytes
 	}
 	return 0
 }
@@ -2643,13 +2652,15 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12'\n" +
 	"\x04team\x18\x02 \x01(\v2\x13.tallyboard.v1.CardR\x04team\"$\n" +
 	"\x04Open\x12\x1c\n" +
-	"\tchallenge\x18\x01 \x01(\tR\tchallenge\"h\n" +
+	"\tchallenge\x18\x01 \x01(\tR\tchallenge\"\x89\x01\n" +
 	"\n" +
 	"Submission\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x14\n" +
 	"\x05model\x18\x02 \x01(\fR\x05model\x12\x14\n" +
 	"\x05title\x18\x03 \x01(\tR\x05title\x12\x10\n" +
-	"\x03day\x18\x04 \x01(\rR\x03day\"j\n" +
+	"\x03day\x18\x04 \x01(\rR\x03day\x12\x1f\n" +
+	"\vmodel_bytes\x18\x05 \x01(\rR\n" +
+	"modelBytes\"j\n" +
 	"\aConsent\x12\x14\n" +
 	"\x05panel\x18\x01 \x01(\tR\x05panel\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\rR\brevision\x12-\n" +

@@ -29,7 +29,7 @@ func falseAnswer(err error) error { return fmt.Errorf("%w: %v", errFalse, err) }
 func ask[R, T any](ctx context.Context, c *Client, p *pace, send func(context.Context, *member) (R, error), check func(R) (T, error)) (none T, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	q := &poll{unasked: c.preferred(), silent: map[*member]time.Time{}, failures: map[*member]error{}, faulty: identity.Faulty(len(c.members))}
+	q := &poll{unasked: c.preferredFor(p), silent: map[*member]time.Time{}, failures: map[*member]error{}, faulty: identity.Faulty(len(c.members))}
 	replies := make(chan reply[R])
 	delay := p.delay()
 	for more := 1; ; {

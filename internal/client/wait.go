@@ -16,7 +16,7 @@ import (
 // Turns grow with the wait, since a change of members costs each side a witness.
 const (
 	followers    = 2
-	shortestTurn = time.Second
+	shortestTurn = 2 * time.Second
 	longestTurn  = 8 * time.Second
 )
 
@@ -117,6 +117,9 @@ func (w *watch) listen(ctx context.Context, m *member, turn time.Duration) (serv
 		if err != nil && wire.ReasonOf(err) != wire.Reason_REASON_NOT_FOUND {
 			m.bench(liarsBench)
 			return false
+		}
+		if status != nil && status.Stage == ledger.Published {
+			w.herald.Store(m)
 		}
 		select {
 		case w.news <- status:

@@ -55,6 +55,8 @@ type Config struct {
 	Trust  *identity.Trust
 	Routes link.Routes
 	Log    *slog.Logger
+	// RoundTrip is about how long it takes to hear back from a quorum.
+	RoundTrip time.Duration
 	// Fail is called if the machine fails. The member must then stop.
 	Fail func(error)
 }
@@ -98,7 +100,7 @@ func Start(c Config, machine Machine) (_ *Node, err error) {
 		proxy.NewConnSyncLocalClientCreator(n.app),
 		func() (*types.GenesisDoc, error) { return genesis(c.Trust) },
 		func(db *config.DBContext) (dbm.DB, error) { return n.stores.open(db.ID) },
-		node.DefaultMetricsProvider(settings.Instrumentation),
+		metrics,
 		logger{c.Log, c.Fail},
 	)
 	if err != nil {

@@ -21,6 +21,8 @@ const (
 	keepBlocks     = 2000
 	pruneEvery     = 200
 	evidenceBlocks = 16
+
+	shortestBlock = 100 * time.Millisecond
 )
 
 func newSettings(c Config) (*config.Config, error) {
@@ -51,11 +53,13 @@ func newSettings(c Config) (*config.Config, error) {
 
 	// A dead proposer costs one TimeoutPropose. The deltas let a slow network through in a later round.
 	s.Consensus.CreateEmptyBlocks = false
-	s.Consensus.TimeoutCommit = 100 * time.Millisecond
+	// The pause after a block is there so that members who are close together do not spend their
+	// cores on tiny blocks. Distance does that for nothing: a block takes two round trips.
+	s.Consensus.TimeoutCommit = max(shortestBlock-2*c.RoundTrip, 5*time.Millisecond)
 	s.Consensus.TimeoutPropose, s.Consensus.TimeoutProposeDelta = 500*time.Millisecond, 100*time.Millisecond
 	s.Consensus.TimeoutPrevote, s.Consensus.TimeoutPrevoteDelta = 100*time.Millisecond, 100*time.Millisecond
 	s.Consensus.TimeoutPrecommit, s.Consensus.TimeoutPrecommitDelta = 50*time.Millisecond, 100*time.Millisecond
-	s.Consensus.PeerGossipSleepDuration = 10 * time.Millisecond
+	s.Consensus.PeerGossipSleepDuration = 5 * time.Millisecond
 
 	for _, file := range []string{s.Consensus.WalFile(), s.P2P.AddrBookFile()} {
 		if err := durable.MkdirAll(filepath.Dir(file), 0o700); err != nil {

@@ -194,6 +194,8 @@ func (m *member) serve() error {
 		Routes: m.config.Routes,
 		Log:    m.log,
 		Fail:   m.fail,
+
+		RoundTrip: m.mesh.RoundTrip(m.life, m.trust.Latest()),
 	}, m.replica)
 	if err != nil {
 		m.fail(err)

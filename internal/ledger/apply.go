@@ -63,8 +63,12 @@ func Apply(store merkle.Reader, prev *wire.Checkpoint, block *wire.Block) (_ *Ou
 	s.timeHospitals()
 
 	verdicts := make([]error, len(block.Entries))
-	for i, entry := range block.Entries {
-		verdicts[i] = s.apply(entry)
+	for i, filing := range readFilings(prev.Consortium, block.Entries) {
+		if filing != nil {
+			verdicts[i] = s.file(filing)
+		} else {
+			verdicts[i] = s.apply(block.Entries[i])
+		}
 	}
 
 	s.timeCeremony()

@@ -150,7 +150,7 @@ func (s *step) forget(member uint32) {
 			if !c.Counted {
 				remove(&c.Vouchers, member)
 			}
-			return len(c.Vouchers) == 0
+			return len(c.Vouchers) == 0 && !c.Ordered
 		})
 		for _, a := range progress.Accusations {
 			if len(a.Accusers) <= s.faulty {

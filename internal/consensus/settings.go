@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	maxBlockBytes = 8 << 20
+	maxBlockBytes = 2 << 20
 	// maxBlockEntries bounds the signatures that a lying proposer can make everyone check.
-	maxBlockEntries = 4096
+	maxBlockEntries = 1024
 
 	// Consensus keeps only its last blocks, with their votes. The member archives all of them without,
 	// and one that has fallen further behind than this starts from a snapshot.
@@ -41,7 +41,7 @@ func newSettings(c Config) (*config.Config, error) {
 	s.P2P.HandshakeTimeout = 3 * time.Second
 	s.P2P.FlushThrottleTimeout = 2 * time.Millisecond
 	s.P2P.MaxPacketMsgPayloadSize = 64 << 10
-	s.P2P.SendRate, s.P2P.RecvRate = 1<<30, 1<<30
+	s.P2P.SendRate, s.P2P.RecvRate = 100<<20, 100<<20
 
 	// Members send each entry straight to each other: n messages, where flooding takes n².
 	s.Mempool.Broadcast = false
@@ -49,14 +49,14 @@ func newSettings(c Config) (*config.Config, error) {
 	s.Mempool.Size = 20_000
 	s.Mempool.CacheSize = 100_000
 	s.Mempool.MaxTxBytes = ledger.MaxEntryBytes
-	s.Mempool.MaxTxsBytes = 512 << 20
+	s.Mempool.MaxTxsBytes = 64 << 20
 
 	// A dead proposer costs one TimeoutPropose. The deltas let a slow network through in a later round.
 	s.Consensus.CreateEmptyBlocks = false
 	// The pause after a block is there so that members who are close together do not spend their
 	// cores on tiny blocks. Distance does that for nothing: a block takes two round trips.
 	s.Consensus.TimeoutCommit = max(shortestBlock-2*c.RoundTrip, 5*time.Millisecond)
-	s.Consensus.TimeoutPropose, s.Consensus.TimeoutProposeDelta = 3*time.Second, 500*time.Millisecond
+	s.Consensus.TimeoutPropose, s.Consensus.TimeoutProposeDelta = 500*time.Millisecond, 100*time.Millisecond
 	s.Consensus.TimeoutPrevote, s.Consensus.TimeoutPrevoteDelta = 100*time.Millisecond, 100*time.Millisecond
 	s.Consensus.TimeoutPrecommit, s.Consensus.TimeoutPrecommitDelta = 50*time.Millisecond, 100*time.Millisecond
 	s.Consensus.PeerGossipSleepDuration = 5 * time.Millisecond

@@ -63,12 +63,8 @@ func Apply(store merkle.Reader, prev *wire.Checkpoint, block *wire.Block) (_ *Ou
 	s.timeHospitals()
 
 	verdicts := make([]error, len(block.Entries))
-	for i, filing := range readFilings(prev.Consortium, block.Entries) {
-		if filing != nil {
-			verdicts[i] = s.file(filing)
-		} else {
-			verdicts[i] = s.apply(block.Entries[i])
-		}
+	for i, entry := range block.Entries {
+		verdicts[i] = s.apply(entry)
 	}
 
 	s.timeCeremony()

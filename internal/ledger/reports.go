@@ -80,8 +80,8 @@ func (s *step) locate(ref *wire.ReportRef) (*wire.Tally, *wire.Hospital, *wire.D
 	return t, hospital, duty
 }
 
-// vouchReport counts a member's word that it has checked a report's proof. A restored hospital
-// may sign a second good one, which is no lie: the first to be ordered and checked counts.
+// vouchReport counts a member's word that it has checked and synced a report. A restored hospital
+// may sign a second good one, which is no lie: the first to reach a quorum counts (rule 3).
 func (s *step) vouchReport(member uint32, ref *wire.ReportRef) bool {
 	t, hospital, duty := s.locate(ref)
 	if t == nil {
@@ -98,7 +98,11 @@ func (s *step) vouchReport(member uint32, ref *wire.ReportRef) bool {
 	if candidate == nil || !add(&candidate.Vouchers, member) {
 		return false
 	}
-	s.count(candidate, hospital, duty, t)
+	if len(candidate.Vouchers) >= s.quorum {
+		candidate.Counted = true
+		s.stirredTallies[t.Number] = true
+		s.delivered(hospital, duty, t)
+	}
 	return true
 }
 
@@ -110,7 +114,7 @@ func findOrPropose(progress *wire.Progress, member uint32, ref *wire.ReportRef) 
 		if bytes.Equal(candidate.Hash, ref.Hash) {
 			return candidate
 		}
-		proposed = proposed || !candidate.Ordered && candidate.Vouchers[0] == member
+		proposed = proposed || candidate.Vouchers[0] == member
 	}
 	if proposed {
 		return nil

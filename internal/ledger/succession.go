@@ -150,7 +150,7 @@ func (s *step) forget(member uint32) {
 			if !c.Counted {
 				remove(&c.Vouchers, member)
 			}
-			return len(c.Vouchers) == 0 && !c.Ordered
+			return len(c.Vouchers) == 0
 		})
 		for _, a := range progress.Accusations {
 			if len(a.Accusers) <= s.faulty {

@@ -144,7 +144,7 @@ func (m *member) run() (err error) {
 	m.mesh = mesh.New(m.key, m.config.Routes, m.calls)
 	defer m.mesh.Close()
 	m.courier = newCourier(m.mesh, func(entry []byte) error { return m.node.Load().Offer(entry) })
-	m.replica, err = replica.Open(replica.Config{DB: m.db, Key: m.key, Trust: m.trust, Peers: m.mesh, Committed: m.committed, Caught: m.catch})
+	m.replica, err = replica.Open(replica.Config{DB: m.db, Key: m.key, Trust: m.trust, Peers: m.mesh, Committed: m.courier.committed, Caught: m.catch})
 	if err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ func (m *member) identify(ctx context.Context, body []byte) (*arrival, error) {
 	return a, err
 }
 
-// takeReport returns once a report is checked and waits for a block, or is of no use.
+// takeReport returns once a report is checked and on disk, or is of no use.
 func (m *member) takeReport(a *arrival) error {
 	t := a.form.Tally
 	if t.Dropped != nil {
@@ -92,17 +92,14 @@ func (m *member) takeReport(a *arrival) error {
 // checkAndVouch runs under the docket's life, not the request's: a hospital that has heard
 // from a quorum may hang up, and this member still needs the report for its share.
 func (m *member) checkAndVouch(d *docket, held *heldReport, a *arrival) error {
-	// The hospital sends it to every member, so it is not passed on. It is checked while it waits for a block.
-	if a.form.Tally.Seal == nil {
-		if err := m.courier.offer(ledger.File(a.body)); err != nil {
-			return err
-		}
-	}
 	report, err := m.checker.check(d.life, a.form.Key, a.sent)
 	if _, isFalse := errors.AsType[falseProof](err); isFalse {
 		return m.accuseHospital(d, a, err)
 	}
 	if err != nil {
+		return err
+	}
+	if err := m.put(m.evidence, d.id, a.body); err != nil {
 		return err
 	}
 	if err := d.add(a.seat(), a.hash, report); err != nil {

@@ -109,7 +109,7 @@ func (m *member) reviewReports(v *ledger.View, number uint64, wanted map[string]
 	vouched := map[bodies.Hash]bool{}
 	for _, c := range progress.Candidates {
 		vouched[bodies.Hash(c.Hash)] = slices.Contains(c.Vouchers, m.replica.Self())
-		if counted := ledger.Counted(progress, c.Seat); d.reports[bodies.Hash(c.Hash)] == nil && c.Ordered && (counted == nil || counted == c) {
+		if counted := ledger.Counted(progress, c.Seat); d.reports[bodies.Hash(c.Hash)] == nil && (counted == nil || counted == c) {
 			wanted[string(d.id)+string(c.Hash)] = func(ctx context.Context) error { return m.chaseReport(ctx, d.id, c) }
 		}
 	}

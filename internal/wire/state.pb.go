@@ -2519,8 +2519,7 @@ type Candidate struct {
 	Seat          uint32                 `protobuf:"varint,1,opt,name=seat,proto3" json:"seat,omitempty"`
 	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	Vouchers      []uint32               `protobuf:"varint,3,rep,packed,name=vouchers,proto3" json:"vouchers,omitempty"` // in the order that they came
-	Counted       bool                   `protobuf:"varint,4,opt,name=counted,proto3" json:"counted,omitempty"`          // the seat's first to be ordered, and checked by f+1
-	Ordered       bool                   `protobuf:"varint,5,opt,name=ordered,proto3" json:"ordered,omitempty"`          // a block holds it
+	Counted       bool                   `protobuf:"varint,4,opt,name=counted,proto3" json:"counted,omitempty"`          // the seat's first to reach a quorum
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2579,13 +2578,6 @@ func (x *Candidate) GetVouchers() []uint32 {
 func (x *Candidate) GetCounted() bool {
 	if x != nil {
 		return x.Counted
-	}
-	return false
-}
-
-func (x *Candidate) GetOrdered() bool {
-	if x != nil {
-		return x.Ordered
 	}
 	return false
 }
@@ -3286,13 +3278,12 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x04held\x18\x02 \x01(\bR\x04held\x12\x16\n" +
 	"\x06shared\x18\x03 \x03(\rR\x06shared\x12,\n" +
 	"\x06claims\x18\x04 \x03(\v2\x14.tallyboard.v1.ClaimR\x06claims\x12;\n" +
-	"\vaccusations\x18\x05 \x03(\v2\x19.tallyboard.v1.AccusationR\vaccusations\"\x83\x01\n" +
+	"\vaccusations\x18\x05 \x03(\v2\x19.tallyboard.v1.AccusationR\vaccusations\"i\n" +
 	"\tCandidate\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1a\n" +
 	"\bvouchers\x18\x03 \x03(\rR\bvouchers\x12\x18\n" +
-	"\acounted\x18\x04 \x01(\bR\acounted\x12\x18\n" +
-	"\aordered\x18\x05 \x01(\bR\aordered\"X\n" +
+	"\acounted\x18\x04 \x01(\bR\acounted\"X\n" +
 	"\x05Claim\x12\x16\n" +
 	"\x06counts\x18\x01 \x03(\x04R\x06counts\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\rR\amembers\x12\x1d\n" +

@@ -2,8 +2,6 @@ package checker
 
 import (
 	"bytes"
-	"cmp"
-	"crypto/sha256"
 	"encoding/hex"
 	"math/big"
 	"math/bits"
@@ -38,14 +36,8 @@ func (q *inquiry) checkVouchers() {
 	for i, t := range q.Ledger.Tallies {
 		backings[i].reports = make([]voices, len(t.Seal.GetCohort()))
 	}
-	ordered := map[[sha256.Size]byte]uint64{} // reports, with the height of the first block to hold each
 	for _, b := range q.Ledger.Blocks {
 		for _, data := range b.Entries {
-			if body, ok := bytes.CutPrefix(data, []byte{0}); ok {
-				hash := sha256.Sum256(body)
-				ordered[hash] = cmp.Or(ordered[hash], b.Height)
-				continue
-			}
 			signed, entry := new(wire.Signed), new(wire.Entry)
 			if proto.Unmarshal(data, signed) != nil {
 				continue // a block keeps the entries that were refused
@@ -62,10 +54,7 @@ func (q *inquiry) checkVouchers() {
 			q.broken(SavedByQuorum, "tally %d was saved on the word of %d members, and the quorum is %d", t.Number, n, need)
 		}
 		for j := range backings[i].reports {
-			if at := ordered[[sha256.Size]byte(t.Seal.Reports[j])]; at == 0 || at > t.Seal.At.GetHeight() {
-				q.broken(SavedByQuorum, "tally %d sums a report of seat %d that no block held", t.Number, t.Seal.Cohort[j])
-			}
-			if n := backings[i].reports[j].count(); n <= len(q.Genesis.Members)-need {
+			if n := backings[i].reports[j].count(); n < need {
 				q.broken(ValidProofs, "tally %d sums a report of seat %d that only %d members had checked", t.Number, t.Seal.Cohort[j], n)
 			}
 		}

@@ -16,11 +16,12 @@ type courier struct {
 	routes []*route
 }
 
-// deliver returns nil once a quorum has acknowledged body, and an error if an honest member must
+// deliver returns the answers of the first quorum to acknowledge body, and an error if an honest member must
 // be among those that refuse it. Until then, it sends the same bytes again to each that fails.
-func (c *courier) deliver(ctx context.Context, body []byte) error {
+func (c *courier) deliver(ctx context.Context, body []byte) ([]*wire.Endorsement, error) {
 	type answer struct {
 		member int
+		signed *wire.Endorsement
 		err    error
 	}
 	var (
@@ -31,28 +32,28 @@ func (c *courier) deliver(ctx context.Context, body []byte) error {
 
 		failures     = make([]int, members)
 		refusers     = map[int]bool{}
-		acknowledged = 0
+		acknowledged []*wire.Endorsement
 	)
 	send := func(member int) {
-		c.routes[member].send(c.life, parcel{body, func(err error) { answers <- answer{member, err} }})
+		c.routes[member].send(c.life, parcel{body, func(e *wire.Endorsement, err error) { answers <- answer{member, e, err} }})
 	}
 	for member := range members {
 		send(member)
 	}
-	for acknowledged < identity.Quorum(members) {
+	for len(acknowledged) < identity.Quorum(members) {
 		select {
 		case <-ctx.Done():
-			return ctx.Err()
+			return nil, ctx.Err()
 		case member := <-ready:
 			send(member)
 		case a := <-answers:
 			if a.err == nil {
-				acknowledged++
+				acknowledged = append(acknowledged, a.signed)
 				continue
 			}
 			if blamesReport(a.err) {
 				if refusers[a.member] = true; len(refusers) > identity.Faulty(members) {
-					return fmt.Errorf("%d members refused the report: %w", len(refusers), a.err)
+					return nil, fmt.Errorf("%d members refused the report: %w", len(refusers), a.err)
 				}
 			}
 			wait := max(backoff(failures[a.member], 100*time.Millisecond, 3*time.Second), link.RetryAfter(a.err))
@@ -60,7 +61,7 @@ func (c *courier) deliver(ctx context.Context, body []byte) error {
 			time.AfterFunc(wait, func() { ready <- a.member })
 		}
 	}
-	return nil
+	return acknowledged, nil
 }
 
 // blamesReport tells a refusal of the report from one by a member that is only behind.

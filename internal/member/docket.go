@@ -46,10 +46,9 @@ type docket struct {
 
 // heldReport is a report that is being checked, or has been checked and stored.
 type heldReport struct {
-	seat   uint32
-	done   chan struct{}
-	err    error   // set before done is closed
-	ticket *ticket // under the docket's lock
+	seat uint32
+	done chan struct{}
+	err  error // set before done is closed
 }
 
 type dockets struct {

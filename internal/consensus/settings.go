@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	maxBlockBytes = 4 << 20
+	maxBlockBytes = 2 << 20
 	// maxBlockEntries bounds the signatures that a lying proposer can make everyone check.
-	maxBlockEntries = 4096
+	maxBlockEntries = 1024
 
 	// Consensus keeps only its last blocks, with their votes. The member archives all of them without,
 	// and one that has fallen further behind than this starts from a snapshot.

@@ -16,12 +16,11 @@ type courier struct {
 	routes []*route
 }
 
-// deliver returns the answers of the first quorum to acknowledge body, and an error if an honest member must
+// deliver returns nil once a quorum has acknowledged body, and an error if an honest member must
 // be among those that refuse it. Until then, it sends the same bytes again to each that fails.
-func (c *courier) deliver(ctx context.Context, body []byte) ([]*wire.Endorsement, error) {
+func (c *courier) deliver(ctx context.Context, body []byte) error {
 	type answer struct {
 		member int
-		signed *wire.Endorsement
 		err    error
 	}
 	var (
@@ -32,28 +31,28 @@ func (c *courier) deliver(ctx context.Context, body []byte) ([]*wire.Endorsement
 
 		failures     = make([]int, members)
 		refusers     = map[int]bool{}
-		acknowledged []*wire.Endorsement
+		acknowledged = 0
 	)
 	send := func(member int) {
-		c.routes[member].send(c.life, parcel{body, func(e *wire.Endorsement, err error) { answers <- answer{member, e, err} }})
+		c.routes[member].send(c.life, parcel{body, func(err error) { answers <- answer{member, err} }})
 	}
 	for member := range members {
 		send(member)
 	}
-	for len(acknowledged) < identity.Quorum(members) {
+	for acknowledged < identity.Quorum(members) {
 		select {
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return ctx.Err()
 		case member := <-ready:
 			send(member)
 		case a := <-answers:
 			if a.err == nil {
-				acknowledged = append(acknowledged, a.signed)
+				acknowledged++
 				continue
 			}
 			if blamesReport(a.err) {
 				if refusers[a.member] = true; len(refusers) > identity.Faulty(members) {
-					return nil, fmt.Errorf("%d members refused the report: %w", len(refusers), a.err)
+					return fmt.Errorf("%d members refused the report: %w", len(refusers), a.err)
 				}
 			}
 			wait := max(backoff(failures[a.member], 100*time.Millisecond, 3*time.Second), link.RetryAfter(a.err))
@@ -61,7 +60,7 @@ func (c *courier) deliver(ctx context.Context, body []byte) ([]*wire.Endorsement
 			time.AfterFunc(wait, func() { ready <- a.member })
 		}
 	}
-	return acknowledged, nil
+	return nil
 }
 
 // blamesReport tells a refusal of the report from one by a member that is only behind.

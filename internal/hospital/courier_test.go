@@ -39,7 +39,7 @@ func once(err error) call {
 func courierTo(t *testing.T, members ...call) *courier {
 	c := &courier{life: t.Context()}
 	for _, call := range members {
-		c.routes = append(c.routes, &route{call: func(ctx context.Context, body []byte) (*wire.Endorsement, error) { return nil, call(ctx, body) }})
+		c.routes = append(c.routes, &route{call: call})
 	}
 	return c
 }
@@ -63,8 +63,7 @@ func TestDeliver(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 				defer cancel()
 				start := time.Now()
-				_, err := courierTo(t, acknowledge, acknowledge, c.third, c.fourth).deliver(ctx, []byte("report"))
-				wantError(t, err, c.want)
+				wantError(t, courierTo(t, acknowledge, acknowledge, c.third, c.fourth).deliver(ctx, []byte("report")), c.want)
 				if took := time.Since(start); took < c.least || took > c.most {
 					t.Errorf("it took %v", took)
 				}
@@ -84,8 +83,7 @@ func TestPausedMemberHoldsLittleAndGetsTheNewest(t *testing.T) {
 			return nil
 		})
 		for range 1000 {
-			_, err := c.deliver(t.Context(), make([]byte, size))
-			wantError(t, err, "")
+			wantError(t, c.deliver(t.Context(), make([]byte, size)), "")
 		}
 		synctest.Wait()
 		if calls.Load() != maxCalls {

@@ -117,13 +117,13 @@ func newPool(cfg *Config) (*sandbox.Pool, error) {
 func newCourier(life context.Context, s *site) *courier {
 	c := &courier{life: life}
 	for _, m := range s.members {
-		c.routes = append(c.routes, &route{call: func(ctx context.Context, body []byte) (*wire.Endorsement, error) {
+		c.routes = append(c.routes, &route{call: func(ctx context.Context, body []byte) error {
 			began := time.Now()
-			endorsement, err := m.hospital.Deliver(ctx, &wire.Body{Data: body})
+			_, err := m.hospital.Deliver(ctx, &wire.Body{Data: body})
 			if err == nil {
 				s.supplier.acknowledged(m, began)
 			}
-			return endorsement, err
+			return err
 		}})
 	}
 	return c

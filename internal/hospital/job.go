@@ -138,7 +138,7 @@ func (j *job) compute(ctx context.Context, m *model.Model) (body []byte, kept no
 func (j *job) deliver(ctx context.Context, body []byte) error {
 	for rounds := 0; ; rounds++ {
 		delivered := steps.Time("deliver")
-		err := j.certify(ctx, body)
+		err := j.courier.deliver(ctx, body)
 		if delivered(); err != nil {
 			return err
 		}

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
 const (
@@ -23,13 +21,13 @@ var errCrowdedOut = errors.New("too many reports are waiting for this member")
 // A parcel is one report on its way to one member. done is called once, and must not block.
 type parcel struct {
 	body []byte
-	done func(*wire.Endorsement, error)
+	done func(error)
 }
 
 // A route takes parcels to one member. A parcel outlives the job that sent it, so that a member
 // which is slower than the quorum still gets the report, and need not fetch it from the others.
 type route struct {
-	call func(ctx context.Context, body []byte) (*wire.Endorsement, error)
+	call func(ctx context.Context, body []byte) error
 
 	mu          sync.Mutex
 	queue       []parcel
@@ -47,7 +45,7 @@ func (r *route) send(ctx context.Context, p parcel) {
 		return
 	}
 	for len(r.queue) > 0 && r.queuedBytes+len(p.body) > maxQueuedBytes {
-		r.pop().done(nil, errCrowdedOut)
+		r.pop().done(errCrowdedOut)
 	}
 	r.queue = append(r.queue, p)
 	r.queuedBytes += len(p.body)

@@ -63,7 +63,7 @@ func Apply(store merkle.Reader, prev *wire.Checkpoint, block *wire.Block) (_ *Ou
 	s.timeHospitals()
 
 	verdicts := make([]error, len(block.Entries))
-	for i, entry := range s.openAll(block.Entries) {
+	for i, entry := range block.Entries {
 		verdicts[i] = s.apply(entry)
 	}
 
@@ -78,8 +78,7 @@ func Apply(store merkle.Reader, prev *wire.Checkpoint, block *wire.Block) (_ *Ou
 func Try(store merkle.Reader, at *wire.Checkpoint, entry []byte) (err error) {
 	defer catch(&err)
 	next := &wire.Checkpoint{Consortium: at.Consortium, Height: at.Height + 1, TimeMs: at.TimeMs}
-	s := newStep(merkle.New(store), next)
-	return s.apply(s.openEntry(entry))
+	return newStep(merkle.New(store), next).apply(entry)
 }
 
 // NextHistory extends a checkpoint's hash chain by one encoded block.
@@ -132,11 +131,14 @@ func newStep(tree *merkle.Tree, at *wire.Checkpoint) *step {
 
 func (s *step) now() *wire.Moment { return &wire.Moment{Height: s.at.Height, TimeMs: s.at.TimeMs} }
 
-func (s *step) apply(o opened) error {
-	if o.err != nil {
-		return o.err
+func (s *step) apply(data []byte) error {
+	if len(data) > MaxEntryBytes {
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "an entry may have %d bytes, and this one has %d", MaxEntryBytes, len(data))
 	}
-	entry, author := o.entry, o.author
+	entry, author, err := identity.Parse[wire.Entry](s.at.Consortium, data)
+	if err != nil {
+		return err
+	}
 	switch step := entry.Step.(type) {
 	case *wire.Entry_Approve:
 		return asMember(s, author, s.approve, step.Approve)
@@ -150,8 +152,6 @@ func (s *step) apply(o opened) error {
 		return s.renounce(author)
 	case *wire.Entry_Vouch:
 		return asMember(s, author, s.vouch, step.Vouch)
-	case *wire.Entry_Certified:
-		return asHospital(s, author, s.certify, step.Certified)
 	case *wire.Entry_Enrol:
 		return asHospital(s, author, s.enrol, step.Enrol)
 	case *wire.Entry_Working:

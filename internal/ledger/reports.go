@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"slices"
 	"sort"
 
@@ -79,10 +80,48 @@ func (s *step) locate(ref *wire.ReportRef) (*wire.Tally, *wire.Hospital, *wire.D
 	return t, hospital, duty
 }
 
-// vouchReport counts a member's word on a report that missed its seal. Others need a certificate.
+// vouchReport counts a member's word that it has checked and synced a report. A restored hospital
+// may sign a second good one, which is no lie: the first to reach a quorum counts (rule 3).
 func (s *step) vouchReport(member uint32, ref *wire.ReportRef) bool {
 	t, hospital, duty := s.locate(ref)
-	return t != nil && t.Seal != nil && s.vouchLate(member, hospital, duty, t)
+	if t == nil {
+		return false
+	}
+	if t.Seal != nil {
+		return s.vouchLate(member, hospital, duty, t)
+	}
+	progress := progresses.edit(s.View, numberID(t.Number))
+	if Counted(progress, ref.Seat) != nil {
+		return false
+	}
+	candidate := findOrPropose(progress, member, ref)
+	if candidate == nil || !add(&candidate.Vouchers, member) {
+		return false
+	}
+	if len(candidate.Vouchers) >= s.quorum {
+		candidate.Counted = true
+		s.stirredTallies[t.Number] = true
+		s.delivered(hospital, duty, t)
+	}
+	return true
+}
+
+// findOrPropose lets each member bring in one candidate for a seat, which bounds what liars can add.
+func findOrPropose(progress *wire.Progress, member uint32, ref *wire.ReportRef) *wire.Candidate {
+	from, to := seatRange(progress, ref.Seat)
+	proposed := false
+	for _, candidate := range progress.Candidates[from:to] {
+		if bytes.Equal(candidate.Hash, ref.Hash) {
+			return candidate
+		}
+		proposed = proposed || candidate.Vouchers[0] == member
+	}
+	if proposed {
+		return nil
+	}
+	candidate := &wire.Candidate{Seat: ref.Seat, Hash: ref.Hash}
+	progress.Candidates = slices.Insert(progress.Candidates, to, candidate)
+	return candidate
 }
 
 // WantsLate reports whether a report on a sealed tally would bring a stalled hospital back.

@@ -115,7 +115,7 @@ func (api hospitalAPI) GetModel(ctx context.Context, request *wire.Number) (*wir
 	return &wire.Body{Data: file}, err
 }
 
-func (api hospitalAPI) Deliver(ctx context.Context, request *wire.Body) (*wire.Endorsement, error) {
+func (api hospitalAPI) Deliver(ctx context.Context, request *wire.Body) (*wire.Empty, error) {
 	// Good reports are bounded by what a hospital owes. Anything else it could send without end.
 	caller := link.Caller(ctx)
 	if err := take(api.limits.badReports, caller, 0, "this hospital has sent too many bad reports"); err != nil {
@@ -128,8 +128,5 @@ func (api hospitalAPI) Deliver(ctx context.Context, request *wire.Body) (*wire.E
 	if wire.ReasonOf(err) != wire.Reason_REASON_UNSPECIFIED {
 		api.limits.badReports.Take(string(caller), 1)
 	}
-	if err != nil {
-		return nil, err
-	}
-	return api.endorse(a), nil
+	return new(wire.Empty), err
 }

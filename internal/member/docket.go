@@ -46,9 +46,10 @@ type docket struct {
 
 // heldReport is a report that is being checked, or has been checked and stored.
 type heldReport struct {
-	seat uint32
-	done chan struct{}
-	err  error // set before done is closed
+	seat   uint32
+	done   chan struct{}
+	err    error   // set before done is closed
+	ticket *ticket // under the docket's lock
 }
 
 type dockets struct {

@@ -43,15 +43,15 @@ func newLimits() *limits {
 
 		models:      fair.NewRates(1.0/60, 3*ledger.DailyQuota),
 		posts:       fair.NewRates(50, 2000),
-		beats:       fair.NewRates(400, 4000),
+		beats:       fair.NewRates(4, 20),
 		lateReports: fair.NewRates(4, 8),
 
 		badReports: fair.NewRates(4, 40),
 
 		// Each is some ten times what a member sends at the peak of a rush.
 		notes:      fair.NewRates(4000, 8000),
-		entries:    fair.NewRates(4000, 8000),
-		entryBytes: fair.NewRates(8<<20, 32<<20),
+		entries:    fair.NewRates(400, 4000),
+		entryBytes: fair.NewRates(1<<20, 8<<20),
 	}
 }
 

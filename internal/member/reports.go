@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"slices"
 
@@ -14,9 +13,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/tally"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
-
-// maxHeld is how many reports from one seat a member signs for: a restored hospital makes another.
-const maxHeld = 4
 
 // arrival is a signed report, with what the ledger says about it.
 type arrival struct {
@@ -106,22 +102,16 @@ func (m *member) checkAndVouch(d *docket, held *heldReport, a *arrival) error {
 	if err := m.put(m.evidence, d.id, a.body); err != nil {
 		return err
 	}
-	return d.add(a.seat(), a.hash, report)
-}
-
-// endorse signs for a report if this member has checked and synced it.
-func (m *member) endorse(a *arrival) *wire.Endorsement {
-	d := m.dockets.find(a.form.Tally.Number)
-	if d == nil {
-		return new(wire.Endorsement)
+	if err := d.add(a.seat(), a.hash, report); err != nil {
+		return err
 	}
-	d.mu.Lock()
-	held := d.reports[a.hash]
-	d.mu.Unlock()
-	if held == nil || !closed(held.done) || held.err != nil {
-		return new(wire.Endorsement)
+	if a.form.Tally.Seal == nil {
+		ticket := m.vouches.add(&wire.Vouch{Reports: a.ref()})
+		d.mu.Lock()
+		held.ticket = ticket
+		d.mu.Unlock()
 	}
-	return &wire.Endorsement{Member: m.replica.Self(), Signature: ed25519.Sign(m.key.Signer(), ledger.HeldDigest(m.trust.ID, a.ref()[0]))}
+	return nil
 }
 
 // accuseHospital keeps the first false report from a seat as evidence, and returns the refusal.
@@ -210,7 +200,7 @@ func (d *docket) hasSeat(seat uint32) bool {
 func (d *docket) hold(seat uint32, hash bodies.Hash, named bool) (_ *heldReport, isNew bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if held := d.reports[hash]; held != nil || d.seats[seat] >= maxHeld && !named {
+	if held := d.reports[hash]; held != nil || d.seats[seat] > 0 && !named {
 		return held, false
 	}
 	d.reports[hash] = &heldReport{seat: seat, done: make(chan struct{})}

@@ -83,7 +83,7 @@ func (m *member) review(v *ledger.View, agenda *wire.Agenda) error {
 	return nil
 }
 
-// reviewReports wants the reports that only others hold.
+// reviewReports vouches again for reports whose vouch did not count, and wants those that only others hold.
 func (m *member) reviewReports(v *ledger.View, number uint64, wanted map[string]errand) error {
 	progress, err := v.Progress(number)
 	d := m.dockets.find(number)
@@ -106,9 +106,16 @@ func (m *member) reviewReports(v *ledger.View, number uint64, wanted map[string]
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	vouched := map[bodies.Hash]bool{}
 	for _, c := range progress.Candidates {
+		vouched[bodies.Hash(c.Hash)] = slices.Contains(c.Vouchers, m.replica.Self())
 		if counted := ledger.Counted(progress, c.Seat); d.reports[bodies.Hash(c.Hash)] == nil && (counted == nil || counted == c) {
 			wanted[string(d.id)+string(c.Hash)] = func(ctx context.Context) error { return m.chaseReport(ctx, d.id, c) }
+		}
+	}
+	for hash, held := range d.reports {
+		if closed(held.done) && !vouched[hash] && held.ticket.lapsed() && ledger.Counted(progress, held.seat) == nil {
+			held.ticket = m.vouches.add(&wire.Vouch{Reports: []*wire.ReportRef{{Tally: number, Seat: held.seat, Hash: hash[:]}}})
 		}
 	}
 	return nil

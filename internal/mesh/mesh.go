@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	queueNotes   = 8192
+	queueNotes   = 1024
 	batchBytes   = 512 << 10
 	redialAfter  = 200 * time.Millisecond
 	maxRelays    = 256 // in flight to one peer

@@ -1322,11 +1322,11 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"GetReceipt\x12\x1d.tallyboard.v1.ReceiptRequest\x1a\x13.tallyboard.v1.Body\x12A\n" +
 	"\bGetBoard\x12\x1b.tallyboard.v1.BoardRequest\x1a\x18.tallyboard.v1.BoardPage\x12@\n" +
 	"\tGetBlocks\x12\x1c.tallyboard.v1.BlocksRequest\x1a\x15.tallyboard.v1.Blocks\x12B\n" +
-	"\vGetEvidence\x12\x1e.tallyboard.v1.EvidenceRequest\x1a\x13.tallyboard.v1.Body2\xbf\x01\n" +
+	"\vGetEvidence\x12\x1e.tallyboard.v1.EvidenceRequest\x1a\x13.tallyboard.v1.Body2\xb9\x01\n" +
 	"\x0fHospitalService\x128\n" +
 	"\x06Duties\x12\x14.tallyboard.v1.Empty\x1a\x16.tallyboard.v1.Witness0\x01\x126\n" +
-	"\bGetModel\x12\x15.tallyboard.v1.Number\x1a\x13.tallyboard.v1.Body\x12:\n" +
-	"\aDeliver\x12\x13.tallyboard.v1.Body\x1a\x1a.tallyboard.v1.Endorsement2\xc1\x01\n" +
+	"\bGetModel\x12\x15.tallyboard.v1.Number\x1a\x13.tallyboard.v1.Body\x124\n" +
+	"\aDeliver\x12\x13.tallyboard.v1.Body\x1a\x14.tallyboard.v1.Empty2\xc1\x01\n" +
 	"\vPeerService\x126\n" +
 	"\x06Gossip\x12\x14.tallyboard.v1.Notes\x1a\x14.tallyboard.v1.Empty(\x01\x12;\n" +
 	"\x05Relay\x12\x1c.tallyboard.v1.SubmitRequest\x1a\x14.tallyboard.v1.Empty\x12=\n" +
@@ -1377,7 +1377,6 @@ var file_tallyboard_v1_api_proto_goTypes = []any{
 	(*Checkpoint)(nil),       // 23: tallyboard.v1.Checkpoint
 	(*Number)(nil),           // 24: tallyboard.v1.Number
 	(*Moment)(nil),           // 25: tallyboard.v1.Moment
-	(*Endorsement)(nil),      // 26: tallyboard.v1.Endorsement
 }
 var file_tallyboard_v1_api_proto_depIdxs = []int32{
 	18, // 0: tallyboard.v1.Recollection.handovers:type_name -> tallyboard.v1.Handover
@@ -1419,7 +1418,7 @@ var file_tallyboard_v1_api_proto_depIdxs = []int32{
 	3,  // 36: tallyboard.v1.PublicService.GetEvidence:output_type -> tallyboard.v1.Body
 	22, // 37: tallyboard.v1.HospitalService.Duties:output_type -> tallyboard.v1.Witness
 	3,  // 38: tallyboard.v1.HospitalService.GetModel:output_type -> tallyboard.v1.Body
-	26, // 39: tallyboard.v1.HospitalService.Deliver:output_type -> tallyboard.v1.Endorsement
+	20, // 39: tallyboard.v1.HospitalService.Deliver:output_type -> tallyboard.v1.Empty
 	20, // 40: tallyboard.v1.PeerService.Gossip:output_type -> tallyboard.v1.Empty
 	20, // 41: tallyboard.v1.PeerService.Relay:output_type -> tallyboard.v1.Empty
 	3,  // 42: tallyboard.v1.PeerService.CopyModel:output_type -> tallyboard.v1.Body

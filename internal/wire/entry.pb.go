@@ -507,7 +507,6 @@ type Entry struct {
 	//	*Entry_Stop
 	//	*Entry_HandOver
 	//	*Entry_Expose
-	//	*Entry_Certified
 	//	*Entry_Renounce
 	Step          isEntry_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
@@ -666,15 +665,6 @@ func (x *Entry) GetExpose() *DoubleSigning {
 	return nil
 }
 
-func (x *Entry) GetCertified() *Certified {
-	if x != nil {
-		if x, ok := x.Step.(*Entry_Certified); ok {
-			return x.Certified
-		}
-	}
-	return nil
-}
-
 func (x *Entry) GetRenounce() *Empty {
 	if x != nil {
 		if x, ok := x.Step.(*Entry_Renounce); ok {
@@ -736,10 +726,6 @@ type Entry_Expose struct {
 	Expose *DoubleSigning `protobuf:"bytes,10,opt,name=expose,proto3,oneof"` // by a member
 }
 
-type Entry_Certified struct {
-	Certified *Certified `protobuf:"bytes,30,opt,name=certified,proto3,oneof"` // by a hospital
-}
-
 type Entry_Renounce struct {
 	Renounce *Empty `protobuf:"bytes,11,opt,name=renounce,proto3,oneof"` // by a hospital or a team: revokes the key that signs it
 }
@@ -767,8 +753,6 @@ func (*Entry_Stop) isEntry_Step() {}
 func (*Entry_HandOver) isEntry_Step() {}
 
 func (*Entry_Expose) isEntry_Step() {}
-
-func (*Entry_Certified) isEntry_Step() {}
 
 func (*Entry_Renounce) isEntry_Step() {}
 
@@ -1607,59 +1591,6 @@ func (x *ReportRef) GetHash() []byte {
 	return nil
 }
 
-// Certified is a quorum's word that it has checked and synced a report.
-type Certified struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Report        *ReportRef             `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
-	Endorsements  []*Endorsement         `protobuf:"bytes,2,rep,name=endorsements,proto3" json:"endorsements,omitempty"` // exactly a quorum, by rising id
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Certified) Reset() {
-	*x = Certified{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Certified) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Certified) ProtoMessage() {}
-
-func (x *Certified) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Certified.ProtoReflect.Descriptor instead.
-func (*Certified) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *Certified) GetReport() *ReportRef {
-	if x != nil {
-		return x.Report
-	}
-	return nil
-}
-
-func (x *Certified) GetEndorsements() []*Endorsement {
-	if x != nil {
-		return x.Endorsements
-	}
-	return nil
-}
-
 type ShareRef struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
@@ -1671,7 +1602,7 @@ type ShareRef struct {
 
 func (x *ShareRef) Reset() {
 	*x = ShareRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1614,7 @@ func (x *ShareRef) String() string {
 func (*ShareRef) ProtoMessage() {}
 
 func (x *ShareRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1627,7 @@ func (x *ShareRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRef.ProtoReflect.Descriptor instead.
 func (*ShareRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{18}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShareRef) GetTally() uint64 {
@@ -1733,7 +1664,7 @@ type Opening struct {
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1676,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1689,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Opening) GetTally() uint64 {
@@ -1803,7 +1734,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1746,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1759,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{20}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Enrol) GetPanel() string {
@@ -1876,7 +1807,7 @@ type Working struct {
 
 func (x *Working) Reset() {
 	*x = Working{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1819,7 @@ func (x *Working) String() string {
 func (*Working) ProtoMessage() {}
 
 func (x *Working) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +1832,7 @@ func (x *Working) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Working.ProtoReflect.Descriptor instead.
 func (*Working) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{21}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Working) GetSeenHeight() uint64 {
@@ -1921,7 +1852,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +1864,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +1877,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{22}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Invite) GetChallenge() string {
@@ -1972,7 +1903,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +1915,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +1928,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{23}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Open) GetChallenge() string {
@@ -2024,7 +1955,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +1967,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +1980,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{24}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Submission) GetChallenge() string {
@@ -2099,7 +2030,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2042,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2055,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{25}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Consent) GetPanel() string {
@@ -2162,7 +2093,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2105,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2118,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{26}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Policy) GetAnyTeam() bool {
@@ -2248,7 +2179,7 @@ type JobSpec struct {
 
 func (x *JobSpec) Reset() {
 	*x = JobSpec{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2191,7 @@ func (x *JobSpec) String() string {
 func (*JobSpec) ProtoMessage() {}
 
 func (x *JobSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2273,7 +2204,7 @@ func (x *JobSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobSpec.ProtoReflect.Descriptor instead.
 func (*JobSpec) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *JobSpec) GetChallenge() string {
@@ -2369,7 +2300,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2381,7 +2312,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2394,7 +2325,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{28}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Stop) GetJob() []byte {
@@ -2416,7 +2347,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +2359,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2441,7 +2372,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{29}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Report) GetTally() uint64 {
@@ -2478,7 +2409,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2421,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2434,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{30}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Share) GetTally() uint64 {
@@ -2544,7 +2475,7 @@ type ShareSet struct {
 
 func (x *ShareSet) Reset() {
 	*x = ShareSet{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +2487,7 @@ func (x *ShareSet) String() string {
 func (*ShareSet) ProtoMessage() {}
 
 func (x *ShareSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2500,7 @@ func (x *ShareSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareSet.ProtoReflect.Descriptor instead.
 func (*ShareSet) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{31}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ShareSet) GetShares() []*Signed {
@@ -2614,7 +2545,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\fendorsements\x18\x02 \x03(\v2\x1a.tallyboard.v1.EndorsementR\fendorsements\"C\n" +
 	"\vEndorsement\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xcc\x05\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x92\x05\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x121\n" +
 	"\aapprove\x18\x02 \x01(\v2\x15.tallyboard.v1.MotionH\x00R\aapprove\x122\n" +
@@ -2629,8 +2560,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x04stop\x18\x16 \x01(\v2\x13.tallyboard.v1.StopH\x00R\x04stop\x12\x1d\n" +
 	"\thand_over\x18\t \x01(\fH\x00R\bhandOver\x126\n" +
 	"\x06expose\x18\n" +
-	" \x01(\v2\x1c.tallyboard.v1.DoubleSigningH\x00R\x06expose\x128\n" +
-	"\tcertified\x18\x1e \x01(\v2\x18.tallyboard.v1.CertifiedH\x00R\tcertified\x122\n" +
+	" \x01(\v2\x1c.tallyboard.v1.DoubleSigningH\x00R\x06expose\x122\n" +
 	"\brenounce\x18\v \x01(\v2\x14.tallyboard.v1.EmptyH\x00R\brenounceB\x06\n" +
 	"\x04step\"\x88\x02\n" +
 	"\x06Motion\x12<\n" +
@@ -2697,10 +2627,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\tReportRef\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\rR\x04seat\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\"}\n" +
-	"\tCertified\x120\n" +
-	"\x06report\x18\x01 \x01(\v2\x18.tallyboard.v1.ReportRefR\x06report\x12>\n" +
-	"\fendorsements\x18\x02 \x03(\v2\x1a.tallyboard.v1.EndorsementR\fendorsements\"L\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\"L\n" +
 	"\bShareRef\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x12\n" +
@@ -2793,7 +2720,7 @@ func file_tallyboard_v1_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_tallyboard_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(Architecture)(0),     // 0: tallyboard.v1.Architecture
 	(*Signed)(nil),        // 1: tallyboard.v1.Signed
@@ -2813,21 +2740,20 @@ var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(*Dealing)(nil),       // 15: tallyboard.v1.Dealing
 	(*Vouch)(nil),         // 16: tallyboard.v1.Vouch
 	(*ReportRef)(nil),     // 17: tallyboard.v1.ReportRef
-	(*Certified)(nil),     // 18: tallyboard.v1.Certified
-	(*ShareRef)(nil),      // 19: tallyboard.v1.ShareRef
-	(*Opening)(nil),       // 20: tallyboard.v1.Opening
-	(*Enrol)(nil),         // 21: tallyboard.v1.Enrol
-	(*Working)(nil),       // 22: tallyboard.v1.Working
-	(*Invite)(nil),        // 23: tallyboard.v1.Invite
-	(*Open)(nil),          // 24: tallyboard.v1.Open
-	(*Submission)(nil),    // 25: tallyboard.v1.Submission
-	(*Consent)(nil),       // 26: tallyboard.v1.Consent
-	(*Policy)(nil),        // 27: tallyboard.v1.Policy
-	(*JobSpec)(nil),       // 28: tallyboard.v1.JobSpec
-	(*Stop)(nil),          // 29: tallyboard.v1.Stop
-	(*Report)(nil),        // 30: tallyboard.v1.Report
-	(*Share)(nil),         // 31: tallyboard.v1.Share
-	(*ShareSet)(nil),      // 32: tallyboard.v1.ShareSet
+	(*ShareRef)(nil),      // 18: tallyboard.v1.ShareRef
+	(*Opening)(nil),       // 19: tallyboard.v1.Opening
+	(*Enrol)(nil),         // 20: tallyboard.v1.Enrol
+	(*Working)(nil),       // 21: tallyboard.v1.Working
+	(*Invite)(nil),        // 22: tallyboard.v1.Invite
+	(*Open)(nil),          // 23: tallyboard.v1.Open
+	(*Submission)(nil),    // 24: tallyboard.v1.Submission
+	(*Consent)(nil),       // 25: tallyboard.v1.Consent
+	(*Policy)(nil),        // 26: tallyboard.v1.Policy
+	(*JobSpec)(nil),       // 27: tallyboard.v1.JobSpec
+	(*Stop)(nil),          // 28: tallyboard.v1.Stop
+	(*Report)(nil),        // 29: tallyboard.v1.Report
+	(*Share)(nil),         // 30: tallyboard.v1.Share
+	(*ShareSet)(nil),      // 31: tallyboard.v1.ShareSet
 }
 var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	2,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
@@ -2838,38 +2764,35 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	8,  // 5: tallyboard.v1.Entry.approve:type_name -> tallyboard.v1.Motion
 	15, // 6: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
 	16, // 7: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
-	21, // 8: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
-	22, // 9: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
-	23, // 10: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
-	24, // 11: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
-	26, // 12: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
-	28, // 13: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
-	29, // 14: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
+	20, // 8: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
+	21, // 9: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
+	22, // 10: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
+	23, // 11: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
+	25, // 12: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
+	27, // 13: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
+	28, // 14: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
 	11, // 15: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
-	18, // 16: tallyboard.v1.Entry.certified:type_name -> tallyboard.v1.Certified
-	9,  // 17: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
-	2,  // 18: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
-	14, // 19: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
-	4,  // 20: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
-	10, // 21: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
-	12, // 22: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
-	12, // 23: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
-	1,  // 24: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.Signed
-	17, // 25: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
-	17, // 26: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
-	20, // 27: tallyboard.v1.Vouch.openings:type_name -> tallyboard.v1.Opening
-	19, // 28: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
-	17, // 29: tallyboard.v1.Certified.report:type_name -> tallyboard.v1.ReportRef
-	6,  // 30: tallyboard.v1.Certified.endorsements:type_name -> tallyboard.v1.Endorsement
-	2,  // 31: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	27, // 32: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	0,  // 33: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	1,  // 34: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	9,  // 16: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
+	2,  // 17: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
+	14, // 18: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
+	4,  // 19: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
+	10, // 20: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
+	12, // 21: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
+	12, // 22: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
+	1,  // 23: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.Signed
+	17, // 24: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
+	17, // 25: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
+	19, // 26: tallyboard.v1.Vouch.openings:type_name -> tallyboard.v1.Opening
+	18, // 27: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
+	2,  // 28: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
+	26, // 29: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	0,  // 30: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	1,  // 31: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }
@@ -2890,7 +2813,6 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Entry_Stop)(nil),
 		(*Entry_HandOver)(nil),
 		(*Entry_Expose)(nil),
-		(*Entry_Certified)(nil),
 		(*Entry_Renounce)(nil),
 	}
 	file_tallyboard_v1_entry_proto_msgTypes[7].OneofWrappers = []any{
@@ -2909,7 +2831,7 @@ func file_tallyboard_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_entry_proto_rawDesc), len(file_tallyboard_v1_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

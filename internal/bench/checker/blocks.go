@@ -2,7 +2,6 @@ package checker
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"encoding/hex"
 	"math/big"
 	"math/bits"
@@ -43,9 +42,6 @@ func (q *inquiry) checkVouchers() {
 			if proto.Unmarshal(data, signed) != nil {
 				continue // a block keeps the entries that were refused
 			}
-			if proto.Unmarshal(signed.Payload, entry) == nil && entry.GetCertified() != nil {
-				q.countCertificate(backings, b.Height, entry.GetCertified())
-			}
 			member := slices.IndexFunc(q.Genesis.Members, func(m *wire.Card) bool { return bytes.Equal(m.Key, signed.Author) })
 			if member >= 0 && open(q.Consortium, signed, entry) && entry.GetVouch() != nil {
 				q.countVouch(backings, b.Height, member, entry.GetVouch())
@@ -64,16 +60,6 @@ func (q *inquiry) checkVouchers() {
 		}
 		if n := backings[i].opened.count(); t.Result != nil && n < need {
 			q.broken(WaitsWhileDown, "tally %d was published when only %d members had opened it to those counts", t.Number, n)
-		}
-	}
-}
-
-// countCertificate counts each good signature in it as a vouch.
-func (q *inquiry) countCertificate(backings []backing, height uint64, c *wire.Certified) {
-	held := wire.Digest("held", q.Consortium, wire.Encode(c.Report))
-	for _, e := range c.Endorsements {
-		if int(e.Member) < len(q.Genesis.Members) && ed25519.Verify(q.Genesis.Members[e.Member].Key, held, e.Signature) {
-			q.countVouch(backings, height, int(e.Member), &wire.Vouch{Reports: []*wire.ReportRef{c.Report}})
 		}
 	}
 }

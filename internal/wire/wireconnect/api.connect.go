@@ -388,8 +388,7 @@ type HospitalServiceClient interface {
 	// GetModel returns the model of a tally on whose panel the caller sits.
 	GetModel(context.Context, *wire.Number) (*wire.Body, error)
 	// Deliver returns once a report is checked and on disk, or is no longer needed.
-	// In the first case the member signs for it.
-	Deliver(context.Context, *wire.Body) (*wire.Endorsement, error)
+	Deliver(context.Context, *wire.Body) (*wire.Empty, error)
 }
 
 // NewHospitalServiceClient constructs a client for the tallyboard.v1.HospitalService service. By
@@ -415,7 +414,7 @@ func NewHospitalServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(hospitalServiceMethods.ByName("GetModel")),
 			connect.WithClientOptions(opts...),
 		),
-		deliver: connect.NewClient[wire.Body, wire.Endorsement](
+		deliver: connect.NewClient[wire.Body, wire.Empty](
 			httpClient,
 			baseURL+HospitalServiceDeliverProcedure,
 			connect.WithSchema(hospitalServiceMethods.ByName("Deliver")),
@@ -428,7 +427,7 @@ func NewHospitalServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 type hospitalServiceClient struct {
 	duties   *connect.Client[wire.Empty, wire.Witness]
 	getModel *connect.Client[wire.Number, wire.Body]
-	deliver  *connect.Client[wire.Body, wire.Endorsement]
+	deliver  *connect.Client[wire.Body, wire.Empty]
 }
 
 // Duties calls tallyboard.v1.HospitalService.Duties.
@@ -446,7 +445,7 @@ func (c *hospitalServiceClient) GetModel(ctx context.Context, req *wire.Number) 
 }
 
 // Deliver calls tallyboard.v1.HospitalService.Deliver.
-func (c *hospitalServiceClient) Deliver(ctx context.Context, req *wire.Body) (*wire.Endorsement, error) {
+func (c *hospitalServiceClient) Deliver(ctx context.Context, req *wire.Body) (*wire.Empty, error) {
 	response, err := c.deliver.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
@@ -463,8 +462,7 @@ type HospitalServiceHandler interface {
 	// GetModel returns the model of a tally on whose panel the caller sits.
 	GetModel(context.Context, *wire.Number) (*wire.Body, error)
 	// Deliver returns once a report is checked and on disk, or is no longer needed.
-	// In the first case the member signs for it.
-	Deliver(context.Context, *wire.Body) (*wire.Endorsement, error)
+	Deliver(context.Context, *wire.Body) (*wire.Empty, error)
 }
 
 // NewHospitalServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -517,7 +515,7 @@ func (UnimplementedHospitalServiceHandler) GetModel(context.Context, *wire.Numbe
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.HospitalService.GetModel is not implemented"))
 }
 
-func (UnimplementedHospitalServiceHandler) Deliver(context.Context, *wire.Body) (*wire.Endorsement, error) {
+func (UnimplementedHospitalServiceHandler) Deliver(context.Context, *wire.Body) (*wire.Empty, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.HospitalService.Deliver is not implemented"))
 }
 

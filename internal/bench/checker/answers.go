@@ -2,6 +2,7 @@ package checker
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -49,6 +50,9 @@ func (q *inquiry) checkRealTime() {
 
 // checkOrder holds every checkpoint that any member showed against the others, and against the blocks.
 func (q *inquiry) checkOrder() {
+	if !slices.IsSortedFunc(q.Ledger.Tallies, func(a, b *wire.Tally) int { return cmp.Compare(a.Saved.GetHeight(), b.Saved.GetHeight()) }) {
+		q.broken(OneOrder, "the tallies are not numbered in the order in which they were saved")
+	}
 	chain := [][]byte{nil} // by height
 	for i, b := range q.Ledger.Blocks {
 		chain = append(chain, digest("history", chain[i], encode(b)))

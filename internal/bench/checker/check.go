@@ -101,8 +101,8 @@ func (q *inquiry) checkTallies() bool {
 	for i, t := range q.Ledger.Tallies {
 		p, cohort := q.Ledger.Panels[t.Panel], t.Seal.GetCohort()
 		switch {
-		case t.Number != uint64(i+1) || i > 0 && t.Saved.GetHeight() < q.Ledger.Tallies[i-1].Saved.GetHeight():
-			q.broken(OneOrder, "tally %d is out of order", i+1)
+		case t.Number != uint64(i+1):
+			q.broken(OneOrder, "tally %d has the number %d", i+1, t.Number)
 		case p == nil:
 			q.broken(OnlyWhatWasSent, "tally %d is on the panel %q, which is no challenge's", t.Number, t.Panel)
 		case len(cohort) != len(t.Seal.GetReports()) || !slices.IsSorted(cohort) || len(slices.Compact(slices.Clone(cohort))) != len(cohort) ||

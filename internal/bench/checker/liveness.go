@@ -20,7 +20,11 @@ const (
 
 // checkOutages finds what was confirmed while too few members could take part.
 func (q *inquiry) checkOutages() {
-	outages := q.spans(func(faults []Fault) bool {
+	certain := slices.Clone(q.Schedule.Faults)
+	for i, f := range certain {
+		certain[i].From = f.From.Add(f.Took)
+	}
+	outages := q.spans(certain, func(faults []Fault) bool {
 		return q.membersUp(faults, true) < quorum(q.Genesis)
 	})
 	firstSent := q.firstSent()
@@ -81,11 +85,11 @@ func (q *inquiry) checkProgress() {
 			opening = append(opening, span{timeOf(t.Seal.At), q.reached(t.Result.GetAt())})
 		}
 	}
-	q.findStandstill("saved", saving, q.spans(up), standstill)
-	q.findStandstill("published", opening, q.spans(up), standstill)
+	q.findStandstill("saved", saving, q.spans(q.Schedule.Faults, up), standstill)
+	q.findStandstill("published", opening, q.spans(q.Schedule.Faults, up), standstill)
 	for p, waits := range sealing {
 		// A hospital that stalls is waited for. One that is faulty may leave no cohort, or may start another wait.
-		healthy := q.spans(func(faults []Fault) bool { return up(faults) && p.hasCohort(q.Ledger, faults) })
+		healthy := q.spans(q.Schedule.Faults, func(faults []Fault) bool { return up(faults) && p.hasCohort(q.Ledger, faults) })
 		stall := time.Duration(p.Spec.GetStallMs()) * time.Millisecond
 		stalls := len(slices.DeleteFunc(slices.Clone(q.Schedule.Faults), func(f Fault) bool { return f.Do != workload.Stall }))
 		q.findStandstill("sealed on "+p.Name, waits, healthy, standstill+stall*time.Duration(max(1, stalls)))

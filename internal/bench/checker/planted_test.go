@@ -88,6 +88,7 @@ func (b bug) run(t *testing.T, binary string) []string {
 	if err := json.Unmarshal(out, &report); err != nil {
 		t.Fatalf("the run gave no report:\n%s", &progress)
 	}
+	t.Log(string(out))
 	return report.Broken
 }
 

@@ -54,7 +54,7 @@ func (s *scene) moment(height uint64) *wire.Moment {
 }
 
 func (s *scene) fault(node string, do workload.Action, from, to uint64) {
-	s.Schedule.Faults = append(s.Schedule.Faults, Fault{node, do, s.at(from), s.at(to)})
+	s.Schedule.Faults = append(s.Schedule.Faults, Fault{Node: node, Do: do, From: s.at(from), To: s.at(to)})
 }
 
 func (s *scene) vouch(height uint64, members int, v *wire.Vouch) {

@@ -20,7 +20,9 @@ type Fault struct {
 	Node string          `json:"node"`
 	Do   workload.Action `json:"do"`
 	From time.Time       `json:"from"`
-	To   time.Time       `json:"to"`
+	// Took is how long after From the harm was certain to be done.
+	Took time.Duration `json:"took"`
+	To   time.Time     `json:"to"`
 }
 
 func (f Fault) overlaps(from, to time.Time) bool { return f.From.Before(to) && f.To.After(from) }
@@ -40,9 +42,9 @@ type span struct{ from, to time.Time }
 func (s span) holds(t time.Time) bool { return !t.Before(s.from) && t.Before(s.to) }
 
 // spans returns the longest stretches of the run throughout which the faults in force meet a condition.
-func (h *History) spans(condition func(inForce []Fault) bool) (spans []span) {
+func (h *History) spans(faults []Fault, condition func(inForce []Fault) bool) (spans []span) {
 	edges := []time.Time{h.Start, h.End}
-	for _, f := range h.Schedule.Faults {
+	for _, f := range faults {
 		edges = append(edges, f.From, f.To)
 	}
 	edges = slices.DeleteFunc(edges, func(t time.Time) bool { return t.Before(h.Start) || t.After(h.End) })
@@ -50,7 +52,7 @@ func (h *History) spans(condition func(inForce []Fault) bool) (spans []span) {
 	edges = slices.CompactFunc(edges, time.Time.Equal)
 	for i, to := range edges[1:] {
 		from := edges[i]
-		inForce := slices.DeleteFunc(slices.Clone(h.Schedule.Faults), func(f Fault) bool { return !f.overlaps(from, to) })
+		inForce := slices.DeleteFunc(slices.Clone(faults), func(f Fault) bool { return !f.overlaps(from, to) })
 		switch last := len(spans) - 1; {
 		case !condition(inForce):
 		case last >= 0 && spans[last].to.Equal(from):

@@ -60,6 +60,7 @@ func (p *player) playFault(life, running context.Context, start time.Time, f wor
 	say("begins")
 	played := checker.Fault{Node: n.Name, Do: f.Do, From: time.Now(), To: start.Add(min(f.End(), p.Plan.Deadline()))}
 	undo, err := p.inflict(f, n)
+	played.Took = time.Since(played.From)
 	err = errors.Join(err, p.notePlayed(n, played)) // in case this player does not live to see it end
 	if err == nil {
 		if f.For != nil {

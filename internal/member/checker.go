@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	// Most of a batch's gain comes with its first few reports, so it is not worth a long wait.
+	// A report costs a third less in a batch of four than alone, and little less again in
+	// a larger one. The wait is long enough to gather a few when scores come one by one.
 	maxBatch    = 32
-	batchLinger = 5 * time.Millisecond
+	batchLinger = 25 * time.Millisecond
 )
 
 // checker verifies reports' proofs in batches, on every core, away from consensus.

@@ -78,6 +78,8 @@ with limbs at the edges of their range, both paths are tested against gtank's, a
 other. The assembly never sees a secret. Proving could use it too, but a hospital spends longer running the model than
 proving, and we would rather leave secrets with a reviewed library.
 
+Later we added AVX2, and changed our minds about secrets: see [arithmetic.md](arithmetic.md).
+
 ## Finding bad reports
 
 A failed batch is halved, and the second half's sum comes from a subtraction. A report that ends up alone has its three

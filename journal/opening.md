@@ -52,7 +52,8 @@ For 130 counts, 40 hospitals and 9 members of 12 (`BenchmarkOpening`):
 | check claimed counts instead | 1.8 to 3.1 |
 
 The checks ran on a processor with AVX-512, which the group's code uses; they are slower without it. Making the share is now the
-largest part. It is 130 constant-time multiplications by the key share, and we left it to the library.
+largest part. It is 130 constant-time multiplications by the key share, and we left it to the library
+(until [arithmetic.md](arithmetic.md)).
 
 ## Smaller decisions
 

@@ -43,9 +43,10 @@ func runTrial(ctx context.Context, m *model.Model, spec *wire.ChallengeSpec, sam
 	if err != nil {
 		return nil, fmt.Errorf("the model passed admission, but cannot be tried on this machine: %w", err)
 	}
-	t := &trial{Sample: sample, Records: len(predictions), Warnings: []string{}}
+	t := &trial{Sample: sample, Records: predictions.Len(), Warnings: []string{}}
 	classes, risks := make([]int, t.Records), make([]float32, t.Records)
-	for i, p := range predictions {
+	for i := range t.Records {
+		p := predictions.At(i)
 		if p.Failed {
 			t.Failed++
 			p = model.Prediction{Class: int(spec.DefaultClass), Risk: float64(spec.DefaultClass)}
@@ -83,7 +84,7 @@ func loadSample(path string, schema records.Schema) (*records.Set, error) {
 	return set, err
 }
 
-func predict(ctx context.Context, m *model.Model, set *records.Set) ([]model.Prediction, error) {
+func predict(ctx context.Context, m *model.Model, set *records.Set) (*sandbox.Predictions, error) {
 	features, err := sandbox.NewFeatures(set.Features, len(set.Schema.Features))
 	if err != nil {
 		return nil, err

@@ -53,10 +53,15 @@ func (f *finish) setScored(always, ever []bool) error {
 	return nil
 }
 
-// apply changes sums to scores, and returns a classifier's labels.
-func (f *finish) apply(sums []float32) (labels []int64) {
+// apply changes sums to scores, and gives a classifier's labels.
+func (f *finish) apply(r *Results) {
+	sums := r.Scores
+	if records := len(sums) / f.width; f.classifier {
+		r.Labels = slices.Grow(r.Labels[:0], records)[:records]
+	}
 	if f.single {
-		return f.applySingle(sums)
+		f.applySingle(r)
+		return
 	}
 	if len(f.base) > 0 || f.divisor != 1 {
 		for row := range slices.Chunk(sums, f.width) {
@@ -67,20 +72,16 @@ func (f *finish) apply(sums []float32) (labels []int64) {
 			}
 		}
 	}
-	if f.classifier {
-		labels = make([]int64, len(sums)/f.width)
-		for i := range labels {
-			labels[i] = label(sums[i*f.width:][:f.width])
-		}
+	for i := range r.Labels {
+		r.Labels[i] = label(sums[i*f.width:][:f.width])
 	}
 	switch {
 	case f.width == 1: // the runtime ignores the transform
 	case f.transform == "LOGISTIC":
-		logistic(sums)
+		r.logistic()
 	case f.transform == "SOFTMAX":
 		softmax(sums, f.width)
 	}
-	return labels
 }
 
 // label returns the first of the greatest sums. Of two, only the second counts.
@@ -98,12 +99,12 @@ func label(sums []float32) int64 {
 }
 
 // applySingle reads one sum as a probability or as a margin.
-func (f *finish) applySingle(sums []float32) []int64 {
+func (f *finish) applySingle(r *Results) {
 	limit, margin := float32(0.5), f.negative || f.transform == "LOGISTIC"
 	if f.negative {
 		limit = 0
 	}
-	labels := make([]int64, len(sums)/2)
+	labels, sums := r.Labels, r.Scores
 	for i := range labels {
 		sum := sums[2*i]
 		if len(f.base) > 0 {
@@ -115,9 +116,8 @@ func (f *finish) applySingle(sums []float32) []int64 {
 		}
 	}
 	if f.transform == "LOGISTIC" {
-		logistic(sums)
+		r.logistic()
 	}
-	return labels
 }
 
 func above(x, limit float32) int64 {

@@ -10,7 +10,7 @@
 // always what the ONNX standard says. See journal/forests.md.
 package forest
 
-import "sync"
+import "slices"
 
 // A Forest is a compiled TreeEnsembleClassifier or TreeEnsembleRegressor over
 // FLOAT features. It is safe for concurrent use.
@@ -21,8 +21,6 @@ type Forest struct {
 	weights []float32 // of all leaves
 	stride  int       // between two records' sums
 	finish  finish
-
-	scratch sync.Pool
 }
 
 // A tree adds to the sums from first to first+width.
@@ -51,16 +49,24 @@ type scratch struct {
 // Width returns the number of scores that each record gets.
 func (f *Forest) Width() int { return f.finish.width }
 
-// Evaluate returns the operator's outputs for records that have so many features
-// each, which must be the number that admission inferred. A regressor has no labels.
-func (f *Forest) Evaluate(values []float32, features int) (labels []int64, scores []float32) {
-	s, ok := f.scratch.Get().(*scratch)
-	if !ok {
-		s = &scratch{keys: make([]uint32, block*len(f.columns)+len(keys{})), sums: make([]float32, block*f.stride)}
+// Results are the operator's outputs. Each [Forest.Evaluate] uses their memory again.
+type Results struct {
+	Labels []int64 // nil for a regressor
+	Scores []float32
+
+	scratch scratch
+	powers  []float32
+}
+
+// Evaluate puts in r, which serves one forest, the outputs for records that have so many
+// features each. That must be the number that admission inferred.
+func (f *Forest) Evaluate(r *Results, values []float32, features int) {
+	s := &r.scratch
+	if s.keys == nil {
+		*s = scratch{keys: make([]uint32, block*len(f.columns)+len(keys{})), sums: make([]float32, block*f.stride)}
 	}
-	defer f.scratch.Put(s)
 	records, width := len(values)/features, f.Width()
-	scores = make([]float32, records*width)
+	r.Scores = slices.Grow(r.Scores[:0], records*width)[:records*width]
 	for start := 0; start < records; start += block {
 		count := min(block, records-start)
 		f.putKeys(s.keys, values[start*features:(start+count)*features], features)
@@ -69,8 +75,8 @@ func (f *Forest) Evaluate(values []float32, features int) (labels []int64, score
 			f.addTree(&f.trees[i], s, count)
 		}
 		for i := range count {
-			copy(scores[(start+i)*width:][:width], s.sums[i*f.stride:])
+			copy(r.Scores[(start+i)*width:][:width], s.sums[i*f.stride:])
 		}
 	}
-	return f.finish.apply(scores), scores
+	f.finish.apply(r)
 }

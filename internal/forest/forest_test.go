@@ -57,7 +57,10 @@ func stock(t testing.TB, m *model.Model, values []float32) (labels []int64, scor
 // runtime's, except that all NaNs are alike.
 func compare(t testing.TB, m *model.Model, f *Forest, values []float32) error {
 	wantLabels, wantScores := stock(t, m, values)
-	labels, scores := f.Evaluate(values, m.Shape[0])
+	var r Results
+	f.Evaluate(&r, values[:len(values)/m.Shape[0]/2*m.Shape[0]], m.Shape[0]) // which must leave no trace
+	f.Evaluate(&r, values, m.Shape[0])
+	labels, scores := r.Labels, r.Scores
 	for i, want := range wantScores {
 		if got := float64(scores[i]); math.Float64bits(got) != math.Float64bits(want) && !(math.IsNaN(got) && math.IsNaN(want)) {
 			return fmt.Errorf("record %d, score %d: got %v, and the runtime %v", i/f.Width(), i%f.Width(), got, want)

@@ -9,8 +9,9 @@ import (
 
 // The transforms take the runtime's steps in its order, and so round as it does.
 
-func logistic(scores []float32) {
-	powers := make([]float32, len(scores))
+func (r *Results) logistic() {
+	r.powers = slices.Grow(r.powers[:0], len(r.Scores))
+	scores, powers := r.Scores, r.powers[:len(r.Scores)]
 	for i, x := range scores {
 		powers[i] = -float32(math.Abs(float64(x)))
 	}

@@ -109,14 +109,13 @@ func (s *recordSet) count(ctx context.Context, pool *sandbox.Pool, m *model.Mode
 	if err != nil {
 		return nil, err
 	}
-	classes, risks := make([]int, len(predictions)), make([]float32, len(predictions))
-	for i, p := range predictions {
-		if p.Failed {
-			p = model.Prediction{Class: int(s.spec.DefaultClass), Risk: float64(s.spec.DefaultClass)}
+	fallback := int(s.spec.DefaultClass)
+	return ledger.Layout(s.spec).CountFunc(s.records.Labels, func(i int) (int, float32) {
+		if p := predictions.At(i); !p.Failed {
+			return p.Class, float32(p.Risk)
 		}
-		classes[i], risks[i] = p.Class, float32(p.Risk)
-	}
-	return ledger.Layout(s.spec).Count(s.records.Labels, classes, risks)
+		return fallback, float32(fallback)
+	})
 }
 
 // report returns the signed body of a report, and the note that an audit of it needs.

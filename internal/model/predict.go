@@ -28,7 +28,7 @@ type Prediction struct {
 const probabilitySlack = 1e-4
 
 // Predict applies the one rule by which a batch's raw outputs become
-// predictions. Pass nil for an output that the model does not have. An error
+// predictions, which it fills. Pass nil for an output that the model does not have. An error
 // means that the slices do not match o, which no model can cause.
 //
 // A record fails if a score is NaN or its label is not a class. Otherwise its
@@ -38,15 +38,14 @@ const probabilitySlack = 1e-4
 // With two classes, the risk is a single score, or the second of two that are
 // probabilities, or else the softmax of the two, held to [0, 1]. With no scores
 // it is the label.
-func (o Outputs) Predict(records int, labels []int64, scores []float64) ([]Prediction, error) {
-	wantLabels := 0
+func (o Outputs) Predict(predictions []Prediction, labels []int64, scores []float64) error {
+	records, wantLabels := len(predictions), 0
 	if o.Label != "" {
 		wantLabels = records
 	}
 	if len(labels) != wantLabels || len(scores) != records*o.Width || (o.Label == "" && o.Width < 1) {
-		return nil, fmt.Errorf("%d labels and %d scores are not this model's outputs for %d records", len(labels), len(scores), records)
+		return fmt.Errorf("%d labels and %d scores are not this model's outputs for %d records", len(labels), len(scores), records)
 	}
-	predictions := make([]Prediction, records)
 	for i := range predictions {
 		row := scores[i*o.Width : (i+1)*o.Width]
 		if o.Label != "" {
@@ -55,7 +54,7 @@ func (o Outputs) Predict(records int, labels []int64, scores []float64) ([]Predi
 			predictions[i] = o.prediction(likeliest(row), row)
 		}
 	}
-	return predictions, nil
+	return nil
 }
 
 func (o Outputs) prediction(class int64, scores []float64) Prediction {

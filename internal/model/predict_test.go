@@ -42,7 +42,8 @@ func TestPredict(t *testing.T) {
 			o.Label, labels = "label", []int64{-1, c.label[0]}
 		}
 		// The record follows one that fails, which must make no difference to it.
-		got, err := o.Predict(2, labels, slices.Concat(slices.Repeat([]float64{nan}, o.Width), c.scores))
+		got := make([]Prediction, 2)
+		err := o.Predict(got, labels, slices.Concat(slices.Repeat([]float64{nan}, o.Width), c.scores))
 		if err != nil {
 			t.Fatalf("%s: %v", c.name, err)
 		}
@@ -55,7 +56,7 @@ func TestPredict(t *testing.T) {
 func TestPredictRefusesOutputsOfTheWrongSize(t *testing.T) {
 	o := Outputs{Label: "label", Scores: "scores", Width: 2, Classes: 2}
 	for _, sizes := range [][2]int{{2, 6}, {3, 5}, {0, 6}, {3, 0}} {
-		if _, err := o.Predict(3, make([]int64, sizes[0]), make([]float64, sizes[1])); err == nil {
+		if err := o.Predict(make([]Prediction, 3), make([]int64, sizes[0]), make([]float64, sizes[1])); err == nil {
 			t.Errorf("%d labels and %d scores were taken for three records", sizes[0], sizes[1])
 		}
 	}

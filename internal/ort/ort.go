@@ -10,8 +10,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
+	"strings"
 	"sync"
-	"testing"
 
 	onnxruntime "github.com/yalue/onnxruntime_go"
 )
@@ -47,12 +48,18 @@ func expectedPath() (string, error) {
 		return filepath.Abs(path)
 	}
 	// Only tests trust the working directory to say which code to load.
-	if testing.Testing() {
+	if isTest() {
 		root, err := ModuleRoot()
 		return filepath.Join(root, "bin", libraryPath), err
 	}
 	executable, err := os.Executable()
 	return filepath.Join(filepath.Dir(executable), libraryPath), err
+}
+
+// isTest does without package testing, which would make each child of the sandbox start late.
+func isTest() bool {
+	build, ok := debug.ReadBuildInfo()
+	return ok && strings.HasSuffix(build.Path, ".test")
 }
 
 // ModuleRoot returns the nearest directory, from the working directory up, that

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -53,9 +54,9 @@ func isHanging(pid int) bool {
 }
 
 func replyOf(p model.Prediction) []byte {
-	reply := make([]byte, predictionBytes)
-	putPredictions(reply, []model.Prediction{p})
-	return reply
+	reply := newPredictions(hostileJob("", ""))
+	reply.put(0, p)
+	return reply.encoded
 }
 
 func TestBadReplyIsAnError(t *testing.T) {
@@ -64,8 +65,17 @@ func TestBadReplyIsAnError(t *testing.T) {
 		if name == "hang" {
 			continue
 		}
-		if got, err := pool.run(t.Context(), hostileJob(name, ""), features); err == nil || got != nil {
+		if got, err := listed(pool.run(t.Context(), hostileJob(name, ""), features)); err == nil || got != nil {
 			t.Errorf("%s: got %+v, %v", name, got, err)
+		}
+	}
+}
+
+func TestClassIsCheckedWithoutRisks(t *testing.T) {
+	j := &job{Records: 1, Outputs: model.Outputs{Classes: 10}}
+	for class := range 256 {
+		if _, err := readPredictions(bytes.NewReader([]byte{byte(class)}), j); (err == nil) != (class < 10 || class == failedClass) {
+			t.Errorf("class %d of 10: %v", class, err)
 		}
 	}
 }
@@ -89,7 +99,7 @@ func TestModelFailsOnExactlyItsBadRecords(t *testing.T) {
 	for _, c := range []struct{ batch, cores int }{{maxBatch, 1}, {maxBatch, 4}, {7, 3}, {1, 2}} {
 		j := unadmittedJob(b, model.Outputs{Scores: risk, Width: 1, Classes: 2}, len(values))
 		j.Batch, j.Threads = c.batch, c.cores
-		predictions, err := pool.run(t.Context(), j, features)
+		predictions, err := listed(pool.run(t.Context(), j, features))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -113,7 +123,7 @@ func TestModelThatCannotLoadFailsEveryRecord(t *testing.T) {
 	for _, file := range [][]byte{[]byte("not ONNX"), b.Model().Bytes()} {
 		j := jobFor(network(t, 3, 4), features.Len(), 1)
 		j.Model = file
-		if got, err := pool.run(t.Context(), j, features); err != nil || !slices.Equal(got, allFailed(features.Len())) {
+		if got, err := listed(pool.run(t.Context(), j, features)); err != nil || !slices.Equal(got, failures(features.Len())) {
 			t.Errorf("got %+v, %v", got, err)
 		}
 	}
@@ -134,9 +144,9 @@ func TestModelThatCrashesFailsEveryRecord(t *testing.T) {
 	pool := testPool(t, Options{}, Probe())
 	for second, want := range map[float32][]model.Prediction{
 		math.MinInt64: {{Class: 1, Risk: 1}, {Class: 1, Risk: 1}},
-		-1:            allFailed(2),
+		-1:            failures(2),
 	} {
-		got, err := pool.run(t.Context(), j, testFeatures(t, []float32{math.MinInt64, second}, 1))
+		got, err := listed(pool.run(t.Context(), j, testFeatures(t, []float32{math.MinInt64, second}, 1)))
 		if err != nil || !slices.Equal(got, want) {
 			t.Errorf("dividing by %v: got %+v, %v", second, got, err)
 		}
@@ -153,7 +163,7 @@ func TestShortageOfMemoryIsNeverAPrediction(t *testing.T) {
 	for limit := uint64(64 << 10); ; limit += limit / 2 {
 		j := jobFor(m, features.Len(), 1)
 		j.memoryBytes = limit
-		got, err := pool.run(t.Context(), j, features)
+		got, err := listed(pool.run(t.Context(), j, features))
 		if err == nil {
 			if !slices.Equal(got, want) {
 				t.Errorf("with %d bytes, the predictions changed", limit)
@@ -180,7 +190,7 @@ func TestKilledChildIsAnError(t *testing.T) {
 			eventually(func() bool { return isHanging(child.os.Pid) })
 			child.os.Signal(signal)
 		}()
-		if got, err := pool.run(t.Context(), hostileJob("hang", ""), features); err == nil || got != nil {
+		if got, err := listed(pool.run(t.Context(), hostileJob("hang", ""), features)); err == nil || got != nil {
 			t.Errorf("%v: got %+v, %v", signal, got, err)
 		}
 	}
@@ -193,7 +203,7 @@ func TestTimeoutIsAnError(t *testing.T) {
 	pool, features := testPool(t, Options{}, Probe()), testFeatures(t, []float32{1}, 1)
 	pool.options.Timeout = 50 * time.Millisecond
 	child := nextChild(pool)
-	if got, err := pool.run(t.Context(), hostileJob("hang", ""), features); !errors.Is(err, context.DeadlineExceeded) || got != nil {
+	if got, err := listed(pool.run(t.Context(), hostileJob("hang", ""), features)); !errors.Is(err, context.DeadlineExceeded) || got != nil {
 		t.Errorf("got %+v, %v", got, err)
 	}
 	<-child.exited

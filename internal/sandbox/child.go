@@ -1,9 +1,7 @@
 package sandbox
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -11,8 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tallyboard/tallyboard/internal/model"
-	"github.com/tallyboard/tallyboard/internal/onnx"
 	"github.com/tallyboard/tallyboard/internal/ort"
 )
 
@@ -27,7 +23,8 @@ type task func(*job, []float32) ([]byte, error)
 var childTask task = predict
 
 // A child does its work here and exits, without waiting for main: the rest of the
-// program's packages take longer to initialise than all that a child does.
+// program's packages take longer to initialise than all that a child does. Go runs this
+// as soon as the package's imports are ready, so it imports nothing whose turn comes late, such as net.
 func init() {
 	if len(os.Args) != childArguments || os.Args[0] != childName {
 		return
@@ -78,36 +75,5 @@ func prepare(arguments []string) error {
 	if err := ort.LoadFile(arguments[0]); err != nil {
 		return err
 	}
-	if err := lockDown(Support{Seccomp: seccomp, Landlock: landlock}); err != nil {
-		return err
-	}
-	if err := selfTest(); err != nil {
-		return fmt.Errorf("ONNX Runtime does not work inside the sandbox: %w", err)
-	}
-	return nil
-}
-
-// trialModel returns a model of our own, which negates one feature.
-func trialModel() (*model.Model, error) {
-	b := onnx.NewBuilder()
-	b.Output(b.Op("Neg", []string{b.Input("x", onnx.DataType_FLOAT, 1)}), onnx.DataType_FLOAT, 1)
-	return model.Admit(b.Model().Bytes(), model.Task{Shape: []int{1}, Classes: 2})
-}
-
-// selfTest runs the trial model. On a system whose libraries need a call that
-// the filter refuses, every model would otherwise seem to fail by its own fault.
-func selfTest() error {
-	m, err := trialModel()
-	if err != nil {
-		return err
-	}
-	reply, err := predict(jobFor(m, 1, 1), []float32{-0.75})
-	if err != nil {
-		return err
-	}
-	want := make([]byte, predictionBytes)
-	if putPredictions(want, []model.Prediction{{Class: 1, Risk: 0.75}}); !bytes.Equal(reply, want) {
-		return errors.New("a known model gave the wrong answer")
-	}
-	return nil
+	return lockDown(Support{Seccomp: seccomp, Landlock: landlock})
 }

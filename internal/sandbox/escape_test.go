@@ -107,7 +107,7 @@ func mmap(size, protection, flags int) error {
 
 func succeeds(t *testing.T, pool *Pool, features *Features, name, argument string) bool {
 	t.Helper()
-	predictions, err := pool.run(t.Context(), hostileJob(name, argument), features)
+	predictions, err := listed(pool.run(t.Context(), hostileJob(name, argument), features))
 	if err != nil {
 		t.Fatalf("%s: %v", name, err)
 	}
@@ -227,7 +227,7 @@ func TestExternalDataCannotBeRead(t *testing.T) {
 		{Seccomp: true}: {Failed: true},
 		Probe():         {Failed: true},
 	} {
-		got, err := testPool(t, Options{}, support).run(t.Context(), j, testFeatures(t, []float32{0}, 1))
+		got, err := listed(testPool(t, Options{}, support).run(t.Context(), j, testFeatures(t, []float32{0}, 1)))
 		if err != nil || got[0] != want {
 			t.Errorf("%v: got %+v, %v; want %+v", support, got, err, want)
 		}

@@ -28,12 +28,11 @@ func (s *session) replaceIfSame(other *session, features []float32) (*session, e
 	for i, count := 0, min(trialRecords, s.Batch, s.Records); i < count; i++ {
 		sample = append(sample, features[i*s.Records/count*s.width():][:s.width()]...)
 	}
-	want, err := s.result(sample)
-	if want == nil {
+	var want, got workspace
+	if ok, err := s.run(&want, sample); !ok {
 		return s, err
 	}
-	got, err := other.result(sample)
-	if got == nil || !slices.Equal(got.labels, want.labels) || !slices.EqualFunc(got.scores, want.scores, sameScore) {
+	if ok, err := other.run(&got, sample); !ok || !slices.Equal(got.labels, want.labels) || !slices.EqualFunc(got.scores, want.scores, sameScore) {
 		return s, err
 	}
 	return other, nil
@@ -67,32 +66,28 @@ func loadSplit(j *job) (*splitGraph, error) {
 	return g, nil
 }
 
-func (g *splitGraph) run(inputs ...onnxruntime.Value) (_ []onnxruntime.Value, err error) {
+func (g *splitGraph) run(space *workspace, inputs, outputs []onnxruntime.Value) (bool, error) {
 	if g.head != nil {
-		if inputs, err = g.head.run(inputs...); inputs == nil {
-			return nil, err
+		made := []onnxruntime.Value{nil} // only the runtime knows its shape
+		if ok, err := g.head.run(space, inputs, made); !ok {
+			return false, err
 		}
-		defer inputs[0].Destroy()
+		defer made[0].Destroy()
+		inputs = made
 	}
 	features, ok := inputs[0].(*onnxruntime.Tensor[float32])
 	if !ok {
-		return nil, nil
+		return false, nil
 	}
 	shape := features.GetShape()
-	labels, scores := g.forest.Evaluate(features.GetData(), int(shape[1]))
-	var results []onnxruntime.Value
-	if labels != nil {
-		tensor, err := onnxruntime.NewTensor(shape[:1], labels)
-		if err != nil {
-			return nil, err
-		}
-		defer tensor.Destroy()
-		results = append(results, tensor)
+	g.forest.Evaluate(&space.forest, features.GetData(), int(shape[1]))
+	var results tensors
+	defer results.destroy()
+	if space.forest.Labels != nil {
+		lend(&results, space.forest.Labels, int(shape[0]))
 	}
-	tensor, err := onnxruntime.NewTensor(onnxruntime.Shape{shape[0], int64(g.forest.Width())}, scores)
-	if err != nil {
-		return nil, err
+	if lend(&results, space.forest.Scores, int(shape[0]), g.forest.Width()); results.err != nil {
+		return false, results.err
 	}
-	defer tensor.Destroy()
-	return g.tail.run(append(results, tensor)...)
+	return g.tail.run(space, results.values, outputs)
 }

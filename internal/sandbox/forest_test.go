@@ -46,8 +46,9 @@ func checkForest(t *testing.T, pool *Pool, m *model.Model, values []float32, wan
 	}
 	var want []model.Prediction
 	for batch := range slices.Chunk(values, stock.Batch*stock.width()) {
-		predictions, ok, err := stock.run(batch)
-		if !ok {
+		predictions := make([]model.Prediction, len(batch)/stock.width())
+		var space workspace
+		if ok, err := stock.run(&space, batch); !ok || stock.Outputs.Predict(predictions, space.labels, space.scores) != nil {
 			t.Fatalf("the model failed: %v", err)
 		}
 		want = append(want, predictions...)
@@ -199,9 +200,10 @@ func BenchmarkForest(b *testing.B) {
 				}
 			})
 			b.Run(c.name+"/run-"+name, func(b *testing.B) {
+				var space workspace
 				for b.Loop() {
 					for batch := range slices.Chunk(values, s.Batch*features) {
-						s.run(batch)
+						s.run(&space, batch)
 					}
 				}
 				b.ReportMetric(float64(b.Elapsed())/float64(b.N*s.Records), "ns/record")

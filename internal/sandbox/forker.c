@@ -20,7 +20,7 @@
 
 // Places in the runtime's table of functions, which its C API only ever adds to.
 enum { CREATE_ENV = 3, CREATE_SESSION_FROM_ARRAY = 8, CREATE_SESSION_OPTIONS = 10, SET_INTRA_OP_THREADS = 24 };
-enum { LOG_FATAL = 4 };
+enum { LOG_FATAL = 4, TIMER_SLACK_NS = 2000000 };
 
 // warm_up builds the runtime's tables of operators and kernels, and starts no thread.
 // If it fails, each copy finds the same trouble for itself, and says what it is.
@@ -52,6 +52,9 @@ static int receive_socket(void) {
 
 __attribute__((constructor)) static void serve_copies(int argc, char **argv) {
 	if (argc != CHILD_ARGUMENTS || strcmp(argv[0], CHILD_NAME) != 0) return;
+
+	// Go's monitor thread would wake every 20 microseconds of a copy's short life.
+	prctl(PR_SET_TIMERSLACK, TIMER_SLACK_NS);
 
 	char model[MAX_TRIAL_BYTES];
 	ssize_t size = recv(PARENT_FD, model, sizeof model, 0);

@@ -9,9 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"net"
 	"os"
-	"os/exec"
 	"runtime"
 	"sync"
 	"syscall"
@@ -32,48 +30,46 @@ const (
 // A forker is the parent's hold on the process that children are copied from: see forker.c.
 // One goroutine uses it at a time.
 type forker struct {
-	control *net.UnixConn
+	control *os.File
 	kill    func()
 }
 
 // startForker returns without waiting for it to be ready. It is killed when ctx ends,
 // and counts in running until it has been reaped.
-func startForker(ctx context.Context, running *sync.WaitGroup, library string, support Support) (*forker, error) {
-	trial, err := trialModel()
-	if err != nil {
-		return nil, err
-	}
+func startForker(ctx context.Context, running *sync.WaitGroup, library string, support Support, trial []byte) (*forker, error) {
 	ours, theirs, err := socketPair(unix.SOCK_SEQPACKET)
 	if err != nil {
 		return nil, err
 	}
 	defer theirs.Close()
 
-	ctx, kill := context.WithCancel(ctx)
-	// This path stays the running program even if its file is replaced. The
-	// standard streams are left nil, which makes them /dev/null.
-	cmd := exec.CommandContext(ctx, "/proc/self/exe")
-	cmd.Args = argumentsFor(library, support)
-	cmd.Env = childEnvironment
-	cmd.Dir = "/"
-	cmd.ExtraFiles = []*os.File{theirs}
-	// In a group of their own, the children are spared a Ctrl-C that is meant for the parent.
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	null, err := os.OpenFile(os.DevNull, os.O_RDWR, 0)
+	if err != nil {
+		return nil, errors.Join(err, ours.Close())
+	}
+	defer null.Close()
 
+	ctx, kill := context.WithCancel(ctx)
 	started := make(chan error)
 	running.Go(func() {
 		// Pdeathsig fires when the thread that started the forker ends, for its copies too,
 		// so that thread is kept from other goroutines, which might end it.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		err := cmd.Start()
+		// This path stays the running program even if its file is replaced.
+		process, err := os.StartProcess("/proc/self/exe", argumentsFor(library, support), &os.ProcAttr{
+			Dir: "/", Env: childEnvironment, Files: []*os.File{null, null, null, parentFD: theirs},
+			// In a group of their own, the children are spared a Ctrl-C that is meant for the parent.
+			Sys: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true},
+		})
 		if started <- err; err == nil {
-			cmd.Wait() // the next fork finds out
+			defer context.AfterFunc(ctx, func() { process.Kill() })()
+			process.Wait() // the next fork finds out
 		}
 	})
 	f := &forker{control: ours, kill: kill}
 	if err = <-started; err == nil {
-		_, err = ours.Write(trial.Runnable())
+		_, err = ours.Write(trial)
 	}
 	if err != nil {
 		f.discard()
@@ -85,7 +81,7 @@ func startForker(ctx context.Context, running *sync.WaitGroup, library string, s
 // fork makes a child whose socket to its parent is theirs.
 func (f *forker) fork(theirs *os.File) (*os.Process, error) {
 	f.control.SetDeadline(time.Now().Add(forkTimeout))
-	if _, _, err := f.control.WriteMsgUnix([]byte{0}, unix.UnixRights(int(theirs.Fd())), nil); err != nil {
+	if err := sendDescriptor(f.control, theirs); err != nil {
 		return nil, err
 	}
 	var pid int32

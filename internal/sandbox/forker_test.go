@@ -3,6 +3,7 @@ package sandbox
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -46,4 +47,17 @@ func TestAKilledForkerIsReplaced(t *testing.T) {
 	})
 	mustRun(t, pool, m, features, 1)
 	mustRun(t, pool, m, features, 1)
+}
+
+// Each of these is initialised after much of CometBFT, which every child would then pay for.
+func TestChildImportsNothingLate(t *testing.T) {
+	imports, err := exec.Command("go", "list", "-deps").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, late := range []string{"net", "os/exec", "regexp", "testing"} {
+		if slices.Contains(strings.Fields(string(imports)), late) {
+			t.Errorf("the package depends on %s", late)
+		}
+	}
 }

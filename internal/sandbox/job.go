@@ -43,6 +43,9 @@ func newJob(m *model.Model, features *Features, cores int) (*job, error) {
 	if j.width() != features.width {
 		return nil, fmt.Errorf("the model takes %d features, but the records have %d", j.width(), features.width)
 	}
+	if j.Outputs.Classes >= failedClass {
+		return nil, fmt.Errorf("%d classes are too many", j.Outputs.Classes)
+	}
 	return j, nil
 }
 
@@ -58,19 +61,21 @@ func jobFor(m *model.Model, records, cores int) *job {
 	j.Threads = max(1, min(cores, j.batches()))
 	// The runtime's arena grows by doubling, so it may hold twice what it needs.
 	threads := uint64(j.Threads)
-	j.memoryBytes = spareBytes + threads*(threadBytes+2*m.Memory(j.Batch)) + uint64(records)*predictionBytes
+	j.memoryBytes = spareBytes + threads*(threadBytes+2*m.Memory(j.Batch)) + uint64(j.replyBytes())
 	return j
 }
 
 // heapBytes returns the size at which the child starts to collect garbage.
 // Most runs end before they reach it.
 func (j *job) heapBytes() int64 {
-	return int64(len(j.Model) + j.Records*predictionBytes + (1+j.Threads)*batchBytes)
+	return int64(len(j.Model) + j.replyBytes() + (1+j.Threads)*batchBytes)
 }
 
 func (j *job) outputNames() []string {
 	return slices.DeleteFunc([]string{j.Outputs.Label, j.Outputs.Scores}, func(name string) bool { return name == "" })
 }
+
+func (j *job) replyBytes() int { return j.Records * predictionBytes(j.Outputs.Classes) }
 
 func (j *job) batches() int { return (j.Records + j.Batch - 1) / j.Batch }
 

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -29,9 +30,7 @@ func TestMain(m *testing.M) {
 func predictOrMisbehave(j *job, features []float32) ([]byte, error) {
 	name, argument, _ := strings.Cut(string(j.Model), " ")
 	if try, ok := attempts[name]; ok {
-		reply := make([]byte, predictionBytes)
-		putPredictions(reply, []model.Prediction{{Failed: try(argument, features) != nil}})
-		return reply, nil
+		return replyOf(model.Prediction{Failed: try(argument, features) != nil}), nil
 	}
 	if misbehave, ok := misbehaviours[name]; ok {
 		return misbehave(), nil
@@ -94,9 +93,20 @@ func admit(t testing.TB, file []byte, width, classes int) *model.Model {
 	return m
 }
 
+func listed(p *Predictions, err error) (list []model.Prediction, _ error) {
+	for i := 0; p != nil && i < p.Len(); i++ {
+		list = append(list, p.At(i))
+	}
+	return list, err
+}
+
+func failures(records int) []model.Prediction {
+	return slices.Repeat([]model.Prediction{{Failed: true}}, records)
+}
+
 func mustRun(t testing.TB, pool *Pool, m *model.Model, features *Features, cores int) []model.Prediction {
 	t.Helper()
-	predictions, err := pool.Run(t.Context(), m, features, cores)
+	predictions, err := listed(pool.Run(t.Context(), m, features, cores))
 	if err != nil || len(predictions) != features.Len() {
 		t.Fatalf("got %d predictions for %d records: %v", len(predictions), features.Len(), err)
 	}

@@ -4,21 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/tallyboard/tallyboard/internal/model"
 )
 
 // A process is the parent's hold on one child. One goroutine uses it at a time,
 // except that any may call kill.
 type process struct {
 	os     *os.Process
-	socket *net.UnixConn
+	socket *os.File
 	kill   func()
 	exited chan struct{} // closed once state is set
 	state  *os.ProcessState
@@ -48,18 +45,16 @@ func startProcess(ctx context.Context, running *sync.WaitGroup, from *forker) (*
 	return p, nil
 }
 
-func socketPair(kind int) (ours *net.UnixConn, theirs *os.File, err error) {
+func socketPair(kind int) (ours, theirs *os.File, err error) {
 	fds, err := unix.Socketpair(unix.AF_UNIX, kind|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, nil, fmt.Errorf("making a socket for a child: %w", err)
 	}
-	file, theirs := os.NewFile(uintptr(fds[0]), "child"), os.NewFile(uintptr(fds[1]), "parent")
-	defer file.Close()
-	conn, err := net.FileConn(file)
-	if err != nil {
-		return nil, nil, errors.Join(err, theirs.Close())
+	// A file that does not block waits in Go's poller, where it holds no thread and can have a deadline.
+	if err := unix.SetNonblock(fds[0], true); err != nil {
+		return nil, nil, errors.Join(err, unix.Close(fds[0]), unix.Close(fds[1]))
 	}
-	return conn.(*net.UnixConn), theirs, nil
+	return os.NewFile(uintptr(fds[0]), "child"), os.NewFile(uintptr(fds[1]), "parent"), nil
 }
 
 func (p *process) awaitReady() error {
@@ -78,7 +73,7 @@ func (p *process) awaitReady() error {
 }
 
 // run gives the child its one job.
-func (p *process) run(j *job, features *Features) ([]model.Prediction, error) {
+func (p *process) run(j *job, features *Features) (*Predictions, error) {
 	if err := p.awaitReady(); err != nil {
 		return nil, err
 	}
@@ -97,7 +92,7 @@ func (p *process) run(j *job, features *Features) ([]model.Prediction, error) {
 	case status.Signaled():
 		return nil, fmt.Errorf("the child was ended by a signal (%v)", status.Signal())
 	case status.ExitStatus() == exitModelCrashed:
-		return allFailed(j.Records), nil
+		return allFailed(j), nil
 	}
 	return nil, errors.New("the child gave up; the machine may be short of memory")
 }

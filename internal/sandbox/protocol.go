@@ -1,19 +1,14 @@
 package sandbox
 
 import (
-	"bufio"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"math"
-	"net"
 	"os"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/tallyboard/tallyboard/internal/model"
 )
 
 // Parent and child exchange three messages over one socket:
@@ -27,19 +22,13 @@ import (
 // be shown. From then on the child may be in a model's power: the parent reads a
 // size that it chose itself, checks every value, and repeats none in an error.
 
-const (
-	maxReadyBytes = 4 << 10
-
-	// A prediction is a class, or failedClass, in 4 bytes, then a risk in 8.
-	predictionBytes = 12
-	failedClass     = math.MaxUint32
-)
-
-var errInvalidPrediction = errors.New("the child sent an impossible prediction")
+const maxReadyBytes = 4 << 10
 
 func writeFrame(w io.Writer, content []byte) error {
-	frame := net.Buffers{binary.LittleEndian.AppendUint32(nil, uint32(len(content))), content}
-	_, err := frame.WriteTo(w)
+	if err := binary.Write(w, binary.LittleEndian, uint32(len(content))); err != nil || len(content) == 0 {
+		return err
+	}
+	_, err := w.Write(content)
 	return err
 }
 
@@ -56,12 +45,12 @@ func readFrame(r io.Reader, limit uint32) ([]byte, error) {
 	return content, err
 }
 
-func sendJob(child *net.UnixConn, j *job, features *Features) error {
+func sendJob(child *os.File, j *job, features *Features) error {
 	header, err := json.Marshal(j)
 	if err != nil {
 		return err
 	}
-	if _, _, err := child.WriteMsgUnix([]byte{0}, unix.UnixRights(int(features.file.Fd())), nil); err != nil {
+	if err := sendDescriptor(child, features.file); err != nil {
 		return err
 	}
 	if err := writeFrame(child, header); err != nil {
@@ -95,6 +84,19 @@ func receiveJob(parent *os.File) (*job, []float32, error) {
 	return j, asFloats(mapping), nil
 }
 
+// sendDescriptor never has to wait, since the socket holds at most one small message.
+func sendDescriptor(socket, file *os.File) error {
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var errSend error
+	err = raw.Control(func(fd uintptr) {
+		errSend = unix.Sendmsg(int(fd), []byte{0}, unix.UnixRights(int(file.Fd())), nil, unix.MSG_NOSIGNAL)
+	})
+	return errors.Join(err, errSend)
+}
+
 func receiveDescriptor() (int, error) {
 	control := make([]byte, unix.CmsgSpace(4))
 	_, size, _, _, err := unix.Recvmsg(parentFD, make([]byte, 1), control, 0)
@@ -110,47 +112,4 @@ func receiveDescriptor() (int, error) {
 		return 0, errors.New("the parent did not send one descriptor")
 	}
 	return fds[0], nil
-}
-
-// putPredictions encodes predictions at the start of reply.
-func putPredictions(reply []byte, predictions []model.Prediction) {
-	for i, p := range predictions {
-		class := uint32(p.Class)
-		if p.Failed {
-			class = failedClass
-		}
-		binary.LittleEndian.PutUint32(reply[i*predictionBytes:], class)
-		binary.LittleEndian.PutUint64(reply[i*predictionBytes+4:], math.Float64bits(p.Risk))
-	}
-}
-
-func readPredictions(child io.Reader, j *job) ([]model.Prediction, error) {
-	r := bufio.NewReaderSize(child, 64<<10)
-	predictions := make([]model.Prediction, j.Records)
-	encoded := make([]byte, predictionBytes)
-	for i := range predictions {
-		if _, err := io.ReadFull(r, encoded); err != nil {
-			return nil, fmt.Errorf("reading predictions: %w", err)
-		}
-		class := binary.LittleEndian.Uint32(encoded)
-		risk := math.Float64frombits(binary.LittleEndian.Uint64(encoded[4:]))
-		validRisk := risk == 0 || j.Outputs.Classes == 2 && 0 < risk && risk <= 1
-		switch {
-		case class == failedClass && risk == 0:
-			predictions[i].Failed = true
-		case class < uint32(j.Outputs.Classes) && validRisk:
-			predictions[i] = model.Prediction{Class: int(class), Risk: risk}
-		default:
-			return nil, errInvalidPrediction
-		}
-	}
-	return predictions, nil
-}
-
-func allFailed(records int) []model.Prediction {
-	predictions := make([]model.Prediction, records)
-	for i := range predictions {
-		predictions[i].Failed = true
-	}
-	return predictions
 }

@@ -89,11 +89,7 @@ func (p *Pool) startFirst() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.idle = time.AfterFunc(p.options.IdleTimeout, p.release)
-	if err := p.fill(p.options.Warm); err != nil {
-		return err
-	}
-	defer time.AfterFunc(p.options.Timeout, p.warm[0].kill).Stop()
-	return p.warm[0].awaitReady()
+	return p.fill(p.options.Warm)
 }
 
 // Run returns the model's prediction for each record, using up to so many
@@ -103,7 +99,7 @@ func (p *Pool) startFirst() error {
 // record alone. All have failed if the runtime cannot load the model, or if the
 // model makes the runtime crash. An error from Run says nothing about the
 // records and must never be counted: try again.
-func (p *Pool) Run(ctx context.Context, m *model.Model, features *Features, cores int) ([]model.Prediction, error) {
+func (p *Pool) Run(ctx context.Context, m *model.Model, features *Features, cores int) (*Predictions, error) {
 	j, err := newJob(m, features, cores)
 	if err != nil {
 		return nil, err
@@ -111,13 +107,17 @@ func (p *Pool) Run(ctx context.Context, m *model.Model, features *Features, core
 	return p.run(ctx, j, features)
 }
 
-func (p *Pool) run(ctx context.Context, j *job, features *Features) ([]model.Prediction, error) {
+func (p *Pool) run(ctx context.Context, j *job, features *Features) (*Predictions, error) {
 	ctx, cancel := context.WithTimeout(ctx, p.options.Timeout)
 	defer cancel()
 	child, err := p.take()
 	if err != nil {
 		return nil, fmt.Errorf("sandbox: %w", err)
 	}
+	// The run does not wait for its successor to be made.
+	var refilling sync.WaitGroup
+	defer refilling.Wait()
+	refilling.Go(p.refill)
 	defer child.discard()
 	defer context.AfterFunc(ctx, child.kill)()
 	predictions, err := child.run(j, features)
@@ -127,7 +127,7 @@ func (p *Pool) run(ctx context.Context, j *job, features *Features) ([]model.Pre
 	return predictions, nil
 }
 
-// take hands out the child that has waited longest, and starts its successor.
+// take hands out the child that has waited longest.
 func (p *Pool) take() (*process, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -138,11 +138,18 @@ func (p *Pool) take() (*process, error) {
 	for len(p.warm) > 0 && p.warm[0].hasExited() {
 		p.pop().discard()
 	}
-	// A successor that cannot start is the next run's concern.
-	if err := p.fill(p.options.Warm + 1); len(p.warm) == 0 {
+	if err := p.fill(1); err != nil {
 		return nil, err
 	}
 	return p.pop(), nil
+}
+
+func (p *Pool) refill() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.ctx.Err() == nil {
+		_ = p.fill(p.options.Warm) // a child that cannot start is the next run's concern
+	}
 }
 
 func (p *Pool) pop() *process {
@@ -169,10 +176,31 @@ func (p *Pool) start() (child *process, err error) {
 		}
 		p.forker.discard() // it may have been killed
 	}
-	if p.forker, err = startForker(p.ctx, &p.running, p.library, p.support); err != nil {
+	if p.forker, err = p.testedForker(); err != nil {
 		return nil, err
 	}
 	return startProcess(p.ctx, &p.running, p.forker)
+}
+
+func (p *Pool) testedForker() (*forker, error) {
+	trial, err := trialModel()
+	if err != nil {
+		return nil, err
+	}
+	f, err := startForker(p.ctx, &p.running, p.library, p.support, trial.Runnable())
+	if err != nil {
+		return nil, err
+	}
+	child, err := startProcess(p.ctx, &p.running, f)
+	if err == nil {
+		defer time.AfterFunc(forkTimeout, child.kill).Stop()
+		err = selfTest(child, trial)
+	}
+	if err != nil {
+		f.discard()
+		return nil, err
+	}
+	return f, nil
 }
 
 // release lets the waiting children go. The next run starts new ones.

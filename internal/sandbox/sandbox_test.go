@@ -41,7 +41,7 @@ func TestPredictionsDoNotDependOnCores(t *testing.T) {
 	var runs sync.WaitGroup
 	for _, cores := range []int{0, 2, 3, 8, 100} {
 		runs.Go(func() {
-			if got, err := pool.Run(t.Context(), m, features, cores); err != nil || !slices.Equal(got, want) {
+			if got, err := listed(pool.Run(t.Context(), m, features, cores)); err != nil || !slices.Equal(got, want) {
 				t.Errorf("%d cores: the predictions differ (%v)", cores, err)
 			}
 		})

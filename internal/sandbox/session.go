@@ -8,43 +8,86 @@ import (
 	onnxruntime "github.com/yalue/onnxruntime_go"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyboard/tallyboard/internal/forest"
 	"github.com/tallyboard/tallyboard/internal/model"
 	"github.com/tallyboard/tallyboard/internal/onnx"
 )
 
 // predict is a child's task. Its error is always the machine's trouble.
 func predict(j *job, features []float32) ([]byte, error) {
-	reply := make([]byte, j.Records*predictionBytes)
 	s, err := newSession(j, features)
 	if err != nil {
 		return nil, err
 	}
 	if s == nil {
-		putPredictions(reply, allFailed(j.Records))
-		return reply, nil
+		return allFailed(j).encoded, nil
 	}
 	// The session is not destroyed: exiting frees it faster.
 	var (
+		reply   = newPredictions(j)
 		threads errgroup.Group
 		taken   atomic.Int64
 	)
-	for range j.Threads {
-		threads.Go(func() error {
-			for {
-				start := int(taken.Add(1)-1) * j.Batch
-				if start >= j.Records {
-					return nil
-				}
-				end := min(start+j.Batch, j.Records)
-				predictions, err := s.predictBatch(features[start*j.width() : end*j.width()])
-				if err != nil {
-					return err
-				}
-				putPredictions(reply[start*predictionBytes:], predictions)
+	work := func() error {
+		for space := new(workspace); ; {
+			start := int(taken.Add(1)-1) * j.Batch
+			if start >= j.Records {
+				return nil
 			}
-		})
+			predictions := sized(&space.predictions, min(j.Batch, j.Records-start))
+			if err := s.predictBatch(space, predictions, features[start*j.width():][:len(predictions)*j.width()]); err != nil {
+				return err
+			}
+			for i, p := range predictions {
+				reply.put(start+i, p)
+			}
+		}
 	}
-	return reply, threads.Wait()
+	for range j.Threads - 1 {
+		threads.Go(work)
+	}
+	return reply.encoded, errors.Join(work(), threads.Wait())
+}
+
+// A workspace is the memory that one thread uses again for each batch. To touch
+// a fresh page costs more than most models spend on the records that it holds.
+type workspace struct {
+	doubles     []float64
+	forest      forest.Results
+	labels      []int64
+	scores      []float64
+	predictions []model.Prediction
+}
+
+// sized sets the length of a buffer, whose old content means nothing, and returns it.
+func sized[T any](buffer *[]T, length int) []T {
+	*buffer = slices.Grow((*buffer)[:0], length)[:length]
+	return *buffer
+}
+
+// tensors lends Go's memory to the runtime.
+type tensors struct {
+	values []onnxruntime.Value
+	err    error
+}
+
+func lend[T onnxruntime.TensorData](to *tensors, data []T, shape ...int) {
+	sizes := make(onnxruntime.Shape, len(shape))
+	for i, size := range shape {
+		sizes[i] = int64(size)
+	}
+	tensor, err := onnxruntime.NewTensor(sizes, data)
+	if err != nil {
+		to.err = err
+		return
+	}
+	to.values = append(to.values, tensor)
+}
+
+func (t *tensors) destroy() {
+	for _, v := range t.values {
+		v.Destroy()
+	}
 }
 
 // A session is a loaded model. Any number of threads may run it at once.
@@ -53,16 +96,15 @@ type session struct {
 	engine engine
 }
 
-// An engine computes a model's outputs for a batch, which the caller must
-// destroy. It returns none if the model gives an error.
+// An engine fills in a model's outputs for a batch. If the model gives an error,
+// or outputs of other shapes, ok is false.
 type engine interface {
-	run(inputs ...onnxruntime.Value) (outputs []onnxruntime.Value, trouble error)
+	run(space *workspace, inputs, outputs []onnxruntime.Value) (ok bool, trouble error)
 }
 
 // A graph is an ONNX file that the runtime has loaded.
 type graph struct {
 	runtime *onnxruntime.DynamicAdvancedSession
-	outputs int
 }
 
 // loadGraph returns nil if the runtime refuses the file.
@@ -76,7 +118,7 @@ func loadGraph(file []byte, inputs, outputs []string) (*graph, error) {
 	if err := errors.Join(options.SetIntraOpNumThreads(1), options.SetInterOpNumThreads(1)); err != nil {
 		return nil, err
 	}
-	g := &graph{outputs: len(outputs)}
+	g := new(graph)
 	if ok, err := attempt(func() (err error) {
 		g.runtime, err = onnxruntime.NewDynamicAdvancedSessionWithONNXData(file, inputs, outputs, options)
 		return err
@@ -86,12 +128,8 @@ func loadGraph(file []byte, inputs, outputs []string) (*graph, error) {
 	return g, nil
 }
 
-func (g *graph) run(inputs ...onnxruntime.Value) ([]onnxruntime.Value, error) {
-	outputs := make([]onnxruntime.Value, g.outputs)
-	if ok, err := attempt(func() error { return g.runtime.Run(inputs, outputs) }); !ok {
-		return nil, err
-	}
-	return outputs, nil
+func (g *graph) run(_ *workspace, inputs, outputs []onnxruntime.Value) (bool, error) {
+	return attempt(func() error { return g.runtime.Run(inputs, outputs) })
 }
 
 // newSession returns nil if the runtime refuses the model.
@@ -109,77 +147,47 @@ func newSession(j *job, features []float32) (*session, error) {
 
 // predictBatch runs each record of a batch alone if the model gives an error on
 // the whole, so that one record cannot make its neighbours fail.
-func (s *session) predictBatch(features []float32) ([]model.Prediction, error) {
-	predictions, ok, err := s.run(features)
-	if ok || err != nil {
-		return predictions, err
+func (s *session) predictBatch(space *workspace, predictions []model.Prediction, features []float32) error {
+	ok, err := s.run(space, features)
+	switch {
+	case err != nil:
+		return err
+	case ok:
+		return s.Outputs.Predict(predictions, space.labels, space.scores)
+	case len(predictions) == 1:
+		predictions[0] = model.Prediction{Failed: true}
+		return nil
 	}
-	for record := range slices.Chunk(features, s.width()) {
-		alone, ok, err := s.run(record)
-		if err != nil {
-			return nil, err
+	for i := range predictions {
+		if err := s.predictBatch(space, predictions[i:i+1], features[i*s.width():][:s.width()]); err != nil {
+			return err
 		}
-		if !ok {
-			alone = allFailed(1)
+	}
+	return nil
+}
+
+// run leaves a batch's labels and scores in space. If the model gives an error, ok is false.
+func (s *session) run(space *workspace, features []float32) (ok bool, err error) {
+	var inputs, outputs tensors
+	defer inputs.destroy()
+	defer outputs.destroy()
+	records := len(features) / s.width()
+	if shape := append([]int{records}, s.Shape...); s.InputType == onnx.DataType_FLOAT {
+		lend(&inputs, features, shape...)
+	} else {
+		for i := range sized(&space.doubles, len(features)) {
+			space.doubles[i] = float64(features[i])
 		}
-		predictions = append(predictions, alone...)
+		lend(&inputs, space.doubles, shape...)
 	}
-	return predictions, nil
-}
-
-// run calls the engine once. If the model gives an error, ok is false.
-func (s *session) run(features []float32) (predictions []model.Prediction, ok bool, err error) {
-	r, err := s.result(features)
-	if r == nil {
-		return nil, false, err
+	if s.Outputs.Label != "" {
+		lend(&outputs, sized(&space.labels, records), records, 1)
 	}
-	// Outputs of a shape that admission did not foresee are the model's doing too.
-	predictions, err = s.Outputs.Predict(len(features)/s.width(), r.labels, r.scores)
-	return predictions, err == nil, nil
-}
-
-// A result holds a model's outputs for a batch.
-type result struct {
-	labels []int64
-	scores []float64
-}
-
-// result returns nil if the model gives an error.
-func (s *session) result(features []float32) (*result, error) {
-	input, err := s.input(len(features)/s.width(), features)
-	if err != nil {
-		return nil, err
+	if s.Outputs.Scores != "" {
+		lend(&outputs, sized(&space.scores, records*s.Outputs.Width), records, s.Outputs.Width)
 	}
-	defer input.Destroy()
-	outputs, err := s.engine.run(input)
-	if outputs == nil {
-		return nil, err
+	if err := errors.Join(inputs.err, outputs.err); err != nil {
+		return false, err
 	}
-	r := new(result)
-	for _, output := range outputs {
-		// The data is a copy in Go's memory, and outlives its tensor.
-		switch tensor := output.(type) {
-		case *onnxruntime.Tensor[int64]:
-			r.labels = tensor.GetData()
-		case *onnxruntime.Tensor[float64]:
-			r.scores = tensor.GetData()
-		}
-		output.Destroy()
-	}
-	return r, nil
-}
-
-func (s *session) input(records int, features []float32) (onnxruntime.Value, error) {
-	shape := onnxruntime.Shape{int64(records)}
-	for _, size := range s.Shape {
-		shape = append(shape, int64(size))
-	}
-	if s.InputType == onnx.DataType_FLOAT {
-		return onnxruntime.NewTensor(shape, features)
-	}
-	doubles := make([]float64, len(features))
-	for i, v := range features {
-		doubles[i] = float64(v)
-	}
-	return onnxruntime.NewTensor(shape, doubles)
+	return s.engine.run(space, inputs.values, outputs.values)
 }

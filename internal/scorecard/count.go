@@ -30,23 +30,33 @@ func ClassCounts(labels []int, classes int) ([]uint64, error) {
 // class, and the predicted risk that it is of class 1. Without bins, risks is not read.
 // No risk is an error, so a model cannot signal by making a report fail.
 func (l Layout) Count(labels, predicted []int, risks []float32) ([]uint64, error) {
+	if len(predicted) != len(labels) || l.Bins > 0 && len(risks) != len(labels) {
+		return nil, errLengths
+	}
+	return l.CountFunc(labels, func(i int) (class int, risk float32) {
+		if l.Bins > 0 {
+			risk = risks[i]
+		}
+		return predicted[i], risk
+	})
+}
+
+// CountFunc is [Layout.Count] for predictions that are kept in another form.
+func (l Layout) CountFunc(labels []int, predict func(record int) (class int, risk float32)) ([]uint64, error) {
 	records := uint64(len(labels))
 	if err := l.Admits(records); err != nil {
 		return nil, err
 	}
-	if len(predicted) != len(labels) || l.Bins > 0 && len(risks) != len(labels) {
-		return nil, errLengths
-	}
 	lanes := l.lanes(records)
 	counts := make([]uint64, l.Opened()+lanes)
 	for i, label := range labels {
-		class := predicted[i]
+		class, risk := predict(i)
 		if min(label, class) < 0 || max(label, class) >= l.Classes {
 			return nil, errClass
 		}
 		counts[l.cell(label, class)]++
 		if l.Bins > 0 {
-			counts[l.bin(label, l.binOf(risks[i], class))]++
+			counts[l.bin(label, l.binOf(risk, class))]++
 		}
 		if lanes > 0 && label == class {
 			counts[l.lane(i%lanes)]++

@@ -49,7 +49,9 @@ func TestTheFileIsAdmittedAndPredictsAsTheWeightsDo(t *testing.T) {
 		}
 		admitted := must(model.Admit(export.ONNX(plan, spec, weights), challenge.Task(spec)))
 		want, seen := plan.Predict(weights, values), map[int]bool{}
-		for i, got := range must(pool.Run(t.Context(), admitted, features, 1)) {
+		predictions := must(pool.Run(t.Context(), admitted, features, 1))
+		for i := range features.Len() {
+			got := predictions.At(i)
 			if seen[want[i]] = true; got.Failed || got.Class != want[i] {
 				t.Fatalf("%+v: record %d gets %+v, want class %d", c, i, got, want[i])
 			}

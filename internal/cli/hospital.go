@@ -78,6 +78,7 @@ func (a *app) hospitalRun() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		hospital.FitProcess(cfg)
 		return unlessInterrupted(cmd, hospital.Run(cmd.Context(), cfg, log()))
 	}
 	return cmd

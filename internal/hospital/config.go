@@ -22,7 +22,8 @@ type Config struct {
 	// results in the clear, so guard it like the records.
 	Data string `toml:"data"`
 
-	// Cores is how many cores run models and make proofs. The default is all of them.
+	// Cores is how many cores run models, and how many proofs are made at once beside them.
+	// The default is all of them.
 	Cores int `toml:"cores,omitzero"`
 	// RunModelsWithoutASandbox lets the hospital start on a system that offers no sandbox.
 	// A flaw in ONNX Runtime would then give a team all the rights of this process.

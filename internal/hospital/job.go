@@ -60,7 +60,7 @@ func (j *job) run(ctx context.Context, shelf *ticket) {
 }
 
 // score is an attempt at a submission. It passes the gates in one order, shelf, outbox, cores,
-// so no two jobs wait for each other.
+// provers, so no two jobs wait for each other.
 func (j *job) score(ctx context.Context, shelf *ticket) error {
 	defer shelf.release()
 	m, err := j.fetch(ctx, shelf)
@@ -128,8 +128,13 @@ func (j *job) compute(ctx context.Context, m *model.Model) (body []byte, kept no
 	if err != nil {
 		return nil, kept, err
 	}
-	ticket.shrink(1)
+	ticket.release()
 	defer steps.Time("prove")()
+	prover := j.scheduler.queueToProve(j.turn)
+	defer prover.release()
+	if _, err := prover.wait(ctx); err != nil {
+		return nil, kept, err
+	}
 	return j.set.report(&j.form, j.key, counts)
 }
 

@@ -23,6 +23,8 @@ const (
 	longRun  = time.Second
 	// maxRuns bounds the children, and the predictions in memory. With more cores, each run has more.
 	maxRuns = 8
+	// warmChildren lets a run follow a short one without waiting for a child to start.
+	warmChildren = 3
 )
 
 // A scheduler says which job goes next. Every gate serves the one that is due first.
@@ -30,11 +32,13 @@ const (
 // A score waits for its slowest hospital, so it pays for all hospitals to work in much the same
 // order. That is the ledger's order, with a job set back for its team's other jobs and for its weight.
 type scheduler struct {
-	shelf, outbox, cores gate
+	shelf, outbox gate
+	// A run spends part of its time waiting for a child, so proofs have turns of their own and fill those gaps.
+	cores, provers gate
 }
 
 func newScheduler(cores int) *scheduler {
-	return &scheduler{shelf: gate{capacity: shelfUnits}, outbox: gate{capacity: outboxBytes}, cores: gate{capacity: cores}}
+	return &scheduler{shelf: gate{capacity: shelfUnits}, outbox: gate{capacity: outboxBytes}, cores: gate{capacity: cores}, provers: gate{capacity: cores}}
 }
 
 // A turn is a job's place in the order.
@@ -90,5 +94,8 @@ func (s *scheduler) queueToRun(t turn, work time.Duration) *ticket {
 	toFinishIn := func(d time.Duration) int { return max(fewest, min(cores, ceilDiv(int(work), int(d)))) }
 	return s.cores.queue(t.setBack(2*shortest).due, toFinishIn(longRun), toFinishIn(briefRun))
 }
+
+// queueToProve asks for a turn at making a proof.
+func (s *scheduler) queueToProve(t turn) *ticket { return s.provers.queue(t.due, 1, 1) }
 
 func ceilDiv(a, b int) int { return (a + b - 1) / b }

@@ -9,9 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
-	"runtime/debug"
-	"strings"
+	"path"
 	"sync"
 
 	onnxruntime "github.com/yalue/onnxruntime_go"
@@ -43,23 +41,22 @@ func Find() (string, error) {
 	return path, nil
 }
 
+// expectedPath does without packages testing and path/filepath, which would make each child
+// of the sandbox wait for other packages' initialisers.
 func expectedPath() (string, error) {
-	if path := os.Getenv(PathVariable); path != "" {
-		return filepath.Abs(path)
-	}
-	// Only tests trust the working directory to say which code to load.
-	if isTest() {
-		root, err := ModuleRoot()
-		return filepath.Join(root, "bin", libraryPath), err
+	if named := os.Getenv(PathVariable); path.IsAbs(named) {
+		return named, nil
+	} else if named != "" {
+		dir, err := os.Getwd()
+		return path.Join(dir, named), err
 	}
 	executable, err := os.Executable()
-	return filepath.Join(filepath.Dir(executable), libraryPath), err
-}
-
-// isTest does without package testing, which would make each child of the sandbox start late.
-func isTest() bool {
-	build, ok := debug.ReadBuildInfo()
-	return ok && strings.HasSuffix(build.Path, ".test")
+	// Only tests trust the working directory to say which code to load.
+	if path.Ext(executable) == ".test" {
+		root, err := ModuleRoot()
+		return path.Join(root, "bin", libraryPath), err
+	}
+	return path.Join(path.Dir(executable), libraryPath), err
 }
 
 // ModuleRoot returns the nearest directory, from the working directory up, that
@@ -69,8 +66,8 @@ func ModuleRoot() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	for ; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
-		if _, err := os.Stat(filepath.Join(dir, "go.mod")); err == nil {
+	for ; dir != path.Dir(dir); dir = path.Dir(dir) {
+		if _, err := os.Stat(path.Join(dir, "go.mod")); err == nil {
 			return dir, nil
 		}
 	}

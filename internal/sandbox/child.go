@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -13,8 +12,8 @@ import (
 )
 
 // childEnvironment holds nothing of the parent's. It keeps Go from starting threads and
-// collecting garbage before there is work, and the runtime from reporting to its makers.
-var childEnvironment = []string{"GOMAXPROCS=1", "GOGC=off", "ORT_DISABLE_TELEMETRY=1"}
+// collecting garbage in all but the longest runs, and the runtime from reporting to its makers.
+var childEnvironment = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=96MiB", "ORT_DISABLE_TELEMETRY=1"}
 
 // A task turns a job and its features into the reply.
 type task func(*job, []float32) ([]byte, error)
@@ -56,7 +55,6 @@ func serve(t task, arguments []string) error {
 		return err
 	}
 	runtime.GOMAXPROCS(j.Threads)
-	debug.SetMemoryLimit(j.heapBytes())
 	reply, err := t(j, features)
 	if err != nil {
 		return err

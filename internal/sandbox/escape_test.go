@@ -56,6 +56,12 @@ var attempts = map[string]func(argument string, features []float32) error{
 		_, err := unix.Read(atoi(fd), make([]byte, 1))
 		return err
 	},
+	"litter": func(string, []float32) error {
+		for range 2 * hostileBytes >> 20 {
+			litter = make([]byte, 1<<20)
+		}
+		return nil
+	},
 	"getenv": func(name string, _ []float32) error {
 		if os.Getenv(name) == "" {
 			return os.ErrNotExist
@@ -90,6 +96,8 @@ var attempts = map[string]func(argument string, features []float32) error{
 		return os.ErrPermission
 	},
 }
+
+var litter []byte
 
 func atoi(text string) int { n, _ := strconv.Atoi(text); return n }
 

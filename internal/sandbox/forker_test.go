@@ -49,13 +49,13 @@ func TestAKilledForkerIsReplaced(t *testing.T) {
 	mustRun(t, pool, m, features, 1)
 }
 
-// Each of these is initialised after much of CometBFT, which every child would then pay for.
+// Each of these is initialised after much of the rest of the program, which every child would then pay for.
 func TestChildImportsNothingLate(t *testing.T) {
 	imports, err := exec.Command("go", "list", "-deps").Output()
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, late := range []string{"net", "os/exec", "regexp", "testing"} {
+	for _, late := range []string{"net", "os/exec", "path/filepath", "regexp", "runtime/debug", "testing"} {
 		if slices.Contains(strings.Fields(string(imports)), late) {
 			t.Errorf("the package depends on %s", late)
 		}

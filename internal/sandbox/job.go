@@ -65,12 +65,6 @@ func jobFor(m *model.Model, records, cores int) *job {
 	return j
 }
 
-// heapBytes returns the size at which the child starts to collect garbage.
-// Most runs end before they reach it.
-func (j *job) heapBytes() int64 {
-	return int64(len(j.Model) + j.replyBytes() + (1+j.Threads)*batchBytes)
-}
-
 func (j *job) outputNames() []string {
 	return slices.DeleteFunc([]string{j.Outputs.Label, j.Outputs.Scores}, func(name string) bool { return name == "" })
 }

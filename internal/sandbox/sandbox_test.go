@@ -49,8 +49,12 @@ func TestPredictionsDoNotDependOnCores(t *testing.T) {
 	runs.Wait()
 }
 
-// Each batch is converted to doubles, so this run also makes the child collect
-// garbage, which must work under the filter.
+func TestChildCanCollectGarbage(t *testing.T) {
+	if !succeeds(t, testPool(t, Options{}, Probe()), testFeatures(t, []float32{1}, 1), "litter", "") {
+		t.Error("it used twice its limit on memory without a collection")
+	}
+}
+
 func TestImagesOfDoubles(t *testing.T) {
 	const records, side = 4 * maxBatch, 64
 	b := onnx.NewBuilder()

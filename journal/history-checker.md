@@ -34,14 +34,15 @@ checker's tests take 1 s.
 
 ## What it found
 
-Of `tallyboard bench faults --seed N` for 1 to 18, fourteen were clean. No run had anything wrong, lost or leaked. These four
-ran at a load average of 500 to 1,000:
+Of `tallyboard bench faults --seed N` for 1 to 21, sixteen were clean. So was a run on several hosts, one of which was
+killed from outside. No run had anything wrong, lost or leaked. These five ran at load averages of 500 and more:
 
 | seed | promise | evidence |
 | --- | --- | --- |
 | 16 | 7, 20 | Twelve members. One was wiped at 8 s and killed at 32 s, and three more were wiped at 36 s. All four then refused to sign at height 34, as they "may have signed here before". All were up by 98 s, and nothing was published from 39 s until the run ended at 165 s. **Open.** |
 | 17 | 7 | Four members. Nothing was published from 62 s to 100 s, though the last fault had ended at 49 s. **Open.** |
 | 18 | 7 | Four members. Nothing was saved or published from 6 s to 43 s, with at most one member at fault. **Open;** it may be the load alone. |
+| 19 | 7 | Twelve members. Nothing was published from 27 s to 62 s. **Open;** it may be the load alone. |
 | 13 | 15 | The checker's own mistake. A member answered 1.3 s into an outage in which it was itself to be dead: the kill had not landed. An outage now begins when the harm is known to be done. |
 
 ## Planted bugs
@@ -53,3 +54,5 @@ The first attempt caught 14 of the 22 under their own number. The misses:
   promise was broken. These bugs now also hold the other vouches back.
 - **21** took the context out of the randomness, which is harmless, since each report has a fresh seed.
 - **6, 9 and 12** were given faults and loads that we think ended before the slow ledger reached the bug. They now last longer.
+
+All eight were then caught, and the run with no bug had no finding.

@@ -33,7 +33,7 @@ Three things that we had not expected:
 
 - **The record could vanish.** If every member is restored in turn, nobody has the early blocks, and no audit can run.
   So members archive blocks themselves, without votes, and a restored one fetches them in the background. That also lets
-  consensus forget all but its last 2,000.
+  consensus forget all but its last 500.
 - **CometBFT's evidence stops a restored member,** because it is checked against a block from before the snapshot.
   Blocks now carry none.
 - **A paused member can stay behind for ever.** Consensus passes on old blocks one at a time, at about two round trips

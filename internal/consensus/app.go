@@ -23,6 +23,9 @@ type app struct {
 	abci.BaseApplication
 	machine Machine
 	signer  *Signer
+	wal     string // the path of CometBFT's log of votes
+	// ordered is told of each block's entries.
+	ordered func(entries [][]byte)
 	fail    func(error)
 
 	mu       sync.Mutex
@@ -84,27 +87,33 @@ func (a *app) CheckTx(_ context.Context, req *abci.RequestCheckTx) (*abci.Respon
 	return &abci.ResponseCheckTx{}, nil
 }
 
-func (a *app) PrepareProposal(ctx context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	req.Txs = req.Txs[:min(len(req.Txs), maxBlockEntries)]
-	return a.BaseApplication.PrepareProposal(ctx, req)
+func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	return &abci.ResponsePrepareProposal{Txs: pack(req.Txs)}, nil
 }
 
 // ProcessProposal looks at no entry, so that checking proofs and fetching bodies never hold up a vote.
 func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+	_, err := unpack(req.Txs)
 	// Left to the signer, a block that it must refuse would get no vote at all, and the round might never end.
-	if len(req.Txs) > maxBlockEntries || a.signer.lockedAgainst(req.Height, req.Hash) {
+	if err != nil || a.signer.lockedAgainst(req.Height, req.Hash) {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
 	}
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 }
 
 func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	entries, err := unpack(req.Txs)
+	if err != nil {
+		a.fail(err)
+		return nil, err
+	}
+	a.ordered(entries)
 	roster := a.machine.Roster()
 	next, err := a.machine.Execute(&wire.Block{
 		Height:   uint64(req.Height),
 		TimeMs:   req.Time.UnixMilli(),
 		Proposer: voter(roster, req.ProposerAddress).GetId(),
-		Entries:  req.Txs,
+		Entries:  entries,
 	})
 	if err != nil {
 		a.fail(err)
@@ -134,9 +143,9 @@ func updates(before, after *wire.Roster) []abci.ValidatorUpdate {
 	}
 }
 
-// results tells CometBFT that every entry succeeded, so that it remembers each and drops late copies.
-func results(entries int) []*abci.ExecTxResult {
-	results := make([]*abci.ExecTxResult, entries)
+// results tells CometBFT that a block's transactions succeeded. The entries' verdicts are in the state.
+func results(transactions int) []*abci.ExecTxResult {
+	results := make([]*abci.ExecTxResult, transactions)
 	for i := range results {
 		results[i] = new(abci.ExecTxResult)
 	}
@@ -149,6 +158,9 @@ func (a *app) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit
 		return nil, err
 	}
 	height := int64(a.machine.Head().Height)
+	if height%pruneEvery == 0 {
+		pruneWAL(a.wal)
+	}
 	if height%pruneEvery != 0 || height <= keepBlocks {
 		return &abci.ResponseCommit{}, nil
 	}

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	dbm "github.com/cometbft/cometbft-db"
@@ -21,6 +22,7 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/proxy"
 	"github.com/cometbft/cometbft/types"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -63,13 +65,15 @@ type Config struct {
 
 // Node is a running consensus node.
 type Node struct {
-	node   *node.Node
-	app    *app
-	chain  string
-	routes link.Routes
-	stores *stores
-	votes  *lastVotes
-	stop   context.CancelFunc
+	node    *node.Node
+	app     *app
+	chain   string
+	routes  link.Routes
+	stores  *stores
+	ordered *lru.Cache[types.TxKey, struct{}]
+	heard   sync.Map // when each link id was last heard from, beside consensus
+	votes   *lastVotes
+	stop    context.CancelFunc
 }
 
 // Start replays the blocks that machine lacks, and then joins the peers that [Node.Meet] names.
@@ -91,7 +95,10 @@ func Start(c Config, machine Machine) (_ *Node, err error) {
 	if err := mendWAL(settings.Consensus.WalFile(), blocks.Height()); err != nil {
 		return nil, fmt.Errorf("mending the log of votes in %s: %w", c.Dir, err)
 	}
-	n.app.signer = c.Signer
+	n.app.signer, n.app.ordered, n.app.wal = c.Signer, n.noteOrdered, settings.Consensus.WalFile()
+	if n.ordered, err = lru.New[types.TxKey, struct{}](rememberedEntries); err != nil {
+		return nil, err
+	}
 	n.node, err = node.NewNode(
 		settings,
 		c.Signer,
@@ -132,6 +139,9 @@ var ErrFull = errors.New("too many entries are waiting for a block")
 
 // Offer holds an entry for the next block that this member proposes. Offering one twice does no harm.
 func (n *Node) Offer(entry []byte) error {
+	if n.ordered.Contains(types.Tx(entry).Key()) {
+		return nil
+	}
 	defer n.app.expect(entry)()
 	err := n.node.Mempool().CheckTx(entry, nil, mempool.TxInfo{})
 	if _, full := errors.AsType[mempool.ErrMempoolIsFull](err); full {
@@ -143,6 +153,28 @@ func (n *Node) Offer(entry []byte) error {
 	return err
 }
 
+// noteOrdered stops holding entries that a block has. CometBFT cannot see them inside their pack.
+func (n *Node) noteOrdered(entries [][]byte) {
+	for _, entry := range entries {
+		key := types.Tx(entry).Key()
+		if n.ordered.Add(key, struct{}{}); n.node != nil { // it is nil while blocks are replayed
+			_ = n.node.Mempool().RemoveTxByKey(key) // this member may never have been offered it
+		}
+	}
+}
+
+// Heard notes a sign of life from a member. Members give one each second, beside consensus.
+func (n *Node) Heard(member *wire.Card) { n.heard.Store(linkID(member), time.Now()) }
+
+// dead reports whether a link has probably been cut. TCP would try it again ever more rarely, and find out
+// that the cut has healed about as long afterwards as the cut lasted. A new link finds out at once.
+func (n *Node) dead(peer p2p.Peer) bool {
+	const silence = 3 * time.Second
+	status := peer.Status()
+	heard, _ := n.heard.LoadOrStore(peer.ID(), time.Now())
+	return time.Since(heard.(time.Time)) > silence && status.Duration > silence && status.RecvMonitor.Idle > silence
+}
+
 // keepLinks dials any peer that is not connected, and hangs up on others. CometBFT would wait five
 // seconds at first, and hours in the end, which would make every outage that much longer.
 func (n *Node) keepLinks(ctx context.Context) {
@@ -151,7 +183,7 @@ func (n *Node) keepLinks(ctx context.Context) {
 	for pass := 0; ctx.Err() == nil; pass++ {
 		peers := n.app.links()
 		network.Peers().ForEach(func(peer p2p.Peer) {
-			if peers[peer.ID()] == "" {
+			if peers[peer.ID()] == "" || n.dead(peer) {
 				go network.StopPeerGracefully(peer)
 			}
 		})

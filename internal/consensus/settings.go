@@ -18,9 +18,11 @@ const (
 
 	// Consensus keeps only its last blocks, with their votes. The member archives all of them without,
 	// and one that has fallen further behind than this starts from a snapshot.
-	keepBlocks     = 2000
-	pruneEvery     = 200
+	keepBlocks     = 500
+	pruneEvery     = 50
 	evidenceBlocks = 16
+
+	rememberedEntries = 40_000
 
 	shortestBlock = 100 * time.Millisecond
 )
@@ -47,7 +49,7 @@ func newSettings(c Config) (*config.Config, error) {
 	s.Mempool.Broadcast = false
 	s.Mempool.Recheck = false
 	s.Mempool.Size = 20_000
-	s.Mempool.CacheSize = 100_000
+	s.Mempool.CacheSize = rememberedEntries
 	s.Mempool.MaxTxBytes = ledger.MaxEntryBytes
 	s.Mempool.MaxTxsBytes = 64 << 20
 
@@ -58,7 +60,7 @@ func newSettings(c Config) (*config.Config, error) {
 	s.Consensus.TimeoutCommit = max(shortestBlock-2*c.RoundTrip, 5*time.Millisecond)
 	s.Consensus.TimeoutPropose, s.Consensus.TimeoutProposeDelta = 500*time.Millisecond, 100*time.Millisecond
 	s.Consensus.TimeoutPrevote, s.Consensus.TimeoutPrevoteDelta = 100*time.Millisecond, 100*time.Millisecond
-	s.Consensus.TimeoutPrecommit, s.Consensus.TimeoutPrecommitDelta = 50*time.Millisecond, 100*time.Millisecond
+	s.Consensus.TimeoutPrecommit, s.Consensus.TimeoutPrecommitDelta = 20*time.Millisecond, 40*time.Millisecond
 	s.Consensus.PeerGossipSleepDuration = 5 * time.Millisecond
 
 	for _, file := range []string{s.Consensus.WalFile(), s.P2P.AddrBookFile()} {

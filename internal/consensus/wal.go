@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
@@ -21,12 +22,7 @@ import (
 // locked on. It writes none for a block that came from a snapshot or a bulk fetch, or if it is killed
 // just after storing one.
 func mendWAL(path string, height int64) error {
-	rotated, err := filepath.Glob(path + ".[0-9]*")
-	if err != nil {
-		return err
-	}
-	// Their numbers have three digits or more.
-	slices.SortStableFunc(rotated, func(a, b string) int { return len(a) - len(b) })
+	rotated := rotatedFiles(path)
 	var messages []*cmtconsensus.TimedWALMessage
 	for _, file := range slices.Backward(append(rotated, path)) {
 		data, err := os.ReadFile(file)
@@ -46,13 +42,36 @@ func mendWAL(path string, height int64) error {
 			return err
 		}
 	}
-	err = durable.WriteFile(path, mended.Bytes(), 0o600)
+	err := durable.WriteFile(path, mended.Bytes(), 0o600)
 	for _, file := range rotated {
 		if err == nil {
 			err = os.Remove(file)
 		}
 	}
 	return err
+}
+
+// pruneWAL removes all but the newest of the log's full files, just after a block is committed.
+// Only the present height is ever replayed, and CometBFT would keep a gigabyte.
+func pruneWAL(path string) {
+	rotated := rotatedFiles(path)
+	for _, file := range rotated[:max(len(rotated)-1, 0)] {
+		_ = os.Remove(file) // the next call tries again
+	}
+}
+
+// rotatedFiles returns the log's full files, oldest first.
+func rotatedFiles(path string) []string {
+	entries, _ := os.ReadDir(filepath.Dir(path)) // a log that cannot be listed cannot be opened either
+	var rotated []string
+	for _, entry := range entries {
+		if number, ok := strings.CutPrefix(entry.Name(), filepath.Base(path)+"."); ok && strings.Trim(number, "0123456789") == "" {
+			rotated = append(rotated, path+"."+number)
+		}
+	}
+	// Their numbers have three digits or more.
+	slices.SortStableFunc(rotated, func(a, b string) int { return len(a) - len(b) })
+	return rotated
 }
 
 // afterLastMark reads one file of the log, as far as its end or a torn message.

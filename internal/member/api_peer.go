@@ -16,6 +16,7 @@ func (api peerAPI) Gossip(ctx context.Context, stream *connect.ClientStream[wire
 		if err != nil {
 			return nil, err
 		}
+		api.node.Load().Heard(from.Card)
 		for _, note := range stream.Msg().Notes {
 			if !api.limits.allowNote(from, note) {
 				continue

@@ -100,3 +100,10 @@ test-pruning: runtime
 .PHONY: test-planted
 test-planted: runtime
 	go test ./internal/bench/checker -run TestEachPlantedBugIsCaught -planted -count=1 -v -parallel 4 -timeout 0
+
+# Every fault workload that has ever failed, and then some from fresh seeds. Each takes about a minute.
+RUNS ?= 30
+AT_ONCE ?= 2
+.PHONY: test-faults
+test-faults: build
+	@printf '%s\n' $(wildcard internal/e2e/testdata/faults/*.json) $$(yes fresh | head -n $(RUNS)) | xargs -r -n 1 -P $(AT_ONCE) tools/faults.sh

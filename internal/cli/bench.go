@@ -80,21 +80,27 @@ func (a *app) printReport(report *bench.Report, err error) error {
 
 func (a *app) benchFaults() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "faults",
+		Use:   "faults [FILE]",
 		Short: "Run a small workload whose faults are drawn from a seed",
 		Long: `Run a small workload whose faults are drawn from a seed. It also fails if anything is left
-unscored, or is still waiting 60 s after the last fault has ended.`,
-		Args: cobra.NoArgs,
+unscored, or is still waiting 60 s after the last fault has ended. With a FILE, it holds that
+workload to the same.`,
+		Args: cobra.MaximumNArgs(1),
 	}
 	seed := cmd.Flags().Int64("seed", 0, "the seed (default: a fresh one)")
 	show := cmd.Flags().Bool("show", false, "print the workload's file, and run nothing")
 	options := a.benchOptions()
 	tapFlag(cmd, options)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if !cmd.Flags().Changed("seed") {
 			*seed = time.Now().UnixNano() % 1e9
 		}
 		w := workload.Generate(*seed)
+		if len(args) > 0 {
+			if w, err = workload.Load(args[0]); err != nil {
+				return err
+			}
+		}
 		if *show {
 			file, err := json.MarshalIndent(w, "", "  ")
 			fmt.Fprintf(a.stdout, "%s\n", file)

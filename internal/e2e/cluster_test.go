@@ -31,6 +31,12 @@ const (
 // room limits how many consortia run at once.
 var room = make(chan struct{}, max(runtime.NumCPU()/4, 2))
 
+func takeRoom(t *testing.T) {
+	t.Parallel()
+	room <- struct{}{}
+	t.Cleanup(func() { <-room })
+}
+
 // setup describes a consortium.
 type setup struct {
 	members int // 4 unless set
@@ -83,9 +89,7 @@ func (c *cluster) enrolUpTo(n int) {
 
 func layOut(t *testing.T, s setup) *cluster {
 	t.Helper()
-	t.Parallel()
-	room <- struct{}{}
-	t.Cleanup(func() { <-room })
+	takeRoom(t)
 	binary, err := plainBinary()
 	if s.race {
 		binary, err = raceBinary()

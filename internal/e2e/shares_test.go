@@ -17,7 +17,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/bodies"
 	"github.com/tallyboard/tallyboard/internal/identity"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/local"
 	"github.com/tallyboard/tallyboard/internal/wire"
 	"github.com/tallyboard/tallyboard/internal/wire/wireconnect"
@@ -125,18 +124,13 @@ func (c *cluster) awaitReports(members []*local.Node, s submission, want int) {
 // sharesOnLedger counts every mention of a share or an opening in every block, accepted or not.
 func (c *cluster) sharesOnLedger() (mentions int) {
 	c.t.Helper()
-	genesis, err := ledger.Genesis(c.Trust)
-	ok(c.t, err)
-	view, err := c.Client.Consortium(c.ctx)
-	ok(c.t, err)
-	ok(c.t, c.Client.Blocks(c.ctx, genesis.Checkpoint, view.At(), func(block *wire.Block) error {
+	c.eachBlock(func(block *wire.Block) {
 		for _, data := range block.Entries {
 			if entry, _, err := identity.Parse[wire.Entry](c.Trust.ID, data); err == nil {
 				mentions += len(entry.GetVouch().GetShared()) + len(entry.GetVouch().GetOpenings())
 			}
 		}
-		return nil
-	}))
+	})
 	return mentions
 }
 

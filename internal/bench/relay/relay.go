@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	chunkBytes = 64 << 10
+	chunkBytes = 32 << 10
 	// chunksInFlight bounds what one direction holds. Beyond it the sender blocks, as on a full window.
-	chunksInFlight = 4096
+	chunksInFlight = 1024
 )
 
 // An End is the state of one node's network. The zero value, and nil, are sound.
@@ -83,7 +83,13 @@ func Open(ctx context.Context, address string, way Way) (string, error) {
 
 func (w Way) join(ctx context.Context, caller net.Conn) {
 	defer caller.Close()
-	if !w.awaitClear(ctx) {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	// A caller that gives up while the way is cut has reached nobody, and leaves nothing behind.
+	dialling, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	sent := read(ctx, caller, w.Caller, giveUp)
+	if !w.awaitClear(dialling) {
 		return
 	}
 	callee, err := new(net.Dialer).DialContext(ctx, "tcp", w.Target)
@@ -91,9 +97,8 @@ func (w Way) join(ctx context.Context, caller net.Conn) {
 		return
 	}
 	defer callee.Close()
-	ctx, hangUp := context.WithCancel(ctx)
-	go func() { w.carry(ctx, caller, callee, w.Caller); hangUp() }()
-	go func() { w.carry(ctx, callee, caller, w.Callee); hangUp() }()
+	go func() { w.carry(ctx, sent, callee); hangUp() }()
+	go func() { w.carry(ctx, read(ctx, callee, w.Callee, func() {}), caller); hangUp() }()
 	<-ctx.Done()
 }
 
@@ -103,9 +108,7 @@ type chunk struct {
 	due  time.Time
 }
 
-func (w Way) carry(ctx context.Context, from, to net.Conn, sender *End) {
-	chunks := make(chan chunk, chunksInFlight)
-	go read(ctx, from, sender, chunks)
+func (w Way) carry(ctx context.Context, chunks <-chan chunk, to net.Conn) {
 	for c := range chunks {
 		time.Sleep(time.Until(c.due))
 		if !w.awaitClear(ctx) || c.data == nil {
@@ -117,18 +120,24 @@ func (w Way) carry(ctx context.Context, from, to net.Conn, sender *End) {
 	}
 }
 
-func read(ctx context.Context, from net.Conn, sender *End, chunks chan<- chunk) {
-	defer close(chunks)
-	for buffer, more := make([]byte, chunkBytes), true; more; {
-		n, _ := from.Read(buffer) // an error comes with no bytes
-		delay, _ := sender.state()
-		select {
-		case chunks <- chunk{append([]byte(nil), buffer[:n]...), time.Now().Add(delay)}:
-			more = n > 0
-		case <-ctx.Done():
-			return
+// read stamps what comes from a connection with the time at which it is due, and calls ended after the last.
+func read(ctx context.Context, from net.Conn, sender *End, ended func()) <-chan chunk {
+	chunks := make(chan chunk, chunksInFlight)
+	go func() {
+		defer ended()
+		defer close(chunks)
+		for buffer, more := make([]byte, chunkBytes), true; more; {
+			n, _ := from.Read(buffer) // an error comes with no bytes
+			delay, _ := sender.state()
+			select {
+			case chunks <- chunk{append([]byte(nil), buffer[:n]...), time.Now().Add(delay)}:
+				more = n > 0
+			case <-ctx.Done():
+				return
+			}
 		}
-	}
+	}()
+	return chunks
 }
 
 // awaitClear reports whether traffic could pass before ctx ended.

@@ -5,16 +5,22 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/dkg"
 	"github.com/tallyboard/tallyboard/internal/group"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/shamir"
 	"github.com/tallyboard/tallyboard/internal/transcript"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
-// BadDeal returns a deal whose proof is good and whose shares to the victims, or else to all, are bad,
-// which only their owners can see. It follows docs/protocol.md, since package dkg will not make such a thing.
+// BadDeal returns a member's entry with a [BadDealing].
 func (c *Consortium) BadDeal(member uint32, victims ...uint32) []byte {
-	number := Must(c.View().Agenda()).Ceremony
-	config := Must(c.View().Ceremony(number)).Config()
+	return c.Entry(MemberName(member), BadDealing(c.View(), member, victims...))
+}
+
+// BadDealing returns a deal whose proof is good and whose shares to the victims, or else to all, are bad,
+// which only their owners can see. It follows docs/protocol.md, since package dkg will not make such a thing.
+func BadDealing(v *ledger.View, member uint32, victims ...uint32) *wire.Entry {
+	number := Must(v.Agenda()).Ceremony
+	config := Must(v.Ceremony(number)).Config()
 	terms := transcript.New("dkg-ceremony")
 	terms.Append("config", Must(Must(dkg.New(config)).MarshalBinary()))
 	id := terms.Bytes("id", 32)
@@ -49,5 +55,5 @@ func (c *Consortium) BadDeal(member uint32, victims ...uint32) []byte {
 	t.AppendPoint("Re", times(ke))
 	challenge := t.Challenge("c")
 	deal := slices.Concat(body, challenge.Bytes(), ka.MultiplyAdd(challenge, a0, ka).Bytes(), ke.MultiplyAdd(challenge, e, ke).Bytes())
-	return c.Entry(MemberName(member), &wire.Entry{Step: &wire.Entry_Dealing{Dealing: &wire.Dealing{Ceremony: number, Message: &wire.Dealing_Deal{Deal: deal}}}})
+	return &wire.Entry{Step: &wire.Entry_Dealing{Dealing: &wire.Dealing{Ceremony: number, Message: &wire.Dealing_Deal{Deal: deal}}}}
 }

@@ -1,0 +1,39 @@
+package workload
+
+import (
+	"encoding/json"
+	"slices"
+	"testing"
+)
+
+func TestGeneratedWorkloadsArePlayableAndWithinF(t *testing.T) {
+	seen := map[Action]bool{}
+	for seed := range int64(300) {
+		file, _ := json.Marshal(Generate(seed))
+		w, err := Parse(file)
+		if err == nil {
+			_, err = Draw(w)
+		}
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		for _, f := range w.Faults {
+			seen[f.Do] = true
+			hit := 0
+			for _, other := range w.Faults {
+				if !other.Who.IsHospital() && other.At <= f.At && f.At.Duration() < other.End() {
+					hit += other.Count
+				}
+			}
+			outage := hit == f.Count && slices.Contains([]Action{Kill, Pause, Cut}, f.Do)
+			if !f.Who.IsHospital() && hit > (w.Members-1)/3 && !outage {
+				t.Errorf("seed %d: %d of %d members are at fault at %v s", seed, hit, w.Members, f.At)
+			}
+		}
+	}
+	for _, action := range slices.Concat(anyNode, memberLies, hospitalLies) {
+		if !seen[action] {
+			t.Errorf("no seed has %s", action)
+		}
+	}
+}

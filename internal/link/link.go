@@ -32,6 +32,9 @@ const (
 	pingTimeout = 3 * time.Second
 	// Large enough for a model or a receipt to cross a continent in one round trip.
 	receiveWindow = 2 << 20
+	// Calls share one connection, but while there is none each would dial its own, and a member
+	// that had gone silent would cost its callers thousands of sockets.
+	maxDials = 4
 )
 
 // Routes says how to reach members, where that differs from their cards.
@@ -72,6 +75,7 @@ func Dial(self *identity.Key, member *wire.Card, routes Routes) (*Link, error) {
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: dialTimeout,
 		DisableCompression:  true,
+		MaxConnsPerHost:     maxDials,
 		Protocols:           onlyHTTP2(),
 		HTTP2: &http.HTTP2Config{
 			SendPingTimeout:           pingAfter,

@@ -35,3 +35,9 @@ Still open:
   nobody can give it a snapshot until one more member is back.
 - A recalled lock lasts for its whole height, even if a later round would have released it.
 - A false *share* that differs for each member is refused, and not recorded: the tally is published too soon for that.
+
+## From playing faults
+
+| what happened | found by | fix |
+| --- | --- | --- |
+| **A silent member cost its callers thousands of sockets.** Calls share one HTTP/2 connection, but while there is none, Go's transport dials once for each call. | The first run of `desk-faults.json`, on a saturated machine. Six seconds after the proposer was cut off, the process that held the relays had used all its 20,000 files. `TestCallsToASilentMemberShareAFewDials` then showed 100 connections for 100 calls. | A link has at most four dials or connections at once. The relay also drops a caller that gives up during a cut. |

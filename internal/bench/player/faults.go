@@ -18,9 +18,12 @@ import (
 // playFaults plays every fault while the clock runs, and ends those that outlast it.
 func (p *player) playFaults(life, running context.Context, start time.Time) error {
 	work, running := errgroup.WithContext(running)
+	status, _, _ := p.status.get()
 	for i, f := range p.Plan.Faults {
 		work.Go(func() error {
-			if time.Since(start) > f.End() || !sleepUntil(running, start.Add(f.At.Duration())) {
+			// A player that is only late still plays every fault, however little of its time is left.
+			past := status.Restarts > 0 && time.Since(start) > f.End()
+			if past || !sleepUntil(running, start.Add(f.At.Duration())) {
 				return nil
 			}
 			victims, err := p.victims(running, i)

@@ -41,3 +41,4 @@ Still open:
 | what happened | found by | fix |
 | --- | --- | --- |
 | **A silent member cost its callers thousands of sockets.** Calls share one HTTP/2 connection, but while there is none, Go's transport dials once for each call. | The first run of `desk-faults.json`, on a saturated machine. Six seconds after the proposer was cut off, the process that held the relays had used all its 20,000 files. `TestCallsToASilentMemberShareAFewDials` then showed 100 connections for 100 calls. | A link has at most four dials or connections at once. The relay also drops a caller that gives up during a cut. |
+| **Retries fed an overload.** Each time that a client sent a submission again, that member relayed it, and all twelve admitted it, stored it and signed a new entry for it. A slow ledger so made more work for itself. | The second run of `desk-faults.json`, with a fifth of a machine whose load passed 1,000. Blocks came half a minute apart or more, and only some two dozen of 390 arrivals were scored while they came. One member's metrics showed 18,106 admissions. `TestRetriesThroughAnOutageLeaveNoBacklog` repeats it in small. | While a member's vouch for a submission is on its way, it does nothing more for that submission. |

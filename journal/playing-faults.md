@@ -48,5 +48,5 @@ would never reach the batch check and the search for the culprit.
 
 ## What it found
 
-Seeds 1 to 20 all passed, on a shared 32-core machine whose load ran from 40 to over 400. The first full-size run did not:
+Seeds 1 to 20 all passed, on a shared 32-core machine whose load ran from 40 to over 400. The first two full-size runs did not:
 see [bugs.md](bugs.md).

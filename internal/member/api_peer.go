@@ -43,6 +43,9 @@ func (api peerAPI) Relay(ctx context.Context, request *wire.SubmitRequest) (*wir
 	if err != nil {
 		return nil, err
 	}
+	if api.vouches.offering(request.Submission) {
+		return new(wire.Empty), nil
+	}
 	if err := api.inTurn(ctx, func() error { return admit(offer, request.Model) }); err != nil {
 		return nil, err
 	}

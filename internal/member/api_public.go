@@ -90,17 +90,23 @@ func (api publicAPI) Watch(ctx context.Context, request *wire.ReadRequest, strea
 }
 
 func (api publicAPI) Submit(ctx context.Context, request *wire.SubmitRequest) (*wire.Witness, error) {
-	var offer *ledger.Request
+	var (
+		offer *ledger.Request
+		taken bool
+	)
 	check := func() (err error) {
-		if offer, err = api.checkOffer(request.Submission); err != nil || offer.Saved {
+		if offer, err = api.checkOffer(request.Submission); err != nil {
 			return err
+		}
+		if taken = offer.Saved || api.vouches.offering(request.Submission); taken {
+			return nil
 		}
 		return admit(offer, request.Model)
 	}
 	if err := api.firmly(ctx, func() error { return api.inTurn(ctx, check) }); err != nil {
 		return nil, err
 	}
-	if !offer.Saved {
+	if !taken {
 		if err := api.makeRoom(offer); err != nil {
 			return nil, err
 		}

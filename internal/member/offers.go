@@ -57,14 +57,14 @@ func (m *member) vouchOffer(signed *wire.Signed, request *ledger.Request, file [
 	if err := m.put(m.models, request.Submission.Model, file); err != nil {
 		return err
 	}
-	m.vouches.add(&wire.Vouch{Offers: []*wire.Signed{signed}})
+	m.vouches.addOffer(signed)
 	return nil
 }
 
 // chaseOffer vouches for an offer on the ledger whose model never came here.
 func (m *member) chaseOffer(ctx context.Context, offer *wire.Offer) error {
 	request, err := m.checkOffer(offer.Submission)
-	if err != nil || request.Saved {
+	if err != nil || request.Saved || m.vouches.offering(offer.Submission) {
 		return err
 	}
 	file, err := m.findModel(ctx, request.Submission.Model, offer.Vouchers)

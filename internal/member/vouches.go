@@ -25,6 +25,8 @@ type vouches struct {
 
 	mu    sync.Mutex
 	queue []*ticket // only the last takes more items
+
+	offers sync.Map // the signatures of the submissions whose vouch is on its way
 }
 
 // ticket is the entry that an item went into.
@@ -57,6 +59,20 @@ func (v *vouches) add(part *wire.Vouch) *ticket {
 	return t
 }
 
+// addOffer queues a vouch for a submission, unless one is on its way. A client tries one member after
+// another while the ledger is slow, and an entry from every member for each try would keep it slow.
+func (v *vouches) addOffer(signed *wire.Signed) {
+	if _, known := v.offers.LoadOrStore(string(signed.Signature), true); !known {
+		v.add(&wire.Vouch{Offers: []*wire.Signed{signed}})
+	}
+}
+
+// offering reports whether a vouch for a submission is on its way, so its model is admitted and on disk.
+func (v *vouches) offering(signed *wire.Signed) bool {
+	_, known := v.offers.Load(string(signed.Signature))
+	return known
+}
+
 func (v *vouches) run(ctx context.Context) {
 	for {
 		select {
@@ -87,6 +103,9 @@ func (v *vouches) send(ctx context.Context, t *ticket) {
 		_ = p.wait(ctx) // the state shows what counted
 		ordered()
 		sleep(ctx, resendAfter)
+		for _, offer := range vouch.Offers {
+			v.offers.Delete(string(offer.Signature))
+		}
 		close(t.ended)
 	}()
 }

@@ -1,0 +1,43 @@
+package e2e
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/local"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// A client sends its submission again and again through an outage. If each try left an entry waiting,
+// the ledger would come back to far more work than it had missed.
+func TestRetriesThroughAnOutageLeaveNoBacklog(t *testing.T) {
+	const tries = 12
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k}})
+	m := k.linear(1)
+	request, doors := c.request(c.Teams[0].Key, m), c.doors(nil)
+	each(c.Members[2:], (*local.Node).Pause)
+	for try := range tries {
+		ctx, cancel := context.WithTimeout(c.ctx, 200*time.Millisecond)
+		doors[try%2].Submit(ctx, request) // it cannot be saved now
+		cancel()
+	}
+	each(c.Members[2:], (*local.Node).Resume)
+	c.await(func() error { _, err := doors[0].Submit(c.ctx, request); return err })
+	c.scoreOver(5, c.submit(m))
+
+	vouches := map[string]int{}
+	c.eachBlock(func(block *wire.Block) {
+		for _, data := range block.Entries {
+			entry, author, _ := identity.Parse[wire.Entry](c.Trust.ID, data)
+			vouches[string(author)] += len(entry.GetVouch().GetOffers())
+		}
+	})
+	for _, card := range c.Trust.Genesis.Members[:2] {
+		if n := vouches[string(card.Key)]; n >= tries/2 {
+			t.Errorf("%s vouched %d times for one submission", card.Name, n)
+		}
+	}
+}

@@ -38,7 +38,8 @@ Interceptors around an honest node were enough for every lie but one. Two took a
 
 - A proposer has only the entries that it was sent, so it censors by dropping them as they arrive.
 - Two *valid* reports need two proofs, and the wrapper has no records. It tells its own hospital that the first was
-  refused, and gets a second.
+  refused, and gets a second. At first it sent the first report at once, and members could fetch it from each other and
+  count it before there was a second. The test noticed that no lie had been told. Now both leave together.
 
 A false deal is the exception. A member hands its own entries straight to its own proposals, so the honest deal could win
 the race. The test posts the false one with the member's key, before that member starts.

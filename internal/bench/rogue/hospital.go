@@ -24,7 +24,7 @@ type rogueHospital struct {
 	client *client.Client
 
 	mu     sync.Mutex
-	firsts map[uint64][]byte // the hash of its first report on each tally, while it splits
+	firsts map[uint64][]byte // its first report on each tally, while it splits
 	halves map[string]int    // 0 or 1, by a member's address
 }
 
@@ -50,7 +50,10 @@ func (h *rogueHospital) intercept() connect.UnaryInterceptorFunc {
 			case workload.Stall:
 				return acknowledgement(), nil
 			case workload.Split:
-				return h.split(report.Tally, body, request.Peer().Addr, func() (connect.AnyResponse, error) { return next(ctx, request) })
+				if body.Data, err = h.split(report.Tally, body.Data, request.Peer().Addr); err != nil {
+					return nil, err
+				}
+				return next(ctx, request)
 			case workload.Cheat:
 				report.Proved = falsified(report.Proved)
 			case workload.Copy:
@@ -66,30 +69,21 @@ func (h *rogueHospital) intercept() connect.UnaryInterceptorFunc {
 
 func acknowledgement() connect.AnyResponse { return connect.NewResponse(new(wire.Empty)) }
 
-// split sends one good report to half of the members, and another to the rest. To get the
-// second, it tells its own hospital that the first was refused.
-func (h *rogueHospital) split(tally uint64, body *wire.Body, member string, send func() (connect.AnyResponse, error)) (connect.AnyResponse, error) {
-	hash := wire.Hash(body.Data)
+// split returns one good report for half of the members, and another for the rest. To get the
+// second, it keeps the first back and tells its own hospital that it was refused.
+func (h *rogueHospital) split(tally uint64, body []byte, member string) ([]byte, error) {
 	h.mu.Lock()
+	defer h.mu.Unlock()
 	if h.firsts[tally] == nil {
-		h.firsts[tally] = hash
+		h.firsts[tally] = body
 	}
 	if _, known := h.halves[member]; !known {
 		h.halves[member] = len(h.halves) % 2
 	}
-	first, half := bytes.Equal(h.firsts[tally], hash), h.halves[member]
-	h.mu.Unlock()
-
-	switch {
-	case first && half == 0:
-		send() // whatever the member says, the answer is the same
-		fallthrough
-	case first:
+	if bytes.Equal(h.firsts[tally], body) {
 		return nil, link.Send(wire.Refuse(wire.Reason_REASON_BAD_PROOF, "this hospital wants a second report"))
-	case half == 0:
-		return acknowledgement(), nil
 	}
-	return send()
+	return [][]byte{h.firsts[tally], body}[h.halves[member]], nil
 }
 
 // steal returns the ciphertexts and proof of another hospital's report on the same tally.

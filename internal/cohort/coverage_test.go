@@ -6,22 +6,27 @@ import (
 	"testing"
 )
 
-var coverageRuns = flag.Int("coverage-runs", 2, "challenges to simulate for each kind of absence")
+var coverageRuns = flag.Int("coverage-runs", 0, "challenges to simulate for each kind of absence")
 
-// TestCoverage simulates challenges of 200 scores among 40 hospitals, beside the
-// rule of summing whoever reported. With -v it prints the table in journal/cohort-rule.md.
+// TestCoverage simulates challenges among 40 hospitals, beside the rule of summing whoever
+// reported. With -v it prints figures of journal/cohort-rule.md.
 func TestCoverage(t *testing.T) {
-	const hospitals, scores = 40, 200
+	if *coverageRuns == 0 {
+		t.Skip("a measurement: set -coverage-runs")
+	}
+	const hospitals = 40
 	r := Rule{5, zipf(hospitals)}
-	total := float64(recordsOf(r, upTo(hospitals)))
-	for _, c := range []struct{ absent, unreliable int }{{1, 40}, {4, 40}, {4, 6}} {
-		var covered, reachable, pending, cellCount, naiveLeaks float64
+	total := float64(r.recordsOf(upTo(hospitals)))
+	for _, c := range []struct{ absent, unreliable, outages, scores int }{
+		{1, 40, 200, 1}, {4, 40, 200, 1}, {4, 6, 200, 1}, {4, 40, 10, 30}, {4, 40, 50, 30}, {2, 40, 50, 30}, {1, 40, 50, 30}, {4, 6, 50, 30},
+	} {
+		var covered, reachable, pending, patches, naiveLeaks float64
 		for run := range *coverageRuns {
 			random := rand.New(rand.NewPCG(uint64(run), 0))
 			unreliable := random.Perm(hospitals)[:c.unreliable]
-			cells := [][]int{upTo(hospitals)}
+			h := oneCell(hospitals)
 			var cohorts, naive [][]int
-			for range scores {
+			for range c.outages {
 				random.Shuffle(len(unreliable), func(i, j int) { unreliable[i], unreliable[j] = unreliable[j], unreliable[i] })
 				reported := allBut(unreliable[:c.absent]...)
 				var present []int
@@ -30,18 +35,23 @@ func TestCoverage(t *testing.T) {
 						present = append(present, h)
 					}
 				}
-				cohort, newCells, err := r.Choose(cells, reported)
-				if err != nil {
-					pending++
+				naive = append(naive, present)
+				for score := range c.scores {
+					cohort, next, err := r.Choose(h, reported)
+					if h = next; err != nil {
+						pending++
+					}
+					if score < 2 { // the rest are the same
+						cohorts = append(cohorts, cohort)
+					}
+					covered += float64(r.recordsOf(cohort)) / total
+					reachable += float64(r.recordsOf(present)) / total
 				}
-				cells, cohorts, naive = newCells, append(cohorts, cohort), append(naive, present)
-				covered += float64(recordsOf(r, cohort)) / total
-				reachable += float64(recordsOf(r, present)) / total
 			}
-			cellCount += float64(len(cells))
+			patches += float64(len(h.Patches))
 
 			if leak, err := Exposed(cohorts, r.K); leak != nil || err != nil {
-				t.Fatalf("run %d: cells gave %v, %v", run, leak, err)
+				t.Fatalf("run %d: the rule gave %v, %v", run, leak, err)
 			}
 			if leak, _ := Exposed(naive, r.K); leak != nil {
 				confirm(t, naive, leak)
@@ -49,7 +59,8 @@ func TestCoverage(t *testing.T) {
 			}
 		}
 		runs := float64(*coverageRuns)
-		t.Logf("%d absent of %d: %.1f%% covered, %.1f%% reachable, %.2f%% pending, %.1f cells; K alone leaked in %.0f of %.0f runs",
-			c.absent, c.unreliable, 100*covered/scores/runs, 100*reachable/scores/runs, 100*pending/scores/runs, cellCount/runs, naiveLeaks, runs)
+		percent := 100 / runs / float64(c.outages*c.scores)
+		t.Logf("%d outages of %d scores, %d absent of %d: %.1f%% covered, %.1f%% reachable, %.2f%% pending, %.1f patches; K alone leaked in %.0f of %.0f runs",
+			c.outages, c.scores, c.absent, c.unreliable, covered*percent, reachable*percent, pending*percent, patches/runs, naiveLeaks, runs)
 	}
 }

@@ -4,16 +4,17 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"math"
 	"math/big"
 	"slices"
 )
 
 // maxLeakWork bounds the arithmetic of the search for a leak, which is NP-hard in general.
-const maxLeakWork = 5_000_000
+const maxLeakWork = 200_000_000
 
-// ErrUndecided means that the cohorts were not made of whole cells, but that the
-// search for a leak was too large to finish. An audit must count it as a failure.
-var ErrUndecided = errors.New("the cohorts set fewer than K hospitals apart, and are too many to rule out a leak")
+// ErrUndecided means that the search for a leak was too large to finish. An audit must count
+// it as a failure.
+var ErrUndecided = errors.New("the cohorts are too many and too varied to rule out a leak")
 
 // Leak is a combination of opened sums that covers too few hospitals.
 type Leak struct {
@@ -23,8 +24,7 @@ type Leak struct {
 
 // Exposed looks for a linear combination of the cohorts' sums that covers at least
 // one hospital and fewer than k. It returns one that covers the fewest, or nil if
-// there is none. The arithmetic is exact, and for cohorts made of whole cells none
-// is needed.
+// there is none. The arithmetic is exact, and it shares no argument or code with [Rule].
 func Exposed(cohorts [][]int, k int) (*Leak, error) { return exposed(cohorts, k, maxLeakWork) }
 
 func exposed(cohorts [][]int, k, budget int) (*Leak, error) {
@@ -42,16 +42,12 @@ func exposed(cohorts [][]int, k, budget int) (*Leak, error) {
 			sums[i].covers[c] = big.NewRat(1, 1)
 		}
 	}
-	s := leakSearch{classes, budget}
-	basis := s.basis(sums)
+	s := leakSearch{classes: classes, budget: budget, settled: make([]bool, len(classes))}
+	basis, _ := s.eliminate(sums, len(classes), nil)
+	checks := s.checksOf(basis)
 	for allowed := 1; allowed < k && s.budget >= 0; allowed++ {
-		if found := s.find(basis, 0, allowed); found != nil {
-			leak := &Leak{Weights: found.weights}
-			for c := range found.covers {
-				leak.Hospitals = append(leak.Hospitals, classes[c].hospitals...)
-			}
-			slices.Sort(leak.Hospitals)
-			return leak, nil
+		if covered := s.find(checks, allowed); covered != nil {
+			return s.leakWithin(basis, covered), nil
 		}
 	}
 	if s.budget < 0 {
@@ -101,62 +97,142 @@ func (v vector) minus(factor *big.Rat, w vector) vector {
 	return result
 }
 
-// A combination of sums has a coefficient for each class and a weight for each cohort.
+// A combination of rows has a coefficient for each column and a weight for each row. For sums,
+// the columns are classes and the rows are cohorts.
 type combination struct{ covers, weights vector }
 
+// A leakSearch works with checks. A check gives a number to each class, such that the numbers in
+// every cohort add up to zero. A combination of sums that covers one class of a check must
+// therefore cover another, which leaves few ways to go on.
 type leakSearch struct {
 	classes []class
-	budget  int // the work that it may still do; negative once it has given up
+	budget  int    // the work that it may still do; negative once it has given up
+	settled []bool // the classes that the present branch covers, or has ruled out
 }
 
-// find returns a combination of space that covers at most allowed hospitals from
-// class c on, or nil. Each class is either cancelled or paid for.
-func (s *leakSearch) find(space []combination, c, allowed int) *combination {
-	if len(space) == 0 || s.budget < 0 {
-		return nil
+// checksOf returns checks that span all the checks of some sums.
+func (s *leakSearch) checksOf(sums []combination) (checks []combination) {
+	columns := make([]combination, len(s.classes))
+	for c := range columns {
+		columns[c] = combination{vector{}, vector{c: big.NewRat(1, 1)}}
 	}
-	if c == len(s.classes) {
-		return &space[0]
-	}
-	pivot, rest := s.cancel(space, c)
-	if size := len(s.classes[c].hospitals); pivot != nil && size <= allowed {
-		if found := s.find(space, c+1, allowed-size); found != nil {
-			return found
+	for i, sum := range sums {
+		for c, x := range sum.covers {
+			columns[c].covers[i] = x
 		}
 	}
-	return s.find(rest, c+1, allowed)
+	_, dependent := s.eliminate(columns, len(sums), nil)
+	for _, d := range dependent {
+		checks = append(checks, combination{d.weights, vector{}})
+	}
+	return checks
 }
 
-// basis returns independent combinations that span the same space.
-func (s *leakSearch) basis(space []combination) (basis []combination) {
-	for c := range s.classes {
+// find returns classes of at most allowed hospitals that some combination stays within, or nil.
+func (s *leakSearch) find(checks []combination, allowed int) []int {
+	defer clear(s.settled)
+	for c, class := range s.classes {
+		// A combination that covers an earlier class would have been found already.
+		if s.settled[c] = true; len(class.hospitals) > allowed {
+			continue
+		}
+		check, others := s.cancel(checks, c)
+		if s.budget < 0 {
+			return nil
+		}
+		if check == nil {
+			return []int{c}
+		}
+		if more := s.extend(*check, others, allowed-len(class.hospitals)); more != nil {
+			return append(more, c)
+		}
+	}
+	return nil
+}
+
+// extend returns further classes, of at most allowed hospitals, that complete a leak with those
+// covered so far. Of the covered, check has only the first, and others span the checks that have none.
+func (s *leakSearch) extend(check combination, others []combination, allowed int) []int {
+	for _, c := range slices.Sorted(maps.Keys(check.covers)) {
+		left := allowed - len(s.classes[c].hospitals)
+		if s.settled[c] || left < 0 {
+			continue
+		}
+		s.settled[c] = true
+		defer func() { s.settled[c] = false }()
+
+		if s.budget -= len(others); s.budget < 0 {
+			return nil
+		}
+		if !slices.ContainsFunc(others, func(other combination) bool { return other.covers[c] != nil }) {
+			return []int{c}
+		}
+		if left == 0 {
+			continue
+		}
+		pivot, rest := s.cancel(others, c)
+		if s.budget < 0 {
+			return nil
+		}
+		if more := s.extend(s.subtract(check, *pivot, c), rest, left); more != nil {
+			return append(more, c)
+		}
+	}
+	return nil
+}
+
+// leakWithin returns a combination of sums that covers only these classes. There must be one.
+func (s *leakSearch) leakWithin(basis []combination, covered []int) *Leak {
+	s.budget = math.MaxInt
+	_, within := s.eliminate(basis, len(s.classes), covered)
+	leak := &Leak{Weights: within[0].weights}
+	for c := range within[0].covers {
+		leak.Hospitals = append(leak.Hospitals, s.classes[c].hospitals...)
+	}
+	slices.Sort(leak.Hospitals)
+	return leak
+}
+
+// eliminate cancels every column but those to keep. It returns the pivots, which are
+// independent, and what is left of the other rows.
+func (s *leakSearch) eliminate(rows []combination, columns int, keep []int) (pivots, rest []combination) {
+	for c := range columns {
+		if slices.Contains(keep, c) {
+			continue
+		}
 		var pivot *combination
-		if pivot, space = s.cancel(space, c); pivot != nil {
-			basis = append(basis, *pivot)
+		if pivot, rows = s.cancel(rows, c); pivot != nil {
+			pivots = append(pivots, *pivot)
 		}
 	}
-	return basis
+	return pivots, rows
 }
 
-// cancel is one step of Gaussian elimination. It returns a combination that covers
-// class c, if there is one, and others that span all those that do not.
-func (s *leakSearch) cancel(space []combination, c int) (pivot *combination, rest []combination) {
-	for _, row := range space {
+// cancel is one step of Gaussian elimination. It returns the shortest row that has column c, if
+// there is one, and others that span all those that do not.
+func (s *leakSearch) cancel(rows []combination, c int) (pivot *combination, rest []combination) {
+	for i, row := range rows {
+		if row.covers[c] != nil && (pivot == nil || len(row.covers) < len(pivot.covers)) {
+			pivot = &rows[i]
+		}
+	}
+	for i, row := range rows {
 		if s.budget--; s.budget < 0 {
 			return nil, nil
 		}
-		if row.covers[c] != nil {
-			if pivot == nil {
-				pivot = &row
-				continue
-			}
-			factor := new(big.Rat).Quo(row.covers[c], pivot.covers[c])
-			row = combination{row.covers.minus(factor, pivot.covers), row.weights.minus(factor, pivot.weights)}
-			s.budget -= (len(row.covers) + len(row.weights)) * (1 + factor.Num().BitLen()/64)
-		}
-		if len(row.covers) > 0 {
+		if row.covers[c] == nil {
 			rest = append(rest, row)
+		} else if &rows[i] != pivot {
+			rest = append(rest, s.subtract(row, *pivot, c))
 		}
 	}
 	return pivot, rest
+}
+
+// subtract returns row less the multiple of pivot that cancels column c.
+func (s *leakSearch) subtract(row, pivot combination, c int) combination {
+	factor := new(big.Rat).Quo(row.covers[c], pivot.covers[c])
+	row = combination{row.covers.minus(factor, pivot.covers), row.weights.minus(factor, pivot.weights)}
+	s.budget -= (len(row.covers) + len(row.weights)) * (1 + factor.Num().BitLen()/64)
+	return row
 }

@@ -1,13 +1,22 @@
 // Package cohort decides whose reports a tally may sum, so that no subtraction of
 // opened sums exposes a hospital (rule 6 of docs/architecture.md).
 //
-// A cell is a set of hospitals that have so far been in or out of every cohort
-// together. Any combination of opened sums treats a cell's hospitals alike, so
-// while every cell has K hospitals, no combination covers fewer than K.
+// A cohort is everyone but some cells and patches. The cells divide the hospitals, so
+// leaving out whole cells is always possible, but each absent hospital then takes K−1
+// others along. A patch cuts across cells to leave out little more than the absent.
+// Every combination of opened sums is one of cells and patches, and two things hold for
+// each of those:
 //
-// The caller keeps one list of cells for each challenge. It adds a cell when
-// [Rule.CanForm] allows, and replaces the list by the one from [Rule.Choose]
-// whenever it seals a cohort. [Exposed] checks the outcome without using cells.
+//   - It covers no hospital or at least K, in whole numbers, fractions or any modulus.
+//   - No hospital holds over 75% of its records, each counted by the size of its coefficient.
+//     Only a panel's first cell may break this, and is then never divided.
+//
+// For cells alone that is plain, since a combination treats a cell's hospitals alike.
+// spread.go and share.go hold the arguments for patches.
+//
+// The caller keeps one [History] for each panel. It adds a cell when [Rule.CanForm]
+// allows, and replaces the history by the one from [Rule.Choose] whenever it seals a
+// cohort. [Exposed] checks the outcome from the cohorts alone.
 //
 // Everything here is deterministic and changes none of its arguments. The exact
 // choices are part of the ledger's rules: members that chose differently would fork.
@@ -36,56 +45,85 @@ func (r Rule) CanForm(latecomers []int) bool {
 		seen[h] = true
 		p = p.with(r.Records[h])
 	}
-	return p.hides(r.K)
+	return p.hides(r.K, bare)
 }
 
-// Choose returns the cohort, in rising order, and the cells as they are once it
-// is sealed. cells must be disjoint sets of the rule's hospitals.
+// History is what the rule remembers of one panel. Every sum opened so far is a linear
+// combination of its cells and patches.
+type History struct {
+	Cells   [][]int // disjoint sets of the rule's hospitals
+	Patches [][]int // sets that cut across cells, each in rising order
+
+	Absent  []int // who had not reported at the last seal, in rising order
+	Lasting bool  // whether the seal before it lacked the same hospitals
+}
+
+// Choose returns the cohort, in rising order, and the history as it is once that is sealed.
 //
-// A cell in which all have reported joins whole. Any other is split, if it can be,
-// into two parts that could each form a cell. The part that stays out holds the
-// absent hospitals and as few other records as the search can manage.
+// The cohort is everyone but some cells and patches that do not overlap. Those hold the absent
+// hospitals, and as few other records as the searches can manage. A cell that no patch cuts may
+// be split first, into two parts that could each form a cell.
 //
-// If there is no cohort, the cells are unchanged and the error tells a user why.
-func (r Rule) Choose(cells [][]int, reported func(hospital int) bool) (cohort []int, newCells [][]int, err error) {
-	var enrolled, reports int
-	for _, cell := range cells {
-		var present, absent []int
-		for _, h := range cell {
-			if reported(h) {
-				present = append(present, h)
-			} else {
-				absent = append(absent, h)
+// Patches are few, so one is spent only on an absence that has lasted for two seals running.
+// That is also the only time that one is searched for.
+//
+// If there is no cohort, the history is unchanged and the error tells a user why.
+func (r Rule) Choose(h History, reported func(hospital int) bool) (cohort []int, next History, err error) {
+	everyone := slices.Sorted(slices.Values(slices.Concat(h.Cells...)))
+	absent := slices.DeleteFunc(slices.Clone(everyone), reported)
+	next = History{Cells: r.splitCells(h, reported), Patches: h.Patches, Absent: absent}
+	next.Lasting = len(absent) > 0 && slices.Equal(absent, h.Absent)
+	out := r.cover(next, absent)
+
+	switch reports := len(everyone) - len(absent); {
+	case reports < r.K:
+		return nil, h, fmt.Errorf("%d of %d hospitals have reported", reports, r.K)
+	case len(out) == len(everyone):
+		return nil, h, fmt.Errorf(
+			"%d hospitals have reported, but leaving out the other %d would expose a hospital's results", reports, len(absent))
+	}
+
+	if next.Lasting && !h.Lasting {
+		toBeat := r.recordsOf(out) - min(r.recordsOf(out), r.recordsOf(everyone)/patchWorth)
+		if cells, patch := r.findPatch(next, toBeat); patch != nil {
+			patched := next
+			patched.Cells, patched.Patches = cells, append(slices.Clone(h.Patches), patch)
+			if less := r.cover(patched, absent); r.recordsOf(less) < toBeat {
+				next, out = patched, less
 			}
 		}
-		enrolled, reports = enrolled+len(cell), reports+len(present)
-
-		var in, out []int
-		switch {
-		case len(present) < r.K:
-		case len(absent) == 0:
-			in = present
-		default:
-			in, out = r.split(present, absent)
-		}
-		cohort = append(cohort, in...)
-		if out != nil {
-			newCells = append(newCells, in, out)
-		} else {
-			newCells = append(newCells, slices.Clone(cell))
-		}
 	}
+	isOut := r.mark(out)
+	return slices.DeleteFunc(everyone, func(hospital int) bool { return isOut[hospital] }), next, nil
+}
 
-	switch {
-	case len(cohort) > 0:
-		slices.Sort(cohort)
-		return cohort, newCells, nil
-	case reports < r.K:
-		return nil, newCells, fmt.Errorf("%d of %d hospitals have reported", reports, r.K)
-	default:
-		return nil, newCells, fmt.Errorf(
-			"%d hospitals have reported, but leaving out the other %d would expose a hospital's results", reports, enrolled-reports)
+func (r Rule) recordsOf(hospitals []int) (sum uint64) {
+	for _, h := range hospitals {
+		sum += r.Records[h]
 	}
+	return sum
+}
+
+// A set tells for each of the rule's hospitals whether it belongs.
+type set []bool
+
+// mark returns the union of the lists.
+func (r Rule) mark(lists ...[]int) set {
+	s := make(set, len(r.Records))
+	for _, list := range lists {
+		s.put(list, true)
+	}
+	return s
+}
+
+func (s set) put(hospitals []int, in bool) {
+	for _, h := range hospitals {
+		s[h] = in
+	}
+}
+
+func (s set) meets(hospitals []int) bool {
+	return slices.ContainsFunc(hospitals, func(h int) bool { return s[h] })
 }
 
 // A part sums up a set of hospitals.
@@ -98,11 +136,20 @@ func (p part) with(records uint64) part {
 	return part{p.hospitals + 1, p.records + records, max(p.largest, records)}
 }
 
-// lacks returns how many more records p needs for its largest hospital to hold at most 75%.
-func (p part) lacks() uint64 {
-	enough := p.largest + (p.largest+2)/3
+// A margin is how many records a part must hold beside those of its largest hospital.
+type margin func(largest uint64) uint64
+
+// bare is the rule's limit of 75%.
+func bare(largest uint64) uint64 { return (largest + 2) / 3 }
+
+// roomy is about 71%. A cell that is right at the limit leaves no room for a patch to cut it.
+func roomy(largest uint64) uint64 { return (2*largest + 4) / 5 }
+
+// lacks returns how many more records p needs.
+func (p part) lacks(m margin) uint64 {
+	enough := p.largest + m(p.largest)
 	return enough - min(enough, p.records)
 }
 
 // hides reports whether p could be a cell.
-func (p part) hides(k int) bool { return p.hospitals >= max(k, 1) && p.lacks() == 0 }
+func (p part) hides(k int, m margin) bool { return p.hospitals >= max(k, 1) && p.lacks(m) == 0 }

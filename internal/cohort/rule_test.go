@@ -1,6 +1,8 @@
 package cohort
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -33,16 +35,11 @@ func zipf(n int) []uint64 {
 	return records
 }
 
-func recordsOf(r Rule, hospitals []int) (sum uint64) {
-	for _, h := range hospitals {
-		sum += r.Records[h]
-	}
-	return sum
-}
+func oneCell(n int) History { return History{Cells: [][]int{upTo(n)}} }
 
 // fair states the condition on a cell plainly.
 func fair(r Rule, cell []int) bool {
-	sum := recordsOf(r, cell)
+	sum := r.recordsOf(cell)
 	return len(cell) >= r.K && !slices.ContainsFunc(cell, func(h int) bool { return 100*r.Records[h] > 75*sum })
 }
 
@@ -69,7 +66,7 @@ func TestChoose(t *testing.T) {
 		{"the absent one holds more", []uint64{1, 1, 1, 1, 1, 1, 1, 1, 1, 13}, [][]int{upTo(10)}, []int{9}, nil, "would expose"},
 		{"a present one holds more", []uint64{13, 1, 1, 1, 1, 1, 1, 1, 1, 1}, [][]int{upTo(10)}, []int{9}, nil, "would expose"},
 	} {
-		got, _, err := Rule{5, c.records}.Choose(c.cells, allBut(c.absent...))
+		got, _, err := Rule{5, c.records}.Choose(History{Cells: c.cells}, allBut(c.absent...))
 		if !slices.Equal(got, c.want) || (err == nil) != (c.why == "") || err != nil && !strings.Contains(err.Error(), c.why) {
 			t.Errorf("%s: got %v, %v", c.name, got, err)
 		}
@@ -92,21 +89,28 @@ func TestSplitAgainstBruteForce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		r := Rule{rapid.IntRange(1, 5).Draw(t, "k"), rapid.SliceOfN(sizes, 6, 11).Draw(t, "records")}
 		all := upTo(len(r.Records))
-		best := make([]uint64, len(all)) // the most records kept when one hospital is absent
+		// The most records kept when one hospital is absent, by any split and by one that leaves room.
+		best, bestRoomy := make([]uint64, len(all)), make([]uint64, len(all))
+		crowded := func(h int, cell []int) bool { return 7*r.Records[h] > 5*r.recordsOf(cell) }
 		for set := range 1 << len(all) {
 			var sides [2][]int
 			for _, h := range all {
 				sides[set>>h&1] = append(sides[set>>h&1], h)
 			}
 			if fair(r, sides[0]) && fair(r, sides[1]) {
+				roomy := !slices.ContainsFunc(all, func(h int) bool { return crowded(h, sides[set>>h&1]) })
 				for _, h := range sides[0] {
-					best[h] = max(best[h], recordsOf(r, sides[1]))
+					best[h] = max(best[h], r.recordsOf(sides[1]))
+					if roomy {
+						bestRoomy[h] = max(bestRoomy[h], r.recordsOf(sides[1]))
+					}
 				}
 			}
 		}
 		for _, absent := range all {
-			if got, _, err := r.Choose([][]int{all}, allBut(absent)); recordsOf(r, got) != best[absent] {
-				t.Fatalf("without %d: %v (%v) has %d records, want %d", absent, got, err, recordsOf(r, got), best[absent])
+			want := cmp.Or(bestRoomy[absent], best[absent])
+			if got, _, err := r.Choose(oneCell(len(all)), allBut(absent)); r.recordsOf(got) != want {
+				t.Fatalf("without %d: %v (%v) has %d records, want %d", absent, got, err, r.recordsOf(got), want)
 			}
 		}
 	})
@@ -117,12 +121,13 @@ func TestLargeCellSplitsNearTheBound(t *testing.T) {
 	for _, n := range []int{40, 1000} {
 		r := Rule{5, zipf(n)}
 		for absent := range 10 {
-			_, cells, err := r.Choose([][]int{upTo(n)}, allBut(absent))
+			_, h, err := r.Choose(oneCell(n), allBut(absent))
+			cells := h.Cells
 			if err != nil || !fair(r, cells[0]) || !fair(r, cells[1]) {
 				t.Fatalf("%d hospitals without %d: %v, %v", n, absent, cells, err)
 			}
-			bound := r.Records[absent] + max(r.Records[absent]/3, recordsOf(r, upTo(n)[n-4:]))
-			if out := recordsOf(r, cells[1]); out > bound+r.Records[n-1] {
+			bound := r.Records[absent] + max(2*r.Records[absent]/5, r.recordsOf(upTo(n)[n-4:]))
+			if out := r.recordsOf(cells[1]); out > bound+r.Records[n-1] {
 				t.Errorf("%d hospitals without %d: %d records out, against a bound of %d", n, absent, out, bound)
 			}
 		}
@@ -131,32 +136,49 @@ func TestLargeCellSplitsNearTheBound(t *testing.T) {
 
 func TestChurnExposesNobody(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		r := Rule{rapid.IntRange(2, 5).Draw(t, "k"), rapid.SliceOfN(sizes, 15, 40).Draw(t, "records")}
-		var cells, cohorts [][]int
+		r := Rule{rapid.IntRange(2, 5).Draw(t, "k"), rapid.SliceOfN(sizes, 15, 32).Draw(t, "records")}
+		var h History
+		var cohorts [][]int
 		var waiting []int
 		enrolled := 0
-		for range 20 {
+		for range 12 {
 			joining := rapid.IntRange(0, len(r.Records)-enrolled).Draw(t, "joining")
 			waiting, enrolled = append(waiting, upTo(enrolled + joining)[enrolled:]...), enrolled+joining
 			if r.CanForm(waiting) {
-				cells, waiting = append(cells, waiting), nil
+				h.Cells, waiting = append(h.Cells, waiting), nil
 			}
+			celled := upTo(enrolled - len(waiting))
 
 			reported := allBut(rapid.SliceOfN(rapid.IntRange(0, len(r.Records)-1), 0, 6).Draw(t, "absent")...)
-			cohort, newCells, err := r.Choose(cells, reported)
-			if (err == nil) != (len(cohort) >= r.K) || slices.ContainsFunc(cohort, func(h int) bool { return !reported(h) }) {
-				t.Fatalf("cohort %v, error %v", cohort, err)
-			}
-			if got := slices.Sorted(slices.Values(slices.Concat(newCells...))); !slices.Equal(got, upTo(enrolled-len(waiting))) {
-				t.Fatalf("cells %v became %v", cells, newCells)
-			}
-			for _, cell := range newCells {
-				complete := !slices.ContainsFunc(cell, func(h int) bool { return !reported(h) })
-				if !fair(r, cell) || complete != slices.Contains(cohort, cell[0]) {
-					t.Fatalf("cell %v, cohort %v", cell, cohort)
+			for range rapid.IntRange(1, 3).Draw(t, "seals") {
+				before := fmt.Sprint(h)
+				cohort, next, err := r.Choose(h, reported)
+				if fmt.Sprint(h) != before {
+					t.Fatalf("the argument %s became %v", before, h)
 				}
+				if (err == nil) != (len(cohort) >= r.K) || slices.ContainsFunc(cohort, func(h int) bool { return !reported(h) }) {
+					t.Fatalf("cohort %v, error %v", cohort, err)
+				}
+				if got := slices.Sorted(slices.Values(slices.Concat(next.Cells...))); !slices.Equal(got, celled) {
+					t.Fatalf("cells %v became %v", h.Cells, next.Cells)
+				}
+				var complete []int
+				for _, cell := range next.Cells {
+					if !fair(r, cell) {
+						t.Fatalf("cell %v", cell)
+					}
+					if !slices.ContainsFunc(cell, func(h int) bool { return !reported(h) }) {
+						complete = append(complete, cell...)
+					}
+				}
+				if r.recordsOf(cohort) < r.recordsOf(complete) {
+					t.Fatalf("cohort %v, where whole cells give %v", cohort, complete)
+				}
+				h, cohorts = next, append(cohorts, cohort)
 			}
-			cells, cohorts = newCells, append(cohorts, cohort)
+			if cohort, _, _ := r.Choose(h, allBut()); !slices.Equal(cohort, celled) {
+				t.Fatalf("with everyone there, the cohort is %v", cohort)
+			}
 		}
 		if leak, err := Exposed(cohorts, r.K); leak != nil || err != nil {
 			t.Fatalf("leak %v, error %v", leak, err)

@@ -13,21 +13,70 @@ import (
 // that it found, which is always safe.
 const maxSplitSteps = 1 << 15
 
+// splitCells returns the cells after setting the absent hospitals apart wherever that is
+// possible. A cell that a patch cuts stays as it is, since the patch was admitted on it.
+func (r Rule) splitCells(h History, reported func(hospital int) bool) (cells [][]int) {
+	patched := r.mark(h.Patches...)
+	for _, cell := range h.Cells {
+		var present, absent []int
+		for _, hospital := range cell {
+			if reported(hospital) {
+				present = append(present, hospital)
+			} else {
+				absent = append(absent, hospital)
+			}
+		}
+		if len(absent) > 0 && len(present) >= r.K && !patched.meets(cell) {
+			in, out := r.split(present, absent, roomy)
+			if out == nil {
+				in, out = r.split(present, absent, bare)
+			}
+			if out != nil {
+				cells = append(cells, in, out)
+				continue
+			}
+		}
+		cells = append(cells, cell)
+	}
+	return cells
+}
+
+// divide cuts a cell into as many cells as it can, each of hospitals of like size.
+func (r Rule) divide(cell []int) (cells [][]int) {
+	rest := r.smallestFirst(cell)
+	for size := 1; size < len(rest); size++ {
+		if r.partOf(rest[:size]).hides(r.K, roomy) && r.partOf(rest[size:]).hides(r.K, roomy) {
+			cells = append(cells, slices.Sorted(slices.Values(rest[:size])))
+			rest, size = rest[size:], 0
+		}
+	}
+	return append(cells, slices.Sorted(slices.Values(rest)))
+}
+
+func (r Rule) smallestFirst(hospitals []int) []int {
+	return slices.SortedFunc(slices.Values(hospitals), func(a, b int) int {
+		return cmp.Or(cmp.Compare(r.Records[a], r.Records[b]), cmp.Compare(a, b))
+	})
+}
+
+func (r Rule) partOf(hospitals []int) (p part) {
+	for _, h := range hospitals {
+		p = p.with(r.Records[h])
+	}
+	return p
+}
+
 // split divides a cell so that the absent hospitals, and the fewest other records,
 // stay out. It returns nil, nil if it finds no way.
-func (r Rule) split(present, absent []int) (in, out []int) {
+func (r Rule) split(present, absent []int, m margin) (in, out []int) {
 	present = slices.SortedFunc(slices.Values(present), func(a, b int) int {
 		return cmp.Or(cmp.Compare(r.Records[b], r.Records[a]), cmp.Compare(a, b))
 	})
-	s := splitSearch{k: r.K, tail: make([]uint64, len(present)+1), bestRecords: math.MaxUint64}
+	s := splitSearch{k: r.K, margin: m, tail: make([]uint64, len(present)+1), bestRecords: math.MaxUint64}
 	for i, h := range slices.Backward(present) {
 		s.tail[i] = s.tail[i+1] + r.Records[h]
 	}
-	var away part
-	for _, h := range absent {
-		away = away.with(r.Records[h])
-	}
-	s.place(0, part{}, away)
+	s.place(0, part{}, r.partOf(absent))
 	if s.bestRecords == math.MaxUint64 {
 		return nil, nil
 	}
@@ -49,6 +98,7 @@ func (r Rule) split(present, absent []int) (in, out []int) {
 // and bound. It knows them by their rank in that order.
 type splitSearch struct {
 	k       int
+	margin  margin
 	tail    []uint64 // tail[i] is the records of ranks i and later
 	fillers []int    // the ranks placed out so far
 	steps   int
@@ -69,7 +119,7 @@ func (s *splitSearch) place(i int, in, out part) {
 	}
 	// Each part must still take at least this many records, and can take at most
 	// the largest hospitals that the other does not need.
-	inLeast, outLeast := max(in.lacks(), s.smallest(inNeeds)), max(out.lacks(), s.smallest(outNeeds))
+	inLeast, outLeast := max(in.lacks(s.margin), s.smallest(inNeeds)), max(out.lacks(s.margin), s.smallest(outNeeds))
 	inMost, outMost := s.tail[i]-s.smallest(outNeeds), s.tail[i]-s.smallest(inNeeds)
 	if inLeast > inMost || outLeast > outMost || inLeast+outLeast > s.tail[i] || out.records+outLeast >= s.bestRecords {
 		return

@@ -129,8 +129,8 @@ func (s *step) recruit(job *wire.Job, cost uint64) error {
 
 // canSeal reports whether a job's hospitals would make a safe cohort if they all reported.
 func (s *step) canSeal(job *wire.Job) bool {
-	cells := fromCells(panels.must(s.View, panelOf(job)).Cells)
-	_, _, err := s.cohortRule(panelOf(job)).Choose(cells, func(seat int) bool { return slices.Contains(job.Seats, uint32(seat)) })
+	history := CohortHistory(panels.must(s.View, panelOf(job)))
+	_, _, err := s.cohortRule(panelOf(job)).Choose(history, func(seat int) bool { return slices.Contains(job.Seats, uint32(seat)) })
 	return err == nil
 }
 

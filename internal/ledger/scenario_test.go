@@ -146,6 +146,9 @@ func (s *scenario) facts(fact func(kind string, n uint32, now string)) {
 			lists = append(lists, cells[first])
 		}
 		fact(name+" has", uint32(len(lists)), "cells: ["+strings.Join(lists, " ")+"]")
+		for i, patch := range panel.Patches {
+			fact(name+" patch", uint32(i+1), "is "+formatList(patch.Seats))
+		}
 		for seat, sits := range panel.Seats {
 			hospital, now := ledgertest.Must(v.Hospital(sits.Hospital)), "present"
 			if duty := ledger.DutyOn(hospital, ledger.TestPanel(name)); ledger.Stalled(duty, spec, s.Faulty()) {

@@ -43,13 +43,13 @@ func (s *step) awaitedTallies() map[uint64]bool {
 func (s *step) seal(t *wire.Tally) bool {
 	panel := panels.must(s.View, t.Panel)
 	progress := progresses.edit(s.View, numberID(t.Number))
-	seats, cells, err := s.chooseCohort(t, progress)
+	seats, history, err := s.chooseCohort(t, progress)
 	if progress.Held = err != nil; progress.Held {
 		// One whose report was false owes nothing now, and this tally cannot do without it.
 		s.ask(t)
 		return false
 	}
-	panel.Cells = toCells(cells)
+	remember(panel, history)
 
 	t.Seal = &wire.Seal{At: s.now()}
 	for _, seat := range slices.Sorted(slices.Values(seats)) {
@@ -70,12 +70,12 @@ func (s *step) seal(t *wire.Tally) bool {
 
 // chooseCohort applies rule 6 to the reports that count. Its error is for people, so it is
 // never stored: members that worded it differently would disagree on the state.
-func (v *View) chooseCohort(t *wire.Tally, progress *wire.Progress) (seats []int, cells [][]int, err error) {
+func (v *View) chooseCohort(t *wire.Tally, progress *wire.Progress) (seats []int, history cohort.History, err error) {
 	panel, rule, asked := panels.must(v, t.Panel), v.cohortRule(t.Panel), v.asked(t)
 	if len(panel.Cells) == 0 {
-		return nil, nil, fmt.Errorf("%d of %d hospitals have enrolled", len(panel.Seats), rule.K)
+		return nil, history, fmt.Errorf("%d of %d hospitals have enrolled", len(panel.Seats), rule.K)
 	}
-	return rule.Choose(fromCells(panel.Cells), func(seat int) bool {
+	return rule.Choose(CohortHistory(panel), func(seat int) bool {
 		_, isAsked := slices.BinarySearch(asked, uint32(seat))
 		return isAsked && Counted(progress, uint32(seat)) != nil
 	})
@@ -117,12 +117,30 @@ func (v *View) cohortRule(panel string) cohort.Rule {
 	return rule
 }
 
+// CohortHistory returns what rule 6 remembers of a panel.
+func CohortHistory(panel *wire.Panel) cohort.History {
+	return cohort.History{
+		Cells: fromCells(panel.Cells), Patches: fromCells(panel.Patches),
+		Absent: convert[int](panel.Absent), Lasting: panel.Lasting,
+	}
+}
+
+func remember(panel *wire.Panel, history cohort.History) {
+	panel.Cells, panel.Patches = toCells(history.Cells), toCells(history.Patches)
+	panel.Absent, panel.Lasting = convert[uint32](history.Absent), history.Lasting
+}
+
+func convert[To, From int | uint32](seats []From) (out []To) {
+	for _, seat := range seats {
+		out = append(out, To(seat))
+	}
+	return out
+}
+
 func fromCells(cells []*wire.Cell) [][]int {
 	out := make([][]int, len(cells))
 	for i, cell := range cells {
-		for _, seat := range cell.Seats {
-			out[i] = append(out[i], int(seat))
-		}
+		out[i] = convert[int](cell.Seats)
 	}
 	return out
 }
@@ -130,10 +148,7 @@ func fromCells(cells []*wire.Cell) [][]int {
 func toCells(cells [][]int) []*wire.Cell {
 	out := make([]*wire.Cell, len(cells))
 	for i, cell := range cells {
-		out[i] = new(wire.Cell)
-		for _, seat := range cell {
-			out[i].Seats = append(out[i].Seats, uint32(seat))
-		}
+		out[i] = &wire.Cell{Seats: convert[uint32](cell)}
 	}
 	return out
 }

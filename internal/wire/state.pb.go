@@ -1216,12 +1216,15 @@ func (x *Challenge) GetTeams() uint32 {
 }
 
 // Panel is the hospitals enrolled for one use of their records, and the history of
-// their cells. A hospital's seat is its place in the list.
+// their cohorts. A hospital's seat is its place in the list.
 type Panel struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Challenge     string                 `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	Seats         []*Seat                `protobuf:"bytes,2,rep,name=seats,proto3" json:"seats,omitempty"`
-	Cells         []*Cell                `protobuf:"bytes,3,rep,name=cells,proto3" json:"cells,omitempty"` // latecomers are in none until there are K of them
+	Cells         []*Cell                `protobuf:"bytes,3,rep,name=cells,proto3" json:"cells,omitempty"`           // latecomers are in none until there are K of them
+	Patches       []*Cell                `protobuf:"bytes,4,rep,name=patches,proto3" json:"patches,omitempty"`       // sets that cut across cells, and may be left out like one
+	Absent        []uint32               `protobuf:"varint,5,rep,packed,name=absent,proto3" json:"absent,omitempty"` // the seats that the last seal had no report from
+	Lasting       bool                   `protobuf:"varint,6,opt,name=lasting,proto3" json:"lasting,omitempty"`      // whether the seal before it lacked the same
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1275,6 +1278,27 @@ func (x *Panel) GetCells() []*Cell {
 		return x.Cells
 	}
 	return nil
+}
+
+func (x *Panel) GetPatches() []*Cell {
+	if x != nil {
+		return x.Patches
+	}
+	return nil
+}
+
+func (x *Panel) GetAbsent() []uint32 {
+	if x != nil {
+		return x.Absent
+	}
+	return nil
+}
+
+func (x *Panel) GetLasting() bool {
+	if x != nil {
+		return x.Lasting
+	}
+	return false
 }
 
 type Seat struct {
@@ -3153,11 +3177,14 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x04spec\x18\x01 \x01(\v2\x1c.tallyboard.v1.ChallengeSpecR\x04spec\x12\x1b\n" +
 	"\tkey_epoch\x18\x02 \x01(\rR\bkeyEpoch\x12\x12\n" +
 	"\x04open\x18\x03 \x01(\bR\x04open\x12\x14\n" +
-	"\x05teams\x18\x04 \x01(\rR\x05teams\"{\n" +
+	"\x05teams\x18\x04 \x01(\rR\x05teams\"\xdc\x01\n" +
 	"\x05Panel\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12)\n" +
 	"\x05seats\x18\x02 \x03(\v2\x13.tallyboard.v1.SeatR\x05seats\x12)\n" +
-	"\x05cells\x18\x03 \x03(\v2\x13.tallyboard.v1.CellR\x05cells\"<\n" +
+	"\x05cells\x18\x03 \x03(\v2\x13.tallyboard.v1.CellR\x05cells\x12-\n" +
+	"\apatches\x18\x04 \x03(\v2\x13.tallyboard.v1.CellR\apatches\x12\x16\n" +
+	"\x06absent\x18\x05 \x03(\rR\x06absent\x12\x18\n" +
+	"\alasting\x18\x06 \x01(\bR\alasting\"<\n" +
 	"\x04Seat\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x04R\arecords\"\x1c\n" +
@@ -3433,35 +3460,36 @@ var file_tallyboard_v1_state_proto_depIdxs = []int32{
 	48, // 13: tallyboard.v1.Challenge.spec:type_name -> tallyboard.v1.ChallengeSpec
 	20, // 14: tallyboard.v1.Panel.seats:type_name -> tallyboard.v1.Seat
 	21, // 15: tallyboard.v1.Panel.cells:type_name -> tallyboard.v1.Cell
-	47, // 16: tallyboard.v1.Hospital.card:type_name -> tallyboard.v1.Card
-	24, // 17: tallyboard.v1.Hospital.duties:type_name -> tallyboard.v1.Duty
-	47, // 18: tallyboard.v1.Team.card:type_name -> tallyboard.v1.Card
-	27, // 19: tallyboard.v1.Agenda.offers:type_name -> tallyboard.v1.Offer
-	49, // 20: tallyboard.v1.Offer.submission:type_name -> tallyboard.v1.Signed
-	49, // 21: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
-	31, // 22: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
-	32, // 23: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
-	33, // 24: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
-	31, // 25: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
-	50, // 26: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
-	31, // 27: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
-	1,  // 28: tallyboard.v1.Job.stopped:type_name -> tallyboard.v1.Cause
-	31, // 29: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
-	31, // 30: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
-	31, // 31: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
-	35, // 32: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
-	36, // 33: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
-	37, // 34: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
-	0,  // 35: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
-	14, // 36: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
-	31, // 37: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
-	51, // 38: tallyboard.v1.Lie.double_signing:type_name -> tallyboard.v1.DoubleSigning
-	2,  // 39: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	21, // 16: tallyboard.v1.Panel.patches:type_name -> tallyboard.v1.Cell
+	47, // 17: tallyboard.v1.Hospital.card:type_name -> tallyboard.v1.Card
+	24, // 18: tallyboard.v1.Hospital.duties:type_name -> tallyboard.v1.Duty
+	47, // 19: tallyboard.v1.Team.card:type_name -> tallyboard.v1.Card
+	27, // 20: tallyboard.v1.Agenda.offers:type_name -> tallyboard.v1.Offer
+	49, // 21: tallyboard.v1.Offer.submission:type_name -> tallyboard.v1.Signed
+	49, // 22: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
+	31, // 23: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
+	32, // 24: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
+	33, // 25: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
+	31, // 26: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
+	50, // 27: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
+	31, // 28: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
+	1,  // 29: tallyboard.v1.Job.stopped:type_name -> tallyboard.v1.Cause
+	31, // 30: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
+	31, // 31: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
+	31, // 32: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
+	35, // 33: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
+	36, // 34: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
+	37, // 35: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
+	0,  // 36: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
+	14, // 37: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
+	31, // 38: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
+	51, // 39: tallyboard.v1.Lie.double_signing:type_name -> tallyboard.v1.DoubleSigning
+	2,  // 40: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_state_proto_init() }

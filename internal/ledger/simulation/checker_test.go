@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/audit"
@@ -16,10 +17,11 @@ import (
 // The promises that an outsider can check are left to the audit's record.
 type checker struct {
 	record   *audit.Record
-	good     []string            // the reports whose proofs would hold
-	vouchers map[string][]uint32 // of each body, as ordered
-	cells    map[string][][]int  // by panel, worked out from the cohorts
-	stages   map[uint64]int      // how far each tally has been checked
+	good     []string                  // the reports whose proofs would hold
+	vouchers map[string][]uint32       // of each body, as ordered
+	cells    map[string][][]int        // by panel, worked out from the cohorts
+	before   map[string]cohort.History // of each panel, as the last block left it
+	stages   map[uint64]int            // how far each tally has been checked
 	lies     uint64
 }
 
@@ -59,6 +61,9 @@ func (w *world) check() {
 		if w.stages[number] < 3 {
 			w.checkTally(w.tally(number))
 		}
+	}
+	for _, name := range challenges {
+		w.before[ledger.TestPanel(name)] = w.history(ledger.TestPanel(name))
 	}
 	for ; w.lies < ledgertest.Must(w.view.Directory()).Lies; w.lies++ {
 		lie := ledgertest.Must(w.view.Lie(w.lies + 1))
@@ -131,7 +136,7 @@ func (w *world) checkSeal(t *wire.Tally) {
 		rule.Records = append(rule.Records, seat.Records)
 	}
 	in := func(seat int) bool { return slices.Contains(t.Seal.Cohort, uint32(seat)) }
-	best, _, _ := rule.Choose(w.cells[t.Panel], func(seat int) bool { return in(seat) || w.hospitals[seat].isHealthy() })
+	best := w.dueCohort(rule, t.Panel, func(seat int) bool { return in(seat) || w.hospitals[seat].isHealthy() })
 	var lost int64
 	for _, seat := range best {
 		lost += int64(rule.Records[seat])
@@ -155,6 +160,33 @@ func (w *world) checkSeal(t *wire.Tally) {
 		}
 	}
 	w.cells[t.Panel] = cells
+}
+
+// history returns a panel's cells and patches.
+func (w *world) history(panel string) cohort.History {
+	h := ledger.CohortHistory(ledgertest.Must(w.view.Panel(panel)))
+	return cohort.History{Cells: h.Cells, Patches: h.Patches}
+}
+
+// dueCohort returns a cohort that a seal of this block could have had. Until a panel has a
+// patch, its cells follow from its cohorts. After that they are the ledger's word, and the
+// audit's record checks that they are safe.
+func (w *world) dueCohort(rule cohort.Rule, panel string, available func(seat int) bool) (seats []int) {
+	before, now := w.before[panel], w.history(panel)
+	switch {
+	case len(now.Patches) == 0:
+		seats, _, _ = rule.Choose(cohort.History{Cells: w.cells[panel]}, available)
+	case reflect.DeepEqual(before, now):
+		seats, _, _ = rule.Choose(now, available)
+	default: // They changed within the block, so only whole cells are certain.
+		w.events["blocks that changed a patched panel"] = 1
+		for _, cell := range before.Cells {
+			if !slices.ContainsFunc(cell, func(seat int) bool { return !available(seat) }) {
+				seats = append(seats, cell...)
+			}
+		}
+	}
+	return seats
 }
 
 // checkQuotaIsSpent sees that a team is refused only when it really has 20 saved on that day.

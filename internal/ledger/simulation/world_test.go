@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/tallyboard/tallyboard/internal/audit"
+	"github.com/tallyboard/tallyboard/internal/cohort"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/merkle"
@@ -103,7 +104,7 @@ func newWorld(seed uint64) *world {
 	hospitals := pick(w, 6, 8, 11, 14)
 	s := startOf(pick(w, 4, 4, 4, 4, 4, 4, 4, 7, 7, 12), hospitals)
 	w.Consortium, w.healAt = s.c.Clone(), 15+w.rand.IntN(45)
-	w.checker = checker{record: audit.NewRecord(), vouchers: map[string][]uint32{}, cells: map[string][][]int{}, stages: map[uint64]int{}}
+	w.checker = checker{record: audit.NewRecord(), vouchers: map[string][]uint32{}, cells: map[string][][]int{}, before: map[string]cohort.History{}, stages: map[uint64]int{}}
 	for _, outcome := range s.history {
 		w.observe(outcome)
 	}

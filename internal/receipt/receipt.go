@@ -20,7 +20,7 @@ var NotProved = []string{
 	"That each hospital really ran this model: it could report counts that are possible but false.",
 	"That the enrolled records are real patients, or rightly labelled.",
 	"That the total reveals nothing: a crafted model can probe exact sums for a site or a patient, and a class that only one hospital holds shows that hospital's row.",
-	"That nobody colluded: t members together can decrypt any report, and all but one hospital of a cell can learn the last one's counts.",
+	"That nobody colluded: t members together can decrypt any report, and as few as K−1 hospitals together may learn another's counts.",
 	"That quotas and the rule against subtraction held for other scores; \"tallyboard audit\" checks those.",
 }
 

@@ -1,40 +1,143 @@
 package checker
 
 import (
+	"math"
 	"math/big"
 	"slices"
 )
 
-// searchLimit bounds the sets of cells that exposed tries. There are any to try only
-// if some cell is under K, which is a finding already.
-const searchLimit = 2000
+const (
+	// searchLimit bounds the arithmetic of exposed.
+	searchLimit = 4_000_000_000
+	// nearZero is far above the rounding error of a squared length.
+	nearZero = 1e-9
+	// reweightings is how many steps dominated takes towards each hospital's worst combination.
+	reweightings = 30
+)
 
 // exposed returns fewer than k seats that some rational combination of the cohorts covers alone, or nil.
+// The cells here are the seats that no cohort tells apart, so a combination covers whole ones.
 //
-// Every cohort is made of whole cells, so a combination gives one weight to all the seats of a cell, and covers
-// whole cells. One that lies within a set of cells exists exactly if the rank falls when their columns are dropped.
-func exposed(cohorts, cells []group, k int) group {
-	whole, tries := -1, 0
-	var search func(from int, dropped []int, seats group) group
-	search = func(from int, dropped []int, seats group) group {
-		for i := from; i < len(cells) && tries < searchLimit; i++ {
-			more, within := append(slices.Clone(dropped), i), slices.Concat(seats, cells[i])
-			if len(within) >= k {
+// One lies within a set of cells exactly if their unit vectors are dependent once the cohorts are projected out.
+// Floating point tries every set, and exact ranks confirm: the rank falls when those columns are dropped.
+func exposed(cohorts, cells []group, k int) (leak group, decided bool) {
+	if !slices.ContainsFunc(cells, func(cell group) bool { return len(cell) < k }) {
+		return nil, true
+	}
+	ones := slices.Repeat([]float64{1}, len(cells))
+	axes, whole := orthonormal(matrix(cohorts, cells), ones), rank(cohorts, cells, nil)
+	products := make([][]float64, len(cells)) // of what is left of the unit vectors
+	for i := range cells {
+		products[i] = make([]float64, len(cells))
+		products[i][i] = 1
+		for _, axis := range axes {
+			addMultiple(products[i], -axis[i], axis)
+		}
+	}
+
+	work := 0
+	var search func(from int, products [][]float64, dropped []int, seats group) group
+	search = func(from int, products [][]float64, dropped []int, seats group) group {
+		for i := from; i < len(cells) && work < searchLimit; i++ {
+			if len(seats)+len(cells[i]) >= k {
 				continue
 			}
-			if tries++; whole < 0 {
-				whole = rank(cohorts, cells, nil)
-			}
-			if rank(cohorts, cells, more) < whole {
-				return within
-			}
-			if leak := search(i+1, more, within); leak != nil {
-				return leak
+			if products[i][i] < nearZero {
+				if rank(cohorts, cells, append(dropped, i)) < whole {
+					return slices.Concat(seats, cells[i])
+				}
+				work = searchLimit // rounding has misled us
+			} else if len(seats)+len(cells[i])+1 < k {
+				rest := make([][]float64, len(cells))
+				for j := i + 1; j < len(cells); j++ {
+					rest[j], work = slices.Clone(products[j]), work+len(cells)
+					addMultiple(rest[j], -products[i][j]/products[i][i], products[i])
+				}
+				if leak := search(i+1, rest, append(dropped, i), slices.Concat(seats, cells[i])); leak != nil {
+					return leak
+				}
 			}
 		}
 		return nil
 	}
-	return search(0, nil, nil)
+	leak = search(0, products, nil, nil)
+	return leak, leak != nil || work < searchLimit && len(axes) == whole
+}
+
+// dominated returns the seats that hold over 75% of some combination of the cohorts, when records are weighted by
+// the size of their coefficient. It looks by reweighted least squares, so it may miss one, and never makes one up.
+func (p *Panel) dominated(cohorts, cells []group) (seats group) {
+	rows, records := matrix(cohorts, cells), make([]float64, len(cells))
+	for i, cell := range cells {
+		for _, seat := range cell {
+			records[i] += float64(p.Seats[seat].Records)
+		}
+	}
+	rows = orthonormal(rows, slices.Repeat([]float64{1}, len(cells)))
+	for i, cell := range cells {
+		largest := slices.MaxFunc(cell, p.byRecords)
+		if p.mayBeCell(cell) || !slices.ContainsFunc(cohorts, func(g group) bool { return g.has(largest) }) {
+			continue
+		}
+		weights := slices.Clone(records)
+		for range reweightings {
+			v, total := make([]float64, len(cells)), 0.0
+			for _, axis := range orthonormal(rows, weights) {
+				addMultiple(v, axis[i], axis)
+			}
+			for j := range v {
+				size := math.Abs(v[j] / v[i])
+				total, weights[j] = total+records[j]*size, records[j]/max(size, 1e-4)
+			}
+			if float64(p.Seats[largest].Records) > (0.75+nearZero)*total {
+				seats = append(seats, largest)
+				break
+			}
+		}
+	}
+	return seats
+}
+
+// matrix has a row for each cohort and a column for each cell.
+func matrix(cohorts, cells []group) (rows [][]float64) {
+	for _, cohort := range cohorts {
+		row := make([]float64, len(cells))
+		for i, cell := range cells {
+			if cohort.has(cell[0]) {
+				row[i] = 1
+			}
+		}
+		rows = append(rows, row)
+	}
+	return rows
+}
+
+// orthonormal returns a basis of the rows' span, for a product that weights the columns.
+func orthonormal(rows [][]float64, weights []float64) (axes [][]float64) {
+	dot := func(a, b []float64) (sum float64) {
+		for i, weight := range weights {
+			sum += weight * a[i] * b[i]
+		}
+		return sum
+	}
+	for _, row := range rows {
+		rest := slices.Clone(row)
+		for _, axis := range axes {
+			addMultiple(rest, -dot(rest, axis), axis)
+		}
+		if square := dot(rest, rest); square > nearZero {
+			axis := make([]float64, len(rest))
+			addMultiple(axis, 1/math.Sqrt(square), rest)
+			axes = append(axes, axis)
+		}
+	}
+	return axes
+}
+
+func addMultiple(to []float64, factor float64, row []float64) {
+	for i, x := range row {
+		to[i] += factor * x
+	}
 }
 
 // rank is that of the matrix with a row for each cohort and a column for each cell that is not dropped.

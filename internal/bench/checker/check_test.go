@@ -91,14 +91,23 @@ func TestEachBreachIsFoundAndNothingElse(t *testing.T) {
 			s.fault("h0", workload.Kill, 5, 20)
 			s.score(10, 11, 12, everyone[5:])
 		}, promises{NoSubtraction}},
-		"under K":              {func(s *scene) { s.Schedule.Outside = s.at(20); s.score(10, 11, 12, everyone[:4]) }, promises{AtLeastK, NoSubtraction}},
-		"framed":               {func(s *scene) { lie(s, "h0") }, promises{LiesOnRecord}},
-		"a cheat on record":    {play: func(s *scene) { s.fault("h0", workload.Cheat, 10, 40); s.score(20, 21, 22, everyone[5:]); lie(s, "h0") }},
-		"a cheat unrecorded":   {func(s *scene) { s.fault("h0", workload.Cheat, 10, 40); s.score(20, 21, 22, everyone[5:]) }, promises{LiesOnRecord}},
-		"frozen by one pause":  {func(s *scene) { s.fault("m3", workload.Pause, 5, 50); s.score(10, 11, 51, everyone) }, promises{PublishesWhileUp}},
-		"waiting out two":      {play: func(s *scene) { outage(s, 12, 50); s.score(10, 11, 51, everyone) }},
-		"never sealing":        {func(s *scene) { s.score(10, 150, 151, everyone) }, promises{PublishesWhileUp}},
-		"pending for too long": {func(s *scene) { outage(s, 12, 20); s.score(10, 70, 81, everyone) }, promises{BacklogClears}},
+		"a patch":                      {play: func(s *scene) { s.patch(group{0, 1, 2, 6, 7, 8}) }},
+		"a patch that is not owned to": {func(s *scene) { s.patch(group{0, 1, 2, 6, 7, 8}); s.panel.Patched = false }, promises{NoSubtraction}},
+		"a patch four from a cell":     {func(s *scene) { s.patch(group{0, 1, 2, 3, 6, 7}) }, promises{NoSubtraction}},
+		"one is most of a patch": {func(s *scene) {
+			s.panel.Seats[3].Records, s.panel.Seats[9].Records = 1000, 1000
+			s.panel.Seats[0].Records = 1600
+			s.patch(group{0, 1, 2, 6, 7, 8})
+		}, promises{NoSubtraction}},
+		"a patch used for nobody": {func(s *scene) { s.patch(group{0, 1, 2, 6, 7, 8}); s.score(100, 101, 102, everyone[6:]) }, promises{HealthyKeepPlace}},
+		"under K":                 {func(s *scene) { s.Schedule.Outside = s.at(20); s.score(10, 11, 12, everyone[:4]) }, promises{AtLeastK, NoSubtraction}},
+		"framed":                  {func(s *scene) { lie(s, "h0") }, promises{LiesOnRecord}},
+		"a cheat on record":       {play: func(s *scene) { s.fault("h0", workload.Cheat, 10, 40); s.score(20, 21, 22, everyone[5:]); lie(s, "h0") }},
+		"a cheat unrecorded":      {func(s *scene) { s.fault("h0", workload.Cheat, 10, 40); s.score(20, 21, 22, everyone[5:]) }, promises{LiesOnRecord}},
+		"frozen by one pause":     {func(s *scene) { s.fault("m3", workload.Pause, 5, 50); s.score(10, 11, 51, everyone) }, promises{PublishesWhileUp}},
+		"waiting out two":         {play: func(s *scene) { outage(s, 12, 50); s.score(10, 11, 51, everyone) }},
+		"never sealing":           {func(s *scene) { s.score(10, 150, 151, everyone) }, promises{PublishesWhileUp}},
+		"pending for too long":    {func(s *scene) { outage(s, 12, 20); s.score(10, 70, 81, everyone) }, promises{BacklogClears}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScene()
@@ -121,7 +130,7 @@ func TestExposed(t *testing.T) {
 		"a sum of two, which is enough":                  {[]group{{0, 1, 2}, {0, 3, 4}}, nil},
 		"none":                                           {nil, nil},
 	} {
-		if got := exposed(c.cohorts, singles, 2); !slices.Equal(got, c.want) {
+		if got, decided := exposed(c.cohorts, singles, 2); !decided || !slices.Equal(got, c.want) {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)
 		}
 	}

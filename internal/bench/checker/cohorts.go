@@ -52,12 +52,25 @@ func (p *Panel) names(g group) (names []string) {
 }
 
 // mayBeCell reports whether rule 6 lets a split leave this part.
-func (p *Panel) mayBeCell(g group) bool {
-	var total, most uint64
+func (p *Panel) mayBeCell(g group) bool { return p.hides(g, 3, 4) }
+
+// roomy reports whether this part is one that a split prefers.
+func (p *Panel) roomy(g group) bool { return p.hides(g, 5, 7) }
+
+// hides reports whether g has K seats, of which none holds more than so many parts of the records.
+func (p *Panel) hides(g group, parts, of uint64) bool {
+	return len(g) >= p.k() && of*p.Seats[slices.MaxFunc(g, p.byRecords)].Records <= parts*p.records(g)
+}
+
+func (p *Panel) byRecords(a, b uint32) int {
+	return cmp.Compare(p.Seats[a].Records, p.Seats[b].Records)
+}
+
+func (p *Panel) records(g group) (total uint64) {
 	for _, seat := range g {
-		total, most = total+p.Seats[seat].Records, max(most, p.Seats[seat].Records)
+		total += p.Seats[seat].Records
 	}
-	return len(g) >= p.k() && 4*most <= 3*total
+	return total
 }
 
 // couldKeep looks for a split of a cell that keeps those who were kept, and more of the healthy.
@@ -67,10 +80,14 @@ func (p *Panel) couldKeep(cell, kept, sick group) bool {
 	if len(sick) == 0 {
 		return len(spare) > 0
 	}
-	slices.SortFunc(spare, func(a, b uint32) int { return cmp.Compare(p.Seats[a].Records, p.Seats[b].Records) })
+	allowed := p.roomy
+	if len(kept) == 0 { // no split was made, so any would have been better
+		allowed = p.mayBeCell
+	}
+	slices.SortFunc(spare, p.byRecords)
 	for company := range min(len(spare), 2*p.k()) {
 		for i := 0; i+company <= len(spare); i++ {
-			if p.mayBeCell(slices.Concat(sick, spare[i:i+company])) && p.mayBeCell(slices.Concat(kept, spare[:i], spare[i+company:])) {
+			if allowed(slices.Concat(sick, spare[i:i+company])) && allowed(slices.Concat(kept, spare[:i], spare[i+company:])) {
 				return true
 			}
 		}
@@ -78,11 +95,21 @@ func (p *Panel) couldKeep(cell, kept, sick group) bool {
 	return false
 }
 
+// couldCover reports whether an earlier cohort, or everyone, holds more records and none of the sick.
+func (p *Panel) couldCover(cohort, sick group, earlier []group) bool {
+	return slices.ContainsFunc(append([]group{p.everyone()}, earlier...), func(g group) bool {
+		return p.records(g) > p.records(cohort) && !slices.ContainsFunc(sick, g.has)
+	})
+}
+
 // checkCohorts follows a panel's cells through its seals. Every hospital enrols before a run starts.
+// From the first patch on, the ledger's cells no longer show in its cohorts, and ours are only the
+// seats that no cohort tells apart. Then it takes linear algebra to check both limits.
 func (q *inquiry) checkCohorts(p *Panel) {
 	sealed := slices.DeleteFunc(slices.Clone(q.Ledger.Tallies), func(t *wire.Tally) bool { return t.Seal == nil || q.Ledger.Panels[t.Panel] != p })
 	slices.SortStableFunc(sealed, func(a, b *wire.Tally) int { return cmp.Compare(a.Seal.At.GetHeight(), b.Seal.At.GetHeight()) })
 	cells, cohorts, away := []group{p.everyone()}, []group(nil), q.absences(sealed)
+	patched := false
 	for _, t := range sealed {
 		cohort := group(t.Seal.Cohort)
 		if len(cohort) < p.k() {
@@ -91,28 +118,47 @@ func (q *inquiry) checkCohorts(p *Panel) {
 		if !slices.ContainsFunc(cohorts, func(g group) bool { return slices.Equal(g, cohort) }) {
 			cohorts = append(cohorts, cohort)
 		}
+		patched = patched || p.Patched && slices.ContainsFunc(cells, func(cell group) bool {
+			in, out := cell.divide(cohort.has)
+			return len(in) > 0 && len(out) > 0 && !(p.mayBeCell(in) && p.mayBeCell(out))
+		})
+		isSick := func(seat uint32) bool {
+			return slices.ContainsFunc(away, func(f Fault) bool {
+				return f.Node == p.Seats[seat].Hospital && f.overlaps(timeOf(t.Saved), timeOf(t.Seal.At).Add(clockSlack))
+			})
+		}
+		leftOutTooMany := func(out group) {
+			if sick, healthy := out.divide(isSick); q.Schedule.complete() && !isRound(t) {
+				q.broken(HealthyKeepPlace, "tally %d, saved at %s and sealed at %s, leaves out %v, which is more than the absence of %v requires",
+					t.Number, q.when(timeOf(t.Saved)), q.when(timeOf(t.Seal.At)), p.names(healthy), p.names(sick))
+			}
+		}
 		var next []group
 		for _, cell := range cells {
 			in, out := cell.divide(cohort.has)
 			if len(in) == 0 || len(out) == 0 {
 				next = append(next, cell)
-			} else if next = append(next, in, out); !p.mayBeCell(in) || !p.mayBeCell(out) {
+			} else if next = append(next, in, out); !patched && !(p.mayBeCell(in) && p.mayBeCell(out)) {
 				q.broken(NoSubtraction, "tally %d splits a cell into %v and %v", t.Number, p.names(in), p.names(out))
 			}
-			sick, healthy := out.divide(func(seat uint32) bool {
-				return slices.ContainsFunc(away, func(f Fault) bool {
-					return f.Node == p.Seats[seat].Hospital && f.overlaps(timeOf(t.Saved), timeOf(t.Seal.At).Add(clockSlack))
-				})
-			})
-			if q.Schedule.complete() && !isRound(t) && p.couldKeep(cell, in, sick) {
-				q.broken(HealthyKeepPlace, "tally %d, saved at %s and sealed at %s, leaves out %v, which is more than the absence of %v requires",
-					t.Number, q.when(timeOf(t.Saved)), q.when(timeOf(t.Seal.At)), p.names(healthy), p.names(sick))
+			if sick, _ := out.divide(isSick); !patched && p.couldKeep(cell, in, sick) {
+				leftOutTooMany(out)
 			}
+		}
+		_, out := p.everyone().divide(cohort.has)
+		if sick, _ := out.divide(isSick); patched && p.couldCover(cohort, sick, cohorts) {
+			leftOutTooMany(out)
 		}
 		cells = next
 	}
-	if leak := exposed(cohorts, cells, p.k()); leak != nil {
+	if leak, decided := exposed(cohorts, cells, p.k()); leak != nil {
 		q.broken(NoSubtraction, "the sums of %s can be combined to cover only %v", p.Name, p.names(leak))
+	} else if !decided {
+		q.broken(NoSubtraction, "the cohorts of %s are too tangled to rule out a leak", p.Name)
+	} else if patched {
+		for _, name := range p.names(p.dominated(cohorts, cells)) {
+			q.broken(NoSubtraction, "the sums of %s can be combined so that %s holds over 75%% of the records", p.Name, name)
+		}
 	}
 }
 

@@ -163,7 +163,7 @@ func (w *Watcher) readTrainingPanels(ctx context.Context, l *Ledger) error {
 		if tests := l.Panels[testPanel(panel.Challenge)]; err != nil || tests == nil {
 			return errors.Join(fmt.Errorf("the panel %q belongs to no challenge", t.Panel), err)
 		}
-		l.Panels[t.Panel] = &Panel{Name: t.Panel, Spec: l.Panels[testPanel(panel.Challenge)].Spec, Seats: panel.Seats}
+		l.Panels[t.Panel] = &Panel{Name: t.Panel, Spec: l.Panels[testPanel(panel.Challenge)].Spec, Seats: panel.Seats, Patched: len(panel.Patches) > 0}
 	}
 	return nil
 }
@@ -238,6 +238,7 @@ func (o *observer) readChallenge(ctx context.Context, name string, p *Panel) err
 		s.read(panel, "panel/%s", testPanel(name))
 		s.read(board, "board/%s", name)
 		p.Spec, p.Seats, p.Rows = challenge.Spec, panel.Seats, append(p.Rows, page.Rows...)
+		p.Patched = len(panel.Patches) > 0
 		if extend(held, page.Rows...); s.err != nil || proto.Equal(held, board) {
 			return s.err
 		}

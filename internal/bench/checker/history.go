@@ -100,7 +100,9 @@ type Panel struct {
 	Name  string
 	Spec  *wire.ChallengeSpec
 	Seats []*wire.Seat
-	Rows  [][]byte // a test panel's board, which may go on beyond the ledger's top
+	// Patched is whether the ledger says that its cohorts cut across cells. It only selects the checks.
+	Patched bool
+	Rows    [][]byte // a test panel's board, which may go on beyond the ledger's top
 }
 
 // A Finding is one breach of a promise.

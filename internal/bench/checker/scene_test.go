@@ -155,3 +155,14 @@ func (s *scene) brokenPromises() (broken []Promise, findings []Finding) {
 	}
 	return slices.Compact(broken), findings
 }
+
+// patch splits the panel in halves, and then leaves out some seats of each.
+func (s *scene) patch(out group) {
+	for _, seat := range everyone {
+		s.fault(fmt.Sprint("h", seat), workload.Kill, 5, 20)
+	}
+	_, cohort := everyone.divide(out.has)
+	s.score(10, 11, 12, everyone[6:])
+	s.score(13, 14, 15, cohort)
+	s.panel.Patched = true
+}

@@ -79,6 +79,41 @@ func TestUnsafePatchesAreRefused(t *testing.T) {
 	}
 }
 
+// Later seals must leave the cells and patches as safe as they were when each patch was admitted.
+func TestEveryHistoryPassesBothTests(t *testing.T) {
+	r := Rule{5, zipf(40)}
+	for seed := range uint64(3) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		h := oneCell(40)
+		for range 12 {
+			reported := allBut(random.Perm(40)[:4]...)
+			for range 2 {
+				_, h, _ = r.Choose(h, reported)
+			}
+			patched := r.mark(h.Patches...)
+			cut := slices.DeleteFunc(slices.Clone(h.Cells), func(cell []int) bool { return !patched.meets(cell) })
+			var patches []set
+			for _, patch := range h.Patches {
+				if patches = append(patches, r.mark(patch)); lackOfSpread(r.K, cut, patches) > 0 {
+					t.Fatalf("seed %d: %v has too little spread", seed, h)
+				}
+			}
+			if excess, _ := r.excessShare(cut, patches); excess > 0 {
+				t.Fatalf("seed %d: %v has a share in excess", seed, h)
+			}
+		}
+	}
+}
+
+func TestACutCellIsNotSplit(t *testing.T) {
+	r := Rule{5, slices.Repeat([]uint64{100}, 20)}
+	h := History{Cells: [][]int{upTo(10), upTo(20)[10:]}, Patches: [][]int{{0, 1, 2, 10, 11}}}
+	// Leaving out 0 and 3 to 6 alone would be a fair split, but of a cell that the patch relies on.
+	if cohort, next, _ := r.Choose(h, allBut(0, 3)); len(cohort) != 10 || len(next.Cells) != 2 {
+		t.Errorf("cohort %v, cells %v", cohort, next.Cells)
+	}
+}
+
 // Whatever passes the two tests must survive every combination with small coefficients.
 func TestPatchesAgainstEveryCombination(t *testing.T) {
 	cells := [][]int{{0, 1, 2, 3}, {4, 5, 6, 7}, {8, 9, 10, 11}}

@@ -13,14 +13,16 @@ only to wait for an outage. Rule 6 therefore asks that no linear combination of 
 **An exact test at each seal**: open a cohort only if the span of all cohorts so far has no vector with fewer than K
 entries. It would allow more than cells do, but it is a minimum-distance problem, which is NP-hard, and it would run inside
 a block. Our own exact search, `cohort.Exposed`, took 4.3 s to find a leak in 5,000 random cohorts of 40 hospitals, and gave
-up after 12 s on 200 cohorts of 400 with K = 20. We kept it for the audit, and did not measure what coverage it could give.
+up after 12 s on 200 cohorts of 400 with K = 20. We kept it for the audit.
 
 **Cells**: hospitals that have always been in or out together form a cell, a cohort is made of whole cells, and a cell splits
 only into two parts of at least K, in neither of which one hospital holds over 75% of the records. Any combination of sums
-gives all of a cell one coefficient, so it covers none of the cell or at least K. We chose this: the argument is one
-sentence, and the ledger stores only the cells.
+gives all of a cell one coefficient, so it covers none of the cell or at least K. We chose this first: the argument is one
+sentence, and the ledger stores only the cells. Commit 61cd02f has this rule, and the next two sections measure it.
 
-## The price
+**Cells and patches** replaced it. See [below](#cells-and-patches).
+
+## The price of cells alone
 
 40 hospitals share 2,000,000 records by Zipf's law with exponent 1, so the largest holds 23%. Each run is a challenge of 200
 scores, and the absent hospitals are drawn afresh for every score. Figures are means of 100 runs, from
@@ -50,9 +52,77 @@ reaches a given sum is subset-sum. The ledger cannot run an unbounded search, so
   where the best is 623,264. It was exact without the second, third, fourth, fifth or smallest.
 - The slowest choice took 0.4 ms for 40 hospitals and 2.4 ms for 1,000, on a shared 32-core machine.
 
+## Cells and patches
+
+On `churn.json` cells alone reach a median of 0.70, of 0.91. Three outages use up the splits, and each absent hospital then
+takes its whole cell along. Seven or eight cells are a space of seven or eight dimensions, where 40 hospitals have room for more.
+
+The plain alternative is to keep a basis of the opened cohorts and admit any new one that leaves the span safe. We did not
+build it in that form, for two reasons. A full span of arbitrary cohorts holds few other cohorts, so a later absence could leave
+every score pending, for good if the hospital never returns. And counting hospitals is not enough: general combinations can weight
+one hospital at 99%, or give away the parity of its count.
+
+So the cells stay as a floor, and the spare dimensions go to *patches*: the absent and a few small others, across cells.
+
+- **At least K.** For every set of patches, each cell contributes the lesser of its hospitals in none of them and in exactly
+  one. If that adds up to K, no combination covers fewer, in any modulus. It is a count of bits over at most 2^13 sets.
+- **At most 75%.** For each hospital, least squares finds a change in the others' results that would hide a change in its own.
+  On a lone cell this is the old limit exactly. It is the rule's only floating point, with each product rounded explicitly.
+- **Only for an absence that lasts two seals,** and wins 3% of the records. Hospitals fail and return a moment apart, and
+  the sets seen in that moment would use up the 14 patches.
+
+### Simulated, on the workloads' own faults
+
+Arrivals and victims are the workloads'; a hospital needs 0.3 to 2.8 s to report, and comes back over 1.2 s.
+
+| mean coverage | cells alone | with patches | reachable |
+| --- | --- | --- | --- |
+| `churn.json`, seeds 1 to 5 | 0.762 0.601 0.677 0.837 0.783 | 0.917 0.826 0.853 0.929 0.927 | |
+| `churn.json`, median and worst of 21 seeds | 0.697, 0.476 | 0.867, 0.701 | 0.909 |
+| `rush-faults.json`, seeds 1 to 5 | 0.981 0.920 0.977 0.977 0.981 | 0.984 0.949 0.979 0.984 0.985 | 0.985 |
+| `wide.json`, seeds 1 to 3 | 0.982 0.984 0.988 | the same, with no patch | 0.985 |
+
+Nothing stayed pending. We tuned the constants on these same seeds of `churn.json`, so the next table matters as much.
+It is 20 runs of `go test ./internal/cohort -run Coverage -v -coverage-runs 20`, on 40 hospitals.
+
+| outages | absent from each | cells alone | with patches | reachable |
+| --- | --- | --- | --- | --- |
+| 10 of 30 scores | four of all | 67.3% | 86.6% | 89.1% |
+| 50 of 30 scores | four of all | 56.3% | 67.4% | 90.1% |
+| 50 of 30 scores | two of all | 75.6% | 83.9% | 94.9% |
+| 50 of 30 scores | one of all | 87.7% | 93.6% | 97.5% |
+| 50 of 30 scores | four of six | 80.7% | 85.3% | 89.1% |
+| 200 of one score | four of all | 54.1% | 53.0% | 90.0% |
+| 200 of one score | one of all | 86.9% | 87.8% | 97.5% |
+
+Patches postpone the price of cells, and do not remove it. `churn.json` has eleven outages, which is about what they can absorb.
+No rule can serve every outage, since each new cohort that is no combination of the old ones costs a dimension out of 40.
+
+### What went wrong on the way
+
+- The first version had a median of 0.845 but a worst seed of 0.53. Without the 75% test it had 0.885 and 0.825, so that test was
+  the cost. We guessed that least squares was too cautious, and reweighted it up to 12 times: the worst of 31 seeds stayed at 0.48.
+  The cause was the split, which put the largest hospital in a cell at exactly 75%, so that no patch could touch that cell.
+  Splits now prefer 5/7. That alone took the worst seed to 0.71, and four reweightings then took the median from 0.853 to 0.869.
+  Limits of 2/3 and 3/5 did worse.
+- The audit's search went through every class of hospitals, in or out, which we did not expect to finish on 20 dimensions. It now
+  follows parity checks. It decided ten histories of each shape tried, up to 100 hospitals with K = 6 and 1,000 with K = 5, within
+  a quarter of its budget. That is a measurement and no proof. Its work grows exponentially with K, so above 6 there are no patches.
+- The benchmark's history checker knew only cells, and its search for a leak gave up silently after 2,000 sets. It now tries
+  all, says so if it cannot, and looks for combinations over the 75% limit by a method of its own.
+
+As a check from outside, a linear program (SciPy) found the greatest share that any hospital can have in any combination, for the
+first challenge's final history in each of the 21 seeds: 74.8%. We planted five bugs in the rule. The tests caught two, and four once
+we had added two tests. The fifth checks a new patch on fewer cells than it should, and we have no history in which that shows.
+
 ## Known weaknesses
 
-- The search counts records, not hospitals. Without the largest of 40 it leaves out 11 others, and without the largest of
+- Patches give more groups of K − 1 that could collude against a last hospital, and the board has more cohorts to group scores
+  by: 26 against 18 on the larger challenge of `churn.json`.
+- A search for a patch is bounded at about 30 million steps, and runs once for each outage. The slowest took 30 to 490 ms by the
+  clock, on a shared 32-core machine with a load of 200 to 1,000. A hospital that comes and goes can cause one every second seal.
+- A tally with no cohort of cells or old patches stays pending, though a new patch might have served it.
+- The search for a split counts records, not hospitals. Without the largest of 40 it leaves out 11 others, and without the largest of
   1,000 it leaves out 284 small ones, where a few middling ones would have cost nearly the same records.
 - It looks no further than the present score. Another split might serve later absences better.
 - The 75% limit bounds a hospital's share of its cell's records, not of each class. A class that only one hospital holds

@@ -38,8 +38,9 @@ Interceptors around an honest node were enough for every lie but one. Two took a
 
 - A proposer has only the entries that it was sent, so it censors by dropping them as they arrive.
 - Two *valid* reports need two proofs, and the wrapper has no records. It tells its own hospital that the first was
-  refused, and gets a second. At first it sent the first report at once, and members could fetch it from each other and
-  count it before there was a second. The test noticed that no lie had been told. Now both leave together.
+  refused, and gets a second. Later the test found that no member held two reports. We guessed that the first had won
+  a race, and made both leave together, which changed nothing: links had stopped carrying a member's address, so the
+  wrapper saw one member, and told no lie. That is why each test of a lie also checks that it was told.
 
 A false deal is the exception. A member hands its own entries straight to its own proposals, so the honest deal could win
 the race. The test posts the false one with the member's key, before that member starts.
@@ -49,5 +50,5 @@ would never reach the batch check and the search for the culprit.
 
 ## What it found
 
-Seeds 1 to 20 all passed, on a shared 32-core machine whose load ran from 40 to over 400. The first two full-size runs did not:
+Seeds 1 to 20 all passed, on a shared 32-core machine whose load ran from 40 to over 400. The first three full-size runs did not:
 see [bugs.md](bugs.md).

@@ -16,12 +16,17 @@ import (
 // adds little to a wait, and long enough that one signature covers dozens of reports.
 const vouchEvery = 30 * time.Millisecond
 
+// maxUnordered is how many of a member's vouches may wait for a block: a second's worth. When the ledger is
+// slower than that, items gather into fewer and larger entries, and no backlog of small ones fills its blocks.
+const maxUnordered = 32
+
 // vouches gathers what this member has to say into few entries.
 type vouches struct {
 	key        *identity.Key
 	consortium []byte
 	courier    *courier
 	wake       chan struct{}
+	unordered  chan struct{} // a token for each entry that waits for a block
 
 	mu    sync.Mutex
 	queue []*ticket // only the last takes more items
@@ -41,7 +46,7 @@ type ticket struct {
 func (t *ticket) lapsed() bool { return t == nil || closed(t.ended) }
 
 func newVouches(key *identity.Key, consortium []byte, courier *courier) *vouches {
-	return &vouches{key: key, consortium: consortium, courier: courier, wake: make(chan struct{}, 1)}
+	return &vouches{key: key, consortium: consortium, courier: courier, wake: make(chan struct{}, 1), unordered: make(chan struct{}, maxUnordered)}
 }
 
 // add queues the items in part.
@@ -80,15 +85,31 @@ func (v *vouches) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		v.mu.Lock()
-		queue := v.queue
-		v.queue = nil
-		v.mu.Unlock()
-		for _, t := range queue {
-			v.send(ctx, t)
+		for more := true; more; {
+			select {
+			case v.unordered <- struct{}{}:
+			case <-ctx.Done():
+				return
+			}
+			var t *ticket
+			if t, more = v.next(); t != nil {
+				v.send(ctx, t)
+			} else {
+				<-v.unordered
+			}
 		}
 		sleep(ctx, vouchEvery)
 	}
+}
+
+// next takes the oldest ticket, if there is one, and reports whether there are more.
+func (v *vouches) next() (t *ticket, more bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if len(v.queue) > 0 {
+		t, v.queue = v.queue[0], v.queue[1:]
+	}
+	return t, len(v.queue) > 0
 }
 
 func (v *vouches) send(ctx context.Context, t *ticket) {
@@ -102,6 +123,7 @@ func (v *vouches) send(ctx context.Context, t *ticket) {
 		ordered := steps.Time("order_vouch")
 		_ = p.wait(ctx) // the state shows what counted
 		ordered()
+		<-v.unordered
 		sleep(ctx, resendAfter)
 		for _, offer := range vouch.Offers {
 			v.offers.Delete(string(offer.Signature))

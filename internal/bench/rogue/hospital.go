@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -22,18 +23,20 @@ const copyPatience = 3 * time.Second
 type rogueHospital struct {
 	*liar
 	client *client.Client
+	routes atomic.Int64 // how many members it has split reports among
 
 	mu     sync.Mutex
 	firsts map[uint64][]byte // its first report on each tally, while it splits
-	halves map[string]int    // 0 or 1, by a member's address
 }
 
 func newRogueHospital(l *liar, c *client.Client) *rogueHospital {
-	return &rogueHospital{liar: l, client: c, firsts: map[uint64][]byte{}, halves: map[string]int{}}
+	return &rogueHospital{liar: l, client: c, firsts: map[uint64][]byte{}}
 }
 
 func (h *rogueHospital) intercept() connect.UnaryInterceptorFunc {
 	return func(next connect.UnaryFunc) connect.UnaryFunc {
+		// This runs once for each kind of call to each member, which is all that tells the members apart.
+		half := sync.OnceValue(func() int64 { return h.routes.Add(1) % 2 })
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 			if request.Spec().Procedure != wireconnect.HospitalServiceDeliverProcedure {
 				return next(ctx, request)
@@ -50,7 +53,7 @@ func (h *rogueHospital) intercept() connect.UnaryInterceptorFunc {
 			case workload.Stall:
 				return acknowledgement(), nil
 			case workload.Split:
-				if body.Data, err = h.split(report.Tally, body.Data, request.Peer().Addr); err != nil {
+				if body.Data, err = h.split(report.Tally, body.Data, half()); err != nil {
 					return nil, err
 				}
 				return next(ctx, request)
@@ -71,19 +74,16 @@ func acknowledgement() connect.AnyResponse { return connect.NewResponse(new(wire
 
 // split returns one good report for half of the members, and another for the rest. To get the
 // second, it keeps the first back and tells its own hospital that it was refused.
-func (h *rogueHospital) split(tally uint64, body []byte, member string) ([]byte, error) {
+func (h *rogueHospital) split(tally uint64, body []byte, half int64) ([]byte, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.firsts[tally] == nil {
 		h.firsts[tally] = body
 	}
-	if _, known := h.halves[member]; !known {
-		h.halves[member] = len(h.halves) % 2
-	}
 	if bytes.Equal(h.firsts[tally], body) {
 		return nil, link.Send(wire.Refuse(wire.Reason_REASON_BAD_PROOF, "this hospital wants a second report"))
 	}
-	return [][]byte{h.firsts[tally], body}[h.halves[member]], nil
+	return [][]byte{h.firsts[tally], body}[half], nil
 }
 
 // steal returns the ciphertexts and proof of another hospital's report on the same tally.

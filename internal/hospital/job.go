@@ -59,7 +59,7 @@ func (j *job) run(ctx context.Context, shelf *ticket) {
 	}
 }
 
-// score is an attempt at a submission. It passes the gates in one order, shelf, outbox, cores,
+// score is an attempt at a submission. It passes the gates in one order, shelf, admission, outbox, cores,
 // provers, so no two jobs wait for each other.
 func (j *job) score(ctx context.Context, shelf *ticket) error {
 	defer shelf.release()
@@ -109,7 +109,13 @@ func (j *job) fetch(ctx context.Context, shelf *ticket) (*model.Model, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer shelf.shrink(modelUnits(len(file), j.form.Spec))
+	units := modelUnits(len(file), j.form.Spec)
+	defer shelf.shrink(units)
+	admission := j.scheduler.queueToAdmit(j.turn, units)
+	defer admission.release()
+	if _, err := admission.wait(ctx); err != nil {
+		return nil, err
+	}
 	return j.set.admit(file)
 }
 

@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// The shelf holds the models that are being fetched, waiting or running. It fits three of the
+	// The shelf holds the models that are being fetched, waiting or running. It fits two of the
 	// largest that a challenge allows, or about thirty small ones.
 	shelfUnits        = 192
-	largestModelUnits = shelfUnits / 3
+	largestModelUnits = shelfUnits / 2
 	smallModelUnits   = 6
 
 	// outboxBytes bounds the reports that are being made, or that the ledger has yet to count.
@@ -32,13 +32,16 @@ const (
 // A score waits for its slowest hospital, so it pays for all hospitals to work in much the same
 // order. That is the ledger's order, with a job set back for its team's other jobs and for its weight.
 type scheduler struct {
-	shelf, outbox gate
+	shelf, admission, outbox gate
 	// A run spends part of its time waiting for a child, so proofs have turns of their own and fill those gaps.
 	cores, provers gate
 }
 
 func newScheduler(cores int) *scheduler {
-	return &scheduler{shelf: gate{capacity: shelfUnits}, outbox: gate{capacity: outboxBytes}, cores: gate{capacity: cores}, provers: gate{capacity: cores}}
+	return &scheduler{
+		shelf: gate{capacity: shelfUnits}, admission: gate{capacity: largestModelUnits}, outbox: gate{capacity: outboxBytes},
+		cores: gate{capacity: cores}, provers: gate{capacity: cores},
+	}
 }
 
 // A turn is a job's place in the order.
@@ -76,6 +79,11 @@ func (s *scheduler) queueToFetch(t turn, form *ledger.Form) *ticket {
 // modelUnits returns the room that a fetched model keeps on the shelf.
 func modelUnits(size int, spec *wire.ChallengeSpec) int {
 	return max(smallModelUnits, ceilDiv(size*largestModelUnits, int(spec.MaxModelBytes)))
+}
+
+// queueToAdmit asks for room to parse a model, which takes several times the size of its file.
+func (s *scheduler) queueToAdmit(t turn, units int) *ticket {
+	return s.admission.queue(t.due, units, units)
 }
 
 // queueToReport asks for room in the outbox, for a report with so many ciphertexts.

@@ -3,7 +3,6 @@ package model
 import (
 	"fmt"
 	"math"
-	"slices"
 )
 
 // Outputs describes the outputs of [Model.Runnable]. There is at least one.
@@ -48,22 +47,23 @@ func (o Outputs) Predict(predictions []Prediction, labels []int64, scores []floa
 	}
 	for i := range predictions {
 		row := scores[i*o.Width : (i+1)*o.Width]
+		class, numbers := likeliest(row)
 		if o.Label != "" {
-			predictions[i] = o.prediction(labels[i], row)
-		} else {
-			predictions[i] = o.prediction(likeliest(row), row)
+			class = labels[i]
+		}
+		switch {
+		case !numbers || class < 0 || class >= int64(o.Classes):
+			predictions[i] = Prediction{Failed: true}
+		case o.Classes != 2:
+			predictions[i] = Prediction{Class: int(class)}
+		default:
+			predictions[i] = withRisk(class, row)
 		}
 	}
 	return nil
 }
 
-func (o Outputs) prediction(class int64, scores []float64) Prediction {
-	if class < 0 || class >= int64(o.Classes) || slices.ContainsFunc(scores, math.IsNaN) {
-		return Prediction{Failed: true}
-	}
-	if o.Classes != 2 {
-		return Prediction{Class: int(class)}
-	}
+func withRisk(class int64, scores []float64) Prediction {
 	r := risk(class, scores)
 	if math.IsNaN(r) { // the softmax of two equal infinities
 		return Prediction{Failed: true}
@@ -71,17 +71,24 @@ func (o Outputs) prediction(class int64, scores []float64) Prediction {
 	return Prediction{Class: int(class), Risk: min(max(r, 0), 1)}
 }
 
-func likeliest(scores []float64) int64 {
-	if len(scores) == 1 && scores[0] > 0.5 {
-		return 1
-	}
-	best := 0
-	for class, score := range scores {
-		if score > scores[best] {
-			best = class
+// likeliest returns the class that scores point to, and whether none of them is NaN. It compares
+// integers that order as the scores do, since that needs no branch for the processor to guess.
+func likeliest(scores []float64) (class int64, numbers bool) {
+	const infinity = 0x7ff << 52
+	greatest, largest := int64(math.MinInt64), int64(0)
+	for i, score := range scores {
+		bits := int64(math.Float64bits(score))
+		size, sign := bits&math.MaxInt64, bits>>63
+		key := (size ^ sign) - sign
+		if key > greatest {
+			class = int64(i)
 		}
+		greatest, largest = max(greatest, key), max(largest, size)
 	}
-	return int64(best)
+	if len(scores) == 1 && scores[0] > 0.5 {
+		class = 1
+	}
+	return class, largest <= infinity
 }
 
 // risk judges whether scores are probabilities from this record alone: to look

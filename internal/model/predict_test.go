@@ -61,3 +61,15 @@ func TestPredictRefusesOutputsOfTheWrongSize(t *testing.T) {
 		}
 	}
 }
+
+func TestLikeliestMatchesPlainComparisons(t *testing.T) {
+	tiny := math.SmallestNonzeroFloat64
+	values := []float64{math.Inf(-1), -2, -1, -tiny, math.Copysign(0, -1), 0, tiny, 1, math.MaxFloat64, math.Inf(1), math.NaN(), -math.NaN()}
+	for i := range len(values) * len(values) * len(values) {
+		scores := []float64{values[i%len(values)], values[i/len(values)%len(values)], values[i/len(values)/len(values)]}
+		class, numbers := likeliest(scores)
+		if numbers == slices.ContainsFunc(scores, math.IsNaN) || numbers && int(class) != slices.Index(scores, slices.Max(scores)) {
+			t.Errorf("%v: class %d, all numbers: %v", scores, class, numbers)
+		}
+	}
+}

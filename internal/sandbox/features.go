@@ -14,6 +14,7 @@ import (
 type Features struct {
 	file    *os.File
 	mapping []byte
+	space   []byte // holds mapping
 	width   int
 }
 
@@ -28,11 +29,13 @@ func NewFeatures(values []float32, width int) (*Features, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot put the features in shared memory: %w", err)
 	}
-	mapping, err := mapFeatures(int(file.Fd()), len(values))
+	mapping, space, err := mapFeatures(int(file.Fd()), len(values))
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &Features{file: file, mapping: mapping, width: width}, nil
+	// In huge pages, a child maps 60 MB in 30 steps and not 15,000. A kernel that declines is only slower.
+	_ = unix.Madvise(mapping, unix.MADV_COLLAPSE)
+	return &Features{file: file, mapping: mapping, space: space, width: width}, nil
 }
 
 // Len returns the number of records.
@@ -44,10 +47,13 @@ func (f *Features) Values() []float32 { return asFloats(f.mapping) }
 
 // Close frees the memory. No run may be using it.
 func (f *Features) Close() error {
-	return errors.Join(unix.Munmap(f.mapping), f.file.Close())
+	return errors.Join(unix.Munmap(f.space), f.file.Close())
 }
 
-const featureBytes = 4
+const (
+	featureBytes  = 4
+	hugePageBytes = 2 << 20
+)
 
 func sealedFile(content []byte) (*os.File, error) {
 	const name = "tallyboard-features"
@@ -67,12 +73,18 @@ func sealedFile(content []byte) (*os.File, error) {
 
 // mapFeatures maps privately, since older kernels refuse any shared mapping of
 // a sealed file. Pages that are only read are shared all the same.
-func mapFeatures(fd, values int) ([]byte, error) {
-	mapping, err := unix.Mmap(fd, 0, values*featureBytes, unix.PROT_READ, unix.MAP_PRIVATE)
-	if err != nil {
-		return nil, fmt.Errorf("cannot map the features: %w", err)
+//
+// The mapping starts at a huge page's boundary. It lies within space, which is what to unmap.
+func mapFeatures(fd, values int) (mapping, space []byte, err error) {
+	size := values * featureBytes
+	if space, err = unix.Mmap(-1, 0, size+hugePageBytes, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS); err != nil {
+		return nil, nil, fmt.Errorf("cannot map the features: %w", err)
 	}
-	return mapping, nil
+	mapping = space[-uintptr(unsafe.Pointer(&space[0]))%hugePageBytes:][:size]
+	if _, err := unix.MmapPtr(fd, 0, unsafe.Pointer(&mapping[0]), uintptr(size), unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_FIXED); err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("cannot map the features: %w", err), unix.Munmap(space))
+	}
+	return mapping, space, nil
 }
 
 func asFloats(mapping []byte) []float32 {

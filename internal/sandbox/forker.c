@@ -7,6 +7,7 @@
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <malloc.h>
 #include <sched.h>
 #include <signal.h>
 #include <stdint.h>
@@ -20,7 +21,7 @@
 
 // Places in the runtime's table of functions, which its C API only ever adds to.
 enum { CREATE_ENV = 3, CREATE_SESSION_FROM_ARRAY = 8, CREATE_SESSION_OPTIONS = 10, SET_INTRA_OP_THREADS = 24 };
-enum { LOG_FATAL = 4, TIMER_SLACK_NS = 2000000 };
+enum { LOG_FATAL = 4, TIMER_SLACK_NS = 2000000, HEAP_STEP_BYTES = 16 << 20 };
 
 // warm_up builds the runtime's tables of operators and kernels, and starts no thread.
 // If it fails, each copy finds the same trouble for itself, and says what it is.
@@ -55,6 +56,11 @@ __attribute__((constructor)) static void serve_copies(int argc, char **argv) {
 
 	// Go's monitor thread would wake every 20 microseconds of a copy's short life.
 	prctl(PR_SET_TIMERSLACK, TIMER_SLACK_NS);
+
+	// One heap, which keeps what is freed, spares each copy a dozen calls to map and unmap memory.
+	mallopt(M_ARENA_MAX, 1);
+	mallopt(M_MMAP_THRESHOLD, HEAP_STEP_BYTES);
+	mallopt(M_TRIM_THRESHOLD, 4 * HEAP_STEP_BYTES);
 
 	char model[MAX_TRIAL_BYTES];
 	ssize_t size = recv(PARENT_FD, model, sizeof model, 0);

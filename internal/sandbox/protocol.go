@@ -77,7 +77,7 @@ func receiveJob(parent *os.File) (*job, []float32, error) {
 	if j.Model, err = readFrame(parent, math.MaxInt32); err != nil {
 		return nil, nil, err
 	}
-	mapping, err := mapFeatures(fd, j.Records*j.width())
+	mapping, _, err := mapFeatures(fd, j.Records*j.width())
 	if err != nil {
 		return nil, nil, err
 	}

@@ -49,6 +49,7 @@ func (l Layout) CountFunc(labels []int, predict func(record int) (class int, ris
 	}
 	lanes := l.lanes(records)
 	counts := make([]uint64, l.Opened()+lanes)
+	inLane, lane := counts[l.lane(0):], 0
 	for i, label := range labels {
 		class, risk := predict(i)
 		if min(label, class) < 0 || max(label, class) >= l.Classes {
@@ -58,8 +59,15 @@ func (l Layout) CountFunc(labels []int, predict func(record int) (class int, ris
 		if l.Bins > 0 {
 			counts[l.bin(label, l.binOf(risk, class))]++
 		}
-		if lanes > 0 && label == class {
-			counts[l.lane(i%lanes)]++
+		if lanes > 0 {
+			var right uint64
+			if label == class { // compiles to no branch
+				right = 1
+			}
+			inLane[lane] += right
+			if lane++; lane == lanes {
+				lane = 0
+			}
 		}
 	}
 	return counts, nil

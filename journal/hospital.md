@@ -40,7 +40,8 @@ of the largest models and not four, and there are at most eight runs.
 | the models of `burst.json` | 131, 143, 139 |
 | forests only | 150, 161, 156 |
 
-The second row misses the target of 150. These count the hospital's own process, not its children. Afterwards an idle
+The second row misses the target of 150. These count the hospital's own process, not its children. [What a report costs](report-cost.md)
+returns to that miss. Afterwards an idle
 hospital used 0.24% to 0.45% of a core, with four members.
 
 The 173 came from `burst.json` itself, which did not finish in 200 s. Each of 40 hospitals took all 32 cores for its own,

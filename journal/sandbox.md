@@ -38,8 +38,8 @@ trouble must become a retry, or a bad day would be published as a score. Three c
   and a record can decide whether that happens. Admission refuses such a division, but there may be other crashes. So a
   fault that the processor raises inside the runtime, with no failed allocation before it, counts as the model's. It fails
   all records: finding the guilty ones would take a new process for each. The same signal sent by someone is an error.
-- **A call that the filter refuses,** on a system with other libraries, would make every model seem to fail. Each child
-  therefore runs a model of our own after locking down, and is not ready until the answer is right.
+- **A call that the filter refuses,** on a system with other libraries, would make every model seem to fail. The first
+  child of each forker therefore runs a model of our own after locking down, and no other is made until the answer is right.
 
 If a batch gives an error, each of its records is run alone. Bisecting would be quicker for one bad record, but would run
 every record 11 times when all are bad, and the model chooses which. Batches have fixed boundaries, and threads take whole
@@ -90,6 +90,8 @@ late. `BenchmarkStart` does not link CometBFT, so the real program's children co
 
 What remains is spread thin: Go's own start, its threads, and page faults. The price is that all copies share one layout
 of the address space, so a model that learnt an address in one run could use it in the next, if it had a way to tell its author.
+
+[What a report costs](report-cost.md) takes this further.
 
 ## Known limits
 

@@ -57,8 +57,12 @@ var attempts = map[string]func(argument string, features []float32) error{
 		return err
 	},
 	"litter": func(string, []float32) error {
-		for range 2 * hostileBytes >> 20 {
+		var stats runtime.MemStats
+		for range 128 {
 			litter = make([]byte, 1<<20)
+		}
+		if runtime.ReadMemStats(&stats); stats.NumGC == 0 {
+			return os.ErrInvalid
 		}
 		return nil
 	},

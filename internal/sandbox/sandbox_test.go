@@ -51,7 +51,7 @@ func TestPredictionsDoNotDependOnCores(t *testing.T) {
 
 func TestChildCanCollectGarbage(t *testing.T) {
 	if !succeeds(t, testPool(t, Options{}, Probe()), testFeatures(t, []float32{1}, 1), "litter", "") {
-		t.Error("it used twice its limit on memory without a collection")
+		t.Error("it left 128 MiB of garbage without a collection")
 	}
 }
 

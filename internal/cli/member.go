@@ -68,6 +68,7 @@ func (a *app) memberRun() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		member.FitProcess()
 		return unlessInterrupted(cmd, member.Run(cmd.Context(), cfg, log()))
 	}
 	return cmd

@@ -2,7 +2,7 @@ package member
 
 import (
 	"context"
-	"runtime"
+	"sync"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/tally"
@@ -51,19 +51,25 @@ func (c *checker) check(ctx context.Context, key *tally.Key, sent tally.SentRepo
 }
 
 func (c *checker) run(ctx context.Context) {
-	cores := make(chan struct{}, runtime.GOMAXPROCS(0))
-	for {
-		// Taking the core first lets a batch grow for as long as all are busy.
-		cores <- struct{}{}
-		batch := c.gather(ctx)
-		if batch == nil {
-			return
-		}
-		go func() {
-			defer func() { <-cores }()
-			verify(batch)
-		}()
+	var (
+		workers   sync.WaitGroup
+		gathering sync.Mutex // one batch fills at a time, and grows for as long as all workers are busy
+	)
+	for range cores {
+		workers.Go(func() {
+			yield()
+			for {
+				gathering.Lock()
+				batch := c.gather(ctx)
+				gathering.Unlock()
+				if batch == nil {
+					return
+				}
+				verify(batch)
+			}
+		})
 	}
+	workers.Wait()
 }
 
 func (c *checker) gather(ctx context.Context) (batch []*check) {

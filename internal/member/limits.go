@@ -3,7 +3,6 @@ package member
 import (
 	"context"
 	"net/http"
-	"runtime"
 	"time"
 
 	"connectrpc.com/connect"
@@ -39,7 +38,7 @@ func newLimits() *limits {
 	return &limits{
 		memory:          fair.NewPool(384 << 20),
 		strangersMemory: fair.NewPool(256 << 20),
-		cores:           fair.NewTurns(max(runtime.GOMAXPROCS(0)/2, 2)),
+		cores:           fair.NewTurns(max(cores/2, 2)),
 
 		models:      fair.NewRates(1.0/60, 3*ledger.DailyQuota),
 		posts:       fair.NewRates(50, 2000),

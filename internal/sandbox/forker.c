@@ -66,6 +66,9 @@ __attribute__((constructor)) static void serve_copies(int argc, char **argv) {
 	ssize_t size = recv(PARENT_FD, model, sizeof model, 0);
 	if (size > 0) warm_up(argv[1], model, size);
 
+	// A model makes way for the hospital's signs of life and deliveries, and for whatever else runs here.
+	if (nice(10) < 0) {}
+
 	for (int fd; (fd = receive_socket()) >= 0; close(fd)) {
 		// With CLONE_PARENT the copy is the hospital's own child, to kill, reap and account for.
 		int32_t pid = syscall(SYS_clone, CLONE_PARENT | SIGCHLD, 0, 0, 0, 0);

@@ -79,6 +79,7 @@ func RunMember(ctx context.Context, config string, log *slog.Logger) error {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	member.FitProcess()
 	return member.Run(ctx, cfg, log, member.WithInterceptors(interceptors...))
 }
 

@@ -66,7 +66,9 @@ func (r *Record) observe(at *wire.Checkpoint, table, id string, value []byte) er
 		return replace(r.tallies, id, value, func(old, t *wire.Tally) { r.tallyChanged(at, old, t) })
 	case "challenge":
 		return replace(r.challenges, id, value, func(old, c *wire.Challenge) {
-			if old != nil && (!proto.Equal(old.Spec, c.Spec) || old.Open && (old.KeyEpoch != c.KeyEpoch || !c.Open)) {
+			// Until it opens, a challenge may move to a key that a later roster made, and to no other.
+			keyIsRight := c.KeyEpoch == old.GetKeyEpoch() || !old.GetOpen() && r.keyMakers[c.KeyEpoch] > r.keyMakers[old.GetKeyEpoch()]
+			if old != nil && (!proto.Equal(old.Spec, c.Spec) || !keyIsRight || old.Open && !c.Open) {
 				r.testSets.find("the terms of %s changed at height %d", id, at.Height)
 			}
 			if c.Open && !old.GetOpen() && r.keyMakers[c.KeyEpoch] != r.roster {

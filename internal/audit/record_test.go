@@ -104,3 +104,27 @@ func changed[M proto.Message](m M, change func(M)) M {
 	change(m)
 	return m
 }
+
+func TestRecordLetsAnUnopenedChallengeMoveOnlyToALaterRostersKey(t *testing.T) {
+	c := ledgertest.New(4)
+	c.Pass(ledgertest.ChallengeMotion(c.Spec("sepsis")))
+	c.Change(c.Replacement(0, 4))
+	record, store, outcome := audit.NewRecord(), new(merkle.Memory), ledgertest.Must(ledger.Genesis(c.Trust))
+	for _, block := range c.Blocks {
+		ledgertest.Must(0, record.Observe(outcome.Checkpoint, outcome.Writes))
+		store.Apply(outcome.Writes)
+		outcome = ledgertest.Must(ledger.Apply(store, outcome.Checkpoint, block))
+	}
+	ledgertest.Must(0, record.Observe(outcome.Checkpoint, outcome.Writes))
+	challenge := ledgertest.Must(c.View().Challenge("sepsis"))
+	if names, findings := failed(record.Check()); len(names) > 0 || challenge.KeyEpoch != 2 {
+		t.Fatalf("an honest move to key %d gave %s", challenge.KeyEpoch, findings)
+	}
+	for i, epoch := range []uint32{1, 7} { // back to the old key, and then to one that nobody made
+		challenge.KeyEpoch = epoch
+		ledgertest.Must(0, record.Observe(c.At, []merkle.Write{{Key: []byte(merkle.ValuePrefix + "challenge/sepsis"), Value: wire.Encode(challenge)}}))
+		if _, findings := failed(record.Check()); strings.Count(fmt.Sprint(findings), "the terms of sepsis changed") != i+1 {
+			t.Errorf("a move to key %d gave %s", epoch, findings)
+		}
+	}
+}

@@ -147,6 +147,18 @@ func (s *Store) List(packID Hash) ([]Hash, error) {
 	return hashes, nil
 }
 
+// Packs returns the names of all packs.
+func (s *Store) Packs() ([]Hash, error) {
+	entries, err := os.ReadDir(s.dir.Name())
+	var packs []Hash
+	for _, entry := range entries {
+		if name, err := hex.DecodeString(entry.Name()); err == nil && len(name) == sha256.Size {
+			packs = append(packs, Hash(name))
+		}
+	}
+	return packs, err
+}
+
 // Remove deletes a pack, if it exists. A crash soon afterwards may bring it back.
 func (s *Store) Remove(packID Hash) error {
 	if err := s.Err(); err != nil {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/BurntSushi/toml"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/identity"
@@ -81,4 +82,24 @@ func TestRefusals(t *testing.T) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
+}
+
+// Members approve a spec by its bytes, so any file that reads must come back from its spec as the same one.
+func FuzzRead(f *testing.F) {
+	f.Add(Template)
+	f.Add(Template + "per_record = true\ndefault_class = 'yes'\nshape = [1, 3, 1]\nsilence = '2500ms'\nbins = 0\nmin_hospitals = 7")
+	f.Fuzz(func(t *testing.T, text string) {
+		// The fuzzer must not send the reader to /dev/zero.
+		var named struct{ Organiser string }
+		if _, err := toml.Decode(text, &named); err == nil && strings.Contains(named.Organiser, "/") {
+			return
+		}
+		spec, err := read(t, text)
+		if err != nil {
+			return
+		}
+		if again, err := read(t, string(FileOf(spec).Encode())); err != nil || !proto.Equal(again, spec) {
+			t.Errorf("%v\ncame back as %v, %v", spec, again, err)
+		}
+	})
 }

@@ -113,11 +113,15 @@ func (c *Client) WaitJob(ctx context.Context, id []byte, progress func(*Job)) (*
 func (c *Client) JobReceipt(ctx context.Context, id []byte, file io.Writer) (*jobreceipt.Trained, error) {
 	var head []byte
 	request := c.request(aboutJob(id))
+	request.Roster = 0 // a receipt holds every handover, even those that the client has seen
 	_, err := ask(ctx, c, &c.reads,
 		func(ctx context.Context, m *member) (*wire.Witness, error) { return m.api.Read(ctx, request) },
 		func(w *wire.Witness) (*wire.Job, error) {
 			view, err := c.view(w, request.Query, request.MinHeight)
 			if err != nil {
+				return nil, err
+			}
+			if _, _, err := c.checkpoints.Standalone(w); err != nil {
 				return nil, err
 			}
 			head = wire.Encode(&wire.JobReceipt{Job: id, Witness: w})

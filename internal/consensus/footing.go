@@ -54,8 +54,8 @@ func (n *Node) Footing(height uint64) (*wire.Footing, error) {
 	return footing, err
 }
 
-// Plant prepares an empty folder for a node that starts at a certified checkpoint. f+1 members must have
-// given the same footing.State. The rest of the footing is checked against that.
+// Plant prepares an empty folder for a node that starts at a checkpoint. f+1 members must have given that
+// and the same footing.State. The rest of the footing is checked against that.
 func Plant(dir string, at *wire.Checkpoint, footing *wire.Footing) error {
 	s, block, commit, err := decodeFooting(footing)
 	if err != nil {

@@ -132,9 +132,10 @@ func (c *cluster) grow(blocks uint64) {
 		key := identity.NewKey()
 		card := key.Card(fmt.Sprintf("team-%x", key.Public()[:8]))
 		err := c.Client.Post(c.ctx, &wire.Entry{Step: &wire.Entry_Invite{Invite: &wire.Invite{Challenge: c.Challenges[0].Name, Team: card}}})
-		if wire.ReasonOf(err) != wire.Reason_REASON_REPLAYED { // the team is new, so this very call got it in
-			ok(c.t, err)
+		if wire.ReasonOf(err) == wire.Reason_REASON_REPLAYED { // true only if a copy of this very call got it in
+			_, err = c.Client.Team(c.ctx, key.Public())
 		}
+		ok(c.t, err)
 	}
 }
 

@@ -27,6 +27,8 @@ import (
 type falseSource struct {
 	honest    wireconnect.RecoveryServiceClient
 	snapshots atomic.Int64
+	// With otherHistory, a snapshot has all its records, under a false checkpoint.
+	otherHistory bool
 }
 
 func (f *falseSource) Recall(context.Context, *wire.Empty) (*wire.Recollection, error) {
@@ -45,7 +47,11 @@ func (f *falseSource) GetSnapshot(ctx context.Context, _ *wire.Empty, to *connec
 	from, err := f.honest.GetSnapshot(ctx, new(wire.Empty))
 	for err == nil && from.Receive() {
 		part := from.Msg()
-		if len(part.Keys) > 0 {
+		if f.otherHistory && part.Checkpoint != nil {
+			part.Checkpoint.History[0]++
+			f.snapshots.Add(1)
+		}
+		if !f.otherHistory && len(part.Keys) > 0 {
 			part.Keys = part.Keys[1:]
 			f.snapshots.Add(1)
 		}
@@ -54,7 +60,13 @@ func (f *falseSource) GetSnapshot(ctx context.Context, _ *wire.Empty, to *connec
 	return err
 }
 
-func TestALyingSnapshotSourceIsPassedOver(t *testing.T) {
+func TestALyingSnapshotSourceIsPassedOver(t *testing.T) { passOver(t, new(falseSource)) }
+
+func TestASnapshotUnderAFalseCheckpointIsPassedOver(t *testing.T) {
+	passOver(t, &falseSource{otherHistory: true})
+}
+
+func passOver(t *testing.T, liar *falseSource) {
 	k := newTask("sepsis", 5)
 	c := start(t, setup{tasks: []*task{k}})
 	early := c.submit(k.linear(0))
@@ -64,7 +76,8 @@ func TestALyingSnapshotSourceIsPassedOver(t *testing.T) {
 	honest, err := link.Dial(c.keyOf(c.Members[0]), c.Trust.Genesis.Members[1], link.Routes{})
 	ok(t, err)
 	defer honest.CloseIdleConnections()
-	liar, mux := &falseSource{honest: wireconnect.NewRecoveryServiceClient(honest, honest.URL)}, http.NewServeMux()
+	liar.honest = wireconnect.NewRecoveryServiceClient(honest, honest.URL)
+	mux := http.NewServeMux()
 	mux.Handle(wireconnect.NewRecoveryServiceHandler(liar))
 	c.serveAs(0, mux)
 

@@ -95,3 +95,29 @@ func TestAJobsReceipt(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobsReceiptAfterChangesOfKeysAndMembers(t *testing.T) {
+	c := ledgertest.New(4)
+	c.LaunchTraining(c.Spec("sepsis"), 5, &wire.Policy{AnyTeam: true, ExactSums: true}, "ada")
+	id := c.Start("ada", ledgertest.JobSpec("sepsis", 2, 0))
+	c.PlayRounds(id, 2)
+	early := jobParts(c, id)
+	c.Change(c.Replacement(0, 4))
+	c.PlayRounds(id, 1)
+	verify := func(parts [][]byte) error {
+		_, err := jobreceipt.Verify(c.Trust, bytes.NewReader(jobFile(parts...)))
+		return err
+	}
+	mixed := jobParts(c, id)
+	if err := errors.Join(verify(early), verify(mixed)); err != nil {
+		t.Fatal(err)
+	}
+	// The keys of a retired roster could sign a round with any cohort.
+	if mixed[2] = early[2]; verify(mixed) == nil {
+		t.Error("a round passed on the word of members who had handed over before the head was signed")
+	}
+	c.Pass(ledgertest.RevocationMotion(c.Key("ada").Public(), c.Key("ada again").Public()))
+	if err := verify(jobParts(c, id)); err != nil {
+		t.Errorf("once the team has another key: %v", err)
+	}
+}

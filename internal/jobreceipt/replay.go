@@ -64,6 +64,7 @@ type Trained struct {
 type Replay struct {
 	rounds *receipt.Verifier
 	*ledger.JobStatus
+	roster uint32 // the epoch of those who signed the head
 	round  uint32
 	state  training.State
 	seats  map[uint32]bool
@@ -93,9 +94,10 @@ func (r *Replay) readHead(trust *identity.Trust, data []byte) (string, error) {
 	if r.JobStatus, err = ledger.NewView(at, state).JobStatus(head.Job); err != nil {
 		return "", err
 	}
-	if !bytes.Equal(r.Job.Id, head.Job) || !bytes.Equal(head.Job, ledger.JobID(trust.ID, r.Latest.Team.Card.GetKey(), r.Job.Spec)) {
+	if !bytes.Equal(r.Job.Id, head.Job) || !bytes.Equal(head.Job, ledger.JobID(trust.ID, r.Job.Author, r.Job.Spec)) || r.Starter.Card.GetName() != r.Job.Team {
 		return "", errors.New("the job's id is not that of its team and its terms")
 	}
+	r.roster = at.Roster
 	if r.Job.Finished == 0 {
 		return "", errors.New("this job has no weights, since not even its round 0 has finished")
 	}
@@ -114,7 +116,7 @@ func (r *Replay) Next() (tally uint64, more bool) {
 // Round checks the next round's receipt in full, and takes its sum into the weights.
 // After an error it can be called again, with another.
 func (r *Replay) Round(data []byte) error {
-	t, cohort, err := r.rounds.VerifyRound(data, r.JobStatus, r.round, r.state.Weights)
+	t, cohort, err := r.rounds.VerifyRound(data, r.roster, r.JobStatus, r.round, r.state.Weights)
 	if failed, ok := errors.AsType[*receipt.Failure](err); ok {
 		return r.fail(fmt.Sprintf("round %d, %s", r.round, failed.Step), failed.Err)
 	}

@@ -52,7 +52,7 @@ func (s *step) train(author []byte, spec *wire.JobSpec) error {
 	if err != nil {
 		return rethrow(err)
 	}
-	job := &wire.Job{Id: JobID(s.at.Consortium, author, spec), Spec: spec, Team: team.Card.Name, Started: s.now()}
+	job := &wire.Job{Id: JobID(s.at.Consortium, author, spec), Spec: spec, Team: team.Card.Name, Author: author, Started: s.now()}
 	if jobs.get(s.View, bytesID(job.Id)) != nil {
 		return wire.Refuse(wire.Reason_REASON_REPLAYED, "this job has been started already; to run it again, give it another title")
 	}
@@ -178,6 +178,10 @@ func WhyStopped(job *wire.Job) string {
 		return "its team stopped it"
 	case wire.Cause_CAUSE_WITHDRAWALS:
 		return "so many hospitals have withdrawn that no safe cohort is left"
+	case wire.Cause_CAUSE_SPLIT:
+		return "other jobs have split its hospitals' cells, so that no safe cohort is left"
+	case wire.Cause_CAUSE_REVOCATION:
+		return "its team's key was revoked"
 	case wire.Cause_CAUSE_DIVERGENCE:
 		return fmt.Sprintf("the weights diverged in round %d, passing %d; lower learning_rate or clip, or check the scaling", job.Finished, training.MaxWeight)
 	}

@@ -221,3 +221,42 @@ func TestAJobThatDivergesKeepsItsLastWeights(t *testing.T) {
 	wantRoundsSpent(t, c, 0, 1)
 	wantNoTraining(t, c)
 }
+
+// Whoever stole the key could otherwise spend the hospitals' budgets to the end, with nobody left to stop the job.
+func TestARevokedTeamsJobStops(t *testing.T) {
+	c := trainers().Clone()
+	id := c.Start("ada", titled("", 10))
+	c.PlayRounds(id, 2)
+	c.Pass(lt.RevocationMotion(c.Key("ada").Public(), c.Key("ada again").Public()))
+	if job := c.Job(id); job.Stopped != nil {
+		t.Fatalf("a team that can stop its own job lost it: %s", ledger.WhyStopped(job))
+	}
+	c.Pass(lt.RevocationMotion(c.Key("ada again").Public(), nil))
+	if why := ledger.WhyStopped(c.Job(id)); !strings.Contains(why, "revoked") {
+		t.Errorf("the job's end is %q", why)
+	}
+	wantRoundsSpent(t, c, 0, 1)
+	wantNoTraining(t, c)
+}
+
+func TestAJobThatAnotherHasSplitGivesItsBudgetBack(t *testing.T) {
+	c := trainers().Clone()
+	for seat := range uint32(10) {
+		team := []string{"ada", "bob"}[seat/5]
+		policy := &wire.Policy{Teams: []string{team}, Budget: 10 * roundCost}
+		if seat == 4 || seat == 5 {
+			policy.Teams = [][]string{{"ada", "bob"}, nil}[seat-4]
+		}
+		c.Accept(c.Consent(lt.HospitalName(seat), "sepsis", policy))
+	}
+	// Seats 0 to 4 are a safe cohort, and so are 4 and 6 to 9, but only until the other has been opened.
+	ada, bob := c.Start("ada", titled("", 9)), c.Start("bob", titled("", 1))
+	c.PlayRounds(bob, 2)
+	c.Collect(c.LatestRound(ada))
+	if why := ledger.WhyStopped(c.Job(ada)); !strings.Contains(why, "other jobs") {
+		t.Errorf("the job's end is %q", why)
+	}
+	wantRoundsSpent(t, c, 0, 0)
+	wantRoundsSpent(t, c, 4, 1)
+	wantNoTraining(t, c)
+}

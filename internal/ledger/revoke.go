@@ -50,8 +50,17 @@ func (s *step) considerRevocation(r *wire.Revocation) (func(), error) {
 	return func() {
 		if party.Revoked = true; party.Role == wire.Role_ROLE_HOSPITAL {
 			s.dismiss(hospitals.must(s.View, party.Name))
+		} else {
+			s.abandonJob(teams.must(s.View, party.Name))
 		}
 	}, nil
+}
+
+// abandonJob stops a revoked team's job. It would go on spending budgets, with no key left to stop it.
+func (s *step) abandonJob(team *wire.Team) {
+	if job := jobs.get(s.View, bytesID(team.LatestJob)); job != nil && job.Ended == nil && job.Stopped == nil {
+		s.stopJob(job, wire.Cause_CAUSE_REVOCATION)
+	}
 }
 
 // considerNewTeamKey moves a team, with its invitations and what it has used of its quota, to another key.

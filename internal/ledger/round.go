@@ -89,6 +89,8 @@ func (s *step) finishRound(job *wire.Job, t *wire.Tally) {
 type JobStatus struct {
 	Job  *wire.Job
 	Plan *training.Plan
+	// Starter is the team that has, or had, the key which started it.
+	Starter *wire.Team
 	// Latest is the newest round, which is under way unless the job has ended.
 	Latest *Status
 }
@@ -100,6 +102,10 @@ func (v *View) JobStatus(id []byte) (_ *JobStatus, err error) {
 	if err != nil {
 		return nil, err
 	}
+	starter, err := v.Team(job.Author)
+	if err != nil {
+		return nil, err
+	}
 	round, err := v.Status(v.latestRound(job))
-	return &JobStatus{Job: job, Plan: v.planOf(job), Latest: round}, err
+	return &JobStatus{Job: job, Plan: v.planOf(job), Starter: starter, Latest: round}, err
 }

@@ -15,12 +15,22 @@ func (s *step) sealReady() {
 		return
 	}
 	awaited := s.awaitedTallies()
+	var split []*wire.Job
 	s.agenda.Collecting = slices.DeleteFunc(s.agenda.Collecting, func(number uint64) (sealed bool) {
 		if awaited[number] || !s.stirredTallies[number] && len(s.stirredPanels) == 0 {
 			return false
 		}
-		return s.seal(tallies.must(s.View, numberID(number)))
+		t := tallies.must(s.View, numberID(number))
+		sealed = s.seal(t)
+		// Cells never join again, so such a job would wait for ever, and keep the budget that it took.
+		if job := s.jobOf(t); !sealed && job != nil && !s.canSeal(job) {
+			split = append(split, job)
+		}
+		return sealed
 	})
+	for _, job := range split {
+		s.stopJob(job, wire.Cause_CAUSE_SPLIT)
+	}
 }
 
 // awaitedTallies returns those that a hospital which is not absent has yet to report on.

@@ -2,9 +2,11 @@ package member
 
 import (
 	"context"
+	"fmt"
 
 	"connectrpc.com/connect"
 
+	"github.com/tallyboard/tallyboard/internal/link"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -12,7 +14,7 @@ type recoveryAPI struct{ *member }
 
 func (api recoveryAPI) Recall(ctx context.Context, _ *wire.Empty) (*wire.Recollection, error) {
 	caller, err := api.callingMember(ctx)
-	answer := &wire.Recollection{Handovers: api.replica.Company().Handovers, Stranger: err != nil}
+	answer := &wire.Recollection{Handovers: api.replica.Company().Handovers, Stranger: err != nil, Released: api.isReleased(link.Caller(ctx))}
 	if answer.Stranger {
 		return answer, nil
 	}
@@ -28,16 +30,28 @@ func (api recoveryAPI) GetSnapshot(_ context.Context, _ *wire.Empty, stream *con
 }
 
 func (api recoveryAPI) GetFooting(ctx context.Context, at *wire.Moment) (*wire.Footing, error) {
-	if err := api.isFollowing(ctx); err != nil {
+	// This member may be a moment behind the snapshot, and consensus saves its own state after the replica's.
+	ctx, cancel := context.WithTimeout(ctx, partTimeout/5)
+	defer cancel()
+	for {
+		footing, err := api.footing(ctx, at.Height)
+		if err == nil || !sleep(ctx, resendAfter/10) {
+			return footing, err
+		}
+	}
+}
+
+func (m *member) footing(ctx context.Context, height uint64) (*wire.Footing, error) {
+	if err := m.isFollowing(ctx); err != nil {
 		return nil, err
 	}
-	// A certificate takes a quorum, so this member may be a moment behind the snapshot.
-	if err := api.replica.Reach(ctx, at.Height); err != nil {
-		return nil, err
+	at := m.replica.Recent(height)
+	if at == nil {
+		return nil, fmt.Errorf("this member is not near height %d", height)
 	}
-	footing, err := api.node.Load().Footing(at.Height)
-	if err != nil && sleep(ctx, resendAfter/10) { // consensus saves its own state just after the replica's
-		footing, err = api.node.Load().Footing(at.Height)
+	footing, err := m.node.Load().Footing(height)
+	if err == nil {
+		footing.Checkpoint = at
 	}
 	return footing, err
 }

@@ -51,16 +51,41 @@ func (m *member) ownCard() (*wire.Card, error) {
 		return m.trust.Card(self), nil
 	}
 	if self := identity.ByKey(roster.Retired, m.key.Public()); self != nil {
-		// It may have stopped just after its handover, with a vote still to give.
-		if known := m.replica.Roster(); known.Epoch == roster.Epoch && m.replica.Head().Height < known.SinceHeight+consensus.Lag {
-			return m.trust.Card(self), nil
+		if m.isReleased(m.key.Public()) {
+			return nil, errRetired
 		}
-		return nil, errRetired
+		return m.trust.Card(self), nil // the ledger may be waiting for its last votes
 	}
 	if m.config.APIListen == "" || m.config.LedgerListen == "" {
 		return nil, fmt.Errorf("this key is not that of a member of %s; check the key and the trust file, or run \"tallyboard member init --join\" if it is to replace one", m.trust.Genesis.Name)
 	}
 	return &wire.Card{Name: "newcomer"}, nil
+}
+
+// isReleased reports whether this member's ledger has retired a key, and is past the last block that it votes for.
+func (m *member) isReleased(key []byte) bool {
+	roster := m.replica.Roster()
+	return identity.ByKey(roster.Retired, key) != nil && m.replica.Head().Height >= roster.SinceHeight+consensus.Lag
+}
+
+// awaitRelease stops a member that starts as a retired one, once f+1 others say that they can do without it.
+// Its own ledger may never show that, since they do not stay linked to it.
+func (m *member) awaitRelease(ctx context.Context) {
+	if identity.ByKey(m.trust.Latest().Retired, m.key.Public()) == nil {
+		return
+	}
+	for released, ok := map[uint32]bool{}, true; ok; ok = sleep(ctx, time.Second) {
+		for _, source := range m.mesh.Sources(m.trust.Latest()) {
+			ctx, cancel := context.WithTimeout(ctx, partTimeout/5)
+			if answer, _ := source.Recall(ctx, new(wire.Empty)); answer.GetReleased() {
+				released[source.ID] = true
+			}
+			cancel()
+			if len(released) > m.faulty() {
+				m.fail(errRetired)
+			}
+		}
+	}
 }
 
 // meet links this member to the newest roster that it knows of, and to whoever is joining or leaving that.
@@ -104,8 +129,7 @@ func (m *member) followCompany(ctx context.Context) {
 		if err != nil {
 			m.fail(err)
 		}
-		retired := identity.ByKey(company.Roster.Retired, m.key.Public()) != nil
-		if retired && m.replica.Head().Height >= company.Roster.SinceHeight+consensus.Lag {
+		if m.isReleased(m.key.Public()) {
 			sleep(ctx, resendAfter) // so that its last votes reach everyone
 			m.fail(errRetired)
 		}

@@ -73,6 +73,7 @@ type member struct {
 	keyholder *keyholder
 	dockets   dockets
 	errands   errands
+	offering  sync.RWMutex       // read-locked while an offered model is stored, and locked while one is discarded
 	mending   singleflight.Group // by tally id
 }
 
@@ -181,6 +182,7 @@ func (m *member) serve() error {
 	defer server.Close()
 	parts.Go(func() { m.fail(server.ServeTLS(listener, "", "")) })
 
+	start(m.awaitRelease)
 	if err := m.recall(); err != nil {
 		m.fail(err)
 		return err
@@ -208,7 +210,7 @@ func (m *member) serve() error {
 
 	if m.catchUpAtStart() {
 		m.log.Info("member is up", "name", card.Name, "api", listener.Addr(), "height", m.replica.Head().Height)
-		start(m.vouches.run, m.checker.run, m.keyholder.run, m.tend, m.sweep, m.scrub, m.backfill, m.expose)
+		start(m.vouches.run, m.checker.run, m.keyholder.run, m.tend, m.sweep, m.scrub, m.discard, m.backfill, m.expose)
 	}
 	<-m.life.Done()
 	return nil
@@ -218,10 +220,14 @@ func (m *member) path(elements ...string) string {
 	return filepath.Join(m.config.Data, filepath.Join(elements...))
 }
 
-// put stores a body and syncs it. A member that cannot do that must not go on vouching, so it stops.
-func (m *member) put(store *bodies.Store, pack, body []byte) error {
+// put stores bodies in a pack and syncs them. A member that cannot do that must not go on vouching, so it stops.
+func (m *member) put(store *bodies.Store, pack []byte, contents ...[]byte) error {
 	defer steps.Time("store")()
-	err := store.Put(bodies.Item{Pack: bodies.Hash(pack), Data: body})
+	var items []bodies.Item
+	for _, body := range contents {
+		items = append(items, bodies.Item{Pack: bodies.Hash(pack), Data: body})
+	}
+	err := store.Put(items...)
 	if errors.Is(err, bodies.ErrFailed) {
 		m.fail(err)
 	}

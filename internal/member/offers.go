@@ -54,7 +54,7 @@ func (m *member) makeRoom(request *ledger.Request) error {
 
 // vouchOffer syncs an admitted model to disk, and only then vouches for it (rule 3).
 func (m *member) vouchOffer(signed *wire.Signed, request *ledger.Request, file []byte) error {
-	if err := m.put(m.models, request.Submission.Model, file); err != nil {
+	if err := m.keepOffered(request.Submission, file); err != nil {
 		return err
 	}
 	m.vouches.addOffer(signed)

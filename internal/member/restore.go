@@ -9,7 +9,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/checkpoint"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyboard/tallyboard/internal/consensus"
 	"github.com/tallyboard/tallyboard/internal/durable"
 	"github.com/tallyboard/tallyboard/internal/mesh"
@@ -30,8 +31,12 @@ const (
 	consensusDir = "consensus"
 )
 
-// partTimeout is how long a peer has for each part of a snapshot, or page of blocks.
-const partTimeout = 10 * time.Second
+const (
+	// partTimeout is how long a peer has for each part of a snapshot, or page of blocks.
+	partTimeout = 10 * time.Second
+	// restorePatience is how long a member goes on asking for a snapshot. Its peers may be starting too.
+	restorePatience = 30 * time.Second
+)
 
 func (m *member) adoptRestored() error {
 	if _, err := os.Stat(m.path(restoredDir)); errors.Is(err, fs.ErrNotExist) {
@@ -69,9 +74,18 @@ func (m *member) inherit(ctx context.Context) error {
 	return errors.Join(err, os.RemoveAll(m.path(earlierDir)))
 }
 
-// restore fetches a snapshot near the given height. It returns nil if no peer can give one, as when the
-// ledger needs this member before it can certify anything: the member then fetches blocks instead.
+// restore fetches a snapshot near the given height. It returns nil if no peer can give one:
+// the member then fetches blocks instead.
 func (m *member) restore(height uint64) error {
+	for began, ok := time.Now(), true; ok && time.Since(began) < restorePatience; ok = sleep(m.life, time.Second) {
+		if err := m.restoreFromAny(height); err != nil {
+			return err
+		}
+	}
+	return m.life.Err()
+}
+
+func (m *member) restoreFromAny(height uint64) error {
 	ctx, cancel := context.WithCancel(m.life)
 	defer cancel()
 	for _, source := range m.mesh.Sources(m.trust.Latest()) {
@@ -91,7 +105,7 @@ func (m *member) restore(height uint64) error {
 		}
 		return fmt.Errorf("the snapshot is restored; %w", errStartAgain)
 	}
-	return m.life.Err()
+	return nil
 }
 
 func (m *member) restoreFrom(ctx context.Context, source mesh.Source, height uint64) error {
@@ -115,12 +129,9 @@ func (m *member) restoreFrom(ctx context.Context, source mesh.Source, height uin
 	if err != nil {
 		return err
 	}
-	if err := checkpoint.NewVerifier(m.trust).Certificate(first.Certificate); err != nil {
-		return err
-	}
-	at := first.Certificate.Checkpoint
-	if at.Height+snapshotLag/2 < height {
-		return fmt.Errorf("its snapshot is old, from height %d", at.Height)
+	at := first.Checkpoint
+	if at.GetHeight()+snapshotLag/2 < height {
+		return fmt.Errorf("its snapshot is old, from height %d", at.GetHeight())
 	}
 	if err := m.plantConsensus(ctx, at); err != nil {
 		return err
@@ -132,7 +143,8 @@ func (m *member) restoreFrom(ctx context.Context, source mesh.Source, height uin
 	return errors.Join(replica.Restore(db, at, next), db.Close())
 }
 
-// plantConsensus sets consensus up at a checkpoint, from a footing on whose state f+1 peers agree.
+// plantConsensus sets consensus up at a checkpoint, if f+1 present members give the same one, and the same footing.
+// A certificate would not do: the keys of a retired roster can sign one.
 func (m *member) plantConsensus(ctx context.Context, at *wire.Checkpoint) error {
 	ctx, cancel := context.WithTimeout(ctx, partTimeout/2)
 	defer cancel()
@@ -147,7 +159,7 @@ func (m *member) plantConsensus(ctx context.Context, at *wire.Checkpoint) error 
 	byState := map[string][]*wire.Footing{}
 	for range sources {
 		footing := <-arrivals
-		if footing == nil {
+		if footing == nil || !proto.Equal(footing.Checkpoint, at) {
 			continue
 		}
 		agreeing := append(byState[string(footing.State)], footing)
@@ -164,7 +176,7 @@ func (m *member) plantConsensus(ctx context.Context, at *wire.Checkpoint) error 
 		}
 		return errors.Join(errs...)
 	}
-	return fmt.Errorf("too few members agree on the state of consensus at height %d", at.Height)
+	return fmt.Errorf("too few members agree on its checkpoint, and the state of consensus, at height %d", at.Height)
 }
 
 // syncArchive keeps the archive on disk close behind consensus, off the path of any block. After

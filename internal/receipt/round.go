@@ -11,11 +11,14 @@ import (
 )
 
 // VerifyRound checks the receipt for a round of a job as fully as that for a score, given the
-// weights that the round must start from. It returns the round's tally, and the number of records
-// of each hospital in its cohort. Its error is a [*Failure].
-func (v *Verifier) VerifyRound(data []byte, job *ledger.JobStatus, round uint32, weights []int64) (*wire.Tally, []uint64, error) {
+// roster that vouched for the job, and the weights that the round must start from. It returns the round's
+// tally, and the number of records of each hospital in its cohort. Its error is a [*Failure].
+func (v *Verifier) VerifyRound(data []byte, roster uint32, job *ledger.JobStatus, round uint32, weights []int64) (*wire.Tally, []uint64, error) {
 	c := &check{Verifier: v, data: data}
 	place := func() (string, error) {
+		if c.roster.Epoch < roster {
+			return "", errors.New("the round is signed by members who had handed over")
+		}
 		t := c.Tally
 		if !bytes.Equal(t.Job, job.Job.Id) || t.Round != round || !bytes.Equal(t.Id, ledger.RoundID(t.Job, round, weights)) {
 			return "", errors.New("this is not the job's next round, on the weights that the earlier ones give")

@@ -116,11 +116,10 @@ func (r *Replica) Behind() uint64 {
 	defer r.mu.Unlock()
 	var heights []uint64
 	members := r.latest().company.Roster.Members
-	for id, held := range r.endorsements {
-		if identity.ByID(r.latest().company.Roster.Retired, id) != nil {
-			continue
+	for _, member := range members {
+		if held := r.endorsements[member.Id]; len(held) > 0 {
+			heights = append(heights, held[len(held)-1].Checkpoint.Height)
 		}
-		heights = append(heights, held[len(held)-1].Checkpoint.Height)
 	}
 	head := r.latest().at.Height
 	return max(Assured(heights, identity.Faulty(len(members))), head) - head

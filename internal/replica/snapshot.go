@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/merkle"
 	"github.com/tallyboard/tallyboard/internal/statedb"
@@ -16,14 +17,15 @@ const (
 	partBytes = 2 << 20
 )
 
-// Snapshot sends the certified state in parts. The first has the certificate and no records.
+// Snapshot sends the latest state in parts. The first has the checkpoint and no records.
+// It takes no certificate, since the ledger may need the member that asks before it can make one.
 func (r *Replica) Snapshot(send func(*wire.SnapshotPart) error) error {
-	s, err := r.hold(func() *state { return r.certified })
+	s, err := r.hold(r.latest)
 	if err != nil {
 		return err
 	}
 	defer s.snapshot.Release()
-	if err := send(&wire.SnapshotPart{Certificate: s.certificate}); err != nil {
+	if err := send(&wire.SnapshotPart{Checkpoint: s.at}); err != nil {
 		return err
 	}
 	for from := []byte{}; ; {
@@ -45,8 +47,18 @@ func (r *Replica) Snapshot(send func(*wire.SnapshotPart) error) error {
 	}
 }
 
-// Restore fills an empty database with the state at a certified checkpoint, from the parts that next
-// returns. Each record is proved before it is written, and reaching the root shows that none is missing.
+// Recent returns this member's checkpoint at a height that it has lately passed, or nil.
+func (r *Replica) Recent(height uint64) *wire.Checkpoint {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if i := slices.IndexFunc(r.recent, func(s *state) bool { return s.at.Height == height }); i >= 0 {
+		return r.recent[i].at
+	}
+	return nil
+}
+
+// Restore fills an empty database with the state at a checkpoint that is known to be true, from the parts
+// that next returns. Each record is proved before it is written, and reaching the root shows that none is missing.
 func Restore(db *statedb.DB, at *wire.Checkpoint, next func() (*wire.SnapshotPart, error)) error {
 	var last []byte
 	for {

@@ -30,6 +30,7 @@ type Recollection struct {
 	Votes         [][]byte               `protobuf:"bytes,2,rep,name=votes,proto3" json:"votes,omitempty"` // the caller's latest, and its latest precommit for a block
 	Handovers     []*Handover            `protobuf:"bytes,3,rep,name=handovers,proto3" json:"handovers,omitempty"`
 	Stranger      bool                   `protobuf:"varint,4,opt,name=stranger,proto3" json:"stranger,omitempty"`
+	Released      bool                   `protobuf:"varint,5,opt,name=released,proto3" json:"released,omitempty"` // the caller has retired, and the ledger needs no more of its votes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,10 +93,17 @@ func (x *Recollection) GetStranger() bool {
 	return false
 }
 
-// SnapshotPart is some records, each proved under the certificate in the first part.
+func (x *Recollection) GetReleased() bool {
+	if x != nil {
+		return x.Released
+	}
+	return false
+}
+
+// SnapshotPart is some records, each proved under the checkpoint in the first part.
 type SnapshotPart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Certificate   *Certificate           `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Checkpoint    *Checkpoint            `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	Keys          [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	Proof         []byte                 `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -132,9 +140,9 @@ func (*SnapshotPart) Descriptor() ([]byte, []int) {
 	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *SnapshotPart) GetCertificate() *Certificate {
+func (x *SnapshotPart) GetCheckpoint() *Checkpoint {
 	if x != nil {
-		return x.Certificate
+		return x.Checkpoint
 	}
 	return nil
 }
@@ -153,12 +161,14 @@ func (x *SnapshotPart) GetProof() []byte {
 	return nil
 }
 
-// Footing is in CometBFT's encodings. Honest members give the same state, byte for byte.
+// Footing is in CometBFT's encodings, but for the checkpoint. Honest members give the same
+// state and checkpoint, byte for byte.
 type Footing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	State         []byte                 `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	Block         []byte                 `protobuf:"bytes,2,opt,name=block,proto3" json:"block,omitempty"`
 	Commit        []byte                 `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	Checkpoint    *Checkpoint            `protobuf:"bytes,4,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +220,13 @@ func (x *Footing) GetBlock() []byte {
 func (x *Footing) GetCommit() []byte {
 	if x != nil {
 		return x.Commit
+	}
+	return nil
+}
+
+func (x *Footing) GetCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.Checkpoint
 	}
 	return nil
 }
@@ -1229,20 +1246,26 @@ var File_tallyboard_v1_api_proto protoreflect.FileDescriptor
 
 const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x17tallyboard/v1/api.proto\x12\rtallyboard.v1\x1a\x19tallyboard/v1/entry.proto\x1a\x19tallyboard/v1/state.proto\"\x8f\x01\n" +
+	"\x17tallyboard/v1/api.proto\x12\rtallyboard.v1\x1a\x19tallyboard/v1/entry.proto\x1a\x19tallyboard/v1/state.proto\"\xab\x01\n" +
 	"\fRecollection\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05votes\x18\x02 \x03(\fR\x05votes\x125\n" +
 	"\thandovers\x18\x03 \x03(\v2\x17.tallyboard.v1.HandoverR\thandovers\x12\x1a\n" +
-	"\bstranger\x18\x04 \x01(\bR\bstranger\"v\n" +
-	"\fSnapshotPart\x12<\n" +
-	"\vcertificate\x18\x01 \x01(\v2\x1a.tallyboard.v1.CertificateR\vcertificate\x12\x12\n" +
+	"\bstranger\x18\x04 \x01(\bR\bstranger\x12\x1a\n" +
+	"\breleased\x18\x05 \x01(\bR\breleased\"s\n" +
+	"\fSnapshotPart\x129\n" +
+	"\n" +
+	"checkpoint\x18\x01 \x01(\v2\x19.tallyboard.v1.CheckpointR\n" +
+	"checkpoint\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x14\n" +
-	"\x05proof\x18\x03 \x01(\fR\x05proof\"M\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\"\x88\x01\n" +
 	"\aFooting\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\fR\x05block\x12\x16\n" +
-	"\x06commit\x18\x03 \x01(\fR\x06commit\"\x1a\n" +
+	"\x06commit\x18\x03 \x01(\fR\x06commit\x129\n" +
+	"\n" +
+	"checkpoint\x18\x04 \x01(\v2\x19.tallyboard.v1.CheckpointR\n" +
+	"checkpoint\"\x1a\n" +
 	"\x04Body\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\xb7\x02\n" +
 	"\x05Query\x126\n" +
@@ -1370,66 +1393,66 @@ var file_tallyboard_v1_api_proto_goTypes = []any{
 	(*SignedCheckpoint)(nil), // 16: tallyboard.v1.SignedCheckpoint
 	(*Sounding)(nil),         // 17: tallyboard.v1.Sounding
 	(*Handover)(nil),         // 18: tallyboard.v1.Handover
-	(*Certificate)(nil),      // 19: tallyboard.v1.Certificate
+	(*Checkpoint)(nil),       // 19: tallyboard.v1.Checkpoint
 	(*Empty)(nil),            // 20: tallyboard.v1.Empty
 	(*Signed)(nil),           // 21: tallyboard.v1.Signed
 	(*Witness)(nil),          // 22: tallyboard.v1.Witness
-	(*Checkpoint)(nil),       // 23: tallyboard.v1.Checkpoint
-	(*Number)(nil),           // 24: tallyboard.v1.Number
-	(*Moment)(nil),           // 25: tallyboard.v1.Moment
+	(*Number)(nil),           // 23: tallyboard.v1.Number
+	(*Moment)(nil),           // 24: tallyboard.v1.Moment
 }
 var file_tallyboard_v1_api_proto_depIdxs = []int32{
 	18, // 0: tallyboard.v1.Recollection.handovers:type_name -> tallyboard.v1.Handover
-	19, // 1: tallyboard.v1.SnapshotPart.certificate:type_name -> tallyboard.v1.Certificate
-	20, // 2: tallyboard.v1.Query.consortium:type_name -> tallyboard.v1.Empty
-	4,  // 3: tallyboard.v1.ReadRequest.query:type_name -> tallyboard.v1.Query
-	21, // 4: tallyboard.v1.SubmitRequest.submission:type_name -> tallyboard.v1.Signed
-	22, // 5: tallyboard.v1.BoardPage.witness:type_name -> tallyboard.v1.Witness
-	15, // 6: tallyboard.v1.Notes.notes:type_name -> tallyboard.v1.Note
-	16, // 7: tallyboard.v1.Note.endorsement:type_name -> tallyboard.v1.SignedCheckpoint
-	21, // 8: tallyboard.v1.Note.share:type_name -> tallyboard.v1.Signed
-	17, // 9: tallyboard.v1.Note.ping:type_name -> tallyboard.v1.Sounding
-	17, // 10: tallyboard.v1.Note.pong:type_name -> tallyboard.v1.Sounding
-	23, // 11: tallyboard.v1.SignedCheckpoint.checkpoint:type_name -> tallyboard.v1.Checkpoint
-	5,  // 12: tallyboard.v1.PublicService.Read:input_type -> tallyboard.v1.ReadRequest
-	5,  // 13: tallyboard.v1.PublicService.Watch:input_type -> tallyboard.v1.ReadRequest
-	6,  // 14: tallyboard.v1.PublicService.Submit:input_type -> tallyboard.v1.SubmitRequest
-	21, // 15: tallyboard.v1.PublicService.Post:input_type -> tallyboard.v1.Signed
-	7,  // 16: tallyboard.v1.PublicService.GetReceipt:input_type -> tallyboard.v1.ReceiptRequest
-	8,  // 17: tallyboard.v1.PublicService.GetBoard:input_type -> tallyboard.v1.BoardRequest
-	10, // 18: tallyboard.v1.PublicService.GetBlocks:input_type -> tallyboard.v1.BlocksRequest
-	12, // 19: tallyboard.v1.PublicService.GetEvidence:input_type -> tallyboard.v1.EvidenceRequest
-	20, // 20: tallyboard.v1.HospitalService.Duties:input_type -> tallyboard.v1.Empty
-	24, // 21: tallyboard.v1.HospitalService.GetModel:input_type -> tallyboard.v1.Number
-	3,  // 22: tallyboard.v1.HospitalService.Deliver:input_type -> tallyboard.v1.Body
-	14, // 23: tallyboard.v1.PeerService.Gossip:input_type -> tallyboard.v1.Notes
-	6,  // 24: tallyboard.v1.PeerService.Relay:input_type -> tallyboard.v1.SubmitRequest
-	13, // 25: tallyboard.v1.PeerService.CopyModel:input_type -> tallyboard.v1.ModelRequest
-	20, // 26: tallyboard.v1.RecoveryService.Recall:input_type -> tallyboard.v1.Empty
-	20, // 27: tallyboard.v1.RecoveryService.GetSnapshot:input_type -> tallyboard.v1.Empty
-	25, // 28: tallyboard.v1.RecoveryService.GetFooting:input_type -> tallyboard.v1.Moment
-	22, // 29: tallyboard.v1.PublicService.Read:output_type -> tallyboard.v1.Witness
-	22, // 30: tallyboard.v1.PublicService.Watch:output_type -> tallyboard.v1.Witness
-	22, // 31: tallyboard.v1.PublicService.Submit:output_type -> tallyboard.v1.Witness
-	25, // 32: tallyboard.v1.PublicService.Post:output_type -> tallyboard.v1.Moment
-	3,  // 33: tallyboard.v1.PublicService.GetReceipt:output_type -> tallyboard.v1.Body
-	9,  // 34: tallyboard.v1.PublicService.GetBoard:output_type -> tallyboard.v1.BoardPage
-	11, // 35: tallyboard.v1.PublicService.GetBlocks:output_type -> tallyboard.v1.Blocks
-	3,  // 36: tallyboard.v1.PublicService.GetEvidence:output_type -> tallyboard.v1.Body
-	22, // 37: tallyboard.v1.HospitalService.Duties:output_type -> tallyboard.v1.Witness
-	3,  // 38: tallyboard.v1.HospitalService.GetModel:output_type -> tallyboard.v1.Body
-	20, // 39: tallyboard.v1.HospitalService.Deliver:output_type -> tallyboard.v1.Empty
-	20, // 40: tallyboard.v1.PeerService.Gossip:output_type -> tallyboard.v1.Empty
-	20, // 41: tallyboard.v1.PeerService.Relay:output_type -> tallyboard.v1.Empty
-	3,  // 42: tallyboard.v1.PeerService.CopyModel:output_type -> tallyboard.v1.Body
-	0,  // 43: tallyboard.v1.RecoveryService.Recall:output_type -> tallyboard.v1.Recollection
-	1,  // 44: tallyboard.v1.RecoveryService.GetSnapshot:output_type -> tallyboard.v1.SnapshotPart
-	2,  // 45: tallyboard.v1.RecoveryService.GetFooting:output_type -> tallyboard.v1.Footing
-	29, // [29:46] is the sub-list for method output_type
-	12, // [12:29] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	19, // 1: tallyboard.v1.SnapshotPart.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	19, // 2: tallyboard.v1.Footing.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	20, // 3: tallyboard.v1.Query.consortium:type_name -> tallyboard.v1.Empty
+	4,  // 4: tallyboard.v1.ReadRequest.query:type_name -> tallyboard.v1.Query
+	21, // 5: tallyboard.v1.SubmitRequest.submission:type_name -> tallyboard.v1.Signed
+	22, // 6: tallyboard.v1.BoardPage.witness:type_name -> tallyboard.v1.Witness
+	15, // 7: tallyboard.v1.Notes.notes:type_name -> tallyboard.v1.Note
+	16, // 8: tallyboard.v1.Note.endorsement:type_name -> tallyboard.v1.SignedCheckpoint
+	21, // 9: tallyboard.v1.Note.share:type_name -> tallyboard.v1.Signed
+	17, // 10: tallyboard.v1.Note.ping:type_name -> tallyboard.v1.Sounding
+	17, // 11: tallyboard.v1.Note.pong:type_name -> tallyboard.v1.Sounding
+	19, // 12: tallyboard.v1.SignedCheckpoint.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	5,  // 13: tallyboard.v1.PublicService.Read:input_type -> tallyboard.v1.ReadRequest
+	5,  // 14: tallyboard.v1.PublicService.Watch:input_type -> tallyboard.v1.ReadRequest
+	6,  // 15: tallyboard.v1.PublicService.Submit:input_type -> tallyboard.v1.SubmitRequest
+	21, // 16: tallyboard.v1.PublicService.Post:input_type -> tallyboard.v1.Signed
+	7,  // 17: tallyboard.v1.PublicService.GetReceipt:input_type -> tallyboard.v1.ReceiptRequest
+	8,  // 18: tallyboard.v1.PublicService.GetBoard:input_type -> tallyboard.v1.BoardRequest
+	10, // 19: tallyboard.v1.PublicService.GetBlocks:input_type -> tallyboard.v1.BlocksRequest
+	12, // 20: tallyboard.v1.PublicService.GetEvidence:input_type -> tallyboard.v1.EvidenceRequest
+	20, // 21: tallyboard.v1.HospitalService.Duties:input_type -> tallyboard.v1.Empty
+	23, // 22: tallyboard.v1.HospitalService.GetModel:input_type -> tallyboard.v1.Number
+	3,  // 23: tallyboard.v1.HospitalService.Deliver:input_type -> tallyboard.v1.Body
+	14, // 24: tallyboard.v1.PeerService.Gossip:input_type -> tallyboard.v1.Notes
+	6,  // 25: tallyboard.v1.PeerService.Relay:input_type -> tallyboard.v1.SubmitRequest
+	13, // 26: tallyboard.v1.PeerService.CopyModel:input_type -> tallyboard.v1.ModelRequest
+	20, // 27: tallyboard.v1.RecoveryService.Recall:input_type -> tallyboard.v1.Empty
+	20, // 28: tallyboard.v1.RecoveryService.GetSnapshot:input_type -> tallyboard.v1.Empty
+	24, // 29: tallyboard.v1.RecoveryService.GetFooting:input_type -> tallyboard.v1.Moment
+	22, // 30: tallyboard.v1.PublicService.Read:output_type -> tallyboard.v1.Witness
+	22, // 31: tallyboard.v1.PublicService.Watch:output_type -> tallyboard.v1.Witness
+	22, // 32: tallyboard.v1.PublicService.Submit:output_type -> tallyboard.v1.Witness
+	24, // 33: tallyboard.v1.PublicService.Post:output_type -> tallyboard.v1.Moment
+	3,  // 34: tallyboard.v1.PublicService.GetReceipt:output_type -> tallyboard.v1.Body
+	9,  // 35: tallyboard.v1.PublicService.GetBoard:output_type -> tallyboard.v1.BoardPage
+	11, // 36: tallyboard.v1.PublicService.GetBlocks:output_type -> tallyboard.v1.Blocks
+	3,  // 37: tallyboard.v1.PublicService.GetEvidence:output_type -> tallyboard.v1.Body
+	22, // 38: tallyboard.v1.HospitalService.Duties:output_type -> tallyboard.v1.Witness
+	3,  // 39: tallyboard.v1.HospitalService.GetModel:output_type -> tallyboard.v1.Body
+	20, // 40: tallyboard.v1.HospitalService.Deliver:output_type -> tallyboard.v1.Empty
+	20, // 41: tallyboard.v1.PeerService.Gossip:output_type -> tallyboard.v1.Empty
+	20, // 42: tallyboard.v1.PeerService.Relay:output_type -> tallyboard.v1.Empty
+	3,  // 43: tallyboard.v1.PeerService.CopyModel:output_type -> tallyboard.v1.Body
+	0,  // 44: tallyboard.v1.RecoveryService.Recall:output_type -> tallyboard.v1.Recollection
+	1,  // 45: tallyboard.v1.RecoveryService.GetSnapshot:output_type -> tallyboard.v1.SnapshotPart
+	2,  // 46: tallyboard.v1.RecoveryService.GetFooting:output_type -> tallyboard.v1.Footing
+	30, // [30:47] is the sub-list for method output_type
+	13, // [13:30] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_api_proto_init() }

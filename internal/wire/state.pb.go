@@ -82,6 +82,8 @@ const (
 	Cause_CAUSE_TEAM        Cause = 1
 	Cause_CAUSE_WITHDRAWALS Cause = 2
 	Cause_CAUSE_DIVERGENCE  Cause = 3
+	Cause_CAUSE_REVOCATION  Cause = 4
+	Cause_CAUSE_SPLIT       Cause = 5
 )
 
 // Enum value maps for Cause.
@@ -91,12 +93,16 @@ var (
 		1: "CAUSE_TEAM",
 		2: "CAUSE_WITHDRAWALS",
 		3: "CAUSE_DIVERGENCE",
+		4: "CAUSE_REVOCATION",
+		5: "CAUSE_SPLIT",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED": 0,
 		"CAUSE_TEAM":        1,
 		"CAUSE_WITHDRAWALS": 2,
 		"CAUSE_DIVERGENCE":  3,
+		"CAUSE_REVOCATION":  4,
+		"CAUSE_SPLIT":       5,
 	}
 )
 
@@ -2169,6 +2175,7 @@ type Job struct {
 	Velocity      []int64                `protobuf:"zigzag64,9,rep,packed,name=velocity,proto3" json:"velocity,omitempty"`
 	Stopped       *Cause                 `protobuf:"varint,10,opt,name=stopped,proto3,enum=tallyboard.v1.Cause,oneof" json:"stopped,omitempty"` // if it ends early
 	Ended         *Moment                `protobuf:"bytes,11,opt,name=ended,proto3" json:"ended,omitempty"`
+	Author        []byte                 `protobuf:"bytes,12,opt,name=author,proto3" json:"author,omitempty"` // the key that started it, which the team may have left since
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2276,6 +2283,13 @@ func (x *Job) GetStopped() Cause {
 func (x *Job) GetEnded() *Moment {
 	if x != nil {
 		return x.Ended
+	}
+	return nil
+}
+
+func (x *Job) GetAuthor() []byte {
+	if x != nil {
+		return x.Author
 	}
 	return nil
 }
@@ -3269,7 +3283,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x06result\x18\t \x01(\v2\x15.tallyboard.v1.ResultR\x06result\x12\x10\n" +
 	"\x03job\x18\x14 \x01(\fR\x03job\x12\x14\n" +
 	"\x05round\x18\x15 \x01(\rR\x05round\x12/\n" +
-	"\adropped\x18\x16 \x01(\v2\x15.tallyboard.v1.MomentR\adropped\"\xf6\x02\n" +
+	"\adropped\x18\x16 \x01(\v2\x15.tallyboard.v1.MomentR\adropped\"\x8e\x03\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
 	"\x04spec\x18\x02 \x01(\v2\x16.tallyboard.v1.JobSpecR\x04spec\x12\x12\n" +
@@ -3282,7 +3296,8 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\bvelocity\x18\t \x03(\x12R\bvelocity\x123\n" +
 	"\astopped\x18\n" +
 	" \x01(\x0e2\x14.tallyboard.v1.CauseH\x00R\astopped\x88\x01\x01\x12+\n" +
-	"\x05ended\x18\v \x01(\v2\x15.tallyboard.v1.MomentR\x05endedB\n" +
+	"\x05ended\x18\v \x01(\v2\x15.tallyboard.v1.MomentR\x05ended\x12\x16\n" +
+	"\x06author\x18\f \x01(\fR\x06authorB\n" +
 	"\n" +
 	"\b_stopped\"9\n" +
 	"\x06Moment\x12\x16\n" +
@@ -3353,13 +3368,15 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vROLE_MEMBER\x10\x01\x12\x11\n" +
 	"\rROLE_HOSPITAL\x10\x02\x12\r\n" +
-	"\tROLE_TEAM\x10\x03*[\n" +
+	"\tROLE_TEAM\x10\x03*\x82\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"CAUSE_TEAM\x10\x01\x12\x15\n" +
 	"\x11CAUSE_WITHDRAWALS\x10\x02\x12\x14\n" +
-	"\x10CAUSE_DIVERGENCE\x10\x03*\x91\x02\n" +
+	"\x10CAUSE_DIVERGENCE\x10\x03\x12\x14\n" +
+	"\x10CAUSE_REVOCATION\x10\x04\x12\x0f\n" +
+	"\vCAUSE_SPLIT\x10\x05*\x91\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_MALFORMED\x10\x01\x12\x18\n" +

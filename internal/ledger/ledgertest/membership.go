@@ -43,3 +43,8 @@ func (c *Consortium) Change(change *wire.Change) {
 		c.Accept(Each(c.Everyone(), c.Dealing)...)
 	}
 }
+
+// RevocationMotion returns the motion to revoke a key. The successor may be nil.
+func RevocationMotion(key, successor []byte) *wire.Motion {
+	return &wire.Motion{To: &wire.Motion_Revoke{Revoke: &wire.Revocation{Key: key, Successor: successor}}}
+}

@@ -660,7 +660,7 @@ type RecoveryServiceClient interface {
 	// Recall tells the caller how far the ledger has come, and what the caller last signed.
 	// A stranger, which may be a member that this one has not heard of, gets the handovers alone.
 	Recall(context.Context, *wire.Empty) (*wire.Recollection, error)
-	// GetSnapshot sends a certified state, in order of key.
+	// GetSnapshot sends the latest state, in order of key.
 	GetSnapshot(context.Context, *wire.Empty) (*connect.ServerStreamForClient[wire.SnapshotPart], error)
 	// GetFooting returns what consensus needs to go on from a recent height.
 	GetFooting(context.Context, *wire.Moment) (*wire.Footing, error)
@@ -733,7 +733,7 @@ type RecoveryServiceHandler interface {
 	// Recall tells the caller how far the ledger has come, and what the caller last signed.
 	// A stranger, which may be a member that this one has not heard of, gets the handovers alone.
 	Recall(context.Context, *wire.Empty) (*wire.Recollection, error)
-	// GetSnapshot sends a certified state, in order of key.
+	// GetSnapshot sends the latest state, in order of key.
 	GetSnapshot(context.Context, *wire.Empty, *connect.ServerStream[wire.SnapshotPart]) error
 	// GetFooting returns what consensus needs to go on from a recent height.
 	GetFooting(context.Context, *wire.Moment) (*wire.Footing, error)

@@ -1,0 +1,89 @@
+package member
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+
+	"github.com/tallyboard/tallyboard/internal/bodies"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// A model is stored before the ledger decides, so some are never saved. An offer that has lapsed is
+// not dead: a liar can hold vouches back, and order them at any time on the submission's day. So each
+// day for which a model was offered is synced in its pack, and the model stays until the ledger is past them all.
+
+const dayBytes = 4
+
+func (m *member) keepOffered(submission *wire.Submission, file []byte) error {
+	m.offering.RLock()
+	defer m.offering.RUnlock()
+	return m.put(m.models, submission.Model, file, binary.BigEndian.AppendUint32(nil, submission.Day))
+}
+
+func (m *member) discard(ctx context.Context) {
+	for ok := true; ok; ok = sleep(ctx, scrubEvery) {
+		if err := m.discardUnsaved(ctx); err != nil && ctx.Err() == nil {
+			m.log.Warn("discarding the models that were never saved", "error", err)
+		}
+	}
+}
+
+func (m *member) discardUnsaved(ctx context.Context) error {
+	var (
+		today  uint32
+		agenda *wire.Agenda
+	)
+	err := m.replica.Read(func(v *ledger.View) (err error) {
+		today = ledger.Day(v.At().TimeMs)
+		agenda, err = v.Agenda()
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	saved := map[string]bool{}
+	for number := range agenda.Tallies {
+		submission, err := read(m.replica, func(v *ledger.View) (*wire.Submission, error) {
+			t, err := v.Tally(number + 1)
+			if err != nil || t.Job != nil {
+				return nil, err
+			}
+			return ledger.SubmissionOf(t)
+		})
+		if err := errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		saved[string(submission.GetModel())] = true
+	}
+	packs, err := m.models.Packs()
+	for _, pack := range packs {
+		if err == nil && !saved[string(pack[:])] {
+			err = m.discardIfPast(pack, today)
+		}
+	}
+	return err
+}
+
+// discardIfPast keeps a model that has no day. It was fetched for a tally, which may be newer than the caller knows.
+func (m *member) discardIfPast(pack bodies.Hash, today uint32) error {
+	m.offering.Lock()
+	defer m.offering.Unlock()
+	hashes, err := m.models.List(pack)
+	dated := false
+	for _, hash := range hashes {
+		if hash == pack {
+			continue
+		}
+		day, err := m.models.Get(pack, hash)
+		if err != nil || len(day) != dayBytes || binary.BigEndian.Uint32(day) >= today {
+			return err
+		}
+		dated = true
+	}
+	if !dated {
+		return err
+	}
+	return m.models.Remove(pack)
+}

@@ -1,0 +1,53 @@
+package member
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/bodies"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/link"
+	"github.com/tallyboard/tallyboard/internal/mesh"
+	"github.com/tallyboard/tallyboard/internal/replica"
+	"github.com/tallyboard/tallyboard/internal/statedb"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+func TestOnlyModelsThatCanNeverBeSavedAreDiscarded(t *testing.T) {
+	c := lt.New(4)
+	c.Launch(c.Spec("sepsis"), slices.Repeat([]uint64{10}, 5), "ada")
+	c.Save("ada", "sepsis", "saved")
+	today := ledger.Day(c.At.TimeMs)
+
+	db, peers := lt.Must(statedb.Open(t.TempDir())), mesh.New(c.Member(0), link.Routes{}, joined(nil))
+	defer db.Close()
+	defer peers.Close()
+	m := &member{models: lt.Must(bodies.Open(t.TempDir()))}
+	defer m.models.Close()
+	m.replica = lt.Must(replica.Open(replica.Config{DB: db, Key: c.Member(0), Trust: c.Trust, Peers: peers, Committed: func(*wire.Block, []error) {}}))
+	defer m.replica.Close()
+
+	lt.Must(0, m.put(m.models, wire.Hash([]byte("fetched")), []byte("fetched")))
+	for model, days := range map[string][]uint32{"saved": {today}, "lapsed": {today}, "sent again": {today + 1, today}} {
+		for _, day := range days {
+			lt.Must(0, m.keepOffered(&wire.Submission{Model: wire.Hash([]byte(model)), Day: day}, []byte(model)))
+		}
+	}
+	for day, want := range [][]string{{"fetched", "saved", "sent again", "lapsed"}, {"fetched", "saved", "sent again"}, {"fetched", "saved"}} {
+		c.BlockAt(ledger.DayEnd(today+uint32(day)).UnixMilli()-1, 0)
+		for _, block := range c.Blocks[m.replica.Head().Height:] {
+			lt.Must(m.replica.Execute(block))
+			lt.Must(0, m.replica.Commit())
+		}
+		lt.Must(0, m.discardUnsaved(t.Context()))
+		for _, model := range want {
+			if _, err := m.models.Get(bodies.Hash(wire.Hash([]byte(model))), bodies.Hash(wire.Hash([]byte(model)))); err != nil {
+				t.Errorf("on day %d, the model that was %s: %v", day, model, err)
+			}
+		}
+		if packs := lt.Must(m.models.Packs()); len(packs) != len(want) {
+			t.Errorf("on day %d there are %d models, and should be only %q", day, len(packs), want)
+		}
+	}
+}

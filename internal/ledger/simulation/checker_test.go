@@ -22,6 +22,7 @@ type checker struct {
 	cells    map[string][][]int        // by panel, worked out from the cohorts
 	before   map[string]cohort.History // of each panel, as the last block left it
 	stages   map[uint64]int            // how far each tally has been checked
+	spent    map[uint32]uint64         // by seat, the cost of the rounds that it was sealed into
 	lies     uint64
 }
 
@@ -29,7 +30,7 @@ func reportName(ref *wire.ReportRef) string { return fmt.Sprint(ref.Tally, ref.S
 
 func (w *world) noteVouch(member uint32, vouch *wire.Vouch) {
 	note := func(body string) {
-		if !slices.Contains(w.vouchers[body], member) {
+		if w.isMember(member) && !slices.Contains(w.vouchers[body], member) {
 			w.vouchers[body] = append(w.vouchers[body], member)
 		}
 	}
@@ -54,6 +55,10 @@ func (w *world) checkRecord() {
 }
 
 func (w *world) check() {
+	if w.changing {
+		w.checkRoster()
+		w.checkPanel(trainingPanel)
+	}
 	for _, name := range challenges {
 		w.checkPanel(ledger.TestPanel(name))
 	}
@@ -68,7 +73,10 @@ func (w *world) check() {
 	for ; w.lies < ledgertest.Must(w.view.Directory()).Lies; w.lies++ {
 		lie := ledgertest.Must(w.view.Lie(w.lies + 1))
 		forger := func(h *hospital) bool { return h.name == lie.Liar.Name && h.conduct == forging }
-		w.require(slices.ContainsFunc(w.hospitals, forger), "an honest party is on record: %v", lie)
+		cheat := func(id uint32) bool {
+			return w.changing && lie.Tally == 0 && ledgertest.MemberName(id) == lie.Liar.Name
+		}
+		w.require(slices.ContainsFunc(w.hospitals, forger) || slices.ContainsFunc(w.liars, cheat), "an honest party is on record: %v", lie)
 		w.events["lies recorded"]++
 	}
 }
@@ -103,8 +111,12 @@ func (w *world) checkPanel(name string) {
 }
 
 func (w *world) checkTally(t *wire.Tally) {
+	if w.stages[t.Number] == 0 && t.Job != nil {
+		w.stages[t.Number]++
+	}
 	if w.stages[t.Number] == 0 {
 		w.stages[t.Number]++
+		w.require(!w.isRevoked(t.Team), "tally %d was saved for a revoked team", t.Number)
 		i := slices.IndexFunc(w.submissions, func(s *submission) bool { return bytes.Equal(s.id, t.Id) })
 		w.require(i >= 0 && !w.submissions[i].badModel, "tally %d is for a model that no honest member holds", t.Number)
 		w.require(len(w.vouchers[string(t.Submission.Signature)]) >= len(w.Quorum()), "tally %d was saved without a quorum", t.Number)
@@ -118,8 +130,10 @@ func (w *world) checkTally(t *wire.Tally) {
 	}
 	if t.Result != nil {
 		w.stages[t.Number]++
-		w.require(slices.Equal(t.Result.Counts, plaintext(t)), "tally %d has the false counts %v", t.Number, t.Result.Counts)
-		w.events["scores"]++
+		w.require(slices.Equal(t.Result.Counts, w.plaintext(t)), "tally %d has the false counts %v", t.Number, t.Result.Counts)
+		if t.Job == nil {
+			w.events["scores"]++
+		}
 	}
 }
 
@@ -128,15 +142,18 @@ func (w *world) checkSeal(t *wire.Tally) {
 		name := reportName(&wire.ReportRef{Tally: t.Number, Seat: seat, Hash: t.Seal.Reports[i]})
 		w.require(slices.Contains(w.good, name), "tally %d is sealed on a false report from seat %d", t.Number, seat)
 		w.require(len(w.vouchers[name]) >= len(w.Quorum()), "tally %d is sealed on a report that no quorum holds", t.Number)
+		w.require(!w.hospitals[seat].revoked, "tally %d is sealed on a report from the revoked seat %d", t.Number, seat)
+	}
+	asked := func(int) bool { return true }
+	if t.Job != nil {
+		w.checkRound(t)
+		asked = func(seat int) bool { return slices.Contains(w.Job(t.Job).Seats, uint32(seat)) }
 	}
 
 	// The cohort must cover as much as rule 6 would allow with every healthy hospital's report in.
-	rule := cohort.Rule{K: ledger.MinHospitals}
-	for _, seat := range ledgertest.Must(w.view.Panel(t.Panel)).Seats {
-		rule.Records = append(rule.Records, seat.Records)
-	}
+	rule := w.rule(t.Panel)
 	in := func(seat int) bool { return slices.Contains(t.Seal.Cohort, uint32(seat)) }
-	best := w.dueCohort(rule, t.Panel, func(seat int) bool { return in(seat) || w.hospitals[seat].isHealthy() })
+	best := w.dueCohort(rule, t.Panel, func(seat int) bool { return in(seat) || asked(seat) && w.hospitals[seat].isHealthy() })
 	var lost int64
 	for _, seat := range best {
 		lost += int64(rule.Records[seat])
@@ -189,11 +206,26 @@ func (w *world) dueCohort(rule cohort.Rule, panel string, available func(seat in
 	return seats
 }
 
+func (w *world) rule(panel string) cohort.Rule {
+	rule := cohort.Rule{K: ledger.MinHospitals}
+	for _, seat := range ledgertest.Must(w.view.Panel(panel)).Seats {
+		rule.Records = append(rule.Records, seat.Records)
+	}
+	return rule
+}
+
+// canBeSealed is false only where revocations have left a tally no safe cohort.
+func (w *world) canBeSealed(number uint64) bool {
+	panel := w.tally(number).Panel
+	_, _, err := w.rule(panel).Choose(ledger.CohortHistory(ledgertest.Must(w.view.Panel(panel))), func(seat int) bool { return !w.hospitals[seat].revoked })
+	return err == nil || !slices.ContainsFunc(w.hospitals, func(h *hospital) bool { return h.revoked })
+}
+
 // checkQuotaIsSpent sees that a team is refused only when it really has 20 saved on that day.
 func (w *world) checkQuotaIsSpent(s *submission) {
 	saved := 0
 	for number := uint64(1); number <= w.agenda.Tallies; number++ {
-		if t := w.tally(number); t.Team == s.team && ledger.Day(t.Saved.TimeMs) == s.day {
+		if t := w.tally(number); t.Job == nil && t.Team == s.team && ledger.Day(t.Saved.TimeMs) == s.day {
 			saved++
 		}
 	}

@@ -2,10 +2,12 @@
 // late, repeated, missing and false entries, check the promises from outside after every block,
 // and then heal everything and require every score.
 //
+// A second kind of schedule adds changes of members, with real resharing, and revocations and training.
+//
 // A seed fixes a schedule, but no key. A failure prints its seed:
 //
 //	go test ./internal/ledger/simulation -seed 1234      # replay one
-//	make test-simulation                                 # 10,000 fresh ones
+//	make test-simulation                                 # 10,000 fresh ones of each kind
 //
 // Hashes stand in for bodies, which the rules never see. Consensus is not simulated: it is taken
 // to give one order, and an honest proposer to include every entry that has reached it.

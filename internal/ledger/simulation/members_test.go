@@ -37,7 +37,7 @@ func (w *world) castMembers() {
 
 func (w *world) membersAct() {
 	for _, m := range w.members {
-		if w.turn < m.pausedTill {
+		if w.turn < m.pausedTill || !w.isMember(m.id) {
 			continue
 		}
 		if vouch := w.honestVouch(m); proto.Size(vouch) > 0 {
@@ -86,7 +86,7 @@ func (w *world) honestVouch(m *member) *wire.Vouch {
 	for _, number := range w.agenda.Opening {
 		if !ledger.HasClaimed(ledgertest.Must(w.view.Progress(number)), m.id) && due(fmt.Sprint(number)) {
 			v.Shared = append(v.Shared, number)
-			v.Openings = append(v.Openings, &wire.Opening{Tally: number, Counts: plaintext(w.tally(number)), ShareSet: wire.Hash(nil), Sharing: 1})
+			v.Openings = append(v.Openings, &wire.Opening{Tally: number, Counts: w.plaintext(w.tally(number)), ShareSet: wire.Hash(nil), Sharing: w.sharing()})
 		}
 	}
 	return v
@@ -136,17 +136,25 @@ func (w *world) lyingVouch() *wire.Vouch {
 	for range 3 {
 		number := uint64(w.rand.IntN(int(w.agenda.Tallies) + 2))
 		v.Reports = append(v.Reports, ledgertest.MadeUp(number, w.rand.Uint32N(21), "by a liar"))
-		v.Openings = append(v.Openings, &wire.Opening{Tally: number, Counts: []uint64{9, 9, 9, 9}, ShareSet: wire.Hash(nil), Sharing: 1})
+		v.Openings = append(v.Openings, &wire.Opening{Tally: number, Counts: []uint64{9, 9, 9, 9}, ShareSet: wire.Hash(nil), Sharing: w.sharing()})
+		if t, _ := w.view.Tally(number); t.GetJob() != nil {
+			v.Openings[len(v.Openings)-1].Counts = slices.Repeat([]uint64{9}, ledgertest.Must(w.view.Terms(t)).Opened)
+		}
 		v.FalseShares = append(v.FalseShares, &wire.ShareRef{Tally: number, Member: w.members[0].id, Hash: wire.Hash(nil)})
 	}
 	return v
 }
 
 // plaintext stands in for the sum of a sealed tally. It differs for any other cohort.
-func plaintext(t *wire.Tally) []uint64 {
+func (w *world) plaintext(t *wire.Tally) []uint64 {
 	hash := wire.Digest("plaintext", t.Seal.Reports...)
-	return []uint64{uint64(hash[0]), uint64(hash[1]), uint64(hash[2]), t.Number}
+	counts := make([]uint64, ledgertest.Must(w.view.Terms(t)).Opened)
+	copy(counts, []uint64{uint64(hash[0]), uint64(hash[1]), uint64(hash[2]), t.Number})
+	return counts
 }
+
+// sharing is that of the first key, which every challenge here has.
+func (w *world) sharing() uint32 { return ledger.Sharing(ledgertest.Must(w.view.Key(1))) }
 
 func (w *world) tally(number uint64) *wire.Tally { return ledgertest.Must(w.view.Tally(number)) }
 

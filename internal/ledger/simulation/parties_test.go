@@ -45,7 +45,7 @@ func (w *world) teamsAct() {
 			s.id = ledger.SubmissionID(w.Trust.ID, s.signed.Author, ledgertest.Must(wire.Decode[wire.Submission](s.signed.Payload)))
 			s.everSigned = append(s.everSigned, s.signed)
 		}
-		if _, err := w.view.Submission(s.id); err == nil {
+		if _, err := w.view.Submission(s.id); err == nil || w.isRevoked(s.team) {
 			s.answered = true
 		} else if ledger.QuotaLeft(ledgertest.Must(w.view.Team(s.signed.Author)), s.day) == 0 {
 			s.answered = true
@@ -75,12 +75,13 @@ type hospital struct {
 	busyTill   int
 	spoke      int
 	done       map[uint64]bool
+	revoked    bool
 
 	enrolment []byte // of a latecomer
 	enrolAt   int
 }
 
-func (h *hospital) isHealthy() bool { return h.conduct <= eager }
+func (h *hospital) isHealthy() bool { return h.conduct <= eager && !h.revoked }
 
 type report struct {
 	ref     *wire.ReportRef

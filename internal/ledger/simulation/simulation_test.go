@@ -18,32 +18,39 @@ var (
 	schedules = flag.Int("schedules", 0, "play this many schedules from fresh seeds, in place of the usual ones")
 )
 
-// usualSchedules are played on every run, with seeds from 1.
-const usualSchedules = 200
-
-func seeds() (seeds []uint64) {
+// seeds returns those that the flags ask for, or else the usual number, from 1.
+func seeds(usual uint64) (seeds []uint64) {
 	if *oneSeed != 0 {
 		return []uint64{*oneSeed}
 	}
 	for range *schedules {
 		seeds = append(seeds, rand.Uint64())
 	}
-	for seed := uint64(1); *schedules == 0 && seed <= usualSchedules; seed++ {
+	for seed := uint64(1); *schedules == 0 && seed <= usual; seed++ {
 		seeds = append(seeds, seed)
 	}
 	return seeds
 }
 
 func TestSchedules(t *testing.T) {
+	playAll(t, seeds(200), false, "quotas used up", "days changed", "cells split", "cells of latecomers", "tallies held", "hospitals silent", "hospitals stalled", "lies recorded")
+}
+
+func TestSchedulesWithChangesAndTraining(t *testing.T) {
+	playAll(t, seeds(40), true, "handovers with a tally half opened", "handovers during a job", "changes overruled", "liars replaced by liars",
+		"hospitals revoked", "rounds", "jobs that ended with CAUSE_UNSPECIFIED", "jobs that ended with CAUSE_WITHDRAWALS", "jobs that ended with CAUSE_REVOCATION")
+}
+
+func playAll(t *testing.T, seeds []uint64, changing bool, hardCases ...string) {
 	var (
 		group errgroup.Group
 		mu    sync.Mutex
 		seen  = map[string]int{}
 	)
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, seed := range seeds() {
+	for _, seed := range seeds {
 		group.Go(func() error {
-			events, err := play(seed)
+			events, err := play(seed, changing)
 			if err != nil {
 				t.Errorf("-seed %d: %v", seed, err)
 			}
@@ -60,7 +67,7 @@ func TestSchedules(t *testing.T) {
 		t.Logf("%9d  %s", seen[event], event)
 	}
 	// Schedules that never reach the hard cases would pass for nothing.
-	for _, event := range []string{"quotas used up", "days changed", "cells split", "cells of latecomers", "tallies held", "hospitals silent", "hospitals stalled", "lies recorded"} {
+	for _, event := range hardCases {
 		if seen[event] == 0 && *oneSeed == 0 {
 			t.Errorf("no schedule had %s", event)
 		}
@@ -68,15 +75,17 @@ func TestSchedules(t *testing.T) {
 }
 
 func TestASeedReplays(t *testing.T) {
-	first, _ := play(3)
-	if second, _ := play(3); !maps.Equal(first, second) {
-		t.Errorf("one seed gave\n%v and then\n%v", first, second)
+	for _, changing := range []bool{false, true} {
+		first, _ := play(3, changing)
+		if second, _ := play(3, changing); !maps.Equal(first, second) {
+			t.Errorf("one seed gave\n%v and then\n%v", first, second)
+		}
 	}
 }
 
 // play runs one schedule, and counts what happened in it.
-func play(seed uint64) (events map[string]int, err error) {
-	w := newWorld(seed)
+func play(seed uint64, changing bool) (events map[string]int, err error) {
+	w := newWorld(seed, changing)
 	defer func() {
 		if failure := recover(); failure != nil {
 			events, err = w.events, fmt.Errorf("block %d: %v", w.At.Height, failure)
@@ -85,10 +94,17 @@ func play(seed uint64) (events map[string]int, err error) {
 	for w.turn < w.healAt {
 		w.step()
 	}
+	limit := w.healAt + turnsToHeal
+	if changing {
+		limit += turnsToChange
+	}
 	for !w.settled() {
-		w.require(w.turn < w.healAt+turnsToHeal, "no progress after healing: %v", w.agenda)
+		w.require(w.turn < limit, "no progress after healing: %v", w.agenda)
 		w.step()
 	}
-	w.checkRecord()
+	if w.checkRecord(); changing {
+		w.checkKeys()
+		w.checkBudgets()
+	}
 	return w.events, nil
 }

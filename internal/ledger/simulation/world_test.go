@@ -22,7 +22,9 @@ const (
 	stallMs     = 6_000
 	resendTurns = 3
 	turnsToHeal = 200
-	latecomers  = 6
+	// Each round of a ceremony waits ten seconds for a liar, and two changes can take twelve rounds.
+	turnsToChange = 600
+	latecomers    = 6
 )
 
 var (
@@ -39,8 +41,8 @@ type start struct {
 
 var starts sync.Map // by size, a func() *start
 
-func startOf(members, hospitals int) *start {
-	once, _ := starts.LoadOrStore([2]int{members, hospitals}, sync.OnceValue(func() *start {
+func startOf(members, hospitals int, changing bool) *start {
+	once, _ := starts.LoadOrStore([3]any{members, hospitals, changing}, sync.OnceValue(func() *start {
 		s := &start{c: ledgertest.New(members)}
 		var records []uint64
 		for i := range hospitals {
@@ -55,6 +57,9 @@ func startOf(members, hospitals int) *start {
 			name := ledgertest.HospitalName(uint32(hospitals + i))
 			s.c.Pass(s.c.HospitalMotion(name))
 			s.enrolments = append(s.enrolments, s.c.Enrol(name, challenges[0], 10, 0))
+		}
+		if changing {
+			s.launchTraining(hospitals)
 		}
 		store := new(merkle.Memory)
 		s.history = []*ledger.Outcome{ledgertest.Must(ledger.Genesis(s.c.Trust))}
@@ -71,6 +76,9 @@ type world struct {
 	*ledgertest.Consortium
 	rand   *rand.Rand
 	events map[string]int
+	// In a changing world, members are replaced, keys are revoked and teams train.
+	changing bool
+	governance
 
 	turn, healAt int
 	nowMs        int64 // the true time
@@ -99,12 +107,16 @@ type parcel struct {
 	vouch  *wire.Vouch // if that is what it is
 }
 
-func newWorld(seed uint64) *world {
-	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), events: map[string]int{"schedules": 1}}
+func newWorld(seed uint64, changing bool) *world {
+	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), events: map[string]int{"schedules": 1}, changing: changing}
 	hospitals := pick(w, 6, 8, 11, 14)
-	s := startOf(pick(w, 4, 4, 4, 4, 4, 4, 4, 7, 7, 12), hospitals)
+	members := pick(w, 4, 4, 4, 4, 4, 4, 4, 7, 7, 12)
+	if changing && members == 12 {
+		members = 4 // ceremonies are real, and those of twelve are slow
+	}
+	s := startOf(members, hospitals, changing)
 	w.Consortium, w.healAt = s.c.Clone(), 15+w.rand.IntN(45)
-	w.checker = checker{record: audit.NewRecord(), vouchers: map[string][]uint32{}, cells: map[string][][]int{}, before: map[string]cohort.History{}, stages: map[uint64]int{}}
+	w.checker = checker{record: audit.NewRecord(), vouchers: map[string][]uint32{}, cells: map[string][][]int{}, before: map[string]cohort.History{}, stages: map[uint64]int{}, spent: map[uint32]uint64{}}
 	for _, outcome := range s.history {
 		w.observe(outcome)
 	}
@@ -115,6 +127,9 @@ func newWorld(seed uint64) *world {
 	w.castMembers()
 	w.castHospitals(hospitals, s.enrolments)
 	w.castTeams()
+	if changing {
+		w.castChanges()
+	}
 	w.look()
 	return w
 }
@@ -155,6 +170,10 @@ func (w *world) step() {
 	w.teamsAct()
 	w.hospitalsAct()
 	w.membersAct()
+	if w.changing {
+		w.governorsAct()
+		w.trainersAct()
+	}
 
 	proposer, entries := w.propose()
 	before := w.At
@@ -199,7 +218,8 @@ func (w *world) propose() (proposer uint32, entries [][]byte) {
 
 // settled reports whether every submission has its score or its refusal, and the ledger is at rest.
 func (w *world) settled() bool {
-	if len(w.agenda.Collecting)+len(w.agenda.Opening)+len(w.agenda.Owing)+len(w.agenda.Offers) > 0 ||
+	if len(w.agenda.Jobs)+len(w.agenda.Opening)+len(w.agenda.Owing)+len(w.agenda.Offers) > 0 || w.changing && !w.governed() ||
+		slices.ContainsFunc(w.agenda.Collecting, w.canBeSealed) ||
 		slices.ContainsFunc(w.submissions, func(s *submission) bool { return !s.answered && !s.badModel }) {
 		return false
 	}

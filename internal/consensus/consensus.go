@@ -16,6 +16,7 @@ import (
 
 	dbm "github.com/cometbft/cometbft-db"
 	"github.com/cometbft/cometbft/config"
+	cmtconsensus "github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/node"
@@ -113,6 +114,11 @@ func Start(c Config, machine Machine) (_ *Node, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the ledger in %s: %w", c.Dir, err)
 	}
+	parts, err := n.node.ConfigureRPC() // which serves nothing, and is the only way to the state of consensus
+	if err != nil {
+		return nil, err
+	}
+	c.Signer.cast = func(vote *types.Vote) { go parts.ConsensusState.(*cmtconsensus.State).AddVote(vote, "") }
 	if err := n.votes.follow(n.node.EventBus()); err != nil {
 		return nil, err
 	}

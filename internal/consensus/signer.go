@@ -35,6 +35,7 @@ type Signer struct {
 	// These are set before consensus starts.
 	spent position // nothing is signed here or earlier
 	lock  *types.Vote
+	cast  func(*types.Vote) // hands consensus a vote that it did not ask for, without waiting
 }
 
 // position orders everything that a member signs.
@@ -118,6 +119,27 @@ func (s *Signer) SignProposal(chain string, proposal *cmtproto.Proposal) error {
 
 // SignVote is for CometBFT.
 func (s *Signer) SignVote(chain string, vote *cmtproto.Vote) error {
+	err := s.signVote(chain, vote)
+	if err != nil && vote.Type == cmtproto.PrevoteType && s.cast != nil {
+		s.abstain(chain, *vote)
+	}
+	return err
+}
+
+// abstain precommits no block in a round in which this member cannot prevote. CometBFT leaves that step
+// only when a prevote arrives. If it has them all already, the others would wait for this member for ever.
+// Such a precommit is always safe, and the usual checks refuse it if there has been another.
+func (s *Signer) abstain(chain string, vote cmtproto.Vote) {
+	vote.Type, vote.BlockID = cmtproto.PrecommitType, cmtproto.BlockID{}
+	if s.signVote(chain, &vote) != nil {
+		return
+	}
+	if signed, err := types.VoteFromProto(&vote); err == nil {
+		s.cast(signed)
+	}
+}
+
+func (s *Signer) signVote(chain string, vote *cmtproto.Vote) error {
 	if !votePosition(vote.Height, vote.Round, vote.Type).after(s.spent) {
 		return errSpent
 	}

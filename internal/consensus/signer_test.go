@@ -7,6 +7,7 @@ import (
 	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 
 	"github.com/tallyboard/tallyboard/internal/identity"
 )
@@ -69,6 +70,28 @@ func TestASignerOnAnEmptyDiskKeepsItsWord(t *testing.T) {
 		}
 		if signed := vote(s, c.height, c.round, c.kind, c.block) != nil; signed != c.allowed {
 			t.Errorf("%s: signed is %v", c.what, signed)
+		}
+	}
+}
+
+func TestASignerAbstainsOnlyWhereItHasNotPrecommitted(t *testing.T) {
+	key := identity.NewKey()
+	for last, want := range map[cmtproto.SignedMsgType]int{prevote: 1, precommit: 0} {
+		dir := t.TempDir()
+		heard := [][]byte{vote(openSigner(t, dir, key), 10, 2, last, 'A')}
+		for _, disk := range []string{t.TempDir(), dir} {
+			var cast []*types.Vote
+			s := openSigner(t, disk, key)
+			s.Recall(heard, 0)
+			s.cast = func(v *types.Vote) { cast = append(cast, v) }
+			if vote(s, 10, 1, prevote, 0) != nil || vote(s, 10, 2, prevote, 0) != nil || len(cast) != want {
+				t.Fatalf("after a %v, it cast %v", last, cast)
+			}
+			for _, v := range cast {
+				if v.Verify(s.chain, s.file.Key.PubKey) != nil || v.Round != 2 || v.Type != precommit || isLock(v) || vote(s, 10, 2, precommit, 'A') != nil {
+					t.Errorf("it cast %v, or another precommit after that", v)
+				}
+			}
 		}
 	}
 }

@@ -2,11 +2,14 @@ package e2e
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/tallyboard/tallyboard/internal/consensus"
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/local"
 	"github.com/tallyboard/tallyboard/internal/wire"
@@ -144,4 +147,42 @@ func (c *cluster) expectInLog(n *local.Node, text string) {
 	if log, _ := os.ReadFile(n.Log()); !bytes.Contains(log, []byte(text)) {
 		c.t.Errorf("the log of %s never says %q", n.Name, text)
 	}
+}
+
+// The others hold its prevote and wait for its precommit. It hears every prevote, its own too, before
+// its turn to give one, and CometBFT moves on from that step only when a new vote comes.
+func TestAMemberThatLostItsDiskInMidRoundEndsTheRound(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k}})
+	time.Sleep(watchFor) // until the ledger is at rest
+	view, err := c.Client.Consortium(c.ctx)
+	ok(t, err)
+	height := view.At().Height + 1
+	order := consensus.Proposers(c.Trust, height)
+	proposer, slow, witness, victim := c.Members[order[0]], c.Members[order[1]], c.Members[order[2]], c.Members[order[3]]
+	awaitStep := func(n *local.Node, step int) {
+		c.await(func() error {
+			var last struct {
+				Height uint64 `json:",string"`
+				Step   int
+			}
+			data, _ := os.ReadFile(filepath.Join(n.Data(), "last-vote.json"))
+			_ = json.Unmarshal(data, &last)
+			return atLeast(int(height)*3+step, int(last.Height)*3+last.Step, "steps are signed")
+		})
+	}
+	proposer.Kill()
+	slow.Pause()
+	invited := make(chan error, 1)
+	go func() { invited <- c.Client.Invite(c.ctx, k.file.Name, identity.NewKey().Card("guest")) }()
+	awaitStep(victim, 2)
+	awaitStep(witness, 2)
+	time.Sleep(watchFor) // for its prevote to reach the witness
+	victim.Kill()
+	ok(t, os.RemoveAll(victim.Data()))
+	slow.Resume()
+	awaitStep(slow, 3)
+	c.restart(victim)
+	ok(t, <-invited)
+	c.scoreOver(5, c.submit(k.linear(0)))
 }

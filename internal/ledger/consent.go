@@ -90,7 +90,7 @@ func (s *step) leave(job *wire.Job, hospital *wire.Hospital, duty *wire.Duty) {
 	round := s.latestRound(job)
 	duty.Spent -= unsealedCost(job, round)
 	remove(&job.Seats, duty.Seat)
-	s.release(hospital, duty, round.Number)
+	s.excuse(hospital, duty, round.Number)
 	if unsealedRounds(job, round) > 0 && !s.canSeal(job) {
 		s.stopJob(job, wire.Cause_CAUSE_WITHDRAWALS)
 	}

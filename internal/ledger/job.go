@@ -159,7 +159,7 @@ func (s *step) stopJob(job *wire.Job, cause wire.Cause) {
 	for _, seat := range job.Seats {
 		hospital, duty := s.seated(round.Panel, seat)
 		duty.Spent -= unsealedCost(job, round)
-		s.release(hospital, duty, round.Number)
+		s.excuse(hospital, duty, round.Number)
 	}
 	if round.Seal == nil {
 		round.Dropped = s.now()

@@ -260,3 +260,25 @@ func TestAJobThatAnotherHasSplitGivesItsBudgetBack(t *testing.T) {
 	wantRoundsSpent(t, c, 4, 1)
 	wantNoTraining(t, c)
 }
+
+// A hospital can deliver nothing on a round that is dropped, so that wait must not be held against it.
+func TestStoppedJobsMakeNoHospitalAbsent(t *testing.T) {
+	c := trainers().Clone()
+	spec := lt.Must(c.View().Challenge("sepsis")).Spec
+	wait := func() { // for a quarter of what makes a stall, with signs of life
+		for range spec.StallMs / 4 / 500 {
+			c.BlockAt(c.At.TimeMs+500, c.NextProposer(), c.Working("h0"))
+		}
+	}
+	teams := []string{"ada", "bob"}
+	last := c.Start(teams[0], titled("", 1))
+	for i := range 6 { // there is always a round to wait for, and none is old
+		wait()
+		next := c.Start(teams[(i+1)%2], titled(strings.Repeat("i", i+1), 1))
+		c.Accept(c.Stop(teams[i%2], last))
+		last = next
+	}
+	if duty := ledger.DutyOn(lt.Must(c.View().Hospital("h0")), ledger.TrainingPanel("sepsis")); ledger.Stalled(duty, spec, c.Faulty()) {
+		t.Errorf("h0 is absent: %v", duty)
+	}
+}

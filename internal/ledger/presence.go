@@ -143,6 +143,19 @@ func (s *step) release(hospital *wire.Hospital, duty *wire.Duty, number uint64) 
 	s.stirredTallies[number] = true
 }
 
+// excuse releases a hospital from a round that it can no longer deliver on, and forgets the wait for it.
+// Otherwise teams could make a healthy hospital absent, by starting jobs and stopping them.
+func (s *step) excuse(hospital *wire.Hospital, duty *wire.Duty, number uint64) {
+	s.release(hospital, duty, number)
+	var waitedMs int64
+	if len(duty.Owed) > 0 {
+		waitedMs = s.at.TimeMs - tallies.must(s.View, numberID(duty.Owed[0])).Saved.TimeMs
+	}
+	if waitedMs < int64(duty.IdleMs) && !Stalled(duty, s.specOf(duty.Panel), s.faulty) {
+		duty.IdleMs, duty.IdleProposers = uint32(waitedMs), nil
+	}
+}
+
 func owes(hospital *wire.Hospital) bool {
 	return slices.ContainsFunc(hospital.Duties, func(duty *wire.Duty) bool { return len(duty.Owed) > 0 })
 }

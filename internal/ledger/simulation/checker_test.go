@@ -58,6 +58,7 @@ func (w *world) check() {
 	if w.changing {
 		w.checkRoster()
 		w.checkPanel(trainingPanel)
+		defer func() { w.before[trainingPanel] = w.history(trainingPanel) }()
 	}
 	for _, name := range challenges {
 		w.checkPanel(ledger.TestPanel(name))

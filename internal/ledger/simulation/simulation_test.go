@@ -18,8 +18,8 @@ var (
 	schedules = flag.Int("schedules", 0, "play this many schedules from fresh seeds, in place of the usual ones")
 )
 
-// seeds returns those that the flags ask for, or else the usual number, from 1.
-func seeds(usual uint64) (seeds []uint64) {
+// seeds returns those that the flags ask for, or else the usual number from 1, and those that once failed.
+func seeds(usual uint64, failed ...uint64) (seeds []uint64) {
 	if *oneSeed != 0 {
 		return []uint64{*oneSeed}
 	}
@@ -29,7 +29,7 @@ func seeds(usual uint64) (seeds []uint64) {
 	for seed := uint64(1); *schedules == 0 && seed <= usual; seed++ {
 		seeds = append(seeds, seed)
 	}
-	return seeds
+	return append(seeds, failed...)
 }
 
 func TestSchedules(t *testing.T) {
@@ -37,7 +37,7 @@ func TestSchedules(t *testing.T) {
 }
 
 func TestSchedulesWithChangesAndTraining(t *testing.T) {
-	playAll(t, seeds(40), true, "handovers with a tally half opened", "handovers during a job", "changes overruled", "liars replaced by liars",
+	playAll(t, seeds(40, 3193328045404766280), true, "handovers with a tally half opened", "handovers during a job", "changes overruled", "liars replaced by liars",
 		"hospitals revoked", "rounds", "jobs that ended with CAUSE_UNSPECIFIED", "jobs that ended with CAUSE_WITHDRAWALS", "jobs that ended with CAUSE_REVOCATION")
 }
 

@@ -31,10 +31,12 @@ Still open:
 
 - A member that restores a snapshot still drops the blocks of the last quarter of a second before a kill, and those
   after an earlier snapshot whose gap it has not filled. Others hold them, unless all have done the same.
-- Certificates are kept in memory. If all restart, and the quorum needs a member whose disk is empty or over 2,000 blocks old,
-  nobody can give it a snapshot until one more member is back.
 - A recalled lock lasts for its whole height, even if a later round would have released it.
 - A false *share* that differs for each member is refused, and not recorded: the tally is published too soon for that.
+- An approval cannot be taken back, and a motion passes only once. So a change of t that was overruled cannot be made
+  again to the same roster, and a newcomer that was overruled needs a new key.
+- An organiser can invite a public key as a team's before its owner is admitted as a hospital or a member, who then needs another.
+- A client learns of a handover from reads and streams, and not from a receipt that it has checked.
 
 ## From playing faults
 
@@ -43,3 +45,33 @@ Still open:
 | **A silent member cost its callers thousands of sockets.** Calls share one HTTP/2 connection, but while there is none, Go's transport dials once for each call. | The first run of `desk-faults.json`, on a saturated machine. Six seconds after the proposer was cut off, the process that held the relays had used all its 20,000 files. `TestCallsToASilentMemberShareAFewDials` then showed 100 connections for 100 calls. | A link has at most four dials or connections at once. The relay also drops a caller that gives up during a cut. |
 | **Retries fed an overload.** Each time that a client sent a submission again, that member relayed it, and all twelve admitted it, stored it and signed a new entry for it. A slow ledger so made more work for itself. | The second run of `desk-faults.json`, with a fifth of a machine whose load passed 1,000. Blocks came half a minute apart or more, and only some two dozen of 390 arrivals were scored while they came. One member's metrics showed 18,106 admissions. `TestRetriesThroughAnOutageLeaveNoBacklog` repeats it in small. | While a member's vouch for a submission is on its way, it does nothing more for that submission. |
 | **Small entries kept a slow ledger slow.** A member signed a vouch every 30 ms whatever the ledger did: 400 entries a second from twelve, each sent again twice a second until ordered. Once blocks were over 2.5 s apart, the backlog could only grow. | The third run of `desk-faults.json`, again on a saturated machine. Admissions were down to 529, but nothing was scored after 100 s. The last block held its limit of 1,024 entries, of about 300 bytes each, and one member's vouches had waited 48 s on average. `TestVouchesGatherIntoFewEntriesWhileTheLedgerIsStopped` saw 57 entries for 57 submissions. | At most 32 of a member's vouches wait for a block. Later items gather into larger entries. |
+
+## From a hostile reading of handovers and training
+
+The two were built at the same time, and had never run together. Each test named here failed before its fix, but for one noted.
+
+| what could happen | shown by | fix |
+| --- | --- | --- |
+| **The ledger could stop for good** after a member lost its disk in mid-round. It would not prevote twice, and CometBFT leaves that step only when a prevote arrives. It had them all already, so the others waited for its precommit. | `TestASnapshotIsRestoredAfterAllHaveRestarted` hung by chance, and the members' logs of votes showed why. `TestAMemberThatLostItsDiskInMidRoundEndsTheRound` brings it about. | A member that cannot prevote precommits no block. |
+| **A replacement could stop the ledger.** A leaver that restarted within two blocks of its handover found itself retired and exited, though those blocks might need its vote. | `TestALeaverThatRestartsGivesItsLastVotes` | It stays until its own ledger, or f+1 members, show that it is not needed. |
+| **A retired roster could forge a snapshot.** A restoring member took a certificate of any roster, adopted the false checkpoint, and never came up. | A source that signed with the founders' keys after a handover. That field is gone, so what is kept is `TestASnapshotUnderAFalseCheckpointIsPassedOver`, which has only run on the fix. | The checkpoint comes from f+1 present members. |
+| **Nobody could give a snapshot after all had restarted,** if the quorum needed the member that asked: certificates live in memory. | `TestASnapshotIsRestoredAfterAllHaveRestarted` | The same fix, which needs no certificate. |
+| **No trained model could be fetched after any handover.** The client asked for a witness without the handovers that it had seen, and put that in the receipt. | `TestAJobGoesOnThroughAHandoverAndARevocation` | It asks for them all. |
+| **A team that got a new key lost its models.** A job's id was checked against the team's present key. | `TestAJobsReceiptAfterChangesOfKeysAndMembers` | A job records the key that started it. |
+| **A retired roster could vouch for a round** in a later roster's receipt, and so for its cohort. | The same test | No round may rest on an earlier roster than the head. |
+| **A stolen key's job outlived its revocation,** and spent hospitals' budgets with no key left to stop it. | `TestARevokedTeamsJobStops` | Revoking a team stops its job, unless it has a successor. |
+| **One job could strand another,** by splitting its hospitals' cells. It then waited for ever, and kept their budgets. | `TestAJobThatAnotherHasSplitGivesItsBudgetBack` | It stops, and gives them back. |
+| **Teams could make a healthy hospital absent.** The waits for rounds that were dropped added up to a stall. | One of 10,000 simulated schedules, whose seed is kept; then `TestStoppedJobsMakeNoHospitalAbsent` | That wait is forgotten. |
+| **A newcomer and f liars could keep members restarting,** by claiming a great height before the handover. | `TestOnlyMembersShowThatOneIsBehind` | Only members' heights count. |
+| **The audit let an unopened challenge move to any key,** an older one or one that nobody had made. | `TestRecordLetsAnUnopenedChallengeMoveOnlyToALaterRostersKey` | Only to a later roster's. |
+
+Models that were never saved stayed on disk for ever. Deleting one when its offer lapses would be wrong, since a liar can hold
+vouches back and order them later that day. So its pack records each day for which it was offered, and it goes once the ledger is past them.
+
+We found no way round a budget, K or rule 6, and none to seal or open a tally twice. The simulation now has a second kind of
+schedule, with real resharing, overruled changes, liars replaced by liars, revocations and training. It holds each round against
+the policies of that moment, and each hospital's account against the sums that it was in.
+
+Tests that had been changed were read again by someone else. Two had lost something. A helper took "replayed" for success without
+looking, and now reads the ledger. And the assertion that a stranger cannot open a replica had to go, since a newcomer is one, but
+nothing had taken its place: `TestAStrangersReplicaCountsItselfForNothing` does.

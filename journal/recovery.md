@@ -27,7 +27,8 @@ member then counts as one of the f for that one height.
 CometBFT's state sync needs its RPC server and a light client, and takes the order of proposers, which no header covers,
 on one peer's word. We had certificates and a state tree whose root does not depend on history, so a snapshot is just the
 records, in parts that each carry a Merkle proof. A liar cannot add one byte, and the root shows that none is missing.
-Consensus's own state comes from f+1 peers that agree byte for byte.
+Consensus's own state comes from f+1 peers that agree byte for byte. The checkpoint first came with a certificate, and now
+comes from those peers too: see [bugs.md](bugs.md#from-a-hostile-reading-of-handovers-and-training).
 
 Three things that we had not expected:
 

@@ -149,6 +149,8 @@ func (p *Pool) refill() {
 	defer p.mu.Unlock()
 	if p.ctx.Err() == nil {
 		_ = p.fill(p.options.Warm) // a child that cannot start is the next run's concern
+		// The timer may have fired since take, and these children must be let go too.
+		p.idle.Reset(p.options.IdleTimeout)
 	}
 }
 

@@ -96,6 +96,10 @@ func (w *watch) next(follower int) *member {
 	w.choosing.Lock()
 	defer w.choosing.Unlock()
 	members := w.preferred()
+	if follower == 0 {
+		members = w.nearestFirst()
+		w.followed[0] = nil // it may stay where it is, since the other follower moves on
+	}
 	best := max(slices.IndexFunc(members, func(m *member) bool { return !slices.Contains(w.followed[:], m) }), 0)
 	w.followed[follower] = members[best]
 	return members[best]
@@ -119,7 +123,7 @@ func (w *watch) listen(ctx context.Context, m *member, turn time.Duration) (serv
 			return false
 		}
 		if status != nil && status.Stage == ledger.Published {
-			w.herald.Store(m)
+			w.nearest.Store(m)
 		}
 		select {
 		case w.news <- status:

@@ -98,6 +98,22 @@ It is 20 runs of `go test ./internal/cohort -run Coverage -v -coverage-runs 20`,
 Patches postpone the price of cells, and do not remove it. `churn.json` has eleven outages, which is about what they can absorb.
 No rule can serve every outage, since each new cohort that is no combination of the old ones costs a dimension out of 40.
 
+### On real processes
+
+Ten runs side by side on a shared 32-core machine, on a light copy of `churn.json`: the same 40 hospitals and faults, but 4 members,
+40,000 records, one two-class challenge and 160 linear models. In each, nothing was pending, wrong or lost, and no promise broken.
+
+| seed | 1 | 2 | 3 | 4 | 5 | median |
+| --- | --- | --- | --- | --- | --- | --- |
+| cells alone | 0.756 | 0.691 | 0.688 | 0.776 | 0.764 | 0.756 |
+| with patches | 0.916 | 0.845 | 0.865 | 0.929 | 0.931 | 0.916 |
+
+The machine was busy, with a slowest wait of 41 to 51 s, and a seal that comes late finds more hospitals back. That flatters both
+rows. An earlier try, under a load of over 1,000, had a median wait of a minute and gave cells alone 0.90 to 0.96. We discarded it.
+
+The file itself, run once with patches on its own seed 9, gave **0.764**, with nothing pending, wrong or lost and a slowest 1% of
+12.2 s. The simulation gives 0.760 for that seed, of 0.902 reachable. We did not run cells alone at full size.
+
 ### What went wrong on the way
 
 - The first version had a median of 0.845 but a worst seed of 0.53. Without the 75% test it had 0.885 and 0.825, so that test was

@@ -75,6 +75,8 @@ type Node struct {
 	heard   sync.Map // when each link id was last heard from, beside consensus
 	votes   *lastVotes
 	stop    context.CancelFunc
+
+	adopting chan struct{} // holds one token while Adopt runs
 }
 
 // Start replays the blocks that machine lacks, and then joins the peers that [Node.Meet] names.
@@ -84,6 +86,7 @@ func Start(c Config, machine Machine) (_ *Node, err error) {
 		return nil, err
 	}
 	n := &Node{app: newApp(machine, c.Fail), chain: ledger.ChainID(c.Trust.ID), routes: c.Routes, stores: newStores(c.Dir), votes: newLastVotes()}
+	n.adopting = make(chan struct{}, 1)
 	defer func() {
 		if err != nil {
 			n.stores.close()
@@ -102,7 +105,7 @@ func Start(c Config, machine Machine) (_ *Node, err error) {
 	}
 	n.node, err = node.NewNode(
 		settings,
-		c.Signer,
+		newPacer(c.Signer, settings.Consensus),
 		&p2p.NodeKey{PrivKey: ed25519.PrivKey(c.Key.LinkKey())},
 		// Each kind of call has its own lock, so offering an entry does not wait for a block to run.
 		proxy.NewConnSyncLocalClientCreator(n.app),
@@ -119,6 +122,7 @@ func Start(c Config, machine Machine) (_ *Node, err error) {
 		return nil, err
 	}
 	c.Signer.cast = func(vote *types.Vote) { go parts.ConsensusState.(*cmtconsensus.State).AddVote(vote, "") }
+	n.dropBlockSync()
 	if err := n.votes.follow(n.node.EventBus()); err != nil {
 		return nil, err
 	}
@@ -134,6 +138,11 @@ func Start(c Config, machine Machine) (_ *Node, err error) {
 // Stop leaves consensus and closes the node's files.
 func (n *Node) Stop() {
 	n.stop()
+	// CometBFT panics if it is stopped in the middle of an adopted block, and never ends one after a failure.
+	select {
+	case n.adopting <- struct{}{}:
+	case <-time.After(5 * time.Second):
+	}
 	if n.node.Stop() == nil {
 		n.node.Wait()
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	cmtstate "github.com/cometbft/cometbft/proto/tendermint/state"
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
@@ -42,16 +41,8 @@ func (n *Node) Footing(height uint64) (*wire.Footing, error) {
 	s.LastHeightValidatorsChanged, s.LastHeightConsensusParamsChanged = h+2, h+1
 	s.LastResultsHash, s.AppHash, s.Version.Software = state.TxResultsHash(results(len(block.Txs))), nil, ""
 
-	footing := &wire.Footing{State: s.Bytes()}
-	encoded, err := block.ToProto()
-	if err != nil {
-		return nil, err
-	}
-	if footing.Block, err = encoded.Marshal(); err != nil {
-		return nil, err
-	}
-	footing.Commit, err = commit.ToProto().Marshal()
-	return footing, err
+	last, err := encodeDecision(block, commit)
+	return &wire.Footing{State: s.Bytes(), Last: last}, err
 }
 
 // Plant prepares an empty folder for a node that starts at a checkpoint. f+1 members must have given that
@@ -88,19 +79,11 @@ func Plant(dir string, at *wire.Checkpoint, footing *wire.Footing) error {
 }
 
 func decodeFooting(footing *wire.Footing) (*state.State, *types.Block, *types.Commit, error) {
-	var (
-		encodedState  cmtstate.State
-		encodedBlock  cmtproto.Block
-		encodedCommit cmtproto.Commit
-	)
-	if len(footing.Block)+len(footing.Commit) > 2*maxBlockBytes {
-		return nil, nil, nil, errors.New("the block is too large")
-	}
-	if err := errors.Join(encodedState.Unmarshal(footing.State), encodedBlock.Unmarshal(footing.Block), encodedCommit.Unmarshal(footing.Commit)); err != nil {
+	var encoded cmtstate.State
+	if err := encoded.Unmarshal(footing.State); err != nil {
 		return nil, nil, nil, err
 	}
-	s, stateErr := state.FromProto(&encodedState)
-	block, blockErr := types.BlockFromProto(&encodedBlock)
-	commit, commitErr := types.CommitFromProto(&encodedCommit)
-	return s, block, commit, errors.Join(stateErr, blockErr, commitErr)
+	s, stateErr := state.FromProto(&encoded)
+	block, commit, err := decodeDecision(footing.Last)
+	return s, block, commit, errors.Join(stateErr, err)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -26,6 +27,11 @@ func (l logger) Error(msg string, args ...any) {
 	// After a panic, CometBFT stops voting and leaves the process up. This line is its only sign.
 	if strings.HasPrefix(msg, "CONSENSUS FAILURE") {
 		defer l.fail(stopIfFull(errors.New("consensus has stopped: " + fmt.Sprint(args[:min(len(args), 2)]...))))
+	}
+	// A member that is catching up is asked for a vote at each old height.
+	if slices.ContainsFunc(args, func(arg any) bool { err, _ := arg.(error); return errors.Is(err, errSpent) }) {
+		l.to.Debug(msg, args...)
+		return
 	}
 	l.to.Warn(msg, args...)
 }

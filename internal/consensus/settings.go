@@ -34,6 +34,7 @@ func newSettings(c Config) (*config.Config, error) {
 	s.RPC.ListenAddress = ""
 	s.TxIndex.Indexer = "null"
 	s.Storage.DiscardABCIResponses = true
+	s.BlockSync.AdaptiveSync = true // so that consensus starts at once; see decided.go
 
 	s.P2P.ListenAddress = "tcp://" + c.Listen
 	s.P2P.PexReactor = false

@@ -38,9 +38,17 @@ func (f *falseSource) Recall(context.Context, *wire.Empty) (*wire.Recollection, 
 func (f *falseSource) GetFooting(ctx context.Context, at *wire.Moment) (*wire.Footing, error) {
 	footing, err := f.honest.GetFooting(ctx, at)
 	if err == nil {
-		footing.Block[len(footing.Block)/2] ^= 1
+		footing.Last.Block[len(footing.Last.Block)/2] ^= 1
 	}
 	return footing, err
+}
+
+func (f *falseSource) GetDecisions(ctx context.Context, after *wire.Moment) (*wire.Decisions, error) {
+	page, err := f.honest.GetDecisions(ctx, after)
+	for _, decision := range page.GetDecisions() {
+		decision.Commit[len(decision.Commit)-1] ^= 1
+	}
+	return page, err
 }
 
 func (f *falseSource) GetSnapshot(ctx context.Context, _ *wire.Empty, to *connect.ServerStream[wire.SnapshotPart]) error {
@@ -60,6 +68,30 @@ func (f *falseSource) GetSnapshot(ctx context.Context, _ *wire.Empty, to *connec
 	return err
 }
 
+// lieAsFirst puts a false source in the first member's place.
+func (c *cluster) lieAsFirst(liar *falseSource) {
+	honest, err := link.Dial(c.keyOf(c.Members[0]), c.Trust.Genesis.Members[1], link.Routes{})
+	ok(c.t, err)
+	c.t.Cleanup(honest.CloseIdleConnections)
+	liar.honest = wireconnect.NewRecoveryServiceClient(honest, honest.URL)
+	mux := http.NewServeMux()
+	mux.Handle(wireconnect.NewRecoveryServiceHandler(liar))
+	c.serveAs(0, mux)
+}
+
+// The ledger needs the wiped member, since the liar casts no votes.
+func TestALyingSourceOfBlocksIsPassedOver(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k}})
+	c.grow(20)
+	c.lieAsFirst(new(falseSource))
+	// Sources are tried in a random order.
+	for victim := c.Members[3]; timesInLog(victim, "a block that is not the ledger's") == 0; c.grow(1) {
+		c.wipe(victim)
+	}
+	c.scoreOver(5, c.submit(k.linear(0)))
+}
+
 func TestALyingSnapshotSourceIsPassedOver(t *testing.T) { passOver(t, new(falseSource)) }
 
 func TestASnapshotUnderAFalseCheckpointIsPassedOver(t *testing.T) {
@@ -73,13 +105,7 @@ func passOver(t *testing.T, liar *falseSource) {
 	c.scoreOver(5, early)
 	c.grow(140)
 
-	honest, err := link.Dial(c.keyOf(c.Members[0]), c.Trust.Genesis.Members[1], link.Routes{})
-	ok(t, err)
-	defer honest.CloseIdleConnections()
-	liar.honest = wireconnect.NewRecoveryServiceClient(honest, honest.URL)
-	mux := http.NewServeMux()
-	mux.Handle(wireconnect.NewRecoveryServiceHandler(liar))
-	c.serveAs(0, mux)
+	c.lieAsFirst(liar)
 
 	// Sources are tried in a random order.
 	victim, d := c.Members[3], c.doors(nil)[3]

@@ -55,3 +55,11 @@ func (m *member) footing(ctx context.Context, height uint64) (*wire.Footing, err
 	}
 	return footing, err
 }
+
+func (api recoveryAPI) GetDecisions(ctx context.Context, after *wire.Moment) (*wire.Decisions, error) {
+	if err := api.isFollowing(ctx); err != nil {
+		return nil, err
+	}
+	page, err := api.node.Load().Decisions(after.Height)
+	return &wire.Decisions{Decisions: page}, err
+}

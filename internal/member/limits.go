@@ -69,7 +69,8 @@ func budgetOf(procedure string) budget {
 		return budget{request: 2 << 20}
 	case wireconnect.PublicServiceGetReceiptProcedure, wireconnect.HospitalServiceGetModelProcedure, wireconnect.PeerServiceCopyModelProcedure:
 		return budget{request: 1 << 10, answer: 1 << 20}
-	case wireconnect.PublicServiceGetBlocksProcedure, wireconnect.RecoveryServiceGetSnapshotProcedure, wireconnect.RecoveryServiceGetFootingProcedure:
+	case wireconnect.PublicServiceGetBlocksProcedure, wireconnect.RecoveryServiceGetSnapshotProcedure, wireconnect.RecoveryServiceGetFootingProcedure,
+		wireconnect.RecoveryServiceGetDecisionsProcedure:
 		return budget{request: 1 << 10, answer: maxPageBytes}
 	case wireconnect.PublicServiceGetBoardProcedure:
 		return budget{request: 1 << 10, answer: 256 << 10}

@@ -206,7 +206,7 @@ func (m *member) serve() error {
 	defer node.Stop()
 	node.Meet(m.peers())
 	m.node.Store(node)
-	start(m.mesh.Run, m.replica.Run, m.courier.run, m.watchLag, m.syncArchive, m.followCompany, m.handOver)
+	start(m.mesh.Run, m.replica.Run, m.courier.run, m.keepUp, m.watchLag, m.syncArchive, m.followCompany, m.handOver)
 
 	if m.catchUpAtStart() {
 		m.log.Info("member is up", "name", card.Name, "api", listener.Addr(), "height", m.replica.Head().Height)

@@ -3,7 +3,6 @@ package member
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/identity"
@@ -15,7 +14,8 @@ import (
 //
 //  1. Recall. It asks enough peers to make a quorum what it last signed, and how far the ledger has
 //     come. If that is far, it restores a snapshot (restore.go) and starts again.
-//  2. Follow. It runs consensus, and signs only what comes after anything that it may have signed.
+//  2. Follow. It runs consensus, fetches the blocks that it lacks (lag.go), and signs only what
+//     comes after anything that it may have signed.
 //  3. Serve. Once a quorum confirms that it is current, it answers, vouches and shares.
 //
 // Bodies grow with the ledger's age, so it does not wait for them: it fetches any that a request needs
@@ -25,14 +25,6 @@ import (
 var errStartAgain = errors.New("starting again")
 
 var errStarting = errors.New("this member is catching up, and answers nothing until it has; ask another")
-
-const (
-	// snapshotLag is how many missing blocks make a snapshot quicker than running them.
-	snapshotLag = 128
-	// maxLag is how many blocks a running member may miss before it starts again. Consensus passes
-	// on old blocks one at a time, hardly faster than it makes new ones, where a start fetches them in bulk.
-	maxLag = 48
-)
 
 func (m *member) isFollowing(context.Context) error {
 	if m.node.Load() == nil {
@@ -131,18 +123,6 @@ func (m *member) catchUpAtStart() bool {
 	}
 	close(m.caughtUp)
 	return true
-}
-
-// watchLag starts the member again if it has fallen far behind and is not closing the gap.
-func (m *member) watchLag(ctx context.Context) {
-	// A start that is fetching blocks in bulk gets some seconds to show it.
-	for earlier, ok := uint64(0), sleep(ctx, 3*time.Second); ok; ok = sleep(ctx, time.Second) {
-		lag := m.replica.Behind()
-		if earlier > maxLag && lag > max(maxLag, earlier*3/4) {
-			m.fail(fmt.Errorf("%d blocks behind the others; %w", lag, errStartAgain))
-		}
-		earlier = lag
-	}
 }
 
 // backfill fetches the blocks from before a snapshot, from one peer after another until they are right.

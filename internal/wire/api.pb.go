@@ -166,9 +166,8 @@ func (x *SnapshotPart) GetProof() []byte {
 type Footing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	State         []byte                 `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
-	Block         []byte                 `protobuf:"bytes,2,opt,name=block,proto3" json:"block,omitempty"`
-	Commit        []byte                 `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
-	Checkpoint    *Checkpoint            `protobuf:"bytes,4,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Last          *Decision              `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	Checkpoint    *Checkpoint            `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,16 +209,9 @@ func (x *Footing) GetState() []byte {
 	return nil
 }
 
-func (x *Footing) GetBlock() []byte {
+func (x *Footing) GetLast() *Decision {
 	if x != nil {
-		return x.Block
-	}
-	return nil
-}
-
-func (x *Footing) GetCommit() []byte {
-	if x != nil {
-		return x.Commit
+		return x.Last
 	}
 	return nil
 }
@@ -227,6 +219,103 @@ func (x *Footing) GetCommit() []byte {
 func (x *Footing) GetCheckpoint() *Checkpoint {
 	if x != nil {
 		return x.Checkpoint
+	}
+	return nil
+}
+
+// Decision is a block and a quorum's votes for it, in CometBFT's encodings.
+type Decision struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Block         []byte                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
+	Commit        []byte                 `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Decision) Reset() {
+	*x = Decision{}
+	mi := &file_tallyboard_v1_api_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Decision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Decision) ProtoMessage() {}
+
+func (x *Decision) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_api_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Decision.ProtoReflect.Descriptor instead.
+func (*Decision) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Decision) GetBlock() []byte {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
+func (x *Decision) GetCommit() []byte {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
+}
+
+type Decisions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Decisions     []*Decision            `protobuf:"bytes,1,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Decisions) Reset() {
+	*x = Decisions{}
+	mi := &file_tallyboard_v1_api_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Decisions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Decisions) ProtoMessage() {}
+
+func (x *Decisions) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_api_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
+func (*Decisions) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Decisions) GetDecisions() []*Decision {
+	if x != nil {
+		return x.Decisions
 	}
 	return nil
 }
@@ -240,7 +329,7 @@ type Body struct {
 
 func (x *Body) Reset() {
 	*x = Body{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[3]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -252,7 +341,7 @@ func (x *Body) String() string {
 func (*Body) ProtoMessage() {}
 
 func (x *Body) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[3]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -265,7 +354,7 @@ func (x *Body) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Body.ProtoReflect.Descriptor instead.
 func (*Body) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{3}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Body) GetData() []byte {
@@ -296,7 +385,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[4]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +397,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[4]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +410,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{4}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Query) GetAbout() isQuery_About {
@@ -496,7 +585,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[5]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +597,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[5]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +610,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{5}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadRequest) GetQuery() *Query {
@@ -555,7 +644,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[6]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +656,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[6]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +669,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{6}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SubmitRequest) GetSubmission() *Signed {
@@ -608,7 +697,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[7]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +709,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[7]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +722,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReceiptRequest) GetSubmission() []byte {
@@ -668,7 +757,7 @@ type BoardRequest struct {
 
 func (x *BoardRequest) Reset() {
 	*x = BoardRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[8]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +769,7 @@ func (x *BoardRequest) String() string {
 func (*BoardRequest) ProtoMessage() {}
 
 func (x *BoardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[8]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +782,7 @@ func (x *BoardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoardRequest.ProtoReflect.Descriptor instead.
 func (*BoardRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BoardRequest) GetChallenge() string {
@@ -729,7 +818,7 @@ type BoardPage struct {
 
 func (x *BoardPage) Reset() {
 	*x = BoardPage{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[9]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +830,7 @@ func (x *BoardPage) String() string {
 func (*BoardPage) ProtoMessage() {}
 
 func (x *BoardPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[9]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +843,7 @@ func (x *BoardPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoardPage.ProtoReflect.Descriptor instead.
 func (*BoardPage) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BoardPage) GetWitness() *Witness {
@@ -781,7 +870,7 @@ type BlocksRequest struct {
 
 func (x *BlocksRequest) Reset() {
 	*x = BlocksRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +882,7 @@ func (x *BlocksRequest) String() string {
 func (*BlocksRequest) ProtoMessage() {}
 
 func (x *BlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +895,7 @@ func (x *BlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlocksRequest.ProtoReflect.Descriptor instead.
 func (*BlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BlocksRequest) GetFrom() uint64 {
@@ -832,7 +921,7 @@ type Blocks struct {
 
 func (x *Blocks) Reset() {
 	*x = Blocks{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +933,7 @@ func (x *Blocks) String() string {
 func (*Blocks) ProtoMessage() {}
 
 func (x *Blocks) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +946,7 @@ func (x *Blocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocks.ProtoReflect.Descriptor instead.
 func (*Blocks) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Blocks) GetBlocks() [][]byte {
@@ -877,7 +966,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +978,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +991,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EvidenceRequest) GetTallyId() []byte {
@@ -928,7 +1017,7 @@ type ModelRequest struct {
 
 func (x *ModelRequest) Reset() {
 	*x = ModelRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1029,7 @@ func (x *ModelRequest) String() string {
 func (*ModelRequest) ProtoMessage() {}
 
 func (x *ModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1042,7 @@ func (x *ModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelRequest.ProtoReflect.Descriptor instead.
 func (*ModelRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ModelRequest) GetHash() []byte {
@@ -972,7 +1061,7 @@ type Notes struct {
 
 func (x *Notes) Reset() {
 	*x = Notes{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1073,7 @@ func (x *Notes) String() string {
 func (*Notes) ProtoMessage() {}
 
 func (x *Notes) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1086,7 @@ func (x *Notes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notes.ProtoReflect.Descriptor instead.
 func (*Notes) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Notes) GetNotes() []*Note {
@@ -1023,7 +1112,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1124,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1137,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Note) GetIs() isNote_Is {
@@ -1147,7 +1236,7 @@ type SignedCheckpoint struct {
 
 func (x *SignedCheckpoint) Reset() {
 	*x = SignedCheckpoint{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1248,7 @@ func (x *SignedCheckpoint) String() string {
 func (*SignedCheckpoint) ProtoMessage() {}
 
 func (x *SignedCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1261,7 @@ func (x *SignedCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedCheckpoint.ProtoReflect.Descriptor instead.
 func (*SignedCheckpoint) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SignedCheckpoint) GetCheckpoint() *Checkpoint {
@@ -1200,7 +1289,7 @@ type Sounding struct {
 
 func (x *Sounding) Reset() {
 	*x = Sounding{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1301,7 @@ func (x *Sounding) String() string {
 func (*Sounding) ProtoMessage() {}
 
 func (x *Sounding) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1314,7 @@ func (x *Sounding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sounding.ProtoReflect.Descriptor instead.
 func (*Sounding) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Sounding) GetNonce() uint64 {
@@ -1258,14 +1347,18 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"checkpoint\x18\x01 \x01(\v2\x19.tallyboard.v1.CheckpointR\n" +
 	"checkpoint\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x14\n" +
-	"\x05proof\x18\x03 \x01(\fR\x05proof\"\x88\x01\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\"\x87\x01\n" +
 	"\aFooting\x12\x14\n" +
-	"\x05state\x18\x01 \x01(\fR\x05state\x12\x14\n" +
-	"\x05block\x18\x02 \x01(\fR\x05block\x12\x16\n" +
-	"\x06commit\x18\x03 \x01(\fR\x06commit\x129\n" +
+	"\x05state\x18\x01 \x01(\fR\x05state\x12+\n" +
+	"\x04last\x18\x02 \x01(\v2\x17.tallyboard.v1.DecisionR\x04last\x129\n" +
 	"\n" +
-	"checkpoint\x18\x04 \x01(\v2\x19.tallyboard.v1.CheckpointR\n" +
-	"checkpoint\"\x1a\n" +
+	"checkpoint\x18\x03 \x01(\v2\x19.tallyboard.v1.CheckpointR\n" +
+	"checkpoint\"8\n" +
+	"\bDecision\x12\x14\n" +
+	"\x05block\x18\x01 \x01(\fR\x05block\x12\x16\n" +
+	"\x06commit\x18\x02 \x01(\fR\x06commit\"B\n" +
+	"\tDecisions\x125\n" +
+	"\tdecisions\x18\x01 \x03(\v2\x17.tallyboard.v1.DecisionR\tdecisions\"\x1a\n" +
 	"\x04Body\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\xb7\x02\n" +
 	"\x05Query\x126\n" +
@@ -1353,12 +1446,13 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"\vPeerService\x126\n" +
 	"\x06Gossip\x12\x14.tallyboard.v1.Notes\x1a\x14.tallyboard.v1.Empty(\x01\x12;\n" +
 	"\x05Relay\x12\x1c.tallyboard.v1.SubmitRequest\x1a\x14.tallyboard.v1.Empty\x12=\n" +
-	"\tCopyModel\x12\x1b.tallyboard.v1.ModelRequest\x1a\x13.tallyboard.v1.Body2\xcf\x01\n" +
+	"\tCopyModel\x12\x1b.tallyboard.v1.ModelRequest\x1a\x13.tallyboard.v1.Body2\x90\x02\n" +
 	"\x0fRecoveryService\x12;\n" +
 	"\x06Recall\x12\x14.tallyboard.v1.Empty\x1a\x1b.tallyboard.v1.Recollection\x12B\n" +
 	"\vGetSnapshot\x12\x14.tallyboard.v1.Empty\x1a\x1b.tallyboard.v1.SnapshotPart0\x01\x12;\n" +
 	"\n" +
-	"GetFooting\x12\x15.tallyboard.v1.Moment\x1a\x16.tallyboard.v1.FootingB0Z.github.com/tallyboard/tallyboard/internal/wireb\x06proto3"
+	"GetFooting\x12\x15.tallyboard.v1.Moment\x1a\x16.tallyboard.v1.Footing\x12?\n" +
+	"\fGetDecisions\x12\x15.tallyboard.v1.Moment\x1a\x18.tallyboard.v1.DecisionsB0Z.github.com/tallyboard/tallyboard/internal/wireb\x06proto3"
 
 var (
 	file_tallyboard_v1_api_proto_rawDescOnce sync.Once
@@ -1372,87 +1466,93 @@ func file_tallyboard_v1_api_proto_rawDescGZIP() []byte {
 	return file_tallyboard_v1_api_proto_rawDescData
 }
 
-var file_tallyboard_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_tallyboard_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_tallyboard_v1_api_proto_goTypes = []any{
 	(*Recollection)(nil),     // 0: tallyboard.v1.Recollection
 	(*SnapshotPart)(nil),     // 1: tallyboard.v1.SnapshotPart
 	(*Footing)(nil),          // 2: tallyboard.v1.Footing
-	(*Body)(nil),             // 3: tallyboard.v1.Body
-	(*Query)(nil),            // 4: tallyboard.v1.Query
-	(*ReadRequest)(nil),      // 5: tallyboard.v1.ReadRequest
-	(*SubmitRequest)(nil),    // 6: tallyboard.v1.SubmitRequest
-	(*ReceiptRequest)(nil),   // 7: tallyboard.v1.ReceiptRequest
-	(*BoardRequest)(nil),     // 8: tallyboard.v1.BoardRequest
-	(*BoardPage)(nil),        // 9: tallyboard.v1.BoardPage
-	(*BlocksRequest)(nil),    // 10: tallyboard.v1.BlocksRequest
-	(*Blocks)(nil),           // 11: tallyboard.v1.Blocks
-	(*EvidenceRequest)(nil),  // 12: tallyboard.v1.EvidenceRequest
-	(*ModelRequest)(nil),     // 13: tallyboard.v1.ModelRequest
-	(*Notes)(nil),            // 14: tallyboard.v1.Notes
-	(*Note)(nil),             // 15: tallyboard.v1.Note
-	(*SignedCheckpoint)(nil), // 16: tallyboard.v1.SignedCheckpoint
-	(*Sounding)(nil),         // 17: tallyboard.v1.Sounding
-	(*Handover)(nil),         // 18: tallyboard.v1.Handover
-	(*Checkpoint)(nil),       // 19: tallyboard.v1.Checkpoint
-	(*Empty)(nil),            // 20: tallyboard.v1.Empty
-	(*Signed)(nil),           // 21: tallyboard.v1.Signed
-	(*Witness)(nil),          // 22: tallyboard.v1.Witness
-	(*Number)(nil),           // 23: tallyboard.v1.Number
-	(*Moment)(nil),           // 24: tallyboard.v1.Moment
+	(*Decision)(nil),         // 3: tallyboard.v1.Decision
+	(*Decisions)(nil),        // 4: tallyboard.v1.Decisions
+	(*Body)(nil),             // 5: tallyboard.v1.Body
+	(*Query)(nil),            // 6: tallyboard.v1.Query
+	(*ReadRequest)(nil),      // 7: tallyboard.v1.ReadRequest
+	(*SubmitRequest)(nil),    // 8: tallyboard.v1.SubmitRequest
+	(*ReceiptRequest)(nil),   // 9: tallyboard.v1.ReceiptRequest
+	(*BoardRequest)(nil),     // 10: tallyboard.v1.BoardRequest
+	(*BoardPage)(nil),        // 11: tallyboard.v1.BoardPage
+	(*BlocksRequest)(nil),    // 12: tallyboard.v1.BlocksRequest
+	(*Blocks)(nil),           // 13: tallyboard.v1.Blocks
+	(*EvidenceRequest)(nil),  // 14: tallyboard.v1.EvidenceRequest
+	(*ModelRequest)(nil),     // 15: tallyboard.v1.ModelRequest
+	(*Notes)(nil),            // 16: tallyboard.v1.Notes
+	(*Note)(nil),             // 17: tallyboard.v1.Note
+	(*SignedCheckpoint)(nil), // 18: tallyboard.v1.SignedCheckpoint
+	(*Sounding)(nil),         // 19: tallyboard.v1.Sounding
+	(*Handover)(nil),         // 20: tallyboard.v1.Handover
+	(*Checkpoint)(nil),       // 21: tallyboard.v1.Checkpoint
+	(*Empty)(nil),            // 22: tallyboard.v1.Empty
+	(*Signed)(nil),           // 23: tallyboard.v1.Signed
+	(*Witness)(nil),          // 24: tallyboard.v1.Witness
+	(*Number)(nil),           // 25: tallyboard.v1.Number
+	(*Moment)(nil),           // 26: tallyboard.v1.Moment
 }
 var file_tallyboard_v1_api_proto_depIdxs = []int32{
-	18, // 0: tallyboard.v1.Recollection.handovers:type_name -> tallyboard.v1.Handover
-	19, // 1: tallyboard.v1.SnapshotPart.checkpoint:type_name -> tallyboard.v1.Checkpoint
-	19, // 2: tallyboard.v1.Footing.checkpoint:type_name -> tallyboard.v1.Checkpoint
-	20, // 3: tallyboard.v1.Query.consortium:type_name -> tallyboard.v1.Empty
-	4,  // 4: tallyboard.v1.ReadRequest.query:type_name -> tallyboard.v1.Query
-	21, // 5: tallyboard.v1.SubmitRequest.submission:type_name -> tallyboard.v1.Signed
-	22, // 6: tallyboard.v1.BoardPage.witness:type_name -> tallyboard.v1.Witness
-	15, // 7: tallyboard.v1.Notes.notes:type_name -> tallyboard.v1.Note
-	16, // 8: tallyboard.v1.Note.endorsement:type_name -> tallyboard.v1.SignedCheckpoint
-	21, // 9: tallyboard.v1.Note.share:type_name -> tallyboard.v1.Signed
-	17, // 10: tallyboard.v1.Note.ping:type_name -> tallyboard.v1.Sounding
-	17, // 11: tallyboard.v1.Note.pong:type_name -> tallyboard.v1.Sounding
-	19, // 12: tallyboard.v1.SignedCheckpoint.checkpoint:type_name -> tallyboard.v1.Checkpoint
-	5,  // 13: tallyboard.v1.PublicService.Read:input_type -> tallyboard.v1.ReadRequest
-	5,  // 14: tallyboard.v1.PublicService.Watch:input_type -> tallyboard.v1.ReadRequest
-	6,  // 15: tallyboard.v1.PublicService.Submit:input_type -> tallyboard.v1.SubmitRequest
-	21, // 16: tallyboard.v1.PublicService.Post:input_type -> tallyboard.v1.Signed
-	7,  // 17: tallyboard.v1.PublicService.GetReceipt:input_type -> tallyboard.v1.ReceiptRequest
-	8,  // 18: tallyboard.v1.PublicService.GetBoard:input_type -> tallyboard.v1.BoardRequest
-	10, // 19: tallyboard.v1.PublicService.GetBlocks:input_type -> tallyboard.v1.BlocksRequest
-	12, // 20: tallyboard.v1.PublicService.GetEvidence:input_type -> tallyboard.v1.EvidenceRequest
-	20, // 21: tallyboard.v1.HospitalService.Duties:input_type -> tallyboard.v1.Empty
-	23, // 22: tallyboard.v1.HospitalService.GetModel:input_type -> tallyboard.v1.Number
-	3,  // 23: tallyboard.v1.HospitalService.Deliver:input_type -> tallyboard.v1.Body
-	14, // 24: tallyboard.v1.PeerService.Gossip:input_type -> tallyboard.v1.Notes
-	6,  // 25: tallyboard.v1.PeerService.Relay:input_type -> tallyboard.v1.SubmitRequest
-	13, // 26: tallyboard.v1.PeerService.CopyModel:input_type -> tallyboard.v1.ModelRequest
-	20, // 27: tallyboard.v1.RecoveryService.Recall:input_type -> tallyboard.v1.Empty
-	20, // 28: tallyboard.v1.RecoveryService.GetSnapshot:input_type -> tallyboard.v1.Empty
-	24, // 29: tallyboard.v1.RecoveryService.GetFooting:input_type -> tallyboard.v1.Moment
-	22, // 30: tallyboard.v1.PublicService.Read:output_type -> tallyboard.v1.Witness
-	22, // 31: tallyboard.v1.PublicService.Watch:output_type -> tallyboard.v1.Witness
-	22, // 32: tallyboard.v1.PublicService.Submit:output_type -> tallyboard.v1.Witness
-	24, // 33: tallyboard.v1.PublicService.Post:output_type -> tallyboard.v1.Moment
-	3,  // 34: tallyboard.v1.PublicService.GetReceipt:output_type -> tallyboard.v1.Body
-	9,  // 35: tallyboard.v1.PublicService.GetBoard:output_type -> tallyboard.v1.BoardPage
-	11, // 36: tallyboard.v1.PublicService.GetBlocks:output_type -> tallyboard.v1.Blocks
-	3,  // 37: tallyboard.v1.PublicService.GetEvidence:output_type -> tallyboard.v1.Body
-	22, // 38: tallyboard.v1.HospitalService.Duties:output_type -> tallyboard.v1.Witness
-	3,  // 39: tallyboard.v1.HospitalService.GetModel:output_type -> tallyboard.v1.Body
-	20, // 40: tallyboard.v1.HospitalService.Deliver:output_type -> tallyboard.v1.Empty
-	20, // 41: tallyboard.v1.PeerService.Gossip:output_type -> tallyboard.v1.Empty
-	20, // 42: tallyboard.v1.PeerService.Relay:output_type -> tallyboard.v1.Empty
-	3,  // 43: tallyboard.v1.PeerService.CopyModel:output_type -> tallyboard.v1.Body
-	0,  // 44: tallyboard.v1.RecoveryService.Recall:output_type -> tallyboard.v1.Recollection
-	1,  // 45: tallyboard.v1.RecoveryService.GetSnapshot:output_type -> tallyboard.v1.SnapshotPart
-	2,  // 46: tallyboard.v1.RecoveryService.GetFooting:output_type -> tallyboard.v1.Footing
-	30, // [30:47] is the sub-list for method output_type
-	13, // [13:30] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	20, // 0: tallyboard.v1.Recollection.handovers:type_name -> tallyboard.v1.Handover
+	21, // 1: tallyboard.v1.SnapshotPart.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	3,  // 2: tallyboard.v1.Footing.last:type_name -> tallyboard.v1.Decision
+	21, // 3: tallyboard.v1.Footing.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	3,  // 4: tallyboard.v1.Decisions.decisions:type_name -> tallyboard.v1.Decision
+	22, // 5: tallyboard.v1.Query.consortium:type_name -> tallyboard.v1.Empty
+	6,  // 6: tallyboard.v1.ReadRequest.query:type_name -> tallyboard.v1.Query
+	23, // 7: tallyboard.v1.SubmitRequest.submission:type_name -> tallyboard.v1.Signed
+	24, // 8: tallyboard.v1.BoardPage.witness:type_name -> tallyboard.v1.Witness
+	17, // 9: tallyboard.v1.Notes.notes:type_name -> tallyboard.v1.Note
+	18, // 10: tallyboard.v1.Note.endorsement:type_name -> tallyboard.v1.SignedCheckpoint
+	23, // 11: tallyboard.v1.Note.share:type_name -> tallyboard.v1.Signed
+	19, // 12: tallyboard.v1.Note.ping:type_name -> tallyboard.v1.Sounding
+	19, // 13: tallyboard.v1.Note.pong:type_name -> tallyboard.v1.Sounding
+	21, // 14: tallyboard.v1.SignedCheckpoint.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	7,  // 15: tallyboard.v1.PublicService.Read:input_type -> tallyboard.v1.ReadRequest
+	7,  // 16: tallyboard.v1.PublicService.Watch:input_type -> tallyboard.v1.ReadRequest
+	8,  // 17: tallyboard.v1.PublicService.Submit:input_type -> tallyboard.v1.SubmitRequest
+	23, // 18: tallyboard.v1.PublicService.Post:input_type -> tallyboard.v1.Signed
+	9,  // 19: tallyboard.v1.PublicService.GetReceipt:input_type -> tallyboard.v1.ReceiptRequest
+	10, // 20: tallyboard.v1.PublicService.GetBoard:input_type -> tallyboard.v1.BoardRequest
+	12, // 21: tallyboard.v1.PublicService.GetBlocks:input_type -> tallyboard.v1.BlocksRequest
+	14, // 22: tallyboard.v1.PublicService.GetEvidence:input_type -> tallyboard.v1.EvidenceRequest
+	22, // 23: tallyboard.v1.HospitalService.Duties:input_type -> tallyboard.v1.Empty
+	25, // 24: tallyboard.v1.HospitalService.GetModel:input_type -> tallyboard.v1.Number
+	5,  // 25: tallyboard.v1.HospitalService.Deliver:input_type -> tallyboard.v1.Body
+	16, // 26: tallyboard.v1.PeerService.Gossip:input_type -> tallyboard.v1.Notes
+	8,  // 27: tallyboard.v1.PeerService.Relay:input_type -> tallyboard.v1.SubmitRequest
+	15, // 28: tallyboard.v1.PeerService.CopyModel:input_type -> tallyboard.v1.ModelRequest
+	22, // 29: tallyboard.v1.RecoveryService.Recall:input_type -> tallyboard.v1.Empty
+	22, // 30: tallyboard.v1.RecoveryService.GetSnapshot:input_type -> tallyboard.v1.Empty
+	26, // 31: tallyboard.v1.RecoveryService.GetFooting:input_type -> tallyboard.v1.Moment
+	26, // 32: tallyboard.v1.RecoveryService.GetDecisions:input_type -> tallyboard.v1.Moment
+	24, // 33: tallyboard.v1.PublicService.Read:output_type -> tallyboard.v1.Witness
+	24, // 34: tallyboard.v1.PublicService.Watch:output_type -> tallyboard.v1.Witness
+	24, // 35: tallyboard.v1.PublicService.Submit:output_type -> tallyboard.v1.Witness
+	26, // 36: tallyboard.v1.PublicService.Post:output_type -> tallyboard.v1.Moment
+	5,  // 37: tallyboard.v1.PublicService.GetReceipt:output_type -> tallyboard.v1.Body
+	11, // 38: tallyboard.v1.PublicService.GetBoard:output_type -> tallyboard.v1.BoardPage
+	13, // 39: tallyboard.v1.PublicService.GetBlocks:output_type -> tallyboard.v1.Blocks
+	5,  // 40: tallyboard.v1.PublicService.GetEvidence:output_type -> tallyboard.v1.Body
+	24, // 41: tallyboard.v1.HospitalService.Duties:output_type -> tallyboard.v1.Witness
+	5,  // 42: tallyboard.v1.HospitalService.GetModel:output_type -> tallyboard.v1.Body
+	22, // 43: tallyboard.v1.HospitalService.Deliver:output_type -> tallyboard.v1.Empty
+	22, // 44: tallyboard.v1.PeerService.Gossip:output_type -> tallyboard.v1.Empty
+	22, // 45: tallyboard.v1.PeerService.Relay:output_type -> tallyboard.v1.Empty
+	5,  // 46: tallyboard.v1.PeerService.CopyModel:output_type -> tallyboard.v1.Body
+	0,  // 47: tallyboard.v1.RecoveryService.Recall:output_type -> tallyboard.v1.Recollection
+	1,  // 48: tallyboard.v1.RecoveryService.GetSnapshot:output_type -> tallyboard.v1.SnapshotPart
+	2,  // 49: tallyboard.v1.RecoveryService.GetFooting:output_type -> tallyboard.v1.Footing
+	4,  // 50: tallyboard.v1.RecoveryService.GetDecisions:output_type -> tallyboard.v1.Decisions
+	33, // [33:51] is the sub-list for method output_type
+	15, // [15:33] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_api_proto_init() }
@@ -1462,7 +1562,7 @@ func file_tallyboard_v1_api_proto_init() {
 	}
 	file_tallyboard_v1_entry_proto_init()
 	file_tallyboard_v1_state_proto_init()
-	file_tallyboard_v1_api_proto_msgTypes[4].OneofWrappers = []any{
+	file_tallyboard_v1_api_proto_msgTypes[6].OneofWrappers = []any{
 		(*Query_Consortium)(nil),
 		(*Query_Challenge)(nil),
 		(*Query_Hospital)(nil),
@@ -1474,7 +1574,7 @@ func file_tallyboard_v1_api_proto_init() {
 		(*Query_Job)(nil),
 		(*Query_TeamName)(nil),
 	}
-	file_tallyboard_v1_api_proto_msgTypes[15].OneofWrappers = []any{
+	file_tallyboard_v1_api_proto_msgTypes[17].OneofWrappers = []any{
 		(*Note_Entry)(nil),
 		(*Note_Endorsement)(nil),
 		(*Note_Share)(nil),
@@ -1487,7 +1587,7 @@ func file_tallyboard_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_api_proto_rawDesc), len(file_tallyboard_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -81,6 +81,9 @@ const (
 	// RecoveryServiceGetFootingProcedure is the fully-qualified name of the RecoveryService's
 	// GetFooting RPC.
 	RecoveryServiceGetFootingProcedure = "/tallyboard.v1.RecoveryService/GetFooting"
+	// RecoveryServiceGetDecisionsProcedure is the fully-qualified name of the RecoveryService's
+	// GetDecisions RPC.
+	RecoveryServiceGetDecisionsProcedure = "/tallyboard.v1.RecoveryService/GetDecisions"
 )
 
 // PublicServiceClient is a client for the tallyboard.v1.PublicService service.
@@ -664,6 +667,8 @@ type RecoveryServiceClient interface {
 	GetSnapshot(context.Context, *wire.Empty) (*connect.ServerStreamForClient[wire.SnapshotPart], error)
 	// GetFooting returns what consensus needs to go on from a recent height.
 	GetFooting(context.Context, *wire.Moment) (*wire.Footing, error)
+	// GetDecisions returns some blocks after a recent height, each with the votes that decided it.
+	GetDecisions(context.Context, *wire.Moment) (*wire.Decisions, error)
 }
 
 // NewRecoveryServiceClient constructs a client for the tallyboard.v1.RecoveryService service. By
@@ -695,14 +700,21 @@ func NewRecoveryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(recoveryServiceMethods.ByName("GetFooting")),
 			connect.WithClientOptions(opts...),
 		),
+		getDecisions: connect.NewClient[wire.Moment, wire.Decisions](
+			httpClient,
+			baseURL+RecoveryServiceGetDecisionsProcedure,
+			connect.WithSchema(recoveryServiceMethods.ByName("GetDecisions")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // recoveryServiceClient implements RecoveryServiceClient.
 type recoveryServiceClient struct {
-	recall      *connect.Client[wire.Empty, wire.Recollection]
-	getSnapshot *connect.Client[wire.Empty, wire.SnapshotPart]
-	getFooting  *connect.Client[wire.Moment, wire.Footing]
+	recall       *connect.Client[wire.Empty, wire.Recollection]
+	getSnapshot  *connect.Client[wire.Empty, wire.SnapshotPart]
+	getFooting   *connect.Client[wire.Moment, wire.Footing]
+	getDecisions *connect.Client[wire.Moment, wire.Decisions]
 }
 
 // Recall calls tallyboard.v1.RecoveryService.Recall.
@@ -728,6 +740,15 @@ func (c *recoveryServiceClient) GetFooting(ctx context.Context, req *wire.Moment
 	return nil, err
 }
 
+// GetDecisions calls tallyboard.v1.RecoveryService.GetDecisions.
+func (c *recoveryServiceClient) GetDecisions(ctx context.Context, req *wire.Moment) (*wire.Decisions, error) {
+	response, err := c.getDecisions.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // RecoveryServiceHandler is an implementation of the tallyboard.v1.RecoveryService service.
 type RecoveryServiceHandler interface {
 	// Recall tells the caller how far the ledger has come, and what the caller last signed.
@@ -737,6 +758,8 @@ type RecoveryServiceHandler interface {
 	GetSnapshot(context.Context, *wire.Empty, *connect.ServerStream[wire.SnapshotPart]) error
 	// GetFooting returns what consensus needs to go on from a recent height.
 	GetFooting(context.Context, *wire.Moment) (*wire.Footing, error)
+	// GetDecisions returns some blocks after a recent height, each with the votes that decided it.
+	GetDecisions(context.Context, *wire.Moment) (*wire.Decisions, error)
 }
 
 // NewRecoveryServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -764,6 +787,12 @@ func NewRecoveryServiceHandler(svc RecoveryServiceHandler, opts ...connect.Handl
 		connect.WithSchema(recoveryServiceMethods.ByName("GetFooting")),
 		connect.WithHandlerOptions(opts...),
 	)
+	recoveryServiceGetDecisionsHandler := connect.NewUnaryHandlerSimple(
+		RecoveryServiceGetDecisionsProcedure,
+		svc.GetDecisions,
+		connect.WithSchema(recoveryServiceMethods.ByName("GetDecisions")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tallyboard.v1.RecoveryService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case RecoveryServiceRecallProcedure:
@@ -772,6 +801,8 @@ func NewRecoveryServiceHandler(svc RecoveryServiceHandler, opts ...connect.Handl
 			recoveryServiceGetSnapshotHandler.ServeHTTP(w, r)
 		case RecoveryServiceGetFootingProcedure:
 			recoveryServiceGetFootingHandler.ServeHTTP(w, r)
+		case RecoveryServiceGetDecisionsProcedure:
+			recoveryServiceGetDecisionsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -791,4 +822,8 @@ func (UnimplementedRecoveryServiceHandler) GetSnapshot(context.Context, *wire.Em
 
 func (UnimplementedRecoveryServiceHandler) GetFooting(context.Context, *wire.Moment) (*wire.Footing, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.RecoveryService.GetFooting is not implemented"))
+}
+
+func (UnimplementedRecoveryServiceHandler) GetDecisions(context.Context, *wire.Moment) (*wire.Decisions, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.RecoveryService.GetDecisions is not implemented"))
 }

@@ -1,0 +1,43 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/config"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+)
+
+func TestTimeoutsFollowTheUsualStep(t *testing.T) {
+	const shortest, quick = 500 * time.Millisecond, 20 * time.Millisecond
+	timeouts := &config.ConsensusConfig{TimeoutPropose: shortest}
+	p, now, height := newPacer(types.NewMockPV(), timeouts), time.Now(), int64(0)
+	p.now = func() time.Time { return now }
+	for _, c := range []struct {
+		what         string
+		blocks       int
+		before, step time.Duration
+		want         time.Duration
+	}{
+		{"quick members", 5, 0, quick, shortest},
+		{"dead proposers", 5, time.Minute, quick, shortest},
+		{"an outage", 1, 0, time.Hour, shortest},
+		{"slow members", 2, 0, time.Second, 3 * time.Second},
+		{"very slow members", 5, 0, time.Minute, longestPropose},
+		{"quick members again", 2, 0, quick, shortest},
+	} {
+		for range c.blocks {
+			height++
+			for i, kind := range []cmtproto.SignedMsgType{prevote, precommit} {
+				now = now.Add([]time.Duration{c.before, c.step}[i])
+				if err := p.SignVote("chain", &cmtproto.Vote{Type: kind, Height: height}); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		if timeouts.TimeoutPropose != c.want {
+			t.Errorf("after %s a proposer has %v, not %v", c.what, timeouts.TimeoutPropose, c.want)
+		}
+	}
+}

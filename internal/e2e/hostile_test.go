@@ -39,7 +39,10 @@ func TestNoMessageCrashesAMemberOrBendsAScore(t *testing.T) {
 		}
 	}
 	lie()
-	c.await(func() error { return atLeast(1, c.sharesOnLedger(), "lies are in a block") })
+	c.await(func() error {
+		mentions, _ := c.sharesOnLedger()
+		return atLeast(1, mentions, "lies are in a block")
+	})
 	c.Hospitals[0].Resume()
 	c.await(func() error {
 		lie()
@@ -74,8 +77,10 @@ func (c *cluster) sendBlanks(d door) {
 	fails(d.peer.Relay(c.ctx, new(wire.SubmitRequest)))
 	fails(d.peer.CopyModel(c.ctx, new(wire.ModelRequest)))
 	// That there is no such board is an answer, with proof.
-	if page, _ := d.GetBoard(c.ctx, &wire.BoardRequest{From: math.MaxUint64}); len(page.GetRows()) > 0 {
-		c.t.Error("a board with no name has rows")
+	page, err := d.GetBoard(c.ctx, &wire.BoardRequest{From: math.MaxUint64})
+	ok(c.t, err)
+	if _, err := c.view(page.Witness).Challenge(""); wire.ReasonOf(err) != wire.Reason_REASON_NOT_FOUND || len(page.Rows) > 0 {
+		c.t.Errorf("a board with no name has %d rows, and its witness says: %v", len(page.Rows), err)
 	}
 }
 

@@ -43,8 +43,8 @@ func TestFourHospitalsReleaseNoShare(t *testing.T) {
 	if n := heard.shares.Load(); n != 0 {
 		t.Errorf("members sent %d shares", n)
 	}
-	if n := c.sharesOnLedger(); n != 0 {
-		t.Errorf("the blocks speak of %d shares or openings", n)
+	if n, unread := c.sharesOnLedger(); n != 0 || unread != 0 {
+		t.Errorf("the blocks speak of %d shares or openings, and %d of their entries cannot be read", n, unread)
 	}
 	for _, s := range []submission{first, second} {
 		c.held(s, "4 of 5 hospitals")
@@ -63,7 +63,8 @@ func TestFourHospitalsReleaseNoShare(t *testing.T) {
 	c.restart(c.Hospitals[4])
 	c.scoreOver(5, first, second)
 	c.await(func() error { return atLeast(1, int(heard.shares.Load()), "shares have reached the listener") })
-	if _, others := c.onDisk(c.Members[0], second); others == 0 || c.sharesOnLedger() == 0 {
+	mentions, _ := c.sharesOnLedger()
+	if _, others := c.onDisk(c.Members[0], second); others == 0 || mentions == 0 {
 		t.Error("this test cannot see shares even after a score")
 	}
 }
@@ -122,16 +123,19 @@ func (c *cluster) awaitReports(members []*local.Node, s submission, want int) {
 }
 
 // sharesOnLedger counts every mention of a share or an opening in every block, accepted or not.
-func (c *cluster) sharesOnLedger() (mentions int) {
+// It also counts the entries that it cannot read, since one of those could hide a mention.
+func (c *cluster) sharesOnLedger() (mentions, unread int) {
 	c.t.Helper()
 	c.eachBlock(func(block *wire.Block) {
 		for _, data := range block.Entries {
-			if entry, _, err := identity.Parse[wire.Entry](c.Trust.ID, data); err == nil {
-				mentions += len(entry.GetVouch().GetShared()) + len(entry.GetVouch().GetOpenings())
+			entry, _, err := identity.Parse[wire.Entry](c.Trust.ID, data)
+			if err != nil {
+				unread++
 			}
+			mentions += len(entry.GetVouch().GetShared()) + len(entry.GetVouch().GetOpenings())
 		}
 	})
-	return mentions
+	return mentions, unread
 }
 
 // listener counts what the other members send to one whose place it has taken.

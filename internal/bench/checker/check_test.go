@@ -37,6 +37,16 @@ func TestEachBreachIsFoundAndNothingElse(t *testing.T) {
 		"a share before the seal":    {func(s *scene) { s.vouch(3, 1, &wire.Vouch{Shared: []uint64{1}}) }, promises{NoEarlyShare}},
 		"confirmed in an outage":     {func(s *scene) { outage(s, 10, 30); s.score(20, 31, 32, everyone) }, promises{SavedByQuorum}},
 		"read in an outage":          {func(s *scene) { outage(s, 10, 30); s.ask("m2", Board, 20, 9) }, promises{NeverBackInTime}},
+		"read before a slow kill": {play: func(s *scene) {
+			outage(s, 10, 30)
+			s.Schedule.Faults[0].Took = s.at(21).Sub(s.at(10))
+			s.ask("m2", Board, 20, 9)
+		}},
+		"read just after a slow kill": {func(s *scene) {
+			outage(s, 10, 30)
+			s.Schedule.Faults[0].Took = s.at(20).Sub(s.at(10)) - faultSlack/2
+			s.ask("m2", Board, 20, 9)
+		}, promises{NeverBackInTime}},
 		"published in an outage": {func(s *scene) {
 			outage(s, 3, 30)
 			s.Ledger.Tallies[0].Result.At.TimeMs += 5000

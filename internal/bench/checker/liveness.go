@@ -22,7 +22,7 @@ const (
 func (q *inquiry) checkOutages() {
 	certain := slices.Clone(q.Schedule.Faults)
 	for i, f := range certain {
-		certain[i].From = f.From.Add(f.Took)
+		certain[i].From = f.From.Add(max(f.Took-faultSlack, 0)) // the slack is added below
 	}
 	outages := q.spans(certain, func(faults []Fault) bool {
 		return q.membersUp(faults, true) < quorum(q.Genesis)

@@ -64,7 +64,7 @@ func (p *player) playFault(life, running context.Context, start time.Time, f wor
 	played := checker.Fault{Node: n.Name, Do: f.Do, From: time.Now(), To: start.Add(min(f.End(), p.Plan.Deadline()))}
 	undo, err := p.inflict(f, n)
 	played.Took = time.Since(played.From)
-	err = errors.Join(err, p.notePlayed(n, played)) // in case this player does not live to see it end
+	err = errors.Join(err, spoilDisk(f, n), p.notePlayed(n, played)) // in case this player does not live to see it end
 	if err == nil {
 		if f.For != nil {
 			sleepUntil(running, start.Add(f.End()))
@@ -109,18 +109,24 @@ func (p *player) inflict(f workload.Fault, n *node) (undo func() error, err erro
 	case workload.Kill, workload.Wipe, workload.Rollback:
 		p.meter.Settle(n.Name)
 		n.Kill()
-		if f.Do != workload.Kill {
-			err = os.RemoveAll(n.Data())
-		}
-		if f.Do == workload.Rollback {
-			err = errors.Join(err, CopyTree(n.backup(), n.Data()))
-		}
 		return func() error {
 			err := n.Start()
 			p.meter.Watch(n.Name, n.PID())
 			return err
-		}, err
+		}, nil
 	default:
 		return func() error { return rogue.Tell(n.Folder, "") }, rogue.Tell(n.Folder, f.Do)
+	}
+}
+
+// spoilDisk empties a killed node's data folder, or puts its backup there, if the fault asks for that.
+func spoilDisk(f workload.Fault, n *node) error {
+	switch f.Do {
+	case workload.Wipe:
+		return os.RemoveAll(n.Data())
+	case workload.Rollback:
+		return errors.Join(os.RemoveAll(n.Data()), CopyTree(n.backup(), n.Data()))
+	default:
+		return nil
 	}
 }

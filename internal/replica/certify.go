@@ -122,7 +122,7 @@ func (r *Replica) Behind() uint64 {
 		}
 	}
 	head := r.latest().at.Height
-	return max(Assured(heights, identity.Faulty(len(members))), head) - head
+	return max(Assured(heights, identity.Faulty(len(members))), r.floor, head) - head
 }
 
 // Assured returns the greatest height that some honest member has reached, given each one's claim.

@@ -11,6 +11,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // WriteFile replaces the file at path with data. A crash may leave a temporary
@@ -51,15 +53,15 @@ func MkdirAll(path string, perm fs.FileMode) error {
 	}
 	// A folder that already exists may have been made by a process that died
 	// before it synced, so every level is synced, not only the new ones.
+	// A start makes a dozen such calls, so the levels share one wait for the disk.
+	var syncs errgroup.Group
 	for child, parent := path, filepath.Dir(path); parent != child; child, parent = parent, filepath.Dir(parent) {
 		if !canChange(parent) {
 			break // nothing at or above this level is our work
 		}
-		if err := SyncDir(parent); err != nil {
-			return err
-		}
+		syncs.Go(func() error { return SyncDir(parent) })
 	}
-	return nil
+	return syncs.Wait()
 }
 
 // SyncDir makes lasting the files that were created, renamed or removed in dir.

@@ -32,6 +32,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/local"
 	"github.com/tallyboard/tallyboard/internal/ort"
+	"github.com/tallyboard/tallyboard/internal/wait"
 )
 
 // setUpTimeout is generous: it is there so that a consortium that cannot come up says what it lacks.
@@ -211,7 +212,7 @@ func (r *run) startClock(ctx context.Context) (time.Time, error) {
 	}
 	r.say("the clock starts at %s, which is %.1f in Unix time", start.Format(time.TimeOnly), float64(start.UnixMilli())/1000)
 	r.troupe.Publish(player.Notice{Stage: player.Running, Start: start})
-	sleepUntil(ctx, start)
+	wait.Until(ctx, start)
 	return start, ctx.Err()
 }
 
@@ -246,14 +247,4 @@ func startWithinOneDay(now time.Time, length time.Duration) (time.Time, error) {
 
 func (r *run) say(format string, args ...any) {
 	fmt.Fprintf(r.Progress, "%s  %s\n", time.Now().Format(time.TimeOnly), fmt.Sprintf(format, args...))
-}
-
-// sleepUntil reports whether t came before ctx ended.
-func sleepUntil(ctx context.Context, t time.Time) bool {
-	select {
-	case <-time.After(time.Until(t)):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
 }

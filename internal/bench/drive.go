@@ -18,6 +18,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/link"
 	"github.com/tallyboard/tallyboard/internal/local"
+	"github.com/tallyboard/tallyboard/internal/wait"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -124,7 +125,7 @@ func (d *driver) drive(ctx context.Context, start time.Time) (*history, error) {
 
 // send makes one attempt when it is due, whatever has become of the others.
 func (d *driver) send(ctx context.Context, s *send) error {
-	if !sleepUntil(ctx, d.start.Add(s.Due)) || !d.awaitSaved(ctx, s.After) {
+	if !wait.Until(ctx, d.start.Add(s.Due)) || !d.awaitSaved(ctx, s.After) {
 		return nil
 	}
 	model, err := os.ReadFile(s.file)
@@ -190,7 +191,7 @@ func (d *driver) awaitReceipt(ctx context.Context, s *send) (*client.Receipt, er
 }
 
 func (d *driver) showProgress(ctx context.Context) {
-	for at := progressEvery; sleepUntil(ctx, d.start.Add(at)); at += progressEvery {
+	for at := progressEvery; wait.Until(ctx, d.start.Add(at)); at += progressEvery {
 		refused, scored, sent := d.refused.Load(), d.scored.Load(), d.sent.Load()
 		d.say("%4.0f s: sent %d of %d, refused %d, scored %d, waiting %d", at.Seconds(), sent, len(d.sends), refused, scored, sent-refused-scored)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/bench/workload"
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/consensus"
+	"github.com/tallyboard/tallyboard/internal/wait"
 )
 
 // leaderPatience is how long the driver asks how far the ledger has come, before it takes it to have stopped.
@@ -22,7 +23,7 @@ func (d *driver) followFaults(ctx context.Context, c *client.Client) {
 			continue
 		}
 		naming.Go(func() {
-			if f.At.Duration() <= d.plan.Calm() && sleepUntil(ctx, d.start.Add(f.At.Duration())) {
+			if f.At.Duration() <= d.plan.Calm() && wait.Until(ctx, d.start.Add(f.At.Duration())) {
 				asking, cancel := context.WithTimeout(ctx, leaderPatience)
 				defer cancel()
 				c.Consortium(asking) // only for its height
@@ -30,7 +31,7 @@ func (d *driver) followFaults(ctx context.Context, c *client.Client) {
 			}
 		})
 	}
-	sleepUntil(ctx, d.start.Add(d.plan.FaultsEnd()))
+	wait.Until(ctx, d.start.Add(d.plan.FaultsEnd()))
 }
 
 func (d *driver) greatestHeight() (height uint64) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/score"
+	"github.com/tallyboard/tallyboard/internal/wait"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -46,7 +47,7 @@ func (d *driver) playReads(ctx, sending context.Context) {
 	var reading sync.WaitGroup
 	defer reading.Wait()
 	for planned := range d.plan.Reads() {
-		if !endsInBurst && planned.Due >= d.plan.PhasesEnd() || !sleepUntil(issuing, d.start.Add(planned.Due)) {
+		if !endsInBurst && planned.Due >= d.plan.PhasesEnd() || !wait.Until(issuing, d.start.Add(planned.Due)) {
 			return
 		}
 		r, by := &read{Read: planned}, d.readers[len(d.history.reads)%len(d.readers)]

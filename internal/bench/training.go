@@ -16,6 +16,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/local"
 	"github.com/tallyboard/tallyboard/internal/privacy"
 	"github.com/tallyboard/tallyboard/internal/training/jobfile"
+	"github.com/tallyboard/tallyboard/internal/wait"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -109,7 +110,7 @@ func (d *driver) addTrainers(c *local.Consortium) error {
 
 // train runs one job when it is due, and checks its receipt.
 func (d *driver) train(ctx context.Context, t *trainer) error {
-	if !sleepUntil(ctx, d.start.Add(t.At.Duration())) {
+	if !wait.Until(ctx, d.start.Add(t.At.Duration())) {
 		return nil
 	}
 	job, err := t.client.Train(ctx, t.spec)

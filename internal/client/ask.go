@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/link"
+	"github.com/tallyboard/tallyboard/internal/wait"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -74,7 +75,7 @@ func persist[R any](ctx context.Context, m *member, send func(context.Context, *
 		began := time.Now()
 		answer, err := send(ctx, m)
 		// Before err is handed on, since looking into it can write to it.
-		wait := max(backoff(failures), link.RetryAfter(err))
+		rest := max(backoff(failures), link.RetryAfter(err))
 		select {
 		case replies <- reply[R]{from: m, answer: answer, err: err, took: time.Since(began)}:
 		case <-ctx.Done():
@@ -82,9 +83,9 @@ func persist[R any](ctx context.Context, m *member, send func(context.Context, *
 		}
 		if err == nil {
 			// The answer is being checked, and another is of use only if that fails.
-			wait = max(wait, longestDelay)
+			rest = max(rest, longestDelay)
 		}
-		if !sleep(ctx, wait) {
+		if !wait.For(ctx, rest) {
 			return
 		}
 	}

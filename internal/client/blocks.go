@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/link"
+	"github.com/tallyboard/tallyboard/internal/wait"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -42,7 +43,7 @@ func (c *Client) Blocks(ctx context.Context, after, upTo *wire.Checkpoint, visit
 			return err
 		}
 		m.fail(err)
-		if !sleep(ctx, backoff(failures)) {
+		if !wait.For(ctx, backoff(failures)) {
 			return fmt.Errorf("no member gave the ledger's blocks (%w); the last one asked was %s: %.200v", context.Cause(ctx), m.card().Name, err)
 		}
 	}
@@ -61,7 +62,7 @@ func spoolBlocks(ctx context.Context, m *member, after, upTo *wire.Checkpoint, s
 		request := &wire.BlocksRequest{From: height + 1, To: upTo.Height}
 		page, err := m.api.GetBlocks(pageCtx, request)
 		// Starting again elsewhere would only add to the load.
-		for link.RetryAfter(err) > 0 && sleep(pageCtx, link.RetryAfter(err)) {
+		for link.RetryAfter(err) > 0 && wait.For(pageCtx, link.RetryAfter(err)) {
 			page, err = m.api.GetBlocks(pageCtx, request)
 		}
 		cancel()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/wait"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -50,7 +51,7 @@ func (c *Client) enact(ctx context.Context, entry *wire.Entry, query *wire.Query
 		if carrier != nil {
 			carrier.bench(0)
 		}
-		sleep(ctx, backoff(failures))
+		wait.For(ctx, backoff(failures))
 	}
 }
 

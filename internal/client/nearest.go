@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"slices"
 	"time"
+
+	"github.com/tallyboard/tallyboard/internal/wait"
 )
 
 // contestants is how many members a client that knows none of them tries at once.
@@ -25,7 +27,7 @@ func (c *Client) findNearest(ctx context.Context) {
 				return
 			}
 			if c.nearest.CompareAndSwap(nil, m) {
-				nudge(found)
+				wait.Nudge(found)
 			} else if c.nearest.Load() != m {
 				m.link.CloseIdleConnections()
 			}
@@ -35,13 +37,6 @@ func (c *Client) findNearest(ctx context.Context) {
 	case <-found:
 	case <-time.After(readDelay):
 	case <-ctx.Done():
-	}
-}
-
-func nudge(ch chan<- struct{}) {
-	select {
-	case ch <- struct{}{}:
-	default:
 	}
 }
 

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -37,14 +36,4 @@ func (p *pace) observe(took time.Duration) {
 func backoff(failures int) time.Duration {
 	wait := 50 * time.Millisecond << min(failures, 5)
 	return wait/2 + rand.N(wait)
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

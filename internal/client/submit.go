@@ -9,6 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/score"
+	"github.com/tallyboard/tallyboard/internal/wait"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -57,7 +58,7 @@ func (c *Client) Submit(ctx context.Context, team *identity.Key, challenge strin
 		if refusal, _ := err.(*wire.Refusal); refusal.GetReason() == wire.Reason_REASON_WRONG_DAY {
 			// Our clock is off, or it is midnight and the members' clocks differ for a moment.
 			submission.Day = refusal.Day
-			sleep(ctx, backoff(failures))
+			wait.For(ctx, backoff(failures))
 			continue
 		}
 		if err == nil && status.Height < seen {

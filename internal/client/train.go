@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/jobreceipt"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/wait"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -94,7 +95,7 @@ func (c *Client) Job(ctx context.Context, id []byte) (*Job, error) {
 
 // WaitJob returns a job once it has ended. Unless progress is nil, it is told each time that WaitJob looks.
 func (c *Client) WaitJob(ctx context.Context, id []byte, progress func(*Job)) (*Job, error) {
-	for ; ; sleep(ctx, jobPace) {
+	for ; ; wait.For(ctx, jobPace) {
 		job, err := c.Job(ctx, id)
 		if err != nil && ctx.Err() != nil {
 			return nil, fmt.Errorf("stopped waiting (%w); the job goes on, and \"tallyboard train wait %x\" follows it", context.Cause(ctx), id)

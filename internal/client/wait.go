@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/wait"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -85,7 +86,7 @@ func (w *watch) follow(ctx context.Context, follower int) {
 			failures = 0
 		} else if ctx.Err() == nil {
 			m.bench(0)
-			sleep(ctx, backoff(failures))
+			wait.For(ctx, backoff(failures))
 			failures++
 		}
 	}

@@ -1,7 +1,6 @@
 package hospital
 
 import (
-	"context"
 	"math/rand/v2"
 	"time"
 )
@@ -11,13 +10,4 @@ import (
 func backoff(earlier int, first, most time.Duration) time.Duration {
 	wait := min(first<<min(earlier, 16), most)
 	return wait - rand.N(wait/4)
-}
-
-// sleep waits, and reports whether ctx is still alive.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

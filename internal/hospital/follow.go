@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/link"
+	"github.com/tallyboard/tallyboard/internal/wait"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -59,7 +60,7 @@ func (f *follower) run(ctx context.Context) {
 				if time.Since(start) > 2*quietLimit {
 					failures = 0
 				}
-				if !sleep(ctx, max(backoff(failures, 50*time.Millisecond, 2*time.Second), min(link.RetryAfter(err), lagLimit))) {
+				if !wait.For(ctx, max(backoff(failures, 50*time.Millisecond, 2*time.Second), min(link.RetryAfter(err), lagLimit))) {
 					return
 				}
 				// One member's failure is routine. Say something once a stream has tried them all.

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/model"
 	"github.com/tallyboard/tallyboard/internal/monitor"
 	"github.com/tallyboard/tallyboard/internal/tally"
+	"github.com/tallyboard/tallyboard/internal/wait"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -52,7 +53,7 @@ func (j *job) run(ctx context.Context, shelf *ticket) {
 		}
 		j.reach(waiting)
 		j.log.Warn("could not report; will try again", "tally", j.form.Tally.Number, "reason", err)
-		if !sleep(ctx, backoff(failures, 250*time.Millisecond, 15*time.Second)) {
+		if !wait.For(ctx, backoff(failures, 250*time.Millisecond, 15*time.Second)) {
 			return
 		}
 		shelf = j.scheduler.queueToFetch(j.turn, &j.form)
@@ -153,7 +154,7 @@ func (j *job) deliver(ctx context.Context, body []byte) error {
 		if delivered(); err != nil {
 			return err
 		}
-		if !sleep(ctx, backoff(rounds, 4*time.Second, 15*time.Second)) {
+		if !wait.For(ctx, backoff(rounds, 4*time.Second, 15*time.Second)) {
 			return ctx.Err()
 		}
 		if d, _ := j.duties.get(); d.owed[j.form.Tally.Number] == nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/wait"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -29,7 +30,7 @@ func (h *hospital) stayPresent(ctx context.Context) {
 		err := h.client.Post(posting, &wire.Entry{Step: &wire.Entry_Working{Working: &wire.Working{SeenHeight: d.height}}})
 		cancel()
 		h.log.Debug("sent a sign of life", "height", d.height, "error", err)
-		sleep(ctx, min(max(silence/8, 600*time.Millisecond), 2*time.Second))
+		wait.For(ctx, min(max(silence/8, 600*time.Millisecond), 2*time.Second))
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/tally"
+	"github.com/tallyboard/tallyboard/internal/wait"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -225,5 +226,5 @@ func (d *docket) putShare(member uint32, signed *wire.Signed) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.shares[member] = signed
-	nudge(d.changed)
+	wait.Nudge(d.changed)
 }

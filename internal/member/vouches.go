@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/wait"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -60,7 +61,7 @@ func (v *vouches) add(part *wire.Vouch) *ticket {
 	t := v.queue[len(v.queue)-1]
 	proto.Merge(t.vouch, part)
 	t.bytes += size
-	nudge(v.wake)
+	wait.Nudge(v.wake)
 	return t
 }
 
@@ -130,12 +131,4 @@ func (v *vouches) send(ctx context.Context, t *ticket) {
 		}
 		close(t.ended)
 	}()
-}
-
-// nudge wakes whoever waits on a channel with room for one.
-func nudge(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/link"
+	"github.com/tallyboard/tallyboard/internal/wait"
 	"github.com/tallyboard/tallyboard/internal/wire"
 	"github.com/tallyboard/tallyboard/internal/wire/wireconnect"
 )
@@ -74,10 +75,7 @@ func (m *Mesh) Meet(members []*wire.Member) (err error) {
 		}
 	}
 	m.current = peers
-	select {
-	case m.changed <- struct{}{}:
-	default:
-	}
+	wait.Nudge(m.changed)
 	return nil
 }
 

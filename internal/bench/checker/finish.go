@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/wait"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -78,7 +79,7 @@ func fromAny(ctx context.Context, members []*observer, first int, try func(*obse
 		if err == nil {
 			return nil
 		}
-		if !sleep(ctx, retryAfter) {
+		if !wait.For(ctx, retryAfter) {
 			return fmt.Errorf("%s: %w", o.member, err)
 		}
 	}

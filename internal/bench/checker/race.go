@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tallyboard/tallyboard/internal/bench/workload"
+	"github.com/tallyboard/tallyboard/internal/wait"
 )
 
 // TeamName is the checker's own team. It sorts after a workload's teams, which so keep their indexes.
@@ -38,7 +39,7 @@ func (w *Watcher) race(ctx context.Context) {
 	var sending sync.WaitGroup
 	defer sending.Wait()
 	for i := range paced + racers {
-		if !sleep(ctx, time.Until(w.history.Start.Add(w.Plan.PhasesEnd()*time.Duration(min(i, paced))/quota))) {
+		if !wait.For(ctx, time.Until(w.history.Start.Add(w.Plan.PhasesEnd()*time.Duration(min(i, paced))/quota))) {
 			return
 		}
 		order := rand.New(rand.NewPCG(uint64(w.Plan.Seed), uint64(i))).Perm(len(w.observers))
@@ -49,7 +50,7 @@ func (w *Watcher) race(ctx context.Context) {
 // insist sends a model through two members at once, until two such rounds have had an answer.
 // So it is always sent again after it was saved or refused.
 func (w *Watcher) insist(ctx context.Context, order []int, challenge string, model []byte) {
-	for next, answered := 0, 0; answered < 2 && sleep(ctx, time.Duration(min(next, 1))*time.Second/2); next += 2 {
+	for next, answered := 0, 0; answered < 2 && wait.For(ctx, time.Duration(min(next, 1))*time.Second/2); next += 2 {
 		var calls [2]Call
 		var both sync.WaitGroup
 		for i := range calls {

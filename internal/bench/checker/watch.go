@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/link"
 	"github.com/tallyboard/tallyboard/internal/receipt"
+	"github.com/tallyboard/tallyboard/internal/wait"
 	"github.com/tallyboard/tallyboard/internal/wire"
 	"github.com/tallyboard/tallyboard/internal/wire/wireconnect"
 )
@@ -83,7 +84,7 @@ func Watch(ctx context.Context, s Setting, start time.Time) (*Watcher, error) {
 // repeat makes one call at a time, so a member that hangs gathers no pile of them.
 func (w *Watcher) repeat(ctx context.Context, observer int, every time.Duration, call func(context.Context, *rand.Rand)) {
 	rng := rand.New(rand.NewPCG(uint64(w.Plan.Seed), uint64(observer)))
-	for sleep(ctx, time.Duration(2*rng.Float64()*float64(every))) {
+	for wait.For(ctx, time.Duration(2*rng.Float64()*float64(every))) {
 		call(ctx, rng)
 	}
 }
@@ -124,13 +125,4 @@ func raise(greatest *atomic.Uint64, to uint64) {
 	for old := greatest.Load(); old < to && !greatest.CompareAndSwap(old, to); {
 		old = greatest.Load()
 	}
-}
-
-// sleep reports whether ctx outlasted it.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

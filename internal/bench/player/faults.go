@@ -13,6 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/bench/checker"
 	"github.com/tallyboard/tallyboard/internal/bench/rogue"
 	"github.com/tallyboard/tallyboard/internal/bench/workload"
+	"github.com/tallyboard/tallyboard/internal/wait"
 )
 
 // playFaults plays every fault while the clock runs, and ends those that outlast it.
@@ -23,7 +24,7 @@ func (p *player) playFaults(life, running context.Context, start time.Time) erro
 		work.Go(func() error {
 			// A player that is only late still plays every fault, however little of its time is left.
 			past := status.Restarts > 0 && time.Since(start) > f.End()
-			if past || !sleepUntil(running, start.Add(f.At.Duration())) {
+			if past || !wait.Until(running, start.Add(f.At.Duration())) {
 				return nil
 			}
 			victims, err := p.victims(running, i)
@@ -67,7 +68,7 @@ func (p *player) playFault(life, running context.Context, start time.Time, f wor
 	err = errors.Join(err, spoilDisk(f, n), p.notePlayed(n, played)) // in case this player does not live to see it end
 	if err == nil {
 		if f.For != nil {
-			sleepUntil(running, start.Add(f.End()))
+			wait.Until(running, start.Add(f.End()))
 		} else {
 			<-running.Done()
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/bench/synth"
 	"github.com/tallyboard/tallyboard/internal/bench/workload"
 	"github.com/tallyboard/tallyboard/internal/local"
+	"github.com/tallyboard/tallyboard/internal/wait"
 )
 
 const memoryFile = "memory.json"
@@ -184,7 +185,7 @@ func (p *player) prepare(context.Context, Notice) error {
 
 // run measures the nodes and plays their faults until the clock stops, and leaves them all sound.
 func (p *player) run(ctx context.Context, n Notice) (err error) {
-	if !sleepUntil(ctx, n.Start) {
+	if !wait.Until(ctx, n.Start) {
 		return ctx.Err()
 	}
 	p.Say("the clock is running")
@@ -229,22 +230,12 @@ func (p *player) noteCrashes(ctx context.Context) {
 		select {
 		case crash := <-p.consortium.Crashes():
 			// Whatever ends a whole machine's programs may reach a node a moment before this one.
-			if sleepUntil(ctx, time.Now().Add(500*time.Millisecond)) {
+			if wait.Until(ctx, time.Now().Add(500*time.Millisecond)) {
 				p.Say("%v", crash)
 				p.remember(func(m *memory) { m.Status.Crashes = append(slices.Clip(m.Status.Crashes), crash.Error()) })
 			}
 		case <-ctx.Done():
 			return
 		}
-	}
-}
-
-// sleepUntil reports whether t came before ctx ended.
-func sleepUntil(ctx context.Context, t time.Time) bool {
-	select {
-	case <-time.After(time.Until(t)):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
 	}
 }

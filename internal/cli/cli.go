@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
@@ -67,6 +68,7 @@ func (a *app) root() *cobra.Command {
 
 To see it work, run "tallyboard demo". The flags --trust, --key, --challenge, --config, --proxy
 and --timeout can also be set by variables such as TALLYBOARD_TRUST.`,
+		Version:           version(),
 		SilenceErrors:     true,
 		SilenceUsage:      true,
 		PersistentPreRunE: a.prepare,
@@ -84,7 +86,31 @@ and --timeout can also be set by variables such as TALLYBOARD_TRUST.`,
 	section("Checking scores:", a.receipt(), a.verify(), a.audit())
 	section("Setting up:", a.keygen(), a.consortium(), a.renounce(), a.member(), a.hospital(), a.challenge())
 	section("On one machine:", a.demo(), a.up(), a.bench())
+	explainArguments(root)
 	return root
+}
+
+// version is the one that the Go toolchain stamped on the binary: a tag, or a commit and its date.
+func version() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}
+
+// explainArguments makes a command that gets the wrong number of arguments show which it takes.
+func explainArguments(cmd *cobra.Command) {
+	for _, child := range cmd.Commands() {
+		explainArguments(child)
+	}
+	if check := cmd.Args; check != nil && strings.Contains(cmd.Use, " ") {
+		cmd.Args = func(cmd *cobra.Command, args []string) error {
+			if err := check(cmd, args); err != nil {
+				return fmt.Errorf("%w; the form is: %s", err, cmd.UseLine())
+			}
+			return nil
+		}
+	}
 }
 
 func (a *app) prepare(cmd *cobra.Command, args []string) error {

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyboard/tallyboard/internal/local"
+	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
 // setUpTimeout is far more than a thousand nodes need. It ends the wait for one that never enrols.
@@ -132,7 +133,9 @@ func runningOf(c *local.Consortium) *running {
 	for _, team := range c.Teams {
 		r.TeamKeys = append(r.TeamKeys, team.KeyFile)
 	}
-	for _, spec := range c.Challenges {
+	// The first is the one suggested, and a score with few classes is the easiest to read.
+	byClasses := func(a, b *wire.ChallengeSpec) int { return len(a.Classes) - len(b.Classes) }
+	for _, spec := range slices.SortedStableFunc(slices.Values(c.Challenges), byClasses) {
 		sample, models := c.Samples(spec.Name)
 		r.Challenges = append(r.Challenges, sampleFiles{spec.Name, sample, models, c.SampleJob(spec.Name)})
 	}

@@ -73,16 +73,11 @@ func (t babyTable) find(fingerprint, centre uint64, base, p *Point) (uint64, boo
 
 // VarTimeLogarithms returns for each point the m from 0 to its bound for which
 // it is m·scale·G, or an error that names a point that has none. The points must
-// be public, and scale positive. Time grows with m, or with the bound if there is
-// no m, by about 10 ms for each 2^32: the caller keeps bounds reasonable. The
-// first call builds a table of 2 MB.
-func VarTimeLogarithms(points []Point, scale int64, bounds []uint64) ([]uint64, error) {
-	return VarTimeLogarithmsNear(points, scale, bounds, make([]uint64, len(points)))
-}
-
-// VarTimeLogarithmsNear is [VarTimeLogarithms], but searches outward from a hint for each point,
-// which must be within its bound. Time grows with the distance from the hint.
-func VarTimeLogarithmsNear(points []Point, scale int64, bounds, hints []uint64) ([]uint64, error) {
+// be public, and scale positive. It searches outward from a hint for each point,
+// which must be within its bound. Time grows with m's distance from the hint, or
+// with the bound if there is no m, by about 10 ms for each 2^32: the caller keeps
+// bounds reasonable. The first call builds a table of 2 MB.
+func VarTimeLogarithms(points []Point, scale int64, bounds, hints []uint64) ([]uint64, error) {
 	mustMatch(len(bounds), len(points))
 	mustMatch(len(hints), len(points))
 	table, base := sharedBabyTable(), times(scale, Generator())

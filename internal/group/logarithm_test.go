@@ -32,7 +32,7 @@ func TestLogarithms(t *testing.T) {
 		many[i] = rand.Uint64N(1 << (i % 24))
 	}
 	for _, counts := range append(slices.Collect(slices.Chunk(edges, 1)), nil, edges, many) {
-		got, err := VarTimeLogarithms(decodedMultiples(t, counts), 1, counts) // each is at its bound
+		got, err := fromZero(decodedMultiples(t, counts), 1, counts) // each is at its bound
 		if err != nil || !slices.Equal(got, counts) {
 			t.Errorf("logarithms of %v: %v, %v", counts, got, err)
 		}
@@ -48,10 +48,10 @@ func TestLogarithmsNearAHint(t *testing.T) {
 	points, bounds := decodedMultiples(t, counts), slices.Repeat([]uint64{bound}, len(counts))
 	for _, hint := range []uint64{1, babySteps + 1, giantStep, 3*giantStep + 1, bound} {
 		hints := slices.Repeat([]uint64{hint}, len(counts))
-		if got, err := VarTimeLogarithmsNear(points, 1, bounds, hints); err != nil || !slices.Equal(got, counts) {
+		if got, err := VarTimeLogarithms(points, 1, bounds, hints); err != nil || !slices.Equal(got, counts) {
 			t.Errorf("from %d: %v, %v", hint, got, err)
 		}
-		if got, err := VarTimeLogarithmsNear([]Point{*new(Point).Neg(Generator())}, 1, bounds[:1], hints[:1]); err == nil {
+		if got, err := VarTimeLogarithms([]Point{*new(Point).Neg(Generator())}, 1, bounds[:1], hints[:1]); err == nil {
 			t.Errorf("from %d, minus one has the logarithm %d", hint, got)
 		}
 	}
@@ -61,7 +61,7 @@ func TestScaledLogarithms(t *testing.T) {
 	const m = giantStep + 9
 	for _, scale := range []int64{275, tableScale, 13, math.MaxInt64} {
 		p := new(Point).ScalarMult(ScalarFromInt64(scale), new(Point).ScalarBaseMult(ScalarFromUint64(m)))
-		if got, err := VarTimeLogarithms([]Point{*p}, scale, []uint64{m}); err != nil || got[0] != m {
+		if got, err := fromZero([]Point{*p}, scale, []uint64{m}); err != nil || got[0] != m {
 			t.Errorf("at scale %d: %v, %v", scale, got, err)
 		}
 	}
@@ -75,7 +75,7 @@ func TestLogarithmsRefuse(t *testing.T) {
 		"minus one":           new(Point).Neg(Generator()),
 		"any other point":     HashToPoint("test", nil),
 	} {
-		if got, err := VarTimeLogarithms([]Point{*Generator(), *p}, 1, []uint64{1, bound}); err == nil {
+		if got, err := fromZero([]Point{*Generator(), *p}, 1, []uint64{1, bound}); err == nil {
 			t.Errorf("%s has logarithm %d", name, got[1])
 		}
 	}
@@ -107,7 +107,7 @@ func BenchmarkLogarithms(b *testing.B) {
 			}
 			points := decodedMultiples(b, counts)
 			for b.Loop() {
-				if _, err := VarTimeLogarithms(points, 1, counts); err != nil {
+				if _, err := fromZero(points, 1, counts); err != nil {
 					b.Fatal(err)
 				}
 			}
@@ -118,4 +118,9 @@ func BenchmarkLogarithms(b *testing.B) {
 			newBabyTable()
 		}
 	})
+}
+
+// fromZero searches with no hints.
+func fromZero(points []Point, scale int64, bounds []uint64) ([]uint64, error) {
+	return VarTimeLogarithms(points, scale, bounds, make([]uint64, len(points)))
 }

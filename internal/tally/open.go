@@ -44,7 +44,7 @@ func (s *Sum) open(shares []*Share, hints []uint64) ([]uint64, error) {
 		plain[j].VarTimeSmallMult([]int64{scale}, s.b[j:j+1])
 		plain[j].Sub(&plain[j], interpolate.Numerator(d))
 	}
-	counts, err := group.VarTimeLogarithmsNear(plain, scale, s.bounds, hints)
+	counts, err := group.VarTimeLogarithms(plain, scale, s.bounds, hints)
 	if err != nil {
 		return nil, fmt.Errorf("open: the proofs hold, yet %w: keep the evidence, for a proof is broken", err)
 	}

@@ -57,7 +57,7 @@ func TestTooFewSharesOpenNothing(t *testing.T) {
 	}
 	for n := 8; n <= 9; n++ {
 		plain := new(group.Point).Sub(&sum.b[0], shamir.Interpolator(upTo(n)).Points(d[:n]))
-		if _, err := group.VarTimeLogarithms([]group.Point{*plain}, 1, sum.bounds); (err == nil) != (n == 9) {
+		if _, err := group.VarTimeLogarithms([]group.Point{*plain}, 1, sum.bounds, []uint64{0}); (err == nil) != (n == 9) {
 			t.Errorf("with %d shares: %v", n, err)
 		}
 	}

@@ -73,6 +73,6 @@ schedule, with real resharing, overruled changes, liars replaced by liars, revoc
 the policies of that moment, and each hospital's account against the sums that it was in. After the fixes, 10,000 fresh
 schedules of each kind passed, with 9,667 handovers and 20,462 rounds among them.
 
-Tests that had been changed were read again by someone else. Two had lost something. A helper took "replayed" for success without
+Tests that had been changed were read again by someone else. Two had lost something. A test's shared function took "replayed" for success without
 looking, and now reads the ledger. And the assertion that a stranger cannot open a replica had to go, since a newcomer is one, but
 nothing had taken its place: `TestAStrangersReplicaCountsItselfForNothing` does.

@@ -1,0 +1,50 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, the choice, and what we had wrong.
+Figures are those of the day on which an entry was written. Start with the first three.
+
+| the job and its speed | |
+| --- | --- |
+| [main-job.md](main-job.md) | the one job, and the one number, that we steer by |
+| [baseline.md](baseline.md) | the first commit that did that job, and its figures |
+| [rush.md](rush.md) | the deadline rush, from the baseline onward |
+
+| cryptography | |
+| --- | --- |
+| [group-and-proof.md](group-and-proof.md) | which proof a report carries, and how members check 470 a second |
+| [arithmetic.md](arithmetic.md) | fast field arithmetic on processors without AVX-512 IFMA |
+| [key-generation.md](key-generation.md) | a key with no dealer, from a record that anyone can replay |
+| [threshold.md](threshold.md) | why it takes 9 of the 12 members to open a sum |
+| [opening.md](opening.md) | combining shares, and finding the counts in them |
+
+| the ledger and its members | |
+| --- | --- |
+| [vouching.md](vouching.md) | how bodies are spread and certified beside the ledger |
+| [body-store.md](body-store.md) | how a member keeps bodies on disk |
+| [state-tree.md](state-tree.md) | the Merkle tree that proves every answer |
+| [checkpoints.md](checkpoints.md) | why members sign their own checkpoints, in place of a light client |
+| [cohort-rule.md](cohort-rule.md) | choosing cohorts so that no subtraction exposes a hospital |
+| [recovery.md](recovery.md) | coming back on an old or empty disk without voting twice |
+| [membership.md](membership.md) | changing the members while the first trust file stays good |
+| [floods.md](floods.md) | sharing a member's memory and time among parties that may be flooding |
+
+| hospitals and teams | |
+| --- | --- |
+| [admission.md](admission.md) | judging a model from its graph, so that everyone agrees |
+| [sandbox.md](sandbox.md) | running a stranger's model beside patients' records |
+| [forests.md](forests.md) | evaluating trees faster than ONNX Runtime, with the same bits |
+| [hospital.md](hospital.md) | the hospital's order of work, its memory and its audit |
+| [report-cost.md](report-cost.md) | where a report's CPU time went, and how much came back |
+| [client.md](client.md) | a client that trusts no one member |
+| [training.md](training.md) | joint training as a chain of tallies, with differential privacy |
+
+| how we know that it works | |
+| --- | --- |
+| [benchmark-inputs.md](benchmark-inputs.md) | the benchmark's plan, records, models and counts in the clear |
+| [benchmark-driver.md](benchmark-driver.md) | what the benchmark counts, and whether it can fail |
+| [playing-faults.md](playing-faults.md) | cutting, slowing and corrupting real nodes without root |
+| [history-checker.md](history-checker.md) | an outsider's check of what clients saw against each promise |
+| [end-to-end-tests.md](end-to-end-tests.md) | tests on real processes, and whether they can fail |
+| [ledger-review.md](ledger-review.md) | a second reading of the ledger's rules, and the bugs that it found |
+| [protocol-review.md](protocol-review.md) | a second verifier, written from the protocol document alone |
+| [bugs.md](bugs.md) | each bug that got past its author, how it was found, and the fix |

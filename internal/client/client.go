@@ -40,7 +40,7 @@ type Client struct {
 
 	// Each kind of call has its own idea of how long is too long.
 	reads, writes, downloads pace
-	nearest                  atomic.Pointer[member] // see nearestFirst
+	herald                   atomic.Pointer[member] // see preferredFor
 
 	life  context.Context // of probes, which outlast the call that starts them
 	close context.CancelFunc

@@ -97,6 +97,22 @@ func (c *Client) preferred() []*member {
 	return members
 }
 
+// preferredFor is preferred for one kind of call. A download goes first to the member that last
+// brought news of a score: it has the score, the link is open, and it is probably the nearest.
+func (c *Client) preferredFor(p *pace) []*member {
+	members, herald := c.preferred(), c.herald.Load()
+	if i := slices.Index(members, herald); p == &c.downloads && i > 0 && !herald.isBenched() {
+		members[0], members[i] = members[i], members[0]
+	}
+	return members
+}
+
+func (m *member) isBenched() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return !m.benched.IsZero()
+}
+
 func (c *Client) probe(m *member) {
 	ctx, cancel := context.WithTimeout(c.life, probeTimeout)
 	defer cancel()

@@ -52,7 +52,6 @@ func (c *Client) Submit(ctx context.Context, team *identity.Key, challenge strin
 	}
 	submission := &wire.Submission{Challenge: challenge, Model: wire.Hash(model), ModelBytes: uint32(len(model)), Title: title, Day: ledger.Day(time.Now().UnixMilli())}
 	id, seen := ledger.SubmissionID(c.trust.ID, team.Public(), submission), c.Height()
-	c.findNearest(ctx)
 	for failures := 0; ; failures++ {
 		status, err := c.submit(ctx, id, &wire.SubmitRequest{Submission: team.Sign(c.trust.ID, submission), Model: model})
 		if refusal, _ := err.(*wire.Refusal); refusal.GetReason() == wire.Reason_REASON_WRONG_DAY {

@@ -97,10 +97,6 @@ func (w *watch) next(follower int) *member {
 	w.choosing.Lock()
 	defer w.choosing.Unlock()
 	members := w.preferred()
-	if follower == 0 {
-		members = w.nearestFirst()
-		w.followed[0] = nil // it may stay where it is, since the other follower moves on
-	}
 	best := max(slices.IndexFunc(members, func(m *member) bool { return !slices.Contains(w.followed[:], m) }), 0)
 	w.followed[follower] = members[best]
 	return members[best]
@@ -124,7 +120,7 @@ func (w *watch) listen(ctx context.Context, m *member, turn time.Duration) (serv
 			return false
 		}
 		if status != nil && status.Stage == ledger.Published {
-			w.nearest.Store(m)
+			w.herald.Store(m)
 		}
 		select {
 		case w.news <- status:

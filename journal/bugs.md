@@ -76,3 +76,10 @@ schedules of each kind passed, with 9,667 handovers and 20,462 rounds among them
 Tests that had been changed were read again by someone else. Two had lost something. A test's shared function took "replayed" for success without
 looking, and now reads the ledger. And the assertion that a stranger cannot open a replica had to go, since a newcomer is one, but
 nothing had taken its place: `TestAStrangersReplicaCountsItselfForNothing` does.
+
+## From running the whole suite, and from real partitions
+
+| what happened | shown by | fix |
+| --- | --- | --- |
+| **A member that was restarted at once after a kill did not start.** The dying process still held the lock on its folder. | `TestARunOnSeveralMachinesCarriesOnAfterALossOfPower`, on a loaded machine | A start waits up to 5 s for the lock. |
+| **The ledger stood still for 17 s after a 15 s partition had healed.** TCP was still backing off, and CometBFT pings once a minute. | 23 virtual machines, split six members against six | A link on which a member has been silent for 3 s is dialled again. Scores then resumed within 5 s, in a run at a lower load. |

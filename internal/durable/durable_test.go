@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 )
 
 func TestReadersSeeOnlyWholeFiles(t *testing.T) {
@@ -53,6 +54,20 @@ func TestMkdirAllRefusesAFile(t *testing.T) {
 	if MkdirAll(path, 0o700) == nil {
 		t.Error("a file passed for a folder")
 	}
+}
+
+func TestLockWaitsForAHolderThatIsEnding(t *testing.T) {
+	dir := t.TempDir()
+	dying, err := Lock(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	time.AfterFunc(100*time.Millisecond, func() { dying.Close() })
+	lock, err := Lock(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	lock.Close()
 }
 
 func TestLockHasOneHolder(t *testing.T) {

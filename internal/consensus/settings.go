@@ -24,7 +24,7 @@ const (
 
 	rememberedEntries = 40_000
 
-	shortestBlock = 100 * time.Millisecond
+	shortestBlock = 150 * time.Millisecond
 )
 
 func newSettings(c Config) (*config.Config, error) {
@@ -62,7 +62,8 @@ func newSettings(c Config) (*config.Config, error) {
 	s.Consensus.TimeoutPropose, s.Consensus.TimeoutProposeDelta = 500*time.Millisecond, 100*time.Millisecond
 	s.Consensus.TimeoutPrevote, s.Consensus.TimeoutPrevoteDelta = 100*time.Millisecond, 100*time.Millisecond
 	s.Consensus.TimeoutPrecommit, s.Consensus.TimeoutPrecommitDelta = 20*time.Millisecond, 40*time.Millisecond
-	s.Consensus.PeerGossipSleepDuration = 5 * time.Millisecond
+	// Gossip polls, twice for each peer. Where blocks are held back anyway, it can do so less often.
+	s.Consensus.PeerGossipSleepDuration = max(s.Consensus.TimeoutCommit/10, 5*time.Millisecond)
 
 	for _, file := range []string{s.Consensus.WalFile(), s.P2P.AddrBookFile()} {
 		if err := durable.MkdirAll(filepath.Dir(file), 0o700); err != nil {

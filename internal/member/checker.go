@@ -12,7 +12,7 @@ const (
 	// A report costs a third less in a batch of four than alone, and little less again in
 	// a larger one. The wait is long enough to gather a few when scores come one by one.
 	maxBatch    = 32
-	batchLinger = 25 * time.Millisecond
+	batchLinger = 35 * time.Millisecond
 )
 
 // checker verifies reports' proofs in batches, on every core, away from consensus.

@@ -15,11 +15,11 @@ import (
 
 // vouchEvery is the least time between two of a member's vouches: a fraction of a block, so it
 // adds little to a wait, and long enough that one signature covers dozens of reports.
-const vouchEvery = 30 * time.Millisecond
+const vouchEvery = 50 * time.Millisecond
 
 // maxUnordered is how many of a member's vouches may wait for a block: a second's worth. When the ledger is
 // slower than that, items gather into fewer and larger entries, and no backlog of small ones fills its blocks.
-const maxUnordered = 32
+const maxUnordered = 24
 
 // vouches gathers what this member has to say into few entries.
 type vouches struct {

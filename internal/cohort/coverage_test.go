@@ -37,7 +37,7 @@ func TestCoverage(t *testing.T) {
 				}
 				naive = append(naive, present)
 				for score := range c.scores {
-					cohort, next, err := r.Choose(h, reported)
+					cohort, next, _, err := r.ChooseAndPatch(h, reported)
 					if h = next; err != nil {
 						pending++
 					}

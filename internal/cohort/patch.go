@@ -10,33 +10,40 @@ const (
 	maxPatchK = 6
 	// A patch must win back at least one in patchWorth of the panel's records.
 	patchWorth = 33
-	// maxPatchWork bounds the search for a patch, in steps of its innermost loops.
-	maxPatchWork = 30_000_000
+	// MaxPatchWork bounds the search for a patch, in steps of its innermost loops.
+	MaxPatchWork = 30_000_000
 	// shareWeight is how many lacking hospitals the search takes a whole share in excess to be worth.
 	shareWeight = 3
 )
 
-// findPatch looks for a safe patch with which the absent leave out fewer records than toBeat.
+type patchSearch struct {
+	Rule
+	cells   [][]int
+	patches []set // the old ones
+	patched set   // their union
+	work    int   // what it may still do
+}
+
+// find looks for a safe patch with which the absent leave out fewer records than toBeat.
 // It returns the patch, or nil, and the cells that it was admitted on. Those that it cuts are
 // divided as finely as possible, because they can never be split again.
-func (r Rule) findPatch(h History, toBeat uint64) (cells [][]int, patch []int) {
-	if len(h.Patches) >= maxPatches || r.K > maxPatchK || r.recordsOf(h.Absent) >= toBeat {
+func (s *patchSearch) find(h History, toBeat uint64) (cells [][]int, patch []int) {
+	if len(h.Patches) >= maxPatches || s.K > maxPatchK || s.recordsOf(h.Absent) >= toBeat {
 		return nil, nil
 	}
-	s := patchSearch{Rule: r, work: maxPatchWork}
 	for _, old := range h.Patches {
-		s.patches = append(s.patches, r.mark(old))
+		s.patches = append(s.patches, s.mark(old))
 	}
-	s.patched = r.mark(h.Patches...)
+	s.patched = s.mark(h.Patches...)
 	parts := make([][][]int, len(h.Cells))
 	for i, cell := range h.Cells {
 		if parts[i] = [][]int{cell}; !s.patched.meets(cell) {
-			parts[i] = r.divide(cell)
+			parts[i], s.work = s.divide(cell), s.work-len(cell)*len(cell)
 		}
 	}
 
 	var fillers, whole []int
-	isAbsent := r.mark(h.Absent)
+	isAbsent := s.mark(h.Absent)
 	s.cells = slices.Concat(parts...)
 	for _, cell := range s.cells {
 		present := slices.DeleteFunc(slices.Clone(cell), func(h int) bool { return isAbsent[h] })
@@ -50,11 +57,11 @@ func (r Rule) findPatch(h History, toBeat uint64) (cells [][]int, patch []int) {
 	if len(patch) == 0 {
 		return nil, nil
 	}
-	if patch = s.fill(patch, r.smallestFirst(fillers), toBeat-min(toBeat, r.recordsOf(whole))); patch == nil {
+	if patch = s.fill(patch, s.smallestFirst(fillers), toBeat-min(toBeat, s.recordsOf(whole))); patch == nil {
 		return nil, nil
 	}
 
-	cut := r.mark(patch, whole)
+	cut := s.mark(patch, whole)
 	for i, cell := range h.Cells {
 		if cut.meets(cell) {
 			cells = append(cells, parts[i]...)
@@ -63,14 +70,6 @@ func (r Rule) findPatch(h History, toBeat uint64) (cells [][]int, patch []int) {
 		}
 	}
 	return cells, slices.Sorted(slices.Values(patch))
-}
-
-type patchSearch struct {
-	Rule
-	cells   [][]int
-	patches []set // the old ones
-	patched set   // their union
-	work    int   // what it may still do
 }
 
 // fill returns the cheapest safe patch that it finds below toBeat records, or nil. It adds the

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/tallyboard/tallyboard/internal/bench/checker/dominance"
 )
 
 var patchRuns = flag.Int("patch-runs", 0, "histories to make for each shape of panel; 0 makes one, for the quick shapes")
@@ -19,7 +21,7 @@ func outages(r Rule, absent, count int, seed uint64) (h History, cohorts [][]int
 	for range count {
 		reported := allBut(random.Perm(len(r.Records))[:absent]...)
 		for range 2 {
-			cohort, next, _ := r.Choose(h, reported)
+			cohort, next, _, _ := r.ChooseAndPatch(h, reported)
 			h, cohorts = next, append(cohorts, cohort)
 		}
 	}
@@ -40,7 +42,7 @@ func TestAPatchNeedsALastingAbsenceAndIsUsedAgain(t *testing.T) {
 		{[]int{0, 1}, 20, 1},
 		{[]int{0, 1}, 20, 1}, // a patch would win nothing
 	} {
-		cohort, next, err := r.Choose(h, allBut(step.absent...))
+		cohort, next, _, err := r.ChooseAndPatch(h, allBut(step.absent...))
 		if h = next; len(cohort) != step.covered || len(h.Patches) != step.patches {
 			t.Fatalf("step %d: cohort %v, patches %v, error %v", i, cohort, h.Patches, err)
 		}
@@ -88,7 +90,7 @@ func TestEveryHistoryPassesBothTests(t *testing.T) {
 		for range 12 {
 			reported := allBut(random.Perm(40)[:4]...)
 			for range 2 {
-				_, h, _ = r.Choose(h, reported)
+				_, h, _, _ = r.ChooseAndPatch(h, reported)
 			}
 			patched := r.mark(h.Patches...)
 			cut := slices.DeleteFunc(slices.Clone(h.Cells), func(cell []int) bool { return !patched.meets(cell) })
@@ -105,11 +107,57 @@ func TestEveryHistoryPassesBothTests(t *testing.T) {
 	}
 }
 
+// The second patch that each of these outages invites is safe on the cells that it cuts. Together
+// with the first it would give a hospital in another cell over 75%.
+func TestAPatchIsCheckedOnTheCellsOfOlderPatches(t *testing.T) {
+	for _, c := range []struct {
+		Rule
+		outages [][]int
+	}{
+		{
+			Rule{5, []uint64{20, 1, 3, 7, 1, 13, 32, 90, 229, 319, 11, 33, 67, 1, 1, 10, 12, 39, 1, 6, 2, 4, 25, 30, 2, 33, 11, 87, 280, 352}},
+			[][]int{{24}, {28}, {2, 14, 16, 19, 26, 28}, {0, 12, 14, 23, 28}, {12, 23}},
+		},
+		{
+			Rule{3, []uint64{1, 1000, 1, 100, 1, 300, 300, 1000, 100, 1000, 100, 1000, 100, 300, 1, 1000, 400, 1, 300, 1, 1}},
+			[][]int{{7, 8, 20}, {5, 19}, {0, 16, 19}, {11, 13, 16, 19}, {2, 4, 5}},
+		},
+	} {
+		h := oneCell(len(c.Records))
+		if c.K == 3 {
+			h = oneCell(18) // the rest never join
+		}
+		cohorts := [][]int{h.Cells[0]}
+		for _, absent := range c.outages {
+			for range 2 {
+				cohort, next, _, _ := c.ChooseAndPatch(h, allBut(absent...))
+				h, cohorts = next, append(cohorts, cohort)
+			}
+		}
+		if found := dominance.Find(cohorts, c.Records); found != nil || len(h.Patches) == 0 {
+			t.Errorf("with patches %v, %v hold over 75%% of a combination of opened sums", h.Patches, found)
+		}
+	}
+}
+
+func TestASearchThatWasPutOffIsMadeOnce(t *testing.T) {
+	r, reported := Rule{5, slices.Repeat([]uint64{100}, 25)}, allBut(0, 5, 10, 15)
+	h := History{Cells: slices.Collect(slices.Chunk(upTo(25), 5))}
+	for range 3 {
+		_, h, _ = r.Choose(h, reported)
+	}
+	_, patched, work, _ := r.ChooseAndPatch(h, reported)
+	_, _, again, _ := r.ChooseAndPatch(patched, reported)
+	if len(h.Patches) != 0 || len(patched.Patches) != 1 || work == 0 || again != 0 {
+		t.Errorf("patches %v and then %v, for work %d and then %d", h.Patches, patched.Patches, work, again)
+	}
+}
+
 func TestACutCellIsNotSplit(t *testing.T) {
 	r := Rule{5, slices.Repeat([]uint64{100}, 20)}
 	h := History{Cells: [][]int{upTo(10), upTo(20)[10:]}, Patches: [][]int{{0, 1, 2, 10, 11}}}
 	// Leaving out 0 and 3 to 6 alone would be a fair split, but of a cell that the patch relies on.
-	if cohort, next, _ := r.Choose(h, allBut(0, 3)); len(cohort) != 10 || len(next.Cells) != 2 {
+	if cohort, next, _, _ := r.ChooseAndPatch(h, allBut(0, 3)); len(cohort) != 10 || len(next.Cells) != 2 {
 		t.Errorf("cohort %v, cells %v", cohort, next.Cells)
 	}
 }

@@ -15,8 +15,8 @@
 // spread.go and share.go hold the arguments for patches.
 //
 // The caller keeps one [History] for each panel. It adds a cell when [Rule.CanForm]
-// allows, and replaces the history by the one from [Rule.Choose] whenever it seals a
-// cohort. [Exposed] checks the outcome from the cohorts alone.
+// allows, and replaces the history by the one from [Rule.Choose] or [Rule.ChooseAndPatch]
+// whenever it seals a cohort. [Exposed] checks the outcome from the cohorts alone.
 //
 // Everything here is deterministic and changes none of its arguments. The exact
 // choices are part of the ledger's rules: members that chose differently would fork.
@@ -54,8 +54,8 @@ type History struct {
 	Cells   [][]int // disjoint sets of the rule's hospitals
 	Patches [][]int // sets that cut across cells, each in rising order
 
-	Absent  []int // who had not reported at the last seal, in rising order
-	Lasting bool  // whether the seal before it lacked the same hospitals
+	Absent   []int // who had not reported at the last seal, in rising order
+	Searched bool  // whether a patch has been searched for since they became the absent
 }
 
 // Choose returns the cohort, in rising order, and the history as it is once that is sealed.
@@ -64,15 +64,12 @@ type History struct {
 // hospitals, and as few other records as the searches can manage. A cell that no patch cuts may
 // be split first, into two parts that could each form a cell.
 //
-// Patches are few, so one is spent only on an absence that has lasted for two seals running.
-// That is also the only time that one is searched for.
-//
 // If there is no cohort, the history is unchanged and the error tells a user why.
 func (r Rule) Choose(h History, reported func(hospital int) bool) (cohort []int, next History, err error) {
 	everyone := slices.Sorted(slices.Values(slices.Concat(h.Cells...)))
 	absent := slices.DeleteFunc(slices.Clone(everyone), reported)
 	next = History{Cells: r.splitCells(h, reported), Patches: h.Patches, Absent: absent}
-	next.Lasting = len(absent) > 0 && slices.Equal(absent, h.Absent)
+	next.Searched = h.Searched && slices.Equal(absent, h.Absent)
 	out := r.cover(next, absent)
 
 	switch reports := len(everyone) - len(absent); {
@@ -82,19 +79,39 @@ func (r Rule) Choose(h History, reported func(hospital int) bool) (cohort []int,
 		return nil, h, fmt.Errorf(
 			"%d hospitals have reported, but leaving out the other %d would expose a hospital's results", reports, len(absent))
 	}
+	return r.without(everyone, out), next, nil
+}
 
-	if next.Lasting && !h.Lasting {
-		toBeat := r.recordsOf(out) - min(r.recordsOf(out), r.recordsOf(everyone)/patchWorth)
-		if cells, patch := r.findPatch(next, toBeat); patch != nil {
-			patched := next
-			patched.Cells, patched.Patches = cells, append(slices.Clone(h.Patches), patch)
-			if less := r.cover(patched, absent); r.recordsOf(less) < toBeat {
-				next, out = patched, less
-			}
+// ChooseAndPatch is [Rule.Choose], but may make a new patch for a larger cohort.
+//
+// Patches are few, so one is searched for only once an absence has lasted for two seals running,
+// and only once. Hospitals can bring that about at will, so the caller must ration the work,
+// which is at most [MaxPatchWork].
+func (r Rule) ChooseAndPatch(h History, reported func(hospital int) bool) (cohort []int, next History, work int, err error) {
+	cohort, next, err = r.Choose(h, reported)
+	if err != nil || next.Searched || len(next.Absent) == 0 || !slices.Equal(next.Absent, h.Absent) {
+		return cohort, next, 0, err
+	}
+	next.Searched = true
+	everyone := slices.Sorted(slices.Values(slices.Concat(h.Cells...)))
+	lost := r.recordsOf(everyone) - r.recordsOf(cohort)
+	toBeat := lost - min(lost, r.recordsOf(everyone)/patchWorth)
+
+	s := patchSearch{Rule: r, work: MaxPatchWork}
+	if cells, patch := s.find(next, toBeat); patch != nil {
+		patched := next
+		patched.Cells, patched.Patches = cells, append(slices.Clone(h.Patches), patch)
+		if out := r.cover(patched, next.Absent); r.recordsOf(out) < toBeat {
+			cohort, next = r.without(everyone, out), patched
 		}
 	}
+	return cohort, next, MaxPatchWork - max(s.work, 0), nil
+}
+
+// without deletes from hospitals those that are out.
+func (r Rule) without(hospitals, out []int) []int {
 	isOut := r.mark(out)
-	return slices.DeleteFunc(everyone, func(hospital int) bool { return isOut[hospital] }), next, nil
+	return slices.DeleteFunc(hospitals, func(h int) bool { return isOut[h] })
 }
 
 func (r Rule) recordsOf(hospitals []int) (sum uint64) {

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/tallyboard/tallyboard/internal/bench/checker/dominance"
 )
 
 func upTo(n int) []int {
@@ -152,7 +154,7 @@ func TestChurnExposesNobody(t *testing.T) {
 			reported := allBut(rapid.SliceOfN(rapid.IntRange(0, len(r.Records)-1), 0, 6).Draw(t, "absent")...)
 			for range rapid.IntRange(1, 3).Draw(t, "seals") {
 				before := fmt.Sprint(h)
-				cohort, next, err := r.Choose(h, reported)
+				cohort, next, _, err := r.ChooseAndPatch(h, reported)
 				if fmt.Sprint(h) != before {
 					t.Fatalf("the argument %s became %v", before, h)
 				}
@@ -182,6 +184,9 @@ func TestChurnExposesNobody(t *testing.T) {
 		}
 		if leak, err := Exposed(cohorts, r.K); leak != nil || err != nil {
 			t.Fatalf("leak %v, error %v", leak, err)
+		}
+		if found := dominance.Find(slices.Concat(h.Cells, h.Patches), r.Records); found != nil {
+			t.Fatalf("%v hold over 75%% of a combination of %v", found, h)
 		}
 	})
 }

@@ -8,6 +8,10 @@ import (
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
+// searchWorkPerMs rations the searches for patches, on all panels together: the longest
+// is followed by three seconds without one. A block therefore has one at most.
+const searchWorkPerMs = cohort.MaxPatchWork / 3000
+
 // sealReady seals each tally that waits for nobody and has a safe cohort, oldest first.
 // No entry asks for a seal, so no proposer has a say in the cohort (rule 5).
 func (s *step) sealReady() {
@@ -53,7 +57,10 @@ func (s *step) awaitedTallies() map[uint64]bool {
 func (s *step) seal(t *wire.Tally) bool {
 	panel := panels.must(s.View, t.Panel)
 	progress := progresses.edit(s.View, numberID(t.Number))
-	seats, history, err := s.chooseCohort(t, progress)
+	seats, history, work, err := s.chooseCohort(t, progress, s.at.TimeMs >= s.agenda.NextSearchMs)
+	if work > 0 {
+		s.agenda.NextSearchMs = s.at.TimeMs + 1 + int64(work/searchWorkPerMs)
+	}
 	if progress.Held = err != nil; progress.Held {
 		// One whose report was false owes nothing now, and this tally cannot do without it.
 		s.ask(t)
@@ -80,15 +87,20 @@ func (s *step) seal(t *wire.Tally) bool {
 
 // chooseCohort applies rule 6 to the reports that count. Its error is for people, so it is
 // never stored: members that worded it differently would disagree on the state.
-func (v *View) chooseCohort(t *wire.Tally, progress *wire.Progress) (seats []int, history cohort.History, err error) {
+func (v *View) chooseCohort(t *wire.Tally, progress *wire.Progress, mayPatch bool) (seats []int, history cohort.History, work int, err error) {
 	panel, rule, asked := panels.must(v, t.Panel), v.cohortRule(t.Panel), v.asked(t)
 	if len(panel.Cells) == 0 {
-		return nil, history, fmt.Errorf("%d of %d hospitals have enrolled", len(panel.Seats), rule.K)
+		return nil, history, 0, fmt.Errorf("%d of %d hospitals have enrolled", len(panel.Seats), rule.K)
 	}
-	return rule.Choose(CohortHistory(panel), func(seat int) bool {
+	reported := func(seat int) bool {
 		_, isAsked := slices.BinarySearch(asked, uint32(seat))
 		return isAsked && Counted(progress, uint32(seat)) != nil
-	})
+	}
+	if mayPatch {
+		return rule.ChooseAndPatch(CohortHistory(panel), reported)
+	}
+	seats, history, err = rule.Choose(CohortHistory(panel), reported)
+	return seats, history, 0, err
 }
 
 // formCell puts the hospitals that are in no cell into a new one, if that exposes none of them.
@@ -131,13 +143,13 @@ func (v *View) cohortRule(panel string) cohort.Rule {
 func CohortHistory(panel *wire.Panel) cohort.History {
 	return cohort.History{
 		Cells: fromCells(panel.Cells), Patches: fromCells(panel.Patches),
-		Absent: convert[int](panel.Absent), Lasting: panel.Lasting,
+		Absent: convert[int](panel.Absent), Searched: panel.Searched,
 	}
 }
 
 func remember(panel *wire.Panel, history cohort.History) {
 	panel.Cells, panel.Patches = toCells(history.Cells), toCells(history.Patches)
-	panel.Absent, panel.Lasting = convert[uint32](history.Absent), history.Lasting
+	panel.Absent, panel.Searched = convert[uint32](history.Absent), history.Searched
 }
 
 func convert[To, From int | uint32](seats []From) (out []To) {

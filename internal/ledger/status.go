@@ -66,7 +66,7 @@ func (v *View) Status(t *wire.Tally) (_ *Status, err error) {
 	}
 	s.Stage, s.WaitsFor = Collecting, fmt.Sprintf("%d of %d hospitals", reported, asked)
 	if progress.Held {
-		if _, _, why := v.chooseCohort(t, progress); why != nil {
+		if _, _, _, why := v.chooseCohort(t, progress, false); why != nil {
 			s.Held = why.Error()
 		}
 	}

@@ -1230,7 +1230,7 @@ type Panel struct {
 	Cells         []*Cell                `protobuf:"bytes,3,rep,name=cells,proto3" json:"cells,omitempty"`           // latecomers are in none until there are K of them
 	Patches       []*Cell                `protobuf:"bytes,4,rep,name=patches,proto3" json:"patches,omitempty"`       // sets that cut across cells, and may be left out like one
 	Absent        []uint32               `protobuf:"varint,5,rep,packed,name=absent,proto3" json:"absent,omitempty"` // the seats that the last seal had no report from
-	Lasting       bool                   `protobuf:"varint,6,opt,name=lasting,proto3" json:"lasting,omitempty"`      // whether the seal before it lacked the same
+	Searched      bool                   `protobuf:"varint,6,opt,name=searched,proto3" json:"searched,omitempty"`    // whether a patch has been searched for since they became the absent
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1300,9 +1300,9 @@ func (x *Panel) GetAbsent() []uint32 {
 	return nil
 }
 
-func (x *Panel) GetLasting() bool {
+func (x *Panel) GetSearched() bool {
 	if x != nil {
-		return x.Lasting
+		return x.Searched
 	}
 	return false
 }
@@ -1802,6 +1802,7 @@ type Agenda struct {
 	Jobs           [][]byte               `protobuf:"bytes,20,rep,name=jobs,proto3" json:"jobs,omitempty"`                                                  // training jobs that have not ended
 	Ceremonies     uint32                 `protobuf:"varint,9,opt,name=ceremonies,proto3" json:"ceremonies,omitempty"`                                      // how many have begun
 	Stranding      []uint32               `protobuf:"varint,10,rep,packed,name=stranding,proto3" json:"stranding,omitempty"`                                // epochs of keys of which some member has no share
+	NextSearchMs   int64                  `protobuf:"varint,21,opt,name=next_search_ms,json=nextSearchMs,proto3" json:"next_search_ms,omitempty"`           // no panel searches for a patch before this time
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1911,6 +1912,13 @@ func (x *Agenda) GetStranding() []uint32 {
 		return x.Stranding
 	}
 	return nil
+}
+
+func (x *Agenda) GetNextSearchMs() int64 {
+	if x != nil {
+		return x.NextSearchMs
+	}
+	return 0
 }
 
 // Offer is a submission whose model too few members hold for it to be saved.
@@ -3191,14 +3199,14 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x04spec\x18\x01 \x01(\v2\x1c.tallyboard.v1.ChallengeSpecR\x04spec\x12\x1b\n" +
 	"\tkey_epoch\x18\x02 \x01(\rR\bkeyEpoch\x12\x12\n" +
 	"\x04open\x18\x03 \x01(\bR\x04open\x12\x14\n" +
-	"\x05teams\x18\x04 \x01(\rR\x05teams\"\xdc\x01\n" +
+	"\x05teams\x18\x04 \x01(\rR\x05teams\"\xde\x01\n" +
 	"\x05Panel\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12)\n" +
 	"\x05seats\x18\x02 \x03(\v2\x13.tallyboard.v1.SeatR\x05seats\x12)\n" +
 	"\x05cells\x18\x03 \x03(\v2\x13.tallyboard.v1.CellR\x05cells\x12-\n" +
 	"\apatches\x18\x04 \x03(\v2\x13.tallyboard.v1.CellR\apatches\x12\x16\n" +
-	"\x06absent\x18\x05 \x03(\rR\x06absent\x12\x18\n" +
-	"\alasting\x18\x06 \x01(\bR\alasting\"<\n" +
+	"\x06absent\x18\x05 \x03(\rR\x06absent\x12\x1a\n" +
+	"\bsearched\x18\x06 \x01(\bR\bsearched\"<\n" +
 	"\x04Seat\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x04R\arecords\"\x1c\n" +
@@ -3242,7 +3250,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"latest_job\x18\x14 \x01(\fR\tlatestJob\x12\x19\n" +
 	"\bjobs_day\x18\x15 \x01(\rR\ajobsDay\x12\x1b\n" +
-	"\tjobs_used\x18\x16 \x01(\rR\bjobsUsed\"\xd2\x02\n" +
+	"\tjobs_used\x18\x16 \x01(\rR\bjobsUsed\"\xf8\x02\n" +
 	"\x06Agenda\x12\x18\n" +
 	"\atallies\x18\x01 \x01(\x04R\atallies\x12,\n" +
 	"\x06offers\x18\x02 \x03(\v2\x14.tallyboard.v1.OfferR\x06offers\x12\x1e\n" +
@@ -3259,7 +3267,8 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"ceremonies\x18\t \x01(\rR\n" +
 	"ceremonies\x12\x1c\n" +
 	"\tstranding\x18\n" +
-	" \x03(\rR\tstranding\"\x8e\x01\n" +
+	" \x03(\rR\tstranding\x12$\n" +
+	"\x0enext_search_ms\x18\x15 \x01(\x03R\fnextSearchMs\"\x8e\x01\n" +
 	"\x05Offer\x125\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\n" +

@@ -1,0 +1,168 @@
+// Package dominance finds the hospitals that hold over 75% of some linear combination of sums,
+// when records are counted by the size of their coefficient. It is exact, and shares no argument
+// or code with package cohort, whose limit it checks.
+package dominance
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/big"
+	"slices"
+)
+
+// Find returns those hospitals in rising order. A hospital is an index into records.
+func Find[H int | uint32, Sum ~[]H](sums []Sum, records []uint64) (hospitals []H) {
+	in := make([][]int, len(records))
+	for i, sum := range sums {
+		for _, h := range sum {
+			in[h] = append(in[h], i)
+		}
+	}
+	// Hospitals that are in the same sums form a class, and always have the same coefficient.
+	t, classes, classOf := tableau{rows: map[int]vector{}}, map[string]int{}, make([]int, len(records))
+	rows := make([]vector, len(sums))
+	for i := range rows {
+		rows[i] = vector{}
+	}
+	for h := range records {
+		key := fmt.Sprint(in[h])
+		c, known := classes[key]
+		if !known {
+			c = len(classes)
+			classes[key], t.records = c, append(t.records, new(big.Rat))
+		}
+		classOf[h] = c
+		t.records[c].Add(t.records[c], new(big.Rat).SetUint64(records[h]))
+		for _, i := range in[h] {
+			rows[i][c] = big.NewRat(1, 1)
+		}
+	}
+	for _, row := range rows {
+		t.add(row)
+	}
+	for h, c := range classOf {
+		enough := new(big.Rat).SetUint64(records[h])
+		enough.Mul(enough, big.NewRat(4, 3))
+		if len(in[h]) > 0 && t.records[c].Cmp(enough) < 0 && t.lightest(c).Cmp(enough) < 0 {
+			hospitals = append(hospitals, H(h))
+		}
+	}
+	return hospitals
+}
+
+// A vector holds only its entries that are not zero.
+type vector map[int]*big.Rat
+
+// plus returns v + factor·w.
+func (v vector) plus(factor *big.Rat, w vector) vector {
+	sum := maps.Clone(v)
+	for j, x := range w {
+		term := new(big.Rat).Mul(factor, x)
+		sum[j] = term.Add(term, cmp.Or(v[j], new(big.Rat)))
+	}
+	maps.DeleteFunc(sum, func(_ int, x *big.Rat) bool { return x.Sign() == 0 })
+	return sum
+}
+
+// A tableau is a basis of the sums, with a column for each class. Each row is filed under its
+// pivot: a column in which it has 1 and every other row has 0.
+type tableau struct {
+	rows    map[int]vector
+	records []*big.Rat // of each class
+}
+
+// add extends the basis to span one more sum.
+func (t tableau) add(sum vector) {
+	for pivot, row := range t.rows {
+		if sum[pivot] != nil {
+			sum = sum.plus(new(big.Rat).Neg(sum[pivot]), row)
+		}
+	}
+	if len(sum) > 0 {
+		t.insert(sum, slices.Min(slices.Collect(maps.Keys(sum))))
+	}
+}
+
+// insert files a row, which has none of the pivots, under column c.
+func (t tableau) insert(row vector, c int) {
+	row = vector{}.plus(new(big.Rat).Inv(row[c]), row)
+	for pivot, other := range t.rows {
+		if other[c] != nil {
+			t.rows[pivot] = other.plus(new(big.Rat).Neg(other[c]), row)
+		}
+	}
+	t.rows[c] = row
+}
+
+func (t tableau) movePivot(from, to int) {
+	row := t.rows[from]
+	delete(t.rows, from)
+	t.insert(row, to)
+}
+
+// lightest returns the fewest weighted records in any combination that takes class c once. It is
+// the simplex method: the combination is c's row, and other rows are mixed in while that helps.
+// Ties go to the lowest column (Bland's rule), so it cannot cycle.
+func (t tableau) lightest(c int) *big.Rat {
+	for _, pivot := range slices.Sorted(maps.Keys(t.rows)) {
+		if t.rows[c] == nil && t.rows[pivot][c] != nil {
+			t.movePivot(pivot, c)
+		}
+	}
+	// A column at zero keeps the sign that it last had, which tells on which side it may move.
+	negative := make([]bool, len(t.records))
+	for j, x := range t.rows[c] {
+		negative[j] = x.Sign() < 0
+	}
+	for t.improve(c, negative) {
+	}
+	return t.weigh(t.rows[c], negative)
+}
+
+// improve makes one step, or reports that c's row is the lightest.
+func (t tableau) improve(c int, negative []bool) bool {
+	for _, pivot := range slices.Sorted(maps.Keys(t.rows)) {
+		if pivot == c {
+			continue
+		}
+		for _, direction := range []int{1, -1} {
+			if negative[pivot] = direction < 0; t.weigh(t.rows[pivot], negative).Sign() == -direction {
+				t.movePivot(pivot, firstToVanish(t.rows[c], t.rows[pivot], direction, negative))
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// weigh adds up a row's records, with each column's sign as given.
+func (t tableau) weigh(row vector, negative []bool) *big.Rat {
+	total := new(big.Rat)
+	for j, x := range row {
+		term := new(big.Rat).Mul(x, t.records[j])
+		if negative[j] {
+			term.Neg(term)
+		}
+		total.Add(total, term)
+	}
+	return total
+}
+
+// firstToVanish returns the column of v that reaches zero first as more of direction·row is added.
+func firstToVanish(v, row vector, direction int, negative []bool) (first int) {
+	var least *big.Rat
+	for _, j := range slices.Sorted(maps.Keys(row)) {
+		if rises := row[j].Sign() == direction; rises != negative[j] {
+			continue
+		}
+		distance := new(big.Rat)
+		if v[j] != nil {
+			distance.Abs(distance.Quo(v[j], row[j]))
+		}
+		if least == nil || distance.Cmp(least) < 0 {
+			first, least = j, distance
+		}
+	}
+	return first
+}

@@ -1,0 +1,44 @@
+package ledger_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// Hospitals that pick which tallies to report on can make a backlog seal in one block, with
+// a new lasting absence in every second tally. Only a patch shows that there was a search.
+func TestABlockSearchesForOnePatchAtMost(t *testing.T) {
+	const hospitals = 40
+	c := ledgertest.New(4)
+	c.Launch(c.Spec("sepsis"), slices.Repeat([]uint64{10}, hospitals), "ada")
+	random := rand.New(rand.NewPCG(1, 0))
+	vouch := new(wire.Vouch)
+	for outage := range 10 {
+		present := random.Perm(hospitals)[4:]
+		for i := range 2 {
+			number := c.Save("ada", "sepsis", fmt.Sprint(outage, i))
+			for _, seat := range present {
+				vouch.Reports = append(vouch.Reports, ledgertest.MadeUp(number, uint32(seat), ""))
+			}
+		}
+	}
+	c.Accept(c.Vouches(c.Quorum(), vouch)...)
+
+	patches := 0
+	for range 200 {
+		c.BlockAt(c.At.TimeMs+500, c.NextProposer())
+		before := patches
+		if patches = len(ledgertest.Must(c.View().Panel(ledger.TestPanel("sepsis"))).Patches); patches > before+1 {
+			t.Fatalf("one block made %d patches", patches-before)
+		}
+	}
+	if waiting := ledgertest.Must(c.View().Agenda()).Collecting; len(waiting) > 0 {
+		t.Errorf("%v are not sealed", waiting)
+	}
+}

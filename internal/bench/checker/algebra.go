@@ -4,6 +4,8 @@ import (
 	"math"
 	"math/big"
 	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/bench/checker/dominance"
 )
 
 const (
@@ -11,8 +13,6 @@ const (
 	searchLimit = 4_000_000_000
 	// nearZero is far above the rounding error of a squared length.
 	nearZero = 1e-9
-	// reweightings is how many steps dominated takes towards each hospital's worst combination.
-	reweightings = 30
 )
 
 // exposed returns fewer than k seats that some rational combination of the cohorts covers alone, or nil.
@@ -24,8 +24,7 @@ func exposed(cohorts, cells []group, k int) (leak group, decided bool) {
 	if !slices.ContainsFunc(cells, func(cell group) bool { return len(cell) < k }) {
 		return nil, true
 	}
-	ones := slices.Repeat([]float64{1}, len(cells))
-	axes, whole := orthonormal(matrix(cohorts, cells), ones), rank(cohorts, cells, nil)
+	axes, whole := orthonormal(matrix(cohorts, cells)), rank(cohorts, cells, nil)
 	products := make([][]float64, len(cells)) // of what is left of the unit vectors
 	for i := range cells {
 		products[i] = make([]float64, len(cells))
@@ -64,38 +63,13 @@ func exposed(cohorts, cells []group, k int) (leak group, decided bool) {
 	return leak, leak != nil || work < searchLimit && len(axes) == whole
 }
 
-// dominated returns the seats that hold over 75% of some combination of the cohorts, when records are weighted by
-// the size of their coefficient. It looks by reweighted least squares, so it may miss one, and never makes one up.
-func (p *Panel) dominated(cohorts, cells []group) (seats group) {
-	rows, records := matrix(cohorts, cells), make([]float64, len(cells))
-	for i, cell := range cells {
-		for _, seat := range cell {
-			records[i] += float64(p.Seats[seat].Records)
-		}
+// dominated returns the seats that hold over 75% of some combination of the cohorts.
+func (p *Panel) dominated(cohorts []group) group {
+	var records []uint64
+	for _, seat := range p.Seats {
+		records = append(records, seat.Records)
 	}
-	rows = orthonormal(rows, slices.Repeat([]float64{1}, len(cells)))
-	for i, cell := range cells {
-		largest := slices.MaxFunc(cell, p.byRecords)
-		if p.mayBeCell(cell) || !slices.ContainsFunc(cohorts, func(g group) bool { return g.has(largest) }) {
-			continue
-		}
-		weights := slices.Clone(records)
-		for range reweightings {
-			v, total := make([]float64, len(cells)), 0.0
-			for _, axis := range orthonormal(rows, weights) {
-				addMultiple(v, axis[i], axis)
-			}
-			for j := range v {
-				size := math.Abs(v[j] / v[i])
-				total, weights[j] = total+records[j]*size, records[j]/max(size, 1e-4)
-			}
-			if float64(p.Seats[largest].Records) > (0.75+nearZero)*total {
-				seats = append(seats, largest)
-				break
-			}
-		}
-	}
-	return seats
+	return dominance.Find(cohorts, records)
 }
 
 // matrix has a row for each cohort and a column for each cell.
@@ -112,11 +86,11 @@ func matrix(cohorts, cells []group) (rows [][]float64) {
 	return rows
 }
 
-// orthonormal returns a basis of the rows' span, for a product that weights the columns.
-func orthonormal(rows [][]float64, weights []float64) (axes [][]float64) {
+// orthonormal returns a basis of the rows' span.
+func orthonormal(rows [][]float64) (axes [][]float64) {
 	dot := func(a, b []float64) (sum float64) {
-		for i, weight := range weights {
-			sum += weight * a[i] * b[i]
+		for i := range a {
+			sum += a[i] * b[i]
 		}
 		return sum
 	}

@@ -109,6 +109,23 @@ func TestEachBreachIsFoundAndNothingElse(t *testing.T) {
 			s.panel.Seats[0].Records = 1600
 			s.patch(group{0, 1, 2, 6, 7, 8})
 		}, promises{NoSubtraction}},
+		"one is just over 75% of a combination": {func(s *scene) {
+			for seat, records := range []uint64{2116, 150, 170, 100, 200, 80, 80, 140, 180, 170, 140, 90} {
+				s.panel.Seats[seat].Records = records
+			}
+			s.patch(group{0, 1, 2, 6, 7, 8})
+		}, promises{NoSubtraction}},
+		"a tight split that takes one too many": {func(s *scene) {
+			s.panel.Seats[0].Records, s.panel.Seats[6].Records = 1450, 10
+			s.fault("h0", workload.Kill, 5, 20)
+			s.score(10, 11, 12, everyone[7:])
+		}, promises{HealthyKeepPlace}},
+		"a patched cohort that is worse than whole cells": {func(s *scene) {
+			s.panel.Seats[6].Records = 50
+			s.patch(group{0, 1, 2, 6, 7, 8})
+			s.fault("h11", workload.Kill, 95, 110)
+			s.score(100, 101, 102, group{0, 1, 2, 6, 7, 8})
+		}, promises{HealthyKeepPlace}},
 		"a patch used for nobody": {func(s *scene) { s.patch(group{0, 1, 2, 6, 7, 8}); s.score(100, 101, 102, everyone[6:]) }, promises{HealthyKeepPlace}},
 		"under K":                 {func(s *scene) { s.Schedule.Outside = s.at(20); s.score(10, 11, 12, everyone[:4]) }, promises{AtLeastK, NoSubtraction}},
 		"framed":                  {func(s *scene) { lie(s, "h0") }, promises{LiesOnRecord}},

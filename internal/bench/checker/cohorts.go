@@ -80,9 +80,9 @@ func (p *Panel) couldKeep(cell, kept, sick group) bool {
 	if len(sick) == 0 {
 		return len(spare) > 0
 	}
-	allowed := p.roomy
-	if len(kept) == 0 { // no split was made, so any would have been better
-		allowed = p.mayBeCell
+	allowed := p.mayBeCell
+	if p.roomy(kept) && p.roomy(slices.Concat(sick, spare)) { // only then may a cheaper split have been passed over
+		allowed = p.roomy
 	}
 	slices.SortFunc(spare, p.byRecords)
 	for company := range min(len(spare), 2*p.k()) {
@@ -95,9 +95,10 @@ func (p *Panel) couldKeep(cell, kept, sick group) bool {
 	return false
 }
 
-// couldCover reports whether an earlier cohort, or everyone, holds more records and none of the sick.
-func (p *Panel) couldCover(cohort, sick group, earlier []group) bool {
-	return slices.ContainsFunc(append([]group{p.everyone()}, earlier...), func(g group) bool {
+// couldCover reports whether an earlier cohort, or one of whole cells, holds more records and none of the sick.
+func (p *Panel) couldCover(cohort, sick group, earlier, cells []group) bool {
+	healthy := slices.DeleteFunc(slices.Clone(cells), func(cell group) bool { return slices.ContainsFunc(sick, cell.has) })
+	return slices.ContainsFunc(append([]group{slices.Concat(healthy...)}, earlier...), func(g group) bool {
 		return p.records(g) > p.records(cohort) && !slices.ContainsFunc(sick, g.has)
 	})
 }
@@ -109,7 +110,7 @@ func (q *inquiry) checkCohorts(p *Panel) {
 	sealed := slices.DeleteFunc(slices.Clone(q.Ledger.Tallies), func(t *wire.Tally) bool { return t.Seal == nil || q.Ledger.Panels[t.Panel] != p })
 	slices.SortStableFunc(sealed, func(a, b *wire.Tally) int { return cmp.Compare(a.Seal.At.GetHeight(), b.Seal.At.GetHeight()) })
 	cells, cohorts, away := []group{p.everyone()}, []group(nil), q.absences(sealed)
-	patched := false
+	patched, beforePatches := false, cells // the ledger's cells never join, so these can always be left out
 	for _, t := range sealed {
 		cohort := group(t.Seal.Cohort)
 		if len(cohort) < p.k() {
@@ -146,17 +147,19 @@ func (q *inquiry) checkCohorts(p *Panel) {
 			}
 		}
 		_, out := p.everyone().divide(cohort.has)
-		if sick, _ := out.divide(isSick); patched && p.couldCover(cohort, sick, cohorts) {
+		if sick, _ := out.divide(isSick); patched && p.couldCover(cohort, sick, cohorts, beforePatches) {
 			leftOutTooMany(out)
 		}
-		cells = next
+		if cells = next; !patched {
+			beforePatches = cells
+		}
 	}
 	if leak, decided := exposed(cohorts, cells, p.k()); leak != nil {
 		q.broken(NoSubtraction, "the sums of %s can be combined to cover only %v", p.Name, p.names(leak))
 	} else if !decided {
 		q.broken(NoSubtraction, "the cohorts of %s are too tangled to rule out a leak", p.Name)
 	} else if patched {
-		for _, name := range p.names(p.dominated(cohorts, cells)) {
+		for _, name := range p.names(p.dominated(cohorts)) {
 			q.broken(NoSubtraction, "the sums of %s can be combined so that %s holds over 75%% of the records", p.Name, name)
 		}
 	}

@@ -45,6 +45,9 @@ Still open:
 | **A silent member cost its callers thousands of sockets.** Calls share one HTTP/2 connection, but while there is none, Go's transport dials once for each call. | The first run of `desk-faults.json`, on a saturated machine. Six seconds after the proposer was cut off, the process that held the relays had used all its 20,000 files. `TestCallsToASilentMemberShareAFewDials` then showed 100 connections for 100 calls. | A link has at most four dials or connections at once. The relay also drops a caller that gives up during a cut. |
 | **Retries fed an overload.** Each time that a client sent a submission again, that member relayed it, and all twelve admitted it, stored it and signed a new entry for it. A slow ledger so made more work for itself. | The second run of `desk-faults.json`, with a fifth of a machine whose load passed 1,000. Blocks came half a minute apart or more, and only some two dozen of 390 arrivals were scored while they came. One member's metrics showed 18,106 admissions. `TestRetriesThroughAnOutageLeaveNoBacklog` repeats it in small. | While a member's vouch for a submission is on its way, it does nothing more for that submission. |
 | **Small entries kept a slow ledger slow.** A member signed a vouch every 30 ms whatever the ledger did: 400 entries a second from twelve, each sent again twice a second until ordered. Once blocks were over 2.5 s apart, the backlog could only grow. | The third run of `desk-faults.json`, again on a saturated machine. Admissions were down to 529, but nothing was scored after 100 s. The last block held its limit of 1,024 entries, of about 300 bytes each, and one member's vouches had waited 48 s on average. `TestVouchesGatherIntoFewEntriesWhileTheLedgerIsStopped` saw 57 entries for 57 submissions. | At most 32 of a member's vouches wait for a block. Later items gather into larger entries. |
+| **Slow members failed round after round.** Timeouts began from their shortest at each height, so one block could take nine rounds and 38 s. | Seeds 16 to 19, on a saturated machine, and then with every sync delayed ([slow-members.md](slow-members.md)). `TestTimeoutsFollowTheUsualStep` | Timeouts follow the time that a quorum takes to vote. |
+| **A returning member did not vote for up to 30 s.** CometBFT's block sync waited 15 s for each peer that had claimed a height and not delivered. | Seeds 16 and 17. `TestALyingSourceOfBlocksIsPassedOver` guards its replacement. | It joins consensus at once, and fetches blocks from whichever peer answers. |
+| **A start waited for over a hundred syncs in turn,** which was 45 s at 300 ms each. | Seed 17, with every sync delayed. | The levels above a new folder are synced together. |
 
 ## From a hostile reading of handovers and training
 

@@ -39,11 +39,17 @@ killed from outside. No run had anything wrong, lost or leaked. These five ran a
 
 | seed | promise | evidence |
 | --- | --- | --- |
-| 16 | 7, 20 | Twelve members. One was wiped at 8 s and killed at 32 s, and three more were wiped at 36 s. All four then refused to sign at height 34, as they "may have signed here before". All were up by 98 s, and nothing was published from 39 s until the run ended at 165 s. **Open.** |
-| 17 | 7 | Four members. Nothing was published from 62 s to 100 s, though the last fault had ended at 49 s. **Open.** |
-| 18 | 7 | Four members. Nothing was saved or published from 6 s to 43 s, with at most one member at fault. **Open;** it may be the load alone. |
-| 19 | 7 | Twelve members. Nothing was published from 27 s to 62 s. **Open;** it may be the load alone. |
+| 16 | 7, 20 | Twelve members. One was wiped at 8 s and killed at 32 s, and three more were wiped at 36 s. All four then refused to sign at height 34, as they "may have signed here before". All were up by 98 s, and nothing was published from 39 s until the run ended at 165 s. |
+| 17 | 7 | Four members. Nothing was published from 62 s to 100 s, though the last fault had ended at 49 s. |
+| 18 | 7 | Four members. Nothing was saved or published from 6 s to 43 s, with at most one member at fault. |
+| 19 | 7 | Twelve members. Nothing was published from 27 s to 62 s. |
 | 13 | 15 | The checker's own mistake. A member answered 1.3 s into an outage in which it was itself to be dead: the kill had not landed. An outage now begins when the harm is known to be done. |
+
+All five are kept as tests. [slow-members.md](slow-members.md) has the causes of 16 to 19, and the fixes.
+
+Someone else read the correction for seed 13, and found it looser than it had to be. It added the time that a fault took to
+the second of slack, and that time included wiping or copying a disk after the kill. An outage now begins a second after the
+fault, as it first did, or when the process is gone if that is later.
 
 ## Planted bugs
 

@@ -38,8 +38,8 @@ Three things that we had not expected:
 - **CometBFT's evidence stops a restored member,** because it is checked against a block from before the snapshot.
   Blocks now carry none.
 - **A paused member can stay behind for ever.** Consensus passes on old blocks one at a time, at about two round trips
-  each, and uses its bulk sync only at a start. So a member that is 48 blocks behind and not closing the gap starts
-  again, inside the same process.
+  each. So a member fetches them itself ([slow-members.md](slow-members.md)), and one that is 128 blocks behind and not
+  closing the gap starts again from a snapshot, inside the same process.
 
 ## Bodies
 

@@ -19,7 +19,7 @@ import (
 // that follow its last mark.
 //
 // CometBFT replays the log only from such a mark, and otherwise goes on without the block that it was
-// locked on. It writes none for a block that came from a snapshot or a bulk fetch, or if it is killed
+// locked on. It writes none for a block that came from a snapshot, or if it is killed
 // just after storing one.
 func mendWAL(path string, height int64) error {
 	rotated := rotatedFiles(path)

@@ -129,15 +129,59 @@ The file itself, run once with patches on its own seed 9, gave **0.764**, with n
 
 As a check from outside, a linear program (SciPy) found the greatest share that any hospital can have in any combination, for the
 first challenge's final history in each of the 21 seeds: 74.8%. We planted five bugs in the rule. The tests caught two, and four once
-we had added two tests. The fifth checks a new patch on fewer cells than it should, and we have no history in which that shows.
+we had added two tests. The fifth checks a new patch on fewer cells than it should, and we had no history in which that showed until the review below.
+
+## A hostile review of patches
+
+Someone who had not written the rule attacked it, and found no leak. Times are from a shared 32-core machine with a load of about 80.
+
+**The search.** Each history's cells and patches went to `Exposed`, and to a new exact simplex in rationals (package `dominance`)
+that gives each hospital's greatest share. Their span holds every opened sum, so this asks more than the rule promises.
+
+| search | size | under K, or over 75% |
+| --- | --- | --- |
+| every state that any absences reach, K = 2, 5 or 6 hospitals | 647 panels, 53,827 states, 47,288 with patches | 0 |
+| 25 outages, K = 2 to 6, 3K to 8K hospitals, sizes up to a million apart, latecomers, lasting losses, half the outages near an old patch | 1,207 histories, 5,492 patches | 0 |
+| the same, with the fifth planted bug | 325 histories | 8 |
+
+The full search did not finish in 200 s once it included 7 hospitals, so for the K of 5 and more that the ledger allows we have the two
+arguments, which we checked by hand, and the random search. Training panels use the same rule, with a job's other seats as the absent; we read that
+path and did not search it separately.
+
+**The fifth bug** leaks in opened sums. A patch is safe on the cells that it cuts, but combined with an older patch it strips the cover from
+a hospital in a cell that only the older one cuts. Two such histories are now `TestAPatchIsCheckedOnTheCellsOfOlderPatches`.
+
+**Hospitals could slow consensus.** One search was bounded, but the number in a block was not. By choosing which tallies to report on,
+hospitals made 20 tallies seal in one block, which made 9 patches. A search that finds nothing took up to 370 ms and uses up no patch, so that
+could be repeated for ever. The test of whether a training job can still seal could search too, and threw the result away. Now only a seal searches, and the ledger
+then waits in proportion to the work, up to 3 s, before any panel searches again. We did not take a fixed pause, which would have charged as much
+for the many searches that end at once. With 24 hospitals and four outages of three, real processes covered 71.2% of the records with the
+ration and 72.1% without, one run each. The tables above were made without it. A seal with no search took at most 3 ms for 1,000 hospitals and 22 ms for 4,096.
+
+**Members agree.** The compiled package has no fused multiply-add for arm64 or `GOAMD64=v3`; with the conversion in `times` removed it has 7 and 6.
+We read the instructions, and did not run on arm64. A NaN fails every comparison that would admit a patch, and the rule uses no map's order.
+
+**Getting stuck.** Of the 30,175 outages above, 104 had no cohort where cells alone, on the same outages, had one. For 2,177 it was the other way round.
+
+**The history checker was less strict than before,** in three ways. Each now has a scene that it passed and must fail.
+
+- Its search for a share over 75% was approximate. It caught all of 113 random breaches, but missed 2,047 of 6,475 that were one record over the
+  limit. It now uses the simplex.
+- It accepted a wasteful split whenever no better one kept to 5/7, even if the split that was made did not keep to 5/7 either.
+- After the first patch it compared a cohort only with earlier ones. It now also compares it with whole cells, as they were before that patch.
+
+Its floating-point search for fewer than K agreed with `Exposed` on 536 random histories, 84 of them with a leak. The stricter checker raised no false
+alarm on 60 simulated histories. On who is left out it is still weaker than it was for cells, since cohorts do not show which cells a patch has divided.
 
 ## Known weaknesses
 
 - Patches give more groups of K − 1 that could collude against a last hospital, and the board has more cohorts to group scores
   by: 26 against 18 on the larger challenge of `churn.json`.
 - A search for a patch is bounded at about 30 million steps, and runs once for each outage. The slowest took 30 to 490 ms by the
-  clock, on a shared 32-core machine with a load of 200 to 1,000. A hospital that comes and goes can cause one every second seal.
-- A tally with no cohort of cells or old patches stays pending, though a new patch might have served it.
+  clock, on a shared 32-core machine with a load of 200 to 1,000. Hospitals can ask for one every second seal, so they are rationed.
+  At the worst, one block in every three seconds still takes that much longer.
+- A tally with no cohort of cells or old patches stays pending, though a new patch might have served it. Since a patch divides
+  the cells that it cuts for good, that can happen where cells alone would have served.
 - The search for a split counts records, not hospitals. Without the largest of 40 it leaves out 11 others, and without the largest of
   1,000 it leaves out 284 small ones, where a few middling ones would have cost nearly the same records.
 - It looks no further than the present score. Another split might serve later absences better.

@@ -105,7 +105,7 @@ func Start(c Config, machine Machine) (_ *Node, err error) {
 	}
 	n.node, err = node.NewNode(
 		settings,
-		newPacer(c.Signer, settings.Consensus),
+		newPacer(c.Signer, settings.Consensus, n.nextIsAway),
 		&p2p.NodeKey{PrivKey: ed25519.PrivKey(c.Key.LinkKey())},
 		// Each kind of call has its own lock, so offering an entry does not wait for a block to run.
 		proxy.NewConnSyncLocalClientCreator(n.app),

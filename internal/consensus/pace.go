@@ -7,6 +7,9 @@ import (
 	"github.com/cometbft/cometbft/config"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
 const (
@@ -16,6 +19,8 @@ const (
 	// longestPropose bounds what a dead proposer can come to cost.
 	longestPropose = 6 * time.Second
 	stepsKept      = 3
+	// silentPropose is what a proposer that is known to be away is given.
+	silentPropose = 10 * time.Millisecond
 )
 
 // pacer stretches consensus's timeouts while members are slow. CometBFT starts each height from the
@@ -29,14 +34,17 @@ type pacer struct {
 	now      func() time.Time
 	timeouts *config.ConsensusConfig
 	shortest config.ConsensusConfig
+	propose  time.Duration // for a proposer that is there
+	// nextIsAway reports whether the proposer who follows this precommit has gone silent.
+	nextIsAway func(precommit *cmtproto.Vote) bool
 
 	prevote   position
 	prevoteAt time.Time
 	steps     [stepsKept]time.Duration // the latest first
 }
 
-func newPacer(signer types.PrivValidator, timeouts *config.ConsensusConfig) *pacer {
-	return &pacer{PrivValidator: signer, now: time.Now, timeouts: timeouts, shortest: *timeouts}
+func newPacer(signer types.PrivValidator, timeouts *config.ConsensusConfig, nextIsAway func(*cmtproto.Vote) bool) *pacer {
+	return &pacer{PrivValidator: signer, now: time.Now, timeouts: timeouts, shortest: *timeouts, propose: timeouts.TimeoutPropose, nextIsAway: nextIsAway}
 }
 
 // SignVote is for CometBFT.
@@ -51,6 +59,10 @@ func (p *pacer) SignVote(chain string, vote *cmtproto.Vote) error {
 	} else if p.prevote == prevote {
 		p.note(now.Sub(p.prevoteAt))
 	}
+	// A wrong guess costs one round, and the next vote undoes it.
+	if p.timeouts.TimeoutPropose = p.propose; vote.Type == cmtproto.PrecommitType && p.nextIsAway(vote) {
+		p.timeouts.TimeoutPropose = silentPropose
+	}
 	return nil
 }
 
@@ -61,7 +73,36 @@ func (p *pacer) note(step time.Duration) {
 	usual := slices.Sorted(slices.Values(p.steps[:]))[stepsKept/2]
 	factor := max(1, float64(min(stepsToPropose*usual, longestPropose))/float64(p.shortest.TimeoutPropose))
 	stretch := func(d time.Duration) time.Duration { return time.Duration(factor * float64(d)) }
-	p.timeouts.TimeoutPropose = stretch(p.shortest.TimeoutPropose)
+	p.propose = stretch(p.shortest.TimeoutPropose)
 	p.timeouts.TimeoutPrevote = stretch(p.shortest.TimeoutPrevote)
 	p.timeouts.TimeoutPrecommit = stretch(p.shortest.TimeoutPrecommit)
+}
+
+// nextIsAway reports whether the member who is due to propose after a precommit has been silent for
+// a while. If more than f seem so, the fault is more likely here, and nobody is passed over.
+func (n *Node) nextIsAway(precommit *cmtproto.Vote) bool {
+	const silence = 2 * time.Second
+	roster := n.app.machine.Roster()
+	var away []*wire.Member
+	for _, member := range roster.Members {
+		if heard, ok := n.heard.Load(linkID(member.Card)); ok && time.Since(heard.(time.Time)) > silence {
+			away = append(away, member)
+		}
+	}
+	if len(away) == 0 || len(away) > identity.Faulty(len(roster.Members)) {
+		return false
+	}
+	states, err := n.stores.states()
+	if err != nil {
+		return false
+	}
+	s, err := states.Load()
+	if err != nil || s.LastBlockHeight+1 != precommit.Height {
+		return false
+	}
+	next := s.NextValidators
+	if len(precommit.BlockID.Hash) == 0 {
+		next = s.Validators.CopyIncrementProposerPriority(precommit.Round + 1)
+	}
+	return slices.Contains(away, voter(roster, next.GetProposer().Address))
 }

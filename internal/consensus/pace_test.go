@@ -12,7 +12,7 @@ import (
 func TestTimeoutsFollowTheUsualStep(t *testing.T) {
 	const shortest, quick = 500 * time.Millisecond, 20 * time.Millisecond
 	timeouts := &config.ConsensusConfig{TimeoutPropose: shortest}
-	p, now, height := newPacer(types.NewMockPV(), timeouts), time.Now(), int64(0)
+	p, now, height := newPacer(types.NewMockPV(), timeouts, func(*cmtproto.Vote) bool { return false }), time.Now(), int64(0)
 	p.now = func() time.Time { return now }
 	for _, c := range []struct {
 		what         string
@@ -38,6 +38,19 @@ func TestTimeoutsFollowTheUsualStep(t *testing.T) {
 		}
 		if timeouts.TimeoutPropose != c.want {
 			t.Errorf("after %s a proposer has %v, not %v", c.what, timeouts.TimeoutPropose, c.want)
+		}
+	}
+}
+
+func TestOnlyAProposerThatIsAwayIsPassedOver(t *testing.T) {
+	timeouts := &config.ConsensusConfig{TimeoutPropose: time.Second}
+	p := newPacer(types.NewMockPV(), timeouts, func(precommit *cmtproto.Vote) bool { return precommit.Height == 2 })
+	for i, want := range []time.Duration{time.Second, silentPropose, time.Second} {
+		if err := p.SignVote("chain", &cmtproto.Vote{Type: precommit, Height: int64(i + 1)}); err != nil {
+			t.Fatal(err)
+		}
+		if timeouts.TimeoutPropose != want {
+			t.Errorf("after height %d a proposer has %v, not %v", i+1, timeouts.TimeoutPropose, want)
 		}
 	}
 }

@@ -56,7 +56,7 @@ func ask[R, T any](ctx context.Context, c *Client, p *pace, send func(context.Co
 		case <-ctx.Done():
 			return none, q.gaveUp(ctx)
 		}
-		if refusal := q.refusal(); refusal != nil {
+		if refusal := q.refusal(); refusal != nil && !q.mayBeOwnDoing(refusal) {
 			return none, refusal
 		}
 	}
@@ -110,11 +110,12 @@ func judge[R, T any](r reply[R], check func(R) (T, error)) (value T, err error) 
 
 // poll is where one call stands with each member.
 type poll struct {
-	faulty   int
-	unasked  []*member
-	silent   map[*member]time.Time // asked at this time, and not yet heard from
-	failures map[*member]error     // the latest of each
-	agreedAt time.Time             // when more than f first refused for one reason
+	faulty     int
+	unasked    []*member
+	silent     map[*member]time.Time // asked at this time, and not yet heard from
+	failures   map[*member]error     // the latest of each
+	replayedAt time.Time             // when they first agreed that it is a replay
+	agreedAt   time.Time             // when more than f first refused for one reason
 }
 
 func (q *poll) take(n int) []*member {
@@ -184,6 +185,24 @@ func (q *poll) refusal() *wire.Refusal {
 		return nil // more of them may yet speak
 	}
 	return agreed
+}
+
+// mayBeOwnDoing reports whether a refusal should wait a moment for the members that have not given it.
+// To all but the member that got this very call's entry in, it looks like a replay.
+func (q *poll) mayBeOwnDoing(refusal *wire.Refusal) bool {
+	if refusal.Reason != wire.Reason_REASON_REPLAYED {
+		return false
+	}
+	if q.replayedAt.IsZero() {
+		q.replayedAt = time.Now()
+	}
+	undecided := len(q.silent) + len(q.unasked)
+	for _, err := range q.failures {
+		if wire.ReasonOf(err) == wire.Reason_REASON_UNSPECIFIED {
+			undecided++
+		}
+	}
+	return undecided > 0 && time.Since(q.replayedAt) < writeDelay
 }
 
 // gaveUp says what went wrong with a few of the members. It wraps none of their errors,

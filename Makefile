@@ -50,10 +50,11 @@ test-portable:
 	go test -exec 'env GODEBUG=cpu.avx512ifma=off' -run '^TestVectors' ./internal/rowproof ./internal/tally ./internal/dkg
 
 # These build the binary themselves, so go test cannot tell when its cached result is stale.
-# One of them runs a consortium that is built with -race.
+# One of them runs a consortium that is built with -race. Each has its own time limit,
+# and together they take nine minutes on two busy cores.
 .PHONY: test-e2e
 test-e2e: runtime venv
-	go test -count=1 -timeout 15m ./internal/e2e
+	go test -count=1 -timeout 30m ./internal/e2e
 
 lint:
 	@unformatted=$$(gofmt -l $$(git ls-files '*.go')); \

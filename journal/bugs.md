@@ -87,3 +87,10 @@ nothing had taken its place: `TestAStrangersReplicaCountsItselfForNothing` does.
 | **A member that was restarted at once after a kill did not start.** The dying process still held the lock on its folder. | `TestARunOnSeveralMachinesCarriesOnAfterALossOfPower`, on a loaded machine | A start waits up to 5 s for the lock. |
 | **An entry that got in was reported as a replay.** The client had asked several members, and the refusals of those who came too late outran the one acceptance. | `TestAFalseDealIsRecordedAndIsNoPartOfTheKey`, on a loaded machine | That refusal waits a second for the members that have not given it. |
 | **The ledger stood still for 17 s after a 15 s partition had healed.** TCP was still backing off, and CometBFT pings once a minute. | 23 virtual machines, split six members against six | A link on which a member has been silent for 3 s is dialled again. Scores then resumed within 5 s, in a run at a lower load. |
+
+## From running every test on two cores
+
+Two fault tests failed. The run on several machines lost two members, in both of two runs, to the lock of a killed process
+that had not yet ended; a node now waits for that. The test of a full disk was itself wrong. After its last assertion it took
+the small disks away before it stopped the nodes, and a member that voted in that gap logged a failure of consensus. It now stops
+each node first, and asserts all that it did before.

@@ -59,7 +59,8 @@ func (c *cluster) smallDisk(n *local.Node) (spare string) {
 	out, _ := holder.StdoutPipe()
 	err := holder.Start()
 	if err == nil {
-		c.t.Cleanup(func() { in.Close(); holder.Wait() })
+		// This runs before the consortium is closed, and the node must not outlive its disk.
+		c.t.Cleanup(func() { n.Stop(); in.Close(); holder.Wait() })
 		_, err = io.ReadFull(out, make([]byte, 1))
 	}
 	if err != nil {

@@ -25,6 +25,7 @@ Figures are those of the day on which an entry was written. Start with the first
 | [checkpoints.md](checkpoints.md) | why members sign their own checkpoints, in place of a light client |
 | [cohort-rule.md](cohort-rule.md) | choosing cohorts so that no subtraction exposes a hospital |
 | [recovery.md](recovery.md) | coming back on an old or empty disk without voting twice |
+| [slow-members.md](slow-members.md) | staying live when members are slow |
 | [membership.md](membership.md) | changing the members while the first trust file stays good |
 | [floods.md](floods.md) | sharing a member's memory and time among parties that may be flooding |
 

@@ -1,15 +1,18 @@
 package consensus
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/crypto/merkle"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -39,13 +42,9 @@ func (n *Node) Decisions(after uint64) (page []*wire.Decision, err error) {
 		return nil, nil
 	}
 	for h, size := int64(after)+1, 0; len(page) < pageBlocks && size < pageBytes; h++ {
-		block, commit := blocks.LoadBlock(h), blocks.LoadSeenCommit(h)
-		if block == nil || commit == nil {
-			break
-		}
-		decision, err := encodeDecision(block, commit)
-		if err != nil {
-			return nil, err
+		decision, err := loadDecision(blocks, h)
+		if decision == nil || err != nil {
+			return page, err
 		}
 		page, size = append(page, decision), size+len(decision.Block)
 	}
@@ -83,14 +82,17 @@ func (n *Node) Adopt(ctx context.Context, page []*wire.Decision) error {
 
 // checkDecision returns a block in the form that consensus takes, if it is the one that follows s.
 func checkDecision(s state.State, decision *wire.Decision) (next cmtconsensus.IngestCandidate, err error) {
-	block, commit, err := decodeDecision(decision)
+	commit, err := decodeCommit(decision.GetCommit())
 	if err != nil {
 		return next, err
 	}
-	if block.Height <= s.LastBlockHeight {
+	if commit.Height <= s.LastBlockHeight {
 		return next, cmtconsensus.ErrAlreadyIncluded
 	}
-	parts, err := block.MakePartSet(types.BlockPartSizeBytes)
+	if err := s.Validators.VerifyCommit(s.ChainID, commit.BlockID, s.LastBlockHeight+1, commit); err != nil {
+		return next, err
+	}
+	block, parts, err := decodeBlock(decision.GetBlock(), commit.BlockID.PartSetHeader)
 	if err != nil {
 		return next, err
 	}
@@ -101,28 +103,57 @@ func checkDecision(s state.State, decision *wire.Decision) (next cmtconsensus.In
 	return next, err
 }
 
-func encodeDecision(block *types.Block, commit *types.Commit) (*wire.Decision, error) {
-	encoded, err := block.ToProto()
-	if err != nil {
-		return nil, err
+// loadDecision returns nil if the block is not stored. It gives the proposer's own bytes: votes are
+// for those, and a lying proposer can send some that encoding the block again would not give.
+func loadDecision(blocks state.BlockStore, height int64) (_ *wire.Decision, err error) {
+	commit := blocks.LoadSeenCommit(height)
+	if commit == nil {
+		return nil, nil
 	}
-	blockData, blockErr := encoded.Marshal()
-	commitData, commitErr := commit.ToProto().Marshal()
-	return &wire.Decision{Block: blockData, Commit: commitData}, errors.Join(blockErr, commitErr)
+	decision := new(wire.Decision)
+	for i := range int(commit.BlockID.PartSetHeader.Total) {
+		part := blocks.LoadBlockPart(height, i)
+		if part == nil {
+			return nil, nil
+		}
+		decision.Block = append(decision.Block, part.Bytes...)
+	}
+	decision.Commit, err = commit.ToProto().Marshal()
+	return decision, err
 }
 
-func decodeDecision(decision *wire.Decision) (*types.Block, *types.Commit, error) {
-	var (
-		encodedBlock  cmtproto.Block
-		encodedCommit cmtproto.Commit
-	)
-	if len(decision.GetBlock())+len(decision.GetCommit()) > 2*maxBlockBytes {
-		return nil, nil, errors.New("the block is too large")
+func decodeCommit(data []byte) (*types.Commit, error) {
+	if int64(len(data)) > types.MaxCommitBytes(identity.MaxMembers) {
+		return nil, errors.New("the block has too many votes")
 	}
-	if err := errors.Join(encodedBlock.Unmarshal(decision.GetBlock()), encodedCommit.Unmarshal(decision.GetCommit())); err != nil {
+	var encoded cmtproto.Commit
+	if err := encoded.Unmarshal(data); err != nil {
+		return nil, err
+	}
+	return types.CommitFromProto(&encoded)
+}
+
+// decodeBlock reads data only if it is what a quorum has voted for. The caller has checked that vote.
+func decodeBlock(data []byte, voted types.PartSetHeader) (*types.Block, *types.PartSet, error) {
+	pieces, rest := make([][]byte, voted.Total), data
+	for i := range pieces {
+		size := min(len(rest), int(types.BlockPartSizeBytes)) // the last may be empty
+		pieces[i], rest = rest[:size], rest[size:]
+	}
+	root, proofs := merkle.ProofsFromByteSlices(pieces)
+	if len(rest) > 0 || !bytes.Equal(root, voted.Hash) {
+		return nil, nil, errors.New("the votes are for another block")
+	}
+	parts := types.NewPartSetFromHeader(voted)
+	for i, piece := range pieces {
+		if _, err := parts.AddPart(&types.Part{Index: uint32(i), Bytes: piece, Proof: *proofs[i]}); err != nil {
+			return nil, nil, err
+		}
+	}
+	var encoded cmtproto.Block
+	if err := encoded.Unmarshal(data); err != nil {
 		return nil, nil, err
 	}
-	block, blockErr := types.BlockFromProto(&encodedBlock)
-	commit, commitErr := types.CommitFromProto(&encodedCommit)
-	return block, commit, errors.Join(blockErr, commitErr)
+	block, err := types.BlockFromProto(&encoded)
+	return block, parts, err
 }

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 
@@ -27,8 +26,12 @@ func (n *Node) Footing(height uint64) (*wire.Footing, error) {
 	if h < 1 || h > s.LastBlockHeight {
 		return nil, fmt.Errorf("this member has not run block %d", h)
 	}
-	block, meta, commit := blocks.LoadBlock(h), blocks.LoadBlockMeta(h), blocks.LoadSeenCommit(h)
-	if block == nil || meta == nil || commit == nil {
+	last, err := loadDecision(blocks, h)
+	if err != nil {
+		return nil, err
+	}
+	meta := blocks.LoadBlockMeta(h)
+	if last == nil || meta == nil {
 		return nil, fmt.Errorf("this member no longer has block %d", h)
 	}
 	for i, set := range []**types.ValidatorSet{&s.LastValidators, &s.Validators, &s.NextValidators} {
@@ -37,29 +40,27 @@ func (n *Node) Footing(height uint64) (*wire.Footing, error) {
 		}
 	}
 	// Everything below is the same on every member. The state's root comes with the snapshot.
-	s.LastBlockHeight, s.LastBlockID, s.LastBlockTime = h, meta.BlockID, block.Time
+	s.LastBlockHeight, s.LastBlockID, s.LastBlockTime = h, meta.BlockID, meta.Header.Time
 	s.LastHeightValidatorsChanged, s.LastHeightConsensusParamsChanged = h+2, h+1
-	s.LastResultsHash, s.AppHash, s.Version.Software = state.TxResultsHash(results(len(block.Txs))), nil, ""
-
-	last, err := encodeDecision(block, commit)
-	return &wire.Footing{State: s.Bytes(), Last: last}, err
+	s.LastResultsHash, s.AppHash, s.Version.Software = state.TxResultsHash(results(meta.NumTxs)), nil, ""
+	return &wire.Footing{State: s.Bytes(), Last: last}, nil
 }
 
 // Plant prepares an empty folder for a node that starts at a checkpoint. f+1 members must have given that
 // and the same footing.State. The rest of the footing is checked against that.
 func Plant(dir string, at *wire.Checkpoint, footing *wire.Footing) error {
-	s, block, commit, err := decodeFooting(footing)
+	s, commit, err := decodeFooting(footing)
 	if err != nil {
 		return err
 	}
-	parts, err := block.MakePartSet(types.BlockPartSizeBytes)
-	if err != nil {
-		return err
-	}
-	if uint64(s.LastBlockHeight) != at.Height || !bytes.Equal(block.Hash(), s.LastBlockID.Hash) || !parts.HasHeader(s.LastBlockID.PartSetHeader) {
+	if uint64(s.LastBlockHeight) != at.Height {
 		return errors.New("the block is not the one at the snapshot's height")
 	}
 	if err := s.LastValidators.VerifyCommit(s.ChainID, s.LastBlockID, s.LastBlockHeight, commit); err != nil {
+		return err
+	}
+	block, parts, err := decodeBlock(footing.Last.GetBlock(), s.LastBlockID.PartSetHeader)
+	if err != nil {
 		return err
 	}
 	s.AppHash = at.Root
@@ -78,12 +79,12 @@ func Plant(dir string, at *wire.Checkpoint, footing *wire.Footing) error {
 	return states.Bootstrap(*s)
 }
 
-func decodeFooting(footing *wire.Footing) (*state.State, *types.Block, *types.Commit, error) {
+func decodeFooting(footing *wire.Footing) (*state.State, *types.Commit, error) {
 	var encoded cmtstate.State
 	if err := encoded.Unmarshal(footing.State); err != nil {
-		return nil, nil, nil, err
+		return nil, nil, err
 	}
 	s, stateErr := state.FromProto(&encoded)
-	block, commit, err := decodeDecision(footing.Last)
-	return s, block, commit, errors.Join(stateErr, err)
+	commit, err := decodeCommit(footing.Last.GetCommit())
+	return s, commit, errors.Join(stateErr, err)
 }

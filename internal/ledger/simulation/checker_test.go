@@ -21,6 +21,7 @@ type checker struct {
 	vouchers map[string][]uint32       // of each body, as ordered
 	cells    map[string][][]int        // by panel, worked out from the cohorts
 	before   map[string]cohort.History // of each panel, as the last block left it
+	sealed   []string                  // the panels on which this block's seals have been checked so far
 	stages   map[uint64]int            // how far each tally has been checked
 	spent    map[uint32]uint64         // by seat, the cost of the rounds that it was sealed into
 	lies     uint64
@@ -55,6 +56,7 @@ func (w *world) checkRecord() {
 }
 
 func (w *world) check() {
+	w.sealed = nil
 	if w.changing {
 		w.checkRoster()
 		w.checkPanel(trainingPanel)
@@ -155,6 +157,7 @@ func (w *world) checkSeal(t *wire.Tally) {
 	rule := w.rule(t.Panel)
 	in := func(seat int) bool { return slices.Contains(t.Seal.Cohort, uint32(seat)) }
 	best := w.dueCohort(rule, t.Panel, func(seat int) bool { return in(seat) || asked(seat) && w.hospitals[seat].isHealthy() })
+	w.sealed = append(w.sealed, t.Panel)
 	var lost int64
 	for _, seat := range best {
 		lost += int64(rule.Records[seat])
@@ -196,7 +199,9 @@ func (w *world) dueCohort(rule cohort.Rule, panel string, available func(seat in
 		seats, _, _ = rule.Choose(cohort.History{Cells: w.cells[panel]}, available)
 	case reflect.DeepEqual(before, now):
 		seats, _, _ = rule.Choose(now, available)
-	default: // They changed within the block, so only whole cells are certain.
+	case !slices.Contains(w.sealed, panel): // Seals are made oldest first, and only they split or patch.
+		seats, _, _ = rule.Choose(before, available)
+	default: // An earlier seal of this block may have changed them, so only whole cells are certain.
 		w.events["blocks that changed a patched panel"] = 1
 		for _, cell := range before.Cells {
 			if !slices.ContainsFunc(cell, func(seat int) bool { return !available(seat) }) {

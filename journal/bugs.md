@@ -94,3 +94,19 @@ Two fault tests failed. The run on several machines lost two members, in both of
 that had not yet ended; a node now waits for that. The test of a full disk was itself wrong. After its last assertion it took
 the small disks away before it stopped the nodes, and a member that voted in that gap logged a failure of consensus. It now stops
 each node first, and asserts all that it did before.
+
+## Changed tests, read by someone else
+
+| change | as strict as before? |
+| --- | --- |
+| When an outage starts (1824e56) | Stricter. It starts after the longer of 1 s and the time that the kill took, where it was their sum. Only a kill that took over 1 s gets more than the first version gave, and the member may have been alive until then. |
+| The 75% test, and who is left out (7f5ee05) | Stricter. An exact program replaces a search that could miss, and both searches for a better cohort try more. Its own test has three sums, so we also held it once against every combination of five sums with coefficients up to 3: it agreed in all 3,000 cases, 2,053 of which had a hospital over the limit. |
+| An absent board, and unreadable entries (77953a3) | Stricter: it wants a proof where any error passed, and fails on an entry that it skipped. |
+| `grow` | Stricter than the version before, since "replayed" passes only with a proved read of the team. The first version refused that answer outright, which `Client.Post` is documented to give. So `grow` no longer notices a client that gives it needlessly, as ours did until the fix above. |
+| The false sources of snapshots and blocks | Yes. The old lies and assertions are kept, and two lies are added. |
+| The simulation's checker, for handovers and training | Yes. Each allowance needs a change of members, a revocation or a job, which the old schedules do not have. |
+| The simulation's checker, for patches | **No.** In a block that made a patch or split a patched panel, each seal had only to match whole cells, which may be nobody. The block's first seal on a panel is now held to the best cohort again, and 3,000 fresh schedules of each kind passed. A later seal in such a block still has the weak bound, since the state between seals cannot be seen. That was 218 of the 6,000 schedules. |
+
+Three planted bugs had gone stale. Those for promises 1 and 11 no longer applied. The one for promise 5, which counts a report on one
+vouch, was not caught. A quorum's vouches can land in the block of the seal, and then nothing is wrong on the ledger, which we take to be the
+cause. Now the other members do not vouch at once, as in the bugs for promises 1 and 8. The checker and the workload are unchanged, and all three are caught.

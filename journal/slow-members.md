@@ -39,6 +39,34 @@ A member asks one peer, and another every half second until a page takes it furt
 votes, so a liar costs one page. It does this whenever it is three blocks behind, so a paused member no longer starts again
 unless it needs a snapshot. The first block is left to consensus: while adopting that one, CometBFT announces a state for which its peers hang up.
 
+## Why adopting blocks is safe
+
+CometBFT calls adaptive sync experimental, and warns that a validator which votes while catching up may sign twice. Someone
+who had not written ours read it, and CometBFT 0.40.1, with that in mind. With block sync removed, the setting does no more
+than start consensus and the mempool at once.
+
+- **No undecided block gets in.** More than two thirds of the voters in the member's own state must have signed for that
+  chain, the next height and those bytes, and the block must follow from that state. Consensus takes it on its own goroutine,
+  and only if it is still the next. A liar can choose among valid votes, as it can by gossip.
+- **No second signature.** Adopting signs nothing. The warning is about votes at heights that are already decided, which any slow
+  member casts. Each passes the signer, which refuses to go back behind its file or, after a lost disk, behind the votes that
+  peers recall and the height that they assure.
+- **No lock is forgotten.** A lock is dropped only with its height, which the adopted block has decided.
+- **A crash is like any other.** The block is stored, the log is marked and the block is run, in the order of an ordinary
+  commit. A start runs a stored block again, and `mendWAL` writes a missing mark. A stop that gives up waiting for a block makes
+  CometBFT panic only after that block has run. These are from reading: no test kills a member at each of those points.
+
+One risk is real. If a member loses its disk, and no peer that answers recalls its last vote or assures that height, it may
+vote there again, and so counts among the f for that height. That was so before at the newest height. Block sync usually
+hid it at the few heights just below.
+
+The reading found two faults, each shown by a test that failed first:
+
+| what could happen | fix |
+| --- | --- |
+| **A lying proposer could make a block that nobody could adopt or restore from.** Votes are for a block's bytes, and CometBFT accepts unknown fields and an empty last part. We encoded the block again, so honest members served bytes that matched no vote. Only gossip got a member past each such block. | Members serve the stored bytes. `TestADecidedBlockIsTakenHoweverItsProposerEncodedIt` |
+| **2 MiB from a lying peer cost 500 MB of allocations,** since blocks and votes were decoded before anything was checked. | Votes are bounded in size and checked first. Only bytes that a quorum signed are decoded. `TestAnUndecidedBlockIsRefusedUnread` |
+
 ## Making it happen on purpose
 
 The load had fallen by the time the fixes were ready, so passing proved little. We delayed every sync of the whole run instead:

@@ -58,4 +58,14 @@ Not tried, in the order in which we would:
 2. Send a hospital's reports to a member on one stream, several to a packet. Members spent a quarter of their time in the kernel.
 3. Let hospitals start on a model once f+1 members vouch for it, and report once it is saved. That takes a block off the path,
    and needs a new argument for rule 11.
-4. Skip the turn of a proposer that is known to be silent. Each costs 0.6 s.
+
+## Dead proposers
+
+Each cost 0.6 s, and since a block adds at most 0.5 s to a timer, they also stretched the 10 s for which a silent hospital is
+awaited. Members hear from each other every second, so they now give a proposer that has been silent for two only 10 ms.
+With three of twelve in a row dead, on one shared machine, in three pairs of runs side by side:
+
+| | p50, s | p99, s |
+| --- | --- | --- |
+| waiting for them | 2.28, 1.75, 1.68 | 4.98, 4.40, 4.78 |
+| passing over them | 0.95, 1.06, 0.97 | 1.89, 1.76, 2.10 |

@@ -119,3 +119,7 @@ To repeat it, pin the run to fewer cores than it needs.
 
 The last fresh seeds of `tallyboard bench faults` all passed: 36 at `d181460` and 36 at `d5e2326`, each on 8 cores of its own. The
 longest that anything waited after the last fault was 13 s.
+
+At `d5e2326`, 22 virtual machines in three sites took 350 submissions in 140 s through real faults: one member cut off, three and then
+two cut off one way, six against six, and losses of power that dropped unsynced writes on one member, three, all twelve and a machine of
+hospitals. Nothing was wrong, lost or broken, every score covered all 40 hospitals, and nothing was waiting 0.3 s after the faults' end.

@@ -171,17 +171,15 @@ func (d *driver) awaitSaved(ctx context.Context, arrivals []int) bool {
 
 // awaitReceipt is [client.Client.Wait], with the time of each stage noted.
 func (d *driver) awaitReceipt(ctx context.Context, s *send) (*client.Receipt, error) {
-	status, err := s.client.WaitPublished(ctx, s.id, func(status *client.Status) {
+	receipt, err := s.client.Wait(ctx, s.id, func(status *client.Status) {
 		if s.sealed == 0 && status.Stage != ledger.Collecting {
 			s.sealed = d.now()
 		}
+		if status.Stage == ledger.Published {
+			s.published = d.now()
+			d.history.shown.add(status.Score)
+		}
 	})
-	if err != nil {
-		return nil, err
-	}
-	s.published = d.now()
-	d.history.shown.add(status.Score)
-	receipt, err := s.client.Receipt(ctx, s.id)
 	if err != nil {
 		return nil, err
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/link"
 	"github.com/tallyboard/tallyboard/internal/local"
 	"github.com/tallyboard/tallyboard/internal/local/localtest"
+	"github.com/tallyboard/tallyboard/internal/receipt"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -115,6 +116,24 @@ func (s *scene) testReceipt(t *testing.T) {
 		"changes a share":         editing(func(b *wire.Body) { b.Data[len(b.Data)-1] ^= 1 }),
 	} {
 		r, err := hearingFirst(t, s.Consortium, liar).Receipt(s.ctx, s.second.ID)
+		if err != nil || !reflect.DeepEqual(r.Score, s.second.Score) {
+			t.Errorf("a member that %s: got %+v, %v", name, r, err)
+		}
+	}
+
+	// Wait fetches the reports apart from the rest.
+	for name, liar := range map[string]front{
+		"changes a report":     editing(func(r *wire.Reports) { r.Reports[1][0] ^= 1 }),
+		"swaps two reports":    editing(func(r *wire.Reports) { r.Reports[0], r.Reports[1] = r.Reports[1], r.Reports[0] }),
+		"adds a report":        editing(func(r *wire.Reports) { r.Reports = append(r.Reports, r.Reports[0]) }),
+		"gives no reports":     editing(func(r *wire.Reports) { r.Reports = nil }),
+		"doles out reports":    editing(func(r *wire.Reports) { r.Reports = r.Reports[:1] }),
+		"gives another's rest": swapFor(&wire.Body{Data: must(s.Client.Receipt(s.ctx, s.first.ID)).Data}),
+	} {
+		r, err := hearingFirst(t, s.Consortium, liar).Wait(s.ctx, s.second.ID, nil)
+		if err == nil {
+			_, err = receipt.NewVerifier(s.Trust).Verify(r.Data)
+		}
 		if err != nil || !reflect.DeepEqual(r.Score, s.second.Score) {
 			t.Errorf("a member that %s: got %+v, %v", name, r, err)
 		}

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tallyboard/tallyboard/internal/link"
 	"github.com/tallyboard/tallyboard/internal/receipt"
 	"github.com/tallyboard/tallyboard/internal/wire"
@@ -24,11 +26,21 @@ type Receipt struct {
 // Receipt returns the receipt of a published submission. A score never changes,
 // so the receipt may rest on a checkpoint older than the client's Height.
 func (c *Client) Receipt(ctx context.Context, id []byte) (*Receipt, error) {
+	return c.receipt(ctx, id, nil)
+}
+
+// receipt asks only for the rest of a receipt, if there is a function that gives its reports.
+func (c *Client) receipt(ctx context.Context, id []byte, reports func() ([][]byte, error)) (*Receipt, error) {
 	roster := c.Trust().Epoch()
-	request := &wire.ReceiptRequest{Submission: id, MinHeight: c.Height()}
+	request := &wire.ReceiptRequest{Submission: id, MinHeight: c.Height(), WithoutReports: reports != nil}
 	return ask(ctx, c, &c.downloads,
 		func(ctx context.Context, m *member) (*wire.Body, error) { return m.api.GetReceipt(ctx, request) },
-		func(body *wire.Body) (*Receipt, error) {
+		func(body *wire.Body) (_ *Receipt, err error) {
+			if reports != nil {
+				if body.Data, err = withReports(body.Data, reports); err != nil {
+					return nil, err
+				}
+			}
 			began := time.Now()
 			proved, err := c.receipts.Verify(body.Data)
 			if err != nil {
@@ -45,6 +57,68 @@ func (c *Client) Receipt(ctx context.Context, id []byte) (*Receipt, error) {
 		})
 }
 
+func withReports(rest []byte, reports func() ([][]byte, error)) ([]byte, error) {
+	r, err := wire.Decode[wire.Receipt](rest)
+	if err == nil {
+		r.Reports, err = reports()
+	}
+	return wire.Encode(r), err
+}
+
+// reports returns the reports with these hashes, which are a tally's seal. A wide cohort's come
+// in several runs at once.
+func (c *Client) reports(ctx context.Context, tally uint64, hashes [][]byte) ([][]byte, error) {
+	const runLength, runsAtOnce = 50, 4
+	reports := make([][]byte, len(hashes))
+	runs, ctx := errgroup.WithContext(ctx)
+	runs.SetLimit(runsAtOnce)
+	for start := 0; start < len(hashes); start += runLength {
+		runs.Go(func() error {
+			for from, end := start, min(start+runLength, len(hashes)); from < end; {
+				page, err := c.pageOfReports(ctx, tally, from, hashes[from:end])
+				if err != nil {
+					return err
+				}
+				from += copy(reports[from:], page)
+			}
+			return nil
+		})
+	}
+	return reports, runs.Wait()
+}
+
+// pageOfReports returns the reports with the first of these hashes, which begin at a place in the cohort.
+func (c *Client) pageOfReports(ctx context.Context, tally uint64, from int, hashes [][]byte) ([][]byte, error) {
+	request := &wire.ReportsRequest{Tally: tally, From: uint32(from), Count: uint32(len(hashes))}
+	return ask(ctx, c, &c.downloads,
+		func(ctx context.Context, m *member) (*wire.Reports, error) {
+			page, err := m.api.GetReports(ctx, request)
+			return page, unproved(err)
+		},
+		func(page *wire.Reports) ([][]byte, error) {
+			// Pages end at a known size, so that a liar cannot dole the reports out one by one.
+			size := 0
+			for i, report := range page.Reports {
+				if size += len(report); i >= len(hashes) || !bytes.Equal(wire.Hash(report), hashes[i]) {
+					return nil, errors.New("a report is not the one that the ledger sealed")
+				}
+			}
+			if len(page.Reports) < len(hashes) && size < wire.FullReportsBytes {
+				return nil, errors.New("the page of reports stops short")
+			}
+			return page.Reports, nil
+		})
+}
+
+// unproved turns a refusal of a body into a plain failure. As few as one honest member may hold
+// a body, so any number of refusals prove nothing.
+func unproved(err error) error {
+	if refusal := link.Refusal(err); refusal != nil {
+		return errors.New(refusal.Message)
+	}
+	return err
+}
+
 // Evidence returns a body that is kept with a tally: a report, a share or a set of shares.
 // If no member has it, the call lasts until its context ends.
 func (c *Client) Evidence(ctx context.Context, tallyID, hash []byte) ([]byte, error) {
@@ -52,11 +126,7 @@ func (c *Client) Evidence(ctx context.Context, tallyID, hash []byte) ([]byte, er
 	return ask(ctx, c, &c.downloads,
 		func(ctx context.Context, m *member) (*wire.Body, error) {
 			body, err := m.api.GetEvidence(ctx, request)
-			if refusal := link.Refusal(err); refusal != nil {
-				// As few as one honest member may hold a body, so any number of refusals prove nothing.
-				return nil, errors.New(refusal.Message)
-			}
-			return body, err
+			return body, unproved(err)
 		},
 		func(body *wire.Body) ([]byte, error) {
 			if !bytes.Equal(wire.Hash(body.Data), hash) {

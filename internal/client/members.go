@@ -98,7 +98,7 @@ func (c *Client) preferred() []*member {
 }
 
 // preferredFor is preferred for one kind of call. A download goes first to the member that last
-// brought news of a score: it has the score, the link is open, and it is probably the nearest.
+// brought news of a seal or a score: it has come that far, the link is open, and it is probably the nearest.
 func (c *Client) preferredFor(p *pace) []*member {
 	members, herald := c.preferred(), c.herald.Load()
 	if i := slices.Index(members, herald); p == &c.downloads && i > 0 && !herald.isBenched() {

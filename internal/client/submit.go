@@ -39,6 +39,8 @@ type Status struct {
 
 	// Previous is the team's tally before this one, or 0.
 	Previous uint64 `json:"-"`
+
+	sealed [][]byte // the hashes of the cohort's reports, once there is one
 }
 
 // Submit signs a model with a team's key, and returns once a witness proves that it is saved.
@@ -139,6 +141,7 @@ func statusOf(v *ledger.View, t *wire.Tally) (*Status, error) {
 		QuotaLeft:   ledger.QuotaLeft(s.Team, today),
 		QuotaResets: ledger.DayEnd(today),
 		Previous:    t.Previous,
+		sealed:      t.Seal.GetReports(),
 	}
 	if s.Stage != ledger.Published {
 		return status, nil

@@ -24,10 +24,23 @@ const (
 // Wait returns a submission's receipt, checked in full, as soon as its score is published.
 // Unless progress is nil, Wait calls it whenever the stage or what it waits for changes.
 func (c *Client) Wait(ctx context.Context, id []byte, progress func(*Status)) (*Receipt, error) {
-	if _, err := c.WaitPublished(ctx, id, progress); err != nil {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// The reports are most of a receipt, and are fixed a block or two before the score is.
+	var reports func() ([][]byte, error)
+	_, err := c.WaitPublished(ctx, id, func(status *Status) {
+		if reports == nil && status.sealed != nil {
+			reports = sync.OnceValues(func() ([][]byte, error) { return c.reports(ctx, status.Tally, status.sealed) })
+			go reports()
+		}
+		if progress != nil {
+			progress(status)
+		}
+	})
+	if err != nil {
 		return nil, err
 	}
-	return c.Receipt(ctx, id)
+	return c.receipt(ctx, id, reports)
 }
 
 // WaitPublished is Wait without the receipt.
@@ -119,7 +132,7 @@ func (w *watch) listen(ctx context.Context, m *member, turn time.Duration) (serv
 			m.bench(liarsBench)
 			return false
 		}
-		if status != nil && status.Stage == ledger.Published {
+		if status != nil && status.sealed != nil {
 			w.herald.Store(m)
 		}
 		select {

@@ -72,6 +72,7 @@ func (c *cluster) sendBlanks(d door) {
 	fails(d.Submit(c.ctx, &wire.SubmitRequest{Submission: new(wire.Signed)}))
 	fails(d.Post(c.ctx, new(wire.Signed)))
 	fails(d.GetReceipt(c.ctx, new(wire.ReceiptRequest)))
+	fails(d.GetReports(c.ctx, &wire.ReportsRequest{Tally: 1 << 40, From: 1 << 31, Count: 1 << 31}))
 	fails(d.GetEvidence(c.ctx, &wire.EvidenceRequest{TallyId: []byte("../state")}))
 	fails(d.hospital.Deliver(c.ctx, new(wire.Body)))
 	fails(d.peer.Relay(c.ctx, new(wire.SubmitRequest)))

@@ -204,10 +204,41 @@ func (api publicAPI) GetReceipt(ctx context.Context, request *wire.ReceiptReques
 		return nil, err
 	}
 	r.Tally = t.Number
-	if r.Reports, r.Shares, err = api.evidenceOf(ctx, t); err != nil {
+	if request.WithoutReports {
+		r.Shares, err = api.sharesOf(ctx, t)
+	} else {
+		r.Reports, r.Shares, err = api.evidenceOf(ctx, t)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return &wire.Body{Data: wire.Encode(r)}, nil
+}
+
+func (api publicAPI) GetReports(ctx context.Context, request *wire.ReportsRequest) (*wire.Reports, error) {
+	defer steps.Time("reports")()
+	var t *wire.Tally
+	err := api.readTally(ctx, request.Tally, func(_ *ledger.View, found *wire.Tally) error {
+		t = found
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if t.Seal == nil {
+		return nil, replica.ErrNotCurrent
+	}
+	hashes := t.Seal.Reports[min(uint64(request.From), uint64(len(t.Seal.Reports))):]
+	hashes = hashes[:min(uint64(request.Count), uint64(len(hashes)))]
+	page := new(wire.Reports)
+	for size := 0; len(hashes) > 0 && size < wire.FullReportsBytes; hashes = hashes[1:] {
+		report, err := api.sealedReport(ctx, t, hashes[0])
+		if err != nil {
+			return nil, err
+		}
+		page.Reports, size = append(page.Reports, report), size+len(report)
+	}
+	return page, nil
 }
 
 func (api publicAPI) GetBoard(ctx context.Context, request *wire.BoardRequest) (*wire.BoardPage, error) {

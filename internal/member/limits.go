@@ -67,7 +67,8 @@ func budgetOf(procedure string) budget {
 		return budget{request: 4 << 20} // a ciphertext for each of the most records that can have one
 	case wireconnect.PeerServiceGossipProcedure:
 		return budget{request: 2 << 20}
-	case wireconnect.PublicServiceGetReceiptProcedure, wireconnect.HospitalServiceGetModelProcedure, wireconnect.PeerServiceCopyModelProcedure:
+	case wireconnect.PublicServiceGetReceiptProcedure, wireconnect.PublicServiceGetReportsProcedure,
+		wireconnect.HospitalServiceGetModelProcedure, wireconnect.PeerServiceCopyModelProcedure:
 		return budget{request: 1 << 10, answer: 1 << 20}
 	case wireconnect.PublicServiceGetBlocksProcedure, wireconnect.RecoveryServiceGetSnapshotProcedure, wireconnect.RecoveryServiceGetFootingProcedure,
 		wireconnect.RecoveryServiceGetDecisionsProcedure:

@@ -131,6 +131,41 @@ func (m *member) evidenceOf(ctx context.Context, t *wire.Tally) ([][]byte, *wire
 	}
 }
 
+// sharesOf is evidenceOf without the reports.
+func (m *member) sharesOf(ctx context.Context, t *wire.Tally) (*wire.ShareSet, error) {
+	set, err := m.readShareSet(t)
+	if errors.Is(err, bodies.ErrMissing) {
+		_, set, err = m.evidenceOf(ctx, t)
+	}
+	return set, err
+}
+
+// sealedReport returns a report that t's seal names. One that is missing here is fetched once,
+// however many ask for it.
+func (m *member) sealedReport(ctx context.Context, t *wire.Tally, hash []byte) ([]byte, error) {
+	body, err := m.evidence.Get(bodies.Hash(t.Id), bodies.Hash(hash))
+	if !errors.Is(err, bodies.ErrMissing) {
+		return body, err
+	}
+	select {
+	case mended := <-m.mending.DoChan(string(hash), func() (any, error) { return nil, m.mendReport(m.life, t, hash) }):
+		if mended.Err != nil {
+			return nil, mended.Err
+		}
+		return m.evidence.Get(bodies.Hash(t.Id), bodies.Hash(hash))
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (m *member) mendReport(ctx context.Context, t *wire.Tally, hash []byte) error {
+	body, err := m.findEvidence(ctx, t.Id, hash, nil)
+	if err != nil {
+		return err
+	}
+	return m.put(m.evidence, t.Id, body)
+}
+
 func (m *member) readEvidence(t *wire.Tally) (reports [][]byte, set *wire.ShareSet, err error) {
 	reports = make([][]byte, len(t.Seal.Reports))
 	for i, hash := range t.Seal.Reports {
@@ -170,13 +205,7 @@ func sharingOf(set *wire.ShareSet) uint32 {
 func (m *member) mend(ctx context.Context, t *wire.Tally) error {
 	batch := newBatch()
 	for _, hash := range t.Seal.Reports {
-		batch.Go(func() error {
-			body, err := m.findEvidence(ctx, t.Id, hash, nil)
-			if err != nil {
-				return err
-			}
-			return m.put(m.evidence, t.Id, body)
-		})
+		batch.Go(func() error { return m.mendReport(ctx, t, hash) })
 	}
 	if err := batch.Wait(); err != nil {
 		return err

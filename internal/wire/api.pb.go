@@ -687,12 +687,13 @@ func (x *SubmitRequest) GetModel() []byte {
 }
 
 type ReceiptRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Submission    []byte                 `protobuf:"bytes,1,opt,name=submission,proto3" json:"submission,omitempty"`
-	Tally         uint64                 `protobuf:"varint,20,opt,name=tally,proto3" json:"tally,omitempty"` // in its place, for a round of training
-	MinHeight     uint64                 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Submission     []byte                 `protobuf:"bytes,1,opt,name=submission,proto3" json:"submission,omitempty"`
+	Tally          uint64                 `protobuf:"varint,20,opt,name=tally,proto3" json:"tally,omitempty"` // in its place, for a round of training
+	MinHeight      uint64                 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	WithoutReports bool                   `protobuf:"varint,30,opt,name=without_reports,json=withoutReports,proto3" json:"without_reports,omitempty"` // the caller has them already
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReceiptRequest) Reset() {
@@ -746,6 +747,118 @@ func (x *ReceiptRequest) GetMinHeight() uint64 {
 	return 0
 }
 
+func (x *ReceiptRequest) GetWithoutReports() bool {
+	if x != nil {
+		return x.WithoutReports
+	}
+	return false
+}
+
+// ReportsRequest names reports by their places in the cohort.
+type ReportsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
+	From          uint32                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	Count         uint32                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportsRequest) Reset() {
+	*x = ReportsRequest{}
+	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportsRequest) ProtoMessage() {}
+
+func (x *ReportsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportsRequest.ProtoReflect.Descriptor instead.
+func (*ReportsRequest) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReportsRequest) GetTally() uint64 {
+	if x != nil {
+		return x.Tally
+	}
+	return 0
+}
+
+func (x *ReportsRequest) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *ReportsRequest) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+type Reports struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reports       [][]byte               `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reports) Reset() {
+	*x = Reports{}
+	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reports) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reports) ProtoMessage() {}
+
+func (x *Reports) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reports.ProtoReflect.Descriptor instead.
+func (*Reports) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Reports) GetReports() [][]byte {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
 type BoardRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Challenge     string                 `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
@@ -757,7 +870,7 @@ type BoardRequest struct {
 
 func (x *BoardRequest) Reset() {
 	*x = BoardRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +882,7 @@ func (x *BoardRequest) String() string {
 func (*BoardRequest) ProtoMessage() {}
 
 func (x *BoardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +895,7 @@ func (x *BoardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoardRequest.ProtoReflect.Descriptor instead.
 func (*BoardRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BoardRequest) GetChallenge() string {
@@ -818,7 +931,7 @@ type BoardPage struct {
 
 func (x *BoardPage) Reset() {
 	*x = BoardPage{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +943,7 @@ func (x *BoardPage) String() string {
 func (*BoardPage) ProtoMessage() {}
 
 func (x *BoardPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +956,7 @@ func (x *BoardPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoardPage.ProtoReflect.Descriptor instead.
 func (*BoardPage) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BoardPage) GetWitness() *Witness {
@@ -870,7 +983,7 @@ type BlocksRequest struct {
 
 func (x *BlocksRequest) Reset() {
 	*x = BlocksRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +995,7 @@ func (x *BlocksRequest) String() string {
 func (*BlocksRequest) ProtoMessage() {}
 
 func (x *BlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +1008,7 @@ func (x *BlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlocksRequest.ProtoReflect.Descriptor instead.
 func (*BlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BlocksRequest) GetFrom() uint64 {
@@ -921,7 +1034,7 @@ type Blocks struct {
 
 func (x *Blocks) Reset() {
 	*x = Blocks{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1046,7 @@ func (x *Blocks) String() string {
 func (*Blocks) ProtoMessage() {}
 
 func (x *Blocks) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1059,7 @@ func (x *Blocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocks.ProtoReflect.Descriptor instead.
 func (*Blocks) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Blocks) GetBlocks() [][]byte {
@@ -966,7 +1079,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1091,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1104,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EvidenceRequest) GetTallyId() []byte {
@@ -1017,7 +1130,7 @@ type ModelRequest struct {
 
 func (x *ModelRequest) Reset() {
 	*x = ModelRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1142,7 @@ func (x *ModelRequest) String() string {
 func (*ModelRequest) ProtoMessage() {}
 
 func (x *ModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1155,7 @@ func (x *ModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelRequest.ProtoReflect.Descriptor instead.
 func (*ModelRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ModelRequest) GetHash() []byte {
@@ -1061,7 +1174,7 @@ type Notes struct {
 
 func (x *Notes) Reset() {
 	*x = Notes{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1186,7 @@ func (x *Notes) String() string {
 func (*Notes) ProtoMessage() {}
 
 func (x *Notes) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1199,7 @@ func (x *Notes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notes.ProtoReflect.Descriptor instead.
 func (*Notes) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Notes) GetNotes() []*Note {
@@ -1112,7 +1225,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1237,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1250,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Note) GetIs() isNote_Is {
@@ -1236,7 +1349,7 @@ type SignedCheckpoint struct {
 
 func (x *SignedCheckpoint) Reset() {
 	*x = SignedCheckpoint{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1361,7 @@ func (x *SignedCheckpoint) String() string {
 func (*SignedCheckpoint) ProtoMessage() {}
 
 func (x *SignedCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1374,7 @@ func (x *SignedCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedCheckpoint.ProtoReflect.Descriptor instead.
 func (*SignedCheckpoint) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SignedCheckpoint) GetCheckpoint() *Checkpoint {
@@ -1289,7 +1402,7 @@ type Sounding struct {
 
 func (x *Sounding) Reset() {
 	*x = Sounding{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1414,7 @@ func (x *Sounding) String() string {
 func (*Sounding) ProtoMessage() {}
 
 func (x *Sounding) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1427,7 @@ func (x *Sounding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sounding.ProtoReflect.Descriptor instead.
 func (*Sounding) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Sounding) GetNonce() uint64 {
@@ -1386,14 +1499,21 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"submission\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\n" +
 	"submission\x12\x14\n" +
-	"\x05model\x18\x02 \x01(\fR\x05model\"e\n" +
+	"\x05model\x18\x02 \x01(\fR\x05model\"\x8e\x01\n" +
 	"\x0eReceiptRequest\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\fR\n" +
 	"submission\x12\x14\n" +
 	"\x05tally\x18\x14 \x01(\x04R\x05tally\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x02 \x01(\x04R\tminHeight\"_\n" +
+	"min_height\x18\x02 \x01(\x04R\tminHeight\x12'\n" +
+	"\x0fwithout_reports\x18\x1e \x01(\bR\x0ewithoutReports\"P\n" +
+	"\x0eReportsRequest\x12\x14\n" +
+	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\rR\x04from\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"#\n" +
+	"\aReports\x12\x18\n" +
+	"\areports\x18\x01 \x03(\fR\areports\"_\n" +
 	"\fBoardRequest\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x1d\n" +
@@ -1428,14 +1548,16 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"8\n" +
 	"\bSounding\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x04R\x06height2\x8b\x04\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height2\xd0\x04\n" +
 	"\rPublicService\x12:\n" +
 	"\x04Read\x12\x1a.tallyboard.v1.ReadRequest\x1a\x16.tallyboard.v1.Witness\x12=\n" +
 	"\x05Watch\x12\x1a.tallyboard.v1.ReadRequest\x1a\x16.tallyboard.v1.Witness0\x01\x12>\n" +
 	"\x06Submit\x12\x1c.tallyboard.v1.SubmitRequest\x1a\x16.tallyboard.v1.Witness\x124\n" +
 	"\x04Post\x12\x15.tallyboard.v1.Signed\x1a\x15.tallyboard.v1.Moment\x12@\n" +
 	"\n" +
-	"GetReceipt\x12\x1d.tallyboard.v1.ReceiptRequest\x1a\x13.tallyboard.v1.Body\x12A\n" +
+	"GetReceipt\x12\x1d.tallyboard.v1.ReceiptRequest\x1a\x13.tallyboard.v1.Body\x12C\n" +
+	"\n" +
+	"GetReports\x12\x1d.tallyboard.v1.ReportsRequest\x1a\x16.tallyboard.v1.Reports\x12A\n" +
 	"\bGetBoard\x12\x1b.tallyboard.v1.BoardRequest\x1a\x18.tallyboard.v1.BoardPage\x12@\n" +
 	"\tGetBlocks\x12\x1c.tallyboard.v1.BlocksRequest\x1a\x15.tallyboard.v1.Blocks\x12B\n" +
 	"\vGetEvidence\x12\x1e.tallyboard.v1.EvidenceRequest\x1a\x13.tallyboard.v1.Body2\xb9\x01\n" +
@@ -1466,7 +1588,7 @@ func file_tallyboard_v1_api_proto_rawDescGZIP() []byte {
 	return file_tallyboard_v1_api_proto_rawDescData
 }
 
-var file_tallyboard_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_tallyboard_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_tallyboard_v1_api_proto_goTypes = []any{
 	(*Recollection)(nil),     // 0: tallyboard.v1.Recollection
 	(*SnapshotPart)(nil),     // 1: tallyboard.v1.SnapshotPart
@@ -1478,78 +1600,82 @@ var file_tallyboard_v1_api_proto_goTypes = []any{
 	(*ReadRequest)(nil),      // 7: tallyboard.v1.ReadRequest
 	(*SubmitRequest)(nil),    // 8: tallyboard.v1.SubmitRequest
 	(*ReceiptRequest)(nil),   // 9: tallyboard.v1.ReceiptRequest
-	(*BoardRequest)(nil),     // 10: tallyboard.v1.BoardRequest
-	(*BoardPage)(nil),        // 11: tallyboard.v1.BoardPage
-	(*BlocksRequest)(nil),    // 12: tallyboard.v1.BlocksRequest
-	(*Blocks)(nil),           // 13: tallyboard.v1.Blocks
-	(*EvidenceRequest)(nil),  // 14: tallyboard.v1.EvidenceRequest
-	(*ModelRequest)(nil),     // 15: tallyboard.v1.ModelRequest
-	(*Notes)(nil),            // 16: tallyboard.v1.Notes
-	(*Note)(nil),             // 17: tallyboard.v1.Note
-	(*SignedCheckpoint)(nil), // 18: tallyboard.v1.SignedCheckpoint
-	(*Sounding)(nil),         // 19: tallyboard.v1.Sounding
-	(*Handover)(nil),         // 20: tallyboard.v1.Handover
-	(*Checkpoint)(nil),       // 21: tallyboard.v1.Checkpoint
-	(*Empty)(nil),            // 22: tallyboard.v1.Empty
-	(*Signed)(nil),           // 23: tallyboard.v1.Signed
-	(*Witness)(nil),          // 24: tallyboard.v1.Witness
-	(*Number)(nil),           // 25: tallyboard.v1.Number
-	(*Moment)(nil),           // 26: tallyboard.v1.Moment
+	(*ReportsRequest)(nil),   // 10: tallyboard.v1.ReportsRequest
+	(*Reports)(nil),          // 11: tallyboard.v1.Reports
+	(*BoardRequest)(nil),     // 12: tallyboard.v1.BoardRequest
+	(*BoardPage)(nil),        // 13: tallyboard.v1.BoardPage
+	(*BlocksRequest)(nil),    // 14: tallyboard.v1.BlocksRequest
+	(*Blocks)(nil),           // 15: tallyboard.v1.Blocks
+	(*EvidenceRequest)(nil),  // 16: tallyboard.v1.EvidenceRequest
+	(*ModelRequest)(nil),     // 17: tallyboard.v1.ModelRequest
+	(*Notes)(nil),            // 18: tallyboard.v1.Notes
+	(*Note)(nil),             // 19: tallyboard.v1.Note
+	(*SignedCheckpoint)(nil), // 20: tallyboard.v1.SignedCheckpoint
+	(*Sounding)(nil),         // 21: tallyboard.v1.Sounding
+	(*Handover)(nil),         // 22: tallyboard.v1.Handover
+	(*Checkpoint)(nil),       // 23: tallyboard.v1.Checkpoint
+	(*Empty)(nil),            // 24: tallyboard.v1.Empty
+	(*Signed)(nil),           // 25: tallyboard.v1.Signed
+	(*Witness)(nil),          // 26: tallyboard.v1.Witness
+	(*Number)(nil),           // 27: tallyboard.v1.Number
+	(*Moment)(nil),           // 28: tallyboard.v1.Moment
 }
 var file_tallyboard_v1_api_proto_depIdxs = []int32{
-	20, // 0: tallyboard.v1.Recollection.handovers:type_name -> tallyboard.v1.Handover
-	21, // 1: tallyboard.v1.SnapshotPart.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	22, // 0: tallyboard.v1.Recollection.handovers:type_name -> tallyboard.v1.Handover
+	23, // 1: tallyboard.v1.SnapshotPart.checkpoint:type_name -> tallyboard.v1.Checkpoint
 	3,  // 2: tallyboard.v1.Footing.last:type_name -> tallyboard.v1.Decision
-	21, // 3: tallyboard.v1.Footing.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	23, // 3: tallyboard.v1.Footing.checkpoint:type_name -> tallyboard.v1.Checkpoint
 	3,  // 4: tallyboard.v1.Decisions.decisions:type_name -> tallyboard.v1.Decision
-	22, // 5: tallyboard.v1.Query.consortium:type_name -> tallyboard.v1.Empty
+	24, // 5: tallyboard.v1.Query.consortium:type_name -> tallyboard.v1.Empty
 	6,  // 6: tallyboard.v1.ReadRequest.query:type_name -> tallyboard.v1.Query
-	23, // 7: tallyboard.v1.SubmitRequest.submission:type_name -> tallyboard.v1.Signed
-	24, // 8: tallyboard.v1.BoardPage.witness:type_name -> tallyboard.v1.Witness
-	17, // 9: tallyboard.v1.Notes.notes:type_name -> tallyboard.v1.Note
-	18, // 10: tallyboard.v1.Note.endorsement:type_name -> tallyboard.v1.SignedCheckpoint
-	23, // 11: tallyboard.v1.Note.share:type_name -> tallyboard.v1.Signed
-	19, // 12: tallyboard.v1.Note.ping:type_name -> tallyboard.v1.Sounding
-	19, // 13: tallyboard.v1.Note.pong:type_name -> tallyboard.v1.Sounding
-	21, // 14: tallyboard.v1.SignedCheckpoint.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	25, // 7: tallyboard.v1.SubmitRequest.submission:type_name -> tallyboard.v1.Signed
+	26, // 8: tallyboard.v1.BoardPage.witness:type_name -> tallyboard.v1.Witness
+	19, // 9: tallyboard.v1.Notes.notes:type_name -> tallyboard.v1.Note
+	20, // 10: tallyboard.v1.Note.endorsement:type_name -> tallyboard.v1.SignedCheckpoint
+	25, // 11: tallyboard.v1.Note.share:type_name -> tallyboard.v1.Signed
+	21, // 12: tallyboard.v1.Note.ping:type_name -> tallyboard.v1.Sounding
+	21, // 13: tallyboard.v1.Note.pong:type_name -> tallyboard.v1.Sounding
+	23, // 14: tallyboard.v1.SignedCheckpoint.checkpoint:type_name -> tallyboard.v1.Checkpoint
 	7,  // 15: tallyboard.v1.PublicService.Read:input_type -> tallyboard.v1.ReadRequest
 	7,  // 16: tallyboard.v1.PublicService.Watch:input_type -> tallyboard.v1.ReadRequest
 	8,  // 17: tallyboard.v1.PublicService.Submit:input_type -> tallyboard.v1.SubmitRequest
-	23, // 18: tallyboard.v1.PublicService.Post:input_type -> tallyboard.v1.Signed
+	25, // 18: tallyboard.v1.PublicService.Post:input_type -> tallyboard.v1.Signed
 	9,  // 19: tallyboard.v1.PublicService.GetReceipt:input_type -> tallyboard.v1.ReceiptRequest
-	10, // 20: tallyboard.v1.PublicService.GetBoard:input_type -> tallyboard.v1.BoardRequest
-	12, // 21: tallyboard.v1.PublicService.GetBlocks:input_type -> tallyboard.v1.BlocksRequest
-	14, // 22: tallyboard.v1.PublicService.GetEvidence:input_type -> tallyboard.v1.EvidenceRequest
-	22, // 23: tallyboard.v1.HospitalService.Duties:input_type -> tallyboard.v1.Empty
-	25, // 24: tallyboard.v1.HospitalService.GetModel:input_type -> tallyboard.v1.Number
-	5,  // 25: tallyboard.v1.HospitalService.Deliver:input_type -> tallyboard.v1.Body
-	16, // 26: tallyboard.v1.PeerService.Gossip:input_type -> tallyboard.v1.Notes
-	8,  // 27: tallyboard.v1.PeerService.Relay:input_type -> tallyboard.v1.SubmitRequest
-	15, // 28: tallyboard.v1.PeerService.CopyModel:input_type -> tallyboard.v1.ModelRequest
-	22, // 29: tallyboard.v1.RecoveryService.Recall:input_type -> tallyboard.v1.Empty
-	22, // 30: tallyboard.v1.RecoveryService.GetSnapshot:input_type -> tallyboard.v1.Empty
-	26, // 31: tallyboard.v1.RecoveryService.GetFooting:input_type -> tallyboard.v1.Moment
-	26, // 32: tallyboard.v1.RecoveryService.GetDecisions:input_type -> tallyboard.v1.Moment
-	24, // 33: tallyboard.v1.PublicService.Read:output_type -> tallyboard.v1.Witness
-	24, // 34: tallyboard.v1.PublicService.Watch:output_type -> tallyboard.v1.Witness
-	24, // 35: tallyboard.v1.PublicService.Submit:output_type -> tallyboard.v1.Witness
-	26, // 36: tallyboard.v1.PublicService.Post:output_type -> tallyboard.v1.Moment
-	5,  // 37: tallyboard.v1.PublicService.GetReceipt:output_type -> tallyboard.v1.Body
-	11, // 38: tallyboard.v1.PublicService.GetBoard:output_type -> tallyboard.v1.BoardPage
-	13, // 39: tallyboard.v1.PublicService.GetBlocks:output_type -> tallyboard.v1.Blocks
-	5,  // 40: tallyboard.v1.PublicService.GetEvidence:output_type -> tallyboard.v1.Body
-	24, // 41: tallyboard.v1.HospitalService.Duties:output_type -> tallyboard.v1.Witness
-	5,  // 42: tallyboard.v1.HospitalService.GetModel:output_type -> tallyboard.v1.Body
-	22, // 43: tallyboard.v1.HospitalService.Deliver:output_type -> tallyboard.v1.Empty
-	22, // 44: tallyboard.v1.PeerService.Gossip:output_type -> tallyboard.v1.Empty
-	22, // 45: tallyboard.v1.PeerService.Relay:output_type -> tallyboard.v1.Empty
-	5,  // 46: tallyboard.v1.PeerService.CopyModel:output_type -> tallyboard.v1.Body
-	0,  // 47: tallyboard.v1.RecoveryService.Recall:output_type -> tallyboard.v1.Recollection
-	1,  // 48: tallyboard.v1.RecoveryService.GetSnapshot:output_type -> tallyboard.v1.SnapshotPart
-	2,  // 49: tallyboard.v1.RecoveryService.GetFooting:output_type -> tallyboard.v1.Footing
-	4,  // 50: tallyboard.v1.RecoveryService.GetDecisions:output_type -> tallyboard.v1.Decisions
-	33, // [33:51] is the sub-list for method output_type
-	15, // [15:33] is the sub-list for method input_type
+	10, // 20: tallyboard.v1.PublicService.GetReports:input_type -> tallyboard.v1.ReportsRequest
+	12, // 21: tallyboard.v1.PublicService.GetBoard:input_type -> tallyboard.v1.BoardRequest
+	14, // 22: tallyboard.v1.PublicService.GetBlocks:input_type -> tallyboard.v1.BlocksRequest
+	16, // 23: tallyboard.v1.PublicService.GetEvidence:input_type -> tallyboard.v1.EvidenceRequest
+	24, // 24: tallyboard.v1.HospitalService.Duties:input_type -> tallyboard.v1.Empty
+	27, // 25: tallyboard.v1.HospitalService.GetModel:input_type -> tallyboard.v1.Number
+	5,  // 26: tallyboard.v1.HospitalService.Deliver:input_type -> tallyboard.v1.Body
+	18, // 27: tallyboard.v1.PeerService.Gossip:input_type -> tallyboard.v1.Notes
+	8,  // 28: tallyboard.v1.PeerService.Relay:input_type -> tallyboard.v1.SubmitRequest
+	17, // 29: tallyboard.v1.PeerService.CopyModel:input_type -> tallyboard.v1.ModelRequest
+	24, // 30: tallyboard.v1.RecoveryService.Recall:input_type -> tallyboard.v1.Empty
+	24, // 31: tallyboard.v1.RecoveryService.GetSnapshot:input_type -> tallyboard.v1.Empty
+	28, // 32: tallyboard.v1.RecoveryService.GetFooting:input_type -> tallyboard.v1.Moment
+	28, // 33: tallyboard.v1.RecoveryService.GetDecisions:input_type -> tallyboard.v1.Moment
+	26, // 34: tallyboard.v1.PublicService.Read:output_type -> tallyboard.v1.Witness
+	26, // 35: tallyboard.v1.PublicService.Watch:output_type -> tallyboard.v1.Witness
+	26, // 36: tallyboard.v1.PublicService.Submit:output_type -> tallyboard.v1.Witness
+	28, // 37: tallyboard.v1.PublicService.Post:output_type -> tallyboard.v1.Moment
+	5,  // 38: tallyboard.v1.PublicService.GetReceipt:output_type -> tallyboard.v1.Body
+	11, // 39: tallyboard.v1.PublicService.GetReports:output_type -> tallyboard.v1.Reports
+	13, // 40: tallyboard.v1.PublicService.GetBoard:output_type -> tallyboard.v1.BoardPage
+	15, // 41: tallyboard.v1.PublicService.GetBlocks:output_type -> tallyboard.v1.Blocks
+	5,  // 42: tallyboard.v1.PublicService.GetEvidence:output_type -> tallyboard.v1.Body
+	26, // 43: tallyboard.v1.HospitalService.Duties:output_type -> tallyboard.v1.Witness
+	5,  // 44: tallyboard.v1.HospitalService.GetModel:output_type -> tallyboard.v1.Body
+	24, // 45: tallyboard.v1.HospitalService.Deliver:output_type -> tallyboard.v1.Empty
+	24, // 46: tallyboard.v1.PeerService.Gossip:output_type -> tallyboard.v1.Empty
+	24, // 47: tallyboard.v1.PeerService.Relay:output_type -> tallyboard.v1.Empty
+	5,  // 48: tallyboard.v1.PeerService.CopyModel:output_type -> tallyboard.v1.Body
+	0,  // 49: tallyboard.v1.RecoveryService.Recall:output_type -> tallyboard.v1.Recollection
+	1,  // 50: tallyboard.v1.RecoveryService.GetSnapshot:output_type -> tallyboard.v1.SnapshotPart
+	2,  // 51: tallyboard.v1.RecoveryService.GetFooting:output_type -> tallyboard.v1.Footing
+	4,  // 52: tallyboard.v1.RecoveryService.GetDecisions:output_type -> tallyboard.v1.Decisions
+	34, // [34:53] is the sub-list for method output_type
+	15, // [15:34] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
 	15, // [15:15] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name
@@ -1574,7 +1700,7 @@ func file_tallyboard_v1_api_proto_init() {
 		(*Query_Job)(nil),
 		(*Query_TeamName)(nil),
 	}
-	file_tallyboard_v1_api_proto_msgTypes[17].OneofWrappers = []any{
+	file_tallyboard_v1_api_proto_msgTypes[19].OneofWrappers = []any{
 		(*Note_Entry)(nil),
 		(*Note_Endorsement)(nil),
 		(*Note_Share)(nil),
@@ -1587,7 +1713,7 @@ func file_tallyboard_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_api_proto_rawDesc), len(file_tallyboard_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -29,6 +29,9 @@ func Encode(m proto.Message) []byte {
 	return data
 }
 
+// FullReportsBytes is the size at which a page of reports is full. Those of 40 hospitals usually fit in one.
+const FullReportsBytes = 1 << 20
+
 // Pointer is a pointer to the message type T.
 type Pointer[T any] interface {
 	*T

@@ -58,6 +58,8 @@ func forged(answer any) any {
 		return &wire.BoardPage{Witness: a.Witness, Rows: lastFlipped(a.Rows)}
 	case *wire.Blocks:
 		return &wire.Blocks{Blocks: lastFlipped(a.Blocks)}
+	case *wire.Reports:
+		return &wire.Reports{Reports: lastFlipped(a.Reports)}
 	}
 	return nil
 }
@@ -71,6 +73,8 @@ func respond(answer any, otherwise connect.AnyResponse) connect.AnyResponse {
 	case *wire.BoardPage:
 		return connect.NewResponse(a)
 	case *wire.Blocks:
+		return connect.NewResponse(a)
+	case *wire.Reports:
 		return connect.NewResponse(a)
 	}
 	return otherwise

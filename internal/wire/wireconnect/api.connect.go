@@ -53,6 +53,9 @@ const (
 	// PublicServiceGetReceiptProcedure is the fully-qualified name of the PublicService's GetReceipt
 	// RPC.
 	PublicServiceGetReceiptProcedure = "/tallyboard.v1.PublicService/GetReceipt"
+	// PublicServiceGetReportsProcedure is the fully-qualified name of the PublicService's GetReports
+	// RPC.
+	PublicServiceGetReportsProcedure = "/tallyboard.v1.PublicService/GetReports"
 	// PublicServiceGetBoardProcedure is the fully-qualified name of the PublicService's GetBoard RPC.
 	PublicServiceGetBoardProcedure = "/tallyboard.v1.PublicService/GetBoard"
 	// PublicServiceGetBlocksProcedure is the fully-qualified name of the PublicService's GetBlocks RPC.
@@ -98,6 +101,9 @@ type PublicServiceClient interface {
 	Post(context.Context, *wire.Signed) (*wire.Moment, error)
 	// GetReceipt returns the evidence for a published score, or for a round of training.
 	GetReceipt(context.Context, *wire.ReceiptRequest) (*wire.Body, error)
+	// GetReports returns some of a sealed tally's reports in a range, from its start. They are
+	// most of a receipt, and can be fetched while the sum is being opened.
+	GetReports(context.Context, *wire.ReportsRequest) (*wire.Reports, error)
 	// GetBoard returns a challenge and its scores from a given row on. It is current, like Read.
 	GetBoard(context.Context, *wire.BoardRequest) (*wire.BoardPage, error)
 	// GetBlocks returns some of the blocks in a range, from its start.
@@ -147,6 +153,12 @@ func NewPublicServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(publicServiceMethods.ByName("GetReceipt")),
 			connect.WithClientOptions(opts...),
 		),
+		getReports: connect.NewClient[wire.ReportsRequest, wire.Reports](
+			httpClient,
+			baseURL+PublicServiceGetReportsProcedure,
+			connect.WithSchema(publicServiceMethods.ByName("GetReports")),
+			connect.WithClientOptions(opts...),
+		),
 		getBoard: connect.NewClient[wire.BoardRequest, wire.BoardPage](
 			httpClient,
 			baseURL+PublicServiceGetBoardProcedure,
@@ -175,6 +187,7 @@ type publicServiceClient struct {
 	submit      *connect.Client[wire.SubmitRequest, wire.Witness]
 	post        *connect.Client[wire.Signed, wire.Moment]
 	getReceipt  *connect.Client[wire.ReceiptRequest, wire.Body]
+	getReports  *connect.Client[wire.ReportsRequest, wire.Reports]
 	getBoard    *connect.Client[wire.BoardRequest, wire.BoardPage]
 	getBlocks   *connect.Client[wire.BlocksRequest, wire.Blocks]
 	getEvidence *connect.Client[wire.EvidenceRequest, wire.Body]
@@ -221,6 +234,15 @@ func (c *publicServiceClient) GetReceipt(ctx context.Context, req *wire.ReceiptR
 	return nil, err
 }
 
+// GetReports calls tallyboard.v1.PublicService.GetReports.
+func (c *publicServiceClient) GetReports(ctx context.Context, req *wire.ReportsRequest) (*wire.Reports, error) {
+	response, err := c.getReports.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetBoard calls tallyboard.v1.PublicService.GetBoard.
 func (c *publicServiceClient) GetBoard(ctx context.Context, req *wire.BoardRequest) (*wire.BoardPage, error) {
 	response, err := c.getBoard.CallUnary(ctx, connect.NewRequest(req))
@@ -260,6 +282,9 @@ type PublicServiceHandler interface {
 	Post(context.Context, *wire.Signed) (*wire.Moment, error)
 	// GetReceipt returns the evidence for a published score, or for a round of training.
 	GetReceipt(context.Context, *wire.ReceiptRequest) (*wire.Body, error)
+	// GetReports returns some of a sealed tally's reports in a range, from its start. They are
+	// most of a receipt, and can be fetched while the sum is being opened.
+	GetReports(context.Context, *wire.ReportsRequest) (*wire.Reports, error)
 	// GetBoard returns a challenge and its scores from a given row on. It is current, like Read.
 	GetBoard(context.Context, *wire.BoardRequest) (*wire.BoardPage, error)
 	// GetBlocks returns some of the blocks in a range, from its start.
@@ -305,6 +330,12 @@ func NewPublicServiceHandler(svc PublicServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(publicServiceMethods.ByName("GetReceipt")),
 		connect.WithHandlerOptions(opts...),
 	)
+	publicServiceGetReportsHandler := connect.NewUnaryHandlerSimple(
+		PublicServiceGetReportsProcedure,
+		svc.GetReports,
+		connect.WithSchema(publicServiceMethods.ByName("GetReports")),
+		connect.WithHandlerOptions(opts...),
+	)
 	publicServiceGetBoardHandler := connect.NewUnaryHandlerSimple(
 		PublicServiceGetBoardProcedure,
 		svc.GetBoard,
@@ -335,6 +366,8 @@ func NewPublicServiceHandler(svc PublicServiceHandler, opts ...connect.HandlerOp
 			publicServicePostHandler.ServeHTTP(w, r)
 		case PublicServiceGetReceiptProcedure:
 			publicServiceGetReceiptHandler.ServeHTTP(w, r)
+		case PublicServiceGetReportsProcedure:
+			publicServiceGetReportsHandler.ServeHTTP(w, r)
 		case PublicServiceGetBoardProcedure:
 			publicServiceGetBoardHandler.ServeHTTP(w, r)
 		case PublicServiceGetBlocksProcedure:
@@ -368,6 +401,10 @@ func (UnimplementedPublicServiceHandler) Post(context.Context, *wire.Signed) (*w
 
 func (UnimplementedPublicServiceHandler) GetReceipt(context.Context, *wire.ReceiptRequest) (*wire.Body, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.PublicService.GetReceipt is not implemented"))
+}
+
+func (UnimplementedPublicServiceHandler) GetReports(context.Context, *wire.ReportsRequest) (*wire.Reports, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.PublicService.GetReports is not implemented"))
 }
 
 func (UnimplementedPublicServiceHandler) GetBoard(context.Context, *wire.BoardRequest) (*wire.BoardPage, error) {

@@ -54,6 +54,11 @@ type File struct {
 	Stall         string `toml:"stall,omitempty" json:"stall"`
 	MaxModelBytes uint32 `toml:"max_model_bytes,omitzero" json:"max_model_bytes"`
 	MaxModelCost  uint64 `toml:"max_model_cost,omitzero" json:"max_model_cost"`
+
+	Inference    string            `toml:"inference,omitempty" json:"inference"`
+	MaxProofCost uint32            `toml:"max_proof_cost,omitzero" json:"max_proof_cost,omitempty"`
+	DefaultScale *Scale            `toml:"default_scale" json:"-"`
+	Scales       map[string]*Scale `toml:"scales,omitempty" json:"scales,omitempty"`
 }
 
 // Read returns the checked spec of the challenge file at path.
@@ -112,6 +117,9 @@ func (f *File) Spec() (_ *wire.ChallengeSpec, err error) {
 		return nil, err
 	}
 	if spec.StallMs, err = milliseconds("stall", f.Stall, defaultStall); err != nil {
+		return nil, err
+	}
+	if err := f.setInference(spec); err != nil {
 		return nil, err
 	}
 	if spec.Organiser, err = f.organiserKey(); err != nil {
@@ -183,6 +191,9 @@ func FileOf(spec *wire.ChallengeSpec) *File {
 		Stall:         (time.Duration(spec.StallMs) * time.Millisecond).String(),
 		MaxModelBytes: spec.MaxModelBytes,
 		MaxModelCost:  spec.MaxModelCost,
+		Inference:     InferenceOf(spec),
+		MaxProofCost:  spec.MaxProofCost,
+		Scales:        scalesOf(spec),
 	}
 }
 

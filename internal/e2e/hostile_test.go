@@ -108,7 +108,7 @@ func (c *cluster) lies(s submission, enemy *identity.Key) *wire.Notes {
 		{Step: &wire.Entry_Invite{Invite: new(wire.Invite)}},
 		{Step: &wire.Entry_Vouch{Vouch: &wire.Vouch{
 			// The second offer is well signed, and its model is on nobody's disk.
-			Offers:       []*wire.Signed{{}, c.request(c.Teams[1].Key, s.task.linear(3)).Submission},
+			Offers:       []*wire.OfferRef{{}, {Submission: new(wire.Signed)}, {Submission: c.request(c.Teams[1].Key, s.task.linear(3)).Submission}},
 			Reports:      refs,
 			FalseReports: refs,
 			Shared:       []uint64{0, s.tally, math.MaxUint64},

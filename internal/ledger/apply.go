@@ -199,8 +199,8 @@ func asHospital[T any](s *step, author []byte, rule func(*wire.Hospital, T) erro
 func (s *step) vouch(member uint32, vouch *wire.Vouch) error {
 	counted := false
 	note := func(changed bool) { counted = counted || changed }
-	for _, submission := range vouch.Offers {
-		note(s.vouchOffer(member, submission, vouch.ClockMs))
+	for _, ref := range vouch.Offers {
+		note(s.vouchOffer(member, ref, vouch.ClockMs))
 	}
 	for _, ref := range vouch.FalseReports {
 		note(s.accuseHospital(member, ref))

@@ -35,6 +35,8 @@ func RowOf(t *wire.Tally) (*wire.Row, error) {
 		PublishedMs: t.GetResult().GetAt().GetTimeMs(),
 		Cohort:      t.GetSeal().GetCohort(),
 		Counts:      t.GetResult().GetCounts(),
+
+		InferenceProved: t.Proof != nil,
 	}, nil
 }
 

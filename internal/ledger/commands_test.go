@@ -198,7 +198,7 @@ func (s *scenario) vouch(c command) *wire.Vouch {
 	if w[0] == "offer" { // MEMBERS TEAM CHALLENGE MODELS, with clock= ahead of the last block
 		v.ClockMs = s.At.TimeMs + millis(c.option("clock", "0s"))
 		for _, model := range list(w[4]) {
-			v.Offers = append(v.Offers, s.submission(w[2], w[3], fmt.Sprint(model), c))
+			v.Offers = append(v.Offers, &wire.OfferRef{Submission: s.submission(w[2], w[3], fmt.Sprint(model), c)})
 		}
 		return v
 	}

@@ -51,13 +51,13 @@ func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 		return rethrow(err)
 	}
 	challenge, name := challenges.must(s.View, panel.Challenge), hospital.Card.Name
-	e := &wire.Enrolment{Seat: uint32(len(panel.Seats)), Key: hospital.Card.Key, Commitment: enrol.Commitment, Records: enrol.Records, KeyEpoch: challenge.KeyEpoch}
+	e := &wire.Enrolment{Seat: uint32(len(panel.Seats)), Key: hospital.Card.Key, Commitment: enrol.Commitment, Records: enrol.Records, Columns: enrol.Columns, KeyEpoch: challenge.KeyEpoch}
 	earlier := enrolments.get(s.View, pairID(enrol.Panel, name))
 	if earlier != nil {
 		e.Seat, e.Revision = earlier.Seat, earlier.Revision+1
 	}
 	// A challenge gets a new key if the members change before it opens. The same records may follow it there at any time.
-	follows := earlier != nil && earlier.KeyEpoch != e.KeyEpoch && earlier.Records == e.Records && bytes.Equal(earlier.Commitment, e.Commitment)
+	follows := earlier != nil && earlier.KeyEpoch != e.KeyEpoch && sameRecords(earlier, e)
 	switch {
 	case enrol.Revision != e.Revision:
 		return wire.Refuse(wire.Reason_REASON_REPLAYED, "the next enrolment of %s in %s must be revision %d", name, enrol.Panel, e.Revision)
@@ -74,6 +74,9 @@ func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 	if enrol.Panel == TrainingPanel(panel.Challenge) && recordsOn(panel)-earlier.GetRecords()+e.Records > training.MaxPanelRecords {
 		return wire.Refuse(wire.Reason_REASON_CONFLICT, "%s has room for %d records in all; enrol fewer", enrol.Panel, training.MaxPanelRecords)
 	}
+	if err := s.checkHolders(enrol, challenge.Spec, e, earlier); err != nil {
+		return err
+	}
 	if e.Anchors, err = s.checkClassCounts(enrol, challenge, e); err != nil {
 		return err
 	}
@@ -89,6 +92,10 @@ func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 		s.formCell(enrol.Panel)
 	}
 	return nil
+}
+
+func sameRecords(a, b *wire.Enrolment) bool {
+	return a.Records == b.Records && bytes.Equal(a.Commitment, b.Commitment) && bytes.Equal(a.Columns, b.Columns)
 }
 
 // checkClassCounts returns the anchors of an enrolment. It is the one proof that the rules check

@@ -37,7 +37,7 @@ var theLive = sync.OnceValue(func() *live {
 	c.Save("ada", "sepsis", "3")
 	c.Key("stranger")
 	vouch := &wire.Vouch{
-		Offers:       []*wire.Signed{c.Submission("ada", "sepsis", "4", ledger.Day(c.At.TimeMs))},
+		Offers:       []*wire.OfferRef{{Submission: c.Submission("ada", "sepsis", "4", ledger.Day(c.At.TimeMs))}},
 		FalseReports: []*wire.ReportRef{ledgertest.MadeUp(3, 9, "false")},
 		Shared:       []uint64{2},
 		Openings:     []*wire.Opening{{Tally: 2, Counts: []uint64{1, 2, 3, 4}, ShareSet: wire.Hash(nil), Sharing: 1}},
@@ -186,7 +186,7 @@ func TestALiarCannotGrowTheStateForEver(t *testing.T) {
 			return c.Approve(3, &wire.Motion{To: &wire.Motion_AdmitHospital{AdmitHospital: card(i)}})
 		}},
 		"offers": {40, func(c consortium, i int) []byte {
-			return c.Vouch(3, &wire.Vouch{Offers: []*wire.Signed{c.Submission("ada", "sepsis", "x", 1<<20+uint32(i))}})
+			return c.Vouch(3, &wire.Vouch{Offers: []*wire.OfferRef{{Submission: c.Submission("ada", "sepsis", "x", 1<<20+uint32(i))}}})
 		}},
 		"candidates": {1, func(c consortium, i int) []byte {
 			return c.Vouch(3, &wire.Vouch{Reports: []*wire.ReportRef{{Tally: 3, Hash: hash(i)}}})

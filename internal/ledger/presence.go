@@ -77,7 +77,7 @@ func (s *step) timeHospitals() {
 			s.runTimer(&hospital.SilentMs, &hospital.SilentProposers, shortestMs)
 		}
 		for _, duty := range awaited {
-			s.runTimer(&duty.IdleMs, &duty.IdleProposers, s.specOf(duty.Panel).StallMs)
+			s.runTimer(&duty.IdleMs, &duty.IdleProposers, s.specOf(duty.Panel).StallMs+graceMs(hospital))
 			if s.absent(hospital, duty) {
 				s.stirredPanels[duty.Panel] = true
 			}
@@ -129,6 +129,8 @@ func (s *step) oblige(panel string, seat uint32, number uint64) {
 	}
 	if i, owed := slices.BinarySearch(duty.Owed, number); !owed {
 		duty.Owed = slices.Insert(duty.Owed, i, number)
+		proof := tallies.must(s.View, numberID(number)).Proof
+		duty.GraceMs = max(duty.GraceMs, provingMs(proof, panels.must(s.View, panel).Seats[seat].Records))
 	}
 }
 
@@ -136,7 +138,9 @@ func (s *step) release(hospital *wire.Hospital, duty *wire.Duty, number uint64) 
 	if !slices.Contains(duty.Owed, number) {
 		return
 	}
-	remove(&duty.Owed, number)
+	if remove(&duty.Owed, number); len(duty.Owed) == 0 {
+		duty.GraceMs = 0
+	}
 	if !owes(hospital) {
 		remove(&s.agenda.Owing, hospital.Card.Name)
 	}

@@ -41,7 +41,7 @@ func CheckSpec(spec *wire.ChallengeSpec) error {
 	if err := identity.CheckName(spec.GetName()); err != nil {
 		return err
 	}
-	for _, check := range []func(*wire.ChallengeSpec) error{checkTexts, checkColumns, checkSettings} {
+	for _, check := range []func(*wire.ChallengeSpec) error{checkTexts, checkColumns, checkSettings, checkInference} {
 		if err := check(spec); err != nil {
 			return wire.Refuse(wire.Reason_REASON_MALFORMED, "challenge %s: %v", spec.Name, err)
 		}

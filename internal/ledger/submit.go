@@ -106,24 +106,27 @@ func WrongDay(today uint32) error {
 	return &wire.Refusal{Reason: wire.Reason_REASON_WRONG_DAY, Day: today, Message: "this submission is dated for another day; send it again"}
 }
 
-// FindOffer returns the offer of this signed submission, or nil.
-func FindOffer(agenda *wire.Agenda, signed *wire.Signed) *wire.Offer {
+// FindOffer returns the offer that ref is about, or nil. Members who differ on the proof that
+// is due vouch for different offers, so what is saved is what a quorum said.
+func FindOffer(agenda *wire.Agenda, ref *wire.OfferRef) *wire.Offer {
+	signed := ref.GetSubmission()
 	for _, offer := range agenda.Offers {
-		if string(offer.Submission.Signature) == string(signed.GetSignature()) && proto.Equal(offer.Submission, signed) {
+		if string(offer.Submission.Signature) == string(signed.GetSignature()) && proto.Equal(offer.Submission, signed) && proto.Equal(offer.Proof, ref.Proof) {
 			return offer
 		}
 	}
 	return nil
 }
 
-func (s *step) vouchOffer(member uint32, signed *wire.Signed, clockMs int64) bool {
-	offer := FindOffer(s.agenda, signed)
+func (s *step) vouchOffer(member uint32, ref *wire.OfferRef, clockMs int64) bool {
+	offer := FindOffer(s.agenda, ref)
 	if offer == nil {
+		signed := ref.GetSubmission()
 		request, err := s.CheckSubmission(signed)
-		if rethrow(err) != nil || request.Saved || s.offersBy(member, signed.Author) >= maxOffers {
+		if rethrow(err) != nil || request.Saved || !allowsProof(request.Challenge.Spec, ref.Proof) || s.offersBy(member, signed.Author) >= maxOffers {
 			return false
 		}
-		offer = &wire.Offer{Submission: signed}
+		offer = &wire.Offer{Submission: signed, Proof: ref.Proof}
 		s.agenda.Offers = append(s.agenda.Offers, offer)
 	}
 	if !add(&offer.Vouchers, member) {
@@ -153,7 +156,7 @@ func (s *step) settleOffers() {
 				return true
 			}
 			if request.Submission.Day == Day(s.at.TimeMs) {
-				s.save(offer.Submission, request)
+				s.save(offer, request)
 				return true
 			}
 		}
@@ -174,7 +177,7 @@ func (s *step) timeIsFresh(offer *wire.Offer) bool {
 	return agree > s.faulty
 }
 
-func (s *step) save(signed *wire.Signed, request *Request) {
+func (s *step) save(offer *wire.Offer, request *Request) {
 	team := request.Team
 	if team.Day != request.Submission.Day {
 		team.Day, team.Used = request.Submission.Day, 0
@@ -188,7 +191,8 @@ func (s *step) save(signed *wire.Signed, request *Request) {
 		Panel:      TestPanel(request.Submission.Challenge),
 		Team:       team.Card.Name,
 		Previous:   team.Latest,
-		Submission: signed,
+		Submission: offer.Submission,
+		Proof:      offer.Proof,
 		Saved:      s.now(),
 	}
 	team.Latest = t.Number

@@ -38,6 +38,7 @@ func Synthetic(w *workload.Workload, world *synth.World) (Plan, error) {
 				MinHospitals: uint32(c.MinHospitals),
 				Bins:         new(uint32(layout.Bins)),
 				Lanes:        new(uint32(layout.Lanes)),
+				Inference:    challenge.InferenceOff,
 			},
 			Records: func(hospital int, folder string) (string, error) {
 				file := c.Name + ".parquet"

@@ -57,7 +57,7 @@ func (m *member) vouchOffer(signed *wire.Signed, request *ledger.Request, file [
 	if err := m.keepOffered(request.Submission, file); err != nil {
 		return err
 	}
-	m.vouches.addOffer(signed)
+	m.vouches.addOffer(&wire.OfferRef{Submission: signed})
 	return nil
 }
 

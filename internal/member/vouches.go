@@ -67,9 +67,9 @@ func (v *vouches) add(part *wire.Vouch) *ticket {
 
 // addOffer queues a vouch for a submission, unless one is on its way. A client tries one member after
 // another while the ledger is slow, and an entry from every member for each try would keep it slow.
-func (v *vouches) addOffer(signed *wire.Signed) {
-	if _, known := v.offers.LoadOrStore(string(signed.Signature), true); !known {
-		v.add(&wire.Vouch{Offers: []*wire.Signed{signed}})
+func (v *vouches) addOffer(ref *wire.OfferRef) {
+	if _, known := v.offers.LoadOrStore(string(ref.Submission.Signature), true); !known {
+		v.add(&wire.Vouch{Offers: []*wire.OfferRef{ref}})
 	}
 }
 
@@ -127,7 +127,7 @@ func (v *vouches) send(ctx context.Context, t *ticket) {
 		<-v.unordered
 		sleep(ctx, resendAfter)
 		for _, offer := range vouch.Offers {
-			v.offers.Delete(string(offer.Signature))
+			v.offers.Delete(string(offer.Submission.Signature))
 		}
 		close(t.ended)
 	}()

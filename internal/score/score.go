@@ -27,6 +27,9 @@ type Score struct {
 	// Coverage is the share of all the records enrolled so far that the score covers.
 	Coverage float64 `json:"coverage"`
 
+	// InferenceProved means that each hospital proved its counts to be this model's results on its enrolled records.
+	InferenceProved bool `json:"inference_proved"`
+
 	// Matrix and Histogram are indexed first by true class.
 	Classes   []string        `json:"classes"`
 	Matrix    [][]uint64      `json:"matrix"`
@@ -46,6 +49,8 @@ func Of(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (_ *Score, e
 		Saved:      time.UnixMilli(row.SavedMs).UTC(),
 		Published:  time.UnixMilli(row.PublishedMs).UTC(),
 		Classes:    spec.Classes,
+
+		InferenceProved: row.InferenceProved,
 	}
 	for _, seat := range row.Cohort {
 		if uint64(seat) >= uint64(len(panel.Seats)) {

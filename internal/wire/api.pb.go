@@ -686,6 +686,75 @@ func (x *SubmitRequest) GetModel() []byte {
 	return nil
 }
 
+type LodgeRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Challenge string                 `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	// These two are as in the Enrol entry that is to follow.
+	Commitment    []byte `protobuf:"bytes,2,opt,name=commitment,proto3" json:"commitment,omitempty"`
+	Records       uint64 `protobuf:"varint,3,opt,name=records,proto3" json:"records,omitempty"`
+	Columns       []byte `protobuf:"bytes,4,opt,name=columns,proto3" json:"columns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LodgeRequest) Reset() {
+	*x = LodgeRequest{}
+	mi := &file_tallyboard_v1_api_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LodgeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LodgeRequest) ProtoMessage() {}
+
+func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_api_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LodgeRequest.ProtoReflect.Descriptor instead.
+func (*LodgeRequest) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LodgeRequest) GetChallenge() string {
+	if x != nil {
+		return x.Challenge
+	}
+	return ""
+}
+
+func (x *LodgeRequest) GetCommitment() []byte {
+	if x != nil {
+		return x.Commitment
+	}
+	return nil
+}
+
+func (x *LodgeRequest) GetRecords() uint64 {
+	if x != nil {
+		return x.Records
+	}
+	return 0
+}
+
+func (x *LodgeRequest) GetColumns() []byte {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
 type ReceiptRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Submission     []byte                 `protobuf:"bytes,1,opt,name=submission,proto3" json:"submission,omitempty"`
@@ -698,7 +767,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[9]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +779,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[9]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +792,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReceiptRequest) GetSubmission() []byte {
@@ -766,7 +835,7 @@ type ReportsRequest struct {
 
 func (x *ReportsRequest) Reset() {
 	*x = ReportsRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +847,7 @@ func (x *ReportsRequest) String() string {
 func (*ReportsRequest) ProtoMessage() {}
 
 func (x *ReportsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +860,7 @@ func (x *ReportsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportsRequest.ProtoReflect.Descriptor instead.
 func (*ReportsRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReportsRequest) GetTally() uint64 {
@@ -824,7 +893,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +905,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +918,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Reports) GetReports() [][]byte {
@@ -870,7 +939,7 @@ type BoardRequest struct {
 
 func (x *BoardRequest) Reset() {
 	*x = BoardRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +951,7 @@ func (x *BoardRequest) String() string {
 func (*BoardRequest) ProtoMessage() {}
 
 func (x *BoardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +964,7 @@ func (x *BoardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoardRequest.ProtoReflect.Descriptor instead.
 func (*BoardRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BoardRequest) GetChallenge() string {
@@ -931,7 +1000,7 @@ type BoardPage struct {
 
 func (x *BoardPage) Reset() {
 	*x = BoardPage{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1012,7 @@ func (x *BoardPage) String() string {
 func (*BoardPage) ProtoMessage() {}
 
 func (x *BoardPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1025,7 @@ func (x *BoardPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoardPage.ProtoReflect.Descriptor instead.
 func (*BoardPage) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BoardPage) GetWitness() *Witness {
@@ -983,7 +1052,7 @@ type BlocksRequest struct {
 
 func (x *BlocksRequest) Reset() {
 	*x = BlocksRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1064,7 @@ func (x *BlocksRequest) String() string {
 func (*BlocksRequest) ProtoMessage() {}
 
 func (x *BlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1077,7 @@ func (x *BlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlocksRequest.ProtoReflect.Descriptor instead.
 func (*BlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BlocksRequest) GetFrom() uint64 {
@@ -1034,7 +1103,7 @@ type Blocks struct {
 
 func (x *Blocks) Reset() {
 	*x = Blocks{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1115,7 @@ func (x *Blocks) String() string {
 func (*Blocks) ProtoMessage() {}
 
 func (x *Blocks) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1128,7 @@ func (x *Blocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocks.ProtoReflect.Descriptor instead.
 func (*Blocks) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Blocks) GetBlocks() [][]byte {
@@ -1079,7 +1148,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1160,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1173,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EvidenceRequest) GetTallyId() []byte {
@@ -1130,7 +1199,7 @@ type ModelRequest struct {
 
 func (x *ModelRequest) Reset() {
 	*x = ModelRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1211,7 @@ func (x *ModelRequest) String() string {
 func (*ModelRequest) ProtoMessage() {}
 
 func (x *ModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1224,7 @@ func (x *ModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelRequest.ProtoReflect.Descriptor instead.
 func (*ModelRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ModelRequest) GetHash() []byte {
@@ -1174,7 +1243,7 @@ type Notes struct {
 
 func (x *Notes) Reset() {
 	*x = Notes{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1255,7 @@ func (x *Notes) String() string {
 func (*Notes) ProtoMessage() {}
 
 func (x *Notes) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1268,7 @@ func (x *Notes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notes.ProtoReflect.Descriptor instead.
 func (*Notes) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Notes) GetNotes() []*Note {
@@ -1225,7 +1294,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1306,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1319,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Note) GetIs() isNote_Is {
@@ -1349,7 +1418,7 @@ type SignedCheckpoint struct {
 
 func (x *SignedCheckpoint) Reset() {
 	*x = SignedCheckpoint{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1430,7 @@ func (x *SignedCheckpoint) String() string {
 func (*SignedCheckpoint) ProtoMessage() {}
 
 func (x *SignedCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1443,7 @@ func (x *SignedCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedCheckpoint.ProtoReflect.Descriptor instead.
 func (*SignedCheckpoint) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SignedCheckpoint) GetCheckpoint() *Checkpoint {
@@ -1402,7 +1471,7 @@ type Sounding struct {
 
 func (x *Sounding) Reset() {
 	*x = Sounding{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1483,7 @@ func (x *Sounding) String() string {
 func (*Sounding) ProtoMessage() {}
 
 func (x *Sounding) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1496,7 @@ func (x *Sounding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sounding.ProtoReflect.Descriptor instead.
 func (*Sounding) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Sounding) GetNonce() uint64 {
@@ -1499,7 +1568,14 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"submission\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\n" +
 	"submission\x12\x14\n" +
-	"\x05model\x18\x02 \x01(\fR\x05model\"\x8e\x01\n" +
+	"\x05model\x18\x02 \x01(\fR\x05model\"\x80\x01\n" +
+	"\fLodgeRequest\x12\x1c\n" +
+	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x1e\n" +
+	"\n" +
+	"commitment\x18\x02 \x01(\fR\n" +
+	"commitment\x12\x18\n" +
+	"\arecords\x18\x03 \x01(\x04R\arecords\x12\x18\n" +
+	"\acolumns\x18\x04 \x01(\fR\acolumns\"\x8e\x01\n" +
 	"\x0eReceiptRequest\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\fR\n" +
@@ -1560,11 +1636,12 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"GetReports\x12\x1d.tallyboard.v1.ReportsRequest\x1a\x16.tallyboard.v1.Reports\x12A\n" +
 	"\bGetBoard\x12\x1b.tallyboard.v1.BoardRequest\x1a\x18.tallyboard.v1.BoardPage\x12@\n" +
 	"\tGetBlocks\x12\x1c.tallyboard.v1.BlocksRequest\x1a\x15.tallyboard.v1.Blocks\x12B\n" +
-	"\vGetEvidence\x12\x1e.tallyboard.v1.EvidenceRequest\x1a\x13.tallyboard.v1.Body2\xb9\x01\n" +
+	"\vGetEvidence\x12\x1e.tallyboard.v1.EvidenceRequest\x1a\x13.tallyboard.v1.Body2\xfb\x01\n" +
 	"\x0fHospitalService\x128\n" +
 	"\x06Duties\x12\x14.tallyboard.v1.Empty\x1a\x16.tallyboard.v1.Witness0\x01\x126\n" +
 	"\bGetModel\x12\x15.tallyboard.v1.Number\x1a\x13.tallyboard.v1.Body\x124\n" +
-	"\aDeliver\x12\x13.tallyboard.v1.Body\x1a\x14.tallyboard.v1.Empty2\xc1\x01\n" +
+	"\aDeliver\x12\x13.tallyboard.v1.Body\x1a\x14.tallyboard.v1.Empty\x12@\n" +
+	"\x05Lodge\x12\x1b.tallyboard.v1.LodgeRequest\x1a\x1a.tallyboard.v1.Endorsement2\xc1\x01\n" +
 	"\vPeerService\x126\n" +
 	"\x06Gossip\x12\x14.tallyboard.v1.Notes\x1a\x14.tallyboard.v1.Empty(\x01\x12;\n" +
 	"\x05Relay\x12\x1c.tallyboard.v1.SubmitRequest\x1a\x14.tallyboard.v1.Empty\x12=\n" +
@@ -1588,7 +1665,7 @@ func file_tallyboard_v1_api_proto_rawDescGZIP() []byte {
 	return file_tallyboard_v1_api_proto_rawDescData
 }
 
-var file_tallyboard_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_tallyboard_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_tallyboard_v1_api_proto_goTypes = []any{
 	(*Recollection)(nil),     // 0: tallyboard.v1.Recollection
 	(*SnapshotPart)(nil),     // 1: tallyboard.v1.SnapshotPart
@@ -1599,83 +1676,87 @@ var file_tallyboard_v1_api_proto_goTypes = []any{
 	(*Query)(nil),            // 6: tallyboard.v1.Query
 	(*ReadRequest)(nil),      // 7: tallyboard.v1.ReadRequest
 	(*SubmitRequest)(nil),    // 8: tallyboard.v1.SubmitRequest
-	(*ReceiptRequest)(nil),   // 9: tallyboard.v1.ReceiptRequest
-	(*ReportsRequest)(nil),   // 10: tallyboard.v1.ReportsRequest
-	(*Reports)(nil),          // 11: tallyboard.v1.Reports
-	(*BoardRequest)(nil),     // 12: tallyboard.v1.BoardRequest
-	(*BoardPage)(nil),        // 13: tallyboard.v1.BoardPage
-	(*BlocksRequest)(nil),    // 14: tallyboard.v1.BlocksRequest
-	(*Blocks)(nil),           // 15: tallyboard.v1.Blocks
-	(*EvidenceRequest)(nil),  // 16: tallyboard.v1.EvidenceRequest
-	(*ModelRequest)(nil),     // 17: tallyboard.v1.ModelRequest
-	(*Notes)(nil),            // 18: tallyboard.v1.Notes
-	(*Note)(nil),             // 19: tallyboard.v1.Note
-	(*SignedCheckpoint)(nil), // 20: tallyboard.v1.SignedCheckpoint
-	(*Sounding)(nil),         // 21: tallyboard.v1.Sounding
-	(*Handover)(nil),         // 22: tallyboard.v1.Handover
-	(*Checkpoint)(nil),       // 23: tallyboard.v1.Checkpoint
-	(*Empty)(nil),            // 24: tallyboard.v1.Empty
-	(*Signed)(nil),           // 25: tallyboard.v1.Signed
-	(*Witness)(nil),          // 26: tallyboard.v1.Witness
-	(*Number)(nil),           // 27: tallyboard.v1.Number
-	(*Moment)(nil),           // 28: tallyboard.v1.Moment
+	(*LodgeRequest)(nil),     // 9: tallyboard.v1.LodgeRequest
+	(*ReceiptRequest)(nil),   // 10: tallyboard.v1.ReceiptRequest
+	(*ReportsRequest)(nil),   // 11: tallyboard.v1.ReportsRequest
+	(*Reports)(nil),          // 12: tallyboard.v1.Reports
+	(*BoardRequest)(nil),     // 13: tallyboard.v1.BoardRequest
+	(*BoardPage)(nil),        // 14: tallyboard.v1.BoardPage
+	(*BlocksRequest)(nil),    // 15: tallyboard.v1.BlocksRequest
+	(*Blocks)(nil),           // 16: tallyboard.v1.Blocks
+	(*EvidenceRequest)(nil),  // 17: tallyboard.v1.EvidenceRequest
+	(*ModelRequest)(nil),     // 18: tallyboard.v1.ModelRequest
+	(*Notes)(nil),            // 19: tallyboard.v1.Notes
+	(*Note)(nil),             // 20: tallyboard.v1.Note
+	(*SignedCheckpoint)(nil), // 21: tallyboard.v1.SignedCheckpoint
+	(*Sounding)(nil),         // 22: tallyboard.v1.Sounding
+	(*Handover)(nil),         // 23: tallyboard.v1.Handover
+	(*Checkpoint)(nil),       // 24: tallyboard.v1.Checkpoint
+	(*Empty)(nil),            // 25: tallyboard.v1.Empty
+	(*Signed)(nil),           // 26: tallyboard.v1.Signed
+	(*Witness)(nil),          // 27: tallyboard.v1.Witness
+	(*Number)(nil),           // 28: tallyboard.v1.Number
+	(*Moment)(nil),           // 29: tallyboard.v1.Moment
+	(*Endorsement)(nil),      // 30: tallyboard.v1.Endorsement
 }
 var file_tallyboard_v1_api_proto_depIdxs = []int32{
-	22, // 0: tallyboard.v1.Recollection.handovers:type_name -> tallyboard.v1.Handover
-	23, // 1: tallyboard.v1.SnapshotPart.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	23, // 0: tallyboard.v1.Recollection.handovers:type_name -> tallyboard.v1.Handover
+	24, // 1: tallyboard.v1.SnapshotPart.checkpoint:type_name -> tallyboard.v1.Checkpoint
 	3,  // 2: tallyboard.v1.Footing.last:type_name -> tallyboard.v1.Decision
-	23, // 3: tallyboard.v1.Footing.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	24, // 3: tallyboard.v1.Footing.checkpoint:type_name -> tallyboard.v1.Checkpoint
 	3,  // 4: tallyboard.v1.Decisions.decisions:type_name -> tallyboard.v1.Decision
-	24, // 5: tallyboard.v1.Query.consortium:type_name -> tallyboard.v1.Empty
+	25, // 5: tallyboard.v1.Query.consortium:type_name -> tallyboard.v1.Empty
 	6,  // 6: tallyboard.v1.ReadRequest.query:type_name -> tallyboard.v1.Query
-	25, // 7: tallyboard.v1.SubmitRequest.submission:type_name -> tallyboard.v1.Signed
-	26, // 8: tallyboard.v1.BoardPage.witness:type_name -> tallyboard.v1.Witness
-	19, // 9: tallyboard.v1.Notes.notes:type_name -> tallyboard.v1.Note
-	20, // 10: tallyboard.v1.Note.endorsement:type_name -> tallyboard.v1.SignedCheckpoint
-	25, // 11: tallyboard.v1.Note.share:type_name -> tallyboard.v1.Signed
-	21, // 12: tallyboard.v1.Note.ping:type_name -> tallyboard.v1.Sounding
-	21, // 13: tallyboard.v1.Note.pong:type_name -> tallyboard.v1.Sounding
-	23, // 14: tallyboard.v1.SignedCheckpoint.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	26, // 7: tallyboard.v1.SubmitRequest.submission:type_name -> tallyboard.v1.Signed
+	27, // 8: tallyboard.v1.BoardPage.witness:type_name -> tallyboard.v1.Witness
+	20, // 9: tallyboard.v1.Notes.notes:type_name -> tallyboard.v1.Note
+	21, // 10: tallyboard.v1.Note.endorsement:type_name -> tallyboard.v1.SignedCheckpoint
+	26, // 11: tallyboard.v1.Note.share:type_name -> tallyboard.v1.Signed
+	22, // 12: tallyboard.v1.Note.ping:type_name -> tallyboard.v1.Sounding
+	22, // 13: tallyboard.v1.Note.pong:type_name -> tallyboard.v1.Sounding
+	24, // 14: tallyboard.v1.SignedCheckpoint.checkpoint:type_name -> tallyboard.v1.Checkpoint
 	7,  // 15: tallyboard.v1.PublicService.Read:input_type -> tallyboard.v1.ReadRequest
 	7,  // 16: tallyboard.v1.PublicService.Watch:input_type -> tallyboard.v1.ReadRequest
 	8,  // 17: tallyboard.v1.PublicService.Submit:input_type -> tallyboard.v1.SubmitRequest
-	25, // 18: tallyboard.v1.PublicService.Post:input_type -> tallyboard.v1.Signed
-	9,  // 19: tallyboard.v1.PublicService.GetReceipt:input_type -> tallyboard.v1.ReceiptRequest
-	10, // 20: tallyboard.v1.PublicService.GetReports:input_type -> tallyboard.v1.ReportsRequest
-	12, // 21: tallyboard.v1.PublicService.GetBoard:input_type -> tallyboard.v1.BoardRequest
-	14, // 22: tallyboard.v1.PublicService.GetBlocks:input_type -> tallyboard.v1.BlocksRequest
-	16, // 23: tallyboard.v1.PublicService.GetEvidence:input_type -> tallyboard.v1.EvidenceRequest
-	24, // 24: tallyboard.v1.HospitalService.Duties:input_type -> tallyboard.v1.Empty
-	27, // 25: tallyboard.v1.HospitalService.GetModel:input_type -> tallyboard.v1.Number
+	26, // 18: tallyboard.v1.PublicService.Post:input_type -> tallyboard.v1.Signed
+	10, // 19: tallyboard.v1.PublicService.GetReceipt:input_type -> tallyboard.v1.ReceiptRequest
+	11, // 20: tallyboard.v1.PublicService.GetReports:input_type -> tallyboard.v1.ReportsRequest
+	13, // 21: tallyboard.v1.PublicService.GetBoard:input_type -> tallyboard.v1.BoardRequest
+	15, // 22: tallyboard.v1.PublicService.GetBlocks:input_type -> tallyboard.v1.BlocksRequest
+	17, // 23: tallyboard.v1.PublicService.GetEvidence:input_type -> tallyboard.v1.EvidenceRequest
+	25, // 24: tallyboard.v1.HospitalService.Duties:input_type -> tallyboard.v1.Empty
+	28, // 25: tallyboard.v1.HospitalService.GetModel:input_type -> tallyboard.v1.Number
 	5,  // 26: tallyboard.v1.HospitalService.Deliver:input_type -> tallyboard.v1.Body
-	18, // 27: tallyboard.v1.PeerService.Gossip:input_type -> tallyboard.v1.Notes
-	8,  // 28: tallyboard.v1.PeerService.Relay:input_type -> tallyboard.v1.SubmitRequest
-	17, // 29: tallyboard.v1.PeerService.CopyModel:input_type -> tallyboard.v1.ModelRequest
-	24, // 30: tallyboard.v1.RecoveryService.Recall:input_type -> tallyboard.v1.Empty
-	24, // 31: tallyboard.v1.RecoveryService.GetSnapshot:input_type -> tallyboard.v1.Empty
-	28, // 32: tallyboard.v1.RecoveryService.GetFooting:input_type -> tallyboard.v1.Moment
-	28, // 33: tallyboard.v1.RecoveryService.GetDecisions:input_type -> tallyboard.v1.Moment
-	26, // 34: tallyboard.v1.PublicService.Read:output_type -> tallyboard.v1.Witness
-	26, // 35: tallyboard.v1.PublicService.Watch:output_type -> tallyboard.v1.Witness
-	26, // 36: tallyboard.v1.PublicService.Submit:output_type -> tallyboard.v1.Witness
-	28, // 37: tallyboard.v1.PublicService.Post:output_type -> tallyboard.v1.Moment
-	5,  // 38: tallyboard.v1.PublicService.GetReceipt:output_type -> tallyboard.v1.Body
-	11, // 39: tallyboard.v1.PublicService.GetReports:output_type -> tallyboard.v1.Reports
-	13, // 40: tallyboard.v1.PublicService.GetBoard:output_type -> tallyboard.v1.BoardPage
-	15, // 41: tallyboard.v1.PublicService.GetBlocks:output_type -> tallyboard.v1.Blocks
-	5,  // 42: tallyboard.v1.PublicService.GetEvidence:output_type -> tallyboard.v1.Body
-	26, // 43: tallyboard.v1.HospitalService.Duties:output_type -> tallyboard.v1.Witness
-	5,  // 44: tallyboard.v1.HospitalService.GetModel:output_type -> tallyboard.v1.Body
-	24, // 45: tallyboard.v1.HospitalService.Deliver:output_type -> tallyboard.v1.Empty
-	24, // 46: tallyboard.v1.PeerService.Gossip:output_type -> tallyboard.v1.Empty
-	24, // 47: tallyboard.v1.PeerService.Relay:output_type -> tallyboard.v1.Empty
-	5,  // 48: tallyboard.v1.PeerService.CopyModel:output_type -> tallyboard.v1.Body
-	0,  // 49: tallyboard.v1.RecoveryService.Recall:output_type -> tallyboard.v1.Recollection
-	1,  // 50: tallyboard.v1.RecoveryService.GetSnapshot:output_type -> tallyboard.v1.SnapshotPart
-	2,  // 51: tallyboard.v1.RecoveryService.GetFooting:output_type -> tallyboard.v1.Footing
-	4,  // 52: tallyboard.v1.RecoveryService.GetDecisions:output_type -> tallyboard.v1.Decisions
-	34, // [34:53] is the sub-list for method output_type
-	15, // [15:34] is the sub-list for method input_type
+	9,  // 27: tallyboard.v1.HospitalService.Lodge:input_type -> tallyboard.v1.LodgeRequest
+	19, // 28: tallyboard.v1.PeerService.Gossip:input_type -> tallyboard.v1.Notes
+	8,  // 29: tallyboard.v1.PeerService.Relay:input_type -> tallyboard.v1.SubmitRequest
+	18, // 30: tallyboard.v1.PeerService.CopyModel:input_type -> tallyboard.v1.ModelRequest
+	25, // 31: tallyboard.v1.RecoveryService.Recall:input_type -> tallyboard.v1.Empty
+	25, // 32: tallyboard.v1.RecoveryService.GetSnapshot:input_type -> tallyboard.v1.Empty
+	29, // 33: tallyboard.v1.RecoveryService.GetFooting:input_type -> tallyboard.v1.Moment
+	29, // 34: tallyboard.v1.RecoveryService.GetDecisions:input_type -> tallyboard.v1.Moment
+	27, // 35: tallyboard.v1.PublicService.Read:output_type -> tallyboard.v1.Witness
+	27, // 36: tallyboard.v1.PublicService.Watch:output_type -> tallyboard.v1.Witness
+	27, // 37: tallyboard.v1.PublicService.Submit:output_type -> tallyboard.v1.Witness
+	29, // 38: tallyboard.v1.PublicService.Post:output_type -> tallyboard.v1.Moment
+	5,  // 39: tallyboard.v1.PublicService.GetReceipt:output_type -> tallyboard.v1.Body
+	12, // 40: tallyboard.v1.PublicService.GetReports:output_type -> tallyboard.v1.Reports
+	14, // 41: tallyboard.v1.PublicService.GetBoard:output_type -> tallyboard.v1.BoardPage
+	16, // 42: tallyboard.v1.PublicService.GetBlocks:output_type -> tallyboard.v1.Blocks
+	5,  // 43: tallyboard.v1.PublicService.GetEvidence:output_type -> tallyboard.v1.Body
+	27, // 44: tallyboard.v1.HospitalService.Duties:output_type -> tallyboard.v1.Witness
+	5,  // 45: tallyboard.v1.HospitalService.GetModel:output_type -> tallyboard.v1.Body
+	25, // 46: tallyboard.v1.HospitalService.Deliver:output_type -> tallyboard.v1.Empty
+	30, // 47: tallyboard.v1.HospitalService.Lodge:output_type -> tallyboard.v1.Endorsement
+	25, // 48: tallyboard.v1.PeerService.Gossip:output_type -> tallyboard.v1.Empty
+	25, // 49: tallyboard.v1.PeerService.Relay:output_type -> tallyboard.v1.Empty
+	5,  // 50: tallyboard.v1.PeerService.CopyModel:output_type -> tallyboard.v1.Body
+	0,  // 51: tallyboard.v1.RecoveryService.Recall:output_type -> tallyboard.v1.Recollection
+	1,  // 52: tallyboard.v1.RecoveryService.GetSnapshot:output_type -> tallyboard.v1.SnapshotPart
+	2,  // 53: tallyboard.v1.RecoveryService.GetFooting:output_type -> tallyboard.v1.Footing
+	4,  // 54: tallyboard.v1.RecoveryService.GetDecisions:output_type -> tallyboard.v1.Decisions
+	35, // [35:55] is the sub-list for method output_type
+	15, // [15:35] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
 	15, // [15:15] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name
@@ -1700,7 +1781,7 @@ func file_tallyboard_v1_api_proto_init() {
 		(*Query_Job)(nil),
 		(*Query_TeamName)(nil),
 	}
-	file_tallyboard_v1_api_proto_msgTypes[19].OneofWrappers = []any{
+	file_tallyboard_v1_api_proto_msgTypes[20].OneofWrappers = []any{
 		(*Note_Entry)(nil),
 		(*Note_Endorsement)(nil),
 		(*Note_Share)(nil),
@@ -1713,7 +1794,7 @@ func file_tallyboard_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_api_proto_rawDesc), len(file_tallyboard_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -26,6 +26,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Inference says which of a challenge's scores carry proofs of inference.
+type Inference int32
+
+const (
+	Inference_INFERENCE_OFF      Inference = 0
+	Inference_INFERENCE_PROVABLE Inference = 1 // those of every model that can be proved
+	Inference_INFERENCE_REQUIRED Inference = 2 // all, since other models are refused
+)
+
+// Enum value maps for Inference.
+var (
+	Inference_name = map[int32]string{
+		0: "INFERENCE_OFF",
+		1: "INFERENCE_PROVABLE",
+		2: "INFERENCE_REQUIRED",
+	}
+	Inference_value = map[string]int32{
+		"INFERENCE_OFF":      0,
+		"INFERENCE_PROVABLE": 1,
+		"INFERENCE_REQUIRED": 2,
+	}
+)
+
+func (x Inference) Enum() *Inference {
+	p := new(Inference)
+	*p = x
+	return p
+}
+
+func (x Inference) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Inference) Descriptor() protoreflect.EnumDescriptor {
+	return file_tallyboard_v1_entry_proto_enumTypes[0].Descriptor()
+}
+
+func (Inference) Type() protoreflect.EnumType {
+	return &file_tallyboard_v1_entry_proto_enumTypes[0]
+}
+
+func (x Inference) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Inference.Descriptor instead.
+func (Inference) EnumDescriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{0}
+}
+
 type Architecture int32
 
 const (
@@ -62,11 +112,11 @@ func (x Architecture) String() string {
 }
 
 func (Architecture) Descriptor() protoreflect.EnumDescriptor {
-	return file_tallyboard_v1_entry_proto_enumTypes[0].Descriptor()
+	return file_tallyboard_v1_entry_proto_enumTypes[1].Descriptor()
 }
 
 func (Architecture) Type() protoreflect.EnumType {
-	return &file_tallyboard_v1_entry_proto_enumTypes[0]
+	return &file_tallyboard_v1_entry_proto_enumTypes[1]
 }
 
 func (x Architecture) Number() protoreflect.EnumNumber {
@@ -75,7 +125,7 @@ func (x Architecture) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Architecture.Descriptor instead.
 func (Architecture) EnumDescriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{0}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{1}
 }
 
 // Signed is the envelope of every entry, report and share.
@@ -1187,6 +1237,10 @@ type ChallengeSpec struct {
 	MaxModelBytes uint32                 `protobuf:"varint,16,opt,name=max_model_bytes,json=maxModelBytes,proto3" json:"max_model_bytes,omitempty"`
 	MaxModelCost  uint64                 `protobuf:"varint,17,opt,name=max_model_cost,json=maxModelCost,proto3" json:"max_model_cost,omitempty"`
 	RankBy        string                 `protobuf:"bytes,18,opt,name=rank_by,json=rankBy,proto3" json:"rank_by,omitempty"`
+	Inference     Inference              `protobuf:"varint,40,opt,name=inference,proto3,enum=tallyboard.v1.Inference" json:"inference,omitempty"`
+	// These two are set unless that is off.
+	Scales        []*Scale `protobuf:"bytes,41,rep,name=scales,proto3" json:"scales,omitempty"` // one for each feature
+	MaxProofCost  uint32   `protobuf:"varint,42,opt,name=max_proof_cost,json=maxProofCost,proto3" json:"max_proof_cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1347,6 +1401,89 @@ func (x *ChallengeSpec) GetRankBy() string {
 	return ""
 }
 
+func (x *ChallengeSpec) GetInference() Inference {
+	if x != nil {
+		return x.Inference
+	}
+	return Inference_INFERENCE_OFF
+}
+
+func (x *ChallengeSpec) GetScales() []*Scale {
+	if x != nil {
+		return x.Scales
+	}
+	return nil
+}
+
+func (x *ChallengeSpec) GetMaxProofCost() uint32 {
+	if x != nil {
+		return x.MaxProofCost
+	}
+	return 0
+}
+
+// Scale makes a feature an integer: its value times 10^decimals, rounded.
+type Scale struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Decimals int32                  `protobuf:"zigzag32,1,opt,name=decimals,proto3" json:"decimals,omitempty"`
+	// The least and the greatest such integer.
+	Low           int32 `protobuf:"zigzag32,2,opt,name=low,proto3" json:"low,omitempty"`
+	High          int32 `protobuf:"zigzag32,3,opt,name=high,proto3" json:"high,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Scale) Reset() {
+	*x = Scale{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Scale) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Scale) ProtoMessage() {}
+
+func (x *Scale) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Scale.ProtoReflect.Descriptor instead.
+func (*Scale) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Scale) GetDecimals() int32 {
+	if x != nil {
+		return x.Decimals
+	}
+	return 0
+}
+
+func (x *Scale) GetLow() int32 {
+	if x != nil {
+		return x.Low
+	}
+	return 0
+}
+
+func (x *Scale) GetHigh() int32 {
+	if x != nil {
+		return x.High
+	}
+	return 0
+}
+
 // Dealing is a member's message in a round of key generation.
 type Dealing struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1362,7 +1499,7 @@ type Dealing struct {
 
 func (x *Dealing) Reset() {
 	*x = Dealing{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1511,7 @@ func (x *Dealing) String() string {
 func (*Dealing) ProtoMessage() {}
 
 func (x *Dealing) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1524,7 @@ func (x *Dealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dealing.ProtoReflect.Descriptor instead.
 func (*Dealing) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{14}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Dealing) GetCeremony() uint32 {
@@ -1441,7 +1578,7 @@ func (*Dealing_Review) isDealing_Message() {}
 // Vouch lists what a member has checked and synced to disk since its last one.
 type Vouch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Offers        []*Signed              `protobuf:"bytes,1,rep,name=offers,proto3" json:"offers,omitempty"` // submissions whose model it holds
+	Offers        []*OfferRef            `protobuf:"bytes,1,rep,name=offers,proto3" json:"offers,omitempty"` // submissions whose model it holds
 	Reports       []*ReportRef           `protobuf:"bytes,2,rep,name=reports,proto3" json:"reports,omitempty"`
 	FalseReports  []*ReportRef           `protobuf:"bytes,3,rep,name=false_reports,json=falseReports,proto3" json:"false_reports,omitempty"`
 	Shared        []uint64               `protobuf:"varint,4,rep,packed,name=shared,proto3" json:"shared,omitempty"` // tallies whose share it has sent
@@ -1454,7 +1591,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1603,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,10 +1616,10 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{15}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *Vouch) GetOffers() []*Signed {
+func (x *Vouch) GetOffers() []*OfferRef {
 	if x != nil {
 		return x.Offers
 	}
@@ -1531,6 +1668,112 @@ func (x *Vouch) GetClockMs() int64 {
 	return 0
 }
 
+// OfferRef is a submission, and what admission made of its model.
+type OfferRef struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Submission    *Signed                `protobuf:"bytes,1,opt,name=submission,proto3" json:"submission,omitempty"`
+	Proof         *ProofDue              `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OfferRef) Reset() {
+	*x = OfferRef{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OfferRef) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OfferRef) ProtoMessage() {}
+
+func (x *OfferRef) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OfferRef.ProtoReflect.Descriptor instead.
+func (*OfferRef) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *OfferRef) GetSubmission() *Signed {
+	if x != nil {
+		return x.Submission
+	}
+	return nil
+}
+
+func (x *OfferRef) GetProof() *ProofDue {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+// ProofDue says that every report on a model must carry a proof of inference.
+type ProofDue struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IntegerModel  []byte                 `protobuf:"bytes,1,opt,name=integer_model,json=integerModel,proto3" json:"integer_model,omitempty"` // a digest of the submitted file and of the integer model that it gives
+	Cost          uint32                 `protobuf:"varint,2,opt,name=cost,proto3" json:"cost,omitempty"`                                    // about the nanoseconds that one core takes to prove one record
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProofDue) Reset() {
+	*x = ProofDue{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProofDue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProofDue) ProtoMessage() {}
+
+func (x *ProofDue) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProofDue.ProtoReflect.Descriptor instead.
+func (*ProofDue) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ProofDue) GetIntegerModel() []byte {
+	if x != nil {
+		return x.IntegerModel
+	}
+	return nil
+}
+
+func (x *ProofDue) GetCost() uint32 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
 type ReportRef struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
@@ -1542,7 +1785,7 @@ type ReportRef struct {
 
 func (x *ReportRef) Reset() {
 	*x = ReportRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1797,7 @@ func (x *ReportRef) String() string {
 func (*ReportRef) ProtoMessage() {}
 
 func (x *ReportRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1810,7 @@ func (x *ReportRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRef.ProtoReflect.Descriptor instead.
 func (*ReportRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{16}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReportRef) GetTally() uint64 {
@@ -1602,7 +1845,7 @@ type ShareRef struct {
 
 func (x *ShareRef) Reset() {
 	*x = ShareRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1857,7 @@ func (x *ShareRef) String() string {
 func (*ShareRef) ProtoMessage() {}
 
 func (x *ShareRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1870,7 @@ func (x *ShareRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRef.ProtoReflect.Descriptor instead.
 func (*ShareRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{17}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShareRef) GetTally() uint64 {
@@ -1664,7 +1907,7 @@ type Opening struct {
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1919,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1932,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{18}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Opening) GetTally() uint64 {
@@ -1722,19 +1965,23 @@ func (x *Opening) GetSharing() uint32 {
 
 // Enrol commits a hospital to a set of records.
 type Enrol struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Panel         string                 `protobuf:"bytes,1,opt,name=panel,proto3" json:"panel,omitempty"`
-	Revision      uint32                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"` // 0, then one more for each replacement before the challenge opens
-	Commitment    []byte                 `protobuf:"bytes,3,opt,name=commitment,proto3" json:"commitment,omitempty"`
-	Records       uint64                 `protobuf:"varint,4,opt,name=records,proto3" json:"records,omitempty"`
-	ClassCounts   []byte                 `protobuf:"bytes,5,opt,name=class_counts,json=classCounts,proto3" json:"class_counts,omitempty"` // encrypted and proved
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Panel       string                 `protobuf:"bytes,1,opt,name=panel,proto3" json:"panel,omitempty"`
+	Revision    uint32                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"` // 0, then one more for each replacement before the challenge opens
+	Commitment  []byte                 `protobuf:"bytes,3,opt,name=commitment,proto3" json:"commitment,omitempty"`
+	Records     uint64                 `protobuf:"varint,4,opt,name=records,proto3" json:"records,omitempty"`
+	ClassCounts []byte                 `protobuf:"bytes,5,opt,name=class_counts,json=classCounts,proto3" json:"class_counts,omitempty"` // encrypted and proved
+	// For a test set in a challenge that proves inference: the hash of its columns, and a
+	// quorum's word that they have checked and synced that body.
+	Columns       []byte         `protobuf:"bytes,40,opt,name=columns,proto3" json:"columns,omitempty"`
+	Holders       []*Endorsement `protobuf:"bytes,41,rep,name=holders,proto3" json:"holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1993,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +2006,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Enrol) GetPanel() string {
@@ -1797,6 +2044,20 @@ func (x *Enrol) GetClassCounts() []byte {
 	return nil
 }
 
+func (x *Enrol) GetColumns() []byte {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
+func (x *Enrol) GetHolders() []*Endorsement {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
 // Working is a hospital's sign of life.
 type Working struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1807,7 +2068,7 @@ type Working struct {
 
 func (x *Working) Reset() {
 	*x = Working{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +2080,7 @@ func (x *Working) String() string {
 func (*Working) ProtoMessage() {}
 
 func (x *Working) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +2093,7 @@ func (x *Working) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Working.ProtoReflect.Descriptor instead.
 func (*Working) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{20}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Working) GetSeenHeight() uint64 {
@@ -1852,7 +2113,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +2125,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +2138,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{21}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Invite) GetChallenge() string {
@@ -1903,7 +2164,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +2176,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2189,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{22}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Open) GetChallenge() string {
@@ -1955,7 +2216,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2228,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2241,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{23}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Submission) GetChallenge() string {
@@ -2030,7 +2291,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2303,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2316,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{24}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Consent) GetPanel() string {
@@ -2093,7 +2354,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2366,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2379,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{25}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Policy) GetAnyTeam() bool {
@@ -2179,7 +2440,7 @@ type JobSpec struct {
 
 func (x *JobSpec) Reset() {
 	*x = JobSpec{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2452,7 @@ func (x *JobSpec) String() string {
 func (*JobSpec) ProtoMessage() {}
 
 func (x *JobSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2465,7 @@ func (x *JobSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobSpec.ProtoReflect.Descriptor instead.
 func (*JobSpec) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{26}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *JobSpec) GetChallenge() string {
@@ -2300,7 +2561,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2573,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2586,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Stop) GetJob() []byte {
@@ -2340,14 +2601,15 @@ type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
 	TallyId       []byte                 `protobuf:"bytes,2,opt,name=tally_id,json=tallyId,proto3" json:"tally_id,omitempty"`
-	Proved        []byte                 `protobuf:"bytes,3,opt,name=proved,proto3" json:"proved,omitempty"` // ciphertexts and their proof
+	Proved        []byte                 `protobuf:"bytes,3,opt,name=proved,proto3" json:"proved,omitempty"`        // ciphertexts and their proof
+	Inference     []byte                 `protobuf:"bytes,40,opt,name=inference,proto3" json:"inference,omitempty"` // the proof of inference, exactly if one is due
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2621,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2634,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{28}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Report) GetTally() uint64 {
@@ -2396,6 +2658,13 @@ func (x *Report) GetProved() []byte {
 	return nil
 }
 
+func (x *Report) GetInference() []byte {
+	if x != nil {
+		return x.Inference
+	}
+	return nil
+}
+
 // Share is the payload of a member's signed decryption share.
 type Share struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2409,7 +2678,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2690,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2703,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{29}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Share) GetTally() uint64 {
@@ -2475,7 +2744,7 @@ type ShareSet struct {
 
 func (x *ShareSet) Reset() {
 	*x = ShareSet{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2756,7 @@ func (x *ShareSet) String() string {
 func (*ShareSet) ProtoMessage() {}
 
 func (x *ShareSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +2769,7 @@ func (x *ShareSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareSet.ProtoReflect.Descriptor instead.
 func (*ShareSet) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{30}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ShareSet) GetShares() []*Signed {
@@ -2588,7 +2857,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x05round\x18\x03 \x01(\x10R\x05round\x12\x14\n" +
 	"\x05block\x18\x04 \x01(\fR\x05block\x12\x12\n" +
 	"\x04time\x18\x05 \x01(\fR\x04time\x12\x14\n" +
-	"\x05chain\x18\x06 \x01(\fR\x05chain\"\x8f\x04\n" +
+	"\x05chain\x18\x06 \x01(\fR\x05chain\"\x9b\x05\n" +
 	"\rChallengeSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12 \n" +
@@ -2610,20 +2879,35 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\bstall_ms\x18\x0f \x01(\rR\astallMs\x12&\n" +
 	"\x0fmax_model_bytes\x18\x10 \x01(\rR\rmaxModelBytes\x12$\n" +
 	"\x0emax_model_cost\x18\x11 \x01(\x04R\fmaxModelCost\x12\x17\n" +
-	"\arank_by\x18\x12 \x01(\tR\x06rankBy\"`\n" +
+	"\arank_by\x18\x12 \x01(\tR\x06rankBy\x126\n" +
+	"\tinference\x18( \x01(\x0e2\x18.tallyboard.v1.InferenceR\tinference\x12,\n" +
+	"\x06scales\x18) \x03(\v2\x14.tallyboard.v1.ScaleR\x06scales\x12$\n" +
+	"\x0emax_proof_cost\x18* \x01(\rR\fmaxProofCost\"I\n" +
+	"\x05Scale\x12\x1a\n" +
+	"\bdecimals\x18\x01 \x01(\x11R\bdecimals\x12\x10\n" +
+	"\x03low\x18\x02 \x01(\x11R\x03low\x12\x12\n" +
+	"\x04high\x18\x03 \x01(\x11R\x04high\"`\n" +
 	"\aDealing\x12\x1a\n" +
 	"\bceremony\x18\x01 \x01(\rR\bceremony\x12\x14\n" +
 	"\x04deal\x18\x02 \x01(\fH\x00R\x04deal\x12\x18\n" +
 	"\x06review\x18\x03 \x01(\fH\x00R\x06reviewB\t\n" +
-	"\amessage\"\xcc\x02\n" +
-	"\x05Vouch\x12-\n" +
-	"\x06offers\x18\x01 \x03(\v2\x15.tallyboard.v1.SignedR\x06offers\x122\n" +
+	"\amessage\"\xce\x02\n" +
+	"\x05Vouch\x12/\n" +
+	"\x06offers\x18\x01 \x03(\v2\x17.tallyboard.v1.OfferRefR\x06offers\x122\n" +
 	"\areports\x18\x02 \x03(\v2\x18.tallyboard.v1.ReportRefR\areports\x12=\n" +
 	"\rfalse_reports\x18\x03 \x03(\v2\x18.tallyboard.v1.ReportRefR\ffalseReports\x12\x16\n" +
 	"\x06shared\x18\x04 \x03(\x04R\x06shared\x122\n" +
 	"\bopenings\x18\x05 \x03(\v2\x16.tallyboard.v1.OpeningR\bopenings\x12:\n" +
 	"\ffalse_shares\x18\x06 \x03(\v2\x17.tallyboard.v1.ShareRefR\vfalseShares\x12\x19\n" +
-	"\bclock_ms\x18\a \x01(\x03R\aclockMs\"I\n" +
+	"\bclock_ms\x18\a \x01(\x03R\aclockMs\"p\n" +
+	"\bOfferRef\x125\n" +
+	"\n" +
+	"submission\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\n" +
+	"submission\x12-\n" +
+	"\x05proof\x18\x02 \x01(\v2\x17.tallyboard.v1.ProofDueR\x05proof\"C\n" +
+	"\bProofDue\x12#\n" +
+	"\rinteger_model\x18\x01 \x01(\fR\fintegerModel\x12\x12\n" +
+	"\x04cost\x18\x02 \x01(\rR\x04cost\"I\n" +
 	"\tReportRef\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\rR\x04seat\x12\x12\n" +
@@ -2636,7 +2920,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x1b\n" +
 	"\tshare_set\x18\x03 \x01(\fR\bshareSet\x12\x18\n" +
-	"\asharing\x18\x04 \x01(\rR\asharing\"\x96\x01\n" +
+	"\asharing\x18\x04 \x01(\rR\asharing\"\xe6\x01\n" +
 	"\x05Enrol\x12\x14\n" +
 	"\x05panel\x18\x01 \x01(\tR\x05panel\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\rR\brevision\x12\x1e\n" +
@@ -2644,7 +2928,9 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"commitment\x18\x03 \x01(\fR\n" +
 	"commitment\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\x04R\arecords\x12!\n" +
-	"\fclass_counts\x18\x05 \x01(\fR\vclassCounts\"*\n" +
+	"\fclass_counts\x18\x05 \x01(\fR\vclassCounts\x12\x18\n" +
+	"\acolumns\x18( \x01(\fR\acolumns\x124\n" +
+	"\aholders\x18) \x03(\v2\x1a.tallyboard.v1.EndorsementR\aholders\"*\n" +
 	"\aWorking\x12\x1f\n" +
 	"\vseen_height\x18\x01 \x01(\x04R\n" +
 	"seenHeight\"O\n" +
@@ -2689,18 +2975,23 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"round_cost\x18\v \x01(\x04R\troundCost\x12\x14\n" +
 	"\x05delta\x18\f \x01(\x01R\x05delta\"\x18\n" +
 	"\x04Stop\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\fR\x03job\"Q\n" +
+	"\x03job\x18\x01 \x01(\fR\x03job\"o\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x19\n" +
 	"\btally_id\x18\x02 \x01(\fR\atallyId\x12\x16\n" +
-	"\x06proved\x18\x03 \x01(\fR\x06proved\"j\n" +
+	"\x06proved\x18\x03 \x01(\fR\x06proved\x12\x1c\n" +
+	"\tinference\x18( \x01(\fR\tinference\"j\n" +
 	"\x05Share\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x19\n" +
 	"\btally_id\x18\x02 \x01(\fR\atallyId\x12\x16\n" +
 	"\x06proved\x18\x03 \x01(\fR\x06proved\x12\x18\n" +
 	"\asharing\x18\x04 \x01(\rR\asharing\"9\n" +
 	"\bShareSet\x12-\n" +
-	"\x06shares\x18\x01 \x03(\v2\x15.tallyboard.v1.SignedR\x06shares*{\n" +
+	"\x06shares\x18\x01 \x03(\v2\x15.tallyboard.v1.SignedR\x06shares*N\n" +
+	"\tInference\x12\x11\n" +
+	"\rINFERENCE_OFF\x10\x00\x12\x16\n" +
+	"\x12INFERENCE_PROVABLE\x10\x01\x12\x16\n" +
+	"\x12INFERENCE_REQUIRED\x10\x02*{\n" +
 	"\fArchitecture\x12\x1c\n" +
 	"\x18ARCHITECTURE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15ARCHITECTURE_LOGISTIC\x10\x01\x12\x18\n" +
@@ -2719,80 +3010,89 @@ func file_tallyboard_v1_entry_proto_rawDescGZIP() []byte {
 	return file_tallyboard_v1_entry_proto_rawDescData
 }
 
-var file_tallyboard_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_tallyboard_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_tallyboard_v1_entry_proto_goTypes = []any{
-	(Architecture)(0),     // 0: tallyboard.v1.Architecture
-	(*Signed)(nil),        // 1: tallyboard.v1.Signed
-	(*Card)(nil),          // 2: tallyboard.v1.Card
-	(*Genesis)(nil),       // 3: tallyboard.v1.Genesis
-	(*Change)(nil),        // 4: tallyboard.v1.Change
-	(*Handover)(nil),      // 5: tallyboard.v1.Handover
-	(*Endorsement)(nil),   // 6: tallyboard.v1.Endorsement
-	(*Entry)(nil),         // 7: tallyboard.v1.Entry
-	(*Motion)(nil),        // 8: tallyboard.v1.Motion
-	(*Empty)(nil),         // 9: tallyboard.v1.Empty
-	(*Revocation)(nil),    // 10: tallyboard.v1.Revocation
-	(*DoubleSigning)(nil), // 11: tallyboard.v1.DoubleSigning
-	(*Statement)(nil),     // 12: tallyboard.v1.Statement
-	(*Vote)(nil),          // 13: tallyboard.v1.Vote
-	(*ChallengeSpec)(nil), // 14: tallyboard.v1.ChallengeSpec
-	(*Dealing)(nil),       // 15: tallyboard.v1.Dealing
-	(*Vouch)(nil),         // 16: tallyboard.v1.Vouch
-	(*ReportRef)(nil),     // 17: tallyboard.v1.ReportRef
-	(*ShareRef)(nil),      // 18: tallyboard.v1.ShareRef
-	(*Opening)(nil),       // 19: tallyboard.v1.Opening
-	(*Enrol)(nil),         // 20: tallyboard.v1.Enrol
-	(*Working)(nil),       // 21: tallyboard.v1.Working
-	(*Invite)(nil),        // 22: tallyboard.v1.Invite
-	(*Open)(nil),          // 23: tallyboard.v1.Open
-	(*Submission)(nil),    // 24: tallyboard.v1.Submission
-	(*Consent)(nil),       // 25: tallyboard.v1.Consent
-	(*Policy)(nil),        // 26: tallyboard.v1.Policy
-	(*JobSpec)(nil),       // 27: tallyboard.v1.JobSpec
-	(*Stop)(nil),          // 28: tallyboard.v1.Stop
-	(*Report)(nil),        // 29: tallyboard.v1.Report
-	(*Share)(nil),         // 30: tallyboard.v1.Share
-	(*ShareSet)(nil),      // 31: tallyboard.v1.ShareSet
+	(Inference)(0),        // 0: tallyboard.v1.Inference
+	(Architecture)(0),     // 1: tallyboard.v1.Architecture
+	(*Signed)(nil),        // 2: tallyboard.v1.Signed
+	(*Card)(nil),          // 3: tallyboard.v1.Card
+	(*Genesis)(nil),       // 4: tallyboard.v1.Genesis
+	(*Change)(nil),        // 5: tallyboard.v1.Change
+	(*Handover)(nil),      // 6: tallyboard.v1.Handover
+	(*Endorsement)(nil),   // 7: tallyboard.v1.Endorsement
+	(*Entry)(nil),         // 8: tallyboard.v1.Entry
+	(*Motion)(nil),        // 9: tallyboard.v1.Motion
+	(*Empty)(nil),         // 10: tallyboard.v1.Empty
+	(*Revocation)(nil),    // 11: tallyboard.v1.Revocation
+	(*DoubleSigning)(nil), // 12: tallyboard.v1.DoubleSigning
+	(*Statement)(nil),     // 13: tallyboard.v1.Statement
+	(*Vote)(nil),          // 14: tallyboard.v1.Vote
+	(*ChallengeSpec)(nil), // 15: tallyboard.v1.ChallengeSpec
+	(*Scale)(nil),         // 16: tallyboard.v1.Scale
+	(*Dealing)(nil),       // 17: tallyboard.v1.Dealing
+	(*Vouch)(nil),         // 18: tallyboard.v1.Vouch
+	(*OfferRef)(nil),      // 19: tallyboard.v1.OfferRef
+	(*ProofDue)(nil),      // 20: tallyboard.v1.ProofDue
+	(*ReportRef)(nil),     // 21: tallyboard.v1.ReportRef
+	(*ShareRef)(nil),      // 22: tallyboard.v1.ShareRef
+	(*Opening)(nil),       // 23: tallyboard.v1.Opening
+	(*Enrol)(nil),         // 24: tallyboard.v1.Enrol
+	(*Working)(nil),       // 25: tallyboard.v1.Working
+	(*Invite)(nil),        // 26: tallyboard.v1.Invite
+	(*Open)(nil),          // 27: tallyboard.v1.Open
+	(*Submission)(nil),    // 28: tallyboard.v1.Submission
+	(*Consent)(nil),       // 29: tallyboard.v1.Consent
+	(*Policy)(nil),        // 30: tallyboard.v1.Policy
+	(*JobSpec)(nil),       // 31: tallyboard.v1.JobSpec
+	(*Stop)(nil),          // 32: tallyboard.v1.Stop
+	(*Report)(nil),        // 33: tallyboard.v1.Report
+	(*Share)(nil),         // 34: tallyboard.v1.Share
+	(*ShareSet)(nil),      // 35: tallyboard.v1.ShareSet
 }
 var file_tallyboard_v1_entry_proto_depIdxs = []int32{
-	2,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
-	5,  // 1: tallyboard.v1.Genesis.handovers:type_name -> tallyboard.v1.Handover
-	2,  // 2: tallyboard.v1.Change.admit:type_name -> tallyboard.v1.Card
-	4,  // 3: tallyboard.v1.Handover.change:type_name -> tallyboard.v1.Change
-	6,  // 4: tallyboard.v1.Handover.endorsements:type_name -> tallyboard.v1.Endorsement
-	8,  // 5: tallyboard.v1.Entry.approve:type_name -> tallyboard.v1.Motion
-	15, // 6: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
-	16, // 7: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
-	20, // 8: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
-	21, // 9: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
-	22, // 10: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
-	23, // 11: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
-	25, // 12: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
-	27, // 13: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
-	28, // 14: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
-	11, // 15: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
-	9,  // 16: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
-	2,  // 17: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
-	14, // 18: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
-	4,  // 19: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
-	10, // 20: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
-	12, // 21: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
-	12, // 22: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
-	1,  // 23: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.Signed
-	17, // 24: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
-	17, // 25: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
-	19, // 26: tallyboard.v1.Vouch.openings:type_name -> tallyboard.v1.Opening
-	18, // 27: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
-	2,  // 28: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	26, // 29: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	0,  // 30: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	1,  // 31: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	3,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
+	6,  // 1: tallyboard.v1.Genesis.handovers:type_name -> tallyboard.v1.Handover
+	3,  // 2: tallyboard.v1.Change.admit:type_name -> tallyboard.v1.Card
+	5,  // 3: tallyboard.v1.Handover.change:type_name -> tallyboard.v1.Change
+	7,  // 4: tallyboard.v1.Handover.endorsements:type_name -> tallyboard.v1.Endorsement
+	9,  // 5: tallyboard.v1.Entry.approve:type_name -> tallyboard.v1.Motion
+	17, // 6: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
+	18, // 7: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
+	24, // 8: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
+	25, // 9: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
+	26, // 10: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
+	27, // 11: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
+	29, // 12: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
+	31, // 13: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
+	32, // 14: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
+	12, // 15: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
+	10, // 16: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
+	3,  // 17: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
+	15, // 18: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
+	5,  // 19: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
+	11, // 20: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
+	13, // 21: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
+	13, // 22: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
+	0,  // 23: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
+	16, // 24: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
+	19, // 25: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
+	21, // 26: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
+	21, // 27: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
+	23, // 28: tallyboard.v1.Vouch.openings:type_name -> tallyboard.v1.Opening
+	22, // 29: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
+	2,  // 30: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
+	20, // 31: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
+	7,  // 32: tallyboard.v1.Enrol.holders:type_name -> tallyboard.v1.Endorsement
+	3,  // 33: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
+	30, // 34: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	1,  // 35: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	2,  // 36: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }
@@ -2821,7 +3121,7 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Motion_ChangeRoster)(nil),
 		(*Motion_Revoke)(nil),
 	}
-	file_tallyboard_v1_entry_proto_msgTypes[14].OneofWrappers = []any{
+	file_tallyboard_v1_entry_proto_msgTypes[15].OneofWrappers = []any{
 		(*Dealing_Deal)(nil),
 		(*Dealing_Review)(nil),
 	}
@@ -2830,8 +3130,8 @@ func file_tallyboard_v1_entry_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_entry_proto_rawDesc), len(file_tallyboard_v1_entry_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   31,
+			NumEnums:      2,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -485,6 +485,7 @@ type Receipt struct {
 	Witness       *Witness               `protobuf:"bytes,2,opt,name=witness,proto3" json:"witness,omitempty"`
 	Reports       [][]byte               `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"` // in the cohort's order
 	Shares        *ShareSet              `protobuf:"bytes,4,opt,name=shares,proto3" json:"shares,omitempty"`
+	Columns       [][]byte               `protobuf:"bytes,40,rep,name=columns,proto3" json:"columns,omitempty"` // in the cohort's order, if inference was proved
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -543,6 +544,13 @@ func (x *Receipt) GetReports() [][]byte {
 func (x *Receipt) GetShares() *ShareSet {
 	if x != nil {
 		return x.Shares
+	}
+	return nil
+}
+
+func (x *Receipt) GetColumns() [][]byte {
+	if x != nil {
+		return x.Columns
 	}
 	return nil
 }
@@ -1412,6 +1420,7 @@ type Enrolment struct {
 	Records       uint64                 `protobuf:"varint,5,opt,name=records,proto3" json:"records,omitempty"`
 	Anchors       []byte                 `protobuf:"bytes,6,opt,name=anchors,proto3" json:"anchors,omitempty"`                    // the class counts' ciphertexts
 	KeyEpoch      uint32                 `protobuf:"varint,7,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"` // of the key that those are under
+	Columns       []byte                 `protobuf:"bytes,40,opt,name=columns,proto3" json:"columns,omitempty"`                   // their hash, if the panel's reports can need a proof of inference
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1493,6 +1502,13 @@ func (x *Enrolment) GetKeyEpoch() uint32 {
 		return x.KeyEpoch
 	}
 	return 0
+}
+
+func (x *Enrolment) GetColumns() []byte {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
 }
 
 // Hospital is an admitted hospital, what it owes, and how long it has kept others waiting.
@@ -1591,6 +1607,7 @@ type Duty struct {
 	LateVouchers  []uint32               `protobuf:"varint,7,rep,packed,name=late_vouchers,json=lateVouchers,proto3" json:"late_vouchers,omitempty"` // members that saw a good report come after the seal
 	Barred        bool                   `protobuf:"varint,8,opt,name=barred,proto3" json:"barred,omitempty"`                                        // its last report was false
 	Spent         uint64                 `protobuf:"varint,20,opt,name=spent,proto3" json:"spent,omitempty"`                                         // the privacy cost of the rounds that it was in, or has agreed to be in
+	GraceMs       uint32                 `protobuf:"varint,40,opt,name=grace_ms,json=graceMs,proto3" json:"grace_ms,omitempty"`                      // added to the stall time, for the longest proof of inference since it owed nothing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1684,6 +1701,13 @@ func (x *Duty) GetBarred() bool {
 func (x *Duty) GetSpent() uint64 {
 	if x != nil {
 		return x.Spent
+	}
+	return 0
+}
+
+func (x *Duty) GetGraceMs() uint32 {
+	if x != nil {
+		return x.GraceMs
 	}
 	return 0
 }
@@ -1928,6 +1952,7 @@ type Offer struct {
 	Vouchers      []uint32               `protobuf:"varint,2,rep,packed,name=vouchers,proto3" json:"vouchers,omitempty"`
 	ClocksMs      []int64                `protobuf:"varint,3,rep,packed,name=clocks_ms,json=clocksMs,proto3" json:"clocks_ms,omitempty"` // what each voucher's clock read
 	AgeMs         uint32                 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	Proof         *ProofDue              `protobuf:"bytes,40,opt,name=proof,proto3" json:"proof,omitempty"` // the vouchers agree on it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1990,6 +2015,13 @@ func (x *Offer) GetAgeMs() uint32 {
 	return 0
 }
 
+func (x *Offer) GetProof() *ProofDue {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 // Number points at a tally.
 type Number struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2047,6 +2079,7 @@ type Tally struct {
 	Saved      *Moment                `protobuf:"bytes,7,opt,name=saved,proto3" json:"saved,omitempty"`
 	Seal       *Seal                  `protobuf:"bytes,8,opt,name=seal,proto3" json:"seal,omitempty"`
 	Result     *Result                `protobuf:"bytes,9,opt,name=result,proto3" json:"result,omitempty"`
+	Proof      *ProofDue              `protobuf:"bytes,40,opt,name=proof,proto3" json:"proof,omitempty"`
 	// A round of a training job has these, and no submission or previous tally.
 	Job           []byte  `protobuf:"bytes,20,opt,name=job,proto3" json:"job,omitempty"`
 	Round         uint32  `protobuf:"varint,21,opt,name=round,proto3" json:"round,omitempty"`    // 0 draws the first weights
@@ -2144,6 +2177,13 @@ func (x *Tally) GetSeal() *Seal {
 func (x *Tally) GetResult() *Result {
 	if x != nil {
 		return x.Result
+	}
+	return nil
+}
+
+func (x *Tally) GetProof() *ProofDue {
+	if x != nil {
+		return x.Proof
 	}
 	return nil
 }
@@ -2949,18 +2989,19 @@ func (x *Board) GetChain() []byte {
 }
 
 type Row struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
-	Id            []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Team          string                 `protobuf:"bytes,3,opt,name=team,proto3" json:"team,omitempty"`
-	Title         string                 `protobuf:"bytes,4,opt,name=title,proto3" json:"title,omitempty"`
-	Model         []byte                 `protobuf:"bytes,5,opt,name=model,proto3" json:"model,omitempty"`
-	SavedMs       int64                  `protobuf:"varint,6,opt,name=saved_ms,json=savedMs,proto3" json:"saved_ms,omitempty"`
-	PublishedMs   int64                  `protobuf:"varint,7,opt,name=published_ms,json=publishedMs,proto3" json:"published_ms,omitempty"`
-	Cohort        []uint32               `protobuf:"varint,8,rep,packed,name=cohort,proto3" json:"cohort,omitempty"`
-	Counts        []uint64               `protobuf:"varint,9,rep,packed,name=counts,proto3" json:"counts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Tally           uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
+	Id              []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Team            string                 `protobuf:"bytes,3,opt,name=team,proto3" json:"team,omitempty"`
+	Title           string                 `protobuf:"bytes,4,opt,name=title,proto3" json:"title,omitempty"`
+	Model           []byte                 `protobuf:"bytes,5,opt,name=model,proto3" json:"model,omitempty"`
+	SavedMs         int64                  `protobuf:"varint,6,opt,name=saved_ms,json=savedMs,proto3" json:"saved_ms,omitempty"`
+	PublishedMs     int64                  `protobuf:"varint,7,opt,name=published_ms,json=publishedMs,proto3" json:"published_ms,omitempty"`
+	Cohort          []uint32               `protobuf:"varint,8,rep,packed,name=cohort,proto3" json:"cohort,omitempty"`
+	Counts          []uint64               `protobuf:"varint,9,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	InferenceProved bool                   `protobuf:"varint,40,opt,name=inference_proved,json=inferenceProved,proto3" json:"inference_proved,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Row) Reset() {
@@ -3056,6 +3097,13 @@ func (x *Row) GetCounts() []uint64 {
 	return nil
 }
 
+func (x *Row) GetInferenceProved() bool {
+	if x != nil {
+		return x.InferenceProved
+	}
+	return false
+}
+
 // Refusal says why a request changed nothing. Sending it again will not help.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3145,12 +3193,13 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\thandovers\x18\x03 \x03(\v2\x17.tallyboard.v1.HandoverR\thandovers\"]\n" +
 	"\aWitness\x12<\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x1a.tallyboard.v1.CertificateR\vcertificate\x12\x14\n" +
-	"\x05proof\x18\x02 \x01(\fR\x05proof\"\x9c\x01\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof\"\xb6\x01\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x120\n" +
 	"\awitness\x18\x02 \x01(\v2\x16.tallyboard.v1.WitnessR\awitness\x12\x18\n" +
 	"\areports\x18\x03 \x03(\fR\areports\x12/\n" +
-	"\x06shares\x18\x04 \x01(\v2\x17.tallyboard.v1.ShareSetR\x06shares\"P\n" +
+	"\x06shares\x18\x04 \x01(\v2\x17.tallyboard.v1.ShareSetR\x06shares\x12\x18\n" +
+	"\acolumns\x18( \x03(\fR\acolumns\"P\n" +
 	"\n" +
 	"JobReceipt\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\fR\x03job\x120\n" +
@@ -3211,7 +3260,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x04R\arecords\"\x1c\n" +
 	"\x04Cell\x12\x14\n" +
-	"\x05seats\x18\x01 \x03(\rR\x05seats\"\xbe\x01\n" +
+	"\x05seats\x18\x01 \x03(\rR\x05seats\"\xd8\x01\n" +
 	"\tEnrolment\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\rR\brevision\x12\x10\n" +
@@ -3221,14 +3270,15 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"commitment\x12\x18\n" +
 	"\arecords\x18\x05 \x01(\x04R\arecords\x12\x18\n" +
 	"\aanchors\x18\x06 \x01(\fR\aanchors\x12\x1b\n" +
-	"\tkey_epoch\x18\a \x01(\rR\bkeyEpoch\"\xe5\x01\n" +
+	"\tkey_epoch\x18\a \x01(\rR\bkeyEpoch\x12\x18\n" +
+	"\acolumns\x18( \x01(\fR\acolumns\"\xe5\x01\n" +
 	"\bHospital\x12'\n" +
 	"\x04card\x18\x01 \x01(\v2\x13.tallyboard.v1.CardR\x04card\x12+\n" +
 	"\x06duties\x18\x02 \x03(\v2\x13.tallyboard.v1.DutyR\x06duties\x12\x1b\n" +
 	"\tsilent_ms\x18\x03 \x01(\rR\bsilentMs\x12)\n" +
 	"\x10silent_proposers\x18\x04 \x03(\rR\x0fsilentProposers\x12!\n" +
 	"\fheard_height\x18\x05 \x01(\x04R\vheardHeight\x12\x18\n" +
-	"\arevoked\x18\x06 \x01(\bR\arevoked\"\xf5\x01\n" +
+	"\arevoked\x18\x06 \x01(\bR\arevoked\"\x90\x02\n" +
 	"\x04Duty\x12\x14\n" +
 	"\x05panel\x18\x01 \x01(\tR\x05panel\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\rR\x04seat\x12\x12\n" +
@@ -3238,7 +3288,8 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\tdelivered\x18\x06 \x01(\x04R\tdelivered\x12#\n" +
 	"\rlate_vouchers\x18\a \x03(\rR\flateVouchers\x12\x16\n" +
 	"\x06barred\x18\b \x01(\bR\x06barred\x12\x14\n" +
-	"\x05spent\x18\x14 \x01(\x04R\x05spent\"\xe4\x01\n" +
+	"\x05spent\x18\x14 \x01(\x04R\x05spent\x12\x19\n" +
+	"\bgrace_ms\x18( \x01(\rR\agraceMs\"\xe4\x01\n" +
 	"\x04Team\x12'\n" +
 	"\x04card\x18\x01 \x01(\v2\x13.tallyboard.v1.CardR\x04card\x12\x1e\n" +
 	"\n" +
@@ -3268,16 +3319,17 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"ceremonies\x12\x1c\n" +
 	"\tstranding\x18\n" +
 	" \x03(\rR\tstranding\x12$\n" +
-	"\x0enext_search_ms\x18\x15 \x01(\x03R\fnextSearchMs\"\x8e\x01\n" +
+	"\x0enext_search_ms\x18\x15 \x01(\x03R\fnextSearchMs\"\xbd\x01\n" +
 	"\x05Offer\x125\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\n" +
 	"submission\x12\x1a\n" +
 	"\bvouchers\x18\x02 \x03(\rR\bvouchers\x12\x1b\n" +
 	"\tclocks_ms\x18\x03 \x03(\x03R\bclocksMs\x12\x15\n" +
-	"\x06age_ms\x18\x04 \x01(\rR\x05ageMs\"\x1e\n" +
+	"\x06age_ms\x18\x04 \x01(\rR\x05ageMs\x12-\n" +
+	"\x05proof\x18( \x01(\v2\x17.tallyboard.v1.ProofDueR\x05proof\"\x1e\n" +
 	"\x06Number\x12\x14\n" +
-	"\x05tally\x18\x01 \x01(\x04R\x05tally\"\x8a\x03\n" +
+	"\x05tally\x18\x01 \x01(\x04R\x05tally\"\xb9\x03\n" +
 	"\x05Tally\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -3289,7 +3341,8 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"submission\x12+\n" +
 	"\x05saved\x18\a \x01(\v2\x15.tallyboard.v1.MomentR\x05saved\x12'\n" +
 	"\x04seal\x18\b \x01(\v2\x13.tallyboard.v1.SealR\x04seal\x12-\n" +
-	"\x06result\x18\t \x01(\v2\x15.tallyboard.v1.ResultR\x06result\x12\x10\n" +
+	"\x06result\x18\t \x01(\v2\x15.tallyboard.v1.ResultR\x06result\x12-\n" +
+	"\x05proof\x18( \x01(\v2\x17.tallyboard.v1.ProofDueR\x05proof\x12\x10\n" +
 	"\x03job\x18\x14 \x01(\fR\x03job\x12\x14\n" +
 	"\x05round\x18\x15 \x01(\rR\x05round\x12/\n" +
 	"\adropped\x18\x16 \x01(\v2\x15.tallyboard.v1.MomentR\adropped\"\x8e\x03\n" +
@@ -3358,7 +3411,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\vcheckpoints\x18\x02 \x01(\bR\vcheckpoints\"1\n" +
 	"\x05Board\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x14\n" +
-	"\x05chain\x18\x02 \x01(\fR\x05chain\"\xd9\x01\n" +
+	"\x05chain\x18\x02 \x01(\fR\x05chain\"\x84\x02\n" +
 	"\x03Row\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x12\n" +
@@ -3368,7 +3421,8 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\bsaved_ms\x18\x06 \x01(\x03R\asavedMs\x12!\n" +
 	"\fpublished_ms\x18\a \x01(\x03R\vpublishedMs\x12\x16\n" +
 	"\x06cohort\x18\b \x03(\rR\x06cohort\x12\x16\n" +
-	"\x06counts\x18\t \x03(\x04R\x06counts\"d\n" +
+	"\x06counts\x18\t \x03(\x04R\x06counts\x12)\n" +
+	"\x10inference_proved\x18( \x01(\bR\x0finferenceProved\"d\n" +
 	"\aRefusal\x12-\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x15.tallyboard.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
@@ -3466,8 +3520,9 @@ var file_tallyboard_v1_state_proto_goTypes = []any{
 	(*Card)(nil),          // 47: tallyboard.v1.Card
 	(*ChallengeSpec)(nil), // 48: tallyboard.v1.ChallengeSpec
 	(*Signed)(nil),        // 49: tallyboard.v1.Signed
-	(*JobSpec)(nil),       // 50: tallyboard.v1.JobSpec
-	(*DoubleSigning)(nil), // 51: tallyboard.v1.DoubleSigning
+	(*ProofDue)(nil),      // 50: tallyboard.v1.ProofDue
+	(*JobSpec)(nil),       // 51: tallyboard.v1.JobSpec
+	(*DoubleSigning)(nil), // 52: tallyboard.v1.DoubleSigning
 }
 var file_tallyboard_v1_state_proto_depIdxs = []int32{
 	4,  // 0: tallyboard.v1.Certificate.checkpoint:type_name -> tallyboard.v1.Checkpoint
@@ -3492,30 +3547,32 @@ var file_tallyboard_v1_state_proto_depIdxs = []int32{
 	47, // 19: tallyboard.v1.Team.card:type_name -> tallyboard.v1.Card
 	27, // 20: tallyboard.v1.Agenda.offers:type_name -> tallyboard.v1.Offer
 	49, // 21: tallyboard.v1.Offer.submission:type_name -> tallyboard.v1.Signed
-	49, // 22: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
-	31, // 23: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
-	32, // 24: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
-	33, // 25: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
-	31, // 26: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
-	50, // 27: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
-	31, // 28: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
-	1,  // 29: tallyboard.v1.Job.stopped:type_name -> tallyboard.v1.Cause
-	31, // 30: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
-	31, // 31: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
-	31, // 32: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
-	35, // 33: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
-	36, // 34: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
-	37, // 35: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
-	0,  // 36: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
-	14, // 37: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
-	31, // 38: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
-	51, // 39: tallyboard.v1.Lie.double_signing:type_name -> tallyboard.v1.DoubleSigning
-	2,  // 40: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	50, // 22: tallyboard.v1.Offer.proof:type_name -> tallyboard.v1.ProofDue
+	49, // 23: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
+	31, // 24: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
+	32, // 25: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
+	33, // 26: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
+	50, // 27: tallyboard.v1.Tally.proof:type_name -> tallyboard.v1.ProofDue
+	31, // 28: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
+	51, // 29: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
+	31, // 30: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
+	1,  // 31: tallyboard.v1.Job.stopped:type_name -> tallyboard.v1.Cause
+	31, // 32: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
+	31, // 33: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
+	31, // 34: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
+	35, // 35: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
+	36, // 36: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
+	37, // 37: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
+	0,  // 38: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
+	14, // 39: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
+	31, // 40: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
+	52, // 41: tallyboard.v1.Lie.double_signing:type_name -> tallyboard.v1.DoubleSigning
+	2,  // 42: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_state_proto_init() }

@@ -71,13 +71,13 @@ func (q *inquiry) countVouch(backings []backing, height uint64, member int, v *w
 		}
 		return q.Ledger.Tallies[number-1]
 	}
-	for _, offer := range v.Offers {
-		submission := new(wire.Submission)
-		if proto.Unmarshal(offer.Payload, submission) != nil {
+	for _, ref := range v.Offers {
+		offer, submission := ref.Submission, new(wire.Submission)
+		if offer == nil || proto.Unmarshal(offer.Payload, submission) != nil {
 			continue
 		}
 		t := q.tallies[hex.EncodeToString(submissionID(q.Consortium, offer.Author, submission))]
-		if t != nil && height <= t.Saved.GetHeight() && proto.Equal(offer, t.Submission) {
+		if t != nil && height <= t.Saved.GetHeight() && proto.Equal(offer, t.Submission) && proto.Equal(ref.Proof, t.Proof) {
 			backings[t.Number-1].saved.add(member)
 		}
 	}

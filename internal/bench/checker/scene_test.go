@@ -87,7 +87,7 @@ func (s *scene) score(saved, sealed, published uint64, cohort group) *wire.Tally
 		reports.Reports = append(reports.Reports, &wire.ReportRef{Tally: number, Seat: seat, Hash: hash()})
 		s.Clear[idOf(t)][s.panel.Seats[seat].Hospital] = []uint64{1}
 	}
-	s.vouch(saved, 3, &wire.Vouch{Offers: []*wire.Signed{t.Submission}})
+	s.vouch(saved, 3, &wire.Vouch{Offers: []*wire.OfferRef{{Submission: t.Submission}}})
 	s.vouch(sealed, 3, reports)
 	s.vouch(published, 3, &wire.Vouch{Shared: []uint64{number}, Openings: []*wire.Opening{{Tally: number, Counts: t.Result.Counts}}})
 	s.Ledger.Tallies = append(s.Ledger.Tallies, t)

@@ -32,7 +32,7 @@ func (c *Consortium) Launch(spec *wire.ChallengeSpec, records []uint64, teams ..
 // Save has a quorum vouch for a new submission, and returns its tally's number.
 func (c *Consortium) Save(team, challenge, model string) uint64 {
 	signed := c.Submission(team, challenge, model, ledger.Day(c.At.TimeMs+StepMs))
-	c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Offers: []*wire.Signed{signed}, ClockMs: c.At.TimeMs})...)
+	c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Offers: []*wire.OfferRef{{Submission: signed}}, ClockMs: c.At.TimeMs})...)
 	id := ledger.SubmissionID(c.Trust.ID, signed.Author, Must(wire.Decode[wire.Submission](signed.Payload)))
 	return Must(c.View().Submission(id)).Number
 }

@@ -35,8 +35,8 @@ func (w *world) noteVouch(member uint32, vouch *wire.Vouch) {
 			w.vouchers[body] = append(w.vouchers[body], member)
 		}
 	}
-	for _, signed := range vouch.GetOffers() {
-		note(string(signed.Signature))
+	for _, ref := range vouch.GetOffers() {
+		note(string(ref.Submission.Signature))
 	}
 	for _, ref := range vouch.GetReports() {
 		note(reportName(ref))

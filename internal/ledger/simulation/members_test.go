@@ -74,8 +74,8 @@ func (w *world) honestVouch(m *member) *wire.Vouch {
 	for _, s := range w.submissions {
 		// A member allows a few seconds either side of its own midnight.
 		today := s.signed != nil && ledger.Day(w.nowMs+m.skewMs-10_000) <= s.day && s.day <= ledger.Day(w.nowMs+m.skewMs+10_000)
-		if today && !s.answered && !s.badModel && !slices.Contains(ledger.FindOffer(w.agenda, s.signed).GetVouchers(), m.id) && due(string(s.signed.Signature)) {
-			v.Offers = append(v.Offers, s.signed)
+		if today && !s.answered && !s.badModel && !slices.Contains(ledger.FindOffer(w.agenda, &wire.OfferRef{Submission: s.signed}).GetVouchers(), m.id) && due(string(s.signed.Signature)) {
+			v.Offers = append(v.Offers, &wire.OfferRef{Submission: s.signed})
 		}
 	}
 	for _, r := range w.reports {
@@ -124,7 +124,7 @@ func (w *world) lyingVouch() *wire.Vouch {
 	v := &wire.Vouch{ClockMs: pick(w, 0, w.nowMs, w.nowMs+1e9, -1<<63, 1<<63-1)}
 	for _, s := range w.submissions {
 		if len(s.everSigned) > 0 && w.chance(15) {
-			v.Offers = append(v.Offers, pick(w, s.everSigned...))
+			v.Offers = append(v.Offers, &wire.OfferRef{Submission: pick(w, s.everSigned...)})
 		}
 	}
 	for _, r := range w.reports {

@@ -70,6 +70,8 @@ const (
 	HospitalServiceGetModelProcedure = "/tallyboard.v1.HospitalService/GetModel"
 	// HospitalServiceDeliverProcedure is the fully-qualified name of the HospitalService's Deliver RPC.
 	HospitalServiceDeliverProcedure = "/tallyboard.v1.HospitalService/Deliver"
+	// HospitalServiceLodgeProcedure is the fully-qualified name of the HospitalService's Lodge RPC.
+	HospitalServiceLodgeProcedure = "/tallyboard.v1.HospitalService/Lodge"
 	// PeerServiceGossipProcedure is the fully-qualified name of the PeerService's Gossip RPC.
 	PeerServiceGossipProcedure = "/tallyboard.v1.PeerService/Gossip"
 	// PeerServiceRelayProcedure is the fully-qualified name of the PeerService's Relay RPC.
@@ -429,6 +431,8 @@ type HospitalServiceClient interface {
 	GetModel(context.Context, *wire.Number) (*wire.Body, error)
 	// Deliver returns once a report is checked and on disk, or is no longer needed.
 	Deliver(context.Context, *wire.Body) (*wire.Empty, error)
+	// Lodge returns the member's endorsement of a test set's columns, once they are checked and on disk.
+	Lodge(context.Context, *wire.LodgeRequest) (*wire.Endorsement, error)
 }
 
 // NewHospitalServiceClient constructs a client for the tallyboard.v1.HospitalService service. By
@@ -460,6 +464,12 @@ func NewHospitalServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(hospitalServiceMethods.ByName("Deliver")),
 			connect.WithClientOptions(opts...),
 		),
+		lodge: connect.NewClient[wire.LodgeRequest, wire.Endorsement](
+			httpClient,
+			baseURL+HospitalServiceLodgeProcedure,
+			connect.WithSchema(hospitalServiceMethods.ByName("Lodge")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -468,6 +478,7 @@ type hospitalServiceClient struct {
 	duties   *connect.Client[wire.Empty, wire.Witness]
 	getModel *connect.Client[wire.Number, wire.Body]
 	deliver  *connect.Client[wire.Body, wire.Empty]
+	lodge    *connect.Client[wire.LodgeRequest, wire.Endorsement]
 }
 
 // Duties calls tallyboard.v1.HospitalService.Duties.
@@ -493,6 +504,15 @@ func (c *hospitalServiceClient) Deliver(ctx context.Context, req *wire.Body) (*w
 	return nil, err
 }
 
+// Lodge calls tallyboard.v1.HospitalService.Lodge.
+func (c *hospitalServiceClient) Lodge(ctx context.Context, req *wire.LodgeRequest) (*wire.Endorsement, error) {
+	response, err := c.lodge.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // HospitalServiceHandler is an implementation of the tallyboard.v1.HospitalService service.
 type HospitalServiceHandler interface {
 	// Duties sends the caller's record at once when it has new work, at most twice a second
@@ -503,6 +523,8 @@ type HospitalServiceHandler interface {
 	GetModel(context.Context, *wire.Number) (*wire.Body, error)
 	// Deliver returns once a report is checked and on disk, or is no longer needed.
 	Deliver(context.Context, *wire.Body) (*wire.Empty, error)
+	// Lodge returns the member's endorsement of a test set's columns, once they are checked and on disk.
+	Lodge(context.Context, *wire.LodgeRequest) (*wire.Endorsement, error)
 }
 
 // NewHospitalServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -530,6 +552,12 @@ func NewHospitalServiceHandler(svc HospitalServiceHandler, opts ...connect.Handl
 		connect.WithSchema(hospitalServiceMethods.ByName("Deliver")),
 		connect.WithHandlerOptions(opts...),
 	)
+	hospitalServiceLodgeHandler := connect.NewUnaryHandlerSimple(
+		HospitalServiceLodgeProcedure,
+		svc.Lodge,
+		connect.WithSchema(hospitalServiceMethods.ByName("Lodge")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tallyboard.v1.HospitalService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case HospitalServiceDutiesProcedure:
@@ -538,6 +566,8 @@ func NewHospitalServiceHandler(svc HospitalServiceHandler, opts ...connect.Handl
 			hospitalServiceGetModelHandler.ServeHTTP(w, r)
 		case HospitalServiceDeliverProcedure:
 			hospitalServiceDeliverHandler.ServeHTTP(w, r)
+		case HospitalServiceLodgeProcedure:
+			hospitalServiceLodgeHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -557,6 +587,10 @@ func (UnimplementedHospitalServiceHandler) GetModel(context.Context, *wire.Numbe
 
 func (UnimplementedHospitalServiceHandler) Deliver(context.Context, *wire.Body) (*wire.Empty, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.HospitalService.Deliver is not implemented"))
+}
+
+func (UnimplementedHospitalServiceHandler) Lodge(context.Context, *wire.LodgeRequest) (*wire.Endorsement, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.HospitalService.Lodge is not implemented"))
 }
 
 // PeerServiceClient is a client for the tallyboard.v1.PeerService service.

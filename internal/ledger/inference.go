@@ -1,0 +1,100 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/scale"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// The rules about proofs of inference. As with any body, the rules check no such proof themselves.
+// They fix which are due, and on which columns, by what a quorum has said.
+
+const (
+	// MaxProvedFeatures bounds the table of a challenge that proves inference.
+	MaxProvedFeatures = 1024
+	// MaxProofCost is the most that an organiser can allow the proof of one record, in nanoseconds.
+	MaxProofCost = 20_000_000
+)
+
+func checkInference(spec *wire.ChallengeSpec) error {
+	switch {
+	case spec.Inference == wire.Inference_INFERENCE_OFF:
+		if len(spec.Scales) > 0 || spec.MaxProofCost > 0 {
+			return errors.New("scales and max_proof_cost are for a challenge that proves inference")
+		}
+		return nil
+	case spec.Inference != wire.Inference_INFERENCE_PROVABLE && spec.Inference != wire.Inference_INFERENCE_REQUIRED:
+		return errors.New("this version does not know its setting for inference")
+	case len(spec.Shape) > 1 || len(spec.Features) == 0 || len(spec.Features) > MaxProvedFeatures:
+		return fmt.Errorf(`inference is proved only on a table of at most %d features; set inference = "off"`, MaxProvedFeatures)
+	case len(spec.Scales) != len(spec.Features):
+		return errors.New("give a scale for each feature")
+	case spec.MaxProofCost < 1 || spec.MaxProofCost > MaxProofCost:
+		return fmt.Errorf("max_proof_cost must be from 1 to %d", MaxProofCost)
+	}
+	for i, s := range spec.Scales {
+		if err := scale.Check(s); err != nil {
+			return fmt.Errorf("the scale of %q: %w", spec.Features[i], err)
+		}
+	}
+	return nil
+}
+
+// allowsProof reports whether a challenge can have a tally with this proof due, or with nil none.
+func allowsProof(spec *wire.ChallengeSpec, proof *wire.ProofDue) bool {
+	if proof == nil {
+		return spec.Inference != wire.Inference_INFERENCE_REQUIRED
+	}
+	return len(proof.IntegerModel) == wire.HashSize && proof.Cost >= 1 && proof.Cost <= spec.MaxProofCost
+}
+
+// HasColumns reports whether the enrolments on a challenge's panel come with columns.
+func HasColumns(panel string, spec *wire.ChallengeSpec) bool {
+	return spec.Inference != wire.Inference_INFERENCE_OFF && panel == TestPanel(spec.Name)
+}
+
+// ColumnsID names the columns of a hospital's test set. It is the context of their proof, and the pack
+// in which members keep them. It leaves out the collective key, so they outlast a change of members.
+func ColumnsID(consortium []byte, challenge string, e *wire.Enrolment) []byte {
+	return wire.Digest("columns", consortium, []byte(challenge), e.Key, e.Commitment, binary.BigEndian.AppendUint64(nil, e.Records))
+}
+
+// HolderDigest returns what a member signs once it has checked and synced the columns that e names.
+func HolderDigest(consortium []byte, challenge string, e *wire.Enrolment) []byte {
+	return wire.Digest("holder", ColumnsID(consortium, challenge, e), e.Columns)
+}
+
+// checkHolders gives no seat to a hospital until a quorum holds its columns (rule 3).
+func (s *step) checkHolders(enrol *wire.Enrol, spec *wire.ChallengeSpec, e, earlier *wire.Enrolment) error {
+	switch {
+	case !HasColumns(enrol.Panel, spec):
+		if len(enrol.Columns) > 0 || len(enrol.Holders) > 0 {
+			return wire.Refuse(wire.Reason_REASON_MALFORMED, "an enrolment in %s has no columns", enrol.Panel)
+		}
+	case len(enrol.Columns) != wire.HashSize:
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "%s proves inference, so an enrolment names its columns by their hash", spec.Name)
+	case earlier == nil || !sameRecords(earlier, e):
+		if err := identity.CheckQuorum(s.roster, "endorsement of the columns", HolderDigest(s.at.Consortium, spec.Name, e), enrol.Holders); err != nil {
+			return wire.Refuse(wire.Reason_REASON_BAD_SIGNATURE, "%v; lodge them again", err)
+		}
+	}
+	return nil
+}
+
+// provingMs returns how long a hospital may take over a proof, beyond the stall time:
+// twice what one core should need. It is 0 if none is due.
+func provingMs(proof *wire.ProofDue, records uint64) uint32 {
+	return uint32(min(2*uint64(proof.GetCost())*records/1e6, maxTimerMs))
+}
+
+// graceMs is what a hospital's stall time grows by (rule 5). A proof for one panel keeps it from all.
+func graceMs(hospital *wire.Hospital) (longest uint32) {
+	for _, duty := range hospital.Duties {
+		longest = max(longest, duty.GraceMs)
+	}
+	return longest
+}

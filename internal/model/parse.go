@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/tallyboard/tallyboard/internal/onnx"
+	"github.com/tallyboard/tallyboard/internal/protofield"
 )
 
 // A parsed file may take maxExpansion times its size, and parseAllowance more.
@@ -55,23 +56,18 @@ func scan(b []byte, message protoreflect.MessageDescriptor, budget *int) error {
 		field  protoreflect.FieldDescriptor
 	)
 	for len(b) > 0 {
-		next, wire, n := protowire.ConsumeTag(b)
-		if n < 0 || wire == protowire.StartGroupType {
+		found, rest, ok := protofield.Cut(b)
+		if !ok {
 			return errNotONNX
 		}
-		size := protowire.ConsumeFieldValue(next, wire, b[n:])
-		if size < 0 {
-			return errNotONNX
-		}
-		encoded := b[n : n+size]
-		b = b[n+size:]
-		if next != number { // a list is mostly one field, many times over
-			number, field = next, message.Fields().ByNumber(next)
+		b = rest
+		if found.Number != number { // a list is mostly one field, many times over
+			number, field = found.Number, message.Fields().ByNumber(found.Number)
 		}
 		if field == nil {
 			continue
 		}
-		if wire != protowire.BytesType {
+		if !found.Delimited {
 			*budget -= numberBytes
 			continue
 		}
@@ -81,7 +77,7 @@ func scan(b []byte, message protoreflect.MessageDescriptor, budget *int) error {
 			}
 			seen |= 1 << field.Index()
 		}
-		if err := scanContents(encoded, field, budget); err != nil {
+		if err := scanContents(found.Contents, field, budget); err != nil {
 			return err
 		}
 	}
@@ -92,8 +88,7 @@ func scan(b []byte, message protoreflect.MessageDescriptor, budget *int) error {
 }
 
 // scanContents charges for a length-prefixed field.
-func scanContents(encoded []byte, field protoreflect.FieldDescriptor, budget *int) error {
-	contents, _ := protowire.ConsumeBytes(encoded)
+func scanContents(contents []byte, field protoreflect.FieldDescriptor, budget *int) error {
 	switch field.Kind() {
 	case protoreflect.MessageKind:
 		*budget -= messageBytes

@@ -3,9 +3,10 @@ package wire
 import (
 	"errors"
 
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/tallyboard/tallyboard/internal/protofield"
 )
 
 var errCostly = errors.New("the message is malformed, or would take too much memory to read")
@@ -31,17 +32,12 @@ func screen(data []byte, message protoreflect.MessageDescriptor, budget *int) bo
 	}
 	var seen uint64 // a bit for each known field, by its index
 	for len(data) > 0 {
-		number, kind, tagSize := protowire.ConsumeTag(data)
-		if tagSize < 0 || kind == protowire.StartGroupType {
+		found, rest, ok := protofield.Cut(data)
+		if !ok {
 			return false
 		}
-		size := protowire.ConsumeFieldValue(number, kind, data[tagSize:])
-		if size < 0 {
-			return false
-		}
-		value := data[tagSize : tagSize+size]
-		data = data[tagSize+size:]
-		field := message.Fields().ByNumber(number)
+		data = rest
+		field := message.Fields().ByNumber(found.Number)
 		if field == nil {
 			continue
 		}
@@ -50,10 +46,8 @@ func screen(data []byte, message protoreflect.MessageDescriptor, budget *int) bo
 			return false
 		}
 		seen |= bit
-		if field.Message() != nil && kind == protowire.BytesType {
-			if inner, _ := protowire.ConsumeBytes(value); !screen(inner, field.Message(), budget) {
-				return false
-			}
+		if field.Message() != nil && found.Delimited && !screen(found.Contents, field.Message(), budget) {
+			return false
 		}
 	}
 	return true

@@ -37,6 +37,7 @@ Figures are those of the day on which an entry was written. Start with the first
 | [hospital.md](hospital.md) | the hospital's order of work, its memory and its audit |
 | [report-cost.md](report-cost.md) | where a report's CPU time went, and how much came back |
 | [client.md](client.md) | a client that trusts no one member |
+| [metrics.md](metrics.md) | 95% intervals from counts alone, and whether they cover |
 | [training.md](training.md) | joint training as a chain of tallies, with differential privacy |
 
 | how we know that it works | |

@@ -69,7 +69,7 @@ func TestRefusals(t *testing.T) {
 		"silence must be a time":       Template + "silence = '10'",
 		"stall must be a time":         Template + "stall = '1194h'", // would wrap round to under an hour
 		"default_class must be":        Template + "default_class = 'maybe'",
-		"needs two classes and some":   Template + "bins = 0\nrank_by = 'auroc'",
+		"0 bins, rank_by must be one":  Template + "bins = 0\nrank_by = 'auroc'",
 		"leave lanes at 0":             Template + "per_record = true\nlanes = 8",
 		"whose product":                Template + "shape = [2, 2]",
 		"but not both":                 Template + "organiser_key = '00'",

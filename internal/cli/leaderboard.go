@@ -9,8 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyboard/tallyboard/internal/client"
-	"github.com/tallyboard/tallyboard/internal/receipt"
+	"github.com/tallyboard/tallyboard/internal/board"
 )
 
 func (a *app) leaderboard() *cobra.Command {
@@ -24,47 +23,39 @@ Scores over different hospitals are measured on different patients, so they are 
 	}
 	requiredFlag(cmd, &challenge, "challenge", "the challenge's `NAME`")
 	top := cmd.Flags().Int("top", 0, "show only the best `N` over each set of hospitals")
+	asCSV := cmd.Flags().Bool("csv", false, "print every metric with its interval, as CSV that is safe to open in a spreadsheet")
 	a.online(cmd, "", func(ctx context.Context, c *connection, _ []string) error {
-		board, err := c.Leaderboard(ctx, challenge)
+		b, err := c.Leaderboard(ctx, challenge)
 		if err != nil {
 			return err
 		}
-		board.Groups = orEmpty(board.Groups)
-		for i, group := range board.Groups {
-			if *top > 0 && *top < len(group.Scores) {
-				board.Groups[i].Scores = group.Scores[:*top]
-			}
+		if *top > 0 {
+			b = b.Top(*top)
 		}
-		result := struct {
-			*client.Leaderboard
-			NotProved []string `json:"not_proved"`
-		}{board, receipt.NotProved}
-		return a.print(result, func(w io.Writer) { writeLeaderboard(w, board) })
+		if *asCSV && !a.json {
+			return b.WriteCSV(a.stdout)
+		}
+		return a.print(b, func(w io.Writer) { writeLeaderboard(w, b) })
 	})
 	return cmd
 }
 
-func writeLeaderboard(w io.Writer, board *client.Leaderboard) {
-	if len(board.Groups) == 0 {
-		fmt.Fprintf(w, "%s has no scores yet.\n", board.Challenge)
+func writeLeaderboard(w io.Writer, b *board.Board) {
+	if len(b.Groups) == 0 {
+		fmt.Fprintf(w, "%s has no scores yet.\n", b.Challenge)
 		return
 	}
-	fmt.Fprintf(w, "%s, ranked by %s, at height %d\n", board.Challenge, board.RankBy, board.Height)
-	columns := []string{board.RankBy}
-	for _, name := range []string{"accuracy", "balanced_accuracy", "macro_f1"} {
-		if !slices.Contains(columns, name) {
-			columns = append(columns, name)
-		}
-	}
-	for i, group := range board.Groups {
+	fmt.Fprintf(w, "%s, ranked by %s, at height %d\n", b.Challenge, b.RankBy, b.Height)
+	others := slices.DeleteFunc([]string{"accuracy", "balanced_accuracy", "macro_f1"}, func(name string) bool { return name == b.RankBy })
+	for i, group := range b.Groups {
 		fmt.Fprintf(w, "\nOver %s", coverage(group.Hospitals, group.Records, group.Coverage))
 		if i > 0 {
 			fmt.Fprint(w, " (other patients, so not comparable with the scores above)")
 		}
-		fmt.Fprintf(w, ":\nRANK\tTEAM\t%s\tSUBMISSION\tTITLE\n", strings.ToUpper(strings.Join(columns, "\t")))
+		fmt.Fprintf(w, ":\nRANK\tTEAM\t%s\t95%% INTERVAL\t%s\tSUBMISSION\tTITLE\n", strings.ToUpper(b.RankBy), strings.ToUpper(strings.Join(others, "\t")))
 		for _, s := range group.Scores {
-			fmt.Fprintf(w, "%d\t%s\t", s.Rank, s.Team)
-			for _, name := range columns {
+			fmt.Fprintf(w, "%d\t%s\t%s\t%s\t", s.Rank, s.Team, figure(s.Metric(b.RankBy)), interval(&s.Metrics, b.RankBy))
+			for _, name := range others {
 				fmt.Fprintf(w, "%s\t", figure(s.Metric(name)))
 			}
 			fmt.Fprintf(w, "%d\t%s\n", s.Tally, s.Title)

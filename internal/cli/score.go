@@ -14,14 +14,11 @@ import (
 // widestMatrix is the most classes whose matrix still fits a terminal. JSON has it whatever its size.
 const widestMatrix = 12
 
-// shownMetrics are those that text output has room for.
-var shownMetrics = []string{"accuracy", "balanced_accuracy", "macro_f1", "sensitivity", "specificity", "auroc"}
-
 func writeScore(w io.Writer, s *score.Score) {
 	writeSubmission(w, s.Tally, s.Submission, s.Challenge, s.Team, s.Title)
 	fmt.Fprintf(w, "published\t%s\n", s.Published.Format(timeFormat))
 	fmt.Fprintf(w, "covers\t%s\n", coverage(s.Hospitals, s.Records, s.Coverage))
-	writeMetrics(w, s.Metrics)
+	writeMetrics(w, &s.Metrics)
 	writeMatrix(w, s.Classes, s.Matrix)
 }
 
@@ -37,12 +34,20 @@ func coverage(hospitals []string, records uint64, share float64) string {
 	return fmt.Sprintf("%d hospitals with %d records, %.1f%% of those enrolled", len(hospitals), records, math.Floor(1000*share)/10)
 }
 
-func writeMetrics(w io.Writer, m metrics.Metrics) {
-	for _, name := range shownMetrics {
-		if value, _ := m.Named(name); value != nil {
-			fmt.Fprintf(w, "%s\t%s\n", strings.ReplaceAll(name, "_", " "), figure(value))
+func writeMetrics(w io.Writer, m *metrics.Metrics) {
+	fmt.Fprintln(w, "\nMETRIC\tVALUE\t95% INTERVAL")
+	for _, metric := range metrics.All {
+		if value := m.Named(metric.Name); value != nil {
+			fmt.Fprintf(w, "%s\t%s\t%s\n", metric.Title, figure(value), interval(m, metric.Name))
 		}
 	}
+}
+
+func interval(m *metrics.Metrics, name string) string {
+	if ends, ok := m.Intervals[name]; ok {
+		return fmt.Sprintf("%.4f to %.4f", ends[0], ends[1])
+	}
+	return "-"
 }
 
 func figure(value *float64) string {

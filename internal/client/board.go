@@ -7,24 +7,25 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tallyboard/tallyboard/internal/board"
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/score"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
-// board is a challenge's proved rows at one height. It is never changed, so calls can share it.
-type board struct {
+// provedRows are a challenge's rows at one height. They are never changed, so calls can share them.
+type provedRows struct {
 	rows   []*wire.Row
 	chain  []byte
 	seats  int
 	scores []*score.Score
-	groups []Group
+	ranked *board.Board
 }
 
 type boardCache struct {
 	mu     sync.Mutex
-	latest *board
+	latest *provedRows
 }
 
 // newRows are the rows that a board lacks, proved by a view.
@@ -36,11 +37,11 @@ type newRows struct {
 
 // Leaderboard returns every score of a challenge. It fetches only the rows that the client
 // has not seen, and proves that none was changed or left out. Treat the result as read-only.
-func (c *Client) Leaderboard(ctx context.Context, challenge string) (*Leaderboard, error) {
+func (c *Client) Leaderboard(ctx context.Context, challenge string) (*board.Board, error) {
 	if err := identity.CheckName(challenge); err != nil {
 		return nil, err
 	}
-	entry, _ := c.boards.LoadOrStore(challenge, &boardCache{latest: new(board)})
+	entry, _ := c.boards.LoadOrStore(challenge, &boardCache{latest: new(provedRows)})
 	cache := entry.(*boardCache)
 	cache.mu.Lock()
 	known := cache.latest
@@ -52,7 +53,7 @@ func (c *Client) Leaderboard(ctx context.Context, challenge string) (*Leaderboar
 		func(ctx context.Context, m *member) (*newRows, error) {
 			return c.fetchRows(ctx, m, challenge, known, minHeight)
 		},
-		func(fetched *newRows) (*Leaderboard, error) {
+		func(fetched *newRows) (*board.Board, error) {
 			admitted, err := fetched.view.Challenge(challenge)
 			if err != nil {
 				return nil, err
@@ -66,15 +67,14 @@ func (c *Client) Leaderboard(ctx context.Context, challenge string) (*Leaderboar
 				cache.latest = next
 			}
 			cache.mu.Unlock()
-			return &Leaderboard{
-				Challenge: challenge, RankBy: admitted.Spec.RankBy, Height: fetched.view.At().Height,
-				Groups: next.groups, Scores: next.scores,
-			}, nil
+			ranked := *next.ranked
+			ranked.Height = fetched.view.At().Height
+			return &ranked, nil
 		})
 }
 
 // fetchRows takes every page from one member, who is then to blame if the chain does not close.
-func (c *Client) fetchRows(ctx context.Context, m *member, challenge string, known *board, minHeight uint64) (*newRows, error) {
+func (c *Client) fetchRows(ctx context.Context, m *member, challenge string, known *provedRows, minHeight uint64) (*newRows, error) {
 	fetched := &newRows{chain: known.chain}
 	for have := uint64(len(known.rows)); ; {
 		page, err := m.api.GetBoard(ctx, &wire.BoardRequest{Challenge: challenge, From: have, MinHeight: minHeight})
@@ -105,15 +105,15 @@ func (c *Client) fetchRows(ctx context.Context, m *member, challenge string, kno
 	}
 }
 
-func (b *board) extend(spec *wire.ChallengeSpec, fetched *newRows) (*board, error) {
+func (b *provedRows) extend(spec *wire.ChallengeSpec, fetched *newRows) (*provedRows, error) {
 	panel, err := fetched.view.Panel(ledger.TestPanel(spec.Name))
 	if err != nil {
 		return nil, err
 	}
-	if len(fetched.rows) == 0 && len(panel.Seats) == b.seats {
+	if len(fetched.rows) == 0 && len(panel.Seats) == b.seats && b.ranked != nil {
 		return b, nil
 	}
-	next := &board{rows: slices.Clip(b.rows), chain: fetched.chain, seats: len(panel.Seats)}
+	next := &provedRows{rows: slices.Clip(b.rows), chain: fetched.chain, seats: len(panel.Seats)}
 	for _, data := range fetched.rows {
 		row, err := wire.Decode[wire.Row](data)
 		if err != nil {
@@ -132,6 +132,6 @@ func (b *board) extend(spec *wire.ChallengeSpec, fetched *newRows) (*board, erro
 		}
 		next.scores = append(next.scores, s)
 	}
-	next.groups = rank(next.scores, spec.RankBy)
+	next.ranked = board.New(spec, next.scores)
 	return next, nil
 }

@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/metrics"
 	"github.com/tallyboard/tallyboard/internal/scorecard"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
@@ -24,9 +25,6 @@ const (
 	minTimerMs  = 2_000
 	maxTimerMs  = 3_600_000
 )
-
-// Rankings are the metrics that a leaderboard can be ranked by.
-var Rankings = []string{"accuracy", "balanced_accuracy", "macro_f1", "auroc"}
 
 // TestPanel returns the name of the panel that holds a challenge's test sets.
 func TestPanel(challenge string) string { return pairID(challenge, "test") }
@@ -104,12 +102,8 @@ func checkSettings(spec *wire.ChallengeSpec) error {
 		return fmt.Errorf("max_model_bytes must be from 1 to %d", MaxModelBytes)
 	case spec.MaxModelCost < 1:
 		return fmt.Errorf("give max_model_cost")
-	case !slices.Contains(Rankings, spec.RankBy):
-		return fmt.Errorf("rank_by must be one of %s", strings.Join(Rankings, ", "))
-	case spec.RankBy == "auroc" && spec.Bins == 0:
-		return fmt.Errorf("ranking by auroc needs two classes and some bins")
 	}
-	return nil
+	return metrics.CheckRanking(spec.RankBy, len(spec.Classes), int(spec.Bins))
 }
 
 // CheckText refuses text that is too long, or that could take over a terminal.

@@ -1,38 +1,51 @@
-// Package metrics turns a score's opened counts into the figures that people read.
+// Package metrics turns a score's opened counts into the figures and curves that people read.
 //
-// The definitions are scikit-learn's, except that a figure with nothing to divide
-// by is nil, and null in JSON, where scikit-learn would warn and give 0 or NaN.
-// The ledger holds only counts: anyone can derive these again.
+// [Compute] gives every figure in [All] with its 95% interval, and [CurvesOf] gives the curves.
+// The definitions are scikit-learn's, except that a figure with nothing to divide by is nil, and
+// null in JSON, where scikit-learn would warn and give 0 or NaN. Whatever needs a record's risk
+// takes it to be the middle of its bin. The ledger holds only counts: anyone can derive these again.
 package metrics
 
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 )
 
-// Metrics are the figures of one score, each from 0 to 1, or nil if undefined.
+// Metrics are the figures of one score, each nil if undefined. [All] says what they mean.
 type Metrics struct {
-	Accuracy *float64 `json:"accuracy"`
-	// BalancedAccuracy is the mean sensitivity of the classes that have records.
+	Accuracy         *float64 `json:"accuracy"`
 	BalancedAccuracy *float64 `json:"balanced_accuracy"`
-	// MacroF1 is the mean F1 of the classes that have records or were predicted.
-	MacroF1 *float64 `json:"macro_f1"`
+	MacroF1          *float64 `json:"macro_f1"`
+	MCC              *float64 `json:"mcc"`
+	Kappa            *float64 `json:"kappa"`
 
 	// These are for two classes, of which class 1 is the positive one.
 	Sensitivity *float64 `json:"sensitivity"`
 	Specificity *float64 `json:"specificity"`
-	// AUROC needs a histogram. Records in one bin count as tied, so it is close
-	// to the AUROC of the exact risks only if the model spreads them over the bins.
-	AUROC *float64 `json:"auroc"`
+	PPV         *float64 `json:"ppv"`
+	NPV         *float64 `json:"npv"`
+	F1          *float64 `json:"f1"`
 
-	Classes []Class `json:"classes"`
+	// These need a histogram. Records in one bin count as tied, so they are close
+	// to the figures for the exact risks only if the model spreads those over the bins.
+	AUROC            *float64 `json:"auroc"`
+	AveragePrecision *float64 `json:"average_precision"`
+	Brier            *float64 `json:"brier"`
+	CalibrationError *float64 `json:"calibration_error"`
+
+	// Intervals are by name. Every defined figure has one, but for the calibration error.
+	Intervals map[string]Interval `json:"intervals"`
+	Classes   []Class             `json:"classes"`
 }
 
 // Class holds the figures of one class against all the others.
 type Class struct {
 	Sensitivity *float64 `json:"sensitivity"`
 	Specificity *float64 `json:"specificity"`
-	Precision   *float64 `json:"precision"`
+	PPV         *float64 `json:"ppv"`
+	NPV         *float64 `json:"npv"`
 	F1          *float64 `json:"f1"`
 }
 
@@ -42,98 +55,72 @@ func Compute(matrix, histogram [][]uint64) (Metrics, error) {
 	if err := checkShapes(matrix, histogram); err != nil {
 		return Metrics{}, err
 	}
-	// Sums of counts are far below 2^53, so they are exact.
-	var total, right float64
-	actual, predicted := make([]float64, len(matrix)), make([]float64, len(matrix))
-	for label, row := range matrix {
-		for class, count := range row {
-			actual[label] += float64(count)
-			predicted[class] += float64(count)
-		}
-		total, right = total+actual[label], right+float64(row[label])
-	}
-
-	m := Metrics{Accuracy: ratio(right, total)}
-	var sensitivities, f1s []*float64
-	for c := range matrix {
-		hits, others := float64(matrix[c][c]), total-actual[c]
-		class := Class{
-			Sensitivity: ratio(hits, actual[c]),
-			Specificity: ratio(others-(predicted[c]-hits), others),
-			Precision:   ratio(hits, predicted[c]),
-			F1:          ratio(2*hits, actual[c]+predicted[c]),
-		}
-		m.Classes = append(m.Classes, class)
-		sensitivities, f1s = append(sensitivities, class.Sensitivity), append(f1s, class.F1)
-	}
-	m.BalancedAccuracy, m.MacroF1 = mean(sensitivities), mean(f1s)
+	confusion := samplesOf(matrix, padMatrix)
+	from := map[source]samples{anyMatrix: confusion}
 	if len(matrix) == 2 {
-		m.Sensitivity, m.Specificity = m.Classes[1].Sensitivity, m.Classes[1].Specificity
+		from[binaryMatrix] = confusion
 	}
 	if len(histogram) > 0 {
-		m.AUROC = auroc(histogram[0], histogram[1])
+		from[riskHistogram] = samplesOf(histogram, padHistogram)
+	}
+
+	m := Metrics{Intervals: make(map[string]Interval, len(All))}
+	for _, metric := range All {
+		s, ok := from[metric.source]
+		if !ok {
+			continue
+		}
+		value, slope := metric.formula(s.seen)
+		if *metric.field(&m) = defined(value); *metric.field(&m) != nil && slope != nil {
+			m.Intervals[metric.Name] = metric.interval(value, s.padded)
+		}
+	}
+	for c := range matrix {
+		m.Classes = append(m.Classes, classOf(confusion.seen, c))
 	}
 	return m, nil
 }
 
-// Named returns the figure with this JSON name, such as a challenge ranks by.
-// To check a name, call it on the zero Metrics.
-func (m Metrics) Named(name string) (*float64, error) {
-	switch name {
-	case "accuracy":
-		return m.Accuracy, nil
-	case "balanced_accuracy":
-		return m.BalancedAccuracy, nil
-	case "macro_f1":
-		return m.MacroF1, nil
-	case "sensitivity":
-		return m.Sensitivity, nil
-	case "specificity":
-		return m.Specificity, nil
-	case "auroc":
-		return m.AUROC, nil
+// Named returns the figure with this name, or nil if it is undefined or there is none.
+func (m *Metrics) Named(name string) *float64 {
+	if metric := Find(name); metric != nil {
+		return *metric.field(m)
 	}
-	return nil, fmt.Errorf("no metric is called %q: use accuracy, balanced_accuracy, macro_f1, sensitivity, specificity or auroc", name)
+	return nil
+}
+
+// Find returns the metric with this name, or nil.
+func Find(name string) *Metric {
+	if i := slices.IndexFunc(All, func(m Metric) bool { return m.Name == name }); i >= 0 {
+		return &All[i]
+	}
+	return nil
+}
+
+// CheckRanking says why a challenge with so many classes and bins cannot rank by the named metric, if it cannot.
+func CheckRanking(name string, classes, bins int) error {
+	var possible []string
+	for _, m := range All {
+		if m.Ranks && m.Applies(classes, bins) {
+			possible = append(possible, m.Name)
+		}
+	}
+	if !slices.Contains(possible, name) {
+		return fmt.Errorf("with %d classes and %d bins, rank_by must be one of %s", classes, bins, strings.Join(possible, ", "))
+	}
+	return nil
 }
 
 func checkShapes(matrix, histogram [][]uint64) error {
-	for _, row := range matrix {
-		if len(row) != len(matrix) {
-			return errors.New("the confusion matrix is not square")
-		}
+	if len(matrix) < 2 || slices.ContainsFunc(matrix, func(row []uint64) bool { return len(row) != len(matrix) }) {
+		return errors.New("a confusion matrix is square, with at least two classes")
 	}
-	if len(histogram) > 0 && (len(matrix) != 2 || len(histogram) != 2 || len(histogram[0]) != len(histogram[1])) {
+	if len(histogram) > 0 && (len(matrix) != 2 || !isHistogram(histogram)) {
 		return errors.New("a histogram needs two classes with the same bins")
 	}
 	return nil
 }
 
-// auroc is the chance that a positive record is in a higher bin than a negative
-// one, with ties counting half.
-func auroc(negatives, positives []uint64) *float64 {
-	var below, allPositives, pairs float64
-	for bin := range negatives {
-		n, p := float64(negatives[bin]), float64(positives[bin])
-		pairs += float64(p * (below + n/2)) // the conversion forbids fusing, which differs by processor
-		below, allPositives = below+n, allPositives+p
-	}
-	return ratio(pairs, below*allPositives)
-}
-
-func ratio(part, whole float64) *float64 {
-	if whole == 0 {
-		return nil
-	}
-	return new(part / whole)
-}
-
-// mean passes over undefined values.
-func mean(values []*float64) *float64 {
-	var sum, n float64
-	for _, v := range values {
-		if v != nil {
-			sum, n = sum+*v, n+1
-		}
-	}
-	return ratio(sum, n)
+func isHistogram(counts [][]uint64) bool {
+	return len(counts) == 2 && len(counts[0]) > 0 && len(counts[0]) == len(counts[1])
 }

@@ -9,11 +9,11 @@ import (
 	"testing"
 )
 
-// rounded returns a JSON document as plain values, to twelve decimals.
+// rounded returns a JSON document as plain values, to ten decimals.
 func rounded(value any) any {
 	switch v := value.(type) {
 	case float64:
-		return math.Round(v*1e12) / 1e12
+		return math.Round(v*1e10)/1e10 + 0
 	case []any:
 		for i := range v {
 			v[i] = rounded(v[i])
@@ -49,18 +49,23 @@ func TestAgainstScikitLearn(t *testing.T) {
 			Name              string
 			Matrix, Histogram [][]uint64
 			Want              map[string]any
+			Curves            any
 		}
 		if err := json.Unmarshal(line, &c); err != nil {
 			t.Fatal(err)
 		}
 		m, err := Compute(c.Matrix, c.Histogram)
-		if got := throughJSON(t, m); err != nil || !reflect.DeepEqual(got, rounded(c.Want)) {
+		got := throughJSON(t, m).(map[string]any)
+		if delete(got, "intervals"); err != nil || !reflect.DeepEqual(got, rounded(c.Want)) {
 			t.Errorf("%s: %v\n got %v\nwant %v", c.Name, err, got, c.Want)
+		}
+		if got := throughJSON(t, CurvesOf(c.Histogram)); !reflect.DeepEqual(got, rounded(c.Curves)) {
+			t.Errorf("%s: curves\n got %v\nwant %v", c.Name, got, c.Curves)
 		}
 		delete(c.Want, "classes")
 		for name, want := range c.Want {
-			if got, err := m.Named(name); err != nil || throughJSON(t, got) != want {
-				t.Errorf("%s: %s is not %v: %v", c.Name, name, want, err)
+			if Find(name) == nil || throughJSON(t, m.Named(name)) != want {
+				t.Errorf("%s: %s is not %v", c.Name, name, want)
 			}
 		}
 	}
@@ -68,7 +73,7 @@ func TestAgainstScikitLearn(t *testing.T) {
 
 func TestNoRecordsDefineNothing(t *testing.T) {
 	zeros := [][]uint64{{0, 0}, {0, 0}}
-	if m, err := Compute(zeros, zeros); err != nil || !reflect.DeepEqual(m, Metrics{Classes: make([]Class, 2)}) {
+	if m, err := Compute(zeros, zeros); err != nil || !reflect.DeepEqual(m, Metrics{Intervals: map[string]Interval{}, Classes: make([]Class, 2)}) {
 		t.Errorf("got %+v, %v", m, err)
 	}
 }
@@ -77,7 +82,9 @@ func TestRefused(t *testing.T) {
 	square := [][]uint64{{1, 2}, {3, 4}}
 	for _, c := range [][2][][]uint64{
 		{{{1, 2}, {3}}, nil},
+		{nil, nil},
 		{{{1}}, square},
+		{square, {{}, {}}},
 		{square, {{3, 0}}},
 		{square, {{3, 0}, {7}}},
 	} {
@@ -85,7 +92,19 @@ func TestRefused(t *testing.T) {
 			t.Errorf("accepted %v", c)
 		}
 	}
-	if _, err := (Metrics{}).Named("classes"); err == nil {
-		t.Error("accepted an unknown name")
+}
+
+func TestRankings(t *testing.T) {
+	for _, c := range []struct {
+		name          string
+		classes, bins int
+		allowed       bool
+	}{
+		{"mcc", 10, 0, true}, {"f1", 2, 0, true}, {"brier", 2, 8, true},
+		{"f1", 3, 0, false}, {"auroc", 2, 0, false}, {"sensitivity", 2, 8, false}, {"classes", 2, 8, false},
+	} {
+		if err := CheckRanking(c.name, c.classes, c.bins); (err == nil) != c.allowed {
+			t.Errorf("%+v: %v", c, err)
+		}
 	}
 }

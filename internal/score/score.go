@@ -72,7 +72,4 @@ func Of(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (_ *Score, e
 }
 
 // Metric returns the figure with this name, or nil if it is undefined or there is none.
-func (s *Score) Metric(name string) *float64 {
-	figure, _ := s.Metrics.Named(name)
-	return figure
-}
+func (s *Score) Metric(name string) *float64 { return s.Metrics.Named(name) }

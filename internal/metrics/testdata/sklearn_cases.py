@@ -4,7 +4,9 @@ import json
 import warnings
 
 import numpy as np
+from scipy.stats import binomtest
 from sklearn import metrics
+from sklearn.calibration import calibration_curve
 
 warnings.simplefilter("ignore")
 rng = np.random.default_rng(1)
@@ -19,25 +21,63 @@ def one_class(actual, predicted):
     return {
         "sensitivity": defined(metrics.recall_score(actual, predicted, **nan)),
         "specificity": defined(metrics.recall_score(~actual, ~predicted, **nan)),
-        "precision": defined(metrics.precision_score(actual, predicted, **nan)),
+        "ppv": defined(metrics.precision_score(actual, predicted, **nan)),
+        "npv": defined(metrics.precision_score(~actual, ~predicted, **nan)),
         "f1": defined(metrics.f1_score(actual, predicted, **nan)),
     }
 
 
+def points(**columns):
+    return [dict(zip(columns, row)) for row in zip(*columns.values())]
+
+
+def curves_of(labels, risk, bins):
+    """Each risk is the middle of its bin, so a threshold is half a bin below."""
+    curves = {"roc": [], "precision_recall": [], "net_benefit": []}
+    if labels.any():
+        fpr, tpr, at = metrics.roc_curve(labels, risk, drop_intermediate=False)
+        curves["roc"] = points(threshold=np.minimum(at - 0.5 / bins, 1), false_positive_rate=fpr, true_positive_rate=tpr)
+        precision, recall, at = metrics.precision_recall_curve(labels, risk)
+        curves["precision_recall"] = points(threshold=at - 0.5 / bins, recall=recall, precision=precision)[::-1]
+
+    observed, predicted = calibration_curve(labels, risk, n_bins=10)
+    records = [int(n) for n in np.histogram(risk, 10, (0, 1))[0] if n]
+    intervals = [list(binomtest(round(o * n), n).proportion_ci(method="wilson")) for o, n in zip(observed, records)]
+    curves["calibration"] = points(predicted=predicted, observed=observed, interval=intervals, records=records)
+
+    def benefit(treated, threshold):
+        _, fp, _, tp = metrics.confusion_matrix(labels, treated, labels=[0, 1], normalize="all").ravel()
+        return tp - fp * threshold / (1 - threshold)
+
+    for t in np.arange(bins) / bins:
+        curves["net_benefit"].append({"threshold": t, "model": benefit(risk > t, t), "treat_all": benefit(risk > -1, t)})
+    return curves
+
+
 def case(name, classes, labels, predicted, bin_of=None, bins=0):
     per_class = [one_class(labels == c, predicted == c) for c in range(classes)]
+    varied = len(set(labels)) > 1 and len(set(predicted)) > 1
     want = {
         "accuracy": metrics.accuracy_score(labels, predicted),
         "balanced_accuracy": metrics.balanced_accuracy_score(labels, predicted),
         "macro_f1": metrics.f1_score(labels, predicted, average="macro"),
-        "sensitivity": per_class[1]["sensitivity"] if classes == 2 else None,
-        "specificity": per_class[1]["specificity"] if classes == 2 else None,
-        "auroc": defined(metrics.roc_auc_score(labels, bin_of)) if bins else None,
+        "mcc": metrics.matthews_corrcoef(labels, predicted) if varied else None,
+        "kappa": defined(metrics.cohen_kappa_score(labels, predicted)),
+        **(per_class[1] if classes == 2 else dict.fromkeys(per_class[1])),
+        **dict.fromkeys(["auroc", "average_precision", "brier", "calibration_error"]),
         "classes": per_class,
     }
+    histogram = curves = None
+    if bins:
+        risk = (bin_of + 0.5) / bins
+        histogram = [np.bincount(bin_of[labels == c], minlength=bins).tolist() for c in (0, 1)]
+        curves = curves_of(labels, risk, bins)
+        want["auroc"] = defined(metrics.roc_auc_score(labels, risk))
+        want["average_precision"] = metrics.average_precision_score(labels, risk) if labels.any() else None
+        want["brier"] = metrics.brier_score_loss(labels, risk)
+        want["calibration_error"] = sum(p["records"] * abs(p["observed"] - p["predicted"]) for p in curves["calibration"]) / len(risk)
     matrix = metrics.confusion_matrix(labels, predicted, labels=range(classes)).tolist()
-    histogram = [np.bincount(bin_of[labels == c], minlength=bins).tolist() for c in (0, 1)] if bins else None
-    print(json.dumps({"name": name, "matrix": matrix, "histogram": histogram, "want": want}))
+    print(json.dumps({"name": name, "matrix": matrix, "histogram": histogram, "want": want, "curves": curves}))
 
 
 def binary(name, records, prevalence, skill, bins, bias=0):

@@ -1,0 +1,83 @@
+package metrics
+
+import "math"
+
+// z is the normal quantile for 95%.
+const z = 1.959963984540054
+
+// Interval is the low and the high end of a 95% confidence interval.
+//
+// It treats the records as independent draws from these hospitals' patients. It says nothing of other
+// hospitals, and does not allow for a team having picked the best of many tries on the same records.
+type Interval [2]float64
+
+// samples are the counts as seen, and padded with four made-up records of which half are right.
+type samples struct{ seen, padded *table }
+
+func samplesOf(counts [][]uint64, pad func(*table)) samples {
+	s := samples{tableOf(counts), tableOf(counts)}
+	pad(s.padded)
+	return s
+}
+
+// interval is the delta method on the padded counts: Agresti and Coull's adjustment, carried over from a
+// proportion to any smooth figure. Without padding, a perfect score on ten records would claim certainty.
+// It needs no resampling, so it is the same wherever it is computed. journal/metrics.md has its coverage.
+func (m Metric) interval(value float64, padded *table) Interval {
+	centre, slope := m.formula(padded)
+	// No figure changes when every count is doubled, so the slopes have mean 0.
+	var variance float64
+	for i, row := range padded.cells {
+		for j, count := range row {
+			if count > 0 {
+				s := slope(i, j)
+				variance += count * s * s
+			}
+		}
+	}
+	reach := z * math.Sqrt(variance)
+	return Interval{min(max(centre-reach, m.least), value), max(min(centre+reach, 1), value)}
+}
+
+// padMatrix deals the records evenly over the classes that occur, and over two at least.
+func padMatrix(t *table) {
+	var actual, occurring []int
+	for c := range t.rows {
+		if t.rows[c] > 0 {
+			actual = append(actual, c)
+		}
+		if t.rows[c]+t.columns[c] > 0 {
+			occurring = append(occurring, c)
+		}
+	}
+	if len(occurring) == 1 {
+		occurring = append(occurring, (occurring[0]+1)%len(t.rows))
+	}
+	if len(actual) == 1 {
+		actual = occurring
+	}
+	for _, i := range actual {
+		for _, j := range occurring {
+			share := 2 / float64(len(actual))
+			if i != j {
+				share /= float64(len(occurring) - 1)
+			}
+			t.add(i, j, share)
+		}
+	}
+}
+
+// padHistogram gives each class a record at either end.
+func padHistogram(t *table) {
+	for label := range t.rows {
+		t.add(label, 0, 1)
+		t.add(label, len(t.columns)-1, 1)
+	}
+}
+
+// wilson is the interval of a plain proportion.
+func wilson(part, whole float64) Interval {
+	centre := (part + z*z/2) / (whole + z*z)
+	reach := z * math.Sqrt(part*(whole-part)/whole+z*z/4) / (whole + z*z)
+	return Interval{max(centre-reach, 0), min(centre+reach, 1)}
+}

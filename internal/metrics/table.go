@@ -1,0 +1,51 @@
+package metrics
+
+import "math"
+
+// A table is a confusion matrix or a histogram, with a row for each true class.
+// Sums of counts are far below 2^53, so they are exact.
+type table struct {
+	cells         [][]float64
+	rows, columns []float64 // their sums
+	total         float64
+}
+
+// A formula returns a figure, which is NaN if undefined, and its slope. Wherever a figure adds a
+// product, a conversion to float64 forbids fusing the two, which would differ by processor.
+type formula func(*table) (float64, slope)
+
+// A slope is a figure's derivative by the count in one cell.
+type slope func(row, column int) float64
+
+func tableOf(counts [][]uint64) *table {
+	t := &table{rows: make([]float64, len(counts)), columns: make([]float64, len(counts[0]))}
+	for i, row := range counts {
+		t.cells = append(t.cells, make([]float64, len(row)))
+		for j, count := range row {
+			t.add(i, j, float64(count))
+		}
+	}
+	return t
+}
+
+func (t *table) add(row, column int, count float64) {
+	t.cells[row][column] += count
+	t.rows[row] += count
+	t.columns[column] += count
+	t.total += count
+}
+
+func defined(value float64) *float64 {
+	if math.IsNaN(value) || math.IsInf(value, 0) {
+		return nil
+	}
+	return &value
+}
+
+// one is 1 if the condition holds, and otherwise 0.
+func one(condition bool) float64 {
+	if condition {
+		return 1
+	}
+	return 0
+}

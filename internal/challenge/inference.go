@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/scale"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
@@ -52,7 +51,7 @@ func (f *File) setInference(spec *wire.ChallengeSpec) error {
 			return fmt.Errorf("there is a scale for %q, which is not one of the features", name)
 		}
 	}
-	for _, name := range spec.Features[:min(len(spec.Features), ledger.MaxProvedFeatures)] {
+	for _, name := range spec.Features {
 		s, err := cmp.Or(f.Scales[name], f.DefaultScale, &defaultScale).spec()
 		if err != nil {
 			return fmt.Errorf("the scale of %q: %w", name, err)

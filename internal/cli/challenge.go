@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/challenge"
 	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/model"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -53,7 +54,7 @@ func (c *challengeInfo) write(w io.Writer) {
 	fmt.Fprintf(w, "hospitals\t%d with %d records: %s\n", len(c.Hospitals), c.Records, few(c.Hospitals))
 	fmt.Fprintf(w, "a score\tcovers at least %d hospitals, and is ranked by %s\n", c.MinHospitals, c.RankBy)
 	fmt.Fprintf(w, "a model\ttakes records of shape %v, in at most %d bytes and at a cost of at most %d\n",
-		challenge.Task(c.spec).Shape, c.MaxModelBytes, c.MaxModelCost)
+		model.TaskOf(c.spec).Shape, c.MaxModelBytes, c.MaxModelCost)
 	fmt.Fprintf(w, "features\t%s\nclasses\t%s\n", strings.Join(c.Features, ", "), strings.Join(c.Classes, ", "))
 	fmt.Fprintf(w, "label column\t%s\ndefault class\t%s\n", c.Label, c.DefaultClass)
 	if c.Description != "" {

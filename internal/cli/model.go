@@ -53,7 +53,7 @@ The model does not leave this machine, and no quota is used.`,
 		if err != nil {
 			return err
 		}
-		admitted, err := model.Admit(file, challenge.Task(spec))
+		admitted, err := model.Admit(file, model.TaskOf(spec))
 		if err != nil {
 			return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%s would be refused: %v", args[0], err)
 		}

@@ -89,7 +89,7 @@ func (s *recordSet) enrolment(key *tally.Key, revision uint32) (*wire.Enrol, err
 
 // admit repeats the members' admission, which the hospital does not take on trust.
 func (s *recordSet) admit(file []byte) (*model.Model, error) {
-	m, err := model.Admit(file, challenge.Task(s.spec))
+	m, err := model.Admit(file, model.TaskOf(s.spec))
 	if err != nil {
 		return nil, fmt.Errorf("refusing a model that the members admitted; check that all run the same version: %w", err)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/intmodel"
 	"github.com/tallyboard/tallyboard/internal/scale"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
@@ -14,8 +15,6 @@ import (
 // They fix which are due, and on which columns, by what a quorum has said.
 
 const (
-	// MaxProvedFeatures bounds the table of a challenge that proves inference.
-	MaxProvedFeatures = 1024
 	// MaxProofCost is the most that an organiser can allow the proof of one record, in nanoseconds.
 	MaxProofCost = 20_000_000
 )
@@ -29,8 +28,8 @@ func checkInference(spec *wire.ChallengeSpec) error {
 		return nil
 	case spec.Inference != wire.Inference_INFERENCE_PROVABLE && spec.Inference != wire.Inference_INFERENCE_REQUIRED:
 		return errors.New("this version does not know its setting for inference")
-	case len(spec.Shape) > 1 || len(spec.Features) == 0 || len(spec.Features) > MaxProvedFeatures:
-		return fmt.Errorf(`inference is proved only on a table of at most %d features; set inference = "off"`, MaxProvedFeatures)
+	case len(spec.Shape) > 1 || len(spec.Features) == 0 || len(spec.Features) > intmodel.MaxFeatures:
+		return fmt.Errorf(`inference is proved only on a table of at most %d features; set inference = "off"`, intmodel.MaxFeatures)
 	case len(spec.Scales) != len(spec.Features):
 		return errors.New("give a scale for each feature")
 	case spec.MaxProofCost < 1 || spec.MaxProofCost > MaxProofCost:

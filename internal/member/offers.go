@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/bodies"
-	"github.com/tallyboard/tallyboard/internal/challenge"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/model"
 	"github.com/tallyboard/tallyboard/internal/wire"
@@ -37,7 +36,7 @@ func admit(request *ledger.Request, file []byte) error {
 	if !bytes.Equal(wire.Hash(file), request.Submission.Model) || size != 0 && size != len(file) {
 		return wire.Refuse(wire.Reason_REASON_MALFORMED, "the file is not the model that the submission names")
 	}
-	if _, err := model.Admit(file, challenge.Task(request.Challenge.Spec)); err != nil {
+	if _, err := model.Admit(file, model.TaskOf(request.Challenge.Spec)); err != nil {
 		return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%v", err)
 	}
 	return nil

@@ -21,6 +21,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/onnx"
+	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
 // The limits of a task that sets none.
@@ -37,6 +38,18 @@ type Task struct {
 	MaxCost  uint64 // for one record, as in Model.Cost; zero means DefaultMaxCost
 }
 
+// TaskOf returns what a challenge asks of a model.
+func TaskOf(spec *wire.ChallengeSpec) Task {
+	task := Task{Classes: len(spec.Classes), MaxBytes: int(spec.MaxModelBytes), MaxCost: spec.MaxModelCost}
+	for _, side := range spec.Shape {
+		task.Shape = append(task.Shape, int(side))
+	}
+	if len(task.Shape) == 0 {
+		task.Shape = []int{len(spec.Features)}
+	}
+	return task
+}
+
 // A Model has passed admission. It is safe for concurrent use.
 type Model struct {
 	// Cost estimates the nanoseconds that ONNX Runtime spends on one record, on one
@@ -51,6 +64,7 @@ type Model struct {
 	Outputs   Outputs
 
 	usage    usage
+	values   map[string]value
 	runnable []byte // encoded, since a parsed forest takes four times the memory
 }
 
@@ -88,6 +102,7 @@ func Admit(file []byte, task Task) (*Model, error) {
 		InputType: input.Type.TensorType.ElemType,
 		Outputs:   outputs,
 		usage:     g.usage,
+		values:    g.values,
 		runnable:  g.model().Bytes(),
 	}, nil
 }
@@ -96,6 +111,10 @@ func Admit(file []byte, task Task) (*Model, error) {
 // admission understood, and its outputs are as m.Outputs describes.
 // The caller must not change it.
 func (m *Model) Runnable() []byte { return m.runnable }
+
+// TensorShape returns the shape of a tensor in [Model.Runnable], with -1 for the number of records.
+// The caller must not change it.
+func (m *Model) TensorShape(name string) []int64 { return m.values[name].shape }
 
 // HasTrees reports whether the model has a tree ensemble.
 func (m *Model) HasTrees() bool { return m.usage.ensembles > 0 }

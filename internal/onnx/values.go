@@ -1,5 +1,10 @@
 package onnx
 
+import (
+	"encoding/binary"
+	"math"
+)
+
 // NewTensor returns a tensor that shares values. With no dims it is a scalar.
 func NewTensor[T float32 | float64 | int32 | int64](values []T, dims ...int) *Tensor {
 	t := new(Tensor)
@@ -17,6 +22,36 @@ func NewTensor[T float32 | float64 | int32 | int64](values []T, dims ...int) *Te
 		t.DataType, t.Int64Data = DataType_INT64, values
 	}
 	return t
+}
+
+// Numbers returns the elements of a tensor that admission has passed. Large integers are rounded.
+func (t *Tensor) Numbers() (numbers []float64) {
+	for raw := t.RawData; len(raw) > 0; {
+		number, size := decodeElement(t.DataType, raw)
+		numbers, raw = append(numbers, number), raw[size:]
+	}
+	return appendAll(appendAll(appendAll(appendAll(numbers, t.FloatData), t.DoubleData), t.Int32Data), t.Int64Data)
+}
+
+func decodeElement(elem DataType, raw []byte) (number float64, size int) {
+	switch elem {
+	case DataType_FLOAT:
+		return float64(math.Float32frombits(binary.LittleEndian.Uint32(raw))), 4
+	case DataType_DOUBLE:
+		return math.Float64frombits(binary.LittleEndian.Uint64(raw)), 8
+	case DataType_INT32:
+		return float64(int32(binary.LittleEndian.Uint32(raw))), 4
+	case DataType_INT64:
+		return float64(int64(binary.LittleEndian.Uint64(raw))), 8
+	}
+	return float64(raw[0]), 1
+}
+
+func appendAll[T float32 | float64 | int32 | int64](numbers []float64, values []T) []float64 {
+	for _, value := range values {
+		numbers = append(numbers, float64(value))
+	}
+	return numbers
 }
 
 // Int returns an attribute that holds one integer.

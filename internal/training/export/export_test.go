@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/challenge"
 	"github.com/tallyboard/tallyboard/internal/model"
 	"github.com/tallyboard/tallyboard/internal/sandbox"
 	"github.com/tallyboard/tallyboard/internal/training"
@@ -47,7 +46,7 @@ func TestTheFileIsAdmittedAndPredictsAsTheWeightsDo(t *testing.T) {
 		for i := range weights {
 			weights[i] = int64(training.One * random.NormFloat64())
 		}
-		admitted := must(model.Admit(export.ONNX(plan, spec, weights), challenge.Task(spec)))
+		admitted := must(model.Admit(export.ONNX(plan, spec, weights), model.TaskOf(spec)))
 		want, seen := plan.Predict(weights, values), map[int]bool{}
 		predictions := must(pool.Run(t.Context(), admitted, features, 1))
 		for i := range features.Len() {

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"os/signal"
 	"runtime/debug"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -27,15 +29,13 @@ const (
 	exitUsage  = 2
 )
 
-// fromEnvironment lists the flags that a variable can set: TALLYBOARD_TRUST for --trust.
-var fromEnvironment = []string{"trust", "key", "challenge", "config", "proxy", "timeout"}
-
 // app is one run of the binary.
 type app struct {
 	stdout, stderr io.Writer
 	json           bool
-	ran            bool // the command line was understood
-	printed        bool // stdout has had its one result
+	ran            bool         // the command line was understood
+	printed        bool         // stdout has had its one result
+	log            *slog.Logger // set once a node has one
 }
 
 // Main runs the command on the command line, and returns the exit status.
@@ -49,9 +49,13 @@ func Main() int {
 	if err == nil {
 		return 0
 	}
+	if a.log != nil {
+		a.log.Error("stopped", "error", err)
+		return exitFailed
+	}
 	a.note("tallyboard: %v", err)
 	if a.json && !a.printed {
-		a.print(failureOf(err), nil)
+		a.print(a.failureOf(err), nil)
 	}
 	if !a.ran {
 		a.note("Run %q for usage.", cmd.CommandPath()+" --help")
@@ -67,13 +71,14 @@ func (a *app) root() *cobra.Command {
 		Long: `Trusted scores for medical AI models, on records that never leave their hospitals.
 
 To see it work, run "tallyboard demo". The flags --trust, --key, --challenge, --config, --proxy
-and --timeout can also be set by variables such as TALLYBOARD_TRUST.`,
+and --timeout can also be set by variables such as TALLYBOARD_TRUST, or by "tallyboard profile".`,
 		Version:           version(),
 		SilenceErrors:     true,
 		SilenceUsage:      true,
 		PersistentPreRunE: a.prepare,
 	}
 	root.PersistentFlags().BoolVar(&a.json, "json", false, "print the result, or the error, as JSON")
+	root.PersistentFlags().String("profile", "", "take settings from the profile with this `NAME` (or TALLYBOARD_PROFILE)")
 	section := func(title string, commands ...*cobra.Command) {
 		root.AddGroup(&cobra.Group{ID: title, Title: title})
 		for _, cmd := range commands {
@@ -84,9 +89,10 @@ and --timeout can also be set by variables such as TALLYBOARD_TRUST.`,
 	section("Scoring models:", a.submit(), a.status(), a.leaderboard(), a.model())
 	section("Training models:", a.train())
 	section("Checking scores:", a.receipt(), a.verify(), a.audit())
-	section("Setting up:", a.keygen(), a.consortium(), a.renounce(), a.member(), a.hospital(), a.challenge())
+	section("Setting up:", a.keygen(), a.profile(), a.doctor(), a.consortium(), a.renounce(), a.member(), a.hospital(), a.challenge())
 	section("On one machine:", a.demo(), a.up(), a.bench())
 	explainArguments(root)
+	addCompletions(root)
 	return root
 }
 
@@ -114,15 +120,13 @@ func explainArguments(cmd *cobra.Command) {
 }
 
 func (a *app) prepare(cmd *cobra.Command, args []string) error {
-	for _, name := range fromEnvironment {
-		variable := "TALLYBOARD_" + strings.ToUpper(name)
-		if flag, value := cmd.Flags().Lookup(name), os.Getenv(variable); flag != nil && !flag.Changed && value != "" {
-			if err := cmd.Flags().Set(name, value); err != nil {
-				return fmt.Errorf("%s: %w", variable, err)
-			}
-		}
+	if err := fillFlags(cmd); err != nil {
+		return err
 	}
-	if err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups()); err != nil {
+	if err := cmd.ValidateRequiredFlags(); err != nil {
+		return explainMissing(cmd, err)
+	}
+	if err := cmd.ValidateFlagGroups(); err != nil {
 		return err
 	}
 	a.ran = !cmd.HasSubCommands() || len(args) > 0
@@ -145,22 +149,27 @@ func group(name, short string, commands ...*cobra.Command) *cobra.Command {
 // requiredFlag adds a flag that the command cannot do without.
 func requiredFlag(cmd *cobra.Command, value *string, name, usage string) {
 	if slices.Contains(fromEnvironment, name) {
-		usage += " (or TALLYBOARD_" + strings.ToUpper(name) + ")"
+		usage += " (or " + variableFor(name) + ")"
 	}
 	cmd.Flags().StringVar(value, name, "", usage)
 	cmd.MarkFlagRequired(name)
 }
 
-// failure is an error in JSON. Reason is set for a refusal, and is for scripts to branch on.
+// failure is an error in JSON. Reason is for scripts to branch on: see docs/api.md.
 type failure struct {
 	Error  string `json:"error"`
 	Reason string `json:"reason,omitempty"`
 }
 
-func failureOf(err error) failure {
+func (a *app) failureOf(err error) failure {
 	f := failure{Error: err.Error()}
-	if reason := wire.ReasonOf(err); reason != wire.Reason_REASON_UNSPECIFIED {
+	switch reason := wire.ReasonOf(err); {
+	case reason != wire.Reason_REASON_UNSPECIFIED:
 		f.Reason = enumName(reason)
+	case errors.Is(err, client.ErrNoAnswer):
+		f.Reason = "unreachable"
+	case !a.ran:
+		f.Reason = "usage"
 	}
 	return f
 }

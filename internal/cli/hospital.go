@@ -44,6 +44,7 @@ add a [[challenge]] table, with name and records, to that file. A running hospit
 			return err
 		}
 		cfg.Name, cfg.Key, cfg.Trust, cfg.Data = args[0], files.fromConfig(files.key), files.fromConfig(files.trust), files.fromConfig(files.data)
+		cfg.Monitor = files.monitor
 		for i, set := range slices.Concat(*joins, *trains) {
 			name, path, ok := strings.Cut(set, "=")
 			if !ok {

@@ -52,6 +52,7 @@ func (a *app) memberInit() *cobra.Command {
 			return fmt.Errorf("%s is not the key of a member of %s; check that the trust file was made with its card, or use --join", files.key, trust.Genesis.Name)
 		}
 		cfg.Key, cfg.Trust, cfg.Data = files.fromConfig(files.key), files.fromConfig(files.trust), files.fromConfig(files.data)
+		cfg.Monitor = files.monitor
 		if err := cfg.Write(*files.config); err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -26,10 +27,10 @@ func (a *app) logFlag(cmd *cobra.Command) func() *slog.Logger {
 		if *verbose {
 			options.Level = slog.LevelDebug
 		}
-		if a.json {
-			return slog.New(slog.NewJSONHandler(a.stderr, options))
+		if a.log = slog.New(slog.NewTextHandler(a.stderr, options)); a.json {
+			a.log = slog.New(slog.NewJSONHandler(a.stderr, options))
 		}
-		return slog.New(slog.NewTextHandler(a.stderr, options))
+		return a.log
 	}
 }
 
@@ -38,6 +39,7 @@ type nodeFiles struct {
 	party            string
 	config           *string
 	key, trust, data string
+	monitor          string
 }
 
 func nodeFlags(cmd *cobra.Command, party string) *nodeFiles {
@@ -45,6 +47,7 @@ func nodeFlags(cmd *cobra.Command, party string) *nodeFiles {
 	requiredFlag(cmd, &f.key, "key", "the "+party+"'s key `FILE`")
 	requiredFlag(cmd, &f.trust, "trust", trustUsage)
 	cmd.Flags().StringVar(&f.data, "data", party+"-data", "the `FOLDER` for what the "+party+" keeps")
+	cmd.Flags().StringVar(&f.monitor, "monitor", "", "a private `HOST:PORT` at which to serve health and metrics")
 	return f
 }
 
@@ -52,6 +55,9 @@ func nodeFlags(cmd *cobra.Command, party string) *nodeFiles {
 func (f *nodeFiles) read() (*identity.Key, *identity.Trust, error) {
 	if err := checkNew(*f.config); err != nil {
 		return nil, nil, err
+	}
+	if _, _, err := net.SplitHostPort(f.monitor); err != nil && f.monitor != "" {
+		return nil, nil, fmt.Errorf("--monitor takes HOST:PORT, such as 127.0.0.1:7402, not %q", f.monitor)
 	}
 	key, err := identity.ReadKey(f.key)
 	if err != nil {
@@ -82,7 +88,7 @@ func (a *app) printInit(f *nodeFiles, name string, trust *identity.Trust) error 
 		Consortium  string `json:"consortium"`
 		Fingerprint string `json:"fingerprint"`
 	}{*f.config, name, trust.Genesis.Name, identity.Fingerprint(trust.ID)}
-	defer a.note("Start it with \"tallyboard %s run --config %s\".", f.party, made.Config)
+	defer a.note("Check it with \"tallyboard doctor %s --config %s\", and start it with \"tallyboard %[1]s run --config %[2]s\".", f.party, made.Config)
 	return a.print(made, func(w io.Writer) {
 		fmt.Fprintf(w, "settings\t%s\n%s\t%s\nconsortium\t%s\nfingerprint\t%s\n", made.Config, f.party, made.Name, made.Consortium, made.Fingerprint)
 	})

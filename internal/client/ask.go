@@ -13,6 +13,10 @@ import (
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
+// ErrNoAnswer means that a call's context ended before any member gave a proved answer.
+// What was sent may still take effect, and is safe to send again.
+var ErrNoAnswer = errors.New("no member gave a proved answer")
+
 // errFalse marks an answer that no honest member would give.
 var errFalse = errors.New("its answer is false")
 
@@ -216,6 +220,6 @@ func (q *poll) gaveUp(ctx context.Context) error {
 	for m := range q.silent {
 		lines = append(lines, fmt.Sprintf("\n  %s: no answer", m.card().Name))
 	}
-	return fmt.Errorf("no member gave a proved answer (%w); check that a quorum of them is running and can be reached%s",
-		context.Cause(ctx), strings.Join(lines[:min(len(lines), shown)], ""))
+	return fmt.Errorf("%w (%w); check that a quorum of them is running and can be reached, as \"tallyboard doctor\" does%s",
+		ErrNoAnswer, context.Cause(ctx), strings.Join(lines[:min(len(lines), shown)], ""))
 }

@@ -4,6 +4,7 @@ package config
 import (
 	"bytes"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 
 	"github.com/BurntSushi/toml"
@@ -33,12 +34,17 @@ func Resolve(path string, paths ...*string) {
 }
 
 // Write saves settings, with their paths as they stand.
-func Write(path string, settings any) error {
+func Write(path string, settings any) error { return write(path, settings, 0o644) }
+
+// WritePrivate is [Write] to a file that only its owner can read.
+func WritePrivate(path string, settings any) error { return write(path, settings, 0o600) }
+
+func write(path string, settings any, mode fs.FileMode) error {
 	var text bytes.Buffer
 	encoder := toml.NewEncoder(&text)
 	encoder.Indent = ""
 	if err := encoder.Encode(settings); err != nil {
 		return err
 	}
-	return durable.WriteFile(path, text.Bytes(), 0o644)
+	return durable.WriteFile(path, text.Bytes(), mode)
 }

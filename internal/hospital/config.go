@@ -29,7 +29,7 @@ type Config struct {
 	// A flaw in ONNX Runtime would then give a team all the rights of this process.
 	RunModelsWithoutASandbox bool `toml:"run_models_without_a_sandbox,omitempty"`
 
-	// Monitor is an address at which to serve Prometheus metrics and Go profiles. Keep it private.
+	// Monitor is an address at which to serve health, Prometheus metrics and Go profiles. Keep it private.
 	Monitor string `toml:"monitor,omitempty"`
 
 	// Routes says how to reach members, where that differs from the trust file.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -35,6 +36,7 @@ type hospital struct {
 	courier   *courier
 	duties    *latest[*duties] // set by the follower
 	seats     *latest[seats]   // set by the watcher
+	settled   atomic.Bool      // likewise: every listed set is enrolled and in order
 }
 
 // Run is the hospital, until ctx ends. It returns an error only if it cannot start or its disk fails:
@@ -52,7 +54,8 @@ func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) 
 		return err
 	}
 	defer lock.Close()
-	stopMonitor, err := monitor.Serve(cfg.Monitor, log)
+	health := new(monitor.Health)
+	stopMonitor, err := monitor.Serve(cfg.Monitor, health, log)
 	if err != nil {
 		return err
 	}
@@ -77,6 +80,7 @@ func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) 
 		log.Warn("models run without a sandbox, as the settings allow")
 	}
 
+	health.Ask(h.isReady)
 	var parts sync.WaitGroup
 	parts.Go(func() { newWatcher(h, cfg).run(ctx) })
 	parts.Go(func() { h.work(ctx) })
@@ -89,6 +93,18 @@ func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) 
 		return nil
 	}
 	return context.Cause(ctx)
+}
+
+// isReady reports why this hospital could not report now on every challenge that it lists.
+// What is wrong with its records is for its log alone.
+func (h *hospital) isReady(ctx context.Context) error {
+	if _, _, err := h.readSelf(ctx); err != nil {
+		return err
+	}
+	if seats, _ := h.seats.get(); !h.settled.Load() || len(seats) == 0 {
+		return errors.New(`not enrolled in every challenge that the settings list; the log, or "tallyboard hospital enrol", says why`)
+	}
+	return nil
 }
 
 // awaitEnrolment reports whether the hospital came to have a seat, before ctx ended.

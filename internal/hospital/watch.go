@@ -48,7 +48,8 @@ func (w *watcher) run(ctx context.Context) {
 			if now := w.look(); now != stamp {
 				stamp, changed = now, time.Now()
 			}
-			if retry = nil; !w.settle(ctx) {
+			w.settled.Store(w.settle(ctx))
+			if retry = nil; !w.settled.Load() {
 				retry = time.After(min(max(time.Since(changed)/4, soonestRetry), latestRetry))
 			}
 		}

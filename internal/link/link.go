@@ -85,9 +85,9 @@ func Dial(self *identity.Key, member *wire.Card, routes Routes) (*Link, error) {
 		},
 	}
 	if routes.Proxy != "" {
-		proxy, err := url.Parse(routes.Proxy)
-		if err != nil || proxy.Host == "" {
-			return nil, fmt.Errorf("the proxy %q is not a URL such as http://proxy.example:3128", routes.Proxy)
+		proxy, err := ParseProxy(routes.Proxy)
+		if err != nil {
+			return nil, err
 		}
 		transport.Proxy = http.ProxyURL(proxy)
 	}
@@ -98,6 +98,15 @@ func Dial(self *identity.Key, member *wire.Card, routes Routes) (*Link, error) {
 	// A lying member could otherwise send the caller, in the clear, to any address inside its own site.
 	noRedirects := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	return &Link{Client: &http.Client{Transport: transport, CheckRedirect: noRedirects}, URL: "https://" + address}, nil
+}
+
+// ParseProxy checks a value of [Routes.Proxy].
+func ParseProxy(text string) (*url.URL, error) {
+	proxy, err := url.Parse(text)
+	if err != nil || proxy.Host == "" {
+		return nil, fmt.Errorf("the proxy %q is not a URL such as http://proxy.example:3128", text)
+	}
+	return proxy, nil
 }
 
 // NewServer returns a server for handler, to be started with ServeTLS(listener, "", "").

@@ -20,7 +20,7 @@ type Config struct {
 	APIListen    string `toml:"api_listen,omitempty"`
 	LedgerListen string `toml:"ledger_listen,omitempty"`
 
-	// Monitor is an address at which to serve Prometheus metrics and Go profiles. Keep it private.
+	// Monitor is an address at which to serve health, Prometheus metrics and Go profiles. Keep it private.
 	Monitor string `toml:"monitor,omitempty"`
 
 	Routes link.Routes `toml:"routes,omitempty"`

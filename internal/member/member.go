@@ -92,7 +92,8 @@ func Run(ctx context.Context, c *Config, log *slog.Logger, options ...Option) er
 		return err
 	}
 	defer lock.Close()
-	stopMonitor, err := monitor.Serve(c.Monitor, log)
+	health := new(monitor.Health)
+	stopMonitor, err := monitor.Serve(c.Monitor, health, log)
 	if err != nil {
 		return err
 	}
@@ -103,6 +104,7 @@ func Run(ctx context.Context, c *Config, log *slog.Logger, options ...Option) er
 			caughtUp: make(chan struct{}), caught: make(chan *wire.DoubleSigning, identity.MaxMembers),
 		}
 		m.life, m.fail = context.WithCancelCause(ctx)
+		health.Ask(m.isReady)
 		m.fail(m.run())
 		switch cause := context.Cause(m.life); {
 		case ctx.Err() != nil:
@@ -214,6 +216,14 @@ func (m *member) serve() error {
 	}
 	<-m.life.Done()
 	return nil
+}
+
+// isReady reports why this member could not answer a read now.
+func (m *member) isReady(ctx context.Context) error {
+	if err := cmp.Or(context.Cause(m.life), m.isCaughtUp(ctx)); err != nil {
+		return err
+	}
+	return m.replica.Confirm(ctx)
 }
 
 func (m *member) path(elements ...string) string {

@@ -1,4 +1,4 @@
-// Package monitor serves a node's Prometheus metrics and Go profiles to its operator.
+// Package monitor serves a node's health, Prometheus metrics and Go profiles to its operator.
 //
 // It has no authentication, so give it a loopback or private address. No metric depends on a
 // count or a record, but a hospital's running times and profiles are still its own business.
@@ -17,8 +17,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 )
 
-// Serve serves /metrics and /debug/pprof/ until stop is called. With no address it does nothing.
-func Serve(address string, log *slog.Logger) (stop func(), err error) {
+// Serve serves /health/, /metrics and /debug/pprof/ until stop is called. With no address it does nothing.
+func Serve(address string, health *Health, log *slog.Logger) (stop func(), err error) {
 	if address == "" {
 		return func() {}, nil
 	}
@@ -28,6 +28,8 @@ func Serve(address string, log *slog.Logger) (stop func(), err error) {
 	}
 	log.Info("serving metrics", "url", "http://"+listener.Addr().String()+"/metrics")
 	mux := http.NewServeMux()
+	mux.HandleFunc("GET /health/live", health.serveLive)
+	mux.HandleFunc("GET /health/ready", health.serveReady)
 	mux.Handle("GET /metrics", promhttp.Handler())
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)

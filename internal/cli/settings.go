@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyboard/tallyboard/internal/profile"
+)
+
+// fromEnvironment lists the flags that a variable can set: TALLYBOARD_TRUST for --trust.
+var fromEnvironment = []string{"trust", "key", "challenge", "config", "proxy", "timeout"}
+
+// literal marks a command whose flags are only ever what was typed.
+const literal = "literal"
+
+func variableFor(flag string) string { return "TALLYBOARD_" + strings.ToUpper(flag) }
+
+// A source has values for some flags, and says where each came from.
+type source func(flag string) (value, origin string)
+
+// fillFlags sets each flag that was not typed, from the first source that has a value for it.
+func fillFlags(cmd *cobra.Command) error {
+	open := slices.DeleteFunc(slices.Clone(fromEnvironment), func(name string) bool {
+		flag := cmd.Flags().Lookup(name)
+		return flag == nil || flag.Changed
+	})
+	if len(open) == 0 || cmd.Annotations[literal] != "" {
+		return nil
+	}
+	sources, err := sourcesOf(cmd)
+	if err != nil {
+		return err
+	}
+	for _, name := range open {
+		for _, source := range sources {
+			if value, origin := source(name); value != "" && !cmd.Flags().Changed(name) {
+				if err := cmd.Flags().Set(name, value); err != nil {
+					return fmt.Errorf("%s: %w", origin, err)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// sourcesOf puts what is nearest to this command first: a profile named on its line, then the
+// environment, then the standing profile.
+func sourcesOf(cmd *cobra.Command) ([]source, error) {
+	environment := func(flag string) (string, string) { return os.Getenv(variableFor(flag)), variableFor(flag) }
+	typed, _ := cmd.Flags().GetString("profile")
+	// A node has settings of its own, and must not be given the key of its operator's team by default.
+	if cmd.Flags().Lookup("config") != nil && typed == "" {
+		return []source{environment}, nil
+	}
+	file, err := profile.Load()
+	if err != nil {
+		return nil, err
+	}
+	name := cmp.Or(typed, os.Getenv(variableFor("profile")), file.Default)
+	if name == "" {
+		return []source{environment}, nil
+	}
+	p, err := file.Named(name)
+	if err != nil {
+		return nil, err
+	}
+	chosen := func(flag string) (value, origin string) {
+		if setting := p.Settings()[flag]; setting != nil {
+			value = *setting
+		}
+		return value, fmt.Sprintf("the profile %s in %s", name, file.Path)
+	}
+	if typed != "" {
+		return []source{chosen, environment}, nil
+	}
+	return []source{environment, chosen}, nil
+}
+
+// explainMissing adds the other ways to give a flag that is required.
+func explainMissing(cmd *cobra.Command, err error) error {
+	for _, name := range fromEnvironment {
+		if strings.Contains(err.Error(), `"`+name+`"`) && cmd.Flags().Lookup("config") == nil {
+			return fmt.Errorf("%w; give --%s, or set %s, or keep it with \"tallyboard profile set NAME --%[2]s ...\"", err, name, variableFor(name))
+		}
+	}
+	return err
+}

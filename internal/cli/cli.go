@@ -161,9 +161,14 @@ type failure struct {
 	Reason string `json:"reason,omitempty"`
 }
 
+// A setupError is about a trust file, a key or a proxy that cannot be used.
+type setupError struct{ error }
+
 func (a *app) failureOf(err error) failure {
 	f := failure{Error: err.Error()}
 	switch reason := wire.ReasonOf(err); {
+	case errors.As(err, new(setupError)):
+		f.Reason = "setup"
 	case reason != wire.Reason_REASON_UNSPECIFIED:
 		f.Reason = enumName(reason)
 	case errors.Is(err, client.ErrNoAnswer):

@@ -59,23 +59,31 @@ type connection struct {
 	key   *identity.Key // nil if none was given
 }
 
-// connect calls use with a client that remembers heights from run to run,
-// and with a context that ends with the timeout.
-func (a *app) connect(cmd *cobra.Command, r *remote, use func(context.Context, *connection) error) (err error) {
+func (r *remote) open() (_ *connection, err error) {
 	c := new(connection)
 	if c.trust, err = identity.ReadTrust(r.trustFile); err != nil {
-		return err
+		return nil, err
 	}
 	if c.trust, err = resumeTrust(c.trust); err != nil {
-		return err
+		return nil, err
 	}
 	if r.keyFile != "" {
 		if c.key, err = identity.ReadKey(r.keyFile); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if c.Client, err = client.New(c.trust, c.key, r.routes); err != nil {
-		return err
+		return nil, err
+	}
+	return c, nil
+}
+
+// connect calls use with a client that remembers heights from run to run,
+// and with a context that ends with the timeout.
+func (a *app) connect(cmd *cobra.Command, r *remote, use func(context.Context, *connection) error) error {
+	c, err := r.open()
+	if err != nil {
+		return setupError{err}
 	}
 	defer c.Close()
 	if err := syncHeight(c); err != nil {

@@ -32,7 +32,8 @@ Scores over different hospitals are measured on different patients, so they are 
 		if *top > 0 {
 			b = b.Top(*top)
 		}
-		if *asCSV && !a.json {
+		if *asCSV { // --json is then for errors alone
+			a.printed = true
 			return b.WriteCSV(a.stdout)
 		}
 		return a.print(b, func(w io.Writer) { writeLeaderboard(w, b) })

@@ -71,7 +71,7 @@ func (a *app) verify() *cobra.Command {
 		RunE: func(_ *cobra.Command, args []string) error {
 			trust, err := identity.ReadTrust(trustFile)
 			if err != nil {
-				return err
+				return setupError{err}
 			}
 			opened, err := os.Open(args[0])
 			if err != nil {
@@ -123,8 +123,8 @@ func (a *app) printRejection(err error) error {
 		Valid  bool           `json:"valid"`
 		Steps  []receipt.Step `json:"steps"`
 		Failed string         `json:"failed_step"`
-		Error  string         `json:"error"`
-	}{false, orEmpty(failed.Passed), failed.Step, failed.Error()}
+		failure
+	}{false, orEmpty(failed.Passed), failed.Step, failure{failed.Error() + "; do not rely on it", "bad_receipt"}}
 	printErr := a.print(result, func(w io.Writer) {
 		writeSteps(w, failed.Passed)
 		fmt.Fprintf(w, "FAIL  %s\n", failed.Step)

@@ -86,10 +86,11 @@ func (a *app) challengeList() *cobra.Command {
 }
 
 func (a *app) challengeShow() *cobra.Command {
-	cmd := &cobra.Command{Use: "show NAME", Short: "Show what a challenge asks of a model", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "show [NAME]", Short: "Show what a challenge asks of a model"}
+	name := challengeArgument(cmd)
 	asFile := cmd.Flags().Bool("toml", false, `print its challenge file, with which "tallyboard model check" works offline`)
-	a.online(cmd, "", func(ctx context.Context, c *connection, args []string) error {
-		info, err := readChallenge(ctx, c, args[0])
+	a.online(cmd, "", func(ctx context.Context, c *connection, _ []string) error {
+		info, err := readChallenge(ctx, c, *name)
 		if err != nil {
 			return err
 		}

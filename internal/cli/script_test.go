@@ -38,6 +38,7 @@ func TestScripts(t *testing.T) {
 		Setup: func(env *testscript.Env) error {
 			env.Setenv(ort.PathVariable, runtime)
 			env.Setenv("TALLYBOARD_STATE", filepath.Join(env.WorkDir, "state"))
+			env.Setenv("XDG_CONFIG_HOME", filepath.Join(env.WorkDir, "settings"))
 			env.Setenv("GORACE", "atexit_sleep_ms=0 halt_on_error=1")
 			for i := range 8 {
 				address, err := ports.ClaimAddress()

@@ -81,6 +81,19 @@ func sourcesOf(cmd *cobra.Command) ([]source, error) {
 	return []source{environment, chosen}, nil
 }
 
+// challengeArgument lets a command's one argument stand for --challenge, so that a profile can stand for both.
+func challengeArgument(cmd *cobra.Command) *string {
+	name := new(string)
+	requiredFlag(cmd, name, "challenge", "the challenge's `NAME`, in place of the argument")
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if len(args) == 1 {
+			return cmd.Flags().Set("challenge", args[0])
+		}
+		return cobra.MaximumNArgs(1)(cmd, args)
+	}
+	return name
+}
+
 // explainMissing adds the other ways to give a flag that is required.
 func explainMissing(cmd *cobra.Command, err error) error {
 	for _, name := range fromEnvironment {

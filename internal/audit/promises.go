@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -28,8 +29,9 @@ func (r *Record) Check() []Check {
 	seals.Name, seals.Claim = "seals", fmt.Sprintf(
 		"%d of %d tallies have been sealed, each once and before its score; no submission, seal or score ever changed or disappeared", len(sealed), len(tallies))
 	testSets.Name, testSets.Claim = "test sets", fmt.Sprintf("none of the %d enrolled test sets changed after its challenge opened", len(r.enrolments))
-	submissions := slices.DeleteFunc(tallies, func(t *wire.Tally) bool { return t.Job != nil })
-	return []Check{quotas(submissions), seals, testSets, r.cohorts(sealed), r.subtraction(sealed), r.checkBoards(submissions), r.budgets(sealed)}
+	scores := slices.DeleteFunc(tallies, func(t *wire.Tally) bool { return t.Job != nil })
+	submissions := slices.DeleteFunc(slices.Clone(scores), isFinalist)
+	return []Check{quotas(submissions), r.times(scores), r.checkFinals(scores), seals, testSets, r.cohorts(sealed), r.subtraction(sealed), r.checkBoards(scores), r.budgets(sealed)}
 }
 
 func (r *Record) inOrder() []*wire.Tally {
@@ -135,7 +137,7 @@ func (r *Record) checkBoards(tallies []*wire.Tally) Check {
 		for n := range r.boards[name].Rows {
 			row := r.rows[fmt.Sprint(name, "/", n)]
 			t := unlisted[row.GetTally()]
-			if t == nil || submissionOf(t).Challenge != name || !proto.Equal(row, rowOf(t)) {
+			if t == nil || strings.TrimSuffix(t.Panel, "/test") != name || !proto.Equal(row, rowOf(t)) {
 				c.find("row %d of %s is not a published score, or is there twice", n, name)
 				break
 			}
@@ -156,7 +158,7 @@ func (r *Record) checkBoards(tallies []*wire.Tally) Check {
 func rowOf(t *wire.Tally) *wire.Row {
 	submission := submissionOf(t)
 	return &wire.Row{
-		Tally: t.Number, Id: t.Id, Team: t.Team, Title: submission.Title, Model: submission.Model,
+		Tally: t.Number, Entered: t.Entered, Id: t.Id, Team: t.Team, Title: submission.Title, Model: submission.Model,
 		SavedMs: t.Saved.GetTimeMs(), PublishedMs: t.Result.At.GetTimeMs(), Cohort: t.Seal.GetCohort(), Counts: t.Result.Counts,
 	}
 }

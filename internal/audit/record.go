@@ -24,12 +24,13 @@ type Record struct {
 	lies       map[string]*wire.Lie
 	jobs       map[string]*wire.Job
 	allowances map[string]allowance
+	teams      map[string]*wire.Team
 
 	roster    uint32            // the epoch of the one that judges the next block
 	keyMakers map[uint32]uint32 // by a key's epoch, that of the roster which generated it
 
-	// Only a change can break these two, so they are kept up as the writes come.
-	seals, testSets Check
+	// Only a change can break these, so they are kept up as the writes come.
+	seals, testSets, choices Check
 }
 
 // NewRecord returns the record of a ledger that has not begun.
@@ -37,7 +38,7 @@ func NewRecord() *Record {
 	return &Record{
 		tallies: map[string]*wire.Tally{}, challenges: map[string]*wire.Challenge{}, panels: map[string]*wire.Panel{},
 		enrolments: map[string]*wire.Enrolment{}, boards: map[string]*wire.Board{}, rows: map[string]*wire.Row{}, lies: map[string]*wire.Lie{},
-		jobs: map[string]*wire.Job{}, allowances: map[string]allowance{}, keyMakers: map[uint32]uint32{},
+		jobs: map[string]*wire.Job{}, allowances: map[string]allowance{}, teams: map[string]*wire.Team{}, keyMakers: map[uint32]uint32{},
 	}
 }
 
@@ -68,7 +69,7 @@ func (r *Record) observe(at *wire.Checkpoint, table, id string, value []byte) er
 		return replace(r.challenges, id, value, func(old, c *wire.Challenge) {
 			// Until it opens, a challenge may move to a key that a later roster made, and to no other.
 			keyIsRight := c.KeyEpoch == old.GetKeyEpoch() || !old.GetOpen() && r.keyMakers[c.KeyEpoch] > r.keyMakers[old.GetKeyEpoch()]
-			if old != nil && (!proto.Equal(old.Spec, c.Spec) || !keyIsRight || old.Open && !c.Open) {
+			if old != nil && (!proto.Equal(old.Spec, c.Spec) || !keyIsRight || old.Open && !c.Open || old.Closed && !c.Closed) {
 				r.testSets.find("the terms of %s changed at height %d", id, at.Height)
 			}
 			if c.Open && !old.GetOpen() && r.keyMakers[c.KeyEpoch] != r.roster {
@@ -96,6 +97,8 @@ func (r *Record) observe(at *wire.Checkpoint, table, id string, value []byte) er
 				r.testSets.find("the enrolment %s changed at height %d, after its challenge opened", id, at.Height)
 			}
 		})
+	case "team":
+		return replace(r.teams, id, value, func(old, team *wire.Team) { r.teamChanged(at, old, team) })
 	case "board":
 		return replace(r.boards, id, value, func(_, _ *wire.Board) {})
 	case "row":

@@ -78,7 +78,7 @@ func (s *scene) trueScore(arrival, hospitals int) *score.Score {
 		s.t.Fatal(err)
 	}
 	rows := slices.Collect(slices.Chunk(result.Counts, 2))
-	return &score.Score{Submission: fmt.Sprint(arrival), Hospitals: slices.Clone(s.hospitals[:hospitals]), Matrix: rows[:2], Histogram: rows[2:]}
+	return &score.Score{Submission: fmt.Sprint(arrival), Hospitals: slices.Clone(s.hospitals[:hospitals]), Result: score.Result{Matrix: rows[:2], Histogram: rows[2:]}}
 }
 
 // publish makes this the only score that the arrival ever had.

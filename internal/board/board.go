@@ -18,8 +18,10 @@ import (
 // Board is a challenge's scores at one height.
 type Board struct {
 	Challenge string `json:"challenge"`
-	RankBy    string `json:"rank_by"`
-	Height    uint64 `json:"height"`
+	// Final means that these are the scores of its final, and not of its submissions.
+	Final  bool   `json:"final"`
+	RankBy string `json:"rank_by"`
+	Height uint64 `json:"height"`
 	// Groups has the scores by cohort, widest first. Scores over different hospitals are
 	// measured on different patients, so each is ranked only within its group.
 	Groups []Group `json:"groups"`
@@ -45,7 +47,7 @@ type Ranked struct {
 	merit float64
 }
 
-// New ranks scores by the challenge's metric. The caller sets the height.
+// New ranks scores by the challenge's metric. The caller sets the height, and whether it is a final.
 func New(spec *wire.ChallengeSpec, scores []*score.Score) *Board {
 	return &Board{Challenge: spec.Name, RankBy: spec.RankBy, Groups: Rank(scores, spec.RankBy), Scores: scores, NotProved: receipt.NotProved, spec: spec}
 }

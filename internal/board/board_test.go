@@ -12,7 +12,7 @@ func TestScoresAreRankedOnlyWithinACohort(t *testing.T) {
 	var scores []*score.Score
 	add := func(accuracy *float64, hospitals ...string) {
 		scores = append(scores, &score.Score{
-			Tally: uint64(len(scores) + 1), Hospitals: hospitals, Records: uint64(len(hospitals)), Metrics: metrics.Metrics{Accuracy: accuracy},
+			Tally: uint64(len(scores) + 1), Hospitals: hospitals, Records: uint64(len(hospitals)), Result: score.Result{Metrics: metrics.Metrics{Accuracy: accuracy}},
 		})
 	}
 	add(new(0.99), "a", "b")
@@ -38,7 +38,7 @@ func TestScoresAreRankedOnlyWithinACohort(t *testing.T) {
 func TestALowerBrierScoreIsBetter(t *testing.T) {
 	var scores []*score.Score
 	for i, brier := range []*float64{nil, new(0.3), new(0.1)} {
-		scores = append(scores, &score.Score{Tally: uint64(i), Metrics: metrics.Metrics{Brier: brier}})
+		scores = append(scores, &score.Score{Tally: uint64(i), Result: score.Result{Metrics: metrics.Metrics{Brier: brier}}})
 	}
 	if ranked := Rank(scores, "brier")[0].Scores; ranked[0].Tally != 2 || ranked[1].Tally != 1 {
 		t.Errorf("got %+v", ranked)

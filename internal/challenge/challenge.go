@@ -18,5 +18,9 @@ var Template string
 
 // Schema returns the columns that the challenge's records must have.
 func Schema(spec *wire.ChallengeSpec) records.Schema {
-	return records.Schema{Features: spec.Features, Label: spec.Label, Classes: spec.Classes}
+	schema := records.Schema{Features: spec.Features, Label: spec.Label, Classes: spec.Classes}
+	for _, g := range spec.Groupings {
+		schema.Groupings = append(schema.Groupings, records.Grouping{Column: g.Column, Values: g.Values, Cuts: g.Cuts})
+	}
+	return schema
 }

@@ -44,6 +44,18 @@ type File struct {
 	DefaultClass string   `toml:"default_class,omitempty" json:"default_class"`
 	RankBy       string   `toml:"rank_by,omitempty" json:"rank_by"`
 
+	Opens         *Time  `toml:"opens" json:"opens"`
+	Closes        *Time  `toml:"closes" json:"closes"`
+	Final         bool   `toml:"final,omitempty" json:"final"`
+	FinalPatience string `toml:"final_patience,omitempty" json:"final_patience,omitempty"`
+
+	// Sample is the path of a file. SampleHashes can stand in its place, once that is on the ledger.
+	Sample       string        `toml:"sample,omitempty" json:"-"`
+	SampleHashes *SampleHashes `toml:"sample_hashes" json:"sample"`
+
+	Subgroups          []Grouping `toml:"subgroups,omitempty" json:"subgroups,omitempty"`
+	MinSubgroupRecords uint32     `toml:"min_subgroup_records,omitzero" json:"min_subgroup_records,omitempty"`
+
 	MinHospitals uint32 `toml:"min_hospitals,omitzero" json:"min_hospitals"`
 	// Bins and Lanes can be set to zero.
 	Bins      *uint32 `toml:"bins" json:"bins"`
@@ -80,8 +92,10 @@ func ReadFile(path string) (*File, error) {
 	if err := config.Read(path, f); err != nil {
 		return nil, fmt.Errorf(`%w ("tallyboard challenge template" shows every setting)`, err)
 	}
-	if f.Organiser != "" {
-		config.Resolve(path, &f.Organiser)
+	for _, other := range []*string{&f.Organiser, &f.Sample} {
+		if *other != "" {
+			config.Resolve(path, other)
+		}
 	}
 	return f, nil
 }
@@ -102,6 +116,8 @@ func (f *File) Spec() (_ *wire.ChallengeSpec, err error) {
 		MaxModelCost:  cmp.Or(f.MaxModelCost, model.DefaultMaxCost),
 		RankBy:        cmp.Or(f.RankBy, "balanced_accuracy"),
 	}
+	nameThePixels(spec)
+	f.setGroupings(spec)
 	f.layOut(spec)
 	if f.RankBy == "" && spec.Bins > 0 {
 		spec.RankBy = "auroc"
@@ -122,13 +138,29 @@ func (f *File) Spec() (_ *wire.ChallengeSpec, err error) {
 	if err := f.setInference(spec); err != nil {
 		return nil, err
 	}
+	if err := f.setTimes(spec); err != nil {
+		return nil, err
+	}
 	if spec.Organiser, err = f.organiserKey(); err != nil {
 		return nil, err
+	}
+	if spec.Sample, err = f.sample(spec); err != nil {
+		return nil, fmt.Errorf("the sample: %w", err)
 	}
 	if err := ledger.CheckSpec(spec); err != nil {
 		return nil, err
 	}
 	return spec, nil
+}
+
+// nameThePixels gives an image with no features the columns p0, p1 and so on, with its last side varying fastest.
+func nameThePixels(spec *wire.ChallengeSpec) {
+	if len(spec.Features) > 0 || len(spec.Shape) == 0 {
+		return
+	}
+	for i := range ledger.Pixels(spec.Shape) {
+		spec.Features = append(spec.Features, fmt.Sprint("p", i))
+	}
 }
 
 func (f *File) layOut(spec *wire.ChallengeSpec) {
@@ -173,27 +205,34 @@ func milliseconds(setting, text string, fallback time.Duration) (uint32, error) 
 // FileOf returns the file that gives exactly this checked spec, and needs no card beside it.
 func FileOf(spec *wire.ChallengeSpec) *File {
 	return &File{
-		Name:          spec.Name,
-		Title:         spec.Title,
-		Description:   spec.Description,
-		OrganiserKey:  hex.EncodeToString(spec.Organiser),
-		Features:      spec.Features,
-		Shape:         spec.Shape,
-		Label:         spec.Label,
-		Classes:       spec.Classes,
-		DefaultClass:  spec.Classes[spec.DefaultClass],
-		RankBy:        spec.RankBy,
-		MinHospitals:  spec.MinHospitals,
-		Bins:          new(spec.Bins),
-		Lanes:         new(spec.Lanes),
-		PerRecord:     spec.PerRecord,
-		Silence:       (time.Duration(spec.SilenceMs) * time.Millisecond).String(),
-		Stall:         (time.Duration(spec.StallMs) * time.Millisecond).String(),
-		MaxModelBytes: spec.MaxModelBytes,
-		MaxModelCost:  spec.MaxModelCost,
-		Inference:     InferenceOf(spec),
-		MaxProofCost:  spec.MaxProofCost,
-		Scales:        scalesOf(spec),
+		Name:               spec.Name,
+		Title:              spec.Title,
+		Description:        spec.Description,
+		OrganiserKey:       hex.EncodeToString(spec.Organiser),
+		Features:           spec.Features,
+		Shape:              spec.Shape,
+		Label:              spec.Label,
+		Classes:            spec.Classes,
+		DefaultClass:       spec.Classes[spec.DefaultClass],
+		RankBy:             spec.RankBy,
+		Opens:              timeOf(spec.OpensMs),
+		Closes:             timeOf(spec.ClosesMs),
+		Final:              ledger.HasFinal(spec),
+		FinalPatience:      patienceOf(spec),
+		SampleHashes:       hashesOf(spec.Sample),
+		Subgroups:          groupingsOf(spec),
+		MinSubgroupRecords: spec.MinSubgroupRecords,
+		MinHospitals:       spec.MinHospitals,
+		Bins:               new(spec.Bins),
+		Lanes:              new(spec.Lanes),
+		PerRecord:          spec.PerRecord,
+		Silence:            (time.Duration(spec.SilenceMs) * time.Millisecond).String(),
+		Stall:              (time.Duration(spec.StallMs) * time.Millisecond).String(),
+		MaxModelBytes:      spec.MaxModelBytes,
+		MaxModelCost:       spec.MaxModelCost,
+		Inference:          InferenceOf(spec),
+		MaxProofCost:       spec.MaxProofCost,
+		Scales:             scalesOf(spec),
 	}
 }
 

@@ -35,7 +35,7 @@ func TestTemplateShowsTheDefaults(t *testing.T) {
 	}
 	lines := strings.Split(Template, "\n")
 	for i, line := range lines {
-		if strings.Contains(line, " = ") {
+		if isExample := strings.HasPrefix(line, "#  "); strings.Contains(line, " = ") && !isExample {
 			lines[i] = strings.TrimPrefix(line, "# ")
 		}
 	}

@@ -11,21 +11,23 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/challenge"
 	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/model"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
 func (a *app) challenge() *cobra.Command {
 	return group("challenge", "See challenges, or organise one",
-		a.challengeList(), a.challengeShow(), a.challengeTemplate(), a.challengeInvite(), a.challengeOpen())
+		a.challengeList(), a.challengeShow(), a.challengeDownload(), a.challengeTemplate(), a.challengeInvite(), a.challengeOpen())
 }
 
 // challengeInfo is an admitted challenge, and who has enrolled in it.
 type challengeInfo struct {
 	*challenge.File
-	Open      bool     `json:"open"`
-	Hospitals []string `json:"hospitals"`
-	Records   uint64   `json:"records"`
+	Phase     ledger.Phase `json:"phase"`
+	Open      bool         `json:"open"` // to submissions
+	Hospitals []string     `json:"hospitals"`
+	Records   uint64       `json:"records"`
 	spec      *wire.ChallengeSpec
 }
 
@@ -34,7 +36,8 @@ func readChallenge(ctx context.Context, c *connection, name string) (*challengeI
 	if err != nil {
 		return nil, err
 	}
-	info := &challengeInfo{File: challenge.FileOf(admitted.Spec), Open: admitted.Open, Hospitals: []string{}, spec: admitted.Spec}
+	info := &challengeInfo{File: challenge.FileOf(admitted.Spec), Phase: ledger.PhaseOf(admitted), Hospitals: []string{}, spec: admitted.Spec}
+	info.Open = info.Phase == ledger.Open
 	for _, seat := range panel.Seats {
 		info.Hospitals = append(info.Hospitals, seat.Hospital)
 		info.Records += seat.Records
@@ -43,20 +46,43 @@ func readChallenge(ctx context.Context, c *connection, name string) (*challengeI
 }
 
 func (c *challengeInfo) state() string {
-	if c.Open {
-		return "open"
+	if c.Phase == ledger.Upcoming {
+		return "not yet open"
 	}
-	return "not yet open"
+	return string(c.Phase)
+}
+
+func (c *challengeInfo) writeTimes(w io.Writer) {
+	if c.Opens != nil {
+		fmt.Fprintf(w, "opens\t%s\n", c.Opens.Format(timeFormat))
+	}
+	if c.Closes != nil {
+		fmt.Fprintf(w, "closes\t%s\n", c.Closes.Format(timeFormat))
+	}
+	if c.Final {
+		fmt.Fprintln(w, "final\tafter the close, on other records; see \"tallyboard final\"")
+	}
 }
 
 func (c *challengeInfo) write(w io.Writer) {
 	fmt.Fprintf(w, "challenge\t%s\ntitle\t%s\nstate\t%s\n", c.Name, c.Title, c.state())
+	c.writeTimes(w)
 	fmt.Fprintf(w, "hospitals\t%d with %d records: %s\n", len(c.Hospitals), c.Records, few(c.Hospitals))
 	fmt.Fprintf(w, "a score\tcovers at least %d hospitals, and is ranked by %s\n", c.MinHospitals, c.RankBy)
 	fmt.Fprintf(w, "a model\ttakes records of shape %v, in at most %d bytes and at a cost of at most %d\n",
 		model.TaskOf(c.spec).Shape, c.MaxModelBytes, c.MaxModelCost)
-	fmt.Fprintf(w, "features\t%s\nclasses\t%s\n", strings.Join(c.Features, ", "), strings.Join(c.Classes, ", "))
+	features := strings.Join(c.Features, ", ")
+	if len(c.Shape) > 1 {
+		features = few(c.Features)
+	}
+	fmt.Fprintf(w, "features\t%s\nclasses\t%s\n", features, strings.Join(c.Classes, ", "))
 	fmt.Fprintf(w, "label column\t%s\ndefault class\t%s\n", c.Label, c.DefaultClass)
+	for _, g := range c.Subgroups {
+		fmt.Fprintf(w, "subgroups\tby %s: %s\n", g.Column, strings.Join(g.Values, ", "))
+	}
+	if c.SampleHashes != nil {
+		fmt.Fprintf(w, "sample data\t%d bytes; \"tallyboard challenge download %s\" saves it\n", c.SampleHashes.Bytes, c.Name)
+	}
 	if c.Description != "" {
 		fmt.Fprintf(w, "\n%s\n", c.Description)
 	}
@@ -142,7 +168,7 @@ func (a *app) challengeInvite() *cobra.Command {
 func (a *app) challengeOpen() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "open NAME",
-		Short: "Start taking submissions",
+		Short: "Start taking submissions, in a challenge with no opening time",
 		Long: `Start taking submissions. This cannot be undone: the enrolled test sets are frozen, and hospitals
 that enrol later join K at a time. "tallyboard challenge show" says who has enrolled.`,
 		Args: cobra.ExactArgs(1),

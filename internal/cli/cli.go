@@ -86,7 +86,7 @@ and --timeout can also be set by variables such as TALLYBOARD_TRUST, or by "tall
 			root.AddCommand(cmd)
 		}
 	}
-	section("Scoring models:", a.submit(), a.status(), a.leaderboard(), a.model())
+	section("Scoring models:", a.submit(), a.status(), a.leaderboard(), a.final(), a.model())
 	section("Training models:", a.train())
 	section("Checking scores:", a.receipt(), a.verify(), a.audit())
 	section("Setting up:", a.keygen(), a.profile(), a.doctor(), a.consortium(), a.renounce(), a.member(), a.hospital(), a.challenge())

@@ -30,6 +30,7 @@ add a [[challenge]] table, with name and records, to that file. A running hospit
 	}
 	files := nodeFlags(cmd, "hospital")
 	joins := cmd.Flags().StringArray("join", nil, "join a challenge with a .csv or .parquet test set, as `CHALLENGE=FILE`; may be repeated")
+	finals := cmd.Flags().StringArray("final", nil, "enrol a test set for a challenge's final, apart from the others, as `CHALLENGE=FILE`; may be repeated")
 	trains := cmd.Flags().StringArray("train", nil, "enrol a training set, apart from the test set, as `CHALLENGE=FILE`; may be repeated")
 	var policy hospital.Training
 	cmd.Flags().StringSliceVar(&policy.Teams, "train-for", nil, "the `TEAMS` whose training jobs the hospital joins, or * for all")
@@ -45,16 +46,18 @@ add a [[challenge]] table, with name and records, to that file. A running hospit
 		}
 		cfg.Name, cfg.Key, cfg.Trust, cfg.Data = args[0], files.fromConfig(files.key), files.fromConfig(files.trust), files.fromConfig(files.data)
 		cfg.Monitor = files.monitor
-		for i, set := range slices.Concat(*joins, *trains) {
+		for i, set := range slices.Concat(*joins, *finals, *trains) {
 			name, path, ok := strings.Cut(set, "=")
 			if !ok {
-				return fmt.Errorf("--join and --train take CHALLENGE=FILE, not %q", set)
+				return fmt.Errorf("--join, --final and --train take CHALLENGE=FILE, not %q", set)
 			}
 			if _, err := os.Stat(path); err != nil {
 				return fmt.Errorf("the records for %s: %w", name, err)
 			}
 			if path = files.fromConfig(path); i < len(*joins) {
 				cfg.Challenges = append(cfg.Challenges, hospital.Challenge{Name: name, Records: path})
+			} else if i < len(*joins)+len(*finals) {
+				cfg.AddFinal(name, path)
 			} else {
 				policy.Records = path
 				cfg.AddTraining(name, policy)

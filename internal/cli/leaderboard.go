@@ -23,11 +23,21 @@ Scores over different hospitals are measured on different patients, so they are 
 	}
 	requiredFlag(cmd, &challenge, "challenge", "the challenge's `NAME`")
 	top := cmd.Flags().Int("top", 0, "show only the best `N` over each set of hospitals")
+	final := cmd.Flags().Bool("final", false, "show the ranking of the challenge's blind final")
 	asCSV := cmd.Flags().Bool("csv", false, "print every metric with its interval, as CSV that is safe to open in a spreadsheet")
 	a.online(cmd, "", func(ctx context.Context, c *connection, _ []string) error {
-		b, err := c.Leaderboard(ctx, challenge)
+		read := c.Leaderboard
+		if *final {
+			read = c.FinalBoard
+		}
+		b, err := read(ctx, challenge)
 		if err != nil {
 			return err
+		}
+		if *final {
+			if f, err := c.Final(ctx, challenge); err == nil && len(b.Scores) < len(f.Teams) {
+				a.note("warning: %d of %d finalists have a score; \"tallyboard final show\" says more.", len(b.Scores), len(f.Teams))
+			}
 		}
 		if *top > 0 {
 			b = b.Top(*top)
@@ -42,11 +52,15 @@ Scores over different hospitals are measured on different patients, so they are 
 }
 
 func writeLeaderboard(w io.Writer, b *board.Board) {
+	name := b.Challenge
+	if b.Final {
+		name = "The final of " + name
+	}
 	if len(b.Groups) == 0 {
-		fmt.Fprintf(w, "%s has no scores yet.\n", b.Challenge)
+		fmt.Fprintf(w, "%s has no scores yet.\n", name)
 		return
 	}
-	fmt.Fprintf(w, "%s, ranked by %s, at height %d\n", b.Challenge, b.RankBy, b.Height)
+	fmt.Fprintf(w, "%s, ranked by %s, at height %d\n", name, b.RankBy, b.Height)
 	others := slices.DeleteFunc([]string{"accuracy", "balanced_accuracy", "macro_f1"}, func(name string) bool { return name == b.RankBy })
 	for i, group := range b.Groups {
 		fmt.Fprintf(w, "\nOver %s", coverage(group.Hospitals, group.Records, group.Coverage))

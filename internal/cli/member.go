@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -95,19 +96,26 @@ real hospital: made-up ones would defeat the rule that a score covers at least K
 
 func (a *app) admitChallenge() *cobra.Command {
 	cmd := &cobra.Command{Use: "challenge FILE", Short: "Approve a challenge; members must approve the same file", Args: cobra.ExactArgs(1)}
+	cmd.Long = `Approve a challenge. Members must approve the same file. If it names sample data, first make sure
+that this holds no patient's record: it becomes public, and can never be taken back.`
 	return a.admitting(cmd, func(paths []string) ([]*approval, error) {
-		spec, err := challenge.Read(paths[0])
+		file, err := challenge.ReadFile(paths[0])
 		if err != nil {
 			return nil, err
 		}
+		spec, err := file.Spec()
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", paths[0], err)
+		}
 		motion := &wire.Motion{To: &wire.Motion_AdmitChallenge{AdmitChallenge: spec}}
-		return []*approval{{motion: motion, Name: spec.Name, Fingerprint: identity.Fingerprint(ledger.MotionID(motion))}}, nil
+		return []*approval{{motion: motion, sample: file.Sample, Name: spec.Name, Fingerprint: identity.Fingerprint(ledger.MotionID(motion))}}, nil
 	})
 }
 
 // approval is a motion, and where it stands once this member has approved it.
 type approval struct {
 	motion      *wire.Motion
+	sample      string // the path of a challenge's sample data, which goes on the ledger once the motion has passed
 	Name        string `json:"name"`
 	Fingerprint string `json:"fingerprint"`
 	Approvals   int    `json:"approvals"`
@@ -152,6 +160,16 @@ func (a *app) approve(ctx context.Context, c *connection, approvals []*approval,
 			}
 			roster := c.Trust().Latest()
 			p.Approvals, p.Needed, p.Passed = ledger.Approvals(roster, ballot), ledger.ApprovalsNeeded(roster, p.motion), ballot.Passed
+			if !p.Passed || p.sample == "" {
+				return nil
+			}
+			file, err := os.ReadFile(p.sample)
+			if err == nil {
+				err = c.PublishSample(ctx, p.Name, file)
+			}
+			if err != nil {
+				return fmt.Errorf("%s is admitted, but its sample is not on the ledger; run this again: %w", p.Name, err)
+			}
 			return nil
 		})
 	}

@@ -16,10 +16,36 @@ const widestMatrix = 12
 
 func writeScore(w io.Writer, s *score.Score) {
 	writeSubmission(w, s.Tally, s.Submission, s.Challenge, s.Team, s.Title)
+	if s.Final {
+		fmt.Fprintf(w, "final\tthis is submission %d, on the test sets of the final\n", s.Entered)
+	}
 	fmt.Fprintf(w, "published\t%s\n", s.Published.Format(timeFormat))
 	fmt.Fprintf(w, "covers\t%s\n", coverage(s.Hospitals, s.Records, s.Coverage))
 	writeMetrics(w, &s.Metrics)
 	writeMatrix(w, s.Classes, s.Matrix)
+	writeSubgroups(w, s)
+}
+
+// writeSubgroups has room for three figures of each. JSON has them all.
+func writeSubgroups(w io.Writer, s *score.Score) {
+	if len(s.Subgroups) == 0 {
+		return
+	}
+	names := []string{"accuracy", "balanced_accuracy", "macro_f1"}
+	if len(s.Classes) == 2 {
+		names = []string{"accuracy", "sensitivity", "specificity"}
+	}
+	if s.Histogram != nil {
+		names[0] = "auroc"
+	}
+	fmt.Fprintf(w, "\nSUBGROUP\tRECORDS\t%s\n", strings.ToUpper(strings.Join(names, "\t")))
+	for _, g := range s.Subgroups {
+		fmt.Fprintf(w, "%s: %s\t%d", g.Column, g.Value, g.Records)
+		for _, name := range names {
+			fmt.Fprintf(w, "\t%s (%s)", figure(g.Metrics.Named(name)), interval(&g.Metrics, name))
+		}
+		fmt.Fprintln(w)
+	}
 }
 
 func writeSubmission(w io.Writer, tally uint64, id, challenge, team, title string) {

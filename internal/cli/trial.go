@@ -2,18 +2,17 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"runtime"
 
 	"github.com/tallyboard/tallyboard/internal/challenge"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/metrics"
 	"github.com/tallyboard/tallyboard/internal/model"
 	"github.com/tallyboard/tallyboard/internal/records"
 	"github.com/tallyboard/tallyboard/internal/sandbox"
+	"github.com/tallyboard/tallyboard/internal/scorecard"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -35,7 +34,7 @@ type trial struct {
 }
 
 func runTrial(ctx context.Context, m *model.Model, spec *wire.ChallengeSpec, sample string) (*trial, error) {
-	set, err := loadSample(sample, challenge.Schema(spec))
+	set, err := loadSample(sample, spec)
 	if err != nil {
 		return nil, err
 	}
@@ -68,8 +67,8 @@ func runTrial(ctx context.Context, m *model.Model, spec *wire.ChallengeSpec, sam
 	return t, t.score(spec, set.Labels, classes, risks)
 }
 
-func loadSample(path string, schema records.Schema) (*records.Set, error) {
-	if path == "" {
+func loadSample(path string, spec *wire.ChallengeSpec) (*records.Set, error) {
+	if schema := challenge.Schema(spec); path == "" {
 		rng := rand.New(rand.NewPCG(0, 0)) // the same verdict each time
 		set := &records.Set{Schema: schema, Features: make([]float32, randomRecords*len(schema.Features))}
 		for i := range set.Features {
@@ -77,11 +76,7 @@ func loadSample(path string, schema records.Schema) (*records.Set, error) {
 		}
 		return set, nil
 	}
-	set, err := records.Load(path, schema)
-	if _, badRow := errors.AsType[*records.RowError](err); err != nil && !badRow {
-		return records.LoadUnlabelled(path, schema)
-	}
-	return set, err
+	return challenge.LoadSample(path, spec)
 }
 
 func predict(ctx context.Context, m *model.Model, set *records.Set) (*sandbox.Predictions, error) {
@@ -112,18 +107,17 @@ func (t *trial) warn(spec *wire.ChallengeSpec) {
 }
 
 func (t *trial) score(spec *wire.ChallengeSpec, labels, classes []int, risks []float32) error {
-	layout := ledger.Layout(spec)
-	layout.PerRecord = false // lanes are not shown, and would limit the sample's size
+	layout := scorecard.Layout{Classes: len(spec.Classes), Bins: int(spec.Bins)}
 	counts, err := layout.Count(labels, classes, risks)
 	if err != nil {
 		return err
 	}
-	matrix, histogram, err := layout.Split(counts[:layout.Opened()])
+	parts, err := layout.Split(counts)
 	if err != nil {
 		return err
 	}
-	figures, err := metrics.Compute(matrix, histogram)
-	t.Classes, t.Matrix, t.Metrics = spec.Classes, matrix, &figures
+	figures, err := metrics.Compute(parts[0].Matrix, parts[0].Histogram)
+	t.Classes, t.Matrix, t.Metrics = spec.Classes, parts[0].Matrix, &figures
 	return err
 }
 

@@ -38,10 +38,22 @@ type newRows struct {
 // Leaderboard returns every score of a challenge. It fetches only the rows that the client
 // has not seen, and proves that none was changed or left out. Treat the result as read-only.
 func (c *Client) Leaderboard(ctx context.Context, challenge string) (*board.Board, error) {
+	return c.board(ctx, challenge, false)
+}
+
+// FinalBoard is Leaderboard for a challenge's final. [Client.Final] says whether every finalist is on it yet.
+func (c *Client) FinalBoard(ctx context.Context, challenge string) (*board.Board, error) {
+	if _, err := c.Final(ctx, challenge); err != nil {
+		return nil, err
+	}
+	return c.board(ctx, challenge, true)
+}
+
+func (c *Client) board(ctx context.Context, challenge string, final bool) (*board.Board, error) {
 	if err := identity.CheckName(challenge); err != nil {
 		return nil, err
 	}
-	entry, _ := c.boards.LoadOrStore(challenge, &boardCache{latest: new(provedRows)})
+	entry, _ := c.boards.LoadOrStore(ledger.BoardName(challenge, final), &boardCache{latest: new(provedRows)})
 	cache := entry.(*boardCache)
 	cache.mu.Lock()
 	known := cache.latest
@@ -51,14 +63,14 @@ func (c *Client) Leaderboard(ctx context.Context, challenge string) (*board.Boar
 
 	return ask(ctx, c, &c.downloads,
 		func(ctx context.Context, m *member) (*newRows, error) {
-			return c.fetchRows(ctx, m, challenge, known, minHeight)
+			return c.fetchRows(ctx, m, challenge, final, known, minHeight)
 		},
 		func(fetched *newRows) (*board.Board, error) {
 			admitted, err := fetched.view.Challenge(challenge)
 			if err != nil {
 				return nil, err
 			}
-			next, err := known.extend(admitted.Spec, fetched)
+			next, err := known.extend(admitted.Spec, final, fetched)
 			if err != nil {
 				return nil, err
 			}
@@ -68,16 +80,16 @@ func (c *Client) Leaderboard(ctx context.Context, challenge string) (*board.Boar
 			}
 			cache.mu.Unlock()
 			ranked := *next.ranked
-			ranked.Height = fetched.view.At().Height
+			ranked.Final, ranked.Height = final, fetched.view.At().Height
 			return &ranked, nil
 		})
 }
 
 // fetchRows takes every page from one member, who is then to blame if the chain does not close.
-func (c *Client) fetchRows(ctx context.Context, m *member, challenge string, known *provedRows, minHeight uint64) (*newRows, error) {
+func (c *Client) fetchRows(ctx context.Context, m *member, challenge string, final bool, known *provedRows, minHeight uint64) (*newRows, error) {
 	fetched := &newRows{chain: known.chain}
 	for have := uint64(len(known.rows)); ; {
-		page, err := m.api.GetBoard(ctx, &wire.BoardRequest{Challenge: challenge, From: have, MinHeight: minHeight})
+		page, err := m.api.GetBoard(ctx, &wire.BoardRequest{Challenge: challenge, Final: final, From: have, MinHeight: minHeight})
 		if err != nil {
 			return nil, err
 		}
@@ -87,7 +99,7 @@ func (c *Client) fetchRows(ctx context.Context, m *member, challenge string, kno
 		if _, err := fetched.view.Challenge(challenge); err != nil {
 			return fetched, nil // a proved absence, which the caller finds again
 		}
-		end, err := fetched.view.Board(challenge)
+		end, err := fetched.view.Board(ledger.BoardName(challenge, final))
 		if err != nil {
 			return nil, falseAnswer(err)
 		}
@@ -105,8 +117,12 @@ func (c *Client) fetchRows(ctx context.Context, m *member, challenge string, kno
 	}
 }
 
-func (b *provedRows) extend(spec *wire.ChallengeSpec, fetched *newRows) (*provedRows, error) {
-	panel, err := fetched.view.Panel(ledger.TestPanel(spec.Name))
+func (b *provedRows) extend(spec *wire.ChallengeSpec, final bool, fetched *newRows) (*provedRows, error) {
+	name := ledger.TestPanel(spec.Name)
+	if final {
+		name = ledger.FinalPanel(spec.Name)
+	}
+	panel, err := fetched.view.Panel(name)
 	if err != nil {
 		return nil, err
 	}

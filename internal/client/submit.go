@@ -23,6 +23,9 @@ type Status struct {
 	Title      string `json:"title,omitempty"`
 	Model      string `json:"model_sha256"`
 
+	// Entered is set for a finalist: the tally of the submission that its team sent to the final.
+	Entered uint64 `json:"entered,omitempty"`
+
 	Saved       time.Time `json:"saved"`
 	SavedHeight uint64    `json:"saved_height"`
 	Height      uint64    `json:"height"`
@@ -140,6 +143,7 @@ func statusOf(v *ledger.View, t *wire.Tally) (*Status, error) {
 		Held:        s.Held,
 		QuotaLeft:   ledger.QuotaLeft(s.Team, today),
 		QuotaResets: ledger.DayEnd(today),
+		Entered:     t.Entered,
 		Previous:    t.Previous,
 		sealed:      t.Seal.GetReports(),
 	}

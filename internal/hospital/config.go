@@ -48,6 +48,8 @@ type Challenge struct {
 	// Records is the test set, a .csv or .parquet file. Keep it listed and unchanged
 	// for as long as the hospital may join other challenges, which must not overlap it.
 	Records string `toml:"records,omitempty"`
+	// FinalRecords is the test set for the challenge's final, if it has one. It shares no record with the others.
+	FinalRecords string `toml:"final_records,omitempty"`
 	// Training is optional, and a hospital can have it without a test set.
 	Training Training `toml:"training,omitempty"`
 }
@@ -63,7 +65,7 @@ func ReadConfig(path string) (*Config, error) {
 	}
 	config.Resolve(path, &cfg.Key, &cfg.Trust, &cfg.Data)
 	for i := range cfg.Challenges {
-		for _, records := range []*string{&cfg.Challenges[i].Records, &cfg.Challenges[i].Training.Records} {
+		for _, records := range []*string{&cfg.Challenges[i].Records, &cfg.Challenges[i].FinalRecords, &cfg.Challenges[i].Training.Records} {
 			if *records != "" {
 				config.Resolve(path, records)
 			}
@@ -95,7 +97,7 @@ func (c *Config) check() error {
 		if err := identity.CheckName(challenge.Name); err != nil {
 			return fmt.Errorf("a challenge: %w", err)
 		}
-		if challenge.Records+challenge.Training.Records == "" || listed[challenge.Name] {
+		if challenge.Records+challenge.FinalRecords+challenge.Training.Records == "" || listed[challenge.Name] {
 			return fmt.Errorf("list the challenge %s once, with its records file", challenge.Name)
 		}
 		listed[challenge.Name] = true

@@ -14,7 +14,7 @@ import (
 // Enrolment is what the ledger says that the hospital has committed to with one set of records.
 type Enrolment struct {
 	Challenge string `json:"challenge"`
-	Use       string `json:"use"` // test or training
+	Use       string `json:"use"` // test, final or training
 	Records   uint64 `json:"records"`
 	// Revision is 0, and one more for each change of records before the challenge opened.
 	Revision   uint32 `json:"revision"`

@@ -39,6 +39,15 @@ func (c *Config) AddTraining(challenge string, t Training) {
 	}
 }
 
+// AddFinal lists the test set for a final, likewise.
+func (c *Config) AddFinal(challenge, records string) {
+	if i := slices.IndexFunc(c.Challenges, func(c Challenge) bool { return c.Name == challenge && c.FinalRecords == "" }); i >= 0 {
+		c.Challenges[i].FinalRecords = records
+	} else {
+		c.Challenges = append(c.Challenges, Challenge{Name: challenge, FinalRecords: records})
+	}
+}
+
 // policy returns the settings as the ledger keeps them.
 func (t Training) policy() (_ *wire.Policy, err error) {
 	policy := &wire.Policy{ExactSums: t.AllowExactSums}
@@ -79,6 +88,9 @@ func listings(challenges []Challenge) (_ []listing, err error) {
 	for _, c := range challenges {
 		if c.Records != "" {
 			tests = append(tests, listing{challenge: c.Name, panel: ledger.TestPanel(c.Name), path: c.Records})
+		}
+		if c.FinalRecords != "" {
+			tests = append(tests, listing{challenge: c.Name, panel: ledger.FinalPanel(c.Name), path: c.FinalRecords})
 		}
 		l := listing{challenge: c.Name, panel: ledger.TrainingPanel(c.Name), path: c.Training.Records, delta: c.Training.Delta}
 		if l.policy, err = c.Training.policy(); err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"runtime"
 	"time"
@@ -29,6 +30,7 @@ type recordSet struct {
 	// The features live outside the heap, in memory that is freed when the recordSet is collected.
 	records  *records.Set
 	features *sandbox.Features
+	kinds    []int
 
 	commitment  []byte
 	classCounts []uint64
@@ -37,7 +39,11 @@ type recordSet struct {
 }
 
 func loadRecordSet(path, panel string, spec *wire.ChallengeSpec, key *identity.Key, consortium []byte) (*recordSet, error) {
-	loaded, err := records.Load(path, challenge.Schema(spec))
+	schema := challenge.Schema(spec)
+	if panel == ledger.TrainingPanel(spec.Name) {
+		schema.Groupings = nil
+	}
+	loaded, err := records.Load(path, schema)
 	if err != nil {
 		return nil, err
 	}
@@ -47,8 +53,9 @@ func loadRecordSet(path, panel string, spec *wire.ChallengeSpec, key *identity.K
 	}
 	commitment := loaded.Commitment(key.Derive("commitment salt", consortium, []byte(panel)))
 	s := &recordSet{panel: panel, spec: spec, records: loaded, commitment: commitment[:], anchorSeed: key.Derive("anchor seed", consortium, []byte(panel))}
-	if s.classCounts, err = scorecard.ClassCounts(loaded.Labels, len(spec.Classes)); err != nil {
-		return nil, err
+	s.kinds = loaded.Kinds()
+	if s.classCounts, err = ledger.EnrolmentLayout(panel, spec).EnrolmentCounts(s.kinds); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, explainThin(err, spec))
 	}
 	if s.statement, err = ledger.EnrolmentStatement(consortium, panel, spec, &wire.Enrolment{Key: key.Public(), Commitment: s.commitment, Records: size}); err != nil {
 		return nil, err
@@ -59,6 +66,22 @@ func loadRecordSet(path, panel string, spec *wire.ChallengeSpec, key *identity.K
 	loaded.Features = s.features.Values()
 	runtime.AddCleanup(s, func(features *sandbox.Features) { features.Close() }, s.features)
 	return s, nil
+}
+
+// explainThin names the subgroup of which the hospital has too few records, and not how many it has.
+func explainThin(err error, spec *wire.ChallengeSpec) error {
+	thin, ok := errors.AsType[*scorecard.ThinError](err)
+	if !ok {
+		return err
+	}
+	var names []string
+	for _, grouping := range spec.Groupings {
+		for _, value := range grouping.Values {
+			names = append(names, fmt.Sprintf("%s is %q", grouping.Column, value))
+		}
+	}
+	return fmt.Errorf("every hospital must have %d records in which %s, so that no subgroup's score is a few hospitals' alone; add records, or ask the organiser for wider subgroups",
+		spec.MinSubgroupRecords, names[thin.Subgroup])
 }
 
 // matches reports whether these are the records that were enrolled. Either may be nil.
@@ -110,7 +133,7 @@ func (s *recordSet) count(ctx context.Context, pool *sandbox.Pool, m *model.Mode
 		return nil, err
 	}
 	fallback := int(s.spec.DefaultClass)
-	return ledger.Layout(s.spec).CountFunc(s.records.Labels, func(i int) (int, float32) {
+	return ledger.Layout(s.spec).CountFunc(s.kinds, func(i int) (int, float32) {
 		if p := predictions.At(i); !p.Failed {
 			return p.Class, float32(p.Risk)
 		}

@@ -138,6 +138,9 @@ func (r *registrar) fill(st *standing, view *ledger.View) (file recordsFile, err
 	if err != nil {
 		return file, err
 	}
+	if st.panel == ledger.FinalPanel(st.challenge) && !ledger.HasFinal(challenge.Spec) {
+		return file, fmt.Errorf("%s has no final; remove final_records from the settings", st.challenge)
+	}
 	st.open, st.keyEpoch = challenge.Open, challenge.KeyEpoch
 	if st.key, err = view.Key(challenge.KeyEpoch); err != nil {
 		return file, err

@@ -61,6 +61,7 @@ func Apply(store merkle.Reader, prev *wire.Checkpoint, block *wire.Block) (_ *Ou
 	s.elapsedMs, s.proposer = uint32(min(max(s.at.TimeMs-prev.TimeMs, 1), maxBlockMs)), block.Proposer
 	// Before the entries, so that a sign of life in this block has the last word.
 	s.timeHospitals()
+	s.keepAppointments()
 
 	verdicts := make([]error, len(block.Entries))
 	for i, entry := range block.Entries {
@@ -162,6 +163,12 @@ func (s *step) apply(data []byte) error {
 		return s.train(author, step.Train)
 	case *wire.Entry_Stop:
 		return s.stop(author, step.Stop)
+	case *wire.Entry_Choose:
+		return s.choose(author, step.Choose)
+	case *wire.Entry_Tick:
+		return asMember(s, author, s.tick, step.Tick)
+	case *wire.Entry_SamplePart:
+		return s.addSamplePart(author, step.SamplePart)
 	case *wire.Entry_Invite:
 		return s.invite(author, step.Invite)
 	case *wire.Entry_Open:

@@ -8,15 +8,23 @@ import "github.com/tallyboard/tallyboard/internal/wire"
 // NextChain extends a board's hash chain by one encoded row. The chain starts empty.
 func NextChain(chain, row []byte) []byte { return wire.Digest("board", chain, row) }
 
-// Board returns the length and the end of the chain of a challenge's board.
-func (v *View) Board(challenge string) (_ *wire.Board, err error) {
-	defer catch(&err)
-	return boards.edit(v, challenge), nil
+// BoardName returns the name of a challenge's board, or of its final's.
+func BoardName(challenge string, final bool) string {
+	if final {
+		return FinalPanel(challenge)
+	}
+	return challenge
 }
 
-// EncodedRow returns a row of a challenge's board, counted from 0, as it was hashed.
-func (v *View) EncodedRow(challenge string, n uint64) ([]byte, error) {
-	return v.state.Get([]byte(rows.prefix + pairID(challenge, numberID(n))))
+// Board returns the length and the end of the chain of a board.
+func (v *View) Board(name string) (_ *wire.Board, err error) {
+	defer catch(&err)
+	return boards.edit(v, name), nil
+}
+
+// EncodedRow returns a row of a board, counted from 0, as it was hashed.
+func (v *View) EncodedRow(name string, n uint64) ([]byte, error) {
+	return v.state.Get([]byte(rows.prefix + pairID(name, numberID(n))))
 }
 
 // RowOf returns the row of a published tally.
@@ -28,6 +36,7 @@ func RowOf(t *wire.Tally) (*wire.Row, error) {
 	return &wire.Row{
 		Tally:       t.Number,
 		Id:          t.Id,
+		Entered:     t.Entered,
 		Team:        t.Team,
 		Title:       submission.Title,
 		Model:       submission.Model,
@@ -45,9 +54,9 @@ func (s *step) addRow(t *wire.Tally) {
 	if err != nil {
 		panic(readFailure{err})
 	}
-	challenge := panels.must(s.View, t.Panel).Challenge
-	board := boards.edit(s.View, challenge)
-	rows.put(s.View, pairID(challenge, numberID(board.Rows)), row)
+	name := BoardName(panels.must(s.View, t.Panel).Challenge, t.Entered != 0)
+	board := boards.edit(s.View, name)
+	rows.put(s.View, pairID(name, numberID(board.Rows)), row)
 	board.Rows++
 	board.Chain = NextChain(board.Chain, wire.Encode(row))
 }

@@ -48,6 +48,11 @@ func (s *scenario) run(text string) {
 	case "status": // TALLY
 		status := ledgertest.Must(s.View().Status(s.Tally(number(w[1]))))
 		s.print("%s", strings.TrimRight(fmt.Sprintf("%s; %s; %s", status.Stage, status.WaitsFor, status.Held), "; "))
+	case "download": // CHALLENGE
+		file, err := ledger.JoinSample(ledgertest.Must(s.View().Challenge(w[1])).Spec, s.View().SamplePart)
+		s.print("%d bytes, %s", len(file), describe(err))
+	case "board": // NAME
+		s.print("%d rows", ledgertest.Must(s.View().Board(w[1])).Rows)
 	case "owes": // HOSPITAL, on its first panel
 		s.print("%v", ledgertest.Must(s.View().Hospital(w[1])).Duties[0].Owed)
 	case "counts": // TALLY SEAT: which of a seat's reports the seal names
@@ -182,6 +187,17 @@ func (s *scenario) honestEntries(c command) (entries [][]byte) {
 	case "invite": // CHALLENGE TEAM
 		invite := &wire.Invite{Challenge: w[1], Team: s.Key(c.option("key", w[2])).Card(w[2])}
 		return [][]byte{s.Entry(ledgertest.Organiser, &wire.Entry{Step: &wire.Entry_Invite{Invite: invite}})}
+	case "wake": // MEMBERS: each sends a tick
+		return who(s.Tick)
+	case "choose": // TEAM TALLY REVISION
+		return [][]byte{s.Choose(w[1], number(w[2]), uint32(number(w[3])))}
+	case "enrol-final": // HOSPITALS CHALLENGE
+		return who(func(h uint32) []byte { return s.EnrolFinal(ledgertest.HospitalName(h), w[2], 10) })
+	case "sample": // PARTS CHALLENGE, with file= for another than the one admitted
+		parts := ledger.SampleParts(w[2], sampleFile(c.option("file", "a")))
+		return who(func(i uint32) []byte {
+			return s.Entry("m0", &wire.Entry{Step: &wire.Entry_SamplePart{SamplePart: parts[i]}})
+		})
 	case "open": // CHALLENGE
 		return [][]byte{s.Open(w[1])}
 	case "working": // HOSPITALS
@@ -202,11 +218,13 @@ func (s *scenario) vouch(c command) *wire.Vouch {
 		}
 		return v
 	}
-	tally := number(w[2])
+	tally := uint64(list(w[2])[0])
 	switch w[0] {
-	case "report": // MEMBERS TALLY SEATS
-		for _, seat := range list(w[3]) {
-			v.Reports = append(v.Reports, ledgertest.MadeUp(tally, seat, variant))
+	case "report": // MEMBERS TALLIES SEATS
+		for _, tally := range list(w[2]) {
+			for _, seat := range list(w[3]) {
+				v.Reports = append(v.Reports, ledgertest.MadeUp(uint64(tally), seat, variant))
+			}
 		}
 	case "false-report": // MEMBERS TALLY SEAT
 		v.FalseReports = append(v.FalseReports, ledgertest.MadeUp(tally, uint32(number(w[3])), "false "+variant))
@@ -225,12 +243,24 @@ func (s *scenario) vouch(c command) *wire.Vouch {
 	return v
 }
 
+// spec takes k=, silence=, stall=, final= for its patience, sample=LETTER, and opens= and closes= after the founding.
 func (s *scenario) spec(name string, c command) *wire.ChallengeSpec {
 	spec := s.Spec(name)
 	spec.MinHospitals = uint32(number(c.option("k", "5")))
 	spec.SilenceMs, spec.StallMs = uint32(millis(c.option("silence", "10s"))), uint32(millis(c.option("stall", "60s")))
+	spec.FinalPatienceMs = uint32(millis(c.option("final", "0s")))
+	for name, timeMs := range map[string]*int64{"opens": &spec.OpensMs, "closes": &spec.ClosesMs} {
+		if after, ok := c.options[name]; ok {
+			*timeMs = ledgertest.Founded.UnixMilli() + millis(after)
+		}
+	}
+	if file, ok := c.options["sample"]; ok {
+		spec.Sample = ledger.SampleOf("sample.csv", sampleFile(file))
+	}
 	return spec
 }
+
+func sampleFile(letter string) []byte { return bytes.Repeat([]byte(letter), 200_000) }
 
 // submission takes day=N, counted from the founding on March 1, title=TEXT and signature=bad.
 func (s *scenario) submission(team, challenge, model string, c command) *wire.Signed {

@@ -27,6 +27,9 @@
 // A round of a training job is a tally too. The rules start it themselves, at collecting, and take
 // its counts into the job's weights: job.go, round.go and consent.go.
 //
+// timetable.go opens and closes challenges. After the close, final.go starts a tally for each team's
+// chosen submission, and jointseal.go seals those together.
+//
 // succession.go changes the members, and revoke.go ends the keys of hospitals and teams.
 //
 // docs/architecture.md gives the rules, by the numbers that comments here refer to.

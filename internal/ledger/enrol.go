@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"github.com/tallyboard/tallyboard/internal/scorecard"
 	"github.com/tallyboard/tallyboard/internal/tally"
 	"github.com/tallyboard/tallyboard/internal/training"
 	"github.com/tallyboard/tallyboard/internal/wire"
@@ -19,7 +18,7 @@ const (
 // EnrolmentStatement returns what the class counts of an enrolment must prove.
 func EnrolmentStatement(consortium []byte, panel string, spec *wire.ChallengeSpec, e *wire.Enrolment) (*tally.Statement, error) {
 	context := wire.Digest("enrolment", consortium, []byte(panel), e.Key, e.Commitment, binary.BigEndian.AppendUint64(nil, e.Records))
-	return scorecard.EnrolmentStatement(context, len(spec.Classes), e.Records)
+	return EnrolmentLayout(panel, spec).EnrolmentStatement(context, e.Records)
 }
 
 // CheckSetSize refuses a set of so many records on one of a challenge's panels.
@@ -63,6 +62,8 @@ func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 		return wire.Refuse(wire.Reason_REASON_REPLAYED, "the next enrolment of %s in %s must be revision %d", name, enrol.Panel, e.Revision)
 	case earlier != nil && challenge.Open && !follows:
 		return wire.Refuse(wire.Reason_REASON_CONFLICT, "%s has opened, so the records of %s are frozen; restore the ones that it enrolled", panel.Challenge, name)
+	case earlier == nil && isFinal(enrol.Panel) && s.finalOn(enrol.Panel).Sealed != nil:
+		return wire.Refuse(wire.Reason_REASON_CLOSED, "the final of %s has been sealed, and takes no more hospitals; remove final_records from the settings", panel.Challenge)
 	case e.Seat >= maxSeats:
 		return wire.Refuse(wire.Reason_REASON_CONFLICT, "%s is full, with %d hospitals", enrol.Panel, maxSeats)
 	case len(e.Commitment) != wire.HashSize:
@@ -88,7 +89,11 @@ func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 	}
 	panel.Seats = append(panel.Seats, &wire.Seat{Hospital: name, Records: e.Records})
 	hospital.Duties = append(hospital.Duties, &wire.Duty{Panel: enrol.Panel, Seat: e.Seat})
-	if challenge.Open {
+	if isFinal(enrol.Panel) {
+		for _, t := range s.unsealed(s.finalOn(enrol.Panel)) {
+			s.ask(t)
+		}
+	} else if challenge.Open {
 		s.formCell(enrol.Panel)
 	}
 	return nil

@@ -102,6 +102,10 @@ func (s *step) considerChallenge(spec *wire.ChallengeSpec) (func(), error) {
 	if challenges.get(s.View, spec.Name) != nil {
 		return nil, wire.Refuse(wire.Reason_REASON_CONFLICT, "another challenge is named %s; choose another name", spec.Name)
 	}
+	dueMs := firstAppointment(spec)
+	if dueMs != 0 && dueMs <= s.at.TimeMs {
+		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "%s has passed; give %s later times, which leave hospitals room to enrol", moment(dueMs), spec.Name)
+	}
 	if s.roster.KeyEpoch == 0 {
 		return nil, wire.Refuse(wire.Reason_REASON_NOT_OPEN, "the members are still generating their key; wait until \"tallyboard consortium show\" lists it")
 	}
@@ -109,6 +113,12 @@ func (s *step) considerChallenge(spec *wire.ChallengeSpec) (func(), error) {
 		challenges.put(s.View, spec.Name, &wire.Challenge{Spec: spec, KeyEpoch: s.roster.KeyEpoch})
 		panels.put(s.View, TestPanel(spec.Name), &wire.Panel{Challenge: spec.Name})
 		panels.put(s.View, TrainingPanel(spec.Name), &wire.Panel{Challenge: spec.Name})
+		if HasFinal(spec) {
+			panels.put(s.View, FinalPanel(spec.Name), &wire.Panel{Challenge: spec.Name})
+		}
+		if dueMs != 0 {
+			s.agenda.Timetable = append(s.agenda.Timetable, &wire.Appointment{Challenge: spec.Name, DueMs: dueMs})
+		}
 		add(&directories.edit(s.View, only).Challenges, spec.Name)
 	}, nil
 }
@@ -132,8 +142,8 @@ func (s *step) invite(author []byte, invite *wire.Invite) error {
 	if err != nil {
 		return err
 	}
-	if challenge.Teams >= maxTeams {
-		return wire.Refuse(wire.Reason_REASON_QUOTA, "%s is full, with %d teams", invite.Challenge, maxTeams)
+	if challenge.Teams >= maxTeams || HasFinal(challenge.Spec) && challenge.Teams >= maxFinalists {
+		return wire.Refuse(wire.Reason_REASON_QUOTA, "%s is full, with %d teams", invite.Challenge, challenge.Teams)
 	}
 	card := invite.Team
 	team := teams.get(s.View, card.GetName())
@@ -155,24 +165,6 @@ func (s *step) invite(author []byte, invite *wire.Invite) error {
 		return wire.Refuse(wire.Reason_REASON_REPLAYED, "%s is invited to %s already", card.Name, invite.Challenge)
 	}
 	challenge.Teams++
-	return nil
-}
-
-// open lets teams submit, and freezes the test and training sets (rule 6).
-func (s *step) open(author []byte, open *wire.Open) error {
-	challenge, err := s.organised(author, open.Challenge)
-	if err != nil {
-		return err
-	}
-	if challenge.Open {
-		return wire.Refuse(wire.Reason_REASON_REPLAYED, "%s is open already", open.Challenge)
-	}
-	if s.roster.KeyIsInherited {
-		return wire.Refuse(wire.Reason_REASON_NOT_OPEN, "the members have changed, and are generating a new key for %s; try again in a minute", open.Challenge)
-	}
-	challenge.Open = true
-	s.formCell(TestPanel(open.Challenge))
-	s.formCell(TrainingPanel(open.Challenge))
 	return nil
 }
 

@@ -53,7 +53,7 @@ func allowsProof(spec *wire.ChallengeSpec, proof *wire.ProofDue) bool {
 
 // HasColumns reports whether the enrolments on a challenge's panel come with columns.
 func HasColumns(panel string, spec *wire.ChallengeSpec) bool {
-	return spec.Inference != wire.Inference_INFERENCE_OFF && panel == TestPanel(spec.Name)
+	return spec.Inference != wire.Inference_INFERENCE_OFF && panel != TrainingPanel(spec.Name)
 }
 
 // ColumnsID names the columns of a hospital's test set. It is the context of their proof, and the pack

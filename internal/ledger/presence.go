@@ -15,13 +15,22 @@ import (
 
 // Absent reports whether tallies on a panel have stopped waiting for a hospital.
 func Absent(hospital *wire.Hospital, duty *wire.Duty, spec *wire.ChallengeSpec, faulty int) bool {
-	silent := hospital.SilentMs >= spec.SilenceMs && len(hospital.SilentProposers) > faulty
+	silent := hospital.SilentMs >= spec.SilenceMs && len(hospital.SilentProposers) > faulty && !isFinal(duty.Panel)
 	return silent || hospital.Revoked || Stalled(duty, spec, faulty)
 }
 
 // Stalled reports whether a hospital is absent until it delivers a good report, even a late one.
 func Stalled(duty *wire.Duty, spec *wire.ChallengeSpec, faulty int) bool {
-	return duty.Barred || duty.IdleMs >= spec.StallMs && len(duty.IdleProposers) > faulty
+	return duty.Barred || duty.IdleMs >= stallMs(duty, spec) && len(duty.IdleProposers) > faulty
+}
+
+// stallMs returns how long a hospital may deliver nothing. A final cannot be run again,
+// so it waits longer, and as long for a silent hospital as for a busy one.
+func stallMs(duty *wire.Duty, spec *wire.ChallengeSpec) uint32 {
+	if isFinal(duty.Panel) {
+		return spec.FinalPatienceMs
+	}
+	return spec.StallMs
 }
 
 // DutyOn returns a hospital's duty on a panel, or nil.
@@ -77,7 +86,7 @@ func (s *step) timeHospitals() {
 			s.runTimer(&hospital.SilentMs, &hospital.SilentProposers, shortestMs)
 		}
 		for _, duty := range awaited {
-			s.runTimer(&duty.IdleMs, &duty.IdleProposers, s.specOf(duty.Panel).StallMs+graceMs(hospital))
+			s.runTimer(&duty.IdleMs, &duty.IdleProposers, stallMs(duty, s.specOf(duty.Panel))+graceMs(hospital))
 			if s.absent(hospital, duty) {
 				s.stirredPanels[duty.Panel] = true
 			}

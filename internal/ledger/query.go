@@ -6,7 +6,8 @@ import "github.com/tallyboard/tallyboard/internal/wire"
 // proves what it read; the client can then call, on the witness, the methods named here:
 //
 //	consortium  Roster, Succession, Directory, Agenda, and Key for the roster's epoch
-//	challenge   Challenge, Key, Board, and Panel for its test panel
+//	challenge   Challenge, Key, Board, and Panel for its test panel; if it has a final, also Final, with its Panel and Board
+//	sample_part SamplePart
 //	hospital    Hospital, and for each duty Panel, Enrolment, Consent, Challenge and Key
 //	team        Team, Party
 //	team_name   TeamNamed
@@ -35,10 +36,9 @@ func (v *View) answer(query *wire.Query) (err error) {
 		successions.get(v, only)
 		keys.get(v, numberID(rosters.must(v, only).KeyEpoch))
 	case *wire.Query_Challenge:
-		if _, err = v.Challenge(about.Challenge); err == nil {
-			v.readPanel(TestPanel(about.Challenge))
-			boards.get(v, about.Challenge)
-		}
+		err = v.readChallenge(about.Challenge)
+	case *wire.Query_SamplePart:
+		_, err = v.SamplePart(about.SamplePart.GetChallenge(), about.SamplePart.GetIndex())
 	case *wire.Query_Hospital:
 		for _, duty := range hospitals.get(v, about.Hospital).GetDuties() {
 			v.readPanel(duty.Panel)
@@ -67,6 +67,21 @@ func (v *View) answer(query *wire.Query) (err error) {
 		_, err = v.Status(t)
 	}
 	return err
+}
+
+func (v *View) readChallenge(name string) error {
+	challenge, err := v.Challenge(name)
+	if err != nil {
+		return err
+	}
+	v.readPanel(TestPanel(name))
+	boards.get(v, name)
+	if HasFinal(challenge.Spec) {
+		v.readPanel(FinalPanel(name))
+		boards.get(v, FinalPanel(name))
+		finals.get(v, name)
+	}
+	return nil
 }
 
 func (v *View) readPanel(name string) {

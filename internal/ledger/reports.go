@@ -31,6 +31,9 @@ func (v *View) asked(t *wire.Tally) []uint32 {
 	if job := v.jobOf(t); job != nil {
 		return job.Seats
 	}
+	if t.Entered != 0 {
+		return v.finalSeats(t.Panel)
+	}
 	return celled(panels.must(v, t.Panel))
 }
 

@@ -137,6 +137,9 @@ func (s *scenario) facts(fact func(kind string, n uint32, now string)) {
 	}
 	for _, name := range directory.Challenges {
 		spec, panel := ledgertest.Must(v.Challenge(name)).Spec, ledgertest.Must(v.Panel(ledger.TestPanel(name)))
+		if spec.OpensMs+spec.ClosesMs > 0 {
+			fact(name+" is "+string(ledger.PhaseOf(ledgertest.Must(v.Challenge(name))))+" with", uint32(len(panel.Seats)), "hospitals")
+		}
 		cells := map[uint32]string{}
 		for _, cell := range panel.Cells {
 			cells[cell.Seats[0]] = formatList(cell.Seats)
@@ -165,6 +168,8 @@ func (s *scenario) facts(fact func(kind string, n uint32, now string)) {
 			fact("tally", n+1, fmt.Sprint("published ", t.Result.Counts))
 		case t.Seal != nil:
 			fact("tally", n+1, "sealed on "+formatList(t.Seal.Cohort))
+		case t.Entered != 0:
+			fact("tally", n+1, fmt.Sprintf("is the finalist of %s, from tally %d", t.Team, t.Entered))
 		default:
 			fact("tally", n+1, fmt.Sprintf("saved for %s on %s", t.Team, time.UnixMilli(t.Saved.TimeMs).UTC().Format("Jan 2")))
 		}

@@ -19,12 +19,19 @@ func (s *step) sealReady() {
 		return
 	}
 	awaited := s.awaitedTallies()
-	var split []*wire.Job
+	var (
+		split       []*wire.Job
+		finalPanels []string
+	)
 	s.agenda.Collecting = slices.DeleteFunc(s.agenda.Collecting, func(number uint64) (sealed bool) {
 		if awaited[number] || !s.stirredTallies[number] && len(s.stirredPanels) == 0 {
 			return false
 		}
 		t := tallies.must(s.View, numberID(number))
+		if t.Entered != 0 {
+			add(&finalPanels, t.Panel)
+			return false
+		}
 		sealed = s.seal(t)
 		// Cells never join again, so such a job would wait for ever, and keep the budget that it took.
 		if job := s.jobOf(t); !sealed && job != nil && !s.canSeal(job) {
@@ -32,6 +39,9 @@ func (s *step) sealReady() {
 		}
 		return sealed
 	})
+	for _, panel := range finalPanels {
+		s.sealFinal(panel, awaited)
+	}
 	for _, job := range split {
 		s.stopJob(job, wire.Cause_CAUSE_SPLIT)
 	}
@@ -67,13 +77,18 @@ func (s *step) seal(t *wire.Tally) bool {
 		return false
 	}
 	remember(panel, history)
+	s.sealOver(t, convert[uint32](seats))
+	return true
+}
 
-	t.Seal = &wire.Seal{At: s.now()}
-	for _, seat := range slices.Sorted(slices.Values(seats)) {
-		t.Seal.Cohort = append(t.Seal.Cohort, uint32(seat))
-		t.Seal.Reports = append(t.Seal.Reports, Counted(progress, uint32(seat)).Hash)
+// sealOver fixes a tally's cohort, each of whose seats has a report that counts.
+func (s *step) sealOver(t *wire.Tally, seats []uint32) {
+	progress := progresses.edit(s.View, numberID(t.Number))
+	t.Seal = &wire.Seal{At: s.now(), Cohort: slices.Sorted(slices.Values(seats))}
+	for _, seat := range t.Seal.Cohort {
+		t.Seal.Reports = append(t.Seal.Reports, Counted(progress, seat).Hash)
 	}
-	for seat := range uint32(len(panel.Seats)) {
+	for seat := range uint32(len(panels.must(s.View, t.Panel).Seats)) {
 		if Counted(progress, seat) == nil {
 			hospital, duty := s.seated(t.Panel, seat)
 			s.release(hospital, duty, t.Number)
@@ -82,7 +97,6 @@ func (s *step) seal(t *wire.Tally) bool {
 	s.refundLeftOut(t)
 	progress.Candidates = nil
 	s.agenda.Opening = append(s.agenda.Opening, t.Number)
-	return true
 }
 
 // chooseCohort applies rule 6 to the reports that count. Its error is for people, so it is

@@ -3,6 +3,7 @@ package ledger
 import (
 	"crypto/ed25519"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"unicode"
@@ -31,7 +32,19 @@ func TestPanel(challenge string) string { return pairID(challenge, "test") }
 
 // Layout returns what a report on this challenge holds.
 func Layout(spec *wire.ChallengeSpec) scorecard.Layout {
-	return scorecard.Layout{Classes: len(spec.Classes), Bins: int(spec.Bins), Lanes: int(spec.Lanes), PerRecord: spec.PerRecord}
+	l := scorecard.Layout{Classes: len(spec.Classes), Bins: int(spec.Bins), Lanes: int(spec.Lanes), PerRecord: spec.PerRecord, LeastInSubgroup: uint64(spec.MinSubgroupRecords)}
+	for _, grouping := range spec.Groupings {
+		l.Groupings = append(l.Groupings, len(grouping.Values))
+	}
+	return l
+}
+
+// EnrolmentLayout is Layout for what is enrolled on a panel. A training set has classes and nothing else.
+func EnrolmentLayout(panel string, spec *wire.ChallengeSpec) scorecard.Layout {
+	if panel == TrainingPanel(spec.Name) {
+		return scorecard.Layout{Classes: len(spec.Classes)}
+	}
+	return Layout(spec)
 }
 
 // CheckSpec refuses a challenge that could not be run, or not safely.
@@ -39,7 +52,7 @@ func CheckSpec(spec *wire.ChallengeSpec) error {
 	if err := identity.CheckName(spec.GetName()); err != nil {
 		return err
 	}
-	for _, check := range []func(*wire.ChallengeSpec) error{checkTexts, checkColumns, checkSettings, checkInference} {
+	for _, check := range []func(*wire.ChallengeSpec) error{checkTexts, checkColumns, checkGroupings, checkSettings, checkTimes, checkSample, checkInference} {
 		if err := check(spec); err != nil {
 			return wire.Refuse(wire.Reason_REASON_MALFORMED, "challenge %s: %v", spec.Name, err)
 		}
@@ -55,6 +68,9 @@ func checkTexts(spec *wire.ChallengeSpec) error {
 }
 
 func checkColumns(spec *wire.ChallengeSpec) error {
+	if Pixels(spec.Shape) > maxFeatures {
+		return fmt.Errorf("an image may have %d values in all; scale the images down", maxFeatures)
+	}
 	if len(spec.Features) < 1 || len(spec.Features) > maxFeatures {
 		return fmt.Errorf("give 1 to %d features, not %d", maxFeatures, len(spec.Features))
 	}
@@ -64,14 +80,37 @@ func checkColumns(spec *wire.ChallengeSpec) error {
 	if err := checkDistinct("class", spec.Classes); err != nil {
 		return err
 	}
-	size := uint64(1)
-	for _, side := range spec.Shape {
-		size = min(size*uint64(side), maxFeatures+1)
-	}
-	if len(spec.Shape) > 3 || len(spec.Shape) > 0 && size != uint64(len(spec.Features)) {
+	if len(spec.Shape) > 3 || len(spec.Shape) > 0 && Pixels(spec.Shape) != len(spec.Features) {
 		return fmt.Errorf("the shape must have at most 3 sides, whose product is the number of features, %d", len(spec.Features))
 	}
 	return Layout(spec).Validate()
+}
+
+// Pixels returns how many values a record of this shape has, or just too many for a challenge.
+func Pixels(shape []uint32) int {
+	size := uint64(1)
+	for _, side := range shape {
+		size = min(size*uint64(side), maxFeatures+1)
+	}
+	return int(size)
+}
+
+func checkGroupings(spec *wire.ChallengeSpec) error {
+	columns := []string{spec.Label}
+	for _, g := range spec.Groupings {
+		columns = append(columns, g.Column)
+		if err := checkDistinct("subgroup", g.Values); err != nil {
+			return err
+		}
+		rising, last := len(g.Cuts) == 0 || len(g.Cuts) == len(g.Values)-1, float32(-math.MaxFloat32)
+		for _, cut := range g.Cuts {
+			rising, last = rising && last < cut && cut <= math.MaxFloat32, cut
+		}
+		if !rising {
+			return fmt.Errorf("the cuts of %.64q must be rising numbers, one fewer than its values", g.Column)
+		}
+	}
+	return checkDistinct("column", columns)
 }
 
 func checkDistinct(what string, names []string) error {

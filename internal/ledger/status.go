@@ -61,11 +61,16 @@ func (v *View) Status(t *wire.Tally) (_ *Status, err error) {
 			reported++
 		}
 	}
-	if asked == 0 {
+	if asked == 0 && t.Entered == 0 {
 		reported, asked = len(s.Panel.Seats), int(s.Spec.MinHospitals)
 	}
 	s.Stage, s.WaitsFor = Collecting, fmt.Sprintf("%d of %d hospitals", reported, asked)
-	if progress.Held {
+	switch {
+	case t.Entered != 0 && progress.Held:
+		s.Held = v.whyFinalistWaits(t)
+	case t.Entered != 0:
+		s.WaitsFor += ", and the other finalists"
+	case progress.Held:
 		if _, _, _, why := v.chooseCohort(t, progress, false); why != nil {
 			s.Held = why.Error()
 		}

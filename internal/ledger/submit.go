@@ -89,13 +89,10 @@ func (v *View) CheckSubmission(signed *wire.Signed) (_ *Request, err error) {
 }
 
 func mayEnter(team *wire.Team, challenge *wire.Challenge) error {
-	switch name := challenge.Spec.Name; {
-	case !slices.Contains(team.Challenges, name):
+	if name := challenge.Spec.Name; !slices.Contains(team.Challenges, name) {
 		return wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "%s is not invited to %s; ask its organiser", team.Card.Name, name)
-	case !challenge.Open:
-		return wire.Refuse(wire.Reason_REASON_NOT_OPEN, "%s has not opened yet; ask its organiser when it will", name)
 	}
-	return nil
+	return mustBeOpen(challenge)
 }
 
 // CheckTitle refuses a submission's title that is too long or is not plain text.
@@ -150,12 +147,13 @@ func (s *step) offersBy(member uint32, teamKey []byte) (n int) {
 func (s *step) settleOffers() {
 	s.agenda.Offers = slices.DeleteFunc(s.agenda.Offers, func(offer *wire.Offer) (done bool) {
 		offer.AgeMs += s.elapsedMs
-		if len(offer.Vouchers) >= s.quorum && s.timeIsFresh(offer) {
+		if len(offer.Vouchers) >= s.quorum && s.clocksAgree(offer, s.at.TimeMs+staleMs) {
 			request, err := s.CheckSubmission(offer.Submission)
 			if rethrow(err) != nil || request.Saved {
 				return true
 			}
-			if request.Submission.Day == Day(s.at.TimeMs) {
+			closesMs := request.Challenge.Spec.ClosesMs
+			if request.Submission.Day == Day(s.at.TimeMs) && (closesMs == 0 || s.clocksAgree(offer, closesMs-1)) {
 				s.save(offer, request)
 				return true
 			}
@@ -164,13 +162,13 @@ func (s *step) settleOffers() {
 	})
 }
 
-// timeIsFresh reports whether some honest voucher's clock agrees that this block's time is not
-// long past. A block carries the time at which the one before it was decided, so the first
-// block after a quiet night says that it is still yesterday.
-func (s *step) timeIsFresh(offer *wire.Offer) bool {
+// clocksAgree reports whether some honest voucher's clock read latestMs or less. A block carries the
+// time at which the one before it was decided, so the first block after a quiet night says that
+// it is still yesterday, or that a challenge has not closed.
+func (s *step) clocksAgree(offer *wire.Offer, latestMs int64) bool {
 	agree := 0
 	for _, clockMs := range offer.ClocksMs {
-		if clockMs <= s.at.TimeMs+staleMs {
+		if clockMs <= latestMs {
 			agree++
 		}
 	}
@@ -184,18 +182,23 @@ func (s *step) save(offer *wire.Offer, request *Request) {
 	}
 	team.Used++
 
-	s.agenda.Tallies++
 	t := &wire.Tally{
-		Number:     s.agenda.Tallies,
 		Id:         request.ID,
 		Panel:      TestPanel(request.Submission.Challenge),
 		Team:       team.Card.Name,
 		Previous:   team.Latest,
 		Submission: offer.Submission,
 		Proof:      offer.Proof,
-		Saved:      s.now(),
 	}
+	s.beginScore(t)
 	team.Latest = t.Number
+	s.noteEntrant(team, request.Challenge.Spec, t.Number)
+}
+
+// beginScore numbers, dates and starts the tally of a submission or a finalist.
+func (s *step) beginScore(t *wire.Tally) {
+	s.agenda.Tallies++
+	t.Number, t.Saved = s.agenda.Tallies, s.now()
 	tallies.put(s.View, numberID(t.Number), t)
 	submissions.put(s.View, bytesID(t.Id), &wire.Number{Tally: t.Number})
 	s.collect(t)

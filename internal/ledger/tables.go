@@ -34,8 +34,10 @@ var (
 	progresses  = newTable[wire.Progress]("progress/")   // by the tally's number
 	jobs        = newTable[wire.Job]("job/")             // by id
 	consents    = newTable[wire.Consent]("consent/")     // by panel and hospital
-	boards      = newTable[wire.Board]("board/")         // by challenge
-	rows        = newTable[wire.Row]("row/")             // by challenge and number, from 0
+	finals      = newTable[wire.Final]("final/")         // by challenge
+	sampleParts = newTable[wire.SamplePart]("sample/")   // by challenge and index
+	boards      = newTable[wire.Board]("board/")         // by challenge, or by the panel of its final
+	rows        = newTable[wire.Row]("row/")             // by board and number, from 0
 	lies        = newTable[wire.Lie]("lie/")             // by number, from 1
 )
 

@@ -253,10 +253,11 @@ func (api publicAPI) GetBoard(ctx context.Context, request *wire.BoardRequest) (
 		if page.Witness, err = reading.Witness(); err != nil {
 			return err
 		}
-		board, err := v.Board(request.Challenge)
+		name := ledger.BoardName(request.Challenge, request.Final)
+		board, err := v.Board(name)
 		for n, size := request.From, 0; err == nil && n < board.Rows && size < maxPageBytes; n++ {
 			var row []byte
-			row, err = v.EncodedRow(request.Challenge, n)
+			row, err = v.EncodedRow(name, n)
 			page.Rows, size = append(page.Rows, row), size+len(row)
 		}
 		return err

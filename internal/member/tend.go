@@ -74,12 +74,24 @@ func (m *member) review(v *ledger.View, agenda *wire.Agenda) error {
 			wanted[string(offer.Submission.Signature)] = func(ctx context.Context) error { return m.chaseOffer(ctx, offer) }
 		}
 	}
+	for _, next := range agenda.Timetable {
+		if height := v.At().Height; time.Now().UnixMilli() >= next.DueMs {
+			wanted["tick"] = func(ctx context.Context) error { return m.tick(ctx, height) }
+		}
+	}
 	for _, number := range agenda.Collecting {
 		if err := m.reviewReports(v, number, wanted); err != nil {
 			return err
 		}
 	}
 	m.errands.want(m.life, wanted, func(err error) { m.log.Debug("fetching a body", "error", err) })
+	return nil
+}
+
+// tick wakes the ledger for a challenge that is due to open or close. Every member does, and one is enough.
+func (m *member) tick(ctx context.Context, height uint64) error {
+	entry := &wire.Entry{Step: &wire.Entry_Tick{Tick: &wire.Tick{SeenHeight: height}}}
+	_ = m.courier.send(wire.Encode(m.key.SignEntry(m.trust.ID, entry))).wait(ctx) // the agenda shows whether another is needed
 	return nil
 }
 

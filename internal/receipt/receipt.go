@@ -27,8 +27,9 @@ var NotProved = []string{
 // Records are the ledger's records behind one published score.
 type Records struct {
 	Tally   *wire.Tally
-	team    *wire.Team // of a submission
-	job     *wire.Job  // of a round
+	team    *wire.Team  // of a submission
+	final   *wire.Final // of a finalist
+	job     *wire.Job   // of a round
 	roster  *wire.Roster
 	panel   *wire.Panel
 	spec    *wire.ChallengeSpec
@@ -69,6 +70,11 @@ func Read(v *ledger.View, number uint64) (r *Records, err error) {
 	}
 	if r.spec = challenge.Spec; r.spec == nil {
 		return nil, fmt.Errorf("the record of %.60q is not whole", r.panel.Challenge)
+	}
+	if r.Tally.Entered != 0 {
+		if r.final, err = v.Final(r.panel.Challenge); err != nil {
+			return nil, err
+		}
 	}
 	for _, seat := range r.Tally.Seal.Cohort {
 		if uint64(seat) >= uint64(len(r.panel.Seats)) {

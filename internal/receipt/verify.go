@@ -181,7 +181,11 @@ func (c *check) submission() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if !bytes.Equal(c.Tally.Id, ledger.SubmissionID(c.trust.ID, c.Tally.Submission.Author, submission)) || submission.Challenge != c.panel.Challenge {
+	id, panel := ledger.SubmissionID(c.trust.ID, c.Tally.Submission.Author, submission), ledger.TestPanel(submission.Challenge)
+	if c.final != nil {
+		id, panel = ledger.FinalistID(id), ledger.FinalPanel(submission.Challenge)
+	}
+	if !bytes.Equal(c.Tally.Id, id) || c.Tally.Panel != panel || submission.Challenge != c.panel.Challenge {
 		return "", errors.New("the tally is not for the submission that the team signed")
 	}
 	if c.team.Card.GetName() != c.Tally.Team {
@@ -193,8 +197,29 @@ func (c *check) submission() (string, error) {
 	if err := ledger.CheckSpec(c.spec); err != nil {
 		return "", err
 	}
+	if c.final != nil {
+		return c.finalist(submission)
+	}
+	if at := c.Tally.Saved.TimeMs; at < c.spec.OpensMs || c.spec.ClosesMs != 0 && at >= c.spec.ClosesMs {
+		return "", errors.New("the submission was saved while its challenge was not open")
+	}
 	return fmt.Sprintf("%s signed the model with SHA-256 %x for %s, and it was saved at height %d",
 		c.Tally.Team, submission.Model, submission.Challenge, c.Tally.Saved.Height), nil
+}
+
+// finalist checks that the tally is its team's only one in the final, began after the close, and has the final's one cohort.
+func (c *check) finalist(submission *wire.Submission) (string, error) {
+	place := slices.Index(c.final.Tallies, c.Tally.Number)
+	switch {
+	case place < 0 || place != slices.Index(c.final.Teams, c.Tally.Team) || c.Tally.Entered != ledger.Entered(ledger.EntrantOf(c.team, c.spec.Name)):
+		return "", errors.New("this is not the submission that the team sent to the final")
+	case c.Tally.Saved.TimeMs < c.spec.ClosesMs:
+		return "", errors.New("the final began before the challenge closed")
+	case !slices.Equal(c.Tally.Seal.Cohort, c.final.Cohort):
+		return "", errors.New("the finalist was sealed over another cohort than the final's")
+	}
+	return fmt.Sprintf("%s signed the model with SHA-256 %x for %s, and sent it to the final, which began after the close, at height %d; all %d finalists have one cohort",
+		c.Tally.Team, submission.Model, submission.Challenge, c.Tally.Saved.Height, len(c.final.Tallies)), nil
 }
 
 func (c *check) cohort() (string, error) {

@@ -20,31 +20,46 @@ var (
 type builder struct {
 	set      *Set
 	labelled bool
-	classes  map[string]int // every accepted spelling of a label
+	classes  spellings
 }
 
 func newBuilder(schema Schema, labelled bool) *builder {
-	classes := make(map[string]int)
+	return &builder{set: &Set{Schema: schema}, labelled: labelled, classes: spellingsOf(schema.Classes)}
+}
+
+// spellings are all the ways in which a cell can name one of some classes or subgroups.
+type spellings map[string]int
+
+func spellingsOf(names []string) spellings {
+	s := spellings{}
 	indicesAreClear := true
-	for i, name := range schema.Classes {
-		classes[name] = i
+	for i, name := range names {
+		s[name] = i
 		if n, err := strconv.ParseFloat(name, 64); err == nil && n != float64(i) {
 			indicesAreClear = false
 		}
 	}
 	if indicesAreClear {
-		for i := range schema.Classes {
-			classes[strconv.Itoa(i)] = i
+		for i := range names {
+			s[strconv.Itoa(i)] = i
 		}
 	}
-	return &builder{set: &Set{Schema: schema}, labelled: labelled, classes: classes}
+	return s
+}
+
+func (s spellings) find(text string) (index int, ok bool) {
+	if index, ok = s[text]; !ok {
+		// Data frames often hold whole numbers as floats.
+		index, ok = s[strings.TrimSuffix(text, ".0")]
+	}
+	return index, ok
 }
 
 // A column is one that the builder wants from a file.
 type column struct {
 	name  string
 	index int // in the file's header
-	// addText takes the column's next cell if it is the label or the id.
+	// addText takes the column's next cell if it is the label, the id or a grouping's.
 	// It is nil for a feature.
 	addText func(string) error
 }
@@ -58,6 +73,9 @@ func (b *builder) columns(header []string) ([]column, error) {
 	}
 	if b.labelled {
 		wanted = append(wanted, column{name: b.set.Schema.Label, addText: b.addLabel})
+		for _, g := range b.set.Schema.Groupings {
+			wanted = append(wanted, b.subgroupColumn(g))
+		}
 	}
 	if slices.Contains(header, IDColumn) {
 		wanted = append(wanted, column{name: IDColumn, addText: b.addID})
@@ -123,11 +141,7 @@ func canonical(v float32) float32 {
 }
 
 func (b *builder) addLabel(text string) error {
-	class, ok := b.classes[text]
-	if !ok {
-		// Data frames often hold whole numbers as floats.
-		class, ok = b.classes[strings.TrimSuffix(text, ".0")]
-	}
+	class, ok := b.classes.find(text)
 	if !ok {
 		return fmt.Errorf("not one of the classes %q", b.set.Schema.Classes)
 	}

@@ -10,7 +10,7 @@ import (
 const commitmentLabel = "tallyboard/records/v1"
 
 // Commitment returns a SHA-256 hash that binds the schema and every record, in
-// order, with its label and id. It does not depend on the file's format, its
+// order, with its label, id and stratum. It does not depend on the file's format, its
 // order of columns, or the columns that were ignored. The salt must be secret
 // and random, or the hash lets others confirm a guess at the records.
 func (s *Set) Commitment(salt [32]byte) [32]byte {
@@ -36,6 +36,9 @@ func (s *Set) Commitment(salt [32]byte) [32]byte {
 			buf = appendString(buf, s.IDs[i])
 		}
 		hash.Write(buf)
+	}
+	for _, stratum := range s.Strata {
+		hash.Write(appendCount(buf[:0], stratum))
 	}
 	return [32]byte(hash.Sum(nil))
 }

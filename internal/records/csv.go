@@ -70,12 +70,9 @@ func (n *lineCounter) Write(p []byte) (int, error) {
 
 func writeCSV(file io.Writer, s *Set) error {
 	w := csv.NewWriter(bufio.NewWriterSize(file, csvBufferBytes))
-	cells := slices.Clone(s.Schema.Features)
-	if s.Labels != nil {
-		cells = append(cells, s.Schema.Label)
-	}
-	if s.IDs != nil {
-		cells = append(cells, IDColumn)
+	cells, texts := slices.Clone(s.Schema.Features), s.textColumns()
+	for _, c := range texts {
+		cells = append(cells, c.name)
 	}
 	if err := w.Write(cells); err != nil {
 		return err
@@ -85,11 +82,8 @@ func writeCSV(file io.Writer, s *Set) error {
 		for _, v := range s.Row(i) {
 			cells = append(cells, formatFeature(v))
 		}
-		if s.Labels != nil {
-			cells = append(cells, s.Schema.Classes[s.Labels[i]])
-		}
-		if s.IDs != nil {
-			cells = append(cells, s.IDs[i])
+		for _, c := range texts {
+			cells = append(cells, c.cell(i))
 		}
 		if err := w.Write(cells); err != nil {
 			return err

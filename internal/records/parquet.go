@@ -151,11 +151,11 @@ func writeParquet(file io.Writer, s *Set) error {
 	for _, name := range s.Schema.Features {
 		fields[name] = parquet.Leaf(parquet.FloatType)
 	}
-	if s.Labels != nil {
-		fields[s.Schema.Label] = parquet.Encoded(parquet.String(), &parquet.RLEDictionary)
-	}
-	if s.IDs != nil {
-		fields[IDColumn] = parquet.String()
+	texts := s.textColumns()
+	for _, c := range texts {
+		if fields[c.name] = parquet.String(); c.name != IDColumn {
+			fields[c.name] = parquet.Encoded(parquet.String(), &parquet.RLEDictionary)
+		}
 	}
 	schema := parquet.NewSchema("records", fields)
 	leaves := make(map[string]int) // a group sorts its fields by name
@@ -173,11 +173,8 @@ func writeParquet(file io.Writer, s *Set) error {
 		for j, v := range s.Row(i) {
 			put(s.Schema.Features[j], parquet.FloatValue(v))
 		}
-		if s.Labels != nil {
-			put(s.Schema.Label, parquet.ByteArrayValue([]byte(s.Schema.Classes[s.Labels[i]])))
-		}
-		if s.IDs != nil {
-			put(IDColumn, parquet.ByteArrayValue([]byte(s.IDs[i])))
+		for _, c := range texts {
+			put(c.name, parquet.ByteArrayValue([]byte(c.cell(i))))
 		}
 		if _, err := w.WriteRows([]parquet.Row{row}); err != nil {
 			return err

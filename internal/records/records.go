@@ -23,6 +23,8 @@ type Schema struct {
 	Features []string // in the order in which a model takes them
 	Label    string   // the column that holds the true class
 	Classes  []string // a class's index is its position here
+	// Groupings are read only with labels.
+	Groupings []Grouping
 }
 
 // Validate reports whether labelled records can be read with s.
@@ -36,7 +38,11 @@ func (s Schema) Validate() error {
 	if err := distinct("column", append([]string{IDColumn, s.Label}, s.Features...)); err != nil {
 		return err
 	}
-	return distinct("class", s.Classes)
+	columns := []string{IDColumn, s.Label}
+	for _, g := range s.Groupings {
+		columns = append(columns, g.Column)
+	}
+	return errors.Join(distinct("column", columns), distinct("class", s.Classes))
 }
 
 func distinct(kind string, names []string) error {
@@ -58,6 +64,7 @@ type Set struct {
 	Schema   Schema
 	Features []float32 // row-major: len(Schema.Features) values for each record
 	Labels   []int     // indices into Schema.Classes; nil if unlabelled
+	Strata   []int     // each record's subgroups as one number, the first grouping highest; nil without groupings
 	IDs      []string  // nil if the table has no [IDColumn]
 }
 

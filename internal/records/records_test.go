@@ -176,8 +176,9 @@ func TestBadTableIsRefused(t *testing.T) {
 func TestBadSchemaIsRefused(t *testing.T) {
 	x, classes := []string{"x"}, []string{"a", "b"}
 	for _, bad := range []Schema{
-		{nil, "y", classes}, {x, "", classes}, {x, "x", classes}, {x, IDColumn, classes},
-		{[]string{"x", "x"}, "y", classes}, {x, "y", x}, {x, "y", []string{"a", "a"}},
+		{nil, "y", classes, nil}, {x, "", classes, nil}, {x, "x", classes, nil}, {x, IDColumn, classes, nil},
+		{[]string{"x", "x"}, "y", classes, nil}, {x, "y", x, nil}, {x, "y", []string{"a", "a"}, nil},
+		{x, "y", classes, []Grouping{{Column: "y"}}},
 	} {
 		if bad.Validate() == nil {
 			t.Errorf("%+v was accepted", bad)

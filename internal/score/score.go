@@ -4,6 +4,7 @@ package score
 import (
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -30,14 +31,31 @@ type Score struct {
 	// InferenceProved means that each hospital proved its counts to be this model's results on its enrolled records.
 	InferenceProved bool `json:"inference_proved"`
 
-	// Matrix and Histogram are indexed first by true class.
-	Classes   []string        `json:"classes"`
+	// Entered is set for a score in a final: the tally of the submission that its team sent there.
+	Entered uint64 `json:"entered,omitempty"`
+	Final   bool   `json:"final"`
+
+	Classes []string `json:"classes"`
+	Result
+	Subgroups []Subgroup `json:"subgroups,omitempty"`
+}
+
+// Result is the counts over some records, each indexed first by true class, and the figures that follow.
+type Result struct {
 	Matrix    [][]uint64      `json:"matrix"`
 	Histogram [][]uint64      `json:"histogram,omitempty"`
 	Metrics   metrics.Metrics `json:"metrics"`
 }
 
-// Of returns the score in a row of a challenge's board.
+// Subgroup is the result over the records that have one value in a column.
+type Subgroup struct {
+	Column  string `json:"column"`
+	Value   string `json:"value"`
+	Records uint64 `json:"records"`
+	Result
+}
+
+// Of returns the score in a row of a board, given the panel that it was scored on.
 func Of(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (_ *Score, err error) {
 	s := &Score{
 		Submission: hex.EncodeToString(row.Id),
@@ -48,6 +66,8 @@ func Of(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (_ *Score, e
 		Model:      hex.EncodeToString(row.Model),
 		Saved:      time.UnixMilli(row.SavedMs).UTC(),
 		Published:  time.UnixMilli(row.PublishedMs).UTC(),
+		Entered:    row.Entered,
+		Final:      row.Entered != 0,
 		Classes:    spec.Classes,
 
 		InferenceProved: row.InferenceProved,
@@ -64,11 +84,33 @@ func Of(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (_ *Score, e
 		enrolled += seat.Records
 	}
 	s.Coverage = float64(s.Records) / float64(max(enrolled, 1))
-	if s.Matrix, s.Histogram, err = ledger.Layout(spec).Split(row.Counts); err != nil {
-		return nil, err
-	}
-	s.Metrics, err = metrics.Compute(s.Matrix, s.Histogram)
+	s.Result, s.Subgroups, err = Read(spec, row.Counts)
 	return s, err
+}
+
+// Read returns the results in the opened counts of a challenge.
+func Read(spec *wire.ChallengeSpec, opened []uint64) (all Result, subgroups []Subgroup, _ error) {
+	parts, err := ledger.Layout(spec).Split(opened)
+	if err != nil {
+		return all, nil, err
+	}
+	results := make([]Result, len(parts))
+	for i, part := range parts {
+		results[i].Matrix, results[i].Histogram = part.Matrix, part.Histogram
+		if results[i].Metrics, err = metrics.Compute(part.Matrix, part.Histogram); err != nil {
+			return all, nil, err
+		}
+	}
+	for _, grouping := range spec.Groupings {
+		for _, value := range grouping.Values {
+			g := Subgroup{Column: grouping.Column, Value: value, Result: results[1+len(subgroups)]}
+			for _, count := range slices.Concat(g.Matrix...) {
+				g.Records += count
+			}
+			subgroups = append(subgroups, g)
+		}
+	}
+	return results[0], subgroups, nil
 }
 
 // Metric returns the figure with this name, or nil if it is undefined or there is none.

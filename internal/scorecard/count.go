@@ -11,29 +11,49 @@ var (
 	errClass   = errors.New("a label or prediction is not one of the challenge's classes")
 )
 
-// ClassCounts returns how many records have each label: the counts of an enrolment.
-func ClassCounts(labels []int, classes int) ([]uint64, error) {
-	if err := (Layout{Classes: classes}).Validate(); err != nil {
+// EnrolmentCounts returns the counts of an enrolment, from each record's kind: how many records have each
+// label; the same for each subgroup; and by how many each subgroup exceeds the least allowed.
+// If one falls short, the error is a [*ThinError].
+func (l Layout) EnrolmentCounts(kinds []int) ([]uint64, error) {
+	if err := l.Validate(); err != nil {
 		return nil, err
 	}
-	counts := make([]uint64, classes)
-	for _, label := range labels {
-		if label < 0 || label >= classes {
+	ofKind := make([]uint64, l.Kinds())
+	for _, kind := range kinds {
+		if kind < 0 || kind >= len(ofKind) {
 			return nil, errClass
 		}
-		counts[label]++
+		ofKind[kind]++
+	}
+	counts := make([]uint64, l.classCounts())
+	for kind, n := range ofKind {
+		for _, place := range l.EnrolmentPlaces(kind) {
+			counts[place] += n
+		}
+	}
+	for subgroup := range l.Subgroups() {
+		var records uint64
+		for _, n := range counts[(1+subgroup)*l.Classes:][:l.Classes] {
+			records += n
+		}
+		if records < l.LeastInSubgroup {
+			return nil, &ThinError{subgroup}
+		}
+		counts = append(counts, records-l.LeastInSubgroup)
 	}
 	return counts, nil
 }
 
-// Count returns a report's counts from each record's true class, its predicted
+func (l Layout) classCounts() int { return l.Classes * (1 + l.Subgroups()) }
+
+// Count returns a report's counts from each record's kind, its predicted
 // class, and the predicted risk that it is of class 1. Without bins, risks is not read.
 // No risk is an error, so a model cannot signal by making a report fail.
-func (l Layout) Count(labels, predicted []int, risks []float32) ([]uint64, error) {
-	if len(predicted) != len(labels) || l.Bins > 0 && len(risks) != len(labels) {
+func (l Layout) Count(kinds, predicted []int, risks []float32) ([]uint64, error) {
+	if len(predicted) != len(kinds) || l.Bins > 0 && len(risks) != len(kinds) {
 		return nil, errLengths
 	}
-	return l.CountFunc(labels, func(i int) (class int, risk float32) {
+	return l.CountFunc(kinds, func(i int) (class int, risk float32) {
 		if l.Bins > 0 {
 			risk = risks[i]
 		}
@@ -42,22 +62,37 @@ func (l Layout) Count(labels, predicted []int, risks []float32) ([]uint64, error
 }
 
 // CountFunc is [Layout.Count] for predictions that are kept in another form.
-func (l Layout) CountFunc(labels []int, predict func(record int) (class int, risk float32)) ([]uint64, error) {
-	records := uint64(len(labels))
+func (l Layout) CountFunc(kinds []int, predict func(record int) (class int, risk float32)) ([]uint64, error) {
+	records := uint64(len(kinds))
 	if err := l.Admits(records); err != nil {
 		return nil, err
 	}
 	lanes := l.lanes(records)
 	counts := make([]uint64, l.Opened()+lanes)
 	inLane, lane := counts[l.lane(0):], 0
-	for i, label := range labels {
+	// Where each kind's rows of the matrices and the histograms begin.
+	rows := make([][]int, l.Kinds())
+	for i, kind := range kinds {
 		class, risk := predict(i)
-		if min(label, class) < 0 || max(label, class) >= l.Classes {
+		if min(kind, class) < 0 || kind >= len(rows) || class >= l.Classes {
 			return nil, errClass
 		}
-		counts[l.cell(label, class)]++
-		if l.Bins > 0 {
-			counts[l.bin(label, l.binOf(risk, class))]++
+		if rows[kind] == nil {
+			rows[kind] = l.Places(kind, 0, 0)
+		}
+		label := kind
+		if l.Groupings != nil {
+			label %= l.Classes
+		}
+		if places := rows[kind]; l.Bins > 0 {
+			for bin := l.binOf(risk, class); len(places) > 1; places = places[2:] {
+				counts[places[0]+class]++
+				counts[places[1]+bin]++
+			}
+		} else {
+			for _, place := range places {
+				counts[place+class]++
+			}
 		}
 		if lanes > 0 {
 			var right uint64

@@ -7,12 +7,13 @@
 //     each predicted one;
 //   - for two classes, the histogram of predicted risk: the bins of class 0's
 //     records, then those of class 1's;
+//   - the same two again for each subgroup, if the challenge has any;
 //   - the lanes. Record i is in lane i mod the number of lanes, and a lane counts
 //     how many of its records the model got right.
 //
-// The matrix and the histogram are opened, as sums over a cohort. Lanes never are.
+// The matrices and the histograms are opened, as sums over a cohort. Lanes never are.
 //
-// A hospital enrols with [ClassCounts] and [EnrolmentStatement], and reports with
+// A hospital enrols with [Layout.EnrolmentCounts] and [Layout.EnrolmentStatement], and reports with
 // [Layout.Count] and [Layout.Statement]. Members build the same statements from
 // the ledger, and read an opened sum with [Layout.Split].
 package scorecard
@@ -37,6 +38,9 @@ type Layout struct {
 	Bins      int  // of each class's histogram: 0, or for two classes an even number
 	Lanes     int  // may be 0, and must be if PerRecord is set
 	PerRecord bool // a lane for each record, so a report's size follows the hospital's
+
+	Groupings       []int  // how many subgroups each has
+	LeastInSubgroup uint64 // how many records every hospital must hold of each
 }
 
 // Fit returns the layout with exactly this many ciphertexts: the matrix, then for
@@ -65,6 +69,8 @@ func (l Layout) Validate() error {
 		return fmt.Errorf("bins must be an even number from 0 to %d, not %d", MaxBins, l.Bins)
 	case l.Bins > 0 && l.Classes != 2:
 		return errors.New("only a challenge with two classes can have bins")
+	case l.validateGroupings() != nil:
+		return l.validateGroupings()
 	case l.Lanes < 0 || l.Lanes > l.maxLanes():
 		return fmt.Errorf("lanes must be from 0 to %d, not %d", l.maxLanes(), l.Lanes)
 	case l.PerRecord && l.Lanes != 0:
@@ -88,23 +94,34 @@ func (l Layout) Admits(records uint64) error {
 }
 
 // Opened returns how many of a report's counts, from the first, are opened.
-func (l Layout) Opened() int { return l.Classes * (l.Classes + l.Bins) }
+func (l Layout) Opened() int { return l.part() * (1 + l.Subgroups()) }
 
-// Split divides opened counts into the matrix and the histogram, each indexed
-// first by true class. The histogram is nil without bins. Both share opened's memory.
-func (l Layout) Split(opened []uint64) (matrix, histogram [][]uint64, err error) {
+// Part is the opened counts of all the records, or of one subgroup's. Both tables
+// are indexed first by true class. The histogram is nil without bins.
+type Part struct{ Matrix, Histogram [][]uint64 }
+
+// Split divides opened counts into the part for all the records, and then one for each subgroup.
+// They share opened's memory.
+func (l Layout) Split(opened []uint64) (parts []Part, _ error) {
 	if err := l.Validate(); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if len(opened) != l.Opened() {
-		return nil, nil, fmt.Errorf("a score in this challenge has %d counts, not %d", l.Opened(), len(opened))
+		return nil, fmt.Errorf("a score in this challenge has %d counts, not %d", l.Opened(), len(opened))
 	}
 	cells := l.Classes * l.Classes
-	if l.Bins > 0 {
-		histogram = slices.Collect(slices.Chunk(opened[cells:], l.Bins))
+	for counts := range slices.Chunk(opened, l.part()) {
+		part := Part{Matrix: slices.Collect(slices.Chunk(counts[:cells], l.Classes))}
+		if l.Bins > 0 {
+			part.Histogram = slices.Collect(slices.Chunk(counts[cells:], l.Bins))
+		}
+		parts = append(parts, part)
 	}
-	return slices.Collect(slices.Chunk(opened[:cells], l.Classes)), histogram, nil
+	return parts, nil
 }
+
+// part returns how many counts a [Part] has.
+func (l Layout) part() int { return l.Classes * (l.Classes + l.Bins) }
 
 func (l Layout) maxLanes() int { return tally.MaxCiphertexts - l.Opened() }
 

@@ -3,6 +3,7 @@ package scorecard
 import (
 	"fmt"
 	"math"
+	"reflect"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/tally"
@@ -20,7 +21,7 @@ func TestFit(t *testing.T) {
 		{2, 8, Layout{Classes: 2, Bins: 2}},
 		{2, 50, Layout{Classes: 2, Bins: 22, Lanes: 2}},
 	} {
-		if got, err := Fit(c.classes, c.ciphertexts); got != c.want || err != nil {
+		if got, err := Fit(c.classes, c.ciphertexts); !reflect.DeepEqual(got, c.want) || err != nil {
 			t.Errorf("Fit(%d, %d) = %+v, %v", c.classes, c.ciphertexts, got, err)
 		}
 	}
@@ -36,22 +37,24 @@ func TestRefusedInputs(t *testing.T) {
 		{}, {Classes: 1}, {Classes: MaxClasses + 1},
 		{Classes: 2, Bins: 3}, {Classes: 2, Bins: -2}, {Classes: 2, Bins: 66}, {Classes: 3, Bins: 2},
 		{Classes: 2, Lanes: -1}, {Classes: 2, Lanes: math.MaxInt}, {Classes: 2, Lanes: 1, PerRecord: true},
+		{Classes: 2, Groupings: []int{2}}, {Classes: 2, Groupings: []int{1}, LeastInSubgroup: 1},
+		{Classes: 2, Groupings: []int{9, 8}, LeastInSubgroup: 1}, {Classes: 60, Groupings: []int{2}, LeastInSubgroup: 1},
 	} {
-		if _, err := l.Statement(nil, 10, make([]tally.Anchor, l.Classes)); err == nil {
+		if _, err := l.Statement(nil, 10, make([]tally.Anchor, l.classCounts()+l.Subgroups())); err == nil {
 			t.Errorf("accepted %+v", l)
 		}
 	}
 
 	binary, perRecord := Layout{Classes: 2, Bins: 2}, Layout{Classes: 2, PerRecord: true}
 	anchors, one := make([]tally.Anchor, 2), []float32{0}
-	_, _, short := binary.Split(make([]uint64, 4))
+	_, short := binary.Split(make([]uint64, 4))
 	for name, err := range map[string]error{
 		"no records":            errOf(binary.Statement(nil, 0, anchors)),
 		"too many records":      errOf(binary.Statement(nil, tally.MaxBound+1, anchors)),
 		"too many lanes":        errOf(perRecord.Statement(nil, tally.MaxCiphertexts-3, anchors)),
 		"a missing anchor":      errOf(binary.Statement(nil, 5, anchors[:1])),
-		"an empty enrolment":    errOf(EnrolmentStatement(nil, 2, 0)),
-		"an unknown class":      errOf(ClassCounts([]int{2}, 2)),
+		"an empty enrolment":    errOf(binary.EnrolmentStatement(nil, 0)),
+		"an unknown class":      errOf(binary.EnrolmentCounts([]int{2})),
 		"a negative label":      errOf(binary.Count([]int{-1}, []int{0}, one)),
 		"an unknown prediction": errOf(binary.Count([]int{0}, []int{2}, one)),
 		"a missing prediction":  errOf(binary.Count([]int{0}, nil, one)),
@@ -89,7 +92,7 @@ func ExampleLayout_Count() {
 		[]int{0, 0, 1, 1, 1},
 		[]int{0, 1, 1, 1, 1},
 		[]float32{0.1, 0.6, 0.7, 0.8, 0.9})
-	matrix, histogram, _ := l.Split(counts[:l.Opened()])
-	fmt.Println("matrix", matrix, "histogram", histogram, "lanes", counts[l.Opened():])
+	parts, _ := l.Split(counts[:l.Opened()])
+	fmt.Println("matrix", parts[0].Matrix, "histogram", parts[0].Histogram, "lanes", counts[l.Opened():])
 	// Output: matrix [[1 1] [0 3]] histogram [[1 0 1 0] [0 0 1 2]] lanes [3 1]
 }

@@ -7,17 +7,24 @@ import (
 	"github.com/tallyboard/tallyboard/internal/tally"
 )
 
-// EnrolmentStatement says that a hospital's encrypted class counts add up to its
-// number of records. They become the anchors of its reports.
-func EnrolmentStatement(context []byte, classes int, records uint64) (*tally.Statement, error) {
-	if err := (Layout{Classes: classes}).Admits(records); err != nil {
+// EnrolmentStatement says that a hospital's encrypted class counts add up to its number of records,
+// that each grouping's add up to those, and that no subgroup has too few records. So every sum
+// of a subgroup's counts draws on every hospital in its cohort. They become the anchors of its reports.
+func (l Layout) EnrolmentStatement(context []byte, records uint64) (*tally.Statement, error) {
+	if err := l.Admits(records); err != nil {
 		return nil, err
 	}
-	return &tally.Statement{
+	s := &tally.Statement{
 		Context:     context,
-		Bounds:      slices.Repeat([]uint64{records}, classes),
-		Constraints: []tally.Constraint{{Terms: run(0, classes), Total: int64(records)}},
-	}, nil
+		Bounds:      slices.Repeat([]uint64{records}, l.classCounts()+l.Subgroups()),
+		Constraints: []tally.Constraint{{Terms: run(0, l.Classes), Total: int64(records)}},
+	}
+	l.constrainGroupings(s, l.Classes)
+	for subgroup := range l.Subgroups() {
+		excess := tally.Term{Index: l.classCounts() + subgroup, Coefficient: -1}
+		s.Constraints = append(s.Constraints, tally.Constraint{Terms: append(run((1+subgroup)*l.Classes, l.Classes), excess), Total: int64(l.LeastInSubgroup)})
+	}
+	return s, nil
 }
 
 // Statement returns what a hospital's report must prove. records and anchors come
@@ -26,20 +33,22 @@ func (l Layout) Statement(context []byte, records uint64, anchors []tally.Anchor
 	if err := l.Admits(records); err != nil {
 		return nil, err
 	}
-	if len(anchors) != l.Classes {
-		return nil, fmt.Errorf("an enrolment with %d class counts does not fit %d classes", len(anchors), l.Classes)
+	if len(anchors) != l.classCounts()+l.Subgroups() {
+		return nil, fmt.Errorf("an enrolment with %d counts does not fit %d classes and %d subgroups", len(anchors), l.Classes, l.Subgroups())
 	}
 	s := &tally.Statement{Context: context, Anchors: anchors, Bounds: slices.Repeat([]uint64{records}, l.Opened())}
 	l.constrainMatrix(s, records)
 	l.constrainHistogram(s)
+	l.constrainGroupings(s, l.part())
 	l.addLanes(s, records)
 	return s, nil
 }
 
 // Each row adds up to its enrolled class count, and all of them to the records.
 func (l Layout) constrainMatrix(s *tally.Statement, records uint64) {
-	for label := range l.Classes {
-		requireEqual(s, run(l.cell(label, 0), l.Classes), tally.Term{Index: label, Anchor: true})
+	for anchor := range l.classCounts() {
+		part, label := anchor/l.Classes, anchor%l.Classes
+		requireEqual(s, run(part*l.part()+l.cell(label, 0), l.Classes), tally.Term{Index: anchor, Anchor: true})
 	}
 	s.Constraints = append(s.Constraints, tally.Constraint{Terms: run(0, l.Classes*l.Classes), Total: int64(records)})
 }
@@ -50,9 +59,11 @@ func (l Layout) constrainHistogram(s *tally.Statement) {
 		return
 	}
 	half := l.Bins / 2
-	for label := range 2 {
-		for predicted := range 2 {
-			requireEqual(s, run(l.bin(label, predicted*half), half), tally.Term{Index: l.cell(label, predicted)})
+	for first := 0; first < l.Opened(); first += l.part() {
+		for label := range 2 {
+			for predicted := range 2 {
+				requireEqual(s, run(first+l.bin(label, predicted*half), half), tally.Term{Index: first + l.cell(label, predicted)})
+			}
 		}
 	}
 }

@@ -81,7 +81,7 @@ func TestExactlyThePossibleReportsHold(t *testing.T) {
 				labels, predicted = append(labels, label), append(predicted, output*l.Classes/outputs)
 				risks = append(risks, (float32(output)+0.5)/float32(outputs))
 			}
-			if slices.Equal(must(ClassCounts(labels, l.Classes)), c.classCounts) {
+			if slices.Equal(must(l.EnrolmentCounts(labels)), c.classCounts) {
 				possible[fmt.Sprint(must(l.Count(labels, predicted, risks)))] = true
 			}
 		})
@@ -105,9 +105,9 @@ func TestThroughRealProofs(t *testing.T) {
 	key := tallytest.New(4, 3).Key
 	labels, predicted := []int{0, 0, 1, 1, 1}, []int{0, 1, 1, 0, 1}
 	risks := []float32{0.1, 0.6, 0.7, 0.3, 0.9}
-	classCounts, seed := must(ClassCounts(labels, 2)), [32]byte{1}
+	classCounts, seed := must(Layout{Classes: 2}.EnrolmentCounts(labels)), [32]byte{1}
 
-	enrolment := must(EnrolmentStatement([]byte("enrolment"), 2, 5))
+	enrolment := must(Layout{Classes: 2}.EnrolmentStatement([]byte("enrolment"), 5))
 	if _, err := key.Enrol(enrolment, []uint64{2, 2}, seed); !errors.Is(err, rowproof.ErrWitness) {
 		t.Errorf("enrolling too few records: %v", err)
 	}
@@ -137,12 +137,13 @@ func TestThroughRealProofs(t *testing.T) {
 
 // Whatever Admits lets in must be a statement that the proof can take.
 func TestLimitsFitTheProof(t *testing.T) {
-	for l, records := range map[Layout]uint64{
-		must(Fit(MaxClasses, tally.MaxCiphertexts)): tally.MaxBound,
-		must(Fit(2, tally.MaxCiphertexts)):          1,
-		{Classes: 2, PerRecord: true}:               tally.MaxCiphertexts - 4,
+	for records, l := range map[uint64]Layout{
+		tally.MaxBound:           must(Fit(MaxClasses, tally.MaxCiphertexts)),
+		1:                        must(Fit(2, tally.MaxCiphertexts)),
+		tally.MaxCiphertexts - 4: {Classes: 2, PerRecord: true},
+		tally.MaxBound - 1:       {Classes: 2, Bins: MaxBins, Groupings: []int{MaxStrata}, LeastInSubgroup: 1},
 	} {
-		anchors := slices.Repeat([]tally.Anchor{{Bound: records}}, l.Classes)
+		anchors := slices.Repeat([]tally.Anchor{{Bound: records}}, l.classCounts()+l.Subgroups())
 		if _, err := must(l.Statement([]byte("report"), records, anchors)).ReportSize(); err != nil {
 			t.Errorf("%+v: %v", l, err)
 		}

@@ -378,6 +378,7 @@ type Query struct {
 	//	*Query_Lie
 	//	*Query_Job
 	//	*Query_TeamName
+	//	*Query_SamplePart
 	About         isQuery_About `protobuf_oneof:"about"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -510,6 +511,15 @@ func (x *Query) GetTeamName() string {
 	return ""
 }
 
+func (x *Query) GetSamplePart() *SamplePart {
+	if x != nil {
+		if x, ok := x.About.(*Query_SamplePart); ok {
+			return x.SamplePart
+		}
+	}
+	return nil
+}
+
 type isQuery_About interface {
 	isQuery_About()
 }
@@ -554,6 +564,10 @@ type Query_TeamName struct {
 	TeamName string `protobuf:"bytes,9,opt,name=team_name,json=teamName,proto3,oneof"`
 }
 
+type Query_SamplePart struct {
+	SamplePart *SamplePart `protobuf:"bytes,30,opt,name=sample_part,json=samplePart,proto3,oneof"`
+}
+
 func (*Query_Consortium) isQuery_About() {}
 
 func (*Query_Challenge) isQuery_About() {}
@@ -573,6 +587,8 @@ func (*Query_Lie) isQuery_About() {}
 func (*Query_Job) isQuery_About() {}
 
 func (*Query_TeamName) isQuery_About() {}
+
+func (*Query_SamplePart) isQuery_About() {}
 
 type ReadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -933,6 +949,7 @@ type BoardRequest struct {
 	Challenge     string                 `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	MinHeight     uint64                 `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	Final         bool                   `protobuf:"varint,30,opt,name=final,proto3" json:"final,omitempty"` // the board of its final
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -986,6 +1003,13 @@ func (x *BoardRequest) GetMinHeight() uint64 {
 		return x.MinHeight
 	}
 	return 0
+}
+
+func (x *BoardRequest) GetFinal() bool {
+	if x != nil {
+		return x.Final
+	}
+	return false
 }
 
 // BoardPage may stop short of the board's end. Its rows are proved once the chain over
@@ -1542,7 +1566,7 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"\tDecisions\x125\n" +
 	"\tdecisions\x18\x01 \x03(\v2\x17.tallyboard.v1.DecisionR\tdecisions\"\x1a\n" +
 	"\x04Body\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xb7\x02\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xf5\x02\n" +
 	"\x05Query\x126\n" +
 	"\n" +
 	"consortium\x18\x01 \x01(\v2\x14.tallyboard.v1.EmptyH\x00R\n" +
@@ -1557,7 +1581,9 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"\x06motion\x18\a \x01(\fH\x00R\x06motion\x12\x12\n" +
 	"\x03lie\x18\b \x01(\x04H\x00R\x03lie\x12\x12\n" +
 	"\x03job\x18\x14 \x01(\fH\x00R\x03job\x12\x1d\n" +
-	"\tteam_name\x18\t \x01(\tH\x00R\bteamNameB\a\n" +
+	"\tteam_name\x18\t \x01(\tH\x00R\bteamName\x12<\n" +
+	"\vsample_part\x18\x1e \x01(\v2\x19.tallyboard.v1.SamplePartH\x00R\n" +
+	"samplePartB\a\n" +
 	"\x05about\"p\n" +
 	"\vReadRequest\x12*\n" +
 	"\x05query\x18\x01 \x01(\v2\x14.tallyboard.v1.QueryR\x05query\x12\x1d\n" +
@@ -1589,12 +1615,13 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\"#\n" +
 	"\aReports\x12\x18\n" +
-	"\areports\x18\x01 \x03(\fR\areports\"_\n" +
+	"\areports\x18\x01 \x03(\fR\areports\"u\n" +
 	"\fBoardRequest\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x03 \x01(\x04R\tminHeight\"Q\n" +
+	"min_height\x18\x03 \x01(\x04R\tminHeight\x12\x14\n" +
+	"\x05final\x18\x1e \x01(\bR\x05final\"Q\n" +
 	"\tBoardPage\x120\n" +
 	"\awitness\x18\x01 \x01(\v2\x16.tallyboard.v1.WitnessR\awitness\x12\x12\n" +
 	"\x04rows\x18\x02 \x03(\fR\x04rows\"3\n" +
@@ -1693,11 +1720,12 @@ var file_tallyboard_v1_api_proto_goTypes = []any{
 	(*Handover)(nil),         // 23: tallyboard.v1.Handover
 	(*Checkpoint)(nil),       // 24: tallyboard.v1.Checkpoint
 	(*Empty)(nil),            // 25: tallyboard.v1.Empty
-	(*Signed)(nil),           // 26: tallyboard.v1.Signed
-	(*Witness)(nil),          // 27: tallyboard.v1.Witness
-	(*Number)(nil),           // 28: tallyboard.v1.Number
-	(*Moment)(nil),           // 29: tallyboard.v1.Moment
-	(*Endorsement)(nil),      // 30: tallyboard.v1.Endorsement
+	(*SamplePart)(nil),       // 26: tallyboard.v1.SamplePart
+	(*Signed)(nil),           // 27: tallyboard.v1.Signed
+	(*Witness)(nil),          // 28: tallyboard.v1.Witness
+	(*Number)(nil),           // 29: tallyboard.v1.Number
+	(*Moment)(nil),           // 30: tallyboard.v1.Moment
+	(*Endorsement)(nil),      // 31: tallyboard.v1.Endorsement
 }
 var file_tallyboard_v1_api_proto_depIdxs = []int32{
 	23, // 0: tallyboard.v1.Recollection.handovers:type_name -> tallyboard.v1.Handover
@@ -1706,60 +1734,61 @@ var file_tallyboard_v1_api_proto_depIdxs = []int32{
 	24, // 3: tallyboard.v1.Footing.checkpoint:type_name -> tallyboard.v1.Checkpoint
 	3,  // 4: tallyboard.v1.Decisions.decisions:type_name -> tallyboard.v1.Decision
 	25, // 5: tallyboard.v1.Query.consortium:type_name -> tallyboard.v1.Empty
-	6,  // 6: tallyboard.v1.ReadRequest.query:type_name -> tallyboard.v1.Query
-	26, // 7: tallyboard.v1.SubmitRequest.submission:type_name -> tallyboard.v1.Signed
-	27, // 8: tallyboard.v1.BoardPage.witness:type_name -> tallyboard.v1.Witness
-	20, // 9: tallyboard.v1.Notes.notes:type_name -> tallyboard.v1.Note
-	21, // 10: tallyboard.v1.Note.endorsement:type_name -> tallyboard.v1.SignedCheckpoint
-	26, // 11: tallyboard.v1.Note.share:type_name -> tallyboard.v1.Signed
-	22, // 12: tallyboard.v1.Note.ping:type_name -> tallyboard.v1.Sounding
-	22, // 13: tallyboard.v1.Note.pong:type_name -> tallyboard.v1.Sounding
-	24, // 14: tallyboard.v1.SignedCheckpoint.checkpoint:type_name -> tallyboard.v1.Checkpoint
-	7,  // 15: tallyboard.v1.PublicService.Read:input_type -> tallyboard.v1.ReadRequest
-	7,  // 16: tallyboard.v1.PublicService.Watch:input_type -> tallyboard.v1.ReadRequest
-	8,  // 17: tallyboard.v1.PublicService.Submit:input_type -> tallyboard.v1.SubmitRequest
-	26, // 18: tallyboard.v1.PublicService.Post:input_type -> tallyboard.v1.Signed
-	10, // 19: tallyboard.v1.PublicService.GetReceipt:input_type -> tallyboard.v1.ReceiptRequest
-	11, // 20: tallyboard.v1.PublicService.GetReports:input_type -> tallyboard.v1.ReportsRequest
-	13, // 21: tallyboard.v1.PublicService.GetBoard:input_type -> tallyboard.v1.BoardRequest
-	15, // 22: tallyboard.v1.PublicService.GetBlocks:input_type -> tallyboard.v1.BlocksRequest
-	17, // 23: tallyboard.v1.PublicService.GetEvidence:input_type -> tallyboard.v1.EvidenceRequest
-	25, // 24: tallyboard.v1.HospitalService.Duties:input_type -> tallyboard.v1.Empty
-	28, // 25: tallyboard.v1.HospitalService.GetModel:input_type -> tallyboard.v1.Number
-	5,  // 26: tallyboard.v1.HospitalService.Deliver:input_type -> tallyboard.v1.Body
-	9,  // 27: tallyboard.v1.HospitalService.Lodge:input_type -> tallyboard.v1.LodgeRequest
-	19, // 28: tallyboard.v1.PeerService.Gossip:input_type -> tallyboard.v1.Notes
-	8,  // 29: tallyboard.v1.PeerService.Relay:input_type -> tallyboard.v1.SubmitRequest
-	18, // 30: tallyboard.v1.PeerService.CopyModel:input_type -> tallyboard.v1.ModelRequest
-	25, // 31: tallyboard.v1.RecoveryService.Recall:input_type -> tallyboard.v1.Empty
-	25, // 32: tallyboard.v1.RecoveryService.GetSnapshot:input_type -> tallyboard.v1.Empty
-	29, // 33: tallyboard.v1.RecoveryService.GetFooting:input_type -> tallyboard.v1.Moment
-	29, // 34: tallyboard.v1.RecoveryService.GetDecisions:input_type -> tallyboard.v1.Moment
-	27, // 35: tallyboard.v1.PublicService.Read:output_type -> tallyboard.v1.Witness
-	27, // 36: tallyboard.v1.PublicService.Watch:output_type -> tallyboard.v1.Witness
-	27, // 37: tallyboard.v1.PublicService.Submit:output_type -> tallyboard.v1.Witness
-	29, // 38: tallyboard.v1.PublicService.Post:output_type -> tallyboard.v1.Moment
-	5,  // 39: tallyboard.v1.PublicService.GetReceipt:output_type -> tallyboard.v1.Body
-	12, // 40: tallyboard.v1.PublicService.GetReports:output_type -> tallyboard.v1.Reports
-	14, // 41: tallyboard.v1.PublicService.GetBoard:output_type -> tallyboard.v1.BoardPage
-	16, // 42: tallyboard.v1.PublicService.GetBlocks:output_type -> tallyboard.v1.Blocks
-	5,  // 43: tallyboard.v1.PublicService.GetEvidence:output_type -> tallyboard.v1.Body
-	27, // 44: tallyboard.v1.HospitalService.Duties:output_type -> tallyboard.v1.Witness
-	5,  // 45: tallyboard.v1.HospitalService.GetModel:output_type -> tallyboard.v1.Body
-	25, // 46: tallyboard.v1.HospitalService.Deliver:output_type -> tallyboard.v1.Empty
-	30, // 47: tallyboard.v1.HospitalService.Lodge:output_type -> tallyboard.v1.Endorsement
-	25, // 48: tallyboard.v1.PeerService.Gossip:output_type -> tallyboard.v1.Empty
-	25, // 49: tallyboard.v1.PeerService.Relay:output_type -> tallyboard.v1.Empty
-	5,  // 50: tallyboard.v1.PeerService.CopyModel:output_type -> tallyboard.v1.Body
-	0,  // 51: tallyboard.v1.RecoveryService.Recall:output_type -> tallyboard.v1.Recollection
-	1,  // 52: tallyboard.v1.RecoveryService.GetSnapshot:output_type -> tallyboard.v1.SnapshotPart
-	2,  // 53: tallyboard.v1.RecoveryService.GetFooting:output_type -> tallyboard.v1.Footing
-	4,  // 54: tallyboard.v1.RecoveryService.GetDecisions:output_type -> tallyboard.v1.Decisions
-	35, // [35:55] is the sub-list for method output_type
-	15, // [15:35] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	26, // 6: tallyboard.v1.Query.sample_part:type_name -> tallyboard.v1.SamplePart
+	6,  // 7: tallyboard.v1.ReadRequest.query:type_name -> tallyboard.v1.Query
+	27, // 8: tallyboard.v1.SubmitRequest.submission:type_name -> tallyboard.v1.Signed
+	28, // 9: tallyboard.v1.BoardPage.witness:type_name -> tallyboard.v1.Witness
+	20, // 10: tallyboard.v1.Notes.notes:type_name -> tallyboard.v1.Note
+	21, // 11: tallyboard.v1.Note.endorsement:type_name -> tallyboard.v1.SignedCheckpoint
+	27, // 12: tallyboard.v1.Note.share:type_name -> tallyboard.v1.Signed
+	22, // 13: tallyboard.v1.Note.ping:type_name -> tallyboard.v1.Sounding
+	22, // 14: tallyboard.v1.Note.pong:type_name -> tallyboard.v1.Sounding
+	24, // 15: tallyboard.v1.SignedCheckpoint.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	7,  // 16: tallyboard.v1.PublicService.Read:input_type -> tallyboard.v1.ReadRequest
+	7,  // 17: tallyboard.v1.PublicService.Watch:input_type -> tallyboard.v1.ReadRequest
+	8,  // 18: tallyboard.v1.PublicService.Submit:input_type -> tallyboard.v1.SubmitRequest
+	27, // 19: tallyboard.v1.PublicService.Post:input_type -> tallyboard.v1.Signed
+	10, // 20: tallyboard.v1.PublicService.GetReceipt:input_type -> tallyboard.v1.ReceiptRequest
+	11, // 21: tallyboard.v1.PublicService.GetReports:input_type -> tallyboard.v1.ReportsRequest
+	13, // 22: tallyboard.v1.PublicService.GetBoard:input_type -> tallyboard.v1.BoardRequest
+	15, // 23: tallyboard.v1.PublicService.GetBlocks:input_type -> tallyboard.v1.BlocksRequest
+	17, // 24: tallyboard.v1.PublicService.GetEvidence:input_type -> tallyboard.v1.EvidenceRequest
+	25, // 25: tallyboard.v1.HospitalService.Duties:input_type -> tallyboard.v1.Empty
+	29, // 26: tallyboard.v1.HospitalService.GetModel:input_type -> tallyboard.v1.Number
+	5,  // 27: tallyboard.v1.HospitalService.Deliver:input_type -> tallyboard.v1.Body
+	9,  // 28: tallyboard.v1.HospitalService.Lodge:input_type -> tallyboard.v1.LodgeRequest
+	19, // 29: tallyboard.v1.PeerService.Gossip:input_type -> tallyboard.v1.Notes
+	8,  // 30: tallyboard.v1.PeerService.Relay:input_type -> tallyboard.v1.SubmitRequest
+	18, // 31: tallyboard.v1.PeerService.CopyModel:input_type -> tallyboard.v1.ModelRequest
+	25, // 32: tallyboard.v1.RecoveryService.Recall:input_type -> tallyboard.v1.Empty
+	25, // 33: tallyboard.v1.RecoveryService.GetSnapshot:input_type -> tallyboard.v1.Empty
+	30, // 34: tallyboard.v1.RecoveryService.GetFooting:input_type -> tallyboard.v1.Moment
+	30, // 35: tallyboard.v1.RecoveryService.GetDecisions:input_type -> tallyboard.v1.Moment
+	28, // 36: tallyboard.v1.PublicService.Read:output_type -> tallyboard.v1.Witness
+	28, // 37: tallyboard.v1.PublicService.Watch:output_type -> tallyboard.v1.Witness
+	28, // 38: tallyboard.v1.PublicService.Submit:output_type -> tallyboard.v1.Witness
+	30, // 39: tallyboard.v1.PublicService.Post:output_type -> tallyboard.v1.Moment
+	5,  // 40: tallyboard.v1.PublicService.GetReceipt:output_type -> tallyboard.v1.Body
+	12, // 41: tallyboard.v1.PublicService.GetReports:output_type -> tallyboard.v1.Reports
+	14, // 42: tallyboard.v1.PublicService.GetBoard:output_type -> tallyboard.v1.BoardPage
+	16, // 43: tallyboard.v1.PublicService.GetBlocks:output_type -> tallyboard.v1.Blocks
+	5,  // 44: tallyboard.v1.PublicService.GetEvidence:output_type -> tallyboard.v1.Body
+	28, // 45: tallyboard.v1.HospitalService.Duties:output_type -> tallyboard.v1.Witness
+	5,  // 46: tallyboard.v1.HospitalService.GetModel:output_type -> tallyboard.v1.Body
+	25, // 47: tallyboard.v1.HospitalService.Deliver:output_type -> tallyboard.v1.Empty
+	31, // 48: tallyboard.v1.HospitalService.Lodge:output_type -> tallyboard.v1.Endorsement
+	25, // 49: tallyboard.v1.PeerService.Gossip:output_type -> tallyboard.v1.Empty
+	25, // 50: tallyboard.v1.PeerService.Relay:output_type -> tallyboard.v1.Empty
+	5,  // 51: tallyboard.v1.PeerService.CopyModel:output_type -> tallyboard.v1.Body
+	0,  // 52: tallyboard.v1.RecoveryService.Recall:output_type -> tallyboard.v1.Recollection
+	1,  // 53: tallyboard.v1.RecoveryService.GetSnapshot:output_type -> tallyboard.v1.SnapshotPart
+	2,  // 54: tallyboard.v1.RecoveryService.GetFooting:output_type -> tallyboard.v1.Footing
+	4,  // 55: tallyboard.v1.RecoveryService.GetDecisions:output_type -> tallyboard.v1.Decisions
+	36, // [36:56] is the sub-list for method output_type
+	16, // [16:36] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_api_proto_init() }
@@ -1780,6 +1809,7 @@ func file_tallyboard_v1_api_proto_init() {
 		(*Query_Lie)(nil),
 		(*Query_Job)(nil),
 		(*Query_TeamName)(nil),
+		(*Query_SamplePart)(nil),
 	}
 	file_tallyboard_v1_api_proto_msgTypes[20].OneofWrappers = []any{
 		(*Note_Entry)(nil),

@@ -558,6 +558,9 @@ type Entry struct {
 	//	*Entry_HandOver
 	//	*Entry_Expose
 	//	*Entry_Renounce
+	//	*Entry_Tick
+	//	*Entry_SamplePart
+	//	*Entry_Choose
 	Step          isEntry_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -724,6 +727,33 @@ func (x *Entry) GetRenounce() *Empty {
 	return nil
 }
 
+func (x *Entry) GetTick() *Tick {
+	if x != nil {
+		if x, ok := x.Step.(*Entry_Tick); ok {
+			return x.Tick
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetSamplePart() *SamplePart {
+	if x != nil {
+		if x, ok := x.Step.(*Entry_SamplePart); ok {
+			return x.SamplePart
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetChoose() *Choose {
+	if x != nil {
+		if x, ok := x.Step.(*Entry_Choose); ok {
+			return x.Choose
+		}
+	}
+	return nil
+}
+
 type isEntry_Step interface {
 	isEntry_Step()
 }
@@ -780,6 +810,18 @@ type Entry_Renounce struct {
 	Renounce *Empty `protobuf:"bytes,11,opt,name=renounce,proto3,oneof"` // by a hospital or a team: revokes the key that signs it
 }
 
+type Entry_Tick struct {
+	Tick *Tick `protobuf:"bytes,30,opt,name=tick,proto3,oneof"` // by a member
+}
+
+type Entry_SamplePart struct {
+	SamplePart *SamplePart `protobuf:"bytes,31,opt,name=sample_part,json=samplePart,proto3,oneof"` // by a member or an organiser
+}
+
+type Entry_Choose struct {
+	Choose *Choose `protobuf:"bytes,32,opt,name=choose,proto3,oneof"` // by a team
+}
+
 func (*Entry_Approve) isEntry_Step() {}
 
 func (*Entry_Dealing) isEntry_Step() {}
@@ -805,6 +847,12 @@ func (*Entry_HandOver) isEntry_Step() {}
 func (*Entry_Expose) isEntry_Step() {}
 
 func (*Entry_Renounce) isEntry_Step() {}
+
+func (*Entry_Tick) isEntry_Step() {}
+
+func (*Entry_SamplePart) isEntry_Step() {}
+
+func (*Entry_Choose) isEntry_Step() {}
 
 // Motion is something that takes several members' approval.
 type Motion struct {
@@ -1239,10 +1287,16 @@ type ChallengeSpec struct {
 	RankBy        string                 `protobuf:"bytes,18,opt,name=rank_by,json=rankBy,proto3" json:"rank_by,omitempty"`
 	Inference     Inference              `protobuf:"varint,40,opt,name=inference,proto3,enum=tallyboard.v1.Inference" json:"inference,omitempty"`
 	// These two are set unless that is off.
-	Scales        []*Scale `protobuf:"bytes,41,rep,name=scales,proto3" json:"scales,omitempty"` // one for each feature
-	MaxProofCost  uint32   `protobuf:"varint,42,opt,name=max_proof_cost,json=maxProofCost,proto3" json:"max_proof_cost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Scales             []*Scale    `protobuf:"bytes,41,rep,name=scales,proto3" json:"scales,omitempty"` // one for each feature
+	MaxProofCost       uint32      `protobuf:"varint,42,opt,name=max_proof_cost,json=maxProofCost,proto3" json:"max_proof_cost,omitempty"`
+	OpensMs            int64       `protobuf:"varint,30,opt,name=opens_ms,json=opensMs,proto3" json:"opens_ms,omitempty"`    // 0 if the organiser opens it
+	ClosesMs           int64       `protobuf:"varint,31,opt,name=closes_ms,json=closesMs,proto3" json:"closes_ms,omitempty"` // 0 if it never closes
+	Sample             *Sample     `protobuf:"bytes,32,opt,name=sample,proto3" json:"sample,omitempty"`
+	Groupings          []*Grouping `protobuf:"bytes,33,rep,name=groupings,proto3" json:"groupings,omitempty"`
+	MinSubgroupRecords uint32      `protobuf:"varint,34,opt,name=min_subgroup_records,json=minSubgroupRecords,proto3" json:"min_subgroup_records,omitempty"` // that each hospital holds of each subgroup
+	FinalPatienceMs    uint32      `protobuf:"varint,35,opt,name=final_patience_ms,json=finalPatienceMs,proto3" json:"final_patience_ms,omitempty"`          // the stall time in its final; 0 if it has none
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ChallengeSpec) Reset() {
@@ -1422,6 +1476,48 @@ func (x *ChallengeSpec) GetMaxProofCost() uint32 {
 	return 0
 }
 
+func (x *ChallengeSpec) GetOpensMs() int64 {
+	if x != nil {
+		return x.OpensMs
+	}
+	return 0
+}
+
+func (x *ChallengeSpec) GetClosesMs() int64 {
+	if x != nil {
+		return x.ClosesMs
+	}
+	return 0
+}
+
+func (x *ChallengeSpec) GetSample() *Sample {
+	if x != nil {
+		return x.Sample
+	}
+	return nil
+}
+
+func (x *ChallengeSpec) GetGroupings() []*Grouping {
+	if x != nil {
+		return x.Groupings
+	}
+	return nil
+}
+
+func (x *ChallengeSpec) GetMinSubgroupRecords() uint32 {
+	if x != nil {
+		return x.MinSubgroupRecords
+	}
+	return 0
+}
+
+func (x *ChallengeSpec) GetFinalPatienceMs() uint32 {
+	if x != nil {
+		return x.FinalPatienceMs
+	}
+	return 0
+}
+
 // Scale makes a feature an integer: its value times 10^decimals, rounded.
 type Scale struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1484,6 +1580,294 @@ func (x *Scale) GetHigh() int32 {
 	return 0
 }
 
+// Grouping divides the records into subgroups by one column.
+type Grouping struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Column        string                 `protobuf:"bytes,1,opt,name=column,proto3" json:"column,omitempty"`
+	Values        []string               `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`      // one for each subgroup
+	Cuts          []float32              `protobuf:"fixed32,3,rep,packed,name=cuts,proto3" json:"cuts,omitempty"` // if the column holds numbers: where each subgroup after the first begins
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Grouping) Reset() {
+	*x = Grouping{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Grouping) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Grouping) ProtoMessage() {}
+
+func (x *Grouping) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Grouping.ProtoReflect.Descriptor instead.
+func (*Grouping) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Grouping) GetColumn() string {
+	if x != nil {
+		return x.Column
+	}
+	return ""
+}
+
+func (x *Grouping) GetValues() []string {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *Grouping) GetCuts() []float32 {
+	if x != nil {
+		return x.Cuts
+	}
+	return nil
+}
+
+// Sample names a challenge's public sample data.
+type Sample struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Bytes         uint32                 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Hash          []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`   // SHA-256 of the file
+	Parts         [][]byte               `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"` // and of each 128 KiB of it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sample) Reset() {
+	*x = Sample{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sample) ProtoMessage() {}
+
+func (x *Sample) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sample.ProtoReflect.Descriptor instead.
+func (*Sample) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Sample) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Sample) GetBytes() uint32 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Sample) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *Sample) GetParts() [][]byte {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+type SamplePart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Challenge     string                 `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"` // left out in a query
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SamplePart) Reset() {
+	*x = SamplePart{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SamplePart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SamplePart) ProtoMessage() {}
+
+func (x *SamplePart) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SamplePart.ProtoReflect.Descriptor instead.
+func (*SamplePart) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SamplePart) GetChallenge() string {
+	if x != nil {
+		return x.Challenge
+	}
+	return ""
+}
+
+func (x *SamplePart) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *SamplePart) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+// Tick makes a quiet ledger read the time.
+type Tick struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SeenHeight    uint64                 `protobuf:"varint,1,opt,name=seen_height,json=seenHeight,proto3" json:"seen_height,omitempty"` // proves that it is no replay
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tick) Reset() {
+	*x = Tick{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tick) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tick) ProtoMessage() {}
+
+func (x *Tick) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tick.ProtoReflect.Descriptor instead.
+func (*Tick) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Tick) GetSeenHeight() uint64 {
+	if x != nil {
+		return x.SeenHeight
+	}
+	return 0
+}
+
+// Choose names the submission that a team sends to a challenge's final.
+type Choose struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Submission    []byte                 `protobuf:"bytes,1,opt,name=submission,proto3" json:"submission,omitempty"` // by id
+	Revision      uint32                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`    // 1, then one more for each change
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Choose) Reset() {
+	*x = Choose{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Choose) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Choose) ProtoMessage() {}
+
+func (x *Choose) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Choose.ProtoReflect.Descriptor instead.
+func (*Choose) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Choose) GetSubmission() []byte {
+	if x != nil {
+		return x.Submission
+	}
+	return nil
+}
+
+func (x *Choose) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // Dealing is a member's message in a round of key generation.
 type Dealing struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1499,7 +1883,7 @@ type Dealing struct {
 
 func (x *Dealing) Reset() {
 	*x = Dealing{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1895,7 @@ func (x *Dealing) String() string {
 func (*Dealing) ProtoMessage() {}
 
 func (x *Dealing) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1908,7 @@ func (x *Dealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dealing.ProtoReflect.Descriptor instead.
 func (*Dealing) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{15}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Dealing) GetCeremony() uint32 {
@@ -1591,7 +1975,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1987,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +2000,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{16}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Vouch) GetOffers() []*OfferRef {
@@ -1679,7 +2063,7 @@ type OfferRef struct {
 
 func (x *OfferRef) Reset() {
 	*x = OfferRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +2075,7 @@ func (x *OfferRef) String() string {
 func (*OfferRef) ProtoMessage() {}
 
 func (x *OfferRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +2088,7 @@ func (x *OfferRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRef.ProtoReflect.Descriptor instead.
 func (*OfferRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{17}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OfferRef) GetSubmission() *Signed {
@@ -1732,7 +2116,7 @@ type ProofDue struct {
 
 func (x *ProofDue) Reset() {
 	*x = ProofDue{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +2128,7 @@ func (x *ProofDue) String() string {
 func (*ProofDue) ProtoMessage() {}
 
 func (x *ProofDue) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +2141,7 @@ func (x *ProofDue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofDue.ProtoReflect.Descriptor instead.
 func (*ProofDue) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{18}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ProofDue) GetIntegerModel() []byte {
@@ -1785,7 +2169,7 @@ type ReportRef struct {
 
 func (x *ReportRef) Reset() {
 	*x = ReportRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +2181,7 @@ func (x *ReportRef) String() string {
 func (*ReportRef) ProtoMessage() {}
 
 func (x *ReportRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +2194,7 @@ func (x *ReportRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRef.ProtoReflect.Descriptor instead.
 func (*ReportRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReportRef) GetTally() uint64 {
@@ -1845,7 +2229,7 @@ type ShareRef struct {
 
 func (x *ShareRef) Reset() {
 	*x = ShareRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +2241,7 @@ func (x *ShareRef) String() string {
 func (*ShareRef) ProtoMessage() {}
 
 func (x *ShareRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +2254,7 @@ func (x *ShareRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRef.ProtoReflect.Descriptor instead.
 func (*ShareRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{20}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShareRef) GetTally() uint64 {
@@ -1907,7 +2291,7 @@ type Opening struct {
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2303,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2316,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{21}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Opening) GetTally() uint64 {
@@ -1981,7 +2365,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2377,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2390,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{22}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Enrol) GetPanel() string {
@@ -2068,7 +2452,7 @@ type Working struct {
 
 func (x *Working) Reset() {
 	*x = Working{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2464,7 @@ func (x *Working) String() string {
 func (*Working) ProtoMessage() {}
 
 func (x *Working) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2477,7 @@ func (x *Working) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Working.ProtoReflect.Descriptor instead.
 func (*Working) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{23}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Working) GetSeenHeight() uint64 {
@@ -2113,7 +2497,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2509,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2522,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{24}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Invite) GetChallenge() string {
@@ -2164,7 +2548,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2560,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2573,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{25}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Open) GetChallenge() string {
@@ -2216,7 +2600,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2612,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2625,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{26}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Submission) GetChallenge() string {
@@ -2291,7 +2675,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2687,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2700,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Consent) GetPanel() string {
@@ -2354,7 +2738,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2750,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2763,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{28}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Policy) GetAnyTeam() bool {
@@ -2440,7 +2824,7 @@ type JobSpec struct {
 
 func (x *JobSpec) Reset() {
 	*x = JobSpec{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2452,7 +2836,7 @@ func (x *JobSpec) String() string {
 func (*JobSpec) ProtoMessage() {}
 
 func (x *JobSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2465,7 +2849,7 @@ func (x *JobSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobSpec.ProtoReflect.Descriptor instead.
 func (*JobSpec) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{29}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *JobSpec) GetChallenge() string {
@@ -2561,7 +2945,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2957,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2970,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{30}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Stop) GetJob() []byte {
@@ -2609,7 +2993,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +3005,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +3018,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{31}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Report) GetTally() uint64 {
@@ -2678,7 +3062,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2690,7 +3074,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2703,7 +3087,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{32}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Share) GetTally() uint64 {
@@ -2744,7 +3128,7 @@ type ShareSet struct {
 
 func (x *ShareSet) Reset() {
 	*x = ShareSet{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2756,7 +3140,7 @@ func (x *ShareSet) String() string {
 func (*ShareSet) ProtoMessage() {}
 
 func (x *ShareSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2769,7 +3153,7 @@ func (x *ShareSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareSet.ProtoReflect.Descriptor instead.
 func (*ShareSet) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{33}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ShareSet) GetShares() []*Signed {
@@ -2814,7 +3198,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\fendorsements\x18\x02 \x03(\v2\x1a.tallyboard.v1.EndorsementR\fendorsements\"C\n" +
 	"\vEndorsement\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x92\x05\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xac\x06\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x121\n" +
 	"\aapprove\x18\x02 \x01(\v2\x15.tallyboard.v1.MotionH\x00R\aapprove\x122\n" +
@@ -2830,7 +3214,11 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\thand_over\x18\t \x01(\fH\x00R\bhandOver\x126\n" +
 	"\x06expose\x18\n" +
 	" \x01(\v2\x1c.tallyboard.v1.DoubleSigningH\x00R\x06expose\x122\n" +
-	"\brenounce\x18\v \x01(\v2\x14.tallyboard.v1.EmptyH\x00R\brenounceB\x06\n" +
+	"\brenounce\x18\v \x01(\v2\x14.tallyboard.v1.EmptyH\x00R\brenounce\x12)\n" +
+	"\x04tick\x18\x1e \x01(\v2\x13.tallyboard.v1.TickH\x00R\x04tick\x12<\n" +
+	"\vsample_part\x18\x1f \x01(\v2\x19.tallyboard.v1.SamplePartH\x00R\n" +
+	"samplePart\x12/\n" +
+	"\x06choose\x18  \x01(\v2\x15.tallyboard.v1.ChooseH\x00R\x06chooseB\x06\n" +
 	"\x04step\"\x88\x02\n" +
 	"\x06Motion\x12<\n" +
 	"\x0eadmit_hospital\x18\x01 \x01(\v2\x13.tallyboard.v1.CardH\x00R\radmitHospital\x12G\n" +
@@ -2857,7 +3245,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x05round\x18\x03 \x01(\x10R\x05round\x12\x14\n" +
 	"\x05block\x18\x04 \x01(\fR\x05block\x12\x12\n" +
 	"\x04time\x18\x05 \x01(\fR\x04time\x12\x14\n" +
-	"\x05chain\x18\x06 \x01(\fR\x05chain\"\x9b\x05\n" +
+	"\x05chain\x18\x06 \x01(\fR\x05chain\"\x97\a\n" +
 	"\rChallengeSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12 \n" +
@@ -2882,11 +3270,39 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\arank_by\x18\x12 \x01(\tR\x06rankBy\x126\n" +
 	"\tinference\x18( \x01(\x0e2\x18.tallyboard.v1.InferenceR\tinference\x12,\n" +
 	"\x06scales\x18) \x03(\v2\x14.tallyboard.v1.ScaleR\x06scales\x12$\n" +
-	"\x0emax_proof_cost\x18* \x01(\rR\fmaxProofCost\"I\n" +
+	"\x0emax_proof_cost\x18* \x01(\rR\fmaxProofCost\x12\x19\n" +
+	"\bopens_ms\x18\x1e \x01(\x03R\aopensMs\x12\x1b\n" +
+	"\tcloses_ms\x18\x1f \x01(\x03R\bclosesMs\x12-\n" +
+	"\x06sample\x18  \x01(\v2\x15.tallyboard.v1.SampleR\x06sample\x125\n" +
+	"\tgroupings\x18! \x03(\v2\x17.tallyboard.v1.GroupingR\tgroupings\x120\n" +
+	"\x14min_subgroup_records\x18\" \x01(\rR\x12minSubgroupRecords\x12*\n" +
+	"\x11final_patience_ms\x18# \x01(\rR\x0ffinalPatienceMs\"I\n" +
 	"\x05Scale\x12\x1a\n" +
 	"\bdecimals\x18\x01 \x01(\x11R\bdecimals\x12\x10\n" +
 	"\x03low\x18\x02 \x01(\x11R\x03low\x12\x12\n" +
-	"\x04high\x18\x03 \x01(\x11R\x04high\"`\n" +
+	"\x04high\x18\x03 \x01(\x11R\x04high\"N\n" +
+	"\bGrouping\x12\x16\n" +
+	"\x06column\x18\x01 \x01(\tR\x06column\x12\x16\n" +
+	"\x06values\x18\x02 \x03(\tR\x06values\x12\x12\n" +
+	"\x04cuts\x18\x03 \x03(\x02R\x04cuts\"\\\n" +
+	"\x06Sample\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\rR\x05bytes\x12\x12\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x14\n" +
+	"\x05parts\x18\x04 \x03(\fR\x05parts\"T\n" +
+	"\n" +
+	"SamplePart\x12\x1c\n" +
+	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"'\n" +
+	"\x04Tick\x12\x1f\n" +
+	"\vseen_height\x18\x01 \x01(\x04R\n" +
+	"seenHeight\"D\n" +
+	"\x06Choose\x12\x1e\n" +
+	"\n" +
+	"submission\x18\x01 \x01(\fR\n" +
+	"submission\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\rR\brevision\"`\n" +
 	"\aDealing\x12\x1a\n" +
 	"\bceremony\x18\x01 \x01(\rR\bceremony\x12\x14\n" +
 	"\x04deal\x18\x02 \x01(\fH\x00R\x04deal\x12\x18\n" +
@@ -3011,7 +3427,7 @@ func file_tallyboard_v1_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_tallyboard_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(Inference)(0),        // 0: tallyboard.v1.Inference
 	(Architecture)(0),     // 1: tallyboard.v1.Architecture
@@ -3030,25 +3446,30 @@ var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(*Vote)(nil),          // 14: tallyboard.v1.Vote
 	(*ChallengeSpec)(nil), // 15: tallyboard.v1.ChallengeSpec
 	(*Scale)(nil),         // 16: tallyboard.v1.Scale
-	(*Dealing)(nil),       // 17: tallyboard.v1.Dealing
-	(*Vouch)(nil),         // 18: tallyboard.v1.Vouch
-	(*OfferRef)(nil),      // 19: tallyboard.v1.OfferRef
-	(*ProofDue)(nil),      // 20: tallyboard.v1.ProofDue
-	(*ReportRef)(nil),     // 21: tallyboard.v1.ReportRef
-	(*ShareRef)(nil),      // 22: tallyboard.v1.ShareRef
-	(*Opening)(nil),       // 23: tallyboard.v1.Opening
-	(*Enrol)(nil),         // 24: tallyboard.v1.Enrol
-	(*Working)(nil),       // 25: tallyboard.v1.Working
-	(*Invite)(nil),        // 26: tallyboard.v1.Invite
-	(*Open)(nil),          // 27: tallyboard.v1.Open
-	(*Submission)(nil),    // 28: tallyboard.v1.Submission
-	(*Consent)(nil),       // 29: tallyboard.v1.Consent
-	(*Policy)(nil),        // 30: tallyboard.v1.Policy
-	(*JobSpec)(nil),       // 31: tallyboard.v1.JobSpec
-	(*Stop)(nil),          // 32: tallyboard.v1.Stop
-	(*Report)(nil),        // 33: tallyboard.v1.Report
-	(*Share)(nil),         // 34: tallyboard.v1.Share
-	(*ShareSet)(nil),      // 35: tallyboard.v1.ShareSet
+	(*Grouping)(nil),      // 17: tallyboard.v1.Grouping
+	(*Sample)(nil),        // 18: tallyboard.v1.Sample
+	(*SamplePart)(nil),    // 19: tallyboard.v1.SamplePart
+	(*Tick)(nil),          // 20: tallyboard.v1.Tick
+	(*Choose)(nil),        // 21: tallyboard.v1.Choose
+	(*Dealing)(nil),       // 22: tallyboard.v1.Dealing
+	(*Vouch)(nil),         // 23: tallyboard.v1.Vouch
+	(*OfferRef)(nil),      // 24: tallyboard.v1.OfferRef
+	(*ProofDue)(nil),      // 25: tallyboard.v1.ProofDue
+	(*ReportRef)(nil),     // 26: tallyboard.v1.ReportRef
+	(*ShareRef)(nil),      // 27: tallyboard.v1.ShareRef
+	(*Opening)(nil),       // 28: tallyboard.v1.Opening
+	(*Enrol)(nil),         // 29: tallyboard.v1.Enrol
+	(*Working)(nil),       // 30: tallyboard.v1.Working
+	(*Invite)(nil),        // 31: tallyboard.v1.Invite
+	(*Open)(nil),          // 32: tallyboard.v1.Open
+	(*Submission)(nil),    // 33: tallyboard.v1.Submission
+	(*Consent)(nil),       // 34: tallyboard.v1.Consent
+	(*Policy)(nil),        // 35: tallyboard.v1.Policy
+	(*JobSpec)(nil),       // 36: tallyboard.v1.JobSpec
+	(*Stop)(nil),          // 37: tallyboard.v1.Stop
+	(*Report)(nil),        // 38: tallyboard.v1.Report
+	(*Share)(nil),         // 39: tallyboard.v1.Share
+	(*ShareSet)(nil),      // 40: tallyboard.v1.ShareSet
 }
 var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	3,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
@@ -3057,42 +3478,47 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	5,  // 3: tallyboard.v1.Handover.change:type_name -> tallyboard.v1.Change
 	7,  // 4: tallyboard.v1.Handover.endorsements:type_name -> tallyboard.v1.Endorsement
 	9,  // 5: tallyboard.v1.Entry.approve:type_name -> tallyboard.v1.Motion
-	17, // 6: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
-	18, // 7: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
-	24, // 8: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
-	25, // 9: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
-	26, // 10: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
-	27, // 11: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
-	29, // 12: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
-	31, // 13: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
-	32, // 14: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
+	22, // 6: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
+	23, // 7: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
+	29, // 8: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
+	30, // 9: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
+	31, // 10: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
+	32, // 11: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
+	34, // 12: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
+	36, // 13: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
+	37, // 14: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
 	12, // 15: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
 	10, // 16: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
-	3,  // 17: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
-	15, // 18: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
-	5,  // 19: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
-	11, // 20: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
-	13, // 21: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
-	13, // 22: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
-	0,  // 23: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
-	16, // 24: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
-	19, // 25: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
-	21, // 26: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
-	21, // 27: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
-	23, // 28: tallyboard.v1.Vouch.openings:type_name -> tallyboard.v1.Opening
-	22, // 29: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
-	2,  // 30: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
-	20, // 31: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
-	7,  // 32: tallyboard.v1.Enrol.holders:type_name -> tallyboard.v1.Endorsement
-	3,  // 33: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	30, // 34: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	1,  // 35: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	2,  // 36: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	20, // 17: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
+	19, // 18: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
+	21, // 19: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
+	3,  // 20: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
+	15, // 21: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
+	5,  // 22: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
+	11, // 23: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
+	13, // 24: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
+	13, // 25: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
+	0,  // 26: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
+	16, // 27: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
+	18, // 28: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
+	17, // 29: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
+	24, // 30: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
+	26, // 31: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
+	26, // 32: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
+	28, // 33: tallyboard.v1.Vouch.openings:type_name -> tallyboard.v1.Opening
+	27, // 34: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
+	2,  // 35: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
+	25, // 36: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
+	7,  // 37: tallyboard.v1.Enrol.holders:type_name -> tallyboard.v1.Endorsement
+	3,  // 38: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
+	35, // 39: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	1,  // 40: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	2,  // 41: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }
@@ -3114,6 +3540,9 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Entry_HandOver)(nil),
 		(*Entry_Expose)(nil),
 		(*Entry_Renounce)(nil),
+		(*Entry_Tick)(nil),
+		(*Entry_SamplePart)(nil),
+		(*Entry_Choose)(nil),
 	}
 	file_tallyboard_v1_entry_proto_msgTypes[7].OneofWrappers = []any{
 		(*Motion_AdmitHospital)(nil),
@@ -3121,7 +3550,7 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Motion_ChangeRoster)(nil),
 		(*Motion_Revoke)(nil),
 	}
-	file_tallyboard_v1_entry_proto_msgTypes[15].OneofWrappers = []any{
+	file_tallyboard_v1_entry_proto_msgTypes[20].OneofWrappers = []any{
 		(*Dealing_Deal)(nil),
 		(*Dealing_Review)(nil),
 	}
@@ -3131,7 +3560,7 @@ func file_tallyboard_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_entry_proto_rawDesc), len(file_tallyboard_v1_entry_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -148,6 +148,7 @@ const (
 	Reason_REASON_WRONG_DAY     Reason = 9
 	Reason_REASON_BAD_MODEL     Reason = 10
 	Reason_REASON_BAD_PROOF     Reason = 11
+	Reason_REASON_CLOSED        Reason = 30
 )
 
 // Enum value maps for Reason.
@@ -165,6 +166,7 @@ var (
 		9:  "REASON_WRONG_DAY",
 		10: "REASON_BAD_MODEL",
 		11: "REASON_BAD_PROOF",
+		30: "REASON_CLOSED",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":   0,
@@ -179,6 +181,7 @@ var (
 		"REASON_WRONG_DAY":     9,
 		"REASON_BAD_MODEL":     10,
 		"REASON_BAD_PROOF":     11,
+		"REASON_CLOSED":        30,
 	}
 )
 
@@ -1167,6 +1170,7 @@ type Challenge struct {
 	KeyEpoch      uint32                 `protobuf:"varint,2,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
 	Open          bool                   `protobuf:"varint,3,opt,name=open,proto3" json:"open,omitempty"`
 	Teams         uint32                 `protobuf:"varint,4,opt,name=teams,proto3" json:"teams,omitempty"` // how many are invited
+	Closed        bool                   `protobuf:"varint,30,opt,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1227,6 +1231,13 @@ func (x *Challenge) GetTeams() uint32 {
 		return x.Teams
 	}
 	return 0
+}
+
+func (x *Challenge) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
 }
 
 // Panel is the hospitals enrolled for one use of their records, and the history of
@@ -1722,6 +1733,7 @@ type Team struct {
 	LatestJob     []byte                 `protobuf:"bytes,20,opt,name=latest_job,json=latestJob,proto3" json:"latest_job,omitempty"`
 	JobsDay       uint32                 `protobuf:"varint,21,opt,name=jobs_day,json=jobsDay,proto3" json:"jobs_day,omitempty"`
 	JobsUsed      uint32                 `protobuf:"varint,22,opt,name=jobs_used,json=jobsUsed,proto3" json:"jobs_used,omitempty"` // on that day
+	Entrants      []*Entrant             `protobuf:"bytes,30,rep,name=entrants,proto3" json:"entrants,omitempty"`                  // one for each challenge with a final that it has submitted to
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1812,6 +1824,204 @@ func (x *Team) GetJobsUsed() uint32 {
 	return 0
 }
 
+func (x *Team) GetEntrants() []*Entrant {
+	if x != nil {
+		return x.Entrants
+	}
+	return nil
+}
+
+// Entrant is a team's place in a final. It sends the chosen tally, or else the latest.
+type Entrant struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Challenge     string                 `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Latest        uint64                 `protobuf:"varint,2,opt,name=latest,proto3" json:"latest,omitempty"`
+	Chosen        uint64                 `protobuf:"varint,3,opt,name=chosen,proto3" json:"chosen,omitempty"`
+	Revision      uint32                 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"` // of its last choice
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Entrant) Reset() {
+	*x = Entrant{}
+	mi := &file_tallyboard_v1_state_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Entrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Entrant) ProtoMessage() {}
+
+func (x *Entrant) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_state_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Entrant.ProtoReflect.Descriptor instead.
+func (*Entrant) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Entrant) GetChallenge() string {
+	if x != nil {
+		return x.Challenge
+	}
+	return ""
+}
+
+func (x *Entrant) GetLatest() uint64 {
+	if x != nil {
+		return x.Latest
+	}
+	return 0
+}
+
+func (x *Entrant) GetChosen() uint64 {
+	if x != nil {
+		return x.Chosen
+	}
+	return 0
+}
+
+func (x *Entrant) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+// Final is the blind phase after a challenge's close.
+type Final struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Teams         []string               `protobuf:"bytes,1,rep,name=teams,proto3" json:"teams,omitempty"`             // in the order of their first submissions
+	Tallies       []uint64               `protobuf:"varint,2,rep,packed,name=tallies,proto3" json:"tallies,omitempty"` // one for each team, from the close
+	Sealed        *Moment                `protobuf:"bytes,3,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Cohort        []uint32               `protobuf:"varint,4,rep,packed,name=cohort,proto3" json:"cohort,omitempty"` // seats, rising: that of every finalist
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Final) Reset() {
+	*x = Final{}
+	mi := &file_tallyboard_v1_state_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Final) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Final) ProtoMessage() {}
+
+func (x *Final) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_state_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Final.ProtoReflect.Descriptor instead.
+func (*Final) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Final) GetTeams() []string {
+	if x != nil {
+		return x.Teams
+	}
+	return nil
+}
+
+func (x *Final) GetTallies() []uint64 {
+	if x != nil {
+		return x.Tallies
+	}
+	return nil
+}
+
+func (x *Final) GetSealed() *Moment {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
+}
+
+func (x *Final) GetCohort() []uint32 {
+	if x != nil {
+		return x.Cohort
+	}
+	return nil
+}
+
+// Appointment is the next time at which a challenge opens or closes.
+type Appointment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Challenge     string                 `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	DueMs         int64                  `protobuf:"varint,2,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Appointment) Reset() {
+	*x = Appointment{}
+	mi := &file_tallyboard_v1_state_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Appointment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Appointment) ProtoMessage() {}
+
+func (x *Appointment) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_state_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Appointment.ProtoReflect.Descriptor instead.
+func (*Appointment) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Appointment) GetChallenge() string {
+	if x != nil {
+		return x.Challenge
+	}
+	return ""
+}
+
+func (x *Appointment) GetDueMs() int64 {
+	if x != nil {
+		return x.DueMs
+	}
+	return 0
+}
+
 // Agenda is the ledger's unfinished business.
 type Agenda struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1827,13 +2037,15 @@ type Agenda struct {
 	Ceremonies     uint32                 `protobuf:"varint,9,opt,name=ceremonies,proto3" json:"ceremonies,omitempty"`                                      // how many have begun
 	Stranding      []uint32               `protobuf:"varint,10,rep,packed,name=stranding,proto3" json:"stranding,omitempty"`                                // epochs of keys of which some member has no share
 	NextSearchMs   int64                  `protobuf:"varint,21,opt,name=next_search_ms,json=nextSearchMs,proto3" json:"next_search_ms,omitempty"`           // no panel searches for a patch before this time
+	Timetable      []*Appointment         `protobuf:"bytes,30,rep,name=timetable,proto3" json:"timetable,omitempty"`
+	TickedHeight   uint64                 `protobuf:"varint,31,opt,name=ticked_height,json=tickedHeight,proto3" json:"ticked_height,omitempty"` // of the last Tick
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Agenda) Reset() {
 	*x = Agenda{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +2057,7 @@ func (x *Agenda) String() string {
 func (*Agenda) ProtoMessage() {}
 
 func (x *Agenda) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +2070,7 @@ func (x *Agenda) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda.ProtoReflect.Descriptor instead.
 func (*Agenda) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{23}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Agenda) GetTallies() uint64 {
@@ -1945,6 +2157,20 @@ func (x *Agenda) GetNextSearchMs() int64 {
 	return 0
 }
 
+func (x *Agenda) GetTimetable() []*Appointment {
+	if x != nil {
+		return x.Timetable
+	}
+	return nil
+}
+
+func (x *Agenda) GetTickedHeight() uint64 {
+	if x != nil {
+		return x.TickedHeight
+	}
+	return 0
+}
+
 // Offer is a submission whose model too few members hold for it to be saved.
 type Offer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1959,7 +2185,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2197,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2210,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{24}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Offer) GetSubmission() *Signed {
@@ -2032,7 +2258,7 @@ type Number struct {
 
 func (x *Number) Reset() {
 	*x = Number{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2270,7 @@ func (x *Number) String() string {
 func (*Number) ProtoMessage() {}
 
 func (x *Number) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2283,7 @@ func (x *Number) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Number.ProtoReflect.Descriptor instead.
 func (*Number) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{25}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Number) GetTally() uint64 {
@@ -2081,16 +2307,18 @@ type Tally struct {
 	Result     *Result                `protobuf:"bytes,9,opt,name=result,proto3" json:"result,omitempty"`
 	Proof      *ProofDue              `protobuf:"bytes,40,opt,name=proof,proto3" json:"proof,omitempty"`
 	// A round of a training job has these, and no submission or previous tally.
-	Job           []byte  `protobuf:"bytes,20,opt,name=job,proto3" json:"job,omitempty"`
-	Round         uint32  `protobuf:"varint,21,opt,name=round,proto3" json:"round,omitempty"`    // 0 draws the first weights
-	Dropped       *Moment `protobuf:"bytes,22,opt,name=dropped,proto3" json:"dropped,omitempty"` // its job stopped before the seal, so it is never opened
+	Job     []byte  `protobuf:"bytes,20,opt,name=job,proto3" json:"job,omitempty"`
+	Round   uint32  `protobuf:"varint,21,opt,name=round,proto3" json:"round,omitempty"`    // 0 draws the first weights
+	Dropped *Moment `protobuf:"bytes,22,opt,name=dropped,proto3" json:"dropped,omitempty"` // its job stopped before the seal, so it is never opened
+	// A finalist has this, and no previous tally. Its submission is that of the tally named here.
+	Entered       uint64 `protobuf:"varint,30,opt,name=entered,proto3" json:"entered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2330,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2343,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{26}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Tally) GetNumber() uint64 {
@@ -2209,6 +2437,13 @@ func (x *Tally) GetDropped() *Moment {
 	return nil
 }
 
+func (x *Tally) GetEntered() uint64 {
+	if x != nil {
+		return x.Entered
+	}
+	return 0
+}
+
 // Job is a training job, and the model so far.
 type Job struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2230,7 +2465,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2477,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2490,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{27}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Job) GetId() []byte {
@@ -2352,7 +2587,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2599,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2612,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{28}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Moment) GetHeight() uint64 {
@@ -2405,7 +2640,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2652,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2665,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{29}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Seal) GetAt() *Moment {
@@ -2466,7 +2701,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2478,7 +2713,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2491,7 +2726,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{30}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Result) GetAt() *Moment {
@@ -2536,7 +2771,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2548,7 +2783,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2561,7 +2796,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{31}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Progress) GetCandidates() []*Candidate {
@@ -2612,7 +2847,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2624,7 +2859,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2637,7 +2872,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{32}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Candidate) GetSeat() uint32 {
@@ -2680,7 +2915,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2692,7 +2927,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,7 +2940,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{33}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Claim) GetCounts() []uint64 {
@@ -2741,7 +2976,7 @@ type Accusation struct {
 
 func (x *Accusation) Reset() {
 	*x = Accusation{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2753,7 +2988,7 @@ func (x *Accusation) String() string {
 func (*Accusation) ProtoMessage() {}
 
 func (x *Accusation) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2766,7 +3001,7 @@ func (x *Accusation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accusation.ProtoReflect.Descriptor instead.
 func (*Accusation) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{34}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Accusation) GetRole() Role {
@@ -2812,7 +3047,7 @@ type Lie struct {
 
 func (x *Lie) Reset() {
 	*x = Lie{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +3059,7 @@ func (x *Lie) String() string {
 func (*Lie) ProtoMessage() {}
 
 func (x *Lie) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +3072,7 @@ func (x *Lie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lie.ProtoReflect.Descriptor instead.
 func (*Lie) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{35}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Lie) GetLiar() *Party {
@@ -2893,7 +3128,7 @@ type Exposure struct {
 
 func (x *Exposure) Reset() {
 	*x = Exposure{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2905,7 +3140,7 @@ func (x *Exposure) String() string {
 func (*Exposure) ProtoMessage() {}
 
 func (x *Exposure) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2918,7 +3153,7 @@ func (x *Exposure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exposure.ProtoReflect.Descriptor instead.
 func (*Exposure) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{36}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Exposure) GetVotes() bool {
@@ -2946,7 +3181,7 @@ type Board struct {
 
 func (x *Board) Reset() {
 	*x = Board{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +3193,7 @@ func (x *Board) String() string {
 func (*Board) ProtoMessage() {}
 
 func (x *Board) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +3206,7 @@ func (x *Board) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Board.ProtoReflect.Descriptor instead.
 func (*Board) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{37}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Board) GetRows() uint64 {
@@ -3000,13 +3235,14 @@ type Row struct {
 	Cohort          []uint32               `protobuf:"varint,8,rep,packed,name=cohort,proto3" json:"cohort,omitempty"`
 	Counts          []uint64               `protobuf:"varint,9,rep,packed,name=counts,proto3" json:"counts,omitempty"`
 	InferenceProved bool                   `protobuf:"varint,40,opt,name=inference_proved,json=inferenceProved,proto3" json:"inference_proved,omitempty"`
+	Entered         uint64                 `protobuf:"varint,30,opt,name=entered,proto3" json:"entered,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3018,7 +3254,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3031,7 +3267,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{38}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Row) GetTally() uint64 {
@@ -3104,6 +3340,13 @@ func (x *Row) GetInferenceProved() bool {
 	return false
 }
 
+func (x *Row) GetEntered() uint64 {
+	if x != nil {
+		return x.Entered
+	}
+	return 0
+}
+
 // Refusal says why a request changed nothing. Sending it again will not help.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3116,7 +3359,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3128,7 +3371,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3141,7 +3384,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{39}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -3243,12 +3486,13 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\tapprovals\x18\x01 \x03(\rR\tapprovals\x12\x16\n" +
 	"\x06passed\x18\x02 \x01(\bR\x06passed\"#\n" +
 	"\aBacklog\x12\x18\n" +
-	"\amotions\x18\x01 \x01(\rR\amotions\"\x84\x01\n" +
+	"\amotions\x18\x01 \x01(\rR\amotions\"\x9c\x01\n" +
 	"\tChallenge\x120\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1c.tallyboard.v1.ChallengeSpecR\x04spec\x12\x1b\n" +
 	"\tkey_epoch\x18\x02 \x01(\rR\bkeyEpoch\x12\x12\n" +
 	"\x04open\x18\x03 \x01(\bR\x04open\x12\x14\n" +
-	"\x05teams\x18\x04 \x01(\rR\x05teams\"\xde\x01\n" +
+	"\x05teams\x18\x04 \x01(\rR\x05teams\x12\x16\n" +
+	"\x06closed\x18\x1e \x01(\bR\x06closed\"\xde\x01\n" +
 	"\x05Panel\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12)\n" +
 	"\x05seats\x18\x02 \x03(\v2\x13.tallyboard.v1.SeatR\x05seats\x12)\n" +
@@ -3289,7 +3533,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\rlate_vouchers\x18\a \x03(\rR\flateVouchers\x12\x16\n" +
 	"\x06barred\x18\b \x01(\bR\x06barred\x12\x14\n" +
 	"\x05spent\x18\x14 \x01(\x04R\x05spent\x12\x19\n" +
-	"\bgrace_ms\x18( \x01(\rR\agraceMs\"\xe4\x01\n" +
+	"\bgrace_ms\x18( \x01(\rR\agraceMs\"\x98\x02\n" +
 	"\x04Team\x12'\n" +
 	"\x04card\x18\x01 \x01(\v2\x13.tallyboard.v1.CardR\x04card\x12\x1e\n" +
 	"\n" +
@@ -3301,7 +3545,21 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"latest_job\x18\x14 \x01(\fR\tlatestJob\x12\x19\n" +
 	"\bjobs_day\x18\x15 \x01(\rR\ajobsDay\x12\x1b\n" +
-	"\tjobs_used\x18\x16 \x01(\rR\bjobsUsed\"\xf8\x02\n" +
+	"\tjobs_used\x18\x16 \x01(\rR\bjobsUsed\x122\n" +
+	"\bentrants\x18\x1e \x03(\v2\x16.tallyboard.v1.EntrantR\bentrants\"s\n" +
+	"\aEntrant\x12\x1c\n" +
+	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x16\n" +
+	"\x06latest\x18\x02 \x01(\x04R\x06latest\x12\x16\n" +
+	"\x06chosen\x18\x03 \x01(\x04R\x06chosen\x12\x1a\n" +
+	"\brevision\x18\x04 \x01(\rR\brevision\"~\n" +
+	"\x05Final\x12\x14\n" +
+	"\x05teams\x18\x01 \x03(\tR\x05teams\x12\x18\n" +
+	"\atallies\x18\x02 \x03(\x04R\atallies\x12-\n" +
+	"\x06sealed\x18\x03 \x01(\v2\x15.tallyboard.v1.MomentR\x06sealed\x12\x16\n" +
+	"\x06cohort\x18\x04 \x03(\rR\x06cohort\"B\n" +
+	"\vAppointment\x12\x1c\n" +
+	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x15\n" +
+	"\x06due_ms\x18\x02 \x01(\x03R\x05dueMs\"\xd7\x03\n" +
 	"\x06Agenda\x12\x18\n" +
 	"\atallies\x18\x01 \x01(\x04R\atallies\x12,\n" +
 	"\x06offers\x18\x02 \x03(\v2\x14.tallyboard.v1.OfferR\x06offers\x12\x1e\n" +
@@ -3319,7 +3577,9 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"ceremonies\x12\x1c\n" +
 	"\tstranding\x18\n" +
 	" \x03(\rR\tstranding\x12$\n" +
-	"\x0enext_search_ms\x18\x15 \x01(\x03R\fnextSearchMs\"\xbd\x01\n" +
+	"\x0enext_search_ms\x18\x15 \x01(\x03R\fnextSearchMs\x128\n" +
+	"\ttimetable\x18\x1e \x03(\v2\x1a.tallyboard.v1.AppointmentR\ttimetable\x12#\n" +
+	"\rticked_height\x18\x1f \x01(\x04R\ftickedHeight\"\xbd\x01\n" +
 	"\x05Offer\x125\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\n" +
@@ -3329,7 +3589,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x06age_ms\x18\x04 \x01(\rR\x05ageMs\x12-\n" +
 	"\x05proof\x18( \x01(\v2\x17.tallyboard.v1.ProofDueR\x05proof\"\x1e\n" +
 	"\x06Number\x12\x14\n" +
-	"\x05tally\x18\x01 \x01(\x04R\x05tally\"\xb9\x03\n" +
+	"\x05tally\x18\x01 \x01(\x04R\x05tally\"\xd3\x03\n" +
 	"\x05Tally\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -3345,7 +3605,8 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x05proof\x18( \x01(\v2\x17.tallyboard.v1.ProofDueR\x05proof\x12\x10\n" +
 	"\x03job\x18\x14 \x01(\fR\x03job\x12\x14\n" +
 	"\x05round\x18\x15 \x01(\rR\x05round\x12/\n" +
-	"\adropped\x18\x16 \x01(\v2\x15.tallyboard.v1.MomentR\adropped\"\x8e\x03\n" +
+	"\adropped\x18\x16 \x01(\v2\x15.tallyboard.v1.MomentR\adropped\x12\x18\n" +
+	"\aentered\x18\x1e \x01(\x04R\aentered\"\x8e\x03\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
 	"\x04spec\x18\x02 \x01(\v2\x16.tallyboard.v1.JobSpecR\x04spec\x12\x12\n" +
@@ -3411,7 +3672,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\vcheckpoints\x18\x02 \x01(\bR\vcheckpoints\"1\n" +
 	"\x05Board\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x14\n" +
-	"\x05chain\x18\x02 \x01(\fR\x05chain\"\x84\x02\n" +
+	"\x05chain\x18\x02 \x01(\fR\x05chain\"\x9e\x02\n" +
 	"\x03Row\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x12\n" +
@@ -3422,7 +3683,8 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\fpublished_ms\x18\a \x01(\x03R\vpublishedMs\x12\x16\n" +
 	"\x06cohort\x18\b \x03(\rR\x06cohort\x12\x16\n" +
 	"\x06counts\x18\t \x03(\x04R\x06counts\x12)\n" +
-	"\x10inference_proved\x18( \x01(\bR\x0finferenceProved\"d\n" +
+	"\x10inference_proved\x18( \x01(\bR\x0finferenceProved\x12\x18\n" +
+	"\aentered\x18\x1e \x01(\x04R\aentered\"d\n" +
 	"\aRefusal\x12-\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x15.tallyboard.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
@@ -3439,7 +3701,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x11CAUSE_WITHDRAWALS\x10\x02\x12\x14\n" +
 	"\x10CAUSE_DIVERGENCE\x10\x03\x12\x14\n" +
 	"\x10CAUSE_REVOCATION\x10\x04\x12\x0f\n" +
-	"\vCAUSE_SPLIT\x10\x05*\x91\x02\n" +
+	"\vCAUSE_SPLIT\x10\x05*\xa4\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_MALFORMED\x10\x01\x12\x18\n" +
@@ -3453,7 +3715,8 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x10REASON_WRONG_DAY\x10\t\x12\x14\n" +
 	"\x10REASON_BAD_MODEL\x10\n" +
 	"\x12\x14\n" +
-	"\x10REASON_BAD_PROOF\x10\vB0Z.github.com/tallyboard/tallyboard/internal/wireb\x06proto3"
+	"\x10REASON_BAD_PROOF\x10\v\x12\x11\n" +
+	"\rREASON_CLOSED\x10\x1eB0Z.github.com/tallyboard/tallyboard/internal/wireb\x06proto3"
 
 var (
 	file_tallyboard_v1_state_proto_rawDescOnce sync.Once
@@ -3468,7 +3731,7 @@ func file_tallyboard_v1_state_proto_rawDescGZIP() []byte {
 }
 
 var file_tallyboard_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tallyboard_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_tallyboard_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_tallyboard_v1_state_proto_goTypes = []any{
 	(Role)(0),             // 0: tallyboard.v1.Role
 	(Cause)(0),            // 1: tallyboard.v1.Cause
@@ -3496,83 +3759,89 @@ var file_tallyboard_v1_state_proto_goTypes = []any{
 	(*Hospital)(nil),      // 23: tallyboard.v1.Hospital
 	(*Duty)(nil),          // 24: tallyboard.v1.Duty
 	(*Team)(nil),          // 25: tallyboard.v1.Team
-	(*Agenda)(nil),        // 26: tallyboard.v1.Agenda
-	(*Offer)(nil),         // 27: tallyboard.v1.Offer
-	(*Number)(nil),        // 28: tallyboard.v1.Number
-	(*Tally)(nil),         // 29: tallyboard.v1.Tally
-	(*Job)(nil),           // 30: tallyboard.v1.Job
-	(*Moment)(nil),        // 31: tallyboard.v1.Moment
-	(*Seal)(nil),          // 32: tallyboard.v1.Seal
-	(*Result)(nil),        // 33: tallyboard.v1.Result
-	(*Progress)(nil),      // 34: tallyboard.v1.Progress
-	(*Candidate)(nil),     // 35: tallyboard.v1.Candidate
-	(*Claim)(nil),         // 36: tallyboard.v1.Claim
-	(*Accusation)(nil),    // 37: tallyboard.v1.Accusation
-	(*Lie)(nil),           // 38: tallyboard.v1.Lie
-	(*Exposure)(nil),      // 39: tallyboard.v1.Exposure
-	(*Board)(nil),         // 40: tallyboard.v1.Board
-	(*Row)(nil),           // 41: tallyboard.v1.Row
-	(*Refusal)(nil),       // 42: tallyboard.v1.Refusal
-	(*Endorsement)(nil),   // 43: tallyboard.v1.Endorsement
-	(*Handover)(nil),      // 44: tallyboard.v1.Handover
-	(*ShareSet)(nil),      // 45: tallyboard.v1.ShareSet
-	(*Change)(nil),        // 46: tallyboard.v1.Change
-	(*Card)(nil),          // 47: tallyboard.v1.Card
-	(*ChallengeSpec)(nil), // 48: tallyboard.v1.ChallengeSpec
-	(*Signed)(nil),        // 49: tallyboard.v1.Signed
-	(*ProofDue)(nil),      // 50: tallyboard.v1.ProofDue
-	(*JobSpec)(nil),       // 51: tallyboard.v1.JobSpec
-	(*DoubleSigning)(nil), // 52: tallyboard.v1.DoubleSigning
+	(*Entrant)(nil),       // 26: tallyboard.v1.Entrant
+	(*Final)(nil),         // 27: tallyboard.v1.Final
+	(*Appointment)(nil),   // 28: tallyboard.v1.Appointment
+	(*Agenda)(nil),        // 29: tallyboard.v1.Agenda
+	(*Offer)(nil),         // 30: tallyboard.v1.Offer
+	(*Number)(nil),        // 31: tallyboard.v1.Number
+	(*Tally)(nil),         // 32: tallyboard.v1.Tally
+	(*Job)(nil),           // 33: tallyboard.v1.Job
+	(*Moment)(nil),        // 34: tallyboard.v1.Moment
+	(*Seal)(nil),          // 35: tallyboard.v1.Seal
+	(*Result)(nil),        // 36: tallyboard.v1.Result
+	(*Progress)(nil),      // 37: tallyboard.v1.Progress
+	(*Candidate)(nil),     // 38: tallyboard.v1.Candidate
+	(*Claim)(nil),         // 39: tallyboard.v1.Claim
+	(*Accusation)(nil),    // 40: tallyboard.v1.Accusation
+	(*Lie)(nil),           // 41: tallyboard.v1.Lie
+	(*Exposure)(nil),      // 42: tallyboard.v1.Exposure
+	(*Board)(nil),         // 43: tallyboard.v1.Board
+	(*Row)(nil),           // 44: tallyboard.v1.Row
+	(*Refusal)(nil),       // 45: tallyboard.v1.Refusal
+	(*Endorsement)(nil),   // 46: tallyboard.v1.Endorsement
+	(*Handover)(nil),      // 47: tallyboard.v1.Handover
+	(*ShareSet)(nil),      // 48: tallyboard.v1.ShareSet
+	(*Change)(nil),        // 49: tallyboard.v1.Change
+	(*Card)(nil),          // 50: tallyboard.v1.Card
+	(*ChallengeSpec)(nil), // 51: tallyboard.v1.ChallengeSpec
+	(*Signed)(nil),        // 52: tallyboard.v1.Signed
+	(*ProofDue)(nil),      // 53: tallyboard.v1.ProofDue
+	(*JobSpec)(nil),       // 54: tallyboard.v1.JobSpec
+	(*DoubleSigning)(nil), // 55: tallyboard.v1.DoubleSigning
 }
 var file_tallyboard_v1_state_proto_depIdxs = []int32{
 	4,  // 0: tallyboard.v1.Certificate.checkpoint:type_name -> tallyboard.v1.Checkpoint
-	43, // 1: tallyboard.v1.Certificate.endorsements:type_name -> tallyboard.v1.Endorsement
-	44, // 2: tallyboard.v1.Certificate.handovers:type_name -> tallyboard.v1.Handover
+	46, // 1: tallyboard.v1.Certificate.endorsements:type_name -> tallyboard.v1.Endorsement
+	47, // 2: tallyboard.v1.Certificate.handovers:type_name -> tallyboard.v1.Handover
 	5,  // 3: tallyboard.v1.Witness.certificate:type_name -> tallyboard.v1.Certificate
 	6,  // 4: tallyboard.v1.Receipt.witness:type_name -> tallyboard.v1.Witness
-	45, // 5: tallyboard.v1.Receipt.shares:type_name -> tallyboard.v1.ShareSet
+	48, // 5: tallyboard.v1.Receipt.shares:type_name -> tallyboard.v1.ShareSet
 	6,  // 6: tallyboard.v1.JobReceipt.witness:type_name -> tallyboard.v1.Witness
 	11, // 7: tallyboard.v1.Roster.members:type_name -> tallyboard.v1.Member
 	11, // 8: tallyboard.v1.Roster.retired:type_name -> tallyboard.v1.Member
-	46, // 9: tallyboard.v1.Succession.change:type_name -> tallyboard.v1.Change
-	43, // 10: tallyboard.v1.Succession.endorsements:type_name -> tallyboard.v1.Endorsement
-	47, // 11: tallyboard.v1.Member.card:type_name -> tallyboard.v1.Card
+	49, // 9: tallyboard.v1.Succession.change:type_name -> tallyboard.v1.Change
+	46, // 10: tallyboard.v1.Succession.endorsements:type_name -> tallyboard.v1.Endorsement
+	50, // 11: tallyboard.v1.Member.card:type_name -> tallyboard.v1.Card
 	0,  // 12: tallyboard.v1.Party.role:type_name -> tallyboard.v1.Role
-	48, // 13: tallyboard.v1.Challenge.spec:type_name -> tallyboard.v1.ChallengeSpec
+	51, // 13: tallyboard.v1.Challenge.spec:type_name -> tallyboard.v1.ChallengeSpec
 	20, // 14: tallyboard.v1.Panel.seats:type_name -> tallyboard.v1.Seat
 	21, // 15: tallyboard.v1.Panel.cells:type_name -> tallyboard.v1.Cell
 	21, // 16: tallyboard.v1.Panel.patches:type_name -> tallyboard.v1.Cell
-	47, // 17: tallyboard.v1.Hospital.card:type_name -> tallyboard.v1.Card
+	50, // 17: tallyboard.v1.Hospital.card:type_name -> tallyboard.v1.Card
 	24, // 18: tallyboard.v1.Hospital.duties:type_name -> tallyboard.v1.Duty
-	47, // 19: tallyboard.v1.Team.card:type_name -> tallyboard.v1.Card
-	27, // 20: tallyboard.v1.Agenda.offers:type_name -> tallyboard.v1.Offer
-	49, // 21: tallyboard.v1.Offer.submission:type_name -> tallyboard.v1.Signed
-	50, // 22: tallyboard.v1.Offer.proof:type_name -> tallyboard.v1.ProofDue
-	49, // 23: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
-	31, // 24: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
-	32, // 25: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
-	33, // 26: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
-	50, // 27: tallyboard.v1.Tally.proof:type_name -> tallyboard.v1.ProofDue
-	31, // 28: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
-	51, // 29: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
-	31, // 30: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
-	1,  // 31: tallyboard.v1.Job.stopped:type_name -> tallyboard.v1.Cause
-	31, // 32: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
-	31, // 33: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
-	31, // 34: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
-	35, // 35: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
-	36, // 36: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
-	37, // 37: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
-	0,  // 38: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
-	14, // 39: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
-	31, // 40: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
-	52, // 41: tallyboard.v1.Lie.double_signing:type_name -> tallyboard.v1.DoubleSigning
-	2,  // 42: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	50, // 19: tallyboard.v1.Team.card:type_name -> tallyboard.v1.Card
+	26, // 20: tallyboard.v1.Team.entrants:type_name -> tallyboard.v1.Entrant
+	34, // 21: tallyboard.v1.Final.sealed:type_name -> tallyboard.v1.Moment
+	30, // 22: tallyboard.v1.Agenda.offers:type_name -> tallyboard.v1.Offer
+	28, // 23: tallyboard.v1.Agenda.timetable:type_name -> tallyboard.v1.Appointment
+	52, // 24: tallyboard.v1.Offer.submission:type_name -> tallyboard.v1.Signed
+	53, // 25: tallyboard.v1.Offer.proof:type_name -> tallyboard.v1.ProofDue
+	52, // 26: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
+	34, // 27: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
+	35, // 28: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
+	36, // 29: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
+	53, // 30: tallyboard.v1.Tally.proof:type_name -> tallyboard.v1.ProofDue
+	34, // 31: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
+	54, // 32: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
+	34, // 33: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
+	1,  // 34: tallyboard.v1.Job.stopped:type_name -> tallyboard.v1.Cause
+	34, // 35: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
+	34, // 36: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
+	34, // 37: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
+	38, // 38: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
+	39, // 39: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
+	40, // 40: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
+	0,  // 41: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
+	14, // 42: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
+	34, // 43: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
+	55, // 44: tallyboard.v1.Lie.double_signing:type_name -> tallyboard.v1.DoubleSigning
+	2,  // 45: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_state_proto_init() }
@@ -3581,14 +3850,14 @@ func file_tallyboard_v1_state_proto_init() {
 		return
 	}
 	file_tallyboard_v1_entry_proto_init()
-	file_tallyboard_v1_state_proto_msgTypes[27].OneofWrappers = []any{}
+	file_tallyboard_v1_state_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_state_proto_rawDesc), len(file_tallyboard_v1_state_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   40,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

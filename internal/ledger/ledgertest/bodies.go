@@ -11,25 +11,31 @@ import (
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
-// labels returns a hospital's labels: the classes in turn.
-func labels(records uint64, spec *wire.ChallengeSpec) []int {
-	labels := make([]int, records)
-	for i := range labels {
-		labels[i] = i % len(spec.Classes)
+// kinds returns the kinds of a hospital's records: each in turn.
+func kinds(records uint64, layout scorecard.Layout) []int {
+	kinds := make([]int, records)
+	for i := range kinds {
+		kinds[i] = i % layout.Kinds()
 	}
-	return labels
+	return kinds
 }
 
 // enrolled returns the arguments of tally.Key.Enrol.
 func (c *Consortium) enrolled(hospital, panel string, spec *wire.ChallengeSpec, e *wire.Enrolment) (*tally.Statement, []uint64, [32]byte) {
+	layout := ledger.EnrolmentLayout(panel, spec)
 	return Must(ledger.EnrolmentStatement(c.Trust.ID, panel, spec, e)),
-		Must(scorecard.ClassCounts(labels(e.Records, spec), len(spec.Classes))),
+		Must(layout.EnrolmentCounts(kinds(e.Records, layout))),
 		c.Key(hospital).Derive("test enrolment")
 }
 
 // Enrolment returns what [Consortium.Enrol] signs.
 func (c *Consortium) Enrolment(hospital, challenge string, records uint64, revision uint32) *wire.Enrol {
 	return c.enrolment(hospital, challenge, ledger.TestPanel(challenge), records, revision)
+}
+
+// EnrolFinal returns a hospital's enrolment of this many records for a challenge's final.
+func (c *Consortium) EnrolFinal(hospital, challenge string, records uint64) []byte {
+	return c.Entry(hospital, &wire.Entry{Step: &wire.Entry_Enrol{Enrol: c.enrolment(hospital, challenge, ledger.FinalPanel(challenge), records, 0)}})
 }
 
 func (c *Consortium) enrolment(hospital, challenge, panel string, records uint64, revision uint32) *wire.Enrol {
@@ -52,7 +58,7 @@ func (c *Consortium) Counts(number uint64, seat uint32) []uint64 {
 	if form.Job != nil {
 		return c.roundCounts(hospital, form)
 	}
-	labels := labels(form.Enrolment.Records, form.Spec)
+	labels := kinds(form.Enrolment.Records, ledger.Layout(form.Spec))
 	predicted, risks := make([]int, len(labels)), make([]float32, len(labels))
 	for i := range labels {
 		predicted[i] = (i + int(number) + int(seat)) / 3 % len(form.Spec.Classes)

@@ -88,6 +88,16 @@ func (c *Consortium) Open(challenge string) []byte {
 	return c.Entry(Organiser, &wire.Entry{Step: &wire.Entry_Open{Open: &wire.Open{Challenge: challenge}}})
 }
 
+// Tick returns a member's call to read the time.
+func (c *Consortium) Tick(member uint32) []byte {
+	return c.Entry(MemberName(member), &wire.Entry{Step: &wire.Entry_Tick{Tick: &wire.Tick{SeenHeight: c.At.Height}}})
+}
+
+// Choose returns a team's choice of a tally for the final.
+func (c *Consortium) Choose(team string, number uint64, revision uint32) []byte {
+	return c.Entry(team, &wire.Entry{Step: &wire.Entry_Choose{Choose: &wire.Choose{Submission: c.Tally(number).Id, Revision: revision}}})
+}
+
 // Working returns a hospital's sign of life.
 func (c *Consortium) Working(hospital string) []byte {
 	return c.Entry(hospital, &wire.Entry{Step: &wire.Entry_Working{Working: &wire.Working{SeenHeight: c.At.Height}}})

@@ -22,6 +22,9 @@ func (c *Consortium) Launch(spec *wire.ChallengeSpec, records []uint64, teams ..
 	var entries [][]byte
 	for seat, n := range records {
 		entries = append(entries, c.Enrol(HospitalName(uint32(seat)), spec.Name, n, 0))
+		if ledger.HasFinal(spec) {
+			entries = append(entries, c.EnrolFinal(HospitalName(uint32(seat)), spec.Name, n))
+		}
 	}
 	for _, team := range teams {
 		entries = append(entries, c.Invite(spec.Name, team))

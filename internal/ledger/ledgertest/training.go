@@ -81,7 +81,7 @@ func (c *Consortium) PlayRounds(id []byte, n int) {
 
 // roundCounts is for records whose one feature is their label.
 func (c *Consortium) roundCounts(hospital string, form *ledger.Form) []uint64 {
-	records := training.Records{Labels: labels(form.Enrolment.Records, form.Spec)}
+	records := training.Records{Labels: kinds(form.Enrolment.Records, ledger.EnrolmentLayout(form.Tally.Panel, form.Spec))}
 	for _, label := range records.Labels {
 		records.Features = append(records.Features, float32(label))
 	}

@@ -1,0 +1,59 @@
+package client
+
+import (
+	"context"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// Final is where a challenge's final stands.
+type Final struct {
+	*wire.Final
+	Challenge *wire.Challenge
+	Panel     *wire.Panel
+	Published int // how many finalists have their score
+}
+
+// Final returns a challenge's final.
+func (c *Client) Final(ctx context.Context, challenge string) (*Final, error) {
+	return lookUp(ctx, c, aboutChallenge(challenge), func(v *ledger.View) (_ *Final, err error) {
+		f := new(Final)
+		if f.Final, err = v.Final(challenge); err != nil {
+			return nil, err
+		}
+		if f.Challenge, err = v.Challenge(challenge); err != nil {
+			return nil, err
+		}
+		if f.Panel, err = v.Panel(ledger.FinalPanel(challenge)); err != nil {
+			return nil, err
+		}
+		end, err := v.Board(ledger.FinalPanel(challenge))
+		f.Published = int(end.GetRows())
+		return f, err
+	})
+}
+
+// Choose sends one of the saved submissions of the client's team to its challenge's final, in place of
+// any earlier choice. It returns once a witness proves that the ledger has the choice.
+func (c *Client) Choose(ctx context.Context, submission *Status) error {
+	if c.key == nil {
+		return errNoKey
+	}
+	// Each reading of the team also brings the revision up to date.
+	choose := &wire.Choose{Submission: submission.ID}
+	chosen := func(team *wire.Team) bool {
+		entrant := ledger.EntrantOf(team, submission.Challenge)
+		choose.Revision = entrant.GetRevision() + 1
+		return entrant.GetChosen() == submission.Tally
+	}
+	team, err := c.Team(ctx, c.key.Public())
+	if err != nil || chosen(team) {
+		return err
+	}
+	entry := &wire.Entry{Step: &wire.Entry_Choose{Choose: choose}}
+	return c.enact(ctx, entry, &wire.Query{About: &wire.Query_Team{Team: c.key.Public()}}, func(v *ledger.View) bool {
+		team, _ := v.Team(c.key.Public())
+		return chosen(team)
+	})
+}

@@ -1,0 +1,97 @@
+package records
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+)
+
+// A Grouping divides records into subgroups by one column, which may also be a feature.
+type Grouping struct {
+	Column string
+	// Values names the subgroups. Without Cuts, a cell holds one of them or its index, as a label does.
+	Values []string
+	// Cuts are for a column of numbers: where each subgroup after the first begins, rising.
+	Cuts []float32
+}
+
+// Kinds returns stratum·classes + label for each record, which without groupings is its label.
+func (s *Set) Kinds() []int {
+	if s.Strata == nil {
+		return s.Labels
+	}
+	kinds := make([]int, len(s.Labels))
+	for i, label := range s.Labels {
+		kinds[i] = s.Strata[i]*len(s.Schema.Classes) + label
+	}
+	return kinds
+}
+
+// subgroupColumn returns the column that adds a grouping's digit to each record's stratum.
+// It must come after the label, and after the groupings before it.
+func (b *builder) subgroupColumn(g Grouping) column {
+	spellings := spellingsOf(g.Values)
+	return column{name: g.Column, addText: func(text string) error {
+		value, err := g.subgroupOf(text, spellings)
+		if len(b.set.Strata) < len(b.set.Labels) {
+			b.set.Strata = append(b.set.Strata, 0)
+		}
+		stratum := &b.set.Strata[len(b.set.Strata)-1]
+		*stratum = *stratum*len(g.Values) + value
+		return err
+	}}
+}
+
+func (g Grouping) subgroupOf(text string, spellings spellings) (int, error) {
+	if g.Cuts == nil {
+		if value, ok := spellings.find(text); ok {
+			return value, nil
+		}
+		return 0, fmt.Errorf("not one of the subgroups %q", g.Values)
+	}
+	x, err := strconv.ParseFloat(text, 64)
+	if err != nil || math.IsNaN(x) {
+		return 0, errNotNumber
+	}
+	value, atCut := slices.BinarySearch(g.Cuts, float32(x))
+	if atCut {
+		value++
+	}
+	return value, nil
+}
+
+// A textColumn is one that a file needs beside the features.
+type textColumn struct {
+	name string
+	cell func(record int) string
+}
+
+// textColumns returns those that make a saved set read back the same.
+func (s *Set) textColumns() (columns []textColumn) {
+	if s.Labels != nil {
+		columns = append(columns, textColumn{s.Schema.Label, func(i int) string { return s.Schema.Classes[s.Labels[i]] }})
+	}
+	if s.IDs != nil {
+		columns = append(columns, textColumn{IDColumn, func(i int) string { return s.IDs[i] }})
+	}
+	below := 1
+	for _, g := range slices.Backward(s.Schema.Groupings) {
+		if unit := below; s.Strata != nil && !slices.Contains(s.Schema.Features, g.Column) {
+			columns = append(columns, textColumn{g.Column, func(i int) string { return g.cell(s.Strata[i] / unit % len(g.Values)) }})
+		}
+		below *= len(g.Values)
+	}
+	return columns
+}
+
+// cell returns text that reads as a subgroup.
+func (g Grouping) cell(value int) string {
+	switch {
+	case g.Cuts == nil:
+		return g.Values[value]
+	case value == 0:
+		return formatFeature(math.Nextafter32(g.Cuts[0], float32(math.Inf(-1))))
+	}
+	return formatFeature(g.Cuts[value-1])
+}

@@ -12,7 +12,7 @@ var lanes = func() *accelerator {
 	if !field8.Supported {
 		return nil
 	}
-	a := &accelerator{decodeInLanes, encodeInLanes, windowSumsInLanes, maxWidth, addTableMultsInLanes, laneSums}
+	a := &accelerator{decodeInLanes, encodeInLanes, windowSumsInLanes, maxWidth, addTableMultsInLanes, laneSums, subsetSumsInLanes}
 	if field8.IFMA {
 		a.widest = 8 // the buckets of wider ones take longer to fetch than to multiply
 	}

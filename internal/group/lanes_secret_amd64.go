@@ -54,12 +54,7 @@ func addTableMultsInLanes(dst []*Point, d digits, t *Table) {
 	}
 	diff, sum, t2d := &w.point.X, &w.point.Y, &w.point.T
 	for window := range d.windows {
-		for k := range laneCount {
-			entry := &t.multiples[8*window+k]
-			diff.SetLane(k, &entry.diff)
-			sum.SetLane(k, &entry.sum)
-			t2d.SetLane(k, &entry.t2d)
-		}
+		setEntries(&w.point, t.multiples[8*window:])
 		for c := range sums {
 			var l laneDigits
 			l.set(&d, c*laneCount, window)
@@ -120,4 +115,47 @@ func (w *workspace) lookUp(multiples *[8]field8.Quad, l *laneDigits) *field8.Qua
 	w.negate(&v.X, l.negative)
 	w.negate(&v.T, l.negative)
 	return v
+}
+
+// subsetSumsInLanes gives each subset a lane. It holds a row of the basis in two
+// halves, with an entry in each lane, and looks up as addTableMultsInLanes does.
+func subsetSumsInLanes(subsets [][]uint64, b *Basis) []Point {
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	sums := make([]field8.Quad, (len(subsets)+laneCount-1)/laneCount)
+	for c := range sums {
+		w.setIdentity(&sums[c])
+	}
+	low, high := &w.point, &w.running
+	for row := range b.rows(subsets[0]) {
+		setEntries(low, b.sums[16*row:])
+		setEntries(high, b.sums[16*row+laneCount:])
+		for c := range sums {
+			var entry [laneCount]uint8
+			var upper field8.Mask
+			for i, bits := range subsets[c*laneCount : min((c+1)*laneCount, len(subsets))] {
+				nibble := uint8(bits[row/16] >> (row % 16 * 4))
+				entry[i] = nibble & 7
+				upper |= field8.Mask(nibble>>3&1) << i
+			}
+			w.e.Permute(&low.X, &entry).Take(upper, w.a.Permute(&high.X, &entry))
+			w.f.Permute(&low.Y, &entry).Take(upper, w.b.Permute(&high.Y, &entry))
+			w.g.Permute(&low.T, &entry).Take(upper, w.c.Permute(&high.T, &entry))
+			w.addAffine(&sums[c])
+		}
+	}
+	points := make([]Point, len(subsets))
+	for k := range points {
+		points[k].put(lane(&sums[k/laneCount], k%laneCount))
+	}
+	return points
+}
+
+// setEntries puts eight entries of a table in v: y − x in X, y + x in Y, 2dxy in T.
+func setEntries(v *field8.Quad, entries []affine) {
+	for k := range laneCount {
+		v.X.SetLane(k, &entries[k].diff)
+		v.Y.SetLane(k, &entries[k].sum)
+		v.T.SetLane(k, &entries[k].t2d)
+	}
 }

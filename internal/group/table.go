@@ -100,8 +100,28 @@ func NewBasis(points []Point) *Basis {
 // bit i%64 of bits[i/64], and bits past the last point must be 0.
 func (v *Point) SubsetSum(bits []uint64, b *Basis) *Point {
 	mustMatch(len(bits), (b.size+63)/64)
+	return v.put(b.sum(bits))
+}
+
+// SubsetSums returns the sum of each subset, and can be much faster than SubsetSum
+// in a loop. The subsets must be equally long, but may stop short of the basis.
+func SubsetSums(subsets [][]uint64, b *Basis) []Point {
+	if lanes != nil && len(subsets) > 1 {
+		return lanes.subsetSums(subsets, b)
+	}
+	sums := make([]Point, len(subsets))
+	for k, bits := range subsets {
+		sums[k].put(b.sum(bits))
+	}
+	return sums
+}
+
+// rows returns how many of the basis's rows of 16 sums these bits reach.
+func (b *Basis) rows(bits []uint64) int { return min(len(b.sums)/16, 16*len(bits)) }
+
+func (b *Basis) sum(bits []uint64) extended {
 	sum := identity
-	for i := range len(b.sums) / 16 {
+	for i := range b.rows(bits) {
 		subset := int32(bits[i/16] >> (i % 16 * 4) & 15)
 		row := b.sums[16*i:][:16]
 		entry := row[0]
@@ -110,5 +130,5 @@ func (v *Point) SubsetSum(bits []uint64, b *Basis) *Point {
 		}
 		sum.addAffine(&entry)
 	}
-	return v.put(sum)
+	return sum
 }

@@ -7,7 +7,7 @@ VENV := .cache/venv
 .PHONY: build runtime venv test lint
 
 # bin/ is all that another machine needs: the binary looks for lib/ beside itself.
-build: runtime
+build: runtime checker
 	go build -trimpath -o bin/tallyboard ./cmd/tallyboard
 
 .PHONY: demo bench
@@ -31,6 +31,16 @@ $(RUNTIME): tools/runtime.txt
 	mv $$wheel/onnxruntime/LICENSE $$wheel/onnxruntime/ThirdPartyNotices.txt $(@D) && \
 	mv $$wheel/onnxruntime/capi/libonnxruntime.so.* $@
 
+# The receipt verifier for browsers, which the binary embeds. Go knows best whether it is stale.
+CHECKER := internal/web/checker
+WASM := GOOS=js GOARCH=wasm
+.PHONY: checker
+checker:
+	@mkdir -p .cache
+	$(WASM) go build -trimpath -buildvcs=false -ldflags='-s -w -buildid=' -o .cache/checker.wasm ./cmd/checker
+	@gzip -dc $(CHECKER)/checker.wasm.gz 2>/dev/null | cmp -s - .cache/checker.wasm || gzip -9nc .cache/checker.wasm >$(CHECKER)/checker.wasm.gz
+	@install -m 644 "$$(go env GOROOT)/lib/wasm/wasm_exec.js" $(CHECKER)
+
 venv: $(VENV)/installed
 
 $(VENV)/installed: tools/requirements.txt
@@ -38,7 +48,12 @@ $(VENV)/installed: tools/requirements.txt
 	$(VENV)/bin/pip install --quiet --disable-pip-version-check -r $<
 	touch $@
 
-test: lint runtime venv
+# Chromium, for the tests of the web pages.
+.PHONY: browser
+browser:
+	@tools/browser.sh .cache/browser
+
+test: lint runtime venv checker browser
 	go test -race $$(go list ./... | grep -v /internal/e2e)
 	$(MAKE) test-portable test-e2e
 
@@ -53,13 +68,14 @@ test-portable:
 # One of them runs a consortium that is built with -race. Each has its own time limit,
 # and together they take nine minutes on two busy cores.
 .PHONY: test-e2e
-test-e2e: runtime venv
+test-e2e: runtime venv checker browser
 	go test -count=1 -timeout 30m ./internal/e2e
 
 lint:
 	@unformatted=$$(gofmt -l $$(git ls-files '*.go')); \
 	test -z "$$unformatted" || { echo "run gofmt -w on: $$unformatted"; exit 1; }
 	go vet ./...
+	$(WASM) go vet ./cmd/checker
 	$(TOOL) staticcheck ./...
 
 # The generated code is committed, so only those who change proto/ need this.
@@ -96,6 +112,11 @@ test-training: runtime venv
 .PHONY: test-pruning
 test-pruning: runtime
 	go test -count=1 -timeout 35m ./internal/e2e -run Pruned -pruning
+
+# How long a leaderboard of 5,000 scores takes to load in a browser.
+.PHONY: bench-board
+bench-board: checker browser
+	go test -count=1 ./internal/web -run TestALargeBoard -scores 5000 -v
 
 # The history checker against a product with one bug planted for each promise.
 .PHONY: test-planted

@@ -88,7 +88,7 @@ and --timeout can also be set by variables such as TALLYBOARD_TRUST, or by "tall
 	}
 	section("Scoring models:", a.submit(), a.status(), a.leaderboard(), a.final(), a.model())
 	section("Training models:", a.train())
-	section("Checking scores:", a.receipt(), a.verify(), a.audit())
+	section("Checking scores:", a.receipt(), a.verify(), a.checker(), a.audit())
 	section("Setting up:", a.keygen(), a.profile(), a.doctor(), a.consortium(), a.renounce(), a.member(), a.hospital(), a.challenge())
 	section("On one machine:", a.demo(), a.up(), a.bench())
 	explainArguments(root)

@@ -76,6 +76,10 @@ Training sets go in its subfolder "training", under the same names. Hospitals he
 
 func (a *app) keepUp(ctx context.Context, c *local.Consortium) error {
 	a.warnOfWeakness(len(c.Members), int(c.Trust.Genesis.Threshold))
+	pages, err := c.ServePages()
+	if err != nil {
+		return err
+	}
 	setUp, cancel := context.WithTimeout(ctx, setUpTimeout)
 	defer cancel()
 	if err := c.Up(setUp, func(step string) { a.note("%s", step) }); ctx.Err() != nil {
@@ -84,6 +88,7 @@ func (a *app) keepUp(ctx context.Context, c *local.Consortium) error {
 		return err
 	}
 	running := runningOf(c)
+	running.Pages = pages
 	if err := a.print(running, running.write); err != nil {
 		return err
 	}
@@ -102,6 +107,7 @@ func (a *app) keepUp(ctx context.Context, c *local.Consortium) error {
 type running struct {
 	Dir        string        `json:"dir"`
 	Trust      string        `json:"trust"`
+	Pages      []string      `json:"pages"` // each member's
 	Organiser  string        `json:"organiser_key"`
 	TeamKeys   []string      `json:"team_keys"`
 	Challenges []sampleFiles `json:"challenges"`
@@ -153,7 +159,8 @@ func (r *running) write(w io.Writer) {
 		path, _ := filepath.Abs(os.Args[0])
 		self = shellWord(path)
 	}
-	fmt.Fprintf(w, "%d members and %d hospitals are running from %s. In another terminal, try:\n\n", len(r.Members), len(r.Hospitals), r.Dir)
+	fmt.Fprintf(w, "%d members and %d hospitals are running from %s.\n", len(r.Members), len(r.Hospitals), r.Dir)
+	fmt.Fprintf(w, "Open %s in a browser to watch the board. In another terminal, try:\n\n", r.Pages[0])
 	fmt.Fprintf(w, "  export TALLYBOARD_TRUST=%s\n  export TALLYBOARD_KEY=%s\n", shellWord(r.Trust), shellWord(r.TeamKeys[0]))
 	for _, command := range []string{
 		"challenge list",

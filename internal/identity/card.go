@@ -94,13 +94,19 @@ func ReadCard(path string) (*wire.Card, error) {
 func WriteCard(path string, card *wire.Card) error { return writeJSON(path, card) }
 
 func writeJSON(path string, m proto.Message) error {
-	data, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(m)
+	data, err := encodeJSON(m)
 	if err != nil {
 		return err
 	}
-	var out bytes.Buffer
-	if err := json.Indent(&out, data, "", "  "); err != nil {
-		return err
+	return durable.WriteFile(path, data, 0o644)
+}
+
+func encodeJSON(m proto.Message) ([]byte, error) {
+	data, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(m)
+	if err != nil {
+		return nil, err
 	}
-	return durable.WriteFile(path, append(out.Bytes(), '\n'), 0o644)
+	var out bytes.Buffer
+	err = json.Indent(&out, data, "", "  ")
+	return append(out.Bytes(), '\n'), err
 }

@@ -117,5 +117,8 @@ func ParseTrust(data []byte) (*Trust, error) {
 	return NewTrust(genesis)
 }
 
+// Encode returns the content of the trust file.
+func (t *Trust) Encode() ([]byte, error) { return encodeJSON(t.Genesis) }
+
 // Write saves the trust file.
 func (t *Trust) Write(path string) error { return writeJSON(path, t.Genesis) }

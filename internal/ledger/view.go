@@ -21,6 +21,9 @@ func NewView(at *wire.Checkpoint, state merkle.Reader) *View {
 	return &View{at: at, state: state, records: map[string]*record{}}
 }
 
+// Fresh returns a view of the same state that has read nothing, for a scan that must not keep every record.
+func (v *View) Fresh() *View { return NewView(v.at, v.state) }
+
 // At returns the checkpoint whose state this is.
 func (v *View) At() *wire.Checkpoint { return v.at }
 

@@ -45,7 +45,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		c := &conn{Conn: inner, origin: originOf(inner.RemoteAddr())}
+		c := &conn{Conn: inner, origin: Origin(inner.RemoteAddr().String())}
 		if l.handshakes.Take(c.origin, 1) == 0 {
 			c.claim = l.pool.Claim(c.origin, 1, func() { go inner.Close() })
 		}
@@ -61,9 +61,10 @@ func (c *conn) Close() error {
 	return c.Conn.Close()
 }
 
-// originOf takes an IPv6 network for one address, since anyone can have a whole one.
-func originOf(remote net.Addr) string {
-	address, _ := netip.ParseAddrPort(remote.String())
+// Origin returns whom to charge for a remote HOST:PORT. It takes an IPv6 network for one address,
+// since anyone can have a whole one.
+func Origin(remote string) string {
+	address, _ := netip.ParseAddrPort(remote)
 	if ip := address.Addr().Unmap(); ip.Is4() {
 		return ip.String()
 	}

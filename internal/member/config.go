@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/config"
 	"github.com/tallyboard/tallyboard/internal/link"
+	"github.com/tallyboard/tallyboard/internal/web"
 )
 
 // Config is a member's settings file. Paths in it are relative to the file.
@@ -23,6 +24,9 @@ type Config struct {
 	// Monitor is an address at which to serve health, Prometheus metrics and Go profiles. Keep it private.
 	Monitor string `toml:"monitor,omitempty"`
 
+	// Web is where browsers reach this member's pages. Without it none are served.
+	Web web.Config `toml:"web,omitempty"`
+
 	Routes link.Routes `toml:"routes,omitempty"`
 }
 
@@ -36,6 +40,9 @@ func ReadConfig(path string) (*Config, error) {
 		return nil, fmt.Errorf("%s: give key, trust and data: the identity key, the trust file and a data folder", path)
 	}
 	config.Resolve(path, &c.Key, &c.Trust, &c.Data)
+	if c.Web.Certificate != "" && c.Web.Key != "" {
+		config.Resolve(path, &c.Web.Certificate, &c.Web.Key)
+	}
 	return c, nil
 }
 

@@ -183,6 +183,11 @@ func (m *member) serve() error {
 	server := link.NewServer(m.key, m.handler(), m.log)
 	defer server.Close()
 	parts.Go(func() { m.fail(server.ServeTLS(listener, "", "")) })
+	stopPages, err := m.servePages(card.Name)
+	if err != nil {
+		return err
+	}
+	defer stopPages()
 
 	start(m.awaitRelease)
 	if err := m.recall(); err != nil {

@@ -77,7 +77,20 @@ func (r *Replica) Endorsed(from uint32, signed *wire.SignedCheckpoint) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.heard[from] = sighting{time.Now(), signed.Checkpoint.Height}
 	r.endorse(from, &endorsement{SignedCheckpoint: signed})
+}
+
+type sighting struct {
+	at     time.Time
+	height uint64
+}
+
+// Heard returns when a peer last sent its signature, and the height that it claimed. Both are zero if it never has.
+func (r *Replica) Heard(member uint32) (time.Time, uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.heard[member].at, r.heard[member].height
 }
 
 func (r *Replica) endorse(from uint32, e *endorsement) {

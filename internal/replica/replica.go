@@ -50,6 +50,7 @@ type Replica struct {
 	certified    *state                 // nil until there is one; holds its snapshot too
 	own          *wire.SignedCheckpoint // the latest
 	endorsements map[uint32][]*endorsement
+	heard        map[uint32]sighting
 	polls        polls
 	closed       bool   // a late signature must not take hold of a state again
 	floor        uint64 // see Expect
@@ -67,7 +68,7 @@ type state struct {
 
 // Open returns the replica in a database, which may be new. The key need not be a member's yet.
 func Open(c Config) (*Replica, error) {
-	r := &Replica{Config: c, endorsements: map[uint32][]*endorsement{}}
+	r := &Replica{Config: c, endorsements: map[uint32][]*endorsement{}, heard: map[uint32]sighting{}}
 	head, err := r.loadHead()
 	if err != nil {
 		return nil, err

@@ -1,0 +1,43 @@
+package member
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/replica"
+	"github.com/tallyboard/tallyboard/internal/web"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// servePages serves the web pages, if the settings ask for that, until stop is called.
+func (m *member) servePages(name string) (stop func(), err error) {
+	if m.config.Web.Listen == "" {
+		return func() {}, nil
+	}
+	return web.Serve(m.config.Web, web.New(name, m.trust, pages{m}, m.log))
+}
+
+// pages is what the web pages may see of a member: no more than a stranger can ask of its API.
+type pages struct{ m *member }
+
+func (p pages) Confirm(ctx context.Context) error {
+	if err := p.m.isCaughtUp(ctx); err != nil {
+		return err
+	}
+	return p.m.replica.Confirm(ctx)
+}
+
+func (p pages) Read(read func(*ledger.View) error) error {
+	return p.m.replica.ReadCertified(func(v *ledger.View, _ *replica.Reading) error { return read(v) })
+}
+
+func (p pages) Receipt(ctx context.Context, tally uint64) ([]byte, error) {
+	if err := p.m.isCaughtUp(ctx); err != nil {
+		return nil, err
+	}
+	body, err := publicAPI{p.m}.GetReceipt(ctx, &wire.ReceiptRequest{Tally: tally})
+	return body.GetData(), err
+}
+
+func (p pages) Heard(member uint32) (time.Time, uint64) { return p.m.replica.Heard(member) }

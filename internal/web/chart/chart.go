@@ -1,0 +1,103 @@
+// Package chart lays out a score's curves and intervals, as coordinates for package web's SVG templates.
+package chart
+
+import (
+	"fmt"
+	"math"
+	"strings"
+)
+
+// The plot's place in a chart, which is 320 by 300.
+const (
+	left, right = 48, 308
+	top, bottom = 8, 256
+)
+
+// Chart is a plot whose x runs from 0 to 1.
+type Chart struct {
+	XLabel, YLabel string
+	XTicks, YTicks []Tick
+	Lines          []Line
+	Dots           []Dot
+
+	low, high float64 // of y
+}
+
+// Tick is a grid line.
+type Tick struct {
+	At    float64
+	Label string
+}
+
+// Line is a curve. Its style is "model", "reference" or "none".
+type Line struct{ Style, Label, Points string }
+
+// Dot is a point, with an interval from Y1 to Y2.
+type Dot struct {
+	X, Y, Y1, Y2 float64
+	Label        string
+}
+
+type point struct{ x, y float64 }
+
+// newChart has a grid line at each multiple of step from low to high.
+func newChart(xLabel, yLabel string, low, high, step float64) *Chart {
+	c := &Chart{XLabel: xLabel, YLabel: yLabel, low: low, high: high}
+	for i := range 6 {
+		c.XTicks = append(c.XTicks, Tick{c.x(float64(i) / 5), fmt.Sprintf("%d%%", 20*i)})
+	}
+	for i := 0.0; i*step <= high*(1+1e-9); i++ {
+		c.YTicks = append(c.YTicks, Tick{c.y(i * step), fmt.Sprintf("%.3g", 100*i*step)})
+	}
+	return c
+}
+
+// newSquare is for a share against a share.
+func newSquare(xLabel, yLabel string) *Chart {
+	c := newChart(xLabel, yLabel, 0, 1, 0.2)
+	for i := range c.YTicks {
+		c.YTicks[i].Label += "%"
+	}
+	return c
+}
+
+func (c *Chart) x(value float64) float64 { return round(left + value*(right-left)) }
+
+func (c *Chart) y(value float64) float64 {
+	return round(bottom - (value-c.low)/(c.high-c.low)*(bottom-top))
+}
+
+func round(pixels float64) float64 { return math.Round(10*pixels) / 10 }
+
+// line adds a curve. The template clips whatever falls outside the plot.
+func (c *Chart) line(style, label string, points ...point) {
+	var pairs []string
+	for _, p := range points {
+		pairs = append(pairs, fmt.Sprintf("%g,%g", c.x(p.x), c.y(p.y)))
+	}
+	c.Lines = append(c.Lines, Line{style, label, strings.Join(pairs, " ")})
+}
+
+// Span is a value and its interval.
+type Span struct{ Low, Value, High float64 }
+
+// Whisker is a span in a picture that is 100 wide.
+type Whisker Span
+
+// Whiskers puts spans on one scale, which they fill. A nil span gets a nil whisker.
+func Whiskers(spans []*Span) []*Whisker {
+	low, high := math.Inf(1), math.Inf(-1)
+	for _, s := range spans {
+		if s != nil {
+			low, high = min(low, s.Low, s.Value), max(high, s.High, s.Value)
+		}
+	}
+	place := func(value float64) float64 { return round(4 + 92*(value-low)/max(high-low, 1e-9)) }
+	whiskers := make([]*Whisker, len(spans))
+	for i, s := range spans {
+		if s != nil {
+			whiskers[i] = &Whisker{place(s.Low), place(s.Value), place(s.High)}
+		}
+	}
+	return whiskers
+}

@@ -1,0 +1,83 @@
+package web
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"io"
+	"mime"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/klauspost/compress/gzip"
+)
+
+// response is an answer that is ready to send, to any number of visitors.
+type response struct {
+	status  int
+	header  http.Header
+	version string // a hash of the content
+	body    []byte
+	gzipped bool
+}
+
+// binary returns a response whose content would not shrink.
+func binary(contentType string, content []byte) *response {
+	hash := sha256.Sum256(content)
+	r := &response{status: http.StatusOK, version: hex.EncodeToString(hash[:12]), body: content}
+	r.header = http.Header{"Content-Type": {contentType}, "Cache-Control": {"no-cache"}, "Vary": {"Accept-Encoding"}}
+	return r
+}
+
+// text returns a response that is kept compressed.
+func text(mediaType string, content []byte) *response {
+	r := binary(mediaType+"; charset=utf-8", content)
+	var packed bytes.Buffer
+	packer, _ := gzip.NewWriterLevel(&packed, gzip.StatelessCompression) // fails only for an unknown level
+	packer.Write(content)
+	packer.Close()
+	r.body, r.gzipped = packed.Bytes(), true
+	return r
+}
+
+// savedAs makes a browser save the response, and not show it.
+func (r *response) savedAs(name string) *response {
+	r.header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": name}))
+	return r
+}
+
+// bodyFor writes the header of the answer to a request, and returns what is to follow it.
+func (r *response) bodyFor(w http.ResponseWriter, request *http.Request) []byte {
+	for name, values := range r.header {
+		w.Header()[name] = values
+	}
+	tag := `W/"` + r.version + `"`
+	w.Header().Set("ETag", tag)
+	if r.status == http.StatusOK && request.Header.Get("If-None-Match") == tag {
+		w.WriteHeader(http.StatusNotModified)
+		return nil
+	}
+	if r.gzipped {
+		w.Header().Set("Content-Encoding", "gzip")
+	}
+	w.Header().Set("Content-Length", strconv.Itoa(len(r.body)))
+	w.WriteHeader(r.status)
+	if request.Method == http.MethodHead {
+		return nil
+	}
+	return r.body
+}
+
+// suits reports whether a request's sender can read the response as it is. Any browser can.
+func (r *response) suits(request *http.Request) bool {
+	return !r.gzipped || strings.Contains(request.Header.Get("Accept-Encoding"), "gzip")
+}
+
+func (r *response) unpacked() *response {
+	plain := *r
+	reader, _ := gzip.NewReader(bytes.NewReader(r.body)) // it was packed here, so neither call can fail
+	plain.body, _ = io.ReadAll(reader)
+	plain.gzipped = false
+	return &plain
+}

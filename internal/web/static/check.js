@@ -1,0 +1,153 @@
+// Checks a receipt with the Go verifier, in a worker, and shows the verdict. It serves a score's page,
+// the page for any receipt, and the stand-alone page, which carries the verifier inside itself.
+// Whatever comes from a receipt is set as text, never as HTML.
+
+document.documentElement.classList.add("scripted");
+
+document.addEventListener("submit", async (event) => {
+  const form = event.target;
+  if (!form.matches(".checker")) return;
+  event.preventDefault();
+  if (form.dataset.state === "checking") return;
+  reset(form);
+  say(form, "checking", "Checking every proof, here in your browser…");
+  try {
+    const [trust, receipt, module] = await Promise.all([
+      chosen(form, "trust"),
+      chosen(form, "receipt"),
+      embedded("module") ?? download(form.dataset.module, "the checker"),
+    ]);
+    const began = performance.now();
+    const verdict = await run(form, { module, trust, receipt });
+    show(form, verdict, (performance.now() - began) / 1000);
+  } catch (error) {
+    say(form, "unknown", "Nothing was checked.", error.message);
+  }
+});
+
+// A verdict is about the files that it was given, so it goes when they change.
+document.addEventListener("change", ({ target }) => {
+  if (target.form?.matches(".checker") && target.form.dataset.state !== "checking") reset(target.form);
+});
+
+// chosen returns the file that the visitor chose, or else the member's.
+async function chosen(form, name) {
+  const file = form.elements[name]?.files[0];
+  return file ? new Uint8Array(await file.arrayBuffer()) : download(form.dataset[name], `the ${name} file`);
+}
+
+async function download(url, what) {
+  const response = await fetch(url).catch(() => null);
+  if (!response?.ok) throw new Error(`This member did not send ${what}. Try again, or try another member.`);
+  return new Uint8Array(await response.arrayBuffer());
+}
+
+function embedded(id) {
+  const element = document.getElementById(id);
+  return element && Uint8Array.from(atob(element.textContent), (c) => c.charCodeAt(0));
+}
+
+function run(form, message) {
+  const source = embedded("worker");
+  const worker = new Worker(source ? URL.createObjectURL(new Blob([source], { type: "text/javascript" })) : form.dataset.worker);
+  return new Promise((resolve, reject) => {
+    worker.onmessage = ({ data }) => resolve(data);
+    worker.onerror = () => reject(new Error('The checker could not start. Try again, or use "tallyboard verify".'));
+    worker.postMessage(message);
+  }).finally(() => worker.terminate());
+}
+
+function show(form, verdict, seconds) {
+  const { proved, failed, error } = verdict;
+  if (!proved && !failed) throw new Error(error);
+  for (const { name, detail } of proved?.steps ?? verdict.passed ?? []) mark(form, name, "passed", detail);
+  const whose = form.elements.trust.files.length ? "your trust file" : "this member’s trust file";
+  const against = `${whose}, for the consortium “${verdict.consortium}” with fingerprint ${verdict.fingerprint}`;
+  if (failed) {
+    mark(form, failed, "failed", error);
+    return say(form, "failed", "This receipt is not valid. Do not rely on it.", `It fails at the step “${failed}”, against ${against}.`);
+  }
+  if (form.dataset.shown && !agrees(JSON.parse(form.dataset.shown), proved.score)) {
+    return say(form, "failed", "The receipt is for another score than this page shows.", "Do not rely on this page. Tell the other members.");
+  }
+  for (const unused of form.querySelectorAll(".steps li:not([data-state])")) unused.hidden = true;
+  say(form, "passed", "The receipt is valid.", `Checked in ${seconds.toFixed(1)} s against ${against}.`);
+  describe(form, proved);
+}
+
+// agrees reports whether everything in shown is the same in proved.
+function agrees(shown, proved) {
+  if (shown === null || typeof shown !== "object") return shown === (proved ?? null);
+  if (Array.isArray(shown) && shown.length !== proved?.length) return false;
+  return Object.keys(shown).every((key) => agrees(shown[key], proved?.[key]));
+}
+
+function reset(form) {
+  for (const added of form.querySelectorAll(".added")) added.remove();
+  for (const step of form.querySelectorAll(".steps li")) {
+    delete step.dataset.state;
+    step.hidden = false;
+  }
+  say(form, "", "");
+}
+
+function mark(form, name, state, detail) {
+  const steps = form.querySelector(".steps");
+  let step = [...steps.children].find((li) => li.dataset.step === name);
+  if (!step) {
+    step = add(steps, "li");
+    add(step, "strong", capital(name));
+  }
+  step.dataset.state = state;
+  steps.insertBefore(step, steps.querySelector("li:not([data-state])"));
+  add(step, "p", `${state === "passed" ? "Checked" : "Failed"}: ${detail}.`).classList.add("finding");
+}
+
+function say(form, state, headline, detail) {
+  form.dataset.state = state;
+  const verdict = form.querySelector(".verdict");
+  verdict.replaceChildren();
+  if (headline) add(verdict, "strong", headline);
+  if (detail) add(verdict, "p", detail);
+}
+
+// describe says what a valid receipt is for, on the pages that do not show that already.
+function describe(form, proved) {
+  const place = form.querySelector(".proved");
+  if (!place) return;
+  const { score } = proved;
+  const subject = score ?? proved;
+  const facts = [
+    ["Challenge", subject.challenge],
+    ["Team", subject.team],
+    ["Title", subject.title],
+    score ? ["Submission", score.tally] : ["Training job", proved.job],
+    ["Model’s SHA-256", subject.model_sha256],
+    ["Covers", `${subject.records.toLocaleString("en")} records in ${subject.hospitals.length} hospitals`],
+    ["Hospitals", subject.hospitals.join(", ")],
+  ];
+  for (const [name, value] of Object.entries(score?.metrics ?? {})) {
+    if (typeof value === "number") facts.push([name.replaceAll("_", " "), value.toFixed(4)]);
+  }
+  add(place, "h2", "What it proves");
+  const list = add(place, "dl");
+  list.classList.add("facts");
+  for (const [name, value] of facts.filter(([, value]) => value !== undefined)) {
+    add(list, "dt", name);
+    add(list, "dd", value);
+  }
+  add(place, "h2", "What it does not prove");
+  const limits = add(place, "ul");
+  for (const limit of proved.not_proved) add(limits, "li", limit);
+}
+
+function add(parent, tag, text = "") {
+  const element = parent.appendChild(document.createElement(tag));
+  element.className = "added";
+  element.textContent = text;
+  return element;
+}
+
+function capital(text) {
+  return text[0].toUpperCase() + text.slice(1);
+}

@@ -43,8 +43,8 @@ type Statement struct {
 	Key [group.PointSize]byte
 }
 
-// ProofSize returns the exact length of a proof, in bytes. It reads neither the
-// commitment nor the ciphertexts.
+// ProofSize returns the exact length of a proof, in bytes. It does not read the
+// commitment, the ciphertexts or the key.
 func (s *Statement) ProofSize() (int, error) {
 	_, shape, err := s.shape()
 	if err != nil {
@@ -53,7 +53,7 @@ func (s *Statement) ProofSize() (int, error) {
 	return shape.ProofSize(), nil
 }
 
-// shape validates all that does not come from the prover.
+// shape validates all but the points.
 func (s *Statement) shape() (*compile.Program, *fold.Statement, error) {
 	fail := func(err error) (*compile.Program, *fold.Statement, error) {
 		return nil, nil, fmt.Errorf("%w: %w", ErrStatement, err)
@@ -67,9 +67,6 @@ func (s *Statement) shape() (*compile.Program, *fold.Statement, error) {
 	}
 	shape := &fold.Statement{Circuit: p.Circuit, Records: s.Records, Lanes: s.Lanes}
 	if shape.Counts, err = s.counts(len(p.Outcomes)); err != nil {
-		return fail(err)
-	}
-	if err := shape.Key.Decode(s.Key[:]); err != nil {
 		return fail(err)
 	}
 	return p, shape, nil
@@ -113,6 +110,9 @@ func (s *Statement) decode() (*compile.Program, *fold.Statement, error) {
 	p, decoded, err := s.shape()
 	if err != nil {
 		return nil, nil, err
+	}
+	if decoded.Key.Decode(s.Key[:]) != nil || decoded.Key.IsIdentity() && len(s.Counts)+s.Lanes > 0 {
+		return nil, nil, fmt.Errorf("%w: it has no valid key", ErrStatement)
 	}
 	decoded.Enrolled = make([]group.Point, fold.Chunks(s.Records, p.Enrolled))
 	if group.DecodePoints(decoded.Enrolled, s.Commitment) != nil {

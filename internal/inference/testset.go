@@ -93,7 +93,7 @@ func (t *TestSet) deriveBlinders(context []byte, seed [32]byte) []group.Scalar {
 		}
 		h.Append("record", b)
 	}
-	return h.Challenges("β", fold.Chunks(len(t.rows), t.schema.enrolled()))
+	return h.Challenges("beta", fold.Chunks(len(t.rows), t.schema.enrolled()))
 }
 
 func (t *TestSet) assigner(p *compile.Program) fold.Assigner {

@@ -54,9 +54,9 @@ type Circuit struct {
 	Constraints [][]Product // each adds up to 0
 
 	// A record counts for a row and an outcome as the product of their wires, and
-	// for its lane as Right. An honest prover has only 0 or 1 in these.
+	// for its lane as Correct. An honest prover has only 0 or 1 in these.
 	Rows, Outcomes []Wire
-	Right          Wire
+	Correct        Wire
 }
 
 // New returns a circuit with no numbers and no constraints.

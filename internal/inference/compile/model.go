@@ -23,7 +23,7 @@ func Model(m *intmodel.Model, rowClasses []int) (*Program, error) {
 	} else {
 		p.requireWinner(scores, bounds.Scores)
 	}
-	p.addRight(rowClasses)
+	p.addCorrect(rowClasses)
 	return p, nil
 }
 
@@ -127,8 +127,8 @@ func (p *Program) requireWinner(scores []circuit.Sum, bounds []intmodel.Interval
 	})
 }
 
-// addRight adds a bit that says whether the predicted class is the true one.
-func (p *Program) addRight(rowClasses []int) {
+// addCorrect adds a bit that says whether the predicted class is the true one.
+func (p *Program) addCorrect(rowClasses []int) {
 	labels, predictions := make([]circuit.Sum, p.model.Classes()), make([]circuit.Sum, p.model.Classes())
 	for row, class := range rowClasses {
 		labels[class] = labels[class].Plus(1, p.Rows[row])
@@ -137,15 +137,15 @@ func (p *Program) addRight(rowClasses []int) {
 		class := p.model.Class(o)
 		predictions[class] = predictions[class].Plus(1, outcome)
 	}
-	p.Right = p.Number(1)
+	p.Correct = p.Number(1)
 	var both circuit.Sum
 	for class := range labels {
 		both = both.PlusSum(1, p.Multiply(labels[class], predictions[class]))
 	}
-	p.Require(both.Plus(-1, p.Right))
+	p.Require(both.Plus(-1, p.Correct))
 	p.then(func(r *record) {
 		for class := range labels {
-			r.wires[p.Right] += r.evaluate(labels[class]) * r.evaluate(predictions[class])
+			r.wires[p.Correct] += r.evaluate(labels[class]) * r.evaluate(predictions[class])
 		}
 	})
 }

@@ -16,7 +16,7 @@ type accumulator struct {
 	signs             []wide.Units
 	forms             []wide.Ints
 	members, outcomes []wide.Units
-	right, lanes      []group.Scalar
+	correct, lanes    []group.Scalar
 	one               group.Scalar // the same for all records, until the last chunk
 
 	firstBit []int // of each number
@@ -28,7 +28,7 @@ func newAccumulator(workers crew.Crew, mask *folded) (*accumulator, error) {
 	c := mask.Circuit
 	a := &accumulator{
 		quadratic: mask.quadratic, signs: make([]wide.Units, c.Bits), forms: make([]wide.Ints, len(c.Forms)),
-		right: scalars.Scaled(scalars.One(), mask.wires[c.Right]), lanes: make([]group.Scalar, mask.run),
+		correct: scalars.Scaled(scalars.One(), mask.wires[c.Correct]), lanes: make([]group.Scalar, mask.run),
 	}
 	bit := 0
 	for _, width := range c.Widths {
@@ -90,8 +90,8 @@ func (a *accumulator) crossTerm(workers crew.Crew, w *chunk) (*group.Scalar, err
 		}
 	})
 	cross := sum(parts)
-	cross.Add(cross, scalars.Dot(a.right, a.lambda(w.index*a.run, n)))
-	return cross.Add(cross, wide.NewUnits(a.lanes).Dot(w.wires[c.Right])), err
+	cross.Add(cross, scalars.Dot(a.correct, a.lambda(w.index*a.run, n)))
+	return cross.Add(cross, wide.NewUnits(a.lanes).Dot(w.wires[c.Correct])), err
 }
 
 func (a *accumulator) crossCounts(w *chunk, set int) *group.Scalar {
@@ -110,7 +110,7 @@ func (a *accumulator) add(workers crew.Crew, r *group.Scalar, w *chunk) error {
 	limbs := wide.LimbsOf([]group.Scalar{*r})[0]
 	for i := range plain {
 		plain[i] = limbs
-		a.right[i].MultiplyAdd(r, group.ScalarFromUint64(uint64(w.wires[c.Right][i])), &a.right[i])
+		a.correct[i].MultiplyAdd(r, group.ScalarFromUint64(uint64(w.wires[c.Correct][i])), &a.correct[i])
 	}
 	for set, members := range a.members {
 		members.Add(plain, w.members[set])

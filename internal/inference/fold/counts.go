@@ -16,7 +16,7 @@ func (p *prover) weighCounts(q *quadratic) ([]group.Scalar, error) {
 	return totals, eachChunk(p.workers, p.layout, p.Assigner, func(w *chunk) {
 		w.findMembers()
 		lanes := wide.NewUnits(q.lambda(w.index*p.run, p.run))
-		totals[w.index].Add(omega.Dot(w.cells()), lanes.Dot(w.wires[p.Circuit.Right]))
+		totals[w.index].Add(omega.Dot(w.cells()), lanes.Dot(w.wires[p.Circuit.Correct]))
 	})
 }
 

@@ -82,7 +82,7 @@ func (v *folded) sides(term int) (left, right []group.Scalar) {
 		}
 		return v.members(a), right
 	}
-	return v.wires[c.Right], v.public.lambda
+	return v.wires[c.Correct], v.public.lambda
 }
 
 // value returns Q of the chunk.

@@ -33,7 +33,7 @@ func Prove(workers crew.Crew, t tape.Transcript, s *Statement, w Witness) ([]byt
 	if err := p.commit(); err != nil {
 		return nil, err
 	}
-	q := newQuadratic(p.layout, p.out.Challenge("ρ"))
+	q := newQuadratic(p.layout, p.out.Challenge("rho"))
 	totals, err := p.weighCounts(q)
 	if err != nil {
 		return nil, err
@@ -42,7 +42,7 @@ func Prove(workers crew.Crew, t tape.Transcript, s *Statement, w Witness) ([]byt
 	p.out.Points("D", pedersen.CommitValues(totals, deltas)...)
 	proveCounts(p.out, &s.Key, sum(totals), scalars.Dot(q.rho, w.Randomness), sum(deltas))
 
-	q.weighConstraints(p.out.Challenge("y"), p.out.Challenge("α"))
+	q.weighConstraints(p.out.Challenge("y"), p.out.Challenge("alpha"))
 	f, r, err := p.fold(q)
 	if err != nil {
 		return nil, err
@@ -166,7 +166,7 @@ func reduceToLinear(workers crew.Crew, out *tape.Writer, v *folded) (*linear, er
 		return nil, err
 	}
 	out.Scalars("sides", &left[0], &right[0])
-	return v.sidesAt(s, out.Challenge("θ"), v.public), nil
+	return v.sidesAt(s, out.Challenge("theta"), v.public), nil
 }
 
 // openLinear turns that into a claim about f at one point, and opens the strips'

@@ -16,7 +16,7 @@ import (
 //	bit j     f_j               α^(1+j)·y∘(f_j − one)
 //	gate g    form A            κ_g·y∘form B
 //	row set a Σ its rows' wires Σ ω[a][o]·wire of outcome o
-//	lanes     wire Right        λ
+//	lanes     wire Correct      λ
 type quadratic struct {
 	*layout
 	rho   []group.Scalar   // for each ciphertext
@@ -131,7 +131,7 @@ func (q *quadratic) sidesAt(s []group.Scalar, theta *group.Scalar, p public) *li
 			plain[wire].MultiplyAdd(&q.omega[a][o], &right[q.rowSetTerm(a)], &plain[wire])
 		}
 	}
-	addMultiple(&plain[c.Right], 1, &left[q.laneTerm()])
+	addMultiple(&plain[c.Correct], 1, &left[q.laneTerm()])
 
 	f := &linear{plain: q.wiresToSlots(plain), weighted: q.wiresToSlots(weighted), e: scalars.Eq(s[split:])}
 	f.ey = scalars.Times(f.e, q.y)

@@ -18,11 +18,11 @@ func Equations(t tape.Transcript, s *Statement, proof []byte) ([]*pedersen.Equat
 		return nil, err
 	}
 	mask, chunks := in.Points("mask", l.strips), in.Points("C", (l.strips-1)*l.chunks)
-	q := newQuadratic(l, in.Challenge("ρ"))
+	q := newQuadratic(l, in.Challenge("rho"))
 	d := in.Points("D", l.chunks)
 	counts := countEquations(in, q, d)
 
-	q.weighConstraints(in.Challenge("y"), in.Challenge("α"))
+	q.weighConstraints(in.Challenge("y"), in.Challenge("alpha"))
 	constraints, r, value := foldEquation(in, d)
 	z, multiple, product, err := reduceToPoint(in, q, q.foldPublic(r), value)
 	if err != nil {
@@ -69,7 +69,7 @@ func reduceToPoint(in *tape.Reader, q *quadratic, known public, value *group.Sca
 	if scalars.Product(&sides[0], &sides[1]).Equal(product) != 1 {
 		return nil, nil, nil, ErrSumcheck
 	}
-	theta := in.Challenge("θ")
+	theta := in.Challenge("theta")
 	function := q.sidesAt(s, theta, known)
 	claim := new(group.Scalar).MultiplyAdd(theta, &sides[1], &sides[0])
 	z, product = sumcheck.Verify(in, claim.Subtract(claim, &function.known), q.inner())

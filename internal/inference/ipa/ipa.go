@@ -22,7 +22,7 @@ func Size(variables int) tape.Size { return tape.Size{Points: 2 * variables, Sca
 
 // Prove spoils a, which has 2^len(point) entries.
 func Prove(c crew.Crew, w *tape.Writer, a, point []group.Scalar) error {
-	u := new(group.Point).ScalarMult(w.Challenge("ξ"), pedersen.U)
+	u := new(group.Point).ScalarMult(w.Challenge("xi"), pedersen.U)
 	b, g := scalars.Eq(point), generators{points: pedersen.Generators(len(a))}
 	for half := len(a) / 2; half > 0; half /= 2 {
 		left, err := g.product(c, a[:half], half)
@@ -50,7 +50,7 @@ func Prove(c crew.Crew, w *tape.Writer, a, point []group.Scalar) error {
 
 // Verify takes an equation whose sum so far is the commitment, and completes it.
 func Verify(r *tape.Reader, e *pedersen.Equation, point []group.Scalar, value *group.Scalar) {
-	xi := r.Challenge("ξ")
+	xi := r.Challenge("xi")
 	sent, x := make([][]group.Point, len(point)), make([]group.Scalar, len(point))
 	for j := range x {
 		sent[j], x[j] = r.Points("ipa", 2), *r.Challenge("x")

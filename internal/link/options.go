@@ -1,6 +1,7 @@
 package link
 
 import (
+	"errors"
 	"fmt"
 
 	"connectrpc.com/connect"
@@ -19,7 +20,11 @@ const (
 
 // Reading returns the options for a Connect client or handler whose other end may be hostile.
 func Reading(maxBytes int) connect.Option {
-	return connect.WithOptions(connect.WithReadMaxBytes(maxBytes), connect.WithCodec(codec{}))
+	return connect.WithOptions(
+		connect.WithReadMaxBytes(maxBytes),
+		connect.WithCodec(refused("json")), connect.WithCodec(refused("json; charset=utf-8")),
+		connect.WithCodec(codec{}), // a client takes the last
+	)
 }
 
 // codec is Connect's protobuf codec, with wire's care in parsing.
@@ -44,3 +49,12 @@ func (codec) Unmarshal(data []byte, value any) error {
 	}
 	return wire.Unmarshal(data, m)
 }
+
+// refused takes the place of a codec that Connect would otherwise serve without that care.
+type refused string
+
+var errNotProto = errors.New("send binary protobuf, as application/proto")
+
+func (r refused) Name() string              { return string(r) }
+func (refused) Marshal(any) ([]byte, error) { return nil, errNotProto }
+func (refused) Unmarshal([]byte, any) error { return errNotProto }

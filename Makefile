@@ -55,7 +55,7 @@ browser:
 
 test: lint runtime venv checker browser
 	go test -race $$(go list ./... | grep -v /internal/e2e)
-	$(MAKE) test-portable test-e2e
+	$(MAKE) test-portable test-python test-e2e
 
 # Members on different processors must agree, so the vectors also run without our assembly, and with AVX2 alone.
 .PHONY: test-portable
@@ -70,6 +70,35 @@ test-portable:
 .PHONY: test-e2e
 test-e2e: runtime venv checker browser
 	go test -count=1 -timeout 30m ./internal/e2e
+
+# The Python package is tested as users get it: installed by pip, with the program inside.
+PACKAGE := .cache/package
+PYTEST = PYTHONPATH=$(abspath $(PACKAGE)) OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1 $(1)/bin/python -m pytest -q
+.PHONY: package wheel test-python test-pytorch
+package: venv
+	rm -rf $(PACKAGE)
+	$(VENV)/bin/pip install --quiet --disable-pip-version-check --no-deps --no-build-isolation --target $(PACKAGE) ./python
+
+test-python: package
+	$(VENV)/bin/ruff format --quiet --check python && $(VENV)/bin/ruff check --quiet python
+	cd python && $(abspath $(VENV))/bin/mypy
+	$(call PYTEST,$(VENV)) python
+
+# PyTorch takes several gigabytes, so it has an environment of its own.
+TORCH_VENV ?= .cache/torch
+test-pytorch: package
+	$(PYTHON) -m venv $(TORCH_VENV)
+	$(TORCH_VENV)/bin/pip install --quiet --disable-pip-version-check -r tools/requirements.txt torch==2.16.0 onnxscript==0.7.2
+	$(call PYTEST,$(TORCH_VENV)) python -m pytorch
+
+# For teams that have no Go: pip installs dist/*.whl on any Linux of this kind whose glibc is no older.
+wheel:
+	$(PYTHON) -m pip wheel --quiet --disable-pip-version-check --no-deps --wheel-dir dist ./python
+
+# The units in deploy/systemd, under a real systemd in a virtual machine. The script says what it needs.
+.PHONY: test-systemd
+test-systemd: build venv
+	tools/systemd/run.sh
 
 lint:
 	@unformatted=$$(gofmt -l $$(git ls-files '*.go')); \

@@ -1,0 +1,71 @@
+"""Trusted scores for medical AI models.
+
+    import tallyboard
+
+    score = tallyboard.submit(fitted_model, challenge="readmission")
+    print(score.metrics["auroc"], score.receipt)
+    tallyboard.leaderboard("readmission")
+
+These functions take the trust file and the team's key from the default profile, or from variables
+such as TALLYBOARD_TRUST, exactly as the command line does. To name them in code, make a Client.
+
+This package signs nothing and checks no proof. It runs the tallyboard program, which comes with it,
+so there is one verifier.
+"""
+
+from tallyboard.client import Client
+from tallyboard.convert import to_onnx
+from tallyboard.errors import (
+    BadModel,
+    BadReceipt,
+    ConversionError,
+    NotAllowed,
+    NotFound,
+    NotOpen,
+    QuotaExceeded,
+    Refused,
+    SetupError,
+    StillPending,
+    TallyboardError,
+    TallyboardWarning,
+    Unreachable,
+)
+from tallyboard.results import Challenge, Check, Score, Submission
+
+_default = Client()
+challenge = _default.challenge
+check = _default.check
+leaderboard = _default.leaderboard
+sample = _default.sample
+submit = _default.submit
+verify = _default.verify
+wait = _default.wait
+
+__all__ = [
+    "BadModel",
+    "BadReceipt",
+    "Challenge",
+    "Check",
+    "Client",
+    "ConversionError",
+    "NotAllowed",
+    "NotFound",
+    "NotOpen",
+    "QuotaExceeded",
+    "Refused",
+    "Score",
+    "SetupError",
+    "StillPending",
+    "Submission",
+    "TallyboardError",
+    "TallyboardWarning",
+    "Unreachable",
+    "challenge",
+    "check",
+    "leaderboard",
+    "sample",
+    "submit",
+    "to_onnx",
+    "verify",
+    "wait",
+]

@@ -1,0 +1,49 @@
+"""Checks that a converted model predicts as the original does. Converters can be wrong without saying so."""
+
+from collections.abc import Callable
+
+import numpy as np
+import pandas as pd
+
+from tallyboard import _program
+from tallyboard.convert import Fitted
+from tallyboard.errors import ConversionError, TallyboardError
+from tallyboard.results import Challenge, Check
+
+# More disagreement than this is no matter of rounding.
+_TOLERATED = 0.005
+_MOST_RECORDS = 5000
+
+
+def random_records(challenge: Challenge) -> pd.DataFrame:
+    """Returns the same records each time, with features of every usual size."""
+    random, shape = np.random.default_rng(0), (1000, len(challenge.features))
+    values = random.normal(0.5, 1, shape) * 10 ** random.uniform(-1, 2.5, shape)
+    return pd.DataFrame(values.round(2), columns=list(challenge.features))
+
+
+def require(fitted: Fitted, challenge: Challenge, sample: pd.DataFrame, trial: Callable[[pd.DataFrame], Check]) -> None:
+    """Labels the sample with the library's own predictions. A trial of the converted model must get those right."""
+    sample = sample.head(_MOST_RECORDS)
+    features = sample[list(challenge.features)]
+    try:
+        wide, narrow = fitted.predict(features.astype(np.float64)), fitted.predict(features.astype(np.float32))
+    except Exception as error:
+        raise ConversionError(
+            f"the model itself fails on the sample ({error}); give sample= records that it takes"
+        ) from error
+    # Hospitals hold 32-bit numbers. Where that alone changes the library's mind, there is no right answer.
+    labelled = sample.assign(**{challenge.label: np.array(challenge.classes)[wide]})[wide == narrow]
+    try:
+        matrix = np.array(trial(labelled).raw["trial"]["matrix"])
+    except TallyboardError as error:
+        if type(error) is not TallyboardError:
+            raise
+        _program.warn(f"the conversion to ONNX was not checked: {error}")
+        return
+    differing = int(matrix.sum() - matrix.trace())
+    found = f"as ONNX, the model predicts another class for {differing} of {len(labelled)} sample records"
+    if differing > _TOLERATED * len(labelled):
+        raise ConversionError(f"{found}, so the converter does not follow it. Try plainer settings, or another kind")
+    if differing:
+        _program.warn(f"{found}, which lie within 32-bit rounding of a decision. Trees do that less without a scaler.")

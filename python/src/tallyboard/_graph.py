@@ -1,0 +1,81 @@
+"""Makes a converter's graph speak in a challenge's terms: its features and its classes, in its order.
+
+Where a model already does, its nodes are left alone. That keeps it one that hospitals can run
+quickly, and whose inference they can prove.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+import onnx
+from onnx import TensorProto, helper, numpy_helper
+
+_PREFIX = "tallyboard_"
+
+
+def feed(model: onnx.ModelProto, columns: Sequence[Sequence[int]], width: int) -> None:
+    """Gives each of the graph's inputs its columns, from one input that has all the features."""
+    graph = model.graph
+    if [list(c) for c in columns] == [list(range(width))]:
+        return
+    records = _PREFIX + "records"
+    for given, picked in zip(graph.input, columns, strict=True):
+        graph.node.insert(0, _gather(graph, records, picked, given.name))
+    del graph.input[:]
+    graph.input.append(helper.make_tensor_value_info(records, TensorProto.FLOAT, [None, width]))
+
+
+def relabel(model: onnx.ModelProto, places: Sequence[int]) -> None:
+    """Makes the model's i-th class the challenge's class places[i], whatever the model calls it."""
+    graph = model.graph
+    scores, best, label, ordered = graph.output[1].name, *(_PREFIX + name for name in ("best", "label", "scores"))
+    for node in graph.node:
+        _number_classes(node)
+    # The choice is made in the model's own order, since that is how it breaks ties.
+    graph.node.append(helper.make_node("ArgMax", [scores], [best], axis=1, keepdims=0))
+    graph.node.append(helper.make_node("Gather", [_constant(graph, label + "_places", places), best], [label]))
+    graph.node.append(_gather(graph, scores, np.argsort(places).tolist(), ordered))
+    kind = graph.output[1].type.tensor_type.elem_type
+    del graph.output[:]
+    graph.output.append(helper.make_tensor_value_info(label, TensorProto.INT64, [None]))
+    graph.output.append(helper.make_tensor_value_info(ordered, kind, [None, len(places)]))
+    _prune(graph)
+
+
+def _number_classes(node: onnx.NodeProto) -> None:
+    integers = "classlabels_ints" if node.op_type == "LinearClassifier" else "classlabels_int64s"
+    for attribute in node.attribute:
+        if attribute.name in ("classlabels_strings", integers):
+            attribute.CopyFrom(helper.make_attribute(integers, range(len(attribute.strings or attribute.ints))))
+
+
+def _prune(graph: onnx.GraphProto) -> None:
+    """Drops what no output needs, which takes the old labels' text with it."""
+    needed = {output.name for output in graph.output}
+    for node in reversed(list(graph.node)):
+        if needed.isdisjoint(node.output):
+            graph.node.remove(node)
+        else:
+            needed.update(node.input)
+    for constant in [c for c in graph.initializer if c.name not in needed]:
+        graph.initializer.remove(constant)
+    del graph.value_info[:]
+
+
+def _gather(graph: onnx.GraphProto, source: str, columns: Sequence[int], result: str) -> onnx.NodeProto:
+    indices = _constant(graph, f"{_PREFIX}columns_{len(graph.initializer)}", columns)
+    return helper.make_node("Gather", [source, indices], [result], axis=1)
+
+
+def _constant(graph: onnx.GraphProto, name: str, values: Sequence[int]) -> str:
+    graph.initializer.append(numpy_helper.from_array(np.array(values, np.int64), name))
+    return name
+
+
+def serialise(model: onnx.ModelProto, opset: int) -> bytes:
+    """Returns the same bytes for the same model every time, so that sending it again takes no more quota."""
+    model.graph.name = "model"  # converters draw one at random
+    versions = {"": opset} | {imported.domain: imported.version for imported in model.opset_import}
+    del model.opset_import[:]
+    model.opset_import.extend(helper.make_opsetid(domain, version) for domain, version in sorted(versions.items()))
+    return bytes(model.SerializeToString(deterministic=True))

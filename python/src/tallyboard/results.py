@@ -1,0 +1,141 @@
+"""What the consortium answers. Each result keeps the program's whole JSON in raw."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from datetime import datetime
+from pathlib import Path
+from typing import Any, Self
+
+import pandas as pd
+
+Json = Mapping[str, Any]
+
+
+@dataclass(frozen=True)
+class Challenge:
+    """What a challenge asks of a model."""
+
+    name: str
+    title: str
+    features: tuple[str, ...]
+    """In the order in which a model gets them."""
+    label: str
+    classes: tuple[str, ...]
+    """With two, the second is the positive one."""
+    rank_by: str
+    raw: Json = field(repr=False)
+
+    @classmethod
+    def from_json(cls, raw: Json) -> Self:
+        return cls(
+            raw["name"], raw["title"], tuple(raw["features"]), raw["label"], tuple(raw["classes"]), raw["rank_by"], raw
+        )
+
+
+@dataclass(frozen=True)
+class Check:
+    """A model that passed admission, and how it did on sample records on this machine."""
+
+    size: int
+    """In bytes."""
+    cost: int
+    """About the nanoseconds that one core spends on a record."""
+    metrics: Mapping[str, float]
+    """Empty unless the sample had labels."""
+    raw: Json = field(repr=False)
+
+    @classmethod
+    def from_json(cls, raw: Json) -> Self:
+        return cls(raw["bytes"], raw["cost"], _figures(raw["trial"].get("metrics", {})), raw)
+
+
+@dataclass(frozen=True)
+class Submission:
+    """A submission that a quorum has saved. It cannot be lost."""
+
+    number: int
+    challenge: str
+    stage: str
+    quota_left: int
+    quota_resets: datetime
+    raw: Json = field(repr=False)
+
+    @classmethod
+    def from_json(cls, raw: Json) -> Self:
+        resets = datetime.fromisoformat(raw["quota_resets"])
+        return cls(raw["tally"], raw["challenge"], raw["stage"], raw["quota_left"], resets, raw)
+
+
+@dataclass(frozen=True, eq=False)
+class Score:
+    """A published score whose receipt has been checked in full."""
+
+    number: int
+    challenge: str
+    team: str
+    title: str
+    hospitals: tuple[str, ...]
+    """The cohort. Scores over different hospitals are measured on different patients."""
+    records: int
+    coverage: float
+    """The share of all enrolled records that the score covers."""
+    metrics: Mapping[str, float]
+    """Those that are defined for these counts, by name."""
+    intervals: Mapping[str, tuple[float, float]]
+    """The 95% interval of each metric that has one."""
+    matrix: pd.DataFrame
+    """Counts of records, with a row for each true class and a column for each predicted one."""
+    histogram: pd.DataFrame | None
+    """For two classes, counts by true class and by the upper edge of a bin of predicted risk."""
+    inference_proved: bool
+    """Whether hospitals proved that they ran the model. The score is then that of its integer form."""
+    not_proved: tuple[str, ...]
+    receipt: Path
+    raw: Json
+
+    @classmethod
+    def from_json(cls, checked: Json, receipt: Path) -> Self:
+        raw = checked["score"]
+        return cls(
+            number=raw["tally"],
+            challenge=raw["challenge"],
+            team=raw["team"],
+            title=raw.get("title", ""),
+            hospitals=tuple(raw["hospitals"]),
+            records=raw["records"],
+            coverage=raw["coverage"],
+            metrics=_figures(raw["metrics"]),
+            intervals={name: (low, high) for name, (low, high) in (raw["metrics"].get("intervals") or {}).items()},
+            matrix=_counts(raw["matrix"], raw["classes"], pd.Index(raw["classes"], name="predicted")),
+            histogram=_histogram(raw),
+            inference_proved=raw["inference_proved"],
+            not_proved=tuple(checked["not_proved"]),
+            receipt=receipt,
+            raw=raw,
+        )
+
+    def __repr__(self) -> str:
+        lines = [
+            f"Submission {self.number} of {self.team} to {self.challenge}, over {len(self.hospitals)} hospitals "
+            f"with {self.records} records"
+        ]
+        for name, value in self.metrics.items():
+            interval = "  ({:.4f} to {:.4f})".format(*self.intervals[name]) if name in self.intervals else ""
+            lines.append(f"  {name:<18} {value:7.4f}{interval}")
+        lines.append(f"The receipt was checked in full, and is in {self.receipt}. What it does not prove:")
+        return "\n".join(lines + [f"  - {limit}" for limit in self.not_proved])
+
+
+def _figures(metrics: Json) -> dict[str, float]:
+    return {name: float(value) for name, value in metrics.items() if isinstance(value, int | float)}
+
+
+def _counts(rows: Sequence[Sequence[int]], classes: Sequence[str], columns: "pd.Index[Any]") -> pd.DataFrame:
+    return pd.DataFrame(list(rows), index=pd.Index(list(classes), name="true"), columns=columns)
+
+
+def _histogram(raw: Json) -> pd.DataFrame | None:
+    if not (rows := raw.get("histogram")):
+        return None
+    bins = len(rows[0])
+    return _counts(rows, raw["classes"], pd.Index([(i + 1) / bins for i in range(bins)], name="risk"))

@@ -1,0 +1,72 @@
+"""A real consortium on this machine, for one challenge."""
+
+import json
+import subprocess
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import numpy.typing as npt
+import pandas as pd
+from sklearn.metrics import confusion_matrix
+
+import tallyboard
+from tallyboard import _program
+
+
+@dataclass
+class Consortium:
+    records: pd.DataFrame
+    """All the hospitals' together, with the class's number in the column label."""
+    teams: list[tallyboard.Client]
+    running: dict[str, Any]
+
+    def matrix(self, predicted: npt.ArrayLike) -> Any:
+        return confusion_matrix(self.records.label, predicted).tolist()
+
+
+@contextmanager
+def running(
+    folder: Path, records: pd.DataFrame, classes: Sequence[str], settings: str, members: int = 1, hospitals: int = 5
+) -> Iterator[Consortium]:
+    (folder / "records").mkdir()
+    for h in range(hospitals):
+        records[h::hospitals].to_csv(folder / "records" / f"h{h}.csv", index=False)
+    features = json.dumps([name for name in records if name != "label"])
+    (folder / "challenge.toml").write_text(
+        f'name = "trial"\nfeatures = {features}\nlabel = "label"\n'
+        f"classes = {json.dumps(classes)}\nlanes = 2\n{settings}"
+    )
+    flags = ["--challenge-file=challenge.toml", "--records-dir=records", f"--members={members}", "--teams=2"]
+    with subprocess.Popen([_program.find(), "up", "--json", *flags], cwd=folder, stdout=subprocess.PIPE) as up:
+        try:
+            assert up.stdout
+            lines = []
+            for line in up.stdout:
+                lines.append(line)
+                if line == b"}\n":
+                    break
+            about = json.loads(b"".join(lines))
+            assert "error" not in about, about["error"]
+            teams = [tallyboard.Client(trust=folder / about["trust"], key=folder / key) for key in about["team_keys"]]
+            yield Consortium(records, teams, about)
+        finally:
+            up.terminate()
+
+
+def patients(count: int, classes: int, seed: int) -> pd.DataFrame:
+    """Measurements are rounded, as real ones are, so that many records lie exactly on a tree's threshold."""
+    random = np.random.default_rng(seed)
+    table = pd.DataFrame(
+        {
+            "age": random.normal(60, 15, count).round(1),
+            "ward": random.integers(0, 4, count).astype(float),
+            "creatinine": random.lognormal(0.5, 1, count).round(1).clip(0, 50),
+            "heart rate": random.normal(90, 25, count).round(1),
+        }
+    )
+    illness = table.age / 20 + (table.ward == 2) + np.log1p(table.creatinine) + random.normal(0, 1, count)
+    return table.assign(label=pd.qcut(illness, classes, labels=False))

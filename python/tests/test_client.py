@@ -1,0 +1,94 @@
+import os
+import signal
+from collections.abc import Callable
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+import pytest
+from conftest import AS_FLOATS
+from consortium import Consortium, patients, running
+from sklearn.tree import DecisionTreeClassifier
+
+import tallyboard
+from tallyboard import _program
+
+
+def tree(seed: int, depth: int = 3) -> Any:
+    training = patients(300, 2, 100 + seed)
+    return DecisionTreeClassifier(max_depth=depth, random_state=0).fit(training.drop(columns="label"), training.label)
+
+
+def test_a_file_is_scored_once_and_its_receipt_is_checked(two: Consortium, monkeypatch: pytest.MonkeyPatch) -> None:
+    team = two.teams[1]
+    _program.run(["profile", "set", "owls", f"--trust={team.trust}", f"--key={team.key}"])
+    try:
+        Path("-model.onnx").write_bytes(tallyboard.to_onnx(tree(0), tallyboard.challenge()))
+        notes: list[str] = []
+        score = tallyboard.submit("-model.onnx", title="--wait", progress=notes.append)
+    finally:
+        _program.run(["profile", "remove", "owls"])
+    assert notes[0] == f"saved as submission {score.number}; 19 more today"
+    assert notes[-1] == "published"
+    assert (score.title, score.records, len(score.hospitals), score.coverage) == ("--wait", 4000, 5, 1)
+    assert score.intervals["auroc"][0] < score.metrics["auroc"] < score.intervals["auroc"][1]
+    assert "does not prove" in repr(score)
+    assert team.check(tree(0), sample=two.records).metrics == score.metrics
+    again = team.submit(tree(0), wait=False)
+    assert (again.number, again.quota_left) == (score.number, 19)
+
+    assert team.verify(score.receipt).raw == score.raw
+    forged = bytearray(score.receipt.read_bytes())
+    forged[len(forged) // 2] ^= 1
+    score.receipt.write_bytes(forged)
+    with pytest.raises(tallyboard.BadReceipt, match="do not rely on it"):
+        team.verify(score.receipt)
+
+
+def test_each_error_has_its_type_and_a_way_out(two: Consortium, monkeypatch: pytest.MonkeyPatch) -> None:
+    team = two.teams[1]
+    stranger = _program.run(["keygen", "team", "stranger"])["key"]
+    cases: list[tuple[type[Exception], str, Callable[[], object]]] = [
+        (tallyboard.SetupError, "TALLYBOARD_TRUST", lambda: tallyboard.submit(tree(1))),
+        (tallyboard.SetupError, "trust file", lambda: replace(team, trust="nowhere").leaderboard()),
+        (tallyboard.SetupError, "keygen", lambda: replace(team, key="nowhere").submit(tree(1))),
+        (tallyboard.SetupError, "profile set", lambda: tallyboard.Client(profile="nobody").challenge()),
+        (tallyboard.SetupError, "no column age", lambda: team.check(tree(1), sample=two.records[["ward"]])),
+        (tallyboard.NotFound, "challenge list", lambda: team.leaderboard("nothing")),
+        (tallyboard.NotFound, "no submission 999", lambda: team.wait(999)),
+        (tallyboard.NotAllowed, "organiser", lambda: replace(team, key=stranger).submit(tree(1))),
+        (tallyboard.BadModel, "no file", lambda: team.submit("nowhere.onnx")),
+        (tallyboard.BadModel, "not an ONNX model", lambda: team.submit(b"words")),
+        (tallyboard.Unreachable, "doctor", lambda: replace(team, proxy="http://127.0.0.1:1", timeout=0.2).challenge()),
+    ]
+    for error, words, call in cases:
+        with pytest.raises(error, match=words):
+            call()
+    monkeypatch.setenv("TALLYBOARD_PROGRAM", "nowhere")
+    with pytest.raises(tallyboard.SetupError, match="unset it"):
+        team.challenge()
+
+
+def test_cohorts_are_ranked_apart_and_the_quota_ends(tmp_path: Path) -> None:
+    with running(tmp_path, patients(1000, 2, 1), ["well", "ill"], AS_FLOATS, hospitals=10) as up:
+        team = up.teams[0]
+        assert team.leaderboard().empty
+        weak, fair = team.submit(tree(0, depth=1), title="=1+1"), team.submit(tree(0, depth=2), title="NaN")
+
+        # The ledger waits ten seconds for a hospital that has gone, and then leaves out its cell.
+        os.kill(up.running["hospitals"][0]["pid"], signal.SIGKILL)
+        with pytest.raises(tallyboard.StillPending, match=r"call wait\(3\)") as pending:
+            team.submit(tree(0, depth=3), patience=0.2)
+        narrow = team.wait(pending.value.number)
+        assert narrow.records == 500
+
+        board = team.leaderboard()
+        assert board.index.tolist() == [(1, 1), (1, 2), (2, 1)]
+        assert board.number.tolist() == [fair.number, weak.number, narrow.number]
+        assert board.auroc.tolist() == [score.metrics["auroc"] for score in (fair, weak, narrow)]
+        assert board.title.tolist() == ["NaN", "'=1+1", ""]
+
+        challenge = team.challenge()
+        with pytest.raises(tallyboard.QuotaExceeded, match="resets at"):
+            for seed in range(1, 40):  # more than 20, in case midnight passes
+                team.submit(tallyboard.to_onnx(tree(seed), challenge), wait=False)

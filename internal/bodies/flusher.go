@@ -11,6 +11,13 @@ type flusher struct {
 	err     error         // lasts, because a sync that follows a failed one proves nothing
 }
 
+// has reports whether mark is on disk already.
+func (f *flusher) has(mark int64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.err == nil && f.reached >= mark
+}
+
 // reach returns once mark is on disk. flush syncs, and returns the greatest mark
 // that existed before it began.
 func (f *flusher) reach(mark int64, flush func() (int64, error)) error {

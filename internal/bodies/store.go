@@ -210,13 +210,23 @@ func (s *Store) use(id Hash, flag int, do func(*pack) (end int64, err error)) er
 		}
 		end, err := do(p)
 		if err == nil && end > 0 {
-			err = cmp.Or(p.syncTo(end), s.syncEntry(p))
+			err = s.syncPack(p, end)
 		}
 		if !p.stale() {
 			return cmp.Or(s.Err(), err)
 		}
 	}
 	return fmt.Errorf("%s keeps changing: is another program using this folder?", s.path(id))
+}
+
+// syncPack syncs a pack as far as end, and its entry in the folder. Neither needs to come first.
+func (s *Store) syncPack(p *pack, end int64) error {
+	if s.entries.has(p.number) {
+		return p.syncTo(end)
+	}
+	entry := make(chan error, 1)
+	go func() { entry <- s.syncEntry(p) }()
+	return cmp.Or(p.syncTo(end), <-entry)
 }
 
 // syncEntry waits for a sync of the folder that began after p was opened. Even a

@@ -23,7 +23,6 @@ type app struct {
 	abci.BaseApplication
 	machine Machine
 	signer  *Signer
-	wal     string // the path of CometBFT's log of votes
 	// ordered is told of each block's entries.
 	ordered func(entries [][]byte)
 	fail    func(error)
@@ -158,16 +157,8 @@ func (a *app) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit
 		return nil, err
 	}
 	height := int64(a.machine.Head().Height)
-	if height%pruneEvery == 0 {
-		pruneWAL(a.wal)
-	}
 	if height%pruneEvery != 0 || height <= keepBlocks {
 		return &abci.ResponseCommit{}, nil
-	}
-	// A block that is forgotten cannot be replayed after a loss of power.
-	if err := a.machine.Sync(); err != nil {
-		a.fail(err)
-		return nil, err
 	}
 	return &abci.ResponseCommit{RetainHeight: height - keepBlocks}, nil
 }

@@ -14,8 +14,6 @@ import (
 	"sync"
 	"time"
 
-	dbm "github.com/cometbft/cometbft-db"
-	"github.com/cometbft/cometbft/config"
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/mempool"
@@ -28,6 +26,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/link"
+	"github.com/tallyboard/tallyboard/internal/statedb"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -35,7 +34,7 @@ import (
 const Lag = 2
 
 // Machine is the state machine that blocks run on. Its methods are called one at a time.
-// After a restart it may be behind, and is then given the blocks that it lacks.
+// It keeps its state in the same database as the node. A restart may find it a block behind, and gives it that block.
 type Machine interface {
 	// Head returns the checkpoint of the last block that was committed.
 	Head() *wire.Checkpoint
@@ -43,15 +42,15 @@ type Machine interface {
 	Roster() *wire.Roster
 	// Execute runs the next block, and keeps the outcome to itself.
 	Execute(*wire.Block) (*ledger.Outcome, error)
-	// Commit makes the last outcome the state. By now the block is synced to disk.
+	// Commit makes the last outcome the state. Nothing has synced the block, so the machine must
+	// sync the database before it tells anyone.
 	Commit() error
-	// Sync returns once every commit would survive a loss of power.
-	Sync() error
 }
 
 // Config says who this node is and where it lives.
 type Config struct {
-	Dir    string
+	DB     *statedb.DB
+	Dir    string // for what CometBFT writes and never needs again
 	Listen string
 	Key    *identity.Key
 	Signer *Signer
@@ -70,7 +69,7 @@ type Node struct {
 	app     *app
 	chain   string
 	routes  link.Routes
-	stores  *stores
+	db      *statedb.DB
 	ordered *lru.Cache[types.TxKey, struct{}]
 	heard   sync.Map // when each link id was last heard from, beside consensus
 	votes   *lastVotes
@@ -85,21 +84,9 @@ func Start(c Config, machine Machine) (_ *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{app: newApp(machine, c.Fail), chain: ledger.ChainID(c.Trust.ID), routes: c.Routes, stores: newStores(c.Dir), votes: newLastVotes()}
+	n := &Node{app: newApp(machine, c.Fail), chain: ledger.ChainID(c.Trust.ID), routes: c.Routes, db: c.DB, votes: newLastVotes()}
 	n.adopting = make(chan struct{}, 1)
-	defer func() {
-		if err != nil {
-			n.stores.close()
-		}
-	}()
-	blocks, err := n.stores.blocks()
-	if err != nil {
-		return nil, err
-	}
-	if err := mendWAL(settings.Consensus.WalFile(), blocks.Height()); err != nil {
-		return nil, fmt.Errorf("mending the log of votes in %s: %w", c.Dir, err)
-	}
-	n.app.signer, n.app.ordered, n.app.wal = c.Signer, n.noteOrdered, settings.Consensus.WalFile()
+	n.app.signer, n.app.ordered = c.Signer, n.noteOrdered
 	if n.ordered, err = lru.New[types.TxKey, struct{}](rememberedEntries); err != nil {
 		return nil, err
 	}
@@ -110,18 +97,16 @@ func Start(c Config, machine Machine) (_ *Node, err error) {
 		// Each kind of call has its own lock, so offering an entry does not wait for a block to run.
 		proxy.NewConnSyncLocalClientCreator(n.app),
 		func() (*types.GenesisDoc, error) { return genesis(c.Trust) },
-		func(db *config.DBContext) (dbm.DB, error) { return n.stores.open(db.ID) },
+		n.openStore,
 		metrics,
 		logger{c.Log, c.Fail},
 	)
 	if err != nil {
-		return nil, fmt.Errorf("opening the ledger in %s: %w", c.Dir, err)
+		return nil, fmt.Errorf("opening the ledger: %w", err)
 	}
-	parts, err := n.node.ConfigureRPC() // which serves nothing, and is the only way to the state of consensus
-	if err != nil {
+	if err := n.attach(c.Signer); err != nil {
 		return nil, err
 	}
-	c.Signer.cast = func(vote *types.Vote) { go parts.ConsensusState.(*cmtconsensus.State).AddVote(vote, "") }
 	n.dropBlockSync()
 	if err := n.votes.follow(n.node.EventBus()); err != nil {
 		return nil, err
@@ -135,7 +120,22 @@ func Start(c Config, machine Machine) (_ *Node, err error) {
 	return n, nil
 }
 
-// Stop leaves consensus and closes the node's files.
+// attach gives a node that has not started its log of votes, and its signer a way to cast one.
+func (n *Node) attach(signer *Signer) error {
+	parts, err := n.node.ConfigureRPC() // which serves nothing, and is the only way to the state of consensus
+	if err != nil {
+		return err
+	}
+	consensus := parts.ConsensusState.(*cmtconsensus.State)
+	signer.cast = func(vote *types.Vote) { go consensus.AddVote(vote, "") }
+	log, err := openVoteLog(n.db, signer, n.node.BlockStore().Height())
+	if err != nil {
+		return fmt.Errorf("reading the log of votes: %w", err)
+	}
+	return log.install(consensus)
+}
+
+// Stop leaves consensus. The database may be closed after it.
 func (n *Node) Stop() {
 	n.stop()
 	// CometBFT panics if it is stopped in the middle of an adopted block, and never ends one after a failure.
@@ -146,7 +146,6 @@ func (n *Node) Stop() {
 	if n.node.Stop() == nil {
 		n.node.Wait()
 	}
-	n.stores.close()
 }
 
 // ErrFull means that too many entries are waiting already.

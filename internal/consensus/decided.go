@@ -60,12 +60,8 @@ func (n *Node) Adopt(ctx context.Context, page []*wire.Decision) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	states, err := n.stores.states()
-	if err != nil {
-		return err
-	}
 	for _, decision := range page[:min(len(page), pageBlocks)] {
-		s, err := states.Load()
+		s, err := statesIn(n.db).Load()
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}

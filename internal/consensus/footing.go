@@ -8,17 +8,14 @@ import (
 	"github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/tallyboard/tallyboard/internal/statedb"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
 // Footing returns what another member needs to start consensus after the block at this height.
 // CometBFT's own state sync would need its RPC server, and takes proposers' turns on one peer's word.
 func (n *Node) Footing(height uint64) (*wire.Footing, error) {
-	h, blocks := int64(height), n.node.BlockStore()
-	states, err := n.stores.states()
-	if err != nil {
-		return nil, err
-	}
+	h, blocks, states := int64(height), n.node.BlockStore(), statesIn(n.db)
 	s, err := states.Load()
 	if err != nil {
 		return nil, err
@@ -46,9 +43,9 @@ func (n *Node) Footing(height uint64) (*wire.Footing, error) {
 	return &wire.Footing{State: s.Bytes(), Last: last}, nil
 }
 
-// Plant prepares an empty folder for a node that starts at a checkpoint. f+1 members must have given that
+// Plant prepares an empty database for a node that starts at a checkpoint. f+1 members must have given that
 // and the same footing.State. The rest of the footing is checked against that.
-func Plant(dir string, at *wire.Checkpoint, footing *wire.Footing) error {
+func Plant(db *statedb.DB, at *wire.Checkpoint, footing *wire.Footing) error {
 	s, commit, err := decodeFooting(footing)
 	if err != nil {
 		return err
@@ -64,19 +61,8 @@ func Plant(dir string, at *wire.Checkpoint, footing *wire.Footing) error {
 		return err
 	}
 	s.AppHash = at.Root
-
-	stores := newStores(dir)
-	defer stores.close()
-	blocks, err := stores.blocks()
-	if err != nil {
-		return err
-	}
-	states, err := stores.states()
-	if err != nil {
-		return err
-	}
-	blocks.SaveBlock(block, parts, commit)
-	return states.Bootstrap(*s)
+	blocksIn(db).SaveBlock(block, parts, commit)
+	return statesIn(db).Bootstrap(*s)
 }
 
 func decodeFooting(footing *wire.Footing) (*state.State, *types.Commit, error) {

@@ -13,9 +13,9 @@ import (
 // that vote, and the member is one of exactly a quorum, the round never ends.
 func TestARecalledLockLeavesAVoteForEveryProposal(t *testing.T) {
 	key := identity.NewKey()
-	lock := vote(openSigner(t, t.TempDir(), key), 10, 1, precommit, 'A')
+	lock := vote(openSigner(t, newDisk(t), key), 10, 1, precommit, 'A')
 	for proposed, want := range map[byte]byte{'A': 'A', 'B': 0} {
-		a := &app{signer: openSigner(t, t.TempDir(), key)}
+		a := &app{signer: openSigner(t, newDisk(t), key)}
 		a.signer.Recall([][]byte{lock}, 0)
 		block := proposed
 		if verdict, _ := a.ProcessProposal(t.Context(), &abci.RequestProcessProposal{Height: 10, Hash: bytes.Repeat([]byte{proposed}, 32)}); !verdict.IsAccepted() {

@@ -4,10 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/cometbft/cometbft/libs/log"
 )
@@ -26,7 +24,7 @@ func (l logger) Warn(msg string, args ...any) { l.to.Debug(msg, args...) }
 func (l logger) Error(msg string, args ...any) {
 	// After a panic, CometBFT stops voting and leaves the process up. This line is its only sign.
 	if strings.HasPrefix(msg, "CONSENSUS FAILURE") {
-		defer l.fail(stopIfFull(errors.New("consensus has stopped: " + fmt.Sprint(args[:min(len(args), 2)]...))))
+		defer l.fail(errors.New("consensus has stopped: " + fmt.Sprint(args[:min(len(args), 2)]...)))
 	}
 	// A member that is catching up is asked for a vote at each old height.
 	if slices.ContainsFunc(args, func(arg any) bool { err, _ := arg.(error); return errors.Is(err, errSpent) }) {
@@ -34,16 +32,6 @@ func (l logger) Error(msg string, args ...any) {
 		return
 	}
 	l.to.Warn(msg, args...)
-}
-
-// stopIfFull ends the process if err comes of a full disk, where CometBFT would panic. A restart
-// recovers as it does from any crash. CometBFT passes some errors on only as text.
-func stopIfFull(err error) error {
-	if err != nil && strings.Contains(err.Error(), syscall.ENOSPC.Error()) {
-		slog.Error("the disk is full; see that it has room, then restart", "cause", err)
-		os.Exit(1)
-	}
-	return err
 }
 
 func (l logger) With(args ...any) log.Logger { return logger{l.to.With(args...), l.fail} }

@@ -92,11 +92,7 @@ func (n *Node) nextIsAway(precommit *cmtproto.Vote) bool {
 	if len(away) == 0 || len(away) > identity.Faulty(len(roster.Members)) {
 		return false
 	}
-	states, err := n.stores.states()
-	if err != nil {
-		return false
-	}
-	s, err := states.Load()
+	s, err := statesIn(n.db).Load()
 	if err != nil || s.LastBlockHeight+1 != precommit.Height {
 		return false
 	}

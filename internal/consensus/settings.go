@@ -1,12 +1,12 @@
 package consensus
 
 import (
+	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/cometbft/cometbft/config"
 
-	"github.com/tallyboard/tallyboard/internal/durable"
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 )
@@ -65,10 +65,8 @@ func newSettings(c Config) (*config.Config, error) {
 	// Gossip polls, twice for each peer. Where blocks are held back anyway, it can do so less often.
 	s.Consensus.PeerGossipSleepDuration = max(s.Consensus.TimeoutCommit/10, 5*time.Millisecond)
 
-	for _, file := range []string{s.Consensus.WalFile(), s.P2P.AddrBookFile()} {
-		if err := durable.MkdirAll(filepath.Dir(file), 0o700); err != nil {
-			return nil, err
-		}
+	if err := os.MkdirAll(filepath.Dir(s.P2P.AddrBookFile()), 0o700); err != nil {
+		return nil, err
 	}
 	return s, s.ValidateBasic()
 }

@@ -3,34 +3,34 @@ package consensus
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
+	"time"
 
 	"github.com/cometbft/cometbft/crypto"
 	"github.com/cometbft/cometbft/crypto/ed25519"
-	cmtjson "github.com/cometbft/cometbft/libs/json"
-	"github.com/cometbft/cometbft/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
-	"github.com/tallyboard/tallyboard/internal/durable"
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/statedb"
 )
+
+const signerNote = "consensus/signed"
 
 // Signer signs a member's votes, and never two that conflict.
 //
-// It keeps its last vote on disk. But a disk can be old or empty, and a member cannot tell by looking.
+// Its last vote goes to disk with the [voteLog]. But a disk can be old or empty, and a member cannot tell by looking.
 // So before it starts, a member asks its peers what they last heard from it, and passes that to
 // [Signer.Recall]. A peer cannot forge a vote, only leave one out. Unlike waiting for a few blocks
 // to go by, this never holds up a ledger that needs this member's vote to make them.
 type Signer struct {
-	file  *privval.FilePV
-	dir   string
+	db    *statedb.DB
+	key   ed25519.PrivKey
 	chain string
+	last  memory // only consensus's one goroutine touches it, once that has started
 
 	// These are set before consensus starts.
 	spent position // nothing is signed here or earlier
@@ -38,15 +38,23 @@ type Signer struct {
 	cast  func(*types.Vote) // hands consensus a vote that it did not ask for, without waiting
 }
 
+// memory is what a signer keeps on disk.
+type memory struct {
+	At   position
+	Time time.Time // that it put in Text
+	Text []byte    // that it signed at that position
+	Lock []byte    // its last precommit for a block
+}
+
 // position orders everything that a member signs.
 type position struct {
-	height int64
-	round  int32
-	step   int8 // as in CometBFT's file: 1 to propose, 2 to prevote, 3 to precommit
+	Height int64
+	Round  int32
+	Step   int8 // 1 to propose, 2 to prevote, 3 to precommit
 }
 
 func (p position) after(q position) bool {
-	return cmp.Or(cmp.Compare(p.height, q.height), cmp.Compare(p.round, q.round), cmp.Compare(p.step, q.step)) > 0
+	return cmp.Or(cmp.Compare(p.Height, q.Height), cmp.Compare(p.Round, q.Round), cmp.Compare(p.Step, q.Step)) > 0
 }
 
 func votePosition(height int64, round int32, kind cmtproto.SignedMsgType) position {
@@ -58,34 +66,44 @@ func votePosition(height int64, round int32, kind cmtproto.SignedMsgType) positi
 
 func positionOf(vote *types.Vote) position { return votePosition(vote.Height, vote.Round, vote.Type) }
 
-// OpenSigner returns the signer that keeps its last vote at path. Its key is derived, and never written.
-func OpenSigner(path string, key *identity.Key, trust *identity.Trust) (*Signer, error) {
-	s := &Signer{file: privval.NewFilePV(ed25519.PrivKey(key.VoteKey()), "", path), dir: filepath.Dir(path), chain: ledger.ChainID(trust.ID)}
-	last, err := os.ReadFile(path)
-	if err == nil {
-		err = cmtjson.Unmarshal(last, &s.file.LastSignState)
+// OpenSigner returns the signer that keeps its last vote in a database. Its key is derived, and never written.
+func OpenSigner(db *statedb.DB, key *identity.Key, trust *identity.Trust) (*Signer, error) {
+	s := &Signer{db: db, key: ed25519.PrivKey(key.VoteKey()), chain: ledger.ChainID(trust.ID)}
+	last, err := db.Note(signerNote)
+	if last != nil {
+		err = json.Unmarshal(last, &s.last)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("reading the last vote from %s (it is safe to delete the file): %w", path, err)
+	if err != nil {
+		return nil, fmt.Errorf("reading this member's last vote: %w", err)
+	}
+	// A snapshot comes with no votes, and none is needed for the heights that it has decided.
+	if _, stored := StoredBlocks(db); int64(stored) > s.last.At.Height {
+		s.last = memory{At: after(stored)}
 	}
 	return s, nil
 }
 
-func (s *Signer) onDisk() position {
-	last := s.file.LastSignState
-	return position{last.Height, last.Round, last.Step}
+// after returns the position between a decided height and the next.
+func after(decided uint64) position { return position{Height: int64(decided) + 1, Round: -1} }
+
+// store syncs the signer's memory to disk, in one write with these notes.
+func (s *Signer) store(notes statedb.Notes) (err error) {
+	if notes[signerNote], err = json.Marshal(s.last); err != nil {
+		return err
+	}
+	return s.db.SetNotes(notes)
 }
 
 // Decided returns a height that this member is known to have seen decided. Call it before Start.
-func (s *Signer) Decided() uint64 { return uint64(max(s.onDisk().height, s.spent.height, 1) - 1) }
+func (s *Signer) Decided() uint64 { return uint64(max(s.last.At.Height, s.spent.Height, 1) - 1) }
 
 // Recall takes the votes that peers hold from this member, and a height that is known to be decided.
 // It reports whether the disk had forgotten any of those votes. Call it before Start.
 func (s *Signer) Recall(votes [][]byte, decided uint64) (forgotten bool) {
-	s.spent = position{height: int64(decided) + 1, round: -1}
+	s.spent = after(decided)
 	for _, data := range votes {
 		vote, err := decodeVote(data)
-		if err != nil || vote.Verify(s.chain, s.file.Key.PubKey) != nil || !positionOf(vote).after(s.onDisk()) {
+		if err != nil || vote.Verify(s.chain, s.key.PubKey()) != nil || !positionOf(vote).after(s.last.At) {
 			continue
 		}
 		forgotten = true
@@ -99,22 +117,28 @@ func (s *Signer) Recall(votes [][]byte, decided uint64) (forgotten bool) {
 	return forgotten
 }
 
+// keepLock binds the signer to its last lock on disk, as to one that it has recalled. Call it before Start.
+func (s *Signer) keepLock() {
+	if lock, err := decodeVote(s.last.Lock); err == nil && s.lock == nil {
+		s.lock = lock
+	}
+}
+
 // isLock reports whether a vote binds its author to a block for the rest of its height.
 func isLock(vote *types.Vote) bool {
 	return vote.Type == cmtproto.PrecommitType && !vote.BlockID.IsZero()
 }
 
-var errSpent = errors.New("this member may have signed here before, on a disk that it has lost")
+var errSpent = errors.New("this member has signed here or later, or may have on a disk that it has lost")
 
 // GetPubKey is for CometBFT.
-func (s *Signer) GetPubKey() (crypto.PubKey, error) { return s.file.GetPubKey() }
+func (s *Signer) GetPubKey() (crypto.PubKey, error) { return s.key.PubKey(), nil }
 
 // SignProposal is for CometBFT.
-func (s *Signer) SignProposal(chain string, proposal *cmtproto.Proposal) error {
-	if !(position{proposal.Height, proposal.Round, 1}).after(s.spent) {
-		return errSpent
-	}
-	return s.synced(s.file.SignProposal(chain, proposal))
+func (s *Signer) SignProposal(chain string, proposal *cmtproto.Proposal) (err error) {
+	text := func() []byte { return types.ProposalSignBytes(chain, proposal) }
+	proposal.Signature, err = s.sign(position{proposal.Height, proposal.Round, 1}, &proposal.Timestamp, text)
+	return err
 }
 
 // SignVote is for CometBFT.
@@ -139,26 +163,36 @@ func (s *Signer) abstain(chain string, vote cmtproto.Vote) {
 	}
 }
 
-func (s *Signer) signVote(chain string, vote *cmtproto.Vote) error {
-	if !votePosition(vote.Height, vote.Round, vote.Type).after(s.spent) {
-		return errSpent
-	}
+func (s *Signer) signVote(chain string, vote *cmtproto.Vote) (err error) {
 	if s.lockedAgainst(vote.Height, vote.BlockID.Hash) {
 		return errSpent
 	}
-	return s.synced(s.file.SignVote(chain, vote))
+	text := func() []byte { return types.VoteSignBytes(chain, vote) }
+	vote.Signature, err = s.sign(votePosition(vote.Height, vote.Round, vote.Type), &vote.Timestamp, text)
+	if err == nil && vote.Type == cmtproto.PrecommitType && len(vote.BlockID.Hash) > 0 {
+		s.last.Lock, err = vote.Marshal()
+	}
+	return err
+}
+
+// sign signs a text at a new position. A replay of the log comes to the last position again, at a
+// later time. It is given the first time back, and the same signature if nothing else differs.
+func (s *Signer) sign(at position, stamp *time.Time, text func() []byte) ([]byte, error) {
+	switch {
+	case !at.after(s.spent) || s.last.At.after(at):
+		return nil, errSpent
+	case at == s.last.At:
+		if *stamp = s.last.Time; !bytes.Equal(text(), s.last.Text) {
+			return nil, errSpent
+		}
+	default:
+		s.last.At, s.last.Time, s.last.Text = at, *stamp, text()
+	}
+	return s.key.Sign(s.last.Text)
 }
 
 // lockedAgainst reports whether a recalled lock rules a block out. CometBFT has forgotten
 // the lock, and could otherwise help a second block to a quorum.
 func (s *Signer) lockedAgainst(height int64, block []byte) bool {
 	return s.lock != nil && s.lock.Height == height && len(block) > 0 && !bytes.Equal(block, s.lock.BlockID.Hash)
-}
-
-// synced finishes CometBFT's write, which renames a file and does not sync its folder.
-func (s *Signer) synced(err error) error {
-	if err != nil {
-		return err
-	}
-	return durable.SyncDir(s.dir)
 }

@@ -2,14 +2,15 @@ package consensus
 
 import (
 	"bytes"
-	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/vfs"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/statedb"
 )
 
 const (
@@ -19,9 +20,19 @@ const (
 
 var trust = &identity.Trust{ID: make([]byte, 32)}
 
-func openSigner(t *testing.T, dir string, key *identity.Key) *Signer {
+func newDisk(t *testing.T) *statedb.DB {
 	t.Helper()
-	s, err := OpenSigner(filepath.Join(dir, "vote"), key, trust)
+	db, err := statedb.OpenOn(vfs.NewMem(), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { db.Close() })
+	return db
+}
+
+func openSigner(t *testing.T, disk *statedb.DB, key *identity.Key) *Signer {
+	t.Helper()
+	s, err := OpenSigner(disk, key, trust)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -30,22 +41,21 @@ func openSigner(t *testing.T, dir string, key *identity.Key) *Signer {
 
 // vote returns the signed vote, or nil if the signer refused. Block 0 is a vote for no block.
 func vote(s *Signer, height int64, round int32, kind cmtproto.SignedMsgType, block byte) []byte {
-	v := &cmtproto.Vote{Type: kind, Height: height, Round: round, Timestamp: time.Now(), ValidatorAddress: s.file.Key.Address}
+	v := &cmtproto.Vote{Type: kind, Height: height, Round: round, Timestamp: time.Now(), ValidatorAddress: s.key.PubKey().Address()}
 	if block != 0 {
 		hash := bytes.Repeat([]byte{block}, 32)
 		v.BlockID = cmtproto.BlockID{Hash: hash, PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: hash}}
 	}
-	if s.SignVote(s.chain, v) != nil {
+	if s.SignVote(s.chain, v) != nil || s.store(statedb.Notes{}) != nil {
 		return nil
 	}
-	v.ExtensionSignature = nil
 	data, _ := v.Marshal()
 	return data
 }
 
 func TestASignerOnAnEmptyDiskKeepsItsWord(t *testing.T) {
 	key := identity.NewKey()
-	lost := openSigner(t, t.TempDir(), key)
+	lost := openSigner(t, newDisk(t), key)
 	heard := [][]byte{vote(lost, 10, 1, precommit, 'A'), vote(lost, 10, 2, prevote, 'A')}
 
 	for _, c := range []struct {
@@ -64,7 +74,7 @@ func TestASignerOnAnEmptyDiskKeepsItsWord(t *testing.T) {
 		{"no block, in a later round", 10, 3, prevote, 0, true},
 		{"the next height", 11, 0, prevote, 'B', true},
 	} {
-		s := openSigner(t, t.TempDir(), key)
+		s := openSigner(t, newDisk(t), key)
 		if !s.Recall(heard, 0) {
 			t.Fatal("it did not notice the forgotten votes")
 		}
@@ -77,9 +87,9 @@ func TestASignerOnAnEmptyDiskKeepsItsWord(t *testing.T) {
 func TestASignerAbstainsOnlyWhereItHasNotPrecommitted(t *testing.T) {
 	key := identity.NewKey()
 	for last, want := range map[cmtproto.SignedMsgType]int{prevote: 1, precommit: 0} {
-		dir := t.TempDir()
-		heard := [][]byte{vote(openSigner(t, dir, key), 10, 2, last, 'A')}
-		for _, disk := range []string{t.TempDir(), dir} {
+		kept := newDisk(t)
+		heard := [][]byte{vote(openSigner(t, kept, key), 10, 2, last, 'A')}
+		for _, disk := range []*statedb.DB{newDisk(t), kept} {
 			var cast []*types.Vote
 			s := openSigner(t, disk, key)
 			s.Recall(heard, 0)
@@ -88,7 +98,7 @@ func TestASignerAbstainsOnlyWhereItHasNotPrecommitted(t *testing.T) {
 				t.Fatalf("after a %v, it cast %v", last, cast)
 			}
 			for _, v := range cast {
-				if v.Verify(s.chain, s.file.Key.PubKey) != nil || v.Round != 2 || v.Type != precommit || isLock(v) || vote(s, 10, 2, precommit, 'A') != nil {
+				if v.Verify(s.chain, s.key.PubKey()) != nil || v.Round != 2 || v.Type != precommit || isLock(v) || vote(s, 10, 2, precommit, 'A') != nil {
 					t.Errorf("it cast %v, or another precommit after that", v)
 				}
 			}
@@ -97,11 +107,11 @@ func TestASignerAbstainsOnlyWhereItHasNotPrecommitted(t *testing.T) {
 }
 
 func TestPeersCannotSilenceASigner(t *testing.T) {
-	key, dir := identity.NewKey(), t.TempDir()
-	own := vote(openSigner(t, dir, key), 10, 0, precommit, 'A')
-	forged := vote(openSigner(t, t.TempDir(), identity.NewKey()), 1000, 0, prevote, 'A')
+	key, kept := identity.NewKey(), newDisk(t)
+	own := vote(openSigner(t, kept, key), 10, 0, precommit, 'A')
+	forged := vote(openSigner(t, newDisk(t), identity.NewKey()), 1000, 0, prevote, 'A')
 
-	s := openSigner(t, dir, key)
+	s := openSigner(t, kept, key)
 	if s.Recall([][]byte{own, forged, []byte("junk"), nil}, 9) {
 		t.Error("it took an intact disk for an old one")
 	}
@@ -114,7 +124,7 @@ func TestPeersCannotSilenceASigner(t *testing.T) {
 }
 
 func TestASignerSkipsDecidedHeights(t *testing.T) {
-	s := openSigner(t, t.TempDir(), identity.NewKey())
+	s := openSigner(t, newDisk(t), identity.NewKey())
 	s.Recall(nil, 10)
 	if vote(s, 10, 7, prevote, 'A') != nil || s.SignProposal(s.chain, &cmtproto.Proposal{Height: 10}) == nil {
 		t.Error("it signed at a height that is decided")

@@ -1,99 +1,90 @@
 package consensus
 
 import (
-	"path/filepath"
-	"sync"
-	"sync/atomic"
+	"bytes"
+	"errors"
 
 	dbm "github.com/cometbft/cometbft-db"
+	"github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/store"
 
-	"github.com/tallyboard/tallyboard/internal/durable"
+	"github.com/tallyboard/tallyboard/internal/statedb"
 )
 
-// stores owns CometBFT's databases, so that this package can read them too, and close them last.
-type stores struct {
-	dir string
-	mu  sync.Mutex
-	dbs map[string]*lingering
-}
+// CometBFT's blocks and state are kept in the member's one database, and none of their writes is synced.
+// CometBFT syncs each so that it reaches the disk before the next, in another file. Here all go through
+// one log, of which a crash keeps the beginning. So a restart finds what it would if CometBFT had synced
+// each write and stopped a little earlier. What must not be forgotten is synced before anyone is told
+// of it: a signature by [voteLog], and a block by the [Machine].
 
-func newStores(dir string) *stores {
-	return &stores{dir: filepath.Join(dir, "data"), dbs: map[string]*lingering{}}
-}
-
-// StoredHeight returns the height of the last block in a node's folder. The node must not be running.
-func StoredHeight(dir string) (uint64, error) {
-	stores := newStores(dir)
-	defer stores.close()
-	blocks, err := stores.blocks()
-	if err != nil {
-		return 0, err
+// openStore is how CometBFT asks for a database.
+func (n *Node) openStore(c *config.DBContext) (dbm.DB, error) {
+	if c.ID == "evidence" { // of double votes, which the member puts on the ledger itself
+		return dbm.NewMemDB(), nil
 	}
-	return uint64(blocks.Height()), nil
+	return shelf{n.db, c.ID}, nil
 }
 
-func (s *stores) open(name string) (dbm.DB, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.dbs[name] == nil {
-		// LevelDB syncs what is in its folder, and not the folder's own entry.
-		if err := durable.MkdirAll(filepath.Join(s.dir, name+".db"), 0o700); err != nil {
-			return nil, err
-		}
-		db, err := dbm.NewGoLevelDB(name, s.dir)
-		if err != nil {
-			return nil, err
-		}
-		s.dbs[name] = &lingering{DB: db}
-	}
-	return s.dbs[name], nil
+func statesIn(db *statedb.DB) state.Store {
+	return state.NewStore(shelf{db, "state"}, state.StoreOptions{DiscardABCIResponses: true})
 }
 
-func (s *stores) states() (state.Store, error) {
-	db, err := s.open("state")
-	return state.NewStore(db, state.StoreOptions{DiscardABCIResponses: true}), err
+func blocksIn(db *statedb.DB) *store.BlockStore { return store.NewBlockStore(shelf{db, "blockstore"}) }
+
+// StoredBlocks returns the heights of the first and last block that consensus has in a database.
+func StoredBlocks(db *statedb.DB) (first, last uint64) {
+	blocks := blocksIn(db)
+	return uint64(blocks.Base()), uint64(blocks.Height())
 }
 
-func (s *stores) blocks() (*store.BlockStore, error) {
-	db, err := s.open("blockstore")
-	if err != nil {
-		return nil, err
-	}
-	return store.NewBlockStore(db), nil
+// shelf presents one part of the member's database to CometBFT as a database of its own.
+type shelf struct {
+	db   *statedb.DB
+	name string
 }
 
-func (s *stores) close() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, db := range s.dbs {
-		db.closed.Store(true)
-		_ = db.DB.Close() // whatever matters was synced when it was written
-	}
-}
+func (s shelf) note(key []byte) string { return "consensus/" + s.name + "/" + string(key) }
 
-// lingering is a database that reads as empty once it is closed. CometBFT's gossip goroutines
-// outlive its Stop by seconds, and panic on an error.
-type lingering struct {
-	dbm.DB
-	closed atomic.Bool
-}
-
-func (db *lingering) Get(key []byte) ([]byte, error) {
-	value, err := db.DB.Get(key)
-	if db.closed.Load() {
+// Get finds nothing in a closed database. CometBFT's gossip outlives its Stop by seconds, and panics on an error.
+func (s shelf) Get(key []byte) ([]byte, error) {
+	value, err := s.db.Note(s.note(key))
+	if errors.Is(err, statedb.ErrClosed) {
 		return nil, nil
 	}
 	return value, err
 }
 
-func (db *lingering) SetSync(key, value []byte) error { return stopIfFull(db.DB.SetSync(key, value)) }
+func (s shelf) Has(key []byte) (bool, error) {
+	value, err := s.Get(key)
+	return value != nil, err
+}
 
-func (db *lingering) NewBatch() dbm.Batch { return batch{db.DB.NewBatch()} }
+func (s shelf) Set(key, value []byte) error     { return s.db.Jot(statedb.Notes{s.note(key): value}) }
+func (s shelf) SetSync(key, value []byte) error { return s.Set(key, value) }
+func (s shelf) Delete(key []byte) error         { return s.Set(key, nil) }
+func (s shelf) DeleteSync(key []byte) error     { return s.Delete(key) }
+func (s shelf) NewBatch() dbm.Batch             { return batch{s, statedb.Notes{}} }
 
-type batch struct{ dbm.Batch }
+// The database is the member's to close and compact, and neither store needs the rest.
+func (shelf) Close() error                                      { return nil }
+func (shelf) Compact(_, _ []byte) error                         { return nil }
+func (shelf) Stats() map[string]string                          { return nil }
+func (shelf) Print() error                                      { return errors.ErrUnsupported }
+func (shelf) Iterator(_, _ []byte) (dbm.Iterator, error)        { return nil, errors.ErrUnsupported }
+func (shelf) ReverseIterator(_, _ []byte) (dbm.Iterator, error) { return nil, errors.ErrUnsupported }
 
-func (b batch) WriteSync() error { return stopIfFull(b.Batch.WriteSync()) }
+type batch struct {
+	shelf shelf
+	notes statedb.Notes
+}
 
-func (db *lingering) Close() error { return nil }
+func (b batch) Set(key, value []byte) error {
+	b.notes[b.shelf.note(key)] = bytes.Clone(value)
+	return nil
+}
+
+func (b batch) Delete(key []byte) error { return b.Set(key, nil) }
+func (b batch) Write() error            { return b.shelf.db.Jot(b.notes) }
+func (b batch) WriteSync() error        { return b.Write() }
+func (batch) Close() error              { return nil }

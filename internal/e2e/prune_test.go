@@ -8,10 +8,9 @@ import (
 	"testing"
 	"time"
 
-	dbm "github.com/cometbft/cometbft-db"
-	"github.com/cometbft/cometbft/store"
-
+	"github.com/tallyboard/tallyboard/internal/consensus"
 	"github.com/tallyboard/tallyboard/internal/local"
+	"github.com/tallyboard/tallyboard/internal/statedb"
 )
 
 var pruning = flag.Bool("pruning", false, "also run the test that needs thousands of blocks")
@@ -46,10 +45,11 @@ func TestMembersRestartAndRestoreAfterConsensusHasPruned(t *testing.T) {
 	c.receiptFrom(c.doors(nil)[2], early)
 	c.audit()
 
-	db, err := dbm.NewGoLevelDB("blockstore", filepath.Join(c.Members[0].Data(), "ledger", "consensus", "data"))
+	db, err := statedb.Open(filepath.Join(c.Members[0].Data(), "ledger", "state"))
 	ok(t, err)
 	defer db.Close()
-	ok(t, atLeast(400, int(store.NewBlockStore(db).Base()), "blocks were pruned"))
+	first, _ := consensus.StoredBlocks(db)
+	ok(t, atLeast(400, int(first), "blocks were pruned"))
 }
 
 // wipe starts a node again on an empty disk.

@@ -2,17 +2,21 @@ package e2e
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
 	"github.com/tallyboard/tallyboard/internal/consensus"
 	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/link"
 	"github.com/tallyboard/tallyboard/internal/local"
 	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/wire/wireconnect"
 )
 
 // Each test ends by making the member that came back one of exactly a quorum. So the next score
@@ -160,28 +164,29 @@ func TestAMemberThatLostItsDiskInMidRoundEndsTheRound(t *testing.T) {
 	height := view.At().Height + 1
 	order := consensus.Proposers(c.Trust, height)
 	proposer, slow, witness, victim := c.Members[order[0]], c.Members[order[1]], c.Members[order[2]], c.Members[order[3]]
-	awaitStep := func(n *local.Node, step int) {
+	awaitStep := func(n *local.Node, step cmtproto.SignedMsgType) {
+		l, err := link.Dial(c.keyOf(n), c.Trust.Genesis.Members[slices.Index(c.Members, n)], link.Routes{})
+		ok(t, err)
+		defer l.CloseIdleConnections()
 		c.await(func() error {
-			var last struct {
-				Height uint64 `json:",string"`
-				Step   int
+			var last cmtproto.Vote
+			if own, _ := wireconnect.NewRecoveryServiceClient(l, l.URL).Recall(c.ctx, new(wire.Empty)); len(own.GetVotes()) > 0 {
+				ok(t, last.Unmarshal(own.Votes[0]))
 			}
-			data, _ := os.ReadFile(filepath.Join(n.Data(), "last-vote.json"))
-			_ = json.Unmarshal(data, &last)
-			return atLeast(int(height)*3+step, int(last.Height)*3+last.Step, "steps are signed")
+			return atLeast(int(height)*2+int(step), int(last.Height)*2+int(last.Type), "steps are signed")
 		})
 	}
 	proposer.Kill()
 	slow.Pause()
 	invited := make(chan error, 1)
 	go func() { invited <- c.Client.Invite(c.ctx, k.file.Name, identity.NewKey().Card("guest")) }()
-	awaitStep(victim, 2)
-	awaitStep(witness, 2)
+	awaitStep(victim, cmtproto.PrevoteType)
+	awaitStep(witness, cmtproto.PrevoteType)
 	time.Sleep(watchFor) // for its prevote to reach the witness
 	victim.Kill()
 	ok(t, os.RemoveAll(victim.Data()))
 	slow.Resume()
-	awaitStep(slow, 3)
+	awaitStep(slow, cmtproto.PrecommitType)
 	c.restart(victim)
 	ok(t, <-invited)
 	c.scoreOver(5, c.submit(k.linear(0)))

@@ -27,6 +27,7 @@ import (
 	"sync/atomic"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/tallyboard/tallyboard/internal/bodies"
@@ -125,25 +126,14 @@ func (m *member) run() (err error) {
 	if err := m.adoptRestored(); err != nil {
 		return err
 	}
-	if m.db, err = statedb.Open(m.path(ledgerDir, stateDir)); err != nil {
+	defer m.closeStores()
+	if err := m.openStores(); err != nil {
 		return err
 	}
-	defer m.db.Wait() // for handlers and openers, which may still be reading
-	defer m.db.Close()
-	if m.models, err = bodies.Open(m.path("models")); err != nil {
+	if m.signer, err = consensus.OpenSigner(m.db, m.key, m.trust); err != nil {
 		return err
 	}
-	defer m.models.Close()
-	if m.evidence, err = bodies.Open(m.path("evidence")); err != nil {
-		return err
-	}
-	defer m.evidence.Close()
-	if m.signer, err = consensus.OpenSigner(m.path("last-vote.json"), m.key, m.trust); err != nil {
-		return err
-	}
-	if m.startHeight, err = consensus.StoredHeight(m.path(ledgerDir, consensusDir)); err != nil {
-		return err
-	}
+	_, m.startHeight = consensus.StoredBlocks(m.db)
 	m.mesh = mesh.New(m.key, m.config.Routes, m.calls)
 	defer m.mesh.Close()
 	m.courier = newCourier(m.mesh, func(entry []byte) error { return m.node.Load().Offer(entry) })
@@ -158,6 +148,27 @@ func (m *member) run() (err error) {
 	m.vouches = newVouches(m.key, m.trust.ID, m.courier)
 	m.keyholder = newKeyholder(m.key, m.replica, m.courier, m.log)
 	return m.serve()
+}
+
+// openStores opens all three at once, since each waits for the disk.
+func (m *member) openStores() error {
+	var opening errgroup.Group
+	opening.Go(func() (err error) { m.db, err = statedb.Open(m.path(ledgerDir, stateDir)); return err })
+	opening.Go(func() (err error) { m.models, err = bodies.Open(m.path("models")); return err })
+	opening.Go(func() (err error) { m.evidence, err = bodies.Open(m.path("evidence")); return err })
+	return opening.Wait()
+}
+
+func (m *member) closeStores() {
+	for _, store := range []*bodies.Store{m.evidence, m.models} {
+		if store != nil {
+			store.Close()
+		}
+	}
+	if m.db != nil {
+		m.db.Close()
+		m.db.Wait() // for handlers and openers, which may still be reading
+	}
 }
 
 // serve goes through the three stages of a start, which recover.go explains.
@@ -195,6 +206,7 @@ func (m *member) serve() error {
 		return err
 	}
 	node, err := consensus.Start(consensus.Config{
+		DB:     m.db,
 		Dir:    m.path(ledgerDir, consensusDir),
 		Listen: cmp.Or(m.config.LedgerListen, card.LedgerAddress),
 		Key:    m.key,
@@ -213,7 +225,7 @@ func (m *member) serve() error {
 	defer node.Stop()
 	node.Meet(m.peers())
 	m.node.Store(node)
-	start(m.mesh.Run, m.replica.Run, m.courier.run, m.keepUp, m.watchLag, m.syncArchive, m.followCompany, m.handOver)
+	start(m.mesh.Run, m.replica.Run, m.courier.run, m.keepUp, m.watchLag, m.followCompany, m.handOver)
 
 	if m.catchUpAtStart() {
 		m.log.Info("member is up", "name", card.Name, "api", listener.Addr(), "height", m.replica.Head().Height)

@@ -133,19 +133,28 @@ func (m *member) restoreFrom(ctx context.Context, source mesh.Source, height uin
 	if at.GetHeight()+snapshotLag/2 < height {
 		return fmt.Errorf("its snapshot is old, from height %d", at.GetHeight())
 	}
-	if err := m.plantConsensus(ctx, at); err != nil {
+	footings, err := m.agreedFootings(ctx, at)
+	if err != nil {
 		return err
 	}
 	db, err := statedb.Open(m.path(restoringDir, stateDir))
 	if err != nil {
 		return err
 	}
-	return errors.Join(replica.Restore(db, at, next), db.Close())
+	stall.Reset(partTimeout)
+	// The rest of a footing may be false, though its state is not.
+	for _, footing := range footings {
+		if err = consensus.Plant(db, at, footing); err == nil {
+			err = replica.Restore(db, at, next)
+			break
+		}
+	}
+	return errors.Join(err, db.Close())
 }
 
-// plantConsensus sets consensus up at a checkpoint, if f+1 present members give the same one, and the same footing.
+// agreedFootings returns what consensus needs to start at a checkpoint, if f+1 present members give the same one, and the same footing.
 // A certificate would not do: the keys of a retired roster can sign one.
-func (m *member) plantConsensus(ctx context.Context, at *wire.Checkpoint) error {
+func (m *member) agreedFootings(ctx context.Context, at *wire.Checkpoint) ([]*wire.Footing, error) {
 	ctx, cancel := context.WithTimeout(ctx, partTimeout/2)
 	defer cancel()
 	sources := m.mesh.Sources(m.trust.Latest())
@@ -163,33 +172,9 @@ func (m *member) plantConsensus(ctx context.Context, at *wire.Checkpoint) error 
 			continue
 		}
 		agreeing := append(byState[string(footing.State)], footing)
-		if byState[string(footing.State)] = agreeing; len(agreeing) <= m.faulty() {
-			continue
-		}
-		var errs []error
-		for _, footing := range agreeing {
-			err := consensus.Plant(m.path(restoringDir, consensusDir), at, footing)
-			if err == nil {
-				return nil
-			}
-			errs = append(errs, err)
-		}
-		return errors.Join(errs...)
-	}
-	return fmt.Errorf("too few members agree on its checkpoint, and the state of consensus, at height %d", at.Height)
-}
-
-// syncArchive keeps the archive on disk close behind consensus, off the path of any block. After
-// a crash consensus would replay the rest, but not if a snapshot takes its place first.
-func (m *member) syncArchive(ctx context.Context) {
-	for ok := true; ok; ok = sleep(ctx, 250*time.Millisecond) {
-		advanced := m.replica.Advanced()
-		if err := m.replica.Sync(); err != nil {
-			m.fail(err)
-		}
-		select {
-		case <-advanced:
-		case <-ctx.Done():
+		if byState[string(footing.State)] = agreeing; len(agreeing) > m.faulty() {
+			return agreeing, nil
 		}
 	}
+	return nil, fmt.Errorf("too few members agree on its checkpoint, and the state of consensus, at height %d", at.Height)
 }

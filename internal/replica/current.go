@@ -120,7 +120,7 @@ func (p *poll) note(member uint32, height uint64) {
 func (r *Replica) Expect(height uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.floor = height
+	r.floor = max(r.floor, height)
 }
 
 func (r *Replica) claimedHeight() uint64 { return max(r.latest().at.Height, r.floor) }

@@ -45,6 +45,8 @@ type Replica struct {
 	block   *wire.Block
 	outcome *ledger.Outcome
 
+	promised uint64 // see promise; only consensus touches this too
+
 	mu           sync.Mutex
 	recent       []*state               // by rising height, each holding its snapshot; never empty
 	certified    *state                 // nil until there is one; holds its snapshot too
@@ -75,6 +77,9 @@ func Open(c Config) (*Replica, error) {
 	}
 	if !bytes.Equal(head.Consortium, c.Trust.ID) {
 		return nil, errors.New("the data folder belongs to another consortium; check the trust file, or use another folder")
+	}
+	if err := r.loadPromise(); err != nil {
+		return nil, err
 	}
 	return r, r.advance(head)
 }
@@ -125,11 +130,13 @@ func (r *Replica) Execute(block *wire.Block) (_ *ledger.Outcome, err error) {
 	return r.outcome, nil
 }
 
-// Commit stores what Execute gave. It does not sync: a restart may find an earlier state,
-// and consensus, which has synced the blocks, then replays them.
+// Commit stores what Execute gave.
 func (r *Replica) Commit() error {
 	at := r.outcome.Checkpoint
 	if err := r.DB.Commit(at.Height, wire.Encode(at), wire.Encode(r.block), r.outcome.Writes); err != nil {
+		return err
+	}
+	if err := r.promise(at.Height); err != nil {
 		return err
 	}
 	if err := r.advance(at); err != nil {
@@ -138,9 +145,6 @@ func (r *Replica) Commit() error {
 	r.Committed(r.block, r.outcome.Verdicts)
 	return nil
 }
-
-// Sync returns once every commit would survive a loss of power.
-func (r *Replica) Sync() error { return r.DB.Sync() }
 
 // Advanced returns a channel that is closed when the latest state next changes.
 // Take it before reading, so as to miss nothing.

@@ -1,9 +1,9 @@
 // Package statedb is a member's database: the store of the ledger's state tree,
-// the archive of blocks, and the member's own notes.
+// the archive of blocks, and the member's own notes, which include all that consensus keeps.
 //
-// [DB.Commit] is atomic but not synced, because consensus replays the blocks that
-// a crash loses. A restart finds the database as it was after some Commit, and
-// [DB.Head] says which. Call [DB.Sync] before letting consensus forget a block.
+// Every write is atomic, and all go through one log. A restart finds the database as it
+// was after some write, no earlier than the last that was synced. [DB.Commit] and [DB.Jot]
+// are not synced, so any number of them can share the wait for one that is.
 //
 // Queries read from a [Snapshot], so that all their reads see one height.
 //
@@ -20,7 +20,6 @@ import (
 	"github.com/cockroachdb/pebble"
 	"github.com/cockroachdb/pebble/vfs"
 
-	"github.com/tallyboard/tallyboard/internal/durable"
 	"github.com/tallyboard/tallyboard/internal/merkle"
 )
 
@@ -46,13 +45,14 @@ type DB struct {
 
 // Open opens the database in dir, making it if need be.
 func Open(dir string) (*DB, error) {
-	if err := durable.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
+	if err := create(dir); err != nil {
+		return nil, fmt.Errorf("making the state database in %s: %w", dir, err)
 	}
-	return open(dir, vfs.Default)
+	return OpenOn(vfs.Default, dir)
 }
 
-func open(dir string, fs vfs.FS) (*DB, error) {
+// OpenOn is [Open] on another file system, such as one that can lose power.
+func OpenOn(fs vfs.FS, dir string) (*DB, error) {
 	opts := options(fs)
 	defer opts.Cache.Unref()
 	p, err := pebble.Open(dir, opts)
@@ -103,27 +103,37 @@ func (db *DB) Archive(first uint64, blocks [][]byte) error {
 	})
 }
 
-// Sync returns once every earlier commit would survive a loss of power.
-func (db *DB) Sync() error {
-	return db.write(pebble.Sync, func(batch *pebble.Batch) error { return batch.LogData(nil, nil) })
-}
+// Notes are the member's own, by name, and no part of the ledger's state. A nil value deletes one.
+type Notes map[string][]byte
 
-// SetNote stores one of the member's own notes, or deletes it if value is nil,
-// and syncs. Notes are no part of the ledger's state.
-func (db *DB) SetNote(name string, value []byte) error {
-	return db.write(pebble.Sync, func(batch *pebble.Batch) error { return set(batch, []byte(noteArea+name), value) })
+// SetNotes stores notes, and syncs.
+func (db *DB) SetNotes(notes Notes) error { return db.write(pebble.Sync, notes.fill) }
+
+// Jot stores notes, and does not sync.
+func (db *DB) Jot(notes Notes) error { return db.write(pebble.NoSync, notes.fill) }
+
+// SetNote is [DB.SetNotes] for one.
+func (db *DB) SetNote(name string, value []byte) error { return db.SetNotes(Notes{name: value}) }
+
+func (notes Notes) fill(batch *pebble.Batch) error {
+	for name, value := range notes {
+		if err := set(batch, []byte(noteArea+name), value); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Note returns a note, or nil if there is none.
 func (db *DB) Note(name string) ([]byte, error) { return db.get([]byte(noteArea + name)) }
 
-// Close syncs and gives the database up. Its files are closed once the last
+// Close gives the database up. Its files are synced and closed once the last
 // snapshot is released and the last call has returned.
 func (db *DB) Close() error {
 	if db.closed.Swap(true) {
 		return ErrClosed
 	}
-	return errors.Join(db.Sync(), db.refs.release())
+	return db.refs.release()
 }
 
 // Wait returns once the files of a closed database are closed, so that its folder can be opened again.

@@ -97,7 +97,7 @@ func TestSnapshotOutlivesCommitsAndClose(t *testing.T) {
 
 	_, stale := snapshot.Get(nil)
 	_, late := db.Snapshot()
-	for _, err := range []error{stale, late, db.Commit(31, nil, nil, nil), db.Sync(), db.Close()} {
+	for _, err := range []error{stale, late, db.Commit(31, nil, nil, nil), db.SetNote("note", nil), db.Close()} {
 		if !errors.Is(err, ErrClosed) || snapshot.Retain() {
 			t.Errorf("after the last release: %v", err)
 		}
@@ -148,11 +148,11 @@ func TestRangesAndNotes(t *testing.T) {
 
 func TestPowerLossKeepsWhatWasSynced(t *testing.T) {
 	for name, sync := range map[string]func(*DB) error{
-		"Sync":    (*DB).Sync,
+		"Archive": func(db *DB) error { return db.Archive(1000, [][]byte{nil}) },
 		"SetNote": func(db *DB) error { return db.SetNote("note", []byte{1}) },
 	} {
 		fs := vfs.NewStrictMem()
-		db, err := open("", fs)
+		db, err := OpenOn(fs, "")
 		must(t, err)
 		commit(t, db, 1, 20)
 		must(t, sync(db))
@@ -162,7 +162,7 @@ func TestPowerLossKeepsWhatWasSynced(t *testing.T) {
 		must(t, db.Close())
 		fs.ResetToSyncedState()
 		fs.SetIgnoreSyncs(false)
-		db, err = open("", fs)
+		db, err = OpenOn(fs, "")
 		must(t, err)
 		height := check(t, db.view)
 
@@ -172,7 +172,7 @@ func TestPowerLossKeepsWhatWasSynced(t *testing.T) {
 		commit(t, db, height+4, height+5)
 		must(t, db.Close())
 		fs.ResetToSyncedState()
-		db, err = open("", fs)
+		db, err = OpenOn(fs, "")
 		must(t, err)
 		if after := check(t, db.view); height < 20 || after != height+3 {
 			t.Errorf("%s: came back at height %d, then at %d", name, height, after)
@@ -185,15 +185,15 @@ func TestFullDiskStopsTheProcess(t *testing.T) {
 	const variable = "STATEDB_TEST_FULL_DISK"
 	if dir := os.Getenv(variable); dir != "" {
 		var full atomic.Bool
-		db, err := open(dir, errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op, _ string) error {
+		db, err := OpenOn(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op, _ string) error {
 			if full.Load() && op.OpKind() == errorfs.OpKindWrite {
 				return syscall.ENOSPC
 			}
 			return nil
-		})))
+		})), dir)
 		must(t, err)
 		commit(t, db, 1, 5)
-		must(t, db.Sync())
+		must(t, db.SetNote("note", nil))
 		full.Store(true)
 		commit(t, db, 6, 1000)
 		return
@@ -221,7 +221,7 @@ func TestSmallStateTakesLittleDisk(t *testing.T) {
 	defer db.Close()
 	for height := range uint64(2) { // Pebble would reserve space at the second write
 		commit(t, db, height, height)
-		must(t, db.Sync())
+		must(t, db.SetNote("note", nil))
 	}
 	logs, _ := filepath.Glob(filepath.Join(dir, "*.log"))
 	var stat syscall.Stat_t

@@ -43,7 +43,7 @@ func (logger) Infof(string, ...any)              {}
 func (logger) Fatalf(format string, args ...any) { stop(fmt.Sprintf(format, args...)) }
 
 // unreservedFS stops Pebble from reserving a memtable's worth of disk for each
-// write-ahead log. That speeds up syncs, and we seldom sync.
+// write-ahead log. That would speed up syncs a little, and a small disk has no room for it.
 type unreservedFS struct{ vfs.FS }
 
 func (fs unreservedFS) Create(name string) (vfs.File, error) { return unreserved(fs.FS.Create(name)) }

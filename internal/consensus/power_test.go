@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/vfs"
 	"github.com/cometbft/cometbft/types"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/replica"
@@ -127,7 +128,7 @@ func (s *site) start(id uint32) *wire.Member {
 			}
 		}
 	}(s.dark)
-	card := key.Card(ledgertest.MemberName(id))
+	card := proto.CloneOf(s.Trust.Genesis.Members[id])
 	card.LedgerAddress = socket.Addr().String()
 	return &wire.Member{Id: id, Card: card}
 }

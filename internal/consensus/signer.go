@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/cometbft/cometbft/crypto"
@@ -30,12 +31,16 @@ type Signer struct {
 	db    *statedb.DB
 	key   ed25519.PrivKey
 	chain string
-	last  memory // only consensus's one goroutine touches it, once that has started
 
 	// These are set before consensus starts.
 	spent position // nothing is signed here or earlier
 	lock  *types.Vote
 	cast  func(*types.Vote) // hands consensus a vote that it did not ask for, without waiting
+
+	mu          sync.Mutex
+	last        memory
+	withholding bool
+	withheld    []cmtproto.Vote // the last that consensus asked for meanwhile
 }
 
 // memory is what a signer keeps on disk.
@@ -88,7 +93,10 @@ func after(decided uint64) position { return position{Height: int64(decided) + 1
 
 // store syncs the signer's memory to disk, in one write with these notes.
 func (s *Signer) store(notes statedb.Notes) (err error) {
-	if notes[signerNote], err = json.Marshal(s.last); err != nil {
+	s.mu.Lock()
+	notes[signerNote], err = json.Marshal(s.last)
+	s.mu.Unlock()
+	if err != nil {
 		return err
 	}
 	return s.db.SetNotes(notes)
@@ -129,13 +137,18 @@ func isLock(vote *types.Vote) bool {
 	return vote.Type == cmtproto.PrecommitType && !vote.BlockID.IsZero()
 }
 
-var errSpent = errors.New("this member has signed here or later, or may have on a disk that it has lost")
+var errSpent = errors.New("this member has signed here or later, or has lost its disk and may not sign here")
 
 // GetPubKey is for CometBFT.
 func (s *Signer) GetPubKey() (crypto.PubKey, error) { return s.key.PubKey(), nil }
 
 // SignProposal is for CometBFT.
 func (s *Signer) SignProposal(chain string, proposal *cmtproto.Proposal) (err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.withholding {
+		return errSpent
+	}
 	text := func() []byte { return types.ProposalSignBytes(chain, proposal) }
 	proposal.Signature, err = s.sign(position{proposal.Height, proposal.Round, 1}, &proposal.Timestamp, text)
 	return err
@@ -143,6 +156,16 @@ func (s *Signer) SignProposal(chain string, proposal *cmtproto.Proposal) (err er
 
 // SignVote is for CometBFT.
 func (s *Signer) SignVote(chain string, vote *cmtproto.Vote) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.withholding {
+		s.withhold(*vote)
+		return errSpent
+	}
+	return s.voteOrAbstain(chain, vote)
+}
+
+func (s *Signer) voteOrAbstain(chain string, vote *cmtproto.Vote) error {
 	err := s.signVote(chain, vote)
 	if err != nil && vote.Type == cmtproto.PrevoteType && s.cast != nil {
 		s.abstain(chain, *vote)
@@ -155,11 +178,8 @@ func (s *Signer) SignVote(chain string, vote *cmtproto.Vote) error {
 // Such a precommit is always safe, and the usual checks refuse it if there has been another.
 func (s *Signer) abstain(chain string, vote cmtproto.Vote) {
 	vote.Type, vote.BlockID = cmtproto.PrecommitType, cmtproto.BlockID{}
-	if s.signVote(chain, &vote) != nil {
-		return
-	}
-	if signed, err := types.VoteFromProto(&vote); err == nil {
-		s.cast(signed)
+	if s.signVote(chain, &vote) == nil {
+		s.castSigned(&vote)
 	}
 }
 

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -131,5 +132,24 @@ func TestASignerSkipsDecidedHeights(t *testing.T) {
 	}
 	if vote(s, 11, 0, prevote, 'A') == nil {
 		t.Error("it refused the next height")
+	}
+}
+
+func TestWithheldVotesAreCastLaterIfTheyMayBe(t *testing.T) {
+	key := identity.NewKey()
+	heard := [][]byte{vote(openSigner(t, newDisk(t), key), 10, 0, prevote, 'A')}
+	for round, want := range map[int32][]cmtproto.SignedMsgType{0: {precommit}, 1: {prevote, precommit}} {
+		var cast []cmtproto.SignedMsgType
+		s := openSigner(t, newDisk(t), key)
+		s.Recall(heard, 0)
+		s.cast = func(v *types.Vote) { cast = append(cast, v.Type) }
+		s.Withhold()
+		if vote(s, 10, round, prevote, 'B') != nil || vote(s, 10, round, precommit, 'B') != nil ||
+			s.SignProposal(s.chain, &cmtproto.Proposal{Height: 10, Round: 2}) == nil || len(cast) > 0 {
+			t.Fatal("it signed")
+		}
+		if s.Resume(); !slices.Equal(cast, want) || vote(s, 11, 0, prevote, 'A') == nil {
+			t.Errorf("in round %d it cast %v, or nothing after", round, cast)
+		}
 	}
 }

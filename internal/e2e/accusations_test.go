@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/bench/workload"
 	"github.com/tallyboard/tallyboard/internal/link"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
@@ -27,4 +28,13 @@ func TestAFalseReportThatDiffersForEachMemberGoesOnRecord(t *testing.T) {
 		return nil
 	})
 	c.audit()
+}
+
+func TestAFalseShareThatDiffersForEachMemberGoesOnRecord(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := startRogues(t, setup{tasks: []*task{k}})
+	c.tell(workload.Cheat, c.Members[0])
+	c.scoreOver(5, c.submit(k.linear(0))) // an odd tally
+	c.await(func() error { return atLeast(1, len(c.recordedLiars()), "liars are on record") })
+	c.expectLiars(c.Members[0])
 }

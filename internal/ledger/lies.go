@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -44,6 +45,8 @@ func (s *step) accuse(member uint32, t *wire.Tally, accusation *wire.Accusation,
 	if !add(&accusation.Accusers, member) {
 		return false, false
 	}
+	// An accusation can outlast a handover, and the liars of two rosters must not add up.
+	accusation.Accusers = slices.DeleteFunc(accusation.Accusers, func(id uint32) bool { return identity.MemberByID(s.roster, id) == nil })
 	if len(accusation.Accusers) <= s.faulty {
 		return true, false
 	}

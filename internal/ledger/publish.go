@@ -3,7 +3,6 @@ package ledger
 import (
 	"slices"
 
-	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -17,16 +16,6 @@ func (s *step) opening(number uint64) *wire.Tally {
 
 func (s *step) noteShare(member uint32, number uint64) bool {
 	return s.opening(number) != nil && add(&progresses.edit(s.View, numberID(number)).Shared, member)
-}
-
-func (s *step) accuseMember(member uint32, ref *wire.ShareRef) bool {
-	t, accused := s.opening(ref.Tally), identity.MemberByID(s.roster, ref.Member)
-	if t == nil || accused == nil || len(ref.Hash) != wire.HashSize {
-		return false
-	}
-	accusation := &wire.Accusation{Role: wire.Role_ROLE_MEMBER, Accused: ref.Member, Evidence: ref.Hash}
-	counted, _ := s.accuse(member, t, accusation, accused.Card.Name, "signed a false decryption share")
-	return counted
 }
 
 // HasClaimed reports whether a member's opening of a tally has been counted.
@@ -58,7 +47,7 @@ func (s *step) vouchOpening(member uint32, opening *wire.Opening) bool {
 	}
 	if len(claim.Members) >= s.quorum {
 		t.Result = &wire.Result{At: s.now(), Counts: claim.Counts, ShareSets: claim.ShareSets, Sharing: opening.Sharing}
-		progresses.remove(s.View, numberID(t.Number))
+		s.endProgress(t.Number, progress)
 		remove(&s.agenda.Opening, t.Number)
 		if job := s.jobOf(t); job != nil {
 			s.finishRound(job, t)

@@ -37,6 +37,13 @@ func (m *member) handler() http.Handler {
 	mux.Handle(path, only(handler, m.isCaughtUp, isHospital))
 	path, handler = wireconnect.NewPublicServiceHandler(publicAPI{m}, options)
 	mux.Handle(path, only(handler, m.isCaughtUp))
+	// Members that are rebuilding may each hold bodies that another waits for.
+	mux.Handle(wireconnect.PublicServiceGetEvidenceProcedure, only(handler, func(ctx context.Context) error {
+		if isMember(ctx) == nil {
+			return nil
+		}
+		return m.isCaughtUp(ctx)
+	}))
 	return m.metered(mux)
 }
 

@@ -9,6 +9,7 @@
 //	opening.go   sum a sealed cohort, send a share, open from the first t, vouch for the counts
 //	keyholder.go deal and review in key generation and resharing
 //	company.go   follow changes of members, and expose those who sign twice
+//	disputes.go  check the false shares that others were sent
 //	recover.go   come back from any disk: old, empty, or just behind
 //
 // Each of these starts when a message arrives. None depends on that: tend.go compares the ledger's
@@ -27,6 +28,7 @@ import (
 	"sync/atomic"
 
 	"connectrpc.com/connect"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
@@ -74,8 +76,10 @@ type member struct {
 	keyholder *keyholder
 	dockets   dockets
 	errands   errands
-	offering  sync.RWMutex       // read-locked while an offered model is stored, and locked while one is discarded
-	mending   singleflight.Group // by tally id
+	whole     *wholeness
+	cleared   *lru.Cache[string, struct{}] // see reviewDisputes
+	offering  sync.RWMutex                 // read-locked while an offered model is stored, and locked while one is discarded
+	mending   singleflight.Group           // by tally id
 }
 
 // Run runs a member until ctx ends or it is replaced, which are no errors, or until it cannot go on safely.
@@ -105,7 +109,12 @@ func Run(ctx context.Context, c *Config, log *slog.Logger, options ...Option) er
 			caughtUp: make(chan struct{}), caught: make(chan *wire.DoubleSigning, identity.MaxMembers),
 		}
 		m.life, m.fail = context.WithCancelCause(ctx)
+		m.whole = newWholeness(log)
+		if m.cleared, err = lru.New[string, struct{}](clearedShares); err != nil {
+			return err
+		}
 		health.Ask(m.isReady)
+		health.AskWhole(m.whole.check)
 		m.fail(m.run())
 		switch cause := context.Cause(m.life); {
 		case ctx.Err() != nil:
@@ -171,7 +180,7 @@ func (m *member) closeStores() {
 	}
 }
 
-// serve goes through the three stages of a start, which recover.go explains.
+// serve goes through the stages of a start, which recover.go explains.
 func (m *member) serve() error {
 	var parts sync.WaitGroup
 	defer parts.Wait()
@@ -201,9 +210,14 @@ func (m *member) serve() error {
 	defer stopPages()
 
 	start(m.awaitRelease)
-	if err := m.recall(); err != nil {
+	decided, err := m.recall()
+	if err != nil {
 		m.fail(err)
 		return err
+	}
+	rebuilding := m.mustRebuild()
+	if rebuilding {
+		m.signer.Withhold()
 	}
 	node, err := consensus.Start(consensus.Config{
 		DB:     m.db,
@@ -225,11 +239,19 @@ func (m *member) serve() error {
 	defer node.Stop()
 	node.Meet(m.peers())
 	m.node.Store(node)
-	start(m.mesh.Run, m.replica.Run, m.courier.run, m.keepUp, m.watchLag, m.followCompany, m.handOver)
+	start(m.mesh.Run, m.replica.Run, m.courier.run, m.keepUp, m.watchLag, m.followCompany, m.checker.run)
 
+	if rebuilding {
+		if err := m.rebuild(decided); err != nil {
+			m.fail(err)
+			return err
+		}
+		m.signer.Resume()
+	}
+	start(m.handOver)
 	if m.catchUpAtStart() {
 		m.log.Info("member is up", "name", card.Name, "api", listener.Addr(), "height", m.replica.Head().Height)
-		start(m.vouches.run, m.checker.run, m.keyholder.run, m.tend, m.sweep, m.scrub, m.discard, m.backfill, m.expose)
+		start(m.vouches.run, m.keyholder.run, m.tend, m.sweep, m.scrub, m.discard, m.backfill, m.expose)
 	}
 	<-m.life.Done()
 	return nil

@@ -12,6 +12,8 @@ var (
 	behindGauge     = monitor.NewGauge("member", "blocks_behind", "How many more some honest member has run.")
 	offersGauge     = monitor.NewGauge("member", "offers", "Submissions that are not saved yet.")
 	collectingGauge = monitor.NewGauge("member", "tallies_collecting", "Tallies that wait for reports.")
+	wholeGauge      = monitor.NewGauge("member", "whole", "1 once it has found every block and body on its disk, since it started.")
+	uncheckedGauge  = monitor.NewGauge("member", "tallies_unchecked", "Tallies whose bodies it has yet to read or fetch, in the present pass.")
 	openingGauge    = monitor.NewGauge("member", "tallies_opening", "Tallies that wait for shares.")
 )
 

@@ -54,6 +54,7 @@ func (m *member) open(d *docket, t *wire.Tally) {
 		case <-changed:
 		case <-tick:
 			if o.repeat() {
+				o.checkLateShares()
 				return
 			}
 		case <-d.life.Done():
@@ -123,17 +124,24 @@ func (o *opener) checkShares() error {
 	return nil
 }
 
+// checkLateShares looks at those that came after t good ones. They are of no use, but may be lies.
+func (o *opener) checkLateShares() {
+	if o.opening == nil {
+		return
+	}
+	if err := o.checkShares(); err != nil {
+		o.log.Warn("checking late shares", "tally", o.t.Number, "error", err)
+	}
+}
+
 func (o *opener) accuse(member uint32, evidence []byte, flaw error) error {
 	if o.accused[member] {
 		return nil
 	}
 	o.accused[member] = true
 	o.log.Warn("a member signed a false share", "tally", o.t.Number, "error", flaw)
-	if err := o.put(o.evidence, o.t.Id, evidence); err != nil {
-		return err
-	}
-	o.vouches.add(&wire.Vouch{FalseShares: []*wire.ShareRef{{Tally: o.t.Number, Member: member, Hash: wire.Hash(evidence)}}})
-	return nil
+	_, err := o.accuseMember(o.t, member, evidence)
+	return err
 }
 
 // openSum syncs the shares to disk before it vouches, so that a published score always has a receipt.

@@ -10,16 +10,18 @@ import (
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
-// A member cannot tell whether its disk is the one that it left, so every start has three stages (rule 10):
+// A member cannot tell whether its disk is the one that it left, so every start has the same stages (rule 10):
 //
 //  1. Recall. It asks enough peers to make a quorum what it last signed, and how far the ledger has
 //     come. If that is far, it restores a snapshot (restore.go) and starts again.
 //  2. Follow. It runs consensus, fetches the blocks that it lacks (lag.go), and signs only what
 //     comes after anything that it may have signed.
-//  3. Serve. Once a quorum confirms that it is current, it answers, vouches and shares.
+//  3. Rebuild, if the disk has proved old or empty. It signs no vote until it has the bodies of the open
+//     and the recent tallies again (rebuild.go).
+//  4. Serve. Once a quorum confirms that it is current, it answers, vouches and shares.
 //
-// Bodies grow with the ledger's age, so it does not wait for them: it fetches any that a request needs
-// before it answers, and the rest in the background (sweep.go).
+// Older bodies grow with the ledger's age, so it does not wait for them: it fetches any that a request needs
+// before it answers, and the rest in the background (sweep.go). Then it says that it is whole (whole.go).
 
 // errStartAgain ends a member's life without ending its process.
 var errStartAgain = errors.New("starting again")
@@ -40,10 +42,11 @@ func (m *member) isCaughtUp(context.Context) error {
 	return nil
 }
 
-func (m *member) recall() error {
+// recall returns a height that is decided.
+func (m *member) recall() (uint64, error) {
 	answers, err := m.askPeers()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	var (
 		heights []uint64
@@ -53,15 +56,18 @@ func (m *member) recall() error {
 		heights, votes = append(heights, answer.Height), append(votes, answer.Votes[:min(len(answer.Votes), 2)]...)
 	}
 	decided := replica.Assured(heights, m.faulty())
-	if m.signer.Recall(votes, decided) {
-		m.log.Warn("the data folder is old or empty: peers hold votes of this member that it does not")
+	if m.signer.Recall(votes, decided) || m.startHeight == 0 && decided > 0 {
+		m.log.Warn("the data folder is old or empty: peers hold votes or blocks that it should have")
+		if err := m.beginRebuild(); err != nil {
+			return 0, err
+		}
 	}
 	m.replica.Expect(m.signer.Decided())
 	if decided > m.startHeight+snapshotLag {
 		m.log.Info("restoring a snapshot", "height", m.startHeight, "ledger", decided)
-		return m.restore(decided)
+		return decided, m.restore(decided)
 	}
-	return nil
+	return decided, nil
 }
 
 // askPeers waits until enough peers have answered to make a quorum with this member.
@@ -144,6 +150,7 @@ func (m *member) backfill(ctx context.Context) {
 				return page.GetBlocks(), err
 			})
 			if err == nil {
+				m.whole.note(&m.whole.blocks, nil)
 				return
 			}
 			m.log.Debug("fetching early blocks", "error", err)

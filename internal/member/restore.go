@@ -137,6 +137,11 @@ func (m *member) restoreFrom(ctx context.Context, source mesh.Source, height uin
 	if err != nil {
 		return err
 	}
+	if at.TimeMs-m.replica.Head().TimeMs > longAbsence.Milliseconds() {
+		if err := m.beginRebuild(); err != nil {
+			return err
+		}
+	}
 	db, err := statedb.Open(m.path(restoringDir, stateDir))
 	if err != nil {
 		return err

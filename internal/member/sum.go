@@ -71,6 +71,17 @@ func (m *member) sumToOpen(ctx context.Context, d *docket, t *wire.Tally) (*tall
 	return sum.Reshared(terms.Key)
 }
 
+// sumAgain is sumToOpen for a tally whose docket may be gone.
+func (m *member) sumAgain(ctx context.Context, t *wire.Tally) (_ *tally.Sum, err error) {
+	d := m.dockets.find(t.Number)
+	if d == nil {
+		if d, err = read(m.replica, func(v *ledger.View) (*docket, error) { return newDocket(v, t) }); err != nil {
+			return nil, err
+		}
+	}
+	return m.sumToOpen(ctx, d, t)
+}
+
 func newBatch() *errgroup.Group {
 	batch := new(errgroup.Group)
 	batch.SetLimit(2 * maxBatch)

@@ -45,11 +45,12 @@ func (m *member) sweep(ctx context.Context) {
 }
 
 // scrub reads every body that the ledger names, newest first, and fetches again what is missing or
-// damaged. It runs at each start, which is how an empty disk fills, and takes at most half a core.
+// damaged. It runs at each start, which is how an empty disk gets its older bodies, and takes at most half a core.
 func (m *member) scrub(ctx context.Context) {
 	for failed := 0; ctx.Err() == nil; failed = 0 {
 		each := func(count uint64, mend func(context.Context, uint64) error) {
 			for number := count; number > 0 && ctx.Err() == nil; number-- {
+				uncheckedGauge.Set(float64(number))
 				began := time.Now()
 				if err := mend(ctx, number); err != nil {
 					failed++
@@ -64,10 +65,15 @@ func (m *member) scrub(ctx context.Context) {
 			_, err := m.complete(ctx, number)
 			return err
 		})
-		if failed > 0 && ctx.Err() == nil {
+		if ctx.Err() != nil {
+			return
+		}
+		if uncheckedGauge.Set(float64(failed)); failed > 0 {
+			m.whole.note(&m.whole.bodies, errBodiesMissing)
 			m.log.Warn("some bodies are missing here, and no member gave them", "tallies", failed)
 			sleep(ctx, 10*time.Second)
 		} else {
+			m.whole.note(&m.whole.bodies, nil)
 			sleep(ctx, scrubEvery)
 		}
 	}
@@ -148,7 +154,7 @@ func (m *member) sealedReport(ctx context.Context, t *wire.Tally, hash []byte) (
 		return body, err
 	}
 	select {
-	case mended := <-m.mending.DoChan(string(hash), func() (any, error) { return nil, m.mendReport(m.life, t, hash) }):
+	case mended := <-m.mending.DoChan(string(hash), func() (any, error) { return nil, m.mendReports(m.life, t, [][]byte{hash}) }):
 		if mended.Err != nil {
 			return nil, mended.Err
 		}
@@ -158,12 +164,17 @@ func (m *member) sealedReport(ctx context.Context, t *wire.Tally, hash []byte) (
 	}
 }
 
-func (m *member) mendReport(ctx context.Context, t *wire.Tally, hash []byte) error {
-	body, err := m.findEvidence(ctx, t.Id, hash, nil)
-	if err != nil {
-		return err
+// mendReports leaves these reports on the disk, or as many as anyone gives, with one sync.
+func (m *member) mendReports(ctx context.Context, t *wire.Tally, hashes [][]byte) error {
+	found, batch := make([][]byte, len(hashes)), newBatch()
+	for i, hash := range hashes {
+		batch.Go(func() (err error) {
+			found[i], err = m.findEvidence(ctx, t.Id, hash, nil)
+			return err
+		})
 	}
-	return m.put(m.evidence, t.Id, body)
+	err := batch.Wait()
+	return errors.Join(m.put(m.evidence, t.Id, slices.DeleteFunc(found, func(body []byte) bool { return body == nil })...), err)
 }
 
 func (m *member) readEvidence(t *wire.Tally) (reports [][]byte, set *wire.ShareSet, err error) {
@@ -203,11 +214,7 @@ func sharingOf(set *wire.ShareSet) uint32 {
 }
 
 func (m *member) mend(ctx context.Context, t *wire.Tally) error {
-	batch := newBatch()
-	for _, hash := range t.Seal.Reports {
-		batch.Go(func() error { return m.mendReport(ctx, t, hash) })
-	}
-	if err := batch.Wait(); err != nil {
+	if err := m.mendReports(ctx, t, t.Seal.Reports); err != nil {
 		return err
 	}
 	if _, err := m.readShareSet(t); !errors.Is(err, bodies.ErrMissing) {
@@ -218,14 +225,8 @@ func (m *member) mend(ctx context.Context, t *wire.Tally) error {
 
 // fetchShareSet stores one of the sets that the ledger names. A liar may have named a false one,
 // so each is checked against the sum.
-func (m *member) fetchShareSet(ctx context.Context, t *wire.Tally) (err error) {
-	d := m.dockets.find(t.Number)
-	if d == nil {
-		if d, err = read(m.replica, func(v *ledger.View) (*docket, error) { return newDocket(v, t) }); err != nil {
-			return err
-		}
-	}
-	sum, err := m.sumToOpen(ctx, d, t)
+func (m *member) fetchShareSet(ctx context.Context, t *wire.Tally) error {
+	sum, err := m.sumAgain(ctx, t)
 	if err != nil {
 		return err
 	}

@@ -84,6 +84,9 @@ func (m *member) review(v *ledger.View, agenda *wire.Agenda) error {
 			return err
 		}
 	}
+	if err := m.reviewDisputes(v, agenda, wanted); err != nil {
+		return err
+	}
 	m.errands.want(m.life, wanted, func(err error) { m.log.Debug("fetching a body", "error", err) })
 	return nil
 }

@@ -14,28 +14,39 @@ const readyTimeout = 3 * time.Second
 
 var errStarting = errors.New("starting")
 
-// Health answers two questions. A node is live while its process serves at all: restart one that
+// Health answers three questions. A node is live while its process serves at all: restart one that
 // is not. It is ready while it can do its work, which also takes a quorum of members, so a restart
-// is no cure for that. The zero value is live and not ready.
+// is no cure for that. A member is whole while it holds the entire public record.
+// The zero value is only live.
 type Health struct {
-	ready atomic.Pointer[func(context.Context) error]
+	ready, whole atomic.Pointer[func(context.Context) error]
 }
 
 // Ask makes ready the judge of each probe from now on. Its error is shown to whoever probes.
 func (h *Health) Ask(ready func(context.Context) error) { h.ready.Store(&ready) }
 
+// AskWhole is [Health.Ask] for the third question.
+func (h *Health) AskWhole(whole func(context.Context) error) { h.whole.Store(&whole) }
+
 func (h *Health) serveLive(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "live") }
 
 func (h *Health) serveReady(w http.ResponseWriter, r *http.Request) {
+	probe(w, r, "ready", h.ready.Load())
+}
+func (h *Health) serveWhole(w http.ResponseWriter, r *http.Request) {
+	probe(w, r, "whole", h.whole.Load())
+}
+
+func probe(w http.ResponseWriter, r *http.Request, state string, judge *func(context.Context) error) {
 	ctx, cancel := context.WithTimeout(r.Context(), readyTimeout)
 	defer cancel()
 	err := errStarting
-	if ready := h.ready.Load(); ready != nil {
-		err = (*ready)(ctx)
+	if judge != nil {
+		err = (*judge)(ctx)
 	}
 	if err != nil {
-		http.Error(w, "not ready: "+err.Error(), http.StatusServiceUnavailable)
+		http.Error(w, "not "+state+": "+err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	fmt.Fprintln(w, "ready")
+	fmt.Fprintln(w, state)
 }

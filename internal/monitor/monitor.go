@@ -30,6 +30,7 @@ func Serve(address string, health *Health, log *slog.Logger) (stop func(), err e
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /health/live", health.serveLive)
 	mux.HandleFunc("GET /health/ready", health.serveReady)
+	mux.HandleFunc("GET /health/whole", health.serveWhole)
 	mux.Handle("GET /metrics", promhttp.Handler())
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)

@@ -2037,6 +2037,7 @@ type Agenda struct {
 	Ceremonies     uint32                 `protobuf:"varint,9,opt,name=ceremonies,proto3" json:"ceremonies,omitempty"`                                      // how many have begun
 	Stranding      []uint32               `protobuf:"varint,10,rep,packed,name=stranding,proto3" json:"stranding,omitempty"`                                // epochs of keys of which some member has no share
 	NextSearchMs   int64                  `protobuf:"varint,21,opt,name=next_search_ms,json=nextSearchMs,proto3" json:"next_search_ms,omitempty"`           // no panel searches for a patch before this time
+	Disputes       []*Dispute             `protobuf:"bytes,22,rep,name=disputes,proto3" json:"disputes,omitempty"`
 	Timetable      []*Appointment         `protobuf:"bytes,30,rep,name=timetable,proto3" json:"timetable,omitempty"`
 	TickedHeight   uint64                 `protobuf:"varint,31,opt,name=ticked_height,json=tickedHeight,proto3" json:"ticked_height,omitempty"` // of the last Tick
 	unknownFields  protoimpl.UnknownFields
@@ -2155,6 +2156,13 @@ func (x *Agenda) GetNextSearchMs() int64 {
 		return x.NextSearchMs
 	}
 	return 0
+}
+
+func (x *Agenda) GetDisputes() []*Dispute {
+	if x != nil {
+		return x.Disputes
+	}
+	return nil
 }
 
 func (x *Agenda) GetTimetable() []*Appointment {
@@ -3032,6 +3040,83 @@ func (x *Accusation) GetAccusers() []uint32 {
 	return nil
 }
 
+// Dispute asks every member to check a share that one of them says is false.
+type Dispute struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
+	Accused       uint32                 `protobuf:"varint,2,opt,name=accused,proto3" json:"accused,omitempty"`
+	Evidence      []byte                 `protobuf:"bytes,3,opt,name=evidence,proto3" json:"evidence,omitempty"` // the hash of the signed share
+	Accuser       uint32                 `protobuf:"varint,4,opt,name=accuser,proto3" json:"accuser,omitempty"`  // who holds it
+	UntilMs       int64                  `protobuf:"varint,5,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dispute) Reset() {
+	*x = Dispute{}
+	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dispute) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dispute) ProtoMessage() {}
+
+func (x *Dispute) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
+func (*Dispute) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *Dispute) GetTally() uint64 {
+	if x != nil {
+		return x.Tally
+	}
+	return 0
+}
+
+func (x *Dispute) GetAccused() uint32 {
+	if x != nil {
+		return x.Accused
+	}
+	return 0
+}
+
+func (x *Dispute) GetEvidence() []byte {
+	if x != nil {
+		return x.Evidence
+	}
+	return nil
+}
+
+func (x *Dispute) GetAccuser() uint32 {
+	if x != nil {
+		return x.Accuser
+	}
+	return 0
+}
+
+func (x *Dispute) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
 // Lie is misconduct with evidence that anyone can check.
 type Lie struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3047,7 +3132,7 @@ type Lie struct {
 
 func (x *Lie) Reset() {
 	*x = Lie{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +3144,7 @@ func (x *Lie) String() string {
 func (*Lie) ProtoMessage() {}
 
 func (x *Lie) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3072,7 +3157,7 @@ func (x *Lie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lie.ProtoReflect.Descriptor instead.
 func (*Lie) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{38}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Lie) GetLiar() *Party {
@@ -3128,7 +3213,7 @@ type Exposure struct {
 
 func (x *Exposure) Reset() {
 	*x = Exposure{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3140,7 +3225,7 @@ func (x *Exposure) String() string {
 func (*Exposure) ProtoMessage() {}
 
 func (x *Exposure) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3153,7 +3238,7 @@ func (x *Exposure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exposure.ProtoReflect.Descriptor instead.
 func (*Exposure) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{39}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Exposure) GetVotes() bool {
@@ -3181,7 +3266,7 @@ type Board struct {
 
 func (x *Board) Reset() {
 	*x = Board{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3193,7 +3278,7 @@ func (x *Board) String() string {
 func (*Board) ProtoMessage() {}
 
 func (x *Board) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3206,7 +3291,7 @@ func (x *Board) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Board.ProtoReflect.Descriptor instead.
 func (*Board) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{40}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Board) GetRows() uint64 {
@@ -3242,7 +3327,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3254,7 +3339,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3267,7 +3352,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{41}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Row) GetTally() uint64 {
@@ -3359,7 +3444,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3456,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3469,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{42}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -3559,7 +3644,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x06cohort\x18\x04 \x03(\rR\x06cohort\"B\n" +
 	"\vAppointment\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x15\n" +
-	"\x06due_ms\x18\x02 \x01(\x03R\x05dueMs\"\xd7\x03\n" +
+	"\x06due_ms\x18\x02 \x01(\x03R\x05dueMs\"\x8b\x04\n" +
 	"\x06Agenda\x12\x18\n" +
 	"\atallies\x18\x01 \x01(\x04R\atallies\x12,\n" +
 	"\x06offers\x18\x02 \x03(\v2\x14.tallyboard.v1.OfferR\x06offers\x12\x1e\n" +
@@ -3577,7 +3662,8 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"ceremonies\x12\x1c\n" +
 	"\tstranding\x18\n" +
 	" \x03(\rR\tstranding\x12$\n" +
-	"\x0enext_search_ms\x18\x15 \x01(\x03R\fnextSearchMs\x128\n" +
+	"\x0enext_search_ms\x18\x15 \x01(\x03R\fnextSearchMs\x122\n" +
+	"\bdisputes\x18\x16 \x03(\v2\x16.tallyboard.v1.DisputeR\bdisputes\x128\n" +
 	"\ttimetable\x18\x1e \x03(\v2\x1a.tallyboard.v1.AppointmentR\ttimetable\x12#\n" +
 	"\rticked_height\x18\x1f \x01(\x04R\ftickedHeight\"\xbd\x01\n" +
 	"\x05Offer\x125\n" +
@@ -3659,7 +3745,13 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x04role\x18\x01 \x01(\x0e2\x13.tallyboard.v1.RoleR\x04role\x12\x18\n" +
 	"\aaccused\x18\x02 \x01(\rR\aaccused\x12\x1a\n" +
 	"\bevidence\x18\x03 \x01(\fR\bevidence\x12\x1a\n" +
-	"\baccusers\x18\x04 \x03(\rR\baccusers\"\xe1\x01\n" +
+	"\baccusers\x18\x04 \x03(\rR\baccusers\"\x8a\x01\n" +
+	"\aDispute\x12\x14\n" +
+	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x18\n" +
+	"\aaccused\x18\x02 \x01(\rR\aaccused\x12\x1a\n" +
+	"\bevidence\x18\x03 \x01(\fR\bevidence\x12\x18\n" +
+	"\aaccuser\x18\x04 \x01(\rR\aaccuser\x12\x19\n" +
+	"\buntil_ms\x18\x05 \x01(\x03R\auntilMs\"\xe1\x01\n" +
 	"\x03Lie\x12(\n" +
 	"\x04liar\x18\x01 \x01(\v2\x14.tallyboard.v1.PartyR\x04liar\x12\x12\n" +
 	"\x04what\x18\x02 \x01(\tR\x04what\x12%\n" +
@@ -3731,7 +3823,7 @@ func file_tallyboard_v1_state_proto_rawDescGZIP() []byte {
 }
 
 var file_tallyboard_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tallyboard_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_tallyboard_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_tallyboard_v1_state_proto_goTypes = []any{
 	(Role)(0),             // 0: tallyboard.v1.Role
 	(Cause)(0),            // 1: tallyboard.v1.Cause
@@ -3774,74 +3866,76 @@ var file_tallyboard_v1_state_proto_goTypes = []any{
 	(*Candidate)(nil),     // 38: tallyboard.v1.Candidate
 	(*Claim)(nil),         // 39: tallyboard.v1.Claim
 	(*Accusation)(nil),    // 40: tallyboard.v1.Accusation
-	(*Lie)(nil),           // 41: tallyboard.v1.Lie
-	(*Exposure)(nil),      // 42: tallyboard.v1.Exposure
-	(*Board)(nil),         // 43: tallyboard.v1.Board
-	(*Row)(nil),           // 44: tallyboard.v1.Row
-	(*Refusal)(nil),       // 45: tallyboard.v1.Refusal
-	(*Endorsement)(nil),   // 46: tallyboard.v1.Endorsement
-	(*Handover)(nil),      // 47: tallyboard.v1.Handover
-	(*ShareSet)(nil),      // 48: tallyboard.v1.ShareSet
-	(*Change)(nil),        // 49: tallyboard.v1.Change
-	(*Card)(nil),          // 50: tallyboard.v1.Card
-	(*ChallengeSpec)(nil), // 51: tallyboard.v1.ChallengeSpec
-	(*Signed)(nil),        // 52: tallyboard.v1.Signed
-	(*ProofDue)(nil),      // 53: tallyboard.v1.ProofDue
-	(*JobSpec)(nil),       // 54: tallyboard.v1.JobSpec
-	(*DoubleSigning)(nil), // 55: tallyboard.v1.DoubleSigning
+	(*Dispute)(nil),       // 41: tallyboard.v1.Dispute
+	(*Lie)(nil),           // 42: tallyboard.v1.Lie
+	(*Exposure)(nil),      // 43: tallyboard.v1.Exposure
+	(*Board)(nil),         // 44: tallyboard.v1.Board
+	(*Row)(nil),           // 45: tallyboard.v1.Row
+	(*Refusal)(nil),       // 46: tallyboard.v1.Refusal
+	(*Endorsement)(nil),   // 47: tallyboard.v1.Endorsement
+	(*Handover)(nil),      // 48: tallyboard.v1.Handover
+	(*ShareSet)(nil),      // 49: tallyboard.v1.ShareSet
+	(*Change)(nil),        // 50: tallyboard.v1.Change
+	(*Card)(nil),          // 51: tallyboard.v1.Card
+	(*ChallengeSpec)(nil), // 52: tallyboard.v1.ChallengeSpec
+	(*Signed)(nil),        // 53: tallyboard.v1.Signed
+	(*ProofDue)(nil),      // 54: tallyboard.v1.ProofDue
+	(*JobSpec)(nil),       // 55: tallyboard.v1.JobSpec
+	(*DoubleSigning)(nil), // 56: tallyboard.v1.DoubleSigning
 }
 var file_tallyboard_v1_state_proto_depIdxs = []int32{
 	4,  // 0: tallyboard.v1.Certificate.checkpoint:type_name -> tallyboard.v1.Checkpoint
-	46, // 1: tallyboard.v1.Certificate.endorsements:type_name -> tallyboard.v1.Endorsement
-	47, // 2: tallyboard.v1.Certificate.handovers:type_name -> tallyboard.v1.Handover
+	47, // 1: tallyboard.v1.Certificate.endorsements:type_name -> tallyboard.v1.Endorsement
+	48, // 2: tallyboard.v1.Certificate.handovers:type_name -> tallyboard.v1.Handover
 	5,  // 3: tallyboard.v1.Witness.certificate:type_name -> tallyboard.v1.Certificate
 	6,  // 4: tallyboard.v1.Receipt.witness:type_name -> tallyboard.v1.Witness
-	48, // 5: tallyboard.v1.Receipt.shares:type_name -> tallyboard.v1.ShareSet
+	49, // 5: tallyboard.v1.Receipt.shares:type_name -> tallyboard.v1.ShareSet
 	6,  // 6: tallyboard.v1.JobReceipt.witness:type_name -> tallyboard.v1.Witness
 	11, // 7: tallyboard.v1.Roster.members:type_name -> tallyboard.v1.Member
 	11, // 8: tallyboard.v1.Roster.retired:type_name -> tallyboard.v1.Member
-	49, // 9: tallyboard.v1.Succession.change:type_name -> tallyboard.v1.Change
-	46, // 10: tallyboard.v1.Succession.endorsements:type_name -> tallyboard.v1.Endorsement
-	50, // 11: tallyboard.v1.Member.card:type_name -> tallyboard.v1.Card
+	50, // 9: tallyboard.v1.Succession.change:type_name -> tallyboard.v1.Change
+	47, // 10: tallyboard.v1.Succession.endorsements:type_name -> tallyboard.v1.Endorsement
+	51, // 11: tallyboard.v1.Member.card:type_name -> tallyboard.v1.Card
 	0,  // 12: tallyboard.v1.Party.role:type_name -> tallyboard.v1.Role
-	51, // 13: tallyboard.v1.Challenge.spec:type_name -> tallyboard.v1.ChallengeSpec
+	52, // 13: tallyboard.v1.Challenge.spec:type_name -> tallyboard.v1.ChallengeSpec
 	20, // 14: tallyboard.v1.Panel.seats:type_name -> tallyboard.v1.Seat
 	21, // 15: tallyboard.v1.Panel.cells:type_name -> tallyboard.v1.Cell
 	21, // 16: tallyboard.v1.Panel.patches:type_name -> tallyboard.v1.Cell
-	50, // 17: tallyboard.v1.Hospital.card:type_name -> tallyboard.v1.Card
+	51, // 17: tallyboard.v1.Hospital.card:type_name -> tallyboard.v1.Card
 	24, // 18: tallyboard.v1.Hospital.duties:type_name -> tallyboard.v1.Duty
-	50, // 19: tallyboard.v1.Team.card:type_name -> tallyboard.v1.Card
+	51, // 19: tallyboard.v1.Team.card:type_name -> tallyboard.v1.Card
 	26, // 20: tallyboard.v1.Team.entrants:type_name -> tallyboard.v1.Entrant
 	34, // 21: tallyboard.v1.Final.sealed:type_name -> tallyboard.v1.Moment
 	30, // 22: tallyboard.v1.Agenda.offers:type_name -> tallyboard.v1.Offer
-	28, // 23: tallyboard.v1.Agenda.timetable:type_name -> tallyboard.v1.Appointment
-	52, // 24: tallyboard.v1.Offer.submission:type_name -> tallyboard.v1.Signed
-	53, // 25: tallyboard.v1.Offer.proof:type_name -> tallyboard.v1.ProofDue
-	52, // 26: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
-	34, // 27: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
-	35, // 28: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
-	36, // 29: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
-	53, // 30: tallyboard.v1.Tally.proof:type_name -> tallyboard.v1.ProofDue
-	34, // 31: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
-	54, // 32: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
-	34, // 33: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
-	1,  // 34: tallyboard.v1.Job.stopped:type_name -> tallyboard.v1.Cause
-	34, // 35: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
-	34, // 36: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
-	34, // 37: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
-	38, // 38: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
-	39, // 39: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
-	40, // 40: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
-	0,  // 41: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
-	14, // 42: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
-	34, // 43: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
-	55, // 44: tallyboard.v1.Lie.double_signing:type_name -> tallyboard.v1.DoubleSigning
-	2,  // 45: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	41, // 23: tallyboard.v1.Agenda.disputes:type_name -> tallyboard.v1.Dispute
+	28, // 24: tallyboard.v1.Agenda.timetable:type_name -> tallyboard.v1.Appointment
+	53, // 25: tallyboard.v1.Offer.submission:type_name -> tallyboard.v1.Signed
+	54, // 26: tallyboard.v1.Offer.proof:type_name -> tallyboard.v1.ProofDue
+	53, // 27: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
+	34, // 28: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
+	35, // 29: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
+	36, // 30: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
+	54, // 31: tallyboard.v1.Tally.proof:type_name -> tallyboard.v1.ProofDue
+	34, // 32: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
+	55, // 33: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
+	34, // 34: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
+	1,  // 35: tallyboard.v1.Job.stopped:type_name -> tallyboard.v1.Cause
+	34, // 36: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
+	34, // 37: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
+	34, // 38: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
+	38, // 39: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
+	39, // 40: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
+	40, // 41: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
+	0,  // 42: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
+	14, // 43: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
+	34, // 44: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
+	56, // 45: tallyboard.v1.Lie.double_signing:type_name -> tallyboard.v1.DoubleSigning
+	2,  // 46: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_state_proto_init() }
@@ -3857,7 +3951,7 @@ func file_tallyboard_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_state_proto_rawDesc), len(file_tallyboard_v1_state_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,12 +2,14 @@ package rogue
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"slices"
 
 	"connectrpc.com/connect"
 
 	"github.com/tallyboard/tallyboard/internal/bench/workload"
+	"github.com/tallyboard/tallyboard/internal/group"
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/wire"
 	"github.com/tallyboard/tallyboard/internal/wire/wireconnect"
@@ -87,13 +89,17 @@ func (s *outgoing) Send(message any) error {
 	return s.StreamingClientConn.Send(&wire.Notes{Notes: notes})
 }
 
-// falseShare gives every peer the same bytes, which is what lets them agree on the evidence.
+// falseShare gives every peer the same bytes on even tallies. On odd ones each gets its own, so that
+// no two have the same evidence.
 func (m *rogueMember) falseShare(note *wire.Note) *wire.Note {
 	share, err := wire.Decode[wire.Share](note.GetShare().Payload)
 	if err != nil {
 		return note
 	}
 	share.Proved = falsified(share.Proved)
+	if share.Tally%2 == 1 {
+		rand.Read(share.Proved[len(share.Proved)-group.ScalarSize:][1:9])
+	}
 	return &wire.Note{Is: &wire.Note_Share{Share: m.key.Sign(m.trust.ID, share)}}
 }
 

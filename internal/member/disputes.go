@@ -1,0 +1,89 @@
+package member
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/tally"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// clearedShares is how many groundless accusations a member remembers, so as to check each only once.
+const clearedShares = 1024
+
+// reviewDisputes wants the evidence of each false share that another member has been sent.
+// A liar may send each member a different one, so that no f+1 would ever have the same.
+func (m *member) reviewDisputes(v *ledger.View, agenda *wire.Agenda, wanted map[string]errand) error {
+	for _, dispute := range agenda.Disputes {
+		progress, err := v.Progress(dispute.Tally)
+		if err != nil {
+			return err
+		}
+		name := fmt.Sprint("dispute", dispute.Tally, dispute.Accused, dispute.Evidence)
+		joined := slices.ContainsFunc(progress.Accusations, func(a *wire.Accusation) bool {
+			return a.Role == wire.Role_ROLE_MEMBER && a.Accused == dispute.Accused &&
+				bytes.Equal(a.Evidence, dispute.Evidence) && slices.Contains(a.Accusers, m.replica.Self())
+		})
+		if !joined && !ledger.Lapsed(dispute, v.At()) && !m.cleared.Contains(name) {
+			wanted[name] = func(ctx context.Context) error { return m.chaseDispute(ctx, name, dispute) }
+		}
+	}
+	return nil
+}
+
+// chaseDispute joins an accusation, once this member has checked the evidence for itself.
+func (m *member) chaseDispute(ctx context.Context, name string, dispute *wire.Dispute) error {
+	t, err := read(m.replica, func(v *ledger.View) (*wire.Tally, error) { return v.Tally(dispute.Tally) })
+	if err != nil {
+		return err
+	}
+	body, err := m.findEvidence(ctx, t.Id, dispute.Evidence, []uint32{dispute.Accuser})
+	if err != nil {
+		return err
+	}
+	sum, err := m.sumAgain(ctx, t)
+	if err != nil {
+		return err
+	}
+	if err := m.checkFalseShare(t, sum, dispute.Accused, body); err != nil {
+		m.cleared.Add(name, struct{}{})
+		return err
+	}
+	ticket, err := m.accuseMember(t, dispute.Accused, body)
+	if err == nil {
+		select {
+		case <-ticket.ended:
+		case <-ctx.Done():
+		}
+	}
+	return err
+}
+
+// checkFalseShare returns nil if body is a share of this sum that the accused signed, with a false proof.
+func (m *member) checkFalseShare(t *wire.Tally, sum *tally.Sum, accused uint32, body []byte) error {
+	signed, err := wire.Decode[wire.Signed](body)
+	if err != nil {
+		return err
+	}
+	share, err := ledger.OpenShare(m.trust.ID, m.replica.Roster(), t, sum, signed)
+	if err != nil || share.Member != accused {
+		return cmp.Or(err, errors.New("a member accuses one member over another's share"))
+	}
+	if _, errs := sum.CheckShares([]tally.SentShare{share}); errs[0] == nil {
+		return errors.New("a member accuses another over a good share")
+	}
+	return nil
+}
+
+// accuseMember keeps a false share as evidence, and only then says so.
+func (m *member) accuseMember(t *wire.Tally, accused uint32, evidence []byte) (*ticket, error) {
+	if err := m.put(m.evidence, t.Id, evidence); err != nil {
+		return nil, err
+	}
+	return m.vouches.add(&wire.Vouch{FalseShares: []*wire.ShareRef{{Tally: t.Number, Member: accused, Hash: wire.Hash(evidence)}}}), nil
+}

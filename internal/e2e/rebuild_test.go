@@ -38,7 +38,9 @@ func TestAWipedMemberNeitherVotesNorAnswersUntilItHasTheBodies(t *testing.T) {
 	time.Sleep(watchFor)
 	victim.Kill()
 	ok(t, victim.Start())
-	c.await(func() error { return atLeast(2, timesInLog(victim, "neither votes nor answers"), "rebuilds have begun") })
+	c.await(func() error {
+		return atLeast(2, timesInLog(victim, "neither votes nor answers"), "rebuilds have begun")
+	})
 	time.Sleep(2 * watchFor)
 	if _, err := d.Read(c.ctx, &wire.ReadRequest{Query: about(open)}); err == nil || len(invited) > 0 {
 		t.Fatalf("it answered or voted without the bodies: %v", err)

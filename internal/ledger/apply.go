@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/cohort"
 	"github.com/tallyboard/tallyboard/internal/dkg"
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/merkle"
@@ -24,6 +25,9 @@ type Outcome struct {
 	Roster     *wire.Roster
 	Writes     []merkle.Write // for the store
 	Verdicts   []error        // for each entry, nil or a wire.Refusal
+	// Histories holds, for each tally that rule 6 sealed, what its panel remembered just afterwards.
+	// The state shows that only after a block's last seal, and a checker needs it for every one.
+	Histories map[uint64]cohort.History
 }
 
 // Genesis returns the state before the first block.
@@ -72,7 +76,11 @@ func Apply(store merkle.Reader, prev *wire.Checkpoint, block *wire.Block) (_ *Ou
 	s.handOver()
 	s.settleOffers()
 	s.sealReady()
-	return s.outcome(tree, verdicts)
+	outcome, err := s.outcome(tree, verdicts)
+	if err == nil {
+		outcome.Histories = s.histories
+	}
+	return outcome, err
 }
 
 // Try returns the verdict that an entry would get in the block after at. It changes nothing.
@@ -111,6 +119,8 @@ type step struct {
 	stirredTallies map[uint64]bool
 	stirredPanels  map[string]bool
 
+	histories map[uint64]cohort.History // for the Outcome
+
 	parsedCeremonies map[uint32]*dkg.Ceremony // parsing checks every deal again
 }
 
@@ -125,6 +135,7 @@ func newStep(tree *merkle.Tree, at *wire.Checkpoint) *step {
 		quorum:         identity.Quorum(len(roster.Members)),
 		stirredTallies: map[uint64]bool{},
 		stirredPanels:  map[string]bool{},
+		histories:      map[uint64]cohort.History{},
 
 		parsedCeremonies: map[uint32]*dkg.Ceremony{},
 	}

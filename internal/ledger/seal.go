@@ -77,6 +77,7 @@ func (s *step) seal(t *wire.Tally) bool {
 		return false
 	}
 	remember(panel, history)
+	s.histories[t.Number] = CohortHistory(panel)
 	s.sealOver(t, convert[uint32](seats))
 	return true
 }

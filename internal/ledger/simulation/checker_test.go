@@ -3,7 +3,6 @@ package simulation
 import (
 	"bytes"
 	"fmt"
-	"reflect"
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/audit"
@@ -20,8 +19,9 @@ type checker struct {
 	good     []string                  // the reports whose proofs would hold
 	vouchers map[string][]uint32       // of each body, as ordered
 	cells    map[string][][]int        // by panel, worked out from the cohorts
-	before   map[string]cohort.History // of each panel, as the last block left it
-	sealed   []string                  // the panels on which this block's seals have been checked so far
+	before   map[string]cohort.History // of each panel, as the last seal that was checked left it
+	after    map[uint64]cohort.History // by tally, as the ledger says that each seal of this block left it
+	changed  map[string]bool           // the panels with patches that this block's seals have changed so far
 	stages   map[uint64]int            // how far each tally has been checked
 	spent    map[uint32]uint64         // by seat, the cost of the rounds that it was sealed into
 	lies     uint64
@@ -55,12 +55,12 @@ func (w *world) checkRecord() {
 	}
 }
 
-func (w *world) check() {
-	w.sealed = nil
+func (w *world) check(outcome *ledger.Outcome) {
+	w.after, w.changed = outcome.Histories, map[string]bool{}
 	if w.changing {
 		w.checkRoster()
 		w.checkPanel(trainingPanel)
-		defer func() { w.before[trainingPanel] = w.history(trainingPanel) }()
+		defer w.checkHistory(trainingPanel)
 	}
 	for _, name := range challenges {
 		w.checkPanel(ledger.TestPanel(name))
@@ -71,7 +71,7 @@ func (w *world) check() {
 		}
 	}
 	for _, name := range challenges {
-		w.before[ledger.TestPanel(name)] = w.history(ledger.TestPanel(name))
+		w.checkHistory(ledger.TestPanel(name))
 	}
 	for ; w.lies < ledgertest.Must(w.view.Directory()).Lies; w.lies++ {
 		lie := ledgertest.Must(w.view.Lie(w.lies + 1))
@@ -97,6 +97,7 @@ func (w *world) checkPanel(name string) {
 	}
 	if newCell != nil {
 		w.cells[name] = append(w.cells[name], newCell)
+		w.before[name] = cohort.History{Cells: append(w.before[name].Cells, newCell), Patches: w.before[name].Patches}
 		w.events["cells of latecomers"] += min(known, 1)
 	}
 	for seat := range panel.Seats {
@@ -157,7 +158,7 @@ func (w *world) checkSeal(t *wire.Tally) {
 	rule := w.rule(t.Panel)
 	in := func(seat int) bool { return slices.Contains(t.Seal.Cohort, uint32(seat)) }
 	best := w.dueCohort(rule, t.Panel, func(seat int) bool { return in(seat) || asked(seat) && w.hospitals[seat].isHealthy() })
-	w.sealed = append(w.sealed, t.Panel)
+	w.followSeal(t)
 	var lost int64
 	for _, seat := range best {
 		lost += int64(rule.Records[seat])
@@ -183,32 +184,44 @@ func (w *world) checkSeal(t *wire.Tally) {
 	w.cells[t.Panel] = cells
 }
 
-// history returns a panel's cells and patches.
-func (w *world) history(panel string) cohort.History {
-	h := ledger.CohortHistory(ledgertest.Must(w.view.Panel(panel)))
-	return cohort.History{Cells: h.Cells, Patches: h.Patches}
+// followSeal takes the cells and patches that a seal left. It may only have divided cells and added a patch.
+func (w *world) followSeal(t *wire.Tally) {
+	before := w.before[t.Panel]
+	after, told := w.after[t.Number]
+	kept := len(before.Patches)
+	w.require(told && len(after.Patches) >= kept && len(after.Patches) <= kept+1 && sameSets(before.Patches, after.Patches[:kept]),
+		"tally %d turned the patches %v into %v", t.Number, before.Patches, after.Patches)
+	for _, cell := range after.Cells {
+		holds := func(old []int) bool {
+			return !slices.ContainsFunc(cell, func(seat int) bool { return !slices.Contains(old, seat) })
+		}
+		w.require(slices.ContainsFunc(before.Cells, holds), "tally %d made the cell %v from %v", t.Number, cell, before.Cells)
+	}
+	if w.changed[t.Panel] {
+		w.events["seals after another changed a patched panel"]++
+	}
+	if len(after.Patches) > 0 && (len(after.Patches) > kept || len(after.Cells) > len(before.Cells)) {
+		w.changed[t.Panel] = true
+	}
+	w.before[t.Panel] = cohort.History{Cells: after.Cells, Patches: after.Patches}
 }
 
-// dueCohort returns a cohort that a seal of this block could have had. Until a panel has a
-// patch, its cells follow from its cohorts. After that they are the ledger's word, and the
-// audit's record checks that they are safe.
-func (w *world) dueCohort(rule cohort.Rule, panel string, available func(seat int) bool) (seats []int) {
-	before, now := w.before[panel], w.history(panel)
-	switch {
-	case len(now.Patches) == 0:
-		seats, _, _ = rule.Choose(cohort.History{Cells: w.cells[panel]}, available)
-	case reflect.DeepEqual(before, now):
-		seats, _, _ = rule.Choose(now, available)
-	case !slices.Contains(w.sealed, panel): // Seals are made oldest first, and only they split or patch.
-		seats, _, _ = rule.Choose(before, available)
-	default: // An earlier seal of this block may have changed them, so only whole cells are certain.
-		w.events["blocks that changed a patched panel"] = 1
-		for _, cell := range before.Cells {
-			if !slices.ContainsFunc(cell, func(seat int) bool { return !available(seat) }) {
-				seats = append(seats, cell...)
-			}
-		}
+// checkHistory sees that the steps which the ledger told of lead to the cells and patches that it has stored.
+func (w *world) checkHistory(panel string) {
+	told, stored := w.before[panel], ledger.CohortHistory(ledgertest.Must(w.view.Panel(panel)))
+	w.require(sameSets(told.Cells, stored.Cells) && sameSets(told.Patches, stored.Patches), "%s should have %v, and has %v", panel, told, stored)
+}
+
+func sameSets(a, b [][]int) bool { return slices.EqualFunc(a, b, slices.Equal) }
+
+// dueCohort returns the cohort that the next seal could have had. Until a panel has a patch, its cells follow
+// from its cohorts. After that they are the ledger's word, and the audit's record checks that they are safe.
+func (w *world) dueCohort(rule cohort.Rule, panel string, available func(seat int) bool) []int {
+	before := w.before[panel]
+	if len(before.Patches) == 0 {
+		before.Cells = w.cells[panel]
 	}
+	seats, _, _ := rule.Choose(before, available)
 	return seats
 }
 

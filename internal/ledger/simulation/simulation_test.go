@@ -32,8 +32,10 @@ func seeds(usual uint64, failed ...uint64) (seeds []uint64) {
 	return append(seeds, failed...)
 }
 
+// In the two seeds that are added, a seal follows one that made a patch in the same block.
 func TestSchedules(t *testing.T) {
-	playAll(t, seeds(200), false, "quotas used up", "days changed", "cells split", "cells of latecomers", "tallies held", "hospitals silent", "hospitals stalled", "lies recorded")
+	playAll(t, seeds(200, 411, 423), false, "quotas used up", "days changed", "cells split", "cells of latecomers", "tallies held", "hospitals silent", "hospitals stalled", "lies recorded",
+		"seals after another changed a patched panel")
 }
 
 func TestSchedulesWithChangesAndTraining(t *testing.T) {

@@ -186,7 +186,7 @@ func (w *world) step() {
 	}
 	w.observe(outcome)
 	w.look()
-	w.check()
+	w.check(outcome)
 	w.turn++
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"strings"
 	"time"
 
@@ -34,7 +35,7 @@ func falseAnswer(err error) error { return fmt.Errorf("%w: %v", errFalse, err) }
 func ask[R, T any](ctx context.Context, c *Client, p *pace, send func(context.Context, *member) (R, error), check func(R) (T, error)) (none T, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	q := &poll{unasked: c.preferredFor(p), silent: map[*member]time.Time{}, failures: map[*member]error{}, faulty: identity.Faulty(len(c.members))}
+	q := &poll{unasked: c.preferredFor(p), silent: map[*member]time.Time{}, failures: map[*member]error{}, busy: map[*member]time.Time{}, faulty: identity.Faulty(len(c.members))}
 	replies := make(chan reply[R])
 	delay := p.delay()
 	for more := 1; ; {
@@ -118,11 +119,18 @@ type poll struct {
 	unasked    []*member
 	silent     map[*member]time.Time // asked at this time, and not yet heard from
 	failures   map[*member]error     // the latest of each
+	busy       map[*member]time.Time // by when each that is shedding load should have been heard from again
 	replayedAt time.Time             // when they first agreed that it is a replay
 	agreedAt   time.Time             // when more than f first refused for one reason
 }
 
+// take returns the next members to ask. There are none while more than f are shedding load: one of
+// those is honest and will be asked again, and going round the rest would only add to the load.
 func (q *poll) take(n int) []*member {
+	maps.DeleteFunc(q.busy, func(_ *member, until time.Time) bool { return time.Now().After(until) })
+	if len(q.busy) > q.faulty {
+		return nil
+	}
 	next := q.unasked[:min(n, len(q.unasked))]
 	q.unasked = q.unasked[len(next):]
 	for _, m := range next {
@@ -134,6 +142,10 @@ func (q *poll) take(n int) []*member {
 // note records a failure, and reports whether it was a refusal.
 func (q *poll) note(m *member, err error) (refused bool) {
 	delete(q.silent, m)
+	delete(q.busy, m)
+	if rest := link.RetryAfter(err); rest > 0 {
+		q.busy[m] = time.Now().Add(rest + longestDelay)
+	}
 	q.failures[m] = err
 	if _, refused = err.(*wire.Refusal); !refused {
 		m.fail(err)

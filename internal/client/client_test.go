@@ -79,6 +79,7 @@ func TestLiars(t *testing.T) {
 	t.Run("swallowed entry", s.testSwallowedEntry)
 	t.Run("replayed entry", s.testReplayedEntry)
 	t.Run("slow members", s.testSlowMembers)
+	t.Run("busy members", s.testBusyMembers)
 	t.Run("leaderboard", s.testLeaderboard)
 	t.Run("submit", s.testSubmit)
 	t.Run("silent streams", s.testSilentStreams)
@@ -238,6 +239,22 @@ func (s *scene) testSlowMembers(t *testing.T) {
 	// With no memory, each would be asked in a third of the calls or more.
 	if held.Load() > calls/10 || shed.Load() > calls/10 {
 		t.Errorf("of %d calls, %d went to the paused member and %d to the busy one", calls, held.Load(), shed.Load())
+	}
+}
+
+func (s *scene) testBusyMembers(t *testing.T) {
+	var sent atomic.Int32
+	busy := front{before: func(_ context.Context, request proto.Message) error {
+		if _, ok := request.(*wire.SubmitRequest); ok && sent.Add(1) <= 2 {
+			return link.Busy("the queue is full", 2*time.Second)
+		}
+		return nil
+	}}
+	// The third call may only be a second try, since f+1 members have said when.
+	began := time.Now()
+	must(through(t, s.Consortium, busy, busy, busy, busy).Submit(s.ctx, s.team, challenge, s.model(0), ""))
+	if took := time.Since(began); took < 2*time.Second {
+		t.Errorf("the model was sent %d times in %v", sent.Load(), took)
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 const (
 	followers    = 2
 	shortestTurn = 2 * time.Second
-	longestTurn  = 8 * time.Second
+	longestTurn  = 20 * time.Second
 )
 
 // Wait returns a submission's receipt, checked in full, as soon as its score is published.

@@ -67,6 +67,7 @@ type Config struct {
 type Node struct {
 	node    *node.Node
 	app     *app
+	pacer   *pacer
 	chain   string
 	routes  link.Routes
 	db      *statedb.DB
@@ -90,9 +91,10 @@ func Start(c Config, machine Machine) (_ *Node, err error) {
 	if n.ordered, err = lru.New[types.TxKey, struct{}](rememberedEntries); err != nil {
 		return nil, err
 	}
+	n.pacer = newPacer(c.Signer, settings.Consensus, n.nextIsAway)
 	n.node, err = node.NewNode(
 		settings,
-		newPacer(c.Signer, settings.Consensus, n.nextIsAway),
+		n.pacer,
 		&p2p.NodeKey{PrivKey: ed25519.PrivKey(c.Key.LinkKey())},
 		// Each kind of call has its own lock, so offering an entry does not wait for a block to run.
 		proxy.NewConnSyncLocalClientCreator(n.app),

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cometbft/cometbft/config"
@@ -38,6 +39,9 @@ type pacer struct {
 	// nextIsAway reports whether the proposer who follows this precommit has gone silent.
 	nextIsAway func(precommit *cmtproto.Vote) bool
 
+	// pause and othersPause are time.Durations, and the only fields that other goroutines set: see Node.Ease.
+	pause, othersPause atomic.Int64
+
 	prevote   position
 	prevoteAt time.Time
 	steps     [stepsKept]time.Duration // the latest first
@@ -59,8 +63,10 @@ func (p *pacer) SignVote(chain string, vote *cmtproto.Vote) error {
 	} else if p.prevote == prevote {
 		p.note(now.Sub(p.prevoteAt))
 	}
+	p.timeouts.TimeoutCommit = max(p.shortest.TimeoutCommit, time.Duration(p.pause.Load()))
+	p.timeouts.TimeoutPropose = p.propose + max(time.Duration(p.othersPause.Load())-p.timeouts.TimeoutCommit, 0)
 	// A wrong guess costs one round, and the next vote undoes it.
-	if p.timeouts.TimeoutPropose = p.propose; vote.Type == cmtproto.PrecommitType && p.nextIsAway(vote) {
+	if vote.Type == cmtproto.PrecommitType && p.nextIsAway(vote) {
 		p.timeouts.TimeoutPropose = silentPropose
 	}
 	return nil
@@ -76,6 +82,13 @@ func (p *pacer) note(step time.Duration) {
 	p.propose = stretch(p.shortest.TimeoutPropose)
 	p.timeouts.TimeoutPrevote = stretch(p.shortest.TimeoutPrevote)
 	p.timeouts.TimeoutPrecommit = stretch(p.shortest.TimeoutPrecommit)
+}
+
+// Ease makes this node pause for at least so long after each block, so that blocks are fewer and fuller.
+// Members decide that for themselves, so it also allows for a proposer who pauses for as long as others.
+func (n *Node) Ease(pause, others time.Duration) {
+	n.pacer.pause.Store(int64(pause))
+	n.pacer.othersPause.Store(int64(others))
 }
 
 // nextIsAway reports whether the member who is due to propose after a precommit has been silent for

@@ -54,3 +54,18 @@ func TestOnlyAProposerThatIsAwayIsPassedOver(t *testing.T) {
 		}
 	}
 }
+
+func TestAProposerIsAllowedThePauseThatItMayHaveTaken(t *testing.T) {
+	const shortest, propose = 150 * time.Millisecond, 500 * time.Millisecond
+	timeouts := &config.ConsensusConfig{TimeoutCommit: shortest, TimeoutPropose: propose}
+	n := &Node{pacer: newPacer(types.NewMockPV(), timeouts, func(*cmtproto.Vote) bool { return false })}
+	for _, c := range []struct{ own, others time.Duration }{{time.Second, time.Second}, {0, time.Second}, {0, 0}} {
+		n.Ease(c.own, c.others)
+		if err := n.pacer.SignVote("chain", &cmtproto.Vote{Type: precommit, Height: 1}); err != nil {
+			t.Fatal(err)
+		}
+		if timeouts.TimeoutCommit != max(c.own, shortest) || timeouts.TimeoutCommit+timeouts.TimeoutPropose != max(c.others, shortest)+propose {
+			t.Errorf("%+v: a pause of %v, and then %v for the proposer", c, timeouts.TimeoutCommit, timeouts.TimeoutPropose)
+		}
+	}
+}

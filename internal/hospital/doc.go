@@ -12,7 +12,7 @@
 // Each part owns its state, and hands the next an immutable value:
 //
 //	registrar  keeps the ledger's enrolments in step with the files     watch.go, registrar.go, enrol.go
-//	follower   keeps the newest proved statement of what is owed        follow.go, duties.go
+//	follower   keeps the newest proved statement of what is owed        follow.go, duties.go, horizon.go
 //	foreman    starts a job for each owed tally, and stops the others   foreman.go
 //	job        fetches, runs, proves, notes and delivers one report     job.go, recordset.go
 //	           or, for a round of training, checks, computes and proves round.go, policy.go

@@ -31,8 +31,9 @@ var (
 // A follower listens to several members, and keeps the newest duties that any of them has proved.
 type follower struct {
 	*site
-	log    *slog.Logger
-	duties latest[*duties]
+	log     *slog.Logger
+	duties  latest[*duties]
+	horizon horizon
 
 	accepting sync.Mutex // held from reading duties to replacing them
 	keptEpoch uint32     // under accepting
@@ -88,12 +89,16 @@ func (f *follower) listen(ctx context.Context, m *member) error {
 	defer stream.Close()
 	defer cancel(nil) // before Close, which would wait for the member
 
+	defer f.horizon.forget(m)
+
 	var target uint64 // the best height known, at the time below
 	var since time.Time
 	for stream.Receive() {
 		quiet.Reset(quietLimit)
-		height := stream.Msg().GetCertificate().GetCheckpoint().GetHeight()
-		best, err := f.accept(stream.Msg(), height)
+		f.horizon.advise(m, stream.Msg().Horizon)
+		witness := stream.Msg().Witness
+		height := witness.GetCertificate().GetCheckpoint().GetHeight()
+		best, err := f.accept(witness, height)
 		switch {
 		case err != nil:
 			return err

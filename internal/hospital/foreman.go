@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 )
@@ -15,6 +16,7 @@ type foreman struct {
 	*hospital
 	jobs    map[uint64]*job // by tally
 	running sync.WaitGroup
+	started time.Time // the latest job
 }
 
 func (h *hospital) work(ctx context.Context) {
@@ -23,12 +25,20 @@ func (h *hospital) work(ctx context.Context) {
 	for ctx.Err() == nil {
 		d, newDuties := h.duties.get()
 		seats, newSeats := h.seats.get()
+		horizon, newHorizon := h.horizon.get()
 		for _, j := range unwanted(f.jobs, d, seats, h.faulty()) {
 			j.cancel()
 			delete(f.jobs, j.form.Tally.Number)
 		}
-		f.start(ctx, d, seats)
+		numbers, rest := f.due(d, seats, horizon, time.Now())
+		f.start(ctx, d, seats, numbers)
+		var rested <-chan time.Time
+		if rest > 0 {
+			rested = time.After(rest)
+		}
 		select {
+		case <-rested:
+		case <-newHorizon:
 		case <-newDuties:
 		case <-newSeats:
 		case <-ctx.Done():
@@ -62,7 +72,31 @@ func unwanted(jobs map[uint64]*job, d *duties, seats seats, faulty int) (dropped
 	return dropped
 }
 
-func (f *foreman) start(ctx context.Context, d *duties, seats seats) {
+// due returns the tallies to start on, in order, and how long until one past the horizon is due too, or 0.
+// The hospital owes those as well, so it starts one often enough never to look stalled (rule 5).
+func (f *foreman) due(d *duties, seats seats, horizon uint64, now time.Time) (numbers []uint64, rest time.Duration) {
+	for _, number := range slices.Sorted(maps.Keys(d.owed)) {
+		if f.jobs[number] != nil || seats.ready(d.owed[number].Panel) == nil {
+			continue
+		}
+		if rest = f.started.Add(seats.stall() / 4).Sub(now); number > horizon && rest > 0 {
+			return numbers, rest
+		}
+		numbers, f.started = append(numbers, number), now
+	}
+	return numbers, 0
+}
+
+// stall returns the shortest time without a delivery that makes this hospital absent anywhere.
+func (s seats) stall() time.Duration {
+	shortest := time.Hour
+	for _, seat := range s {
+		shortest = min(shortest, time.Duration(seat.form.Spec.StallMs)*time.Millisecond)
+	}
+	return shortest
+}
+
+func (f *foreman) start(ctx context.Context, d *duties, seats seats, numbers []uint64) {
 	teamJobs := map[string]int{}
 	for _, j := range f.jobs {
 		if j.reached() < delivering {
@@ -70,12 +104,9 @@ func (f *foreman) start(ctx context.Context, d *duties, seats seats) {
 		}
 	}
 	var fresh []*job
-	for _, number := range slices.Sorted(maps.Keys(d.owed)) {
+	for _, number := range numbers {
 		t := d.owed[number]
 		seat := seats.ready(t.Panel)
-		if f.jobs[number] != nil || seat == nil {
-			continue
-		}
 		j := &job{hospital: f.hospital, form: seat.form, set: seat.set}
 		j.form.Tally, j.form.Job, j.turn = t, d.jobs[number], firstTurn(t, j.form.Spec, teamJobs[t.Team])
 		teamJobs[t.Team]++

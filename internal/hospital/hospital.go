@@ -35,6 +35,7 @@ type hospital struct {
 	scheduler *scheduler
 	courier   *courier
 	duties    *latest[*duties] // set by the follower
+	horizon   *horizon         // likewise
 	seats     *latest[seats]   // set by the watcher
 	settled   atomic.Bool      // likewise: every listed set is enrolled and in order
 }
@@ -65,7 +66,7 @@ func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) 
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	follower := newFollower(s, log)
-	h := &hospital{site: s, log: log, fail: fail, scheduler: newScheduler(cfg.cores()), courier: newCourier(ctx, s), duties: &follower.duties, seats: new(latest[seats])}
+	h := &hospital{site: s, log: log, fail: fail, scheduler: newScheduler(cfg.cores()), courier: newCourier(ctx, s), duties: &follower.duties, horizon: &follower.horizon, seats: new(latest[seats])}
 	if h.notebook, err = openNotebook(cfg.Data); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -40,6 +41,10 @@ var (
 	rows        = newTable[wire.Row]("row/")             // by board and number, from 0
 	lies        = newTable[wire.Lie]("lie/")             // by number, from 1
 )
+
+// IsProgress reports whether a record's key is that of the vouching on a tally. Such a record changes
+// with most blocks, and never alone decides a stage.
+func IsProgress(key string) bool { return strings.HasPrefix(key, progresses.prefix) }
 
 // only is the id in a table that has one record.
 const only = ""

@@ -35,6 +35,8 @@ const (
 	// Calls share one connection, but while there is none each would dial its own, and a member
 	// that had gone silent would cost its callers thousands of sockets.
 	maxDials = 4
+	// visitorsIdle is how long a caller without a key keeps a link that it is not using.
+	visitorsIdle = 45 * time.Second
 )
 
 // Routes says how to reach members, where that differs from their cards.
@@ -83,6 +85,10 @@ func Dial(self *identity.Key, member *wire.Card, routes Routes) (*Link, error) {
 			WriteByteTimeout:          pingAfter + pingTimeout,
 			MaxReceiveBufferPerStream: receiveWindow,
 		},
+	}
+	if self == nil {
+		// An open link is pinged, and a crowd of waiting teams would keep one to every member.
+		transport.IdleConnTimeout = visitorsIdle
 	}
 	if routes.Proxy != "" {
 		proxy, err := ParseProxy(routes.Proxy)

@@ -20,7 +20,7 @@ const (
 
 type hospitalAPI struct{ *member }
 
-func (api hospitalAPI) Duties(ctx context.Context, _ *wire.Empty, stream *connect.ServerStream[wire.Witness]) error {
+func (api hospitalAPI) Duties(ctx context.Context, _ *wire.Empty, stream *connect.ServerStream[wire.Assignment]) error {
 	name, err := api.callingHospital(ctx)
 	if err != nil {
 		return err
@@ -32,7 +32,7 @@ func (api hospitalAPI) Duties(ctx context.Context, _ *wire.Empty, stream *connec
 		certified := api.replica.Certified()
 		var witness *wire.Witness
 		err := api.replica.ReadCertified(func(v *ledger.View, reading *replica.Reading) error {
-			due, err := feed.read(v)
+			due, err := feed.read(v, api.load.horizonNow())
 			if due {
 				witness, err = reading.WitnessSince(feed.roster)
 				feed.roster = v.At().Roster
@@ -40,7 +40,7 @@ func (api hospitalAPI) Duties(ctx context.Context, _ *wire.Empty, stream *connec
 			return err
 		})
 		if witness != nil && err == nil {
-			err = stream.Send(witness)
+			err = stream.Send(&wire.Assignment{Witness: witness, Horizon: feed.horizon})
 		}
 		if err != nil {
 			return err
@@ -60,12 +60,13 @@ type dutyFeed struct {
 	roster   uint32 // the stream has carried the handovers up to this epoch
 	record   *wire.Hospital
 	owed     map[uint64]bool
+	horizon  uint64
 	sent     time.Time
 	next     time.Time // when to look again, even if no block comes
 }
 
 // read reads the hospital's record and its new tallies, and reports whether they are due to be sent.
-func (f *dutyFeed) read(v *ledger.View) (due bool, err error) {
+func (f *dutyFeed) read(v *ledger.View, horizon uint64) (due bool, err error) {
 	record, err := v.Hospital(f.hospital)
 	if err != nil {
 		return false, err
@@ -73,9 +74,10 @@ func (f *dutyFeed) read(v *ledger.View) (due bool, err error) {
 	if record.Revoked {
 		return false, ledger.Revoked(&wire.Party{Name: f.hospital})
 	}
-	owed := map[uint64]bool{}
+	owed, heldBack := map[uint64]bool{}, false
 	for _, duty := range record.Duties {
 		for _, number := range duty.Owed {
+			heldBack = heldBack || number > f.horizon
 			if owed[number] = true; f.owed[number] {
 				continue
 			}
@@ -85,13 +87,14 @@ func (f *dutyFeed) read(v *ledger.View) (due bool, err error) {
 			due = true
 		}
 	}
-	if f.next = f.sent.Add(dutiesKeepAlive); !proto.Equal(record, f.record) {
+	if f.next = f.sent.Add(dutiesKeepAlive); heldBack && horizon > f.horizon || !proto.Equal(record, f.record) {
 		f.next = f.sent.Add(dutiesPace)
 	}
 	if !due && time.Now().Before(f.next) {
 		return false, nil
 	}
-	f.record, f.owed, f.sent, f.next = record, owed, time.Now(), time.Now().Add(dutiesKeepAlive)
+	f.record, f.owed, f.horizon = record, owed, horizon
+	f.sent, f.next = time.Now(), time.Now().Add(dutiesKeepAlive)
 	return true, nil
 }
 

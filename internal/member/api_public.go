@@ -3,6 +3,8 @@ package member
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -18,6 +20,9 @@ const (
 	// ledgerPatience is how long a request waits for the ledger before it sends the caller elsewhere.
 	ledgerPatience = 10 * time.Second
 	maxPageBytes   = 4 << 20
+
+	soonestProgress = time.Second
+	latestProgress  = 8 * time.Second
 )
 
 type publicAPI struct{ *member }
@@ -60,11 +65,14 @@ func (api publicAPI) Watch(ctx context.Context, request *wire.ReadRequest, strea
 	if err := api.replica.Reach(ctx, request.MinHeight); err != nil {
 		return err
 	}
-	for sent := replica.Mark(nil); ; {
-		certified := api.replica.Certified()
-		var witness *wire.Witness
+	for sent, began := replica.Mark(nil), time.Now(); ctx.Err() == nil; {
+		var (
+			witness *wire.Witness
+			height  uint64
+		)
 		err := api.readCertified(ctx, func(v *ledger.View, reading *replica.Reading) (err error) {
-			if reading.Unchanged(sent) {
+			defer steps.Time("watch")()
+			if height = v.At().Height; reading.Unchanged(sent) {
 				return nil
 			}
 			if err = v.Answer(request.Query); err != nil {
@@ -81,12 +89,12 @@ func (api publicAPI) Watch(ctx context.Context, request *wire.ReadRequest, strea
 		if err != nil {
 			return err
 		}
-		select {
-		case <-certified:
-		case <-ctx.Done():
-			return nil
-		}
+		// A new stage is sent at once. How many have vouched so far can wait, and longer as the stream ages.
+		waiting, cancel := context.WithTimeout(ctx, min(max(time.Since(began), soonestProgress), latestProgress))
+		api.replica.AwaitChange(waiting, height, slices.DeleteFunc(slices.Collect(maps.Keys(sent)), ledger.IsProgress))
+		cancel()
 	}
+	return nil
 }
 
 func (api publicAPI) Submit(ctx context.Context, request *wire.SubmitRequest) (*wire.Witness, error) {
@@ -100,6 +108,9 @@ func (api publicAPI) Submit(ctx context.Context, request *wire.SubmitRequest) (*
 		}
 		if taken = offer.Saved || api.vouches.offering(request.Submission); taken {
 			return nil
+		}
+		if err := api.checkRoom(offer); err != nil {
+			return err
 		}
 		return admit(offer, request.Model)
 	}

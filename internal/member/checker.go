@@ -18,6 +18,7 @@ const (
 // checker verifies reports' proofs in batches, on every core, away from consensus.
 type checker struct {
 	queue chan *check
+	load  *load
 }
 
 type check struct {
@@ -32,7 +33,7 @@ type check struct {
 // falseProof is the checker's verdict on a bad report, as opposed to a failure to check it.
 type falseProof struct{ error }
 
-func newChecker() *checker { return &checker{queue: make(chan *check)} }
+func newChecker(load *load) *checker { return &checker{queue: make(chan *check), load: load} }
 
 func (c *checker) check(ctx context.Context, key *tally.Key, sent tally.SentReport) (*tally.Report, error) {
 	defer steps.Time("check_report")()
@@ -65,7 +66,9 @@ func (c *checker) run(ctx context.Context) {
 				if batch == nil {
 					return
 				}
+				began, used := time.Now(), threadTime()
 				verify(batch)
+				c.load.checked(threadTime()-used, time.Since(began))
 			}
 		})
 	}
@@ -78,7 +81,8 @@ func (c *checker) gather(ctx context.Context) (batch []*check) {
 		select {
 		case job := <-c.queue:
 			if batch = append(batch, job); linger == nil {
-				linger = time.After(batchLinger)
+				slack, _ := c.load.slack()
+				linger = time.After(max(batchLinger, slack/4))
 			}
 		case <-linger:
 			return batch

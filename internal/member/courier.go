@@ -32,6 +32,7 @@ type courier struct {
 type parcel struct {
 	entry   []byte
 	sent    time.Time
+	due     time.Time // to be sent again; under the courier's lock
 	done    chan struct{}
 	at      *wire.Moment
 	verdict error
@@ -47,7 +48,7 @@ func (c *courier) send(entry []byte) *parcel {
 	c.mu.Lock()
 	p, known := c.parcels[hash]
 	if !known {
-		p = &parcel{entry: entry, sent: time.Now(), done: make(chan struct{})}
+		p = &parcel{entry: entry, sent: time.Now(), due: time.Now().Add(resendAfter), done: make(chan struct{})}
 		c.parcels[hash] = p
 	}
 	c.mu.Unlock()
@@ -109,7 +110,8 @@ func (c *courier) overdue() (entries [][]byte) {
 			p.verdict = errNotOrdered
 			close(p.done)
 			delete(c.parcels, hash)
-		case age > resendAfter:
+		case time.Now().After(p.due):
+			p.due = time.Now().Add(min(age/2, 2*resendAfter)) // a slow ledger has lost nothing
 			entries = append(entries, p.entry)
 		}
 	}

@@ -7,10 +7,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/bodies"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
-	"github.com/tallyboard/tallyboard/internal/link"
-	"github.com/tallyboard/tallyboard/internal/mesh"
-	"github.com/tallyboard/tallyboard/internal/replica"
-	"github.com/tallyboard/tallyboard/internal/statedb"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -20,13 +16,9 @@ func TestOnlyModelsThatCanNeverBeSavedAreDiscarded(t *testing.T) {
 	c.Save("ada", "sepsis", "saved")
 	today := ledger.Day(c.At.TimeMs)
 
-	db, peers := lt.Must(statedb.Open(t.TempDir())), mesh.New(c.Member(0), link.Routes{}, joined(nil))
-	defer db.Close()
-	defer peers.Close()
-	m := &member{models: lt.Must(bodies.Open(t.TempDir()))}
+	m, catchUp := replicaOf(t, c)
+	m.models = lt.Must(bodies.Open(t.TempDir()))
 	defer m.models.Close()
-	m.replica = lt.Must(replica.Open(replica.Config{DB: db, Key: c.Member(0), Trust: c.Trust, Peers: peers, Committed: func(*wire.Block, []error) {}}))
-	defer m.replica.Close()
 
 	lt.Must(0, m.put(m.models, wire.Hash([]byte("fetched")), []byte("fetched")))
 	for model, days := range map[string][]uint32{"saved": {today}, "lapsed": {today}, "sent again": {today + 1, today}} {
@@ -36,10 +28,7 @@ func TestOnlyModelsThatCanNeverBeSavedAreDiscarded(t *testing.T) {
 	}
 	for day, want := range [][]string{{"fetched", "saved", "sent again", "lapsed"}, {"fetched", "saved", "sent again"}, {"fetched", "saved"}} {
 		c.BlockAt(ledger.DayEnd(today+uint32(day)).UnixMilli()-1, 0)
-		for _, block := range c.Blocks[m.replica.Head().Height:] {
-			lt.Must(m.replica.Execute(block))
-			lt.Must(0, m.replica.Commit())
-		}
+		catchUp()
 		lt.Must(0, m.discardUnsaved(t.Context()))
 		for _, model := range want {
 			if _, err := m.models.Get(bodies.Hash(wire.Hash([]byte(model))), bodies.Hash(wire.Hash([]byte(model)))); err != nil {

@@ -15,6 +15,8 @@
 // Each of these starts when a message arrives. None depends on that: tend.go compares the ledger's
 // agenda with what this member has done, and does whatever is missing. So a member keeps no
 // record of its own work, and a restart, a lost message and a pause all take the same path.
+//
+// load.go keeps that work moving when there is more of it than the machine can do.
 package member
 
 import (
@@ -75,7 +77,7 @@ type member struct {
 	checker   *checker
 	keyholder *keyholder
 	dockets   dockets
-	errands   errands
+	load      load
 	whole     *wholeness
 	cleared   *lru.Cache[string, struct{}] // see reviewDisputes
 	offering  sync.RWMutex                 // read-locked while an offered model is stored, and locked while one is discarded
@@ -105,9 +107,10 @@ func Run(ctx context.Context, c *Config, log *slog.Logger, options ...Option) er
 	defer stopMonitor()
 	for {
 		m := &member{
-			config: c, key: key, trust: trust, log: log, calls: joined(options), checker: newChecker(), limits: newLimits(),
+			config: c, key: key, trust: trust, log: log, calls: joined(options), limits: newLimits(),
 			caughtUp: make(chan struct{}), caught: make(chan *wire.DoubleSigning, identity.MaxMembers),
 		}
+		m.checker = newChecker(&m.load)
 		m.life, m.fail = context.WithCancelCause(ctx)
 		m.whole = newWholeness(log)
 		if m.cleared, err = lru.New[string, struct{}](clearedShares); err != nil {

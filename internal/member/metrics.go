@@ -15,6 +15,8 @@ var (
 	wholeGauge      = monitor.NewGauge("member", "whole", "1 once it has found every block and body on its disk, since it started.")
 	uncheckedGauge  = monitor.NewGauge("member", "tallies_unchecked", "Tallies whose bodies it has yet to read or fetch, in the present pass.")
 	openingGauge    = monitor.NewGauge("member", "tallies_opening", "Tallies that wait for shares.")
+	horizonGauge    = monitor.NewGauge("member", "horizon", "The last tally that this member advises hospitals to start on.")
+	slackGauge      = monitor.NewGauge("member", "slack_seconds", "How long this member puts off blocks, for want of cores.")
 )
 
 func (m *member) gauge(at *wire.Checkpoint, agenda *wire.Agenda) {

@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -37,4 +38,11 @@ func yield() {
 		// The kernel gives 20 less the nice value. If this is refused, the member is only slower.
 		_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), 20-priority+lower)
 	}
+}
+
+// threadTime returns how long the calling thread has spent on a core.
+func threadTime() time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used) // it fails only for an unknown clock
+	return time.Duration(used.Nano())
 }

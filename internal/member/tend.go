@@ -18,9 +18,21 @@ import (
 // A body is fetched only if it is missing twice in a row, since most are just on their way.
 const reviewEvery = 250 * time.Millisecond
 
+// reviewTallies is how many tallies' reports are reviewed in that time. A longer queue is gone
+// through less often, so that it costs no more.
+const reviewTallies = 32
+
+// A reviewer finds what this member has missed. It is for one goroutine.
+type reviewer struct {
+	*member
+	urgent, reports errands
+	ticks           int // since the reports were reviewed
+}
+
 // tend does whatever the ledger's agenda needs from this member and has not had.
 func (m *member) tend(ctx context.Context) {
-	for tick, review := time.Tick(reviewEvery), false; ; {
+	r := &reviewer{member: m}
+	for tick, review := time.Tick(reviewEvery), true; ; {
 		advanced := m.replica.Advanced()
 		err := m.replica.Read(func(v *ledger.View) error {
 			agenda, err := v.Agenda()
@@ -30,7 +42,7 @@ func (m *member) tend(ctx context.Context) {
 			if err := m.startOpeners(v, agenda); err != nil || !review {
 				return err
 			}
-			return m.review(v, agenda)
+			return r.review(v, agenda)
 		})
 		if err != nil {
 			m.fail(err) // the member's own state cannot be read
@@ -65,30 +77,49 @@ func (m *member) startOpeners(v *ledger.View, agenda *wire.Agenda) error {
 	return nil
 }
 
-func (m *member) review(v *ledger.View, agenda *wire.Agenda) error {
-	m.gauge(v.At(), agenda)
-	m.dockets.retire(agenda)
+func (r *reviewer) review(v *ledger.View, agenda *wire.Agenda) error {
+	r.gauge(v.At(), agenda)
+	if err := r.load.follow(v, agenda); err != nil {
+		return err
+	}
+	r.ease()
+	r.reviewUrgent(v, agenda)
+	return r.reviewQueue(v, agenda)
+}
+
+// reviewUrgent is for offers and the timetable, which never wait their turn behind the queue.
+func (r *reviewer) reviewUrgent(v *ledger.View, agenda *wire.Agenda) {
 	wanted := map[string]errand{}
 	for _, offer := range agenda.Offers {
-		if !slices.Contains(offer.Vouchers, m.replica.Self()) {
-			wanted[string(offer.Submission.Signature)] = func(ctx context.Context) error { return m.chaseOffer(ctx, offer) }
+		if !slices.Contains(offer.Vouchers, r.replica.Self()) {
+			wanted[string(offer.Submission.Signature)] = func(ctx context.Context) error { return r.chaseOffer(ctx, offer) }
 		}
 	}
 	for _, next := range agenda.Timetable {
 		if height := v.At().Height; time.Now().UnixMilli() >= next.DueMs {
-			wanted["tick"] = func(ctx context.Context) error { return m.tick(ctx, height) }
+			wanted["tick"] = func(ctx context.Context) error { return r.tick(ctx, height) }
 		}
 	}
+	r.urgent.want(r.life, wanted, r.failed)
+}
+
+func (r *reviewer) reviewQueue(v *ledger.View, agenda *wire.Agenda) error {
+	if r.ticks++; r.ticks*reviewTallies < len(agenda.Collecting) {
+		return nil
+	}
+	r.ticks = 0
+	r.dockets.retire(agenda)
+	wanted := map[string]errand{}
 	for _, number := range agenda.Collecting {
-		if err := m.reviewReports(v, number, wanted); err != nil {
+		if err := r.reviewReports(v, number, wanted); err != nil {
 			return err
 		}
 	}
-	if err := m.reviewDisputes(v, agenda, wanted); err != nil {
+	if err := r.reviewDisputes(v, agenda, wanted); err != nil {
 		return err
 	}
-	m.errands.want(m.life, wanted, func(err error) { m.log.Debug("fetching a body", "error", err) })
-	return nil
+	r.reports.want(r.life, wanted, r.failed)
+	return r.load.countPanels(v, agenda)
 }
 
 // tick wakes the ledger for a challenge that is due to open or close. Every member does, and one is enough.
@@ -97,6 +128,8 @@ func (m *member) tick(ctx context.Context, height uint64) error {
 	_ = m.courier.send(wire.Encode(m.key.SignEntry(m.trust.ID, entry))).wait(ctx) // the agenda shows whether another is needed
 	return nil
 }
+
+func (r *reviewer) failed(err error) { r.log.Debug("fetching a body", "error", err) }
 
 // reviewReports vouches again for reports whose vouch did not count, and wants those that only others hold.
 func (m *member) reviewReports(v *ledger.View, number uint64, wanted map[string]errand) error {

@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -28,6 +29,7 @@ type vouches struct {
 	courier    *courier
 	wake       chan struct{}
 	unordered  chan struct{} // a token for each entry that waits for a block
+	gap        atomic.Int64  // a time.Duration, which counts if it is longer than vouchEvery
 
 	mu    sync.Mutex
 	queue []*ticket // only the last takes more items
@@ -99,7 +101,7 @@ func (v *vouches) run(ctx context.Context) {
 				<-v.unordered
 			}
 		}
-		sleep(ctx, vouchEvery)
+		sleep(ctx, max(vouchEvery, time.Duration(v.gap.Load())))
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -39,6 +40,7 @@ type Mesh struct {
 	routes  link.Routes
 	calls   connect.ClientOption
 	changed chan struct{}
+	gap     atomic.Int64 // a time.Duration: see Ease
 
 	mu      sync.Mutex
 	current []*peer // replaced, never changed
@@ -55,6 +57,7 @@ type peer struct {
 	gossip wireconnect.PeerServiceClient
 	queue  chan *wire.Note
 	relays chan struct{}
+	gap    *atomic.Int64 // the mesh's
 }
 
 // New returns the mesh of the member that holds key. It has no peers before Meet, and sends nothing before Run.
@@ -99,6 +102,7 @@ func (m *Mesh) dial(member *wire.Member) (*peer, error) {
 		gossip:   wireconnect.NewPeerServiceClient(quick, quick.URL, limit),
 		queue:    make(chan *wire.Note, queueNotes),
 		relays:   make(chan struct{}, maxRelays),
+		gap:      &m.gap,
 	}, nil
 }
 
@@ -190,6 +194,7 @@ func (p *peer) stream(ctx context.Context) {
 		select {
 		case note := <-p.queue:
 			err = stream.Send(p.batch(note))
+			time.Sleep(time.Duration(p.gap.Load()))
 		case <-ctx.Done():
 			err = ctx.Err()
 		}
@@ -206,6 +211,9 @@ func (p *peer) batch(first *wire.Note) *wire.Notes {
 	}
 	return batch
 }
+
+// Ease sets the least time between two sendings to a peer, in which notes gather. It starts at none.
+func (m *Mesh) Ease(gap time.Duration) { m.gap.Store(int64(gap)) }
 
 // Broadcast queues a note for every peer. It never waits.
 func (m *Mesh) Broadcast(note *wire.Note) {

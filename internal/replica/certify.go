@@ -29,7 +29,7 @@ func (e *endorsement) statement() *wire.Statement {
 }
 
 // advance makes the database's present content the latest state, and signs it.
-func (r *Replica) advance(at *wire.Checkpoint) error {
+func (r *Replica) advance(at *wire.Checkpoint, written []string) error {
 	snapshot, err := r.DB.Snapshot()
 	if err != nil {
 		return err
@@ -41,7 +41,7 @@ func (r *Replica) advance(at *wire.Checkpoint) error {
 	}
 	own := &wire.SignedCheckpoint{Checkpoint: at, Signature: checkpoint.Sign(r.Key, at)}
 	r.mu.Lock()
-	r.recent = append(r.recent, &state{at: at, snapshot: snapshot, company: company})
+	r.recent = append(r.recent, &state{at: at, snapshot: snapshot, company: company, written: written})
 	if len(r.recent) > window {
 		r.recent[0].snapshot.Release()
 		r.recent = slices.Delete(r.recent, 0, 1)
@@ -117,6 +117,7 @@ func (r *Replica) endorse(from uint32, e *endorsement) {
 	}
 	if r.certified != nil {
 		r.certified.snapshot.Release()
+		r.wakeWatchers(r.certified.at.Height, height)
 	}
 	r.certified = s
 	r.settlePoll()

@@ -54,6 +54,7 @@ type Replica struct {
 	endorsements map[uint32][]*endorsement
 	heard        map[uint32]sighting
 	polls        polls
+	watchers     watchers
 	closed       bool   // a late signature must not take hold of a state again
 	floor        uint64 // see Expect
 
@@ -65,12 +66,13 @@ type state struct {
 	at          *wire.Checkpoint
 	snapshot    *statedb.Snapshot
 	company     *Company
+	written     []string          // the records that the block changed
 	certificate *wire.Certificate // set once, before the state becomes Replica.certified
 }
 
 // Open returns the replica in a database, which may be new. The key need not be a member's yet.
 func Open(c Config) (*Replica, error) {
-	r := &Replica{Config: c, endorsements: map[uint32][]*endorsement{}, heard: map[uint32]sighting{}}
+	r := &Replica{Config: c, endorsements: map[uint32][]*endorsement{}, heard: map[uint32]sighting{}, watchers: watchers{}}
 	head, err := r.loadHead()
 	if err != nil {
 		return nil, err
@@ -81,7 +83,7 @@ func Open(c Config) (*Replica, error) {
 	if err := r.loadPromise(); err != nil {
 		return nil, err
 	}
-	return r, r.advance(head)
+	return r, r.advance(head, nil)
 }
 
 func (r *Replica) loadHead() (*wire.Checkpoint, error) {
@@ -139,7 +141,7 @@ func (r *Replica) Commit() error {
 	if err := r.promise(at.Height); err != nil {
 		return err
 	}
-	if err := r.advance(at); err != nil {
+	if err := r.advance(at, recordKeys(r.outcome.Writes)); err != nil {
 		return err
 	}
 	r.Committed(r.block, r.outcome.Verdicts)

@@ -24,6 +24,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Assignment is what a hospital owes, and how much of it is worth starting on now.
+type Assignment struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Witness *Witness               `protobuf:"bytes,1,opt,name=witness,proto3" json:"witness,omitempty"`
+	// The number of the last tally to start on. It is one member's advice, which holds a hospital
+	// back only while that member is short of cores, and never for long enough to make it absent.
+	Horizon       uint64 `protobuf:"varint,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Assignment) Reset() {
+	*x = Assignment{}
+	mi := &file_tallyboard_v1_api_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Assignment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Assignment) ProtoMessage() {}
+
+func (x *Assignment) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_api_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
+func (*Assignment) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Assignment) GetWitness() *Witness {
+	if x != nil {
+		return x.Witness
+	}
+	return nil
+}
+
+func (x *Assignment) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
 type Recollection struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
@@ -37,7 +92,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[0]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -49,7 +104,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[0]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -62,7 +117,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{0}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Recollection) GetHeight() uint64 {
@@ -112,7 +167,7 @@ type SnapshotPart struct {
 
 func (x *SnapshotPart) Reset() {
 	*x = SnapshotPart{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[1]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -124,7 +179,7 @@ func (x *SnapshotPart) String() string {
 func (*SnapshotPart) ProtoMessage() {}
 
 func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[1]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -137,7 +192,7 @@ func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPart.ProtoReflect.Descriptor instead.
 func (*SnapshotPart) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{1}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SnapshotPart) GetCheckpoint() *Checkpoint {
@@ -174,7 +229,7 @@ type Footing struct {
 
 func (x *Footing) Reset() {
 	*x = Footing{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[2]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -186,7 +241,7 @@ func (x *Footing) String() string {
 func (*Footing) ProtoMessage() {}
 
 func (x *Footing) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[2]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -199,7 +254,7 @@ func (x *Footing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Footing.ProtoReflect.Descriptor instead.
 func (*Footing) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{2}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Footing) GetState() []byte {
@@ -234,7 +289,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[3]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +301,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[3]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +314,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{3}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Decision) GetBlock() []byte {
@@ -285,7 +340,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[4]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +352,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[4]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +365,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{4}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Decisions) GetDecisions() []*Decision {
@@ -329,7 +384,7 @@ type Body struct {
 
 func (x *Body) Reset() {
 	*x = Body{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[5]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +396,7 @@ func (x *Body) String() string {
 func (*Body) ProtoMessage() {}
 
 func (x *Body) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[5]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +409,7 @@ func (x *Body) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Body.ProtoReflect.Descriptor instead.
 func (*Body) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{5}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Body) GetData() []byte {
@@ -386,7 +441,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[6]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +453,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[6]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +466,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{6}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Query) GetAbout() isQuery_About {
@@ -601,7 +656,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[7]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +668,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[7]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +681,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadRequest) GetQuery() *Query {
@@ -660,7 +715,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[8]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +727,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[8]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +740,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SubmitRequest) GetSubmission() *Signed {
@@ -715,7 +770,7 @@ type LodgeRequest struct {
 
 func (x *LodgeRequest) Reset() {
 	*x = LodgeRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[9]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +782,7 @@ func (x *LodgeRequest) String() string {
 func (*LodgeRequest) ProtoMessage() {}
 
 func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[9]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +795,7 @@ func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LodgeRequest.ProtoReflect.Descriptor instead.
 func (*LodgeRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LodgeRequest) GetChallenge() string {
@@ -783,7 +838,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +850,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +863,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReceiptRequest) GetSubmission() []byte {
@@ -851,7 +906,7 @@ type ReportsRequest struct {
 
 func (x *ReportsRequest) Reset() {
 	*x = ReportsRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +918,7 @@ func (x *ReportsRequest) String() string {
 func (*ReportsRequest) ProtoMessage() {}
 
 func (x *ReportsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +931,7 @@ func (x *ReportsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportsRequest.ProtoReflect.Descriptor instead.
 func (*ReportsRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReportsRequest) GetTally() uint64 {
@@ -909,7 +964,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +976,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +989,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Reports) GetReports() [][]byte {
@@ -956,7 +1011,7 @@ type BoardRequest struct {
 
 func (x *BoardRequest) Reset() {
 	*x = BoardRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1023,7 @@ func (x *BoardRequest) String() string {
 func (*BoardRequest) ProtoMessage() {}
 
 func (x *BoardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1036,7 @@ func (x *BoardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoardRequest.ProtoReflect.Descriptor instead.
 func (*BoardRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BoardRequest) GetChallenge() string {
@@ -1024,7 +1079,7 @@ type BoardPage struct {
 
 func (x *BoardPage) Reset() {
 	*x = BoardPage{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1091,7 @@ func (x *BoardPage) String() string {
 func (*BoardPage) ProtoMessage() {}
 
 func (x *BoardPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1104,7 @@ func (x *BoardPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoardPage.ProtoReflect.Descriptor instead.
 func (*BoardPage) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BoardPage) GetWitness() *Witness {
@@ -1076,7 +1131,7 @@ type BlocksRequest struct {
 
 func (x *BlocksRequest) Reset() {
 	*x = BlocksRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1143,7 @@ func (x *BlocksRequest) String() string {
 func (*BlocksRequest) ProtoMessage() {}
 
 func (x *BlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1156,7 @@ func (x *BlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlocksRequest.ProtoReflect.Descriptor instead.
 func (*BlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BlocksRequest) GetFrom() uint64 {
@@ -1127,7 +1182,7 @@ type Blocks struct {
 
 func (x *Blocks) Reset() {
 	*x = Blocks{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1194,7 @@ func (x *Blocks) String() string {
 func (*Blocks) ProtoMessage() {}
 
 func (x *Blocks) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1207,7 @@ func (x *Blocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocks.ProtoReflect.Descriptor instead.
 func (*Blocks) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Blocks) GetBlocks() [][]byte {
@@ -1172,7 +1227,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1239,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1252,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EvidenceRequest) GetTallyId() []byte {
@@ -1223,7 +1278,7 @@ type ModelRequest struct {
 
 func (x *ModelRequest) Reset() {
 	*x = ModelRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1290,7 @@ func (x *ModelRequest) String() string {
 func (*ModelRequest) ProtoMessage() {}
 
 func (x *ModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1303,7 @@ func (x *ModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelRequest.ProtoReflect.Descriptor instead.
 func (*ModelRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ModelRequest) GetHash() []byte {
@@ -1267,7 +1322,7 @@ type Notes struct {
 
 func (x *Notes) Reset() {
 	*x = Notes{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1334,7 @@ func (x *Notes) String() string {
 func (*Notes) ProtoMessage() {}
 
 func (x *Notes) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1347,7 @@ func (x *Notes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notes.ProtoReflect.Descriptor instead.
 func (*Notes) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Notes) GetNotes() []*Note {
@@ -1318,7 +1373,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1385,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1398,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Note) GetIs() isNote_Is {
@@ -1442,7 +1497,7 @@ type SignedCheckpoint struct {
 
 func (x *SignedCheckpoint) Reset() {
 	*x = SignedCheckpoint{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1509,7 @@ func (x *SignedCheckpoint) String() string {
 func (*SignedCheckpoint) ProtoMessage() {}
 
 func (x *SignedCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1522,7 @@ func (x *SignedCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedCheckpoint.ProtoReflect.Descriptor instead.
 func (*SignedCheckpoint) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SignedCheckpoint) GetCheckpoint() *Checkpoint {
@@ -1495,7 +1550,7 @@ type Sounding struct {
 
 func (x *Sounding) Reset() {
 	*x = Sounding{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1562,7 @@ func (x *Sounding) String() string {
 func (*Sounding) ProtoMessage() {}
 
 func (x *Sounding) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1575,7 @@ func (x *Sounding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sounding.ProtoReflect.Descriptor instead.
 func (*Sounding) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Sounding) GetNonce() uint64 {
@@ -1541,7 +1596,11 @@ var File_tallyboard_v1_api_proto protoreflect.FileDescriptor
 
 const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x17tallyboard/v1/api.proto\x12\rtallyboard.v1\x1a\x19tallyboard/v1/entry.proto\x1a\x19tallyboard/v1/state.proto\"\xab\x01\n" +
+	"\x17tallyboard/v1/api.proto\x12\rtallyboard.v1\x1a\x19tallyboard/v1/entry.proto\x1a\x19tallyboard/v1/state.proto\"X\n" +
+	"\n" +
+	"Assignment\x120\n" +
+	"\awitness\x18\x01 \x01(\v2\x16.tallyboard.v1.WitnessR\awitness\x12\x18\n" +
+	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\"\xab\x01\n" +
 	"\fRecollection\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05votes\x18\x02 \x03(\fR\x05votes\x125\n" +
@@ -1663,9 +1722,9 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"GetReports\x12\x1d.tallyboard.v1.ReportsRequest\x1a\x16.tallyboard.v1.Reports\x12A\n" +
 	"\bGetBoard\x12\x1b.tallyboard.v1.BoardRequest\x1a\x18.tallyboard.v1.BoardPage\x12@\n" +
 	"\tGetBlocks\x12\x1c.tallyboard.v1.BlocksRequest\x1a\x15.tallyboard.v1.Blocks\x12B\n" +
-	"\vGetEvidence\x12\x1e.tallyboard.v1.EvidenceRequest\x1a\x13.tallyboard.v1.Body2\xfb\x01\n" +
-	"\x0fHospitalService\x128\n" +
-	"\x06Duties\x12\x14.tallyboard.v1.Empty\x1a\x16.tallyboard.v1.Witness0\x01\x126\n" +
+	"\vGetEvidence\x12\x1e.tallyboard.v1.EvidenceRequest\x1a\x13.tallyboard.v1.Body2\xfe\x01\n" +
+	"\x0fHospitalService\x12;\n" +
+	"\x06Duties\x12\x14.tallyboard.v1.Empty\x1a\x19.tallyboard.v1.Assignment0\x01\x126\n" +
 	"\bGetModel\x12\x15.tallyboard.v1.Number\x1a\x13.tallyboard.v1.Body\x124\n" +
 	"\aDeliver\x12\x13.tallyboard.v1.Body\x1a\x14.tallyboard.v1.Empty\x12@\n" +
 	"\x05Lodge\x12\x1b.tallyboard.v1.LodgeRequest\x1a\x1a.tallyboard.v1.Endorsement2\xc1\x01\n" +
@@ -1692,103 +1751,105 @@ func file_tallyboard_v1_api_proto_rawDescGZIP() []byte {
 	return file_tallyboard_v1_api_proto_rawDescData
 }
 
-var file_tallyboard_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_tallyboard_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_tallyboard_v1_api_proto_goTypes = []any{
-	(*Recollection)(nil),     // 0: tallyboard.v1.Recollection
-	(*SnapshotPart)(nil),     // 1: tallyboard.v1.SnapshotPart
-	(*Footing)(nil),          // 2: tallyboard.v1.Footing
-	(*Decision)(nil),         // 3: tallyboard.v1.Decision
-	(*Decisions)(nil),        // 4: tallyboard.v1.Decisions
-	(*Body)(nil),             // 5: tallyboard.v1.Body
-	(*Query)(nil),            // 6: tallyboard.v1.Query
-	(*ReadRequest)(nil),      // 7: tallyboard.v1.ReadRequest
-	(*SubmitRequest)(nil),    // 8: tallyboard.v1.SubmitRequest
-	(*LodgeRequest)(nil),     // 9: tallyboard.v1.LodgeRequest
-	(*ReceiptRequest)(nil),   // 10: tallyboard.v1.ReceiptRequest
-	(*ReportsRequest)(nil),   // 11: tallyboard.v1.ReportsRequest
-	(*Reports)(nil),          // 12: tallyboard.v1.Reports
-	(*BoardRequest)(nil),     // 13: tallyboard.v1.BoardRequest
-	(*BoardPage)(nil),        // 14: tallyboard.v1.BoardPage
-	(*BlocksRequest)(nil),    // 15: tallyboard.v1.BlocksRequest
-	(*Blocks)(nil),           // 16: tallyboard.v1.Blocks
-	(*EvidenceRequest)(nil),  // 17: tallyboard.v1.EvidenceRequest
-	(*ModelRequest)(nil),     // 18: tallyboard.v1.ModelRequest
-	(*Notes)(nil),            // 19: tallyboard.v1.Notes
-	(*Note)(nil),             // 20: tallyboard.v1.Note
-	(*SignedCheckpoint)(nil), // 21: tallyboard.v1.SignedCheckpoint
-	(*Sounding)(nil),         // 22: tallyboard.v1.Sounding
-	(*Handover)(nil),         // 23: tallyboard.v1.Handover
-	(*Checkpoint)(nil),       // 24: tallyboard.v1.Checkpoint
-	(*Empty)(nil),            // 25: tallyboard.v1.Empty
-	(*SamplePart)(nil),       // 26: tallyboard.v1.SamplePart
-	(*Signed)(nil),           // 27: tallyboard.v1.Signed
-	(*Witness)(nil),          // 28: tallyboard.v1.Witness
-	(*Number)(nil),           // 29: tallyboard.v1.Number
-	(*Moment)(nil),           // 30: tallyboard.v1.Moment
-	(*Endorsement)(nil),      // 31: tallyboard.v1.Endorsement
+	(*Assignment)(nil),       // 0: tallyboard.v1.Assignment
+	(*Recollection)(nil),     // 1: tallyboard.v1.Recollection
+	(*SnapshotPart)(nil),     // 2: tallyboard.v1.SnapshotPart
+	(*Footing)(nil),          // 3: tallyboard.v1.Footing
+	(*Decision)(nil),         // 4: tallyboard.v1.Decision
+	(*Decisions)(nil),        // 5: tallyboard.v1.Decisions
+	(*Body)(nil),             // 6: tallyboard.v1.Body
+	(*Query)(nil),            // 7: tallyboard.v1.Query
+	(*ReadRequest)(nil),      // 8: tallyboard.v1.ReadRequest
+	(*SubmitRequest)(nil),    // 9: tallyboard.v1.SubmitRequest
+	(*LodgeRequest)(nil),     // 10: tallyboard.v1.LodgeRequest
+	(*ReceiptRequest)(nil),   // 11: tallyboard.v1.ReceiptRequest
+	(*ReportsRequest)(nil),   // 12: tallyboard.v1.ReportsRequest
+	(*Reports)(nil),          // 13: tallyboard.v1.Reports
+	(*BoardRequest)(nil),     // 14: tallyboard.v1.BoardRequest
+	(*BoardPage)(nil),        // 15: tallyboard.v1.BoardPage
+	(*BlocksRequest)(nil),    // 16: tallyboard.v1.BlocksRequest
+	(*Blocks)(nil),           // 17: tallyboard.v1.Blocks
+	(*EvidenceRequest)(nil),  // 18: tallyboard.v1.EvidenceRequest
+	(*ModelRequest)(nil),     // 19: tallyboard.v1.ModelRequest
+	(*Notes)(nil),            // 20: tallyboard.v1.Notes
+	(*Note)(nil),             // 21: tallyboard.v1.Note
+	(*SignedCheckpoint)(nil), // 22: tallyboard.v1.SignedCheckpoint
+	(*Sounding)(nil),         // 23: tallyboard.v1.Sounding
+	(*Witness)(nil),          // 24: tallyboard.v1.Witness
+	(*Handover)(nil),         // 25: tallyboard.v1.Handover
+	(*Checkpoint)(nil),       // 26: tallyboard.v1.Checkpoint
+	(*Empty)(nil),            // 27: tallyboard.v1.Empty
+	(*SamplePart)(nil),       // 28: tallyboard.v1.SamplePart
+	(*Signed)(nil),           // 29: tallyboard.v1.Signed
+	(*Number)(nil),           // 30: tallyboard.v1.Number
+	(*Moment)(nil),           // 31: tallyboard.v1.Moment
+	(*Endorsement)(nil),      // 32: tallyboard.v1.Endorsement
 }
 var file_tallyboard_v1_api_proto_depIdxs = []int32{
-	23, // 0: tallyboard.v1.Recollection.handovers:type_name -> tallyboard.v1.Handover
-	24, // 1: tallyboard.v1.SnapshotPart.checkpoint:type_name -> tallyboard.v1.Checkpoint
-	3,  // 2: tallyboard.v1.Footing.last:type_name -> tallyboard.v1.Decision
-	24, // 3: tallyboard.v1.Footing.checkpoint:type_name -> tallyboard.v1.Checkpoint
-	3,  // 4: tallyboard.v1.Decisions.decisions:type_name -> tallyboard.v1.Decision
-	25, // 5: tallyboard.v1.Query.consortium:type_name -> tallyboard.v1.Empty
-	26, // 6: tallyboard.v1.Query.sample_part:type_name -> tallyboard.v1.SamplePart
-	6,  // 7: tallyboard.v1.ReadRequest.query:type_name -> tallyboard.v1.Query
-	27, // 8: tallyboard.v1.SubmitRequest.submission:type_name -> tallyboard.v1.Signed
-	28, // 9: tallyboard.v1.BoardPage.witness:type_name -> tallyboard.v1.Witness
-	20, // 10: tallyboard.v1.Notes.notes:type_name -> tallyboard.v1.Note
-	21, // 11: tallyboard.v1.Note.endorsement:type_name -> tallyboard.v1.SignedCheckpoint
-	27, // 12: tallyboard.v1.Note.share:type_name -> tallyboard.v1.Signed
-	22, // 13: tallyboard.v1.Note.ping:type_name -> tallyboard.v1.Sounding
-	22, // 14: tallyboard.v1.Note.pong:type_name -> tallyboard.v1.Sounding
-	24, // 15: tallyboard.v1.SignedCheckpoint.checkpoint:type_name -> tallyboard.v1.Checkpoint
-	7,  // 16: tallyboard.v1.PublicService.Read:input_type -> tallyboard.v1.ReadRequest
-	7,  // 17: tallyboard.v1.PublicService.Watch:input_type -> tallyboard.v1.ReadRequest
-	8,  // 18: tallyboard.v1.PublicService.Submit:input_type -> tallyboard.v1.SubmitRequest
-	27, // 19: tallyboard.v1.PublicService.Post:input_type -> tallyboard.v1.Signed
-	10, // 20: tallyboard.v1.PublicService.GetReceipt:input_type -> tallyboard.v1.ReceiptRequest
-	11, // 21: tallyboard.v1.PublicService.GetReports:input_type -> tallyboard.v1.ReportsRequest
-	13, // 22: tallyboard.v1.PublicService.GetBoard:input_type -> tallyboard.v1.BoardRequest
-	15, // 23: tallyboard.v1.PublicService.GetBlocks:input_type -> tallyboard.v1.BlocksRequest
-	17, // 24: tallyboard.v1.PublicService.GetEvidence:input_type -> tallyboard.v1.EvidenceRequest
-	25, // 25: tallyboard.v1.HospitalService.Duties:input_type -> tallyboard.v1.Empty
-	29, // 26: tallyboard.v1.HospitalService.GetModel:input_type -> tallyboard.v1.Number
-	5,  // 27: tallyboard.v1.HospitalService.Deliver:input_type -> tallyboard.v1.Body
-	9,  // 28: tallyboard.v1.HospitalService.Lodge:input_type -> tallyboard.v1.LodgeRequest
-	19, // 29: tallyboard.v1.PeerService.Gossip:input_type -> tallyboard.v1.Notes
-	8,  // 30: tallyboard.v1.PeerService.Relay:input_type -> tallyboard.v1.SubmitRequest
-	18, // 31: tallyboard.v1.PeerService.CopyModel:input_type -> tallyboard.v1.ModelRequest
-	25, // 32: tallyboard.v1.RecoveryService.Recall:input_type -> tallyboard.v1.Empty
-	25, // 33: tallyboard.v1.RecoveryService.GetSnapshot:input_type -> tallyboard.v1.Empty
-	30, // 34: tallyboard.v1.RecoveryService.GetFooting:input_type -> tallyboard.v1.Moment
-	30, // 35: tallyboard.v1.RecoveryService.GetDecisions:input_type -> tallyboard.v1.Moment
-	28, // 36: tallyboard.v1.PublicService.Read:output_type -> tallyboard.v1.Witness
-	28, // 37: tallyboard.v1.PublicService.Watch:output_type -> tallyboard.v1.Witness
-	28, // 38: tallyboard.v1.PublicService.Submit:output_type -> tallyboard.v1.Witness
-	30, // 39: tallyboard.v1.PublicService.Post:output_type -> tallyboard.v1.Moment
-	5,  // 40: tallyboard.v1.PublicService.GetReceipt:output_type -> tallyboard.v1.Body
-	12, // 41: tallyboard.v1.PublicService.GetReports:output_type -> tallyboard.v1.Reports
-	14, // 42: tallyboard.v1.PublicService.GetBoard:output_type -> tallyboard.v1.BoardPage
-	16, // 43: tallyboard.v1.PublicService.GetBlocks:output_type -> tallyboard.v1.Blocks
-	5,  // 44: tallyboard.v1.PublicService.GetEvidence:output_type -> tallyboard.v1.Body
-	28, // 45: tallyboard.v1.HospitalService.Duties:output_type -> tallyboard.v1.Witness
-	5,  // 46: tallyboard.v1.HospitalService.GetModel:output_type -> tallyboard.v1.Body
-	25, // 47: tallyboard.v1.HospitalService.Deliver:output_type -> tallyboard.v1.Empty
-	31, // 48: tallyboard.v1.HospitalService.Lodge:output_type -> tallyboard.v1.Endorsement
-	25, // 49: tallyboard.v1.PeerService.Gossip:output_type -> tallyboard.v1.Empty
-	25, // 50: tallyboard.v1.PeerService.Relay:output_type -> tallyboard.v1.Empty
-	5,  // 51: tallyboard.v1.PeerService.CopyModel:output_type -> tallyboard.v1.Body
-	0,  // 52: tallyboard.v1.RecoveryService.Recall:output_type -> tallyboard.v1.Recollection
-	1,  // 53: tallyboard.v1.RecoveryService.GetSnapshot:output_type -> tallyboard.v1.SnapshotPart
-	2,  // 54: tallyboard.v1.RecoveryService.GetFooting:output_type -> tallyboard.v1.Footing
-	4,  // 55: tallyboard.v1.RecoveryService.GetDecisions:output_type -> tallyboard.v1.Decisions
-	36, // [36:56] is the sub-list for method output_type
-	16, // [16:36] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	24, // 0: tallyboard.v1.Assignment.witness:type_name -> tallyboard.v1.Witness
+	25, // 1: tallyboard.v1.Recollection.handovers:type_name -> tallyboard.v1.Handover
+	26, // 2: tallyboard.v1.SnapshotPart.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	4,  // 3: tallyboard.v1.Footing.last:type_name -> tallyboard.v1.Decision
+	26, // 4: tallyboard.v1.Footing.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	4,  // 5: tallyboard.v1.Decisions.decisions:type_name -> tallyboard.v1.Decision
+	27, // 6: tallyboard.v1.Query.consortium:type_name -> tallyboard.v1.Empty
+	28, // 7: tallyboard.v1.Query.sample_part:type_name -> tallyboard.v1.SamplePart
+	7,  // 8: tallyboard.v1.ReadRequest.query:type_name -> tallyboard.v1.Query
+	29, // 9: tallyboard.v1.SubmitRequest.submission:type_name -> tallyboard.v1.Signed
+	24, // 10: tallyboard.v1.BoardPage.witness:type_name -> tallyboard.v1.Witness
+	21, // 11: tallyboard.v1.Notes.notes:type_name -> tallyboard.v1.Note
+	22, // 12: tallyboard.v1.Note.endorsement:type_name -> tallyboard.v1.SignedCheckpoint
+	29, // 13: tallyboard.v1.Note.share:type_name -> tallyboard.v1.Signed
+	23, // 14: tallyboard.v1.Note.ping:type_name -> tallyboard.v1.Sounding
+	23, // 15: tallyboard.v1.Note.pong:type_name -> tallyboard.v1.Sounding
+	26, // 16: tallyboard.v1.SignedCheckpoint.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	8,  // 17: tallyboard.v1.PublicService.Read:input_type -> tallyboard.v1.ReadRequest
+	8,  // 18: tallyboard.v1.PublicService.Watch:input_type -> tallyboard.v1.ReadRequest
+	9,  // 19: tallyboard.v1.PublicService.Submit:input_type -> tallyboard.v1.SubmitRequest
+	29, // 20: tallyboard.v1.PublicService.Post:input_type -> tallyboard.v1.Signed
+	11, // 21: tallyboard.v1.PublicService.GetReceipt:input_type -> tallyboard.v1.ReceiptRequest
+	12, // 22: tallyboard.v1.PublicService.GetReports:input_type -> tallyboard.v1.ReportsRequest
+	14, // 23: tallyboard.v1.PublicService.GetBoard:input_type -> tallyboard.v1.BoardRequest
+	16, // 24: tallyboard.v1.PublicService.GetBlocks:input_type -> tallyboard.v1.BlocksRequest
+	18, // 25: tallyboard.v1.PublicService.GetEvidence:input_type -> tallyboard.v1.EvidenceRequest
+	27, // 26: tallyboard.v1.HospitalService.Duties:input_type -> tallyboard.v1.Empty
+	30, // 27: tallyboard.v1.HospitalService.GetModel:input_type -> tallyboard.v1.Number
+	6,  // 28: tallyboard.v1.HospitalService.Deliver:input_type -> tallyboard.v1.Body
+	10, // 29: tallyboard.v1.HospitalService.Lodge:input_type -> tallyboard.v1.LodgeRequest
+	20, // 30: tallyboard.v1.PeerService.Gossip:input_type -> tallyboard.v1.Notes
+	9,  // 31: tallyboard.v1.PeerService.Relay:input_type -> tallyboard.v1.SubmitRequest
+	19, // 32: tallyboard.v1.PeerService.CopyModel:input_type -> tallyboard.v1.ModelRequest
+	27, // 33: tallyboard.v1.RecoveryService.Recall:input_type -> tallyboard.v1.Empty
+	27, // 34: tallyboard.v1.RecoveryService.GetSnapshot:input_type -> tallyboard.v1.Empty
+	31, // 35: tallyboard.v1.RecoveryService.GetFooting:input_type -> tallyboard.v1.Moment
+	31, // 36: tallyboard.v1.RecoveryService.GetDecisions:input_type -> tallyboard.v1.Moment
+	24, // 37: tallyboard.v1.PublicService.Read:output_type -> tallyboard.v1.Witness
+	24, // 38: tallyboard.v1.PublicService.Watch:output_type -> tallyboard.v1.Witness
+	24, // 39: tallyboard.v1.PublicService.Submit:output_type -> tallyboard.v1.Witness
+	31, // 40: tallyboard.v1.PublicService.Post:output_type -> tallyboard.v1.Moment
+	6,  // 41: tallyboard.v1.PublicService.GetReceipt:output_type -> tallyboard.v1.Body
+	13, // 42: tallyboard.v1.PublicService.GetReports:output_type -> tallyboard.v1.Reports
+	15, // 43: tallyboard.v1.PublicService.GetBoard:output_type -> tallyboard.v1.BoardPage
+	17, // 44: tallyboard.v1.PublicService.GetBlocks:output_type -> tallyboard.v1.Blocks
+	6,  // 45: tallyboard.v1.PublicService.GetEvidence:output_type -> tallyboard.v1.Body
+	0,  // 46: tallyboard.v1.HospitalService.Duties:output_type -> tallyboard.v1.Assignment
+	6,  // 47: tallyboard.v1.HospitalService.GetModel:output_type -> tallyboard.v1.Body
+	27, // 48: tallyboard.v1.HospitalService.Deliver:output_type -> tallyboard.v1.Empty
+	32, // 49: tallyboard.v1.HospitalService.Lodge:output_type -> tallyboard.v1.Endorsement
+	27, // 50: tallyboard.v1.PeerService.Gossip:output_type -> tallyboard.v1.Empty
+	27, // 51: tallyboard.v1.PeerService.Relay:output_type -> tallyboard.v1.Empty
+	6,  // 52: tallyboard.v1.PeerService.CopyModel:output_type -> tallyboard.v1.Body
+	1,  // 53: tallyboard.v1.RecoveryService.Recall:output_type -> tallyboard.v1.Recollection
+	2,  // 54: tallyboard.v1.RecoveryService.GetSnapshot:output_type -> tallyboard.v1.SnapshotPart
+	3,  // 55: tallyboard.v1.RecoveryService.GetFooting:output_type -> tallyboard.v1.Footing
+	5,  // 56: tallyboard.v1.RecoveryService.GetDecisions:output_type -> tallyboard.v1.Decisions
+	37, // [37:57] is the sub-list for method output_type
+	17, // [17:37] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_api_proto_init() }
@@ -1798,7 +1859,7 @@ func file_tallyboard_v1_api_proto_init() {
 	}
 	file_tallyboard_v1_entry_proto_init()
 	file_tallyboard_v1_state_proto_init()
-	file_tallyboard_v1_api_proto_msgTypes[6].OneofWrappers = []any{
+	file_tallyboard_v1_api_proto_msgTypes[7].OneofWrappers = []any{
 		(*Query_Consortium)(nil),
 		(*Query_Challenge)(nil),
 		(*Query_Hospital)(nil),
@@ -1811,7 +1872,7 @@ func file_tallyboard_v1_api_proto_init() {
 		(*Query_TeamName)(nil),
 		(*Query_SamplePart)(nil),
 	}
-	file_tallyboard_v1_api_proto_msgTypes[20].OneofWrappers = []any{
+	file_tallyboard_v1_api_proto_msgTypes[21].OneofWrappers = []any{
 		(*Note_Entry)(nil),
 		(*Note_Endorsement)(nil),
 		(*Note_Share)(nil),
@@ -1824,7 +1885,7 @@ func file_tallyboard_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_api_proto_rawDesc), len(file_tallyboard_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

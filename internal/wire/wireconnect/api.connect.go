@@ -95,7 +95,8 @@ const (
 type PublicServiceClient interface {
 	// Read answers a query, once a quorum has confirmed that this member is current.
 	Read(context.Context, *wire.ReadRequest) (*wire.Witness, error)
-	// Watch sends the answer to a query, and again whenever it changes. It may lag.
+	// Watch sends the answer to a query, and again whenever it changes. It may lag, and holds
+	// a change in a tally's progress alone back for up to 8 s.
 	Watch(context.Context, *wire.ReadRequest) (*connect.ServerStreamForClient[wire.Witness], error)
 	// Submit returns the submission's status once it is saved.
 	Submit(context.Context, *wire.SubmitRequest) (*wire.Witness, error)
@@ -276,7 +277,8 @@ func (c *publicServiceClient) GetEvidence(ctx context.Context, req *wire.Evidenc
 type PublicServiceHandler interface {
 	// Read answers a query, once a quorum has confirmed that this member is current.
 	Read(context.Context, *wire.ReadRequest) (*wire.Witness, error)
-	// Watch sends the answer to a query, and again whenever it changes. It may lag.
+	// Watch sends the answer to a query, and again whenever it changes. It may lag, and holds
+	// a change in a tally's progress alone back for up to 8 s.
 	Watch(context.Context, *wire.ReadRequest, *connect.ServerStream[wire.Witness]) error
 	// Submit returns the submission's status once it is saved.
 	Submit(context.Context, *wire.SubmitRequest) (*wire.Witness, error)
@@ -426,7 +428,7 @@ type HospitalServiceClient interface {
 	// Duties sends the caller's record at once when it has new work, at most twice a second
 	// when it changes otherwise, and every five seconds regardless. Each witness also holds
 	// every owed tally that the stream has not carried yet, and for a round its job.
-	Duties(context.Context, *wire.Empty) (*connect.ServerStreamForClient[wire.Witness], error)
+	Duties(context.Context, *wire.Empty) (*connect.ServerStreamForClient[wire.Assignment], error)
 	// GetModel returns the model of a tally on whose panel the caller sits.
 	GetModel(context.Context, *wire.Number) (*wire.Body, error)
 	// Deliver returns once a report is checked and on disk, or is no longer needed.
@@ -446,7 +448,7 @@ func NewHospitalServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 	baseURL = strings.TrimRight(baseURL, "/")
 	hospitalServiceMethods := wire.File_tallyboard_v1_api_proto.Services().ByName("HospitalService").Methods()
 	return &hospitalServiceClient{
-		duties: connect.NewClient[wire.Empty, wire.Witness](
+		duties: connect.NewClient[wire.Empty, wire.Assignment](
 			httpClient,
 			baseURL+HospitalServiceDutiesProcedure,
 			connect.WithSchema(hospitalServiceMethods.ByName("Duties")),
@@ -475,14 +477,14 @@ func NewHospitalServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 
 // hospitalServiceClient implements HospitalServiceClient.
 type hospitalServiceClient struct {
-	duties   *connect.Client[wire.Empty, wire.Witness]
+	duties   *connect.Client[wire.Empty, wire.Assignment]
 	getModel *connect.Client[wire.Number, wire.Body]
 	deliver  *connect.Client[wire.Body, wire.Empty]
 	lodge    *connect.Client[wire.LodgeRequest, wire.Endorsement]
 }
 
 // Duties calls tallyboard.v1.HospitalService.Duties.
-func (c *hospitalServiceClient) Duties(ctx context.Context, req *wire.Empty) (*connect.ServerStreamForClient[wire.Witness], error) {
+func (c *hospitalServiceClient) Duties(ctx context.Context, req *wire.Empty) (*connect.ServerStreamForClient[wire.Assignment], error) {
 	return c.duties.CallServerStream(ctx, connect.NewRequest(req))
 }
 
@@ -518,7 +520,7 @@ type HospitalServiceHandler interface {
 	// Duties sends the caller's record at once when it has new work, at most twice a second
 	// when it changes otherwise, and every five seconds regardless. Each witness also holds
 	// every owed tally that the stream has not carried yet, and for a round its job.
-	Duties(context.Context, *wire.Empty, *connect.ServerStream[wire.Witness]) error
+	Duties(context.Context, *wire.Empty, *connect.ServerStream[wire.Assignment]) error
 	// GetModel returns the model of a tally on whose panel the caller sits.
 	GetModel(context.Context, *wire.Number) (*wire.Body, error)
 	// Deliver returns once a report is checked and on disk, or is no longer needed.
@@ -577,7 +579,7 @@ func NewHospitalServiceHandler(svc HospitalServiceHandler, opts ...connect.Handl
 // UnimplementedHospitalServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedHospitalServiceHandler struct{}
 
-func (UnimplementedHospitalServiceHandler) Duties(context.Context, *wire.Empty, *connect.ServerStream[wire.Witness]) error {
+func (UnimplementedHospitalServiceHandler) Duties(context.Context, *wire.Empty, *connect.ServerStream[wire.Assignment]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.HospitalService.Duties is not implemented"))
 }
 

@@ -1,0 +1,62 @@
+package member
+
+import "github.com/tallyboard/tallyboard/internal/wire"
+
+// These are in reviews, of which there are four a second.
+const (
+	// sealsKept is about how long a seal counts as recent: well over a report's way to the ledger and back.
+	sealsKept = 24
+	// The horizon stands for a while after the member was starved, and then takes a while to reach its full speed.
+	standFor   = 16
+	speedUpFor = 32
+)
+
+// These are in tallies.
+const (
+	leastWindow = 6
+	fastestStep = 8 // in one review; three times the peak of a rush
+	lookAhead   = 8 // past the newest tally, so that a new one never waits for the next review
+)
+
+// horizon is the last tally that this member advises hospitals to start on. It never goes back.
+//
+// A score needs its slowest hospital. The others would run ahead of that one by the whole queue, and
+// on a machine that is full their reports would take the cores that it and the oldest tallies need.
+// So while the member is starved, the horizon covers only enough of the queue to keep seals coming.
+// Otherwise it moves on by itself, slowly at first, since a wait for an absent hospital should idle nobody.
+type horizon struct {
+	tally  uint64
+	newest uint64  // at the last review
+	sealed uint64  // how many tallies had left the queue by then
+	recent float64 // how many of those did so lately
+	speed  int     // from -standFor to speedUpFor
+}
+
+// advance is for each review.
+func (h *horizon) advance(agenda *wire.Agenda, starved bool) {
+	queue := agenda.Collecting
+	sealed := agenda.Tallies - uint64(len(queue))
+	if h.tally != 0 {
+		h.recent += float64(sealed-h.sealed) - h.recent/sealsKept
+	}
+	arrivals := agenda.Tallies > h.newest
+	h.sealed, h.newest = sealed, agenda.Tallies
+
+	furthest := agenda.Tallies + lookAhead
+	switch {
+	case starved:
+		h.speed = -standFor
+	case h.speed < 0 || arrivals || h.tally < furthest:
+		h.speed = min(h.speed+1, speedUpFor)
+	case h.speed > 0:
+		h.speed-- // so that a burst after a quiet time is not all let through before it can starve anything
+	}
+	step := (fastestStep*max(h.speed, 0) + speedUpFor - 1) / speedUpFor
+	h.tally = max(h.tally, min(h.tally+uint64(step), furthest))
+
+	if window := leastWindow + int(h.recent); window <= len(queue) {
+		h.tally = max(h.tally, queue[window-1])
+	} else {
+		h.tally = max(h.tally, agenda.Tallies+uint64(window-len(queue)))
+	}
+}

@@ -2,9 +2,11 @@ package ledger
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/cohort"
+	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -18,7 +20,7 @@ func (s *step) sealReady() {
 	if len(s.stirredTallies) == 0 && len(s.stirredPanels) == 0 {
 		return
 	}
-	awaited := s.awaitedTallies()
+	awaited := s.awaitedTallies(s.agenda, s.faulty)
 	var (
 		split       []*wire.Job
 		finalPanels []string
@@ -47,13 +49,22 @@ func (s *step) sealReady() {
 	}
 }
 
+// Queue returns the tallies that hospitals are still working on, oldest first. It leaves out
+// those that are collecting only for want of a cohort, or of the rest of their final.
+func (v *View) Queue() (_ []uint64, err error) {
+	defer catch(&err)
+	agenda := agendas.edit(v, only)
+	awaited := v.awaitedTallies(agenda, identity.Faulty(len(rosters.must(v, only).Members)))
+	return slices.Sorted(maps.Keys(awaited)), nil
+}
+
 // awaitedTallies returns those that a hospital which is not absent has yet to report on.
-func (s *step) awaitedTallies() map[uint64]bool {
+func (v *View) awaitedTallies(agenda *wire.Agenda, faulty int) map[uint64]bool {
 	awaited := map[uint64]bool{}
-	for _, name := range s.agenda.Owing {
-		hospital := hospitals.must(s.View, name)
+	for _, name := range agenda.Owing {
+		hospital := hospitals.must(v, name)
 		for _, duty := range hospital.Duties {
-			if s.absent(hospital, duty) {
+			if Absent(hospital, duty, v.specOf(duty.Panel), faulty) {
 				continue
 			}
 			for _, number := range duty.Owed {

@@ -1,7 +1,5 @@
 package member
 
-import "github.com/tallyboard/tallyboard/internal/wire"
-
 // These are in reviews, of which there are four a second.
 const (
 	// sealsKept is about how long a seal counts as recent: well over a report's way to the ledger and back.
@@ -32,17 +30,16 @@ type horizon struct {
 	speed  int     // from -standFor to speedUpFor
 }
 
-// advance is for each review.
-func (h *horizon) advance(agenda *wire.Agenda, starved bool) {
-	queue := agenda.Collecting
-	sealed := agenda.Tallies - uint64(len(queue))
+// advance is for each review. The queue is ledger.View.Queue, and newest the number of the last tally.
+func (h *horizon) advance(queue []uint64, newest uint64, starved bool) {
+	sealed := newest - uint64(len(queue))
 	if h.tally != 0 {
-		h.recent += float64(sealed-h.sealed) - h.recent/sealsKept
+		h.recent += float64(sealed-min(h.sealed, sealed)) - h.recent/sealsKept
 	}
-	arrivals := agenda.Tallies > h.newest
-	h.sealed, h.newest = sealed, agenda.Tallies
+	arrivals := newest > h.newest
+	h.sealed, h.newest = sealed, newest
 
-	furthest := agenda.Tallies + lookAhead
+	furthest := newest + lookAhead
 	switch {
 	case starved:
 		h.speed = -standFor
@@ -57,6 +54,6 @@ func (h *horizon) advance(agenda *wire.Agenda, starved bool) {
 	if window := leastWindow + int(h.recent); window <= len(queue) {
 		h.tally = max(h.tally, queue[window-1])
 	} else {
-		h.tally = max(h.tally, agenda.Tallies+uint64(window-len(queue)))
+		h.tally = max(h.tally, newest+uint64(window-len(queue)))
 	}
 }

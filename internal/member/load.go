@@ -19,13 +19,13 @@ const (
 	greatestLack  = 8 * toleratedLack
 	lackHalfLife  = 2 * time.Second
 
-	// With fewer tallies collecting than this there is no queue, only waits for someone.
+	// With fewer tallies than this there is no queue, only waits for someone.
 	shortQueue = 8
 	// Slack is this part of the time that tallies have waited already, so it adds little to that.
 	slackPart    = 8
 	longestSlack = time.Second
 
-	// A starved member takes no submission while this many tallies are collecting, or twice as many
+	// A starved member takes no submission while this many tallies are in the queue, or twice as many
 	// if its team has none among them. Each has a client waiting, and those are not free.
 	starvedQueue = 128
 	// longestQueue bounds the tallies that one challenge has collecting, whatever holds them up.
@@ -46,10 +46,10 @@ type load struct {
 	lack   time.Duration // how much longer checking has taken than it may
 	lackAt time.Time
 
-	queue   int           // tallies that are collecting
+	queue   int           // tallies that hospitals are working on
 	waited  time.Duration // by the middle one of them
 	horizon horizon
-	panels  map[string]int // the queue by panel; nil unless it is long
+	panels  map[string]int // how many are collecting, by panel; nil unless very many are
 }
 
 // checked notes that some checking needed so long on a core, and took so long in all.
@@ -67,8 +67,12 @@ func (l *load) starved() bool { return l.lackNow() > toleratedLack }
 
 // follow notes the queue's length, and how long it makes a tally wait. It is for each review.
 func (l *load) follow(v *ledger.View, agenda *wire.Agenda) error {
+	queue, err := v.Queue()
+	if err != nil {
+		return err
+	}
 	var waited time.Duration
-	if queue := agenda.Collecting; len(queue) >= shortQueue {
+	if len(queue) >= shortQueue {
 		middle, err := v.Tally(queue[len(queue)/2])
 		if err != nil {
 			return err
@@ -77,8 +81,8 @@ func (l *load) follow(v *ledger.View, agenda *wire.Agenda) error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.horizon.advance(agenda, l.starved())
-	if l.queue, l.waited = len(agenda.Collecting), waited; l.queue < longestQueue {
+	l.horizon.advance(queue, agenda.Tallies, l.starved())
+	if l.queue, l.waited = len(queue), waited; len(agenda.Collecting) < longestQueue {
 		l.panels = nil
 	}
 	return nil
@@ -131,7 +135,7 @@ func (l *load) room(panel string, teamWaits bool) error {
 	}
 	// Well before the queue could run dry.
 	retry := min(max(l.waited/2, time.Second), longestRetry)
-	return link.Busy(fmt.Sprintf("%d submissions are waiting to be scored, and this one is not saved yet", l.queue), retry)
+	return link.Busy(fmt.Sprintf("%d submissions are waiting to be scored, and this one is not saved yet", max(l.queue, l.panels[panel])), retry)
 }
 
 // checkRoom turns a new submission away while the queue is full.

@@ -134,13 +134,31 @@ func TestReviewsCostNoMoreForALongerQueue(t *testing.T) {
 	}
 }
 
-// queueOf returns an agenda on which the tallies from first to last are collecting.
-func queueOf(first, last uint64) *wire.Agenda {
-	agenda := &wire.Agenda{Tallies: last}
+// over advances a horizon on a queue of the tallies from first to last.
+func (h *horizon) over(first, last uint64, starved bool) {
+	var queue []uint64
 	for number := first; number <= last; number++ {
-		agenda.Collecting = append(agenda.Collecting, number)
+		queue = append(queue, number)
 	}
-	return agenda
+	h.advance(queue, last, starved)
+}
+
+func TestTalliesThatNobodyIsWorkingOnAreNoQueue(t *testing.T) {
+	c := backlog(10 * leastWindow)
+	l := new(load)
+	for _, want := range []uint64{leastWindow, 11 * leastWindow} {
+		l.checked(0, time.Minute)
+		lt.Must(0, l.follow(c.View(), lt.Must(c.View().Agenda())))
+		if l.horizon.tally < want || want == leastWindow && l.horizon.tally != want {
+			t.Errorf("with a queue of %d the horizon is %d, not %d", l.queue, l.horizon.tally, want)
+		}
+		for range 30 { // every hospital falls silent, and the tallies are held
+			c.BlockAt(c.At.TimeMs+500, c.NextProposer())
+		}
+	}
+	if collecting := lt.Must(c.View().Agenda()).Collecting; l.queue != 0 || len(collecting) == 0 {
+		t.Errorf("%d held tallies make a queue of %d", len(collecting), l.queue)
+	}
 }
 
 func TestAStarvedMemberKeepsHospitalsToTheOldestTallies(t *testing.T) {
@@ -148,12 +166,12 @@ func TestAStarvedMemberKeepsHospitalsToTheOldestTallies(t *testing.T) {
 		var h horizon
 		for review := range uint64(400) { // one seal a second
 			oldest := 1 + review/4
-			if h.advance(queueOf(oldest, oldest+queue), true); h.tally < oldest+leastWindow-1 || h.tally > oldest+3*leastWindow {
+			if h.over(oldest, oldest+queue, true); h.tally < oldest+leastWindow-1 || h.tally > oldest+3*leastWindow {
 				t.Fatalf("with %d tallies from %d on, the horizon is %d", queue, oldest, h.tally)
 			}
 		}
 		for range 400 {
-			h.advance(queueOf(100, queue+100), false)
+			h.over(100, queue+100, false)
 		}
 		if h.tally < queue+100 {
 			t.Errorf("long after the member was starved, the horizon is still %d of %d", h.tally, queue+100)
@@ -165,7 +183,7 @@ func TestAWaitForAnAbsentHospitalHoldsNoOtherBack(t *testing.T) {
 	var h horizon
 	const perReview, stuckAt = 3, 200 // the peak of a rush, and then a minute without a seal
 	for review := uint64(1); review < stuckAt+240; review++ {
-		h.advance(queueOf(min(review, stuckAt)*perReview, (review+8)*perReview), false)
+		h.over(min(review, stuckAt)*perReview, (review+8)*perReview, false)
 		if next := (review + 9) * perReview; review > speedUpFor && h.tally < next {
 			t.Fatalf("at review %d the horizon is %d, and tally %d comes before the next", review, h.tally, next)
 		}

@@ -60,9 +60,9 @@ test: lint runtime venv checker browser
 # Members on different processors must agree, so the vectors also run without our assembly, and with AVX2 alone.
 .PHONY: test-portable
 test-portable:
-	go test -tags purego -run '^TestVectors' ./internal/rowproof ./internal/tally ./internal/dkg
+	go test -tags purego -run '^TestVectors' ./internal/rowproof ./internal/inference ./internal/tally ./internal/dkg
 	go test -exec 'env GODEBUG=cpu.avx512ifma=off' ./internal/group
-	go test -exec 'env GODEBUG=cpu.avx512ifma=off' -run '^TestVectors' ./internal/rowproof ./internal/tally ./internal/dkg
+	go test -exec 'env GODEBUG=cpu.avx512ifma=off' -run '^TestVectors' ./internal/rowproof ./internal/inference ./internal/tally ./internal/dkg
 
 # These build the binary themselves, so go test cannot tell when its cached result is stale.
 # One of them runs a consortium that is built with -race. Each has its own time limit,
@@ -116,7 +116,7 @@ generate:
 .PHONY: test-proofs
 test-proofs:
 	go test ./internal/rowproof -large
-	go test -tags purego ./internal/group/... ./internal/rowproof ./internal/tally ./internal/dkg
+	go test -tags purego ./internal/group/... ./internal/inference/... ./internal/rowproof ./internal/tally ./internal/dkg
 
 # Every fuzz target in turn, each on all cores.
 FUZZTIME ?= 10s

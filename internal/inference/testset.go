@@ -75,7 +75,7 @@ func (t *TestSet) commit(workers crew.Crew, context []byte, seed [32]byte) error
 		widest = max(widest, bits.Len32(uint32(r.Max-r.Min)))
 	}
 	p := compile.Enrolled(t.schema.Features, len(t.schema.RowClasses))
-	points, err := fold.Enrol(workers, len(t.rows), p.Enrolled, widest, t.assigner(p), t.blinders)
+	points, err := fold.Enrol(workers, p.Circuit, len(t.rows), widest, t.assigner(p), t.blinders)
 	t.commitment = group.AppendPoints(nil, points)
 	return err
 }

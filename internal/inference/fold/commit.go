@@ -11,13 +11,13 @@ import (
 
 // Enrol commits to the enrolled wires of each chunk, given a blinder for each. The
 // wires' values must be from 0 to 2^bits − 1.
-func Enrol(workers crew.Crew, records, enrolled, bits int, a Assigner, blinders []group.Scalar) ([]group.Point, error) {
-	l := newLayout(&Statement{Circuit: circuit.New(enrolled), Records: records})
+func Enrol(workers crew.Crew, c *circuit.Circuit, records, bits int, a Assigner, blinders []group.Scalar) ([]group.Point, error) {
+	l := newLayout(&Statement{Circuit: c, Records: records})
 	commitments := make([]group.Point, l.chunks)
 	return commitments, eachChunk(workers, l, a, func(w *chunk) {
-		strip := make([]wide.Limbs, enrolled*l.run)
-		for c := range strip {
-			strip[c][0] = uint64(w.wires[1+c/l.run][c%l.run])
+		strip := make([]wide.Limbs, c.Enrolled*l.run)
+		for i := range strip {
+			strip[i][0] = uint64(w.wires[1+i/l.run][i%l.run])
 		}
 		commitments[w.index] = *pedersen.Commit(strip, bits, &blinders[w.index])
 	})

@@ -110,7 +110,7 @@ func Start(c Config, machine Machine) (_ *Node, err error) {
 		return nil, err
 	}
 	n.dropBlockSync()
-	if err := n.votes.follow(n.node.EventBus()); err != nil {
+	if err := n.votes.follow(n.node.EventBus(), c.Signer.hear); err != nil {
 		return nil, err
 	}
 	if err := n.node.Start(); err != nil {

@@ -17,5 +17,6 @@ var roundMetrics = sync.OnceValue(func() *cmtconsensus.Metrics { return cmtconse
 
 // metrics turns on CometBFT's figures for rounds and steps. The others cost something for each packet.
 func metrics(string) (*cmtconsensus.Metrics, *p2p.Metrics, *mempool.Metrics, *state.Metrics, *proxy.Metrics, *blocksync.Metrics, *statesync.Metrics) {
-	return roundMetrics(), p2p.NopMetrics(), mempool.NopMetrics(), state.NopMetrics(), proxy.NopMetrics(), blocksync.NopMetrics(), statesync.NopMetrics()
+	own := *roundMetrics() // it also holds when the node's step began
+	return &own, p2p.NopMetrics(), mempool.NopMetrics(), state.NopMetrics(), proxy.NopMetrics(), blocksync.NopMetrics(), statesync.NopMetrics()
 }

@@ -28,17 +28,18 @@ const signerNote = "consensus/signed"
 // [Signer.Recall]. A peer cannot forge a vote, only leave one out. Unlike waiting for a few blocks
 // to go by, this never holds up a ledger that needs this member's vote to make them.
 type Signer struct {
-	db    *statedb.DB
-	key   ed25519.PrivKey
-	chain string
+	db     *statedb.DB
+	key    ed25519.PrivKey
+	chain  string
+	voters int // which no handover changes
 
 	// These are set before consensus starts.
-	spent position // nothing is signed here or earlier
-	lock  *types.Vote
+	spent position          // nothing is signed here or earlier
 	cast  func(*types.Vote) // hands consensus a vote that it did not ask for, without waiting
 
 	mu          sync.Mutex
 	last        memory
+	lock        *lock
 	withholding bool
 	withheld    []cmtproto.Vote // the last that consensus asked for meanwhile
 }
@@ -73,7 +74,7 @@ func positionOf(vote *types.Vote) position { return votePosition(vote.Height, vo
 
 // OpenSigner returns the signer that keeps its last vote in a database. Its key is derived, and never written.
 func OpenSigner(db *statedb.DB, key *identity.Key, trust *identity.Trust) (*Signer, error) {
-	s := &Signer{db: db, key: ed25519.PrivKey(key.VoteKey()), chain: ledger.ChainID(trust.ID)}
+	s := &Signer{db: db, key: ed25519.PrivKey(key.VoteKey()), chain: ledger.ChainID(trust.ID), voters: len(trust.Genesis.GetMembers())}
 	last, err := db.Note(signerNote)
 	if last != nil {
 		err = json.Unmarshal(last, &s.last)
@@ -118,23 +119,11 @@ func (s *Signer) Recall(votes [][]byte, decided uint64) (forgotten bool) {
 		if positionOf(vote).after(s.spent) {
 			s.spent = positionOf(vote)
 		}
-		if isLock(vote) && (s.lock == nil || positionOf(vote).after(positionOf(s.lock))) {
-			s.lock = vote
+		if isLock(vote) && (s.lock == nil || positionOf(vote).after(positionOf(s.lock.Vote))) {
+			s.lock = newLock(vote)
 		}
 	}
 	return forgotten
-}
-
-// keepLock binds the signer to its last lock on disk, as to one that it has recalled. Call it before Start.
-func (s *Signer) keepLock() {
-	if lock, err := decodeVote(s.last.Lock); err == nil && s.lock == nil {
-		s.lock = lock
-	}
-}
-
-// isLock reports whether a vote binds its author to a block for the rest of its height.
-func isLock(vote *types.Vote) bool {
-	return vote.Type == cmtproto.PrecommitType && !vote.BlockID.IsZero()
 }
 
 var errSpent = errors.New("this member has signed here or later, or has lost its disk and may not sign here")
@@ -184,8 +173,11 @@ func (s *Signer) abstain(chain string, vote cmtproto.Vote) {
 }
 
 func (s *Signer) signVote(chain string, vote *cmtproto.Vote) (err error) {
-	if s.lockedAgainst(vote.Height, vote.BlockID.Hash) {
-		return errSpent
+	if s.lock.rulesOut(vote.Height, vote.BlockID.Hash) {
+		if vote.Type != cmtproto.PrecommitType || vote.Round <= s.lock.Round {
+			return errSpent
+		}
+		s.lock = nil // consensus precommits a block only on a quorum of prevotes, which hear may not have had yet
 	}
 	text := func() []byte { return types.VoteSignBytes(chain, vote) }
 	vote.Signature, err = s.sign(votePosition(vote.Height, vote.Round, vote.Type), &vote.Timestamp, text)
@@ -209,10 +201,4 @@ func (s *Signer) sign(at position, stamp *time.Time, text func() []byte) ([]byte
 		s.last.At, s.last.Time, s.last.Text = at, *stamp, text()
 	}
 	return s.key.Sign(s.last.Text)
-}
-
-// lockedAgainst reports whether a recalled lock rules a block out. CometBFT has forgotten
-// the lock, and could otherwise help a second block to a quorum.
-func (s *Signer) lockedAgainst(height int64, block []byte) bool {
-	return s.lock != nil && s.lock.Height == height && len(block) > 0 && !bytes.Equal(block, s.lock.BlockID.Hash)
 }

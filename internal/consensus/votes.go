@@ -21,7 +21,7 @@ func newLastVotes() *lastVotes {
 	return &lastVotes{latest: map[string]*types.Vote{}, locks: map[string]*types.Vote{}}
 }
 
-func (l *lastVotes) follow(bus *types.EventBus) error {
+func (l *lastVotes) follow(bus *types.EventBus, also func(*types.Vote)) error {
 	// Unbuffered, because CometBFT drops a subscriber whose buffer fills.
 	votes, err := bus.SubscribeUnbuffered(context.Background(), "last votes", types.EventQueryVote)
 	if err != nil {
@@ -31,7 +31,9 @@ func (l *lastVotes) follow(bus *types.EventBus) error {
 		for {
 			select {
 			case event := <-votes.Out():
-				l.note(event.Data().(types.EventDataVote).Vote)
+				vote := event.Data().(types.EventDataVote).Vote
+				l.note(vote)
+				also(vote)
 			case <-votes.Canceled():
 				return
 			}

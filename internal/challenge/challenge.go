@@ -19,6 +19,9 @@ var Template string
 // Schema returns the columns that the challenge's records must have.
 func Schema(spec *wire.ChallengeSpec) records.Schema {
 	schema := records.Schema{Features: spec.Features, Label: spec.Label, Classes: spec.Classes}
+	for _, side := range spec.Shape {
+		schema.Shape = append(schema.Shape, int(side))
+	}
 	for _, g := range spec.Groupings {
 		schema.Groupings = append(schema.Groupings, records.Grouping{Column: g.Column, Values: g.Values, Cuts: g.Cuts})
 	}

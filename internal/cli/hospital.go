@@ -29,7 +29,7 @@ add a [[challenge]] table, with name and records, to that file. A running hospit
 		Args: cobra.ExactArgs(1),
 	}
 	files := nodeFlags(cmd, "hospital")
-	joins := cmd.Flags().StringArray("join", nil, "join a challenge with a .csv or .parquet test set, as `CHALLENGE=FILE`; may be repeated")
+	joins := cmd.Flags().StringArray("join", nil, "join a challenge with a .csv, .parquet or .npz test set, as `CHALLENGE=FILE`; may be repeated")
 	finals := cmd.Flags().StringArray("final", nil, "enrol a test set for a challenge's final, apart from the others, as `CHALLENGE=FILE`; may be repeated")
 	trains := cmd.Flags().StringArray("train", nil, "enrol a training set, apart from the test set, as `CHALLENGE=FILE`; may be repeated")
 	var policy hospital.Training

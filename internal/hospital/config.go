@@ -45,7 +45,7 @@ type Config struct {
 // Challenge is a challenge that the operator joins.
 type Challenge struct {
 	Name string `toml:"name"`
-	// Records is the test set, a .csv or .parquet file. Keep it listed and unchanged
+	// Records is the test set, a .csv, .parquet or .npz file. Keep it listed and unchanged
 	// for as long as the hospital may join other challenges, which must not overlap it.
 	Records string `toml:"records,omitempty"`
 	// FinalRecords is the test set for the challenge's final, if it has one. It shares no record with the others.

@@ -58,6 +58,8 @@ type Challenge struct {
 	// the set to the hospital's folder, and return a path from there. It is called concurrently.
 	// With no folder, it only says what the path will be.
 	Records func(hospital int, folder string) (string, error)
+	// FinalRecords, unless it is nil, likewise returns its test set for the final.
+	FinalRecords func(hospital int, folder string) (string, error)
 	// Training, unless it is nil, likewise returns a hospital's training set and its policy.
 	Training func(hospital int, folder string) (hospital.Training, error)
 }
@@ -233,6 +235,14 @@ func (p Plan) addRecords(cfg *hospital.Config, index int, folder string) error {
 		}
 		if path != "" {
 			cfg.Challenges = append(cfg.Challenges, hospital.Challenge{Name: planned.File.Name, Records: path})
+		}
+		if planned.FinalRecords != nil {
+			if path, err = planned.FinalRecords(index, folder); err != nil {
+				return fmt.Errorf("the final's records of %s: %w", cfg.Name, err)
+			}
+			if path != "" {
+				cfg.AddFinal(planned.File.Name, path)
+			}
 		}
 		if planned.Training == nil {
 			continue

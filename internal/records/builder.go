@@ -71,6 +71,11 @@ func (b *builder) columns(header []string) ([]column, error) {
 	for _, name := range b.set.Schema.Features {
 		wanted = append(wanted, column{name: name})
 	}
+	return locate(append(wanted, b.textColumns(header)...), header)
+}
+
+// textColumns returns the wanted columns that are not features.
+func (b *builder) textColumns(header []string) (wanted []column) {
 	if b.labelled {
 		wanted = append(wanted, column{name: b.set.Schema.Label, addText: b.addLabel})
 		for _, g := range b.set.Schema.Groupings {
@@ -80,6 +85,10 @@ func (b *builder) columns(header []string) ([]column, error) {
 	if slices.Contains(header, IDColumn) {
 		wanted = append(wanted, column{name: IDColumn, addText: b.addID})
 	}
+	return wanted
+}
+
+func locate(wanted []column, header []string) ([]column, error) {
 	for i, c := range wanted {
 		index := slices.Index(header, c.name)
 		if index < 0 {

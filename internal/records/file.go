@@ -9,7 +9,7 @@ import (
 	"strings"
 )
 
-// Load reads a labelled set from a .csv or .parquet file.
+// Load reads a labelled set from a .csv, .parquet or .npz file.
 //
 // A label is a class's name or its index. Indices are refused when the names
 // are themselves other numbers, since a label could then mean two classes.
@@ -61,6 +61,9 @@ func (s *Set) Save(path string) error {
 	if err != nil {
 		return err
 	}
+	if codec.write == nil {
+		return fmt.Errorf("%s: records are saved as .csv or .parquet", path)
+	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
@@ -80,6 +83,8 @@ func codecFor(path string) (codec, error) {
 		return codec{readCSV, writeCSV}, nil
 	case ".parquet":
 		return codec{readParquet, writeParquet}, nil
+	case ".npz":
+		return codec{readNPZ, nil}, nil
 	}
-	return codec{}, fmt.Errorf("%s: the name of a table must end in .csv or .parquet", path)
+	return codec{}, fmt.Errorf("%s: the name of a table must end in .csv, .parquet or .npz", path)
 }

@@ -1,8 +1,8 @@
 // Package records reads and writes the tables that models are scored on.
 //
-// A [Schema] names the columns. [Load] reads a labelled test set from CSV or
-// Parquet, and [LoadUnlabelled] reads sample data. Columns are found by name,
-// in any order, and other columns are ignored. Both formats give the same
+// A [Schema] names the columns. [Load] reads a labelled test set from CSV, Parquet
+// or NumPy's .npz, and [LoadUnlabelled] reads sample data. Columns are found by name,
+// in any order, and other columns are ignored. All formats give the same
 // [Set] for the same table, and so the same [Set.Commitment].
 //
 // Errors name a row and a column but never quote a cell, since a cell is a
@@ -23,6 +23,8 @@ type Schema struct {
 	Features []string // in the order in which a model takes them
 	Label    string   // the column that holds the true class
 	Classes  []string // a class's index is its position here
+	// Shape is that of an image, whose values are the features in order. It is nil for a table.
+	Shape []int
 	// Groupings are read only with labels.
 	Groupings []Grouping
 }

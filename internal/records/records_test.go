@@ -175,10 +175,13 @@ func TestBadTableIsRefused(t *testing.T) {
 
 func TestBadSchemaIsRefused(t *testing.T) {
 	x, classes := []string{"x"}, []string{"a", "b"}
+	of := func(features []string, label string, classes []string, groupings ...Grouping) Schema {
+		return Schema{Features: features, Label: label, Classes: classes, Groupings: groupings}
+	}
 	for _, bad := range []Schema{
-		{nil, "y", classes, nil}, {x, "", classes, nil}, {x, "x", classes, nil}, {x, IDColumn, classes, nil},
-		{[]string{"x", "x"}, "y", classes, nil}, {x, "y", x, nil}, {x, "y", []string{"a", "a"}, nil},
-		{x, "y", classes, []Grouping{{Column: "y"}}},
+		of(nil, "y", classes), of(x, "", classes), of(x, "x", classes), of(x, IDColumn, classes),
+		of([]string{"x", "x"}, "y", classes), of(x, "y", x), of(x, "y", []string{"a", "a"}),
+		of(x, "y", classes, Grouping{Column: "y"}),
 	} {
 		if bad.Validate() == nil {
 			t.Errorf("%+v was accepted", bad)

@@ -10,7 +10,8 @@ import (
 // HospitalName returns "h0", "h1" and so on.
 func HospitalName(seat uint32) string { return fmt.Sprint("h", seat) }
 
-// Launch admits a challenge, enrols a hospital for each number of records, invites teams and opens it.
+// Launch admits a challenge, enrols a hospital for each number of records, invites teams,
+// and opens it unless it has an opening time.
 func (c *Consortium) Launch(spec *wire.ChallengeSpec, records []uint64, teams ...string) {
 	motions := []*wire.Motion{ChallengeMotion(spec)}
 	for seat := range uint32(len(records)) {
@@ -29,7 +30,10 @@ func (c *Consortium) Launch(spec *wire.ChallengeSpec, records []uint64, teams ..
 	for _, team := range teams {
 		entries = append(entries, c.Invite(spec.Name, team))
 	}
-	c.Accept(append(entries, c.Open(spec.Name))...)
+	if spec.OpensMs == 0 {
+		entries = append(entries, c.Open(spec.Name))
+	}
+	c.Accept(entries...)
 }
 
 // Save has a quorum vouch for a new submission, and returns its tally's number.

@@ -62,6 +62,9 @@ func (w *world) check(outcome *ledger.Outcome) {
 		w.checkPanel(trainingPanel)
 		defer w.checkHistory(trainingPanel)
 	}
+	if w.timed {
+		w.checkPanel(finalPanel)
+	}
 	for _, name := range challenges {
 		w.checkPanel(ledger.TestPanel(name))
 	}
@@ -118,12 +121,17 @@ func (w *world) checkTally(t *wire.Tally) {
 	if w.stages[t.Number] == 0 && t.Job != nil {
 		w.stages[t.Number]++
 	}
+	if w.stages[t.Number] == 0 && t.Entered != 0 {
+		w.stages[t.Number]++
+		w.checkFinalist(t)
+	}
 	if w.stages[t.Number] == 0 {
 		w.stages[t.Number]++
 		w.require(!w.isRevoked(t.Team), "tally %d was saved for a revoked team", t.Number)
 		i := slices.IndexFunc(w.submissions, func(s *submission) bool { return bytes.Equal(s.id, t.Id) })
 		w.require(i >= 0 && !w.submissions[i].badModel, "tally %d is for a model that no honest member holds", t.Number)
 		w.require(len(w.vouchers[string(t.Submission.Signature)]) >= len(w.Quorum()), "tally %d was saved without a quorum", t.Number)
+		w.checkOnTime(w.submissions[i], t)
 	}
 	if t.Seal == nil && ledgertest.Must(w.view.Progress(t.Number)).Held {
 		w.events["tallies held"] = 1
@@ -147,6 +155,10 @@ func (w *world) checkSeal(t *wire.Tally) {
 		w.require(slices.Contains(w.good, name), "tally %d is sealed on a false report from seat %d", t.Number, seat)
 		w.require(len(w.vouchers[name]) >= len(w.Quorum()), "tally %d is sealed on a report that no quorum holds", t.Number)
 		w.require(!w.hospitals[seat].revoked, "tally %d is sealed on a report from the revoked seat %d", t.Number, seat)
+	}
+	if t.Entered != 0 {
+		w.checkJointSeal(t)
+		return
 	}
 	asked := func(int) bool { return true }
 	if t.Job != nil {
@@ -236,6 +248,9 @@ func (w *world) rule(panel string) cohort.Rule {
 // canBeSealed is false only where revocations have left a tally no safe cohort.
 func (w *world) canBeSealed(number uint64) bool {
 	panel := w.tally(number).Panel
+	if panel == finalPanel {
+		return w.finalistCanBeSealed()
+	}
 	_, _, err := w.rule(panel).Choose(ledger.CohortHistory(ledgertest.Must(w.view.Panel(panel))), func(seat int) bool { return !w.hospitals[seat].revoked })
 	return err == nil || !slices.ContainsFunc(w.hospitals, func(h *hospital) bool { return h.revoked })
 }
@@ -244,7 +259,7 @@ func (w *world) canBeSealed(number uint64) bool {
 func (w *world) checkQuotaIsSpent(s *submission) {
 	saved := 0
 	for number := uint64(1); number <= w.agenda.Tallies; number++ {
-		if t := w.tally(number); t.Job == nil && t.Team == s.team && ledger.Day(t.Saved.TimeMs) == s.day {
+		if t := w.tally(number); t.Job == nil && t.Entered == 0 && t.Team == s.team && ledger.Day(t.Saved.TimeMs) == s.day {
 			saved++
 		}
 	}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -15,11 +16,12 @@ type submission struct {
 	aheadMs                int64 // of the team's clock
 	badModel               bool  // no honest member vouches for it
 
-	day        uint32
-	signed     *wire.Signed
-	everSigned []*wire.Signed
-	id         []byte
-	answered   bool // saved, or refused for quota
+	firstSentMs int64
+	day         uint32
+	signed      *wire.Signed
+	everSigned  []*wire.Signed
+	id          []byte
+	answered    bool // saved, or refused for good
 }
 
 func (w *world) castTeams() {
@@ -40,6 +42,7 @@ func (w *world) teamsAct() {
 		if s.answered || w.turn < s.turn {
 			continue
 		}
+		s.firstSentMs = cmp.Or(s.firstSentMs, w.nowMs)
 		if today := max(ledger.Day(w.nowMs+s.aheadMs), ledger.Day(w.At.TimeMs)); s.day != today {
 			s.day, s.signed = today, w.Submission(s.team, s.challenge, s.model, today)
 			s.id = ledger.SubmissionID(w.Trust.ID, s.signed.Author, ledgertest.Must(wire.Decode[wire.Submission](s.signed.Payload)))
@@ -47,6 +50,9 @@ func (w *world) teamsAct() {
 		}
 		if _, err := w.view.Submission(s.id); err == nil || w.isRevoked(s.team) {
 			s.answered = true
+		} else if w.isClosed(s.challenge) {
+			s.answered = true
+			w.events["submissions that missed the close"]++
 		} else if ledger.QuotaLeft(ledgertest.Must(w.view.Team(s.signed.Author)), s.day) == 0 {
 			s.answered = true
 			w.checkQuotaIsSpent(s)

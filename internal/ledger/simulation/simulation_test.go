@@ -34,16 +34,22 @@ func seeds(usual uint64, failed ...uint64) (seeds []uint64) {
 
 // In the two seeds that are added, a seal follows one that made a patch in the same block.
 func TestSchedules(t *testing.T) {
-	playAll(t, seeds(200, 411, 423), false, "quotas used up", "days changed", "cells split", "cells of latecomers", "tallies held", "hospitals silent", "hospitals stalled", "lies recorded",
+	playAll(t, seeds(200, 411, 423), kind{}, "quotas used up", "days changed", "cells split", "cells of latecomers", "tallies held", "hospitals silent", "hospitals stalled", "lies recorded",
 		"seals after another changed a patched panel")
 }
 
 func TestSchedulesWithChangesAndTraining(t *testing.T) {
-	playAll(t, seeds(40, 3193328045404766280), true, "handovers with a tally half opened", "handovers during a job", "changes overruled", "liars replaced by liars",
+	playAll(t, seeds(40, 3193328045404766280), kind{changing: true}, "handovers with a tally half opened", "handovers during a job", "changes overruled", "liars replaced by liars",
 		"hospitals revoked", "rounds", "jobs that ended with CAUSE_UNSPECIFIED", "jobs that ended with CAUSE_WITHDRAWALS", "jobs that ended with CAUSE_REVOCATION")
 }
 
-func playAll(t *testing.T, seeds []uint64, changing bool, hardCases ...string) {
+func TestSchedulesWithTimesAndFinals(t *testing.T) {
+	playAll(t, seeds(80), kind{timed: true}, "submissions that missed the close", "finalists that were not the latest",
+		"finals that left a hospital out", "finalists set aside, and sealed later")
+	playAll(t, seeds(12), kind{timed: true, changing: true}, "finalists sealed", "hospitals revoked")
+}
+
+func playAll(t *testing.T, seeds []uint64, k kind, hardCases ...string) {
 	var (
 		group errgroup.Group
 		mu    sync.Mutex
@@ -52,7 +58,7 @@ func playAll(t *testing.T, seeds []uint64, changing bool, hardCases ...string) {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, seed := range seeds {
 		group.Go(func() error {
-			events, err := play(seed, changing)
+			events, err := play(seed, k)
 			if err != nil {
 				t.Errorf("-seed %d: %v", seed, err)
 			}
@@ -77,17 +83,17 @@ func playAll(t *testing.T, seeds []uint64, changing bool, hardCases ...string) {
 }
 
 func TestASeedReplays(t *testing.T) {
-	for _, changing := range []bool{false, true} {
-		first, _ := play(3, changing)
-		if second, _ := play(3, changing); !maps.Equal(first, second) {
+	for _, k := range []kind{{}, {changing: true}, {timed: true}} {
+		first, _ := play(3, k)
+		if second, _ := play(3, k); !maps.Equal(first, second) {
 			t.Errorf("one seed gave\n%v and then\n%v", first, second)
 		}
 	}
 }
 
 // play runs one schedule, and counts what happened in it.
-func play(seed uint64, changing bool) (events map[string]int, err error) {
-	w := newWorld(seed, changing)
+func play(seed uint64, k kind) (events map[string]int, err error) {
+	w := newWorld(seed, k)
 	defer func() {
 		if failure := recover(); failure != nil {
 			events, err = w.events, fmt.Errorf("block %d: %v", w.At.Height, failure)
@@ -97,14 +103,14 @@ func play(seed uint64, changing bool) (events map[string]int, err error) {
 		w.step()
 	}
 	limit := w.healAt + turnsToHeal
-	if changing {
+	if k.changing {
 		limit += turnsToChange
 	}
 	for !w.settled() {
 		w.require(w.turn < limit, "no progress after healing: %v", w.agenda)
 		w.step()
 	}
-	if w.checkRecord(); changing {
+	if w.checkRecord(); k.changing {
 		w.checkKeys()
 		w.checkBudgets()
 	}

@@ -32,6 +32,12 @@ var (
 	teams      = []string{"ada", "bob"}
 )
 
+// kind is what a world has beside scores.
+type kind struct {
+	changing bool // members are replaced, keys are revoked and teams train
+	timed    bool // challenges open and close, and one has a final
+}
+
 // A start is a consortium whose challenges are open. Schedules share them, since they are slow to make.
 type start struct {
 	c          *ledgertest.Consortium
@@ -41,8 +47,8 @@ type start struct {
 
 var starts sync.Map // by size, a func() *start
 
-func startOf(members, hospitals int, changing bool) *start {
-	once, _ := starts.LoadOrStore([3]any{members, hospitals, changing}, sync.OnceValue(func() *start {
+func startOf(members, hospitals int, k kind) *start {
+	once, _ := starts.LoadOrStore([3]any{members, hospitals, k}, sync.OnceValue(func() *start {
 		s := &start{c: ledgertest.New(members)}
 		var records []uint64
 		for i := range hospitals {
@@ -51,6 +57,7 @@ func startOf(members, hospitals int, changing bool) *start {
 		for i, name := range challenges {
 			spec := s.c.Spec(name)
 			spec.SilenceMs, spec.StallMs = silenceMs<<i, stallMs<<i
+			k.setTimes(spec, s.c.At.TimeMs)
 			s.c.Launch(spec, records[:hospitals-i*hospitals/4], teams...)
 		}
 		for i := range latecomers {
@@ -58,7 +65,7 @@ func startOf(members, hospitals int, changing bool) *start {
 			s.c.Pass(s.c.HospitalMotion(name))
 			s.enrolments = append(s.enrolments, s.c.Enrol(name, challenges[0], 10, 0))
 		}
-		if changing {
+		if k.changing {
 			s.launchTraining(hospitals)
 		}
 		store := new(merkle.Memory)
@@ -76,8 +83,7 @@ type world struct {
 	*ledgertest.Consortium
 	rand   *rand.Rand
 	events map[string]int
-	// In a changing world, members are replaced, keys are revoked and teams train.
-	changing bool
+	kind
 	governance
 
 	turn, healAt int
@@ -107,28 +113,31 @@ type parcel struct {
 	vouch  *wire.Vouch // if that is what it is
 }
 
-func newWorld(seed uint64, changing bool) *world {
-	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), events: map[string]int{"schedules": 1}, changing: changing}
+func newWorld(seed uint64, k kind) *world {
+	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), events: map[string]int{"schedules": 1}, kind: k}
 	hospitals := pick(w, 6, 8, 11, 14)
 	members := pick(w, 4, 4, 4, 4, 4, 4, 4, 7, 7, 12)
-	if changing && members == 12 {
+	if k.changing && members == 12 {
 		members = 4 // ceremonies are real, and those of twelve are slow
 	}
-	s := startOf(members, hospitals, changing)
+	s := startOf(members, hospitals, k)
 	w.Consortium, w.healAt = s.c.Clone(), 15+w.rand.IntN(45)
 	w.checker = checker{record: audit.NewRecord(), vouchers: map[string][]uint32{}, cells: map[string][][]int{}, before: map[string]cohort.History{}, stages: map[uint64]int{}, spent: map[uint32]uint64{}}
 	for _, outcome := range s.history {
 		w.observe(outcome)
 	}
 	w.decidedMs, w.nowMs = w.At.TimeMs, w.At.TimeMs
-	if w.chance(40) {
+	if w.chance(40) && !k.timed {
 		w.nowMs = ledger.DayEnd(ledger.Day(w.nowMs)).UnixMilli() - w.rand.Int64N(15_000)
 	}
 	w.castMembers()
 	w.castHospitals(hospitals, s.enrolments)
 	w.castTeams()
-	if changing {
+	if k.changing {
 		w.castChanges()
+	}
+	if k.timed {
+		w.castFinal()
 	}
 	w.look()
 	return w
@@ -174,6 +183,9 @@ func (w *world) step() {
 		w.governorsAct()
 		w.trainersAct()
 	}
+	if w.timed {
+		w.timekeepersAct()
+	}
 
 	proposer, entries := w.propose()
 	before := w.At
@@ -218,7 +230,7 @@ func (w *world) propose() (proposer uint32, entries [][]byte) {
 
 // settled reports whether every submission has its score or its refusal, and the ledger is at rest.
 func (w *world) settled() bool {
-	if len(w.agenda.Jobs)+len(w.agenda.Opening)+len(w.agenda.Owing)+len(w.agenda.Offers) > 0 || w.changing && !w.governed() ||
+	if len(w.agenda.Jobs)+len(w.agenda.Opening)+len(w.agenda.Owing)+len(w.agenda.Offers)+len(w.agenda.Timetable) > 0 || w.changing && !w.governed() ||
 		slices.ContainsFunc(w.agenda.Collecting, w.canBeSealed) ||
 		slices.ContainsFunc(w.submissions, func(s *submission) bool { return !s.answered && !s.badModel }) {
 		return false

@@ -18,6 +18,7 @@ func (b *Board) WriteJSON(w io.Writer) error { return json.NewEncoder(w).Encode(
 
 // WriteCSV writes a line for each score. The first column numbers the cohorts, widest first,
 // and a rank holds only among the lines of one cohort. An undefined figure is an empty cell.
+// Subgroups come last, each with the figure that the board ranks by.
 func (b *Board) WriteCSV(w io.Writer) error {
 	shown := b.Metrics()
 	header := []string{"cohort", "rank", "team", "title"}
@@ -25,6 +26,13 @@ func (b *Board) WriteCSV(w io.Writer) error {
 		header = append(header, m.Name, m.Name+"_low", m.Name+"_high")
 	}
 	header = append(header, "records", "coverage", "tally", "submission", "model_sha256", "saved", "published", "hospitals")
+
+	for _, g := range b.spec.Groupings {
+		for _, value := range g.Values {
+			name := text(b.RankBy + " where " + g.Column + " is " + value)
+			header = append(header, name, name+" (low)", name+" (high)")
+		}
+	}
 
 	out := csv.NewWriter(w)
 	out.Write(header)
@@ -35,8 +43,12 @@ func (b *Board) WriteCSV(w io.Writer) error {
 			for _, m := range shown {
 				cells = append(cells, figureCells(&s.Metrics, m.Name)...)
 			}
-			out.Write(append(cells, strconv.FormatUint(s.Records, 10), number(s.Coverage), strconv.FormatUint(s.Tally, 10),
-				s.Submission, s.Model, s.Saved.Format(time.RFC3339), s.Published.Format(time.RFC3339), hospitals))
+			cells = append(cells, strconv.FormatUint(s.Records, 10), number(s.Coverage), strconv.FormatUint(s.Tally, 10),
+				s.Submission, s.Model, s.Saved.Format(time.RFC3339), s.Published.Format(time.RFC3339), hospitals)
+			for _, g := range s.Subgroups {
+				cells = append(cells, figureCells(&g.Metrics, b.RankBy)...)
+			}
+			out.Write(cells)
 		}
 	}
 	out.Flush()

@@ -7,6 +7,7 @@ package challenge
 import (
 	_ "embed"
 
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/records"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
@@ -24,6 +25,15 @@ func Schema(spec *wire.ChallengeSpec) records.Schema {
 	}
 	for _, g := range spec.Groupings {
 		schema.Groupings = append(schema.Groupings, records.Grouping{Column: g.Column, Values: g.Values, Cuts: g.Cuts})
+	}
+	return schema
+}
+
+// SchemaOn is Schema for the records on one of the challenge's panels. A training set needs no subgroups.
+func SchemaOn(panel string, spec *wire.ChallengeSpec) records.Schema {
+	schema := Schema(spec)
+	if panel == ledger.TrainingPanel(spec.Name) {
+		schema.Groupings = nil
 	}
 	return schema
 }

@@ -28,8 +28,9 @@ func (a *app) up() *cobra.Command {
 with its own key, folder and log. Run it again on the same folder to carry on where it stopped.
 
 By default there are two challenges on synthetic records, with sample data and sample models.
-For a challenge of your own, give its file and a folder with a .csv or .parquet file for each hospital.
-Training sets go in its subfolder "training", under the same names. Hospitals here join any training job.`,
+For a challenge of your own, give its file and a folder with a .csv, .parquet or .npz file for each hospital.
+Training sets go in its subfolder "training", and the test sets of a final in "final", under the same names.
+Hospitals here join any training job.`,
 		Args: cobra.NoArgs,
 	}
 	var dir string

@@ -39,11 +39,7 @@ type recordSet struct {
 }
 
 func loadRecordSet(path, panel string, spec *wire.ChallengeSpec, key *identity.Key, consortium []byte) (*recordSet, error) {
-	schema := challenge.Schema(spec)
-	if panel == ledger.TrainingPanel(spec.Name) {
-		schema.Groupings = nil
-	}
-	loaded, err := records.Load(path, schema)
+	loaded, err := records.Load(path, challenge.SchemaOn(panel, spec))
 	if err != nil {
 		return nil, err
 	}

@@ -172,8 +172,19 @@ func (c *Consortium) layOutChallenges(challenges []Challenge) error {
 	for _, planned := range challenges {
 		file := *planned.File
 		file.Organiser, file.OrganiserKey = identity.CardPath(folder, organiser), ""
-		if _, err := file.Spec(); err != nil {
+		spec, err := file.Spec()
+		if err != nil {
 			return err
+		}
+		if file.Sample != "" {
+			sample, err := os.ReadFile(file.Sample)
+			if err == nil {
+				err = os.WriteFile(c.publicSample(spec), sample, 0o644)
+			}
+			if err != nil {
+				return err
+			}
+			file.Sample = filepath.Base(c.publicSample(spec))
 		}
 		file.Organiser = identity.CardPath("", organiser)
 		if err := os.WriteFile(filepath.Join(folder, file.Name+".toml"), file.Encode(), 0o644); err != nil {
@@ -181,6 +192,11 @@ func (c *Consortium) layOutChallenges(challenges []Challenge) error {
 		}
 	}
 	return nil
+}
+
+// publicSample returns the path of the sample that a challenge puts on the ledger.
+func (c *Consortium) publicSample(spec *wire.ChallengeSpec) string {
+	return filepath.Join(c.Dir, challengesFolder, spec.Name+"-"+spec.Sample.Name)
 }
 
 // monitorAddress gives each node any free port. Its log says which.

@@ -2,11 +2,13 @@ package local
 
 import (
 	"cmp"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -135,8 +137,9 @@ func (c *Consortium) SampleJob(challenge string) string {
 }
 
 // LayOutOwn lays out a consortium for one challenge file, with a hospital for each
-// .csv or .parquet file in a folder. The hospitals read the files where they are.
-// One that has a file of the same name in the subfolder "training" joins any training job with it.
+// .csv, .parquet or .npz file in a folder. The hospitals read the files where they are.
+// One that has a file of the same name in the subfolder "training" joins any training job with it,
+// and the subfolder "final" likewise holds the test sets of a final.
 func LayOutOwn(dir, binary string, sizes Sizes, challengeFile, recordsFolder string) (*Consortium, error) {
 	if sizes.Teams < 1 {
 		return nil, errors.New("there must be at least one team")
@@ -155,27 +158,42 @@ func LayOutOwn(dir, binary string, sizes Sizes, challengeFile, recordsFolder str
 	plan := Plan{Members: sizes.Members, Threshold: sizes.Threshold, Teams: Names("team", sizes.Teams)}
 	var paths []string
 	for _, entry := range entries {
-		if extension := filepath.Ext(entry.Name()); extension == ".csv" || extension == ".parquet" {
+		if extension := filepath.Ext(entry.Name()); slices.Contains([]string{".csv", ".parquet", ".npz"}, extension) {
 			plan.Hospitals = append(plan.Hospitals, strings.TrimSuffix(entry.Name(), extension))
 			paths = append(paths, filepath.Join(recordsFolder, entry.Name()))
 		}
 	}
 	if least := max(int(file.MinHospitals), ledger.MinHospitals); len(paths) < least {
-		return nil, fmt.Errorf("a score takes %d hospitals, so %s needs that many .csv or .parquet files, not %d", least, recordsFolder, len(paths))
+		return nil, fmt.Errorf("a score takes %d hospitals, so %s needs that many .csv, .parquet or .npz files, not %d", least, recordsFolder, len(paths))
 	}
-	schema := records.Schema{Features: file.Features, Label: file.Label, Classes: file.Classes}
-	plan.Challenges = []Challenge{{File: file, Records: func(hospital int, _ string) (string, error) {
-		// A bad row is better named here than in the hospital's log.
-		_, err := records.Load(paths[hospital], schema)
-		return paths[hospital], err
-	}}}
-	plan.Challenges[0].Training = func(index int, _ string) (hospital.Training, error) {
-		path := filepath.Join(recordsFolder, "training", filepath.Base(paths[index]))
+	// The consortium's own organiser takes the place of the file's.
+	file.Organiser, file.OrganiserKey = "", hex.EncodeToString(identity.NewKey().Public())
+	spec, err := file.Spec()
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", challengeFile, err)
+	}
+	// A bad row is better named here than in the hospital's log.
+	checked := func(hospital int, subfolder, panel string) (string, error) {
+		path := filepath.Join(recordsFolder, subfolder, filepath.Base(paths[hospital]))
 		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-			return hospital.Training{}, nil
+			return "", nil
 		}
-		_, err := records.Load(path, schema)
-		return generous(path), err
+		_, err := records.Load(path, challenge.SchemaOn(panel, spec))
+		return path, err
 	}
+	own := Challenge{
+		File:    file,
+		Records: func(index int, _ string) (string, error) { return checked(index, "", ledger.TestPanel(spec.Name)) },
+		Training: func(index int, _ string) (hospital.Training, error) {
+			path, err := checked(index, "training", ledger.TrainingPanel(spec.Name))
+			return generous(path), err
+		},
+	}
+	if file.Final {
+		own.FinalRecords = func(index int, _ string) (string, error) {
+			return checked(index, "final", ledger.FinalPanel(spec.Name))
+		}
+	}
+	plan.Challenges = []Challenge{own}
 	return LayOut(dir, binary, plan)
 }

@@ -3,6 +3,7 @@ package local
 import (
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -203,14 +204,33 @@ func (c *Consortium) Invite(ctx context.Context) error {
 	})
 }
 
-// Open opens every challenge.
+// Open publishes every challenge's sample, and opens those that wait for their organiser.
 func (c *Consortium) Open(ctx context.Context) error {
 	return c.step(ctx, func(ctx context.Context, work *errgroup.Group) error {
 		for _, spec := range c.Challenges {
-			work.Go(func() error { return c.Client.Open(ctx, spec.Name) })
+			work.Go(func() error { return c.openChallenge(ctx, spec) })
 		}
 		return nil
 	})
+}
+
+func (c *Consortium) openChallenge(ctx context.Context, spec *wire.ChallengeSpec) error {
+	if spec.Sample != nil {
+		sample, err := os.ReadFile(c.publicSample(spec))
+		if err == nil {
+			err = c.Client.PublishSample(ctx, spec.Name, sample)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if spec.OpensMs != 0 {
+		return nil
+	}
+	if err := c.Client.Open(ctx, spec.Name); wire.ReasonOf(err) != wire.Reason_REASON_CLOSED {
+		return err
+	}
+	return nil
 }
 
 // step runs begin and all the work that it starts, and gives up as soon as a node crashes.

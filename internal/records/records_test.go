@@ -158,14 +158,14 @@ func TestBadTableIsRefused(t *testing.T) {
 		Age []float32 `parquet:"age"`
 	}
 	for want, path := range map[string]string{
-		"must name the columns":   csvFile(t, ""),
-		"has no records":          csvFile(t, "age\n"),
-		`no column named "age"`:   csvFile(t, "Age\n1\n"),
-		"two columns are named":   csvFile(t, "age,age\n1,2\n"),
-		"not a Parquet file":      tempFile(t, "set.parquet", []byte("age\n1\n")),
-		"end in .csv or .parquet": tempFile(t, "set.xlsx", nil),
-		"has type DECIMAL":        parquetFile(t, decimal{4250}),
-		"one value in each row":   parquetFile(t, list{[]float32{1, 2}}),
+		"must name the columns":         csvFile(t, ""),
+		"has no records":                csvFile(t, "age\n"),
+		`no column named "age"`:         csvFile(t, "Age\n1\n"),
+		"two columns are named":         csvFile(t, "age,age\n1,2\n"),
+		"not a Parquet file":            tempFile(t, "set.parquet", []byte("age\n1\n")),
+		"end in .csv, .parquet or .npz": tempFile(t, "set.xlsx", nil),
+		"has type DECIMAL":              parquetFile(t, decimal{4250}),
+		"one value in each row":         parquetFile(t, list{[]float32{1, 2}}),
 	} {
 		if _, err := LoadUnlabelled(path, Schema{Features: []string{"age"}}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %s", err, want)

@@ -38,6 +38,8 @@ Figures are those of the day on which an entry was written. Start with the first
 | [report-cost.md](report-cost.md) | where a report's CPU time went, and how much came back |
 | [client.md](client.md) | a client that trusts no one member |
 | [metrics.md](metrics.md) | 95% intervals from counts alone, and whether they cover |
+| [subgroups.md](subgroups.md) | subgroups that no few hospitals hold alone |
+| [final.md](final.md) | closing a quiet ledger on time, and one cohort for a blind final |
 | [training.md](training.md) | joint training as a chain of tallies, with differential privacy |
 
 | how we know that it works | |

@@ -95,11 +95,15 @@ func (s *site) readForm(ctx context.Context, submissionID []byte) (*ledger.Form,
 
 // recount runs a model afresh on the records that the ledger says were enrolled.
 func (s *site) recount(ctx context.Context, cfg *Config, form *ledger.Form, file []byte) ([]uint64, error) {
-	i := slices.IndexFunc(cfg.Challenges, func(c Challenge) bool { return c.Name == form.Spec.Name && c.Records != "" })
-	if i < 0 {
-		return nil, fmt.Errorf("the settings do not list %s; add it with the records that were enrolled", form.Spec.Name)
+	listed, err := listings(cfg.Challenges)
+	if err != nil {
+		return nil, err
 	}
-	path := cfg.Challenges[i].Records
+	i := slices.IndexFunc(listed, func(l listing) bool { return l.panel == form.Tally.Panel })
+	if i < 0 {
+		return nil, fmt.Errorf("the settings do not list %s; add it with the records that were enrolled", form.Tally.Panel)
+	}
+	path := listed[i].path
 	set, err := loadRecordSet(path, form.Tally.Panel, form.Spec, s.key, s.trust.ID)
 	if err != nil {
 		return nil, err

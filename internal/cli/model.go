@@ -41,7 +41,7 @@ The model does not leave this machine, and no quota is used.`,
 	}
 	r := new(remote)
 	requiredFlag(cmd, &nameOrFile, "challenge", "the challenge's `NAME`, or its .toml file to work offline")
-	cmd.Flags().StringVar(&sample, "sample", "", "a .csv or .parquet `FILE` of records, with or without labels (default: random numbers)")
+	cmd.Flags().StringVar(&sample, "sample", "", "a .csv, .parquet or .npz `FILE` of records, with or without labels (default: random numbers)")
 	cmd.Flags().StringVar(&r.trustFile, "trust", "", trustUsage+", to find a challenge by name")
 	r.linkFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

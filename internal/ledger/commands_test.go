@@ -53,8 +53,8 @@ func (s *scenario) run(text string) {
 		s.print("%d bytes, %s", len(file), describe(err))
 	case "board": // NAME
 		s.print("%d rows", ledgertest.Must(s.View().Board(w[1])).Rows)
-	case "owes": // HOSPITAL, on its first panel
-		s.print("%v", ledgertest.Must(s.View().Hospital(w[1])).Duties[0].Owed)
+	case "owes": // HOSPITAL, on its first panel or with duty=N another
+		s.print("%v", ledgertest.Must(s.View().Hospital(w[1])).Duties[number(c.option("duty", "0"))].Owed)
 	case "counts": // TALLY SEAT: which of a seat's reports the seal names
 		hash := s.Tally(number(w[1])).Seal.Reports[number(w[2])]
 		for _, variant := range []string{"a", "b", "c"} {

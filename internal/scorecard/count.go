@@ -70,28 +70,25 @@ func (l Layout) CountFunc(kinds []int, predict func(record int) (class int, risk
 	lanes := l.lanes(records)
 	counts := make([]uint64, l.Opened()+lanes)
 	inLane, lane := counts[l.lane(0):], 0
-	// Where each kind's rows of the matrices and the histograms begin.
-	rows := make([][]int, l.Kinds())
+	// The places are those of [Layout.Places], worked out here with no copy of l for each record.
+	allKinds, size, cells := l.Kinds(), l.part(), l.Classes*l.Classes
+	whole, ofKind := []int{0}, make([][]int, allKinds)
 	for i, kind := range kinds {
 		class, risk := predict(i)
-		if min(kind, class) < 0 || kind >= len(rows) || class >= l.Classes {
+		if min(kind, class) < 0 || kind >= allKinds || class >= l.Classes {
 			return nil, errClass
 		}
-		if rows[kind] == nil {
-			rows[kind] = l.Places(kind, 0, 0)
-		}
-		label := kind
+		label, parts := kind, whole
 		if l.Groupings != nil {
-			label %= l.Classes
-		}
-		if places := rows[kind]; l.Bins > 0 {
-			for bin := l.binOf(risk, class); len(places) > 1; places = places[2:] {
-				counts[places[0]+class]++
-				counts[places[1]+bin]++
+			if label, parts = kind%l.Classes, ofKind[kind]; parts == nil {
+				parts = l.partsOf(kind)
+				ofKind[kind] = parts
 			}
-		} else {
-			for _, place := range places {
-				counts[place+class]++
+		}
+		for _, part := range parts {
+			counts[part*size+label*l.Classes+class]++
+			if l.Bins > 0 {
+				counts[part*size+cells+label*l.Bins+binOf(l.Bins, risk, class)]++
 			}
 		}
 		if lanes > 0 {
@@ -108,15 +105,15 @@ func (l Layout) CountFunc(kinds []int, predict func(record int) (class int, risk
 	return counts, nil
 }
 
-// binOf returns ceil(risk·Bins) − 1, moved if need be to the nearest bin in the
+// binOf returns ceil(risk·bins) − 1, moved if need be to the nearest bin in the
 // half of the predicted class. Bins include their upper edge because a risk of
 // exactly one half predicts class 0. NaN counts as one half.
-func (l Layout) binOf(risk float32, predicted int) int {
+func binOf(bins int, risk float32, predicted int) int {
 	if math.IsNaN(float64(risk)) {
 		risk = 0.5
 	}
 	// The product is exact in 64 bits, so every machine finds the same bin.
-	bin := math.Ceil(float64(risk)*float64(l.Bins)) - 1
-	lowest := predicted * l.Bins / 2
-	return int(min(max(bin, float64(lowest)), float64(lowest+l.Bins/2-1)))
+	bin := math.Ceil(float64(risk)*float64(bins)) - 1
+	lowest := predicted * bins / 2
+	return int(min(max(bin, float64(lowest)), float64(lowest+bins/2-1)))
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -13,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/proving"
 	"github.com/tallyboard/tallyboard/internal/tally"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
@@ -49,6 +51,7 @@ func (a *auditor) scores(ctx context.Context) Check {
 	}
 	c := Check{Name: "scores", Claim: fmt.Sprintf(
 		"each of %d scores is exactly the plaintext of its cohort's sum: all %d reports and every share were checked, as in a receipt", len(published), reports)}
+	c.Claim += a.inferenceClaim(published)
 	checkpoints := checkpoint.NewVerifier(a.Trust)
 	a.each(ctx, &c, len(published), func(ctx context.Context, i int) error {
 		if err := a.score(ctx, checkpoints, published[i]); err != nil {
@@ -82,13 +85,19 @@ func (a *auditor) score(ctx context.Context, checkpoints *checkpoint.Verifier, r
 func (a *auditor) lies(ctx context.Context) Check {
 	n := len(a.record.lies)
 	c := Check{Name: "lies", Claim: fmt.Sprintf("each of the %d lies on record is borne out by its evidence", n)}
+	var unchecked atomic.Int64
 	a.each(ctx, &c, n, func(ctx context.Context, i int) error {
 		lie := a.record.lies[fmt.Sprint(i+1)]
-		if err := a.lie(ctx, lie); err != nil {
+		if err := a.lie(ctx, lie); err == errNoModel {
+			unchecked.Add(1)
+		} else if err != nil {
 			return fmt.Errorf("lie %d, by %s: %w", i+1, lie.GetLiar().GetName(), err)
 		}
 		return nil
 	})
+	if unchecked.Load() > 0 {
+		c.Claim += fmt.Sprintf(", except that %d are about proofs of inference for models that this audit was not given, and rest on the word of f+1 members", unchecked.Load())
+	}
 	return c
 }
 
@@ -116,23 +125,36 @@ func (a *auditor) lie(ctx context.Context, lie *wire.Lie) error {
 	if err != nil {
 		return err
 	}
-	if _, errs := terms.Key.CheckReports([]tally.SentReport{sent}); errs[0] == nil {
-		return errors.New("the report that is held against it is good")
+	if _, errs := terms.Key.CheckReports([]tally.SentReport{sent.Row}); errs[0] != nil {
+		return nil
 	}
-	return nil
+	if t.Proof != nil {
+		if err := a.checkInference(ctx, sent); err != nil {
+			return unless(err, proving.ErrFalse)
+		}
+	}
+	return errors.New("the report that is held against it is good")
+}
+
+func unless(err, expected error) error {
+	if errors.Is(err, expected) {
+		return nil
+	}
+	return err
 }
 
 // sentReport checks that a hospital signed this body as its report on a tally.
-func (a *auditor) sentReport(v *ledger.View, t *wire.Tally, hospital string, body []byte) (tally.SentReport, error) {
-	form, err := v.Form(t, hospital)
-	if err != nil {
-		return tally.SentReport{}, err
+func (a *auditor) sentReport(v *ledger.View, t *wire.Tally, hospital string, body []byte) (sent proving.Sent, err error) {
+	if sent.Form, err = v.Form(t, hospital); err != nil {
+		return sent, err
 	}
 	report, author, err := identity.Parse[wire.Report](a.Trust.ID, body)
 	if err != nil {
-		return tally.SentReport{}, err
+		return sent, err
 	}
-	return form.Sent(report, author)
+	sent.Inference = report.Inference
+	sent.Row, err = sent.Form.Sent(report, author)
+	return sent, err
 }
 
 func (a *auditor) falseShare(ctx context.Context, v *ledger.View, keyEpoch uint32, t *wire.Tally, liar string, body []byte) error {
@@ -181,9 +203,11 @@ func (a *auditor) sum(ctx context.Context, v *ledger.View, key *tally.Key, t *wi
 		if err != nil {
 			return nil, err
 		}
-		if sent[i], err = a.sentReport(v, t, panel.Seats[seat].Hospital, body); err != nil {
+		report, err := a.sentReport(v, t, panel.Seats[seat].Hospital, body)
+		if err != nil {
 			return nil, err
 		}
+		sent[i] = report.Row
 	}
 	reports, errs := key.CheckReports(sent)
 	if err := errors.Join(errs...); err != nil {

@@ -19,7 +19,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -91,21 +90,11 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (*Report, e
 }
 
 func newRun(w *workload.Workload, options Options) (*run, error) {
-	if err := checkSupported(w); err != nil {
-		return nil, err
-	}
 	plan, err := workload.Draw(w)
 	if err != nil {
 		return nil, err
 	}
 	return &run{Options: options, plan: plan, world: synth.New(plan)}, nil
-}
-
-func checkSupported(w *workload.Workload) error {
-	if slices.ContainsFunc(w.Challenges, func(c workload.Challenge) bool { return c.ProveInference }) {
-		return errors.New(`this version cannot play a workload with "prove_inference"; remove that key to run the rest`)
-	}
-	return nil
 }
 
 // parties returns who takes part, and what each holds.

@@ -152,6 +152,9 @@ func (d *driver) send(ctx context.Context, s *send) error {
 	if s.trouble = err; err != nil {
 		return nil
 	}
+	if receipt.Score.InferenceProved && !receipt.InferenceChecked {
+		return errors.New("a team's client left the proofs of inference unchecked, so its wait is not the whole")
+	}
 	s.score, s.receiptBytes = receipt.Score, len(receipt.Data)
 	d.history.shown.add(s.score)
 	d.scored.Add(1)

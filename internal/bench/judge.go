@@ -89,7 +89,7 @@ func (v *verdict) compare(h *history, count counter) error {
 		}
 		v.clearCPU += result.CPU
 		v.clearScores++
-		if err := checkCounts(scores[i], result.Counts); err != nil {
+		if err := errors.Join(checkCounts(scores[i], result.Counts), checkInference(scores[i], result)); err != nil {
 			v.wrong = append(v.wrong, fmt.Sprintf("%v: %v", owners[i], err))
 		}
 	}
@@ -128,6 +128,21 @@ func checkCounts(s *score.Score, want []uint64) error {
 		if got[i] != want[i] {
 			return fmt.Errorf("count %d of its score is %d, and %d in the clear", i, got[i], want[i])
 		}
+	}
+	return nil
+}
+
+// checkInference requires a proof exactly where the model has an integer one, and that to be close to the original.
+func checkInference(s *score.Score, result clear.Result) error {
+	if due := result.Original != nil; s.InferenceProved != due {
+		return fmt.Errorf("its score says that inference was proved: %t; a proof was due: %t", s.InferenceProved, due)
+	}
+	var moved, records uint64
+	for i, count := range result.Original {
+		moved, records = moved+count-min(count, result.Counts[i]), records+count
+	}
+	if moved > 2+records/200 {
+		return fmt.Errorf("its integer model and the original differ on at least %d of %d records", moved, records)
 	}
 	return nil
 }

@@ -97,12 +97,3 @@ func TestOneFalseLabelMakesEveryScoreOfItsChallengeWrong(t *testing.T) {
 		t.Error("a second run mixed its receipts with the first's")
 	}
 }
-
-func TestWhatCannotBePlayedIsRefusedByName(t *testing.T) {
-	for file, key := range map[string]string{"proved": "prove_inference"} {
-		w := must(workload.Load("../../workloads/" + file + ".json"))
-		if _, err := bench.Run(t.Context(), w, bench.Options{}); err == nil || !strings.Contains(err.Error(), key) {
-			t.Errorf("%s: got %v, want an error that names %s", file, err, key)
-		}
-	}
-}

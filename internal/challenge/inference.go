@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/scale"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
@@ -19,7 +20,7 @@ const (
 	InferenceOff      = "off"
 )
 
-// DefaultMaxProofCost lets a network have some 150 hidden units.
+// DefaultMaxProofCost leaves room for the largest model that a proof has room for.
 const DefaultMaxProofCost = 1_000_000
 
 // Scale is the range of a feature, and how finely it is kept.
@@ -34,7 +35,10 @@ type Scale struct {
 var defaultScale = Scale{Min: -8000, Max: 8000}
 
 func (f *File) setInference(spec *wire.ChallengeSpec) error {
-	setting := cmp.Or(f.Inference, InferenceOff)
+	setting := cmp.Or(f.Inference, InferenceProvable)
+	if f.Inference == "" && ledger.CanProve(spec) != nil {
+		setting = InferenceOff
+	}
 	if !slices.Contains([]string{InferenceProvable, InferenceRequired, InferenceOff}, setting) {
 		return fmt.Errorf("inference must be %q, %q or %q, not %q", InferenceProvable, InferenceRequired, InferenceOff, setting)
 	}

@@ -46,8 +46,14 @@ func (f *File) sample(spec *wire.ChallengeSpec) (*wire.Sample, error) {
 	if len(file) > ledger.MaxSampleBytes {
 		return nil, fmt.Errorf("it may have %d MiB; use fewer records", ledger.MaxSampleBytes>>20)
 	}
-	if _, err := LoadSample(f.Sample, spec); err != nil {
+	set, err := LoadSample(f.Sample, spec)
+	if err != nil {
 		return nil, err
+	}
+	if spec.Inference != wire.Inference_INFERENCE_OFF {
+		if _, err := Integers(spec, set); err != nil {
+			return nil, fmt.Errorf("%w, or give the column a wider one under [scales]", err)
+		}
 	}
 	return ledger.SampleOf("sample"+strings.ToLower(filepath.Ext(f.Sample)), file), nil
 }

@@ -18,11 +18,20 @@ func (a *app) audit() *cobra.Command {
 		Long: `Replay the whole public record, and check every score and promise in it.
 
 It needs only the trust file, and trusts no member. It fetches and checks the evidence for every
-score, so it can take a long time. --timeout applies to each piece of evidence, not to the whole.`,
+score, so it can take a long time. --timeout applies to each piece of evidence, not to the whole.
+Proofs of inference can be checked only for the models that it is given.`,
 		Args: cobra.NoArgs,
 	}
+	models := cmd.Flags().StringArray("model", nil, "a submitted `FILE`, whose proofs of inference are then checked too; may be repeated")
 	var r *remote
 	r = a.online(cmd, "", func(_ context.Context, c *connection, _ []string) error {
+		for _, path := range *models {
+			file, err := readModel(path)
+			if err != nil {
+				return err
+			}
+			c.HoldModel(file)
+		}
 		a.note("Replaying the ledger of %s and checking every score's evidence.", c.trust.Genesis.Name)
 		report, err := audit.Run(cmd.Context(), audit.Config{Trust: c.trust, Client: c.Client, Patience: max(r.timeout, 0)})
 		if err != nil {
@@ -32,7 +41,7 @@ score, so it can take a long time. --timeout applies to each piece of evidence, 
 			writeChecks(w, report.Checks)
 			if report.Passed {
 				fmt.Fprintf(w, "\nThe record of %s is in order up to height %d (%s).\n", c.trust.Genesis.Name, report.Height, report.Time.Format(timeFormat))
-				fmt.Fprintln(w, "An audit cannot show that a hospital really ran a model, or that its records are real.")
+				fmt.Fprintln(w, "An audit cannot show that records are real, or that a hospital really ran a model whose inference is not proved.")
 			}
 		})
 		if !report.Passed {

@@ -71,6 +71,7 @@ func (c *challengeInfo) write(w io.Writer) {
 	fmt.Fprintf(w, "a score\tcovers at least %d hospitals, and is ranked by %s\n", c.MinHospitals, c.RankBy)
 	fmt.Fprintf(w, "a model\ttakes records of shape %v, in at most %d bytes and at a cost of at most %d\n",
 		model.TaskOf(c.spec).Shape, c.MaxModelBytes, c.MaxModelCost)
+	fmt.Fprintf(w, "inference\t%s\n", inferenceTerms[c.Inference])
 	features := strings.Join(c.Features, ", ")
 	if len(c.Shape) > 1 {
 		features = few(c.Features)

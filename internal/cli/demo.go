@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/spf13/cobra"
 
+	"github.com/tallyboard/tallyboard/internal/bench/rogue"
 	"github.com/tallyboard/tallyboard/internal/local"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
@@ -32,7 +33,7 @@ const (
 
 var (
 	fullDemo  = local.Sizes{Members: 12, Hospitals: 40, Teams: 3, Records: 5000}
-	smallDemo = local.Sizes{Members: 4, Hospitals: 8, Teams: 3, Records: 5000}
+	smallDemo = local.Sizes{Members: 4, Hospitals: 10, Teams: 3, Records: 2000} // the fewest of which one can be left out
 )
 
 // tour is one run of the demonstration. Each command that it shows is run by this binary, as typed.
@@ -83,6 +84,7 @@ func (t *tour) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer t.consortium.Close()
+	t.liar().Wrapper = rogue.Command
 	for i, step := range []struct {
 		heading string
 		take    func(context.Context) error
@@ -93,6 +95,7 @@ func (t *tour) run(ctx context.Context) (err error) {
 		{"Check a receipt", t.verify},
 		{"Try to cheat", t.tamper},
 		{"Train a model together", t.train},
+		{"Catch a hospital that lies", t.catchLiar},
 	} {
 		fmt.Fprintf(t.out, "\n== %d. %s ==\n", i+1, step.heading)
 		if err := step.take(ctx); err != nil {
@@ -130,8 +133,8 @@ func (t *tour) start(ctx context.Context) error {
 }
 
 func (t *tour) submit(ctx context.Context) error {
-	t.say("Three teams each send an ONNX model. Every hospital runs it in a sandbox, counts its right and wrong answers, encrypts the counts, " +
-		"and proves that they are well formed. The members add up the encrypted counts, and decrypt only the total. The last team waits for its score.")
+	t.say("Three teams each send an ONNX model. Every hospital runs it, counts its right and wrong answers, encrypts the counts, " +
+		"and proves that they are exactly that model's results on the records that it enrolled. The members add up the encrypted counts, and decrypt only the total. The last team waits for its score.")
 	_, models := t.consortium.Samples(demoChallenge)
 	for i, model := range models {
 		args := []string{"submit", t.short(model), "--challenge", demoChallenge,
@@ -161,8 +164,10 @@ func (t *tour) leaderboard(ctx context.Context) error {
 }
 
 func (t *tour) verify(ctx context.Context) error {
-	t.say("A receipt is one file with all the evidence for a score. Checking it takes no network, and nothing but the members' public keys, which are in trust.json.")
-	return t.show(ctx, "verify", demoReceipt, "--trust", "trust.json")
+	t.say("A receipt is one file with all the evidence for a score. Checking it takes no network, and nothing but the members' public keys, which are in trust.json. " +
+		"The team also has the model, with which it checks that the hospitals really ran it.")
+	_, models := t.consortium.Samples(demoChallenge)
+	return t.show(ctx, "verify", demoReceipt, "--trust", "trust.json", "--model", t.short(models[len(models)-1]))
 }
 
 func (t *tour) tamper(ctx context.Context) error {
@@ -204,6 +209,27 @@ func (t *tour) train(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// liar is the smallest hospital. It tells the truth until the last step.
+func (t *tour) liar() *local.Node { return t.consortium.Hospitals[len(t.consortium.Hospitals)-1] }
+
+func (t *tour) catchLiar(ctx context.Context) error {
+	t.say("Now %s wants to change a team's score. It runs an altered model, so its counts are false but possible: they are in range, "+
+		"and add up to the records that it enrolled. It encrypts them, and makes every proof as well as it can.", t.liar().Name)
+	if err := rogue.Tell(t.liar().Folder, rogue.Favour); err != nil {
+		return err
+	}
+	_, models := t.consortium.Samples(demoChallenge)
+	err := t.show(ctx, "submit", t.short(models[0]), "--challenge", demoChallenge, "--key", t.short(t.consortium.Teams[1].KeyFile), "--wait")
+	if err != nil {
+		return err
+	}
+	if lie, err := t.consortium.Client.Lie(ctx, 1); err != nil || lie.Liar.Name != t.liar().Name {
+		return errors.Join(errors.New("the false counts were not caught, which is a serious bug; please report it"), err)
+	}
+	t.say("Its proof of inference failed at the members. The score leaves it out, with a few others so that no subtraction shows its counts, and its signed report is on record.")
+	return t.show(ctx, "consortium", "show")
 }
 
 // show prints a command and runs it in the consortium's folder.

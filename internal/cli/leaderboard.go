@@ -67,13 +67,13 @@ func writeLeaderboard(w io.Writer, b *board.Board) {
 		if i > 0 {
 			fmt.Fprint(w, " (other patients, so not comparable with the scores above)")
 		}
-		fmt.Fprintf(w, ":\nRANK\tTEAM\t%s\t95%% INTERVAL\t%s\tSUBMISSION\tTITLE\n", strings.ToUpper(b.RankBy), strings.ToUpper(strings.Join(others, "\t")))
+		fmt.Fprintf(w, ":\nRANK\tTEAM\t%s\t95%% INTERVAL\t%s\tINFERENCE\tSUBMISSION\tTITLE\n", strings.ToUpper(b.RankBy), strings.ToUpper(strings.Join(others, "\t")))
 		for _, s := range group.Scores {
 			fmt.Fprintf(w, "%d\t%s\t%s\t%s\t", s.Rank, s.Team, figure(s.Metric(b.RankBy)), interval(&s.Metrics, b.RankBy))
 			for _, name := range others {
 				fmt.Fprintf(w, "%s\t", figure(s.Metric(name)))
 			}
-			fmt.Fprintf(w, "%d\t%s\n", s.Tally, s.Title)
+			fmt.Fprintf(w, "%s\t%d\t%s\n", provedOrNot(s.InferenceProved), s.Tally, s.Title)
 		}
 	}
 	fmt.Fprintln(w, "\nA quorum of members signed these scores. \"tallyboard receipt SUBMISSION\" checks the proofs behind one.")

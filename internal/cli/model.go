@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyboard/tallyboard/internal/challenge"
-	"github.com/tallyboard/tallyboard/internal/model"
+	"github.com/tallyboard/tallyboard/internal/proving"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -28,6 +28,8 @@ type modelReport struct {
 	Cost      uint64 `json:"cost"`
 	MaxCost   uint64 `json:"max_cost"`
 	Trial     *trial `json:"trial"`
+
+	Inference *inferenceReport `json:"inference"`
 }
 
 func (a *app) modelCheck() *cobra.Command {
@@ -36,6 +38,7 @@ func (a *app) modelCheck() *cobra.Command {
 		Use:   "check MODEL.onnx --challenge NAME",
 		Short: "Run admission and a trial on this machine, at no cost in quota",
 		Long: `Check a model as the members will, then run it in the hospitals' sandbox on sample records.
+If its inference will be proved, also see how often the integer model that is scored agrees with it.
 The model does not leave this machine, and no quota is used.`,
 		Args: cobra.ExactArgs(1),
 	}
@@ -53,15 +56,16 @@ The model does not leave this machine, and no quota is used.`,
 		if err != nil {
 			return err
 		}
-		admitted, err := model.Admit(file, model.TaskOf(spec))
+		admission, err := proving.Admit(spec, file)
 		if err != nil {
 			return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%s would be refused: %v", args[0], err)
 		}
 		report := &modelReport{
 			Challenge: spec.Name, Model: hex.EncodeToString(wire.Hash(file)),
-			Bytes: len(file), MaxBytes: spec.MaxModelBytes, Cost: admitted.Cost, MaxCost: spec.MaxModelCost,
+			Bytes: len(file), MaxBytes: spec.MaxModelBytes, Cost: admission.Admitted.Cost, MaxCost: spec.MaxModelCost,
+			Inference: reportInference(spec, admission),
 		}
-		if report.Trial, err = runTrial(cmd.Context(), admitted, spec, sample); err != nil {
+		if report.Trial, err = runTrial(cmd.Context(), admission, spec, sample, report.Inference); err != nil {
 			return err
 		}
 		for _, warning := range report.Trial.Warnings {
@@ -90,5 +94,6 @@ func (a *app) findSpec(cmd *cobra.Command, r *remote, nameOrFile string) (spec *
 func (r *modelReport) write(w io.Writer) {
 	fmt.Fprintf(w, "admission\tpassed for %s\n", r.Challenge)
 	fmt.Fprintf(w, "size\t%d bytes, of at most %d\ncost\t%d, of at most %d\n", r.Bytes, r.MaxBytes, r.Cost, r.MaxCost)
+	r.Inference.write(w)
 	r.Trial.write(w)
 }

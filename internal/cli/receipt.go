@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -22,6 +23,7 @@ import (
 func (a *app) receipt() *cobra.Command {
 	cmd := &cobra.Command{Use: "receipt SUBMISSION", Short: "Fetch, check and save the receipt for a score", Args: cobra.ExactArgs(1)}
 	out := cmd.Flags().StringP("out", "o", "", "the `FILE` to write (default CHALLENGE-NUMBER.receipt)")
+	modelFile := modelFlag(cmd)
 	a.online(cmd, "", func(ctx context.Context, c *connection, args []string) error {
 		status, err := findSubmission(ctx, c, args[0])
 		if err != nil {
@@ -29,6 +31,9 @@ func (a *app) receipt() *cobra.Command {
 		}
 		if status.Score == nil {
 			return wire.Refuse(wire.Reason_REASON_NOT_OPEN, "submission %d has no score yet (%s); wait for it with \"tallyboard status %[1]d --wait\"", status.Tally, stage(status))
+		}
+		if err := holdModel(c, *modelFile, status); err != nil {
+			return err
 		}
 		fetched, err := c.Receipt(ctx, status.ID)
 		if err != nil {
@@ -41,6 +46,26 @@ func (a *app) receipt() *cobra.Command {
 		return a.print(saved, saved.write)
 	})
 	return cmd
+}
+
+func modelFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("model", "", "the submitted `FILE`, with which the receipt's proofs of inference are checked too")
+}
+
+// holdModel gives the client a submission's model, if there is a path.
+func holdModel(c *connection, path string, status *client.Status) error {
+	if path == "" {
+		return nil
+	}
+	file, err := readModel(path)
+	if err != nil {
+		return err
+	}
+	if hex.EncodeToString(wire.Hash(file)) != status.Model {
+		return fmt.Errorf("%s is not the model of submission %d, whose SHA-256 is %s", path, status.Tally, status.Model)
+	}
+	c.HoldModel(file)
+	return nil
 }
 
 type savedReceipt struct {
@@ -58,7 +83,11 @@ func saveReceipt(r *client.Receipt, path string) (*savedReceipt, error) {
 
 func (s *savedReceipt) write(w io.Writer) {
 	writeScore(w, s.Score)
-	fmt.Fprintf(w, "\nThe receipt was checked in full, and is in %s. \"tallyboard verify\" checks it again, offline.\n", s.File)
+	extent := "in full"
+	if s.Score.InferenceProved && !s.InferenceChecked {
+		extent = "but for its proofs of inference, which need --model"
+	}
+	fmt.Fprintf(w, "\nThe receipt was checked %s, and is in %s. \"tallyboard verify\" checks it again, offline.\n", extent, s.File)
 	writeNotProved(w)
 }
 
@@ -82,14 +111,17 @@ func (a *app) verify() *cobra.Command {
 			if jobreceipt.Detect(file) {
 				return a.verifyJob(trust, file, modelFile)
 			}
+			var model []byte
 			if modelFile != "" {
-				return errors.New("--model is for the receipt of a training job, and this is not one")
+				if model, err = readModel(modelFile); err != nil {
+					return err
+				}
 			}
 			data, err := io.ReadAll(file)
 			if err != nil {
 				return fmt.Errorf("reading the receipt: %w", err)
 			}
-			proved, err := receipt.NewVerifier(trust).Verify(data)
+			proved, err := receipt.NewVerifier(trust).VerifyWithModel(data, model)
 			if err != nil {
 				return a.printRejection(err)
 			}
@@ -105,7 +137,7 @@ func (a *app) verify() *cobra.Command {
 		},
 	}
 	requiredFlag(cmd, &trustFile, "trust", trustUsage)
-	cmd.Flags().StringVar(&modelFile, "model", "", "for a training job, also check that this `FILE` is its model")
+	cmd.Flags().StringVar(&modelFile, "model", "", "also check that this `FILE` is the model, and with it the proofs of inference")
 	return cmd
 }
 
@@ -134,6 +166,10 @@ func (a *app) printRejection(err error) error {
 
 func writeSteps(w io.Writer, steps []receipt.Step) {
 	for _, step := range steps {
-		wrap(w, fmt.Sprintf("ok    %-12s", step.Name), step.Detail)
+		verdict := "ok"
+		if step.Unchecked {
+			verdict = "note"
+		}
+		wrap(w, fmt.Sprintf("%-6s%-12s", verdict, step.Name), step.Detail)
 	}
 }

@@ -21,6 +21,7 @@ func writeScore(w io.Writer, s *score.Score) {
 	}
 	fmt.Fprintf(w, "published\t%s\n", s.Published.Format(timeFormat))
 	fmt.Fprintf(w, "covers\t%s\n", coverage(s.Hospitals, s.Records, s.Coverage))
+	fmt.Fprintf(w, "inference\t%s\n", provedOrNot(s.InferenceProved))
 	writeMetrics(w, &s.Metrics)
 	writeMatrix(w, s.Classes, s.Matrix)
 	writeSubgroups(w, s)

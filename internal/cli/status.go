@@ -25,7 +25,7 @@ func (a *app) status() *cobra.Command {
 With a team's key and no submission, show that team's quota and latest submissions.`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	wait := waitFlags(cmd)
+	wait, modelFile := waitFlags(cmd), modelFlag(cmd)
 	latest := cmd.Flags().Int("latest", ledger.DailyQuota, "how many of a team's submissions to list")
 	r := a.online(cmd, "", func(ctx context.Context, c *connection, args []string) error {
 		if len(args) == 0 {
@@ -36,6 +36,9 @@ With a team's key and no submission, show that team's quota and latest submissio
 		}
 		status, err := findSubmission(ctx, c, args[0])
 		if err != nil {
+			return err
+		}
+		if err := holdModel(c, *modelFile, status); err != nil {
 			return err
 		}
 		if wait.on {

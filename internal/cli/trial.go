@@ -10,8 +10,10 @@ import (
 	"github.com/tallyboard/tallyboard/internal/challenge"
 	"github.com/tallyboard/tallyboard/internal/metrics"
 	"github.com/tallyboard/tallyboard/internal/model"
+	"github.com/tallyboard/tallyboard/internal/proving"
 	"github.com/tallyboard/tallyboard/internal/records"
 	"github.com/tallyboard/tallyboard/internal/sandbox"
+	"github.com/tallyboard/tallyboard/internal/scale"
 	"github.com/tallyboard/tallyboard/internal/scorecard"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
@@ -33,12 +35,22 @@ type trial struct {
 	Metrics *metrics.Metrics `json:"metrics,omitempty"`
 }
 
-func runTrial(ctx context.Context, m *model.Model, spec *wire.ChallengeSpec, sample string) (*trial, error) {
+func runTrial(ctx context.Context, admission *proving.Admission, spec *wire.ChallengeSpec, sample string, inference *inferenceReport) (*trial, error) {
 	set, err := loadSample(sample, spec)
 	if err != nil {
 		return nil, err
 	}
-	predictions, err := predict(ctx, m, set)
+	var integers []int32
+	if spec.Inference != wire.Inference_INFERENCE_OFF {
+		if integers, err = challenge.Integers(spec, set); err != nil {
+			return nil, fmt.Errorf("%s: %w", sample, err)
+		}
+		// An integer model is held against the original on the records as they are.
+		if admission.Proved == nil {
+			set.Features = challenge.Values(spec, integers)
+		}
+	}
+	predictions, err := predict(ctx, admission.Admitted, set)
 	if err != nil {
 		return nil, fmt.Errorf("the model passed admission, but cannot be tried on this machine: %w", err)
 	}
@@ -60,7 +72,10 @@ func runTrial(ctx context.Context, m *model.Model, spec *wire.ChallengeSpec, sam
 			"the model passed admission, but gave an error or NaN on all %d records; if submitted, it would use quota and be scored as always predicting %q",
 			t.Records, spec.Classes[spec.DefaultClass])
 	}
-	t.warn(spec)
+	if t.warn(spec); admission.Proved != nil {
+		inference.compare(spec, admission.Proved, integers, classes, risks)
+		t.Warnings = append(t.Warnings, inference.warnings()...)
+	}
 	if set.Labels == nil {
 		return t, nil
 	}
@@ -72,7 +87,14 @@ func loadSample(path string, spec *wire.ChallengeSpec) (*records.Set, error) {
 		rng := rand.New(rand.NewPCG(0, 0)) // the same verdict each time
 		set := &records.Set{Schema: schema, Features: make([]float32, randomRecords*len(schema.Features))}
 		for i := range set.Features {
-			set.Features[i] = rng.Float32()
+			if set.Features[i] = rng.Float32(); len(spec.Scales) > 0 {
+				s := spec.Scales[i%len(spec.Scales)]
+				n, inside := scale.Round(s, set.Features[i])
+				if !inside {
+					n = s.Low + rng.Int32N(s.High-s.Low)
+				}
+				set.Features[i] = float32(scale.Value(s, n))
+			}
 		}
 		return set, nil
 	}

@@ -37,6 +37,7 @@ type Client struct {
 
 	height atomic.Uint64
 	boards sync.Map // by challenge, a *boardCache
+	models sync.Map // files, by their hashes as strings
 
 	// Each kind of call has its own idea of how long is too long.
 	reads, writes, downloads pace

@@ -14,7 +14,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
-// Receipt is a receipt that has been checked in full, and what it proves.
+// Receipt is a receipt that has been checked, and what it proves. Its proofs of inference
+// are checked only if the client holds the model: see [Client.HoldModel].
 type Receipt struct {
 	*receipt.Proved
 	// Data is the file that "tallyboard verify" checks.
@@ -42,7 +43,7 @@ func (c *Client) receipt(ctx context.Context, id []byte, reports func() ([][]byt
 				}
 			}
 			began := time.Now()
-			proved, err := c.receipts.Verify(body.Data)
+			proved, err := c.receipts.VerifyWithModels(body.Data, c.HeldModel)
 			if err != nil {
 				return nil, err
 			}

@@ -22,6 +22,8 @@ type Status struct {
 	Team       string `json:"team"`
 	Title      string `json:"title,omitempty"`
 	Model      string `json:"model_sha256"`
+	// InferenceDue means that each hospital must prove its counts to be the model's results.
+	InferenceDue bool `json:"inference_due"`
 
 	// Entered is set for a finalist: the tally of the submission that its team sent to the final.
 	Entered uint64 `json:"entered,omitempty"`
@@ -64,6 +66,9 @@ func (c *Client) Submit(ctx context.Context, team *identity.Key, challenge strin
 			submission.Day = refusal.Day
 			wait.For(ctx, backoff(failures))
 			continue
+		}
+		if err == nil && status.InferenceDue {
+			c.HoldModel(model)
 		}
 		if err == nil && status.Height < seen {
 			// A witness of any age proves that it is saved, but not how far it has come.
@@ -128,24 +133,25 @@ func statusOf(v *ledger.View, t *wire.Tally) (*Status, error) {
 	// A quiet ledger makes no blocks, so its time can be days old.
 	today := max(ledger.Day(v.At().TimeMs), ledger.Day(time.Now().UnixMilli()))
 	status := &Status{
-		ID:          t.Id,
-		Submission:  hex.EncodeToString(t.Id),
-		Tally:       t.Number,
-		Challenge:   s.Submission.Challenge,
-		Team:        t.Team,
-		Title:       s.Submission.Title,
-		Model:       hex.EncodeToString(s.Submission.Model),
-		Saved:       time.UnixMilli(t.Saved.TimeMs).UTC(),
-		SavedHeight: t.Saved.Height,
-		Height:      v.At().Height,
-		Stage:       s.Stage,
-		WaitsFor:    s.WaitsFor,
-		Held:        s.Held,
-		QuotaLeft:   ledger.QuotaLeft(s.Team, today),
-		QuotaResets: ledger.DayEnd(today),
-		Entered:     t.Entered,
-		Previous:    t.Previous,
-		sealed:      t.Seal.GetReports(),
+		ID:           t.Id,
+		Submission:   hex.EncodeToString(t.Id),
+		Tally:        t.Number,
+		Challenge:    s.Submission.Challenge,
+		Team:         t.Team,
+		Title:        s.Submission.Title,
+		Model:        hex.EncodeToString(s.Submission.Model),
+		Saved:        time.UnixMilli(t.Saved.TimeMs).UTC(),
+		SavedHeight:  t.Saved.Height,
+		Height:       v.At().Height,
+		Stage:        s.Stage,
+		WaitsFor:     s.WaitsFor,
+		Held:         s.Held,
+		QuotaLeft:    ledger.QuotaLeft(s.Team, today),
+		QuotaResets:  ledger.DayEnd(today),
+		Entered:      t.Entered,
+		InferenceDue: t.Proof != nil,
+		Previous:     t.Previous,
+		sealed:       t.Seal.GetReports(),
 	}
 	if s.Stage != ledger.Published {
 		return status, nil

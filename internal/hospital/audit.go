@@ -111,7 +111,7 @@ func (s *site) recount(ctx context.Context, cfg *Config, form *ledger.Form, file
 	if !set.matches(form.Enrolment) {
 		return nil, fmt.Errorf("%s is not the set that was enrolled; restore the enrolled records", path)
 	}
-	m, err := set.admit(file)
+	m, err := set.admit(form.Tally, file)
 	if err != nil {
 		return nil, err
 	}

@@ -38,7 +38,7 @@ func Enrol(ctx context.Context, cfg *Config) ([]Enrolment, error) {
 	if len(cfg.Challenges) == 0 {
 		return nil, errors.New("the settings list no challenge; add a [[challenge]] with its name and its records file")
 	}
-	standings, err := newRegistrar(s).settle(ctx, cfg.Challenges, func([]*standing) {})
+	standings, err := newRegistrar(s, cfg.cores()).settle(ctx, cfg.Challenges, func([]*standing) {})
 	var enrolments []Enrolment
 	for _, st := range standings {
 		switch {

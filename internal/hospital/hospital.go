@@ -13,21 +13,31 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/durable"
 	"github.com/tallyboard/tallyboard/internal/monitor"
+	"github.com/tallyboard/tallyboard/internal/proving"
 	"github.com/tallyboard/tallyboard/internal/sandbox"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
 // An Option is for programs that wrap a hospital, such as tests. No setting leads to one.
-type Option struct{ calls connect.ClientOption }
+type Option struct {
+	calls connect.ClientOption
+	model func(tally uint64, m *proving.Model) *proving.Model
+}
 
 // WithInterceptors passes the hospital's calls to wire's HospitalService through interceptors.
 func WithInterceptors(interceptors ...connect.Interceptor) Option {
-	return Option{connect.WithInterceptors(interceptors...)}
+	return Option{calls: connect.WithInterceptors(interceptors...)}
+}
+
+// WithModel makes the hospital count and prove with whatever swap returns for a tally's integer model.
+func WithModel(swap func(tally uint64, m *proving.Model) *proving.Model) Option {
+	return Option{calls: connect.WithClientOptions(), model: swap}
 }
 
 // hospital is what the parts of a running hospital share. Each field is safe for concurrent use.
 type hospital struct {
 	*site
+	options   []Option
 	log       *slog.Logger
 	fail      context.CancelCauseFunc // stops it
 	pool      *sandbox.Pool
@@ -66,7 +76,7 @@ func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) 
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	follower := newFollower(s, log)
-	h := &hospital{site: s, log: log, fail: fail, scheduler: newScheduler(cfg.cores()), courier: newCourier(ctx, s), duties: &follower.duties, horizon: &follower.horizon, seats: new(latest[seats])}
+	h := &hospital{site: s, options: options, log: log, fail: fail, scheduler: newScheduler(cfg.cores()), courier: newCourier(ctx, s), duties: &follower.duties, horizon: &follower.horizon, seats: new(latest[seats])}
 	if h.notebook, err = openNotebook(cfg.Data); err != nil {
 		return err
 	}

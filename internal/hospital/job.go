@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/model"
 	"github.com/tallyboard/tallyboard/internal/monitor"
 	"github.com/tallyboard/tallyboard/internal/tally"
 	"github.com/tallyboard/tallyboard/internal/wait"
@@ -60,8 +59,8 @@ func (j *job) run(ctx context.Context, shelf *ticket) {
 	}
 }
 
-// score is an attempt at a submission. It passes the gates in one order, shelf, admission, outbox, cores,
-// provers, so no two jobs wait for each other.
+// score is an attempt at a submission. It passes the gates in one order, shelf, admission, outbox, long proofs,
+// cores, provers, so no two jobs wait for each other.
 func (j *job) score(ctx context.Context, shelf *ticket) error {
 	defer shelf.release()
 	m, err := j.fetch(ctx, shelf)
@@ -93,7 +92,7 @@ func (j *job) enterOutbox(ctx context.Context) (*tally.Statement, *ticket, error
 	if err != nil {
 		return nil, nil, err
 	}
-	outbox := j.scheduler.queueToReport(j.turn, len(statement.Bounds))
+	outbox := j.scheduler.queueToReport(j.turn, len(statement.Bounds), j.form.Tally.Proof != nil)
 	if _, err := outbox.wait(ctx); err != nil {
 		outbox.release()
 		return nil, nil, err
@@ -101,27 +100,30 @@ func (j *job) enterOutbox(ctx context.Context) (*tally.Statement, *ticket, error
 	return statement, outbox, nil
 }
 
-func (j *job) fetch(ctx context.Context, shelf *ticket) (*model.Model, error) {
+func (j *job) fetch(ctx context.Context, shelf *ticket) (none subject, _ error) {
 	defer steps.Time("fetch")()
 	if _, err := shelf.wait(ctx); err != nil {
-		return nil, err
+		return none, err
 	}
 	file, err := j.fetchModel(ctx, j.form.Tally)
 	if err != nil {
-		return nil, err
+		return none, err
 	}
 	units := modelUnits(len(file), j.form.Spec)
 	defer shelf.shrink(units)
 	admission := j.scheduler.queueToAdmit(j.turn, units)
 	defer admission.release()
 	if _, err := admission.wait(ctx); err != nil {
-		return nil, err
+		return none, err
 	}
-	return j.set.admit(file)
+	return j.set.admit(j.form.Tally, file)
 }
 
-func (j *job) compute(ctx context.Context, m *model.Model) (body []byte, kept note, err error) {
-	ticket := j.scheduler.queueToRun(j.turn, j.set.work(m))
+func (j *job) compute(ctx context.Context, m subject) (body []byte, kept note, err error) {
+	if m.proved != nil {
+		return j.computeProved(ctx, m.proved)
+	}
+	ticket := j.scheduler.queueToRun(j.turn, j.set.work(m.sandboxed))
 	defer ticket.release()
 	queued := steps.Time("queue")
 	cores, err := ticket.wait(ctx)

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/model"
+	"github.com/tallyboard/tallyboard/internal/proving"
 	"github.com/tallyboard/tallyboard/internal/records"
 	"github.com/tallyboard/tallyboard/internal/sandbox"
 	"github.com/tallyboard/tallyboard/internal/scorecard"
@@ -31,6 +32,7 @@ type recordSet struct {
 	records  *records.Set
 	features *sandbox.Features
 	kinds    []int
+	integers *proving.TestSet // if the panel has columns
 
 	commitment  []byte
 	classCounts []uint64
@@ -56,10 +58,18 @@ func loadRecordSet(path, panel string, spec *wire.ChallengeSpec, key *identity.K
 	if s.statement, err = ledger.EnrolmentStatement(consortium, panel, spec, &wire.Enrolment{Key: key.Public(), Commitment: s.commitment, Records: size}); err != nil {
 		return nil, err
 	}
-	if s.features, err = sandbox.NewFeatures(loaded.Features, len(spec.Features)); err != nil {
+	values := loaded.Features
+	if ledger.HasColumns(panel, spec) {
+		if values, err = s.putOnScales(key, consortium); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	if s.features, err = sandbox.NewFeatures(values, len(spec.Features)); err != nil {
 		return nil, err
 	}
-	loaded.Features = s.features.Values()
+	if s.integers == nil {
+		loaded.Features = s.features.Values()
+	}
 	runtime.AddCleanup(s, func(features *sandbox.Features) { features.Close() }, s.features)
 	return s, nil
 }
@@ -106,15 +116,6 @@ func (s *recordSet) enrolment(key *tally.Key, revision uint32) (*wire.Enrol, err
 	}, nil
 }
 
-// admit repeats the members' admission, which the hospital does not take on trust.
-func (s *recordSet) admit(file []byte) (*model.Model, error) {
-	m, err := model.Admit(file, model.TaskOf(s.spec))
-	if err != nil {
-		return nil, fmt.Errorf("refusing a model that the members admitted; check that all run the same version: %w", err)
-	}
-	return m, nil
-}
-
 // work estimates how long m takes on one core.
 func (s *recordSet) work(m *model.Model) time.Duration {
 	return time.Duration(float64(m.UsualCost) * float64(s.records.Len()))
@@ -122,9 +123,12 @@ func (s *recordSet) work(m *model.Model) time.Duration {
 
 // count runs m and returns the counts of a report. An error is the machine's, never the model's:
 // the records on which the model fails get the default class, and nobody is told (rule 7).
-func (s *recordSet) count(ctx context.Context, pool *sandbox.Pool, m *model.Model, cores int) ([]uint64, error) {
+func (s *recordSet) count(ctx context.Context, pool *sandbox.Pool, m subject, cores int) ([]uint64, error) {
+	if m.proved != nil {
+		return s.integers.Count(m.proved)
+	}
 	defer runtime.KeepAlive(s)
-	predictions, err := pool.Run(ctx, m, s.features, cores)
+	predictions, err := pool.Run(ctx, m.sandboxed, s.features, cores)
 	if err != nil {
 		return nil, err
 	}
@@ -137,9 +141,18 @@ func (s *recordSet) count(ctx context.Context, pool *sandbox.Pool, m *model.Mode
 	})
 }
 
-// report returns the signed body of a report, and the note that an audit of it needs.
-// The seed is fresh and not derived, so a hospital on an old disk cannot use one twice.
+// report returns the signed body of a report with no proof of inference, and the note that an audit of it needs.
 func (s *recordSet) report(form *ledger.Form, key *identity.Key, counts []uint64) ([]byte, note, error) {
+	proved, kept, err := s.encrypt(form, counts)
+	if err != nil {
+		return nil, note{}, err
+	}
+	return form.Body(key, proved, nil), kept, nil
+}
+
+// encrypt returns the ciphertexts and their row proof.
+// The seed is fresh and not derived, so a hospital on an old disk cannot use one twice.
+func (s *recordSet) encrypt(form *ledger.Form, counts []uint64) ([]byte, note, error) {
 	statement, err := form.Statement()
 	if err != nil {
 		return nil, note{}, err
@@ -147,8 +160,5 @@ func (s *recordSet) report(form *ledger.Form, key *identity.Key, counts []uint64
 	var seed [seedSize]byte
 	rand.Read(seed[:])
 	proved, err := form.Key.SeededReport(statement, counts, form.Key.Openings(s.statement, s.classCounts, s.anchorSeed), seed)
-	if err != nil {
-		return nil, note{}, err
-	}
-	return form.Body(key, proved), note{Tally: form.Tally.Number, Seed: seed[:], Counts: counts}, nil
+	return proved, note{Tally: form.Tally.Number, Seed: seed[:], Counts: counts}, err
 }

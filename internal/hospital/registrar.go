@@ -17,6 +17,7 @@ import (
 type registrar struct {
 	*site
 	files map[string]recordsFile // by panel
+	cores int
 }
 
 // A recordsFile is the outcome of reading a file, kept until the file changes.
@@ -25,7 +26,9 @@ type recordsFile struct {
 	set   *recordSet
 }
 
-func newRegistrar(s *site) *registrar { return &registrar{site: s, files: map[string]recordsFile{}} }
+func newRegistrar(s *site, cores int) *registrar {
+	return &registrar{site: s, files: map[string]recordsFile{}, cores: cores}
+}
 
 // settle enrols what can be enrolled, and returns where the hospital then stands.
 // Each reading of the ledger also goes to seen, so that work need not wait for an enrolment.
@@ -68,6 +71,9 @@ func (r *registrar) enrol(ctx context.Context, st *standing) error {
 		revision = st.enrolment.Revision + 1
 	}
 	enrol, err := st.set.enrolment(st.key, revision)
+	if err == nil && st.set.integers != nil {
+		err = r.addColumns(ctx, st, enrol)
+	}
 	if err != nil {
 		return err
 	}

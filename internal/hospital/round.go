@@ -42,7 +42,7 @@ func (j *job) train(ctx context.Context, shelf *ticket) error {
 	}
 	core.release()
 	j.reach(delivering)
-	return j.deliver(ctx, j.form.Body(j.key, proved))
+	return j.deliver(ctx, j.form.Body(j.key, proved, nil))
 }
 
 // checkRound holds a round against the operator's settings as they are now, which the ledger may

@@ -16,11 +16,15 @@ const (
 
 	// outboxBytes bounds the reports that are being made, or that the ledger has yet to count.
 	outboxBytes = 12 << 20
+	// inferenceBytes is about what a proof of inference adds to one.
+	inferenceBytes = 64 << 10
 
 	// A run takes spare cores until it is as short as briefRun, and waits for
 	// as many as it needs to be no longer than longRun.
 	briefRun = 50 * time.Millisecond
 	longRun  = time.Second
+	// A proof of inference is long if it would take all the cores more than this.
+	longProof = 5 * time.Second
 	// maxRuns bounds the children, and the predictions in memory. With more cores, each run has more.
 	maxRuns = 8
 	// warmChildren lets a run follow a short one without waiting for a child to start.
@@ -35,12 +39,14 @@ type scheduler struct {
 	shelf, admission, outbox gate
 	// A run spends part of its time waiting for a child, so proofs have turns of their own and fill those gaps.
 	cores, provers gate
+	// Long proofs of inference go one at a time, so that none waits for cores in front of light work.
+	longProofs gate
 }
 
 func newScheduler(cores int) *scheduler {
 	return &scheduler{
 		shelf: gate{capacity: shelfUnits}, admission: gate{capacity: largestModelUnits}, outbox: gate{capacity: outboxBytes},
-		cores: gate{capacity: cores}, provers: gate{capacity: cores},
+		cores: gate{capacity: cores}, provers: gate{capacity: cores}, longProofs: gate{capacity: 1},
 	}
 }
 
@@ -87,8 +93,11 @@ func (s *scheduler) queueToAdmit(t turn, units int) *ticket {
 }
 
 // queueToReport asks for room in the outbox, for a report with so many ciphertexts.
-func (s *scheduler) queueToReport(t turn, ciphertexts int) *ticket {
+func (s *scheduler) queueToReport(t turn, ciphertexts int, inference bool) *ticket {
 	size := 8<<10 + 80*ciphertexts
+	if inference {
+		size += inferenceBytes
+	}
 	return s.outbox.queue(t.due, size, size)
 }
 
@@ -101,6 +110,27 @@ func (s *scheduler) queueToRun(t turn, work time.Duration) *ticket {
 	}
 	toFinishIn := func(d time.Duration) int { return max(fewest, min(cores, ceilDiv(int(work), int(d)))) }
 	return s.cores.queue(t.setBack(2*shortest).due, toFinishIn(longRun), toFinishIn(briefRun))
+}
+
+func (s *scheduler) isLong(proof time.Duration) bool {
+	return proof > longProof*time.Duration(s.cores.capacity)
+}
+
+// queueForLongProof asks for the one turn at a long proof of inference. It returns nil for a short one.
+func (s *scheduler) queueForLongProof(t turn, work time.Duration) *ticket {
+	if !s.isLong(work) {
+		return nil
+	}
+	return s.longProofs.queue(t.due, 1, 1)
+}
+
+// queueToProveInference is queueToRun for a proof. A short one makes do with the cores that a long one leaves.
+func (s *scheduler) queueToProveInference(t turn, work time.Duration) *ticket {
+	if s.isLong(work) {
+		return s.queueToRun(t, work)
+	}
+	fewest := ceilDiv(s.cores.capacity, maxRuns)
+	return s.cores.queue(t.due, fewest, max(fewest, ceilDiv(int(work), int(briefRun))))
 }
 
 // queueToProve asks for a turn at making a proof.

@@ -31,7 +31,7 @@ type watcher struct {
 
 func newWatcher(h *hospital, cfg *Config) *watcher {
 	return &watcher{
-		hospital: h, registrar: newRegistrar(h.site), configPath: cfg.path, listed: cfg.Challenges,
+		hospital: h, registrar: newRegistrar(h.site, cfg.cores()), configPath: cfg.path, listed: cfg.Challenges,
 		asked: map[string]bool{}, said: map[string]string{},
 	}
 }

@@ -26,6 +26,8 @@ func CheckSetSize(panel string, spec *wire.ChallengeSpec, records uint64) error 
 	most, admits := uint64(MaxRecords), Layout(spec).Admits(records)
 	if panel == TrainingPanel(spec.Name) {
 		most, admits = training.MaxRecords, nil
+	} else if HasColumns(panel, spec) {
+		most = mostProvedRecords(spec)
 	}
 	if records < 1 || records > most {
 		return wire.Refuse(wire.Reason_REASON_MALFORMED, "an enrolment commits to a set of 1 to %d records", most)

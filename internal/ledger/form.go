@@ -92,15 +92,18 @@ func (f *Form) statement() (_ *tally.Statement, opened int, _ error) {
 	return plan.Statement(context, f.Tally.Round, e.Records), plan.Opened(f.Tally.Round), nil
 }
 
-// Body signs a proved report.
-func (f *Form) Body(hospital *identity.Key, proved []byte) []byte {
-	return wire.Encode(hospital.Sign(f.Consortium, &wire.Report{Tally: f.Tally.Number, TallyId: f.Tally.Id, Proved: proved}))
+// Body signs a proved report, with its proof of inference if one is due.
+func (f *Form) Body(hospital *identity.Key, proved, inference []byte) []byte {
+	return wire.Encode(hospital.Sign(f.Consortium, &wire.Report{Tally: f.Tally.Number, TallyId: f.Tally.Id, Proved: proved, Inference: inference}))
 }
 
 // Sent readies a report for Key.CheckReports, once identity.Parse has checked its signature.
 func (f *Form) Sent(report *wire.Report, author []byte) (tally.SentReport, error) {
 	if report.Tally != f.Tally.Number || !bytes.Equal(report.TallyId, f.Tally.Id) || !bytes.Equal(author, f.Enrolment.Key) {
 		return tally.SentReport{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "this report is for another tally, or from another hospital")
+	}
+	if due := f.Tally.Proof != nil; due != (len(report.Inference) > 0) {
+		return tally.SentReport{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "a report carries a proof of inference exactly if one is due")
 	}
 	statement, opened, err := f.statement()
 	return tally.SentReport{Statement: statement, Opened: opened, Bytes: report.Proved}, err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/inference"
 	"github.com/tallyboard/tallyboard/internal/intmodel"
 	"github.com/tallyboard/tallyboard/internal/scale"
 	"github.com/tallyboard/tallyboard/internal/wire"
@@ -28,8 +29,8 @@ func checkInference(spec *wire.ChallengeSpec) error {
 		return nil
 	case spec.Inference != wire.Inference_INFERENCE_PROVABLE && spec.Inference != wire.Inference_INFERENCE_REQUIRED:
 		return errors.New("this version does not know its setting for inference")
-	case len(spec.Shape) > 1 || len(spec.Features) == 0 || len(spec.Features) > intmodel.MaxFeatures:
-		return fmt.Errorf(`inference is proved only on a table of at most %d features; set inference = "off"`, intmodel.MaxFeatures)
+	case CanProve(spec) != nil:
+		return fmt.Errorf(`%w; set inference = "off"`, CanProve(spec))
 	case len(spec.Scales) != len(spec.Features):
 		return errors.New("give a scale for each feature")
 	case spec.MaxProofCost < 1 || spec.MaxProofCost > MaxProofCost:
@@ -41,6 +42,28 @@ func checkInference(spec *wire.ChallengeSpec) error {
 		}
 	}
 	return nil
+}
+
+// CanProve says why inference cannot be proved on a challenge's records and reports, if it cannot.
+func CanProve(spec *wire.ChallengeSpec) error {
+	layout := Layout(spec)
+	switch err := layout.Validate(); {
+	case err != nil:
+		return err
+	case len(spec.Shape) > 1:
+		return errors.New("inference is proved on tables, and not on images")
+	case layout.Opened()+layout.Lanes > inference.MaxCiphertexts:
+		return fmt.Errorf("a proof of inference covers at most %d ciphertexts", inference.MaxCiphertexts)
+	}
+	return inference.Schema{Features: make([]intmodel.Range, len(spec.Features)), RowClasses: make([]int, layout.Kinds())}.Validate()
+}
+
+// mostProvedRecords bounds one hospital's set on a panel with columns.
+func mostProvedRecords(spec *wire.ChallengeSpec) uint64 {
+	if spec.PerRecord {
+		return uint64(inference.MaxCiphertexts - Layout(spec).Opened())
+	}
+	return min(MaxRecords, inference.MaxRecords)
 }
 
 // allowsProof reports whether a challenge can have a tally with this proof due, or with nil none.
@@ -65,6 +88,20 @@ func ColumnsID(consortium []byte, challenge string, e *wire.Enrolment) []byte {
 // HolderDigest returns what a member signs once it has checked and synced the columns that e names.
 func HolderDigest(consortium []byte, challenge string, e *wire.Enrolment) []byte {
 	return wire.Digest("holder", ColumnsID(consortium, challenge, e), e.Columns)
+}
+
+// EnrolmentsWithColumns returns those on all of a challenge's panels.
+func (v *View) EnrolmentsWithColumns(challenge string) (found []*wire.Enrolment, err error) {
+	defer catch(&err)
+	for _, name := range []string{TestPanel(challenge), FinalPanel(challenge)} {
+		if !HasColumns(name, challenges.must(v, challenge).Spec) {
+			continue
+		}
+		for _, seat := range panels.get(v, name).GetSeats() {
+			found = append(found, enrolments.must(v, pairID(name, seat.Hospital)))
+		}
+	}
+	return found, nil
 }
 
 // checkHolders gives no seat to a hospital until a quorum holds its columns (rule 3).

@@ -43,6 +43,7 @@ type Sizes struct {
 
 // LayOutSample lays out a consortium to try things on. Its challenges, "diagnosis" with ten classes
 // and "mortality" with two, have synthetic records, and come with what [Consortium.Samples] lists.
+// The second proves inference.
 func LayOutSample(dir, binary string, sizes Sizes) (*Consortium, error) {
 	w := &workload.Workload{
 		Name:      "sample",
@@ -52,7 +53,7 @@ func LayOutSample(dir, binary string, sizes Sizes) (*Consortium, error) {
 		Teams:     workload.Teams{Count: sizes.Teams},
 		Challenges: []workload.Challenge{
 			{Name: "diagnosis", Share: 1, Classes: 10, Features: 32, Ciphertexts: 200, LabelSkew: 1, MinHospitals: ledger.MinHospitals},
-			{Name: "mortality", Share: 1, Classes: 2, Features: 32, Ciphertexts: 200, LabelSkew: 1, MinHospitals: ledger.MinHospitals},
+			{Name: "mortality", Share: 1, Classes: 2, Features: 32, Ciphertexts: 200, LabelSkew: 1, MinHospitals: ledger.MinHospitals, ProveInference: true},
 		},
 		Models: []workload.Model{
 			{Kind: workload.Linear, Share: 1},

@@ -6,11 +6,9 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/bench/synth"
 	"github.com/tallyboard/tallyboard/internal/bench/workload"
-	"github.com/tallyboard/tallyboard/internal/challenge"
 	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/privacy"
 	"github.com/tallyboard/tallyboard/internal/records"
-	"github.com/tallyboard/tallyboard/internal/scorecard"
 )
 
 // Synthetic returns the plan of a workload's consortium, whose hospitals hold the world's records.
@@ -23,23 +21,12 @@ func Synthetic(w *workload.Workload, world *synth.World) (Plan, error) {
 		Teams:     Names("team", w.Teams.Count),
 	}
 	for i, c := range w.Challenges {
-		layout, err := scorecard.Fit(c.Classes, c.Ciphertexts)
+		file, err := world.Challenge(i)
 		if err != nil {
 			return Plan{}, err
 		}
-		schema := world.Schema(i)
 		plan.Challenges = append(plan.Challenges, Challenge{
-			File: &challenge.File{
-				Name:         c.Name,
-				Title:        "Synthetic records",
-				Features:     schema.Features,
-				Label:        schema.Label,
-				Classes:      schema.Classes,
-				MinHospitals: uint32(c.MinHospitals),
-				Bins:         new(uint32(layout.Bins)),
-				Lanes:        new(uint32(layout.Lanes)),
-				Inference:    challenge.InferenceOff,
-			},
+			File: file,
 			Records: func(hospital int, folder string) (string, error) {
 				file := c.Name + ".parquet"
 				return file, save(folder, file, func() *records.Set { return world.TestSet(i, hospital) })

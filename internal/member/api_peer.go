@@ -46,7 +46,12 @@ func (api peerAPI) Relay(ctx context.Context, request *wire.SubmitRequest) (*wir
 	if api.vouches.offering(request.Submission) {
 		return new(wire.Empty), nil
 	}
-	if err := api.inTurn(ctx, func() error { return admit(offer, request.Model) }); err != nil {
+	var proof *wire.ProofDue
+	err = api.inTurn(ctx, func() (err error) {
+		proof, err = admit(offer, request.Model)
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
 	if offer.Saved {
@@ -55,7 +60,7 @@ func (api peerAPI) Relay(ctx context.Context, request *wire.SubmitRequest) (*wir
 	if err := api.makeRoom(offer); err != nil {
 		return nil, err
 	}
-	return new(wire.Empty), api.vouchOffer(request.Submission, offer, request.Model)
+	return new(wire.Empty), api.vouchOffer(&wire.OfferRef{Submission: request.Submission, Proof: proof}, offer, request.Model)
 }
 
 func (api peerAPI) CopyModel(_ context.Context, request *wire.ModelRequest) (*wire.Body, error) {

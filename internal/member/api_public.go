@@ -101,6 +101,7 @@ func (api publicAPI) Submit(ctx context.Context, request *wire.SubmitRequest) (*
 	var (
 		offer *ledger.Request
 		taken bool
+		proof *wire.ProofDue
 	)
 	check := func() (err error) {
 		if offer, err = api.checkOffer(request.Submission); err != nil {
@@ -112,7 +113,8 @@ func (api publicAPI) Submit(ctx context.Context, request *wire.SubmitRequest) (*
 		if err := api.checkRoom(offer); err != nil {
 			return err
 		}
-		return admit(offer, request.Model)
+		proof, err = admit(offer, request.Model)
+		return err
 	}
 	if err := api.firmly(ctx, func() error { return api.inTurn(ctx, check) }); err != nil {
 		return nil, err
@@ -122,7 +124,7 @@ func (api publicAPI) Submit(ctx context.Context, request *wire.SubmitRequest) (*
 			return nil, err
 		}
 		api.mesh.Relay(api.life, request)
-		if err := api.vouchOffer(request.Submission, offer, request.Model); err != nil {
+		if err := api.vouchOffer(&wire.OfferRef{Submission: request.Submission, Proof: proof}, offer, request.Model); err != nil {
 			return nil, err
 		}
 	}
@@ -189,8 +191,9 @@ func (api publicAPI) GetReceipt(ctx context.Context, request *wire.ReceiptReques
 		return nil, err
 	}
 	var (
-		t *wire.Tally
-		r = new(wire.Receipt)
+		t     *wire.Tally
+		forms []*ledger.Form
+		r     = new(wire.Receipt)
 	)
 	// A score never changes, so a member that has it need not confirm that it is current.
 	err := api.firmly(ctx, func() (err error) {
@@ -204,7 +207,7 @@ func (api publicAPI) GetReceipt(ctx context.Context, request *wire.ReceiptReques
 			r.Witness, err = api.prove(ctx, func(v *ledger.View) error {
 				records, err := receipt.Read(v, t.Number)
 				if err == nil {
-					t = records.Tally
+					t, forms = records.Tally, records.Forms
 				}
 				return err
 			})
@@ -215,6 +218,9 @@ func (api publicAPI) GetReceipt(ctx context.Context, request *wire.ReceiptReques
 		return nil, err
 	}
 	r.Tally = t.Number
+	if r.Columns, err = api.columnsFor(ctx, forms); err != nil {
+		return nil, err
+	}
 	if request.WithoutReports {
 		r.Shares, err = api.sharesOf(ctx, t)
 	} else {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/proving"
 	"github.com/tallyboard/tallyboard/internal/tally"
 )
 
@@ -13,18 +14,24 @@ const (
 	// a larger one. The wait is long enough to gather a few when scores come one by one.
 	maxBatch    = 32
 	batchLinger = 35 * time.Millisecond
+	// Most of the cost of checking a proof of inference is shared by its batch, and making one takes seconds.
+	inferenceLinger = 250 * time.Millisecond
 )
 
 // checker verifies reports' proofs in batches, on every core, away from consensus.
 type checker struct {
-	queue chan *check
-	load  *load
+	queue  chan *check
+	load   *load
+	linger time.Duration
+	verify func(batch []*check) // gives each its verdict
 }
 
+// A check is of a report's row proof, or of its proof of inference.
 type check struct {
-	key  *tally.Key
-	sent tally.SentReport
-	done chan struct{}
+	key       *tally.Key
+	sent      tally.SentReport
+	inference *proving.Sent
+	done      chan struct{}
 
 	report *tally.Report
 	err    error
@@ -33,11 +40,12 @@ type check struct {
 // falseProof is the checker's verdict on a bad report, as opposed to a failure to check it.
 type falseProof struct{ error }
 
-func newChecker(load *load) *checker { return &checker{queue: make(chan *check), load: load} }
+func newChecker(load *load, linger time.Duration, verify func([]*check)) *checker {
+	return &checker{queue: make(chan *check), load: load, linger: linger, verify: verify}
+}
 
-func (c *checker) check(ctx context.Context, key *tally.Key, sent tally.SentReport) (*tally.Report, error) {
-	defer steps.Time("check_report")()
-	job := &check{key: key, sent: sent, done: make(chan struct{})}
+func (c *checker) check(ctx context.Context, job *check) (*tally.Report, error) {
+	job.done = make(chan struct{})
 	select {
 	case c.queue <- job:
 	case <-ctx.Done():
@@ -67,7 +75,7 @@ func (c *checker) run(ctx context.Context) {
 					return
 				}
 				began, used := time.Now(), threadTime()
-				verify(batch)
+				c.verify(batch)
 				c.load.checked(threadTime()-used, time.Since(began))
 			}
 		})
@@ -82,7 +90,7 @@ func (c *checker) gather(ctx context.Context) (batch []*check) {
 		case job := <-c.queue:
 			if batch = append(batch, job); linger == nil {
 				slack, _ := c.load.slack()
-				linger = time.After(max(batchLinger, slack/4))
+				linger = time.After(max(c.linger, slack/4))
 			}
 		case <-linger:
 			return batch
@@ -93,7 +101,7 @@ func (c *checker) gather(ctx context.Context) (batch []*check) {
 	return batch
 }
 
-func verify(batch []*check) {
+func verifyRows(batch []*check) {
 	defer steps.Time("check_batch")()
 	byKey := map[*tally.Key][]*check{}
 	for _, job := range batch {

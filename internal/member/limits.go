@@ -28,6 +28,7 @@ type limits struct {
 	posts       *fair.Rates // entries by members and organisers
 	beats       *fair.Rates // entries by hospitals
 	lateReports *fair.Rates
+	lodgings    *fair.Rates // columns that a hospital makes this member check and store
 
 	// By the party that sends them.
 	badReports                 *fair.Rates
@@ -43,6 +44,7 @@ func newLimits() *limits {
 		models:      fair.NewRates(1.0/60, 3*ledger.DailyQuota),
 		posts:       fair.NewRates(50, 2000),
 		beats:       fair.NewRates(4, 20),
+		lodgings:    fair.NewRates(1.0/60, 30),
 		lateReports: fair.NewRates(4, 8),
 
 		badReports: fair.NewRates(4, 40),
@@ -63,7 +65,7 @@ func budgetOf(procedure string) budget {
 		return budget{request: link.MaxRequest}
 	case wireconnect.PublicServicePostProcedure:
 		return budget{request: ledger.MaxEntryBytes}
-	case wireconnect.HospitalServiceDeliverProcedure:
+	case wireconnect.HospitalServiceDeliverProcedure, wireconnect.HospitalServiceLodgeProcedure:
 		return budget{request: 4 << 20} // a ciphertext for each of the most records that can have one
 	case wireconnect.PeerServiceGossipProcedure:
 		return budget{request: 2 << 20}

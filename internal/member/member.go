@@ -6,6 +6,7 @@
 //
 //	offers.go    check a submitted model, store it, vouch for it
 //	reports.go   check a report's proof, store it, vouch for it
+//	inference.go check its proof of inference too, on the columns that columns.go keeps
 //	opening.go   sum a sealed cohort, send a share, open from the first t, vouch for the counts
 //	keyholder.go deal and review in key generation and resharing
 //	company.go   follow changes of members, and expose those who sign twice
@@ -59,7 +60,7 @@ type member struct {
 
 	db       *statedb.DB
 	models   *bodies.Store // a pack for each model
-	evidence *bodies.Store // a pack for each tally: its reports and shares
+	evidence *bodies.Store // a pack for each tally: its reports and shares; and one for each test set's columns
 	mesh     *mesh.Mesh
 	replica  *replica.Replica
 	signer   *consensus.Signer
@@ -75,13 +76,14 @@ type member struct {
 	vouches   *vouches
 	limits    *limits
 	checker   *checker
+	inference *inference
 	keyholder *keyholder
 	dockets   dockets
 	load      load
 	whole     *wholeness
 	cleared   *lru.Cache[string, struct{}] // see reviewDisputes
 	offering  sync.RWMutex                 // read-locked while an offered model is stored, and locked while one is discarded
-	mending   singleflight.Group           // by tally id
+	mending   singleflight.Group           // by the name of what is being fetched or made
 }
 
 // Run runs a member until ctx ends or it is replaced, which are no errors, or until it cannot go on safely.
@@ -110,7 +112,7 @@ func Run(ctx context.Context, c *Config, log *slog.Logger, options ...Option) er
 			config: c, key: key, trust: trust, log: log, calls: joined(options), limits: newLimits(),
 			caughtUp: make(chan struct{}), caught: make(chan *wire.DoubleSigning, identity.MaxMembers),
 		}
-		m.checker = newChecker(&m.load)
+		m.checker, m.inference = newChecker(&m.load, batchLinger, verifyRows), newInference(trust.ID, &m.load)
 		m.life, m.fail = context.WithCancelCause(ctx)
 		m.whole = newWholeness(log)
 		if m.cleared, err = lru.New[string, struct{}](clearedShares); err != nil {
@@ -242,7 +244,7 @@ func (m *member) serve() error {
 	defer node.Stop()
 	node.Meet(m.peers())
 	m.node.Store(node)
-	start(m.mesh.Run, m.replica.Run, m.courier.run, m.keepUp, m.watchLag, m.followCompany, m.checker.run)
+	start(m.mesh.Run, m.replica.Run, m.courier.run, m.keepUp, m.watchLag, m.followCompany, m.checker.run, m.inference.checker.run)
 
 	if rebuilding {
 		if err := m.rebuild(decided); err != nil {
@@ -254,7 +256,7 @@ func (m *member) serve() error {
 	start(m.handOver)
 	if m.catchUpAtStart() {
 		m.log.Info("member is up", "name", card.Name, "api", listener.Addr(), "height", m.replica.Head().Height)
-		start(m.vouches.run, m.keyholder.run, m.tend, m.sweep, m.scrub, m.discard, m.backfill, m.expose)
+		start(m.vouches.run, m.keyholder.run, m.tend, m.sweep, m.sweepColumns, m.scrub, m.discard, m.backfill, m.expose)
 	}
 	<-m.life.Done()
 	return nil

@@ -8,7 +8,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/bodies"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/model"
+	"github.com/tallyboard/tallyboard/internal/proving"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -29,17 +29,19 @@ func (m *member) checkOffer(signed *wire.Signed) (*ledger.Request, error) {
 	return request, nil
 }
 
-// admit refuses a file that is not the submitted model, or may not run (rule 7).
-func admit(request *ledger.Request, file []byte) error {
+// admit refuses a file that is not the submitted model, or may not run (rule 7). Otherwise it returns
+// the proof of inference that reports on the model must carry, or nil.
+func admit(request *ledger.Request, file []byte) (*wire.ProofDue, error) {
 	defer steps.Time("admit")()
 	size := int(request.Submission.ModelBytes)
 	if !bytes.Equal(wire.Hash(file), request.Submission.Model) || size != 0 && size != len(file) {
-		return wire.Refuse(wire.Reason_REASON_MALFORMED, "the file is not the model that the submission names")
+		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "the file is not the model that the submission names")
 	}
-	if _, err := model.Admit(file, model.TaskOf(request.Challenge.Spec)); err != nil {
-		return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%v", err)
+	admission, err := proving.Admit(request.Challenge.Spec, file)
+	if err != nil {
+		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%v", err)
 	}
-	return nil
+	return admission.Due(), nil
 }
 
 // makeRoom bounds the models that a team can leave on this member's disk. Quota does not:
@@ -52,11 +54,11 @@ func (m *member) makeRoom(request *ledger.Request) error {
 }
 
 // vouchOffer syncs an admitted model to disk, and only then vouches for it (rule 3).
-func (m *member) vouchOffer(signed *wire.Signed, request *ledger.Request, file []byte) error {
+func (m *member) vouchOffer(ref *wire.OfferRef, request *ledger.Request, file []byte) error {
 	if err := m.keepOffered(request.Submission, file); err != nil {
 		return err
 	}
-	m.vouches.addOffer(&wire.OfferRef{Submission: signed})
+	m.vouches.addOffer(ref)
 	return nil
 }
 
@@ -70,10 +72,11 @@ func (m *member) chaseOffer(ctx context.Context, offer *wire.Offer) error {
 	if err != nil {
 		return err
 	}
-	if err := admit(request, file); err != nil {
+	proof, err := admit(request, file)
+	if err != nil {
 		return err
 	}
-	return m.vouchOffer(offer.Submission, request, file)
+	return m.vouchOffer(&wire.OfferRef{Submission: offer.Submission, Proof: proof}, request, file)
 }
 
 // findModel returns a model from this member's disk, or else from a peer.

@@ -51,7 +51,7 @@ func (m *member) rebuild(decided uint64) error {
 	m.log.Info("fetching the ledger and its recent bodies; this member neither votes nor answers until it has them")
 	began := time.Now()
 	m.awaitHeight(decided)
-	stock := &stock{held: map[uint64]bool{}}
+	stock := &stock{held: map[uint64]bool{}, columns: map[string]bool{}}
 	for pass := range rebuildPasses {
 		passBegan, had := time.Now(), len(stock.held)
 		if err := m.restock(stock); err != nil {
@@ -98,6 +98,8 @@ type stock struct {
 	mu      sync.Mutex
 	held    map[uint64]bool // tallies whose bodies were all fetched; it is true if no more can come
 	missing int             // how many tallies lacked one in the last pass
+
+	columns map[string]bool // by hash; one fetch owns it
 }
 
 // restock makes one pass over what a rebuild needs, and ends it early once nothing more is coming.
@@ -115,6 +117,7 @@ func (m *member) restock(s *stock) error {
 	fetches.SetLimit(rebuildAtOnce)
 	wanted := slices.DeleteFunc(neededFirst(agenda), func(number uint64) bool { return s.held[number] })
 	s.missing = len(wanted)
+	fetches.Go(func() error { return m.completeColumns(ctx, s.columns) })
 	for _, offer := range agenda.Offers {
 		fetches.Go(func() error { return m.restockOffer(ctx, offer) })
 	}

@@ -16,11 +16,12 @@ import (
 
 // arrival is a signed report, with what the ledger says about it.
 type arrival struct {
-	body     []byte
-	hash     bodies.Hash
-	hospital string
-	form     *ledger.Form
-	sent     tally.SentReport
+	body      []byte
+	hash      bodies.Hash
+	hospital  string
+	form      *ledger.Form
+	sent      tally.SentReport
+	inference []byte
 }
 
 func (a *arrival) seat() uint32 { return a.form.Enrolment.Seat }
@@ -35,7 +36,7 @@ func (m *member) identify(ctx context.Context, body []byte) (*arrival, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &arrival{body: body, hash: bodies.Hash(wire.Hash(body))}
+	a := &arrival{body: body, hash: bodies.Hash(wire.Hash(body)), inference: report.Inference}
 	err = m.readTally(ctx, report.Tally, func(v *ledger.View, t *wire.Tally) (err error) {
 		if a.hospital, err = hospitalName(v, author); err == nil {
 			a.form, err = v.Form(t, a.hospital)
@@ -92,7 +93,7 @@ func (m *member) takeReport(a *arrival) error {
 // checkAndVouch runs under the docket's life, not the request's: a hospital that has heard
 // from a quorum may hang up, and this member still needs the report for its share.
 func (m *member) checkAndVouch(d *docket, held *heldReport, a *arrival) error {
-	report, err := m.checker.check(d.life, a.form.Key, a.sent)
+	report, err := m.checkReport(d.life, a)
 	if _, isFalse := errors.AsType[falseProof](err); isFalse {
 		return m.accuseHospital(d, a, err)
 	}
@@ -140,7 +141,7 @@ func (m *member) takeLateReport(a *arrival) error {
 	if err := take(m.limits.lateReports, hospital.Card.Key, 1, "this hospital has sent too many late reports"); err != nil {
 		return err
 	}
-	_, err = m.checker.check(m.life, a.form.Key, a.sent)
+	_, err = m.checkReport(m.life, a)
 	if _, isFalse := errors.AsType[falseProof](err); isFalse {
 		return wire.Refuse(wire.Reason_REASON_BAD_PROOF, "%v", err)
 	}

@@ -153,6 +153,6 @@ func (m *member) recheck(ctx context.Context, d *docket, seat uint32, hash bodie
 	if a.form.Tally.Number != d.number || a.seat() != seat {
 		return nil, nil, errors.New("the ledger names a report from another seat or tally")
 	}
-	report, err := m.checker.check(ctx, a.form.Key, a.sent)
+	report, err := m.checkReport(ctx, a)
 	return body, report, err
 }

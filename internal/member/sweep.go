@@ -61,6 +61,9 @@ func (m *member) scrub(ctx context.Context) {
 		directory, _ := read(m.replica, (*ledger.View).Directory)
 		agenda, _ := read(m.replica, (*ledger.View).Agenda)
 		each(directory.GetLies(), m.completeLie)
+		if m.completeColumns(ctx, map[string]bool{}) != nil {
+			failed++
+		}
 		each(agenda.GetTallies(), func(ctx context.Context, number uint64) error {
 			_, err := m.complete(ctx, number)
 			return err
@@ -126,15 +129,10 @@ func (m *member) evidenceOf(ctx context.Context, t *wire.Tally) ([][]byte, *wire
 	if !errors.Is(err, bodies.ErrMissing) {
 		return reports, set, err
 	}
-	select {
-	case mended := <-m.mending.DoChan(string(t.Id), func() (any, error) { return nil, m.mend(m.life, t) }):
-		if mended.Err != nil {
-			return nil, nil, mended.Err
-		}
-		return m.readEvidence(t)
-	case <-ctx.Done():
-		return nil, nil, ctx.Err()
+	if _, err := once(ctx, m, string(t.Id), func() (bool, error) { return true, m.mend(m.life, t) }); err != nil {
+		return nil, nil, err
 	}
+	return m.readEvidence(t)
 }
 
 // sharesOf is evidenceOf without the reports.
@@ -153,15 +151,10 @@ func (m *member) sealedReport(ctx context.Context, t *wire.Tally, hash []byte) (
 	if !errors.Is(err, bodies.ErrMissing) {
 		return body, err
 	}
-	select {
-	case mended := <-m.mending.DoChan(string(hash), func() (any, error) { return nil, m.mendReports(m.life, t, [][]byte{hash}) }):
-		if mended.Err != nil {
-			return nil, mended.Err
-		}
-		return m.evidence.Get(bodies.Hash(t.Id), bodies.Hash(hash))
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	if _, err := once(ctx, m, string(hash), func() (bool, error) { return true, m.mendReports(m.life, t, [][]byte{hash}) }); err != nil {
+		return nil, err
 	}
+	return m.evidence.Get(bodies.Hash(t.Id), bodies.Hash(hash))
 }
 
 // mendReports leaves these reports on the disk, or as many as anyone gives, with one sync.

@@ -1,7 +1,7 @@
 // Package receipt checks the evidence for one score, offline, against the trust file alone.
 //
 // It imports no server code. A member makes a receipt by proving the ledger records that [Read]
-// reads, and adding the cohort's reports and t shares. Every byte of a receipt is checked:
+// reads, and adding the cohort's reports, t shares, and columns if inference was proved. Every byte of a receipt is checked:
 // there is nothing in one that could be changed without [Verifier.Verify] failing.
 //
 // A round of training has a receipt of the same form. Package jobreceipt strings those together.
@@ -17,7 +17,7 @@ import (
 
 // NotProved lists what a receipt does not prove. Show it wherever a score is shown.
 var NotProved = []string{
-	"That each hospital really ran this model: it could report counts that are possible but false.",
+	"Where inference is not proved, that each hospital really ran the model: it could report counts that are possible but false. Where it is, only someone with the model's file can check that proof; others have a quorum's word for it.",
 	"That the enrolled records are real patients, or rightly labelled.",
 	"That the total reveals nothing: a crafted model can probe exact sums for a site or a patient, and a class that only one hospital holds shows that hospital's row.",
 	"That nobody colluded: t members together can decrypt any report, and as few as K−1 hospitals together may learn another's counts.",
@@ -27,13 +27,13 @@ var NotProved = []string{
 // Records are the ledger's records behind one published score.
 type Records struct {
 	Tally   *wire.Tally
-	team    *wire.Team  // of a submission
-	final   *wire.Final // of a finalist
-	job     *wire.Job   // of a round
+	Forms   []*ledger.Form // in the cohort's order
+	team    *wire.Team     // of a submission
+	final   *wire.Final    // of a finalist
+	job     *wire.Job      // of a round
 	roster  *wire.Roster
 	panel   *wire.Panel
 	spec    *wire.ChallengeSpec
-	forms   []*ledger.Form // in the cohort's order
 	key     *tally.Key
 	history []*wire.Ceremony // of the key, up to the sharing that opened the tally
 }
@@ -84,7 +84,7 @@ func Read(v *ledger.View, number uint64) (r *Records, err error) {
 		if err != nil {
 			return nil, err
 		}
-		r.forms = append(r.forms, form)
+		r.Forms = append(r.Forms, form)
 	}
 	terms, err := v.Terms(r.Tally)
 	if err != nil {

@@ -49,7 +49,7 @@ func TestAGoodReceipt(t *testing.T) {
 		t.Fatal(err)
 	}
 	s := proved.Score
-	if s.Team != "ada" || s.Records != 210 || len(proved.Steps) != 8 || !slices.Equal(slices.Concat(s.Matrix...), c.Tally(1).Result.Counts) {
+	if s.Team != "ada" || s.Records != 210 || len(proved.Steps) != 9 || !slices.Equal(slices.Concat(s.Matrix...), c.Tally(1).Result.Counts) {
 		t.Errorf("proved %+v in %d steps", s, len(proved.Steps))
 	}
 	if step, _ := failedStep(receipt.NewVerifier(ledgertest.New(4).Trust), wire.Encode(c.Receipt(1))); step != "ledger" {
@@ -244,7 +244,7 @@ func TestTheCheckerStandsAlone(t *testing.T) {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	for path := range strings.FieldsSeq(string(out)) {
-		for _, server := range []string{"net/http", "cometbft", "pebble", "connectrpc", "onnx", "internal/member", "internal/replica", "internal/hospital"} {
+		for _, server := range []string{"net/http", "cometbft", "pebble", "connectrpc", "onnxruntime", "internal/ort", "internal/sandbox", "parquet", "internal/member", "internal/replica", "internal/hospital"} {
 			if strings.Contains(path, server) {
 				t.Errorf("the checker imports %s", path)
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/dkg"
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/proving"
 	"github.com/tallyboard/tallyboard/internal/score"
 	"github.com/tallyboard/tallyboard/internal/tally"
 	"github.com/tallyboard/tallyboard/internal/wire"
@@ -24,11 +25,12 @@ const batchSize = 64
 type Verifier struct {
 	trust       *identity.Trust
 	checkpoints *checkpoint.Verifier
+	verified    *proving.Verified
 }
 
 // NewVerifier returns a verifier for the consortium that trust names.
 func NewVerifier(trust *identity.Trust) *Verifier {
-	return &Verifier{trust: trust, checkpoints: checkpoint.NewVerifier(trust)}
+	return &Verifier{trust: trust, checkpoints: checkpoint.NewVerifier(trust), verified: proving.NewVerified(trust.ID)}
 }
 
 // Proved is what a good receipt shows.
@@ -37,7 +39,10 @@ type Proved struct {
 	// Height is that of the checkpoint which the receipt rests on.
 	Height uint64 `json:"height"`
 	// Roster is the epoch of the members who signed that checkpoint: 0 for the founders.
-	Roster    uint32   `json:"roster"`
+	Roster uint32 `json:"roster"`
+	// InferenceChecked means that the proofs of inference were checked here, with the model's file.
+	InferenceChecked bool `json:"inference_checked"`
+
 	Steps     []Step   `json:"steps"`
 	NotProved []string `json:"not_proved"`
 }
@@ -46,6 +51,8 @@ type Proved struct {
 type Step struct {
 	Name   string `json:"name"`
 	Detail string `json:"detail"`
+	// Unchecked means that the step's claim was not established here. Detail says what it rests on.
+	Unchecked bool `json:"unchecked,omitempty"`
 }
 
 // Failure is the error for a bad receipt.
@@ -61,15 +68,28 @@ func (f *Failure) Error() string {
 
 func (f *Failure) Unwrap() error { return f.Err }
 
-// Verify checks a receipt in full. Its error is a [*Failure].
+// Verify checks a receipt, all but its proofs of inference if it has any. Its error is a [*Failure].
 // The caller must still see that the score is for the submission that it expected.
-func (v *Verifier) Verify(data []byte) (*Proved, error) {
-	c := &check{Verifier: v, data: data}
-	passed, err := take(append(c.steps(step{"submission", c.submission}), step{"metrics", c.metrics}))
+func (v *Verifier) Verify(data []byte) (*Proved, error) { return v.VerifyWithModel(data, nil) }
+
+// VerifyWithModel is [Verifier.Verify] for someone who has the submitted file, and checks everything.
+func (v *Verifier) VerifyWithModel(data, model []byte) (*Proved, error) {
+	return v.VerifyWithModels(data, func([]byte) []byte { return model })
+}
+
+// VerifyWithModels is for someone who has several. find returns the file with a hash, or nil.
+func (v *Verifier) VerifyWithModels(data []byte, find func(hash []byte) []byte) (*Proved, error) {
+	c := &check{Verifier: v, data: data, findModel: find}
+	passed, err := take(append(c.steps(step{"submission", c.submission}), step{"inference", c.inference}, step{"metrics", c.metrics}))
 	if err != nil {
 		return nil, err
 	}
-	return &Proved{Score: c.score, Height: c.height, Roster: c.roster.Epoch, Steps: passed, NotProved: NotProved}, nil
+	checked := c.Tally.Proof != nil && c.model != nil
+	passed[slices.IndexFunc(passed, func(s Step) bool { return s.Name == "inference" })].Unchecked = !checked
+	return &Proved{
+		Score: c.score, Height: c.height, Roster: c.roster.Epoch,
+		InferenceChecked: checked, Steps: passed, NotProved: NotProved,
+	}, nil
 }
 
 type step struct {
@@ -104,14 +124,17 @@ func take(steps []step) (passed []Step, _ error) {
 // check is one receipt being checked. Each step fills in what later ones need.
 type check struct {
 	*Verifier
-	data []byte
+	data      []byte
+	findModel func(hash []byte) []byte
 
+	model   []byte // or nil
 	receipt *wire.Receipt
 	height  uint64
 	*Records
-	sum    *tally.Sum
-	shares []*tally.Share
-	score  *score.Score
+	inferences []proving.Sent // in the cohort's order, with no model or columns yet
+	sum        *tally.Sum
+	shares     []*tally.Share
+	score      *score.Score
 }
 
 func (c *check) ledger() (_ string, err error) {
@@ -197,7 +220,7 @@ func (c *check) submission() (string, error) {
 	if err := ledger.CheckSpec(c.spec); err != nil {
 		return "", err
 	}
-	if c.final != nil {
+	if c.model = c.findModel(submission.Model); c.final != nil {
 		return c.finalist(submission)
 	}
 	if at := c.Tally.Saved.TimeMs; at < c.spec.OpensMs || c.spec.ClosesMs != 0 && at >= c.spec.ClosesMs {
@@ -225,30 +248,33 @@ func (c *check) finalist(submission *wire.Submission) (string, error) {
 func (c *check) cohort() (string, error) {
 	seal, least := c.Tally.Seal, int(c.spec.MinHospitals)
 	keys := map[string]bool{}
-	for i, form := range c.forms {
+	for i, form := range c.Forms {
 		seat := c.panel.Seats[seal.Cohort[i]]
 		if keys[string(form.Enrolment.Key)] || form.Enrolment.Records != seat.Records {
 			return "", fmt.Errorf("%s is in the cohort twice, or with other records than it enrolled", seat.Hospital)
 		}
 		keys[string(form.Enrolment.Key)] = true
 	}
-	if len(c.forms) < least {
-		return "", fmt.Errorf("the cohort has %d hospitals, and must have at least %d", len(c.forms), least)
+	if len(c.Forms) < least {
+		return "", fmt.Errorf("the cohort has %d hospitals, and must have at least %d", len(c.Forms), least)
 	}
-	if len(seal.Reports) != len(c.forms) {
-		return "", fmt.Errorf("the seal names %d reports for a cohort of %d", len(seal.Reports), len(c.forms))
+	if len(seal.Reports) != len(c.Forms) {
+		return "", fmt.Errorf("the seal names %d reports for a cohort of %d", len(seal.Reports), len(c.Forms))
 	}
 	return fmt.Sprintf("%d of %d hospitals were sealed as the cohort at height %d; the least allowed is %d",
-		len(c.forms), len(c.panel.Seats), c.Tally.Seal.At.Height, least), nil
+		len(c.Forms), len(c.panel.Seats), c.Tally.Seal.At.Height, least), nil
 }
 
 func (c *check) reportsAndSum() (_ string, err error) {
-	if len(c.receipt.Reports) != len(c.forms) {
-		return "", fmt.Errorf("there are %d reports for a cohort of %d", len(c.receipt.Reports), len(c.forms))
+	if len(c.receipt.Reports) != len(c.Forms) {
+		return "", fmt.Errorf("there are %d reports for a cohort of %d", len(c.receipt.Reports), len(c.Forms))
+	}
+	if err := c.checkColumnsCount(); err != nil {
+		return "", err
 	}
 	pile := c.key.NewPile()
-	for from := 0; from < len(c.forms); from += batchSize {
-		if err := c.addReports(pile, from, min(from+batchSize, len(c.forms))); err != nil {
+	for from := 0; from < len(c.Forms); from += batchSize {
+		if err := c.addReports(pile, from, min(from+batchSize, len(c.Forms))); err != nil {
 			return "", err
 		}
 	}
@@ -256,7 +282,7 @@ func (c *check) reportsAndSum() (_ string, err error) {
 		return "", err
 	}
 	return fmt.Sprintf("each of the %d hospitals signed its report, and proved that its encrypted counts are in range and add up to the test set that it committed to; their sum was recomputed",
-		len(c.forms)), nil
+		len(c.Forms)), nil
 }
 
 func (c *check) addReports(pile *tally.Pile, from, to int) error {
@@ -270,10 +296,13 @@ func (c *check) addReports(pile *tally.Pile, from, to int) error {
 		}
 		report, author, err := identity.Parse[wire.Report](c.trust.ID, c.receipt.Reports[i])
 		if err == nil {
-			sent[i-from], err = c.forms[i].Sent(report, author)
+			sent[i-from], err = c.Forms[i].Sent(report, author)
 		}
 		if err != nil {
 			return blame(i, err)
+		}
+		if c.Tally.Proof != nil {
+			c.inferences = append(c.inferences, proving.Sent{Form: c.Forms[i], Row: sent[i-from], Inference: report.Inference})
 		}
 	}
 	reports, errs := c.key.CheckReports(sent)

@@ -18,12 +18,14 @@ import (
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
-// Each kind of sum is scaled to stay below 2^bits for any record. A proof pays for every bit of
+// Each sum is scaled to stay below a power of two for any record. A proof pays for every bit of
 // every sum; journal/integer-models.md has what fewer would lose.
 const (
-	sumBits     = 47 // of any sum over the features
-	hiddenShift = 13 // a unit passes on the rest of its bits
-	networkBits = 55
+	// A layer's sums have this many more bits than the largest of its inputs.
+	firstLayerBits  = 24
+	secondLayerBits = 21
+	// A hidden unit passes on at most this many of its sum's bits.
+	activationBits = 34
 	// A leaf's value is a float32, and this rounds its last bits away, so that votes can tie.
 	leafBits = 20
 )
@@ -44,15 +46,15 @@ func Convert(m *model.Model, scales []*wire.Scale, bins int) (*intmodel.Model, e
 	if err != nil {
 		return nil, err
 	}
-	integer := &intmodel.Model{Features: Ranges(scales)}
+	integer := &intmodel.Model{Features: scale.Ranges(scales)}
 	var exponent int
-	switch {
+	switch features := featureInputs(scales); {
 	case n.trees != nil:
 		exponent, err = n.roundTrees(integer)
 	case n.hidden != nil:
-		exponent, err = n.roundNetwork(integer, featureInputs(scales))
+		exponent, err = n.roundNetwork(integer, features)
 	default:
-		integer.Output, exponent, err = featureInputs(scales).round(n.scores, sumBits)
+		integer.Output, exponent, err = features.round(n.scores, features.bits()+firstLayerBits)
 	}
 	if err != nil {
 		return nil, err
@@ -70,15 +72,6 @@ func Convert(m *model.Model, scales []*wire.Scale, bins int) (*intmodel.Model, e
 	return integer, nil
 }
 
-// Ranges returns the ranges of the integers on some scales.
-func Ranges(scales []*wire.Scale) []intmodel.Range {
-	ranges := make([]intmodel.Range, len(scales))
-	for i, s := range scales {
-		ranges[i] = intmodel.Range{Min: s.Low, Max: s.High}
-	}
-	return ranges
-}
-
 // inputs are the integers that a layer reads.
 type inputs []input
 
@@ -93,6 +86,15 @@ func featureInputs(scales []*wire.Scale) inputs {
 		in[i] = input{scale.Value(s, 1), float64(max(-s.Low, s.High))}
 	}
 	return in
+}
+
+// bits returns the length of the largest of the integers.
+func (in inputs) bits() (most int) {
+	for _, i := range in {
+		_, length := math.Frexp(i.most)
+		most = max(most, length)
+	}
+	return most
 }
 
 // round returns integer units that are 2^exponent times the forms, with the greatest exponent
@@ -142,21 +144,23 @@ func (n *network) roundNetwork(integer *intmodel.Model, features inputs) (expone
 	if len(n.hidden) > intmodel.MaxHidden {
 		return 0, fmt.Errorf("it has %d hidden units, and the most is %d", len(n.hidden), intmodel.MaxHidden)
 	}
+	sumBits := features.bits() + firstLayerBits
+	kept := min(sumBits, activationBits)
+	integer.Shift = sumBits - kept
 	activations := make(inputs, len(n.hidden))
 	for j := range n.hidden {
 		units, exponent, err := features.round(n.hidden[j:j+1], sumBits)
 		if err != nil {
 			return 0, err
 		}
-		units[0].Bias += 1 << (hiddenShift - 1) // so that the shift rounds to the nearest
+		units[0].Bias += 1 << integer.Shift / 2 // so that the shift rounds to the nearest
 		integer.Hidden = append(integer.Hidden, units[0])
-		activations[j] = input{math.Ldexp(1, hiddenShift-exponent), math.Ldexp(1, sumBits-hiddenShift)}
+		activations[j] = input{math.Ldexp(1, integer.Shift-exponent), math.Ldexp(1, kept)}
 		if isZero(n.hidden[j]) {
 			activations[j].step = 0 // or its idle bits would count against those of the others
 		}
 	}
-	integer.Shift = hiddenShift
-	integer.Output, exponent, err = activations.round(n.scores, networkBits)
+	integer.Output, exponent, err = activations.round(n.scores, kept+secondLayerBits)
 	return exponent, err
 }
 

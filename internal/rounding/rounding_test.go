@@ -50,15 +50,15 @@ func convert(file []byte, bins int) (*intmodel.Model, error) {
 }
 
 // The numbers here were worked out by hand from docs/models.md. The bound is 1 + 0.05·80 + 0.0025·400 = 6,
-// which is below 2^3, so the exponent is 44.
+// which is below 2^3, and 400 has 9 bits, so the exponent is 9 + 24 − 3 = 30.
 func TestThePublishedRule(t *testing.T) {
 	got := must(convert(file(func(g graph) string {
 		return g.op("Sigmoid", g.op("Add", g.op("MatMul", g.x, g.matrix(2, 0.5, -0.25)), g.list(1)))
 	}), 4))
-	const ln3 = 18431656 << 20 // ln 3 · 2^24 is 18431656.2
+	const ln3 = 18431656 << 6 // ln 3 · 2^24 is 18431656.2
 	want := &intmodel.Model{
 		Features: []intmodel.Range{{Min: -80, Max: 80}, {Min: 0, Max: 400}},
-		Output:   []intmodel.Unit{{Weights: []int64{879609302221, -43980465111}, Bias: 1 << 44}},
+		Output:   []intmodel.Unit{{Weights: []int64{53687091, -2684355}, Bias: 1 << 30}},
 		Cuts:     []int64{-ln3, 0, ln3},
 	}
 	if !reflect.DeepEqual(got, want) {

@@ -11,6 +11,7 @@ import (
 	"math"
 	"strconv"
 
+	"github.com/tallyboard/tallyboard/internal/intmodel"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -57,6 +58,15 @@ func Check(s *wire.Scale) error {
 		return errBounds
 	}
 	return nil
+}
+
+// Ranges returns the ranges of the integers on some scales.
+func Ranges(scales []*wire.Scale) []intmodel.Range {
+	ranges := make([]intmodel.Range, len(scales))
+	for i, s := range scales {
+		ranges[i] = intmodel.Range{Min: s.Low, Max: s.High}
+	}
+	return ranges
 }
 
 // Round returns the integer nearest to a value's number of steps, and in a tie the even one.

@@ -88,7 +88,7 @@ func (l Layout) CountFunc(kinds []int, predict func(record int) (class int, risk
 		for _, part := range parts {
 			counts[part*size+label*l.Classes+class]++
 			if l.Bins > 0 {
-				counts[part*size+cells+label*l.Bins+binOf(l.Bins, risk, class)]++
+				counts[part*size+cells+label*l.Bins+BinOf(l.Bins, risk, class)]++
 			}
 		}
 		if lanes > 0 {
@@ -105,10 +105,10 @@ func (l Layout) CountFunc(kinds []int, predict func(record int) (class int, risk
 	return counts, nil
 }
 
-// binOf returns ceil(risk·bins) − 1, moved if need be to the nearest bin in the
+// BinOf returns ceil(risk·bins) − 1, moved if need be to the nearest bin in the
 // half of the predicted class. Bins include their upper edge because a risk of
 // exactly one half predicts class 0. NaN counts as one half.
-func binOf(bins int, risk float32, predicted int) int {
+func BinOf(bins int, risk float32, predicted int) int {
 	if math.IsNaN(float64(risk)) {
 		risk = 0.5
 	}

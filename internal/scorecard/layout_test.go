@@ -79,7 +79,7 @@ func TestBins(t *testing.T) {
 		{0.5, [2]int{3, 4}}, {0.625, [2]int{3, 4}}, {0.63, [2]int{3, 5}}, {1, [2]int{3, 7}},
 		{-3, [2]int{0, 4}}, {1e30, [2]int{3, 7}}, {-inf, [2]int{0, 4}}, {inf, [2]int{3, 7}}, {nan, [2]int{3, 4}},
 	} {
-		if got := [2]int{binOf(8, c.risk, 0), binOf(8, c.risk, 1)}; got != c.want {
+		if got := [2]int{BinOf(8, c.risk, 0), BinOf(8, c.risk, 1)}; got != c.want {
 			t.Errorf("risk %v: bins %v, want %v", c.risk, got, c.want)
 		}
 	}

@@ -47,7 +47,7 @@ func TestPlacesAreWhereARecordIsCounted(t *testing.T) {
 	kinds, predicted, risks := randomRecords(200)
 	counts := make([]uint64, grouped.Opened())
 	for i, kind := range kinds {
-		for _, place := range grouped.Places(kind, predicted[i], binOf(grouped.Bins, risks[i], predicted[i])) {
+		for _, place := range grouped.Places(kind, predicted[i], BinOf(grouped.Bins, risks[i], predicted[i])) {
 			counts[place]++
 		}
 	}

@@ -56,7 +56,11 @@ func NewSecrets(ctx context.Context, plan *workload.Plan, world *synth.World) (*
 				continue
 			}
 			model := world.Model(arrival)
-			if err := s.addCounts(ctx, c, model, names, sets); err != nil {
+			job, err := world.Job(challenge, func() []byte { return model })
+			if err != nil {
+				return nil, err
+			}
+			if err := s.addCounts(ctx, c, job, names, sets); err != nil {
 				return nil, err
 			}
 			if arrival != cheapest {
@@ -64,7 +68,7 @@ func NewSecrets(ctx context.Context, plan *workload.Plan, world *synth.World) (*
 			}
 			s.copied = hex.EncodeToString(hash(model))
 			for h := range min(detailedHospitals, len(sets)) {
-				if err := s.addOutcomes(ctx, c, model, names[h], sets[h]); err != nil {
+				if err := s.addOutcomes(ctx, c, job, names[h], sets[h]); err != nil {
 					return nil, err
 				}
 			}
@@ -88,17 +92,18 @@ func (s *Secrets) addRecords(whose string, set *records.Set) {
 	s.patterns.addFloats("a column of the records of "+whose, column)
 }
 
-func countEach(ctx context.Context, c workload.Challenge, model []byte, sets []*records.Set) ([]clear.Result, error) {
+func countEach(ctx context.Context, job clear.Job, sets []*records.Set) ([]clear.Result, error) {
 	var jobs []clear.Job
 	for _, set := range sets {
-		jobs = append(jobs, clear.Job{Model: func() []byte { return model }, Sets: []*records.Set{set}, Bins: clear.Bins(c.Classes, c.Ciphertexts)})
+		job.Sets = []*records.Set{set}
+		jobs = append(jobs, job)
 	}
 	return clear.CountAll(ctx, jobs)
 }
 
-func (s *Secrets) addCounts(ctx context.Context, c workload.Challenge, model []byte, names []string, sets []*records.Set) error {
-	results, err := countEach(ctx, c, model, sets)
-	byHospital := map[string][]uint64{}
+func (s *Secrets) addCounts(ctx context.Context, c workload.Challenge, job clear.Job, names []string, sets []*records.Set) error {
+	results, err := countEach(ctx, job, sets)
+	model, byHospital := job.Model(), map[string][]uint64{}
 	for h, result := range results {
 		byHospital[names[h]] = result.Counts
 		s.patterns.addNumbers(fmt.Sprintf("the counts of %s for model %.6x", names[h], hash(model)), result.Counts)
@@ -109,7 +114,7 @@ func (s *Secrets) addCounts(ctx context.Context, c workload.Challenge, model []b
 }
 
 // addOutcomes finds what the model makes of single records and of lanes, by counting each as a set of its own.
-func (s *Secrets) addOutcomes(ctx context.Context, c workload.Challenge, model []byte, hospital string, set *records.Set) error {
+func (s *Secrets) addOutcomes(ctx context.Context, c workload.Challenge, job clear.Job, hospital string, set *records.Set) error {
 	every := func(first, step int) *records.Set {
 		part := &records.Set{Schema: set.Schema}
 		for i := first; i < set.Len(); i += step {
@@ -125,7 +130,7 @@ func (s *Secrets) addOutcomes(ctx context.Context, c workload.Challenge, model [
 	for lane := range min(detailedLanes, lanes, set.Len()) {
 		parts = append(parts, every(lane, lanes))
 	}
-	results, err := countEach(ctx, c, model, parts)
+	results, err := countEach(ctx, job, parts)
 	if err != nil {
 		return err
 	}

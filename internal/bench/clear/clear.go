@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyboard/tallyboard/internal/intmodel"
 	"github.com/tallyboard/tallyboard/internal/records"
 )
 
@@ -30,18 +31,23 @@ type Result struct {
 	CPU time.Duration `json:"cpu_ns,omitempty"`
 	// Loading is the part of CPU that went to creating the session.
 	Loading time.Duration `json:"loading_ns,omitempty"`
+	// Original is the model's own confusion matrix, if Counts are those of its integer model.
+	Original []uint64 `json:"original,omitempty"`
 }
 
 // Add adds the result of the same model on other records. The model is charged for being loaded only once.
 func (r *Result) Add(other Result) {
 	if r.Counts == nil {
 		*r = other
-		r.Counts = slices.Clone(other.Counts)
+		r.Counts, r.Original = slices.Clone(other.Counts), slices.Clone(other.Original)
 		return
 	}
 	r.CPU += other.CPU - other.Loading
 	for i, count := range other.Counts {
 		r.Counts[i] += count
+	}
+	for i, count := range other.Original {
+		r.Original[i] += count
 	}
 }
 
@@ -50,6 +56,9 @@ type Job struct {
 	Model func() []byte  // called when the job's turn comes, so that few models are in memory at once
 	Sets  []*records.Set // of exactly the hospitals that the score names
 	Bins  int            // see [Bins]
+	// These are for a challenge that proves inference. Integer returns nil for a model that is not proved.
+	Decimals []int // of each feature
+	Integer  func(model []byte) (*intmodel.Model, error)
 }
 
 // Bins returns how many bins the histogram has in a report of the given size: for two classes, the largest even number
@@ -71,7 +80,7 @@ func CountAll(ctx context.Context, jobs []Job) ([]Result, error) {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			if results[i], err = Count(job.Model(), job.Sets, job.Bins); err != nil {
+			if results[i], err = job.count(); err != nil {
 				return fmt.Errorf("job %d: %w", i, err)
 			}
 			return nil

@@ -27,8 +27,10 @@ func Answer(ctx context.Context, plan *workload.Plan, world *synth.World, own []
 	)
 	for i, q := range questions {
 		challenge := plan.Arrivals[q.Arrival].Challenge
-		c := plan.Challenges[challenge]
-		job := clear.Job{Model: func() []byte { return world.Model(q.Arrival) }, Bins: clear.Bins(c.Classes, c.Ciphertexts)}
+		job, err := world.Job(challenge, func() []byte { return world.Model(q.Arrival) })
+		if err != nil {
+			return nil, err
+		}
 		for _, hospital := range q.Hospitals {
 			if h := (holding{challenge, hospital}); slices.Contains(own, hospital) {
 				if sets[h] == nil {

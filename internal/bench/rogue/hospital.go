@@ -3,6 +3,7 @@ package rogue
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/link"
+	"github.com/tallyboard/tallyboard/internal/proving"
 	"github.com/tallyboard/tallyboard/internal/wire"
 	"github.com/tallyboard/tallyboard/internal/wire/wireconnect"
 )
@@ -22,8 +24,9 @@ const copyPatience = 3 * time.Second
 
 type rogueHospital struct {
 	*liar
-	client *client.Client
-	routes atomic.Int64 // how many members it has split reports among
+	client  *client.Client
+	routes  atomic.Int64 // how many members it has split reports among
+	swapped sync.Map     // the tallies whose latest report is on another model
 
 	mu     sync.Mutex
 	firsts map[uint64][]byte // its first report on each tally, while it splits
@@ -58,7 +61,9 @@ func (h *rogueHospital) intercept() connect.UnaryInterceptorFunc {
 				}
 				return next(ctx, request)
 			case workload.Cheat:
-				report.Proved = falsified(report.Proved)
+				if _, isFalse := h.swapped.Load(report.Tally); !isFalse {
+					report.Proved = falsified(report.Proved)
+				}
 			case workload.Copy:
 				if report.Proved, err = h.steal(ctx, report); err != nil {
 					return nil, err
@@ -68,6 +73,22 @@ func (h *rogueHospital) intercept() connect.UnaryInterceptorFunc {
 			return next(ctx, request)
 		}
 	}
+}
+
+// swap moves a model's first bias. The hospital then counts, encrypts and proves as it always does,
+// so its row proof is good, and its proof of inference is a good one of the wrong model.
+func (h *rogueHospital) swap(tally uint64, m *proving.Model) *proving.Model {
+	if lie := h.lie(); lie != Favour && (lie != workload.Cheat || tally%2 == 0) {
+		h.swapped.Delete(tally)
+		return m
+	}
+	h.swapped.Store(tally, true)
+	swapped, integer := *m, *m.Integer
+	bounds, _ := integer.Bounds() // it is valid
+	integer.Output = slices.Clone(integer.Output)
+	integer.Output[0].Bias += 1 + (bounds.Scores[0].Max-bounds.Scores[0].Min)/512
+	swapped.Integer = &integer
+	return &swapped
 }
 
 func acknowledgement() connect.AnyResponse { return connect.NewResponse(new(wire.Empty)) }

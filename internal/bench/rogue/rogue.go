@@ -3,6 +3,7 @@
 //
 // Start a node with [RunMember] or [RunHospital], and call [Tell] from any process. The node itself
 // stays honest. Interceptors on its calls change what goes in and out, and sign that with its key.
+// A hospital can also be handed another integer model than the one that was submitted.
 package rogue
 
 import (
@@ -27,6 +28,10 @@ import (
 
 // Command is what comes between the binary and "member run" or "hospital run", to start a node in this package.
 var Command = []string{"bench", "rogue"}
+
+// Favour makes a hospital report counts that are possible but false, wherever inference is proved.
+// A hospital that is told to cheat does this on tallies with odd numbers.
+const Favour workload.Action = "favour"
 
 // lieFile lies beside a node's settings, so that it outlasts a restart.
 const lieFile = "lie"
@@ -98,7 +103,8 @@ func RunHospital(ctx context.Context, config string, log *slog.Logger) error {
 		return err
 	}
 	defer c.Close()
-	return hospital.Run(ctx, cfg, log, hospital.WithInterceptors(newRogueHospital(l, c).intercept()))
+	h := newRogueHospital(l, c)
+	return hospital.Run(ctx, cfg, log, hospital.WithInterceptors(h.intercept()), hospital.WithModel(h.swap))
 }
 
 // falsified changes the lowest bit of a proof's last scalar. It still parses, so only checking it can tell.

@@ -1,6 +1,7 @@
 package ledgertest
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 
@@ -43,7 +44,21 @@ func (c *Consortium) enrolment(hospital, challenge, panel string, records uint64
 	admitted := Must(v.Challenge(challenge))
 	e := &wire.Enrolment{Key: c.Key(hospital).Public(), Commitment: wire.Hash(fmt.Append(nil, hospital, records)), Records: records}
 	proved := Must(Must(v.Key(admitted.KeyEpoch)).Enrol(c.enrolled(hospital, panel, admitted.Spec, e)))
-	return &wire.Enrol{Panel: panel, Revision: revision, Commitment: e.Commitment, Records: records, ClassCounts: proved}
+	enrol := &wire.Enrol{Panel: panel, Revision: revision, Commitment: e.Commitment, Records: records, ClassCounts: proved}
+	if ledger.HasColumns(panel, admitted.Spec) {
+		enrol.Columns = wire.Hash(e.Commitment) // made up, since the rules never see the body
+		c.Hold(hospital, challenge, enrol)
+	}
+	return enrol
+}
+
+// Hold has a quorum endorse the columns that an enrolment names.
+func (c *Consortium) Hold(hospital, challenge string, enrol *wire.Enrol) {
+	e := &wire.Enrolment{Key: c.Key(hospital).Public(), Commitment: enrol.Commitment, Records: enrol.Records, Columns: enrol.Columns}
+	enrol.Holders = nil
+	for _, id := range c.Quorum() {
+		enrol.Holders = append(enrol.Holders, &wire.Endorsement{Member: id, Signature: ed25519.Sign(c.Member(id).Signer(), ledger.HolderDigest(c.Trust.ID, challenge, e))})
+	}
 }
 
 func (c *Consortium) form(number uint64, seat uint32) (hospital string, _ *ledger.Form) {
@@ -74,7 +89,7 @@ func (c *Consortium) Report(number uint64, seat uint32) []byte {
 	if form.Job == nil {
 		anchors = form.Key.Openings(c.enrolled(hospital, form.Tally.Panel, form.Spec, form.Enrolment))
 	}
-	return form.Body(c.Key(hospital), Must(form.Key.Report(Must(form.Statement()), c.Counts(number, seat), anchors)))
+	return form.Body(c.Key(hospital), Must(form.Key.Report(Must(form.Statement()), c.Counts(number, seat), anchors)), nil)
 }
 
 // FalseReport returns a body that the hospital has signed, and whose proof is false.
@@ -82,7 +97,7 @@ func (c *Consortium) FalseReport(number uint64, seat uint32) []byte {
 	hospital, form := c.form(number, seat)
 	report, _, _ := identity.Parse[wire.Report](c.Trust.ID, c.Report(number, seat))
 	report.Proved[len(report.Proved)-32] ^= 1
-	return form.Body(c.Key(hospital), report.Proved)
+	return form.Body(c.Key(hospital), report.Proved, nil)
 }
 
 // Keep stores a report, and returns what members vouch for.

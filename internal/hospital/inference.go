@@ -1,0 +1,83 @@
+package hospital
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/challenge"
+	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/model"
+	"github.com/tallyboard/tallyboard/internal/proving"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+// A subject is the model that a report is about. Exactly one field is set.
+type subject struct {
+	sandboxed *model.Model
+	// An integer model is data and no program, so it needs no sandbox.
+	proved *proving.Model
+}
+
+// putOnScales readies the set for proofs of inference, and returns its features as other models see them.
+// The records keep their own, by which an overlap with a set on other scales is found.
+func (s *recordSet) putOnScales(key *identity.Key, consortium []byte) ([]float32, error) {
+	integers, err := challenge.Integers(s.spec, s.records)
+	if err != nil {
+		return nil, err
+	}
+	e := &wire.Enrolment{Key: key.Public(), Commitment: s.commitment, Records: uint64(s.records.Len())}
+	s.integers = proving.NewTestSet(consortium, s.spec, e, integers, s.kinds, key.Derive("column seed", consortium, []byte(s.panel)))
+	return challenge.Values(s.spec, integers), nil
+}
+
+// admit repeats the members' admission, which the hospital does not take on trust.
+func (s *recordSet) admit(t *wire.Tally, file []byte) (m subject, err error) {
+	if t.Proof != nil {
+		m.proved, err = proving.ModelOf(s.spec, t, file)
+	} else {
+		m.sandboxed, err = model.Admit(file, model.TaskOf(s.spec))
+	}
+	if err != nil {
+		return subject{}, fmt.Errorf("refusing a model that the members admitted; check that all run the same version: %w", err)
+	}
+	return m, nil
+}
+
+// computeProved is compute for a report with a proof of inference, which is nearly all of its cost.
+func (j *job) computeProved(ctx context.Context, m *proving.Model) (body []byte, kept note, err error) {
+	work := time.Duration(m.Due.Cost) * time.Duration(j.set.records.Len())
+	queued := steps.Time("queue")
+	if long := j.scheduler.queueForLongProof(j.turn, work); long != nil {
+		defer long.release()
+		if _, err := long.wait(ctx); err != nil {
+			return nil, kept, err
+		}
+	}
+	ticket := j.scheduler.queueToProveInference(j.turn, work)
+	defer ticket.release()
+	cores, err := ticket.wait(ctx)
+	if queued(); err != nil {
+		return nil, kept, err
+	}
+	j.reach(running)
+	defer steps.Time("prove_inference")()
+	for _, option := range j.options {
+		if option.model != nil {
+			m = option.model(j.form.Tally.Number, m)
+		}
+	}
+	counts, err := j.set.integers.Count(m)
+	if err != nil {
+		return nil, kept, err
+	}
+	proved, kept, err := j.set.encrypt(&j.form, counts)
+	if err != nil {
+		return nil, kept, err
+	}
+	proof, err := j.set.integers.Prove(ctx, &j.form, m, proved, counts, [seedSize]byte(kept.Seed), cores)
+	if err != nil {
+		return nil, kept, err
+	}
+	return j.form.Body(j.key, proved, proof), kept, nil
+}

@@ -1,0 +1,129 @@
+package ledger_test
+
+import (
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/wire"
+)
+
+func provingSpec(c *ledgertest.Consortium, name string, setting wire.Inference) *wire.ChallengeSpec {
+	spec := c.Spec(name)
+	if spec.Inference = setting; setting != wire.Inference_INFERENCE_OFF {
+		spec.Scales, spec.MaxProofCost = []*wire.Scale{{High: 100}}, 2_000_000
+	}
+	return spec
+}
+
+// offer has some members vouch for ada's model with a proof due, and returns its tally if that saved it.
+func offer(c *ledgertest.Consortium, members []uint32, challenge, model string, proof *wire.ProofDue) *wire.Tally {
+	signed := c.Submission("ada", challenge, model, ledger.Day(c.At.TimeMs))
+	c.Block(c.Vouches(members, &wire.Vouch{Offers: []*wire.OfferRef{{Submission: signed, Proof: proof}}, ClockMs: c.At.TimeMs})...)
+	t, _ := c.View().Submission(ledger.SubmissionID(c.Trust.ID, signed.Author, ledgertest.Must(wire.Decode[wire.Submission](signed.Payload))))
+	return t
+}
+
+func TestTheProofThatIsDueIsWhatAQuorumSaid(t *testing.T) {
+	c := ledgertest.New(4)
+	for name, setting := range map[string]wire.Inference{"off": wire.Inference_INFERENCE_OFF, "provable": wire.Inference_INFERENCE_PROVABLE, "required": wire.Inference_INFERENCE_REQUIRED} {
+		c.Launch(provingSpec(c, name, setting), []uint64{10, 10, 10, 10, 10}, "ada")
+	}
+	due := &wire.ProofDue{IntegerModel: wire.Hash(nil), Cost: 5000}
+	for name, refused := range map[string]struct {
+		challenge string
+		proof     *wire.ProofDue
+	}{
+		"a proof where inference is off": {"off", due},
+		"none where it is required":      {"required", nil},
+		"a proof of no model":            {"provable", &wire.ProofDue{Cost: 1}},
+		"a proof that costs too much":    {"provable", &wire.ProofDue{IntegerModel: due.IntegerModel, Cost: 2_000_001}},
+	} {
+		if offer(c, c.Everyone(), refused.challenge, name, refused.proof) != nil {
+			t.Errorf("%s was saved", name)
+		}
+	}
+	if used := ledgertest.Must(c.View().Team(c.Key("ada").Public())).Used; used != 0 {
+		t.Errorf("refusals took %d of the quota", used)
+	}
+
+	// A liar speaks first, and says that no proof is due, or that one of another model is.
+	for model, lie := range map[string]*wire.ProofDue{"none": nil, "another": {IntegerModel: wire.Hash([]byte("other")), Cost: 5000}} {
+		offer(c, []uint32{0}, "provable", model, lie)
+		if offer(c, []uint32{1, 2}, "provable", model, due) != nil {
+			t.Error("vouches that disagree made a quorum")
+		}
+		if saved := offer(c, []uint32{3}, "provable", model, due); !proto.Equal(saved.GetProof(), due) {
+			t.Errorf("the tally is %v", saved)
+		}
+	}
+}
+
+func TestNoSeatCountsUntilAQuorumHoldsItsColumns(t *testing.T) {
+	c := ledgertest.New(4)
+	c.Pass(ledgertest.ChallengeMotion(provingSpec(c, "sepsis", wire.Inference_INFERENCE_PROVABLE)), ledgertest.ChallengeMotion(c.Spec("plain")),
+		c.HospitalMotion("h0"), c.HospitalMotion("h1"))
+	post := func(enrol *wire.Enrol) error {
+		return c.Block(c.Entry("h0", &wire.Entry{Step: &wire.Entry_Enrol{Enrol: enrol}})).Verdicts[0]
+	}
+	for name, spoil := range map[string]func(*wire.Enrol){
+		"no columns":               func(e *wire.Enrol) { e.Columns, e.Holders = nil, nil },
+		"too few holders":          func(e *wire.Enrol) { e.Holders = e.Holders[1:] },
+		"one holder twice":         func(e *wire.Enrol) { e.Holders[1] = e.Holders[0] },
+		"other columns":            func(e *wire.Enrol) { e.Columns = wire.Hash(nil) },
+		"another hospital's":       func(e *wire.Enrol) { e.Holders = c.Enrolment("h1", "sepsis", 10, 0).Holders },
+		"those of other records":   func(e *wire.Enrol) { e.Holders = c.Enrolment("h0", "sepsis", 11, 0).Holders },
+		"columns where none go":    func(e *wire.Enrol) { e.Panel = ledger.TestPanel("plain") },
+		"columns for training too": func(e *wire.Enrol) { e.Panel = ledger.TrainingPanel("sepsis") },
+	} {
+		enrol := c.Enrolment("h0", "sepsis", 10, 0)
+		if spoil(enrol); !strings.Contains(describe(post(enrol)), "columns") {
+			t.Errorf("%s: %s", name, describe(post(enrol)))
+		}
+	}
+	first := c.Enrolment("h0", "sepsis", 10, 0)
+	if err := post(first); err != nil {
+		t.Fatal(err)
+	}
+
+	// The columns outlast a new key. Once the challenge is open, no others will do.
+	c.Change(c.Replacement(0, 4))
+	c.Accept(c.Open("sepsis"))
+	again := c.Enrolment("h0", "sepsis", 10, 1)
+	swapped := proto.CloneOf(again)
+	swapped.Columns = wire.Hash(nil)
+	c.Hold("h0", "sepsis", swapped)
+	if err := post(swapped); wire.ReasonOf(err) != wire.Reason_REASON_CONFLICT {
+		t.Errorf("other columns after the opening: %v", err)
+	}
+	again.Holders = nil
+	if err := post(again); err != nil {
+		t.Errorf("the same columns under a new key: %v", err)
+	}
+}
+
+func TestALongProofIsNoStall(t *testing.T) {
+	c := ledgertest.New(4)
+	c.Launch(provingSpec(c, "sepsis", wire.Inference_INFERENCE_PROVABLE), []uint64{10, 10, 10, 10, 10_000}, "ada")
+	// Returns for how many seconds the largest hospital may say that it is working, and then has it report.
+	patience := func(number uint64) (seconds float64) {
+		for ; ; seconds += 0.5 {
+			hospital := ledgertest.Must(c.View().Hospital("h4"))
+			if ledger.Stalled(hospital.Duties[0], c.Spec(""), c.Faulty()) {
+				c.Block(c.Vouches(c.Quorum(), &wire.Vouch{Reports: []*wire.ReportRef{ledgertest.MadeUp(number, 4, "")}})...)
+				return seconds
+			}
+			c.BlockAt(c.At.TimeMs+500, c.NextProposer(), c.Working("h4"))
+		}
+	}
+	proved := offer(c, c.Quorum(), "sepsis", "network", &wire.ProofDue{IntegerModel: wire.Hash(nil), Cost: 2_000_000})
+	if seconds := patience(proved.Number); seconds < 100 || seconds > 102 {
+		t.Errorf("a proof of 20 s stalls after %v s, and should after 60 + 2·20", seconds)
+	}
+	if seconds := patience(offer(c, c.Quorum(), "sepsis", "forest", nil).Number); seconds > 62 {
+		t.Errorf("the next model has no proof, and stalls only after %v s", seconds)
+	}
+}

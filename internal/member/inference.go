@@ -1,0 +1,77 @@
+package member
+
+import (
+	"context"
+	"errors"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/tallyboard/tallyboard/internal/proving"
+	"github.com/tallyboard/tallyboard/internal/tally"
+)
+
+// inference is what a member keeps in order to check proofs of inference. All of it can be had again.
+type inference struct {
+	// A checker of their own keeps these proofs from holding up other reports.
+	checker *checker
+	columns *proving.Verified
+	models  *lru.Cache[string, *proving.Model] // by tally id
+}
+
+func newInference(consortium []byte, load *load) *inference {
+	models, _ := lru.New[string, *proving.Model](128) // it refuses only a size below 1
+	return &inference{newChecker(load, inferenceLinger, verifyInference), proving.NewVerified(consortium), models}
+}
+
+// checkReport checks every proof that is due on a report. Only a [falseProof] is the hospital's fault.
+func (m *member) checkReport(ctx context.Context, a *arrival) (*tally.Report, error) {
+	defer steps.Time("check_report")()
+	report, err := m.checker.check(ctx, &check{key: a.form.Key, sent: a.sent})
+	if err != nil || a.form.Tally.Proof == nil {
+		return report, err
+	}
+	sent := &proving.Sent{Form: a.form, Row: a.sent, Inference: a.inference}
+	if sent.Model, err = m.provedModel(ctx, a); err != nil {
+		return nil, err
+	}
+	if sent.Columns, err = m.columnsOf(ctx, a.form); err != nil {
+		return nil, err
+	}
+	if _, err = m.inference.checker.check(ctx, &check{inference: sent}); err != nil {
+		return nil, err
+	}
+	return report, nil
+}
+
+// provedModel returns the integer model of a report's tally, which this member makes from the file itself.
+func (m *member) provedModel(ctx context.Context, a *arrival) (*proving.Model, error) {
+	t := a.form.Tally
+	if model, ok := m.inference.models.Get(string(t.Id)); ok {
+		return model, nil
+	}
+	return once(ctx, m, "model "+string(t.Id), func() (*proving.Model, error) {
+		file, err := m.savedModel(m.life, t)
+		if err != nil {
+			return nil, err
+		}
+		model, err := proving.ModelOf(a.form.Spec, t, file)
+		if err == nil {
+			m.inference.models.Add(string(t.Id), model)
+		}
+		return model, err
+	})
+}
+
+func verifyInference(batch []*check) {
+	defer steps.Time("check_inference")()
+	sent := make([]proving.Sent, len(batch))
+	for i, job := range batch {
+		sent[i] = *job.inference
+	}
+	for i, err := range proving.Check(sent) {
+		if batch[i].err = err; errors.Is(err, proving.ErrFalse) {
+			batch[i].err = falseProof{err}
+		}
+		close(batch[i].done)
+	}
+}

@@ -25,4 +25,5 @@ can lower the minimum to 1, and cannot turn it off.
 It does not bound a hospital's *share* of a subgroup, since the sizes are encrypted. The threat model says so.
 
 **Cost.** Each subgroup adds a matrix and a histogram to each report: 132 ciphertexts with 64 bins, or 36 with 16.
-Without subgroups, the statements and the ciphertexts are the same as before.
+Without subgroups, the statements are the same as before. Our first two versions counted both cases in one loop,
+which took a third longer on 50,000 records with no subgroups, so that case kept its own.

@@ -67,29 +67,20 @@ func (l Layout) CountFunc(kinds []int, predict func(record int) (class int, risk
 	if err := l.Admits(records); err != nil {
 		return nil, err
 	}
-	lanes := l.lanes(records)
+	if l.Groupings != nil {
+		return l.countSubgroups(kinds, predict)
+	}
+	cells, lanes := l.Classes*l.Classes, l.lanes(records)
 	counts := make([]uint64, l.Opened()+lanes)
 	inLane, lane := counts[l.lane(0):], 0
-	// The places are those of [Layout.Places], worked out here with no copy of l for each record.
-	allKinds, size, cells := l.Kinds(), l.part(), l.Classes*l.Classes
-	whole, ofKind := []int{0}, make([][]int, allKinds)
-	for i, kind := range kinds {
+	for i, label := range kinds {
 		class, risk := predict(i)
-		if min(kind, class) < 0 || kind >= allKinds || class >= l.Classes {
+		if min(label, class) < 0 || max(label, class) >= l.Classes {
 			return nil, errClass
 		}
-		label, parts := kind, whole
-		if l.Groupings != nil {
-			if label, parts = kind%l.Classes, ofKind[kind]; parts == nil {
-				parts = l.partsOf(kind)
-				ofKind[kind] = parts
-			}
-		}
-		for _, part := range parts {
-			counts[part*size+label*l.Classes+class]++
-			if l.Bins > 0 {
-				counts[part*size+cells+label*l.Bins+BinOf(l.Bins, risk, class)]++
-			}
+		counts[label*l.Classes+class]++
+		if l.Bins > 0 {
+			counts[cells+label*l.Bins+BinOf(l.Bins, risk, class)]++
 		}
 		if lanes > 0 {
 			var right uint64

@@ -66,6 +66,34 @@ func (l Layout) partsOf(kind int) []int {
 	return parts
 }
 
+// countSubgroups is [Layout.CountFunc] with groupings. It asks for each prediction twice.
+func (l Layout) countSubgroups(kinds []int, predict func(record int) (class int, risk float32)) ([]uint64, error) {
+	labels, allKinds := make([]int, len(kinds)), l.Kinds()
+	for i, kind := range kinds {
+		if labels[i] = kind % l.Classes; kind < 0 || kind >= allKinds {
+			return nil, errClass
+		}
+	}
+	plain := Layout{Classes: l.Classes, Bins: l.Bins, Lanes: l.Lanes, PerRecord: l.PerRecord}
+	whole, err := plain.CountFunc(labels, predict)
+	if err != nil {
+		return nil, err
+	}
+	type outcome struct{ kind, class, bin int }
+	alike := map[outcome]uint64{}
+	for i, kind := range kinds {
+		class, risk := predict(i)
+		alike[outcome{kind, class, BinOf(l.Bins, risk, class)}]++
+	}
+	opened := make([]uint64, l.Opened())
+	for o, records := range alike {
+		for _, place := range l.Places(o.kind, o.class, o.bin) {
+			opened[place] += records
+		}
+	}
+	return append(opened, whole[plain.Opened():]...), nil
+}
+
 func (l Layout) validateGroupings() error {
 	strata := 1
 	for _, size := range l.Groupings {

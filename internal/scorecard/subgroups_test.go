@@ -43,19 +43,6 @@ func TestASubgroupCountsLikeItsRecordsAlone(t *testing.T) {
 	}
 }
 
-func TestPlacesAreWhereARecordIsCounted(t *testing.T) {
-	kinds, predicted, risks := randomRecords(200)
-	counts := make([]uint64, grouped.Opened())
-	for i, kind := range kinds {
-		for _, place := range grouped.Places(kind, predicted[i], BinOf(grouped.Bins, risks[i], predicted[i])) {
-			counts[place]++
-		}
-	}
-	if want := must(grouped.Count(kinds, predicted, risks))[:len(counts)]; !slices.Equal(counts, want) {
-		t.Errorf("got %v, want %v", counts, want)
-	}
-}
-
 func TestFalseSubgroupCountsDoNotHold(t *testing.T) {
 	kinds, predicted, risks := randomRecords(200)
 	enrolled := must(grouped.EnrolmentCounts(kinds))

@@ -46,6 +46,8 @@ We chose the last. Only hospitals that still give signs of life count against a 
 
 **Checks.** 3,000 fresh simulated schedules with a close and a final, half of them with changes of members and revocations,
 kept every promise. The test on real processes found one bug: a hospital's own audit of a finalist opened its public test set.
+A final of 300 linear models, on 4 members and 8 hospitals of 500 records with no proof of inference, was published 9 s after
+the close on a shared 32-core machine.
 
 ## Sample data
 

@@ -22,7 +22,7 @@ import (
 )
 
 // One challenge lives its whole life: sample data, subgroups, a close on a quiet ledger, and a final
-// across a restart of every member, with one hospital gone for good.
+// across a restart of every member, with one hospital gone for good. Inference is proved throughout.
 func TestAChallengeRunsFromItsSampleToItsFinal(t *testing.T) {
 	public, blind := newTask("sepsis", 6), newTask("sepsis-final", 6)
 	c := layOut(t, setup{hospitals: 6})
@@ -39,11 +39,12 @@ func TestAChallengeRunsFromItsSampleToItsFinal(t *testing.T) {
 	}
 
 	// What must happen before the close takes a few times as long as the set-up did, however busy the machine is.
-	closes := time.Now().Add(max(25*time.Second, 10*time.Since(began)))
+	closes := time.Now().Add(max(30*time.Second, 15*time.Since(began)))
 	sample := []byte("a,b,c,d,outcome\n" + strings.Repeat("1,2,3,4,ill\n", 12_000))
 	file := public.file
 	file.Sample, file.Closes, file.Final = c.write("public.csv", sample), &challenge.Time{Time: closes}, true
 	file.Silence, file.Stall, file.FinalPatience = "2s", "2s", "4s"
+	file.Inference, file.DefaultScale = challenge.InferenceRequired, &challenge.Scale{Min: -8, Max: 8, Decimals: new(0)}
 	file.Subgroups = []challenge.Grouping{{Column: "b", Cuts: []float32{0}}}
 	c.admitFile(file)
 	next := newTask("next", 1).file
@@ -97,7 +98,7 @@ func TestAChallengeRunsFromItsSampleToItsFinal(t *testing.T) {
 	c.scoreOver(5, finalists...)
 	c.checkSubgroups(finalists[1].model, c.score(finalists[1]).Score)
 	ranking, err := c.newClient().FinalBoard(c.ctx, "sepsis")
-	if err != nil || len(ranking.Groups) != 1 || len(ranking.Scores) != 2 {
+	if err != nil || len(ranking.Groups) != 1 || len(ranking.Scores) != 2 || !ranking.Scores[0].InferenceProved {
 		t.Fatalf("the final's board is %+v, %v", ranking, err)
 	}
 	c.expect("sealed over 5 hospitals; 2 of 2 scores", "final", "show", "--challenge", "sepsis")

@@ -173,7 +173,8 @@ func TestTreesAreOfFullSize(t *testing.T) {
 func TestOutputIsFrozen(t *testing.T) {
 	w := worldOf(3, 4, linearModel, mlpModel, treesModel, malformedModel)
 	digest := sha256.New()
-	fmt.Fprint(digest, w.TestSet(0, 4))
+	set := w.TestSet(0, 4)
+	fmt.Fprintf(digest, "&{{%v %v %v} %v %v %v}", set.Schema.Features, set.Schema.Label, set.Schema.Classes, set.Features, set.Labels, set.IDs)
 	for arrival := range 7 {
 		digest.Write(w.Model(arrival))
 	}

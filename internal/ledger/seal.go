@@ -20,7 +20,7 @@ func (s *step) sealReady() {
 	if len(s.stirredTallies) == 0 && len(s.stirredPanels) == 0 {
 		return
 	}
-	awaited := s.awaitedTallies(s.agenda, s.faulty)
+	awaited := s.owedTallies(s.absent)
 	var (
 		split       []*wire.Job
 		finalPanels []string
@@ -49,30 +49,35 @@ func (s *step) sealReady() {
 	}
 }
 
-// Queue returns the tallies that hospitals are still working on, oldest first. It leaves out
-// those that are collecting only for want of a cohort, or of the rest of their final.
+// Queue returns the tallies that hospitals are still working on, oldest first. It leaves out those that
+// are collecting only for want of a cohort, of the rest of their final, or of a hospital that has gone quiet.
+// No rule depends on it.
 func (v *View) Queue() (_ []uint64, err error) {
 	defer catch(&err)
-	agenda := agendas.edit(v, only)
-	awaited := v.awaitedTallies(agenda, identity.Faulty(len(rosters.must(v, only).Members)))
-	return slices.Sorted(maps.Keys(awaited)), nil
+	faulty := identity.Faulty(len(rosters.must(v, only).Members))
+	owed := v.owedTallies(func(hospital *wire.Hospital, duty *wire.Duty) bool {
+		// One that is working gives a sign of life after a quarter of the silence.
+		spec := v.specOf(duty.Panel)
+		return hospital.SilentMs > spec.SilenceMs/5*2 || Absent(hospital, duty, spec, faulty)
+	})
+	return slices.Sorted(maps.Keys(owed)), nil
 }
 
-// awaitedTallies returns those that a hospital which is not absent has yet to report on.
-func (v *View) awaitedTallies(agenda *wire.Agenda, faulty int) map[uint64]bool {
-	awaited := map[uint64]bool{}
-	for _, name := range agenda.Owing {
+// owedTallies returns those that a hospital which is not away has yet to report on.
+func (v *View) owedTallies(away func(*wire.Hospital, *wire.Duty) bool) map[uint64]bool {
+	owed := map[uint64]bool{}
+	for _, name := range agendas.edit(v, only).Owing {
 		hospital := hospitals.must(v, name)
 		for _, duty := range hospital.Duties {
-			if Absent(hospital, duty, v.specOf(duty.Panel), faulty) {
+			if away(hospital, duty) {
 				continue
 			}
 			for _, number := range duty.Owed {
-				awaited[number] = true
+				owed[number] = true
 			}
 		}
 	}
-	return awaited
+	return owed
 }
 
 func (s *step) seal(t *wire.Tally) bool {

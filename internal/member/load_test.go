@@ -152,12 +152,12 @@ func TestTalliesThatNobodyIsWorkingOnAreNoQueue(t *testing.T) {
 		if l.horizon.tally < want || want == leastWindow && l.horizon.tally != want {
 			t.Errorf("with a queue of %d the horizon is %d, not %d", l.queue, l.horizon.tally, want)
 		}
-		for range 30 { // every hospital falls silent, and the tallies are held
+		for range 10 { // every hospital is silent for half of the time that makes it absent
 			c.BlockAt(c.At.TimeMs+500, c.NextProposer())
 		}
 	}
 	if collecting := lt.Must(c.View().Agenda()).Collecting; l.queue != 0 || len(collecting) == 0 {
-		t.Errorf("%d held tallies make a queue of %d", len(collecting), l.queue)
+		t.Errorf("%d tallies that wait for silent hospitals make a queue of %d", len(collecting), l.queue)
 	}
 }
 

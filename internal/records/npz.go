@@ -9,16 +9,16 @@ import (
 	"strings"
 )
 
-// ImagesArray is the array of an .npz file that holds every record's features. The label,
+// imagesArray is the array of an .npz file that holds every record's features. The label,
 // the id and each grouping's column are arrays of their own, with one value for each record.
-const ImagesArray = "images"
+const imagesArray = "images"
 
 func readNPZ(file *io.SectionReader, b *builder) error {
 	archive, err := zip.NewReader(file, file.Size())
 	if err != nil {
 		return fmt.Errorf("not an .npz file: %w", err)
 	}
-	images, err := openArray(archive, ImagesArray)
+	images, err := openArray(archive, imagesArray)
 	if err != nil {
 		return err
 	}
@@ -36,7 +36,7 @@ func readNPZ(file *io.SectionReader, b *builder) error {
 				err = b.addFeature(x)
 			}
 			if err != nil {
-				return &RowError{Row: row, Column: ImagesArray, Err: err}
+				return &RowError{Row: row, Column: imagesArray, Err: err}
 			}
 		}
 		for _, other := range others {
@@ -67,7 +67,7 @@ func checkImages(shape []int, schema Schema) error {
 	if schema.Shape != nil {
 		flat = schema.Shape
 	}
-	return fmt.Errorf("each of the %s has the shape %v, and must have %v; transpose or scale them", ImagesArray, shape, flat)
+	return fmt.Errorf("each of the %s has the shape %v, and must have %v; transpose or scale them", imagesArray, shape, flat)
 }
 
 type arrayColumn struct {
@@ -88,7 +88,7 @@ func (b *builder) otherArrays(archive *zip.Reader, records int) (others []arrayC
 			return nil, err
 		}
 		if a.shape[0] != records || slices.ContainsFunc(a.shape[1:], func(side int) bool { return side != 1 }) {
-			return nil, fmt.Errorf("the array %q must hold one value for each of the %d %s", c.name, records, ImagesArray)
+			return nil, fmt.Errorf("the array %q must hold one value for each of the %d %s", c.name, records, imagesArray)
 		}
 		others = append(others, arrayColumn{c, a})
 	}

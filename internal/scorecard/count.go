@@ -27,7 +27,7 @@ func (l Layout) EnrolmentCounts(kinds []int) ([]uint64, error) {
 	}
 	counts := make([]uint64, l.classCounts())
 	for kind, n := range ofKind {
-		for _, place := range l.EnrolmentPlaces(kind) {
+		for _, place := range l.enrolmentPlaces(kind) {
 			counts[place] += n
 		}
 	}

@@ -47,8 +47,8 @@ func (l Layout) Places(kind, predicted, bin int) (places []int) {
 	return places
 }
 
-// EnrolmentPlaces returns the class counts of an enrolment to which a record of this kind adds 1.
-func (l Layout) EnrolmentPlaces(kind int) (places []int) {
+// enrolmentPlaces returns the class counts of an enrolment to which a record of this kind adds 1.
+func (l Layout) enrolmentPlaces(kind int) (places []int) {
 	for _, part := range l.partsOf(kind) {
 		places = append(places, part*l.Classes+kind%l.Classes)
 	}

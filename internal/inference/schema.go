@@ -85,7 +85,7 @@ func Cost(s Schema, m *intmodel.Model) int {
 	if err != nil {
 		return 0
 	}
-	return 4000 + 40*(p.Enrolled+p.Bits+len(p.Gates)) + p.Terms()
+	return 4000 + 40*(p.Enrolled+p.Bits+len(p.Gates)) + 6*p.Terms()
 }
 
 // compile returns the model's program, or that of enrolment if m is nil.

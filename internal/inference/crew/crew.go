@@ -20,6 +20,9 @@ func New(ctx context.Context, workers int) Crew { return Crew{ctx, max(workers, 
 // Workers returns the size of the crew.
 func (c Crew) Workers() int { return c.workers }
 
+// AtMost returns the crew, cut down to n workers if it has more.
+func (c Crew) AtMost(n int) Crew { return New(c.ctx, min(c.workers, n)) }
+
 // Split calls work on blocks that cover 0 to n, each at most grain long, and waits
 // for them. Once the context has ended it skips blocks and returns the context's
 // error, and whatever was computed must be thrown away.

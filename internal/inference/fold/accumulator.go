@@ -1,6 +1,8 @@
 package fold
 
 import (
+	"slices"
+
 	"github.com/tallyboard/tallyboard/internal/group"
 	"github.com/tallyboard/tallyboard/internal/inference/crew"
 	"github.com/tallyboard/tallyboard/internal/inference/scalars"
@@ -28,7 +30,7 @@ func newAccumulator(workers crew.Crew, mask *folded) (*accumulator, error) {
 	c := mask.Circuit
 	a := &accumulator{
 		quadratic: mask.quadratic, signs: make([]wide.Units, c.Bits), forms: make([]wide.Ints, len(c.Forms)),
-		correct: scalars.Scaled(scalars.One(), mask.wires[c.Correct]), lanes: make([]group.Scalar, mask.run),
+		correct: slices.Clone(mask.wires[c.Correct]), lanes: make([]group.Scalar, mask.run),
 	}
 	bit := 0
 	for _, width := range c.Widths {

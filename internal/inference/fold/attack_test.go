@@ -29,6 +29,7 @@ func TestForgeries(t *testing.T) {
 		"and sides to fit it":                {func(f *forger) { f.set(1, 1, 1); f.lieUntil = "sides" }, ErrSumcheck},
 		"and an opening to fit those":        {func(f *forger) { f.set(1, 1, 1); f.lieUntil = "opening" }, ErrOpening},
 		"a false count":                      {func(f *forger) { f.addToCount(0, one) }, ErrCounts},
+		"and a response to fit it":           {func(f *forger) { f.addToCount(0, one); f.claimMore = *one }, ErrCounts},
 		"a count moved to a lane":            {func(f *forger) { f.addToCount(1, one); f.addToCount(0, scalars.Minus(one)) }, ErrCounts},
 		"a first half that spoils the count": {func(f *forger) { f.Ciphertexts[2].A.Add(&f.Ciphertexts[2].A, group.Generator()) }, ErrCounts},
 		"a false count, with a D to fit": {func(f *forger) {

@@ -23,12 +23,16 @@ func Enrol(workers crew.Crew, c *circuit.Circuit, records, bits int, a Assigner,
 	})
 }
 
-// chunksTogether is enough to fill the processor's lanes several times.
-const chunksTogether = 32
+const (
+	// chunksTogether is enough to fill the processor's lanes several times.
+	chunksTogether = 32
+	// mostLoaded bounds memory on many cores, since a loaded chunk can take 100 MB.
+	mostLoaded = 6
+)
 
 // eachChunk loads every chunk, in any order.
 func eachChunk(workers crew.Crew, l *layout, a Assigner, use func(*chunk)) error {
-	return workers.Split(l.chunks, chunksTogether/4, func(from, to int) {
+	return workers.AtMost(mostLoaded).Split(l.chunks, chunksTogether/4, func(from, to int) {
 		w := newChunk(l, a)
 		for k := from; k < to; k++ {
 			w.load(k)
@@ -40,7 +44,7 @@ func eachChunk(workers crew.Crew, l *layout, a Assigner, use func(*chunk)) error
 // commitChunks commits to the bits of every chunk. It returns the commitments by
 // strip and then by chunk, and sets the blinders of strips 1 and up.
 func (p *prover) commitChunks() ([]group.Point, error) {
-	packed := make([][]uint64, chunksTogether*p.workers.Workers())
+	packed := make([][]uint64, chunksTogether*min(p.workers.Workers(), mostLoaded))
 	commitments := make([]group.Point, (p.strips-1)*p.chunks)
 	for range p.strips - 1 {
 		p.blinders = append(p.blinders, scalars.Random(p.chunks))
@@ -48,7 +52,7 @@ func (p *prover) commitChunks() ([]group.Point, error) {
 	for first := 0; first < p.chunks; first += len(packed) {
 		batch := packed[:min(len(packed), p.chunks-first)]
 		groups := ceil(len(batch), chunksTogether)
-		if err := p.workers.Split(len(batch), chunksTogether/4, func(from, to int) {
+		if err := p.workers.AtMost(mostLoaded).Split(len(batch), chunksTogether/4, func(from, to int) {
 			w := newChunk(p.layout, p.Assigner)
 			for k := from; k < to; k++ {
 				w.load(first + k)

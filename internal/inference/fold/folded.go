@@ -1,8 +1,6 @@
 package fold
 
 import (
-	"slices"
-
 	"github.com/tallyboard/tallyboard/internal/group"
 	"github.com/tallyboard/tallyboard/internal/inference/crew"
 	"github.com/tallyboard/tallyboard/internal/inference/scalars"
@@ -102,8 +100,7 @@ func sum(v []group.Scalar) *group.Scalar {
 
 // allSides returns the sides of all terms, one after another.
 func (v *folded) allSides(workers crew.Crew) (left, right []group.Scalar, err error) {
-	left = make([]group.Scalar, v.terms()*v.run)
-	right = slices.Clone(left)
+	left, right = make([]group.Scalar, v.terms()*v.run), make([]group.Scalar, v.terms()*v.run)
 	return left, right, workers.Each(v.terms(), func(term int) {
 		l, r := v.sides(term)
 		copy(left[term*v.run:], l)

@@ -102,8 +102,9 @@ type forger struct {
 	Witness
 	w [][]group.Scalar // the chunks
 
+	claimMore    group.Scalar // than the D hold, when it ties them to the ciphertexts
 	changeTotals func(q *quadratic, totals []group.Scalar)
-	changeCross  func(k int, cross, error *group.Scalar) // error is Q(w_k) − c_k
+	changeCross  func(k int, cross, off *group.Scalar) // off is Q(w_k) − c_k
 	// lieUntil is how long it keeps up the claim that Q(f) is the committed value:
 	// not at all, or through "Q", "sides" or "opening".
 	lieUntil string
@@ -190,7 +191,8 @@ func (f *forger) prove(t tape.Transcript) []byte {
 	out.Points("C", chunks...)
 
 	q, totals, deltas := newQuadratic(f.layout, out.Challenge("rho")), make([]group.Scalar, f.chunks), scalars.Random(f.chunks)
-	q.weighConstraints(new(group.Scalar), new(group.Scalar)) // with α = 0, Q is the counts
+	// With no weight on the constraints, Q is the counts.
+	q.y, q.alpha, q.kappa = make([]group.Scalar, f.run), make([]group.Scalar, f.Circuit.Bits), make([]group.Scalar, len(f.Circuit.Gates))
 	for k := range totals {
 		totals[k] = *f.valueOf(q, nil, only(k))
 	}
@@ -198,7 +200,7 @@ func (f *forger) prove(t tape.Transcript) []byte {
 		f.changeTotals(q, totals)
 	}
 	out.Points("D", pedersen.CommitValues(totals, deltas)...)
-	proveCounts(out, &f.Key, sum(totals), scalars.Dot(q.rho, f.Randomness), sum(deltas))
+	proveCounts(out, &f.Key, sum(append(totals, f.claimMore)), scalars.Dot(q.rho, f.Randomness), sum(deltas))
 	q.weighConstraints(out.Challenge("y"), out.Challenge("alpha"))
 
 	r, committed, epsilon := f.fold(out, q, mask, totals, deltas)

@@ -72,11 +72,15 @@ func TestASimulatorNeedsNoWitness(t *testing.T) {
 }
 
 // With the challenges held still, a message that came twice would have no blinder.
+// Some are also made apart, where no earlier randomness could stand in for theirs.
 func TestEveryMessageIsFresh(t *testing.T) {
 	s, w := honest()
-	seen := map[[32]byte]bool{}
+	seen, one := map[[32]byte]bool{}, scalars.One()
 	for range 3 {
-		for word := range slices.Chunk(must(Prove(alone, new(foreseen), s, w)), 32) {
+		apart := &prover{out: tape.NewWriter(new(foreseen))}
+		apart.sendT(one)
+		proveCounts(apart.out, &s.Key, one, one, one)
+		for word := range slices.Chunk(append(must(Prove(alone, new(foreseen), s, w)), apart.out.Proof()...), 32) {
 			if seen[[32]byte(word)] {
 				t.Fatalf("%x came twice", word)
 			}

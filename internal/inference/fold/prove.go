@@ -76,7 +76,7 @@ func (p *prover) fold(q *quadratic) (*folded, []group.Scalar, error) {
 		return nil, nil, err
 	}
 	// Chunks must be folded in turn, but they can be made ready side by side.
-	ready := make([]*chunk, min(p.workers.Workers(), p.chunks, 4))
+	ready := make([]*chunk, min(p.workers.Workers(), p.chunks, mostLoaded))
 	for i := range ready {
 		ready[i] = newChunk(p.layout, p.Assigner)
 	}

@@ -15,6 +15,8 @@ type accelerator struct {
 	addTableMults func(dst []*Point, d digits, t *Table)
 	// laneSums returns at each i the sum of the products i, i + laneCount and so on.
 	laneSums func(d digits, points []*Point) [laneCount]Point
+	// combine is like VarTimeCombine, for a multiple of laneCount sums.
+	combine func(dst []Point, factors []Scalar, points []Point, stride int)
 	// subsetSums is like SubsetSums.
 	subsetSums func(subsets [][]uint64, b *Basis) []Point
 }

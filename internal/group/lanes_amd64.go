@@ -12,7 +12,10 @@ var lanes = func() *accelerator {
 	if !field8.Supported {
 		return nil
 	}
-	a := &accelerator{decodeInLanes, encodeInLanes, windowSumsInLanes, maxWidth, addTableMultsInLanes, laneSums, subsetSumsInLanes}
+	a := &accelerator{
+		decodeInLanes, encodeInLanes, windowSumsInLanes, maxWidth,
+		addTableMultsInLanes, laneSums, combineInLanes, subsetSumsInLanes,
+	}
 	if field8.IFMA {
 		a.widest = 8 // the buckets of wider ones take longer to fetch than to multiply
 	}

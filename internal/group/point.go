@@ -109,32 +109,6 @@ func ScalarMultAll(s *Scalar, points []Point) []Point {
 	return products
 }
 
-// VarTimeCombine cuts points into a block for each factor, and sets each dst[i] to
-// Σ factors[t]·points[t·stride + i]. The inputs must be public.
-func VarTimeCombine(dst []Point, factors []Scalar, points []Point, stride int) {
-	if lanes != nil {
-		var repeated []Scalar
-		for _, factor := range factors {
-			repeated = append(repeated, slices.Repeat([]Scalar{factor}, laneCount)...)
-		}
-		d, column := signedDigits(repeated, digitWidth, scalarDigits), make([]*Point, len(repeated))
-		for ; len(dst) >= laneCount; dst, points = dst[laneCount:], points[laneCount:] {
-			for k := range column {
-				column[k] = &points[k/laneCount*stride+k%laneCount]
-			}
-			sums := lanes.laneSums(d, column)
-			copy(dst, sums[:])
-		}
-	}
-	for i := range dst {
-		var terms Terms
-		for t := range factors {
-			terms.Add(&factors[t], &points[t*stride+i])
-		}
-		dst[i].VarTimeSum(&terms)
-	}
-}
-
 // MultiScalarMult sets v = Σ scalars[i]·points[i]. The lengths must be equal.
 func (v *Point) MultiScalarMult(scalars []Scalar, points []Point) *Point {
 	mustMatch(len(scalars), len(points))

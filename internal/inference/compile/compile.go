@@ -101,8 +101,9 @@ func choose(wires []int64, choices []circuit.Wire, chosen int) {
 
 // evaluate returns the value of a linear sum.
 func (r *record) evaluate(s circuit.Sum) (value int64) {
+	wires := r.wires
 	for _, term := range s.Linear {
-		value += term.Coefficient * r.wires[term.Wire]
+		value += term.Coefficient * wires[term.Wire]
 	}
 	return value
 }

@@ -32,7 +32,7 @@ const (
 )
 
 var (
-	fullDemo  = local.Sizes{Members: 12, Hospitals: 40, Teams: 3, Records: 5000}
+	fullDemo  = local.Sizes{Members: 12, Hospitals: 40, Teams: 3, Records: 2000}
 	smallDemo = local.Sizes{Members: 4, Hospitals: 10, Teams: 3, Records: 2000} // the fewest of which one can be left out
 )
 

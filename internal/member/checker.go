@@ -14,15 +14,12 @@ const (
 	// a larger one. The wait is long enough to gather a few when scores come one by one.
 	maxBatch    = 32
 	batchLinger = 35 * time.Millisecond
-	// Most of the cost of checking a proof of inference is shared by its batch, and making one takes seconds.
-	inferenceLinger = 250 * time.Millisecond
 )
 
 // checker verifies reports' proofs in batches, on every core, away from consensus.
 type checker struct {
 	queue  chan *check
 	load   *load
-	linger time.Duration
 	verify func(batch []*check) // gives each its verdict
 }
 
@@ -31,6 +28,7 @@ type check struct {
 	key       *tally.Key
 	sent      tally.SentReport
 	inference *proving.Sent
+	linger    time.Duration // how long it can wait for others, if that is more than batchLinger
 	done      chan struct{}
 
 	report *tally.Report
@@ -40,8 +38,8 @@ type check struct {
 // falseProof is the checker's verdict on a bad report, as opposed to a failure to check it.
 type falseProof struct{ error }
 
-func newChecker(load *load, linger time.Duration, verify func([]*check)) *checker {
-	return &checker{queue: make(chan *check), load: load, linger: linger, verify: verify}
+func newChecker(load *load, verify func([]*check)) *checker {
+	return &checker{queue: make(chan *check), load: load, verify: verify}
 }
 
 func (c *checker) check(ctx context.Context, job *check) (*tally.Report, error) {
@@ -84,13 +82,17 @@ func (c *checker) run(ctx context.Context) {
 }
 
 func (c *checker) gather(ctx context.Context) (batch []*check) {
-	var linger <-chan time.Time
+	var (
+		due    time.Time
+		linger <-chan time.Time
+	)
 	for len(batch) < maxBatch {
 		select {
 		case job := <-c.queue:
-			if batch = append(batch, job); linger == nil {
-				slack, _ := c.load.slack()
-				linger = time.After(max(c.linger, slack/4))
+			slack, _ := c.load.slack()
+			wait := max(batchLinger, job.linger, slack/4)
+			if batch = append(batch, job); linger == nil || wait < time.Until(due) {
+				due, linger = time.Now().Add(wait), time.After(wait)
 			}
 		case <-linger:
 			return batch

@@ -16,11 +16,12 @@ import (
 // docket is this member's work on one tally. It is a cache: all of it can be had again from the
 // disk, the ledger and the peers. Its size does not grow with the reports that it has summed.
 type docket struct {
-	number  uint64
-	id      []byte
-	key     *tally.Key
-	opened  int  // how many counts the tally opens
-	centred bool // they are likely to be near half their bounds
+	number    uint64
+	id        []byte
+	key       *tally.Key
+	opened    int  // how many counts the tally opens
+	centred   bool // they are likely to be near half their bounds
+	panelSize int
 
 	// life ends a little after the tally is published.
 	life    context.Context
@@ -90,7 +91,13 @@ func newDocket(v *ledger.View, t *wire.Tally) (*docket, error) {
 	if err != nil {
 		return nil, err
 	}
+	panel, err := v.Panel(t.Panel)
+	if err != nil {
+		return nil, err
+	}
 	return &docket{
+		panelSize: len(panel.Seats),
+
 		number:  t.Number,
 		id:      t.Id,
 		key:     terms.Key,

@@ -3,12 +3,17 @@ package member
 import (
 	"context"
 	"errors"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/tallyboard/tallyboard/internal/proving"
 	"github.com/tallyboard/tallyboard/internal/tally"
 )
+
+// inferenceLinger is how long a proof of inference waits for others, while its score waits for other
+// hospitals anyway. Most of the cost of checking one is shared by its batch.
+const inferenceLinger = time.Second
 
 // inference is what a member keeps in order to check proofs of inference. All of it can be had again.
 type inference struct {
@@ -20,7 +25,7 @@ type inference struct {
 
 func newInference(consortium []byte, load *load) *inference {
 	models, _ := lru.New[string, *proving.Model](128) // it refuses only a size below 1
-	return &inference{newChecker(load, inferenceLinger, verifyInference), proving.NewVerified(consortium), models}
+	return &inference{newChecker(load, verifyInference), proving.NewVerified(consortium), models}
 }
 
 // checkReport checks every proof that is due on a report. Only a [falseProof] is the hospital's fault.
@@ -37,10 +42,21 @@ func (m *member) checkReport(ctx context.Context, a *arrival) (*tally.Report, er
 	if sent.Columns, err = m.columnsOf(ctx, a.form); err != nil {
 		return nil, err
 	}
-	if _, err = m.inference.checker.check(ctx, &check{inference: sent}); err != nil {
+	job := &check{inference: sent}
+	if d := m.dockets.find(a.form.Tally.Number); a.form.Tally.Seal == nil && d != nil && d.awaitsMore() {
+		job.linger = inferenceLinger
+	}
+	if _, err = m.inference.checker.check(ctx, job); err != nil {
 		return nil, err
 	}
 	return report, nil
+}
+
+// awaitsMore reports whether some seat has sent nothing yet.
+func (d *docket) awaitsMore() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.seats) < d.panelSize
 }
 
 // provedModel returns the integer model of a report's tally, which this member makes from the file itself.

@@ -31,7 +31,7 @@ if [ ! -d "$root" ]; then
 	mkdir -p "$work/lists/partial" "$work/cache/archives/partial"
 	apt=(apt-get -qq -o "Dir::State::lists=$work/lists" -o "Dir::Cache=$work/cache" -o Debug::NoLocking=1 -o "APT::Sandbox::User=$(id -un)")
 	"${apt[@]}" update 2>"$work/log" &&
-		"${apt[@]}" install --yes --download-only --no-install-recommends --reinstall chromium-headless-shell fonts-dejavu-core 2>>"$work/log" ||
+		"${apt[@]}" install --yes --download-only --no-install-recommends --reinstall chromium-headless-shell chromium-common fonts-dejavu-core 2>>"$work/log" ||
 		give_up "apt-get could not fetch it: $(tail -n 1 "$work/log")"
 	for package in "$work"/cache/archives/*.deb; do dpkg-deb --extract "$package" "$work/root"; done
 	mv "$work/root" "$root"

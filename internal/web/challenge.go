@@ -2,7 +2,9 @@ package web
 
 import (
 	"slices"
+	"time"
 
+	"github.com/tallyboard/tallyboard/internal/challenge"
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/metrics"
@@ -12,41 +14,61 @@ import (
 // summary is what every page of a challenge says about it.
 type summary struct {
 	*wire.ChallengeSpec
-	Phase     string
-	Ranking   *metrics.Metric
-	Teams     uint32
+	Phase         ledger.Phase
+	Opens, Closes string // or ""
+	Ranking       *metrics.Metric
+	Teams         uint32
+	HasFinal      bool
+	Tab           string
+
+	// Final means that the rest is about the challenge's final, which has its own test sets and its own board.
+	Final     bool
 	Hospitals []string
 	Records   uint64
 	Scores    uint64
-	Tab       string
-
-	panel *wire.Panel
+	panel     *wire.Panel
 }
 
-func summarise(v *ledger.View, name string) (*summary, error) {
+func summarise(v *ledger.View, name string, final bool) (*summary, error) {
 	const missing = "There is no challenge by that name. The first page lists them all."
 	if identity.CheckName(name) != nil {
 		return nil, notFound(missing)
 	}
-	challenge, err := v.Challenge(name)
+	admitted, err := v.Challenge(name)
 	if err != nil {
 		return nil, orNotFound(err, missing)
 	}
-	c := &summary{ChallengeSpec: challenge.Spec, Phase: "upcoming", Teams: challenge.Teams, Ranking: metrics.Find(challenge.Spec.RankBy)}
-	if challenge.Open {
-		c.Phase = "open"
+	spec, panel := admitted.Spec, ledger.TestPanel(name)
+	c := &summary{
+		ChallengeSpec: spec, Phase: ledger.PhaseOf(admitted), Opens: whenSet(spec.OpensMs), Closes: whenSet(spec.ClosesMs),
+		Ranking: metrics.Find(spec.RankBy), Teams: admitted.Teams, HasFinal: ledger.HasFinal(spec), Final: final,
 	}
-	if c.panel, err = v.Panel(ledger.TestPanel(name)); err != nil {
+	if final {
+		if panel = ledger.FinalPanel(name); !c.HasFinal {
+			return nil, notFound("This challenge has no final. Its leaderboard is its result.")
+		}
+	}
+	if c.panel, err = v.Panel(panel); err != nil {
 		return nil, err
 	}
 	for _, seat := range c.panel.Seats {
 		c.Hospitals, c.Records = append(c.Hospitals, seat.Hospital), c.Records+seat.Records
 	}
 	slices.Sort(c.Hospitals)
-	end, err := v.Board(name)
+	end, err := v.Board(ledger.BoardName(name, final))
 	c.Scores = end.GetRows()
 	return c, err
 }
+
+func whenSet(timeMs int64) string {
+	if timeMs == 0 {
+		return ""
+	}
+	return when(time.UnixMilli(timeMs))
+}
+
+// Board is the address of the board that the summary is about.
+func (c *summary) Board() string { return "/challenges/" + ledger.BoardName(c.Name, c.Final) }
 
 // Heading is the challenge's title, or its name if it has none.
 func (c *summary) Heading() string {
@@ -63,7 +85,7 @@ func (s *Site) challenges(v *visit) (*response, error) {
 	}
 	var all []*summary
 	for _, name := range slices.Backward(directory.Challenges) {
-		c, err := summarise(v.view, name)
+		c, err := summarise(v.view, name, false)
 		if err != nil {
 			return nil, err
 		}
@@ -76,7 +98,7 @@ func (s *Site) challenges(v *visit) (*response, error) {
 const shownFeatures = 100
 
 func (s *Site) about(v *visit) (*response, error) {
-	c, err := summarise(v.view, v.PathValue("name"))
+	c, err := summarise(v.view, v.PathValue("name"), false)
 	if err != nil {
 		return nil, err
 	}
@@ -86,5 +108,26 @@ func (s *Site) about(v *visit) (*response, error) {
 		Shown []string
 		Quota int
 	}{c, c.Features[:min(len(c.Features), shownFeatures)], ledger.DailyQuota}
-	return s.render(v, page{Template: "about", Title: c.Heading(), Section: "challenges", Data: data})
+	return s.render(v, page{Template: "about", Title: c.Heading(), Section: "challenges", Live: true, Data: data})
+}
+
+func schema(v *visit) (*response, error) {
+	c, err := summarise(v.view, v.PathValue("name"), false)
+	if err != nil {
+		return nil, err
+	}
+	return text("application/json", challenge.TableSchema(c.ChallengeSpec)).savedAs("schema.json"), nil
+}
+
+func sample(v *visit) (*response, error) {
+	c, err := summarise(v.view, v.PathValue("name"), false)
+	if err != nil {
+		return nil, err
+	}
+	file, err := ledger.JoinSample(c.ChallengeSpec, v.view.SamplePart)
+	if err != nil {
+		return nil, orNotFound(err, "The ledger has no sample data for this challenge. Ask its organiser.")
+	}
+	// The organiser chose these bytes, so a browser must never take them for a page.
+	return binary("application/octet-stream", file).savedAs(c.Sample.Name), nil
 }

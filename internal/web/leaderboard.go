@@ -22,6 +22,7 @@ type leaderboard struct {
 	All       bool // every score, and not each team's best
 	Search    string
 	NotProved []string
+	Entrants  uint64 // how many scores a final is to have
 
 	request *http.Request
 }
@@ -88,14 +89,16 @@ func (l *leaderboard) With(name, value string) string { return with(l.request, n
 // Param returns a parameter of the page's address.
 func (l *leaderboard) Param(name string) string { return l.request.URL.Query().Get(name) }
 
-func (s *Site) leaderboard(v *visit) (*response, error) {
-	c, b, err := s.boardFor(v)
-	if err != nil {
-		return nil, err
-	}
-	c.Tab = "leaderboard"
+func (s *Site) leaderboard(v *visit, c *summary, b *standings) (*response, error) {
 	l := &leaderboard{summary: c, Columns: companions(c), NotProved: b.NotProved, request: v.Request}
 	l.All, l.Search = l.Param("show") == "all", strings.TrimSpace(l.Param("q"))
+	if c.Tab = "leaderboard"; c.Final {
+		final, err := v.view.Final(c.Name)
+		if err != nil {
+			return nil, err
+		}
+		c.Tab, l.Entrants = "final", uint64(len(final.Teams))
+	}
 	for _, group := range b.cohorts {
 		if asked := l.Param("cohort"); l.Cohort == nil && (asked == "" || asked == group.ID) {
 			l.Cohort = group
@@ -143,27 +146,20 @@ func mentions(s *score.Score, words string) bool {
 	return strings.Contains(s.Team, words) || strings.Contains(strings.ToLower(s.Title), words)
 }
 
-func (s *Site) boardFor(v *visit) (*summary, *standings, error) {
-	c, err := summarise(v.view, v.PathValue("name"))
-	if err != nil {
-		return nil, nil, err
-	}
-	b, err := s.standingsOf(v.view, c)
-	return c, b, err
+// onBoard is for the addresses of a challenge's board, or of its final's.
+func (s *Site) onBoard(final bool, build func(*visit, *summary, *standings) (*response, error)) handler {
+	return s.current(func(v *visit) (*response, error) {
+		c, err := summarise(v.view, v.PathValue("name"), final)
+		if err != nil {
+			return nil, err
+		}
+		b, err := s.standingsOf(v.view, c)
+		if err != nil {
+			return nil, err
+		}
+		return build(v, c, b)
+	})
 }
 
-func (s *Site) exportCSV(v *visit) (*response, error) {
-	_, b, err := s.boardFor(v)
-	if err != nil {
-		return nil, err
-	}
-	return b.csv()
-}
-
-func (s *Site) exportJSON(v *visit) (*response, error) {
-	_, b, err := s.boardFor(v)
-	if err != nil {
-		return nil, err
-	}
-	return b.json()
-}
+func exportCSV(_ *visit, _ *summary, b *standings) (*response, error)  { return b.csv() }
+func exportJSON(_ *visit, _ *summary, b *standings) (*response, error) { return b.json() }

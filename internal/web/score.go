@@ -21,6 +21,7 @@ type scorePage struct {
 	Words     *inWords
 	Heat      []heatRow
 	ByClass   []classRow
+	Divisions []division
 	Curves    *chart.Curves
 	CohortID  string
 	Covered   []string
@@ -31,7 +32,7 @@ type scorePage struct {
 }
 
 func (s *Site) scorePage(v *visit, found *submission) (*response, error) {
-	c, err := summarise(v.view, found.Spec.Name)
+	c, err := summarise(v.view, found.Spec.Name, found.Score.Final)
 	if err != nil {
 		return nil, err
 	}
@@ -49,6 +50,7 @@ func (s *Site) scorePage(v *visit, found *submission) (*response, error) {
 			p.Estimates = append(p.Estimates, estimateOf(&sc.Metrics, &m))
 		}
 	}
+	p.Divisions = divisions(sc, p.Headline)
 	if p.Shown, err = shown(sc); err != nil {
 		return nil, err
 	}
@@ -58,10 +60,14 @@ func (s *Site) scorePage(v *visit, found *submission) (*response, error) {
 
 // shown leaves out the metrics, which follow from the counts, and the coverage, which a latecomer changes.
 func shown(s *score.Score) (string, error) {
+	var subgroups []any
+	for _, g := range s.Subgroups {
+		subgroups = append(subgroups, map[string]any{"column": g.Column, "value": g.Value, "matrix": g.Matrix, "histogram": g.Histogram})
+	}
 	encoded, err := json.Marshal(map[string]any{
 		"tally": s.Tally, "submission": s.Submission, "challenge": s.Challenge, "team": s.Team, "model_sha256": s.Model,
 		"hospitals": s.Hospitals, "records": s.Records, "inference_proved": s.InferenceProved,
-		"classes": s.Classes, "matrix": s.Matrix, "histogram": s.Histogram,
+		"classes": s.Classes, "matrix": s.Matrix, "histogram": s.Histogram, "subgroups": subgroups, "final": s.Final,
 	})
 	return string(encoded), err
 }
@@ -113,6 +119,40 @@ func heatMap(s *score.Score) (rows []heatRow) {
 		rows = append(rows, row)
 	}
 	return rows
+}
+
+// division is the subgroups of one column.
+type division struct {
+	Column string
+	Rows   []subgroupRow
+}
+
+type subgroupRow struct {
+	Value     string
+	Records   uint64
+	Estimates []estimate
+	Whisker   *chart.Whisker // of the first
+}
+
+// divisions gives each subgroup the metrics of the headline, with all their whiskers on one scale.
+func divisions(s *score.Score, headline []estimate) (all []division) {
+	var ranking []estimate
+	for _, g := range s.Subgroups {
+		ranking = append(ranking, estimateOf(&g.Metrics, headline[0].Metric))
+	}
+	for i, whisker := range whiskers(ranking) {
+		g := s.Subgroups[i]
+		row := subgroupRow{Value: g.Value, Records: g.Records, Whisker: whisker}
+		for _, e := range headline {
+			row.Estimates = append(row.Estimates, estimateOf(&g.Metrics, e.Metric))
+		}
+		if i == 0 || g.Column != s.Subgroups[i-1].Column {
+			all = append(all, division{Column: g.Column})
+		}
+		last := &all[len(all)-1]
+		last.Rows = append(last.Rows, row)
+	}
+	return all
 }
 
 type classRow struct {

@@ -17,13 +17,13 @@ import (
 // A handler answers a request. Its error is shown as a page.
 type handler func(*http.Request) (*response, error)
 
-// serve runs a handler within the site's limits.
-func (s *Site) serve(handle handler) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
+// handle serves an address, within the site's limits.
+func (s *Site) handle(pattern string, handle handler) {
+	s.mux.HandleFunc("GET "+pattern, func(w http.ResponseWriter, r *http.Request) {
 		if err := s.send(w, r, handle); err != nil {
 			w.Write(s.busy().bodyFor(w, r))
 		}
-	}
+	})
 }
 
 // send fails, with nothing written, only if there is no room for the request.

@@ -59,17 +59,16 @@ func New(name string, trust *identity.Trust, member Member, log *slog.Logger) *S
 	}
 	s.busy = sync.OnceValue(func() *response { return s.problemPage(errBusy).unpacked() })
 	for pattern, handler := range map[string]handler{
-		"/{$}":                                s.current(s.challenges),
-		"/challenges/{name}":                  s.current(s.leaderboard),
-		"/challenges/{name}/about":            s.current(s.about),
-		"/challenges/{name}/leaderboard.csv":  s.current(s.exportCSV),
-		"/challenges/{name}/leaderboard.json": s.current(s.exportJSON),
-		"/teams":                              s.current(s.teams),
-		"/teams/{name}":                       s.current(s.team),
-		"/submissions/{number}":               s.evenIfBehind(s.submission),
-		"/submissions/{number}/receipt":       s.receipt,
-		"/jobs":                               s.current(s.jobs),
-		"/consortium":                         s.evenIfBehind(s.consortium),
+		"/{$}":                           s.current(s.challenges),
+		"/challenges/{name}/about":       s.current(s.about),
+		"/challenges/{name}/schema.json": s.current(schema),
+		"/challenges/{name}/sample":      s.current(sample),
+		"/teams":                         s.current(s.teams),
+		"/teams/{name}":                  s.current(s.team),
+		"/submissions/{number}":          s.evenIfBehind(s.submission),
+		"/submissions/{number}/receipt":  s.receipt,
+		"/jobs":                          s.current(s.jobs),
+		"/consortium":                    s.evenIfBehind(s.consortium),
 
 		"/verify":        fixed(s.verifyPage),
 		"/checker.html":  fixed(standAloneFile),
@@ -77,7 +76,12 @@ func New(name string, trust *identity.Trust, member Member, log *slog.Logger) *S
 		"/static/{name}": asset,
 		"/":              func(*http.Request) (*response, error) { return nil, notFound("There is no page at this address.") },
 	} {
-		s.mux.Handle("GET "+pattern, s.serve(handler))
+		s.handle(pattern, handler)
+	}
+	for pattern, final := range map[string]bool{"/challenges/{name}": false, "/challenges/{name}/final": true} {
+		s.handle(pattern, s.onBoard(final, s.leaderboard))
+		s.handle(pattern+"/leaderboard.csv", s.onBoard(final, exportCSV))
+		s.handle(pattern+"/leaderboard.json", s.onBoard(final, exportJSON))
 	}
 	return s
 }

@@ -8,7 +8,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
@@ -22,7 +24,11 @@ var busyLedger = sync.OnceValue(func() *ledgertest.Consortium {
 	spec := c.Spec("flu")
 	spec.Title, spec.Description, spec.Features, spec.Label, spec.Classes = hostile, hostile, []string{hostile}, "y"+hostile, []string{"no", hostile}
 	spec.Bins, spec.RankBy = 4, "auroc"
+	spec.Groupings, spec.MinSubgroupRecords = []*wire.Grouping{{Column: "g" + hostile, Values: []string{"a", hostile}}}, 5
+	spec.Sample = ledger.SampleOf("sample.csv", []byte(hostile))
+	spec.ClosesMs, spec.FinalPatienceMs = ledgertest.Founded.Add(time.Hour).UnixMilli(), 600_000
 	c.Launch(spec, slices.Repeat([]uint64{12}, 5), "ada", "idle")
+	c.Accept(c.Entry(ledgertest.Organiser, &wire.Entry{Step: &wire.Entry_SamplePart{SamplePart: ledger.SampleParts("flu", []byte(hostile))[0]}}))
 	c.Score("ada", "flu", hostile)
 	c.Save("ada", "flu", hostile+"2")
 
@@ -69,6 +75,9 @@ func TestEveryLinkWorksAndNoTextBecomesMarkup(t *testing.T) {
 			t.Errorf("nothing links to %s", address)
 		}
 	}
+	if file := m.get("/challenges/flu/sample", http.StatusOK); file.body != hostile || !strings.HasPrefix(file.Header.Get("Content-Disposition"), "attachment") {
+		t.Errorf("the sample is %q, with the header %v", file.body, file.Header)
+	}
 	if csv := m.get("/challenges/flu/leaderboard.csv", http.StatusOK).body; !strings.Contains(csv, `"'=1+1`) {
 		t.Errorf("a title could run as a formula:\n%s", csv)
 	}
@@ -103,7 +112,7 @@ func TestBadAddressesAreNotFound(t *testing.T) {
 	t.Parallel()
 	m := newMember(t, busyLedger().Clone())
 	for _, address := range strings.Fields(`/nowhere /static/x /static/parts.html /challenges/cold /challenges/%00 /challenges/flu%2Ftraining
-		/challenges/cold/leaderboard.csv /challenges/flu?cohort=00 /teams/bob /teams/%3Cb%3E /teams/idle?from=1 /teams/ada?from=99
+		/challenges/train/final /challenges/train/sample /challenges/cold/leaderboard.csv /challenges/flu?cohort=00 /teams/bob /teams/%3Cb%3E /teams/idle?from=1 /teams/ada?from=99
 		/submissions/0 /submissions/-1 /submissions/99999999999999999999 /submissions/3 /submissions/2/receipt /submissions/3/receipt /submissions/99/receipt`) {
 		m.says(address, http.StatusNotFound, "Not found")
 	}
@@ -134,6 +143,34 @@ func TestAMemberThatIsBehindSaysSo(t *testing.T) {
 	// A score never changes or disappears.
 	m.says("/submissions/1", http.StatusOK, saysSo, "Confusion matrix")
 	m.get("/submissions/1/receipt", http.StatusOK)
+}
+
+func TestAFinalHasItsOwnBoard(t *testing.T) {
+	t.Parallel()
+	m := newMember(t, busyLedger().Clone())
+	m.Save("idle", "flu", "late entry")
+	m.says("/", http.StatusOK, "closes 1 Mar 2030, 13:00 UTC")
+	m.says("/challenges/flu/final", http.StatusOK, "The final starts at the close", "2 teams so far")
+	m.says("/teams/ada", http.StatusOK, "Submission 2 goes to the final of flu , as the team’s latest")
+	m.Accept(m.Choose("ada", 1, 1))
+	m.says("/teams/ada", http.StatusOK, "Submission 1 goes to the final of flu , as the team’s choice")
+
+	m.BlockAt(ledgertest.Founded.Add(time.Hour).UnixMilli(), m.NextProposer())
+	finalists := ledgertest.Must(m.View().Final("flu")).Tallies
+	first := fmt.Sprint("/submissions/", finalists[0])
+	m.says("/challenges/flu", http.StatusOK, "Closed", "Its result is the final")
+	m.says("/challenges/flu/final", http.StatusOK, "Hospitals are scoring 2 finalists")
+	m.says(first, http.StatusOK, "Submission 1 entered the final", "0 of 5 hospitals, and the other finalists")
+	m.Collect(finalists[0])
+	m.Collect(finalists[1])
+	m.Publish(finalists[0])
+	m.says("/challenges/flu/final", http.StatusOK, "1 of 2 finalists are published so far")
+	m.says(first, http.StatusOK, "flu, final", "Subgroups")
+	m.Publish(finalists[1])
+	if final, open := m.get("/challenges/flu/final", http.StatusOK), m.get("/challenges/flu", http.StatusOK); len(final.rows()) != 2 || len(open.rows()) != 1 {
+		t.Errorf("the final has %q, and the leaderboard %q", final.rows(), open.rows())
+	}
+	m.says("/teams", http.StatusOK, "ada 2 1", "idle 1 0")
 }
 
 func TestCohortsAreRankedApart(t *testing.T) {

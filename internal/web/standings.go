@@ -33,14 +33,15 @@ type cohort struct {
 // standingsOf reads only the rows that are new since the last call.
 func (s *Site) standingsOf(v *ledger.View, c *summary) (*standings, error) {
 	var scores []*score.Score
+	name := ledger.BoardName(c.Name, c.Final)
 	// A latecomer changes the coverage of every score.
-	if known := s.boards[c.Name]; known != nil && known.seats == len(c.panel.Seats) {
+	if known := s.boards[name]; known != nil && known.seats == len(c.panel.Seats) {
 		if scores = known.Scores; uint64(len(scores)) == c.Scores {
 			return known, nil
 		}
 	}
 	for n := uint64(len(scores)); n < c.Scores; n++ {
-		encoded, err := v.EncodedRow(c.Name, n)
+		encoded, err := v.EncodedRow(name, n)
 		if err != nil {
 			return nil, err
 		}
@@ -59,12 +60,13 @@ func (s *Site) standingsOf(v *ledger.View, c *summary) (*standings, error) {
 		scores = append(scores, next)
 	}
 	b := &standings{Board: board.New(c.ChallengeSpec, scores), seats: len(c.panel.Seats)}
-	b.Height = v.At().Height
-	b.csv, b.json = export(c.Name+".csv", "text/csv", b.WriteCSV), export(c.Name+".json", "application/json", b.WriteJSON)
+	b.Final, b.Height = c.Final, v.At().Height
+	file := strings.ReplaceAll(name, "/", "-")
+	b.csv, b.json = export(file+".csv", "text/csv", b.WriteCSV), export(file+".json", "application/json", b.WriteJSON)
 	for _, group := range b.Groups {
 		b.cohorts = append(b.cohorts, cohortOf(group, c.Hospitals))
 	}
-	s.boards[c.Name] = b
+	s.boards[name] = b
 	return b, nil
 }
 

@@ -38,6 +38,8 @@ func (x *index) update(v *ledger.View) error {
 		}
 		team := x.teams[t.Team]
 		switch {
+		case t.Entered != 0: // the ledger made it, at a close
+			continue
 		case t.Job == nil:
 			team.Submissions++
 		case t.Round == 0:
@@ -89,7 +91,32 @@ type teamPage struct {
 	Quota, QuotaLeft int
 	QuotaResets      time.Time
 	Submissions      []*submission
+	Finals           []entry
 	Newest, Older    string // addresses, or ""
+}
+
+// entry is a team's place in a final.
+type entry struct {
+	*wire.Entrant
+	Entered  uint64
+	Finalist *submission // from the close
+}
+
+func entriesOf(v *ledger.View, team *wire.Team) (entries []entry, _ error) {
+	for _, entrant := range team.Entrants {
+		final, err := v.Final(entrant.Challenge)
+		if err != nil {
+			return nil, err
+		}
+		e := entry{Entrant: entrant, Entered: ledger.Entered(entrant)}
+		if i := slices.Index(final.Teams, team.Card.Name); i >= 0 && i < len(final.Tallies) {
+			if e.Finalist, err = submissionOf(v, final.Tallies[i]); err != nil {
+				return nil, err
+			}
+		}
+		entries = append(entries, e)
+	}
+	return entries, nil
 }
 
 func (s *Site) team(v *visit) (*response, error) {
@@ -100,6 +127,9 @@ func (s *Site) team(v *visit) (*response, error) {
 	// A quiet ledger makes no blocks, so its time can be days old.
 	today := ledger.Day(max(v.view.At().TimeMs, time.Now().UnixMilli()))
 	p := &teamPage{Team: team, Quota: ledger.DailyQuota, QuotaLeft: ledger.QuotaLeft(team, today), QuotaResets: ledger.DayEnd(today)}
+	if p.Finals, err = entriesOf(v.view, team); err != nil {
+		return nil, err
+	}
 	number := team.Latest
 	if from, err := strconv.ParseUint(v.URL.Query().Get("from"), 10, 64); err == nil {
 		number, p.Newest = from, with(v.Request, "from", "")

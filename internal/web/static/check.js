@@ -121,7 +121,7 @@ function describe(form, proved) {
     ["Challenge", subject.challenge],
     ["Team", subject.team],
     ["Title", subject.title],
-    score ? ["Submission", score.tally] : ["Training job", proved.job],
+    score ? [score.final ? "In the final, as submission" : "Submission", score.tally] : ["Training job", proved.job],
     ["Model’s SHA-256", subject.model_sha256],
     ["Covers", `${subject.records.toLocaleString("en")} records in ${subject.hospitals.length} hospitals`],
     ["Hospitals", subject.hospitals.join(", ")],

@@ -2,7 +2,8 @@
 
 // Command checker is the receipt verifier for a browser. "make checker" compiles it to WebAssembly.
 //
-// It defines one function, check(trustFile, receipt), which takes two Uint8Arrays and returns a verdict as JSON.
+// It defines one function, check(trustFile, receipt, model), which takes Uint8Arrays and returns a verdict
+// as JSON. The model may be null.
 package main
 
 import (
@@ -30,7 +31,7 @@ type verdict struct {
 
 func main() {
 	js.Global().Set("check", js.FuncOf(func(_ js.Value, args []js.Value) any {
-		encoded, err := json.Marshal(check(bytesOf(args[0]), bytesOf(args[1])))
+		encoded, err := json.Marshal(check(bytesOf(args[0]), bytesOf(args[1]), bytesOf(args[2])))
 		if err != nil {
 			panic(err)
 		}
@@ -40,19 +41,22 @@ func main() {
 }
 
 func bytesOf(array js.Value) []byte {
+	if array.IsNull() {
+		return nil
+	}
 	data := make([]byte, array.Length())
 	js.CopyBytesToGo(data, array)
 	return data
 }
 
-func check(trustFile, data []byte) verdict {
+func check(trustFile, data, model []byte) verdict {
 	trust, err := identity.ParseTrust(trustFile)
 	if err != nil {
 		// The parser's message is left out: it would quote a key file that was given by mistake.
 		return verdict{Error: "That is not a trust file. Choose the trust.json that the consortium gave you."}
 	}
 	v := verdict{Consortium: trust.Genesis.Name, Fingerprint: identity.Fingerprint(trust.ID)}
-	proved, err := verify(trust, data)
+	proved, err := verify(trust, data, model)
 	if failure, ok := errors.AsType[*receipt.Failure](err); ok {
 		v.Error, v.Passed, v.Failed = failure.Err.Error(), failure.Passed, failure.Step
 	} else if err != nil {
@@ -63,9 +67,14 @@ func check(trustFile, data []byte) verdict {
 	return v
 }
 
-func verify(trust *identity.Trust, data []byte) (any, error) {
-	if file := bufio.NewReader(bytes.NewReader(data)); jobreceipt.Detect(file) {
-		return jobreceipt.Verify(trust, file)
+func verify(trust *identity.Trust, data, model []byte) (any, error) {
+	file := bufio.NewReader(bytes.NewReader(data))
+	if !jobreceipt.Detect(file) {
+		return receipt.NewVerifier(trust).VerifyWithModel(data, model)
 	}
-	return receipt.NewVerifier(trust).Verify(data)
+	trained, err := jobreceipt.Verify(trust, file)
+	if err == nil && model != nil {
+		err = trained.CheckFile("the file that you chose", model)
+	}
+	return trained, err
 }

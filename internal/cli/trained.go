@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -18,7 +17,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/durable"
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/jobreceipt"
-	"github.com/tallyboard/tallyboard/internal/receipt"
 )
 
 // roundPatience is how long a round may take before a wait says what it is waiting for.
@@ -120,10 +118,9 @@ func (a *app) verifyJob(trust *identity.Trust, file io.Reader, modelFile string)
 		if err != nil {
 			return fmt.Errorf("reading the model: %w", err)
 		}
-		if !bytes.Equal(model, trained.Model) {
-			return a.printRejection(&receipt.Failure{Passed: trained.Steps, Step: "file", Err: fmt.Errorf("%s is not the model that follows from these rounds", modelFile)})
+		if err := trained.CheckFile(modelFile, model); err != nil {
+			return a.printRejection(err)
 		}
-		trained.Steps = append(trained.Steps, receipt.Step{Name: "file", Detail: modelFile + " is that model, byte for byte"})
 	}
 	result := struct {
 		Valid bool `json:"valid"`

@@ -26,15 +26,15 @@ type visitor struct {
 }
 
 func TestThePagesInABrowser(t *testing.T) {
-	k := newTask("mortality", 5)
-	c := layOut(t, setup{tasks: []*task{k}})
+	k, given := provingTask("mortality", "", 5)
+	c := layOut(t, setup{tasks: []*task{given}})
 	sites, err := c.ServePages()
 	ok(t, err)
 	ok(t, c.Up(c.ctx, nil))
 	v := &visitor{c, webtest.Start(t), sites[0]}
 
 	first := v.watchAScoreCome(k.linear(1))
-	v.watchTheBoardGrow(k.linear(2))
+	v.watchTheBoardGrow(unprovable(t, k.linear(2)))
 	for _, site := range sites {
 		v.Browser.Open(site + "/challenges/mortality")
 		v.Await("caption", "All 5 hospitals")
@@ -82,6 +82,11 @@ func (v *visitor) watchAScoreCome(m *model) submission {
 		v.t.Fatalf("the heat map has %v, and in the clear it is %v", cells, want)
 	}
 	v.want(`document.querySelectorAll("svg.chart").length === 3 && !document.querySelector("main img, main script")`)
+	v.check("The step “inference” was not checked")
+	v.want(`document.querySelector("[data-step=inference]").dataset.state === "unchecked"`)
+	v.Choose("model", v.write("another.onnx", m.task.linear(3).file))
+	v.check("fails at the step “inference”")
+	v.Choose("model", v.write("first.onnx", m.file))
 	v.check("The receipt is valid")
 	// The page explains each step that the verifier has, and no other.
 	v.want(`[...document.querySelectorAll(".steps li")].every((li) => li.dataset.step && li.dataset.state === "passed")`)
@@ -97,6 +102,8 @@ func (v *visitor) watchTheBoardGrow(m *model) {
 	v.Await("#score-2", "Submission 2")
 	v.want(`document.activeElement.matches("#score-1 small a") && document.querySelector("input[name=q]").value === "half a word"`)
 	v.Await("#score-1", hostileTitle)
+	v.Await("#score-1", "Inference proved")
+	v.Await("#score-2", "Counts only")
 	v.want(`performance.getEntriesByType("resource").every((loaded) => loaded.name.startsWith(location.origin))`)
 }
 

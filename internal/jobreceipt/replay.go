@@ -58,6 +58,15 @@ type Trained struct {
 	NotProved []string       `json:"not_proved"`
 }
 
+// CheckFile adds the step that a file, which has this name, is the trained model. Its error is a [*receipt.Failure].
+func (t *Trained) CheckFile(name string, model []byte) error {
+	if !bytes.Equal(model, t.Model) {
+		return &receipt.Failure{Passed: t.Steps, Step: "file", Err: fmt.Errorf("%s is not the model that follows from these rounds", name)}
+	}
+	t.Steps = append(t.Steps, receipt.Step{Name: "file", Detail: name + " is that model, byte for byte"})
+	return nil
+}
+
 // A Replay checks a job's receipt one round at a time, and keeps only the weights between them.
 // Call [Replay.Round] for as long as [Replay.Next] names one, and then [Replay.Finish].
 // Every error is a [*receipt.Failure]. It is for one goroutine.

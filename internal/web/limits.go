@@ -14,25 +14,30 @@ import (
 
 // However many visitors come, they get this much of a member and no more. The rest is for scoring.
 const (
-	coreShare      = 0.25
-	coreBurst      = 2 * time.Second
-	bytesPerSecond = 4 << 20
-	bytesBurst     = 32 << 20
-	memoryBytes    = 64 << 20 // for the requests under way
+	requestsPerSecond = 1000
+	coreShare         = 0.25
+	coreBurst         = 2 * time.Second
+	bytesPerSecond    = 4 << 20
+	bytesBurst        = 32 << 20
+	memoryBytes       = 64 << 20 // for the requests under way
 	// confirmGap keeps visitors from using up the rate at which peers take this member's notes.
 	confirmGap = 100 * time.Millisecond
 )
 
 const (
-	requestBytes      = 48 << 10 // a goroutine, buffers and a page
-	requestsPerSecond = 200      // from one address
-	requestsBurst     = 1000
+	requestBytes = 48 << 10 // a goroutine, buffers and a page
+	// From one address, which may be a proxy.
+	visitorPerSecond = 200
+	visitorBurst     = 1000
+	// refusalDelay slows whoever asks again as soon as it is refused. Refusing at once cost more than all the rest.
+	refusalDelay = time.Second
 	// patience is how long a request waits for its turn.
 	patience = 10 * time.Second
 )
 
 type limits struct {
-	requests *fair.Rates
+	visitors *fair.Rates
+	requests *rate.Limiter
 	memory   *fair.Pool
 	turns    *fair.Turns
 	core     *rate.Limiter // in microseconds
@@ -41,7 +46,8 @@ type limits struct {
 
 func newLimits() *limits {
 	return &limits{
-		requests: fair.NewRates(requestsPerSecond, requestsBurst),
+		visitors: fair.NewRates(visitorPerSecond, visitorBurst),
+		requests: rate.NewLimiter(requestsPerSecond, 2*visitorBurst),
 		memory:   fair.NewPool(memoryBytes),
 		turns:    fair.NewTurns(1),
 		core:     rate.NewLimiter(coreShare*1e6, int(coreBurst.Microseconds())),

@@ -101,11 +101,18 @@ func TestAnAddressThatAsksTooOftenIsTurnedAway(t *testing.T) {
 			m.site.ServeHTTP(recorder, request)
 			return recorder.Code
 		}
-		for range requestsBurst {
+		for range visitorBurst {
 			statusFor(1)
 		}
-		if flooder, other := statusFor(1), statusFor(2); flooder != http.StatusTooManyRequests || other != http.StatusNotModified {
+		if other, flooder := statusFor(2), statusFor(1); flooder != http.StatusTooManyRequests || other != http.StatusNotModified {
 			t.Errorf("the flooder got %d, and another visitor %d", flooder, other)
+		}
+		began := time.Now()
+		for address := range 5000 {
+			statusFor(3 + address%250)
+		}
+		if least := (5000 - 2*visitorBurst) * time.Second / requestsPerSecond; time.Since(began) < least-time.Millisecond {
+			t.Errorf("many addresses together got 5,000 answers in %v", time.Since(began))
 		}
 	})
 }

@@ -102,10 +102,10 @@ type heatRow struct {
 }
 
 type heatCell struct {
-	Count uint64
-	Share float64 // of its row
-	Shade int     // 0 to 9
-	Right bool
+	Count   uint64
+	Percent float64 // of its row
+	Shade   int     // 0 to 10
+	Right   bool
 }
 
 // heatMap shades each cell by its share of its true class, so that a rare class reads as well as a common one.
@@ -114,7 +114,7 @@ func heatMap(s *score.Score) (rows []heatRow) {
 		row := heatRow{Class: s.Classes[i]}
 		for j, n := range counts {
 			share := float64(n) / float64(max(sum(counts), 1))
-			row.Cells = append(row.Cells, heatCell{n, share, int(math.Ceil(9 * share)), i == j})
+			row.Cells = append(row.Cells, heatCell{n, 100 * share, int(math.Round(10 * share)), i == j})
 		}
 		rows = append(rows, row)
 	}

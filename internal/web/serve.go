@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/fair"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/link"
+	"github.com/tallyboard/tallyboard/internal/wait"
 )
 
 // A handler answers a request. Its error is shown as a page.
@@ -21,6 +22,7 @@ type handler func(*http.Request) (*response, error)
 func (s *Site) handle(pattern string, handle handler) {
 	s.mux.HandleFunc("GET "+pattern, func(w http.ResponseWriter, r *http.Request) {
 		if err := s.send(w, r, handle); err != nil {
+			wait.For(r.Context(), refusalDelay)
 			w.Write(s.busy().bodyFor(w, r))
 		}
 	})
@@ -28,7 +30,7 @@ func (s *Site) handle(pattern string, handle handler) {
 
 // send fails, with nothing written, only if there is no room for the request.
 func (s *Site) send(w http.ResponseWriter, r *http.Request, handle handler) error {
-	if s.limits.requests.Take(visitor(r), 1) > 0 {
+	if s.limits.visitors.Take(visitor(r), 1) > 0 {
 		return errBusy
 	}
 	ctx, cancel := context.WithCancel(r.Context())
@@ -44,6 +46,9 @@ func (s *Site) send(w http.ResponseWriter, r *http.Request, handle handler) erro
 		return errBusy
 	}
 	defer asking.Release()
+	if s.limits.requests.Wait(ctx) != nil {
+		return errBusy
+	}
 	answer, err := s.answer(r.WithContext(ctx), handle)
 	if err != nil {
 		return err

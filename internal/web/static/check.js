@@ -4,36 +4,41 @@
 
 document.documentElement.classList.add("scripted");
 
+let attempts = 0; // only the latest may give a verdict
+
 document.addEventListener("submit", async (event) => {
   const form = event.target;
   if (!form.matches(".checker")) return;
   event.preventDefault();
   if (form.dataset.state === "checking") return;
   reset(form);
-  say(form, "checking", "Checking every proof, here in your browser…");
+  const mine = attempts;
+  say(form, "checking", "Checking the proofs here in your browser…", "With many hospitals, this can take a minute.");
   try {
-    const [trust, receipt, module] = await Promise.all([
+    const [trust, receipt, model, module] = await Promise.all([
       chosen(form, "trust"),
       chosen(form, "receipt"),
+      chosen(form, "model"),
       embedded("module") ?? download(form.dataset.module, "the checker"),
     ]);
     const began = performance.now();
-    const verdict = await run(form, { module, trust, receipt });
-    show(form, verdict, (performance.now() - began) / 1000);
+    const verdict = await run(form, { module, trust, receipt, model });
+    if (mine === attempts) show(form, verdict, (performance.now() - began) / 1000);
   } catch (error) {
-    say(form, "unknown", "Nothing was checked.", error.message);
+    if (mine === attempts) say(form, "unknown", "Nothing was checked.", error.message);
   }
 });
 
 // A verdict is about the files that it was given, so it goes when they change.
 document.addEventListener("change", ({ target }) => {
-  if (target.form?.matches(".checker") && target.form.dataset.state !== "checking") reset(target.form);
+  if (target.form?.matches(".checker")) reset(target.form);
 });
 
-// chosen returns the file that the visitor chose, or else the member's.
+// chosen returns the file that the visitor chose, or else the member's, or else null.
 async function chosen(form, name) {
   const file = form.elements[name]?.files[0];
-  return file ? new Uint8Array(await file.arrayBuffer()) : download(form.dataset[name], `the ${name} file`);
+  if (file) return new Uint8Array(await file.arrayBuffer());
+  return name in form.dataset ? download(form.dataset[name], `the ${name} file`) : null;
 }
 
 async function download(url, what) {
@@ -60,7 +65,8 @@ function run(form, message) {
 function show(form, verdict, seconds) {
   const { proved, failed, error } = verdict;
   if (!proved && !failed) throw new Error(error);
-  for (const { name, detail } of proved?.steps ?? verdict.passed ?? []) mark(form, name, "passed", detail);
+  const steps = proved?.steps ?? verdict.passed ?? [];
+  for (const { name, detail, unchecked } of steps) mark(form, name, unchecked ? "unchecked" : "passed", detail);
   const whose = form.elements.trust.files.length ? "your trust file" : "this member’s trust file";
   const against = `${whose}, for the consortium “${verdict.consortium}” with fingerprint ${verdict.fingerprint}`;
   if (failed) {
@@ -71,7 +77,8 @@ function show(form, verdict, seconds) {
     return say(form, "failed", "The receipt is for another score than this page shows.", "Do not rely on this page. Tell the other members.");
   }
   for (const unused of form.querySelectorAll(".steps li:not([data-state])")) unused.hidden = true;
-  say(form, "passed", "The receipt is valid.", `Checked in ${seconds.toFixed(1)} s against ${against}.`);
+  const gaps = steps.filter((step) => step.unchecked).map((step) => ` The step “${step.name}” was not checked: see below.`);
+  say(form, "passed", "The receipt is valid.", `Checked in ${seconds.toFixed(1)} s against ${against}.${gaps.join("")}`);
   describe(form, proved);
 }
 
@@ -83,6 +90,7 @@ function agrees(shown, proved) {
 }
 
 function reset(form) {
+  attempts++;
   for (const added of form.querySelectorAll(".added")) added.remove();
   for (const step of form.querySelectorAll(".steps li")) {
     delete step.dataset.state;
@@ -90,6 +98,8 @@ function reset(form) {
   }
   say(form, "", "");
 }
+
+const outcomes = { passed: "Checked", unchecked: "Not checked", failed: "Failed" };
 
 function mark(form, name, state, detail) {
   const steps = form.querySelector(".steps");
@@ -100,7 +110,7 @@ function mark(form, name, state, detail) {
   }
   step.dataset.state = state;
   steps.insertBefore(step, steps.querySelector("li:not([data-state])"));
-  add(step, "p", `${state === "passed" ? "Checked" : "Failed"}: ${detail}.`).classList.add("finding");
+  add(step, "p", `${outcomes[state]}: ${detail}.`).classList.add("finding");
 }
 
 function say(form, state, headline, detail) {
@@ -126,6 +136,7 @@ function describe(form, proved) {
     ["Covers", `${subject.records.toLocaleString("en")} records in ${subject.hospitals.length} hospitals`],
     ["Hospitals", subject.hospitals.join(", ")],
   ];
+  if (score) facts.push(["Inference", proved.inference_checked ? "Proved, and checked here" : score.inference_proved ? "Proved, on a quorum’s word" : "Not proved"]);
   for (const [name, value] of Object.entries(score?.metrics ?? {})) {
     if (typeof value === "number") facts.push([name.replaceAll("_", " "), value.toFixed(4)]);
   }

@@ -54,11 +54,11 @@ func New(trust *identity.Trust, key *identity.Key, routes link.Routes) (*Client,
 		trust:       trust,
 		key:         key,
 		checkpoints: checkpoint.NewVerifier(trust),
-		receipts:    receipt.NewVerifier(trust),
 		reads:       pace{least: readDelay},
 		writes:      pace{least: writeDelay},
 		downloads:   pace{least: downloadDelay},
 	}
+	c.receipts = receipt.NewVerifierOn(c.checkpoints)
 	for place := range trust.Cards() {
 		m, err := newMember(key, func() *wire.Card { return c.Trust().Cards()[place] }, routes)
 		if err != nil {

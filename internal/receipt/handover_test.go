@@ -28,7 +28,8 @@ func TestReceiptsOutliveTheirMembers(t *testing.T) {
 	c.Change(&wire.Change{Roster: 1, Threshold: 2})
 	c.Accept(c.Entry("ada", &wire.Entry{Step: &wire.Entry_Renounce{Renounce: new(wire.Empty)}}))
 
-	seasoned := receipt.NewVerifier(c.Trust)
+	checkpoints := checkpoint.NewVerifier(c.Trust)
+	seasoned := receipt.NewVerifierOn(checkpoints)
 	verify := func(r *wire.Receipt) (fresh, again error) {
 		_, fresh = receipt.NewVerifier(c.Trust).Verify(wire.Encode(r))
 		_, again = seasoned.Verify(wire.Encode(r))
@@ -38,6 +39,10 @@ func TestReceiptsOutliveTheirMembers(t *testing.T) {
 		if fresh, again := verify(r); fresh != nil || again != nil {
 			t.Fatalf("a receipt %s: %v; %v", what, fresh, again)
 		}
+	}
+
+	if checkpoints.Trust().Epoch() != 2 {
+		t.Error("the receipts' handovers were not passed on")
 	}
 
 	type certificate = wire.Certificate

@@ -30,7 +30,13 @@ type Verifier struct {
 
 // NewVerifier returns a verifier for the consortium that trust names.
 func NewVerifier(trust *identity.Trust) *Verifier {
-	return &Verifier{trust: trust, checkpoints: checkpoint.NewVerifier(trust), verified: proving.NewVerified(trust.ID)}
+	return NewVerifierOn(checkpoint.NewVerifier(trust))
+}
+
+// NewVerifierOn returns a verifier that shows checkpoints every handover that it finds in a receipt.
+func NewVerifierOn(checkpoints *checkpoint.Verifier) *Verifier {
+	trust := checkpoints.Trust()
+	return &Verifier{trust: trust, checkpoints: checkpoints, verified: proving.NewVerified(trust.ID)}
 }
 
 // Proved is what a good receipt shows.

@@ -26,6 +26,7 @@ Figures are those of the day on which an entry was written. Start with the first
 | [cohort-rule.md](cohort-rule.md) | choosing cohorts so that no subtraction exposes a hospital |
 | [recovery.md](recovery.md) | coming back on an old or empty disk without voting twice |
 | [slow-members.md](slow-members.md) | staying live when members are slow |
+| [syncs.md](syncs.md) | which syncs safety needs, and why a block now waits for four |
 | [membership.md](membership.md) | changing the members while the first trust file stays good |
 | [floods.md](floods.md) | sharing a member's memory and time among parties that may be flooding |
 

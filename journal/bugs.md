@@ -27,16 +27,26 @@ CometBFT's cache of ordered entries looked like a way to block an entry for good
 Pruning had never run. `make test-pruning` now does: four members made some 2,450 blocks, all were killed and started, and one
 was restored. It passed, in 402 s on a shared 32-core machine.
 
+Closed since:
+
+| what could happen | shown by | fix |
+| --- | --- | --- |
+| **A wiped member voted and answered before it had any body.** | `TestAWipedMemberNeitherVotesNorAnswersUntilItHasTheBodies` | See [recovery.md](recovery.md#bodies). |
+| **A false share that differed for each member was never recorded.** | `TestAFalseShareThatDiffersForEachMemberGoesOnRecord` | See [recovery.md](recovery.md#false-shares-that-differ). |
+| **A recalled lock lasted for its whole height,** so a ledger with exactly a quorum up could stop if the others had locked another block. | `TestARecalledLockGivesWayOnlyToALaterQuorumOfPrevotes` | It gives way to a later quorum of prevotes. |
+| A kill lost the archive's last quarter of a second, if a snapshot came next. | | The archive shares each block's one sync ([syncs.md](syncs.md)). |
+| A client did not learn of a handover from a receipt that it had checked. | `TestReceiptsOutliveTheirMembers` | Receipts and answers share one verifier. |
+
+These tests were written with their fixes, and have not run without them.
+
 Still open:
 
-- A member that restores a snapshot still drops the blocks of the last quarter of a second before a kill, and those
-  after an earlier snapshot whose gap it has not filled. Others hold them, unless all have done the same.
-- A recalled lock lasts for its whole height, even if a later round would have released it.
-- A false *share* that differs for each member is refused, and not recorded: the tally is published too soon for that.
+- A member that restores a snapshot drops the blocks after an earlier snapshot whose gap it has not filled. Others hold them,
+  unless all have done the same.
+- One training job did not finish within 130 s of harsh faults. It has not been explained.
 - An approval cannot be taken back, and a motion passes only once. So a change of t that was overruled cannot be made
   again to the same roster, and a newcomer that was overruled needs a new key.
 - An organiser can invite a public key as a team's before its owner is admitted as a hospital or a member, who then needs another.
-- A client learns of a handover from reads and streams, and not from a receipt that it has checked.
 
 ## From playing faults
 
@@ -105,7 +115,13 @@ each node first, and asserts all that it did before.
 | `grow` | Stricter than the version before, since "replayed" passes only with a proved read of the team. The first version refused that answer outright, which `Client.Post` is documented to give. So `grow` no longer notices a client that gives it needlessly, as ours did until the fix above. |
 | The false sources of snapshots and blocks | Yes. The old lies and assertions are kept, and two lies are added. |
 | The simulation's checker, for handovers and training | Yes. Each allowance needs a change of members, a revocation or a job, which the old schedules do not have. |
-| The simulation's checker, for patches | **No.** In a block that made a patch or split a patched panel, each seal had only to match whole cells, which may be nobody. The block's first seal on a panel is now held to the best cohort again, and 3,000 fresh schedules of each kind passed. A later seal in such a block still has the weak bound, since the state between seals cannot be seen. That was 218 of the 6,000 schedules. |
+| The simulation's checker, for patches | **No.** In a block that made a patch or split a patched panel, each seal had only to match whole cells, which may be nobody. The block's first seal on a panel is now held to the best cohort again, and 3,000 fresh schedules of each kind passed. A later seal in such a block kept the weak bound, since the state between seals could not be seen. That was 218 of the 6,000 schedules. |
+
+That checker has since been replaced. A block's outcome now shows the panel after each seal. The checker holds every seal to the best
+cohort on the state before it, lets each step only divide cells and add one patch, and wants the last to be what the ledger stored.
+We planted a bug by which a seal ignores patches if an earlier one in its block has made one. Over the same 2,000 schedules the old
+checker passed all, and the new one failed 7. Two of those seeds are now always played, since the usual 200 never had such a seal.
+Then 10,000 fresh schedules passed, with 474 such seals among them, and so did 1,500 with handovers and training, with 258.
 
 Three planted bugs had gone stale. Those for promises 1 and 11 no longer applied. The one for promise 5, which counts a report on one
 vouch, was not caught. A quorum's vouches can land in the block of the seal, and then nothing is wrong on the ledger, which we take to be the

@@ -43,6 +43,38 @@ Three things that we had not expected:
 
 ## Bodies
 
-The bodies grow with the ledger's age whatever we do, so a member does not wait for them before it votes. It waits for
-the ledger and its key share. It fetches any body that a request needs before it answers, and all the others in the
-background, newest first. The same pass runs at each start and every six hours, and is what notices a damaged one.
+The bodies grow with the ledger's age whatever we do, so at first a member did not wait for them. But its old vouches still
+count on the ledger, and an operator who saw it voting would go on to empty the next disk.
+
+| option | why not |
+| --- | --- |
+| Wait for every body | It takes longer every day. |
+| Wait at every start, for whatever is missing | A member that was down for seconds in a rush would hold its vote back when it is most needed. |
+| Stay out of consensus meanwhile | It learns from the ledger which bodies there are, and would fall behind again as it fetched. |
+| **Follow the ledger, and withhold the votes until the open and the last 5,000 tallies are back** | Chosen, for a disk that proves old or empty. |
+
+A disk proves so if a peer recalls a vote that it lacks, if it has no block and the ledger has, or if it needs a snapshot from over
+ten minutes later. A file records that until the work is done, since the next start could not tell. An ordinary restart waits for
+no body. An old disk passes for an intact one only if no peer recalls the member's votes and it is not far behind.
+
+Thirty-two tallies are fetched at once, each body from a peer drawn at random, and from the next after 0.3 s. What could have stopped the ledger:
+
+- **CometBFT asks for a vote once.** The signer keeps the last two that it withheld and casts them afterwards, through its usual checks.
+- **All may be rebuilding.** So it waits for no new block, and members give each other bodies before they answer anyone else.
+- **Nobody may give a body.** A pass ends after 10 s in which no tally was completed. If a quorum then answers and another pass gains
+  nothing, the member says so and goes on. A silent peer can so cost it 20 s. There are four passes at most.
+
+The older bodies come in the background, newest first, or at once if a request needs them. The same pass runs at each start and every
+six hours, and is what notices a damaged one. When it has found all, and the early blocks are back, the member says that it is whole.
+
+We have run this with dozens of tallies, and not with 5,000. A set of shares is checked against the sum, so a rebuild checks every
+report again, and costs about what checking them cost the first time.
+
+## False shares that differ
+
+A lie goes on record when f+1 members name the same evidence, and a liar can send each a different false share. For reports,
+members fetch each other's evidence while the tally collects. For shares there was no time: the tally is published a block later.
+Putting the share itself on the ledger would not do, since the rules cannot check it without the sum. So an accusation over a share
+now outlives the tally, and the agenda lists it as a dispute for two minutes. Each member checks it once, and one member may have four open
+with another, which bounds the sums that liars can ask for. Our first version let disputes lapse in every block. The fuzz test refused
+that, since an idle ledger would have stopped with a timer running. Shares that come after t good ones are now checked too.

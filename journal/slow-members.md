@@ -52,8 +52,8 @@ than start consensus and the mempool at once.
   member casts. Each passes the signer, which refuses to go back behind its file or, after a lost disk, behind the votes that
   peers recall and the height that they assure.
 - **No lock is forgotten.** A lock is dropped only with its height, which the adopted block has decided.
-- **A crash is like any other.** The block is stored, the log is marked and the block is run, in the order of an ordinary
-  commit. A start runs a stored block again, and `mendWAL` writes a missing mark. A stop that gives up waiting for a block makes
+- **A crash is like any other.** The block is stored and then run, in the order of an ordinary
+  commit, and a start runs a stored block again. A stop that gives up waiting for a block makes
   CometBFT panic only after that block has run. These are from reading: no test kills a member at each of those points.
 
 One risk is real. If a member loses its disk, and no peer that answers recalls its last vote or assures that height, it may
@@ -86,9 +86,7 @@ Each is one run. At 300 ms a block took twelve rounds and 41 s before, and one r
 fixes still failed there, since a start took 45 s: each new folder synced all the levels above it, one after another. They
 are now synced together.
 
-## What stays weak
+## What was left
 
-A block waits for some fifteen syncs in turn, judging by its time, and an adopted one for several. With twelve members at 200 ms
-blocks took 4 s or more. Four members were then restarted together, three on empty disks, and one block took 38 s.
-The delays also slow the player of faults, and one busy `strace` serves every process, so those two runs are harsher than a slow disk.
-They still fail. Fewer syncs for each block and each start, and a snapshot for every empty disk, are what we would try next.
+With twelve members at 200 ms, blocks took 4 s or more. Four members were then restarted together, three on empty disks, and one
+block took 38 s. [syncs.md](syncs.md) goes on from here, and seeds 16 and 19 now pass.

@@ -121,7 +121,7 @@ That checker has since been replaced. A block's outcome now shows the panel afte
 cohort on the state before it, lets each step only divide cells and add one patch, and wants the last to be what the ledger stored.
 We planted a bug by which a seal ignores patches if an earlier one in its block has made one. Over the same 2,000 schedules the old
 checker passed all, and the new one failed 7. Two of those seeds are now always played, since the usual 200 never had such a seal.
-Then 10,000 fresh schedules passed, with 474 such seals among them, and so did 1,500 with handovers and training, with 258.
+Then 10,000 fresh schedules passed, with 474 such seals among them, and so did 4,000 with handovers and training, with 493.
 
 Three planted bugs had gone stale. Those for promises 1 and 11 no longer applied. The one for promise 5, which counts a report on one
 vouch, was not caught. A quorum's vouches can land in the block of the seal, and then nothing is wrong on the ledger, which we take to be the

@@ -127,11 +127,11 @@ Three planted bugs had gone stale. Those for promises 1 and 11 no longer applied
 vouch, was not caught. A quorum's vouches can land in the block of the seal, and then nothing is wrong on the ledger, which we take to be the
 cause. Now the other members do not vouch at once, as in the bugs for promises 1 and 8. The checker and the workload are unchanged, and all three are caught.
 
-**Still open: lasting overload.** `churn.json`, seed 9, on an 8-core machine with a quarter of the cores that it is meant for,
+**Lasting overload.** `churn.json`, seed 9, on an 8-core machine with a quarter of the cores that it is meant for,
 ended with 218 of 459 scores pending and promises 7 and 20 broken. Nothing was wrong or lost. The machine was behind from the first
-40 s, where five others with other seeds kept up, and at the end nothing was saved for 100 s. We have not found out why it does less as it
-falls further behind. One suspect is that checking and sandboxes now make way for everything else, waiting clients included.
-To repeat it, pin the run to fewer cores than it needs.
+40 s, where five others with other seeds kept up, and at the end nothing was saved for 100 s. Blocks, vouches and polls took the cores that
+checking and models needed, and quick hospitals spent the rest on tallies far down the queue. [overload.md](overload.md) has the
+measurements and the fix. The same file and seed now end on 8 cores, of another machine, with nothing pending and no promise broken.
 
 The last fresh seeds of `tallyboard bench faults` all passed: 36 at `d181460` and 36 at `d5e2326`, each on 8 cores of its own. The
 longest that anything waited after the last fault was 13 s.

@@ -98,9 +98,18 @@ func sum(v []group.Scalar) *group.Scalar {
 	return &total
 }
 
+// scratch is room for the two vectors of either sumcheck. They are the prover's
+// largest, so the second uses the memory of the first.
+type scratch struct{ a, b []group.Scalar }
+
+func newScratch(l *layout) scratch {
+	n := max(l.terms()*l.run, l.length())
+	return scratch{make([]group.Scalar, n), make([]group.Scalar, n)}
+}
+
 // allSides returns the sides of all terms, one after another.
-func (v *folded) allSides(workers crew.Crew) (left, right []group.Scalar, err error) {
-	left, right = make([]group.Scalar, v.terms()*v.run), make([]group.Scalar, v.terms()*v.run)
+func (v *folded) allSides(workers crew.Crew, room scratch) (left, right []group.Scalar, err error) {
+	left, right = room.a[:v.terms()*v.run], room.b[:v.terms()*v.run]
 	return left, right, workers.Each(v.terms(), func(term int) {
 		l, r := v.sides(term)
 		copy(left[term*v.run:], l)

@@ -245,7 +245,7 @@ func (f *forger) open(out *tape.Writer, v *folded, betas []group.Scalar, committ
 		factor.Add(factor, off.Multiply(off, new(group.Scalar).Invert(other)))
 	}
 	out.Scalars("Q", committed, epsilon)
-	left, right, _ := v.allSides(alone)
+	left, right, _ := v.allSides(alone, newScratch(f.layout))
 	s := must(sumcheck.Prove(alone, out, left, right, f.outer()))
 	if lies >= 2 {
 		makeUp(s, &left[0], &right[0])

@@ -1,8 +1,6 @@
 package fold
 
 import (
-	"slices"
-
 	"github.com/tallyboard/tallyboard/internal/group"
 	"github.com/tallyboard/tallyboard/internal/inference/crew"
 	"github.com/tallyboard/tallyboard/internal/inference/ipa"
@@ -148,16 +146,17 @@ func open(workers crew.Crew, out *tape.Writer, v *folded, betas []group.Scalar, 
 		return err
 	}
 	out.Scalars("Q", value, epsilon)
-	sides, err := reduceToLinear(workers, out, v)
+	room := newScratch(v.layout)
+	sides, err := reduceToLinear(workers, out, v, room)
 	if err != nil {
 		return err
 	}
-	return openLinear(workers, out, v.layout, v.f, betas, sides)
+	return openLinear(workers, out, v, room, betas, sides)
 }
 
 // reduceToLinear turns the claim about Q(f) into one about a linear function of f.
-func reduceToLinear(workers crew.Crew, out *tape.Writer, v *folded) (*linear, error) {
-	left, right, err := v.allSides(workers)
+func reduceToLinear(workers crew.Crew, out *tape.Writer, v *folded, room scratch) (*linear, error) {
+	left, right, err := v.allSides(workers, room)
 	if err != nil {
 		return nil, err
 	}
@@ -171,8 +170,10 @@ func reduceToLinear(workers crew.Crew, out *tape.Writer, v *folded) (*linear, er
 
 // openLinear turns that into a claim about f at one point, and opens the strips'
 // commitments there, as Hyrax does (Wahby et al., S&P 2018).
-func openLinear(workers crew.Crew, out *tape.Writer, l *layout, f, betas []group.Scalar, sides *linear) error {
-	values, multiples := slices.Clone(f), make([]group.Scalar, len(f))
+func openLinear(workers crew.Crew, out *tape.Writer, v *folded, room scratch, betas []group.Scalar, sides *linear) error {
+	l, f := v.layout, v.f
+	values, multiples := append(room.a[:0], f...), room.b[:len(f)]
+	clear(multiples)
 	if err := workers.Each(len(sides.plain), func(slot int) {
 		scalars.AddScaled(multiples[slot*l.run:], &sides.plain[slot], sides.e)
 		scalars.AddScaled(multiples[slot*l.run:], &sides.weighted[slot], sides.ey)

@@ -18,6 +18,8 @@ import (
 const (
 	// MaxProofCost is the most that an organiser can allow the proof of one record, in nanoseconds.
 	MaxProofCost = 20_000_000
+	// maxProvedRecords keeps any model's report within wire.MaxReportBytes, since a proof grows with the records.
+	maxProvedRecords = 1 << 20
 )
 
 func checkInference(spec *wire.ChallengeSpec) error {
@@ -63,7 +65,7 @@ func mostProvedRecords(spec *wire.ChallengeSpec) uint64 {
 	if spec.PerRecord {
 		return uint64(inference.MaxCiphertexts - Layout(spec).Opened())
 	}
-	return min(MaxRecords, inference.MaxRecords)
+	return maxProvedRecords
 }
 
 // allowsProof reports whether a challenge can have a tally with this proof due, or with nil none.

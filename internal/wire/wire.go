@@ -29,6 +29,9 @@ func Encode(m proto.Message) []byte {
 	return data
 }
 
+// MaxReportBytes bounds a report, and a test set's columns. It fits the most ciphertexts beside the longest proof of inference.
+const MaxReportBytes = 8 << 20
+
 // FullReportsBytes is the size at which a page of reports is full. Those of 40 hospitals usually fit in one.
 const FullReportsBytes = 1 << 20
 

@@ -28,6 +28,7 @@ A caller with a key that the ledger knows is charged by that key. Anyone else is
 | models stored for a team | 60, then one a minute | told when to try again |
 | entries sent through a member | 50 a second for a key; 4 for a hospital | the same |
 | bad or late reports | 4 a second for a hospital | the same |
+| false reports on which a proof of inference is due | 8, then one in 5 s | the same |
 | a peer's entries | 400 and 1 MiB a second | dropped; the peer repeats them |
 | a block | 1,024 entries, 2 MiB | the rest wait |
 

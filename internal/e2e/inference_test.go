@@ -129,6 +129,21 @@ func TestInferenceIsProved(t *testing.T) {
 			t.Errorf("lodging %d bytes: %v", len(columns), err)
 		}
 	}
+
+	// A false proof of inference is dear to refuse, so a member soon stops looking at a hospital's.
+	c.Hospitals[4].Kill()
+	pending, key := c.submit(strict.linear(2)), c.keyOf(c.Hospitals[4])
+	door := c.doors(key)[0]
+	for try := byte(0); ; try++ {
+		report := &wire.Report{Tally: pending.tally, TallyId: pending.id, Inference: []byte{try}}
+		_, err := door.hospital.Deliver(c.ctx, &wire.Body{Data: wire.Encode(key.Sign(c.Trust.ID, report))})
+		if try > 0 && link.RetryAfter(err) > 0 {
+			break
+		}
+		if link.Refusal(err).GetReason() != wire.Reason_REASON_BAD_PROOF || try == 30 {
+			t.Fatalf("false report %d: %v", try, err)
+		}
+	}
 }
 
 func checkProvedReceipt(c *cluster, data, model, otherModel []byte) {

@@ -88,3 +88,15 @@ func TestRatesAreForEachOwner(t *testing.T) {
 		}
 	})
 }
+
+func TestADebtIsWaitedOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rates := NewRates(1, 2)
+		for range 10 {
+			rates.Charge("a")
+		}
+		if wait := rates.Take("a", 0); wait != 9*time.Second {
+			t.Errorf("with a debt of 8, told to wait %v", wait)
+		}
+	})
+}

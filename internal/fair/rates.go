@@ -31,15 +31,27 @@ func NewRates(perSecond float64, burst int) *Rates {
 func (r *Rates) Take(owner string, n int) time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	limiter, ok := r.owners.Get(owner)
-	if !ok {
-		limiter = rate.NewLimiter(r.perSecond, r.burst)
-		r.owners.Add(owner, limiter)
-	}
-	now := time.Now()
+	limiter, now := r.limiterOf(owner), time.Now()
 	if short := float64(max(n, 1)) - limiter.TokensAt(now); short > 0 {
 		return max(time.Duration(short/float64(r.perSecond)*float64(time.Second)), 1)
 	}
 	limiter.AllowN(now, n)
 	return 0
+}
+
+// Charge takes one for something that owner has had already, even if that leaves it in debt.
+// So it gains nothing by asking for many things at once.
+func (r *Rates) Charge(owner string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.limiterOf(owner).Reserve()
+}
+
+func (r *Rates) limiterOf(owner string) *rate.Limiter {
+	limiter, ok := r.owners.Get(owner)
+	if !ok {
+		limiter = rate.NewLimiter(r.perSecond, r.burst)
+		r.owners.Add(owner, limiter)
+	}
+	return limiter
 }

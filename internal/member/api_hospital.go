@@ -126,10 +126,25 @@ func (api hospitalAPI) Deliver(ctx context.Context, request *wire.Body) (*wire.E
 	}
 	a, err := api.identify(ctx, request.Data)
 	if err == nil {
-		err = api.takeReport(a)
+		err = api.takeDelivery(caller, a)
 	}
 	if wire.ReasonOf(err) != wire.Reason_REASON_UNSPECIFIED {
 		api.limits.badReports.Take(string(caller), 1)
 	}
 	return new(wire.Empty), err
+}
+
+// takeDelivery is takeReport, within the caller's rate of false reports on which a proof of inference is due.
+func (m *member) takeDelivery(caller []byte, a *arrival) error {
+	if a.form.Tally.Proof == nil {
+		return m.takeReport(a)
+	}
+	if err := take(m.limits.badInferences, caller, 0, "this hospital has sent too many false proofs"); err != nil {
+		return err
+	}
+	err := m.takeReport(a)
+	if wire.ReasonOf(err) == wire.Reason_REASON_BAD_PROOF {
+		m.limits.badInferences.Charge(string(caller))
+	}
+	return err
 }

@@ -32,6 +32,7 @@ type limits struct {
 
 	// By the party that sends them.
 	badReports                 *fair.Rates
+	badInferences              *fair.Rates // one can take most of a second to refuse
 	notes, entries, entryBytes *fair.Rates
 }
 
@@ -47,7 +48,8 @@ func newLimits() *limits {
 		lodgings:    fair.NewRates(1.0/60, 30),
 		lateReports: fair.NewRates(4, 8),
 
-		badReports: fair.NewRates(4, 40),
+		badReports:    fair.NewRates(4, 40),
+		badInferences: fair.NewRates(1.0/5, 8),
 
 		// Each is some ten times what a member sends at the peak of a rush.
 		notes:      fair.NewRates(4000, 8000),
@@ -66,7 +68,7 @@ func budgetOf(procedure string) budget {
 	case wireconnect.PublicServicePostProcedure:
 		return budget{request: ledger.MaxEntryBytes}
 	case wireconnect.HospitalServiceDeliverProcedure, wireconnect.HospitalServiceLodgeProcedure:
-		return budget{request: 4 << 20} // a ciphertext for each of the most records that can have one
+		return budget{request: wire.MaxReportBytes}
 	case wireconnect.PeerServiceGossipProcedure:
 		return budget{request: 2 << 20}
 	case wireconnect.PublicServiceGetReceiptProcedure, wireconnect.PublicServiceGetReportsProcedure,

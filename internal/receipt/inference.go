@@ -17,6 +17,9 @@ func (c *check) inference() (string, error) {
 			return "", err
 		}
 	}
+	if c.Tally.Proof == nil && c.spec.Inference == wire.Inference_INFERENCE_REQUIRED {
+		return "", errors.New("the challenge requires proofs of inference, and this score has none")
+	}
 	if c.Tally.Proof == nil {
 		return "not proved for this score, so the hospitals' word is taken that they ran the model", nil
 	}

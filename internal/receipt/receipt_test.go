@@ -194,6 +194,10 @@ func TestASignedFalseStateFails(t *testing.T) {
 
 		"a better score": {"counts", forgeTally(func(_ consortium, t *wire.Tally) { t.Result.Counts[0]++; t.Result.Counts[1]-- })},
 		"too few counts": {"counts", forgeTally(func(_ consortium, t *wire.Tally) { t.Result.Counts = t.Result.Counts[:3] })},
+
+		"a required proof waived": {"inference", forge("challenge/sepsis", func(c *wire.Challenge) {
+			c.Spec.Inference, c.Spec.Scales, c.Spec.MaxProofCost = wire.Inference_INFERENCE_REQUIRED, []*wire.Scale{{High: 1}}, 1
+		})},
 	} {
 		t.Run(name, func(t *testing.T) {
 			defer func() {

@@ -120,7 +120,12 @@ func makeVectors(t *testing.T) (all []vector) {
 		s.Ciphertexts = vectors.Replace(s.Ciphertexts, 32, vectors.NoPoint...)
 	})
 	add("the identity as key", ErrStatement, good, func(s *Statement) { s.Key = [32]byte{} })
-	return all
+
+	flat := honest.clone()
+	flat.Model = &intmodel.Model{Features: flat.Schema.Features, Output: []intmodel.Unit{{Weights: []int64{0, 0}}}, Cuts: []int64{-1}}
+	flat.Counts = countsFor(flat.Schema, flat.Model)
+	flat.encrypt(flat.count(flat.outcomes(flat.Model), flat.set.rows))
+	return append(all, newVector("a constraint whose part outside gates comes to 0", flat.Statement, flat.prove(t, 1), nil))
 }
 
 func readVectors(tb testing.TB) (all []vector) {

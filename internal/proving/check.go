@@ -77,7 +77,6 @@ func (v *Verified) CheckOne(spec *wire.ChallengeSpec, e *wire.Enrolment, body []
 }
 
 // Sent is a report on which a proof is due, with what the ledger says about it.
-// Reports that share a *Model are checked faster together.
 type Sent struct {
 	Form    *ledger.Form
 	Model   *Model

@@ -49,6 +49,7 @@ func Main() int {
 	if err == nil {
 		return 0
 	}
+	err = withAdvice(cmd, err)
 	if a.log != nil {
 		a.log.Error("stopped", "error", err)
 		return exitFailed
@@ -91,6 +92,7 @@ and --timeout can also be set by variables such as TALLYBOARD_TRUST, or by "tall
 	section("Checking scores:", a.receipt(), a.verify(), a.checker(), a.audit())
 	section("Setting up:", a.keygen(), a.profile(), a.doctor(), a.consortium(), a.renounce(), a.member(), a.hospital(), a.challenge())
 	section("On one machine:", a.demo(), a.up(), a.bench())
+	root.SetFlagErrorFunc(explainFlag)
 	explainArguments(root)
 	addCompletions(root)
 	return root
@@ -102,21 +104,6 @@ func version() string {
 		return info.Main.Version
 	}
 	return "(devel)"
-}
-
-// explainArguments makes a command that gets the wrong number of arguments show which it takes.
-func explainArguments(cmd *cobra.Command) {
-	for _, child := range cmd.Commands() {
-		explainArguments(child)
-	}
-	if check := cmd.Args; check != nil && strings.Contains(cmd.Use, " ") {
-		cmd.Args = func(cmd *cobra.Command, args []string) error {
-			if err := check(cmd, args); err != nil {
-				return fmt.Errorf("%w; the form is: %s", err, cmd.UseLine())
-			}
-			return nil
-		}
-	}
 }
 
 func (a *app) prepare(cmd *cobra.Command, args []string) error {
@@ -163,6 +150,8 @@ type failure struct {
 
 // A setupError is about a trust file, a key or a proxy that cannot be used.
 type setupError struct{ error }
+
+func (e setupError) Unwrap() error { return e.error }
 
 func (a *app) failureOf(err error) failure {
 	f := failure{Error: err.Error()}

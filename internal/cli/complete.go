@@ -22,7 +22,7 @@ func addCompletions(cmd *cobra.Command) {
 	}
 	byFlag := map[string]cobra.CompletionFunc{
 		"profile": completeProfiles, "challenge": completeChallenges,
-		"trust": filesOf("json"), "key": filesOf("key"), "config": filesOf("toml"), "sample": filesOf("csv", "parquet"),
+		"trust": filesOf("json"), "key": filesOf("key"), "config": filesOf("toml"), "sample": filesOf("csv", "parquet", "npz"),
 	}
 	for name, complete := range byFlag {
 		if cmd.Flags().Lookup(name) != nil || cmd.PersistentFlags().Lookup(name) != nil {

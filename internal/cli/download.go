@@ -19,15 +19,15 @@ import (
 
 func (a *app) challengeDownload() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "download NAME",
+		Use:   "download [NAME]",
 		Short: "Save a challenge's sample data, schema and file",
 		Long: `Save a challenge's public sample data, the schema of its records, and its challenge file, all proved
 against the ledger. With those, "tallyboard model check" works offline.`,
-		Args: cobra.ExactArgs(1),
 	}
+	name := challengeArgument(cmd)
 	out := cmd.Flags().StringP("out", "o", "", "the `FOLDER` to write to (default: the challenge's name)")
-	a.online(cmd, "", func(ctx context.Context, c *connection, args []string) error {
-		info, err := readChallenge(ctx, c, args[0])
+	a.online(cmd, "", func(ctx context.Context, c *connection, _ []string) error {
+		info, err := readChallenge(ctx, c, *name)
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
 func (a *app) final() *cobra.Command {
@@ -96,6 +97,9 @@ func readFinal(ctx context.Context, c *connection, challenge string) (*finalInfo
 		return info, nil
 	}
 	team, err := c.Team(ctx, c.key.Public())
+	if wire.ReasonOf(err) == wire.Reason_REASON_NOT_FOUND {
+		return info, nil // the key may be the organiser's, from a profile
+	}
 	entrant := ledger.EntrantOf(team, challenge)
 	info.Entered, info.Chosen = ledger.Entered(entrant), entrant.GetChosen() != 0
 	return info, err

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
@@ -14,6 +15,9 @@ func (a *app) keygen() *cobra.Command {
 	var api, ledger string
 	member := a.keygenFor("member", `Send the card to whoever runs "tallyboard consortium create".`,
 		func(key *identity.Key, name string) (*wire.Card, error) {
+			if api == ledger {
+				return nil, errors.New("--api and --ledger are the same; give each a port of its own")
+			}
 			card := key.MemberCard(name, api, ledger)
 			return card, identity.CheckMemberCard(card)
 		})

@@ -30,9 +30,9 @@ func (a *app) memberInit() *cobra.Command {
 	cfg := new(member.Config)
 	cmd := &cobra.Command{Use: "init", Short: "Write a member's settings", Args: cobra.NoArgs}
 	files := nodeFlags(cmd, "member")
-	cmd.Flags().StringVar(&cfg.APIListen, "api-listen", "", "the `HOST:PORT` to serve the API on (default: the card's)")
-	cmd.Flags().StringVar(&cfg.LedgerListen, "ledger-listen", "", "the `HOST:PORT` to run the ledger on (default: the card's)")
-	cmd.Flags().StringVar(&cfg.Web.Listen, "web-listen", "", "the `HOST:PORT` to serve the web pages on (default: none)")
+	cmd.Flags().Var((*address)(&cfg.APIListen), "api-listen", "the `HOST:PORT` to serve the API on (default: the card's)")
+	cmd.Flags().Var((*address)(&cfg.LedgerListen), "ledger-listen", "the `HOST:PORT` to run the ledger on (default: the card's)")
+	cmd.Flags().Var((*address)(&cfg.Web.Listen), "web-listen", "the `HOST:PORT` to serve the web pages on (default: none)")
 	join := cmd.Flags().String("join", "", "be a newcomer, with the card in this `FILE`: the node waits until a quorum runs \"member replace\"")
 	cmd.RunE = func(*cobra.Command, []string) error {
 		key, trust, err := files.read()

@@ -48,7 +48,7 @@ Giving the present value deals everyone fresh shares, and overrules a change tha
 	return a.approving(cmd, changePassed, func(ctx context.Context, c *connection, args []string) ([]*approval, error) {
 		threshold, err := strconv.ParseUint(args[0], 10, 16)
 		if err != nil {
-			return nil, fmt.Errorf("%q is not a number of members", args[0])
+			return nil, fmt.Errorf("%q is not a number of members; give one from f+1 to the quorum", args[0])
 		}
 		a.warnOfWeakness(len(c.trust.Cards()), int(threshold))
 		return changeRoster(ctx, c, "threshold "+args[0], func(change *wire.Change) { change.Threshold = uint32(threshold) })

@@ -34,6 +34,20 @@ func (a *app) logFlag(cmd *cobra.Command) func() *slog.Logger {
 	}
 }
 
+// address is a flag's HOST:PORT.
+type address string
+
+func (a *address) String() string { return string(*a) }
+func (*address) Type() string     { return "address" }
+
+func (a *address) Set(text string) error {
+	if _, _, err := net.SplitHostPort(text); err != nil {
+		return errors.New("give HOST:PORT, such as 127.0.0.1:7400")
+	}
+	*a = address(text)
+	return nil
+}
+
 // nodeFiles are the files that "member init" and "hospital init" are told about.
 type nodeFiles struct {
 	party            string
@@ -47,7 +61,7 @@ func nodeFlags(cmd *cobra.Command, party string) *nodeFiles {
 	requiredFlag(cmd, &f.key, "key", "the "+party+"'s key `FILE`")
 	requiredFlag(cmd, &f.trust, "trust", trustUsage)
 	cmd.Flags().StringVar(&f.data, "data", party+"-data", "the `FOLDER` for what the "+party+" keeps")
-	cmd.Flags().StringVar(&f.monitor, "monitor", "", "a private `HOST:PORT` at which to serve health and metrics")
+	cmd.Flags().Var((*address)(&f.monitor), "monitor", "a private `HOST:PORT` at which to serve health and metrics")
 	return f
 }
 
@@ -55,9 +69,6 @@ func nodeFlags(cmd *cobra.Command, party string) *nodeFiles {
 func (f *nodeFiles) read() (*identity.Key, *identity.Trust, error) {
 	if err := checkNew(*f.config); err != nil {
 		return nil, nil, err
-	}
-	if _, _, err := net.SplitHostPort(f.monitor); err != nil && f.monitor != "" {
-		return nil, nil, fmt.Errorf("--monitor takes HOST:PORT, such as 127.0.0.1:7402, not %q", f.monitor)
 	}
 	key, err := identity.ReadKey(f.key)
 	if err != nil {

@@ -40,7 +40,7 @@ func fillFlags(cmd *cobra.Command) error {
 		for _, source := range sources {
 			if value, origin := source(name); value != "" && !cmd.Flags().Changed(name) {
 				if err := cmd.Flags().Set(name, value); err != nil {
-					return fmt.Errorf("%s: %w", origin, err)
+					return explainFlag(cmd, fmt.Errorf("%s: %w", origin, err))
 				}
 			}
 		}
@@ -92,14 +92,4 @@ func challengeArgument(cmd *cobra.Command) *string {
 		return cobra.MaximumNArgs(1)(cmd, args)
 	}
 	return name
-}
-
-// explainMissing adds the other ways to give a flag that is required.
-func explainMissing(cmd *cobra.Command, err error) error {
-	for _, name := range fromEnvironment {
-		if strings.Contains(err.Error(), `"`+name+`"`) && cmd.Flags().Lookup("config") == nil {
-			return fmt.Errorf("%w; give --%s, or set %s, or keep it with \"tallyboard profile set NAME --%[2]s ...\"", err, name, variableFor(name))
-		}
-	}
-	return err
 }

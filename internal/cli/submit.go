@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -69,6 +70,12 @@ func waitFlags(cmd *cobra.Command) *waiting {
 	w := new(waiting)
 	cmd.Flags().BoolVar(&w.on, "wait", false, "wait for the score, however long it takes, then check and save its receipt")
 	cmd.Flags().StringVar(&w.receipt, "receipt", "", "with --wait, the `FILE` for the receipt (default CHALLENGE-NUMBER.receipt)")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if w.receipt != "" && !w.on {
+			return errors.New("there is no receipt until there is a score; add --wait, or leave out --receipt")
+		}
+		return nil
+	}
 	return w
 }
 

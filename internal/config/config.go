@@ -3,6 +3,7 @@ package config
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
@@ -15,11 +16,13 @@ import (
 // Read fills settings from a file, and refuses a key that settings has no place for.
 func Read(path string, settings any) error {
 	meta, err := toml.DecodeFile(path, settings)
-	if err != nil {
-		return fmt.Errorf("reading %s: %w", path, err)
+	if _, unread := errors.AsType[*fs.PathError](err); unread {
+		return err
+	} else if err != nil {
+		return fmt.Errorf("%s: %w; mend that line", path, err)
 	}
 	if unknown := meta.Undecoded(); len(unknown) > 0 {
-		return fmt.Errorf("%s: there is no setting %q; check its spelling", path, unknown[0].String())
+		return fmt.Errorf("%s: there is no setting %q; check its spelling, and that this is the right file", path, unknown[0].String())
 	}
 	return nil
 }

@@ -37,11 +37,15 @@ func TestGuides(t *testing.T) {
 	g.run("../api#A member's API", first)
 
 	g.run("organiser#Describe the challenge", organiser)
+	organiser.write("sample.csv", readmissions(0))
+	organiser.shell(`sed -i '1i sample = "sample.csv"\nfinal = true\ncloses = 2100-01-01T00:00:00Z' challenge.toml`)
 	g.send(filepath.Join(organiser.dir, "challenge.toml"))
+	g.send(filepath.Join(organiser.dir, "sample.csv"))
 	g.run("member#Admit a challenge", members[:2]...)
 	g.run("hospital#Make a key", hospitals...)
 	for i, h := range hospitals {
 		h.write("test.csv", readmissions(i+1))
+		h.write("final.csv", readmissions(i+11))
 		for _, m := range members[:2] {
 			g.run("member#Admit a hospital", m.saying("riverside", h.name))
 		}
@@ -62,7 +66,6 @@ func TestGuides(t *testing.T) {
 	g.run("organiser#Invite teams", organiser)
 	g.expect("organiser#Open it", organiser, `is open, with 5 hospitals and 200 records`)
 	team.write("model.onnx", byAge())
-	team.write("sample.csv", readmissions(0))
 	g.expect("team#Submit a file", team, `accuracy +1.0000`)
 	g.expect("team#Submit a file 2", team, `19 of 20`, `The receipt is valid`)
 	g.expect("hospital#Show that a report was true", riverside, `was true`)
@@ -75,6 +78,7 @@ func TestGuides(t *testing.T) {
 	first.awaitHealth("ready", http.StatusOK)
 	riverside.awaitHealth("ready", http.StatusOK)
 	g.expect("team#Submit from Python", team, `a forest`)
+	g.expect("team#Choose a model for the final", team, `submission 1, which you chose`)
 	g.expect("organiser#Publish the results", organiser, `is in order`)
 	g.run("organiser#Backup and recovery", organiser)
 	g.run("operations#Profiles and variables", organiser)

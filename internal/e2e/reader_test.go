@@ -82,14 +82,15 @@ type background struct {
 // parties returns readers who put their own name and addresses where the guides have the first one's.
 func (g *guides) parties(names ...string) (made []*party) {
 	for _, name := range names {
-		var addresses [3]string
+		var addresses [4]string
 		for i := range addresses {
 			var err error
 			addresses[i], err = g.ports.ClaimAddress()
 			ok(g.t, err)
 		}
 		made = append(made, &party{guides: g, name: name, dir: g.t.TempDir(), monitor: addresses[2], words: []string{
-			names[0] + ".example:7400", addresses[0], names[0] + ".example:7401", addresses[1], "127.0.0.1:7402", addresses[2], names[0], name,
+			names[0] + ".example:7400", addresses[0], names[0] + ".example:7401", addresses[1],
+			"127.0.0.1:7402", addresses[2], "127.0.0.1:7403", addresses[3], names[0], name,
 		}})
 	}
 	g.all = append(g.all, made...)

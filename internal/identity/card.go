@@ -80,7 +80,7 @@ func CheckMemberCard(card *wire.Card) error {
 func ReadCard(path string) (*wire.Card, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("reading a card: %w", err)
+		return nil, fmt.Errorf("reading a card (its owner makes it with \"tallyboard keygen\"): %w", err)
 	}
 	card := new(wire.Card)
 	// The parser's message is left out: it would quote a key file that was given by mistake.

@@ -99,7 +99,7 @@ func checkDistinct(cards []*wire.Card) error {
 func ReadTrust(path string) (*Trust, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("reading the trust file: %w", err)
+		return nil, fmt.Errorf("reading the trust file (a member can send you one): %w", err)
 	}
 	trust, err := ParseTrust(data)
 	if err != nil {
@@ -112,7 +112,7 @@ func ReadTrust(path string) (*Trust, error) {
 func ParseTrust(data []byte) (*Trust, error) {
 	genesis := new(wire.Genesis)
 	if err := protojson.Unmarshal(data, genesis); err != nil {
-		return nil, fmt.Errorf("not a trust file: %w", err)
+		return nil, fmt.Errorf("not a trust file (%w); give the trust.json that the members made", err)
 	}
 	return NewTrust(genesis)
 }

@@ -14,7 +14,7 @@ func Revoked(party *wire.Party) error {
 
 // TeamNamed returns the team with a name.
 func (v *View) TeamNamed(name string) (*wire.Team, error) {
-	return teams.find(v, name, "no team named %.60q has been invited", name)
+	return teams.find(v, name, "no team named %.60q has been invited; check the name on its card", name)
 }
 
 // activeTeam is Team for a key that wants to act. A revoked one still names its team in old receipts.
@@ -39,7 +39,7 @@ func (s *step) considerRevocation(r *wire.Revocation) (func(), error) {
 	party := parties.get(s.View, bytesID(r.Key))
 	switch role := party.GetRole(); {
 	case role != wire.Role_ROLE_HOSPITAL && role != wire.Role_ROLE_TEAM:
-		return nil, wire.Refuse(wire.Reason_REASON_NOT_FOUND, "this key is not a hospital's or a team's; a member is replaced, not revoked")
+		return nil, wire.Refuse(wire.Reason_REASON_NOT_FOUND, "this key is not a hospital's or a team's that the ledger knows, so there is nothing to revoke; a member is replaced")
 	case r.Successor != nil && role == wire.Role_ROLE_TEAM:
 		return s.considerNewTeamKey(party, r)
 	case r.Successor != nil:

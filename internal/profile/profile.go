@@ -57,7 +57,7 @@ func Load() (*File, error) {
 	}
 	f.Path, _ = filepath.Abs(f.Path) // so that the paths in it are saved as they are meant
 	if err := config.Read(f.Path, f); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w; mend that file, or remove it", err)
+		return nil, fmt.Errorf("reading the profiles: %w", err)
 	}
 	for _, p := range f.Profiles {
 		for _, path := range []*string{&p.Trust, &p.Key} {

@@ -92,7 +92,7 @@ func locate(wanted []column, header []string) ([]column, error) {
 	for i, c := range wanted {
 		index := slices.Index(header, c.name)
 		if index < 0 {
-			return nil, fmt.Errorf("there is no column named %q", c.name)
+			return nil, fmt.Errorf("there is no column named %q; name the columns as \"tallyboard challenge show\" does", c.name)
 		}
 		if slices.Contains(header[index+1:], c.name) {
 			return nil, fmt.Errorf("two columns are named %q", c.name)

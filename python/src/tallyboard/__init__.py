@@ -30,11 +30,13 @@ from tallyboard.errors import (
     TallyboardWarning,
     Unreachable,
 )
-from tallyboard.results import Challenge, Check, Score, Submission
+from tallyboard.results import Challenge, Check, Result, Score, Submission
 
 _default = Client()
 challenge = _default.challenge
 check = _default.check
+choose = _default.choose
+final = _default.final
 leaderboard = _default.leaderboard
 sample = _default.sample
 submit = _default.submit
@@ -53,6 +55,7 @@ __all__ = [
     "NotOpen",
     "QuotaExceeded",
     "Refused",
+    "Result",
     "Score",
     "SetupError",
     "StillPending",
@@ -62,6 +65,8 @@ __all__ = [
     "Unreachable",
     "challenge",
     "check",
+    "choose",
+    "final",
     "leaderboard",
     "sample",
     "submit",

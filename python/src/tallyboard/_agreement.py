@@ -15,13 +15,6 @@ _TOLERATED = 0.005
 _MOST_RECORDS = 5000
 
 
-def random_records(challenge: Challenge) -> pd.DataFrame:
-    """Returns the same records each time, with features of every usual size."""
-    random, shape = np.random.default_rng(0), (1000, len(challenge.features))
-    values = random.normal(0.5, 1, shape) * 10 ** random.uniform(-1, 2.5, shape)
-    return pd.DataFrame(values.round(2), columns=list(challenge.features))
-
-
 def require(fitted: Fitted, challenge: Challenge, sample: pd.DataFrame, trial: Callable[[pd.DataFrame], Check]) -> None:
     """Labels the sample with the library's own predictions. A trial of the converted model must get those right."""
     sample = sample.head(_MOST_RECORDS)

@@ -26,6 +26,7 @@ _ERRORS: dict[str | None, type[errors.TallyboardError]] = {
     "not_allowed": errors.NotAllowed,
     "not_found": errors.NotFound,
     "not_open": errors.NotOpen,
+    "closed": errors.NotOpen,
     "quota": errors.QuotaExceeded,
 }
 

@@ -11,7 +11,7 @@ from typing import Any, Literal, overload
 
 import pandas as pd
 
-from tallyboard import _agreement, _program
+from tallyboard import _agreement, _program, _samples
 from tallyboard.convert import Fitted
 from tallyboard.errors import BadModel, NotAllowed, NotFound, SetupError, StillPending
 from tallyboard.results import Challenge, Check, Score, Submission
@@ -47,7 +47,12 @@ class Client:
 
     def sample(self, challenge: str | None = None) -> pd.DataFrame:
         """Returns a challenge's public records. It raises NotFound if there are none."""
-        raise NotFound("no sample")
+        found = self.challenge(challenge)
+        if not found.raw["sample"]:
+            raise NotFound(f"{found.name} has no sample data; ask its organiser what to train on")
+        with tempfile.TemporaryDirectory() as folder:
+            _program.run(self._online("challenge download", found.name, out=folder))
+            return _samples.read(Path(folder, found.raw["sample"]["name"]), found)
 
     def check(self, model: Any, challenge: str | None = None, *, sample: pd.DataFrame | None = None) -> Check:
         """Runs admission, and a trial in the hospitals' sandbox, on this machine. It takes no quota."""
@@ -114,7 +119,7 @@ class Client:
 
     def wait(
         self,
-        submission: Submission | int,
+        submission: Submission | Score | int,
         *,
         receipt: FilePath | None = None,
         patience: float | None = None,
@@ -124,7 +129,7 @@ class Client:
 
         progress gets a line whenever the stage changes. After patience seconds, it raises StillPending.
         """
-        number = submission.number if isinstance(submission, Submission) else submission
+        number = _number(submission)
         try:
             checked = _program.run(self._online("status --wait", number, receipt=receipt), progress, patience)
         except TimeoutError:
@@ -139,14 +144,23 @@ class Client:
         checked = _program.run(_command("verify", receipt, trust=self.trust, profile=self.profile))
         return Score.from_json(checked, Path(receipt).absolute())
 
-    def leaderboard(self, challenge: str | None = None) -> pd.DataFrame:
+    def choose(self, submission: Submission | Score | int) -> None:
+        """Sends one of the team's submissions to its challenge's final, in place of the latest."""
+        _program.run(self._online("final choose", _number(submission), key=self.key))
+
+    def final(self, challenge: str | None = None) -> dict[str, int]:
+        """Returns, by team, the number under which its model is scored in the final. It is empty until the close."""
+        finalists = _program.run(self._online("final show", challenge=challenge))["finalists"]
+        return {finalist["team"]: finalist["tally"] for finalist in finalists if "tally" in finalist}
+
+    def leaderboard(self, challenge: str | None = None, *, final: bool = False) -> pd.DataFrame:
         """Returns every score with its metrics and their intervals, indexed by cohort and rank.
 
         Scores over different hospitals are measured on different patients, so a rank holds only within its
         cohort. Cohort 1 is the widest, and board.loc[1] is its ranking. A title that a spreadsheet might run
         has an apostrophe before it. A quorum signed these scores; wait(number) checks the proofs behind one.
         """
-        table = _program.output(self._online("leaderboard --csv", challenge=challenge))
+        table = _program.output(self._online("leaderboard --csv", challenge=challenge, final=final))
         board = pd.read_csv(
             io.BytesIO(table),
             dtype=dict.fromkeys(_WORDS, str),
@@ -171,15 +185,17 @@ class Client:
         if sample is None:
             try:
                 sample = self.sample(challenge.name)
-            except NotFound:
-                sample = _agreement.random_records(challenge)
-        _agreement.require(fitted, challenge, _complete(sample, challenge), lambda s: self._try(file, challenge, s))
+            except (NotFound, SetupError):
+                sample = _samples.at_random(challenge)
+        _samples.require_features(sample, challenge)
+        _agreement.require(fitted, challenge, sample, lambda labelled: self._try(file, challenge, labelled))
         return file
 
     def _try(self, file: Path, challenge: Challenge, sample: pd.DataFrame | None) -> Check:
         with tempfile.NamedTemporaryFile(suffix=".csv") as records:
             if sample is not None:
-                _complete(sample, challenge).to_csv(records.name, index=False)
+                _samples.require_features(sample, challenge)
+                sample.to_csv(records.name, index=False)
             given = None if sample is None else records.name
             return Check.from_json(
                 _program.run(self._online("model check", file, challenge=challenge.name, sample=given))
@@ -198,13 +214,9 @@ def _command(name: str, *arguments: object, **flags: object) -> list[str]:
     return [*name.split(), *given, "--", *map(_text, arguments)]
 
 
+def _number(submission: Submission | Score | int) -> int:
+    return submission.number if isinstance(submission, Submission | Score) else submission
+
+
 def _text(value: object) -> str:
     return os.fspath(value) if isinstance(value, os.PathLike) else str(value)
-
-
-def _complete(sample: pd.DataFrame, challenge: Challenge) -> pd.DataFrame:
-    if missing := [name for name in challenge.features if name not in getattr(sample, "columns", ())]:
-        raise SetupError(
-            f"the sample has no column {missing[0]}; give a DataFrame with every feature of {challenge.name}"
-        )
-    return sample

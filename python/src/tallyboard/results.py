@@ -1,10 +1,10 @@
 """What the consortium answers. Each result keeps the program's whole JSON in raw."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from datetime import datetime
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Literal, Self
 
 import pandas as pd
 
@@ -23,12 +23,22 @@ class Challenge:
     classes: tuple[str, ...]
     """With two, the second is the positive one."""
     rank_by: str
+    phase: Literal["upcoming", "open", "closed"]
+    closes: datetime | None
     raw: Json = field(repr=False)
 
     @classmethod
     def from_json(cls, raw: Json) -> Self:
         return cls(
-            raw["name"], raw["title"], tuple(raw["features"]), raw["label"], tuple(raw["classes"]), raw["rank_by"], raw
+            name=raw["name"],
+            title=raw["title"],
+            features=tuple(raw["features"]),
+            label=raw["label"],
+            classes=tuple(raw["classes"]),
+            rank_by=raw["rank_by"],
+            phase=raw["phase"],
+            closes=datetime.fromisoformat(raw["closes"]) if raw["closes"] else None,
+            raw=raw,
         )
 
 
@@ -67,18 +77,10 @@ class Submission:
 
 
 @dataclass(frozen=True, eq=False)
-class Score:
-    """A published score whose receipt has been checked in full."""
+class Result:
+    """The counts over some records, and the figures that follow from them."""
 
-    number: int
-    challenge: str
-    team: str
-    title: str
-    hospitals: tuple[str, ...]
-    """The cohort. Scores over different hospitals are measured on different patients."""
     records: int
-    coverage: float
-    """The share of all enrolled records that the score covers."""
     metrics: Mapping[str, float]
     """Those that are defined for these counts, by name."""
     intervals: Mapping[str, tuple[float, float]]
@@ -87,6 +89,23 @@ class Score:
     """Counts of records, with a row for each true class and a column for each predicted one."""
     histogram: pd.DataFrame | None
     """For two classes, counts by true class and by the upper edge of a bin of predicted risk."""
+
+
+@dataclass(frozen=True, eq=False)
+class Score(Result):
+    """A published score whose receipt has been checked in full."""
+
+    number: int
+    challenge: str
+    team: str
+    title: str
+    final: bool
+    hospitals: tuple[str, ...]
+    """The cohort. Scores over different hospitals are measured on different patients."""
+    coverage: float
+    """The share of all enrolled records that the score covers."""
+    subgroups: Mapping[tuple[str, str], Result]
+    """By column and value, if the challenge declares any."""
     inference_proved: bool
     """Whether hospitals proved that they ran the model. The score is then that of its integer form."""
     not_proved: tuple[str, ...]
@@ -97,17 +116,15 @@ class Score:
     def from_json(cls, checked: Json, receipt: Path) -> Self:
         raw = checked["score"]
         return cls(
+            **vars(_result(raw, raw["classes"])),
             number=raw["tally"],
             challenge=raw["challenge"],
             team=raw["team"],
             title=raw.get("title", ""),
+            final=raw["final"],
             hospitals=tuple(raw["hospitals"]),
-            records=raw["records"],
             coverage=raw["coverage"],
-            metrics=_figures(raw["metrics"]),
-            intervals={name: (low, high) for name, (low, high) in (raw["metrics"].get("intervals") or {}).items()},
-            matrix=_counts(raw["matrix"], raw["classes"], pd.Index(raw["classes"], name="predicted")),
-            histogram=_histogram(raw),
+            subgroups={(g["column"], g["value"]): _result(g, raw["classes"]) for g in raw.get("subgroups", [])},
             inference_proved=raw["inference_proved"],
             not_proved=tuple(checked["not_proved"]),
             receipt=receipt,
@@ -130,12 +147,16 @@ def _figures(metrics: Json) -> dict[str, float]:
     return {name: float(value) for name, value in metrics.items() if isinstance(value, int | float)}
 
 
-def _counts(rows: Sequence[Sequence[int]], classes: Sequence[str], columns: "pd.Index[Any]") -> pd.DataFrame:
-    return pd.DataFrame(list(rows), index=pd.Index(list(classes), name="true"), columns=columns)
+def _result(raw: Json, classes: list[str]) -> Result:
+    def counts(rows: list[list[int]], columns: "pd.Index[Any]") -> pd.DataFrame:
+        return pd.DataFrame(rows, index=pd.Index(classes, name="true"), columns=columns)
 
-
-def _histogram(raw: Json) -> pd.DataFrame | None:
-    if not (rows := raw.get("histogram")):
-        return None
-    bins = len(rows[0])
-    return _counts(rows, raw["classes"], pd.Index([(i + 1) / bins for i in range(bins)], name="risk"))
+    bins = len(raw["histogram"][0]) if "histogram" in raw else 0
+    edges = pd.Index([(i + 1) / bins for i in range(bins)], name="risk")
+    return Result(
+        records=raw["records"],
+        metrics=_figures(raw["metrics"]),
+        intervals={name: (low, high) for name, (low, high) in (raw["metrics"].get("intervals") or {}).items()},
+        matrix=counts(raw["matrix"], pd.Index(classes, name="predicted")),
+        histogram=counts(raw["histogram"], edges) if bins else None,
+    )

@@ -55,7 +55,8 @@ browser:
 
 test: lint runtime venv checker browser
 	go test -race $$(go list ./... | grep -v /internal/e2e)
-	$(MAKE) test-portable test-python test-e2e
+	$(MAKE) --jobs 2 --output-sync test-python example
+	$(MAKE) test-portable test-e2e
 
 # Members on different processors must agree, so the vectors also run without our assembly, and with AVX2 alone.
 .PHONY: test-portable
@@ -73,23 +74,28 @@ test-e2e: runtime venv checker browser
 
 # The Python package is tested as users get it: installed by pip, with the program inside.
 PACKAGE := .cache/package
-PYTEST = PYTHONPATH=$(abspath $(PACKAGE)) OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1 $(1)/bin/python -m pytest -q
-.PHONY: package wheel test-python test-pytorch
+WITH_PACKAGE := PYTHONPATH=$(abspath $(PACKAGE)) OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1
+.PHONY: package wheel example test-python test-pytorch
 package: venv
 	rm -rf $(PACKAGE)
 	$(VENV)/bin/pip install --quiet --disable-pip-version-check --no-deps --no-build-isolation --target $(PACKAGE) ./python
 
 test-python: package
-	$(VENV)/bin/ruff format --quiet --check python && $(VENV)/bin/ruff check --quiet python
+	$(VENV)/bin/ruff format --config python/pyproject.toml --quiet --check python examples
+	$(VENV)/bin/ruff check --config python/pyproject.toml --quiet python examples
 	cd python && $(abspath $(VENV))/bin/mypy
-	$(call PYTEST,$(VENV)) python
+	$(WITH_PACKAGE) $(VENV)/bin/python -m pytest -q python
+
+# A challenge on real data, from enrolment to the final ranking, with every count checked. It takes over a minute.
+example: package
+	$(WITH_PACKAGE) $(VENV)/bin/python examples/support/run.py
 
 # PyTorch takes several gigabytes, so it has an environment of its own.
 TORCH_VENV ?= .cache/torch
 test-pytorch: package
 	$(PYTHON) -m venv $(TORCH_VENV)
 	$(TORCH_VENV)/bin/pip install --quiet --disable-pip-version-check -r tools/requirements.txt torch==2.16.0 onnxscript==0.7.2
-	$(call PYTEST,$(TORCH_VENV)) python -m pytorch
+	$(WITH_PACKAGE) $(TORCH_VENV)/bin/python -m pytest -q python -m pytorch
 
 # For teams that have no Go: pip installs dist/*.whl on any Linux of this kind whose glibc is no older.
 wheel:

@@ -43,6 +43,8 @@ Figures are those of the day on which an entry was written. Start with the first
 | [metrics.md](metrics.md) | 95% intervals from counts alone, and whether they cover |
 | [subgroups.md](subgroups.md) | subgroups that no few hospitals hold alone |
 | [final.md](final.md) | closing a quiet ledger on time, and one cohort for a blind final |
+| [python.md](python.md) | a Python package with no verifier of its own, and converters that were silently wrong |
+| [operators.md](operators.md) | profiles, health, `doctor`, systemd units and guides that are run |
 | [training.md](training.md) | joint training as a chain of tallies, with differential privacy |
 
 | how we know that it works | |

@@ -95,8 +95,9 @@ func (a *app) await(ctx context.Context, c *connection, saved *client.Status, wa
 	latest.Score = receipt.Score
 	result := struct {
 		*client.Status
-		Receipt   string   `json:"receipt"`
-		NotProved []string `json:"not_proved"`
-	}{latest, checked.File, receipt.NotProved}
+		Receipt          string   `json:"receipt"`
+		InferenceChecked bool     `json:"inference_checked"`
+		NotProved        []string `json:"not_proved"`
+	}{latest, checked.File, receipt.InferenceChecked, receipt.NotProved}
 	return a.print(result, checked.write)
 }

@@ -76,6 +76,7 @@ func TestGuides(t *testing.T) {
 	g.expect("member#Start 2", members[1], `warn +reachability +3 of 4`, `st-marys: `)
 	g.run("member#Backup and recovery", first)
 	first.awaitHealth("ready", http.StatusOK)
+	first.awaitHealth("whole", http.StatusOK)
 	riverside.awaitHealth("ready", http.StatusOK)
 	g.expect("team#Submit from Python", team, `a forest`)
 	g.expect("team#Choose a model for the final", team, `submission 1, which you chose`)

@@ -3,6 +3,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+
 from consortium import Consortium, patients, running
 
 # A score with a proof of inference is that of an integer model, and these tests compare with floats.

@@ -6,12 +6,14 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from conftest import AS_FLOATS
-from consortium import Consortium, patients, running
+from sklearn.linear_model import LogisticRegression
 from sklearn.tree import DecisionTreeClassifier
 
 import tallyboard
 from tallyboard import _program
+
+from conftest import AS_FLOATS
+from consortium import Consortium, patients, running
 
 
 def tree(seed: int, depth: int = 3) -> Any:
@@ -57,7 +59,7 @@ def test_each_error_has_its_type_and_a_way_out(two: Consortium, monkeypatch: pyt
         (tallyboard.NotFound, "challenge list", lambda: team.leaderboard("nothing")),
         (tallyboard.NotFound, "no submission 999", lambda: team.wait(999)),
         (tallyboard.NotAllowed, "organiser", lambda: replace(team, key=stranger).submit(tree(1))),
-        (tallyboard.BadModel, "no file", lambda: team.submit("nowhere.onnx")),
+        (tallyboard.BadModel, "give the path of an ONNX file", lambda: team.submit("nowhere.onnx")),
         (tallyboard.BadModel, "not an ONNX model", lambda: team.submit(b"words")),
         (tallyboard.Unreachable, "doctor", lambda: replace(team, proxy="http://127.0.0.1:1", timeout=0.2).challenge()),
     ]
@@ -67,6 +69,25 @@ def test_each_error_has_its_type_and_a_way_out(two: Consortium, monkeypatch: pyt
     monkeypatch.setenv("TALLYBOARD_PROGRAM", "nowhere")
     with pytest.raises(tallyboard.SetupError, match="unset it"):
         team.challenge()
+
+
+def test_proofs_of_inference_are_checked_with_the_model(tmp_path: Path) -> None:
+    # Its scales are coarser than the random records on which the conversion is checked.
+    settings = "default_scale = { min = -100, max = 250, decimals = 1 }"
+    with running(tmp_path, patients(200, 2, 1), ["well", "ill"], settings) as up:
+        team, model = up.teams[0], tree(0, depth=5)
+        named = LogisticRegression().fit(up.records[["ward", "age"]], up.records.label.map({0: "well", 1: "ill"}))
+        assert team.check(named).inference_proved, "putting features and classes in order must not cost the proof"
+        with pytest.raises(tallyboard.NotFound, match="ask its organiser"):
+            team.sample()
+        assert team.check(model, sample=up.records).agreement == 1
+        score = team.submit(model)
+        assert score.matrix.to_numpy().tolist() == up.matrix(model.predict(up.records.drop(columns="label")))
+        assert score.inference_proved and score.inference_checked
+        assert "but for its proofs of inference" in repr(team.wait(score.number))
+        assert team.verify(score.receipt, tallyboard.to_onnx(model, team.challenge())).inference_checked
+        with pytest.raises(tallyboard.BadReceipt):
+            team.verify(score.receipt, tallyboard.to_onnx(tree(1), team.challenge()))
 
 
 def test_cohorts_are_ranked_apart_and_the_quota_ends(tmp_path: Path) -> None:

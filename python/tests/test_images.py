@@ -12,11 +12,13 @@ import onnx
 import onnx.parser
 import pandas as pd
 import pytest
-from consortium import Consortium, running
 from onnx.reference import ReferenceEvaluator
 from sklearn.datasets import load_digits
+from sklearn.tree import DecisionTreeClassifier
 
 import tallyboard
+
+from consortium import Consortium, running
 
 IMAGES, DIGITS = (array.astype("float32") for array in load_digits(return_X_y=True))
 IMAGES = IMAGES.reshape(-1, 1, 8, 8)
@@ -46,8 +48,17 @@ network (float[N, 1, 8, 8] x) => (float[N, 10] y) <int64[1] rest = {-1}, int64[1
 @pytest.fixture(scope="module")
 def digits(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Consortium]:
     records = pd.DataFrame(IMAGES[TEST].reshape(-1, 64)).add_prefix("p").assign(label=DIGITS[TEST].astype(int))
-    with running(tmp_path_factory.mktemp("digits"), records, list("0123456789"), "shape = [1, 8, 8]") as up:
+    folder = tmp_path_factory.mktemp("digits")
+    np.savez(folder / "sample.npz", images=IMAGES[TRAINING], label=DIGITS[TRAINING].astype(int))
+    with running(folder, records, list("0123456789"), 'shape = [1, 8, 8]\nsample = "sample.npz"') as up:
         yield up
+
+
+def test_a_table_model_takes_the_pixels_of_the_sample(digits: Consortium) -> None:
+    sample = digits.teams[0].sample()
+    model = DecisionTreeClassifier(max_depth=6, random_state=0).fit(sample.drop(columns="label"), sample.label)
+    predicted = model.predict(digits.records.drop(columns="label"))
+    assert digits.teams[0].submit(model).matrix.to_numpy().tolist() == digits.matrix(predicted)
 
 
 def test_the_operators_that_pytorch_exports(digits: Consortium) -> None:

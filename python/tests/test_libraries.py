@@ -12,7 +12,6 @@ import numpy as np
 import pandas as pd
 import pytest
 import xgboost
-from consortium import Consortium, patients
 from sklearn.calibration import CalibratedClassifierCV
 from sklearn.compose import make_column_transformer
 from sklearn.ensemble import HistGradientBoostingClassifier, RandomForestClassifier, VotingClassifier
@@ -27,6 +26,8 @@ from sklearn.svm import LinearSVC
 from sklearn.tree import DecisionTreeClassifier
 
 import tallyboard
+
+from consortium import Consortium, patients
 
 FEATURES = ["age", "ward", "creatinine", "heart rate"]
 SOME = ["creatinine", "ward", "age"]
@@ -52,18 +53,18 @@ def voting() -> Any:
     return VotingClassifier([("a", LogisticRegression()), ("b", lgb())], voting="soft", flatten_transform=False)
 
 
-# How to make each, which columns it is fitted on (None for an array), and whether its labels are names.
+# How to make each, the columns that it is fitted on (None for a 32-bit array), and whether its labels are names.
 ESTIMATORS: dict[str, tuple[Callable[[], Any], list[str] | None, bool]] = {
-    "logistic": (LogisticRegression, None, False),
+    "logistic": (LogisticRegression, FEATURES, False),
     "network": (
         lambda: make_pipeline(SimpleImputer(), StandardScaler(), MLPClassifier([8], random_state=0)),
         SOME,
         True,
     ),
     "columns by name": (lambda: make_pipeline(by_column(), LogisticRegression()), FEATURES[::-1], True),
-    "forest with tied votes": (lambda: RandomForestClassifier(random_state=0), None, False),
+    "forest with tied votes": (lambda: RandomForestClassifier(20, random_state=0), None, False),
     "forest with names": (lambda: RandomForestClassifier(20, random_state=0), SOME, True),
-    "histogram boosting": (lambda: HistGradientBoostingClassifier(max_iter=30), FEATURES, False),
+    "histogram boosting": (lambda: HistGradientBoostingClassifier(max_iter=30), None, False),
     "search": (lambda: GridSearchCV(DecisionTreeClassifier(random_state=0), {"max_depth": [2, 4]}), SOME, False),
     "calibrated": (lambda: CalibratedClassifierCV(LinearSVC(), cv=2), SOME, True),
     "voting": (voting, SOME, True),
@@ -98,7 +99,7 @@ def test_estimator(up: Consortium, kind: str) -> None:
     labels = np.array(classes) if named else np.arange(len(classes))
 
     def given(table: pd.DataFrame) -> Any:
-        return table[columns] if columns else table[FEATURES].to_numpy()
+        return table[columns] if columns else table[FEATURES].to_numpy("float32")
 
     model = make().fit(given(training), labels[training.label])
     predicted = [labels.tolist().index(label) for label in model.predict(given(up.records))]

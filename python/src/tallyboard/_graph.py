@@ -25,21 +25,36 @@ def feed(model: onnx.ModelProto, columns: Sequence[Sequence[int]], width: int) -
     graph.input.append(helper.make_tensor_value_info(records, TensorProto.FLOAT, [None, width]))
 
 
+def flatten(model: onnx.ModelProto, shape: Sequence[int]) -> None:
+    """Makes a graph that takes rows take images of this shape."""
+    graph, images = model.graph, _PREFIX + "images"
+    graph.node.insert(0, helper.make_node("Flatten", [images], [graph.input[0].name]))
+    del graph.input[:]
+    graph.input.append(helper.make_tensor_value_info(images, TensorProto.FLOAT, [None, *shape]))
+
+
 def relabel(model: onnx.ModelProto, places: Sequence[int]) -> None:
     """Makes the model's i-th class the challenge's class places[i], whatever the model calls it."""
     graph = model.graph
-    scores, best, label, ordered = graph.output[1].name, *(_PREFIX + name for name in ("best", "label", "scores"))
+    scores, kind = graph.output[1].name, graph.output[1].type.tensor_type.elem_type
+    best, label, ordered = (_PREFIX + name for name in ("best", "label", "scores"))
     for node in graph.node:
         _number_classes(node)
-    # The choice is made in the model's own order, since that is how it breaks ties.
-    graph.node.append(helper.make_node("ArgMax", [scores], [best], axis=1, keepdims=0))
-    graph.node.append(helper.make_node("Gather", [_constant(graph, label + "_places", places), best], [label]))
     graph.node.append(_gather(graph, scores, np.argsort(places).tolist(), ordered))
-    kind = graph.output[1].type.tensor_type.elem_type
     del graph.output[:]
-    graph.output.append(helper.make_tensor_value_info(label, TensorProto.INT64, [None]))
     graph.output.append(helper.make_tensor_value_info(ordered, kind, [None, len(places)]))
     _prune(graph)
+    # A tie goes to the first class in the model's own order. That takes a label, which no proof can follow.
+    if list(places) != sorted(places) and any(map(_counts_votes, graph.node)):
+        graph.node.append(helper.make_node("ArgMax", [scores], [best], axis=1, keepdims=0))
+        graph.node.append(helper.make_node("Gather", [_constant(graph, label + "_places", places), best], [label]))
+        graph.output.append(helper.make_tensor_value_info(label, TensorProto.INT64, [None]))
+
+
+def _counts_votes(node: onnx.NodeProto) -> bool:
+    """Reports whether a node's scores are shares of some count, so that two may well be equal."""
+    plain = any(a.name == "post_transform" and a.s == b"NONE" for a in node.attribute)
+    return node.op_type == "Equal" or (node.op_type == "TreeEnsembleClassifier" and plain)
 
 
 def _number_classes(node: onnx.NodeProto) -> None:

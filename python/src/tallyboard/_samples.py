@@ -30,6 +30,20 @@ def at_random(challenge: Challenge) -> pd.DataFrame:
     return pd.DataFrame(values.round(2), columns=list(challenge.features))
 
 
-def require_features(sample: pd.DataFrame, challenge: Challenge) -> None:
+def as_scored(sample: pd.DataFrame, challenge: Challenge) -> pd.DataFrame:
+    """Returns the records on the challenge's scales, if it has any: hospitals show a model nothing else."""
+    _require_features(sample, challenge)
+    scales = challenge.raw.get("scales", {})
+    return sample.assign(
+        **{name: sample[name].astype(float).clip(s["min"], s["max"]).round(s["decimals"]) for name, s in scales.items()}
+    )
+
+
+def as_csv(sample: pd.DataFrame, challenge: Challenge) -> bytes:
+    _require_features(sample, challenge)
+    return sample.to_csv(index=False).encode()
+
+
+def _require_features(sample: pd.DataFrame, challenge: Challenge) -> None:
     if missing := [name for name in challenge.features if name not in getattr(sample, "columns", ())]:
         raise SetupError(f"the sample has no column {missing[0]}; give a DataFrame with each feature of the challenge")

@@ -45,7 +45,7 @@ def _narrow(threshold: float) -> float:
 
 
 def keep_ties(model: onnx.ModelProto) -> None:
-    """Makes a forest's votes add up exactly. In 32 bits, 50 votes of 1/100 would be over one half."""
+    """Makes a forest's votes add up exactly. In 32 bits, 10 votes of 1/20 would be over one half."""
     for node in model.graph.node:
         attributes = {attribute.name: attribute for attribute in node.attribute}
         if node.op_type != "TreeEnsembleClassifier" or attributes["post_transform"].s != b"NONE":

@@ -4,7 +4,8 @@ import io
 import os
 import sys
 import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal, overload
@@ -17,6 +18,7 @@ from tallyboard.errors import BadModel, NotAllowed, NotFound, SetupError, StillP
 from tallyboard.results import Challenge, Check, Score, Submission
 
 FilePath = str | os.PathLike[str]
+OnnxFile = FilePath | bytes
 Progress = Callable[[str], None]
 
 _WORDS = ["team", "title", "submission", "model_sha256", "hospitals"]
@@ -47,18 +49,12 @@ class Client:
 
     def sample(self, challenge: str | None = None) -> pd.DataFrame:
         """Returns a challenge's public records. It raises NotFound if there are none."""
-        found = self.challenge(challenge)
-        if not found.raw["sample"]:
-            raise NotFound(f"{found.name} has no sample data; ask its organiser what to train on")
-        with tempfile.TemporaryDirectory() as folder:
-            _program.run(self._online("challenge download", found.name, out=folder))
-            return _samples.read(Path(folder, found.raw["sample"]["name"]), found)
+        return self._sample(self.challenge(challenge))
 
     def check(self, model: Any, challenge: str | None = None, *, sample: pd.DataFrame | None = None) -> Check:
         """Runs admission, and a trial in the hospitals' sandbox, on this machine. It takes no quota."""
-        with tempfile.TemporaryDirectory() as folder:
-            found = self.challenge(challenge)
-            return self._try(self._file(model, found, sample, Path(folder)), found, sample)
+        found = self.challenge(challenge)
+        return self._try(self._as_onnx(model, found, sample), found, sample)
 
     @overload
     def submit(
@@ -104,11 +100,11 @@ class Client:
         sample: by default the challenge's public records, or else random ones.
         """
         found = self.challenge(challenge)
-        with tempfile.TemporaryDirectory() as folder:
-            file = self._file(model, found, sample, Path(folder))
+        onnx = self._as_onnx(model, found, sample)
+        with _on_disk(onnx) as file:
             command = self._online("submit", file, challenge=found.name, title=title, key=self.key)
             try:
-                saved = Submission.from_json(_program.run(command))
+                saved = Submission.from_json(_program.run(command), onnx)
             except NotFound as unknown_team:
                 raise NotAllowed(str(unknown_team)) from None
         if not wait:
@@ -121,6 +117,7 @@ class Client:
         self,
         submission: Submission | Score | int,
         *,
+        model: OnnxFile | None = None,
         receipt: FilePath | None = None,
         patience: float | None = None,
         progress: Progress | None = to_stderr,
@@ -128,10 +125,15 @@ class Client:
         """Waits for a submission's score, checks its receipt and saves that, by default as CHALLENGE-NUMBER.receipt.
 
         progress gets a line whenever the stage changes. After patience seconds, it raises StillPending.
+        Proofs of inference are checked with the model, which a Submission brings with it.
         """
         number = _number(submission)
+        if model is None and isinstance(submission, Submission):
+            model = submission.model
         try:
-            checked = _program.run(self._online("status --wait", number, receipt=receipt), progress, patience)
+            with _on_disk(model) as file:
+                command = self._online("status --wait", number, receipt=receipt, model=file)
+                checked = _program.run(command, progress, patience)
         except TimeoutError:
             raise StillPending(number) from None
         except KeyboardInterrupt as interrupt:
@@ -139,9 +141,10 @@ class Client:
             raise
         return Score.from_json(checked, Path(checked["receipt"]).absolute())
 
-    def verify(self, receipt: FilePath) -> Score:
+    def verify(self, receipt: FilePath, model: OnnxFile | None = None) -> Score:
         """Checks a receipt offline, against the trust file alone. It raises BadReceipt if that fails."""
-        checked = _program.run(_command("verify", receipt, trust=self.trust, profile=self.profile))
+        with _on_disk(model) as file:
+            checked = _program.run(_command("verify", receipt, model=file, trust=self.trust, profile=self.profile))
         return Score.from_json(checked, Path(receipt).absolute())
 
     def choose(self, submission: Submission | Score | int) -> None:
@@ -170,36 +173,39 @@ class Client:
         ).fillna({"title": ""})
         return board.rename(columns={"tally": "number"}).set_index(["cohort", "rank"])
 
-    def _file(self, model: Any, challenge: Challenge, sample: pd.DataFrame | None, folder: Path) -> Path:
-        """Returns the path of the model's ONNX file, which it writes in the folder if need be."""
+    def _as_onnx(self, model: Any, challenge: Challenge, sample: pd.DataFrame | None) -> bytes:
+        if isinstance(model, bytes):
+            return model
+        if hasattr(model, "SerializeToString"):
+            return bytes(model.SerializeToString())
         if isinstance(model, str | os.PathLike):
-            if not Path(model).is_file():
-                raise BadModel(f"there is no file {model}; give the path of an ONNX file, or a fitted classifier")
-            return Path(model)
-        file = folder / "model.onnx"
-        if isinstance(model, bytes) or hasattr(model, "SerializeToString"):
-            file.write_bytes(model if isinstance(model, bytes) else model.SerializeToString())
-            return file
+            try:
+                return Path(model).read_bytes()
+            except OSError as error:
+                raise BadModel(f"{error}; give the path of an ONNX file, or a fitted classifier") from None
         fitted = Fitted(model, challenge)
-        file.write_bytes(fitted.export())
+        converted = fitted.export()
         if sample is None:
             try:
-                sample = self.sample(challenge.name)
+                sample = self._sample(challenge)
             except (NotFound, SetupError):
                 sample = _samples.at_random(challenge)
-        _samples.require_features(sample, challenge)
-        _agreement.require(fitted, challenge, sample, lambda labelled: self._try(file, challenge, labelled))
-        return file
+        sample = _samples.as_scored(sample, challenge)
+        _agreement.require(fitted, challenge, sample, lambda labelled: self._try(converted, challenge, labelled))
+        return converted
 
-    def _try(self, file: Path, challenge: Challenge, sample: pd.DataFrame | None) -> Check:
-        with tempfile.NamedTemporaryFile(suffix=".csv") as records:
-            if sample is not None:
-                _samples.require_features(sample, challenge)
-                sample.to_csv(records.name, index=False)
-            given = None if sample is None else records.name
-            return Check.from_json(
-                _program.run(self._online("model check", file, challenge=challenge.name, sample=given))
-            )
+    def _sample(self, challenge: Challenge) -> pd.DataFrame:
+        if not challenge.raw["sample"]:
+            raise NotFound(f"{challenge.name} has no sample data; ask its organiser what to train on")
+        with tempfile.TemporaryDirectory() as folder:
+            _program.run(self._online("challenge download", challenge.name, out=folder))
+            return _samples.read(Path(folder, challenge.raw["sample"]["name"]), challenge)
+
+    def _try(self, model: bytes, challenge: Challenge, sample: pd.DataFrame | None) -> Check:
+        table = None if sample is None else _samples.as_csv(sample, challenge)
+        with _on_disk(model) as file, _on_disk(table, "sample.csv") as records:
+            checked = _program.run(self._online("model check", file, challenge=challenge.name, sample=records))
+        return Check.from_json(checked)
 
     def _online(self, name: str, *arguments: object, **flags: object) -> list[str]:
         timeout = None if self.timeout is None else f"{self.timeout:f}s"
@@ -212,6 +218,17 @@ def _command(name: str, *arguments: object, **flags: object) -> list[str]:
     """No value can be taken for a flag, whatever it starts with."""
     given = [f"--{flag}={_text(value)}" for flag, value in flags.items() if value is not None]
     return [*name.split(), *given, "--", *map(_text, arguments)]
+
+
+@contextmanager
+def _on_disk(content: bytes | FilePath | None, name: str = "model.onnx") -> Iterator[FilePath | None]:
+    """Gives bytes a path for a while."""
+    if not isinstance(content, bytes):
+        yield content
+        return
+    with tempfile.TemporaryDirectory() as folder:
+        Path(folder, name).write_bytes(content)
+        yield Path(folder, name)
 
 
 def _number(submission: Submission | Score | int) -> int:

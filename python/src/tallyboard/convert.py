@@ -32,6 +32,7 @@ class Fitted:
     def __init__(self, model: Any, challenge: Challenge) -> None:
         self._model = _as_estimator(model)
         self._width = len(challenge.features)
+        self._shape = challenge.raw.get("shape", [])
         self._names = _feature_names(self._model)
         self._columns = _find_columns(self._model, self._names, challenge)
         self._features = [challenge.features[column] for column in self._columns]
@@ -56,6 +57,8 @@ class Fitted:
             raise ConversionError(f"cannot convert the model ({why}). Use standard steps, {_BY_HAND}") from error
         _trees.keep_ties(model)
         _graph.feed(model, list(inputs.values()), self._width)
+        if len(self._shape) > 1:
+            _graph.flatten(model, self._shape)
         if not self._classes == self._places == sorted(self._places):
             _graph.relabel(model, self._places)
         return _graph.serialise(model, _OPSET)

@@ -52,11 +52,16 @@ class Check:
     """About the nanoseconds that one core spends on a record."""
     metrics: Mapping[str, float]
     """Empty unless the sample had labels."""
+    inference_proved: bool
+    """Whether hospitals will prove that they ran it. What is scored, here too, is then its integer form."""
+    agreement: float | None
+    """The share of the sample to which that form gives the same class."""
     raw: Json = field(repr=False)
 
     @classmethod
     def from_json(cls, raw: Json) -> Self:
-        return cls(raw["bytes"], raw["cost"], _figures(raw["trial"].get("metrics", {})), raw)
+        figures, inference = _figures(raw["trial"].get("metrics", {})), raw["inference"]
+        return cls(raw["bytes"], raw["cost"], figures, inference["proved"], inference.get("agreement"), raw)
 
 
 @dataclass(frozen=True)
@@ -68,12 +73,14 @@ class Submission:
     stage: str
     quota_left: int
     quota_resets: datetime
+    model: bytes = field(repr=False)
+    """The ONNX file that was sent. Keep it: proofs of inference can be checked only with it."""
     raw: Json = field(repr=False)
 
     @classmethod
-    def from_json(cls, raw: Json) -> Self:
+    def from_json(cls, raw: Json, model: bytes) -> Self:
         resets = datetime.fromisoformat(raw["quota_resets"])
-        return cls(raw["tally"], raw["challenge"], raw["stage"], raw["quota_left"], resets, raw)
+        return cls(raw["tally"], raw["challenge"], raw["stage"], raw["quota_left"], resets, model, raw)
 
 
 @dataclass(frozen=True, eq=False)
@@ -93,7 +100,7 @@ class Result:
 
 @dataclass(frozen=True, eq=False)
 class Score(Result):
-    """A published score whose receipt has been checked in full."""
+    """A published score whose receipt has been checked."""
 
     number: int
     challenge: str
@@ -108,6 +115,8 @@ class Score(Result):
     """By column and value, if the challenge declares any."""
     inference_proved: bool
     """Whether hospitals proved that they ran the model. The score is then that of its integer form."""
+    inference_checked: bool
+    """Whether those proofs were checked here too, which takes the model. If not, a quorum vouches for them."""
     not_proved: tuple[str, ...]
     receipt: Path
     raw: Json
@@ -126,6 +135,7 @@ class Score(Result):
             coverage=raw["coverage"],
             subgroups={(g["column"], g["value"]): _result(g, raw["classes"]) for g in raw.get("subgroups", [])},
             inference_proved=raw["inference_proved"],
+            inference_checked=checked["inference_checked"],
             not_proved=tuple(checked["not_proved"]),
             receipt=receipt,
             raw=raw,
@@ -139,7 +149,10 @@ class Score(Result):
         for name, value in self.metrics.items():
             interval = "  ({:.4f} to {:.4f})".format(*self.intervals[name]) if name in self.intervals else ""
             lines.append(f"  {name:<18} {value:7.4f}{interval}")
-        lines.append(f"The receipt was checked in full, and is in {self.receipt}. What it does not prove:")
+        unchecked = self.inference_proved and not self.inference_checked
+        extent = "but for its proofs of inference, which need the model" if unchecked else "in full"
+        lines.append(f"Inference is {'proved' if self.inference_proved else 'not proved'}.")
+        lines.append(f"The receipt is in {self.receipt}, and was checked {extent}. What it does not prove:")
         return "\n".join(lines + [f"  - {limit}" for limit in self.not_proved])
 
 

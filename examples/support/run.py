@@ -1,0 +1,128 @@
+"""Runs a challenge on the SUPPORT study, from enrolment to the final ranking, and checks every published count.
+
+Usage: run.py [SECONDS until the close]
+"""
+
+import json
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import Any
+
+import pandas as pd
+from sklearn.ensemble import HistGradientBoostingClassifier, RandomForestClassifier
+from sklearn.linear_model import LogisticRegression
+from sklearn.neural_network import MLPClassifier
+from sklearn.pipeline import make_pipeline
+from sklearn.preprocessing import StandardScaler
+
+import tallyboard
+
+import data
+from checks import check_ranking, check_score
+
+CHALLENGE = "support"
+NOT_FEATURES = ["id", "sex", "outcome"]
+COLUMNS = ["team", "title", "auroc", "auroc_low", "auroc_high", "accuracy", "records", "inference_proved"]
+
+
+def train(public: pd.DataFrame) -> list[dict[str, Any]]:
+    """Returns each of three teams' models, by title."""
+    network = MLPClassifier([16], alpha=3, max_iter=500, random_state=0)
+    teams = [
+        {"logistic regression": make_pipeline(StandardScaler(), LogisticRegression())},
+        {"small network": make_pipeline(StandardScaler(), network)},
+        {
+            "random forest": RandomForestClassifier(max_depth=8, random_state=0),
+            "boosting, overfitted": HistGradientBoostingClassifier(learning_rate=0.5),
+        },
+    ]
+    x, y = public.drop(columns=NOT_FEATURES), public.outcome
+    return [{title: model.fit(x, y) for title, model in models.items()} for models in teams]
+
+
+def write_files(folder: Path, deal: data.Deal, closes: datetime) -> None:
+    (folder / "records/final").mkdir(parents=True)
+    for hospital in data.HOSPITALS:
+        test, final = deal.test[hospital], deal.final[hospital]
+        test.to_csv(folder / f"records/{hospital}.csv", index=False)
+        final.to_csv(folder / f"records/final/{hospital}.csv", index=False)
+        print(f"{hospital:6} {len(test):5} test records, {len(final):5} for the final, mean age {test.age.mean():.0f}")
+    deal.public.to_csv(folder / "sample.csv", index=False)
+    settings = Path(__file__).with_name("challenge.toml").read_text()
+    (folder / "challenge.toml").write_text(f"closes = {closes:%Y-%m-%dT%H:%M:%SZ}\n{settings}")
+
+
+@contextmanager
+def consortium(folder: Path) -> Iterator[dict[str, Any]]:
+    """Four members generate a key and admit the challenge, the hospitals enrol, and the organiser opens it."""
+    command = "tallyboard up --json --teams 3 --challenge-file challenge.toml --records-dir records"
+    with subprocess.Popen([sys.executable, "-m", *command.split()], cwd=folder, stdout=subprocess.PIPE) as up:
+        try:
+            assert up.stdout
+            about = json.loads(b"".join(iter(up.stdout.readline, b"}\n")) + b"}")
+            assert "error" not in about, about["error"]
+            yield about
+        finally:
+            up.terminate()
+
+
+def compete(teams: list[tallyboard.Client], models: list[dict[str, Any]], deal: data.Deal, folder: Path) -> None:
+    assert len(teams[0].sample(CHALLENGE)) == len(deal.public)
+    by_title = {title: model for own in models for title, model in own.items()}
+    saved = {
+        title: team.submit(model, CHALLENGE, title=title, wait=False)
+        for team, own in zip(teams, models, strict=True)
+        for title, model in own.items()
+    }
+    teams[2].choose(saved["random forest"])  # or its latest would go to the final
+
+    def check_scores(numbers: list[int], records: dict[str, pd.DataFrame], final: bool) -> pd.DataFrame:
+        scores = [teams[0].wait(number, receipt=folder / f"{number}.receipt", progress=None) for number in numbers]
+        for score in scores:
+            print(check_score(score, by_title[score.title], pd.concat(records.values()), teams[0]))
+        assert {score.inference_proved for score in scores} == {True, False}, "the example should show both"
+        board = teams[0].leaderboard(CHALLENGE, final=final)
+        check_ranking(board, scores)
+        print(board.loc[1, COLUMNS].to_string(float_format="{:.3f}".format))
+        return board
+
+    print("\nThe leaderboard")
+    check_scores([submission.number for submission in saved.values()], deal.test, final=False)
+
+    print(f"\nThe challenge closes at {teams[0].challenge(CHALLENGE).closes:%H:%M:%S} UTC.")
+    while not (finalists := teams[0].final(CHALLENGE)):
+        time.sleep(1)
+    try:
+        teams[0].submit(by_title["random forest"], CHALLENGE)
+        raise AssertionError("a submission was taken after the close")
+    except tallyboard.NotOpen as refusal:
+        print(f"A late submission is refused: {refusal}")
+
+    print("\nThe final, on records that no model has met")
+    board = check_scores(list(finalists.values()), deal.final, final=True)
+    assert sorted(board.title) == ["logistic regression", "random forest", "small network"]
+
+
+def main(seconds: float = 60) -> None:
+    deal = data.deal()
+    models = train(deal.public)
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        write_files(folder, deal, datetime.now(UTC) + timedelta(seconds=seconds))
+        with consortium(folder) as about:
+            print(f"Watch it at {about['pages'][0]}")
+            trust = folder / about["trust"]
+            teams = [tallyboard.Client(trust=trust, key=folder / key) for key in about["team_keys"]]
+            compete(teams, models, deal, folder)
+            print("\nThe audit of the whole ledger", flush=True)
+            subprocess.run([sys.executable, "-m", "tallyboard", "audit", "--trust", trust], check=True)
+
+
+if __name__ == "__main__":
+    main(*map(float, sys.argv[1:]))

@@ -121,13 +121,14 @@ func TestEachDefectIsFound(t *testing.T) {
 		"a due refusal":               {spoil: func(s *scene) { s.unsave(0, workload.RefusedOverQuota, overQuota) }},
 		"unknown before it was saved": {spoil: func(s *scene) { s.reads = []*read{{absent: true, answered: time.Minute}} }},
 
-		"a count off by one":     {spoil: func(s *scene) { s.attempts[0].score.Matrix[1][1]++ }, wrong: 1},
-		"a bin off by one":       {spoil: func(s *scene) { s.attempts[0].score.Histogram[1][1]++ }, wrong: 1},
-		"no histogram":           {spoil: func(s *scene) { s.attempts[0].score.Histogram = nil }, wrong: 1},
-		"another team's":         {spoil: func(s *scene) { s.attempts[0].score.Team = "other" }, wrong: 1},
-		"another model's":        {spoil: func(s *scene) { s.attempts[0].score.Model = "other" }, wrong: 1},
-		"more summed than named": {spoil: func(s *scene) { s.attempts[0].score.Hospitals = s.hospitals[:5] }, wrong: 1},
-		"a hospital named twice": {spoil: func(s *scene) { s.attempts[0].score.Hospitals = append(s.hospitals[:10:10], s.hospitals[0]) }, wrong: 1},
+		"a count off by one":       {spoil: func(s *scene) { s.attempts[0].score.Matrix[1][1]++ }, wrong: 1},
+		"a bin off by one":         {spoil: func(s *scene) { s.attempts[0].score.Histogram[1][1]++ }, wrong: 1},
+		"no histogram":             {spoil: func(s *scene) { s.attempts[0].score.Histogram = nil }, wrong: 1},
+		"a proof that nobody made": {spoil: func(s *scene) { s.attempts[0].score.InferenceProved = true }, wrong: 1},
+		"another team's":           {spoil: func(s *scene) { s.attempts[0].score.Team = "other" }, wrong: 1},
+		"another model's":          {spoil: func(s *scene) { s.attempts[0].score.Model = "other" }, wrong: 1},
+		"more summed than named":   {spoil: func(s *scene) { s.attempts[0].score.Hospitals = s.hospitals[:5] }, wrong: 1},
+		"a hospital named twice":   {spoil: func(s *scene) { s.attempts[0].score.Hospitals = append(s.hospitals[:10:10], s.hospitals[0]) }, wrong: 1},
 		"wrong, and its team never saw it": {spoil: func(s *scene) {
 			s.attempts[0].score.Matrix[0][0]++
 			s.attempts[0].score = nil

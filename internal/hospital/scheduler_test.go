@@ -123,3 +123,31 @@ func TestGateLosesNothing(t *testing.T) {
 	tickets[0].release()
 	want(0, 0, 1)
 }
+
+func TestLongProofsLeaveRoom(t *testing.T) {
+	s, now := newScheduler(4), turn{due: time.Now(), latest: time.Now()}
+	given := func(ticket *ticket) int {
+		select {
+		case <-ticket.admitted:
+			return ticket.held
+		default:
+			return 0
+		}
+	}
+	if first, second := s.queueForLongProof(now, time.Minute), s.queueForLongProof(now, time.Minute); given(first) != 1 || given(second) != 0 {
+		t.Fatal("long proofs do not go one at a time")
+	}
+	long := s.queueToProveInference(now, time.Minute)
+	if s.queueForLongProof(now, 10*time.Second) != nil {
+		t.Fatal("a short proof waits for the long one")
+	}
+	short := s.queueToProveInference(now, 10*time.Second)
+	if given(long) != 3 || given(short) != 1 {
+		t.Errorf("of 4 cores, the long proof has %d and the short one %d", given(long), given(short))
+	}
+	long.release()
+	short.release()
+	if alone := given(s.queueToProveInference(now, 10*time.Second)); alone != 4 {
+		t.Errorf("a proof on an idle machine has %d cores", alone)
+	}
+}

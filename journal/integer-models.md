@@ -44,6 +44,8 @@ Each hidden unit has its own exponent, which a ReLU lets through. That costs not
   product is.
 - The only function from libm that is needed is the logarithm of 1 to 63, for the edges of bins. We round it to 24 binary
   places, and a test shows that none is within 0.001 of a tie, which is some ten million times any library's error.
+- The 40 scikit-learn models gave the same integers on amd64, with GOAMD64=v3, and in WebAssembly under Node. The code
+  compiled for arm64 has no fused instruction; we did not run it there.
 - The ledger holds a digest of the result. If two builds did differ, a submission would not be saved, or a hospital would
   refuse it; no wrong count could follow.
 
@@ -53,3 +55,7 @@ Each hidden unit has its own exponent, which a ReLU lets through. That costs not
   win. Leaves are multiplied by the number of trees before they are rounded, and ties stay ties.
 - The risks of a two-class linear discriminant fell in scikit-learn's bin for 2% of records. The rule was right: skl2onnx
   writes a softmax over −z and z, which doubles the logit. The test now takes risks from the exported file.
+- We first scaled by powers of two alone, and passed every test above. Then we ran the tests on real processes with proofs
+  switched on, and their counts were off by about 1%. Their models are like a clinical points score: whole features, round
+  weights, and many records exactly on the threshold. A weight of 1 on thousandths is not a binary fraction, so rounding broke
+  those ties either way. Sums are now multiplied by the scales' power of ten first, which costs nothing and keeps such models exact.

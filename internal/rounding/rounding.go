@@ -1,8 +1,8 @@
 // Package rounding turns an admitted ONNX model into the integer model that is scored and proved,
 // or says why there is none. docs/models.md publishes the rule.
 //
-// [Convert] traces the graph into at most two layers of weighted sums, multiplies each layer by a
-// power of two, and rounds. Members, hospitals and whoever checks a receipt must get the same integers,
+// [Convert] traces the graph into at most two layers of weighted sums, scales each layer up,
+// and rounds. Members, hospitals and whoever checks a receipt must get the same integers,
 // so it uses only those operations on float64 that IEEE 754 fixes to the last bit, in a fixed order.
 package rounding
 
@@ -48,13 +48,15 @@ func Convert(m *model.Model, scales []*wire.Scale, bins int) (*intmodel.Model, e
 	}
 	integer := &intmodel.Model{Features: scale.Ranges(scales)}
 	var exponent int
-	switch features := featureInputs(scales); {
+	features, multiplier := featureInputs(scales)
+	switch {
 	case n.trees != nil:
+		multiplier = float64(len(n.trees))
 		exponent, err = n.roundTrees(integer)
 	case n.hidden != nil:
-		exponent, err = n.roundNetwork(integer, features)
+		exponent, err = n.roundNetwork(integer, features, multiplier)
 	default:
-		integer.Output, exponent, err = features.round(n.scores, features.bits()+firstLayerBits)
+		integer.Output, exponent, err = features.round(n.scores, multiplier, features.bits()+firstLayerBits)
 	}
 	if err != nil {
 		return nil, err
@@ -67,7 +69,7 @@ func Convert(m *model.Model, scales []*wire.Scale, bins int) (*intmodel.Model, e
 		return nil, err
 	}
 	if len(n.scores) == 1 && bins > 0 {
-		integer.Cuts = n.risk.cuts(bins, exponent, bounds.Scores[0])
+		integer.Cuts = n.risk.cuts(bins, multiplier, exponent, bounds.Scores[0])
 	}
 	return integer, nil
 }
@@ -76,16 +78,22 @@ func Convert(m *model.Model, scales []*wire.Scale, bins int) (*intmodel.Model, e
 type inputs []input
 
 type input struct {
-	step float64 // the real number that 1 stands for
+	step float64 // the real number that 1 stands for, times the multiplier
 	most float64 // the integer's greatest size
 }
 
-func featureInputs(scales []*wire.Scale) inputs {
+// featureInputs also returns the multiplier, a power of ten that makes every step whole. A points
+// score then has exact integer weights, and a record that is exactly on its threshold stays there.
+func featureInputs(scales []*wire.Scale) (_ inputs, multiplier float64) {
+	var decimals int32
+	for _, s := range scales {
+		decimals = max(decimals, s.Decimals)
+	}
 	in := make(inputs, len(scales))
 	for i, s := range scales {
-		in[i] = input{scale.Value(s, 1), float64(max(-s.Low, s.High))}
+		in[i] = input{math.Pow10(int(decimals - s.Decimals)), float64(max(-s.Low, s.High))}
 	}
-	return in
+	return in, math.Pow10(int(decimals))
 }
 
 // bits returns the length of the largest of the integers.
@@ -97,13 +105,13 @@ func (in inputs) bits() (most int) {
 	return most
 }
 
-// round returns integer units that are 2^exponent times the forms, with the greatest exponent
+// round returns integer units that are multiplier·2^exponent times the forms, with the greatest exponent
 // that keeps each within 2^bits before rounding.
-func (in inputs) round(forms []form, bits int) (units []intmodel.Unit, exponent int, err error) {
+func (in inputs) round(forms []form, multiplier float64, bits int) (units []intmodel.Unit, exponent int, err error) {
 	weights, largest := make([][]float64, len(forms)), 0.0
 	for j, f := range forms {
 		weights[j] = f.dense(len(in))
-		bound := math.Abs(f.bias)
+		bound := math.Abs(float64(f.bias * multiplier))
 		for i := range in {
 			weights[j][i] = float64(weights[j][i] * in[i].step)
 			bound += float64(math.Abs(weights[j][i]) * in[i].most)
@@ -114,7 +122,7 @@ func (in inputs) round(forms []form, bits int) (units []intmodel.Unit, exponent 
 		return nil, 0, err
 	}
 	for j, f := range forms {
-		units = append(units, intmodel.Unit{Weights: nearestAll(weights[j], exponent), Bias: nearest(f.bias, exponent)})
+		units = append(units, intmodel.Unit{Weights: nearestAll(weights[j], exponent), Bias: nearest(f.bias*multiplier, exponent)})
 	}
 	return units, exponent, nil
 }
@@ -140,7 +148,7 @@ func nearestAll(xs []float64, exponent int) []int64 {
 }
 
 // roundNetwork gives each hidden unit an exponent of its own, which passes through its ReLU.
-func (n *network) roundNetwork(integer *intmodel.Model, features inputs) (exponent int, err error) {
+func (n *network) roundNetwork(integer *intmodel.Model, features inputs, multiplier float64) (exponent int, err error) {
 	if len(n.hidden) > intmodel.MaxHidden {
 		return 0, fmt.Errorf("it has %d hidden units, and the most is %d", len(n.hidden), intmodel.MaxHidden)
 	}
@@ -149,7 +157,7 @@ func (n *network) roundNetwork(integer *intmodel.Model, features inputs) (expone
 	integer.Shift = sumBits - kept
 	activations := make(inputs, len(n.hidden))
 	for j := range n.hidden {
-		units, exponent, err := features.round(n.hidden[j:j+1], sumBits)
+		units, exponent, err := features.round(n.hidden[j:j+1], multiplier, sumBits)
 		if err != nil {
 			return 0, err
 		}
@@ -160,7 +168,7 @@ func (n *network) roundNetwork(integer *intmodel.Model, features inputs) (expone
 			activations[j].step = 0 // or its idle bits would count against those of the others
 		}
 	}
-	integer.Output, exponent, err = activations.round(n.scores, kept+secondLayerBits)
+	integer.Output, exponent, err = activations.round(n.scores, multiplier, kept+secondLayerBits)
 	return exponent, err
 }
 
@@ -170,7 +178,7 @@ func isZero(f form) bool {
 
 // cuts returns the integer margins at which the risk passes each edge between bins. As for
 // any model, the middle one is where the class changes, and the others stay on their side of it.
-func (r risk) cuts(bins, exponent int, margins intmodel.Interval) []int64 {
+func (r risk) cuts(bins int, multiplier float64, exponent int, margins intmodel.Interval) []int64 {
 	cuts := make([]int64, bins-1)
 	for k := 1; k < bins; k++ {
 		var cut float64
@@ -179,7 +187,7 @@ func (r risk) cuts(bins, exponent int, margins intmodel.Interval) []int64 {
 			if r.logit {
 				edge = logarithm(k) - logarithm(bins-k)
 			}
-			cut = math.Floor(math.Ldexp((edge-r.offset)/r.slope, exponent))
+			cut = math.Floor(math.Ldexp((edge-r.offset)/r.slope*multiplier, exponent))
 		}
 		if 2*k <= bins {
 			cut = min(cut, 0)

@@ -49,16 +49,17 @@ func convert(file []byte, bins int) (*intmodel.Model, error) {
 	return Convert(must(model.Admit(file, model.Task{Shape: []int{2}, Classes: 2})), scales, bins)
 }
 
-// The numbers here were worked out by hand from docs/models.md. The bound is 1 + 0.05·80 + 0.0025·400 = 6,
-// which is below 2^3, and 400 has 9 bits, so the exponent is 9 + 24 − 3 = 30.
+// The numbers here were worked out by hand from docs/models.md. The multiplier is 100, so the weights are 3 (or a little
+// more, in a float32) and −0.25, and the bias 100. The bound is about 100 + 3·80 + 0.25·400 = 440, which is below 2^9.
+// The largest integer, 400, has 9 bits, so the exponent is 9 + 24 − 9 = 24.
 func TestThePublishedRule(t *testing.T) {
 	got := must(convert(file(func(g graph) string {
-		return g.op("Sigmoid", g.op("Add", g.op("MatMul", g.x, g.matrix(2, 0.5, -0.25)), g.list(1)))
+		return g.op("Sigmoid", g.op("Add", g.op("MatMul", g.x, g.matrix(2, 0.3, -0.25)), g.list(1)))
 	}), 4))
-	const ln3 = 18431656 << 6 // ln 3 · 2^24 is 18431656.2
+	const ln3 = 18431656 * 100 // ln 3 · 2^24 is 18431656.2
 	want := &intmodel.Model{
 		Features: []intmodel.Range{{Min: -80, Max: 80}, {Min: 0, Max: 400}},
-		Output:   []intmodel.Unit{{Weights: []int64{53687091, -2684355}, Bias: 1 << 30}},
+		Output:   []intmodel.Unit{{Weights: []int64{3<<24 + 2, -1 << 22}, Bias: 100 << 24}},
 		Cuts:     []int64{-ln3, 0, ln3},
 	}
 	if !reflect.DeepEqual(got, want) {
@@ -66,6 +67,19 @@ func TestThePublishedRule(t *testing.T) {
 	}
 	if nearest(0.625, 2) != 2 || nearest(0.875, 2) != 4 || nearest(-0.625, 2) != -2 {
 		t.Error("a tie does not go to the even integer")
+	}
+}
+
+func TestAPointsScoreKeepsItsTies(t *testing.T) {
+	integer := must(convert(file(func(g graph) string {
+		return g.op("Sigmoid", g.op("Add", g.op("MatMul", g.x, g.matrix(2, 1, 3)), g.list(-7)))
+	}), 0))
+	for a := range 9 {
+		for b := range 5 {
+			if class := outcomeOf(t, integer.Evaluator(), scales, []float32{float32(a), float32(b)}); class == 1 != (a+3*b > 7) {
+				t.Errorf("%d points give class %d", a+3*b, class)
+			}
+		}
 	}
 }
 

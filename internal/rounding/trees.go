@@ -164,7 +164,7 @@ func (s step) oneSum(sum form) ([]element, error) {
 	return marked(linear, nil, []form{sum.times(-1).plus(1), sum}), nil
 }
 
-// roundTrees also multiplies the scores by the number of trees. A forest that votes has leaves of one
+// roundTrees has the number of trees as its multiplier. A forest that votes has leaves of one
 // over that number, and these then become whole, so that a tie stays a tie.
 func (n *network) roundTrees(integer *intmodel.Model) (exponent int, err error) {
 	count, largest := float64(len(n.trees)), 0.0
@@ -204,6 +204,5 @@ func (n *network) roundTrees(integer *intmodel.Model) (exponent int, err error) 
 		}
 		integer.Trees = append(integer.Trees, rounded)
 	}
-	n.risk.slope /= count
 	return exponent, nil
 }

@@ -145,7 +145,7 @@ func pick(s step) (row []element, err error) {
 				return nil, errors.New("it numbers its classes other than 0, 1 and so on")
 			}
 		}
-		return indices.row, nil
+		return indices.row, s.spend(len(from.constant))
 	}
 	for _, index := range indices.constant {
 		row = append(row, from.row[(int(index)+len(from.row))%len(from.row)])

@@ -1,6 +1,7 @@
 package rounding
 
 import (
+	"errors"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -177,5 +178,23 @@ func TestOtherModelsAreRefusedWithTheReason(t *testing.T) {
 		if _, err := convert(file(build), 64); err == nil || !strings.Contains(err.Error(), reason) {
 			t.Errorf("want %q, got %v", reason, err)
 		}
+	}
+}
+
+// The file holds the list once, and tracing reads all of it for each look-up.
+func TestLookingUpLabelsCountsAsWork(t *testing.T) {
+	_, err := convert(file(func(g graph) string {
+		classes, lookUps := make([]float32, 10_000), make([]string, 1000)
+		for i := range classes {
+			classes[i] = float32(i)
+		}
+		list, label := g.list(classes...), g.Op("ArgMax", []string{g.x}, onnx.Int("axis", 1))
+		for i := range lookUps {
+			lookUps[i] = g.op("Gather", list, label)
+		}
+		return g.op("MatMul", g.Op("Concat", lookUps, onnx.Int("axis", 1)), g.matrix(1000, make([]float32, 2000)...))
+	}), 0)
+	if !errors.Is(err, errTooMuch) {
+		t.Error(err)
 	}
 }

@@ -58,4 +58,5 @@ Figures are those of the day on which an entry was written. Start with the first
 | [end-to-end-tests.md](end-to-end-tests.md) | tests on real processes, and whether they can fail |
 | [ledger-review.md](ledger-review.md) | a second reading of the ledger's rules, and the bugs that it found |
 | [protocol-review.md](protocol-review.md) | a second verifier, written from the protocol document alone |
+| [inference-review.md](inference-review.md) | attacks on the proof of inference, first from its text alone and then on its code |
 | [bugs.md](bugs.md) | each bug that got past its author, how it was found, and the fix |

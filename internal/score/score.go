@@ -56,7 +56,31 @@ type Subgroup struct {
 }
 
 // Of returns the score in a row of a board, given the panel that it was scored on.
-func Of(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (_ *Score, err error) {
+func Of(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Score, error) {
+	s, err := describe(spec, panel, row)
+	if err == nil {
+		s.Result, s.Subgroups, err = Read(spec, row.Counts)
+	}
+	return s, err
+}
+
+// Overall is [Of] without the subgroups, each of which costs as much time as the rest.
+func Overall(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Score, error) {
+	s, err := describe(spec, panel, row)
+	if err != nil {
+		return nil, err
+	}
+	parts, err := ledger.Layout(spec).Split(row.Counts)
+	if err != nil {
+		return nil, err
+	}
+	s.Matrix, s.Histogram = parts[0].Matrix, parts[0].Histogram
+	s.Metrics, err = metrics.Compute(s.Matrix, s.Histogram)
+	return s, err
+}
+
+// describe fills in all but the results.
+func describe(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Score, error) {
 	s := &Score{
 		Submission: hex.EncodeToString(row.Id),
 		Tally:      row.Tally,
@@ -84,8 +108,7 @@ func Of(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (_ *Score, e
 		enrolled += seat.Records
 	}
 	s.Coverage = float64(s.Records) / float64(max(enrolled, 1))
-	s.Result, s.Subgroups, err = Read(spec, row.Counts)
-	return s, err
+	return s, nil
 }
 
 // Read returns the results in the opened counts of a challenge.

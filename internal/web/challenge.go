@@ -60,6 +60,17 @@ func summarise(v *ledger.View, name string, final bool) (*summary, error) {
 	return c, err
 }
 
+// onChallenge is for the addresses that name a challenge, or its final.
+func (s *Site) onChallenge(final bool, build func(*visit, *summary) (*response, error)) handler {
+	return s.current(func(v *visit) (*response, error) {
+		c, err := summarise(v.view, v.PathValue("name"), final)
+		if err != nil {
+			return nil, err
+		}
+		return build(v, c)
+	})
+}
+
 func whenSet(timeMs int64) string {
 	if timeMs == 0 {
 		return ""
@@ -97,11 +108,7 @@ func (s *Site) challenges(v *visit) (*response, error) {
 // shownFeatures keeps an image's pixels from filling the page. The schema has them all.
 const shownFeatures = 100
 
-func (s *Site) about(v *visit) (*response, error) {
-	c, err := summarise(v.view, v.PathValue("name"), false)
-	if err != nil {
-		return nil, err
-	}
+func (s *Site) about(v *visit, c *summary) (*response, error) {
 	c.Tab = "about"
 	data := struct {
 		*summary
@@ -111,19 +118,11 @@ func (s *Site) about(v *visit) (*response, error) {
 	return s.render(v, page{Template: "about", Title: c.Heading(), Section: "challenges", Live: true, Data: data})
 }
 
-func schema(v *visit) (*response, error) {
-	c, err := summarise(v.view, v.PathValue("name"), false)
-	if err != nil {
-		return nil, err
-	}
+func schema(_ *visit, c *summary) (*response, error) {
 	return text("application/json", challenge.TableSchema(c.ChallengeSpec)).savedAs("schema.json"), nil
 }
 
-func sample(v *visit) (*response, error) {
-	c, err := summarise(v.view, v.PathValue("name"), false)
-	if err != nil {
-		return nil, err
-	}
+func sample(v *visit, c *summary) (*response, error) {
 	file, err := ledger.JoinSample(c.ChallengeSpec, v.view.SamplePart)
 	if err != nil {
 		return nil, orNotFound(err, "The ledger has no sample data for this challenge. Ask its organiser.")

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -38,10 +39,12 @@ func TestALargeBoard(t *testing.T) {
 	if slices.Sort(rows); len(slices.Compact(rows)) != n {
 		t.Errorf("the pages do not show each of the %d scores once", n)
 	}
+	began := time.Now()
 	if lines := strings.Count(m.get("/challenges/flu/leaderboard.csv", http.StatusOK).body, "\n"); lines != n+1 {
 		t.Errorf("the CSV has %d lines", lines)
 	}
 	if *scores > 0 {
+		t.Logf("the first CSV took %v", time.Since(began))
 		for range 5 {
 			t.Run("new member, new browser", func(t *testing.T) { timeLoads(t, newMember(t, m.Consortium)) })
 		}
@@ -71,6 +74,8 @@ func largeBoard(t *testing.T, n, hospitals int) *member {
 	}
 	spec := m.Spec("flu")
 	spec.Bins, spec.RankBy = largeBins, "auroc"
+	spec.Groupings = []*wire.Grouping{{Column: "sex", Values: []string{"f", "m"}}, {Column: "age", Values: []string{"young", "middle", "old"}}}
+	spec.MinSubgroupRecords = 5
 	m.Launch(spec, slices.Repeat([]uint64{largeRecords}, hospitals), teams...)
 	for i, team := range teams {
 		offers, numbers := &wire.Vouch{ClockMs: m.At.TimeMs}, []uint64{}
@@ -84,15 +89,18 @@ func largeBoard(t *testing.T, n, hospitals int) *member {
 	return m
 }
 
-// madeUpCounts are those of a model of random skill.
+// madeUpCounts are those of a model of random skill: over all records, and then for each subgroup.
 func madeUpCounts(seed uint64, records int) []uint64 {
-	random, counts := rand.New(rand.NewPCG(seed, 0)), make([]uint64, 4+2*largeBins)
+	const part = 4 + 2*largeBins
+	random, counts := rand.New(rand.NewPCG(seed, 0)), make([]uint64, 6*part)
 	skill := random.Float64()
 	for i := range records {
 		label := i % 2
 		bin := int(largeBins / (1 + math.Exp(-random.NormFloat64()-skill*float64(2*label-1))))
-		counts[2*label+2*bin/largeBins]++
-		counts[4+label*largeBins+bin]++
+		for _, group := range []int{0, 1 + i/2%2, 3 + i%3} {
+			counts[group*part+2*label+2*bin/largeBins]++
+			counts[group*part+4+label*largeBins+bin]++
+		}
 	}
 	return counts
 }

@@ -89,7 +89,11 @@ func (l *leaderboard) With(name, value string) string { return with(l.request, n
 // Param returns a parameter of the page's address.
 func (l *leaderboard) Param(name string) string { return l.request.URL.Query().Get(name) }
 
-func (s *Site) leaderboard(v *visit, c *summary, b *standings) (*response, error) {
+func (s *Site) leaderboard(v *visit, c *summary) (*response, error) {
+	b, err := s.standingsOf(v.view, c, false)
+	if err != nil {
+		return nil, err
+	}
 	l := &leaderboard{summary: c, Columns: companions(c), NotProved: b.NotProved, request: v.Request}
 	l.All, l.Search = l.Param("show") == "all", strings.TrimSpace(l.Param("q"))
 	if c.Tab = "leaderboard"; c.Final {
@@ -145,21 +149,3 @@ func (l *leaderboard) matching(scores []board.Ranked) []board.Ranked {
 func mentions(s *score.Score, words string) bool {
 	return strings.Contains(s.Team, words) || strings.Contains(strings.ToLower(s.Title), words)
 }
-
-// onBoard is for the addresses of a challenge's board, or of its final's.
-func (s *Site) onBoard(final bool, build func(*visit, *summary, *standings) (*response, error)) handler {
-	return s.current(func(v *visit) (*response, error) {
-		c, err := summarise(v.view, v.PathValue("name"), final)
-		if err != nil {
-			return nil, err
-		}
-		b, err := s.standingsOf(v.view, c)
-		if err != nil {
-			return nil, err
-		}
-		return build(v, c, b)
-	})
-}
-
-func exportCSV(_ *visit, _ *summary, b *standings) (*response, error)  { return b.csv() }
-func exportJSON(_ *visit, _ *summary, b *standings) (*response, error) { return b.json() }

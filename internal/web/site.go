@@ -46,7 +46,7 @@ type Site struct {
 	busy      func() *response // made once, so that turning a visitor away costs nothing
 
 	// Only the request whose turn it is touches these.
-	boards map[string]*standings
+	boards map[standingsKey]*standings
 	index  index
 }
 
@@ -55,14 +55,14 @@ func New(name string, trust *identity.Trust, member Member, log *slog.Logger) *S
 	s := &Site{
 		name: name, trust: trust, member: member, log: log, mux: http.NewServeMux(),
 		limits: newLimits(), confirmer: &confirmer{confirm: member.Confirm}, cache: newCache(),
-		boards: map[string]*standings{}, index: index{teams: map[string]activity{}},
+		boards: map[standingsKey]*standings{}, index: index{teams: map[string]activity{}},
 	}
 	s.busy = sync.OnceValue(func() *response { return s.problemPage(errBusy).unpacked() })
 	for pattern, handler := range map[string]handler{
 		"/{$}":                           s.current(s.challenges),
-		"/challenges/{name}/about":       s.current(s.about),
-		"/challenges/{name}/schema.json": s.current(schema),
-		"/challenges/{name}/sample":      s.current(sample),
+		"/challenges/{name}/about":       s.onChallenge(false, s.about),
+		"/challenges/{name}/schema.json": s.onChallenge(false, schema),
+		"/challenges/{name}/sample":      s.onChallenge(false, sample),
 		"/teams":                         s.current(s.teams),
 		"/teams/{name}":                  s.current(s.team),
 		"/submissions/{number}":          s.evenIfBehind(s.submission),
@@ -79,9 +79,9 @@ func New(name string, trust *identity.Trust, member Member, log *slog.Logger) *S
 		s.handle(pattern, handler)
 	}
 	for pattern, final := range map[string]bool{"/challenges/{name}": false, "/challenges/{name}/final": true} {
-		s.handle(pattern, s.onBoard(final, s.leaderboard))
-		s.handle(pattern+"/leaderboard.csv", s.onBoard(final, exportCSV))
-		s.handle(pattern+"/leaderboard.json", s.onBoard(final, exportJSON))
+		s.handle(pattern, s.onChallenge(final, s.leaderboard))
+		s.handle(pattern+"/leaderboard.csv", s.onChallenge(final, s.export(asCSV)))
+		s.handle(pattern+"/leaderboard.json", s.onChallenge(final, s.export(asJSON)))
 	}
 	return s
 }

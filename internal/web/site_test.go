@@ -78,6 +78,7 @@ func TestEveryLinkWorksAndNoTextBecomesMarkup(t *testing.T) {
 	if file := m.get("/challenges/flu/sample", http.StatusOK); file.body != hostile || !strings.HasPrefix(file.Header.Get("Content-Disposition"), "attachment") {
 		t.Errorf("the sample is %q, with the header %v", file.body, file.Header)
 	}
+	m.says("/challenges/flu/leaderboard.json", http.StatusOK, `"subgroups":[{`) // which the pages before it did not work out
 	if csv := m.get("/challenges/flu/leaderboard.csv", http.StatusOK).body; !strings.Contains(csv, `"'=1+1`) {
 		t.Errorf("a title could run as a formula:\n%s", csv)
 	}

@@ -1,12 +1,9 @@
 package web
 
 import (
-	"bytes"
 	"encoding/hex"
-	"io"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/tallyboard/tallyboard/internal/board"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -14,12 +11,18 @@ import (
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
-// standings is a challenge's board, ranked once for all visitors. A new score makes a new one.
+// standings is a board, ranked once for all visitors.
 type standings struct {
 	*board.Board
-	cohorts   []*cohort
-	seats     int
-	csv, json func() (*response, error)
+	seats   int
+	cohorts []*cohort
+	files   map[format]*response // those exported so far
+}
+
+// standingsKey names a board. Pages show no subgroups, and leave working those out to whoever exports.
+type standingsKey struct {
+	board     string
+	subgroups bool
 }
 
 // cohort is a group of a board.
@@ -31,17 +34,34 @@ type cohort struct {
 }
 
 // standingsOf reads only the rows that are new since the last call.
-func (s *Site) standingsOf(v *ledger.View, c *summary) (*standings, error) {
+func (s *Site) standingsOf(v *ledger.View, c *summary, subgroups bool) (_ *standings, err error) {
 	var scores []*score.Score
-	name := ledger.BoardName(c.Name, c.Final)
+	key := standingsKey{ledger.BoardName(c.Name, c.Final), subgroups && len(c.Groupings) > 0}
 	// A latecomer changes the coverage of every score.
-	if known := s.boards[name]; known != nil && known.seats == len(c.panel.Seats) {
+	if known := s.boards[key]; known != nil && known.seats == len(c.panel.Seats) {
 		if scores = known.Scores; uint64(len(scores)) == c.Scores {
 			return known, nil
 		}
 	}
+	if scores, err = appendScores(scores, v, c, key); err != nil {
+		return nil, err
+	}
+	b := &standings{Board: board.New(c.ChallengeSpec, scores), seats: len(c.panel.Seats), files: map[format]*response{}}
+	b.Final, b.Height = c.Final, v.At().Height
+	for _, group := range b.Groups {
+		b.cohorts = append(b.cohorts, cohortOf(group, c.Hospitals))
+	}
+	s.boards[key] = b
+	return b, nil
+}
+
+func appendScores(scores []*score.Score, v *ledger.View, c *summary, key standingsKey) ([]*score.Score, error) {
+	scoreOf := score.Overall
+	if key.subgroups {
+		scoreOf = score.Of
+	}
 	for n := uint64(len(scores)); n < c.Scores; n++ {
-		encoded, err := v.EncodedRow(name, n)
+		encoded, err := v.EncodedRow(key.board, n)
 		if err != nil {
 			return nil, err
 		}
@@ -49,33 +69,17 @@ func (s *Site) standingsOf(v *ledger.View, c *summary) (*standings, error) {
 		if err != nil {
 			return nil, err
 		}
-		next, err := score.Of(c.ChallengeSpec, c.panel, row)
+		next, err := scoreOf(c.ChallengeSpec, c.panel, row)
 		if err != nil {
 			return nil, err
 		}
-		// Most scores have the same hospitals as the one before, and the names would be much of their memory.
+		// Most scores have the same hospitals as the one before, so they can share the list.
 		if n > 0 && slices.Equal(next.Hospitals, scores[n-1].Hospitals) {
 			next.Hospitals = scores[n-1].Hospitals
 		}
 		scores = append(scores, next)
 	}
-	b := &standings{Board: board.New(c.ChallengeSpec, scores), seats: len(c.panel.Seats)}
-	b.Final, b.Height = c.Final, v.At().Height
-	file := strings.ReplaceAll(name, "/", "-")
-	b.csv, b.json = export(file+".csv", "text/csv", b.WriteCSV), export(file+".json", "application/json", b.WriteJSON)
-	for _, group := range b.Groups {
-		b.cohorts = append(b.cohorts, cohortOf(group, c.Hospitals))
-	}
-	s.boards[name] = b
-	return b, nil
-}
-
-func export(name, mediaType string, write func(io.Writer) error) func() (*response, error) {
-	return sync.OnceValues(func() (*response, error) {
-		var content bytes.Buffer
-		err := write(&content)
-		return text(mediaType, content.Bytes()).savedAs(name), err
-	})
+	return scores, nil
 }
 
 func cohortOf(group board.Group, enrolled []string) *cohort {

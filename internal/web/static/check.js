@@ -134,7 +134,7 @@ function describe(form, proved) {
     score ? [score.final ? "In the final, as submission" : "Submission", score.tally] : ["Training job", proved.job],
     ["Model’s SHA-256", subject.model_sha256],
     ["Covers", `${subject.records.toLocaleString("en")} records in ${subject.hospitals.length} hospitals`],
-    ["Hospitals", subject.hospitals.join(", ")],
+    ["Hospitals", subject.hospitals.toSorted().join(", ")],
   ];
   if (score) facts.push(["Inference", proved.inference_checked ? "Proved, and checked here" : score.inference_proved ? "Proved, on a quorum’s word" : "Not proved"]);
   for (const [name, value] of Object.entries(score?.metrics ?? {})) {

@@ -1,0 +1,39 @@
+package chart
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func TestAKnownHistogramIsDrawnWhereItBelongs(t *testing.T) {
+	// Above a risk of 50%, 1 of 4 negatives and 3 of 4 positives are flagged.
+	c := CurvesOf([][]uint64{{3, 1}, {1, 3}})
+	for name, pair := range map[string][2]string{
+		"ROC":         {c.ROC.Lines[0].Points, "48,256 113,70 308,8"},
+		"calibration": {c.Calibration.Lines[0].Points, "113,194 243,70"},
+		"decision":    {c.Decision.Lines[0].Points, "48,8 178,118.2"}, // 50 and 25 for each 100, on a scale from -6.25 to 50
+	} {
+		if pair[0] != pair[1] {
+			t.Errorf("the %s curve is %s, and not %s", name, pair[0], pair[1])
+		}
+	}
+}
+
+func TestAnyHistogramGivesNumbersOrNoCurves(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		bins := 2 * rapid.IntRange(1, 32).Draw(t, "half")
+		row := rapid.SliceOfN(rapid.SampledFrom([]uint64{0, 0, 0, 1, 7, 2_000_000}), bins, bins)
+		c := CurvesOf([][]uint64{row.Draw(t, "negatives"), row.Draw(t, "positives")})
+		if c == nil {
+			return
+		}
+		for _, chart := range []*Chart{c.ROC, c.Calibration, c.Decision} {
+			if all := fmt.Sprint(*chart); strings.Contains(all, "NaN") || strings.Contains(all, "Inf") || len(chart.YTicks) < 2 || len(chart.YTicks) > 8 {
+				t.Fatal(all)
+			}
+		}
+	})
+}

@@ -54,7 +54,7 @@ func TestALargeBoard(t *testing.T) {
 func timeLoads(t *testing.T, m *member) {
 	server, browser := httptest.NewServer(m.site), webtest.Start(t)
 	defer server.Close()
-	for _, query := range []string{"?show=all", "", "?show=all&page=100", "?show=all&q=team-7"} {
+	for _, query := range []string{"?show=all", "", "?show=all&page=100", "?show=all&q=team-0"} {
 		browser.Open(server.URL + "/challenges/flu" + query)
 		browser.Await("tbody", "team-")
 		t.Logf("%-20s %s", query, webtest.Eval[string](browser, `new Promise((resolve) => new PerformanceObserver((seen) => {

@@ -42,6 +42,7 @@ Figures are those of the day on which an entry was written. Start with the first
 | [hospital.md](hospital.md) | the hospital's order of work, its memory and its audit |
 | [report-cost.md](report-cost.md) | where a report's CPU time went, and how much came back |
 | [client.md](client.md) | a client that trusts no one member |
+| [web.md](web.md) | a live board that costs a member little, and the verifier in a browser |
 | [metrics.md](metrics.md) | 95% intervals from counts alone, and whether they cover |
 | [subgroups.md](subgroups.md) | subgroups that no few hospitals hold alone |
 | [final.md](final.md) | closing a quiet ledger on time, and one cohort for a blind final |

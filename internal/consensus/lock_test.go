@@ -65,3 +65,27 @@ func TestARecalledLockGivesWayOnlyToALaterQuorumOfPrevotes(t *testing.T) {
 		t.Error("it did not follow consensus to a later lock")
 	}
 }
+
+// By the second start its disk has a later vote, and still nothing of the lock.
+func TestARecalledLockOutlastsAnotherRestart(t *testing.T) {
+	key, disk := identity.NewKey(), newDisk(t)
+	lock := vote(openSigner(t, newDisk(t), key), 10, 1, precommit, 'A')
+	s := openSigner(t, disk, key)
+	s.Recall([][]byte{lock}, 9)
+	latest := vote(s, 10, 2, precommit, 0)
+
+	s = openSigner(t, disk, key)
+	if s.Recall([][]byte{latest, lock}, 9) {
+		t.Error("it took the disk for an old one again")
+	}
+	if vote(s, 10, 3, prevote, 'B') != nil || vote(s, 10, 3, prevote, 'A') == nil {
+		t.Error("it has forgotten its lock")
+	}
+
+	// A later lock of its own is on the disk, and takes the place of the recalled one.
+	vote(s, 10, 4, precommit, 'B')
+	s = openSigner(t, disk, key)
+	if s.Recall([][]byte{lock}, 9); vote(s, 10, 5, prevote, 'B') == nil {
+		t.Error("it went back to an earlier lock")
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/vfs"
+	cmtconsensus "github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/types"
 	"google.golang.org/protobuf/proto"
 
@@ -62,6 +63,7 @@ type site struct {
 
 	signed uint64      // the height of its last checkpoint
 	voted  *types.Vote // its last
+	locked *types.Vote // its last precommit for a block
 }
 
 func (g *grid) runUntilCut(syncs int64) {
@@ -117,6 +119,7 @@ func (s *site) start(id uint32) *wire.Member {
 		DB: s.db, Dir: s.t.TempDir(), Listen: socket.Addr().String(), Key: key, Signer: signer, Trust: s.Trust,
 		Log: slog.New(slog.DiscardHandler), RoundTrip: time.Second, Fail: func(err error) { s.t.Error(err) },
 	}, s.replica))
+	s.checkLock(id)
 	votes := ledgertest.Must(s.node.node.EventBus().SubscribeUnbuffered(s.t.Context(), "test", types.EventQueryVote))
 	go func(dark chan struct{}) {
 		for {
@@ -131,6 +134,20 @@ func (s *site) start(id uint32) *wire.Member {
 	card := proto.CloneOf(s.Trust.Genesis.Members[id])
 	card.LedgerAddress = socket.Addr().String()
 	return &wire.Member{Id: id, Card: card}
+}
+
+// checkLock wants consensus, which has heard from nobody yet, to be locked as its last precommit said.
+func (s *site) checkLock(id uint32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	round := ledgertest.Must(s.node.node.ConfigureRPC()).ConsensusState.(*cmtconsensus.State).GetRoundState()
+	if s.locked == nil || s.locked.Height != round.Height {
+		return
+	}
+	// Only a quorum's prevotes in a later round undo a lock.
+	if quorumRound, _ := round.Votes.POLInfo(); round.LockedRound < s.locked.Round && quorumRound <= s.locked.Round {
+		s.t.Errorf("member %d has forgotten its lock, %v", id, s.locked)
+	}
 }
 
 func (s *site) stop() {
@@ -154,7 +171,9 @@ func (g *grid) hear(vote *types.Vote, dark chan struct{}) {
 	}
 	g.votes[name] = vote.BlockID
 	if s := g.sites[voter(g.Trust.Roster(), vote.ValidatorAddress).Id]; s.voted == nil || positionOf(vote).after(positionOf(s.voted)) {
-		s.voted = vote
+		if s.voted = vote; isLock(vote) {
+			s.locked = vote
+		}
 	}
 }
 

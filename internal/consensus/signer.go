@@ -110,17 +110,24 @@ func (s *Signer) Decided() uint64 { return uint64(max(s.last.At.Height, s.spent.
 // It reports whether the disk had forgotten any of those votes. Call it before Start.
 func (s *Signer) Recall(votes [][]byte, decided uint64) (forgotten bool) {
 	s.spent = after(decided)
+	var locked position
+	if own, err := decodeVote(s.last.Lock); err == nil {
+		locked = positionOf(own)
+	}
 	for _, data := range votes {
 		vote, err := decodeVote(data)
-		if err != nil || vote.Verify(s.chain, s.key.PubKey()) != nil || !positionOf(vote).after(s.last.At) {
+		if err != nil || vote.Verify(s.chain, s.key.PubKey()) != nil {
 			continue
 		}
-		forgotten = true
-		if positionOf(vote).after(s.spent) {
-			s.spent = positionOf(vote)
+		at := positionOf(vote)
+		// A disk that an earlier start found empty may have later votes by now, and still lack the lock.
+		if isLock(vote) && at.after(locked) {
+			s.lock, locked = newLock(vote), at
 		}
-		if isLock(vote) && (s.lock == nil || positionOf(vote).after(positionOf(s.lock.Vote))) {
-			s.lock = newLock(vote)
+		if at.after(s.last.At) {
+			if forgotten = true; at.after(s.spent) {
+				s.spent = at
+			}
 		}
 	}
 	return forgotten

@@ -19,6 +19,7 @@ type checker struct {
 	good     []string                  // the reports whose proofs would hold
 	vouchers map[string][]uint32       // of each body, as ordered
 	cells    map[string][][]int        // by panel, worked out from the cohorts
+	cohorts  map[string][]seats        // by panel
 	before   map[string]cohort.History // of each panel, as the last seal that was checked left it
 	after    map[uint64]cohort.History // by tally, as the ledger says that each seal of this block left it
 	changed  map[string]bool           // the panels with patches that this block's seals have changed so far
@@ -169,7 +170,10 @@ func (w *world) checkSeal(t *wire.Tally) {
 	// The cohort must cover as much as rule 6 would allow with every healthy hospital's report in.
 	rule := w.rule(t.Panel)
 	in := func(seat int) bool { return slices.Contains(t.Seal.Cohort, uint32(seat)) }
-	best := w.dueCohort(rule, t.Panel, func(seat int) bool { return in(seat) || asked(seat) && w.hospitals[seat].isHealthy() })
+	available := func(seat int) bool { return in(seat) || asked(seat) && w.hospitals[seat].isHealthy() }
+	history := w.historyBefore(t.Panel)
+	best, _, _ := rule.Choose(history, available)
+	w.checkAgainstTwin(t, history, available)
 	w.followSeal(t)
 	var lost int64
 	for _, seat := range best {
@@ -226,15 +230,36 @@ func (w *world) checkHistory(panel string) {
 
 func sameSets(a, b [][]int) bool { return slices.EqualFunc(a, b, slices.Equal) }
 
-// dueCohort returns the cohort that the next seal could have had. Until a panel has a patch, its cells follow
+// historyBefore returns what the next seal starts from. Until a panel has a patch, its cells follow
 // from its cohorts. After that they are the ledger's word, and the audit's record checks that they are safe.
-func (w *world) dueCohort(rule cohort.Rule, panel string, available func(seat int) bool) []int {
+func (w *world) historyBefore(panel string) cohort.History {
 	before := w.before[panel]
 	if len(before.Patches) == 0 {
 		before.Cells = w.cells[panel]
 	}
-	seats, _, _ := rule.Choose(before, available)
-	return seats
+	return before
+}
+
+// checkAgainstTwin also holds a seal to the earlier cohorts, which rest on nobody's word about cells and patches.
+func (w *world) checkAgainstTwin(t *wire.Tally, history cohort.History, available func(seat int) bool) {
+	plain := twin(w.rule(t.Panel).Records)
+	var sealed, absent seats
+	for seat := range plain {
+		if slices.Contains(t.Seal.Cohort, uint32(seat)) {
+			sealed |= 1 << seat
+		} else if !available(seat) {
+			absent |= 1 << seat
+		}
+	}
+	most := plain.covers(history, absent)
+	for _, earlier := range w.cohorts[t.Panel] {
+		if earlier&absent == 0 {
+			most = max(most, plain.records(earlier))
+		}
+	}
+	w.require(plain.records(sealed) >= most, "tally %d is sealed on %v, with %d records, and could have had %d: %v of %v without %b",
+		t.Number, t.Seal.Cohort, plain.records(sealed), most, history, plain, absent)
+	w.cohorts[t.Panel] = append(w.cohorts[t.Panel], sealed)
 }
 
 func (w *world) rule(panel string) cohort.Rule {

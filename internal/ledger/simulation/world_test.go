@@ -122,7 +122,7 @@ func newWorld(seed uint64, k kind) *world {
 	}
 	s := startOf(members, hospitals, k)
 	w.Consortium, w.healAt = s.c.Clone(), 15+w.rand.IntN(45)
-	w.checker = checker{record: audit.NewRecord(), vouchers: map[string][]uint32{}, cells: map[string][][]int{}, before: map[string]cohort.History{}, stages: map[uint64]int{}, spent: map[uint32]uint64{}}
+	w.checker = checker{record: audit.NewRecord(), vouchers: map[string][]uint32{}, cells: map[string][][]int{}, cohorts: map[string][]seats{}, before: map[string]cohort.History{}, stages: map[uint64]int{}, spent: map[uint32]uint64{}}
 	for _, outcome := range s.history {
 		w.observe(outcome)
 	}

@@ -1,0 +1,87 @@
+package simulation
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/cohort"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+)
+
+// A twin is rule 6 as docs/architecture.md words it, by brute force. It shares no code with package cohort,
+// so a cohort that is too small shows even when that package is what made it so. It holds each seat's records.
+type twin []uint64
+
+// seats has a bit for each seat.
+type seats uint64
+
+func seatsOf(list []int) (s seats) {
+	for _, seat := range list {
+		s |= 1 << seat
+	}
+	return s
+}
+
+func (t twin) weigh(s seats) (total, largest uint64) {
+	for ; s != 0; s &= s - 1 {
+		records := t[bits.TrailingZeros64(uint64(s))]
+		total, largest = total+records, max(largest, records)
+	}
+	return total, largest
+}
+
+func (t twin) records(s seats) uint64 {
+	total, _ := t.weigh(s)
+	return total
+}
+
+// hides reports whether s has K seats, of which none holds more than so many parts of the records.
+func (t twin) hides(s seats, parts, of uint64) bool {
+	total, largest := t.weigh(s)
+	return bits.OnesCount64(uint64(s)) >= ledger.MinHospitals && of*largest <= parts*total
+}
+
+// covers returns the most records that a cohort without the absent can hold, with no new patch.
+func (t twin) covers(h cohort.History, absent seats) (most uint64) {
+	everyone, cut := seatsOf(slices.Concat(h.Cells...)), seatsOf(slices.Concat(h.Patches...))
+	var parts []seats
+	for _, list := range h.Cells {
+		cell := seatsOf(list)
+		if cell&absent != 0 && cell&cut == 0 {
+			cell = t.cheapestPart(cell, cell&absent)
+		}
+		parts = append(parts, cell)
+	}
+	for chosen := range 1 << len(h.Patches) {
+		var patched seats
+		for i, patch := range h.Patches {
+			if chosen>>i&1 == 1 {
+				patched |= seatsOf(patch)
+			}
+		}
+		out := patched
+		for _, part := range parts {
+			if part&absent&^patched != 0 {
+				out |= part
+			}
+		}
+		most = max(most, t.records(everyone&^out))
+	}
+	return most
+}
+
+// cheapestPart returns the part of a cell that must leave with the absent. A split that keeps to 5/7 is preferred.
+func (t twin) cheapestPart(cell, absent seats) seats {
+	for _, limit := range [][2]uint64{{5, 7}, {3, 4}} {
+		best := cell
+		for kept := cell &^ absent; kept != 0; kept = (kept - 1) & cell &^ absent {
+			if out := cell &^ kept; t.hides(kept, limit[0], limit[1]) && t.hides(out, limit[0], limit[1]) && t.records(out) < t.records(best) {
+				best = out
+			}
+		}
+		if best != cell {
+			return best
+		}
+	}
+	return cell
+}

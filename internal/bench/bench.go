@@ -152,7 +152,7 @@ func (r *run) play(ctx context.Context, c *local.Consortium, models []modelFile)
 	if err != nil {
 		return nil, nil, err
 	}
-	watcher, err := r.watch(ctx, c, start)
+	watcher, err := r.watch(ctx, c, models, start)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -209,7 +209,7 @@ func (r *run) startClock(ctx context.Context) (time.Time, error) {
 func (r *run) count(ctx context.Context, h *history, questions []player.Question) (answers [][]clear.Result, _ error) {
 	statuses, err := r.announce(ctx, player.Notice{Stage: player.Counting, Questions: questions})
 	for _, s := range statuses {
-		answers, h.record.Findings = append(answers, s.Answers), append(h.record.Findings, s.Leaks...)
+		answers, h.record.Findings = append(answers, s.Answers), append(h.record.Findings, s.Findings...)
 		for _, crash := range s.Crashes {
 			h.found(checker.NoCrash, crash)
 		}

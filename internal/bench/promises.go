@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -13,8 +14,13 @@ import (
 )
 
 // watch starts the checker. It runs in this process, so it counts in the clients' CPU time.
-func (r *run) watch(ctx context.Context, c *local.Consortium, start time.Time) (*checker.Watcher, error) {
-	setting := checker.Setting{Trust: c.Trust, Plan: r.plan, World: r.world}
+func (r *run) watch(ctx context.Context, c *local.Consortium, models []modelFile, start time.Time) (*checker.Watcher, error) {
+	setting := checker.Setting{Trust: c.Trust, Plan: r.plan, World: r.world, Model: func(hash []byte) []byte {
+		if i := slices.IndexFunc(models, func(m modelFile) bool { return bytes.Equal(m.hash[:], hash) }); i >= 0 {
+			return r.world.Model(i)
+		}
+		return nil
+	}}
 	if checker.NeedsTeam(r.plan.Workload) {
 		setting.Team = c.Teams[r.plan.Teams.Count].Key
 	}
@@ -46,7 +52,14 @@ func (h *history) brokenPromises() (broken []string) {
 	}
 	for _, a := range h.attempts {
 		if a.sent != 0 {
-			record.Calls = append(record.Calls, a.asCall(at))
+			call := a.asCall(at)
+			call.Model = h.attempts[a.Original].Model
+			record.Calls = append(record.Calls, call)
+		}
+	}
+	for _, job := range h.jobs {
+		if job.sent != 0 {
+			record.Jobs = append(record.Jobs, checker.JobCall{Job: job.id, Sent: at(job.sent), Checked: at(job.checked)})
 		}
 	}
 	for _, r := range h.reads {
@@ -60,7 +73,7 @@ func (h *history) brokenPromises() (broken []string) {
 	for submission, versions := range h.shown.versions {
 		for _, s := range versions {
 			counts := slices.Concat(slices.Concat(s.Matrix, s.Histogram)...)
-			record.Shown = append(record.Shown, checker.Shown{Submission: submission, Hospitals: s.Hospitals, Counts: counts})
+			record.Shown = append(record.Shown, checker.Shown{Submission: submission, Hospitals: s.Hospitals, Counts: counts, InferenceProved: s.InferenceProved})
 		}
 	}
 	for _, finding := range record.Check() {

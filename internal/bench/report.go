@@ -83,10 +83,11 @@ func (r *Report) Err() error {
 // maxDrain is how long the work that faults have left may take.
 const maxDrain = 60 * time.Second
 
-// Unfinished returns an error if an arrival never got its answer, or the last fault took too long to get over.
+// Unfinished returns an error if an arrival never got its answer, a job did not finish, or the last fault took too long to get over.
 func (r *Report) Unfinished() error {
-	if r.Pending+len(r.unscored) > 0 || r.Drained > Figure(maxDrain.Seconds()) {
-		return fmt.Errorf("the run did not finish its work: %d pending, %d never scored, drained after %s", r.Pending, len(r.unscored), r.Drained.show(1, " s"))
+	if r.Pending+len(r.unscored)+len(r.untrained) > 0 || r.Drained > Figure(maxDrain.Seconds()) {
+		return fmt.Errorf("the run did not finish its work: %d pending, %d never scored, %d never trained, drained after %s",
+			r.Pending, len(r.unscored), len(r.untrained), r.Drained.show(1, " s"))
 	}
 	return nil
 }

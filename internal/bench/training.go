@@ -27,7 +27,10 @@ const jobEpsilon = 2
 type trainingRun struct {
 	workload.Training
 
+	id      []byte // once the team has heard that it started
+	sent    time.Duration
 	ended   time.Duration // when the team first heard that it had
+	checked time.Duration
 	trained *jobreceipt.Trained
 	trouble error
 }
@@ -113,8 +116,10 @@ func (d *driver) train(ctx context.Context, t *trainer) error {
 	if !wait.Until(ctx, d.start.Add(t.At.Duration())) {
 		return nil
 	}
+	t.sent = d.now()
 	job, err := t.client.Train(ctx, t.spec)
 	if err == nil {
+		t.id = job.ID
 		job, err = t.client.WaitJob(ctx, job.ID, nil)
 	}
 	if t.trouble = err; err != nil {
@@ -130,7 +135,9 @@ func (d *driver) train(ctx context.Context, t *trainer) error {
 		defer file.Close()
 		keep = file
 	}
-	t.trained, t.trouble = t.client.JobReceipt(ctx, job.ID, keep)
+	if t.trained, t.trouble = t.client.JobReceipt(ctx, job.ID, keep); t.trouble == nil {
+		t.checked = d.now()
+	}
 	return nil
 }
 

@@ -116,6 +116,9 @@ func (q *inquiry) checkBoard(p *Panel) {
 			q.broken(ExactSum, "row %d of %s is not the one score of tally %d", i, name, row.Tally)
 			return
 		}
+		if row.InferenceProved != (t.Proof != nil) {
+			q.broken(ProvedAsSaid, "row %d of %s says that inference was proved: %t; proofs were due: %t", i, name, row.InferenceProved, t.Proof != nil)
+		}
 		next := proto.CloneOf(boards[i])
 		extend(next, data)
 		boards, heights, listed[t.Number] = append(boards, next), append(heights, t.Result.At.GetHeight()), true

@@ -33,6 +33,9 @@ func (h *History) Check() []Finding {
 		q.checkSubmissions()
 		q.checkQuotas()
 		q.checkLies()
+		q.checkCheats()
+		q.checkProofsDue()
+		q.checkJobs()
 		for _, p := range h.Ledger.Panels {
 			if q.checkCohorts(p); p.Name == testPanel(p.Spec.GetName()) {
 				q.checkBoard(p)
@@ -41,6 +44,7 @@ func (h *History) Check() []Finding {
 		q.checkScores()
 		q.checkProgress()
 		q.checkBacklog()
+		q.checkJobsEnd()
 	}
 	return abridge(q.findings)
 }

@@ -3,6 +3,7 @@ package checker
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/bench/workload"
 	"github.com/tallyboard/tallyboard/internal/wire"
@@ -126,15 +127,45 @@ func TestEachBreachIsFoundAndNothingElse(t *testing.T) {
 			s.fault("h11", workload.Kill, 95, 110)
 			s.score(100, 101, 102, group{0, 1, 2, 6, 7, 8})
 		}, promises{HealthyKeepPlace}},
-		"a patch used for nobody": {func(s *scene) { s.patch(group{0, 1, 2, 6, 7, 8}); s.score(100, 101, 102, everyone[6:]) }, promises{HealthyKeepPlace}},
-		"under K":                 {func(s *scene) { s.Schedule.Outside = s.at(20); s.score(10, 11, 12, everyone[:4]) }, promises{AtLeastK, NoSubtraction}},
-		"framed":                  {func(s *scene) { lie(s, "h0") }, promises{LiesOnRecord}},
-		"a cheat on record":       {play: func(s *scene) { s.fault("h0", workload.Cheat, 10, 40); s.score(20, 21, 22, everyone[5:]); lie(s, "h0") }},
-		"a cheat unrecorded":      {func(s *scene) { s.fault("h0", workload.Cheat, 10, 40); s.score(20, 21, 22, everyone[5:]) }, promises{LiesOnRecord}},
-		"frozen by one pause":     {func(s *scene) { s.fault("m3", workload.Pause, 5, 50); s.score(10, 11, 51, everyone) }, promises{PublishesWhileUp}},
-		"waiting out two":         {play: func(s *scene) { outage(s, 12, 50); s.score(10, 11, 51, everyone) }},
-		"never sealing":           {func(s *scene) { s.score(10, 150, 151, everyone) }, promises{PublishesWhileUp}},
-		"pending for too long":    {func(s *scene) { outage(s, 12, 20); s.score(10, 70, 81, everyone) }, promises{BacklogClears}},
+		"a patch used for nobody":   {func(s *scene) { s.patch(group{0, 1, 2, 6, 7, 8}); s.score(100, 101, 102, everyone[6:]) }, promises{HealthyKeepPlace}},
+		"under K":                   {func(s *scene) { s.Schedule.Outside = s.at(20); s.score(10, 11, 12, everyone[:4]) }, promises{AtLeastK, NoSubtraction}},
+		"framed":                    {func(s *scene) { lie(s, "h0") }, promises{LiesOnRecord}},
+		"a cheat on record":         {play: func(s *scene) { s.fault("h0", workload.Cheat, 10, 40); s.score(20, 21, 22, everyone[5:]); lie(s, "h0") }},
+		"a cheat unrecorded":        {func(s *scene) { s.fault("h0", workload.Cheat, 10, 40); s.score(20, 21, 22, everyone[5:]) }, promises{LiesOnRecord}},
+		"frozen by one pause":       {func(s *scene) { s.fault("m3", workload.Pause, 5, 50); s.score(10, 11, 51, everyone) }, promises{PublishesWhileUp}},
+		"waiting out two":           {play: func(s *scene) { outage(s, 12, 50); s.score(10, 11, 51, everyone) }},
+		"never sealing":             {func(s *scene) { s.score(10, 150, 151, everyone) }, promises{PublishesWhileUp}},
+		"pending for too long":      {func(s *scene) { outage(s, 12, 20); s.score(10, 70, 81, everyone) }, promises{BacklogClears}},
+		"published, and no receipt": {func(s *scene) { outage(s, 12, 20); s.Calls[0].Scored = time.Time{} }, promises{BacklogClears}},
+		"a cheat in the cohort":     {func(s *scene) { s.fault("h0", workload.Cheat, 10, 40); s.score(20, 21, 22, everyone); lie(s, "h0") }, promises{ValidProofs}},
+
+		"a proved score":                            {play: func(s *scene) { s.prove(); s.score(10, 11, 12, everyone) }},
+		"a proof that was left off":                 {func(s *scene) { s.prove(); s.proof = nil; s.score(10, 11, 12, everyone) }, promises{ProvedAsSaid}},
+		"a proof that the challenge has no use for": {func(s *scene) { s.proof = new(wire.ProofDue); s.score(10, 11, 12, everyone) }, promises{ProvedAsSaid}},
+		"no proof where it is required":             {func(s *scene) { s.prove(); s.panel.Spec.Inference = wire.Inference_INFERENCE_REQUIRED }, promises{ProvedAsSaid}},
+		"a row that claims a proof":                 {func(s *scene) { s.editRow(func(r *wire.Row) { r.InferenceProved = true }) }, promises{ProvedAsSaid}},
+		"a client that claims one": {func(s *scene) {
+			t := s.Ledger.Tallies[0]
+			s.Shown = []Shown{{idOf(t), s.Ledger.cohortOf(t), t.Result.Counts, true}}
+		}, promises{ProvedAsSaid}},
+		"a cheat in a proved score": {func(s *scene) {
+			s.prove()
+			s.fault("h0", workload.Cheat, 10, 40)
+			s.score(20, 21, 22, everyone)
+			lie(s, "h0")
+		}, promises{TrueCounts}},
+		"one that may have stopped cheating": {play: func(s *scene) { s.prove(); s.fault("h0", workload.Cheat, 10, 22); s.score(20, 21, 22, everyone) }},
+
+		"a job through an outage":         {play: func(s *scene) { outage(s, 13, 150); s.train(everyone, 10, 12, 152, 154) }},
+		"a round that stands still":       {func(s *scene) { s.train(everyone, 10, 12, 110, 112) }, promises{JobsGoOn}},
+		"a round behind a submission":     {play: func(s *scene) { s.train(everyone, 10, 12, 110); s.score(30, 60, 61, everyone) }},
+		"a job that is late to start":     {func(s *scene) { s.train(everyone, 50, 52, 54); s.Jobs[0].Sent = s.at(10) }, promises{JobsGoOn}},
+		"a job that crawls after a fault": {func(s *scene) { outage(s, 5, 8); s.train(everyone, 10, 35, 60, 85) }, promises{JobsGoOn}},
+		"a model that never comes":        {func(s *scene) { outage(s, 5, 8); s.train(everyone, 10, 12, 14); s.Jobs[0].Checked = time.Time{} }, promises{JobsGoOn}},
+		"a round too few":                 {func(s *scene) { s.train(everyone, 10, 12, 14).Spec.Rounds++ }, promises{JobsGoOn}},
+		"a round that starts late":        {func(s *scene) { s.train(everyone, 10, 12, 16); s.Ledger.Tallies[2].Saved = s.moment(13) }, promises{JobsGoOn}},
+		"a job that stops itself":         {func(s *scene) { s.train(everyone, 10, 12, 14).Stopped = new(wire.Cause_CAUSE_SPLIT) }, promises{JobsGoOn}},
+		"a round without the healthy":     {func(s *scene) { s.train(everyone[5:], 10, 12, 14) }, promises{HealthyKeepPlace}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScene()

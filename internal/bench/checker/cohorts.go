@@ -36,6 +36,8 @@ func (g group) has(seat uint32) bool { return slices.Contains(g, seat) }
 // k is never below the 5 that is promised, whatever the ledger says.
 func (p *Panel) k() int { return max(5, int(p.Spec.GetMinHospitals())) }
 
+func (p *Panel) stall() time.Duration { return time.Duration(p.Spec.GetStallMs()) * time.Millisecond }
+
 func (p *Panel) everyone() (all group) {
 	for seat := range p.Seats {
 		all = append(all, uint32(seat))
@@ -129,7 +131,7 @@ func (q *inquiry) checkCohorts(p *Panel) {
 			})
 		}
 		leftOutTooMany := func(out group) {
-			if sick, healthy := out.divide(isSick); q.Schedule.complete() && !isRound(t) {
+			if sick, healthy := out.divide(isSick); q.Schedule.complete() && q.Ledger.asksEveryone(t) {
 				q.broken(HealthyKeepPlace, "tally %d, saved at %s and sealed at %s, leaves out %v, which is more than the absence of %v requires",
 					t.Number, q.when(timeOf(t.Saved)), q.when(timeOf(t.Seal.At)), p.names(healthy), p.names(sick))
 			}

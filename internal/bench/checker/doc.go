@@ -11,5 +11,5 @@
 //  3. Add to the history what the run's own clients saw, and call [History.Check].
 //  4. Wherever a member's folder or captured traffic is, search it with [Secrets].
 //
-// Only the last step touches a disk, and it needs nothing but the workload, so the nodes may be anywhere.
+// Only the last step and [Rebuild] touch a disk, and they need nothing from the others, so the nodes may be anywhere.
 package checker

@@ -105,7 +105,7 @@ func (w *Watcher) readAny(ctx context.Context, first int, q *wire.Query, look fu
 }
 
 func (w *Watcher) readLedger(ctx context.Context) (*Ledger, error) {
-	l, agenda, directory := &Ledger{Panels: map[string]*Panel{}}, new(wire.Agenda), new(wire.Directory)
+	l, agenda, directory := &Ledger{Panels: map[string]*Panel{}, Jobs: map[string]*wire.Job{}}, new(wire.Agenda), new(wire.Directory)
 	err := w.readAny(ctx, 0, consortiumQuery, func(s *state) {
 		l.Top = s.at
 		s.read(agenda, "agenda")
@@ -151,22 +151,7 @@ func (w *Watcher) readLedger(ctx context.Context) (*Ledger, error) {
 	if err := work.Wait(); err != nil {
 		return nil, err
 	}
-	return l, w.readTrainingPanels(ctx, l)
-}
-
-func (w *Watcher) readTrainingPanels(ctx context.Context, l *Ledger) error {
-	for _, t := range l.Tallies {
-		if !isRound(t) || l.Panels[t.Panel] != nil {
-			continue
-		}
-		panel := new(wire.Panel)
-		err := w.readAny(ctx, 0, &wire.Query{About: &wire.Query_Tally{Tally: t.Number}}, func(s *state) { s.read(panel, "panel/%s", t.Panel) })
-		if tests := l.Panels[testPanel(panel.Challenge)]; err != nil || tests == nil {
-			return errors.Join(fmt.Errorf("the panel %q belongs to no challenge", t.Panel), err)
-		}
-		l.Panels[t.Panel] = &Panel{Name: t.Panel, Spec: l.Panels[testPanel(panel.Challenge)].Spec, Seats: panel.Seats, Patched: len(panel.Patches) > 0}
-	}
-	return nil
+	return l, w.readTraining(ctx, l)
 }
 
 // asOf returns a tally as it must have stood at a height, which is nil before it was saved.

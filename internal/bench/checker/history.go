@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/bench/workload"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -15,6 +16,7 @@ type History struct {
 	Schedule   Schedule
 
 	Calls []Call
+	Jobs  []JobCall
 	// Shown has each different score that package client accepted.
 	Shown []Shown
 	// Ledger is nil if no member would give it.
@@ -60,6 +62,8 @@ type Call struct {
 	Number                      uint64
 	// MustRefuse is the reason for which a submission has to be refused, if there is one.
 	MustRefuse wire.Reason
+	// Model is the kind and size of what was submitted.
+	Model workload.Model
 
 	Refused wire.Reason
 	// Flaw says why the answer proves nothing.
@@ -80,9 +84,10 @@ func (c *Call) answered() bool { return !c.Returned.IsZero() && c.Flaw == "" && 
 
 // Shown is a score as a client showed it.
 type Shown struct {
-	Submission string
-	Hospitals  []string
-	Counts     []uint64
+	Submission      string
+	Hospitals       []string
+	Counts          []uint64
+	InferenceProved bool
 }
 
 // A Ledger is the ledger as it stood at one checkpoint after the run.
@@ -93,6 +98,8 @@ type Ledger struct {
 	Lies    []*wire.Lie
 	// Panels are by name.
 	Panels map[string]*Panel
+	// Jobs are by id, and may be as they stood after the top.
+	Jobs map[string]*wire.Job
 }
 
 // A Panel is the ledger's records of one use of the hospitals' records: a challenge's tests, or its training.
@@ -140,4 +147,8 @@ const (
 	BacklogClears
 	FreshRandomness
 	NoCrash
+	ProvedAsSaid
+	TrueCounts
+	RebuildsFirst
+	JobsGoOn
 )

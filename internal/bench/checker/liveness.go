@@ -85,15 +85,22 @@ func (q *inquiry) checkProgress() {
 			opening = append(opening, span{timeOf(t.Seal.At), q.reached(t.Result.GetAt())})
 		}
 	}
-	q.findStandstill("saved", saving, q.spans(q.Schedule.Faults, up), standstill)
-	q.findStandstill("published", opening, q.spans(q.Schedule.Faults, up), standstill)
+	const waited = "submissions waited, and none was "
+	q.findStandstill(PublishesWhileUp, waited+"saved", saving, q.spans(q.Schedule.Faults, up), standstill)
+	q.findStandstill(PublishesWhileUp, waited+"published", opening, q.spans(q.Schedule.Faults, up), standstill)
 	for p, waits := range sealing {
-		// A hospital that stalls is waited for. One that is faulty may leave no cohort, or may start another wait.
-		healthy := q.spans(q.Schedule.Faults, func(faults []Fault) bool { return up(faults) && p.hasCohort(q.Ledger, faults) })
-		stall := time.Duration(p.Spec.GetStallMs()) * time.Millisecond
-		stalls := len(slices.DeleteFunc(slices.Clone(q.Schedule.Faults), func(f Fault) bool { return f.Do != workload.Stall }))
-		q.findStandstill("sealed on "+p.Name, waits, healthy, standstill+stall*time.Duration(max(1, stalls)))
+		good, limit := q.sealingTimes(p, up)
+		q.findStandstill(PublishesWhileUp, waited+"sealed on "+p.Name, waits, good, limit)
 	}
+	q.checkRounds(up)
+}
+
+// sealingTimes returns when a panel's tallies could be sealed, and how long that might then take.
+// A hospital that stalls is waited for. One that is faulty may leave no cohort, or may start another wait.
+func (q *inquiry) sealingTimes(p *Panel, up func([]Fault) bool) (good []span, limit time.Duration) {
+	good = q.spans(q.Schedule.Faults, func(faults []Fault) bool { return up(faults) && p.hasCohort(q.Ledger, faults) })
+	stalls := len(slices.DeleteFunc(slices.Clone(q.Schedule.Faults), func(f Fault) bool { return f.Do != workload.Stall }))
+	return good, standstill + p.stall()*time.Duration(max(1, stalls))
 }
 
 // hasCohort reports whether these faults leave a cohort that rule 6 allows: one that was sealed at some time,
@@ -115,7 +122,7 @@ func (p *Panel) hasCohort(l *Ledger, faults []Fault) bool {
 }
 
 // findStandstill looks, within the good times, for a stretch longer than the limit in which something waited and no wait ended.
-func (q *inquiry) findStandstill(step string, waits, good []span, limit time.Duration) {
+func (q *inquiry) findStandstill(p Promise, what string, waits, good []span, limit time.Duration) {
 	slices.SortFunc(waits, func(a, b span) int { return a.to.Compare(b.to) })
 	oldest := q.End
 	for i, wait := range slices.Backward(waits) {
@@ -127,7 +134,7 @@ func (q *inquiry) findStandstill(step string, waits, good []span, limit time.Dur
 			}
 			from, to := slices.MaxFunc(starts, time.Time.Compare), slices.MinFunc([]time.Time{wait.to, g.to}, time.Time.Compare)
 			if to.Sub(from) > limit {
-				q.broken(PublishesWhileUp, "from %s to %s enough nodes were up and submissions waited, and none was %s", q.when(from), q.when(to), step)
+				q.broken(p, "from %s to %s enough nodes were up and %s", q.when(from), q.when(to), what)
 			}
 		}
 	}
@@ -135,13 +142,7 @@ func (q *inquiry) findStandstill(step string, waits, good []span, limit time.Dur
 
 // checkBacklog wants a score, within a minute of the last fault's end, for all that was sent until halfway there.
 func (q *inquiry) checkBacklog() {
-	calm := q.Schedule.Outside
-	for _, f := range q.Schedule.Faults {
-		if f.To.After(calm) {
-			calm = f.To
-		}
-	}
-	judged := map[string]bool{}
+	calm, judged := q.Schedule.calm(), map[string]bool{}
 	for _, c := range q.Calls {
 		t := q.tallies[c.Submission]
 		if c.Kind != Submit || c.Refused != 0 || c.Member != AnyMember && t == nil || judged[c.Submission] || c.Sent.After(calm.Add(backlogLimit/2)) {
@@ -151,6 +152,8 @@ func (q *inquiry) checkBacklog() {
 		done := q.reached(t.GetResult().GetAt())
 		if !c.Scored.IsZero() {
 			done = c.Scored
+		} else if c.Member == AnyMember { // its team waits for a receipt, and never got one
+			done = q.End
 		}
 		if done.Sub(calm) > backlogLimit {
 			q.broken(BacklogClears, "submission %.12s, sent at %s, was pending until %s, and the last fault ended at %s",

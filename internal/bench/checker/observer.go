@@ -112,6 +112,7 @@ func extend(b *wire.Board, rows ...[]byte) {
 func (o *observer) submit(ctx context.Context, challenge string, model []byte) Call {
 	// Each member gets another title, which must not make it another submission.
 	submission := &wire.Submission{Challenge: challenge, Model: hash(model), Title: "through " + o.member, Day: uint32(day(time.Now()))}
+	o.sent.Store(string(submission.Model), model)
 	id := submissionID(o.Trust.ID, o.Team.Public(), submission)
 	ask := func(ctx context.Context) (*wire.Witness, error) {
 		return o.api.Submit(ctx, &wire.SubmitRequest{Submission: o.Team.Sign(o.Trust.ID, submission), Model: model})
@@ -154,6 +155,7 @@ func (o *observer) readReceipt(ctx context.Context, of *wire.Tally) *wire.Receip
 	if !c.answered() {
 		return nil
 	}
+	o.checkInference(r, c.Tally, data)
 	return r
 }
 

@@ -30,7 +30,7 @@ func TestEachPlantedBugIsCaught(t *testing.T) {
 	}
 	var file struct{ Bug []bug }
 	must(toml.DecodeFile("testdata/bugs.toml", &file))
-	for p := range NoCrash + 1 {
+	for p := range JobsGoOn + 1 {
 		if !slices.ContainsFunc(file.Bug, func(b bug) bool { return b.Promise == p }) {
 			t.Errorf("no bug is planted against promise %d", p)
 		}

@@ -16,6 +16,7 @@ import (
 // The ledger has a block each second, so a height is also a time.
 type scene struct {
 	*History
+	proof   *wire.ProofDue // of the scores that are made from now on
 	members []*identity.Key
 	team    *identity.Key
 	panel   *Panel
@@ -30,7 +31,7 @@ func newScene() *scene {
 	s := &scene{team: identity.NewKey(), panel: &Panel{Name: "c/test", Spec: &wire.ChallengeSpec{Name: "c", MinHospitals: 5, StallMs: 60_000}}}
 	s.History = &History{
 		Genesis: &wire.Genesis{Threshold: 3}, Consortium: hash(), Start: start, End: start.Add(sceneLength * time.Second),
-		Ledger: &Ledger{Panels: map[string]*Panel{s.panel.Name: s.panel}}, Clear: map[string]map[string][]uint64{},
+		Ledger: &Ledger{Panels: map[string]*Panel{s.panel.Name: s.panel}, Jobs: map[string]*wire.Job{}}, Clear: map[string]map[string][]uint64{},
 	}
 	for i := range 4 {
 		s.members = append(s.members, identity.NewKey())
@@ -40,7 +41,7 @@ func newScene() *scene {
 		s.panel.Seats = append(s.panel.Seats, &wire.Seat{Hospital: fmt.Sprint("h", seat), Records: 100})
 	}
 	for height := range uint64(sceneLength) {
-		s.Ledger.Blocks = append(s.Ledger.Blocks, &wire.Block{Height: height + 1, Entries: [][]byte{[]byte("refused")}})
+		s.Ledger.Blocks = append(s.Ledger.Blocks, &wire.Block{Height: height + 1, TimeMs: s.moment(height + 1).TimeMs, Entries: [][]byte{[]byte("refused")}})
 	}
 	return s
 }
@@ -76,27 +77,54 @@ func (s *scene) score(saved, sealed, published uint64, cohort group) *wire.Tally
 	submission := &wire.Submission{Challenge: "c", Model: fmt.Append(nil, number), Day: uint32(day(s.Start))}
 	t := &wire.Tally{
 		Number: number, Id: submissionID(s.Consortium, s.team.Public(), submission), Panel: s.panel.Name, Team: "team",
-		Submission: s.team.Sign(s.Consortium, submission), Saved: s.moment(saved),
+		Submission: s.team.Sign(s.Consortium, submission), Saved: s.moment(saved), Proof: s.proof,
 		Seal:   &wire.Seal{At: s.moment(sealed), Cohort: cohort},
 		Result: &wire.Result{At: s.moment(published), Counts: []uint64{uint64(len(cohort))}},
 	}
-	reports := new(wire.Vouch)
 	s.Clear[idOf(t)] = map[string][]uint64{}
 	for _, seat := range cohort {
-		t.Seal.Reports = append(t.Seal.Reports, hash())
-		reports.Reports = append(reports.Reports, &wire.ReportRef{Tally: number, Seat: seat, Hash: hash()})
 		s.Clear[idOf(t)][s.panel.Seats[seat].Hospital] = []uint64{1}
 	}
-	s.vouch(saved, 3, &wire.Vouch{Offers: []*wire.OfferRef{{Submission: t.Submission}}})
-	s.vouch(sealed, 3, reports)
-	s.vouch(published, 3, &wire.Vouch{Shared: []uint64{number}, Openings: []*wire.Opening{{Tally: number, Counts: t.Result.Counts}}})
-	s.Ledger.Tallies = append(s.Ledger.Tallies, t)
-	s.panel.Rows = append(s.panel.Rows, encode(&wire.Row{Tally: number, Id: t.Id, Team: t.Team, Cohort: cohort, Counts: t.Result.Counts}))
+	s.vouch(saved, 3, &wire.Vouch{Offers: []*wire.OfferRef{{Submission: t.Submission, Proof: t.Proof}}})
+	s.add(t)
+	s.panel.Rows = append(s.panel.Rows, encode(&wire.Row{Tally: number, Id: t.Id, Team: t.Team, Cohort: cohort, Counts: t.Result.Counts, InferenceProved: t.Proof != nil}))
 	s.Calls = append(s.Calls, Call{
 		Kind: Submit, Member: AnyMember, Sent: s.at(saved - 1), Returned: s.at(saved), Submission: idOf(t), Team: t.Team,
-		Height: saved, Tally: asOf(t, saved),
+		Height: saved, Tally: asOf(t, saved), Scored: s.at(published), Model: workload.Model{Kind: workload.Linear},
 	})
 	return t
+}
+
+// add puts a published tally on the ledger, with the vouches for its reports and its counts.
+func (s *scene) add(t *wire.Tally) {
+	reports := new(wire.Vouch)
+	for _, seat := range t.Seal.Cohort {
+		t.Seal.Reports = append(t.Seal.Reports, hash())
+		reports.Reports = append(reports.Reports, &wire.ReportRef{Tally: t.Number, Seat: seat, Hash: hash()})
+	}
+	s.vouch(t.Seal.At.Height, 3, reports)
+	s.vouch(t.Result.At.Height, 3, &wire.Vouch{Shared: []uint64{t.Number}, Openings: []*wire.Opening{{Tally: t.Number, Counts: t.Result.Counts}}})
+	s.Ledger.Tallies = append(s.Ledger.Tallies, t)
+}
+
+// prove makes the challenge one that proves inference, and its first score that of a model which cannot be proved.
+func (s *scene) prove() {
+	s.panel.Spec.Inference, s.proof = wire.Inference_INFERENCE_PROVABLE, &wire.ProofDue{Cost: 1}
+	s.Calls[0].Model = workload.Model{Kind: workload.MLP, Hidden: []int{8, 8}}
+}
+
+// train has a job start at the first height, and its rounds published at the others, each a block after its seal.
+func (s *scene) train(cohort group, heights ...uint64) *wire.Job {
+	job := &wire.Job{Id: []byte("job"), Spec: &wire.JobSpec{Rounds: uint32(len(heights) - 2)}, Started: s.moment(heights[0]), Seats: everyone}
+	s.Ledger.Jobs["job"], s.Ledger.Panels["c/training"] = job, &Panel{Name: "c/training", Spec: s.panel.Spec, Seats: s.panel.Seats}
+	for round, published := range heights[1:] {
+		s.add(&wire.Tally{
+			Number: uint64(len(s.Ledger.Tallies) + 1), Id: fmt.Append(nil, round), Panel: "c/training", Job: job.Id, Round: uint32(round),
+			Saved: s.moment(heights[round]), Seal: &wire.Seal{At: s.moment(published - 1), Cohort: cohort}, Result: &wire.Result{At: s.moment(published)},
+		})
+	}
+	s.Jobs = []JobCall{{Job: job.Id, Sent: s.at(heights[0] - 1), Checked: s.at(slices.Max(heights) + 1)}}
+	return job
 }
 
 // ask adds a call, made at some time and truly answered from some height. The result is good until the next is added.

@@ -29,6 +29,17 @@ func (f Fault) overlaps(from, to time.Time) bool { return f.From.Before(to) && f
 
 func (s Schedule) complete() bool { return s.Outside.IsZero() }
 
+// calm returns when the last harm ended, which is zero if there was none.
+func (s Schedule) calm() time.Time {
+	calm := s.Outside
+	for _, f := range s.Faults {
+		if f.To.After(calm) {
+			calm = f.To
+		}
+	}
+	return calm
+}
+
 // lied reports whether a node was made to lie at any time in a span.
 func (s Schedule) lied(node string, from, to time.Time) bool {
 	return slices.ContainsFunc(s.Faults, func(f Fault) bool {

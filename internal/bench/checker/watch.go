@@ -33,6 +33,8 @@ type Setting struct {
 	World *synth.World
 	// Team is the key of [TeamName], which must be invited to every challenge. It is nil unless [NeedsTeam].
 	Team *identity.Key
+	// Model returns the workload's model that has a hash, or nil.
+	Model func(hash []byte) []byte
 }
 
 // A Watcher records a run.
@@ -43,6 +45,7 @@ type Watcher struct {
 	stop      context.CancelFunc
 	watching  sync.WaitGroup
 	racing    sync.WaitGroup
+	sent      sync.Map // the models of the checker's team, by hash
 
 	// The greatest that any observer has seen: asking the others about these finds one that lags.
 	height, newest, published atomic.Uint64
@@ -51,8 +54,7 @@ type Watcher struct {
 	history History
 }
 
-// Watch starts the observers, which run until [Watcher.Finish] or [Watcher.Close]. The load begins at start.
-func Watch(ctx context.Context, s Setting, start time.Time) (*Watcher, error) {
+func newWatcher(s Setting, start time.Time) (*Watcher, error) {
 	w := &Watcher{
 		Setting: s, verifier: receipt.NewVerifier(s.Trust),
 		history: History{Genesis: s.Trust.Genesis, Consortium: s.Trust.ID, Start: start},
@@ -64,6 +66,15 @@ func Watch(ctx context.Context, s Setting, start time.Time) (*Watcher, error) {
 		}
 		api := wireconnect.NewPublicServiceClient(l, l.URL, link.Reading(link.MaxResponse))
 		w.observers = append(w.observers, &observer{Watcher: w, member: card.Name, link: l, api: api, boards: map[string]*wire.Board{}})
+	}
+	return w, nil
+}
+
+// Watch starts the observers, which run until [Watcher.Finish] or [Watcher.Close]. The load begins at start.
+func Watch(ctx context.Context, s Setting, start time.Time) (*Watcher, error) {
+	w, err := newWatcher(s, start)
+	if err != nil {
+		return nil, err
 	}
 	ctx, w.stop = context.WithCancel(ctx)
 	round := time.Duration(len(w.observers)) * time.Second
@@ -94,6 +105,10 @@ func (w *Watcher) Close() {
 	w.stop()
 	w.racing.Wait()
 	w.watching.Wait()
+	w.hangUp()
+}
+
+func (w *Watcher) hangUp() {
 	for _, o := range w.observers {
 		o.link.CloseIdleConnections()
 	}

@@ -61,12 +61,16 @@ func (p *player) playFault(life, running context.Context, start time.Time, f wor
 			p.Say("%4.0f s: %s %s on %s", time.Since(start).Seconds(), f.Do, what, n.Name)
 		}
 	}
+	n.endRebuild()
 	say("begins")
 	played := checker.Fault{Node: n.Name, Do: f.Do, From: time.Now(), To: start.Add(min(f.End(), p.Plan.Deadline()))}
 	undo, err := p.inflict(f, n)
 	played.Took = time.Since(played.From)
 	err = errors.Join(err, spoilDisk(f, n), p.notePlayed(n, played)) // in case this player does not live to see it end
 	if err == nil {
+		if (f.Do == workload.Wipe || f.Do == workload.Rollback) && !f.Who.IsHospital() {
+			p.followRebuild(life, n, played.From)
+		}
 		if f.For != nil {
 			wait.Until(running, start.Add(f.End()))
 		} else {

@@ -32,11 +32,13 @@ type node struct {
 	monitor string // the address of its metrics
 	// turn is held by the fault that is on it, so that the next begins after that has ended.
 	turn sync.Mutex
+	// endRebuild ends the check on its last loss of a disk, if there was one. Hold turn to call it.
+	endRebuild func()
 }
 
 func (p *player) cast(all []*local.Node, own []int) (nodes []*node) {
 	for i, n := range all {
-		nodes = append(nodes, &node{Node: n, index: i, own: slices.Contains(own, i), suffers: map[workload.Action]bool{}})
+		nodes = append(nodes, &node{Node: n, index: i, own: slices.Contains(own, i), suffers: map[workload.Action]bool{}, endRebuild: func() {}})
 		if n.Elsewhere = !nodes[i].own; nodes[i].own {
 			p.own = append(p.own, nodes[i])
 		}

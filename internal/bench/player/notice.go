@@ -42,8 +42,8 @@ type Status struct {
 	Cost     Cost `json:"cost"`
 	// Faults are those that have been played on this machine's nodes.
 	Faults []checker.Fault `json:"faults,omitempty"`
-	// Leaks are the hospitals' secrets that turned up on this machine where they must not be.
-	Leaks []checker.Finding `json:"leaks,omitempty"`
+	// Findings are what the checker found on this machine's disks and in its traffic.
+	Findings []checker.Finding `json:"findings,omitempty"`
 	// Answers are to the notice's questions, for this machine's hospitals.
 	Answers []clear.Result `json:"answers,omitempty"`
 }

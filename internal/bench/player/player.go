@@ -214,6 +214,9 @@ func (p *player) run(ctx context.Context, n Notice) (err error) {
 }
 
 func (p *player) count(ctx context.Context, n Notice) error {
+	for _, n := range p.own {
+		n.endRebuild() // every fault has ended
+	}
 	leaks, err := p.stopAndSearch(ctx)
 	if err != nil {
 		return fmt.Errorf("searching for plaintext: %w", err)
@@ -222,7 +225,9 @@ func (p *player) count(ctx context.Context, n Notice) error {
 	if err != nil {
 		return fmt.Errorf("counting in the clear: %w", err)
 	}
-	return p.reach(Counting, func(m *memory) { m.Status.Answers, m.Status.Leaks = answers, leaks })
+	return p.reach(Counting, func(m *memory) {
+		m.Status.Answers, m.Status.Findings = answers, slices.Concat(m.Status.Findings, leaks)
+	})
 }
 
 func (p *player) noteCrashes(ctx context.Context) {

@@ -13,6 +13,8 @@ const (
 	generatedLength = 40
 	generatedDrain  = 60
 	outageEvery     = 2 // one workload in so many has an outage of the whole ledger
+	provingEvery    = 3
+	trainingEvery   = 2
 	hospitalsAtOnce = 3
 )
 
@@ -53,8 +55,22 @@ func Generate(seed int64) *Workload {
 		f := Fault{Who: pick(rng, Hospital, Hospital, LargestHospital), Count: 1 + rng.IntN(2), Do: pick(rng, slices.Concat(anyNode, hospitalLies)...)}
 		w.addWithin(hospitalsAtOnce, timed(rng, f))
 	}
+	w.addOtherWork(draw.Stream(seed, "generated proofs and training"))
 	slices.SortStableFunc(w.Faults, func(a, b Fault) int { return int(10 * (a.At - b.At)) })
 	return w
+}
+
+// addOtherWork may have a challenge prove inference, and may add a training job. A proof costs
+// more than all else in a report, so that challenge gets fewer arrivals, and smaller trees are sent.
+func (w *Workload) addOtherWork(rng *rand.Rand) {
+	if rng.IntN(provingEvery) == 0 {
+		c := &w.Challenges[rng.IntN(len(w.Challenges))]
+		c.ProveInference, c.Share = true, 0.125
+		w.Hospitals.Records, w.Models[1].Trees, w.Models[1].Depth = 4000, 3, 3
+	}
+	if rng.IntN(trainingEvery) == 0 {
+		w.Training = []Training{{At: Seconds(rng.IntN(generatedLength / 2)), Rounds: pick(rng, 5, 10, 20), Parameters: pick(rng, 9, 27, 60)}}
+	}
 }
 
 // timed gives a fault its times, in halves of a second, and its delay.

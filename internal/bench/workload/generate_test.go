@@ -7,7 +7,7 @@ import (
 )
 
 func TestGeneratedWorkloadsArePlayableAndWithinF(t *testing.T) {
-	seen := map[Action]bool{}
+	seen, proving, training := map[Action]bool{}, 0, 0
 	for seed := range int64(300) {
 		file, _ := json.Marshal(Generate(seed))
 		w, err := Parse(file)
@@ -16,6 +16,9 @@ func TestGeneratedWorkloadsArePlayableAndWithinF(t *testing.T) {
 		}
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
+		}
+		if training += len(w.Training); w.Challenges[0].ProveInference || w.Challenges[1].ProveInference {
+			proving++
 		}
 		for _, f := range w.Faults {
 			seen[f.Do] = true
@@ -30,6 +33,9 @@ func TestGeneratedWorkloadsArePlayableAndWithinF(t *testing.T) {
 				t.Errorf("seed %d: %d of %d members are at fault at %v s", seed, hit, w.Members, f.At)
 			}
 		}
+	}
+	if proving == 0 || training == 0 {
+		t.Errorf("%d seeds prove inference, and %d train", proving, training)
 	}
 	for _, action := range slices.Concat(anyNode, memberLies, hospitalLies) {
 		if !seen[action] {

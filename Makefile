@@ -158,6 +158,12 @@ bench-board: checker browser
 test-planted: runtime
 	go test ./internal/bench/checker -run TestEachPlantedBugIsCaught -planted -count=1 -v -parallel 4 -timeout 0
 
+# A rush to a challenge's close, and its final, while nodes fail. To repeat a seed's faults: make test-final SEED=7
+SEED ?= $(shell od -An -N4 -tu4 /dev/urandom)
+.PHONY: test-final
+test-final: runtime
+	go test -count=1 -v ./internal/e2e -run TestAFinalKeepsItsPromises -final-seed $(SEED)
+
 # Every fault workload that has ever failed, and then some from fresh seeds. Each takes about a minute.
 RUNS ?= 30
 AT_ONCE ?= 2

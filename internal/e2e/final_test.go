@@ -29,14 +29,7 @@ func TestAChallengeRunsFromItsSampleToItsFinal(t *testing.T) {
 	began := time.Now()
 	ok(t, c.StartMembers(c.ctx))
 	ok(t, c.Admit(c.ctx))
-	for h, n := range c.Hospitals {
-		cfg, err := hospital.ReadConfig(n.Config())
-		ok(t, err)
-		cfg.Challenges = []hospital.Challenge{{Name: "sepsis", Records: filepath.Join(n.Folder, "test.csv"), FinalRecords: filepath.Join(n.Folder, "final.parquet")}}
-		ok(t, public.sets[h].Save(cfg.Challenges[0].Records))
-		ok(t, blind.sets[h].Save(cfg.Challenges[0].FinalRecords))
-		ok(t, cfg.Write(n.Config()))
-	}
+	c.giveFinalRecords(public, blind)
 
 	// What must happen before the close takes a few times as long as the set-up did, however busy the machine is.
 	closes := time.Now().Add(max(30*time.Second, 15*time.Since(began)))
@@ -109,6 +102,18 @@ func TestAChallengeRunsFromItsSampleToItsFinal(t *testing.T) {
 		t.Errorf("a hospital's audit of the final: %s", out)
 	}
 	c.checkAgreement(public, 4)
+}
+
+// giveFinalRecords gives each hospital its two sets of records for the challenge.
+func (c *cluster) giveFinalRecords(public, blind *task) {
+	for h, n := range c.Hospitals {
+		cfg, err := hospital.ReadConfig(n.Config())
+		ok(c.t, err)
+		cfg.Challenges = []hospital.Challenge{{Name: "sepsis", Records: filepath.Join(n.Folder, "test.csv"), FinalRecords: filepath.Join(n.Folder, "final.parquet")}}
+		ok(c.t, public.sets[h].Save(cfg.Challenges[0].Records))
+		ok(c.t, blind.sets[h].Save(cfg.Challenges[0].FinalRecords))
+		ok(c.t, cfg.Write(n.Config()))
+	}
 }
 
 // admitFile has two members admit a challenge, as their operators would.

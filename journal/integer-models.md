@@ -59,3 +59,5 @@ Each hidden unit has its own exponent, which a ReLU lets through. That costs not
   switched on, and their counts were off by about 1%. Their models are like a clinical points score: whole features, round
   weights, and many records exactly on the threshold. A weight of 1 on thousandths is not a binary fraction, so rounding broke
   those ties either way. Sums are now multiplied by the scales' power of ten first, which costs nothing and keeps such models exact.
+- The demo showed the jointly trained logistic model as not proved. Its file clips each scaled feature, as training does. A clip is
+  the difference of two ReLUs, so it is now proved as a network, at a network's cost. A trained network has two such layers, and is not.

@@ -158,14 +158,32 @@ func linearScores(s step) ([]element, error) {
 	return row, err
 }
 
+var errLayers = errors.New("it has more than one hidden layer, where a Clip counts as one")
+
 func relu(s step) ([]element, error) {
 	forms, err := s.forms(0, s.width)
 	if err != nil {
 		return nil, err
 	}
 	if s.hidden != nil {
-		return nil, errors.New("it has more than one hidden layer")
+		return nil, errLayers
 	}
 	s.tracer.hidden = forms
 	return s.each(func(i int, _ form) element { return element{form: unit(hiddenLayer, i)} })
+}
+
+// clip takes two hidden units for each value x, since it gives low + ReLU(x − low) − ReLU(x − high).
+// The models that hospitals train together begin with one.
+func clip(s step) ([]element, error) {
+	if len(s.in) != 3 || len(s.in[1].constant) != 1 || len(s.in[2].constant) != 1 || !(s.in[1].constant[0] <= s.in[2].constant[0]) {
+		return nil, errors.New("it needs both of its bounds as inputs, in order")
+	}
+	if s.hidden != nil {
+		return nil, errLayers
+	}
+	low, high := s.in[1].constant[0], s.in[2].constant[0]
+	return s.each(func(i int, f form) element {
+		s.tracer.hidden = append(s.hidden, f.plus(-low), f.plus(-high))
+		return element{form: form{layer: hiddenLayer, first: 2 * i, weights: []float64{1, -1}, bias: low}}
+	})
 }

@@ -42,6 +42,7 @@ var operators = map[string]operator{
 	"LinearRegressor":    {1, linearScores, nil},
 	"LinearClassifier":   {1, linearClassifier, nil},
 	"Relu":               {1, relu, nil},
+	"Clip":               {3, clip, nil},
 
 	"TreeEnsembleClassifier": {1, treeClassifier, nil},
 	"TreeEnsembleRegressor":  {1, treeRegressor, nil},

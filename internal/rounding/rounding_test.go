@@ -111,6 +111,10 @@ var provable = map[string]func(graph) string{
 		risk := g.op("Sigmoid", g.op("Add", g.one(g.x), g.list(0.517)))
 		return g.Op("Concat", []string{g.op("Sub", g.list(1), risk), risk}, onnx.Int("axis", 1))
 	},
+	"features that are clipped, as after joint training": func(g graph) string {
+		bound := func(x float32) string { return g.Constant(onnx.NewTensor([]float32{x})) }
+		return g.op("Softmax", g.two(g.op("Clip", g.op("Div", g.x, g.list(1.7, 0.9)), bound(-2.1), bound(3.3))))
+	},
 	"columns in another order": func(g graph) string {
 		swapped := g.Op("Gather", []string{g.x, g.Constant(onnx.NewTensor([]int64{-1, 0}, 2))}, onnx.Int("axis", 1))
 		return g.op("Softmax", g.two(g.op("Flatten", swapped)))
@@ -153,6 +157,7 @@ var unprovable = map[string]func(graph) string{
 	"the operator Tanh":          func(g graph) string { return g.two(g.op("Tanh", g.two(g.x))) },
 	"more than one hidden layer": func(g graph) string { return g.two(g.op("Relu", g.two(g.op("Relu", g.two(g.x))))) },
 	"a path around":              func(g graph) string { return g.op("Add", g.x, g.op("Relu", g.two(g.x))) },
+	"leaves out an input":        func(g graph) string { return g.op("Clip", g.x, "", g.Constant(onnx.NewTensor([]float32{1}))) },
 	"depends on the record":      func(g graph) string { return g.op("Mul", g.x, g.x) },
 	"computing with probabilities": func(g graph) string {
 		return g.two(g.op("Sigmoid", g.two(g.x)))

@@ -116,6 +116,9 @@ func (t *tracer) apply(n *onnx.Node, output string) (value, error) {
 	}
 	s := step{tracer: t, Node: n, output: output}
 	for _, name := range n.Input[:min(op.inputs, len(n.Input))] {
+		if name == "" {
+			return value{}, fmt.Errorf("its %s node leaves out an input", n.OpType)
+		}
 		in, err := t.value(name)
 		if err != nil {
 			return value{}, err

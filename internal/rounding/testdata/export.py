@@ -57,7 +57,9 @@ def mixtures(x, count):
 
 def risks_of(path, records):
     """The file's own, since skl2onnx doubles the logit of a linear discriminant."""
-    session = onnxruntime.InferenceSession(path)
+    options = onnxruntime.SessionOptions()
+    options.intra_op_num_threads = 1
+    session = onnxruntime.InferenceSession(path, options)
     return [row[1] for row in session.run(None, {session.get_inputs()[0].name: records})[1]]
 
 

@@ -23,6 +23,7 @@ import (
 func (a *app) receipt() *cobra.Command {
 	cmd := &cobra.Command{Use: "receipt SUBMISSION", Short: "Fetch, check and save the receipt for a score", Args: cobra.ExactArgs(1)}
 	out := cmd.Flags().StringP("out", "o", "", "the `FILE` to write (default CHALLENGE-NUMBER.receipt)")
+	short := cmd.Flags().Bool("short", false, "fetch the short receipt, which proves the decryption and takes the hospitals' proofs on the members' word")
 	modelFile := modelFlag(cmd)
 	a.online(cmd, "", func(ctx context.Context, c *connection, args []string) error {
 		status, err := findSubmission(ctx, c, args[0])
@@ -35,7 +36,11 @@ func (a *app) receipt() *cobra.Command {
 		if err := holdModel(c, *modelFile, status); err != nil {
 			return err
 		}
-		fetched, err := c.Receipt(ctx, status.ID)
+		fetch := c.Receipt
+		if *short {
+			fetch = c.ShortReceipt
+		}
+		fetched, err := fetch(ctx, status.ID)
 		if err != nil {
 			return err
 		}
@@ -74,7 +79,11 @@ type savedReceipt struct {
 }
 
 func saveReceipt(r *client.Receipt, path string) (*savedReceipt, error) {
-	path = cmp.Or(path, fmt.Sprintf("%s-%d.receipt", r.Score.Challenge, r.Score.Tally))
+	suffix := "receipt"
+	if r.Short {
+		suffix = "short.receipt"
+	}
+	path = cmp.Or(path, fmt.Sprintf("%s-%d.%s", r.Score.Challenge, r.Score.Tally, suffix))
 	if err := durable.WriteFile(path, r.Data, 0o644); err != nil {
 		return nil, fmt.Errorf("saving the receipt: %w; fetch it again with \"tallyboard receipt %d --out FILE\"", err, r.Score.Tally)
 	}
@@ -84,15 +93,20 @@ func saveReceipt(r *client.Receipt, path string) (*savedReceipt, error) {
 func (s *savedReceipt) write(w io.Writer) {
 	writeScore(w, s.Score)
 	extent := "in full"
-	if s.Score.InferenceProved && !s.InferenceChecked {
+	if s.Short {
+		extent = "as far as a short one goes"
+	} else if s.Score.InferenceProved && !s.InferenceChecked {
 		extent = "but for its proofs of inference, which need --model"
 	}
 	fmt.Fprintf(w, "\nThe receipt was checked %s, and is in %s. \"tallyboard verify\" checks it again, offline.\n", extent, s.File)
-	writeNotProved(w)
+	writeCautions(w, s.NotProved)
 }
 
 func (a *app) verify() *cobra.Command {
-	var trustFile, modelFile string
+	var (
+		trustFile, modelFile string
+		full                 bool
+	)
 	cmd := &cobra.Command{
 		Use:   "verify RECEIPT --trust FILE",
 		Short: "Check the receipt for a score or a trained model offline, against the trust file alone",
@@ -117,11 +131,7 @@ func (a *app) verify() *cobra.Command {
 					return err
 				}
 			}
-			data, err := io.ReadAll(file)
-			if err != nil {
-				return fmt.Errorf("reading the receipt: %w", err)
-			}
-			proved, err := receipt.NewVerifier(trust).VerifyWithModel(data, model)
+			proved, err := receipt.NewVerifier(trust).VerifyStream(file, receipt.Options{FindModel: func([]byte) []byte { return model }, AllowShort: !full})
 			if err != nil {
 				return a.printRejection(err)
 			}
@@ -131,12 +141,16 @@ func (a *app) verify() *cobra.Command {
 			}{true, proved}
 			return a.print(result, func(w io.Writer) {
 				writeValid(w, trust, proved.Steps)
+				if proved.Short {
+					fmt.Fprint(w, "It is a short receipt: the hospitals' proofs were taken on the members' word.\n\n")
+				}
 				writeScore(w, proved.Score)
-				writeNotProved(w)
+				writeCautions(w, proved.NotProved)
 			})
 		},
 	}
 	requiredFlag(cmd, &trustFile, "trust", trustUsage)
+	cmd.Flags().BoolVar(&full, "full", false, "refuse a short receipt")
 	cmd.Flags().StringVar(&modelFile, "model", "", "also check that this `FILE` is the model, and with it the proofs of inference")
 	return cmd
 }

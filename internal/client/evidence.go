@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/link"
 	"github.com/tallyboard/tallyboard/internal/receipt"
 	"github.com/tallyboard/tallyboard/internal/wire"
@@ -27,28 +28,33 @@ type Receipt struct {
 // Receipt returns the receipt of a published submission. A score never changes,
 // so the receipt may rest on a checkpoint older than the client's Height.
 func (c *Client) Receipt(ctx context.Context, id []byte) (*Receipt, error) {
+	return c.receipt(ctx, id, func(t *wire.Tally) ([][]byte, error) { return c.reports(ctx, t.Number, t.GetSeal().GetReports()) })
+}
+
+// ShortReceipt is [Client.Receipt] for a short one, which takes the hospitals' proofs on the members' word.
+func (c *Client) ShortReceipt(ctx context.Context, id []byte) (*Receipt, error) {
 	return c.receipt(ctx, id, nil)
 }
 
-// receipt asks only for the rest of a receipt, if there is a function that gives its reports.
-func (c *Client) receipt(ctx context.Context, id []byte, reports func() ([][]byte, error)) (*Receipt, error) {
-	roster := c.Trust().Epoch()
-	request := &wire.ReceiptRequest{Submission: id, MinHeight: c.Height(), WithoutReports: reports != nil}
+// receipt asks for all of a receipt but its reports, which a function gives. With none, it asks for a short one.
+func (c *Client) receipt(ctx context.Context, id []byte, reports func(*wire.Tally) ([][]byte, error)) (*Receipt, error) {
+	roster, short := c.Trust().Epoch(), reports == nil
+	request := &wire.ReceiptRequest{Submission: id, MinHeight: c.Height(), WithoutReports: true, Short: short}
 	return ask(ctx, c, &c.downloads,
 		func(ctx context.Context, m *member) (*wire.Body, error) { return m.api.GetReceipt(ctx, request) },
 		func(body *wire.Body) (_ *Receipt, err error) {
-			if reports != nil {
-				if body.Data, err = withReports(body.Data, reports); err != nil {
+			if !short {
+				if body.Data, err = c.withReports(body.Data, id, reports); err != nil {
 					return nil, err
 				}
 			}
 			began := time.Now()
-			proved, err := c.receipts.VerifyWithModels(body.Data, c.HeldModel)
+			proved, err := c.receipts.VerifyStream(bytes.NewReader(body.Data), receipt.Options{FindModel: c.HeldModel, AllowShort: short})
 			if err != nil {
 				return nil, err
 			}
 			if proved.Score.Submission != hex.EncodeToString(id) {
-				return nil, errors.New("the receipt is for another submission")
+				return nil, errAnotherReceipt
 			}
 			if proved.Roster < roster {
 				return nil, errors.New("the receipt is signed by members who have handed over")
@@ -58,11 +64,23 @@ func (c *Client) receipt(ctx context.Context, id []byte, reports func() ([][]byt
 		})
 }
 
-func withReports(rest []byte, reports func() ([][]byte, error)) ([]byte, error) {
+var errAnotherReceipt = errors.New("the receipt is for another submission")
+
+// withReports completes a receipt. It asks for no report until a quorum is known to have sealed it.
+func (c *Client) withReports(rest, id []byte, reports func(*wire.Tally) ([][]byte, error)) ([]byte, error) {
 	r, err := wire.Decode[wire.Receipt](rest)
-	if err == nil {
-		r.Reports, err = reports()
+	if err != nil || len(r.Reports) > 0 {
+		return rest, err
 	}
+	at, state, err := c.checkpoints.Witness(r.Witness)
+	if err != nil {
+		return nil, err
+	}
+	t, _ := ledger.NewView(at, state).Tally(r.Tally)
+	if !bytes.Equal(t.GetId(), id) {
+		return nil, errAnotherReceipt
+	}
+	r.Reports, err = reports(t)
 	return wire.Encode(r), err
 }
 

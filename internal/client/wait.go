@@ -40,7 +40,7 @@ func (c *Client) Wait(ctx context.Context, id []byte, progress func(*Status)) (*
 	if err != nil {
 		return nil, err
 	}
-	return c.receipt(ctx, id, reports)
+	return c.receipt(ctx, id, func(*wire.Tally) ([][]byte, error) { return reports() })
 }
 
 // WaitPublished is Wait without the receipt.

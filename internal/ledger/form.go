@@ -114,6 +114,11 @@ func SumContext(consortium []byte, t *wire.Tally) []byte {
 	return wire.Digest("sum", append([][]byte{consortium, t.Id}, t.GetSeal().GetReports()...)...)
 }
 
+// SignShare returns a member's share of a tally's sum, given what its key share proved.
+func SignShare(consortium []byte, member *identity.Key, t *wire.Tally, sum *tally.Sum, proved []byte) *wire.Signed {
+	return member.Sign(consortium, &wire.Share{Tally: t.Number, TallyId: t.Id, Proved: proved, Sharing: uint32(sum.Epoch()), Sum: wire.Hash(sum.Bytes())})
+}
+
 // OpenShare checks that a member signed a share for this tally, and readies it for sum.CheckShares.
 // A share from another sharing is no false one, so it is refused here. Its author may have retired since.
 func OpenShare(consortium []byte, roster *wire.Roster, t *wire.Tally, sum *tally.Sum, signed *wire.Signed) (tally.SentShare, error) {
@@ -124,6 +129,10 @@ func OpenShare(consortium []byte, roster *wire.Roster, t *wire.Tally, sum *tally
 	member := identity.ByKey(identity.PastAndPresent(roster), signed.Author)
 	if member == nil || share.Tally != t.Number || !bytes.Equal(share.TallyId, t.Id) || uint64(share.Sharing) != sum.Epoch() {
 		return tally.SentShare{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "this share is for another tally or sharing, or not from a member")
+	}
+	// The proof does not cover the sum's second halves, which a short receipt takes from its signers.
+	if !bytes.Equal(share.Sum, wire.Hash(sum.Bytes())) {
+		return tally.SentShare{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "this share names another sum")
 	}
 	return tally.SentShare{Member: member.Id, Bytes: share.Proved}, nil
 }

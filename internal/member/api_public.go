@@ -193,8 +193,12 @@ func (api publicAPI) GetReceipt(ctx context.Context, request *wire.ReceiptReques
 	var (
 		t     *wire.Tally
 		forms []*ledger.Form
-		r     = new(wire.Receipt)
+		r     = &wire.Receipt{Short: request.Short}
 	)
+	readRecords := receipt.Read
+	if request.Short {
+		readRecords = receipt.ReadShort
+	}
 	// A score never changes, so a member that has it need not confirm that it is current.
 	err := api.firmly(ctx, func() (err error) {
 		t, err = read(api.replica, func(v *ledger.View) (*wire.Tally, error) {
@@ -205,7 +209,7 @@ func (api publicAPI) GetReceipt(ctx context.Context, request *wire.ReceiptReques
 		})
 		if err == nil {
 			r.Witness, err = api.prove(ctx, func(v *ledger.View) error {
-				records, err := receipt.Read(v, t.Number)
+				records, err := readRecords(v, t.Number)
 				if err == nil {
 					t, forms = records.Tally, records.Forms
 				}
@@ -218,18 +222,36 @@ func (api publicAPI) GetReceipt(ctx context.Context, request *wire.ReceiptReques
 		return nil, err
 	}
 	r.Tally = t.Number
+	withReports := !request.WithoutReports && !request.Short
+	if err := api.reserveReceipt(ctx, t, forms, withReports); err != nil {
+		return nil, err
+	}
 	if r.Columns, err = api.columnsFor(ctx, forms); err != nil {
 		return nil, err
 	}
-	if request.WithoutReports {
-		r.Shares, err = api.sharesOf(ctx, t)
-	} else {
+	if withReports {
 		r.Reports, r.Shares, err = api.evidenceOf(ctx, t)
+	} else {
+		r.Shares, err = api.sharesOf(ctx, t)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return &wire.Body{Data: wire.Encode(r)}, nil
+}
+
+// reserveReceipt claims memory for the bodies of a wide cohort's receipt, going by those of its first hospital.
+func (m *member) reserveReceipt(ctx context.Context, t *wire.Tally, forms []*ledger.Form, withReports bool) error {
+	bodies, err := m.columnsFor(ctx, forms[:min(len(forms), 1)])
+	if err == nil && withReports {
+		var report []byte
+		report, err = m.sealedReport(ctx, t, t.Seal.Reports[0])
+		bodies = append(bodies, report)
+	}
+	if err != nil {
+		return err
+	}
+	return reserve(ctx, len(slices.Concat(bodies...))*len(forms))
 }
 
 func (api publicAPI) GetReports(ctx context.Context, request *wire.ReportsRequest) (*wire.Reports, error) {

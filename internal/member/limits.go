@@ -88,45 +88,79 @@ func readLimit(call connect.Spec) []connect.HandlerOption {
 	return []connect.HandlerOption{link.Reading(budgetOf(call.Procedure).request)}
 }
 
-type ownerKey struct{}
+// An account is what one request has claimed. It is for the request's goroutine.
+type account struct {
+	owner  string
+	memory *fair.Pool
+	evict  func()
+	answer int // what its first claim allows for that
+	claims []*fair.Claim
+}
+
+type accountKey struct{}
+
+func (a *account) claim(size int) error {
+	claim := a.memory.Claim(a.owner, size, a.evict)
+	if claim == nil {
+		return link.Busy("this member has too many of your requests under way", time.Second)
+	}
+	a.claims = append(a.claims, claim)
+	return nil
+}
+
+func (a *account) release() {
+	for _, claim := range a.claims {
+		claim.Release()
+	}
+}
 
 // metered claims memory for a request before any of it is read.
 func (m *member) metered(next http.Handler) http.Handler {
 	const overhead = 48 << 10 // a goroutine, buffers, and a small answer
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		party, err := read(m.replica, func(v *ledger.View) (*wire.Party, error) { return v.Party(link.Caller(r.Context())) })
-		known := err == nil && !party.Revoked
-		owner, memory := link.Own(r.Context(), known), m.limits.memory
+		known, size := err == nil && !party.Revoked, budgetOf(r.URL.Path)
+		a := &account{owner: link.Own(r.Context(), known), memory: m.limits.memory, answer: size.answer}
 		if !known {
-			memory = m.limits.strangersMemory
+			a.memory = m.limits.strangersMemory
 		}
-		ctx, cancel := context.WithCancel(context.WithValue(r.Context(), ownerKey{}, owner))
+		ctx, cancel := context.WithCancel(context.WithValue(r.Context(), accountKey{}, a))
 		defer cancel()
-
-		size := budgetOf(r.URL.Path)
-		if r.ContentLength >= 0 {
-			size.request = int(min(r.ContentLength, int64(size.request)))
-		}
-		// A request is held twice: as it came, and parsed.
-		claim := memory.Claim(owner, overhead+2*size.request+size.answer, func() {
+		a.evict = func() {
 			cancel()
 			// A handler that is reading or writing does not look at its context.
 			control := http.NewResponseController(w)
 			_ = control.SetReadDeadline(time.Unix(1, 0))
 			_ = control.SetWriteDeadline(time.Unix(1, 0))
-		})
-		if claim == nil {
-			writeError(w, r, link.Busy("this member has too many of your requests under way", time.Second))
+		}
+
+		if r.ContentLength >= 0 {
+			size.request = int(min(r.ContentLength, int64(size.request)))
+		}
+		// A request is held twice: as it came, and parsed.
+		if err := a.claim(overhead + 2*size.request + size.answer); err != nil {
+			writeError(w, r, err)
 			return
 		}
-		defer claim.Release()
+		defer a.release()
 		next.ServeHTTP(w, r.WithContext(ctx))
 	})
 }
 
+// reserve claims more for a request whose answer turns out to be larger than its budget.
+func reserve(ctx context.Context, answer int) error {
+	if a, ok := ctx.Value(accountKey{}).(*account); ok && answer > a.answer {
+		return a.claim(answer - a.answer)
+	}
+	return nil
+}
+
 // inTurn runs the costly part of a request when its caller's turn comes.
 func (m *member) inTurn(ctx context.Context, work func() error) error {
-	owner, _ := ctx.Value(ownerKey{}).(string)
+	var owner string
+	if a, ok := ctx.Value(accountKey{}).(*account); ok {
+		owner = a.owner
+	}
 	return m.limits.cores.Do(ctx, owner, work)
 }
 

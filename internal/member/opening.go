@@ -90,7 +90,7 @@ func (o *opener) sendShare() error {
 	if err != nil {
 		return err
 	}
-	o.own = o.key.Sign(o.trust.ID, &wire.Share{Tally: o.t.Number, TallyId: o.t.Id, Proved: proved, Sharing: uint32(o.sum.Epoch())})
+	o.own = ledger.SignShare(o.trust.ID, o.key, o.t, o.sum, proved)
 	o.mesh.Broadcast(&wire.Note{Is: &wire.Note_Share{Share: o.own}})
 	o.sharedTicket = o.vouches.add(&wire.Vouch{Shared: []uint64{o.t.Number}})
 	o.d.putShare(o.replica.Self(), o.own)
@@ -147,7 +147,7 @@ func (o *opener) accuse(member uint32, evidence []byte, flaw error) error {
 // openSum syncs the shares to disk before it vouches, so that a published score always has a receipt.
 func (o *opener) openSum() error {
 	defer steps.Time("open")()
-	set := new(wire.ShareSet)
+	set := &wire.ShareSet{Sum: o.sum.Bytes()}
 	var shares []*tally.Share
 	for _, member := range slices.Sorted(maps.Keys(o.good))[:o.sum.Threshold()] {
 		set.Shares, shares = append(set.Shares, o.good[member].signed), append(shares, o.good[member].share)

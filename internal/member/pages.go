@@ -32,11 +32,11 @@ func (p pages) Read(read func(*ledger.View) error) error {
 	return p.m.replica.ReadCertified(func(v *ledger.View, _ *replica.Reading) error { return read(v) })
 }
 
-func (p pages) Receipt(ctx context.Context, tally uint64) ([]byte, error) {
+func (p pages) Receipt(ctx context.Context, tally uint64, short bool) ([]byte, error) {
 	if err := p.m.isCaughtUp(ctx); err != nil {
 		return nil, err
 	}
-	body, err := publicAPI{p.m}.GetReceipt(ctx, &wire.ReceiptRequest{Tally: tally})
+	body, err := publicAPI{p.m}.GetReceipt(ctx, &wire.ReceiptRequest{Tally: tally, Short: short})
 	return body.GetData(), err
 }
 

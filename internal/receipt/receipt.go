@@ -4,6 +4,9 @@
 // reads, and adding the cohort's reports, t shares, and columns if inference was proved. Every byte of a receipt is checked:
 // there is nothing in one that could be changed without [Verifier.Verify] failing.
 //
+// A receipt is checked as it is read, on several cores, so a wide cohort's reports are never all in memory.
+// A short receipt leaves them out: it proves the decryption, and takes the members' word for the sum.
+//
 // A round of training has a receipt of the same form. Package jobreceipt strings those together.
 package receipt
 
@@ -26,20 +29,38 @@ var NotProved = []string{
 
 // Records are the ledger's records behind one published score.
 type Records struct {
-	Tally   *wire.Tally
-	Forms   []*ledger.Form // in the cohort's order
-	team    *wire.Team     // of a submission
-	final   *wire.Final    // of a finalist
-	job     *wire.Job      // of a round
-	roster  *wire.Roster
-	panel   *wire.Panel
-	spec    *wire.ChallengeSpec
-	key     *tally.Key
-	history []*wire.Ceremony // of the key, up to the sharing that opened the tally
+	Tally    *wire.Tally
+	Forms    []*ledger.Form // in the cohort's order
+	team     *wire.Team     // of a submission
+	final    *wire.Final    // of a finalist
+	job      *wire.Job      // of a round
+	roster   *wire.Roster
+	panel    *wire.Panel
+	spec     *wire.ChallengeSpec
+	key      *tally.Key
+	keyEpoch uint32
+	history  []*wire.Ceremony // of the key, up to the sharing that opened the tally
 }
 
 // Read returns the records behind a published tally.
-func Read(v *ledger.View, number uint64) (r *Records, err error) {
+func Read(v *ledger.View, number uint64) (*Records, error) {
+	r, err := ReadShort(v, number)
+	if err != nil {
+		return nil, err
+	}
+	for _, seat := range r.Tally.Seal.Cohort {
+		form, err := v.Form(r.Tally, r.panel.Seats[seat].Hospital)
+		if err != nil {
+			return nil, err
+		}
+		r.Forms = append(r.Forms, form)
+	}
+	r.history, err = v.KeyHistory(r.keyEpoch, r.Tally.Result.Sharing)
+	return r, err
+}
+
+// ReadShort is [Read] for a short receipt. It leaves out the forms and the key's history.
+func ReadShort(v *ledger.View, number uint64) (r *Records, err error) {
 	r = new(Records)
 	if r.Tally, err = v.Tally(number); err != nil {
 		return nil, err
@@ -80,17 +101,8 @@ func Read(v *ledger.View, number uint64) (r *Records, err error) {
 		if uint64(seat) >= uint64(len(r.panel.Seats)) {
 			return nil, fmt.Errorf("the cohort names seat %d, which is empty", seat)
 		}
-		form, err := v.Form(r.Tally, r.panel.Seats[seat].Hospital)
-		if err != nil {
-			return nil, err
-		}
-		r.Forms = append(r.Forms, form)
 	}
 	terms, err := v.Terms(r.Tally)
-	if err != nil {
-		return nil, err
-	}
-	r.key = terms.Key
-	r.history, err = v.KeyHistory(terms.Epoch, r.Tally.Result.Sharing)
+	r.key, r.keyEpoch = terms.Key, terms.Epoch
 	return r, err
 }

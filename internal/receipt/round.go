@@ -14,7 +14,7 @@ import (
 // roster that vouched for the job, and the weights that the round must start from. It returns the round's
 // tally, and the number of records of each hospital in its cohort. Its error is a [*Failure].
 func (v *Verifier) VerifyRound(data []byte, roster uint32, job *ledger.JobStatus, round uint32, weights []int64) (*wire.Tally, []uint64, error) {
-	c := &check{Verifier: v, data: data}
+	c := v.newCheck(bytes.NewReader(data), Options{})
 	place := func() (string, error) {
 		if c.roster.Epoch < roster {
 			return "", errors.New("the round is signed by members who had handed over")
@@ -28,7 +28,7 @@ func (v *Verifier) VerifyRound(data []byte, roster uint32, job *ledger.JobStatus
 		}
 		return "", ledger.CheckSpec(c.spec)
 	}
-	if _, err := take(c.steps(step{"place", place})); err != nil {
+	if _, err := c.take(c.steps(step{"place", place})); err != nil {
 		return nil, nil, err
 	}
 	return c.Tally, ledger.CohortRecords(c.panel, c.Tally), nil

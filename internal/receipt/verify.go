@@ -1,9 +1,11 @@
 package receipt
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -17,9 +19,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/tally"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
-
-// batchSize bounds memory for a wide cohort. Larger batches are no faster.
-const batchSize = 64
 
 // Verifier checks receipts. It is safe for concurrent use.
 type Verifier struct {
@@ -46,6 +45,8 @@ type Proved struct {
 	Height uint64 `json:"height"`
 	// Roster is the epoch of the members who signed that checkpoint: 0 for the founders.
 	Roster uint32 `json:"roster"`
+	// Short means that the receipt holds no reports, so that the sum rests on the members' word.
+	Short bool `json:"short"`
 	// InferenceChecked means that the proofs of inference were checked here, with the model's file.
 	InferenceChecked bool `json:"inference_checked"`
 
@@ -74,28 +75,42 @@ func (f *Failure) Error() string {
 
 func (f *Failure) Unwrap() error { return f.Err }
 
-// Verify checks a receipt, all but its proofs of inference if it has any. Its error is a [*Failure].
+// Verify checks a full receipt, all but its proofs of inference if it has any. Its error is a [*Failure].
 // The caller must still see that the score is for the submission that it expected.
 func (v *Verifier) Verify(data []byte) (*Proved, error) { return v.VerifyWithModel(data, nil) }
 
 // VerifyWithModel is [Verifier.Verify] for someone who has the submitted file, and checks everything.
 func (v *Verifier) VerifyWithModel(data, model []byte) (*Proved, error) {
-	return v.VerifyWithModels(data, func([]byte) []byte { return model })
+	return v.VerifyStream(bytes.NewReader(data), Options{FindModel: func([]byte) []byte { return model }})
 }
 
-// VerifyWithModels is for someone who has several. find returns the file with a hash, or nil.
-func (v *Verifier) VerifyWithModels(data []byte, find func(hash []byte) []byte) (*Proved, error) {
-	c := &check{Verifier: v, data: data, findModel: find}
-	passed, err := take(append(c.steps(step{"submission", c.submission}), step{"inference", c.inference}, step{"metrics", c.metrics}))
+// Options say what a checker has, and what it will settle for.
+type Options struct {
+	// FindModel, unless it is nil, returns the submitted file with a hash, or nil.
+	FindModel func(hash []byte) []byte
+	// AllowShort accepts a short receipt too. The caller must then show [Proved.NotProved].
+	AllowShort bool
+}
+
+// VerifyStream is [Verifier.Verify] for a receipt that need not fit in memory.
+func (v *Verifier) VerifyStream(from io.Reader, options Options) (*Proved, error) {
+	c := v.newCheck(from, options)
+	passed, err := c.take(append(c.steps(step{"submission", c.submission}), step{"inference", c.inference}, step{"metrics", c.metrics}))
 	if err != nil {
 		return nil, err
 	}
-	checked := c.Tally.Proof != nil && c.model != nil
-	passed[slices.IndexFunc(passed, func(s Step) bool { return s.Name == "inference" })].Unchecked = !checked
-	return &Proved{
-		Score: c.score, Height: c.height, Roster: c.roster.Epoch,
-		InferenceChecked: checked, Steps: passed, NotProved: NotProved,
-	}, nil
+	proved := &Proved{
+		Score: c.score, Height: c.height, Roster: c.roster.Epoch, Short: c.short,
+		InferenceChecked: c.inferences.model != nil, Steps: passed, NotProved: NotProved,
+	}
+	unchecked := map[string]bool{"key": c.short, "reports": c.short, "inference": !proved.InferenceChecked}
+	for i := range passed {
+		passed[i].Unchecked = unchecked[passed[i].Name]
+	}
+	if c.short {
+		proved.NotProved = append([]string{ShortNotProved}, NotProved...)
+	}
+	return proved, nil
 }
 
 type step struct {
@@ -105,20 +120,27 @@ type step struct {
 
 // steps returns what is checked of any tally, given the step for what it is about.
 func (c *check) steps(subject step) []step {
+	key, sum := c.collectiveKey, c.reportsAndSum
+	if c.short {
+		key, sum = c.quotedKey, c.quotedSum
+	}
 	return []step{
 		{"ledger", c.ledger},
-		{"key", c.collectiveKey},
+		{"key", key},
 		subject,
 		{"cohort", c.cohort},
-		{"reports", c.reportsAndSum},
+		{"reports", sum},
 		{"shares", c.decryptionShares},
 		{"counts", c.counts},
 	}
 }
 
-func take(steps []step) (passed []Step, _ error) {
+func (c *check) take(steps []step) (passed []Step, _ error) {
 	for _, step := range steps {
 		detail, err := step.run()
+		if c.stream.err != nil { // the encoding is the first step's concern, wherever its flaw turns up
+			return nil, &Failure{Step: steps[0].name, Err: c.stream.err}
+		}
 		if err != nil {
 			return nil, &Failure{Passed: passed, Step: step.name, Err: err}
 		}
@@ -130,45 +152,71 @@ func take(steps []step) (passed []Step, _ error) {
 // check is one receipt being checked. Each step fills in what later ones need.
 type check struct {
 	*Verifier
-	data      []byte
-	findModel func(hash []byte) []byte
+	Options
+	stream  *stream
+	number  uint64 // the tally's
+	short   bool
+	witness *wire.Witness
 
-	model   []byte // or nil
-	receipt *wire.Receipt
-	height  uint64
+	model  []byte // or nil
+	height uint64
 	*Records
-	inferences []proving.Sent // in the cohort's order, with no model or columns yet
+	inferences inferences
 	sum        *tally.Sum
+	shareSet   *wire.ShareSet
 	shares     []*tally.Share
 	score      *score.Score
 }
 
-func (c *check) ledger() (_ string, err error) {
-	if c.receipt, err = wire.Decode[wire.Receipt](c.data); err != nil {
-		return "", err
+// newCheck reads as far as the witness.
+func (v *Verifier) newCheck(from io.Reader, options Options) *check {
+	s := &stream{from: bufio.NewReader(from)}
+	return &check{
+		Verifier: v, Options: options, stream: s,
+		number: s.next(tallyPart).GetTally(), short: s.next(shortPart).GetShort(), witness: s.next(witnessPart).GetWitness(),
 	}
-	at, state, err := c.checkpoints.Standalone(c.receipt.Witness)
+}
+
+func (c *check) ledger() (string, error) {
+	read := Read
+	switch {
+	case c.witness == nil:
+		return "", errEncoding
+	case c.short && !c.AllowShort:
+		return "", errors.New("this is a short receipt, without the hospitals' proofs; fetch the full one")
+	case c.short:
+		read = ReadShort
+	}
+	at, state, err := c.checkpoints.Standalone(c.witness)
 	if err != nil {
 		return "", err
 	}
-	if c.Records, err = Read(ledger.NewView(at, state), c.receipt.Tally); err != nil {
+	if c.Records, err = read(ledger.NewView(at, state), c.number); err != nil {
 		return "", err
 	}
 	c.height = at.Height
 	detail := fmt.Sprintf("%d of the %d members of %s signed the checkpoint at height %d, which holds every record used below",
-		len(c.receipt.Witness.Certificate.Endorsements), len(c.roster.Members), c.trust.Genesis.Name, at.Height)
+		len(c.witness.Certificate.Endorsements), len(c.roster.Members), c.trust.Genesis.Name, at.Height)
 	if at.Roster > 0 {
 		detail += fmt.Sprintf("; they are roster %d, and a quorum of each roster since the founders' signed the handover to the next", at.Roster)
 	}
 	return detail, nil
 }
 
-func (c *check) collectiveKey() (string, error) {
-	trust, epoch := c.checkpoints.Trust(), c.receipt.Witness.Certificate.Checkpoint.Roster
+func (c *check) checkRoster() error {
+	trust, epoch := c.checkpoints.Trust(), c.witness.Certificate.Checkpoint.Roster
 	same := func(a, b *wire.Member) bool { return proto.Equal(a, b) }
 	if c.roster.Epoch != epoch || !slices.EqualFunc(identity.PastAndPresent(c.roster), identity.PastAndPresent(trust.RosterAt(epoch)), same) {
-		return "", errors.New("the ledger's members are not those in the trust file, or those that they handed over to")
+		return errors.New("the ledger's members are not those in the trust file, or those that they handed over to")
 	}
+	return nil
+}
+
+func (c *check) collectiveKey() (string, error) {
+	if err := c.checkRoster(); err != nil {
+		return "", err
+	}
+	trust, epoch := c.checkpoints.Trust(), c.roster.Epoch
 	var records [][]byte
 	for _, ceremony := range c.history {
 		records = append(records, ceremony.Record)
@@ -226,7 +274,10 @@ func (c *check) submission() (string, error) {
 	if err := ledger.CheckSpec(c.spec); err != nil {
 		return "", err
 	}
-	if c.model = c.findModel(submission.Model); c.final != nil {
+	if c.FindModel != nil {
+		c.model = c.FindModel(submission.Model)
+	}
+	if c.final != nil {
 		return c.finalist(submission)
 	}
 	if at := c.Tally.Saved.TimeMs; at < c.spec.OpensMs || c.spec.ClosesMs != 0 && at >= c.spec.ClosesMs {
@@ -261,79 +312,33 @@ func (c *check) cohort() (string, error) {
 		}
 		keys[string(form.Enrolment.Key)] = true
 	}
-	if len(c.Forms) < least {
-		return "", fmt.Errorf("the cohort has %d hospitals, and must have at least %d", len(c.Forms), least)
+	if seats := slices.Compact(slices.Sorted(slices.Values(seal.Cohort))); len(seats) != len(seal.Cohort) {
+		return "", errors.New("a seat is in the cohort twice")
 	}
-	if len(seal.Reports) != len(c.Forms) {
-		return "", fmt.Errorf("the seal names %d reports for a cohort of %d", len(seal.Reports), len(c.Forms))
+	if len(seal.Cohort) < least {
+		return "", fmt.Errorf("the cohort has %d hospitals, and must have at least %d", len(seal.Cohort), least)
+	}
+	if len(seal.Reports) != len(seal.Cohort) {
+		return "", fmt.Errorf("the seal names %d reports for a cohort of %d", len(seal.Reports), len(seal.Cohort))
 	}
 	return fmt.Sprintf("%d of %d hospitals were sealed as the cohort at height %d; the least allowed is %d",
-		len(c.Forms), len(c.panel.Seats), c.Tally.Seal.At.Height, least), nil
-}
-
-func (c *check) reportsAndSum() (_ string, err error) {
-	if len(c.receipt.Reports) != len(c.Forms) {
-		return "", fmt.Errorf("there are %d reports for a cohort of %d", len(c.receipt.Reports), len(c.Forms))
-	}
-	if err := c.checkColumnsCount(); err != nil {
-		return "", err
-	}
-	pile := c.key.NewPile()
-	for from := 0; from < len(c.Forms); from += batchSize {
-		if err := c.addReports(pile, from, min(from+batchSize, len(c.Forms))); err != nil {
-			return "", err
-		}
-	}
-	if c.sum, err = pile.Sum(ledger.SumContext(c.trust.ID, c.Tally)); err != nil {
-		return "", err
-	}
-	return fmt.Sprintf("each of the %d hospitals signed its report, and proved that its encrypted counts are in range and add up to the test set that it committed to; their sum was recomputed",
-		len(c.Forms)), nil
-}
-
-func (c *check) addReports(pile *tally.Pile, from, to int) error {
-	blame := func(i int, err error) error {
-		return fmt.Errorf("the report of %s: %w", c.panel.Seats[c.Tally.Seal.Cohort[i]].Hospital, err)
-	}
-	sent := make([]tally.SentReport, to-from)
-	for i := from; i < to; i++ {
-		if !bytes.Equal(wire.Hash(c.receipt.Reports[i]), c.Tally.Seal.Reports[i]) {
-			return blame(i, errors.New("it is not the one that the ledger sealed"))
-		}
-		report, author, err := identity.Parse[wire.Report](c.trust.ID, c.receipt.Reports[i])
-		if err == nil {
-			sent[i-from], err = c.Forms[i].Sent(report, author)
-		}
-		if err != nil {
-			return blame(i, err)
-		}
-		if c.Tally.Proof != nil {
-			c.inferences = append(c.inferences, proving.Sent{Form: c.Forms[i], Row: sent[i-from], Inference: report.Inference})
-		}
-	}
-	reports, errs := c.key.CheckReports(sent)
-	for i, err := range errs {
-		if err == nil {
-			err = pile.Add(reports[i])
-		}
-		if err != nil {
-			return blame(from+i, err)
-		}
-	}
-	return nil
+		len(seal.Cohort), len(c.panel.Seats), c.Tally.Seal.At.Height, least), nil
 }
 
 func (c *check) decryptionShares() (_ string, err error) {
-	if c.shares, err = CheckShares(c.trust.ID, c.roster, c.Tally, c.sum, c.receipt.Shares); err != nil {
+	if c.shares, err = CheckShares(c.trust.ID, c.roster, c.Tally, c.sum, c.shareSet); err != nil {
 		return "", err
 	}
 	return fmt.Sprintf("%d members each signed a decryption share of that sum, and proved it correct", len(c.shares)), nil
 }
 
-// CheckShares checks that set holds exactly t good shares of sum, in order of member.
+// CheckShares checks that set holds sum, and exactly t good shares of it, in order of member.
 func CheckShares(consortium []byte, roster *wire.Roster, t *wire.Tally, sum *tally.Sum, set *wire.ShareSet) ([]*tally.Share, error) {
 	if n, threshold := len(set.GetShares()), sum.Threshold(); n != threshold {
 		return nil, fmt.Errorf("there are %d shares where there must be %d", n, threshold)
+	}
+	if !bytes.Equal(set.Sum, sum.Bytes()) {
+		return nil, errors.New("the shares come with another sum")
 	}
 	sent := make([]tally.SentShare, len(set.Shares))
 	for i, signed := range set.Shares {

@@ -22,6 +22,9 @@ func (s *KeyShare) Share(sum *Sum) ([]byte, error) {
 	if sum == nil || sum.key == nil || !sum.key.Equal(s.key) {
 		return nil, fmt.Errorf("share: the sum was not made with member %d's key, of epoch %d", s.member, s.key.epoch)
 	}
+	if sum.quoted {
+		return nil, errors.New("share: only a sum of checked reports may be shared")
+	}
 	d := group.ScalarMultAll(s.secret, sum.a)
 	return s.prove(sum, group.AppendPoints(make([]byte, 0, ShareSize(len(d))), d)), nil
 }

@@ -21,6 +21,9 @@ type Sum struct {
 	a, b    []group.Point // the halves of its ciphertexts
 	bounds  []uint64
 	digest  [digestSize]byte // binds a share to the context, the key and a
+
+	encoding []byte // of a, and then of b
+	quoted   bool   // see Key.QuotedSum
 }
 
 // Sum adds up the reports of a sealed cohort, in any order. context names the
@@ -47,7 +50,27 @@ func (p *Pile) Sum(context []byte) (*Sum, error) {
 		return nil, fmt.Errorf("sum: a count could pass %d, which is too large to open", uint64(MaxCount))
 	}
 	s := Sum{context: slices.Clone(context), a: slices.Clone(p.a), b: slices.Clone(p.b), bounds: slices.Clone(p.bounds)}
+	s.encoding = group.AppendPoints(group.AppendPoints(nil, s.a), s.b)
 	return s.under(p.key), nil
+}
+
+// Bytes returns the sum's ciphertexts: every A, and then every B. The caller must not change them.
+func (s *Sum) Bytes() []byte { return s.encoding }
+
+// QuotedSum returns the sum with these [Sum.Bytes], for someone who takes another's word for it.
+// Shares and counts can be checked against it. No member can share it, since it could be any ciphertext.
+func (k *Key) QuotedSum(context, encoding []byte) (*Sum, error) {
+	n := len(encoding) / (2 * group.PointSize)
+	if n == 0 || n > MaxCiphertexts || len(encoding) != 2*n*group.PointSize {
+		return nil, fmt.Errorf("sum: %d bytes are not a list of ciphertexts", len(encoding))
+	}
+	points := make([]group.Point, 2*n)
+	if err := group.DecodePoints(points, encoding); err != nil {
+		return nil, fmt.Errorf("sum: %w", err)
+	}
+	s := Sum{context: slices.Clone(context), a: points[:n], b: points[n:], encoding: slices.Clone(encoding), quoted: true}
+	s.bounds = slices.Repeat([]uint64{MaxCount}, n)
+	return s.under(k), nil
 }
 
 // Reshared returns the same sum, for shares from another sharing of its key.
@@ -63,7 +86,7 @@ func (s Sum) under(key *Key) *Sum {
 	t := transcript.New("sum")
 	t.Append("context", s.context)
 	t.Append("key", key.encoding)
-	t.Append("A", group.AppendPoints(nil, s.a))
+	t.Append("A", s.encoding[:len(s.encoding)/2])
 	s.digest = [digestSize]byte(t.Bytes("digest", digestSize))
 	return &s
 }

@@ -43,7 +43,10 @@ func (m *member) Confirm(context.Context) error {
 
 func (m *member) Read(read func(*ledger.View) error) error { return read(m.View()) }
 
-func (m *member) Receipt(_ context.Context, tally uint64) ([]byte, error) {
+func (m *member) Receipt(_ context.Context, tally uint64, short bool) ([]byte, error) {
+	if short {
+		return wire.Encode(m.ShortReceipt(tally)), nil
+	}
 	return wire.Encode(m.Consortium.Receipt(tally)), nil
 }
 

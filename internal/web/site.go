@@ -26,8 +26,8 @@ type Member interface {
 	Confirm(context.Context) error
 	// Read runs a function on the latest state that a quorum has signed.
 	Read(func(*ledger.View) error) error
-	// Receipt returns the receipt for a published tally.
-	Receipt(ctx context.Context, tally uint64) ([]byte, error)
+	// Receipt returns the receipt for a published tally, or the short one.
+	Receipt(ctx context.Context, tally uint64, short bool) ([]byte, error)
 	// Heard returns when another member last spoke, and the height that it claimed. Both are zero if it never has.
 	Heard(member uint32) (time.Time, uint64)
 }

@@ -99,11 +99,15 @@ func (s *Site) receipt(r *http.Request) (answer *response, _ error) {
 	err = s.limits.inTurn(r.Context(), visitor(r), func() error {
 		ctx, cancel := context.WithTimeout(r.Context(), receiptPatience)
 		defer cancel()
-		data, err := s.member.Receipt(ctx, number)
+		short, name := r.URL.Query().Has("short"), "score-%d.receipt"
+		if short {
+			name = "score-%d.short.receipt"
+		}
+		data, err := s.member.Receipt(ctx, number, short)
 		if err != nil {
 			return errNoReceipt
 		}
-		answer = binary("application/octet-stream", data).savedAs(fmt.Sprintf("score-%d.receipt", number))
+		answer = binary("application/octet-stream", data).savedAs(fmt.Sprintf(name, number))
 		return nil
 	})
 	return answer, err

@@ -831,7 +831,8 @@ type ReceiptRequest struct {
 	Submission     []byte                 `protobuf:"bytes,1,opt,name=submission,proto3" json:"submission,omitempty"`
 	Tally          uint64                 `protobuf:"varint,20,opt,name=tally,proto3" json:"tally,omitempty"` // in its place, for a round of training
 	MinHeight      uint64                 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
-	WithoutReports bool                   `protobuf:"varint,30,opt,name=without_reports,json=withoutReports,proto3" json:"without_reports,omitempty"` // the caller has them already
+	WithoutReports bool                   `protobuf:"varint,30,opt,name=without_reports,json=withoutReports,proto3" json:"without_reports,omitempty"` // the caller gets them in pages
+	Short          bool                   `protobuf:"varint,31,opt,name=short,proto3" json:"short,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -890,6 +891,13 @@ func (x *ReceiptRequest) GetMinHeight() uint64 {
 func (x *ReceiptRequest) GetWithoutReports() bool {
 	if x != nil {
 		return x.WithoutReports
+	}
+	return false
+}
+
+func (x *ReceiptRequest) GetShort() bool {
+	if x != nil {
+		return x.Short
 	}
 	return false
 }
@@ -1660,7 +1668,7 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"commitment\x18\x02 \x01(\fR\n" +
 	"commitment\x12\x18\n" +
 	"\arecords\x18\x03 \x01(\x04R\arecords\x12\x18\n" +
-	"\acolumns\x18\x04 \x01(\fR\acolumns\"\x8e\x01\n" +
+	"\acolumns\x18\x04 \x01(\fR\acolumns\"\xa4\x01\n" +
 	"\x0eReceiptRequest\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\fR\n" +
@@ -1668,7 +1676,8 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"\x05tally\x18\x14 \x01(\x04R\x05tally\x12\x1d\n" +
 	"\n" +
 	"min_height\x18\x02 \x01(\x04R\tminHeight\x12'\n" +
-	"\x0fwithout_reports\x18\x1e \x01(\bR\x0ewithoutReports\"P\n" +
+	"\x0fwithout_reports\x18\x1e \x01(\bR\x0ewithoutReports\x12\x14\n" +
+	"\x05short\x18\x1f \x01(\bR\x05short\"P\n" +
 	"\x0eReportsRequest\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x14\n" +

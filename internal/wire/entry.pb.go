@@ -3056,6 +3056,7 @@ type Share struct {
 	TallyId       []byte                 `protobuf:"bytes,2,opt,name=tally_id,json=tallyId,proto3" json:"tally_id,omitempty"`
 	Proved        []byte                 `protobuf:"bytes,3,opt,name=proved,proto3" json:"proved,omitempty"`    // partial decryptions and their proof
 	Sharing       uint32                 `protobuf:"varint,4,opt,name=sharing,proto3" json:"sharing,omitempty"` // the ceremony that dealt the key share
+	Sum           []byte                 `protobuf:"bytes,5,opt,name=sum,proto3" json:"sum,omitempty"`          // the hash of the sum's ciphertexts, for which the member answers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3118,10 +3119,18 @@ func (x *Share) GetSharing() uint32 {
 	return 0
 }
 
+func (x *Share) GetSum() []byte {
+	if x != nil {
+		return x.Sum
+	}
+	return nil
+}
+
 // ShareSet is the body that holds the t shares which opened a tally.
 type ShareSet struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shares        []*Signed              `protobuf:"bytes,1,rep,name=shares,proto3" json:"shares,omitempty"`
+	Sum           []byte                 `protobuf:"bytes,2,opt,name=sum,proto3" json:"sum,omitempty"` // the ciphertexts that they open
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3159,6 +3168,13 @@ func (*ShareSet) Descriptor() ([]byte, []int) {
 func (x *ShareSet) GetShares() []*Signed {
 	if x != nil {
 		return x.Shares
+	}
+	return nil
+}
+
+func (x *ShareSet) GetSum() []byte {
+	if x != nil {
+		return x.Sum
 	}
 	return nil
 }
@@ -3396,14 +3412,16 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x19\n" +
 	"\btally_id\x18\x02 \x01(\fR\atallyId\x12\x16\n" +
 	"\x06proved\x18\x03 \x01(\fR\x06proved\x12\x1c\n" +
-	"\tinference\x18( \x01(\fR\tinference\"j\n" +
+	"\tinference\x18( \x01(\fR\tinference\"|\n" +
 	"\x05Share\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x19\n" +
 	"\btally_id\x18\x02 \x01(\fR\atallyId\x12\x16\n" +
 	"\x06proved\x18\x03 \x01(\fR\x06proved\x12\x18\n" +
-	"\asharing\x18\x04 \x01(\rR\asharing\"9\n" +
+	"\asharing\x18\x04 \x01(\rR\asharing\x12\x10\n" +
+	"\x03sum\x18\x05 \x01(\fR\x03sum\"K\n" +
 	"\bShareSet\x12-\n" +
-	"\x06shares\x18\x01 \x03(\v2\x15.tallyboard.v1.SignedR\x06shares*N\n" +
+	"\x06shares\x18\x01 \x03(\v2\x15.tallyboard.v1.SignedR\x06shares\x12\x10\n" +
+	"\x03sum\x18\x02 \x01(\fR\x03sum*N\n" +
 	"\tInference\x12\x11\n" +
 	"\rINFERENCE_OFF\x10\x00\x12\x16\n" +
 	"\x12INFERENCE_PROVABLE\x10\x01\x12\x16\n" +

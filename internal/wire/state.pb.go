@@ -481,14 +481,15 @@ func (x *Witness) GetProof() []byte {
 	return nil
 }
 
-// Receipt is all the evidence for one score.
+// Receipt is all the evidence for one score. Its fields are in the order in which a checker needs them.
 type Receipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
-	Witness       *Witness               `protobuf:"bytes,2,opt,name=witness,proto3" json:"witness,omitempty"`
-	Reports       [][]byte               `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"` // in the cohort's order
-	Shares        *ShareSet              `protobuf:"bytes,4,opt,name=shares,proto3" json:"shares,omitempty"`
-	Columns       [][]byte               `protobuf:"bytes,40,rep,name=columns,proto3" json:"columns,omitempty"` // in the cohort's order, if inference was proved
+	Short         bool                   `protobuf:"varint,2,opt,name=short,proto3" json:"short,omitempty"` // it has no columns, reports, enrolments or record of key generation
+	Witness       *Witness               `protobuf:"bytes,3,opt,name=witness,proto3" json:"witness,omitempty"`
+	Columns       [][]byte               `protobuf:"bytes,4,rep,name=columns,proto3" json:"columns,omitempty"` // in the cohort's order, if inference was proved
+	Reports       [][]byte               `protobuf:"bytes,5,rep,name=reports,proto3" json:"reports,omitempty"` // in the cohort's order
+	Shares        *ShareSet              `protobuf:"bytes,6,opt,name=shares,proto3" json:"shares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -530,9 +531,23 @@ func (x *Receipt) GetTally() uint64 {
 	return 0
 }
 
+func (x *Receipt) GetShort() bool {
+	if x != nil {
+		return x.Short
+	}
+	return false
+}
+
 func (x *Receipt) GetWitness() *Witness {
 	if x != nil {
 		return x.Witness
+	}
+	return nil
+}
+
+func (x *Receipt) GetColumns() [][]byte {
+	if x != nil {
+		return x.Columns
 	}
 	return nil
 }
@@ -547,13 +562,6 @@ func (x *Receipt) GetReports() [][]byte {
 func (x *Receipt) GetShares() *ShareSet {
 	if x != nil {
 		return x.Shares
-	}
-	return nil
-}
-
-func (x *Receipt) GetColumns() [][]byte {
-	if x != nil {
-		return x.Columns
 	}
 	return nil
 }
@@ -3521,13 +3529,14 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\thandovers\x18\x03 \x03(\v2\x17.tallyboard.v1.HandoverR\thandovers\"]\n" +
 	"\aWitness\x12<\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x1a.tallyboard.v1.CertificateR\vcertificate\x12\x14\n" +
-	"\x05proof\x18\x02 \x01(\fR\x05proof\"\xb6\x01\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof\"\xcc\x01\n" +
 	"\aReceipt\x12\x14\n" +
-	"\x05tally\x18\x01 \x01(\x04R\x05tally\x120\n" +
-	"\awitness\x18\x02 \x01(\v2\x16.tallyboard.v1.WitnessR\awitness\x12\x18\n" +
-	"\areports\x18\x03 \x03(\fR\areports\x12/\n" +
-	"\x06shares\x18\x04 \x01(\v2\x17.tallyboard.v1.ShareSetR\x06shares\x12\x18\n" +
-	"\acolumns\x18( \x03(\fR\acolumns\"P\n" +
+	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x14\n" +
+	"\x05short\x18\x02 \x01(\bR\x05short\x120\n" +
+	"\awitness\x18\x03 \x01(\v2\x16.tallyboard.v1.WitnessR\awitness\x12\x18\n" +
+	"\acolumns\x18\x04 \x03(\fR\acolumns\x12\x18\n" +
+	"\areports\x18\x05 \x03(\fR\areports\x12/\n" +
+	"\x06shares\x18\x06 \x01(\v2\x17.tallyboard.v1.ShareSetR\x06shares\"P\n" +
 	"\n" +
 	"JobReceipt\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\fR\x03job\x120\n" +

@@ -130,7 +130,7 @@ func (c *Consortium) Sum(number uint64) *tally.Sum {
 func (c *Consortium) Share(number uint64, member uint32, sum *tally.Sum) *wire.Signed {
 	v, t := c.View(), c.Tally(number)
 	keyShare := Must(Must(v.KeyCeremony(Must(v.Terms(t)).Epoch)).Share(c.Member(member).DealKey()))
-	return c.Member(member).Sign(c.Trust.ID, &wire.Share{Tally: number, TallyId: t.Id, Proved: Must(keyShare.Share(sum)), Sharing: uint32(sum.Epoch())})
+	return ledger.SignShare(c.Trust.ID, c.Member(member), t, sum, Must(keyShare.Share(sum)))
 }
 
 // FalseShare returns a share that the member has signed, and whose proof is false.
@@ -142,7 +142,8 @@ func (c *Consortium) FalseShare(number uint64, member uint32, sum *tally.Sum) *w
 
 // Opening opens a sealed tally with the first t members' shares, and keeps those.
 func (c *Consortium) Opening(number uint64) *wire.Opening {
-	sum, set := c.Sum(number), new(wire.ShareSet)
+	sum := c.Sum(number)
+	set := &wire.ShareSet{Sum: sum.Bytes()}
 	var sent []tally.SentShare
 	for _, member := range c.Everyone()[:sum.Threshold()] {
 		signed := c.Share(number, member, sum)

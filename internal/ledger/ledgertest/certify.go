@@ -45,6 +45,12 @@ func (c *Consortium) Receipt(number uint64) *wire.Receipt {
 	return r
 }
 
+// ShortReceipt is [Consortium.Receipt] for a short one.
+func (c *Consortium) ShortReceipt(number uint64) *wire.Receipt {
+	witness := c.Witness(func(v *ledger.View) { _, _ = receipt.ReadShort(v, number) })
+	return &wire.Receipt{Tally: number, Short: true, Witness: witness, Shares: c.Receipt(number).Shares}
+}
+
 // Forge changes the record under a key of the state behind the rules' back, as a quorum of liars could.
 func Forge[T any, P wire.Pointer[T]](c *Consortium, key string, change func(P)) {
 	c.ForgeBytes(key, func(value []byte) []byte {

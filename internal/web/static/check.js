@@ -78,7 +78,8 @@ function show(form, verdict, seconds) {
   }
   for (const unused of form.querySelectorAll(".steps li:not([data-state])")) unused.hidden = true;
   const gaps = steps.filter((step) => step.unchecked).map((step) => ` The step “${step.name}” was not checked: see below.`);
-  say(form, "passed", "The receipt is valid.", `Checked in ${seconds.toFixed(1)} s against ${against}.${gaps.join("")}`);
+  const headline = proved.short ? "This short receipt is valid. It takes the hospitals’ proofs on the members’ word." : "The receipt is valid.";
+  say(form, "passed", headline, `Checked in ${seconds.toFixed(1)} s against ${against}.${gaps.join("")}`);
   describe(form, proved);
 }
 

@@ -142,9 +142,9 @@ class Client:
         return Score.from_json(checked, Path(checked["receipt"]).absolute())
 
     def verify(self, receipt: FilePath, model: OnnxFile | None = None) -> Score:
-        """Checks a receipt offline, against the trust file alone. It raises BadReceipt if that fails."""
+        """Checks a full receipt offline, against the trust file alone. It raises BadReceipt if that fails."""
         with _on_disk(model) as file:
-            checked = _program.run(_command("verify", receipt, model=file, trust=self.trust, profile=self.profile))
+            checked = _program.run(_command("verify --full", receipt, model=file, trust=self.trust, profile=self.profile))
         return Score.from_json(checked, Path(receipt).absolute())
 
     def choose(self, submission: Submission | Score | int) -> None:

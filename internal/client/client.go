@@ -60,7 +60,7 @@ func New(trust *identity.Trust, key *identity.Key, routes link.Routes) (*Client,
 	}
 	c.receipts = receipt.NewVerifierOn(c.checkpoints)
 	for place := range trust.Cards() {
-		m, err := newMember(key, func() *wire.Card { return c.Trust().Cards()[place] }, routes)
+		m, err := newMember(key, func() *wire.Card { return c.Trust().Cards()[place] }, len(trust.Cards()), routes)
 		if err != nil {
 			return nil, err
 		}
@@ -84,6 +84,9 @@ func (c *Client) Trust() *identity.Trust { return c.checkpoints.Trust() }
 
 // Verifier returns what the client checks witnesses with. It follows any handover shown to that.
 func (c *Client) Verifier() *checkpoint.Verifier { return c.checkpoints }
+
+// Link returns the client's link to a place in [identity.Trust.Cards], for calls of other services to share.
+func (c *Client) Link(place int) *link.Link { return c.members[place].link }
 
 // Height returns the greatest height that the client has seen proved.
 func (c *Client) Height() uint64 { return c.height.Load() }

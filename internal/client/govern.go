@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/link"
 	"github.com/tallyboard/tallyboard/internal/wait"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
@@ -29,12 +32,47 @@ func (c *Client) post(ctx context.Context, entry *wire.Entry) (*member, error) {
 	if c.key == nil {
 		return nil, errNoKey
 	}
+	l := &letter{sign: func() *wire.Signed { return c.key.SignEntry(c.trust.ID, proto.CloneOf(entry)) }}
 	return ask(ctx, c, &c.writes,
 		func(ctx context.Context, m *member) (*member, error) {
-			_, err := m.api.Post(ctx, c.key.SignEntry(c.trust.ID, proto.CloneOf(entry)))
+			signed := l.copy()
+			_, err := m.api.Post(ctx, signed)
+			if link.Refusal(err) != nil {
+				l.discard(signed)
+			}
 			return m, err
 		},
 		func(m *member) (*member, error) { return m, nil })
+}
+
+// letterLife is how long the same bytes are sent: twice as long as a member waits for the ledger.
+const letterLife = 20 * time.Second
+
+// A letter gives every member the same signed entry, so that a slow ledger orders it once, however many
+// are asked. The ledger never takes the same bytes twice, so it is signed afresh if a block may have refused it.
+type letter struct {
+	sign func() *wire.Signed
+
+	mu     sync.Mutex
+	signed *wire.Signed
+	at     time.Time
+}
+
+func (l *letter) copy() *wire.Signed {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.signed == nil || time.Since(l.at) > letterLife {
+		l.signed, l.at = l.sign(), time.Now()
+	}
+	return l.signed
+}
+
+func (l *letter) discard(signed *wire.Signed) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.signed == signed {
+		l.signed = nil
+	}
 }
 
 // enact posts an entry until a proved read shows its effect. So it is safe to call again.

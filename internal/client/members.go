@@ -37,8 +37,8 @@ type member struct {
 	probing bool
 }
 
-func newMember(self *identity.Key, card func() *wire.Card, routes link.Routes) (*member, error) {
-	l, err := link.DialPlace(self, card, routes)
+func newMember(self *identity.Key, card func() *wire.Card, members int, routes link.Routes) (*member, error) {
+	l, err := link.DialPlace(self, card, members, routes)
 	if err != nil {
 		return nil, err
 	}

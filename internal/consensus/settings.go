@@ -27,6 +27,10 @@ const (
 	shortestBlock = 150 * time.Millisecond
 )
 
+// Crowding is the unit by which members slow whatever they send to all the others, since that traffic
+// grows with the square of their number. It is nothing for 12 members, and 88 ms for 100.
+func Crowding(members int) time.Duration { return time.Duration(max(members-12, 0)) * time.Millisecond }
+
 func newSettings(c Config) (*config.Config, error) {
 	s := config.DefaultConfig().SetRoot(c.Dir)
 	s.Moniker = identity.Fingerprint(c.Key.Public())
@@ -64,6 +68,12 @@ func newSettings(c Config) (*config.Config, error) {
 	s.Consensus.TimeoutPrecommit, s.Consensus.TimeoutPrecommitDelta = 20*time.Millisecond, 40*time.Millisecond
 	// Gossip polls, twice for each peer. Where blocks are held back anyway, it can do so less often.
 	s.Consensus.PeerGossipSleepDuration = max(s.Consensus.TimeoutCommit/10, 5*time.Millisecond)
+
+	crowding := Crowding(len(c.Trust.Genesis.Members))
+	s.Consensus.PeerGossipSleepDuration += crowding
+	s.P2P.FlushThrottleTimeout += crowding / 4
+	s.Consensus.TimeoutCommit += 4 * crowding
+	s.Consensus.TimeoutPropose += 16 * crowding
 
 	if err := os.MkdirAll(filepath.Dir(s.P2P.AddrBookFile()), 0o700); err != nil {
 		return nil, err

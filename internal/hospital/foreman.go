@@ -3,12 +3,16 @@ package hospital
 import (
 	"context"
 	"maps"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 )
+
+// idleAfter is how long a hospital with no work keeps its sandboxes and its spare memory.
+const idleAfter = time.Minute
 
 // A foreman keeps one job going for each tally that is owed. It acts on the state of the ledger
 // and not on its changes, so nothing depends on having seen every one. It is for one goroutine.
@@ -22,7 +26,13 @@ type foreman struct {
 func (h *hospital) work(ctx context.Context) {
 	f := &foreman{hospital: h, jobs: map[uint64]*job{}}
 	defer f.running.Wait()
+	// The collector leaves a heap at its peak for as long as nothing is allocated.
+	idle := time.AfterFunc(idleAfter, debug.FreeOSMemory)
+	defer idle.Stop()
 	for ctx.Err() == nil {
+		if len(f.jobs) > 0 {
+			idle.Reset(idleAfter)
+		}
 		d, newDuties := h.duties.get()
 		seats, newSeats := h.seats.get()
 		horizon, newHorizon := h.horizon.get()

@@ -134,7 +134,7 @@ func (h *hospital) awaitEnrolment(ctx context.Context) bool {
 }
 
 func newPool(cfg *Config) (*sandbox.Pool, error) {
-	pool, err := sandbox.NewPool(sandbox.Options{AllowUnconfined: cfg.RunModelsWithoutASandbox, Warm: min(cfg.cores()+1, warmChildren)})
+	pool, err := sandbox.NewPool(sandbox.Options{AllowUnconfined: cfg.RunModelsWithoutASandbox, Warm: min(cfg.cores()+1, warmChildren), IdleTimeout: idleAfter})
 	if errors.Is(err, sandbox.ErrUnsupported) {
 		return nil, fmt.Errorf("%w; move to a system that does, or accept the risk with run_models_without_a_sandbox = true", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/wait"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
@@ -15,8 +16,8 @@ func (h *hospital) stayPresent(ctx context.Context) {
 	for ctx.Err() == nil {
 		d, newDuties := h.duties.get()
 		seats, newSeats := h.seats.get()
-		silence := seats.silence()
-		if silence == 0 || time.Duration(d.record.GetSilentMs())*time.Millisecond < silence/4 {
+		patience := seats.signOfLife()
+		if patience == 0 || time.Duration(d.record.GetSilentMs())*time.Millisecond < patience {
 			select {
 			case <-newDuties:
 			case <-newSeats:
@@ -26,19 +27,19 @@ func (h *hospital) stayPresent(ctx context.Context) {
 		}
 		// An acceptance is only one member's word. If the record still says the same after
 		// a pause, the entry goes again, most likely through another member.
-		posting, cancel := context.WithTimeout(ctx, max(silence/2, 5*time.Second))
+		posting, cancel := context.WithTimeout(ctx, max(2*patience, 5*time.Second))
 		err := h.client.Post(posting, &wire.Entry{Step: &wire.Entry_Working{Working: &wire.Working{SeenHeight: d.height}}})
 		cancel()
 		h.log.Debug("sent a sign of life", "height", d.height, "error", err)
-		wait.For(ctx, min(max(silence/8, 600*time.Millisecond), 2*time.Second))
+		wait.For(ctx, min(max(patience/2, 600*time.Millisecond), 2*time.Second))
 	}
 }
 
-// silence returns the shortest that a challenge allows, among those that the hospital can report
-// on. It is 0 if there are none: to say "working" would then only keep everybody waiting.
-func (s seats) silence() (shortest time.Duration) {
+// signOfLife returns the shortest silence that calls for one, among the challenges that the hospital can
+// report on. It is 0 if there are none: to say "working" would then only keep everybody waiting.
+func (s seats) signOfLife() (shortest time.Duration) {
 	for _, seat := range s {
-		allowed := time.Duration(seat.form.Spec.SilenceMs) * time.Millisecond
+		allowed := time.Duration(ledger.SignOfLifeMs(seat.form.Spec)) * time.Millisecond
 		if seat.frozen && (shortest == 0 || allowed < shortest) {
 			shortest = allowed
 		}

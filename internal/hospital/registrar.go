@@ -106,11 +106,7 @@ func (r *registrar) survey(ctx context.Context, listed []listing) ([]*standing, 
 	}
 	var standings []*standing
 	for _, duty := range record.Duties {
-		panel, err := self.Panel(duty.Panel)
-		if err != nil {
-			return nil, err
-		}
-		st := &standing{listing: listing{challenge: panel.Challenge, panel: duty.Panel}, spent: duty.Spent, problem: errNotListed}
+		st := &standing{listing: listing{challenge: ledger.ChallengeOf(duty.Panel), panel: duty.Panel}, spent: duty.Spent, problem: errNotListed}
 		if st.enrolment, err = self.Enrolment(duty.Panel, r.name); err != nil {
 			return nil, err
 		}

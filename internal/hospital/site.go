@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -40,11 +41,12 @@ type site struct {
 	// Each hospital lists the members from a different one on, which spreads the load.
 	members  []*member
 	supplier supplier
+
+	remembering sync.Mutex // so that many answers from one height are checked once
 }
 
 type member struct {
 	card     func() *wire.Card // of whoever holds this place now
-	link     *link.Link
 	public   wireconnect.PublicServiceClient
 	hospital wireconnect.HospitalServiceClient
 }
@@ -75,13 +77,9 @@ func openSite(cfg *Config, options ...Option) (_ *site, err error) {
 	}
 	for place := range s.trust.Cards() {
 		card := func() *wire.Card { return s.client.Trust().Cards()[place] }
-		l, err := link.DialPlace(s.key, card, cfg.Routes)
-		if err != nil {
-			return nil, err
-		}
+		l := s.client.Link(place)
 		s.members = append(s.members, &member{
 			card:     card,
-			link:     l,
 			public:   wireconnect.NewPublicServiceClient(l, l.URL, settings...),
 			hospital: wireconnect.NewHospitalServiceClient(l, l.URL, settings...),
 		})
@@ -90,12 +88,7 @@ func openSite(cfg *Config, options ...Option) (_ *site, err error) {
 	return s, nil
 }
 
-func (s *site) close() {
-	s.client.Close()
-	for _, m := range s.members {
-		m.link.CloseIdleConnections()
-	}
-}
+func (s *site) close() { s.client.Close() }
 
 func (s *site) faulty() int { return identity.Faulty(len(s.members)) }
 
@@ -105,9 +98,13 @@ func (s *site) read(ctx context.Context, query *wire.Query) (*ledger.View, error
 	return s.client.Read(ctx, query)
 }
 
+func (s *site) aboutSelf() *wire.Query {
+	return &wire.Query{About: &wire.Query_Hospital{Hospital: s.name}}
+}
+
 // readSelf returns this hospital's record, in a view that also has its enrolments.
 func (s *site) readSelf(ctx context.Context) (*ledger.View, *wire.Hospital, error) {
-	view, err := s.read(ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: s.name}})
+	view, err := s.read(ctx, s.aboutSelf())
 	if err != nil {
 		return nil, nil, err
 	}
@@ -133,12 +130,9 @@ func (s *site) catchUp(ctx context.Context) error {
 	answers := make(chan error, len(asked))
 	for _, m := range asked {
 		go func() {
-			witness, err := m.public.Read(ctx, &wire.ReadRequest{Query: &wire.Query{About: &wire.Query_Consortium{Consortium: new(wire.Empty)}}})
+			witness, err := m.public.Read(ctx, &wire.ReadRequest{Query: s.aboutSelf()})
 			if err == nil {
-				_, _, err = s.verifier.Fresh(witness)
-			}
-			if err == nil {
-				s.client.Remember(witness.Certificate.Checkpoint.Height)
+				err = s.rememberHeight(witness)
 			}
 			answers <- err
 		}()
@@ -151,6 +145,18 @@ func (s *site) catchUp(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// rememberHeight checks a witness only if it is news. An old one changes nothing, whether true or false.
+func (s *site) rememberHeight(witness *wire.Witness) error {
+	s.remembering.Lock()
+	defer s.remembering.Unlock()
+	if witness.GetCertificate().GetCheckpoint().GetHeight() <= s.client.Height() {
+		return nil
+	}
+	at, _, err := s.verifier.Fresh(witness)
+	s.client.Remember(at.GetHeight())
+	return err
 }
 
 // fetchModel returns a tally's model, from whichever member gives it first.

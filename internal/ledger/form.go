@@ -65,7 +65,7 @@ func (v *View) opened(t *wire.Tally) int {
 }
 
 func (v *View) keyEpochOf(t *wire.Tally) uint32 {
-	return challenges.must(v, panels.must(v, t.Panel).Challenge).KeyEpoch
+	return challenges.must(v, ChallengeOf(t.Panel)).KeyEpoch
 }
 
 // Plan returns the plan of the form's job.

@@ -33,6 +33,9 @@ func stallMs(duty *wire.Duty, spec *wire.ChallengeSpec) uint32 {
 	return spec.StallMs
 }
 
+// SignOfLifeMs returns the silence after which a hospital that is working should say so.
+func SignOfLifeMs(spec *wire.ChallengeSpec) uint32 { return spec.SilenceMs / 4 }
+
 // DutyOn returns a hospital's duty on a panel, or nil.
 func DutyOn(hospital *wire.Hospital, panel string) *wire.Duty {
 	for _, duty := range hospital.Duties {
@@ -48,7 +51,7 @@ func (s *step) absent(hospital *wire.Hospital, duty *wire.Duty) bool {
 }
 
 func (v *View) specOf(panel string) *wire.ChallengeSpec {
-	return challenges.must(v, panels.must(v, panel).Challenge).Spec
+	return challenges.must(v, ChallengeOf(panel)).Spec
 }
 
 // seated returns the hospital in a seat and its duty there, or nils if there is no such seat.

@@ -8,7 +8,7 @@ import "github.com/tallyboard/tallyboard/internal/wire"
 //	consortium  Roster, Succession, Directory, Agenda, and Key for the roster's epoch
 //	challenge   Challenge, Key, Board, and Panel for its test panel; if it has a final, also Final, with its Panel and Board
 //	sample_part SamplePart
-//	hospital    Hospital, and for each duty Panel, Enrolment, Consent, Challenge and Key
+//	hospital    Hospital, and for each duty Enrolment, Consent, Challenge and Key
 //	team        Team, Party
 //	team_name   TeamNamed
 //	submission  Submission, Status
@@ -41,7 +41,7 @@ func (v *View) answer(query *wire.Query) (err error) {
 		_, err = v.SamplePart(about.SamplePart.GetChallenge(), about.SamplePart.GetIndex())
 	case *wire.Query_Hospital:
 		for _, duty := range hospitals.get(v, about.Hospital).GetDuties() {
-			v.readPanel(duty.Panel)
+			v.readKey(ChallengeOf(duty.Panel))
 			enrolments.get(v, pairID(duty.Panel, about.Hospital))
 			consents.get(v, pairID(duty.Panel, about.Hospital))
 		}
@@ -85,5 +85,9 @@ func (v *View) readChallenge(name string) error {
 }
 
 func (v *View) readPanel(name string) {
-	keys.get(v, numberID(challenges.must(v, panels.must(v, name).Challenge).KeyEpoch))
+	v.readKey(panels.must(v, name).Challenge)
+}
+
+func (v *View) readKey(challenge string) {
+	keys.get(v, numberID(challenges.must(v, challenge).KeyEpoch))
 }

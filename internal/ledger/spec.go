@@ -30,6 +30,12 @@ const (
 // TestPanel returns the name of the panel that holds a challenge's test sets.
 func TestPanel(challenge string) string { return pairID(challenge, "test") }
 
+// ChallengeOf returns the name of a panel's challenge. That saves reading the panel, which lists every hospital.
+func ChallengeOf(panel string) string {
+	challenge, _, _ := strings.Cut(panel, "/")
+	return challenge
+}
+
 // Layout returns what a report on this challenge holds.
 func Layout(spec *wire.ChallengeSpec) scorecard.Layout {
 	l := scorecard.Layout{Classes: len(spec.Classes), Bins: int(spec.Bins), Lanes: int(spec.Lanes), PerRecord: spec.PerRecord, LeastInSubgroup: uint64(spec.MinSubgroupRecords)}

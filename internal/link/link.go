@@ -18,7 +18,10 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/wire"
@@ -30,6 +33,8 @@ const (
 	// the silence that makes a hospital absent.
 	pingAfter   = 2 * time.Second
 	pingTimeout = 3 * time.Second
+	// seldom is pingAfter for links of which there are thousands: see DialPlace.
+	seldom = 30 * time.Second
 	// Large enough for a model or a receipt to cross a continent in one round trip.
 	receiveWindow = 2 << 20
 	// Calls share one connection, but while there is none each would dial its own, and a member
@@ -58,6 +63,11 @@ type Link struct {
 
 // Dial returns a link to member. A caller with no key of its own passes nil for self.
 func Dial(self *identity.Key, member *wire.Card, routes Routes) (*Link, error) {
+	return dialPinging(self, member, routes, pingAfter)
+}
+
+// dialPinging is Dial for a link that is pinged once it has been quiet for so long.
+func dialPinging(self *identity.Key, member *wire.Card, routes Routes, quiet time.Duration) (*Link, error) {
 	config := &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		// The check below, against a pinned key, takes the place of the usual one.
@@ -73,14 +83,14 @@ func Dial(self *identity.Key, member *wire.Card, routes Routes) (*Link, error) {
 		config.Certificates = []tls.Certificate{certificate(self)}
 	}
 	transport := &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		DialContext:         (&net.Dialer{Timeout: dialTimeout, Control: limitRetransmission}).DialContext,
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: dialTimeout,
 		DisableCompression:  true,
 		MaxConnsPerHost:     maxDials,
 		Protocols:           onlyHTTP2(),
 		HTTP2: &http.HTTP2Config{
-			SendPingTimeout:           pingAfter,
+			SendPingTimeout:           quiet,
 			PingTimeout:               pingTimeout,
 			WriteByteTimeout:          pingAfter + pingTimeout,
 			MaxReceiveBufferPerStream: receiveWindow,
@@ -104,6 +114,15 @@ func Dial(self *identity.Key, member *wire.Card, routes Routes) (*Link, error) {
 	// A lying member could otherwise send the caller, in the clear, to any address inside its own site.
 	noRedirects := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	return &Link{Client: &http.Client{Transport: transport, CheckRedirect: noRedirects}, URL: "https://" + address}, nil
+}
+
+// limitRetransmission makes a connection fail when what it sends goes unacknowledged for as long as a ping may.
+// TCP would try ever more rarely for a quarter of an hour, and miss the end of a cut.
+func limitRetransmission(_, _ string, conn syscall.RawConn) error {
+	return conn.Control(func(fd uintptr) {
+		// If this is refused, pings still find a dead link.
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int((pingAfter + pingTimeout).Milliseconds()))
+	})
 }
 
 // ParseProxy checks a value of [Routes.Proxy].
@@ -134,7 +153,7 @@ func NewServer(self *identity.Key, handler http.Handler, log *slog.Logger) *http
 		MaxHeaderBytes:    16 << 10,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams:          1024,
-			SendPingTimeout:               15 * time.Second,
+			SendPingTimeout:               4 * seldom,
 			WriteByteTimeout:              30 * time.Second,
 			MaxReceiveBufferPerStream:     receiveWindow,
 			MaxReceiveBufferPerConnection: receiveWindow,

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/netip"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/fair"
 )
@@ -20,7 +21,9 @@ const (
 // Listen returns a listener for NewServer's server. When it has too many connections, it closes the
 // oldest of whoever has the most. A connection counts against its address until Own says whose it is.
 func Listen(address string) (net.Listener, error) {
-	inner, err := net.Listen("tcp", address)
+	// The kernel finds a caller that has gone in half a minute, and wakes no process to do so.
+	config := net.ListenConfig{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second, Interval: 5 * time.Second, Count: 3}}
+	inner, err := config.Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/wire"
@@ -12,8 +13,14 @@ import (
 
 // DialPlace is [Dial] for a place among the members. Each call goes to whoever holder says has
 // that place now, so a caller follows a replacement without knowing of it.
-func DialPlace(self *identity.Key, holder func() *wire.Card, routes Routes) (*Link, error) {
-	p := &place{self: self, holder: holder, routes: routes}
+//
+// Hospitals keep a link to each of so many places, and a ping wakes both ends. So these links are pinged
+// seldom, and rely on the kernel to give up on bytes that are not acknowledged. A proxy would hide that.
+func DialPlace(self *identity.Key, holder func() *wire.Card, places int, routes Routes) (*Link, error) {
+	p := &place{self: self, holder: holder, routes: routes, pingAfter: max(seldom, time.Duration(places)*time.Second)}
+	if routes.Proxy != "" {
+		p.pingAfter = pingAfter
+	}
 	first, err := p.current()
 	if err != nil {
 		return nil, err
@@ -22,9 +29,10 @@ func DialPlace(self *identity.Key, holder func() *wire.Card, routes Routes) (*Li
 }
 
 type place struct {
-	self   *identity.Key
-	holder func() *wire.Card
-	routes Routes
+	self      *identity.Key
+	holder    func() *wire.Card
+	routes    Routes
+	pingAfter time.Duration
 
 	mu   sync.Mutex
 	key  []byte // at the far end of link
@@ -35,7 +43,7 @@ func (p *place) current() (*Link, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if card := p.holder(); !bytes.Equal(card.Key, p.key) {
-		next, err := Dial(p.self, card, p.routes)
+		next, err := dialPinging(p.self, card, p.routes, p.pingAfter)
 		if err != nil {
 			return nil, err
 		}

@@ -18,7 +18,7 @@ import (
 
 const (
 	// callsAtOnce is high because a call spends its time waiting for a block, which many can share.
-	callsAtOnce = 256
+	callsAtOnce = 2048
 	pollEvery   = 100 * time.Millisecond
 )
 

@@ -2,20 +2,13 @@ package member
 
 import (
 	"context"
-	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/link"
 	"github.com/tallyboard/tallyboard/internal/replica"
 	"github.com/tallyboard/tallyboard/internal/wire"
-)
-
-const (
-	dutiesPace      = 500 * time.Millisecond
-	dutiesKeepAlive = 5 * time.Second
 )
 
 type hospitalAPI struct{ *member }
@@ -28,12 +21,15 @@ func (api hospitalAPI) Duties(ctx context.Context, _ *wire.Empty, stream *connec
 	if err := api.replica.Reach(ctx, api.replica.Head().Height); err != nil {
 		return err
 	}
-	for feed := (dutyFeed{hospital: name}); ; {
-		certified := api.replica.Certified()
-		var witness *wire.Witness
+	for feed := (dutyFeed{hospital: name}); ctx.Err() == nil; {
+		var (
+			witness *wire.Witness
+			height  uint64
+			keys    []string
+		)
 		err := api.replica.ReadCertified(func(v *ledger.View, reading *replica.Reading) error {
 			due, err := feed.read(v, api.load.horizonNow())
-			if due {
+			if height, keys = v.At().Height, reading.Keys(); due {
 				witness, err = reading.WitnessSince(feed.roster)
 				feed.roster = v.At().Roster
 			}
@@ -45,57 +41,11 @@ func (api hospitalAPI) Duties(ctx context.Context, _ *wire.Empty, stream *connec
 		if err != nil {
 			return err
 		}
-		select {
-		case <-certified:
-		case <-time.After(time.Until(feed.next)):
-		case <-ctx.Done():
-			return nil
-		}
+		waiting, cancel := context.WithDeadline(ctx, feed.next)
+		api.replica.AwaitChange(waiting, height, keys)
+		cancel()
 	}
-}
-
-// dutyFeed is what one stream has told a hospital.
-type dutyFeed struct {
-	hospital string
-	roster   uint32 // the stream has carried the handovers up to this epoch
-	record   *wire.Hospital
-	owed     map[uint64]bool
-	horizon  uint64
-	sent     time.Time
-	next     time.Time // when to look again, even if no block comes
-}
-
-// read reads the hospital's record and its new tallies, and reports whether they are due to be sent.
-func (f *dutyFeed) read(v *ledger.View, horizon uint64) (due bool, err error) {
-	record, err := v.Hospital(f.hospital)
-	if err != nil {
-		return false, err
-	}
-	if record.Revoked {
-		return false, ledger.Revoked(&wire.Party{Name: f.hospital})
-	}
-	owed, heldBack := map[uint64]bool{}, false
-	for _, duty := range record.Duties {
-		for _, number := range duty.Owed {
-			heldBack = heldBack || number > f.horizon
-			if owed[number] = true; f.owed[number] {
-				continue
-			}
-			if _, _, err := v.Work(number); err != nil {
-				return false, err
-			}
-			due = true
-		}
-	}
-	if f.next = f.sent.Add(dutiesKeepAlive); heldBack && horizon > f.horizon || !proto.Equal(record, f.record) {
-		f.next = f.sent.Add(dutiesPace)
-	}
-	if !due && time.Now().Before(f.next) {
-		return false, nil
-	}
-	f.record, f.owed, f.horizon = record, owed, horizon
-	f.sent, f.next = time.Now(), time.Now().Add(dutiesKeepAlive)
-	return true, nil
+	return nil
 }
 
 func (api hospitalAPI) GetModel(ctx context.Context, request *wire.Number) (*wire.Body, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 const (
 	resendAfter = time.Second
 	giveUpAfter = time.Minute
+	// resendBytes is about the most that one round sends to all peers together. Repeating a backlog would keep it there.
+	resendBytes = 1 << 20
 )
 
 var errNotOrdered = errors.New("the ledger has not ordered this entry; it needs a quorum of members, so try again when they are up")
@@ -101,19 +104,25 @@ func (c *courier) run(ctx context.Context) {
 	}
 }
 
+// overdue returns the entries to send again, those that have been due for longest first.
 func (c *courier) overdue() (entries [][]byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	var due []*parcel
 	for hash, p := range c.parcels {
-		switch age := time.Since(p.sent); {
-		case age > giveUpAfter:
+		if time.Since(p.sent) > giveUpAfter {
 			p.verdict = errNotOrdered
 			close(p.done)
 			delete(c.parcels, hash)
-		case time.Now().After(p.due):
-			p.due = time.Now().Add(min(age/2, 2*resendAfter)) // a slow ledger has lost nothing
-			entries = append(entries, p.entry)
+		} else if time.Now().After(p.due) {
+			due = append(due, p)
 		}
+	}
+	slices.SortFunc(due, func(a, b *parcel) int { return a.due.Compare(b.due) })
+	for size := 0; len(due) > 0 && size < resendBytes; due = due[1:] {
+		p := due[0]
+		p.due = time.Now().Add(min(time.Since(p.sent)/2, 2*resendAfter)) // a slow ledger has lost nothing
+		entries, size = append(entries, p.entry), size+len(p.entry)*c.mesh.Peers()
 	}
 	return entries
 }

@@ -36,9 +36,11 @@ type limits struct {
 	notes, entries, entryBytes *fair.Rates
 }
 
-func newLimits() *limits {
+func newLimits(members int) *limits {
+	// Each peer holds a stream of notes for good.
+	streams := members * 2 * budgetOf(wireconnect.PeerServiceGossipProcedure).request
 	return &limits{
-		memory:          fair.NewPool(384 << 20),
+		memory:          fair.NewPool(336<<20 + streams),
 		strangersMemory: fair.NewPool(256 << 20),
 		cores:           fair.NewTurns(max(cores/2, 2)),
 

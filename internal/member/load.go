@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/consensus"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/link"
 	"github.com/tallyboard/tallyboard/internal/wire"
@@ -157,6 +158,7 @@ func (m *member) ease() {
 	horizonGauge.Set(float64(m.load.horizonNow()))
 	slackGauge.Set(own.Seconds())
 	m.node.Load().Ease(own, most)
-	m.vouches.gap.Store(int64(own / 2))
-	m.mesh.Ease(own / 8)
+	crowding := consensus.Crowding(len(m.trust.Genesis.Members))
+	m.vouches.gap.Store(int64(max(own/2, 4*crowding)))
+	m.mesh.Ease(max(own/8, crowding/4))
 }

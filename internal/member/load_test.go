@@ -45,7 +45,7 @@ func backlog(tallies int) *lt.Consortium {
 // replicaOf returns a member that has only a replica, and a function that brings that up to c's height.
 func replicaOf(t *testing.T, c *lt.Consortium) (m *member, catchUp func()) {
 	db, peers := lt.Must(statedb.Open(t.TempDir())), mesh.New(c.Member(0), link.Routes{}, joined(nil))
-	m = &member{life: t.Context(), log: slog.New(slog.DiscardHandler), limits: newLimits()}
+	m = &member{life: t.Context(), log: slog.New(slog.DiscardHandler), limits: newLimits(12)}
 	m.replica = lt.Must(replica.Open(replica.Config{DB: db, Key: c.Member(0), Trust: c.Trust, Peers: peers, Committed: func(*wire.Block, []error) {}}))
 	t.Cleanup(func() { m.replica.Close(); peers.Close(); db.Close() })
 	catchUp = func() {

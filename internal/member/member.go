@@ -109,7 +109,7 @@ func Run(ctx context.Context, c *Config, log *slog.Logger, options ...Option) er
 	defer stopMonitor()
 	for {
 		m := &member{
-			config: c, key: key, trust: trust, log: log, calls: joined(options), limits: newLimits(),
+			config: c, key: key, trust: trust, log: log, calls: joined(options), limits: newLimits(len(trust.Genesis.Members)),
 			caughtUp: make(chan struct{}), caught: make(chan *wire.DoubleSigning, identity.MaxMembers),
 		}
 		m.checker, m.inference = newChecker(&m.load, verifyRows), newInference(trust.ID, &m.load)

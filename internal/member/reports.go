@@ -67,7 +67,7 @@ func (m *member) takeReport(a *arrival) error {
 		progress *wire.Progress
 	)
 	err := m.replica.Read(func(v *ledger.View) (err error) {
-		if d, err = m.docketFor(v, t); err == nil && t.Seal == nil && d.hasSeat(a.seat()) {
+		if d, err = m.docketFor(v, t); err == nil && t.Seal == nil && d.hasAnother(a.seat(), a.hash) {
 			progress, err = v.Progress(t.Number)
 		}
 		return err
@@ -190,10 +190,11 @@ func isCandidate(progress *wire.Progress, seat uint32, hash bodies.Hash) bool {
 	return slices.ContainsFunc(ledger.Candidates(progress, seat), func(c *wire.Candidate) bool { return bytes.Equal(c.Hash, hash[:]) })
 }
 
-func (d *docket) hasSeat(seat uint32) bool {
+// hasAnother reports whether a seat has sent some report, and not this one.
+func (d *docket) hasAnother(seat uint32, hash bodies.Hash) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.seats[seat] > 0
+	return d.seats[seat] > 0 && d.reports[hash] == nil
 }
 
 // hold claims a report for checking, or returns the earlier claim. It returns nil for a seat's

@@ -112,6 +112,9 @@ func (m *Mesh) peers() []*peer {
 	return m.current
 }
 
+// Peers returns how many there are.
+func (m *Mesh) Peers() int { return len(m.peers()) }
+
 // Close hangs up.
 func (m *Mesh) Close() {
 	for _, p := range m.peers() {

@@ -77,6 +77,14 @@ func (g *Reading) WitnessSince(epoch uint32) (*wire.Witness, error) {
 	return witness, err
 }
 
+// Keys returns the keys of what has been read so far.
+func (g *Reading) Keys() (keys []string) {
+	for _, key := range g.keys.Keys() {
+		keys = append(keys, string(key))
+	}
+	return keys
+}
+
 // Mark remembers records, to tell cheaply whether an answer that rests on them still stands.
 type Mark map[string][]byte
 

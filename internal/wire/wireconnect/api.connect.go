@@ -426,8 +426,9 @@ func (UnimplementedPublicServiceHandler) GetEvidence(context.Context, *wire.Evid
 // HospitalServiceClient is a client for the tallyboard.v1.HospitalService service.
 type HospitalServiceClient interface {
 	// Duties sends the caller's record at once when it has new work, at most twice a second
-	// when it changes otherwise, and every five seconds regardless. Each witness also holds
-	// every owed tally that the stream has not carried yet, and for a round its job.
+	// when it changes otherwise, and every five seconds regardless. A timer is a change only once
+	// the caller should act on it. Each witness also holds every owed tally that the stream has not
+	// carried yet, and for a round its job.
 	Duties(context.Context, *wire.Empty) (*connect.ServerStreamForClient[wire.Assignment], error)
 	// GetModel returns the model of a tally on whose panel the caller sits.
 	GetModel(context.Context, *wire.Number) (*wire.Body, error)
@@ -518,8 +519,9 @@ func (c *hospitalServiceClient) Lodge(ctx context.Context, req *wire.LodgeReques
 // HospitalServiceHandler is an implementation of the tallyboard.v1.HospitalService service.
 type HospitalServiceHandler interface {
 	// Duties sends the caller's record at once when it has new work, at most twice a second
-	// when it changes otherwise, and every five seconds regardless. Each witness also holds
-	// every owed tally that the stream has not carried yet, and for a round its job.
+	// when it changes otherwise, and every five seconds regardless. A timer is a change only once
+	// the caller should act on it. Each witness also holds every owed tally that the stream has not
+	// carried yet, and for a round its job.
 	Duties(context.Context, *wire.Empty, *connect.ServerStream[wire.Assignment]) error
 	// GetModel returns the model of a tally on whose panel the caller sits.
 	GetModel(context.Context, *wire.Number) (*wire.Body, error)

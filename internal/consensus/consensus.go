@@ -6,7 +6,6 @@
 package consensus
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -101,7 +100,7 @@ func Start(c Config, machine Machine) (_ *Node, err error) {
 		func() (*types.GenesisDoc, error) { return genesis(c.Trust) },
 		n.openStore,
 		metrics,
-		logger{c.Log, c.Fail},
+		logger{to: c.Log, fail: c.Fail},
 	)
 	if err != nil {
 		return nil, fmt.Errorf("opening the ledger: %w", err)
@@ -178,58 +177,6 @@ func (n *Node) noteOrdered(entries [][]byte) {
 		}
 	}
 }
-
-// Heard notes a sign of life from a member. Members give one each second, beside consensus.
-func (n *Node) Heard(member *wire.Card) { n.heard.Store(linkID(member), time.Now()) }
-
-// dead reports whether a link has probably been cut. TCP would try it again ever more rarely, and find out
-// that the cut has healed about as long afterwards as the cut lasted. A new link finds out at once.
-func (n *Node) dead(peer p2p.Peer) bool {
-	const silence = 3 * time.Second
-	status := peer.Status()
-	heard, _ := n.heard.LoadOrStore(peer.ID(), time.Now())
-	return time.Since(heard.(time.Time)) > silence && status.Duration > silence && status.RecvMonitor.Idle > silence
-}
-
-// keepLinks dials any peer that is not connected, and hangs up on others. CometBFT would wait five
-// seconds at first, and hours in the end, which would make every outage that much longer.
-func (n *Node) keepLinks(ctx context.Context) {
-	network := n.node.Switch().(*p2p.Switch)
-	self := n.node.NodeInfo().ID()
-	for pass := 0; ctx.Err() == nil; pass++ {
-		peers := n.app.links()
-		network.Peers().ForEach(func(peer p2p.Peer) {
-			if peers[peer.ID()] == "" || n.dead(peer) {
-				go network.StopPeerGracefully(peer)
-			}
-		})
-		for id, address := range peers {
-			// Two that dial each other at once may both hang up, so one of them does so only rarely.
-			if network.Peers().Has(id) || id < self && pass%8 != 4 {
-				continue
-			}
-			go func() {
-				if peer, err := p2p.NewNetAddressString(p2p.IDAddressString(id, address)); err == nil {
-					_ = network.DialPeerWithAddress(peer) // the next pass tries again
-				}
-			}()
-		}
-		time.Sleep(250 * time.Millisecond)
-	}
-}
-
-// Meet makes these the only ones that the node talks to. Their cards must have addresses.
-func (n *Node) Meet(members []*wire.Member) {
-	peers := map[p2p.ID]string{}
-	for _, member := range members {
-		peers[linkID(member.Card)] = cmp.Or(n.routes.Ledger[member.Card.Name], member.Card.LedgerAddress)
-	}
-	n.app.mu.Lock()
-	defer n.app.mu.Unlock()
-	n.app.peers = peers
-}
-
-func linkID(card *wire.Card) p2p.ID { return p2p.PubKeyToID(ed25519.PubKey(card.LinkKey)) }
 
 // genesis derives CometBFT's first document from the trust file, the same on every member.
 func genesis(trust *identity.Trust) (*types.GenesisDoc, error) {

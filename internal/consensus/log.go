@@ -1,8 +1,10 @@
 package consensus
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"slices"
 	"strings"
@@ -15,23 +17,32 @@ import (
 type logger struct {
 	to   *slog.Logger
 	fail func(error)
+	with []any // kept as they are, since gossip adds some on every pass and then logs nothing
 }
 
 func (l logger) Debug(string, ...any)         {}
-func (l logger) Info(msg string, args ...any) { l.to.Debug(msg, args...) }
-func (l logger) Warn(msg string, args ...any) { l.to.Debug(msg, args...) }
+func (l logger) Info(msg string, args ...any) { l.log(slog.LevelDebug, msg, args) }
+func (l logger) Warn(msg string, args ...any) { l.log(slog.LevelDebug, msg, args) }
 
 func (l logger) Error(msg string, args ...any) {
 	// After a panic, CometBFT stops voting and leaves the process up. This line is its only sign.
 	if strings.HasPrefix(msg, "CONSENSUS FAILURE") {
 		defer l.fail(errors.New("consensus has stopped: " + fmt.Sprint(args[:min(len(args), 2)]...)))
 	}
-	// A member that is catching up is asked for a vote at each old height.
-	if slices.ContainsFunc(args, func(arg any) bool { err, _ := arg.(error); return errors.Is(err, errSpent) }) {
-		l.to.Debug(msg, args...)
+	// A member that is catching up is asked for a vote at each old height, and links are changed on purpose.
+	if slices.ContainsFunc(args, func(arg any) bool { err, _ := arg.(error); return errors.Is(err, errSpent) || errors.Is(err, io.EOF) }) {
+		l.log(slog.LevelDebug, msg, args)
 		return
 	}
-	l.to.Warn(msg, args...)
+	l.log(slog.LevelWarn, msg, args)
 }
 
-func (l logger) With(args ...any) log.Logger { return logger{l.to.With(args...), l.fail} }
+func (l logger) With(args ...any) log.Logger {
+	return logger{l.to, l.fail, slices.Concat(l.with, args)}
+}
+
+func (l logger) log(level slog.Level, msg string, args []any) {
+	if l.to.Enabled(context.Background(), level) {
+		l.to.Log(context.Background(), level, msg, slices.Concat(l.with, args)...)
+	}
+}

@@ -70,8 +70,8 @@ func newSettings(c Config) (*config.Config, error) {
 	s.Consensus.PeerGossipSleepDuration = max(s.Consensus.TimeoutCommit/10, 5*time.Millisecond)
 
 	crowding := Crowding(len(c.Trust.Genesis.Members))
-	s.Consensus.PeerGossipSleepDuration += crowding
-	s.P2P.FlushThrottleTimeout += crowding / 4
+	s.Consensus.PeerGossipSleepDuration += crowding / 4
+	s.P2P.FlushThrottleTimeout += crowding / 8
 	s.Consensus.TimeoutCommit += 4 * crowding
 	s.Consensus.TimeoutPropose += 16 * crowding
 

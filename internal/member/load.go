@@ -159,6 +159,6 @@ func (m *member) ease() {
 	slackGauge.Set(own.Seconds())
 	m.node.Load().Ease(own, most)
 	crowding := consensus.Crowding(len(m.trust.Genesis.Members))
-	m.vouches.gap.Store(int64(max(own/2, 4*crowding)))
-	m.mesh.Ease(max(own/8, crowding/4))
+	m.vouches.gap.Store(int64(max(own/2, 8*crowding)))
+	m.mesh.Ease(max(own/8, crowding))
 }

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/bench/workload"
+	"github.com/tallyboard/tallyboard/internal/receipt"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -88,7 +90,7 @@ func (o *observer) checkInference(r *wire.Receipt, t *wire.Tally, data []byte) {
 	if err != nil {
 		o.found(Finding{ProvedAsSaid, fmt.Sprintf("%s gave a receipt of tally %d that verifies, and %v", o.member, t.Number, err)})
 	} else if t.Proof != nil {
-		if proved, err := o.verifier.VerifyWithModels(data, o.model); err != nil {
+		if proved, err := o.verifier.VerifyStream(bytes.NewReader(data), receipt.Options{FindModel: o.model}); err != nil {
 			o.found(Finding{TrueCounts, fmt.Sprintf("%s gave a receipt of tally %d that fails with its model: %v", o.member, t.Number, err)})
 		} else if !proved.InferenceChecked {
 			o.found(Finding{ProvedAsSaid, fmt.Sprintf("%s gave a receipt of tally %d whose proofs are not checked with its model", o.member, t.Number)})

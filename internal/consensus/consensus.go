@@ -129,7 +129,7 @@ func (n *Node) attach(signer *Signer) error {
 	}
 	consensus := parts.ConsensusState.(*cmtconsensus.State)
 	signer.cast = func(vote *types.Vote) { go consensus.AddVote(vote, "") }
-	log, err := openVoteLog(n.db, signer, n.node.BlockStore().Height())
+	log, err := openVoteLog(n.db, signer, n.node.BlockStore().Height(), n.push)
 	if err != nil {
 		return fmt.Errorf("reading the log of votes: %w", err)
 	}

@@ -66,8 +66,8 @@ func newSettings(c Config) (*config.Config, error) {
 	s.Consensus.TimeoutPropose, s.Consensus.TimeoutProposeDelta = 500*time.Millisecond, 100*time.Millisecond
 	s.Consensus.TimeoutPrevote, s.Consensus.TimeoutPrevoteDelta = 100*time.Millisecond, 100*time.Millisecond
 	s.Consensus.TimeoutPrecommit, s.Consensus.TimeoutPrecommitDelta = 20*time.Millisecond, 40*time.Millisecond
-	// Gossip polls, twice for each peer. Where blocks are held back anyway, it can do so less often.
-	s.Consensus.PeerGossipSleepDuration = max(s.Consensus.TimeoutCommit/10, 5*time.Millisecond)
+	// Gossip polls, twice for each peer. It only makes up for a push that failed, and any peer's next poll does.
+	s.Consensus.PeerGossipSleepDuration = 60 * time.Millisecond
 
 	crowding := Crowding(len(c.Trust.Genesis.Members))
 	s.Consensus.PeerGossipSleepDuration += crowding / 4

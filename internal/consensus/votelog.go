@@ -33,6 +33,7 @@ const (
 type voteLog struct {
 	db     *statedb.DB
 	signer *Signer
+	push   func(cmtconsensus.Message) // is given this node's own messages, once they may leave
 
 	mu     sync.Mutex
 	height int64        // of the last block, which the messages follow
@@ -42,8 +43,8 @@ type voteLog struct {
 }
 
 // openVoteLog returns the log of what followed the block at this height.
-func openVoteLog(db *statedb.DB, signer *Signer, height int64) (*voteLog, error) {
-	l := &voteLog{db: db, signer: signer, height: height}
+func openVoteLog(db *statedb.DB, signer *Signer, height int64, push func(cmtconsensus.Message)) (*voteLog, error) {
+	l := &voteLog{db: db, signer: signer, push: push, height: height}
 	pages, err := l.read()
 	for _, page := range pages {
 		l.pages, l.size = l.pages+1, l.size+len(page)
@@ -84,6 +85,9 @@ func (l *voteLog) read() (pages [][]byte, err error) {
 func (l *voteLog) Write(message cmtconsensus.WALMessage) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if part, ok := ownMessage(message).(*cmtconsensus.BlockPartMessage); ok {
+		l.push(part) // it has no signature, and follows its proposal
+	}
 	if err := l.add(message); err != nil || l.next.Len() < logPageBytes {
 		return err
 	}
@@ -102,7 +106,13 @@ func (l *voteLog) WriteSync(message cmtconsensus.WALMessage) error {
 	if err := l.add(message); err != nil {
 		return err
 	}
-	return l.signer.store(l.turnPage())
+	if err := l.signer.store(l.turnPage()); err != nil {
+		return err
+	}
+	if own := ownMessage(message); own != nil {
+		l.push(own)
+	}
+	return nil
 }
 
 func (l *voteLog) add(message cmtconsensus.WALMessage) error {

@@ -16,7 +16,7 @@ import (
 func TestARestartReplaysEveryMessageSinceTheLastBlockAndNoOther(t *testing.T) {
 	disk, key := newDisk(t), identity.NewKey()
 	restart := func(height int64) *voteLog {
-		return ledgertest.Must(openVoteLog(disk, openSigner(t, disk, key), height))
+		return ledgertest.Must(openVoteLog(disk, openSigner(t, disk, key), height, func(cmtconsensus.Message) {}))
 	}
 	step := func(round int32) any { return types.EventDataRoundState{Height: 8, Round: round} }
 	large := types.EventDataRoundState{Step: strings.Repeat("x", logPageBytes/2)}

@@ -1,0 +1,42 @@
+package consensus
+
+import (
+	"reflect"
+
+	cmtconsensus "github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/p2p"
+)
+
+// logged has the fields of the type in which CometBFT logs a message, and which it does not export.
+type logged struct {
+	Msg    cmtconsensus.Message
+	PeerID p2p.ID // empty if the message is this node's own
+}
+
+// ownMessage returns the vote, proposal or part of a block in an entry of the log, or nil unless this node made it.
+func ownMessage(entry cmtconsensus.WALMessage) cmtconsensus.Message {
+	value, as := reflect.ValueOf(entry), reflect.TypeFor[logged]()
+	if !value.CanConvert(as) {
+		return nil
+	}
+	if l := value.Convert(as).Interface().(logged); l.PeerID == "" {
+		return l.Msg
+	}
+	return nil
+}
+
+// push sends a message of this node's own to every peer, without waiting and without promise.
+//
+// CometBFT's gossip finds a message by polling, and offers it only to a peer that has said that it is at
+// that height, which takes a one-way trip. Gossip knows nothing of a push, so it makes up for any that is
+// lost or comes too early.
+func (n *Node) push(message cmtconsensus.Message) {
+	envelope := p2p.Envelope{ChannelID: cmtconsensus.DataChannel}
+	if _, isVote := message.(*cmtconsensus.VoteMessage); isVote {
+		envelope.ChannelID = cmtconsensus.VoteChannel
+	}
+	var err error
+	if envelope.Message, err = cmtconsensus.MsgToProto(message); err == nil {
+		n.node.Switch().(*p2p.Switch).Peers().ForEach(func(peer p2p.Peer) { peer.TrySend(envelope) })
+	}
+}

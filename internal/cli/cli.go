@@ -116,6 +116,9 @@ func (a *app) prepare(cmd *cobra.Command, args []string) error {
 	if err := cmd.ValidateFlagGroups(); err != nil {
 		return err
 	}
+	if err := checkOutputs(cmd, args); err != nil {
+		return err
+	}
 	a.ran = !cmd.HasSubCommands() || len(args) > 0
 	return nil
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -114,9 +113,9 @@ func (a *app) verifyJob(trust *identity.Trust, file io.Reader, modelFile string)
 		return a.printRejection(err)
 	}
 	if modelFile != "" {
-		model, err := os.ReadFile(modelFile)
+		model, err := readModel(modelFile)
 		if err != nil {
-			return fmt.Errorf("reading the model: %w", err)
+			return err
 		}
 		if err := trained.CheckFile(modelFile, model); err != nil {
 			return a.printRejection(err)

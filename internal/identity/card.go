@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
-	"os"
 	"regexp"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -78,7 +77,7 @@ func CheckMemberCard(card *wire.Card) error {
 
 // ReadCard reads a file that WriteCard wrote. It does not check the card.
 func ReadCard(path string) (*wire.Card, error) {
-	data, err := os.ReadFile(path)
+	data, err := readFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("reading a card (its owner makes it with \"tallyboard keygen\"): %w", err)
 	}

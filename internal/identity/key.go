@@ -44,7 +44,7 @@ func keyFromSeed(seed [32]byte) *Key {
 
 // ReadKey reads a file that Key.Write wrote.
 func ReadKey(path string) (*Key, error) {
-	data, err := os.ReadFile(path)
+	data, err := readFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("reading the identity key (make one with \"tallyboard keygen\"): %w", err)
 	}

@@ -1,8 +1,8 @@
 package identity
 
 import (
+	"errors"
 	"fmt"
-	"os"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -97,7 +97,7 @@ func checkDistinct(cards []*wire.Card) error {
 
 // ReadTrust reads and checks a trust file.
 func ReadTrust(path string) (*Trust, error) {
-	data, err := os.ReadFile(path)
+	data, err := readFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("reading the trust file (a member can send you one): %w", err)
 	}
@@ -111,8 +111,9 @@ func ReadTrust(path string) (*Trust, error) {
 // ParseTrust checks the content of a trust file.
 func ParseTrust(data []byte) (*Trust, error) {
 	genesis := new(wire.Genesis)
-	if err := protojson.Unmarshal(data, genesis); err != nil {
-		return nil, fmt.Errorf("not a trust file (%w); give the trust.json that the members made", err)
+	// The parser's message is left out: it would quote a key file that was given by mistake.
+	if protojson.Unmarshal(data, genesis) != nil {
+		return nil, errors.New("not a trust file; give the trust.json that the members made")
 	}
 	return NewTrust(genesis)
 }

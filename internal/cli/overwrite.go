@@ -1,0 +1,45 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyboard/tallyboard/internal/identity"
+)
+
+// checkOutputs refuses, before a command does anything, to let it write over a key or a file that it was given.
+func checkOutputs(cmd *cobra.Command, args []string) error {
+	inputs := slices.Clone(args)
+	if model := cmd.Flags().Lookup("model"); model != nil {
+		inputs = append(inputs, model.Value.String())
+	}
+	for _, name := range []string{"out", "receipt"} {
+		flag := cmd.Flags().Lookup(name)
+		if flag == nil {
+			continue
+		}
+		if err := checkOutput(flag.Value.String(), inputs); err != nil {
+			return fmt.Errorf("%w; choose another --%s", err, name)
+		}
+	}
+	return nil
+}
+
+func checkOutput(path string, inputs []string) error {
+	existing, err := os.Stat(path)
+	if err != nil || !existing.Mode().IsRegular() {
+		return nil
+	}
+	if _, err := identity.ReadKey(path); err == nil {
+		return fmt.Errorf("%s is a key, and a key that is overwritten is lost for good", path)
+	}
+	for _, input := range inputs {
+		if given, err := os.Stat(input); err == nil && os.SameFile(existing, given) {
+			return fmt.Errorf("%s is what this command reads, and would be overwritten", path)
+		}
+	}
+	return nil
+}

@@ -27,6 +27,7 @@ type verdict struct {
 	Error  string         `json:"error,omitempty"`
 	Passed []receipt.Step `json:"passed,omitempty"`
 	Failed string         `json:"failed,omitempty"`
+	Advice string         `json:"advice,omitempty"`
 }
 
 func main() {
@@ -52,13 +53,12 @@ func bytesOf(array js.Value) []byte {
 func check(trustFile, data, model []byte) verdict {
 	trust, err := identity.ParseTrust(trustFile)
 	if err != nil {
-		// The parser's message is left out: it would quote a key file that was given by mistake.
 		return verdict{Error: "That is not a trust file. Choose the trust.json that the consortium gave you."}
 	}
 	v := verdict{Consortium: trust.Genesis.Name, Fingerprint: identity.Fingerprint(trust.ID)}
 	proved, err := verify(trust, data, model)
 	if failure, ok := errors.AsType[*receipt.Failure](err); ok {
-		v.Error, v.Passed, v.Failed = failure.Err.Error(), failure.Passed, failure.Step
+		v.Error, v.Passed, v.Failed, v.Advice = failure.Err.Error(), failure.Passed, failure.Step, failure.Advice()
 	} else if err != nil {
 		v.Error = err.Error()
 	} else {

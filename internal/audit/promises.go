@@ -79,7 +79,7 @@ func (r *Record) least(panel string) int {
 }
 
 func (r *Record) cohorts(sealed []*wire.Tally) Check {
-	c := Check{Name: "cohorts", Claim: fmt.Sprintf("each of %d cohorts has at least K different hospitals, all enrolled, with one report each", len(sealed))}
+	c := Check{Name: "cohorts", Claim: fmt.Sprintf("each of %d cohorts has at least its challenge's minimum of different hospitals, all enrolled, with one report each", len(sealed))}
 	for _, t := range sealed {
 		seats, keys := r.panels[t.Panel].GetSeats(), map[string]bool{}
 		for _, seat := range t.Seal.Cohort {
@@ -118,7 +118,7 @@ func (r *Record) subtraction(sealed []*wire.Tally) Check {
 			c.find("on %s, a combination of %d sums covers only the seats %v", panel, len(leak.Weights), leak.Hospitals)
 		}
 	}
-	c.Claim = fmt.Sprintf("no linear combination of the sums over %d different cohorts covers fewer than K hospitals", len(seen))
+	c.Claim = fmt.Sprintf("no linear combination of the sums over %d different cohorts covers fewer hospitals than that minimum", len(seen))
 	return c
 }
 

@@ -97,6 +97,9 @@ func (v *Verifier) Fresh(w *wire.Witness) (*wire.Checkpoint, *merkle.Partial, er
 	return v.Witness(w)
 }
 
+// ErrOtherConsortium is the error for a checkpoint that does not name the trust file's consortium.
+var ErrOtherConsortium = errors.New("the checkpoint is not from the consortium in this trust file")
+
 // Certificate checks that exactly a quorum of the checkpoint's roster signed it.
 func (v *Verifier) Certificate(cert *wire.Certificate) error {
 	v.mu.Lock()
@@ -104,7 +107,7 @@ func (v *Verifier) Certificate(cert *wire.Certificate) error {
 	v.mu.Unlock()
 	c := cert.GetCheckpoint()
 	if !bytes.Equal(c.GetConsortium(), trust.ID) {
-		return fmt.Errorf("the checkpoint is not from the consortium in this trust file (%s)", trust.Genesis.Name)
+		return fmt.Errorf("%w (%s)", ErrOtherConsortium, trust.Genesis.Name)
 	}
 	if len(c.Root) != wire.HashSize {
 		return errors.New("the checkpoint has no state root")

@@ -82,7 +82,7 @@ func (a *app) admitHospitals() *cobra.Command {
 		Use:   "hospital CARD...",
 		Short: "Approve hospitals",
 		Long: `Approve hospitals. First make sure, by another channel, that each card's fingerprint is that of a
-real hospital: made-up ones would defeat the rule that a score covers at least K.`,
+real hospital: made-up ones would defeat the rule that a score covers at least five.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	return a.admitting(cmd, func(paths []string) (approvals []*approval, _ error) {

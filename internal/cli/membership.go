@@ -76,7 +76,8 @@ func (a *app) revokeHospital() *cobra.Command {
 		Use:   "hospital NAME",
 		Short: "Revoke a hospital's key, for good",
 		Long: `Revoke a hospital's key, for good. So that no subtraction exposes it, up to K-1 other hospitals
-then drop out of each challenge with it, or its whole cell if that has fewer than 2K.`,
+then drop out of each challenge with it, or its whole cell if that has fewer than 2K.
+K is the challenge's min_hospitals, by default 5.`,
 		Args: cobra.ExactArgs(1),
 	}
 	return a.approving(cmd, "revoked", func(ctx context.Context, c *connection, args []string) ([]*approval, error) {

@@ -170,12 +170,12 @@ func (a *app) printRejection(err error) error {
 		Steps  []receipt.Step `json:"steps"`
 		Failed string         `json:"failed_step"`
 		failure
-	}{false, orEmpty(failed.Passed), failed.Step, failure{failed.Error() + "; do not rely on it", "bad_receipt"}}
+	}{false, orEmpty(failed.Passed), failed.Step, failure{failed.Error() + ". " + failed.Advice(), "bad_receipt"}}
 	printErr := a.print(result, func(w io.Writer) {
 		writeSteps(w, failed.Passed)
 		fmt.Fprintf(w, "FAIL  %s\n", failed.Step)
 	})
-	return errors.Join(fmt.Errorf("%w\nDo not rely on it", err), printErr)
+	return errors.Join(fmt.Errorf("%w\n%s", err, failed.Advice()), printErr)
 }
 
 func writeSteps(w io.Writer, steps []receipt.Step) {

@@ -75,11 +75,14 @@ func convert(spec *wire.ChallengeSpec, file []byte, admitted *model.Model) (*Mod
 	return &Model{Integer: integer, Due: due, counts: countsOf(ledger.Layout(spec), integer)}, nil
 }
 
+// ErrOtherModel is [CheckFile]'s refusal.
+var ErrOtherModel = errors.New("this is not the submitted model")
+
 // CheckFile refuses a file that is not the one submitted for a tally.
 func CheckFile(t *wire.Tally, file []byte) error {
 	submission, err := ledger.SubmissionOf(t)
 	if err == nil && !bytes.Equal(wire.Hash(file), submission.Model) {
-		err = fmt.Errorf("this is not the submitted model, whose SHA-256 is %x", submission.Model)
+		err = fmt.Errorf("%w, whose SHA-256 is %x", ErrOtherModel, submission.Model)
 	}
 	return err
 }

@@ -23,7 +23,7 @@ var NotProved = []string{
 	"Where inference is not proved, that each hospital really ran the model: it could report counts that are possible but false. Where it is, only someone with the model's file can check that proof; others have a quorum's word for it.",
 	"That the enrolled records are real patients, or rightly labelled.",
 	"That the total reveals nothing: a crafted model can probe exact sums for a site or a patient, and a class or subgroup that one hospital holds most of shows much of that hospital's result.",
-	"That nobody colluded: t members together can decrypt any report, and as few as K−1 hospitals together may learn another's counts.",
+	"That nobody colluded: as many members as it takes to open a score can together decrypt any report, and as few as four hospitals (more, if the challenge's minimum is above five) may together learn another's counts.",
 	"That quotas and the rule against subtraction held for other scores; \"tallyboard audit\" checks those.",
 }
 

@@ -71,7 +71,7 @@ function show(form, verdict, seconds) {
   const against = `${whose}, for the consortium “${verdict.consortium}” with fingerprint ${verdict.fingerprint}`;
   if (failed) {
     mark(form, failed, "failed", error);
-    return say(form, "failed", "This receipt is not valid. Do not rely on it.", `It fails at the step “${failed}”, against ${against}.`);
+    return say(form, "failed", "This receipt is not valid.", `It fails at the step “${failed}”, against ${against}. ${verdict.advice}`);
   }
   if (form.dataset.shown && !agrees(JSON.parse(form.dataset.shown), proved.score)) {
     return say(form, "failed", "The receipt is for another score than this page shows.", "Do not rely on this page. Tell the other members.");

@@ -151,31 +151,35 @@ func runningOf(c *local.Consortium) *running {
 
 func (r *running) write(w io.Writer) {
 	first := r.Challenges[0]
+	// Paths inside the folder are short enough to read.
+	inside := func(path string) string { return shellWord(strings.TrimPrefix(path, r.Dir+"/")) }
 	model, sample := "MODEL.onnx", ""
 	if len(first.Models) > 0 {
-		model, sample = shellWord(first.Models[0]), " --sample "+shellWord(first.Sample)
-	}
-	self := "tallyboard"
-	if strings.Contains(os.Args[0], "/") { // so it is not on the PATH
-		path, _ := filepath.Abs(os.Args[0])
-		self = shellWord(path)
+		model, sample = inside(first.Models[0]), " --sample "+inside(first.Sample)
 	}
 	fmt.Fprintf(w, "%d members and %d hospitals are running from %s.\n", len(r.Members), len(r.Hospitals), r.Dir)
 	fmt.Fprintf(w, "Open %s in a browser to watch the board. In another terminal, try:\n\n", r.Pages[0])
-	fmt.Fprintf(w, "  export TALLYBOARD_TRUST=%s\n  export TALLYBOARD_KEY=%s\n", shellWord(r.Trust), shellWord(r.TeamKeys[0]))
-	for _, command := range []string{
-		"challenge list",
-		fmt.Sprintf("model check %s --challenge %s%s", model, first.Name, sample),
-		fmt.Sprintf("submit %s --challenge %s --wait --receipt first.receipt", model, first.Name),
-		"verify first.receipt",
-		"leaderboard --challenge " + first.Name,
-	} {
-		fmt.Fprintf(w, "  %s %s\n", self, command)
+	if strings.Contains(os.Args[0], "/") { // so it is not on the PATH
+		folder, _ := filepath.Abs(filepath.Dir(os.Args[0]))
+		fmt.Fprintf(w, "  export PATH=%s:\"$PATH\"\n", shellWord(folder))
+	}
+	fmt.Fprintf(w, "  cd %s\n", shellWord(r.Dir))
+	commands := []string{
+		fmt.Sprintf("profile set local --trust %s --key %s --challenge %s", inside(r.Trust), inside(r.TeamKeys[0]), first.Name),
+		"profile use local",
+		"model check " + model + sample,
+		"submit " + model + " --wait --receipt first.receipt",
+		"verify first.receipt --model " + model,
+		"leaderboard",
 	}
 	if first.Job != "" {
-		fmt.Fprintf(w, "  %s train %s --out trained.onnx\n", self, shellWord(first.Job))
+		commands = append(commands, "train "+inside(first.Job)+" --out trained.onnx")
 	}
-	fmt.Fprintln(w, "\nPress Ctrl-C to stop.")
+	for _, command := range commands {
+		fmt.Fprintf(w, "  tallyboard %s\n", command)
+	}
+	fmt.Fprintf(w, "\nTo invite a team of your own: tallyboard challenge invite %s TEAM.card --key %s\n", first.Name, inside(r.Organiser))
+	fmt.Fprintln(w, "Press Ctrl-C to stop.")
 }
 
 // shellWord quotes a path if a shell would otherwise take it apart.

@@ -1,6 +1,7 @@
 package local_test
 
 import (
+	"bytes"
 	"net"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/local"
 	"github.com/tallyboard/tallyboard/internal/local/localtest"
 	"github.com/tallyboard/tallyboard/internal/member"
+	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
 func TestMain(m *testing.M) {
@@ -24,6 +26,17 @@ func must[T any](value T, err error) T {
 		panic(err)
 	}
 	return value
+}
+
+func TestSampleChallengesPublishTheirSamples(t *testing.T) {
+	c := must(local.LayOutSample(t.TempDir(), "", local.Sizes{Members: 1, Teams: 1, Hospitals: 5, Records: 20}))
+	defer c.Close()
+	for _, spec := range c.Challenges {
+		data, _ := c.Samples(spec.Name)
+		if !bytes.Equal(spec.GetSample().GetHash(), wire.Hash(must(os.ReadFile(data)))) {
+			t.Errorf("the sample that %s publishes is not %s", spec.Name, data)
+		}
+	}
 }
 
 func TestRestartKeepsScoresThoughAPortIsTaken(t *testing.T) {

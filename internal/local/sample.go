@@ -78,8 +78,18 @@ func LayOutSample(dir, binary string, sizes Sizes) (*Consortium, error) {
 	if err != nil {
 		return nil, err
 	}
-	for i := range plan.Challenges {
+	// A challenge's file names its sample, so that must exist before the layout does.
+	drafts, err := os.MkdirTemp("", "tallyboard-samples-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(drafts)
+	for i, planned := range plan.Challenges {
 		plan.Challenges[i].Training = SyntheticTraining(world, i)
+		planned.File.Sample = filepath.Join(drafts, planned.File.Name+".csv")
+		if err := saveSample(world.PublicSample(i), planned.File.Sample); err != nil {
+			return nil, err
+		}
 	}
 	c, err := LayOut(dir, binary, plan)
 	if err != nil {
@@ -90,6 +100,13 @@ func LayOutSample(dir, binary string, sizes Sizes) (*Consortium, error) {
 		return nil, err
 	}
 	return c, nil
+}
+
+// saveSample saves the first of the public records.
+func saveSample(public *records.Set, path string) error {
+	width := len(public.Features) / len(public.Labels)
+	sample := records.Set{Schema: public.Schema, Features: public.Features[:sampleRecords*width], Labels: public.Labels[:sampleRecords]}
+	return sample.Save(path)
 }
 
 func (c *Consortium) writeSamples(plan *workload.Plan, world *synth.World) error {
@@ -104,11 +121,7 @@ func (c *Consortium) writeSamples(plan *workload.Plan, world *synth.World) error
 			job.Model = "logistic"
 		}
 		work.Go(func() error { return config.Write(filepath.Join(folder, sampleJob), job) })
-		work.Go(func() error {
-			public := world.PublicSample(i)
-			sample := records.Set{Schema: public.Schema, Features: public.Features[:sampleRecords*spec.Features], Labels: public.Labels[:sampleRecords]}
-			return sample.Save(filepath.Join(folder, sampleFile))
-		})
+		work.Go(func() error { return saveSample(world.PublicSample(i), filepath.Join(folder, sampleFile)) })
 	}
 	for i, arrival := range plan.Arrivals {
 		path := filepath.Join(c.Dir, samplesFolder, plan.Challenges[arrival.Challenge].Name, string(arrival.Model.Kind)+".onnx")

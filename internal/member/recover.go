@@ -3,9 +3,12 @@ package member
 import (
 	"context"
 	"errors"
+	"os"
+	"slices"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/mesh"
 	"github.com/tallyboard/tallyboard/internal/replica"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
@@ -133,27 +136,38 @@ func (m *member) catchUpAtStart() bool {
 
 // backfill fetches the blocks from before a snapshot, from one peer after another until they are right.
 func (m *member) backfill(ctx context.Context) {
-	if err := m.inherit(ctx); err != nil {
+	if err := m.inherit(ctx); err != nil && ctx.Err() == nil {
 		m.log.Warn("copying the blocks from before the snapshot", "error", err)
 	}
 	// A liar could send a block now and then for days, so each peer has a time, which grows if all need more.
 	for ok, allowed := true, time.Minute; ok; ok, allowed = sleep(ctx, 5*time.Second), min(2*allowed, 24*time.Hour) {
-		for _, source := range m.mesh.Sources(m.replica.Roster()) {
-			began := time.Now()
-			err := m.replica.Backfill(func(from, to uint64) ([][]byte, error) {
-				if time.Since(began) > allowed {
-					return nil, context.DeadlineExceeded
-				}
-				ctx, cancel := context.WithTimeout(ctx, partTimeout)
-				defer cancel()
-				page, err := source.GetBlocks(ctx, &wire.BlocksRequest{From: from, To: to})
-				return page.GetBlocks(), err
-			})
-			if err == nil {
-				m.whole.note(&m.whole.blocks, nil)
-				return
+		sources := m.mesh.Sources(m.replica.Roster())
+		for i := range sources {
+			ctx, cancel := context.WithTimeout(ctx, allowed)
+			inTurn := slices.Concat(sources[i:], sources[:i])
+			err := m.replica.Backfill(func(from, to uint64) ([][]byte, error) { return fetchBlocks(ctx, inTurn, from, to) })
+			if cancel(); err != nil {
+				m.log.Debug("fetching early blocks", "error", err)
+				continue
 			}
-			m.log.Debug("fetching early blocks", "error", err)
+			if err := os.RemoveAll(m.path(earlierDir)); err != nil {
+				m.log.Warn("removing a state from before the snapshot", "error", err)
+			}
+			m.whole.note(&m.whole.blocks, nil)
+			return
 		}
 	}
+}
+
+// fetchBlocks returns a page from the first source that has it. Each may have gaps of its own.
+func fetchBlocks(ctx context.Context, sources []mesh.Source, from, to uint64) (_ [][]byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, partTimeout)
+	defer cancel()
+	for _, source := range sources {
+		var page *wire.Blocks
+		if page, err = source.GetBlocks(ctx, &wire.BlocksRequest{From: from, To: to}); err == nil {
+			return page.Blocks, nil
+		}
+	}
+	return nil, err
 }

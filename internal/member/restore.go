@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -25,7 +26,7 @@ const (
 	ledgerDir    = "ledger"
 	restoringDir = "ledger.restoring"
 	restoredDir  = "ledger.restored"
-	earlierDir   = "ledger.earlier" // the state that was replaced, until its blocks are copied
+	earlierDir   = "ledger.earlier" // each state that was replaced, until its blocks are copied
 
 	stateDir     = "state"
 	consensusDir = "consensus"
@@ -42,12 +43,13 @@ func (m *member) adoptRestored() error {
 	if _, err := os.Stat(m.path(restoredDir)); errors.Is(err, fs.ErrNotExist) {
 		return os.RemoveAll(m.path(restoringDir))
 	}
-	// If an earlier one is still there, it is the one with the early blocks.
-	err := os.Rename(m.path(ledgerDir, stateDir), m.path(earlierDir))
-	if err != nil && !errors.Is(err, fs.ErrExist) && !errors.Is(err, fs.ErrNotExist) {
+	if err := durable.MkdirAll(m.path(earlierDir), 0o700); err != nil {
 		return err
 	}
-	if err := durable.SyncDir(m.config.Data); err != nil {
+	if err := os.Rename(m.path(ledgerDir, stateDir), m.path(earlierDir, rand.Text())); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := durable.SyncDir(m.path(earlierDir)); err != nil {
 		return err
 	}
 	if err := os.RemoveAll(m.path(ledgerDir)); err != nil {
@@ -59,19 +61,31 @@ func (m *member) adoptRestored() error {
 	return durable.SyncDir(m.config.Data)
 }
 
-// inherit copies the blocks that this member held before its last snapshot. Any that it cannot, it fetches.
+// inherit copies the blocks that this member held before its snapshots. A state that it cannot
+// copy stays until the blocks have been fetched, since the next start may have more luck.
 func (m *member) inherit(ctx context.Context) error {
-	if _, err := os.Stat(m.path(earlierDir)); errors.Is(err, fs.ErrNotExist) {
+	states, err := os.ReadDir(m.path(earlierDir))
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	earlier, err := statedb.Open(m.path(earlierDir))
-	if err == nil {
-		err = errors.Join(m.replica.Inherit(ctx, earlier), earlier.Close())
+	for _, state := range states {
+		err = errors.Join(err, m.inheritFrom(ctx, m.path(earlierDir, state.Name())))
 	}
-	if ctx.Err() != nil {
-		return nil // the next start goes on
+	if err != nil {
+		return err
 	}
-	return errors.Join(err, os.RemoveAll(m.path(earlierDir)))
+	return os.Remove(m.path(earlierDir))
+}
+
+func (m *member) inheritFrom(ctx context.Context, dir string) error {
+	earlier, err := statedb.Open(dir)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(m.replica.Inherit(ctx, earlier), earlier.Close()); err != nil {
+		return err
+	}
+	return os.RemoveAll(dir)
 }
 
 // restore fetches a snapshot near the given height. It returns nil if no peer can give one:

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
-	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
 func TestNoBlockFromALiarReachesTheDisk(t *testing.T) {
@@ -16,7 +15,7 @@ func TestNoBlockFromALiarReachesTheDisk(t *testing.T) {
 		n.advance(0)
 	}
 	source, restored := n.replicas[0], n.replicas[1]
-	if err := restored.DB.SetNote(gapNote, wire.Encode(source.Head())); err != nil {
+	if err := setGaps(restored.DB, span{Last: markOf(source.Head())}); err != nil {
 		t.Fatal(err)
 	}
 	honest := func(from, _ uint64) ([][]byte, error) { return source.Blocks(from, from+1) }

@@ -86,7 +86,7 @@ func Restore(db *statedb.DB, at *wire.Checkpoint, next func() (*wire.SnapshotPar
 			return err
 		}
 		if root == merkle.Hash(at.Root) {
-			return db.SetNote(gapNote, wire.Encode(at))
+			return setGaps(db, span{Last: markOf(at)})
 		}
 		if len(part.Keys) < partKeys && size < partBytes {
 			return errors.New("the snapshot leaves records out")

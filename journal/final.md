@@ -15,8 +15,22 @@ but a quorum must still vouch after the close, so there would be a second deadli
 once the final was due. We chose the rule that is already a promise: it counts if it is *saved* before the close. The quota
 allowed a block's time to lag its vouchers' clocks by 2 s. For the close there is no such slack (`times.txt`).
 
-A choice for the final has no vouchers, so it can slip into that one stale block. We left that: the final has not begun, so
-the team has learned nothing.
+A choice for the final has no vouchers, so it can slip into that one stale block. At first we left that, since the final has not begun.
+But after an outage the block can be hours late. Vouchers would have made a choice a second kind of offer. Instead the next block, whose
+time is that at which the choice was decided, takes it or drops it (`final-frozen.txt`). The client waits for that block.
+
+## When a final's records are frozen
+
+A hospital could enrol for the final until its seal, by when it had run every finalist, and so choose records or labels to suit one.
+
+| option | what goes wrong |
+| --- | --- |
+| no seat after the close | it sees each model when that is submitted |
+| no seat after the opening | a latecomer is shut out though it has seen nothing, and a final that loses hospitals can never get K again |
+| latecomers K at a time | that guards against subtraction, of which a final has none, and not against this |
+| no seat for one that has been able to fetch a model | it may have been shown one |
+
+We chose the last. So a node enrols for the final first, and holds its test set back until that has worked.
 
 ## What a team sends if it does not choose
 

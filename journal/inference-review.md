@@ -61,12 +61,8 @@ and no promise was broken.
 each hospital. Outsiders cannot set up those equations only because the challenges depend on the whole model. Hashing the ledger's
 digest in its place would look like a harmless saving. The text now forbids it.
 
-These were not fixed, and are in the threat model:
-
-- A hospital can enrol for a final after it has run every finalist, and so choose records to suit one. An earlier deadline would
-  not help much, since it sees each model when that is submitted.
-- Columns are not tied to the salted hash of the records.
-- Columns that are lodged and never enrolled are kept. A member's endorsement of them has no end, so it may not discard them.
+Three more were left at first, and are taken up in [bugs.md](bugs.md#the-gaps-that-were-left-open): a hospital could enrol for a final after
+it had run every finalist, columns were not tied to the salted hash of the records, and columns that were never enrolled were kept.
 
 Tried in vain:
 

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/wait"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
@@ -40,20 +41,28 @@ func (c *Client) Choose(ctx context.Context, submission *Status) error {
 	if c.key == nil {
 		return errNoKey
 	}
-	// Each reading of the team also brings the revision up to date.
-	choose := &wire.Choose{Submission: submission.ID}
-	chosen := func(team *wire.Team) bool {
-		entrant := ledger.EntrantOf(team, submission.Challenge)
-		choose.Revision = entrant.GetRevision() + 1
-		return entrant.GetChosen() == submission.Tally
+	for waits := 0; ; waits++ {
+		team, err := c.Team(ctx, c.key.Public())
+		if err != nil {
+			return err
+		}
+		switch entrant := ledger.EntrantOf(team, submission.Challenge); {
+		case entrant.GetAsked() != 0: // the next block takes it, unless that closes the challenge
+			wait.For(ctx, backoff(waits))
+		case entrant.GetChosen() == submission.Tally:
+			return nil
+		default:
+			if err := c.askFor(ctx, submission, entrant.GetRevision()+1); err != nil {
+				return err
+			}
+		}
 	}
-	team, err := c.Team(ctx, c.key.Public())
-	if err != nil || chosen(team) {
-		return err
-	}
-	entry := &wire.Entry{Step: &wire.Entry_Choose{Choose: choose}}
+}
+
+func (c *Client) askFor(ctx context.Context, submission *Status, revision uint32) error {
+	entry := &wire.Entry{Step: &wire.Entry_Choose{Choose: &wire.Choose{Submission: submission.ID, Revision: revision}}}
 	return c.enact(ctx, entry, &wire.Query{About: &wire.Query_Team{Team: c.key.Public()}}, func(v *ledger.View) bool {
 		team, _ := v.Team(c.key.Public())
-		return chosen(team)
+		return ledger.EntrantOf(team, submission.Challenge).GetRevision() >= revision
 	})
 }

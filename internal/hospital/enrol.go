@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/privacy"
 	"github.com/tallyboard/tallyboard/internal/tally"
 	"github.com/tallyboard/tallyboard/internal/wire"
@@ -79,7 +81,8 @@ type standing struct {
 }
 
 var (
-	errNotListed = errors.New("the settings do not list these records, which the hospital has enrolled")
+	errNotListed  = errors.New("the settings do not list these records, which the hospital has enrolled")
+	errFinalFirst = errors.New("the final's records must be enrolled before these; put them right, or remove final_records from the settings")
 	// errUnenrolled is the one problem that the hospital can put right by itself.
 	errUnenrolled = errors.New("the ledger does not show these records enrolled yet")
 )
@@ -107,6 +110,13 @@ func judge(standings []*standing) {
 			}
 		}
 	}
+}
+
+// waitsForFinal reports whether this is a test set whose seat could shut the hospital out of the challenge's final.
+func (st *standing) waitsForFinal(all []*standing) bool {
+	return st.enrolment == nil && st.panel == ledger.TestPanel(st.challenge) && slices.ContainsFunc(all, func(other *standing) bool {
+		return other.panel == ledger.FinalPanel(st.challenge) && other.enrolment == nil
+	})
 }
 
 func (st *standing) mayEnrol(all []*standing) error {

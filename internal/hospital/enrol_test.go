@@ -2,6 +2,7 @@ package hospital
 
 import (
 	"bytes"
+	"io"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/identity"
@@ -54,6 +55,26 @@ func TestJudge(t *testing.T) {
 				wantError(t, st.problem, c.want[i])
 			}
 		})
+	}
+}
+
+func TestATestSetNeverShutsItsHospitalOutOfTheFinal(t *testing.T) {
+	listed := func() (test, final *standing) {
+		return &standing{listing: listing{challenge: "first", panel: ledger.TestPanel("first")}, problem: errUnenrolled},
+			&standing{listing: listing{challenge: "first", panel: ledger.FinalPanel("first")}, problem: errUnenrolled}
+	}
+	test, final := listed()
+	if next := nextToEnrol([]*standing{test, final}, nil); next != final {
+		t.Errorf("the first to be enrolled is %v", next)
+	}
+	test, final = listed()
+	if next := nextToEnrol([]*standing{test, final}, map[string]error{final.panel: io.EOF}); next != nil || test.problem != errFinalFirst {
+		t.Errorf("after the final's enrolment failed, the next is %v, and the test set has the problem %v", next, test.problem)
+	}
+	test, final = listed()
+	final.enrolment, final.problem = new(wire.Enrolment), nil
+	if next := nextToEnrol([]*standing{test, final}, nil); next != test {
+		t.Errorf("after the final's enrolment, the next is %v", next)
 	}
 }
 

@@ -45,14 +45,7 @@ func (r *registrar) settle(ctx context.Context, challenges []Challenge, seen fun
 			return nil, err
 		}
 		seen(standings)
-		var next *standing
-		for _, st := range slices.Backward(standings) {
-			if outcome, done := tried[st.panel]; st.problem == errUnenrolled && !done {
-				next = st
-			} else if st.problem == errUnenrolled && outcome != nil {
-				st.problem = fmt.Errorf("enrolling: %w", outcome)
-			}
-		}
+		next := nextToEnrol(standings, tried)
 		if next == nil {
 			return standings, r.postPolicies(ctx, standings)
 		}
@@ -63,6 +56,22 @@ func (r *registrar) settle(ctx context.Context, challenges []Challenge, seen fun
 			return nil, err
 		}
 	}
+}
+
+// nextToEnrol returns the first set that can be enrolled and has not been tried, and tells the others why they wait.
+func nextToEnrol(standings []*standing, tried map[string]error) (next *standing) {
+	for _, st := range slices.Backward(standings) {
+		switch outcome, done := tried[st.panel]; {
+		case st.problem != errUnenrolled:
+		case st.waitsForFinal(standings):
+			st.problem = errFinalFirst
+		case !done:
+			next = st
+		case outcome != nil:
+			st.problem = fmt.Errorf("enrolling: %w", outcome)
+		}
+	}
+	return next
 }
 
 func (r *registrar) enrol(ctx context.Context, st *standing) error {

@@ -65,6 +65,7 @@ func Apply(store merkle.Reader, prev *wire.Checkpoint, block *wire.Block) (_ *Ou
 	s.elapsedMs, s.proposer = uint32(min(max(s.at.TimeMs-prev.TimeMs, 1), maxBlockMs)), block.Proposer
 	// Before the entries, so that a sign of life in this block has the last word.
 	s.timeHospitals()
+	s.settleChoices()
 	s.keepAppointments()
 
 	verdicts := make([]error, len(block.Entries))

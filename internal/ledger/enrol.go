@@ -64,12 +64,15 @@ func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 		return wire.Refuse(wire.Reason_REASON_REPLAYED, "the next enrolment of %s in %s must be revision %d", name, enrol.Panel, e.Revision)
 	case earlier != nil && challenge.Open && !follows:
 		return wire.Refuse(wire.Reason_REASON_CONFLICT, "%s has opened, so the records of %s are frozen; restore the ones that it enrolled", panel.Challenge, name)
-	case earlier == nil && isFinal(enrol.Panel) && s.finalOn(enrol.Panel).Sealed != nil:
-		return wire.Refuse(wire.Reason_REASON_CLOSED, "the final of %s has been sealed, and takes no more hospitals; remove final_records from the settings", panel.Challenge)
 	case e.Seat >= maxSeats:
 		return wire.Refuse(wire.Reason_REASON_CONFLICT, "%s is full, with %d hospitals", enrol.Panel, maxSeats)
 	case len(e.Commitment) != wire.HashSize:
 		return wire.Refuse(wire.Reason_REASON_MALFORMED, "an enrolment commits to its records with a hash")
+	}
+	if earlier == nil && isFinal(enrol.Panel) {
+		if err := s.checkNewFinalSeat(hospital, challenge); err != nil {
+			return err
+		}
 	}
 	if err := CheckSetSize(enrol.Panel, challenge.Spec, e.Records); err != nil {
 		return err

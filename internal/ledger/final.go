@@ -97,7 +97,34 @@ func (s *step) choose(author []byte, choose *wire.Choose) error {
 	if choose.Revision != entrant.Revision+1 {
 		return wire.Refuse(wire.Reason_REASON_REPLAYED, "the next choice of %s must be revision %d", t.Team, entrant.Revision+1)
 	}
-	entrant.Chosen, entrant.Revision = t.Number, choose.Revision
+	entrant.Asked, entrant.Revision = t.Number, choose.Revision
+	add(&s.agenda.Choosing, t.Team)
+	return nil
+}
+
+// settleChoices takes those of the last block, if they were in time. Only this block's time says when
+// that one was decided: its own may be from before a quiet night.
+func (s *step) settleChoices() {
+	for _, team := range s.agenda.Choosing {
+		for _, entrant := range teams.must(s.View, team).Entrants {
+			if entrant.Asked != 0 && s.at.TimeMs < challenges.must(s.View, entrant.Challenge).Spec.ClosesMs {
+				entrant.Chosen = entrant.Asked
+			}
+			entrant.Asked = 0
+		}
+	}
+	s.agenda.Choosing = nil
+}
+
+// checkNewFinalSeat keeps a final's records from being chosen to suit a model. From the opening on,
+// a seat on the test panel lets a hospital fetch the models, so a latecomer enrols for the final first.
+func (s *step) checkNewFinalSeat(hospital *wire.Hospital, challenge *wire.Challenge) error {
+	switch name := challenge.Spec.Name; {
+	case finals.edit(s.View, name).Sealed != nil:
+		return wire.Refuse(wire.Reason_REASON_CLOSED, "the final of %s has been sealed, and takes no more hospitals; remove final_records from the settings", name)
+	case challenge.Open && DutyOn(hospital, TestPanel(name)) != nil:
+		return wire.Refuse(wire.Reason_REASON_CLOSED, "%s has opened, and %s may have seen its models, so it is too late to enrol for the final; remove final_records from the settings", name, hospital.Card.Name)
+	}
 	return nil
 }
 

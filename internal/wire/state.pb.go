@@ -1846,6 +1846,7 @@ type Entrant struct {
 	Latest        uint64                 `protobuf:"varint,2,opt,name=latest,proto3" json:"latest,omitempty"`
 	Chosen        uint64                 `protobuf:"varint,3,opt,name=chosen,proto3" json:"chosen,omitempty"`
 	Revision      uint32                 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"` // of its last choice
+	Asked         uint64                 `protobuf:"varint,5,opt,name=asked,proto3" json:"asked,omitempty"`       // a choice in the last block, until the next shows whether it was in time
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1904,6 +1905,13 @@ func (x *Entrant) GetChosen() uint64 {
 func (x *Entrant) GetRevision() uint32 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *Entrant) GetAsked() uint64 {
+	if x != nil {
+		return x.Asked
 	}
 	return 0
 }
@@ -2048,6 +2056,7 @@ type Agenda struct {
 	Disputes       []*Dispute             `protobuf:"bytes,22,rep,name=disputes,proto3" json:"disputes,omitempty"`
 	Timetable      []*Appointment         `protobuf:"bytes,30,rep,name=timetable,proto3" json:"timetable,omitempty"`
 	TickedHeight   uint64                 `protobuf:"varint,31,opt,name=ticked_height,json=tickedHeight,proto3" json:"ticked_height,omitempty"` // of the last Tick
+	Choosing       []string               `protobuf:"bytes,50,rep,name=choosing,proto3" json:"choosing,omitempty"`                              // teams that asked for a finalist in the last block
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2185,6 +2194,13 @@ func (x *Agenda) GetTickedHeight() uint64 {
 		return x.TickedHeight
 	}
 	return 0
+}
+
+func (x *Agenda) GetChoosing() []string {
+	if x != nil {
+		return x.Choosing
+	}
+	return nil
 }
 
 // Offer is a submission whose model too few members hold for it to be saved.
@@ -3640,12 +3656,13 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"latest_job\x18\x14 \x01(\fR\tlatestJob\x12\x19\n" +
 	"\bjobs_day\x18\x15 \x01(\rR\ajobsDay\x12\x1b\n" +
 	"\tjobs_used\x18\x16 \x01(\rR\bjobsUsed\x122\n" +
-	"\bentrants\x18\x1e \x03(\v2\x16.tallyboard.v1.EntrantR\bentrants\"s\n" +
+	"\bentrants\x18\x1e \x03(\v2\x16.tallyboard.v1.EntrantR\bentrants\"\x89\x01\n" +
 	"\aEntrant\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x16\n" +
 	"\x06latest\x18\x02 \x01(\x04R\x06latest\x12\x16\n" +
 	"\x06chosen\x18\x03 \x01(\x04R\x06chosen\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\rR\brevision\"~\n" +
+	"\brevision\x18\x04 \x01(\rR\brevision\x12\x14\n" +
+	"\x05asked\x18\x05 \x01(\x04R\x05asked\"~\n" +
 	"\x05Final\x12\x14\n" +
 	"\x05teams\x18\x01 \x03(\tR\x05teams\x12\x18\n" +
 	"\atallies\x18\x02 \x03(\x04R\atallies\x12-\n" +
@@ -3653,7 +3670,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x06cohort\x18\x04 \x03(\rR\x06cohort\"B\n" +
 	"\vAppointment\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x15\n" +
-	"\x06due_ms\x18\x02 \x01(\x03R\x05dueMs\"\x8b\x04\n" +
+	"\x06due_ms\x18\x02 \x01(\x03R\x05dueMs\"\xa7\x04\n" +
 	"\x06Agenda\x12\x18\n" +
 	"\atallies\x18\x01 \x01(\x04R\atallies\x12,\n" +
 	"\x06offers\x18\x02 \x03(\v2\x14.tallyboard.v1.OfferR\x06offers\x12\x1e\n" +
@@ -3674,7 +3691,8 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x0enext_search_ms\x18\x15 \x01(\x03R\fnextSearchMs\x122\n" +
 	"\bdisputes\x18\x16 \x03(\v2\x16.tallyboard.v1.DisputeR\bdisputes\x128\n" +
 	"\ttimetable\x18\x1e \x03(\v2\x1a.tallyboard.v1.AppointmentR\ttimetable\x12#\n" +
-	"\rticked_height\x18\x1f \x01(\x04R\ftickedHeight\"\xbd\x01\n" +
+	"\rticked_height\x18\x1f \x01(\x04R\ftickedHeight\x12\x1a\n" +
+	"\bchoosing\x182 \x03(\tR\bchoosing\"\xbd\x01\n" +
 	"\x05Offer\x125\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\n" +

@@ -44,7 +44,6 @@ Still open:
 - One training job did not finish within 130 s of harsh faults. It has not been explained.
 - An approval cannot be taken back, and a motion passes only once. So a change of t that was overruled cannot be made
   again to the same roster, and a newcomer that was overruled needs a new key.
-- An organiser can invite a public key as a team's before its owner is admitted as a hospital or a member, who then needs another.
 
 ## The gaps that were left open
 
@@ -53,6 +52,7 @@ Still open:
 | **A second snapshot cost a member blocks:** those after an earlier one whose gap it had not filled, and all of the replaced state's if it had not yet copied the one before. | `TestNoSnapshotCostsAMemberABlock`, in which it kept 5 of its 15 | It keeps every replaced state until that is copied, and a list of gaps. Each page of a gap can come from another peer. |
 | **A hospital could choose its final's records after running every finalist.** | `final-frozen.txt` | See [final.md](final.md#when-a-finals-records-are-frozen). |
 | **A choice of finalist counted after the close,** in the first block of a ledger that had been quiet. | The same | The next block's time decides. |
+| **An organiser could take a key as a team's** before its owner was admitted as a hospital or a member, or take a team's key under another name. | `cards.txt` | A team signs its card. Other cards need no signature, since an honest member has looked at each. |
 
 ## From playing faults
 

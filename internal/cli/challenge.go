@@ -143,7 +143,7 @@ func (a *app) challengeTemplate() *cobra.Command {
 func (a *app) challengeInvite() *cobra.Command {
 	cmd := &cobra.Command{Use: "invite NAME CARD...", Short: "Let teams submit to a challenge", Args: cobra.MinimumNArgs(2)}
 	a.online(cmd, "organiser", func(ctx context.Context, c *connection, args []string) error {
-		cards, err := readCards(args[1:], identity.CheckCard)
+		cards, err := readCards(args[1:], identity.CheckTeamCard)
 		if err != nil {
 			return err
 		}

@@ -25,10 +25,11 @@ func (a *app) keygen() *cobra.Command {
 	requiredFlag(member, &ledger, "ledger", "the `HOST:PORT` at which other members reach its ledger")
 
 	plain := func(key *identity.Key, name string) (*wire.Card, error) { return key.Card(name), nil }
+	team := func(key *identity.Key, name string) (*wire.Card, error) { return key.TeamCard(name), nil }
 	return group("keygen", "Make a private key, and the public card that goes with it",
 		member,
 		a.keygenFor("hospital", `Send the card to the members, who run "tallyboard member admit hospital".`, plain),
-		a.keygenFor("team", `Send the card to a challenge's organiser, who runs "tallyboard challenge invite".`, plain),
+		a.keygenFor("team", `Send the card to a challenge's organiser, who runs "tallyboard challenge invite".`, team),
 		a.keygenFor("organiser", `Name the card in a challenge file; "tallyboard challenge template" prints one.`, plain),
 	)
 }

@@ -108,7 +108,7 @@ func (a *app) revokeTeam() *cobra.Command {
 		if *successor == "" {
 			return revocation(team.Card, nil), nil
 		}
-		cards, err := readCards([]string{*successor}, identity.CheckCard)
+		cards, err := readCards([]string{*successor}, identity.CheckTeamCard)
 		if err != nil {
 			return nil, err
 		}

@@ -196,7 +196,7 @@ func (s *scene) testSwallowedEntry(t *testing.T) {
 		}
 		return nil
 	}}
-	card := identity.NewKey().Card("latecomer")
+	card := identity.NewKey().TeamCard("latecomer")
 	if err := hearingFirst(t, s.Consortium, liar).Invite(s.ctx, challenge, card); err != nil {
 		t.Fatal(err)
 	}

@@ -122,7 +122,7 @@ func (c *Client) Renounce(ctx context.Context) error {
 
 // Invite lets a team submit to a challenge that the client's key organises.
 func (c *Client) Invite(ctx context.Context, challenge string, team *wire.Card) error {
-	if err := errors.Join(identity.CheckName(challenge), identity.CheckCard(team)); err != nil {
+	if err := errors.Join(identity.CheckName(challenge), identity.CheckTeamCard(team)); err != nil {
 		return err
 	}
 	entry := &wire.Entry{Step: &wire.Entry_Invite{Invite: &wire.Invite{Challenge: challenge, Team: team}}}

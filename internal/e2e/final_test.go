@@ -47,7 +47,7 @@ func TestAChallengeRunsFromItsSampleToItsFinal(t *testing.T) {
 	c.restart(c.Hospitals...)
 	c.awaitFinal(func(f *client.Final) bool { return len(f.Panel.Seats) == 6 })
 	for _, team := range c.Teams {
-		ok(t, c.Client.Invite(c.ctx, "sepsis", team.Key.Card(team.Name)))
+		ok(t, c.Client.Invite(c.ctx, "sepsis", team.Key.TeamCard(team.Name)))
 	}
 	ok(t, c.Client.Open(c.ctx, "sepsis"))
 	// The first team chooses the earlier of its two, the second leaves it to its latest, and the third sends nothing.

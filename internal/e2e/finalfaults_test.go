@@ -97,7 +97,7 @@ func (c *cluster) launchFinal(public, blind *task) (teams []*entrant) {
 		team.client, err = client.New(c.Trust, team.Key, link.Routes{})
 		ok(c.t, err)
 		c.t.Cleanup(team.client.Close)
-		ok(c.t, c.Client.Invite(c.ctx, file.Name, team.Key.Card(team.Name)))
+		ok(c.t, c.Client.Invite(c.ctx, file.Name, team.Key.TeamCard(team.Name)))
 		teams = append(teams, team)
 	}
 	ok(c.t, c.Client.Open(c.ctx, file.Name))

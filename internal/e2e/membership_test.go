@@ -38,7 +38,7 @@ func (c *cluster) roster() *wire.Roster {
 func (c *cluster) inviteTeam(number int) local.Team {
 	team := local.Team{Name: fmt.Sprint("guest-", number), Key: identity.NewKey()}
 	for _, spec := range c.Challenges {
-		ok(c.t, c.Client.Invite(c.ctx, spec.Name, team.Key.Card(team.Name)))
+		ok(c.t, c.Client.Invite(c.ctx, spec.Name, team.Key.TeamCard(team.Name)))
 	}
 	return team
 }
@@ -158,7 +158,7 @@ func TestRevokedKeysCanDoNothingMore(t *testing.T) {
 	c.scoreOver(10, early)
 	team, hospital, successor := c.Teams[0], c.Hospitals[0], identity.NewKey()
 	card := filepath.Join(c.Dir, "successor.card")
-	ok(t, identity.WriteCard(card, successor.Card(team.Name)))
+	ok(t, identity.WriteCard(card, successor.TeamCard(team.Name)))
 	for i, words := range []string{"1 of 2 approvals", "revoked"} {
 		c.succeed(words, "member", "revoke", "team", team.Name, "--successor", card, "--config", c.Members[i].Config())
 		c.succeed(words, "member", "revoke", "hospital", hospital.Name, "--config", c.Members[i].Config())

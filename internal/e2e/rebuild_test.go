@@ -30,7 +30,7 @@ func TestAWipedMemberNeitherVotesNorAnswersUntilItHasTheBodies(t *testing.T) {
 	victim.Kill()
 	ok(t, os.RemoveAll(victim.Data()))
 	invited := make(chan error, 1)
-	go func() { invited <- c.Client.Invite(c.ctx, k.file.Name, identity.NewKey().Card("guest")) }()
+	go func() { invited <- c.Client.Invite(c.ctx, k.file.Name, identity.NewKey().TeamCard("guest")) }()
 	ok(t, victim.Start())
 	c.awaitLog(victim, "neither votes nor answers")
 

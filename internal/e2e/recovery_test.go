@@ -137,7 +137,7 @@ func (c *cluster) grow(blocks uint64) {
 	}
 	for goal := height() + blocks; height() < goal; {
 		key := identity.NewKey()
-		card := key.Card(fmt.Sprintf("team-%x", key.Public()[:8]))
+		card := key.TeamCard(fmt.Sprintf("team-%x", key.Public()[:8]))
 		err := c.Client.Post(c.ctx, &wire.Entry{Step: &wire.Entry_Invite{Invite: &wire.Invite{Challenge: c.Challenges[0].Name, Team: card}}})
 		if wire.ReasonOf(err) == wire.Reason_REASON_REPLAYED { // true only if a copy of this very call got it in
 			_, err = c.Client.Team(c.ctx, key.Public())
@@ -179,7 +179,7 @@ func TestAMemberThatLostItsDiskInMidRoundEndsTheRound(t *testing.T) {
 	proposer.Kill()
 	slow.Pause()
 	invited := make(chan error, 1)
-	go func() { invited <- c.Client.Invite(c.ctx, k.file.Name, identity.NewKey().Card("guest")) }()
+	go func() { invited <- c.Client.Invite(c.ctx, k.file.Name, identity.NewKey().TeamCard("guest")) }()
 	awaitStep(victim, cmtproto.PrevoteType)
 	awaitStep(witness, cmtproto.PrevoteType)
 	time.Sleep(watchFor) // for its prevote to reach the witness

@@ -54,7 +54,7 @@ func TestBadInputIsRefusedAndChangesNothing(t *testing.T) {
 	organiser, err := identity.ReadKey(c.OrganiserKey())
 	ok(t, err)
 	invite := func(name string) *wire.Entry {
-		return &wire.Entry{Step: &wire.Entry_Invite{Invite: &wire.Invite{Challenge: k.file.Name, Team: identity.NewKey().Card(name)}}}
+		return &wire.Entry{Step: &wire.Entry_Invite{Invite: &wire.Invite{Challenge: k.file.Name, Team: identity.NewKey().TeamCard(name)}}}
 	}
 	posted := organiser.SignEntry(c.Trust.ID, invite("guests"))
 	c.await(func() error {

@@ -30,8 +30,18 @@ func CheckName(name string) error {
 // DealKey returns the key with which a member opens its deals in key generation.
 func (k *Key) DealKey() *dkg.PrivateKey { return dkg.NewPrivateKey(k.Derive("deal key")) }
 
-// Card returns the public card of a hospital, a team or an organiser.
+// Card returns the public card of a hospital or an organiser.
 func (k *Key) Card(name string) *wire.Card { return &wire.Card{Name: name, Key: k.Public()} }
+
+// TeamCard returns the public card of a team. It is signed, since one organiser's word puts it on the
+// ledger, where a key has one role and one name for good. It takes several members to admit other cards.
+func (k *Key) TeamCard(name string) *wire.Card {
+	card := k.Card(name)
+	card.TeamSignature = ed25519.Sign(k.Signer(), teamDigest(card))
+	return card
+}
+
+func teamDigest(card *wire.Card) []byte { return wire.Digest("team", []byte(card.Name), card.Key) }
 
 // MemberCard returns the public card of a member that can be reached at these addresses.
 func (k *Key) MemberCard(name, apiAddress, ledgerAddress string) *wire.Card {
@@ -44,7 +54,7 @@ func (k *Key) MemberCard(name, apiAddress, ledgerAddress string) *wire.Card {
 	return card
 }
 
-// CheckCard checks the card of a hospital, a team or an organiser.
+// CheckCard checks the card of a hospital or an organiser.
 func CheckCard(card *wire.Card) error {
 	if err := CheckName(card.GetName()); err != nil {
 		return err
@@ -53,18 +63,33 @@ func CheckCard(card *wire.Card) error {
 		return wire.Refuse(wire.Reason_REASON_MALFORMED, "the card of %s has no valid key; ask its owner for it again", card.Name)
 	}
 	if !proto.Equal(card, &wire.Card{Name: card.Name, Key: card.Key}) {
-		return wire.Refuse(wire.Reason_REASON_MALFORMED, "the card of %s is a member's; each role needs a key of its own", card.Name)
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "the card of %s is a member's or a team's; each role needs a key of its own", card.Name)
+	}
+	return nil
+}
+
+// Bare returns only the name and the key of a card.
+func Bare(card *wire.Card) *wire.Card { return &wire.Card{Name: card.GetName(), Key: card.GetKey()} }
+
+// CheckTeamCard checks the card of a team.
+func CheckTeamCard(card *wire.Card) error {
+	signed := Bare(card)
+	if err := CheckCard(signed); err != nil {
+		return err
+	}
+	if signed.TeamSignature = card.TeamSignature; !proto.Equal(card, signed) || !ed25519.Verify(card.Key, teamDigest(card), card.TeamSignature) {
+		return wire.Refuse(wire.Reason_REASON_BAD_SIGNATURE, "the card of %s is not a team's; its owner makes one with \"tallyboard keygen team\"", card.Name)
 	}
 	return nil
 }
 
 // CheckMemberCard checks the card of a member.
 func CheckMemberCard(card *wire.Card) error {
-	if err := CheckCard(&wire.Card{Name: card.GetName(), Key: card.GetKey()}); err != nil {
+	if err := CheckCard(Bare(card)); err != nil {
 		return err
 	}
 	_, err := dkg.ParseDealKey(card.DealKey)
-	if err != nil || len(card.VoteKey) != ed25519.PublicKeySize || len(card.LinkKey) != ed25519.PublicKeySize {
+	if err != nil || len(card.TeamSignature) > 0 || len(card.VoteKey) != ed25519.PublicKeySize || len(card.LinkKey) != ed25519.PublicKeySize {
 		return wire.Refuse(wire.Reason_REASON_MALFORMED, "the card of %s is not a member's; make it with \"tallyboard keygen member\"", card.Name)
 	}
 	for _, address := range []string{card.ApiAddress, card.LedgerAddress} {

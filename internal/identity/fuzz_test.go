@@ -38,7 +38,7 @@ func FuzzParseTrust(f *testing.F) {
 
 func FuzzReadCard(f *testing.F) {
 	key, path := identity.NewKey(), filepath.Join(f.TempDir(), "x.card")
-	for _, card := range []*wire.Card{key.Card("ada"), key.MemberCard("m0", "localhost:1", "[::1]:2")} {
+	for _, card := range []*wire.Card{key.Card("h0"), key.TeamCard("ada"), key.MemberCard("m0", "localhost:1", "[::1]:2")} {
 		lt.Must(0, identity.WriteCard(path, card))
 		f.Add(lt.Must(os.ReadFile(path)))
 	}
@@ -48,7 +48,7 @@ func FuzzReadCard(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if plain, member := identity.CheckCard(card), identity.CheckMemberCard(card); plain == nil && member == nil {
+		if plain, team, member := identity.CheckCard(card) == nil, identity.CheckTeamCard(card) == nil, identity.CheckMemberCard(card) == nil; plain && team || member && (plain || team) {
 			t.Errorf("%v passes in two roles", card)
 		}
 		lt.Must(0, identity.WriteCard(path, card))

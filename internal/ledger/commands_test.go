@@ -184,8 +184,17 @@ func (s *scenario) honestEntries(c command) (entries [][]byte) {
 			enrol.Panel = c.option("panel", enrol.Panel)
 			return s.Entry(name, &wire.Entry{Step: &wire.Entry_Enrol{Enrol: enrol}})
 		})
-	case "invite": // CHALLENGE TEAM
-		invite := &wire.Invite{Challenge: w[1], Team: s.Key(c.option("key", w[2])).Card(w[2])}
+	case "invite": // CHALLENGE TEAM, with card=plain, card=signed-by:KEY or card=named:TEAM to forge it
+		invite := &wire.Invite{Challenge: w[1], Team: s.Key(c.option("key", w[2])).TeamCard(w[2])}
+		switch forgery, name, _ := strings.Cut(c.options["card"], ":"); forgery {
+		case "plain":
+			invite.Team.TeamSignature = nil
+		case "signed-by":
+			invite.Team.TeamSignature = s.Key(name).TeamCard(w[2]).TeamSignature
+		case "named":
+			invite.Team = s.Key(name).TeamCard(name)
+			invite.Team.Name = w[2]
+		}
 		return [][]byte{s.Entry(ledgertest.Organiser, &wire.Entry{Step: &wire.Entry_Invite{Invite: invite}})}
 	case "wake": // MEMBERS: each sends a tick
 		return who(s.Tick)

@@ -145,10 +145,13 @@ func (s *step) invite(author []byte, invite *wire.Invite) error {
 	if challenge.Teams >= maxTeams || HasFinal(challenge.Spec) && challenge.Teams >= maxFinalists {
 		return wire.Refuse(wire.Reason_REASON_QUOTA, "%s is full, with %d teams", invite.Challenge, challenge.Teams)
 	}
-	card := invite.Team
-	team := teams.get(s.View, card.GetName())
+	if err := identity.CheckTeamCard(invite.Team); err != nil {
+		return err
+	}
+	card := identity.Bare(invite.Team)
+	team := teams.get(s.View, card.Name)
 	if team == nil {
-		if err := s.checkNewCard(card); err != nil {
+		if err := s.checkNewKey(card); err != nil {
 			return err
 		}
 		team = &wire.Team{Card: card}

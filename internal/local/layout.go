@@ -123,7 +123,7 @@ func (c *Consortium) layOut(plan Plan) error {
 		work.Go(func() error { return c.layOutHospital(plan, i, c.node(hospitalRole, name)) })
 	}
 	for _, name := range plan.Teams {
-		work.Go(func() error { return newParty(filepath.Join(c.Dir, teamsFolder), name) })
+		work.Go(func() error { return newParty(filepath.Join(c.Dir, teamsFolder), name, (*identity.Key).TeamCard) })
 	}
 	if err := work.Wait(); err != nil {
 		return err
@@ -216,7 +216,7 @@ func (c *Consortium) layOutMember(plan Plan, index int, n *Node) error {
 }
 
 func (c *Consortium) layOutHospital(plan Plan, index int, n *Node) error {
-	if err := newParty(n.Folder, n.Name); err != nil {
+	if err := newParty(n.Folder, n.Name, (*identity.Key).Card); err != nil {
 		return err
 	}
 	cfg := &hospital.Config{Name: n.Name, Key: identity.KeyPath("", n.Name), Trust: trustFile, Data: dataFolder, Monitor: monitorAddress}
@@ -274,7 +274,7 @@ func (p Plan) addRecords(cfg *hospital.Config, index int, folder string) error {
 	return nil
 }
 
-func newParty(folder, name string) error {
+func newParty(folder, name string, cardOf func(*identity.Key, string) *wire.Card) error {
 	key := identity.NewKey()
-	return key.WriteWithCard(folder, key.Card(name))
+	return key.WriteWithCard(folder, cardOf(key, name))
 }

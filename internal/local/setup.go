@@ -197,7 +197,7 @@ func (c *Consortium) Invite(ctx context.Context) error {
 	return c.step(ctx, func(ctx context.Context, work *errgroup.Group) error {
 		for _, spec := range c.Challenges {
 			for _, team := range c.Teams {
-				work.Go(func() error { return c.Client.Invite(ctx, spec.Name, team.Key.Card(team.Name)) })
+				work.Go(func() error { return c.Client.Invite(ctx, spec.Name, team.Key.TeamCard(team.Name)) })
 			}
 		}
 		return nil

@@ -191,9 +191,10 @@ func (x *Signed) GetSignature() []byte {
 
 // Card is the public half of an identity: the one file that its owner hands out.
 type Card struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Key   []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	TeamSignature []byte                 `protobuf:"bytes,8,opt,name=team_signature,json=teamSignature,proto3" json:"team_signature,omitempty"` // on a team's card alone: the key's word that it is this team's
 	// The rest is for members alone.
 	VoteKey       []byte `protobuf:"bytes,3,opt,name=vote_key,json=voteKey,proto3" json:"vote_key,omitempty"` // signs consensus votes
 	LinkKey       []byte `protobuf:"bytes,4,opt,name=link_key,json=linkKey,proto3" json:"link_key,omitempty"` // authenticates consensus links
@@ -244,6 +245,13 @@ func (x *Card) GetName() string {
 func (x *Card) GetKey() []byte {
 	if x != nil {
 		return x.Key
+	}
+	return nil
+}
+
+func (x *Card) GetTeamSignature() []byte {
+	if x != nil {
+		return x.TeamSignature
 	}
 	return nil
 }
@@ -3187,10 +3195,11 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x06Signed\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\fR\x06author\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xc5\x01\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xec\x01\n" +
 	"\x04Card\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\x12\x19\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12%\n" +
+	"\x0eteam_signature\x18\b \x01(\fR\rteamSignature\x12\x19\n" +
 	"\bvote_key\x18\x03 \x01(\fR\avoteKey\x12\x19\n" +
 	"\blink_key\x18\x04 \x01(\fR\alinkKey\x12\x19\n" +
 	"\bdeal_key\x18\x05 \x01(\fR\adealKey\x12\x1f\n" +

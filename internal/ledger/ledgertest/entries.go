@@ -80,7 +80,7 @@ func (c *Consortium) Enrol(hospital, challenge string, records uint64, revision 
 
 // Invite returns the organiser's invitation of a team.
 func (c *Consortium) Invite(challenge, team string) []byte {
-	return c.Entry(Organiser, &wire.Entry{Step: &wire.Entry_Invite{Invite: &wire.Invite{Challenge: challenge, Team: c.Key(team).Card(team)}}})
+	return c.Entry(Organiser, &wire.Entry{Step: &wire.Entry_Invite{Invite: &wire.Invite{Challenge: challenge, Team: c.Key(team).TeamCard(team)}}})
 }
 
 // Open returns the organiser's opening of a challenge.

@@ -42,8 +42,6 @@ These tests were written with their fixes, and have not run without them.
 Still open:
 
 - One training job did not finish within 130 s of harsh faults. It has not been explained.
-- An approval cannot be taken back, and a motion passes only once. So a change of t that was overruled cannot be made
-  again to the same roster, and a newcomer that was overruled needs a new key.
 
 ## The gaps that were left open
 
@@ -53,6 +51,7 @@ Still open:
 | **A hospital could choose its final's records after running every finalist.** | `final-frozen.txt` | See [final.md](final.md#when-a-finals-records-are-frozen). |
 | **A choice of finalist counted after the close,** in the first block of a ledger that had been quiet. | The same | The next block's time decides. |
 | **An organiser could take a key as a team's** before its owner was admitted as a hospital or a member, or take a team's key under another name. | `cards.txt` | A team signs its card. Other cards need no signature, since an honest member has looked at each. |
+| **A change that was overruled could not be made again,** its newcomer needed a new key, and no approval could be taken back. | `second-thoughts.txt` | An overruled ballot starts again, and a member can withdraw. Anyone can replay an entry, so each now bears a turn. One number for the whole ballot would have let a liar void the others' approvals on their way, so each member has its own. |
 
 ## From playing faults
 

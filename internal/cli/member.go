@@ -133,6 +133,7 @@ func (a *app) admitting(cmd *cobra.Command, read func(paths []string) ([]*approv
 func (a *app) approving(cmd *cobra.Command, outcome string, motions func(context.Context, *connection, []string) ([]*approval, error)) *cobra.Command {
 	config, r := configFlag(cmd, "member"), new(remote)
 	r.timeoutFlag(cmd)
+	withdraw := cmd.Flags().Bool("withdraw", false, "take this member's approval back, if the motion has not passed")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		cfg, err := member.ReadConfig(*config)
 		if err != nil {
@@ -144,20 +145,24 @@ func (a *app) approving(cmd *cobra.Command, outcome string, motions func(context
 			if err != nil {
 				return err
 			}
-			return a.approve(ctx, c, approvals, outcome)
+			return a.approve(ctx, c, approvals, outcome, *withdraw)
 		})
 	}
 	return cmd
 }
 
-func (a *app) approve(ctx context.Context, c *connection, approvals []*approval, outcome string) error {
+func (a *app) approve(ctx context.Context, c *connection, approvals []*approval, outcome string, withdraw bool) error {
+	speak, doing, next := c.Approve, "approving", "other members must run this command too"
+	if withdraw {
+		speak, doing, next = c.Withdraw, "withdrawing from", "this member's is withdrawn"
+	}
 	var work errgroup.Group
 	work.SetLimit(postsAtOnce)
 	for _, p := range approvals {
 		work.Go(func() error {
-			ballot, err := c.Approve(ctx, p.motion)
+			ballot, err := speak(ctx, p.motion)
 			if err != nil {
-				return fmt.Errorf("approving %s: %w", p.Name, err)
+				return fmt.Errorf("%s %s: %w", doing, p.Name, err)
 			}
 			roster := c.Trust().Latest()
 			p.Approvals, p.Needed, p.Passed = ledger.Approvals(roster, ballot), ledger.ApprovalsNeeded(roster, p.motion), ballot.Passed
@@ -181,7 +186,7 @@ func (a *app) approve(ctx context.Context, c *connection, approvals []*approval,
 		for _, p := range approvals {
 			state := outcome
 			if !p.Passed {
-				state = fmt.Sprintf("%d of %d approvals; other members must run this command too", p.Approvals, p.Needed)
+				state = fmt.Sprintf("%d of %d approvals; %s", p.Approvals, p.Needed, next)
 			}
 			fmt.Fprintf(w, "%s\t%s\t%s\n", p.Name, p.Fingerprint, state)
 		}

@@ -98,14 +98,47 @@ func (c *Client) Approve(ctx context.Context, motion *wire.Motion) (ballot *wire
 	if c.key == nil {
 		return nil, errNoKey
 	}
-	id := ledger.MotionID(motion)
-	entry := &wire.Entry{Step: &wire.Entry_Approve{Approve: motion}}
-	err = c.enact(ctx, entry, &wire.Query{About: &wire.Query_Motion{Motion: id}}, func(v *ledger.View) bool {
-		ballot, _ = v.Ballot(id)
-		self := identity.MemberByKey(c.Trust().Latest(), c.key.Public())
-		return ballot.GetPassed() || self != nil && slices.Contains(ballot.GetApprovals(), self.Id)
+	// Each reading of the ballot also brings the turn up to date.
+	approval := &wire.Approval{Motion: motion}
+	err = c.enact(ctx, &wire.Entry{Step: &wire.Entry_Approve{Approve: approval}}, aboutMotion(motion), func(v *ledger.View) bool {
+		var approved bool
+		ballot, approval.Turn, approved = c.ballot(v, motion)
+		return ballot.GetPassed() || approved
 	})
 	return ballot, err
+}
+
+// Withdraw takes back the approval of the client's member, unless the motion has passed.
+func (c *Client) Withdraw(ctx context.Context, motion *wire.Motion) (*wire.Ballot, error) {
+	if c.key == nil {
+		return nil, errNoKey
+	}
+	view, err := c.Read(ctx, aboutMotion(motion))
+	if err != nil {
+		return nil, err
+	}
+	ballot, first, _ := c.ballot(view, motion)
+	approval := &wire.Approval{Motion: motion, Turn: first}
+	err = c.enact(ctx, &wire.Entry{Step: &wire.Entry_Withdraw{Withdraw: approval}}, aboutMotion(motion), func(v *ledger.View) bool {
+		var approved bool
+		ballot, approval.Turn, approved = c.ballot(v, motion)
+		return approval.Turn > first && !approved
+	})
+	return ballot, err
+}
+
+func aboutMotion(motion *wire.Motion) *wire.Query {
+	return &wire.Query{About: &wire.Query_Motion{Motion: ledger.MotionID(motion)}}
+}
+
+// ballot returns a motion's ballot, and where the client's member stands on it.
+func (c *Client) ballot(v *ledger.View, motion *wire.Motion) (_ *wire.Ballot, turn uint64, approved bool) {
+	ballot, err := v.Ballot(ledger.MotionID(motion))
+	self := identity.MemberByKey(c.Trust().Latest(), c.key.Public())
+	if err != nil || self == nil {
+		return ballot, 0, false
+	}
+	return ballot, ledger.Turn(ballot, self.Id), slices.Contains(ballot.Approvals, self.Id)
 }
 
 // Renounce revokes the client's own key, which must be a hospital's or a team's.

@@ -103,7 +103,8 @@ func (c *cluster) lies(s submission, enemy *identity.Key) *wire.Notes {
 	}
 	for _, entry := range []*wire.Entry{
 		{},
-		{Step: &wire.Entry_Approve{Approve: &wire.Motion{To: &wire.Motion_AdmitChallenge{AdmitChallenge: new(wire.ChallengeSpec)}}}},
+		{Step: &wire.Entry_Approve{Approve: &wire.Approval{Motion: &wire.Motion{To: &wire.Motion_AdmitChallenge{AdmitChallenge: new(wire.ChallengeSpec)}}}}},
+		{Step: &wire.Entry_Approve{Approve: new(wire.Approval)}},
 		{Step: &wire.Entry_Dealing{Dealing: &wire.Dealing{Ceremony: 1, Message: &wire.Dealing_Review{Review: made}}}},
 		{Step: &wire.Entry_Invite{Invite: new(wire.Invite)}},
 		{Step: &wire.Entry_Vouch{Vouch: &wire.Vouch{

@@ -155,6 +155,8 @@ func (s *step) apply(data []byte) error {
 	switch step := entry.Step.(type) {
 	case *wire.Entry_Approve:
 		return asMember(s, author, s.approve, step.Approve)
+	case *wire.Entry_Withdraw:
+		return asMember(s, author, s.withdraw, step.Withdraw)
 	case *wire.Entry_Dealing:
 		return s.deal(author, step.Dealing)
 	case *wire.Entry_HandOver:

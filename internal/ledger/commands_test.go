@@ -150,6 +150,12 @@ func (s *scenario) honestEntries(c command) (entries [][]byte) {
 			motion.To = &wire.Motion_AdmitHospital{AdmitHospital: s.Key(c.option("key", w[3])).Card(w[3])}
 		}
 		return who(func(m uint32) []byte { return s.Approve(m, motion) })
+	case "withdraw": // COMMAND: whoever that has approve takes it back
+		for i, data := range s.honestEntries(command{w[1:], c.options}) {
+			entry := ledgertest.Must(wire.Decode[wire.Entry](ledgertest.Must(wire.Decode[wire.Signed](data)).Payload))
+			entries = append(entries, s.Withdraw(list(w[2])[i], entry.GetApprove().Motion))
+		}
+		return entries
 	case "replace", "threshold": // MEMBERS RETIRED NEWCOMER, or MEMBERS T
 		change := &wire.Change{Threshold: uint32(number(w[2]))}
 		if w[0] == "replace" {

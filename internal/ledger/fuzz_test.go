@@ -185,6 +185,9 @@ func TestALiarCannotGrowTheStateForEver(t *testing.T) {
 		"motions": {4096, func(c consortium, i int) []byte {
 			return c.Approve(3, &wire.Motion{To: &wire.Motion_AdmitHospital{AdmitHospital: card(i)}})
 		}},
+		"withdrawals": {4096, func(c consortium, i int) []byte {
+			return c.Withdraw(3, &wire.Motion{To: &wire.Motion_AdmitHospital{AdmitHospital: card(i)}})
+		}},
 		"offers": {40, func(c consortium, i int) []byte {
 			return c.Vouch(3, &wire.Vouch{Offers: []*wire.OfferRef{{Submission: c.Submission("ada", "sepsis", "x", 1<<20+uint32(i))}}})
 		}},

@@ -2,72 +2,16 @@ package ledger
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
-const (
-	// maxBacklog bounds the ballots that one member can leave open. It lets a member be the
-	// first to approve every hospital of a full panel.
-	maxBacklog = maxSeats
-	maxTeams   = 10_000 // in one challenge
-)
-
-// MotionID names a motion. Members who approve the same bytes approve the same motion.
-func MotionID(motion *wire.Motion) []byte { return wire.Digest("motion", wire.Encode(motion)) }
-
-// ApprovalsNeeded returns how many of a roster's members a motion takes (rule 11). With f+1, an
-// honest member has looked at each hospital: made-up ones would defeat K.
-func ApprovalsNeeded(roster *wire.Roster, motion *wire.Motion) int {
-	if motion.GetChangeRoster() != nil {
-		return identity.Quorum(len(roster.Members))
-	}
-	return identity.Faulty(len(roster.Members)) + 1
-}
-
-// Approvals returns how many of a ballot's approvals count: those of members who have not retired.
-func Approvals(roster *wire.Roster, ballot *wire.Ballot) (n int) {
-	for _, member := range ballot.Approvals {
-		if identity.MemberByID(roster, member) != nil {
-			n++
-		}
-	}
-	return n
-}
-
-func (s *step) approve(member uint32, motion *wire.Motion) error {
-	ballot := ballots.edit(s.View, bytesID(MotionID(motion)))
-	switch {
-	case ballot.Passed:
-		return wire.Refuse(wire.Reason_REASON_REPLAYED, "this motion has passed already")
-	case slices.Contains(ballot.Approvals, member):
-		return wire.Refuse(wire.Reason_REASON_REPLAYED, "this member has approved this motion already")
-	}
-	enact, err := s.consider(motion)
-	if err != nil {
-		return err
-	}
-	if len(ballot.Approvals) == 0 {
-		backlog := backlogs.edit(s.View, numberID(member))
-		if backlog.Motions >= maxBacklog {
-			return wire.Refuse(wire.Reason_REASON_QUOTA, "this member has brought %d motions that have not passed; ask another to approve this one first", maxBacklog)
-		}
-		backlog.Motions++
-	}
-	ballot.Approvals = append(ballot.Approvals, member)
-	if Approvals(s.roster, ballot) >= ApprovalsNeeded(s.roster, motion) {
-		backlogs.edit(s.View, numberID(ballot.Approvals[0])).Motions--
-		ballot.Passed = true
-		enact()
-	}
-	return nil
-}
+const maxTeams = 10_000 // in one challenge
 
 // consider checks a motion, and returns what passing it does.
 func (s *step) consider(motion *wire.Motion) (enact func(), err error) {
-	switch to := motion.To.(type) {
+	switch to := motion.GetTo().(type) {
 	case *wire.Motion_AdmitHospital:
 		return s.considerHospital(to.AdmitHospital)
 	case *wire.Motion_AdmitChallenge:

@@ -58,12 +58,16 @@ func (s *step) considerChange(change *wire.Change) (func(), error) {
 	case successions.get(s.View, only).GetReady():
 		return nil, wire.Refuse(wire.Reason_REASON_CONFLICT, "another change is being handed over; make this one again afterwards")
 	}
-	if change.Admit != nil {
+	// Succeed has refused past and present members, so any other member's key is an overruled newcomer's.
+	if change.Admit != nil && parties.get(s.View, bytesID(change.Admit.Key)).GetRole() != wire.Role_ROLE_MEMBER {
 		if err := s.checkNewKey(change.Admit); err != nil {
 			return nil, err
 		}
 	}
 	return func() {
+		if under := successions.get(s.View, only); under != nil {
+			s.overrule(under.Change)
+		}
 		successions.put(s.View, only, &wire.Succession{Change: change})
 		if newcomer := s.newcomer(); newcomer != nil {
 			// For good, even if it is overruled: it may have been dealt shares by then.

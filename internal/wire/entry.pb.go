@@ -554,6 +554,7 @@ type Entry struct {
 	// Types that are valid to be assigned to Step:
 	//
 	//	*Entry_Approve
+	//	*Entry_Withdraw
 	//	*Entry_Dealing
 	//	*Entry_Vouch
 	//	*Entry_Enrol
@@ -618,10 +619,19 @@ func (x *Entry) GetStep() isEntry_Step {
 	return nil
 }
 
-func (x *Entry) GetApprove() *Motion {
+func (x *Entry) GetApprove() *Approval {
 	if x != nil {
 		if x, ok := x.Step.(*Entry_Approve); ok {
 			return x.Approve
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetWithdraw() *Approval {
+	if x != nil {
+		if x, ok := x.Step.(*Entry_Withdraw); ok {
+			return x.Withdraw
 		}
 	}
 	return nil
@@ -767,7 +777,11 @@ type isEntry_Step interface {
 }
 
 type Entry_Approve struct {
-	Approve *Motion `protobuf:"bytes,2,opt,name=approve,proto3,oneof"` // by a member
+	Approve *Approval `protobuf:"bytes,2,opt,name=approve,proto3,oneof"` // by a member
+}
+
+type Entry_Withdraw struct {
+	Withdraw *Approval `protobuf:"bytes,12,opt,name=withdraw,proto3,oneof"` // by a member
 }
 
 type Entry_Dealing struct {
@@ -832,6 +846,8 @@ type Entry_Choose struct {
 
 func (*Entry_Approve) isEntry_Step() {}
 
+func (*Entry_Withdraw) isEntry_Step() {}
+
 func (*Entry_Dealing) isEntry_Step() {}
 
 func (*Entry_Vouch) isEntry_Step() {}
@@ -862,6 +878,59 @@ func (*Entry_SamplePart) isEntry_Step() {}
 
 func (*Entry_Choose) isEntry_Step() {}
 
+// Approval is what a member gives to a motion, or takes back.
+type Approval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Motion        *Motion                `protobuf:"bytes,1,opt,name=motion,proto3" json:"motion,omitempty"`
+	Turn          uint64                 `protobuf:"varint,2,opt,name=turn,proto3" json:"turn,omitempty"` // how often this member has withdrawn from the motion, plus how often that was overruled
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Approval) Reset() {
+	*x = Approval{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Approval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Approval) ProtoMessage() {}
+
+func (x *Approval) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Approval.ProtoReflect.Descriptor instead.
+func (*Approval) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Approval) GetMotion() *Motion {
+	if x != nil {
+		return x.Motion
+	}
+	return nil
+}
+
+func (x *Approval) GetTurn() uint64 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
 // Motion is something that takes several members' approval.
 type Motion struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -878,7 +947,7 @@ type Motion struct {
 
 func (x *Motion) Reset() {
 	*x = Motion{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[7]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +959,7 @@ func (x *Motion) String() string {
 func (*Motion) ProtoMessage() {}
 
 func (x *Motion) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[7]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +972,7 @@ func (x *Motion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Motion.ProtoReflect.Descriptor instead.
 func (*Motion) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{7}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Motion) GetTo() isMotion_To {
@@ -985,7 +1054,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[8]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1066,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[8]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1079,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{8}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{9}
 }
 
 // Revocation ends a hospital's or a team's key.
@@ -1024,7 +1093,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[9]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1105,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[9]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1118,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{9}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Revocation) GetKey() []byte {
@@ -1079,7 +1148,7 @@ type DoubleSigning struct {
 
 func (x *DoubleSigning) Reset() {
 	*x = DoubleSigning{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[10]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1160,7 @@ func (x *DoubleSigning) String() string {
 func (*DoubleSigning) ProtoMessage() {}
 
 func (x *DoubleSigning) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[10]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1173,7 @@ func (x *DoubleSigning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoubleSigning.ProtoReflect.Descriptor instead.
 func (*DoubleSigning) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{10}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DoubleSigning) GetMember() uint32 {
@@ -1145,7 +1214,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[11]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1226,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[11]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1239,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{11}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Statement) GetText() []byte {
@@ -1202,7 +1271,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[12]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1283,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[12]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1296,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{12}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Vote) GetStep() uint32 {
@@ -1309,7 +1378,7 @@ type ChallengeSpec struct {
 
 func (x *ChallengeSpec) Reset() {
 	*x = ChallengeSpec{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1390,7 @@ func (x *ChallengeSpec) String() string {
 func (*ChallengeSpec) ProtoMessage() {}
 
 func (x *ChallengeSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1403,7 @@ func (x *ChallengeSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChallengeSpec.ProtoReflect.Descriptor instead.
 func (*ChallengeSpec) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{13}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChallengeSpec) GetName() string {
@@ -1539,7 +1608,7 @@ type Scale struct {
 
 func (x *Scale) Reset() {
 	*x = Scale{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1620,7 @@ func (x *Scale) String() string {
 func (*Scale) ProtoMessage() {}
 
 func (x *Scale) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1633,7 @@ func (x *Scale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scale.ProtoReflect.Descriptor instead.
 func (*Scale) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{14}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Scale) GetDecimals() int32 {
@@ -1600,7 +1669,7 @@ type Grouping struct {
 
 func (x *Grouping) Reset() {
 	*x = Grouping{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1681,7 @@ func (x *Grouping) String() string {
 func (*Grouping) ProtoMessage() {}
 
 func (x *Grouping) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1694,7 @@ func (x *Grouping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grouping.ProtoReflect.Descriptor instead.
 func (*Grouping) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{15}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Grouping) GetColumn() string {
@@ -1662,7 +1731,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1743,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1756,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{16}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Sample) GetName() string {
@@ -1729,7 +1798,7 @@ type SamplePart struct {
 
 func (x *SamplePart) Reset() {
 	*x = SamplePart{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1810,7 @@ func (x *SamplePart) String() string {
 func (*SamplePart) ProtoMessage() {}
 
 func (x *SamplePart) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1823,7 @@ func (x *SamplePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SamplePart.ProtoReflect.Descriptor instead.
 func (*SamplePart) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{17}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SamplePart) GetChallenge() string {
@@ -1788,7 +1857,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +1869,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +1882,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{18}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Tick) GetSeenHeight() uint64 {
@@ -1834,7 +1903,7 @@ type Choose struct {
 
 func (x *Choose) Reset() {
 	*x = Choose{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1915,7 @@ func (x *Choose) String() string {
 func (*Choose) ProtoMessage() {}
 
 func (x *Choose) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +1928,7 @@ func (x *Choose) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choose.ProtoReflect.Descriptor instead.
 func (*Choose) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Choose) GetSubmission() []byte {
@@ -1891,7 +1960,7 @@ type Dealing struct {
 
 func (x *Dealing) Reset() {
 	*x = Dealing{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +1972,7 @@ func (x *Dealing) String() string {
 func (*Dealing) ProtoMessage() {}
 
 func (x *Dealing) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +1985,7 @@ func (x *Dealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dealing.ProtoReflect.Descriptor instead.
 func (*Dealing) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{20}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Dealing) GetCeremony() uint32 {
@@ -1983,7 +2052,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2064,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2077,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{21}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Vouch) GetOffers() []*OfferRef {
@@ -2071,7 +2140,7 @@ type OfferRef struct {
 
 func (x *OfferRef) Reset() {
 	*x = OfferRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2152,7 @@ func (x *OfferRef) String() string {
 func (*OfferRef) ProtoMessage() {}
 
 func (x *OfferRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2165,7 @@ func (x *OfferRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRef.ProtoReflect.Descriptor instead.
 func (*OfferRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{22}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OfferRef) GetSubmission() *Signed {
@@ -2124,7 +2193,7 @@ type ProofDue struct {
 
 func (x *ProofDue) Reset() {
 	*x = ProofDue{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2205,7 @@ func (x *ProofDue) String() string {
 func (*ProofDue) ProtoMessage() {}
 
 func (x *ProofDue) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2218,7 @@ func (x *ProofDue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofDue.ProtoReflect.Descriptor instead.
 func (*ProofDue) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{23}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ProofDue) GetIntegerModel() []byte {
@@ -2177,7 +2246,7 @@ type ReportRef struct {
 
 func (x *ReportRef) Reset() {
 	*x = ReportRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2258,7 @@ func (x *ReportRef) String() string {
 func (*ReportRef) ProtoMessage() {}
 
 func (x *ReportRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2271,7 @@ func (x *ReportRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRef.ProtoReflect.Descriptor instead.
 func (*ReportRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{24}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReportRef) GetTally() uint64 {
@@ -2237,7 +2306,7 @@ type ShareRef struct {
 
 func (x *ShareRef) Reset() {
 	*x = ShareRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2318,7 @@ func (x *ShareRef) String() string {
 func (*ShareRef) ProtoMessage() {}
 
 func (x *ShareRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2331,7 @@ func (x *ShareRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRef.ProtoReflect.Descriptor instead.
 func (*ShareRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{25}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShareRef) GetTally() uint64 {
@@ -2299,7 +2368,7 @@ type Opening struct {
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2380,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2393,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{26}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Opening) GetTally() uint64 {
@@ -2373,7 +2442,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2454,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2467,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Enrol) GetPanel() string {
@@ -2460,7 +2529,7 @@ type Working struct {
 
 func (x *Working) Reset() {
 	*x = Working{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2472,7 +2541,7 @@ func (x *Working) String() string {
 func (*Working) ProtoMessage() {}
 
 func (x *Working) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,7 +2554,7 @@ func (x *Working) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Working.ProtoReflect.Descriptor instead.
 func (*Working) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{28}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Working) GetSeenHeight() uint64 {
@@ -2505,7 +2574,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2586,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2599,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{29}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Invite) GetChallenge() string {
@@ -2556,7 +2625,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2637,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +2650,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{30}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Open) GetChallenge() string {
@@ -2608,7 +2677,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2620,7 +2689,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2633,7 +2702,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{31}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Submission) GetChallenge() string {
@@ -2683,7 +2752,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2695,7 +2764,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2708,7 +2777,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{32}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Consent) GetPanel() string {
@@ -2746,7 +2815,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2758,7 +2827,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2771,7 +2840,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{33}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Policy) GetAnyTeam() bool {
@@ -2832,7 +2901,7 @@ type JobSpec struct {
 
 func (x *JobSpec) Reset() {
 	*x = JobSpec{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2844,7 +2913,7 @@ func (x *JobSpec) String() string {
 func (*JobSpec) ProtoMessage() {}
 
 func (x *JobSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2857,7 +2926,7 @@ func (x *JobSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobSpec.ProtoReflect.Descriptor instead.
 func (*JobSpec) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{34}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *JobSpec) GetChallenge() string {
@@ -2953,7 +3022,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2965,7 +3034,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2978,7 +3047,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{35}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Stop) GetJob() []byte {
@@ -3001,7 +3070,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3082,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3095,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{36}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Report) GetTally() uint64 {
@@ -3071,7 +3140,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3083,7 +3152,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3096,7 +3165,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{37}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Share) GetTally() uint64 {
@@ -3145,7 +3214,7 @@ type ShareSet struct {
 
 func (x *ShareSet) Reset() {
 	*x = ShareSet{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3157,7 +3226,7 @@ func (x *ShareSet) String() string {
 func (*ShareSet) ProtoMessage() {}
 
 func (x *ShareSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +3239,7 @@ func (x *ShareSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareSet.ProtoReflect.Descriptor instead.
 func (*ShareSet) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{38}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ShareSet) GetShares() []*Signed {
@@ -3223,10 +3292,11 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\fendorsements\x18\x02 \x03(\v2\x1a.tallyboard.v1.EndorsementR\fendorsements\"C\n" +
 	"\vEndorsement\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xac\x06\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xe5\x06\n" +
 	"\x05Entry\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x121\n" +
-	"\aapprove\x18\x02 \x01(\v2\x15.tallyboard.v1.MotionH\x00R\aapprove\x122\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x123\n" +
+	"\aapprove\x18\x02 \x01(\v2\x17.tallyboard.v1.ApprovalH\x00R\aapprove\x125\n" +
+	"\bwithdraw\x18\f \x01(\v2\x17.tallyboard.v1.ApprovalH\x00R\bwithdraw\x122\n" +
 	"\adealing\x18\x03 \x01(\v2\x16.tallyboard.v1.DealingH\x00R\adealing\x12,\n" +
 	"\x05vouch\x18\x04 \x01(\v2\x14.tallyboard.v1.VouchH\x00R\x05vouch\x12,\n" +
 	"\x05enrol\x18\x05 \x01(\v2\x14.tallyboard.v1.EnrolH\x00R\x05enrol\x122\n" +
@@ -3244,7 +3314,10 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\vsample_part\x18\x1f \x01(\v2\x19.tallyboard.v1.SamplePartH\x00R\n" +
 	"samplePart\x12/\n" +
 	"\x06choose\x18  \x01(\v2\x15.tallyboard.v1.ChooseH\x00R\x06chooseB\x06\n" +
-	"\x04step\"\x88\x02\n" +
+	"\x04step\"M\n" +
+	"\bApproval\x12-\n" +
+	"\x06motion\x18\x01 \x01(\v2\x15.tallyboard.v1.MotionR\x06motion\x12\x12\n" +
+	"\x04turn\x18\x02 \x01(\x04R\x04turn\"\x88\x02\n" +
 	"\x06Motion\x12<\n" +
 	"\x0eadmit_hospital\x18\x01 \x01(\v2\x13.tallyboard.v1.CardH\x00R\radmitHospital\x12G\n" +
 	"\x0fadmit_challenge\x18\x02 \x01(\v2\x1c.tallyboard.v1.ChallengeSpecH\x00R\x0eadmitChallenge\x12<\n" +
@@ -3454,7 +3527,7 @@ func file_tallyboard_v1_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_tallyboard_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(Inference)(0),        // 0: tallyboard.v1.Inference
 	(Architecture)(0),     // 1: tallyboard.v1.Architecture
@@ -3465,38 +3538,39 @@ var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(*Handover)(nil),      // 6: tallyboard.v1.Handover
 	(*Endorsement)(nil),   // 7: tallyboard.v1.Endorsement
 	(*Entry)(nil),         // 8: tallyboard.v1.Entry
-	(*Motion)(nil),        // 9: tallyboard.v1.Motion
-	(*Empty)(nil),         // 10: tallyboard.v1.Empty
-	(*Revocation)(nil),    // 11: tallyboard.v1.Revocation
-	(*DoubleSigning)(nil), // 12: tallyboard.v1.DoubleSigning
-	(*Statement)(nil),     // 13: tallyboard.v1.Statement
-	(*Vote)(nil),          // 14: tallyboard.v1.Vote
-	(*ChallengeSpec)(nil), // 15: tallyboard.v1.ChallengeSpec
-	(*Scale)(nil),         // 16: tallyboard.v1.Scale
-	(*Grouping)(nil),      // 17: tallyboard.v1.Grouping
-	(*Sample)(nil),        // 18: tallyboard.v1.Sample
-	(*SamplePart)(nil),    // 19: tallyboard.v1.SamplePart
-	(*Tick)(nil),          // 20: tallyboard.v1.Tick
-	(*Choose)(nil),        // 21: tallyboard.v1.Choose
-	(*Dealing)(nil),       // 22: tallyboard.v1.Dealing
-	(*Vouch)(nil),         // 23: tallyboard.v1.Vouch
-	(*OfferRef)(nil),      // 24: tallyboard.v1.OfferRef
-	(*ProofDue)(nil),      // 25: tallyboard.v1.ProofDue
-	(*ReportRef)(nil),     // 26: tallyboard.v1.ReportRef
-	(*ShareRef)(nil),      // 27: tallyboard.v1.ShareRef
-	(*Opening)(nil),       // 28: tallyboard.v1.Opening
-	(*Enrol)(nil),         // 29: tallyboard.v1.Enrol
-	(*Working)(nil),       // 30: tallyboard.v1.Working
-	(*Invite)(nil),        // 31: tallyboard.v1.Invite
-	(*Open)(nil),          // 32: tallyboard.v1.Open
-	(*Submission)(nil),    // 33: tallyboard.v1.Submission
-	(*Consent)(nil),       // 34: tallyboard.v1.Consent
-	(*Policy)(nil),        // 35: tallyboard.v1.Policy
-	(*JobSpec)(nil),       // 36: tallyboard.v1.JobSpec
-	(*Stop)(nil),          // 37: tallyboard.v1.Stop
-	(*Report)(nil),        // 38: tallyboard.v1.Report
-	(*Share)(nil),         // 39: tallyboard.v1.Share
-	(*ShareSet)(nil),      // 40: tallyboard.v1.ShareSet
+	(*Approval)(nil),      // 9: tallyboard.v1.Approval
+	(*Motion)(nil),        // 10: tallyboard.v1.Motion
+	(*Empty)(nil),         // 11: tallyboard.v1.Empty
+	(*Revocation)(nil),    // 12: tallyboard.v1.Revocation
+	(*DoubleSigning)(nil), // 13: tallyboard.v1.DoubleSigning
+	(*Statement)(nil),     // 14: tallyboard.v1.Statement
+	(*Vote)(nil),          // 15: tallyboard.v1.Vote
+	(*ChallengeSpec)(nil), // 16: tallyboard.v1.ChallengeSpec
+	(*Scale)(nil),         // 17: tallyboard.v1.Scale
+	(*Grouping)(nil),      // 18: tallyboard.v1.Grouping
+	(*Sample)(nil),        // 19: tallyboard.v1.Sample
+	(*SamplePart)(nil),    // 20: tallyboard.v1.SamplePart
+	(*Tick)(nil),          // 21: tallyboard.v1.Tick
+	(*Choose)(nil),        // 22: tallyboard.v1.Choose
+	(*Dealing)(nil),       // 23: tallyboard.v1.Dealing
+	(*Vouch)(nil),         // 24: tallyboard.v1.Vouch
+	(*OfferRef)(nil),      // 25: tallyboard.v1.OfferRef
+	(*ProofDue)(nil),      // 26: tallyboard.v1.ProofDue
+	(*ReportRef)(nil),     // 27: tallyboard.v1.ReportRef
+	(*ShareRef)(nil),      // 28: tallyboard.v1.ShareRef
+	(*Opening)(nil),       // 29: tallyboard.v1.Opening
+	(*Enrol)(nil),         // 30: tallyboard.v1.Enrol
+	(*Working)(nil),       // 31: tallyboard.v1.Working
+	(*Invite)(nil),        // 32: tallyboard.v1.Invite
+	(*Open)(nil),          // 33: tallyboard.v1.Open
+	(*Submission)(nil),    // 34: tallyboard.v1.Submission
+	(*Consent)(nil),       // 35: tallyboard.v1.Consent
+	(*Policy)(nil),        // 36: tallyboard.v1.Policy
+	(*JobSpec)(nil),       // 37: tallyboard.v1.JobSpec
+	(*Stop)(nil),          // 38: tallyboard.v1.Stop
+	(*Report)(nil),        // 39: tallyboard.v1.Report
+	(*Share)(nil),         // 40: tallyboard.v1.Share
+	(*ShareSet)(nil),      // 41: tallyboard.v1.ShareSet
 }
 var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	3,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
@@ -3504,48 +3578,50 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	3,  // 2: tallyboard.v1.Change.admit:type_name -> tallyboard.v1.Card
 	5,  // 3: tallyboard.v1.Handover.change:type_name -> tallyboard.v1.Change
 	7,  // 4: tallyboard.v1.Handover.endorsements:type_name -> tallyboard.v1.Endorsement
-	9,  // 5: tallyboard.v1.Entry.approve:type_name -> tallyboard.v1.Motion
-	22, // 6: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
-	23, // 7: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
-	29, // 8: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
-	30, // 9: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
-	31, // 10: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
-	32, // 11: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
-	34, // 12: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
-	36, // 13: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
-	37, // 14: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
-	12, // 15: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
-	10, // 16: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
-	20, // 17: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
-	19, // 18: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
-	21, // 19: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
-	3,  // 20: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
-	15, // 21: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
-	5,  // 22: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
-	11, // 23: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
-	13, // 24: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
-	13, // 25: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
-	0,  // 26: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
-	16, // 27: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
-	18, // 28: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
-	17, // 29: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
-	24, // 30: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
-	26, // 31: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
-	26, // 32: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
-	28, // 33: tallyboard.v1.Vouch.openings:type_name -> tallyboard.v1.Opening
-	27, // 34: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
-	2,  // 35: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
-	25, // 36: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
-	7,  // 37: tallyboard.v1.Enrol.holders:type_name -> tallyboard.v1.Endorsement
-	3,  // 38: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	35, // 39: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	1,  // 40: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	2,  // 41: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	9,  // 5: tallyboard.v1.Entry.approve:type_name -> tallyboard.v1.Approval
+	9,  // 6: tallyboard.v1.Entry.withdraw:type_name -> tallyboard.v1.Approval
+	23, // 7: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
+	24, // 8: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
+	30, // 9: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
+	31, // 10: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
+	32, // 11: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
+	33, // 12: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
+	35, // 13: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
+	37, // 14: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
+	38, // 15: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
+	13, // 16: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
+	11, // 17: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
+	21, // 18: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
+	20, // 19: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
+	22, // 20: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
+	10, // 21: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
+	3,  // 22: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
+	16, // 23: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
+	5,  // 24: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
+	12, // 25: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
+	14, // 26: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
+	14, // 27: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
+	0,  // 28: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
+	17, // 29: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
+	19, // 30: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
+	18, // 31: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
+	25, // 32: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
+	27, // 33: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
+	27, // 34: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
+	29, // 35: tallyboard.v1.Vouch.openings:type_name -> tallyboard.v1.Opening
+	28, // 36: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
+	2,  // 37: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
+	26, // 38: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
+	7,  // 39: tallyboard.v1.Enrol.holders:type_name -> tallyboard.v1.Endorsement
+	3,  // 40: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
+	36, // 41: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	1,  // 42: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	2,  // 43: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }
@@ -3555,6 +3631,7 @@ func file_tallyboard_v1_entry_proto_init() {
 	}
 	file_tallyboard_v1_entry_proto_msgTypes[6].OneofWrappers = []any{
 		(*Entry_Approve)(nil),
+		(*Entry_Withdraw)(nil),
 		(*Entry_Dealing)(nil),
 		(*Entry_Vouch)(nil),
 		(*Entry_Enrol)(nil),
@@ -3571,13 +3648,13 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Entry_SamplePart)(nil),
 		(*Entry_Choose)(nil),
 	}
-	file_tallyboard_v1_entry_proto_msgTypes[7].OneofWrappers = []any{
+	file_tallyboard_v1_entry_proto_msgTypes[8].OneofWrappers = []any{
 		(*Motion_AdmitHospital)(nil),
 		(*Motion_AdmitChallenge)(nil),
 		(*Motion_ChangeRoster)(nil),
 		(*Motion_Revoke)(nil),
 	}
-	file_tallyboard_v1_entry_proto_msgTypes[20].OneofWrappers = []any{
+	file_tallyboard_v1_entry_proto_msgTypes[21].OneofWrappers = []any{
 		(*Dealing_Deal)(nil),
 		(*Dealing_Review)(nil),
 	}
@@ -3587,7 +3664,7 @@ func file_tallyboard_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_entry_proto_rawDesc), len(file_tallyboard_v1_entry_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

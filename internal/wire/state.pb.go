@@ -1079,6 +1079,9 @@ type Ballot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Approvals     []uint32               `protobuf:"varint,1,rep,packed,name=approvals,proto3" json:"approvals,omitempty"`
 	Passed        bool                   `protobuf:"varint,2,opt,name=passed,proto3" json:"passed,omitempty"`
+	Mover         *uint32                `protobuf:"varint,3,opt,name=mover,proto3,oneof" json:"mover,omitempty"` // whose backlog it is in
+	Withdrawals   []*Withdrawals         `protobuf:"bytes,4,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
+	Overruled     uint64                 `protobuf:"varint,5,opt,name=overruled,proto3" json:"overruled,omitempty"` // how often it has passed and not taken effect
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1127,7 +1130,80 @@ func (x *Ballot) GetPassed() bool {
 	return false
 }
 
-// Backlog counts the motions that a member was the first to approve, and that have not passed.
+func (x *Ballot) GetMover() uint32 {
+	if x != nil && x.Mover != nil {
+		return *x.Mover
+	}
+	return 0
+}
+
+func (x *Ballot) GetWithdrawals() []*Withdrawals {
+	if x != nil {
+		return x.Withdrawals
+	}
+	return nil
+}
+
+func (x *Ballot) GetOverruled() uint64 {
+	if x != nil {
+		return x.Overruled
+	}
+	return 0
+}
+
+type Withdrawals struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	Count         uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Withdrawals) Reset() {
+	*x = Withdrawals{}
+	mi := &file_tallyboard_v1_state_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Withdrawals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Withdrawals) ProtoMessage() {}
+
+func (x *Withdrawals) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_state_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Withdrawals.ProtoReflect.Descriptor instead.
+func (*Withdrawals) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Withdrawals) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Withdrawals) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+// Backlog counts the motions that a member was the first to speak on, and that have not passed.
 type Backlog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Motions       uint32                 `protobuf:"varint,1,opt,name=motions,proto3" json:"motions,omitempty"`
@@ -1137,7 +1213,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1225,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1238,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Backlog) GetMotions() uint32 {
@@ -1185,7 +1261,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1273,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1286,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Challenge) GetSpec() *ChallengeSpec {
@@ -1264,7 +1340,7 @@ type Panel struct {
 
 func (x *Panel) Reset() {
 	*x = Panel{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1352,7 @@ func (x *Panel) String() string {
 func (*Panel) ProtoMessage() {}
 
 func (x *Panel) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1365,7 @@ func (x *Panel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Panel.ProtoReflect.Descriptor instead.
 func (*Panel) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{16}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Panel) GetChallenge() string {
@@ -1344,7 +1420,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1432,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1445,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{17}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Seat) GetHospital() string {
@@ -1395,7 +1471,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1483,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1496,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{18}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Cell) GetSeats() []uint32 {
@@ -1446,7 +1522,7 @@ type Enrolment struct {
 
 func (x *Enrolment) Reset() {
 	*x = Enrolment{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1534,7 @@ func (x *Enrolment) String() string {
 func (*Enrolment) ProtoMessage() {}
 
 func (x *Enrolment) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1547,7 @@ func (x *Enrolment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrolment.ProtoReflect.Descriptor instead.
 func (*Enrolment) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{19}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Enrolment) GetSeat() uint32 {
@@ -1545,7 +1621,7 @@ type Hospital struct {
 
 func (x *Hospital) Reset() {
 	*x = Hospital{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1633,7 @@ func (x *Hospital) String() string {
 func (*Hospital) ProtoMessage() {}
 
 func (x *Hospital) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1646,7 @@ func (x *Hospital) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hospital.ProtoReflect.Descriptor instead.
 func (*Hospital) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{20}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Hospital) GetCard() *Card {
@@ -1633,7 +1709,7 @@ type Duty struct {
 
 func (x *Duty) Reset() {
 	*x = Duty{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1721,7 @@ func (x *Duty) String() string {
 func (*Duty) ProtoMessage() {}
 
 func (x *Duty) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1734,7 @@ func (x *Duty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duty.ProtoReflect.Descriptor instead.
 func (*Duty) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{21}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Duty) GetPanel() string {
@@ -1748,7 +1824,7 @@ type Team struct {
 
 func (x *Team) Reset() {
 	*x = Team{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1836,7 @@ func (x *Team) String() string {
 func (*Team) ProtoMessage() {}
 
 func (x *Team) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1849,7 @@ func (x *Team) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Team.ProtoReflect.Descriptor instead.
 func (*Team) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{22}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Team) GetCard() *Card {
@@ -1853,7 +1929,7 @@ type Entrant struct {
 
 func (x *Entrant) Reset() {
 	*x = Entrant{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +1941,7 @@ func (x *Entrant) String() string {
 func (*Entrant) ProtoMessage() {}
 
 func (x *Entrant) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +1954,7 @@ func (x *Entrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entrant.ProtoReflect.Descriptor instead.
 func (*Entrant) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{23}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Entrant) GetChallenge() string {
@@ -1929,7 +2005,7 @@ type Final struct {
 
 func (x *Final) Reset() {
 	*x = Final{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2017,7 @@ func (x *Final) String() string {
 func (*Final) ProtoMessage() {}
 
 func (x *Final) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2030,7 @@ func (x *Final) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Final.ProtoReflect.Descriptor instead.
 func (*Final) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{24}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Final) GetTeams() []string {
@@ -1996,7 +2072,7 @@ type Appointment struct {
 
 func (x *Appointment) Reset() {
 	*x = Appointment{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2084,7 @@ func (x *Appointment) String() string {
 func (*Appointment) ProtoMessage() {}
 
 func (x *Appointment) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2097,7 @@ func (x *Appointment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Appointment.ProtoReflect.Descriptor instead.
 func (*Appointment) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{25}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Appointment) GetChallenge() string {
@@ -2063,7 +2139,7 @@ type Agenda struct {
 
 func (x *Agenda) Reset() {
 	*x = Agenda{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2151,7 @@ func (x *Agenda) String() string {
 func (*Agenda) ProtoMessage() {}
 
 func (x *Agenda) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2164,7 @@ func (x *Agenda) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda.ProtoReflect.Descriptor instead.
 func (*Agenda) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{26}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Agenda) GetTallies() uint64 {
@@ -2217,7 +2293,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2229,7 +2305,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2242,7 +2318,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{27}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Offer) GetSubmission() *Signed {
@@ -2290,7 +2366,7 @@ type Number struct {
 
 func (x *Number) Reset() {
 	*x = Number{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2378,7 @@ func (x *Number) String() string {
 func (*Number) ProtoMessage() {}
 
 func (x *Number) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2315,7 +2391,7 @@ func (x *Number) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Number.ProtoReflect.Descriptor instead.
 func (*Number) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{28}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Number) GetTally() uint64 {
@@ -2350,7 +2426,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2438,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2451,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{29}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Tally) GetNumber() uint64 {
@@ -2497,7 +2573,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2585,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2598,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{30}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Job) GetId() []byte {
@@ -2619,7 +2695,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2707,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2720,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{31}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Moment) GetHeight() uint64 {
@@ -2672,7 +2748,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2684,7 +2760,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2697,7 +2773,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{32}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Seal) GetAt() *Moment {
@@ -2733,7 +2809,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2745,7 +2821,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2758,7 +2834,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{33}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Result) GetAt() *Moment {
@@ -2803,7 +2879,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2815,7 +2891,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2828,7 +2904,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{34}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Progress) GetCandidates() []*Candidate {
@@ -2879,7 +2955,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2891,7 +2967,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2904,7 +2980,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{35}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Candidate) GetSeat() uint32 {
@@ -2947,7 +3023,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2959,7 +3035,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3048,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{36}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Claim) GetCounts() []uint64 {
@@ -3008,7 +3084,7 @@ type Accusation struct {
 
 func (x *Accusation) Reset() {
 	*x = Accusation{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3020,7 +3096,7 @@ func (x *Accusation) String() string {
 func (*Accusation) ProtoMessage() {}
 
 func (x *Accusation) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3033,7 +3109,7 @@ func (x *Accusation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accusation.ProtoReflect.Descriptor instead.
 func (*Accusation) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{37}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Accusation) GetRole() Role {
@@ -3078,7 +3154,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3090,7 +3166,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3103,7 +3179,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{38}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Dispute) GetTally() uint64 {
@@ -3156,7 +3232,7 @@ type Lie struct {
 
 func (x *Lie) Reset() {
 	*x = Lie{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3244,7 @@ func (x *Lie) String() string {
 func (*Lie) ProtoMessage() {}
 
 func (x *Lie) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3257,7 @@ func (x *Lie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lie.ProtoReflect.Descriptor instead.
 func (*Lie) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{39}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Lie) GetLiar() *Party {
@@ -3237,7 +3313,7 @@ type Exposure struct {
 
 func (x *Exposure) Reset() {
 	*x = Exposure{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3249,7 +3325,7 @@ func (x *Exposure) String() string {
 func (*Exposure) ProtoMessage() {}
 
 func (x *Exposure) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3262,7 +3338,7 @@ func (x *Exposure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exposure.ProtoReflect.Descriptor instead.
 func (*Exposure) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{40}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Exposure) GetVotes() bool {
@@ -3290,7 +3366,7 @@ type Board struct {
 
 func (x *Board) Reset() {
 	*x = Board{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3302,7 +3378,7 @@ func (x *Board) String() string {
 func (*Board) ProtoMessage() {}
 
 func (x *Board) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3315,7 +3391,7 @@ func (x *Board) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Board.ProtoReflect.Descriptor instead.
 func (*Board) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{41}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Board) GetRows() uint64 {
@@ -3351,7 +3427,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3363,7 +3439,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3376,7 +3452,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{42}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Row) GetTally() uint64 {
@@ -3468,7 +3544,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3480,7 +3556,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3493,7 +3569,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{43}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -3591,10 +3667,17 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"challenges\x18\x02 \x03(\tR\n" +
 	"challenges\x12\x12\n" +
-	"\x04lies\x18\x03 \x01(\x04R\x04lies\">\n" +
+	"\x04lies\x18\x03 \x01(\x04R\x04lies\"\xbf\x01\n" +
 	"\x06Ballot\x12\x1c\n" +
 	"\tapprovals\x18\x01 \x03(\rR\tapprovals\x12\x16\n" +
-	"\x06passed\x18\x02 \x01(\bR\x06passed\"#\n" +
+	"\x06passed\x18\x02 \x01(\bR\x06passed\x12\x19\n" +
+	"\x05mover\x18\x03 \x01(\rH\x00R\x05mover\x88\x01\x01\x12<\n" +
+	"\vwithdrawals\x18\x04 \x03(\v2\x1a.tallyboard.v1.WithdrawalsR\vwithdrawals\x12\x1c\n" +
+	"\toverruled\x18\x05 \x01(\x04R\toverruledB\b\n" +
+	"\x06_mover\";\n" +
+	"\vWithdrawals\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"#\n" +
 	"\aBacklog\x12\x18\n" +
 	"\amotions\x18\x01 \x01(\rR\amotions\"\x9c\x01\n" +
 	"\tChallenge\x120\n" +
@@ -3850,7 +3933,7 @@ func file_tallyboard_v1_state_proto_rawDescGZIP() []byte {
 }
 
 var file_tallyboard_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tallyboard_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_tallyboard_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_tallyboard_v1_state_proto_goTypes = []any{
 	(Role)(0),             // 0: tallyboard.v1.Role
 	(Cause)(0),            // 1: tallyboard.v1.Cause
@@ -3869,100 +3952,102 @@ var file_tallyboard_v1_state_proto_goTypes = []any{
 	(*Party)(nil),         // 14: tallyboard.v1.Party
 	(*Directory)(nil),     // 15: tallyboard.v1.Directory
 	(*Ballot)(nil),        // 16: tallyboard.v1.Ballot
-	(*Backlog)(nil),       // 17: tallyboard.v1.Backlog
-	(*Challenge)(nil),     // 18: tallyboard.v1.Challenge
-	(*Panel)(nil),         // 19: tallyboard.v1.Panel
-	(*Seat)(nil),          // 20: tallyboard.v1.Seat
-	(*Cell)(nil),          // 21: tallyboard.v1.Cell
-	(*Enrolment)(nil),     // 22: tallyboard.v1.Enrolment
-	(*Hospital)(nil),      // 23: tallyboard.v1.Hospital
-	(*Duty)(nil),          // 24: tallyboard.v1.Duty
-	(*Team)(nil),          // 25: tallyboard.v1.Team
-	(*Entrant)(nil),       // 26: tallyboard.v1.Entrant
-	(*Final)(nil),         // 27: tallyboard.v1.Final
-	(*Appointment)(nil),   // 28: tallyboard.v1.Appointment
-	(*Agenda)(nil),        // 29: tallyboard.v1.Agenda
-	(*Offer)(nil),         // 30: tallyboard.v1.Offer
-	(*Number)(nil),        // 31: tallyboard.v1.Number
-	(*Tally)(nil),         // 32: tallyboard.v1.Tally
-	(*Job)(nil),           // 33: tallyboard.v1.Job
-	(*Moment)(nil),        // 34: tallyboard.v1.Moment
-	(*Seal)(nil),          // 35: tallyboard.v1.Seal
-	(*Result)(nil),        // 36: tallyboard.v1.Result
-	(*Progress)(nil),      // 37: tallyboard.v1.Progress
-	(*Candidate)(nil),     // 38: tallyboard.v1.Candidate
-	(*Claim)(nil),         // 39: tallyboard.v1.Claim
-	(*Accusation)(nil),    // 40: tallyboard.v1.Accusation
-	(*Dispute)(nil),       // 41: tallyboard.v1.Dispute
-	(*Lie)(nil),           // 42: tallyboard.v1.Lie
-	(*Exposure)(nil),      // 43: tallyboard.v1.Exposure
-	(*Board)(nil),         // 44: tallyboard.v1.Board
-	(*Row)(nil),           // 45: tallyboard.v1.Row
-	(*Refusal)(nil),       // 46: tallyboard.v1.Refusal
-	(*Endorsement)(nil),   // 47: tallyboard.v1.Endorsement
-	(*Handover)(nil),      // 48: tallyboard.v1.Handover
-	(*ShareSet)(nil),      // 49: tallyboard.v1.ShareSet
-	(*Change)(nil),        // 50: tallyboard.v1.Change
-	(*Card)(nil),          // 51: tallyboard.v1.Card
-	(*ChallengeSpec)(nil), // 52: tallyboard.v1.ChallengeSpec
-	(*Signed)(nil),        // 53: tallyboard.v1.Signed
-	(*ProofDue)(nil),      // 54: tallyboard.v1.ProofDue
-	(*JobSpec)(nil),       // 55: tallyboard.v1.JobSpec
-	(*DoubleSigning)(nil), // 56: tallyboard.v1.DoubleSigning
+	(*Withdrawals)(nil),   // 17: tallyboard.v1.Withdrawals
+	(*Backlog)(nil),       // 18: tallyboard.v1.Backlog
+	(*Challenge)(nil),     // 19: tallyboard.v1.Challenge
+	(*Panel)(nil),         // 20: tallyboard.v1.Panel
+	(*Seat)(nil),          // 21: tallyboard.v1.Seat
+	(*Cell)(nil),          // 22: tallyboard.v1.Cell
+	(*Enrolment)(nil),     // 23: tallyboard.v1.Enrolment
+	(*Hospital)(nil),      // 24: tallyboard.v1.Hospital
+	(*Duty)(nil),          // 25: tallyboard.v1.Duty
+	(*Team)(nil),          // 26: tallyboard.v1.Team
+	(*Entrant)(nil),       // 27: tallyboard.v1.Entrant
+	(*Final)(nil),         // 28: tallyboard.v1.Final
+	(*Appointment)(nil),   // 29: tallyboard.v1.Appointment
+	(*Agenda)(nil),        // 30: tallyboard.v1.Agenda
+	(*Offer)(nil),         // 31: tallyboard.v1.Offer
+	(*Number)(nil),        // 32: tallyboard.v1.Number
+	(*Tally)(nil),         // 33: tallyboard.v1.Tally
+	(*Job)(nil),           // 34: tallyboard.v1.Job
+	(*Moment)(nil),        // 35: tallyboard.v1.Moment
+	(*Seal)(nil),          // 36: tallyboard.v1.Seal
+	(*Result)(nil),        // 37: tallyboard.v1.Result
+	(*Progress)(nil),      // 38: tallyboard.v1.Progress
+	(*Candidate)(nil),     // 39: tallyboard.v1.Candidate
+	(*Claim)(nil),         // 40: tallyboard.v1.Claim
+	(*Accusation)(nil),    // 41: tallyboard.v1.Accusation
+	(*Dispute)(nil),       // 42: tallyboard.v1.Dispute
+	(*Lie)(nil),           // 43: tallyboard.v1.Lie
+	(*Exposure)(nil),      // 44: tallyboard.v1.Exposure
+	(*Board)(nil),         // 45: tallyboard.v1.Board
+	(*Row)(nil),           // 46: tallyboard.v1.Row
+	(*Refusal)(nil),       // 47: tallyboard.v1.Refusal
+	(*Endorsement)(nil),   // 48: tallyboard.v1.Endorsement
+	(*Handover)(nil),      // 49: tallyboard.v1.Handover
+	(*ShareSet)(nil),      // 50: tallyboard.v1.ShareSet
+	(*Change)(nil),        // 51: tallyboard.v1.Change
+	(*Card)(nil),          // 52: tallyboard.v1.Card
+	(*ChallengeSpec)(nil), // 53: tallyboard.v1.ChallengeSpec
+	(*Signed)(nil),        // 54: tallyboard.v1.Signed
+	(*ProofDue)(nil),      // 55: tallyboard.v1.ProofDue
+	(*JobSpec)(nil),       // 56: tallyboard.v1.JobSpec
+	(*DoubleSigning)(nil), // 57: tallyboard.v1.DoubleSigning
 }
 var file_tallyboard_v1_state_proto_depIdxs = []int32{
 	4,  // 0: tallyboard.v1.Certificate.checkpoint:type_name -> tallyboard.v1.Checkpoint
-	47, // 1: tallyboard.v1.Certificate.endorsements:type_name -> tallyboard.v1.Endorsement
-	48, // 2: tallyboard.v1.Certificate.handovers:type_name -> tallyboard.v1.Handover
+	48, // 1: tallyboard.v1.Certificate.endorsements:type_name -> tallyboard.v1.Endorsement
+	49, // 2: tallyboard.v1.Certificate.handovers:type_name -> tallyboard.v1.Handover
 	5,  // 3: tallyboard.v1.Witness.certificate:type_name -> tallyboard.v1.Certificate
 	6,  // 4: tallyboard.v1.Receipt.witness:type_name -> tallyboard.v1.Witness
-	49, // 5: tallyboard.v1.Receipt.shares:type_name -> tallyboard.v1.ShareSet
+	50, // 5: tallyboard.v1.Receipt.shares:type_name -> tallyboard.v1.ShareSet
 	6,  // 6: tallyboard.v1.JobReceipt.witness:type_name -> tallyboard.v1.Witness
 	11, // 7: tallyboard.v1.Roster.members:type_name -> tallyboard.v1.Member
 	11, // 8: tallyboard.v1.Roster.retired:type_name -> tallyboard.v1.Member
-	50, // 9: tallyboard.v1.Succession.change:type_name -> tallyboard.v1.Change
-	47, // 10: tallyboard.v1.Succession.endorsements:type_name -> tallyboard.v1.Endorsement
-	51, // 11: tallyboard.v1.Member.card:type_name -> tallyboard.v1.Card
+	51, // 9: tallyboard.v1.Succession.change:type_name -> tallyboard.v1.Change
+	48, // 10: tallyboard.v1.Succession.endorsements:type_name -> tallyboard.v1.Endorsement
+	52, // 11: tallyboard.v1.Member.card:type_name -> tallyboard.v1.Card
 	0,  // 12: tallyboard.v1.Party.role:type_name -> tallyboard.v1.Role
-	52, // 13: tallyboard.v1.Challenge.spec:type_name -> tallyboard.v1.ChallengeSpec
-	20, // 14: tallyboard.v1.Panel.seats:type_name -> tallyboard.v1.Seat
-	21, // 15: tallyboard.v1.Panel.cells:type_name -> tallyboard.v1.Cell
-	21, // 16: tallyboard.v1.Panel.patches:type_name -> tallyboard.v1.Cell
-	51, // 17: tallyboard.v1.Hospital.card:type_name -> tallyboard.v1.Card
-	24, // 18: tallyboard.v1.Hospital.duties:type_name -> tallyboard.v1.Duty
-	51, // 19: tallyboard.v1.Team.card:type_name -> tallyboard.v1.Card
-	26, // 20: tallyboard.v1.Team.entrants:type_name -> tallyboard.v1.Entrant
-	34, // 21: tallyboard.v1.Final.sealed:type_name -> tallyboard.v1.Moment
-	30, // 22: tallyboard.v1.Agenda.offers:type_name -> tallyboard.v1.Offer
-	41, // 23: tallyboard.v1.Agenda.disputes:type_name -> tallyboard.v1.Dispute
-	28, // 24: tallyboard.v1.Agenda.timetable:type_name -> tallyboard.v1.Appointment
-	53, // 25: tallyboard.v1.Offer.submission:type_name -> tallyboard.v1.Signed
-	54, // 26: tallyboard.v1.Offer.proof:type_name -> tallyboard.v1.ProofDue
-	53, // 27: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
-	34, // 28: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
-	35, // 29: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
-	36, // 30: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
-	54, // 31: tallyboard.v1.Tally.proof:type_name -> tallyboard.v1.ProofDue
-	34, // 32: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
-	55, // 33: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
-	34, // 34: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
-	1,  // 35: tallyboard.v1.Job.stopped:type_name -> tallyboard.v1.Cause
-	34, // 36: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
-	34, // 37: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
-	34, // 38: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
-	38, // 39: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
-	39, // 40: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
-	40, // 41: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
-	0,  // 42: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
-	14, // 43: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
-	34, // 44: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
-	56, // 45: tallyboard.v1.Lie.double_signing:type_name -> tallyboard.v1.DoubleSigning
-	2,  // 46: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	17, // 13: tallyboard.v1.Ballot.withdrawals:type_name -> tallyboard.v1.Withdrawals
+	53, // 14: tallyboard.v1.Challenge.spec:type_name -> tallyboard.v1.ChallengeSpec
+	21, // 15: tallyboard.v1.Panel.seats:type_name -> tallyboard.v1.Seat
+	22, // 16: tallyboard.v1.Panel.cells:type_name -> tallyboard.v1.Cell
+	22, // 17: tallyboard.v1.Panel.patches:type_name -> tallyboard.v1.Cell
+	52, // 18: tallyboard.v1.Hospital.card:type_name -> tallyboard.v1.Card
+	25, // 19: tallyboard.v1.Hospital.duties:type_name -> tallyboard.v1.Duty
+	52, // 20: tallyboard.v1.Team.card:type_name -> tallyboard.v1.Card
+	27, // 21: tallyboard.v1.Team.entrants:type_name -> tallyboard.v1.Entrant
+	35, // 22: tallyboard.v1.Final.sealed:type_name -> tallyboard.v1.Moment
+	31, // 23: tallyboard.v1.Agenda.offers:type_name -> tallyboard.v1.Offer
+	42, // 24: tallyboard.v1.Agenda.disputes:type_name -> tallyboard.v1.Dispute
+	29, // 25: tallyboard.v1.Agenda.timetable:type_name -> tallyboard.v1.Appointment
+	54, // 26: tallyboard.v1.Offer.submission:type_name -> tallyboard.v1.Signed
+	55, // 27: tallyboard.v1.Offer.proof:type_name -> tallyboard.v1.ProofDue
+	54, // 28: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
+	35, // 29: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
+	36, // 30: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
+	37, // 31: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
+	55, // 32: tallyboard.v1.Tally.proof:type_name -> tallyboard.v1.ProofDue
+	35, // 33: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
+	56, // 34: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
+	35, // 35: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
+	1,  // 36: tallyboard.v1.Job.stopped:type_name -> tallyboard.v1.Cause
+	35, // 37: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
+	35, // 38: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
+	35, // 39: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
+	39, // 40: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
+	40, // 41: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
+	41, // 42: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
+	0,  // 43: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
+	14, // 44: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
+	35, // 45: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
+	57, // 46: tallyboard.v1.Lie.double_signing:type_name -> tallyboard.v1.DoubleSigning
+	2,  // 47: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_state_proto_init() }
@@ -3971,14 +4056,15 @@ func file_tallyboard_v1_state_proto_init() {
 		return
 	}
 	file_tallyboard_v1_entry_proto_init()
-	file_tallyboard_v1_state_proto_msgTypes[30].OneofWrappers = []any{}
+	file_tallyboard_v1_state_proto_msgTypes[13].OneofWrappers = []any{}
+	file_tallyboard_v1_state_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_state_proto_rawDesc), len(file_tallyboard_v1_state_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

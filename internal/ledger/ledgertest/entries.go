@@ -59,7 +59,16 @@ func ChallengeMotion(spec *wire.ChallengeSpec) *wire.Motion {
 
 // Approve returns a member's approval of a motion.
 func (c *Consortium) Approve(member uint32, motion *wire.Motion) []byte {
-	return c.Entry(MemberName(member), &wire.Entry{Step: &wire.Entry_Approve{Approve: motion}})
+	return c.Entry(MemberName(member), &wire.Entry{Step: &wire.Entry_Approve{Approve: c.approval(member, motion)}})
+}
+
+// Withdraw returns the entry that takes it back.
+func (c *Consortium) Withdraw(member uint32, motion *wire.Motion) []byte {
+	return c.Entry(MemberName(member), &wire.Entry{Step: &wire.Entry_Withdraw{Withdraw: c.approval(member, motion)}})
+}
+
+func (c *Consortium) approval(member uint32, motion *wire.Motion) *wire.Approval {
+	return &wire.Approval{Motion: motion, Turn: ledger.Turn(Must(c.View().Ballot(ledger.MotionID(motion))), member)}
 }
 
 // Pass has f+1 members approve each motion.

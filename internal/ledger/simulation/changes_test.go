@@ -57,7 +57,7 @@ func (w *world) bringChange(succession *wire.Succession) {
 	w.changes, w.changeAt = max(w.changes-1, 0), w.turn+w.rand.IntN(20)
 	switch members := w.Everyone(); {
 	case stuck:
-		w.changes = 0 // the newcomer's id is free again, but its key is not
+		w.changes = 0 // the next newcomer would have the same id, and here the same key
 		w.events["changes overruled"]++
 	case w.chance(75):
 		leaver, id := pick(w, members...), slices.Max(members)+1

@@ -154,6 +154,7 @@ func TestAFinalHasItsOwnBoard(t *testing.T) {
 	m.says("/challenges/flu/final", http.StatusOK, "The final starts at the close", "2 teams so far")
 	m.says("/teams/ada", http.StatusOK, "Submission 2 goes to the final of flu , as the team’s latest")
 	m.Accept(m.Choose("ada", 1, 1))
+	m.Block() // which shows that the choice was in time
 	m.says("/teams/ada", http.StatusOK, "Submission 1 goes to the final of flu , as the team’s choice")
 
 	m.BlockAt(ledgertest.Founded.Add(time.Hour).UnixMilli(), m.NextProposer())

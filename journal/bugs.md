@@ -52,6 +52,8 @@ Still open:
 | **A choice of finalist counted after the close,** in the first block of a ledger that had been quiet. | The same | The next block's time decides. |
 | **An organiser could take a key as a team's** before its owner was admitted as a hospital or a member, or take a team's key under another name. | `cards.txt` | A team signs its card. Other cards need no signature, since an honest member has looked at each. |
 | **A change that was overruled could not be made again,** its newcomer needed a new key, and no approval could be taken back. | `second-thoughts.txt` | An overruled ballot starts again, and a member can withdraw. Anyone can replay an entry, so each now bears a turn. One number for the whole ballot would have let a liar void the others' approvals on their way, so each member has its own. |
+| **Columns that were lodged and never enrolled were kept for ever,** since an endorsement had no end. | `TestOnlyColumnsThatCanNeverBeEnrolledAreDiscarded`, which was written with the fix | An endorsement names its last day, and they go once the ledger is past that. Each has a pack of its own, or junk could hide beside enrolled columns. |
+| **Nothing tied columns to the salted hash of the records.** | `TestColumnsOpenOnlyToTheirOwnRecords`, likewise | Only in part: the audit on the premises makes the columns again. A public proof would need the hash of every record inside a circuit. It would also gain little, since a hospital chooses what it hashes, and nothing proves that models without a proof ran on that. |
 
 ## From playing faults
 

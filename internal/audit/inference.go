@@ -55,7 +55,7 @@ func (a *auditor) checkInference(ctx context.Context, sent proving.Sent) (err er
 	if sent.Model, err = proving.ModelOf(form.Spec, form.Tally, file); err != nil {
 		return err
 	}
-	body, err := a.Client.Evidence(ctx, ledger.ColumnsID(a.Trust.ID, form.Spec.Name, form.Enrolment), form.Enrolment.Columns)
+	body, err := a.Client.Evidence(ctx, form.Enrolment.Columns, form.Enrolment.Columns)
 	if err != nil {
 		return err
 	}

@@ -111,6 +111,9 @@ func (s *site) recount(ctx context.Context, cfg *Config, form *ledger.Form, file
 	if !set.matches(form.Enrolment) {
 		return nil, fmt.Errorf("%s is not the set that was enrolled; restore the enrolled records", path)
 	}
+	if err := s.checkColumns(ctx, set, form.Enrolment, cfg.cores()); err != nil {
+		return nil, err
+	}
 	m, err := set.admit(form.Tally, file)
 	if err != nil {
 		return nil, err
@@ -121,6 +124,23 @@ func (s *site) recount(ctx context.Context, cfg *Config, form *ledger.Form, file
 	}
 	defer pool.Close()
 	return set.count(ctx, pool, m, cfg.cores())
+}
+
+// checkColumns ties an enrolment's columns, if it has any, to the records behind its salted hash. No proof on the ledger does.
+func (s *site) checkColumns(ctx context.Context, set *recordSet, e *wire.Enrolment, cores int) error {
+	if set.integers == nil {
+		return nil
+	}
+	asking, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	columns, err := s.client.Evidence(asking, e.Columns, e.Columns)
+	if err != nil {
+		return fmt.Errorf("fetching the columns: %w", err)
+	}
+	if same, err := set.integers.Opens(ctx, columns, cores); same || err != nil {
+		return err
+	}
+	return fmt.Errorf("%w, or its proofs are about others: the columns on the ledger are not those of these records", ErrNotTrue)
 }
 
 // checkReport returns nil only if body encrypts exactly counts. A ciphertext has one plaintext,

@@ -28,8 +28,8 @@ func (r *registrar) addColumns(ctx context.Context, st *standing, enrol *wire.En
 	if err != nil {
 		return err
 	}
-	enrol.Columns = wire.Hash(body)
-	enrol.Holders, err = r.lodge(ctx, &wire.LodgeRequest{Challenge: st.challenge, Commitment: enrol.Commitment, Records: enrol.Records, Columns: body})
+	enrol.Columns, enrol.LastDay = wire.Hash(body), ledger.Day(time.Now().UnixMilli())+1
+	enrol.Holders, err = r.lodge(ctx, &wire.LodgeRequest{Challenge: st.challenge, Commitment: enrol.Commitment, Records: enrol.Records, LastDay: enrol.LastDay, Columns: body})
 	return err
 }
 
@@ -40,7 +40,7 @@ func (s *site) lodge(ctx context.Context, request *wire.LodgeRequest) ([]*wire.E
 	defer cancel()
 	roster := s.client.Trust().Latest()
 	digest := ledger.HolderDigest(s.trust.ID, request.Challenge,
-		&wire.Enrolment{Key: s.key.Public(), Commitment: request.Commitment, Records: request.Records, Columns: wire.Hash(request.Columns)})
+		&wire.Enrolment{Key: s.key.Public(), Commitment: request.Commitment, Records: request.Records, Columns: wire.Hash(request.Columns)}, request.LastDay)
 	type answer struct {
 		endorsement *wire.Endorsement
 		err         error

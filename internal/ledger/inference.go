@@ -81,26 +81,29 @@ func HasColumns(panel string, spec *wire.ChallengeSpec) bool {
 	return spec.Inference != wire.Inference_INFERENCE_OFF && panel != TrainingPanel(spec.Name)
 }
 
-// ColumnsID names the columns of a hospital's test set. It is the context of their proof, and the pack
-// in which members keep them. It leaves out the collective key, so they outlast a change of members.
+// ColumnsID names the columns of a hospital's test set. It is the context of their proof.
+// It leaves out the collective key, so they outlast a change of members.
 func ColumnsID(consortium []byte, challenge string, e *wire.Enrolment) []byte {
 	return wire.Digest("columns", consortium, []byte(challenge), e.Key, e.Commitment, binary.BigEndian.AppendUint64(nil, e.Records))
 }
 
 // HolderDigest returns what a member signs once it has checked and synced the columns that e names.
-func HolderDigest(consortium []byte, challenge string, e *wire.Enrolment) []byte {
-	return wire.Digest("holder", ColumnsID(consortium, challenge, e), e.Columns)
+// Its word ends with a day, after which it can discard them if they have not been enrolled.
+func HolderDigest(consortium []byte, challenge string, e *wire.Enrolment, lastDay uint32) []byte {
+	return wire.Digest("holder", ColumnsID(consortium, challenge, e), e.Columns, binary.BigEndian.AppendUint64(nil, uint64(lastDay)))
 }
 
-// EnrolmentsWithColumns returns those on all of a challenge's panels.
-func (v *View) EnrolmentsWithColumns(challenge string) (found []*wire.Enrolment, err error) {
+// EnrolmentsWithColumns returns those on every panel.
+func (v *View) EnrolmentsWithColumns() (found []*wire.Enrolment, err error) {
 	defer catch(&err)
-	for _, name := range []string{TestPanel(challenge), FinalPanel(challenge)} {
-		if !HasColumns(name, challenges.must(v, challenge).Spec) {
-			continue
-		}
-		for _, seat := range panels.get(v, name).GetSeats() {
-			found = append(found, enrolments.must(v, pairID(name, seat.Hospital)))
+	for _, challenge := range directories.edit(v, only).Challenges {
+		for _, name := range []string{TestPanel(challenge), FinalPanel(challenge)} {
+			if !HasColumns(name, challenges.must(v, challenge).Spec) {
+				continue
+			}
+			for _, seat := range panels.get(v, name).GetSeats() {
+				found = append(found, enrolments.must(v, pairID(name, seat.Hospital)))
+			}
 		}
 	}
 	return found, nil
@@ -115,8 +118,11 @@ func (s *step) checkHolders(enrol *wire.Enrol, spec *wire.ChallengeSpec, e, earl
 		}
 	case len(enrol.Columns) != wire.HashSize:
 		return wire.Refuse(wire.Reason_REASON_MALFORMED, "%s proves inference, so an enrolment names its columns by their hash", spec.Name)
-	case earlier == nil || !sameRecords(earlier, e):
-		if err := identity.CheckQuorum(s.roster, "endorsement of the columns", HolderDigest(s.at.Consortium, spec.Name, e), enrol.Holders); err != nil {
+	case earlier != nil && sameRecords(earlier, e):
+	case enrol.LastDay < Day(s.at.TimeMs):
+		return wire.Refuse(wire.Reason_REASON_BAD_SIGNATURE, "the endorsement of the columns has lapsed; check this machine's clock, and lodge them again")
+	default:
+		if err := identity.CheckQuorum(s.roster, "endorsement of the columns", HolderDigest(s.at.Consortium, spec.Name, e, enrol.LastDay), enrol.Holders); err != nil {
 			return wire.Refuse(wire.Reason_REASON_BAD_SIGNATURE, "%v; lodge them again", err)
 		}
 	}

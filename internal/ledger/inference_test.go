@@ -76,6 +76,7 @@ func TestNoSeatCountsUntilAQuorumHoldsItsColumns(t *testing.T) {
 		"other columns":            func(e *wire.Enrol) { e.Columns = wire.Hash(nil) },
 		"another hospital's":       func(e *wire.Enrol) { e.Holders = c.Enrolment("h1", "sepsis", 10, 0).Holders },
 		"those of other records":   func(e *wire.Enrol) { e.Holders = c.Enrolment("h0", "sepsis", 11, 0).Holders },
+		"a longer endorsement":     func(e *wire.Enrol) { e.LastDay++ },
 		"columns where none go":    func(e *wire.Enrol) { e.Panel = ledger.TestPanel("plain") },
 		"columns for training too": func(e *wire.Enrol) { e.Panel = ledger.TrainingPanel("sepsis") },
 	} {
@@ -83,6 +84,11 @@ func TestNoSeatCountsUntilAQuorumHoldsItsColumns(t *testing.T) {
 		if spoil(enrol); !strings.Contains(describe(post(enrol)), "columns") {
 			t.Errorf("%s: %s", name, describe(post(enrol)))
 		}
+	}
+	lapsed := c.Enrolment("h0", "sepsis", 10, 0)
+	c.BlockAt(ledger.DayEnd(lapsed.LastDay).UnixMilli(), 0)
+	if verdict := describe(post(lapsed)); !strings.Contains(verdict, "lapsed") {
+		t.Errorf("columns that members may have discarded: %s", verdict)
 	}
 	first := c.Enrolment("h0", "sepsis", 10, 0)
 	if err := post(first); err != nil {

@@ -15,8 +15,12 @@ import (
 	"github.com/tallyboard/tallyboard/internal/wire"
 )
 
-// lookForColumnsEvery is how often a member looks for enrolments that went by without it.
-const lookForColumnsEvery = 10 * time.Second
+const (
+	// lookForColumnsEvery is how often a member looks for enrolments that went by without it.
+	lookForColumnsEvery = 10 * time.Second
+	// maxLodgingDays lets a hospital ask for tomorrow, with a clock that has passed midnight first.
+	maxLodgingDays = 2
+)
 
 // Lodge syncs good columns to disk, and only then endorses them (rule 3).
 func (api hospitalAPI) Lodge(ctx context.Context, request *wire.LodgeRequest) (*wire.Endorsement, error) {
@@ -33,6 +37,9 @@ func (api hospitalAPI) Lodge(ctx context.Context, request *wire.LodgeRequest) (*
 	if spec.Inference == wire.Inference_INFERENCE_OFF || len(e.Commitment) != wire.HashSize {
 		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "columns are for a committed test set, in a challenge that proves inference")
 	}
+	if request.LastDay > ledger.Day(time.Now().UnixMilli())+maxLodgingDays {
+		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "columns wait for their enrolment for %d days at most; check this machine's clock", maxLodgingDays)
+	}
 	if err := ledger.CheckSetSize(ledger.TestPanel(spec.Name), spec, e.Records); err != nil {
 		return nil, err
 	}
@@ -47,15 +54,15 @@ func (api hospitalAPI) Lodge(ctx context.Context, request *wire.LodgeRequest) (*
 			return nil, wire.Refuse(wire.Reason_REASON_BAD_PROOF, "the columns: %v", err)
 		}
 	}
-	if err := api.put(api.evidence, ledger.ColumnsID(api.trust.ID, spec.Name, e), request.Columns); err != nil {
+	if err := api.keepLodged(request.Columns, request.LastDay); err != nil {
 		return nil, err
 	}
-	return &wire.Endorsement{Member: api.replica.Self(), Signature: ed25519.Sign(api.key.Signer(), ledger.HolderDigest(api.trust.ID, spec.Name, e))}, nil
+	return &wire.Endorsement{Member: api.replica.Self(), Signature: ed25519.Sign(api.key.Signer(), ledger.HolderDigest(api.trust.ID, spec.Name, e, request.LastDay))}, nil
 }
 
-// columnsBody returns an enrolment's columns, and leaves them on this member's disk.
-func (m *member) columnsBody(ctx context.Context, challenge string, e *wire.Enrolment) ([]byte, error) {
-	pack := ledger.ColumnsID(m.trust.ID, challenge, e)
+// columnsBody returns an enrolment's columns, and leaves them on this member's disk. Like a model, they have a pack of their own.
+func (m *member) columnsBody(ctx context.Context, e *wire.Enrolment) ([]byte, error) {
+	pack := e.Columns
 	body, err := m.evidence.Get(bodies.Hash(pack), bodies.Hash(e.Columns))
 	if !errors.Is(err, bodies.ErrMissing) {
 		return body, err
@@ -72,7 +79,7 @@ func (m *member) columnsOf(ctx context.Context, form *ledger.Form) (*proving.Col
 		return columns, nil
 	}
 	return once(ctx, m, "columns "+string(form.Enrolment.Columns), func() (*proving.Columns, error) {
-		body, err := m.columnsBody(m.life, form.Spec.Name, form.Enrolment)
+		body, err := m.columnsBody(m.life, form.Enrolment)
 		if err != nil {
 			return nil, err
 		}
@@ -102,15 +109,11 @@ func (m *member) sweepColumns(ctx context.Context) {
 // completeColumns leaves the columns of every seat on this member's disk. It passes over the
 // hashes that are held, and adds to them.
 func (m *member) completeColumns(ctx context.Context, held map[string]bool) error {
-	directory, failure := read(m.replica, (*ledger.View).Directory)
-	for _, challenge := range directory.GetChallenges() {
-		enrolments, err := read(m.replica, func(v *ledger.View) ([]*wire.Enrolment, error) { return v.EnrolmentsWithColumns(challenge) })
-		failure = cmp.Or(failure, err)
-		for _, e := range enrolments {
-			if !held[string(e.Columns)] {
-				_, err := m.columnsBody(ctx, challenge, e)
-				held[string(e.Columns)], failure = err == nil, cmp.Or(failure, err)
-			}
+	enrolments, failure := read(m.replica, (*ledger.View).EnrolmentsWithColumns)
+	for _, e := range enrolments {
+		if !held[string(e.Columns)] {
+			_, err := m.columnsBody(ctx, e)
+			held[string(e.Columns)], failure = err == nil, cmp.Or(failure, err)
 		}
 	}
 	return failure
@@ -122,7 +125,7 @@ func (m *member) columnsFor(ctx context.Context, forms []*ledger.Form) (all [][]
 		if form.Tally.Proof == nil {
 			break
 		}
-		body, err := once(ctx, m, "body "+string(form.Enrolment.Columns), func() ([]byte, error) { return m.columnsBody(m.life, form.Spec.Name, form.Enrolment) })
+		body, err := once(ctx, m, "body "+string(form.Enrolment.Columns), func() ([]byte, error) { return m.columnsBody(m.life, form.Enrolment) })
 		if err != nil {
 			return nil, fmt.Errorf("the columns of seat %d: %w", form.Enrolment.Seat, err)
 		}

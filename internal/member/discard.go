@@ -13,6 +13,7 @@ import (
 // A model is stored before the ledger decides, so some are never saved. An offer that has lapsed is
 // not dead: a liar can hold vouches back, and order them at any time on the submission's day. So each
 // day for which a model was offered is synced in its pack, and the model stays until the ledger is past them all.
+// The same goes for columns, whose days are kept apart, so that they need not be sought among all the evidence.
 
 const dayBytes = 4
 
@@ -22,10 +23,19 @@ func (m *member) keepOffered(submission *wire.Submission, file []byte) error {
 	return m.put(m.models, submission.Model, file, binary.BigEndian.AppendUint32(nil, submission.Day))
 }
 
+func (m *member) keepLodged(columns []byte, lastDay uint32) error {
+	m.offering.RLock()
+	defer m.offering.RUnlock()
+	if err := m.put(m.lodgings, wire.Hash(columns), binary.BigEndian.AppendUint32(nil, lastDay)); err != nil {
+		return err
+	}
+	return m.put(m.evidence, wire.Hash(columns), columns)
+}
+
 func (m *member) discard(ctx context.Context) {
 	for ok := true; ok; ok = sleep(ctx, scrubEvery) {
-		if err := m.discardUnsaved(ctx); err != nil && ctx.Err() == nil {
-			m.log.Warn("discarding the models that were never saved", "error", err)
+		if err := errors.Join(m.discardUnsaved(ctx), m.discardUnenrolled()); err != nil && ctx.Err() == nil {
+			m.log.Warn("discarding models that were never saved, and columns that were never enrolled", "error", err)
 		}
 	}
 }
@@ -57,26 +67,51 @@ func (m *member) discardUnsaved(ctx context.Context) error {
 		}
 		saved[string(submission.GetModel())] = true
 	}
-	packs, err := m.models.Packs()
+	return m.discardPast(m.models, m.models, saved, today)
+}
+
+func (m *member) discardUnenrolled() error {
+	var (
+		today      uint32
+		enrolments []*wire.Enrolment
+	)
+	err := m.replica.Read(func(v *ledger.View) (err error) {
+		today = ledger.Day(v.At().TimeMs)
+		enrolments, err = v.EnrolmentsWithColumns()
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	enrolled := map[string]bool{}
+	for _, e := range enrolments {
+		enrolled[string(e.Columns)] = true
+	}
+	return m.discardPast(m.lodgings, m.evidence, enrolled, today)
+}
+
+// discardPast removes from both stores each pack that the ledger does not name, and whose days are all past.
+func (m *member) discardPast(days, store *bodies.Store, named map[string]bool, today uint32) error {
+	packs, err := days.Packs()
 	for _, pack := range packs {
-		if err == nil && !saved[string(pack[:])] {
-			err = m.discardIfPast(pack, today)
+		if err == nil && !named[string(pack[:])] {
+			err = m.discardIfPast(days, store, pack, today)
 		}
 	}
 	return err
 }
 
 // discardIfPast keeps a model that has no day. It was fetched for a tally, which may be newer than the caller knows.
-func (m *member) discardIfPast(pack bodies.Hash, today uint32) error {
+func (m *member) discardIfPast(days, store *bodies.Store, pack bodies.Hash, today uint32) error {
 	m.offering.Lock()
 	defer m.offering.Unlock()
-	hashes, err := m.models.List(pack)
+	hashes, err := days.List(pack)
 	dated := false
 	for _, hash := range hashes {
 		if hash == pack {
 			continue
 		}
-		day, err := m.models.Get(pack, hash)
+		day, err := days.Get(pack, hash)
 		if err != nil || len(day) != dayBytes || binary.BigEndian.Uint32(day) >= today {
 			return err
 		}
@@ -85,5 +120,8 @@ func (m *member) discardIfPast(pack bodies.Hash, today uint32) error {
 	if !dated {
 		return err
 	}
-	return m.models.Remove(pack)
+	if err := store.Remove(pack); err != nil {
+		return err
+	}
+	return days.Remove(pack)
 }

@@ -40,3 +40,40 @@ func TestOnlyModelsThatCanNeverBeSavedAreDiscarded(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyColumnsThatCanNeverBeEnrolledAreDiscarded(t *testing.T) {
+	c := lt.New(4)
+	spec := c.Spec("sepsis")
+	spec.Inference, spec.Scales, spec.MaxProofCost = wire.Inference_INFERENCE_PROVABLE, []*wire.Scale{{High: 100}}, 1
+	c.Launch(spec, slices.Repeat([]uint64{10}, 5), "ada")
+	// The test consortium names made-up columns by the hash of the commitment.
+	enrolled := string(lt.Must(c.View().Enrolment(ledger.TestPanel("sepsis"), "h0")).Commitment)
+	today := ledger.Day(c.At.TimeMs)
+
+	m, catchUp := replicaOf(t, c)
+	m.evidence, m.lodgings = lt.Must(bodies.Open(t.TempDir())), lt.Must(bodies.Open(t.TempDir()))
+	defer m.evidence.Close()
+	defer m.lodgings.Close()
+
+	lt.Must(0, m.put(m.evidence, wire.Hash([]byte("report")), []byte("report")))
+	for columns, days := range map[string][]uint32{enrolled: {today}, "lapsed": {today}, "lodged again": {today + 1, today}} {
+		for _, day := range days {
+			lt.Must(0, m.keepLodged([]byte(columns), day))
+		}
+	}
+	all := []string{"report", enrolled, "lodged again", "lapsed"}
+	for day := range 3 {
+		c.BlockAt(ledger.DayEnd(today+uint32(day)).UnixMilli()-1, 0)
+		catchUp()
+		lt.Must(0, m.discardUnenrolled())
+		for i, body := range all {
+			hash := bodies.Hash(wire.Hash([]byte(body)))
+			if _, err := m.evidence.Get(hash, hash); (err == nil) != (i < len(all)-day) {
+				t.Errorf("on day %d, reading %q gives %v", day, body, err)
+			}
+		}
+	}
+	if left := lt.Must(m.lodgings.Packs()); len(left) != 1 {
+		t.Errorf("the days of %d columns are left", len(left))
+	}
+}

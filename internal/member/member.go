@@ -82,7 +82,8 @@ type member struct {
 	load      load
 	whole     *wholeness
 	cleared   *lru.Cache[string, struct{}] // see reviewDisputes
-	offering  sync.RWMutex                 // read-locked while an offered model is stored, and locked while one is discarded
+	lodgings  *bodies.Store                // the days until which columns were endorsed, by their hash
+	offering  sync.RWMutex                 // read-locked while a model or columns are stored with a day, and locked while such are discarded
 	mending   singleflight.Group           // by the name of what is being fetched or made
 }
 
@@ -164,17 +165,18 @@ func (m *member) run() (err error) {
 	return m.serve()
 }
 
-// openStores opens all three at once, since each waits for the disk.
+// openStores opens all at once, since each waits for the disk.
 func (m *member) openStores() error {
 	var opening errgroup.Group
 	opening.Go(func() (err error) { m.db, err = statedb.Open(m.path(ledgerDir, stateDir)); return err })
 	opening.Go(func() (err error) { m.models, err = bodies.Open(m.path("models")); return err })
 	opening.Go(func() (err error) { m.evidence, err = bodies.Open(m.path("evidence")); return err })
+	opening.Go(func() (err error) { m.lodgings, err = bodies.Open(m.path("lodgings")); return err })
 	return opening.Wait()
 }
 
 func (m *member) closeStores() {
-	for _, store := range []*bodies.Store{m.evidence, m.models} {
+	for _, store := range []*bodies.Store{m.evidence, m.models, m.lodgings} {
 		if store != nil {
 			store.Close()
 		}

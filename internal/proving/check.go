@@ -21,7 +21,7 @@ type Columns struct{ commitment []byte }
 // It is safe for concurrent use.
 type Verified struct {
 	consortium []byte
-	passed     *lru.Cache[string, *Columns] // by holder digest, which covers the statement and the body
+	passed     *lru.Cache[string, *Columns] // by a digest of the statement and the body
 }
 
 // NewVerified returns one that has checked nothing yet.
@@ -37,7 +37,7 @@ func (v *Verified) Find(spec *wire.ChallengeSpec, e *wire.Enrolment) *Columns {
 }
 
 func (v *Verified) name(spec *wire.ChallengeSpec, e *wire.Enrolment) string {
-	return string(ledger.HolderDigest(v.consortium, spec.Name, e)) + string(wire.Hash(wire.Encode(spec)))
+	return string(wire.Digest("verified", ledger.ColumnsID(v.consortium, spec.Name, e), e.Columns, wire.Encode(spec)))
 }
 
 // Check checks in one batch that each body is good columns for its enrolment.

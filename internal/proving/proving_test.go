@@ -138,6 +138,26 @@ func TestOnlyTheTrueCountsAreProved(t *testing.T) {
 	}
 }
 
+func TestColumnsOpenOnlyToTheirOwnRecords(t *testing.T) {
+	s := newScene(2, 8, 20, func(*challenge.File) {})
+	set, e := s.TestSet(0, 0), &wire.Enrolment{Records: 20}
+	testSet := func(change func(features []int32, labels []int)) *proving.TestSet {
+		features, labels := must(challenge.Integers(s.spec, set)), slices.Clone(set.Labels)
+		change(features, labels)
+		return proving.NewTestSet(nil, s.spec, e, features, labels, [32]byte{1})
+	}
+	columns := must(testSet(func([]int32, []int) {}).Columns(t.Context(), 1))
+	for name, change := range map[string]func([]int32, []int){
+		"the same":        func([]int32, []int) {},
+		"another feature": func(features []int32, _ []int) { features[7]++ },
+		"another label":   func(_ []int32, labels []int) { labels[19] ^= 1 },
+	} {
+		if opens := must(testSet(change).Opens(t.Context(), columns, 1)); opens != (name == "the same") {
+			t.Errorf("%s: %v", name, opens)
+		}
+	}
+}
+
 func TestAdmission(t *testing.T) {
 	s := newScene(2, 132, 1, func(*challenge.File) {})
 	s.spec.MaxProofCost = s.model(linear).Due.Cost

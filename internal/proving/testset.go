@@ -1,6 +1,7 @@
 package proving
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -64,6 +65,12 @@ func (t *TestSet) Columns(ctx context.Context, cores int) ([]byte, error) {
 	}
 	t.columns.CompareAndSwap(nil, new(slices.Concat(committed.Commitment(), proof)))
 	return *t.columns.Load(), nil
+}
+
+// Opens reports whether a body of columns commits to exactly these records.
+func (t *TestSet) Opens(ctx context.Context, columns []byte, cores int) (bool, error) {
+	committed, err := t.commit(ctx, cores)
+	return err == nil && bytes.HasPrefix(columns, committed.Commitment()), err
 }
 
 // Count returns the counts of a report on m.

@@ -760,9 +760,10 @@ func (x *SubmitRequest) GetModel() []byte {
 type LodgeRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Challenge string                 `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
-	// These two are as in the Enrol entry that is to follow.
+	// These three are as in the Enrol entry that is to follow.
 	Commitment    []byte `protobuf:"bytes,2,opt,name=commitment,proto3" json:"commitment,omitempty"`
 	Records       uint64 `protobuf:"varint,3,opt,name=records,proto3" json:"records,omitempty"`
+	LastDay       uint32 `protobuf:"varint,5,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
 	Columns       []byte `protobuf:"bytes,4,opt,name=columns,proto3" json:"columns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -815,6 +816,13 @@ func (x *LodgeRequest) GetCommitment() []byte {
 func (x *LodgeRequest) GetRecords() uint64 {
 	if x != nil {
 		return x.Records
+	}
+	return 0
+}
+
+func (x *LodgeRequest) GetLastDay() uint32 {
+	if x != nil {
+		return x.LastDay
 	}
 	return 0
 }
@@ -1661,13 +1669,14 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"submission\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\n" +
 	"submission\x12\x14\n" +
-	"\x05model\x18\x02 \x01(\fR\x05model\"\x80\x01\n" +
+	"\x05model\x18\x02 \x01(\fR\x05model\"\x9b\x01\n" +
 	"\fLodgeRequest\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x1e\n" +
 	"\n" +
 	"commitment\x18\x02 \x01(\fR\n" +
 	"commitment\x12\x18\n" +
-	"\arecords\x18\x03 \x01(\x04R\arecords\x12\x18\n" +
+	"\arecords\x18\x03 \x01(\x04R\arecords\x12\x19\n" +
+	"\blast_day\x18\x05 \x01(\rR\alastDay\x12\x18\n" +
 	"\acolumns\x18\x04 \x01(\fR\acolumns\"\xa4\x01\n" +
 	"\x0eReceiptRequest\x12\x1e\n" +
 	"\n" +

@@ -2436,6 +2436,7 @@ type Enrol struct {
 	// quorum's word that they have checked and synced that body.
 	Columns       []byte         `protobuf:"bytes,40,opt,name=columns,proto3" json:"columns,omitempty"`
 	Holders       []*Endorsement `protobuf:"bytes,41,rep,name=holders,proto3" json:"holders,omitempty"`
+	LastDay       uint32         `protobuf:"varint,42,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"` // the last UTC day on which their word counts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2517,6 +2518,13 @@ func (x *Enrol) GetHolders() []*Endorsement {
 		return x.Holders
 	}
 	return nil
+}
+
+func (x *Enrol) GetLastDay() uint32 {
+	if x != nil {
+		return x.LastDay
+	}
+	return 0
 }
 
 // Working is a hospital's sign of life.
@@ -3434,7 +3442,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x1b\n" +
 	"\tshare_set\x18\x03 \x01(\fR\bshareSet\x12\x18\n" +
-	"\asharing\x18\x04 \x01(\rR\asharing\"\xe6\x01\n" +
+	"\asharing\x18\x04 \x01(\rR\asharing\"\x81\x02\n" +
 	"\x05Enrol\x12\x14\n" +
 	"\x05panel\x18\x01 \x01(\tR\x05panel\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\rR\brevision\x12\x1e\n" +
@@ -3444,7 +3452,8 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\arecords\x18\x04 \x01(\x04R\arecords\x12!\n" +
 	"\fclass_counts\x18\x05 \x01(\fR\vclassCounts\x12\x18\n" +
 	"\acolumns\x18( \x01(\fR\acolumns\x124\n" +
-	"\aholders\x18) \x03(\v2\x1a.tallyboard.v1.EndorsementR\aholders\"*\n" +
+	"\aholders\x18) \x03(\v2\x1a.tallyboard.v1.EndorsementR\aholders\x12\x19\n" +
+	"\blast_day\x18* \x01(\rR\alastDay\"*\n" +
 	"\aWorking\x12\x1f\n" +
 	"\vseen_height\x18\x01 \x01(\x04R\n" +
 	"seenHeight\"O\n" +

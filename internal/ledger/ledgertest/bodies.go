@@ -55,9 +55,9 @@ func (c *Consortium) enrolment(hospital, challenge, panel string, records uint64
 // Hold has a quorum endorse the columns that an enrolment names.
 func (c *Consortium) Hold(hospital, challenge string, enrol *wire.Enrol) {
 	e := &wire.Enrolment{Key: c.Key(hospital).Public(), Commitment: enrol.Commitment, Records: enrol.Records, Columns: enrol.Columns}
-	enrol.Holders = nil
+	enrol.Holders, enrol.LastDay = nil, ledger.Day(c.At.TimeMs)+1
 	for _, id := range c.Quorum() {
-		enrol.Holders = append(enrol.Holders, &wire.Endorsement{Member: id, Signature: ed25519.Sign(c.Member(id).Signer(), ledger.HolderDigest(c.Trust.ID, challenge, e))})
+		enrol.Holders = append(enrol.Holders, &wire.Endorsement{Member: id, Signature: ed25519.Sign(c.Member(id).Signer(), ledger.HolderDigest(c.Trust.ID, challenge, e, enrol.LastDay))})
 	}
 }
 

@@ -54,6 +54,11 @@ Still open:
 | **A change that was overruled could not be made again,** its newcomer needed a new key, and no approval could be taken back. | `second-thoughts.txt` | An overruled ballot starts again, and a member can withdraw. Anyone can replay an entry, so each now bears a turn. One number for the whole ballot would have let a liar void the others' approvals on their way, so each member has its own. |
 | **Columns that were lodged and never enrolled were kept for ever,** since an endorsement had no end. | `TestOnlyColumnsThatCanNeverBeEnrolledAreDiscarded`, which was written with the fix | An endorsement names its last day, and they go once the ledger is past that. Each has a pack of its own, or junk could hide beside enrolled columns. |
 | **Nothing tied columns to the salted hash of the records.** | `TestColumnsOpenOnlyToTheirOwnRecords`, likewise | Only in part: the audit on the premises makes the columns again. A public proof would need the hash of every record inside a circuit. It would also gain little, since a hospital chooses what it hashes, and nothing proves that models without a proof ran on that. |
+| **One costly model could lengthen a hospital's stall time on every challenge, for good,** by up to an hour. A held tally or a finalist that was set aside stays owed, and the time for its proof applied to all panels. | Reading the rules for ways in which they combine; then `TestAProofThatIsNoLongerAwaitedExcusesNoOtherWait` | Only proofs that are still awaited count. |
+
+That reading covered finals with proofs, subgroups, handovers, new keys, revocations and latecomers. It found no panic, no sum outside
+rule 6, and no way to a finalist's result before the close. Class counts that are enrolled again under a new key can differ from the
+first, which would take a proof across two keys to prevent, and is in the threat model.
 
 ## From playing faults
 

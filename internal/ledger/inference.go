@@ -135,9 +135,10 @@ func provingMs(proof *wire.ProofDue, records uint64) uint32 {
 	return uint32(min(2*uint64(proof.GetCost())*records/1e6, maxTimerMs))
 }
 
-// graceMs is what a hospital's stall time grows by (rule 5). A proof for one panel keeps it from all.
-func graceMs(hospital *wire.Hospital) (longest uint32) {
-	for _, duty := range hospital.Duties {
+// graceMs is what a hospital's stall time grows by (rule 5). A proof for one panel keeps it from all,
+// but only while it is awaited: a tally that is held can be owed for good.
+func graceMs(awaited []*wire.Duty) (longest uint32) {
+	for _, duty := range awaited {
 		longest = max(longest, duty.GraceMs)
 	}
 	return longest

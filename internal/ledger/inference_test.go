@@ -133,3 +133,22 @@ func TestALongProofIsNoStall(t *testing.T) {
 		t.Errorf("the next model has no proof, and stalls only after %v s", seconds)
 	}
 }
+
+// A tally that is held, like a finalist that was set aside, can be owed for good.
+func TestAProofThatIsNoLongerAwaitedExcusesNoOtherWait(t *testing.T) {
+	c := ledgertest.New(4)
+	c.Launch(provingSpec(c, "sepsis", wire.Inference_INFERENCE_PROVABLE), []uint64{10, 10, 10, 10, 10_000}, "ada")
+	c.Launch(c.Spec("stroke"), []uint64{10, 10, 10, 10, 10}, "ada")
+	patience := func(challenge string) (seconds float64) {
+		for ; !ledger.Stalled(ledger.DutyOn(ledgertest.Must(c.View().Hospital("h4")), ledger.TestPanel(challenge)), c.Spec(""), c.Faulty()); seconds += 0.5 {
+			c.BlockAt(c.At.TimeMs+500, c.NextProposer(), c.Working("h4"))
+		}
+		return seconds
+	}
+	offer(c, c.Quorum(), "sepsis", "network", &wire.ProofDue{IntegerModel: wire.Hash(nil), Cost: 2_000_000})
+	patience("sepsis")
+	offer(c, c.Quorum(), "stroke", "forest", nil)
+	if seconds := patience("stroke"); seconds > 62 {
+		t.Errorf("on another challenge it stalls only after %v s", seconds)
+	}
+}

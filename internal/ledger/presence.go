@@ -89,7 +89,7 @@ func (s *step) timeHospitals() {
 			s.runTimer(&hospital.SilentMs, &hospital.SilentProposers, shortestMs)
 		}
 		for _, duty := range awaited {
-			s.runTimer(&duty.IdleMs, &duty.IdleProposers, stallMs(duty, s.specOf(duty.Panel))+graceMs(hospital))
+			s.runTimer(&duty.IdleMs, &duty.IdleProposers, stallMs(duty, s.specOf(duty.Panel))+graceMs(awaited))
 			if s.absent(hospital, duty) {
 				s.stirredPanels[duty.Panel] = true
 			}

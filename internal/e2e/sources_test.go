@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"log/slog"
 	"math"
@@ -170,7 +171,8 @@ func TestAMemberKeepsItsBlocksThroughASnapshot(t *testing.T) {
 			gap.Height, gap.History = height, ledger.NextHistory(gap.History, block)
 			return true
 		}))
-		ok(t, errors.Join(db.Archive(1, make([][]byte, 10)), db.SetNote("gap", wire.Encode(gap)), db.Close()))
+		gaps, err := json.Marshal([]any{map[string]any{"Last": gap}})
+		ok(t, errors.Join(err, db.Archive(1, make([][]byte, 10)), db.SetNote("gaps", gaps), db.Close()))
 	}
 	c.restart(c.Members[:3]...)
 	c.grow(1)

@@ -144,7 +144,9 @@ class Client:
     def verify(self, receipt: FilePath, model: OnnxFile | None = None) -> Score:
         """Checks a full receipt offline, against the trust file alone. It raises BadReceipt if that fails."""
         with _on_disk(model) as file:
-            checked = _program.run(_command("verify --full", receipt, model=file, trust=self.trust, profile=self.profile))
+            checked = _program.run(
+                _command("verify --full", receipt, model=file, trust=self.trust, profile=self.profile)
+            )
         return Score.from_json(checked, Path(receipt).absolute())
 
     def choose(self, submission: Submission | Score | int) -> None:

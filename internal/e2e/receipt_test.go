@@ -129,6 +129,8 @@ func changeValue(value protoreflect.Value, set func(protoreflect.Value), path st
 		}
 	case string:
 		try("one longer", v+"0")
+	case bool:
+		try("the opposite", !v)
 	case uint32:
 		try("plus one", v+1)
 	case uint64:

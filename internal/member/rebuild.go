@@ -24,7 +24,9 @@ const (
 	// longAbsence makes a disk count as old though no peer recalls a later vote: they may all have restarted.
 	longAbsence = 10 * time.Minute
 
-	rebuildAtOnce = 32 // tallies, each from all peers
+	// Tallies are fetched several at once, each from all peers: up to so many, and about so many reports in all.
+	rebuildTallies = 32
+	rebuildReports = 2048
 	// rebuildPatience is how long a member waits for a block or a tally's bodies, while none comes.
 	rebuildPatience = 10 * time.Second
 	// rebuildPasses bounds the chase after tallies that were saved during the pass before.
@@ -108,13 +110,17 @@ func (m *member) restock(s *stock) error {
 	if err != nil {
 		return err
 	}
+	directory, err := read(m.replica, (*ledger.View).Directory)
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(m.life)
 	defer cancel()
 	stall := time.AfterFunc(rebuildPatience, cancel)
 	defer stall.Stop()
 
 	var fetches errgroup.Group
-	fetches.SetLimit(rebuildAtOnce)
+	fetches.SetLimit(min(2+rebuildReports/(1+len(directory.Hospitals)), rebuildTallies))
 	wanted := slices.DeleteFunc(neededFirst(agenda), func(number uint64) bool { return s.held[number] })
 	s.missing = len(wanted)
 	fetches.Go(func() error { return m.completeColumns(ctx, s.columns) })

@@ -217,9 +217,9 @@ func (m *member) mend(ctx context.Context, t *wire.Tally) error {
 }
 
 // fetchShareSet stores one of the sets that the ledger names. A liar may have named a false one,
-// so each is checked against the sum.
+// so each is checked. Its t members signed the sum, which spares checking every report again for it.
 func (m *member) fetchShareSet(ctx context.Context, t *wire.Tally) error {
-	sum, err := m.sumAgain(ctx, t)
+	terms, err := read(m.replica, func(v *ledger.View) (ledger.Terms, error) { return v.Terms(t) })
 	if err != nil {
 		return err
 	}
@@ -229,6 +229,10 @@ func (m *member) fetchShareSet(ctx context.Context, t *wire.Tally) error {
 			return nil, err
 		}
 		set, err := wire.Decode[wire.ShareSet](body)
+		if err != nil {
+			return nil, err
+		}
+		sum, err := terms.Key.QuotedSum(ledger.SumContext(m.trust.ID, t), set.Sum)
 		if err == nil {
 			_, err = receipt.CheckShares(m.trust.ID, m.replica.Roster(), t, sum, set)
 		}

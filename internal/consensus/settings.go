@@ -70,7 +70,6 @@ func newSettings(c Config) (*config.Config, error) {
 	s.Consensus.PeerGossipSleepDuration = 60 * time.Millisecond
 
 	crowding := Crowding(len(c.Trust.Genesis.Members))
-	s.Consensus.PeerGossipSleepDuration += crowding / 4
 	s.P2P.FlushThrottleTimeout += crowding / 8
 	s.Consensus.TimeoutCommit += 4 * crowding
 	s.Consensus.TimeoutPropose += 16 * crowding

@@ -60,4 +60,5 @@ Figures are those of the day on which an entry was written. Start with the first
 | [ledger-review.md](ledger-review.md) | a second reading of the ledger's rules, and the bugs that it found |
 | [protocol-review.md](protocol-review.md) | a second verifier, written from the protocol document alone |
 | [inference-review.md](inference-review.md) | attacks on the proof of inference, first from its text alone and then on its code |
+| [first-use.md](first-use.md) | following the README and guides as a stranger, and what went wrong |
 | [bugs.md](bugs.md) | each bug that got past its author, how it was found, and the fix |

@@ -171,19 +171,23 @@ func (a *app) challengeOpen() *cobra.Command {
 		Use:   "open NAME",
 		Short: "Start taking submissions, in a challenge with no opening time",
 		Long: `Start taking submissions. This cannot be undone: the enrolled test sets are frozen, and hospitals
-that enrol later join K at a time. "tallyboard challenge show" says who has enrolled.`,
+that enrol later join only in groups of min_hospitals. "tallyboard challenge show" says who has enrolled.`,
 		Args: cobra.ExactArgs(1),
 	}
+	early := cmd.Flags().Bool("early", false, "open it though too few hospitals have enrolled for a score")
 	a.online(cmd, "organiser", func(ctx context.Context, c *connection, args []string) error {
-		if err := c.Open(ctx, args[0]); err != nil {
-			return err
-		}
 		info, err := readChallenge(ctx, c, args[0])
 		if err != nil {
 			return err
 		}
-		if len(info.Hospitals) < int(info.MinHospitals) {
-			a.note("warning: scores will stay pending until %d hospitals have enrolled.", info.MinHospitals)
+		if len(info.Hospitals) < int(info.MinHospitals) && !*early {
+			return fmt.Errorf("a score takes %d hospitals, and %d have enrolled; opening cannot be undone, so wait for the others, or add --early", info.MinHospitals, len(info.Hospitals))
+		}
+		if err := c.Open(ctx, args[0]); err != nil {
+			return err
+		}
+		if info, err = readChallenge(ctx, c, args[0]); err != nil {
+			return err
 		}
 		return a.print(info, func(w io.Writer) {
 			fmt.Fprintf(w, "%s is open, with %d hospitals and %d records\n", info.Name, len(info.Hospitals), info.Records)

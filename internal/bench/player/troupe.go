@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net"
 	"slices"
 	"time"
 )
@@ -36,11 +37,25 @@ func Gather(l *Layout) (*Troupe, error) {
 	return t, nil
 }
 
-// Dismiss tells the players that the run is over.
+// Dismiss tells the players that the run is over, and gives them a few seconds to hear it.
+// One that did not would keep its nodes and ports for ever.
 func (t *Troupe) Dismiss() {
 	t.notice.change(func(n *Notice) { *n = Notice{Stage: Over} })
-	time.Sleep(250 * time.Millisecond) // for a player that is between two reads
+	deadline := time.Now().Add(5 * time.Second)
+	for _, m := range t.layout.Machines {
+		for listens(m.Address, deadline) {
+			time.Sleep(50 * time.Millisecond)
+		}
+	}
 	t.stop()
+}
+
+func listens(address string, deadline time.Time) bool {
+	conn, err := (&net.Dialer{Deadline: deadline}).Dial("tcp", address)
+	if err == nil {
+		conn.Close()
+	}
+	return err == nil
 }
 
 // Publish moves the run to a stage. The notice need hold only what is new.

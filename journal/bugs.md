@@ -151,3 +151,8 @@ longest that anything waited after the last fault was 13 s.
 At `d5e2326`, 22 virtual machines in three sites took 350 submissions in 140 s through real faults: one member cut off, three and then
 two cut off one way, six against six, and losses of power that dropped unsynced writes on one member, three, all twelve and a machine of
 hospitals. Nothing was wrong, lost or broken, every score covered all 40 hospitals, and nothing was waiting 0.3 s after the faults' end.
+
+At `84877bb`, after consensus had moved into the member's one database, 23 virtual machines took 350 submissions from a new seed
+through the same faults. Nothing was wrong, lost or broken, every score covered all 40 hospitals, and the longest wait was 17 s. So did
+44 fresh seeds pass, each on 8 cores of its own, some with proofs of inference and training; the slowest drained in 11 s.
+That run was held up by a bug of the benchmark's own: a player had missed the end of the run before, and kept its port. The driver now waits for each to leave.

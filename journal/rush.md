@@ -46,6 +46,21 @@ naming the same hashes. A block's entries now travel as one compressed transacti
 - **Signatures and proofs would be the cost.** With AVX-512, checking reports is under 40% of a member's time. The rest is spread
   over TLS and HTTP/2, syncs, shares and the collector, with no part above a tenth.
 
+## Fetching the reports early
+
+The p99 of fetching a receipt was about 1 s, for 800 KB on a cold link. Nine tenths of that are the reports, which the seal fixes a
+block or two before the score.
+
+| option | why not |
+| --- | --- |
+| One stream that sends the reports, and the rest once it is published | It saves a round trip. But a client cannot tell a slow ledger from a silent member, so an outage would have it fetch the reports from all twelve. |
+| Fetch and also check them at the seal | The check takes 60 ms, and would need a second way through the verifier. |
+| **Fetch them at the seal, by their hashes; check the whole receipt as before** | Chosen. A page has a known size, so a liar cannot dole them out. |
+
+In the next whole rush, fetching took 28 ms at the median and 0.39 s at the p99, and the wait's p99 went from 3.1 to 3.0 s. That is
+one run, which also had [fewer syncs](syncs.md), and the change in the whole wait is within what runs differ by. The tail is now in being
+saved (1.3 s) and sealed (1.2 s).
+
 ## What stands in the way of 3 s
 
 With almost no load a score takes 1.9 s at 80 ms. Three entries are ordered in a row, each in a block and a half on average, and
@@ -54,9 +69,8 @@ have finished the last height. Load then adds a second, and the tail another.
 
 Not tried, in the order in which we would:
 
-1. Fetch and check a receipt's reports while the shares are exchanged. The p99 of fetching is about 1 s, for 800 KB on a cold link.
-2. Send a hospital's reports to a member on one stream, several to a packet. Members spent a quarter of their time in the kernel.
-3. Let hospitals start on a model once f+1 members vouch for it, and report once it is saved. That takes a block off the path,
+1. Send a hospital's reports to a member on one stream, several to a packet. Members spent a quarter of their time in the kernel.
+2. Let hospitals start on a model once f+1 members vouch for it, and report once it is saved. That takes a block off the path,
    and needs a new argument for rule 11.
 
 ## Dead proposers

@@ -43,7 +43,7 @@ def test_a_file_is_scored_once_and_its_receipt_is_checked(two: Consortium, monke
     forged = bytearray(score.receipt.read_bytes())
     forged[len(forged) // 2] ^= 1
     score.receipt.write_bytes(forged)
-    with pytest.raises(tallyboard.BadReceipt, match="do not rely on it"):
+    with pytest.raises(tallyboard.BadReceipt, match="Do not rely on this one"):
         team.verify(score.receipt)
 
 

@@ -60,6 +60,10 @@ That reading covered finals with proofs, subgroups, handovers, new keys, revocat
 rule 6, and no way to a finalist's result before the close. Class counts that are enrolled again under a new key can differ from the
 first, which would take a proof across two keys to prevent, and is in the threat model.
 
+Two of the fresh schedules that were run after these fixes failed. We replayed the first without them, and it failed there too.
+In both, the simulation's twin of rule 6 wanted a cohort that left out a patch and a cell with one seat in common. Its sum, with those over the patch and the cell, would have given
+that hospital's result, so the ledger was right to refuse it. The twin now takes only sets that do not overlap, and the seeds are kept.
+
 ## From playing faults
 
 | what happened | found by | fix |

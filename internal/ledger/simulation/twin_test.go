@@ -53,19 +53,22 @@ func (t twin) covers(h cohort.History, absent seats) (most uint64) {
 		parts = append(parts, cell)
 	}
 	for chosen := range 1 << len(h.Patches) {
-		var patched seats
+		var out, twice seats
+		leaveOut := func(s seats) { out, twice = out|s, twice|out&s }
 		for i, patch := range h.Patches {
 			if chosen>>i&1 == 1 {
-				patched |= seatsOf(patch)
+				leaveOut(seatsOf(patch))
 			}
 		}
-		out := patched
 		for _, part := range parts {
-			if part&absent&^patched != 0 {
-				out |= part
+			if part&absent&^out != 0 {
+				leaveOut(part)
 			}
 		}
-		most = max(most, t.records(everyone&^out))
+		// The sums over two sets, less that over their union, would expose the seats that they share.
+		if twice == 0 {
+			most = max(most, t.records(everyone&^out))
+		}
 	}
 	return most
 }

@@ -33,6 +33,7 @@ const (
 	entrants, modelsEach = 12, 6
 	// Submissions are sent from so long before the close until a little after it. Faults go on for longer.
 	rushLength, lateLength, faultsAfterClose = 20 * time.Second, 3 * time.Second, 20 * time.Second
+	finalPatience                            = 20 * time.Second
 )
 
 // A workload has no closing time, so this is to a final what the history checker is to the rest: teams
@@ -56,7 +57,8 @@ func TestAFinalKeepsItsPromisesUnderFaultsAndLoad(t *testing.T) {
 		work.Go(func() { c.watchForAnEarlyFinal(d, closes) })
 	}
 	work.Go(func() { c.harm(entrants, c.Members, closes, workload.Cheat, workload.Mislead, workload.Censor) })
-	work.Go(func() { c.harm(entrants+1, c.Hospitals, closes, workload.Cheat, workload.Split, workload.Stall) })
+	var away map[string]time.Duration
+	work.Go(func() { away = c.harm(entrants+1, c.Hospitals, closes, workload.Cheat, workload.Split, workload.Stall) })
 	work.Wait()
 	calm := time.Now()
 
@@ -65,6 +67,11 @@ func TestAFinalKeepsItsPromisesUnderFaultsAndLoad(t *testing.T) {
 		t.Errorf("the final was published %v after the last fault", took)
 	}
 	t.Logf("%d finalists on the cohort %v, %v after the last fault", len(final.Tallies), final.Cohort, time.Since(calm))
+	for seat, s := range final.Panel.Seats {
+		if away[s.Hospital] < finalPatience/2 && !slices.Contains(final.Cohort, uint32(seat)) {
+			t.Errorf("%s was away for %v, and is left out of the final", s.Hospital, away[s.Hospital])
+		}
+	}
 	scores, finalists := 0, 0
 	for _, team := range teams {
 		scores, finalists = scores+len(team.saved), finalists+min(len(team.saved), 1)
@@ -87,7 +94,7 @@ func (c *cluster) launchFinal(public, blind *task) (teams []*entrant) {
 	c.giveFinalRecords(public, blind)
 	file := public.file
 	file.Closes, file.Final = &challenge.Time{Time: time.Now().Add(rushLength + max(15*time.Second, 8*time.Since(began)))}, true
-	file.Silence, file.Stall, file.FinalPatience = "3s", "10s", "20s"
+	file.Silence, file.Stall, file.FinalPatience = "3s", "10s", finalPatience.String()
 	c.admitFile(file)
 	c.restart(c.Hospitals...)
 	c.awaitFinal(func(f *client.Final) bool { return len(f.Panel.Seats) == len(c.Hospitals) })
@@ -211,8 +218,10 @@ func (c *cluster) watchForAnEarlyFinal(d door, closes time.Time) {
 	}
 }
 
-// harm plays one fault after another on some nodes, until well after the close. Now and then all of them lose power.
-func (c *cluster) harm(stream uint64, nodes []*local.Node, closes time.Time, lies ...workload.Action) {
+// harm plays one fault after another on some nodes, until well after the close. Now and then all of them are killed.
+// It returns how long each was away after the close. One that cheated is not waited for, so that counts for more.
+func (c *cluster) harm(stream uint64, nodes []*local.Node, closes time.Time, lies ...workload.Action) map[string]time.Duration {
+	away := map[string]time.Duration{}
 	random := rand.New(rand.NewPCG(*finalSeed, stream))
 	actions := append(lies, workload.Kill, workload.Kill, workload.Pause, workload.Wipe)
 	for time.Since(closes) < faultsAfterClose && wait.For(c.ctx, time.Duration(random.IntN(2000))*time.Millisecond) {
@@ -229,7 +238,13 @@ func (c *cluster) harm(stream uint64, nodes []*local.Node, closes time.Time, lie
 		if err := work.Wait(); err != nil {
 			c.t.Error(err)
 		}
+		for _, n := range victims {
+			if away[n.Name] += min(max(time.Since(closes), 0), length); do == workload.Cheat && time.Now().After(closes) {
+				away[n.Name] += finalPatience
+			}
+		}
 	}
+	return away
 }
 
 func inflict(n *local.Node, do workload.Action, length time.Duration) (err error) {

@@ -35,7 +35,7 @@ type Rebuild struct {
 }
 
 // Check takes some reports from the other members, asks this one until it answers, and then looks for them in its folder.
-// Call it while the member is down, and end ctx before anything else is done to it: there is then no verdict.
+// Call it while the member is down, and end ctx before it loses its disk again or is made to lie: there is then no verdict.
 func (r Rebuild) Check(ctx context.Context) (findings []Finding, sampled int, err error) {
 	w, err := newWatcher(Setting{Trust: r.Trust}, r.Lost)
 	if err != nil {

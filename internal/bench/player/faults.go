@@ -61,14 +61,16 @@ func (p *player) playFault(life, running context.Context, start time.Time, f wor
 			p.Say("%4.0f s: %s %s on %s", time.Since(start).Seconds(), f.Do, what, n.Name)
 		}
 	}
-	n.endRebuild()
+	if f.Do.IsLie() || losesDisk(f) {
+		n.endRebuild()
+	}
 	say("begins")
 	played := checker.Fault{Node: n.Name, Do: f.Do, From: time.Now(), To: start.Add(min(f.End(), p.Plan.Deadline()))}
 	undo, err := p.inflict(f, n)
 	played.Took = time.Since(played.From)
 	err = errors.Join(err, spoilDisk(f, n), p.notePlayed(n, played)) // in case this player does not live to see it end
 	if err == nil {
-		if (f.Do == workload.Wipe || f.Do == workload.Rollback) && !f.Who.IsHospital() {
+		if losesDisk(f) && !f.Who.IsHospital() {
 			p.followRebuild(life, n, played.From)
 		}
 		if f.For != nil {
@@ -123,6 +125,8 @@ func (p *player) inflict(f workload.Fault, n *node) (undo func() error, err erro
 		return func() error { return rogue.Tell(n.Folder, "") }, rogue.Tell(n.Folder, f.Do)
 	}
 }
+
+func losesDisk(f workload.Fault) bool { return f.Do == workload.Wipe || f.Do == workload.Rollback }
 
 // spoilDisk empties a killed node's data folder, or puts its backup there, if the fault asks for that.
 func spoilDisk(f workload.Fault, n *node) error {

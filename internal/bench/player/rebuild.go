@@ -8,7 +8,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/bench/checker"
 )
 
-// followRebuild has the checker follow a member that has lost its disk, until its next fault or the end of the run.
+// followRebuild has the checker follow a member that has lost its disk, until it loses another, or lies, or the run ends.
 func (p *player) followRebuild(ctx context.Context, n *node, lost time.Time) {
 	ctx, cancel := context.WithCancel(ctx)
 	ended := make(chan struct{})

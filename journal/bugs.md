@@ -64,6 +64,16 @@ Two of the fresh schedules that were run after these fixes failed. We replayed t
 In both, the simulation's twin of rule 6 wanted a cohort that left out a patch and a cell with one seat in common. Its sum, with those over the patch and the cell, would have given
 that hospital's result, so the ledger was right to refuse it. The twin now takes only sets that do not overlap, and the seeds are kept.
 
+## From a hostile reading of the syncs
+
+We held each of [the crash arguments](syncs.md#the-crash-arguments) against the code and CometBFT's own. Every signed message, and every
+adopted block, does pass through the log's one synced call or its mark, and we found no way to lose what was confirmed or to sign
+twice at one step. One argument had a gap, though it is older than the new log:
+
+| what could happen | shown by | fix |
+| --- | --- | --- |
+| **A recalled lock was lost at the next restart.** A member on an empty disk recalled its lock from its peers, voted in a later round, and restarted at the same height. Its disk now had a later vote, so it took the lock for something that it knew, and was free to help a second block. | `TestARecalledLockOutlastsAnotherRestart`, which failed before the fix | A recalled lock is held against the last lock on the disk, and not the last vote. |
+
 ## From playing faults
 
 | what happened | found by | fix |
@@ -138,6 +148,22 @@ cohort on the state before it, lets each step only divide cells and add one patc
 We planted a bug by which a seal ignores patches if an earlier one in its block has made one. Over the same 2,000 schedules the old
 checker passed all, and the new one failed 7. Two of those seeds are now always played, since the usual 200 never had such a seal.
 Then 10,000 fresh schedules passed, with 474 such seals among them, and so did 4,000 with handovers and training, with 493.
+
+A second reader then went through every change to a test or a checker since `164fc02`:
+
+| change | as strict as before? |
+| --- | --- |
+| The simulation's checker, seal by seal (69070a8) | Stricter, but **not independent.** The best cohort came from `cohort.Choose`, the code under test, as it always had. With a bug by which a split takes K+1 hospitals, all 202 schedules passed. Each seal is now also held to a twin of rule 6, written from its description by brute force, and to every earlier cohort. That fails 19 of them. Which patches exist is still the ledger's word, and nothing here asks for a new one. |
+| `wal_test`, removed with its log (e025979) | **No.** It showed that a start replays every message since the last block. The test of lost power asserted only the last signature and block, and nothing of a lock. It now wants each node locked as it was, and `TestARestartReplaysEveryMessageSinceTheLastBlockAndNoOther` is back in its place. Both fail if the replay is empty. |
+| The signer's tests (e025979) | The same assertions. Their helper now stores the signer's memory itself, so they no longer show that a vote is on disk before it leaves. The test of lost power shows that. |
+| `TestAllMembersStartOnTornLogs` | Yes. The two patterns that went name files that no longer exist, and their contents are in the log that is still torn. |
+| `TestAMemberThatLostItsDiskInMidRoundEndsTheRound` | Yes. It waits for the same steps, as consensus has taken them in. MIDROUND |
+| The tests of pruning and of `statedb` | Yes. They make the same assertions through new calls. `Sync` is gone, and `Archive` has its place among the writes that must outlast a loss of power. |
+| The teardown of the test of a full disk (37e995b) | Yes. The nodes stop after the last assertion, and every log is still searched for a panic or a failure of consensus. |
+| The cheating member's shares (0bd77f4), and the hospital's other model | Stricter. The old lie is still told on even tallies, and a harder one on odd ones. |
+| Quotas that skip finalists, in the simulation and the audit | Yes. A finalist takes no quota, and counting it would have excused a false refusal. What is marked as one must be its team's one place in a final. |
+| `OfferRef` in the history checker and the simulation | Stricter in the first, where a voucher must now agree on the proof that is due. The same in the second. |
+| Tests that turn inference off | Yes. They compare with floating point, and ran without proofs before. |
 
 Three planted bugs had gone stale. Those for promises 1 and 11 no longer applied. The one for promise 5, which counts a report on one
 vouch, was not caught. A quorum's vouches can land in the block of the seal, and then nothing is wrong on the ledger, which we take to be the

@@ -62,3 +62,26 @@ The first attempt caught 14 of the 22 under their own number. The misses:
 - **6, 9 and 12** were given faults and loads that we think ended before the slow ledger reached the bug. They now last longer.
 
 All eight were then caught, and the run with no bug had no finding.
+
+## Proofs of inference, rebuilds and training
+
+Three things had been built that no run checked. One training job had not finished in 130 s of faults, and the run had passed.
+
+| promise | option | why, or why not |
+| --- | --- | --- |
+| A proof is due | Ask admission | That is the code under test. The run's `wrong` does so already. |
+| | **Go by the kind and size of model that was sent** | The document's limits are approximate, so a model near them is not judged. |
+| A member rebuilds first | Ask it for old receipts | It fetches what a request needs, so one that has nothing gives them all. |
+| | Read its gauges | They are its own word. |
+| | **Search its disk at its first answer** | A report ends in a signature that nothing else holds. What arrives during the search can only excuse it. |
+| A job goes on | One bound on the whole job | A round waits behind submissions, however many, and for a hospital that stalls. |
+| | **A bound on each round from its turn, and one on the end once all is calm** | The second is only for runs with faults, since the others may be overloaded on purpose. |
+
+A block's time can be far behind, after an outage. So to be sure that a report was made while its hospital cheated, we take the
+time of the block after the seal, which the seal's own votes set.
+
+Two older checks turned out weaker than their words. A team that never got its receipt passed promise 20, if the score was published in
+time. And rounds were exempt from 14, since the checker did not read who a job's hospitals were. Both are closed.
+
+A workload cannot have a closing time, so the final has a test of its own, `make test-final`. Twelve teams rush the close and choose, while
+members and hospitals are killed, wiped and made to lie.

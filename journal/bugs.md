@@ -157,12 +157,13 @@ A second reader then went through every change to a test or a checker since `164
 | `wal_test`, removed with its log (e025979) | **No.** It showed that a start replays every message since the last block. The test of lost power asserted only the last signature and block, and nothing of a lock. It now wants each node locked as it was, and `TestARestartReplaysEveryMessageSinceTheLastBlockAndNoOther` is back in its place. Both fail if the replay is empty. |
 | The signer's tests (e025979) | The same assertions. Their helper now stores the signer's memory itself, so they no longer show that a vote is on disk before it leaves. The test of lost power shows that. |
 | `TestAllMembersStartOnTornLogs` | Yes. The two patterns that went name files that no longer exist, and their contents are in the log that is still torn. |
-| `TestAMemberThatLostItsDiskInMidRoundEndsTheRound` | Yes. It waits for the same steps, as consensus has taken them in. MIDROUND |
+| `TestAMemberThatLostItsDiskInMidRoundEndsTheRound` | Yes. It waits for the same steps, as consensus has taken them in. Without the abstention that it guards, it still hangs. |
 | The tests of pruning and of `statedb` | Yes. They make the same assertions through new calls. `Sync` is gone, and `Archive` has its place among the writes that must outlast a loss of power. |
 | The teardown of the test of a full disk (37e995b) | Yes. The nodes stop after the last assertion, and every log is still searched for a panic or a failure of consensus. |
 | The cheating member's shares (0bd77f4), and the hospital's other model | Stricter. The old lie is still told on even tallies, and a harder one on odd ones. |
 | Quotas that skip finalists, in the simulation and the audit | Yes. A finalist takes no quota, and counting it would have excused a false refusal. What is marked as one must be its team's one place in a final. |
 | `OfferRef` in the history checker and the simulation | Stricter in the first, where a voucher must now agree on the proof that is due. The same in the second. |
+| The gap that `TestAMemberKeepsItsBlocksThroughASnapshot` plants, the extra block in `TestAFinalHasItsOwnBoard`, and flipping a receipt's booleans | Yes. Each follows a change of format or rule, and keeps its assertions. |
 | Tests that turn inference off | Yes. They compare with floating point, and ran without proofs before. |
 
 Three planted bugs had gone stale. Those for promises 1 and 11 no longer applied. The one for promise 5, which counts a report on one

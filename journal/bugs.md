@@ -164,6 +164,7 @@ A second reader then went through every change to a test or a checker since `164
 | Quotas that skip finalists, in the simulation and the audit | Yes. A finalist takes no quota, and counting it would have excused a false refusal. What is marked as one must be its team's one place in a final. |
 | `OfferRef` in the history checker and the simulation | Stricter in the first, where a voucher must now agree on the proof that is due. The same in the second. |
 | The gap that `TestAMemberKeepsItsBlocksThroughASnapshot` plants, the extra block in `TestAFinalHasItsOwnBoard`, and flipping a receipt's booleans | Yes. Each follows a change of format or rule, and keeps its assertions. |
+| The twin's sets may not overlap (8727c6d) | Yes, says the twin's author, whose mistake it was. It asked for a cohort that rule 6 forbids, and still tries every cover that is allowed. |
 | Tests that turn inference off | Yes. They compare with floating point, and ran without proofs before. |
 
 Three planted bugs had gone stale. Those for promises 1 and 11 no longer applied. The one for promise 5, which counts a report on one

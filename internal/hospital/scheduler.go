@@ -19,11 +19,10 @@ const (
 	// inferenceBytes is about what a proof of inference adds to one.
 	inferenceBytes = 64 << 10
 
-	// A run waits for as many cores as it needs to be as short as briefRun. Runs side by side on
-	// a core each would all end late, and a score waits for the one hospital at which they are longest.
+	// A run takes spare cores until it is as short as briefRun, and waits for
+	// as many as it needs to be no longer than longRun.
 	briefRun = 50 * time.Millisecond
-	// A run is long if it would take all the cores more than this.
-	longRun = time.Second
+	longRun  = time.Second
 	// A proof of inference is long if it would take all the cores more than this.
 	longProof = 5 * time.Second
 	// maxRuns bounds the children, and the predictions in memory. With more cores, each run has more.
@@ -109,8 +108,8 @@ func (s *scheduler) queueToRun(t turn, work time.Duration) *ticket {
 	if shortest > longRun && cores > 1 {
 		cores -= fewest // a run cannot be interrupted, so a long one leaves room for light models
 	}
-	wanted := max(fewest, min(cores, ceilDiv(int(work), int(briefRun))))
-	return s.cores.queue(t.setBack(2*shortest).due, wanted, wanted)
+	toFinishIn := func(d time.Duration) int { return max(fewest, min(cores, ceilDiv(int(work), int(d)))) }
+	return s.cores.queue(t.setBack(2*shortest).due, toFinishIn(longRun), toFinishIn(briefRun))
 }
 
 func (s *scheduler) isLong(proof time.Duration) bool {

@@ -57,12 +57,12 @@ func TestLongRunIsSplitAndLeavesACore(t *testing.T) {
 	}
 }
 
-func TestRunsEndOneAfterAnotherAndNotAllLate(t *testing.T) {
+func TestSpareCoresAreTakenOnlyWhenNobodyWaits(t *testing.T) {
 	tasks := []*task{{work: 400 * ms}, {work: 400 * ms}, {work: 400 * ms}, {work: 400 * ms}}
 	simulate(t, 4, tasks)
-	for i, k := range tasks {
-		if want := time.Duration(i+1) * 100 * ms; k.ended != want {
-			t.Errorf("run %d had %d cores and ended at %v, want %v", i, k.cores, k.ended, want)
+	for i, want := range []int{4, 1, 1, 2} {
+		if tasks[i].cores != want {
+			t.Errorf("run %d had %d cores, want %d", i, tasks[i].cores, want)
 		}
 	}
 }

@@ -10,20 +10,16 @@ import (
 )
 
 const (
-	maxBatch = 32
-	// leastLinger lets checks that are asked for together, or are waiting already, share a batch.
-	leastLinger = 2 * time.Millisecond
-	// A report costs a third less in a batch of this many than alone, and little less again in a larger one.
-	rowBatch = 12
-	// rowLinger is how long a row proof waits for those others, while its score waits for other hospitals anyway.
-	rowLinger = 150 * time.Millisecond
+	// A report costs a third less in a batch of four than alone, and little less again in
+	// a larger one. The wait is long enough to gather a few when scores come one by one.
+	maxBatch    = 32
+	batchLinger = 35 * time.Millisecond
 )
 
 // checker verifies reports' proofs in batches, on every core, away from consensus.
 type checker struct {
 	queue  chan *check
 	load   *load
-	enough int                  // a batch of this size waits for no more
 	verify func(batch []*check) // gives each its verdict
 }
 
@@ -32,7 +28,7 @@ type check struct {
 	key       *tally.Key
 	sent      tally.SentReport
 	inference *proving.Sent
-	linger    time.Duration // how long it can wait for others
+	linger    time.Duration // how long it can wait for others, if that is more than batchLinger
 	done      chan struct{}
 
 	report *tally.Report
@@ -42,8 +38,8 @@ type check struct {
 // falseProof is the checker's verdict on a bad report, as opposed to a failure to check it.
 type falseProof struct{ error }
 
-func newChecker(load *load, enough int, verify func([]*check)) *checker {
-	return &checker{queue: make(chan *check), load: load, enough: enough, verify: verify}
+func newChecker(load *load, verify func([]*check)) *checker {
+	return &checker{queue: make(chan *check), load: load, verify: verify}
 }
 
 func (c *checker) check(ctx context.Context, job *check) (*tally.Report, error) {
@@ -85,7 +81,6 @@ func (c *checker) run(ctx context.Context) {
 	workers.Wait()
 }
 
-// gather returns a batch once it is large enough, or one of its checks can wait no longer.
 func (c *checker) gather(ctx context.Context) (batch []*check) {
 	var (
 		due    time.Time
@@ -95,11 +90,8 @@ func (c *checker) gather(ctx context.Context) (batch []*check) {
 		select {
 		case job := <-c.queue:
 			slack, _ := c.load.slack()
-			wait := max(job.linger, slack/4, leastLinger)
-			if batch = append(batch, job); len(batch) >= c.enough {
-				wait = leastLinger
-			}
-			if linger == nil || wait < time.Until(due) {
+			wait := max(batchLinger, job.linger, slack/4)
+			if batch = append(batch, job); linger == nil || wait < time.Until(due) {
 				due, linger = time.Now().Add(wait), time.After(wait)
 			}
 		case <-linger:

@@ -25,13 +25,13 @@ type inference struct {
 
 func newInference(consortium []byte, load *load) *inference {
 	models, _ := lru.New[string, *proving.Model](128) // it refuses only a size below 1
-	return &inference{newChecker(load, maxBatch, verifyInference), proving.NewVerified(consortium), models}
+	return &inference{newChecker(load, verifyInference), proving.NewVerified(consortium), models}
 }
 
 // checkReport checks every proof that is due on a report. Only a [falseProof] is the hospital's fault.
 func (m *member) checkReport(ctx context.Context, a *arrival) (*tally.Report, error) {
 	defer steps.Time("check_report")()
-	report, err := m.checker.check(ctx, &check{key: a.form.Key, sent: a.sent, linger: m.linger(a, rowLinger)})
+	report, err := m.checker.check(ctx, &check{key: a.form.Key, sent: a.sent})
 	if err != nil || a.form.Tally.Proof == nil {
 		return report, err
 	}
@@ -42,18 +42,14 @@ func (m *member) checkReport(ctx context.Context, a *arrival) (*tally.Report, er
 	if sent.Columns, err = m.columnsOf(ctx, a.form); err != nil {
 		return nil, err
 	}
-	if _, err = m.inference.checker.check(ctx, &check{inference: sent, linger: m.linger(a, inferenceLinger)}); err != nil {
+	job := &check{inference: sent}
+	if d := m.dockets.find(a.form.Tally.Number); a.form.Tally.Seal == nil && d != nil && d.awaitsMore() {
+		job.linger = inferenceLinger
+	}
+	if _, err = m.inference.checker.check(ctx, job); err != nil {
 		return nil, err
 	}
 	return report, nil
-}
-
-// linger returns longest if a report's tally still waits for other hospitals, and otherwise 0.
-func (m *member) linger(a *arrival, longest time.Duration) time.Duration {
-	if d := m.dockets.find(a.form.Tally.Number); a.form.Tally.Seal == nil && d != nil && d.awaitsMore() {
-		return longest
-	}
-	return 0
 }
 
 // awaitsMore reports whether some seat has sent nothing yet.

@@ -113,7 +113,7 @@ func Run(ctx context.Context, c *Config, log *slog.Logger, options ...Option) er
 			config: c, key: key, trust: trust, log: log, calls: joined(options), limits: newLimits(len(trust.Genesis.Members)),
 			caughtUp: make(chan struct{}), caught: make(chan *wire.DoubleSigning, identity.MaxMembers),
 		}
-		m.checker, m.inference = newChecker(&m.load, rowBatch, verifyRows), newInference(trust.ID, &m.load)
+		m.checker, m.inference = newChecker(&m.load, verifyRows), newInference(trust.ID, &m.load)
 		m.life, m.fail = context.WithCancelCause(ctx)
 		m.whole = newWholeness(log)
 		if m.cleared, err = lru.New[string, struct{}](clearedShares); err != nil {

@@ -188,3 +188,18 @@ At `84877bb`, after consensus had moved into the member's one database, 23 virtu
 through the same faults. Nothing was wrong, lost or broken, every score covered all 40 hospitals, and the longest wait was 17 s. So did
 44 fresh seeds pass, each on 8 cores of its own, some with proofs of inference and training; the slowest drained in 11 s.
 That run was held up by a bug of the benchmark's own: a player had missed the end of the run before, and kept its port. The driver now waits for each to leave.
+
+## From the check of proofs, rebuilds, training and finals
+
+All of this ran on six cores of a shared 32-core machine, beside runs of 1,000 nodes. Nothing was ever wrong or lost. **Two fault runs failed:**
+
+| run | what failed | evidence |
+| --- | --- | --- |
+| Seed 109, now kept | Its job ended 113.6 s into the run, just after the 60 s that follow the last fault. Scores took 58 s to drain. | One hospital gave signs of life and no report for 60 s, and there was a gap of 13 s between two blocks. Another run on the same cores stood still for the same 40 s. The load was over 900, and soon afterwards each of those cores had 18 to 51 threads waiting. Sandboxes run at nice 10, and a little later one could not start within a minute. In a run of this seed with stack dumps, the hospitals that had a model to run were waiting for their sandboxes. So we take it that they were starved, but have no dump from the run that failed. It has passed twice since. |
+| Seed 19 | 14 of 55 scores were pending, and promises 7 and 20 were broken. | The whole machine stopped for ten minutes, at a load of over 2,000. The driver's progress line, which only a timer drives, stopped too, and so did three linkers. It passed when it was run again. |
+
+The earlier job that did not finish in 130 s left nothing to look at, and is still unexplained. A run now fails if that happens.
+
+The other kept seeds passed, as did 15 new ones. Of those, 11 had a training job and 4 proved inference. `make test-final` passed on four seeds.
+Each of the 26 planted bugs was caught under its own number. That for promise 10 had gone stale, and crashed the members. Some runs could not
+start or lost nodes, since the machine allowed no more processes or threads. They were started again.

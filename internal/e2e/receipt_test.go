@@ -122,6 +122,10 @@ func changeValue(value protoreflect.Value, set func(protoreflect.Value), path st
 	case protoreflect.Message:
 		changeEachField(v, path, seen)
 	case []byte:
+		if len(v) == 0 {
+			try("filled in", []byte{1})
+			return
+		}
 		for _, at := range []int{0, len(v) / 2, len(v) - 1} {
 			changed := slices.Clone(v)
 			changed[at] ^= 1

@@ -155,7 +155,7 @@ A second reader then went through every change to a test or a checker since `164
 | --- | --- |
 | The simulation's checker, seal by seal (69070a8) | Stricter, but **not independent.** The best cohort came from `cohort.Choose`, the code under test, as it always had. With a bug by which a split takes K+1 hospitals, all 202 schedules passed. Each seal is now also held to a twin of rule 6, written from its description by brute force, and to every earlier cohort. That fails 19 of them. Which patches exist is still the ledger's word, and nothing here asks for a new one. |
 | `wal_test`, removed with its log (e025979) | **No.** It showed that a start replays every message since the last block. The test of lost power asserted only the last signature and block, and nothing of a lock. It now wants each node locked as it was, and `TestARestartReplaysEveryMessageSinceTheLastBlockAndNoOther` is back in its place. Both fail if the replay is empty. |
-| The signer's tests (e025979) | The same assertions. Their helper now stores the signer's memory itself, so they no longer show that a vote is on disk before it leaves. The test of lost power shows that. |
+| The signer's tests (e025979) | The same assertions. Their shared function now stores the signer's memory itself, so they no longer show that a vote is on disk before it leaves. The test of lost power shows that. |
 | `TestAllMembersStartOnTornLogs` | Yes. The two patterns that went name files that no longer exist, and their contents are in the log that is still torn. |
 | `TestAMemberThatLostItsDiskInMidRoundEndsTheRound` | Yes. It waits for the same steps, as consensus has taken them in. Without the abstention that it guards, it still hangs. |
 | The tests of pruning and of `statedb` | Yes. They make the same assertions through new calls. `Sync` is gone, and `Archive` has its place among the writes that must outlast a loss of power. |

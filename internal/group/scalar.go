@@ -92,3 +92,15 @@ func InvertScalars(s []Scalar) {
 		product.Multiply(product, &original)
 	}
 }
+
+// AddMultiple adds k·s to sum. Its time depends on k, which must be public, and is nearly always 1 or −1.
+func AddMultiple(sum *Scalar, k int64, s *Scalar) {
+	switch k {
+	case 1:
+		sum.Add(sum, s)
+	case -1:
+		sum.Subtract(sum, s)
+	default:
+		sum.MultiplyAdd(ScalarFromInt64(k), s, sum)
+	}
+}

@@ -85,24 +85,12 @@ func (c *challenges) evaluateAt(x *group.Scalar) error {
 	for l, constraint := range s.Constraints {
 		var xGamma group.Scalar
 		xGamma.Multiply(x, &c.gamma[l])
-		addMultiple(&c.total, constraint.Total, &xGamma)
+		group.AddMultiple(&c.total, constraint.Total, &xGamma)
 		for _, term := range constraint.Terms {
-			addMultiple(&c.w[s.position(term)], term.Coefficient, &xGamma)
+			group.AddMultiple(&c.w[s.position(term)], term.Coefficient, &xGamma)
 		}
 	}
 	return nil
-}
-
-// addMultiple adds a·v to sum, for a public a, which is nearly always 1 or −1.
-func addMultiple(sum *group.Scalar, a int64, v *group.Scalar) {
-	switch a {
-	case 1:
-		sum.Add(sum, v)
-	case -1:
-		sum.Subtract(sum, v)
-	default:
-		sum.MultiplyAdd(group.ScalarFromInt64(a), v, sum)
-	}
 }
 
 // val returns Σ_t e_t Σ_c d_c v[c], over each slot t and its columns c.

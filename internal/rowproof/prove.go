@@ -72,7 +72,7 @@ func (w Witness) check(key *Key, s *Statement) error {
 	for _, c := range s.Constraints {
 		var sum group.Scalar
 		for _, term := range c.Terms {
-			addMultiple(&sum, term.Coefficient, &counts[s.position(term)])
+			group.AddMultiple(&sum, term.Coefficient, &counts[s.position(term)])
 		}
 		fits &= sum.Equal(group.ScalarFromInt64(c.Total))
 	}

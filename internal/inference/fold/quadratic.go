@@ -47,20 +47,8 @@ func (q *quadratic) weighConstraints(y, alpha *group.Scalar) {
 	q.y, q.alpha, q.kappa = scalars.Powers(y, q.run), powers[:c.Bits], make([]group.Scalar, len(c.Gates))
 	for n, products := range c.Constraints {
 		for _, p := range products {
-			addMultiple(&q.kappa[p.Gate], p.Coefficient, &powers[c.Bits+n])
+			group.AddMultiple(&q.kappa[p.Gate], p.Coefficient, &powers[c.Bits+n])
 		}
-	}
-}
-
-// addMultiple adds k·s to sum, for a public k.
-func addMultiple(sum *group.Scalar, k int64, s *group.Scalar) {
-	switch k {
-	case 1:
-		sum.Add(sum, s)
-	case -1:
-		sum.Subtract(sum, s)
-	default:
-		sum.MultiplyAdd(group.ScalarFromInt64(k), s, sum)
 	}
 }
 
@@ -125,21 +113,21 @@ func (q *quadratic) sidesAt(s []group.Scalar, theta *group.Scalar, p public) *li
 	plain, weighted := q.formsToWires(plainForms), q.formsToWires(weightedForms)
 	for a, rows := range q.rowSets {
 		for _, row := range rows {
-			addMultiple(&plain[c.Rows[row]], 1, &left[q.rowSetTerm(a)])
+			group.AddMultiple(&plain[c.Rows[row]], 1, &left[q.rowSetTerm(a)])
 		}
 		for o, wire := range c.Outcomes {
 			plain[wire].MultiplyAdd(&q.omega[a][o], &right[q.rowSetTerm(a)], &plain[wire])
 		}
 	}
-	addMultiple(&plain[c.Correct], 1, &left[q.laneTerm()])
+	group.AddMultiple(&plain[c.Correct], 1, &left[q.laneTerm()])
 
 	f := &linear{plain: q.wiresToSlots(plain), weighted: q.wiresToSlots(weighted), e: scalars.Eq(s[split:])}
 	f.ey = scalars.Times(f.e, q.y)
 	for j := range c.Bits {
 		weight := scalars.Product(&q.alpha[j], &right[j])
-		addMultiple(&f.plain[q.slots+j], 1, &left[j])
-		addMultiple(&f.weighted[q.slots+j], 1, weight)
-		addMultiple(&weighted[circuit.One], -1, weight)
+		group.AddMultiple(&f.plain[q.slots+j], 1, &left[j])
+		group.AddMultiple(&f.weighted[q.slots+j], 1, weight)
+		group.AddMultiple(&weighted[circuit.One], -1, weight)
 	}
 	f.known = *scalars.Dot(
 		[]group.Scalar{plain[circuit.One], weighted[circuit.One], right[q.laneTerm()]},
@@ -155,7 +143,7 @@ func (q *quadratic) formsToWires(multiples []group.Scalar) []group.Scalar {
 			continue
 		}
 		for _, term := range form {
-			addMultiple(&wires[term.Wire], term.Coefficient, &multiples[n])
+			group.AddMultiple(&wires[term.Wire], term.Coefficient, &multiples[n])
 		}
 	}
 	return wires

@@ -215,11 +215,18 @@ func (c *Consortium) layOutMember(plan Plan, index int, n *Node) error {
 	return cfg.Write(n.Config())
 }
 
+// crowd is the most hospitals that may each use every core. Beyond it, their threads and sandboxes
+// would use up the 32,768 process ids that Linux has by default.
+const crowd = 100
+
 func (c *Consortium) layOutHospital(plan Plan, index int, n *Node) error {
 	if err := newParty(n.Folder, n.Name, (*identity.Key).Card); err != nil {
 		return err
 	}
 	cfg := &hospital.Config{Name: n.Name, Key: identity.KeyPath("", n.Name), Trust: trustFile, Data: dataFolder, Monitor: monitorAddress}
+	if len(plan.Hospitals) > crowd && !c.elsewhere {
+		cfg.Cores = 1
+	}
 	folder := n.Folder
 	if c.elsewhere {
 		folder = ""

@@ -54,7 +54,7 @@ func (api hospitalAPI) Lodge(ctx context.Context, request *wire.LodgeRequest) (*
 			return nil, wire.Refuse(wire.Reason_REASON_BAD_PROOF, "the columns: %v", err)
 		}
 	}
-	if err := api.keepLodged(request.Columns, request.LastDay); err != nil {
+	if err := api.limits.newPacks.Do(ctx, string(e.Key), func() error { return api.keepLodged(request.Columns, request.LastDay) }); err != nil {
 		return nil, err
 	}
 	return &wire.Endorsement{Member: api.replica.Self(), Signature: ed25519.Sign(api.key.Signer(), ledger.HolderDigest(api.trust.ID, spec.Name, e, request.LastDay))}, nil

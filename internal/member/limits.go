@@ -23,6 +23,9 @@ type limits struct {
 
 	cores *fair.Turns // for the public's requests, which leave half of the machine to the main job
 
+	// newPacks is for columns. Each has a file of its own, and holds a thread while that is synced.
+	newPacks *fair.Turns
+
 	// Each of these is by the key that signed the thing, whoever brings it.
 	models      *fair.Rates // that a team makes this member store
 	posts       *fair.Rates // entries by members and organisers
@@ -43,6 +46,8 @@ func newLimits(members int) *limits {
 		memory:          fair.NewPool(336<<20 + streams),
 		strangersMemory: fair.NewPool(256 << 20),
 		cores:           fair.NewTurns(max(cores/2, 2)),
+
+		newPacks: fair.NewTurns(16),
 
 		models:      fair.NewRates(1.0/60, 3*ledger.DailyQuota),
 		posts:       fair.NewRates(50, 2000),

@@ -89,7 +89,7 @@ func (p *Pool) startFirst() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.idle = time.AfterFunc(p.options.IdleTimeout, p.release)
-	return p.fill(p.options.Warm)
+	return p.fill(1) // the first run brings the others
 }
 
 // Run returns the model's prediction for each record, using up to so many

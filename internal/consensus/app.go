@@ -21,6 +21,7 @@ const refused = 1
 // app presents a Machine to CometBFT.
 type app struct {
 	abci.BaseApplication
+	*packer
 	machine Machine
 	signer  *Signer
 	// ordered is told of each block's entries.
@@ -33,7 +34,7 @@ type app struct {
 }
 
 func newApp(machine Machine, fail func(error)) *app {
-	return &app{machine: machine, fail: fail, expected: map[[sha256.Size]byte]int{}}
+	return &app{packer: newPacker(len(machine.Roster().Members)), machine: machine, fail: fail, expected: map[[sha256.Size]byte]int{}}
 }
 
 func (a *app) links() map[p2p.ID]string {
@@ -87,12 +88,12 @@ func (a *app) CheckTx(_ context.Context, req *abci.RequestCheckTx) (*abci.Respon
 }
 
 func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	return &abci.ResponsePrepareProposal{Txs: pack(req.Txs)}, nil
+	return &abci.ResponsePrepareProposal{Txs: a.pack(req.Txs)}, nil
 }
 
 // ProcessProposal looks at no entry, so that checking proofs and fetching bodies never hold up a vote.
 func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
-	_, err := unpack(req.Txs)
+	_, err := a.unpack(req.Txs)
 	// Left to the signer, a block that it must refuse would get no vote at all, and the round might never end.
 	if err != nil || a.signer.lockedAgainst(req.Height, req.Hash) {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
@@ -101,7 +102,7 @@ func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposa
 }
 
 func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
-	entries, err := unpack(req.Txs)
+	entries, err := a.unpack(req.Txs)
 	if err != nil {
 		a.fail(err)
 		return nil, err

@@ -185,7 +185,7 @@ func genesis(trust *identity.Trust) (*types.GenesisDoc, error) {
 		GenesisTime:     time.UnixMilli(trust.Genesis.FoundedMs).UTC(),
 		ConsensusParams: types.DefaultConsensusParams(),
 	}
-	doc.ConsensusParams.Block.MaxBytes = maxBlockBytes
+	doc.ConsensusParams.Block.MaxBytes = int64(blockBytes(len(trust.Genesis.Members)))
 	// No block carries CometBFT's evidence of double signing: it is checked against the block
 	// that it is about, and a member that started from a snapshot would stop for lack of that block.
 	doc.ConsensusParams.Evidence = types.EvidenceParams{MaxAgeNumBlocks: evidenceBlocks, MaxAgeDuration: time.Millisecond}

@@ -18,9 +18,9 @@ func TestAPackHoldsWhatFits(t *testing.T) {
 		large = append(large, entry)
 	}
 	small := slices.Repeat([][]byte{{1}}, 2*maxBlockEntries)
-	for want, entries := range map[int][][]byte{0: nil, maxEntryBytes / ledger.MaxEntryBytes: large, maxBlockEntries: small} {
-		packed := pack(entries)
-		got, err := unpack(packed)
+	for want, entries := range map[int][][]byte{0: nil, newPacker(12).maxEntryBytes / ledger.MaxEntryBytes: large, maxBlockEntries: small} {
+		packed := newPacker(12).pack(entries)
+		got, err := newPacker(12).unpack(packed)
 		if err != nil || !slices.EqualFunc(got, entries[:want], bytes.Equal) || len(slices.Concat(packed...)) > maxBlockBytes*7/8 {
 			t.Errorf("got %d entries, want %d: %v", len(got), want, err)
 		}
@@ -29,7 +29,7 @@ func TestAPackHoldsWhatFits(t *testing.T) {
 
 func TestUnpackRefuses(t *testing.T) {
 	raw := func(entries ...[]byte) []byte {
-		return packer.EncodeAll(wire.Encode(&wire.Block{Entries: entries}), nil)
+		return newPacker(12).encoder.EncodeAll(wire.Encode(&wire.Block{Entries: entries}), nil)
 	}
 	for flaw, transactions := range map[string][][]byte{
 		"junk":             {[]byte("junk")},
@@ -37,7 +37,7 @@ func TestUnpackRefuses(t *testing.T) {
 		"a bomb":           {raw(make([]byte, 64<<20))},
 		"too many entries": {raw(slices.Repeat([][]byte{{1}}, maxBlockEntries+1)...)},
 	} {
-		if _, err := unpack(transactions); err == nil {
+		if _, err := newPacker(12).unpack(transactions); err == nil {
 			t.Errorf("%s passed", flaw)
 		}
 	}

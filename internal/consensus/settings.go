@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	maxBlockBytes = 2 << 20
+	maxBlockBytes = 2 << 20 // for fewer than 50 members: see blockBytes
 	// maxBlockEntries bounds the signatures that a lying proposer can make everyone check.
 	maxBlockEntries = 1024
 
@@ -26,6 +26,9 @@ const (
 
 	shortestBlock = 150 * time.Millisecond
 )
+
+// blockBytes bounds a block. Every member vouches for every report, so a score's entries grow with their number.
+func blockBytes(members int) int { return maxBlockBytes * min(max(members/25, 1), 4) }
 
 // Crowding is the unit by which members slow whatever they send to all the others, since that traffic
 // grows with the square of their number. It is nothing for 12 members, and 88 ms for 100.
@@ -72,7 +75,7 @@ func newSettings(c Config) (*config.Config, error) {
 	crowding := Crowding(len(c.Trust.Genesis.Members))
 	s.P2P.FlushThrottleTimeout += crowding / 8
 	s.Consensus.TimeoutCommit += 4 * crowding
-	s.Consensus.TimeoutPropose += 16 * crowding
+	s.Consensus.TimeoutPropose += 32 * crowding
 
 	if err := os.MkdirAll(filepath.Dir(s.P2P.AddrBookFile()), 0o700); err != nil {
 		return nil, err

@@ -156,7 +156,9 @@ func (j *job) deliver(ctx context.Context, body []byte) error {
 		if delivered(); err != nil {
 			return err
 		}
-		if !wait.For(ctx, backoff(rounds, 4*time.Second, 15*time.Second)) {
+		// Many members take longer to count a report, and each round costs a copy for every one.
+		first := max(4*time.Second, time.Duration(len(j.members))*150*time.Millisecond)
+		if !wait.For(ctx, backoff(rounds, first, max(15*time.Second, 2*first))) {
 			return ctx.Err()
 		}
 		if d, _ := j.duties.get(); d.owed[j.form.Tally.Number] == nil {

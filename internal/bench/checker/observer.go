@@ -133,12 +133,13 @@ func (o *observer) readNewestReceipt(ctx context.Context, _ *rand.Rand) {
 		return
 	}
 	if c := o.readTally(ctx, number); c.answered() && c.Tally.GetResult() != nil && !isRound(c.Tally) {
-		o.readReceipt(ctx, c.Tally)
+		o.readReceipt(ctx, c.Tally, func() {})
 	}
 }
 
 // readReceipt returns the receipt of a published tally, if the member gives a good one.
-func (o *observer) readReceipt(ctx context.Context, of *wire.Tally) *wire.Receipt {
+// If the member answers, it calls arrived before it looks at the receipt.
+func (o *observer) readReceipt(ctx context.Context, of *wire.Tally, arrived func()) *wire.Receipt {
 	r, data := new(wire.Receipt), []byte(nil)
 	ask := func(ctx context.Context) (*wire.Witness, error) {
 		body, err := o.api.GetReceipt(ctx, &wire.ReceiptRequest{Submission: of.Id, MinHeight: of.Result.GetAt().GetHeight()})
@@ -148,6 +149,7 @@ func (o *observer) readReceipt(ctx context.Context, of *wire.Tally) *wire.Receip
 		return r.Witness, err
 	}
 	c := o.call(ctx, Call{Kind: Receipt, Number: of.Number}, ask, func(c *Call, s *state) {
+		arrived()
 		if c.Tally = s.tally(of.Number); s.err == nil {
 			s.err = o.checkReceipt(r, c.Tally, data)
 		}

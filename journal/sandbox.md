@@ -93,6 +93,23 @@ of the address space, so a model that learnt an address in one run could use it 
 
 [What a report costs](report-cost.md) takes this further.
 
+## Making way, but not for ever
+
+The forker and its children used to run at nice 10, so that a hospital's own messages [go first](rush.md). Beside 40 busy threads on
+a core, that is a four-hundredth of it. A run of a few milliseconds then took up to 4.5 s, and 17 s if those threads were another
+login's and slept now and then. All the while the hospital said that it was working, so every score waited. [bugs.md](bugs.md) has the fault run.
+
+| option | why not |
+| --- | --- |
+| The usual priority always | It gives up what the rush and [overload](overload.md) gained. |
+| Raise a starved child's priority | Only root may. |
+| A shorter timeout, and try again | The next child starves too, and a heavy model would never finish. |
+| **Repeat a starved run in a child that never lowered its own** | Chosen. |
+
+The forker now keeps the hospital's priority, and each copy lowers its own if it is told to. One that has had less than a hundredth of a
+core for a second is given up, and for the next minute no child is told to. Nothing waits for the one that was killed, since even its end needs a core.
+We first allowed 3 s, which would still let every run take nearly that long. A model that sleeps can buy the usual priority, and nothing else.
+
 ## Known limits
 
 - A child that a model has taken over can still hang or exit, and its running time is visible.

@@ -41,10 +41,10 @@ static void warm_up(const char *library, const char *model, size_t size) {
 }
 
 // receive_socket returns the next copy's end of its socket, or -1 once the parent has gone.
-static int receive_socket(void) {
-	char byte;
+// With it comes how much lower than the forker's that copy's priority is to be.
+static int receive_socket(unsigned char *lower) {
 	union { struct cmsghdr header; char space[CMSG_SPACE(sizeof(int))]; } control;
-	struct iovec data = {&byte, 1};
+	struct iovec data = {lower, 1};
 	struct msghdr message = {.msg_iov = &data, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = sizeof control};
 	int fd = -1;
 	if (recvmsg(PARENT_FD, &message, 0) == 1 && CMSG_FIRSTHDR(&message)) memcpy(&fd, CMSG_DATA(&control.header), sizeof fd);
@@ -66,15 +66,15 @@ __attribute__((constructor)) static void serve_copies(int argc, char **argv) {
 	ssize_t size = recv(PARENT_FD, model, sizeof model, 0);
 	if (size > 0) warm_up(argv[1], model, size);
 
-	// A model makes way for the hospital's signs of life and deliveries, and for whatever else runs here.
-	if (nice(10) < 0) {}
-
-	for (int fd; (fd = receive_socket()) >= 0; close(fd)) {
+	unsigned char lower;
+	for (int fd; (fd = receive_socket(&lower)) >= 0; close(fd)) {
 		// With CLONE_PARENT the copy is the hospital's own child, to kill, reap and account for.
 		int32_t pid = syscall(SYS_clone, CLONE_PARENT | SIGCHLD, 0, 0, 0, 0);
 		if (pid == 0) {
 			// This also closes the copy's way to ask for more copies.
 			if (dup2(fd, PARENT_FD) < 0 || close(fd) || prctl(PR_SET_PDEATHSIG, SIGKILL)) _exit(1);
+			// Go has no threads yet, so all of them inherit this.
+			if (nice(lower) < 0) {}
 			return;
 		}
 		if (send(PARENT_FD, &pid, sizeof pid, 0) < 0) break;

@@ -79,9 +79,9 @@ func startForker(ctx context.Context, running *sync.WaitGroup, library string, s
 }
 
 // fork makes a child whose socket to its parent is theirs.
-func (f *forker) fork(theirs *os.File) (*os.Process, error) {
+func (f *forker) fork(theirs *os.File, at priority) (*os.Process, error) {
 	f.control.SetDeadline(time.Now().Add(forkTimeout))
-	if err := sendDescriptor(f.control, theirs); err != nil {
+	if err := sendDescriptor(f.control, theirs, byte(at)); err != nil {
 		return nil, err
 	}
 	var pid int32

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/model"
 	"github.com/tallyboard/tallyboard/internal/onnx"
@@ -36,6 +37,8 @@ type job struct {
 	Threads int
 
 	memoryBytes uint64 // how far the child may grow
+	// patience is how long a child of low priority may starve before it is given up. With 0, it never is.
+	patience time.Duration
 }
 
 func newJob(m *model.Model, features *Features, cores int) (*job, error) {

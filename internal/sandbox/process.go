@@ -12,32 +12,33 @@ import (
 )
 
 // A process is the parent's hold on one child. One goroutine uses it at a time,
-// except that any may call kill.
+// except that any may call kill, discard and cpuTime.
 type process struct {
-	os     *os.Process
-	socket *os.File
-	kill   func()
-	exited chan struct{} // closed once state is set
-	state  *os.ProcessState
-	ready  bool
+	os       *os.Process
+	priority priority
+	socket   *os.File
+	kill     func()
+	exited   chan struct{} // closed once state is set
+	state    *os.ProcessState
+	ready    bool
 }
 
 // startProcess returns without waiting for the child to be ready. The child is
 // killed when ctx ends, and counts in running until it has been reaped.
-func startProcess(ctx context.Context, running *sync.WaitGroup, from *forker) (*process, error) {
+func startProcess(ctx context.Context, running *sync.WaitGroup, from *forker, at priority) (*process, error) {
 	ours, theirs, err := socketPair(unix.SOCK_STREAM)
 	if err != nil {
 		return nil, err
 	}
 	defer theirs.Close()
-	child, err := from.fork(theirs)
+	child, err := from.fork(theirs, at)
 	if err != nil {
 		ours.Close()
 		return nil, fmt.Errorf("starting a child: %w", err)
 	}
 	ctx, kill := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { child.Kill() })
-	p := &process{os: child, socket: ours, kill: kill, exited: make(chan struct{})}
+	p := &process{os: child, priority: at, socket: ours, kill: kill, exited: make(chan struct{})}
 	running.Go(func() {
 		defer close(p.exited)
 		p.state, _ = child.Wait() // it is this process's child, and nobody else waits for it

@@ -50,7 +50,7 @@ func sendJob(child *os.File, j *job, features *Features) error {
 	if err != nil {
 		return err
 	}
-	if err := sendDescriptor(child, features.file); err != nil {
+	if err := sendDescriptor(child, features.file, 0); err != nil {
 		return err
 	}
 	if err := writeFrame(child, header); err != nil {
@@ -85,14 +85,14 @@ func receiveJob(parent *os.File) (*job, []float32, error) {
 }
 
 // sendDescriptor never has to wait, since the socket holds at most one small message.
-func sendDescriptor(socket, file *os.File) error {
+func sendDescriptor(socket, file *os.File, message byte) error {
 	raw, err := socket.SyscallConn()
 	if err != nil {
 		return err
 	}
 	var errSend error
 	err = raw.Control(func(fd uintptr) {
-		errSend = unix.Sendmsg(int(fd), []byte{0}, unix.UnixRights(int(file.Fd())), nil, unix.MSG_NOSIGNAL)
+		errSend = unix.Sendmsg(int(fd), []byte{message}, unix.UnixRights(int(file.Fd())), nil, unix.MSG_NOSIGNAL)
 	})
 	return errors.Join(err, errSend)
 }

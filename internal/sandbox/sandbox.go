@@ -52,10 +52,11 @@ type Pool struct {
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
-	mu     sync.Mutex // held to start a child, so that none starts after Close
-	forker *forker    // nil when the pool is idle
-	warm   []*process
-	idle   *time.Timer
+	mu      sync.Mutex // held to start a child, so that none starts after Close
+	forker  *forker    // nil when the pool is idle
+	warm    []*process
+	idle    *time.Timer
+	starved time.Time // when a run last did
 }
 
 // NewPool checks that models can be run here, by running a trivial one in a
@@ -104,7 +105,13 @@ func (p *Pool) Run(ctx context.Context, m *model.Model, features *Features, core
 	if err != nil {
 		return nil, err
 	}
-	return p.run(ctx, j, features)
+	j.patience = patience
+	for {
+		if predictions, err := p.run(ctx, j, features); !errors.Is(err, errStarved) {
+			return predictions, err
+		}
+		p.insist()
+	}
 }
 
 func (p *Pool) run(ctx context.Context, j *job, features *Features) (*Predictions, error) {
@@ -119,8 +126,7 @@ func (p *Pool) run(ctx context.Context, j *job, features *Features) (*Prediction
 	defer refilling.Wait()
 	refilling.Go(p.refill)
 	defer child.discard()
-	defer context.AfterFunc(ctx, child.kill)()
-	predictions, err := child.run(j, features)
+	predictions, err := child.watchRun(ctx, j, features)
 	if err != nil {
 		return nil, fmt.Errorf("sandbox: %w", cmp.Or(ctx.Err(), err))
 	}
@@ -160,6 +166,12 @@ func (p *Pool) pop() *process {
 	return child
 }
 
+func (p *Pool) dropWarm() {
+	for len(p.warm) > 0 {
+		p.pop().discard()
+	}
+}
+
 func (p *Pool) fill(count int) error {
 	for len(p.warm) < count {
 		child, err := p.start()
@@ -173,7 +185,7 @@ func (p *Pool) fill(count int) error {
 
 func (p *Pool) start() (child *process, err error) {
 	if p.forker != nil {
-		if child, err = startProcess(p.ctx, &p.running, p.forker); err == nil {
+		if child, err = startProcess(p.ctx, &p.running, p.forker, p.priority()); err == nil {
 			return child, nil
 		}
 		p.forker.discard() // it may have been killed
@@ -181,7 +193,7 @@ func (p *Pool) start() (child *process, err error) {
 	if p.forker, err = p.testedForker(); err != nil {
 		return nil, err
 	}
-	return startProcess(p.ctx, &p.running, p.forker)
+	return startProcess(p.ctx, &p.running, p.forker, p.priority())
 }
 
 func (p *Pool) testedForker() (*forker, error) {
@@ -193,7 +205,7 @@ func (p *Pool) testedForker() (*forker, error) {
 	if err != nil {
 		return nil, err
 	}
-	child, err := startProcess(p.ctx, &p.running, f)
+	child, err := startProcess(p.ctx, &p.running, f, usual)
 	if err == nil {
 		defer time.AfterFunc(forkTimeout, child.kill).Stop()
 		err = selfTest(child, trial)
@@ -210,9 +222,7 @@ func (p *Pool) release() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.idle.Stop()
-	for len(p.warm) > 0 {
-		p.pop().discard()
-	}
+	p.dropWarm()
 	if p.forker != nil {
 		p.forker.discard()
 		p.forker = nil

@@ -95,6 +95,7 @@ func (c *cluster) launchFinal(public, blind *task) (teams []*entrant) {
 	file := public.file
 	file.Closes, file.Final = &challenge.Time{Time: time.Now().Add(rushLength + max(15*time.Second, 8*time.Since(began)))}, true
 	file.Silence, file.Stall, file.FinalPatience = "3s", "10s", finalPatience.String()
+	file.Subgroups = []challenge.Grouping{{Column: "b", Cuts: []float32{0}}}
 	c.admitFile(file)
 	c.restart(c.Hospitals...)
 	c.awaitFinal(func(f *client.Final) bool { return len(f.Panel.Seats) == len(c.Hospitals) })
@@ -179,7 +180,7 @@ func (e *entrant) check(c *cluster, final *client.Final, blind *task, closes tim
 		if sent = max(sent, tally); !s.Saved.Before(closes) {
 			c.t.Errorf("tally %d was saved at %v, and the close was at %v", tally, s.Saved, closes)
 		}
-		c.score(submission{s.model, s.ID, tally})
+		c.checkSubgroups(s.model, c.score(submission{s.model, s.ID, tally}).Score)
 	}
 	for _, id := range e.refused {
 		if status, err := c.Client.Status(c.ctx, id); wire.ReasonOf(err) != wire.Reason_REASON_NOT_FOUND {
@@ -198,7 +199,9 @@ func (e *entrant) check(c *cluster, final *client.Final, blind *task, closes tim
 	}
 	s := e.saved[sent]
 	finalist := submission{blind.linear(s.linear), ledger.FinalistID(s.ID), final.Tallies[slices.Index(final.Teams, e.Name)]}
-	if score := c.score(finalist).Score; score.Entered != sent || len(score.Hospitals) != len(final.Cohort) || score.Saved.Before(closes) {
+	score := c.score(finalist).Score
+	c.checkSubgroups(finalist.model, score)
+	if score.Entered != sent || len(score.Hospitals) != len(final.Cohort) || score.Saved.Before(closes) {
 		c.t.Errorf("%s sent tally %d to the final, and has the score %+v", e.Name, sent, score)
 	}
 }

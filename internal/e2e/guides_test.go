@@ -97,9 +97,8 @@ func TestGuides(t *testing.T) {
 	<-members[1].node.done
 	g.expect("member#Replace a member 3", first, `east`)
 
-	g.run("team#Backup and recovery", team)
-	g.expect("team#Backup and recovery 2", team, `quorum`)
-	g.run("team#Backup and recovery 3", team)
+	g.expect("team#Backup and recovery", team, `quorum`)
+	g.run("team#Backup and recovery 2", team)
 	g.send(filepath.Join(team.dir, "new", "owls.card"))
 	g.run("member#Revoke a key", first.saying("riverside", "h2"), members[2].saying("riverside", "h2"))
 	g.expect("team#Submit a file 2", team, `team +owls`)

@@ -9,6 +9,7 @@ Figures are those of the day on which an entry was written. Start with the first
 | [baseline.md](baseline.md) | the first commit that did that job, and its figures |
 | [rush.md](rush.md) | the deadline rush, from the baseline onward |
 | [width.md](width.md) | what broke with 988 hospitals and with 100 members, short receipts, and what 10,000 would need |
+| [desk.md](desk.md) | the tail on one machine: pushing votes, and two changes that gained nothing |
 | [overload.md](overload.md) | why more work than cores brought scoring to a stop, and what holds it steady |
 
 | cryptography | |

@@ -86,4 +86,4 @@ Then five submissions a second for 80 s, on the same cores, which passes the bou
 - Each block, and each review, still goes through the numbers that hospitals owe. That is 40 numbers for each tally, and the bounds limit it.
 - With nothing to score, twelve members and 100 reads a second used 1.8 of 4 cores. The profile is mostly waking and sleeping:
   CometBFT polls twice for each peer every 15 ms, and a read that shares no poll costs 22 messages. Sending one's own votes and
-  proposals at once would let the polling be slow. We have not tried it.
+  proposals at once would let the polling be slow. [desk.md](desk.md) tries that.

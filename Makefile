@@ -67,7 +67,7 @@ test-portable:
 
 # These build the binary themselves, so go test cannot tell when its cached result is stale.
 # One of them runs a consortium that is built with -race. Each has its own time limit,
-# and together they take nine minutes on two busy cores.
+# and together they take eleven minutes on two busy cores.
 .PHONY: test-e2e
 test-e2e: runtime venv checker browser
 	go test -count=1 -timeout 30m ./internal/e2e

@@ -167,6 +167,17 @@ A second reader then went through every change to a test or a checker since `164
 | The twin's sets may not overlap (8727c6d) | Yes, says the twin's author, whose mistake it was. It asked for a cohort that rule 6 forbids, and still tries every cover that is allowed. |
 | Tests that turn inference off | Yes. They compare with floating point, and ran without proofs before. |
 
+A third reader took the second's own changes, and the last one after them. These verdicts are from reading.
+
+| change | as strict as before? |
+| --- | --- |
+| Promise 20 (a0084bd) | Stricter. A team that never got its receipt now waits until the run's end, where its score's publication counted. The limits are the same. |
+| Promise 14, for rounds (a0084bd) | Stricter. Rounds were exempt, and now only those of a job that some hospital stays out of are. |
+| Promises 23 to 26 (a0084bd, 57d195a) | They only add. The code of 7 was divided for them, with the same spans and limits. 26 allows 2 s a round beyond the minute, and a run may stop sooner, so a job that is just late fails the run as "never trained" and breaks no promise. Seed 109 did that. |
+| The twin of rule 6 (3f55646, 8727c6d) | Stricter, since the comparison with `cohort.Choose` is still made. The correction drops only cohorts that leave out two overlapping sets, which would expose the seats that they share. |
+| `checkLock`, in the test of lost power (fac2c33) | It only adds. It compares the lock's round and not its block, and says nothing of a node that has left that height. |
+| Promise 19's last receipts (2a4fe3b), changed after [a failed run](width.md) | Yes for each member: the same receipts, one at a time, with 10 s a call and 60 s in all. A bad one now fails, where it was asked for again. It is **easier in two ways** that concern the checker's machine: its own verifying no longer uses up the minute, and with over 16 members only 16 send at once. That the checker was the cause of the failure is inferred. |
+
 Three planted bugs had gone stale. Those for promises 1 and 11 no longer applied. The one for promise 5, which counts a report on one
 vouch, was not caught. A quorum's vouches can land in the block of the seal, and then nothing is wrong on the ledger, which we take to be the
 cause. Now the other members do not vouch at once, as in the bugs for promises 1 and 8. The checker and the workload are unchanged, and all three are caught.

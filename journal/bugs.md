@@ -206,7 +206,7 @@ All of this ran on six cores of a shared 32-core machine, beside runs of 1,000 n
 
 | run | what failed | evidence |
 | --- | --- | --- |
-| Seed 109, now kept | Its job ended 113.6 s into the run, just after the 60 s that follow the last fault. Scores took 58 s to drain. | One hospital gave signs of life and no report for 60 s, and there was a gap of 13 s between two blocks. Another run on the same cores stood still for the same 40 s. The load was over 900, and soon afterwards each of those cores had 18 to 51 threads waiting. Sandboxes run at nice 10, and a little later one could not start within a minute. In a run of this seed with stack dumps, the hospitals that had a model to run were waiting for their sandboxes. So we take it that they were starved, but have no dump from the run that failed. It has passed twice since. |
+| Seed 109, now kept | Its job ended 113.6 s into the run, just after the 60 s that follow the last fault. Scores took 58 s to drain. | One hospital gave signs of life and no report for 60 s, and there was a gap of 13 s between two blocks. Another run on the same cores stood still for the same 40 s. The load was over 900, and soon afterwards each of those cores had 18 to 51 threads waiting. Sandboxes run at nice 10, and a little later one could not start within a minute. In a run of this seed with stack dumps, the hospitals that had a model to run were waiting for their sandboxes. So we take it that they were starved, but have no dump from the run that failed. It passed twice more, and is taken up [below](#seed-109-and-the-last-check). |
 | Seed 19 | 14 of 55 scores were pending, and promises 7 and 20 were broken. | The whole machine stopped for ten minutes, at a load of over 2,000. The driver's progress line, which only a timer drives, stopped too, and so did three linkers. It passed when it was run again. |
 
 The earlier job that did not finish in 130 s left nothing to look at, and is still unexplained. A run now fails if that happens.
@@ -214,3 +214,44 @@ The earlier job that did not finish in 130 s left nothing to look at, and is sti
 The other kept seeds passed, as did 15 new ones. Of those, 11 had a training job and 4 proved inference. `make test-final` passed on four seeds.
 Each of the 26 planted bugs was caught under its own number. That for promise 10 had gone stale, and crashed the members. Some runs could not
 start or lost nodes, since the machine allowed no more processes or threads. They were started again.
+
+## Seed 109, and the last check
+
+The failed run's ledger and folders had been kept. They show at least six hospitals stopping together, about 48 s in, and going on after 15, 40 or 60 s,
+with no warning in the logs that we read. Meanwhile blocks came four a second for over 10 s, and one of the six delivered a proved model, which needs no sandbox.
+Each hospital had one core, so one stuck run held up all its work, and the round of training too.
+
+**The cause** is that sandboxes and their forker ran at nice 10, with no floor. We started 120 threads that spin and nap, on the run's three cores, from 5 s on:
+
+| code | scored, of 55 | drained after the last fault | the job |
+| --- | --- | --- | --- |
+| before, twice | **43 and 32; promise 20 broken** | never | not done |
+| a starved run is repeated at the usual priority, after 3 s, twice | all | 23 and 40 s | done |
+| after 1 s, as it is now, twice | all | 34 and 38 s | done |
+
+Before, children waited 2 to 5 s for a core in order to run for 10 ms. [sandbox.md](sandbox.md#making-way-but-not-for-ever) has the fix.
+`TestARunThatGetsNoCoreIsRepeatedAtTheUsualPriority` failed first.
+
+That is the same weakness, and not quite the same run. Ours was slow throughout, and we never saw one hospital stand still for a whole minute.
+That minute is also the time for which a hospital waits for its forker, without a word, before it starts another, and even a finished run waited with it.
+The forker no longer has a low priority. We read the sandbox's and the hospital's other waits, and found no lost wake-up.
+
+Our first three tries, with such threads only from 35 s on, passed before the fix, since little work was left by then. The one that we repeated
+after it drained in 19 s, where it had taken none. Members still check proofs at nice 8, with no floor, which was not enough to fail these runs.
+
+All of the following ran at `09f4d52`, on a shared 32-core machine. **Nothing failed,** and nothing was run twice.
+
+| runs | cores | longest drain |
+| --- | --- | --- |
+| The kept seeds: 13, 16, 17, 18, 19 and 109 | 6, two runs at a time | 1 s |
+| Seeds 16 and 19, with [each sync delayed by 200 ms](slow-members.md#making-it-happen-on-purpose) | 6 | 10 and 22 s |
+| 40 fresh seeds, of which 20 had a training job and 19 proved inference | 6 to 8, two or three at a time | 12 s |
+| `churn.json`, seed 9, since the fix changes who goes first under [overload](overload.md): 459 of 459 scored, with a p99 of 25 s | 8 | 4 s |
+| `make test-final`, seed 216821739 | 6, beside two runs | |
+
+Subgroups had never met faults. `make test-final` now has them, and counts them again in the clear for every score and finalist. It also passed on seed 4101, just before that commit.
+
+The fresh seeds were 1316028776, 3914752227, 4258885520, 137488703, 2392287664, 2634613719, 3539788085, 545163358, 393218933, 2753570057,
+4201654383, 523238533, 2876245187, 3588151140, 3791331020, 2711767753, 1349996327, 934660519, 2434818043, 2457021969, 2457080489,
+3547750285, 4089907540, 3790363904, 2022575451, 2687909032, 805805131, 234901876, 1933964790, 3614235884, 2536130631, 2090070168,
+1262830790, 680864798, 426025823, 303600693, 1145514620, 3746335948, 608389465 and 3010853590.

@@ -255,3 +255,8 @@ The fresh seeds were 1316028776, 3914752227, 4258885520, 137488703, 2392287664, 
 4201654383, 523238533, 2876245187, 3588151140, 3791331020, 2711767753, 1349996327, 934660519, 2434818043, 2457021969, 2457080489,
 3547750285, 4089907540, 3790363904, 2022575451, 2687909032, 805805131, 234901876, 1933964790, 3614235884, 2536130631, 2090070168,
 1262830790, 680864798, 426025823, 303600693, 1145514620, 3746335948, 608389465 and 3010853590.
+
+On that same code, at `9c75cb3`, 23 virtual machines took 350 submissions from another new seed through the real partitions and losses of
+power described above, this time with all twelve members losing power in one step. Nothing was wrong, lost or broken, every score covered
+all 40 hospitals, and the longest wait was 15 s. Another 44 fresh seeds passed, each on 8 cores of its own, and the slowest drained in 15 s.
+`desk-faults.json` passed, and drained in 23 s. Someone else read the subgroups' change to `make test-final`: it only adds assertions.

@@ -61,6 +61,10 @@ In the next whole rush, fetching took 28 ms at the median and 0.39 s at the p99,
 one run, which also had [fewer syncs](syncs.md), and the change in the whole wait is within what runs differ by. The tail is now in being
 saved (1.3 s) and sealed (1.2 s).
 
+A later run, with [votes pushed to peers](desk.md) and [receipts checked on several cores](width.md), had a median of 1.3 s and a p99 of 2.1 s.
+Each of the three entries was ordered 0.12 to 0.19 s sooner. Its machines were also faster, by 1.7 times at scoring in the clear, and we
+have not told the two causes apart. The next section is from before all this.
+
 ## What stands in the way of 3 s
 
 With almost no load a score takes 1.9 s at 80 ms. Three entries are ordered in a row, each in a block and a half on average, and

@@ -48,7 +48,8 @@ by waiting a tenth of a second. We reckoned all polls at under 1% of the machine
 The order of work was the wrong suspect, and the margin is thin because the cores are nearly full:
 
 - **The seed matters.** With the file's own seed the p99 was 3.6 to 7.2 s in nine runs of three earlier commits. With seed 417 it is
-  2.3 to 2.7 s. We have not run today's code with the file's seed, so we cannot say how much of that is the code.
+  2.3 to 2.7 s. At `9c75cb3` the file's seed gave 4.30, 3.20 and 3.27 s, alternating with 4.79, 4.32 and 3.75 s at `164fc02`. The run that
+  missed had lost 27 core-seconds to the host, and the other two 6 and 2.
 - **So does the host.** Both runs above 5 s lost about 205 core-seconds to other tenants. The one that lost 6 had 3.9 s.
 - A run at the largest hospital takes 280 ms of a wait, and one at a small hospital 70. Hospitals do not share a machine in real use.
 - The largest known savings each cost something else: square roots sent beside a report ([arithmetic.md](arithmetic.md)), a second

@@ -240,7 +240,8 @@ func (w *Watcher) askEveryone(ctx context.Context, l *Ledger) map[uint64]*wire.R
 	ctx, cancel := context.WithTimeout(ctx, comeBack)
 	defer cancel()
 	published := slices.DeleteFunc(l.submissions(), func(t *wire.Tally) bool { return t.Result == nil })
-	receipts := newLastReceipts()
+	var mu sync.Mutex
+	receipts := map[uint64]*wire.Receipt{}
 	var asking sync.WaitGroup
 	for i, o := range w.observers {
 		must := func(what string, try func(*observer) error) {
@@ -261,11 +262,18 @@ func (w *Watcher) askEveryone(ctx context.Context, l *Ledger) map[uint64]*wire.R
 			for _, place := range slices.Compact([]int{0, i * len(published) / len(w.observers), len(published) - 1}) {
 				t := published[place]
 				must(fmt.Sprint("receipt of tally ", t.Number), func(o *observer) error {
-					return receipts.fetch(ctx, o, t)
+					r := o.readReceipt(ctx, t)
+					if r == nil {
+						return errors.New("it gives none that is good")
+					}
+					mu.Lock()
+					defer mu.Unlock()
+					receipts[t.Number] = r
+					return nil
 				})
 			}
 		})
 	}
 	asking.Wait()
-	return receipts.check()
+	return receipts
 }

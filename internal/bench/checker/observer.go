@@ -133,13 +133,12 @@ func (o *observer) readNewestReceipt(ctx context.Context, _ *rand.Rand) {
 		return
 	}
 	if c := o.readTally(ctx, number); c.answered() && c.Tally.GetResult() != nil && !isRound(c.Tally) {
-		o.readReceipt(ctx, c.Tally, func() {})
+		o.readReceipt(ctx, c.Tally)
 	}
 }
 
 // readReceipt returns the receipt of a published tally, if the member gives a good one.
-// If the member answers, it calls arrived before it looks at the receipt.
-func (o *observer) readReceipt(ctx context.Context, of *wire.Tally, arrived func()) *wire.Receipt {
+func (o *observer) readReceipt(ctx context.Context, of *wire.Tally) *wire.Receipt {
 	r, data := new(wire.Receipt), []byte(nil)
 	ask := func(ctx context.Context) (*wire.Witness, error) {
 		body, err := o.api.GetReceipt(ctx, &wire.ReceiptRequest{Submission: of.Id, MinHeight: of.Result.GetAt().GetHeight()})
@@ -149,7 +148,6 @@ func (o *observer) readReceipt(ctx context.Context, of *wire.Tally, arrived func
 		return r.Witness, err
 	}
 	c := o.call(ctx, Call{Kind: Receipt, Number: of.Number}, ask, func(c *Call, s *state) {
-		arrived()
 		if c.Tally = s.tally(of.Number); s.err == nil {
 			s.err = o.checkReceipt(r, c.Tally, data)
 		}

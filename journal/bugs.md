@@ -176,7 +176,7 @@ A third reader took the second's own changes, and the last one after them. These
 | Promises 23 to 26 (a0084bd, 57d195a) | They only add. The code of 7 was divided for them, with the same spans and limits. 26 allows 2 s a round beyond the minute, and a run may stop sooner, so a job that is just late fails the run as "never trained" and breaks no promise. Seed 109 did that. |
 | The twin of rule 6 (3f55646, 8727c6d) | Stricter, since the comparison with `cohort.Choose` is still made. The correction drops only cohorts that leave out two overlapping sets, which would expose the seats that they share. |
 | `checkLock`, in the test of lost power (fac2c33) | It only adds. It compares the lock's round and not its block, and says nothing of a node that has left that height. |
-| Promise 19's last receipts (2a4fe3b), changed after [a failed run](width.md) | Yes for each member: the same receipts, one at a time, with 10 s a call and 60 s in all. A bad one now fails, where it was asked for again. It is **easier in two ways** that concern the checker's machine: its own verifying no longer uses up the minute, and with over 16 members only 16 send at once. That the checker was the cause of the failure is inferred. |
+| Promise 19's last receipts (2a4fe3b), changed after [a failed run](width.md) | Yes for each member: the same receipts, one at a time, with 10 s a call and 60 s in all. A bad one now fails, where it was asked for again. It is **easier in two ways** that concern the checker's machine: its own verifying no longer uses up the minute, and with over 16 members only 16 send at once. That the checker was the cause of the failure is inferred. **So the change was taken back.** The runs at `09f4d52` and `9c75cb3` below had it. |
 
 Three planted bugs had gone stale. Those for promises 1 and 11 no longer applied. The one for promise 5, which counts a report on one
 vouch, was not caught. A quorum's vouches can land in the block of the seal, and then nothing is wrong on the ledger, which we take to be the

@@ -52,8 +52,9 @@ then had a longest wait of 30 s. That is one run, and three changes at once.
 
 **The history checker.** That first run also failed promise 19: of 300 receipts asked for afterwards, 11 did not come in a minute. The checker
 fetched 100 of 17 MB at once, with 10 s for each, and verified them on its eight cores inside the members' minute. That is about 45 s of those cores, by
-our count; we did not record why each call failed. It now asks for the same receipts within the same minute, 16 at a time, and verifies them afterwards. A bad one
-no longer gets a second try. The bug planted for that promise is still caught, and the second run passed.
+our count; we did not record why each call failed. We had it ask for 16 at a time and verify them afterwards, and the second run passed.
+But that eased a check because a run had failed it, on a guess at the cause, so we took it back. The failure stands. The next thing to try is in the
+member, which builds each whole receipt in memory before it sends a byte.
 
 ## Receipts
 

@@ -32,12 +32,12 @@ $(RUNTIME): tools/runtime.txt
 	mv $$wheel/onnxruntime/capi/libonnxruntime.so.* $@
 
 # The receipt verifier for browsers, which the binary embeds. Go knows best whether it is stale.
-CHECKER := internal/web/checker
+CHECKER := internal/member/web/verifier
 WASM := GOOS=js GOARCH=wasm
 .PHONY: checker
 checker:
 	@mkdir -p .cache
-	$(WASM) go build -trimpath -buildvcs=false -ldflags='-s -w -buildid=' -o .cache/checker.wasm ./cmd/checker
+	$(WASM) go build -trimpath -buildvcs=false -ldflags='-s -w -buildid=' -o .cache/checker.wasm ./cmd/verifier
 	@gzip -dc $(CHECKER)/checker.wasm.gz 2>/dev/null | cmp -s - .cache/checker.wasm || gzip -9nc .cache/checker.wasm >$(CHECKER)/checker.wasm.gz
 	@install -m 644 "$$(go env GOROOT)/lib/wasm/wasm_exec.js" $(CHECKER)
 
@@ -54,23 +54,23 @@ browser:
 	@tools/browser.sh .cache/browser
 
 test: lint runtime venv checker browser
-	go test -race $$(go list ./... | grep -v /internal/e2e)
+	go test -race $$(go list ./... | grep -v /internal/lab/e2e)
 	$(MAKE) --jobs 2 --output-sync test-python example
 	$(MAKE) test-portable test-e2e
 
 # Members on different processors must agree, so the vectors also run without our assembly, and with AVX2 alone.
 .PHONY: test-portable
 test-portable:
-	go test -tags purego -run '^TestVectors' ./internal/rowproof ./internal/inference ./internal/tally ./internal/dkg
-	go test -exec 'env GODEBUG=cpu.avx512ifma=off' ./internal/group
-	go test -exec 'env GODEBUG=cpu.avx512ifma=off' -run '^TestVectors' ./internal/rowproof ./internal/inference ./internal/tally ./internal/dkg
+	go test -tags purego -run '^TestVectors' ./internal/crypto/rowproof ./internal/crypto/inference ./internal/crypto/tally ./internal/crypto/dkg
+	go test -exec 'env GODEBUG=cpu.avx512ifma=off' ./internal/crypto/group
+	go test -exec 'env GODEBUG=cpu.avx512ifma=off' -run '^TestVectors' ./internal/crypto/rowproof ./internal/crypto/inference ./internal/crypto/tally ./internal/crypto/dkg
 
 # These build the binary themselves, so go test cannot tell when its cached result is stale.
 # One of them runs a consortium that is built with -race. Each has its own time limit,
 # and together they take eleven minutes on two busy cores.
 .PHONY: test-e2e
 test-e2e: runtime venv checker browser
-	go test -count=1 -timeout 30m ./internal/e2e
+	go test -count=1 -timeout 30m ./internal/lab/e2e
 
 # The Python package is tested as users get it: installed by pip, with the program inside.
 PACKAGE := .cache/package
@@ -110,7 +110,7 @@ lint:
 	@unformatted=$$(gofmt -l $$(git ls-files '*.go')); \
 	test -z "$$unformatted" || { echo "run gofmt -w on: $$unformatted"; exit 1; }
 	go vet ./...
-	$(WASM) go vet ./cmd/checker
+	$(WASM) go vet ./cmd/verifier
 	$(TOOL) staticcheck ./...
 
 # The generated code is committed, so only those who change proto/ need this.
@@ -121,8 +121,8 @@ generate:
 # The row proof at its largest sizes, and on the portable arithmetic that other processors use.
 .PHONY: test-proofs
 test-proofs:
-	go test ./internal/rowproof -large
-	go test -tags purego ./internal/group/... ./internal/inference/... ./internal/rowproof ./internal/tally ./internal/dkg
+	go test ./internal/crypto/rowproof -large
+	go test -tags purego ./internal/crypto/group/... ./internal/crypto/inference/... ./internal/crypto/rowproof ./internal/crypto/tally ./internal/crypto/dkg
 
 # Every fuzz target in turn, each on all cores.
 FUZZTIME ?= 10s
@@ -135,38 +135,38 @@ SCHEDULES ?= 10000
 .PHONY: test-simulation
 test-simulation:
 	go test ./internal/ledger/simulation -run TestSchedules -v -timeout 0 -schedules $(SCHEDULES)
-	go test ./internal/receipt -run TestAnyChangedByte -every-byte
+	go test ./internal/verify/receipt -run TestAnyChangedByte -every-byte
 
 # Joint training on the digits with real nodes, and then the tables of docs/training.md.
 .PHONY: test-training
 test-training: runtime venv
-	go test ./internal/e2e -run JointTraining -long -v
-	go test ./internal/training -run Study -study -v
+	go test ./internal/lab/e2e -run JointTraining -long -v
+	go test ./internal/ledger/training -run Study -study -v
 
 # Some 2,500 blocks on real processes, so that consensus forgets its first ones. It takes about six minutes.
 .PHONY: test-pruning
 test-pruning: runtime
-	go test -count=1 -timeout 35m ./internal/e2e -run Pruned -pruning
+	go test -count=1 -timeout 35m ./internal/lab/e2e -run Pruned -pruning
 
 # How long a leaderboard of 5,000 scores takes to load in a browser.
 .PHONY: bench-board
 bench-board: checker browser
-	go test -count=1 ./internal/web -run TestALargeBoard -scores 5000 -v
+	go test -count=1 ./internal/member/web -run TestALargeBoard -scores 5000 -v
 
 # The history checker against a product with one bug planted for each promise.
 .PHONY: test-planted
 test-planted: runtime
-	go test ./internal/bench/checker -run TestEachPlantedBugIsCaught -planted -count=1 -v -parallel 4 -timeout 0
+	go test ./internal/lab/checker -run TestEachPlantedBugIsCaught -planted -count=1 -v -parallel 4 -timeout 0
 
 # A rush to a challenge's close, and its final, while nodes fail. To repeat a seed's faults: make test-final SEED=7
 SEED ?= $(shell od -An -N4 -tu4 /dev/urandom)
 .PHONY: test-final
 test-final: runtime
-	go test -count=1 -v ./internal/e2e -run TestAFinalKeepsItsPromises -final-seed $(SEED)
+	go test -count=1 -v ./internal/lab/e2e -run TestAFinalKeepsItsPromises -final-seed $(SEED)
 
 # Every fault workload that has ever failed, and then some from fresh seeds. Each takes about a minute.
 RUNS ?= 30
 AT_ONCE ?= 2
 .PHONY: test-faults
 test-faults: build
-	@printf '%s\n' $(wildcard internal/e2e/testdata/faults/*.json) $$(yes fresh | head -n $(RUNS)) | xargs -r -n 1 -P $(AT_ONCE) tools/faults.sh
+	@printf '%s\n' $(wildcard internal/lab/e2e/testdata/faults/*.json) $$(yes fresh | head -n $(RUNS)) | xargs -r -n 1 -P $(AT_ONCE) tools/faults.sh

@@ -7,7 +7,7 @@ of a shared 32-core machine, where the time of one model varied by up to a facto
 ## Our own shape inference
 
 Loading the model in the runtime and timing it would be the least code. We did not try it: members would disagree near the
-limit, and each would have to run hostile files through a large C++ library. So `internal/model` infers every type and shape
+limit, and each would have to run hostile files through a large C++ library. So `internal/eval/model` infers every type and shape
 itself, in Go and in integers, with the number of records as the one unknown. The allowlist began with the operators that
 real exports use. The runtime gets a file rebuilt from the nodes and attributes that a rule has read.
 

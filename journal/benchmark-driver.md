@@ -1,6 +1,6 @@
 # The benchmark's driver: what it counts, and whether it can fail
 
-The choices behind `internal/bench`. Figures are from single runs on a shared 32-core machine that was heavily loaded.
+The choices behind `internal/lab/bench`. Figures are from single runs on a shared 32-core machine that was heavily loaded.
 
 ## One client, or one for each team
 

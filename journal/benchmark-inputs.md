@@ -1,7 +1,7 @@
 # The benchmark's plan, records, models and counts in the clear
 
 A benchmark that says `wrong 0` is worth only as much as its inputs and its second opinion. These are the choices
-behind `internal/bench/draw`, `workload`, `synth` and `clear`. All figures are from single runs on a shared 32-core
+behind `internal/lab/draw`, `workload`, `synth` and `clear`. All figures are from single runs on a shared 32-core
 machine.
 
 ## The same run on every machine

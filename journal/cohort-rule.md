@@ -26,7 +26,7 @@ sentence, and the ledger stores only the cells. Commit 61cd02f has this rule, an
 
 40 hospitals share 2,000,000 records by Zipf's law with exponent 1, so the largest holds 23%. Each run is a challenge of 200
 scores, and the absent hospitals are drawn afresh for every score. Figures are means of 100 runs, from
-`go test ./internal/cohort -run Coverage -v -coverage-runs 100`.
+`go test ./internal/ledger/cohort -run Coverage -v -coverage-runs 100`.
 
 | absent from each score | records covered with cells | with K alone | cells at the end | runs that leaked: cells | K alone |
 | --- | --- | --- | --- | --- | --- |
@@ -83,7 +83,7 @@ Arrivals and victims are the workloads'; a hospital needs 0.3 to 2.8 s to report
 | `wide.json`, seeds 1 to 3 | 0.982 0.984 0.988 | the same, with no patch | 0.985 |
 
 Nothing stayed pending. We tuned the constants on these same seeds of `churn.json`, so the next table matters as much.
-It is 20 runs of `go test ./internal/cohort -run Coverage -v -coverage-runs 20`, on 40 hospitals.
+It is 20 runs of `go test ./internal/ledger/cohort -run Coverage -v -coverage-runs 20`, on 40 hospitals.
 
 | outages | absent from each | cells alone | with patches | reachable |
 | --- | --- | --- | --- | --- |

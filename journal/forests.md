@@ -2,12 +2,12 @@
 
 In the rush, forests are 15% of the models and were over 80% of inference. ONNX Runtime takes 5 to 8 µs a record for 100
 trees of depth 6. At the peak the largest hospital (470,000 records, 8 cores) gets 11.7 models a second, so forests alone
-ask for 4 to 7 of its cores. `internal/forest` now does those trees in 0.5 µs, with the same bits.
+ask for 4 to 7 of its cores. `internal/eval/forest` now does those trees in 0.5 µs, with the same bits.
 
 All figures are from ONNX Runtime 1.31.1 on a shared 32-core machine at a load of 85 to 400, where one measurement could
 differ from the next by a factor of two. Unless it says otherwise, each is the best of several runs on one thread, and the
 forest has 100 full trees of depth 6 over 32 features and 10 classes. Compare figures within a table.
-`go test -run - -bench Forest ./internal/sandbox` times the same steps.
+`go test -run - -bench Forest ./internal/eval/sandbox` times the same steps.
 
 ## What the runtime offers
 

@@ -42,7 +42,7 @@ a point) were nearly all of it, and both are field multiplications on independen
 We considered sending each point's square root as a hint. It would add 14 KB to a report in transit and a second path to
 the same verdict, and would not help the multiplication. We did not build it.
 
-Instead `internal/group/field8` multiplies eight field elements at once with AVX-512 IFMA. Decoding gives each point a
+Instead `internal/crypto/group/field8` multiplies eight field elements at once with AVX-512 IFMA. Decoding gives each point a
 lane. The multiplication gives each of eight windows a lane and its own buckets, so lanes never collide. Best of seven runs:
 
 | | portable | in lanes |

@@ -76,4 +76,4 @@ Tried in vain:
 - A panic in the rounding: 90 s of each of its two fuzz targets, and 50,000 admitted random graphs with trees, batch
   normalisation, three classes, infinities and NaNs.
 - A prover's failure or time that depends on a record. No sum overflows within the model's bounds. This was by reading, with no
-  measurement of timing, and the vector assembly in `internal/group` was not read.
+  measurement of timing, and the vector assembly in `internal/crypto/group` was not read.

@@ -61,7 +61,7 @@ We had guessed that CometBFT's initialisers would cost 3 to 5 ms. They doubled t
 over 40% of the page faults and saved no time. The child's environment is thus two constants, and nothing of the parent's.
 
 The pool keeps a child ready, so this is CPU but seldom wait. With a ready child, a 32-64-2 network took 3.3 ms for one
-record, 18 ms for 50,000, and 116 ms for 470,000, or 36 ms on 8 cores (`go test -bench . ./internal/sandbox`).
+record, 18 ms for 50,000, and 116 ms for 470,000, or 36 ms on 8 cores (`go test -bench . ./internal/eval/sandbox`).
 
 ## Forking before Go starts
 

@@ -72,7 +72,7 @@ The reading found two faults, each shown by a test that failed first:
 The load had fallen by the time the fixes were ready, so passing proved little. We delayed every sync of the whole run instead:
 
     strace -f --seccomp-bpf -qq -o /dev/null -e trace=fsync,fdatasync -e inject=fsync,fdatasync:delay_exit=200000 \
-        bin/tallyboard bench faults internal/e2e/testdata/faults/17.json
+        bin/tallyboard bench faults internal/lab/e2e/testdata/faults/17.json
 
 | seed | members | each sync | before | after |
 | --- | --- | --- | --- | --- |

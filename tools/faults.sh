@@ -1,7 +1,7 @@
 #!/bin/sh
 # Runs one fault workload for "make test-faults": a kept file, or "fresh" for a new seed.
 # The workload of a seed that fails is kept, so that it runs again even if the generator changes.
-kept=internal/e2e/testdata/faults
+kept=internal/lab/e2e/testdata/faults
 if [ "$1" = fresh ]; then
 	seed=$(od -An -N4 -tu4 /dev/urandom | tr -d ' ')
 	name=$seed

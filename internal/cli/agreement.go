@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/tallyboard/tallyboard/internal/challenge"
-	"github.com/tallyboard/tallyboard/internal/proving"
-	"github.com/tallyboard/tallyboard/internal/scorecard"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // leastAgreement is what ordinary models reach on sensible scales.
@@ -45,7 +45,7 @@ func (r *inferenceReport) compare(spec *wire.ChallengeSpec, m *proving.Model, in
 		if class == classes[i] {
 			sameClass++
 		}
-		if scorecard.BinOf(bins, risk, class) == scorecard.BinOf(bins, risks[i], classes[i]) {
+		if counts.BinOf(bins, risk, class) == counts.BinOf(bins, risks[i], classes[i]) {
 			sameBin++
 		}
 		classes[i], risks[i] = class, risk

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyboard/tallyboard/internal/audit"
+	"github.com/tallyboard/tallyboard/internal/client/audit"
 )
 
 func (a *app) audit() *cobra.Command {

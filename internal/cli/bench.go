@@ -14,10 +14,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyboard/tallyboard/internal/bench"
-	"github.com/tallyboard/tallyboard/internal/bench/player"
-	"github.com/tallyboard/tallyboard/internal/bench/rogue"
-	"github.com/tallyboard/tallyboard/internal/bench/workload"
+	"github.com/tallyboard/tallyboard/internal/lab/bench"
+	"github.com/tallyboard/tallyboard/internal/lab/player"
+	"github.com/tallyboard/tallyboard/internal/lab/rogue"
+	"github.com/tallyboard/tallyboard/internal/lab/workload"
 )
 
 const outUsage = "a `folder` in which to keep trust.json, every receipt and scores.jsonl"

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyboard/tallyboard/internal/profile"
+	"github.com/tallyboard/tallyboard/internal/cli/profile"
 )
 
 // completionTimeout is the longest that a press of Tab waits for the consortium.

@@ -15,9 +15,9 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/spf13/cobra"
 
-	"github.com/tallyboard/tallyboard/internal/bench/rogue"
-	"github.com/tallyboard/tallyboard/internal/local"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/lab/rogue"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 const (

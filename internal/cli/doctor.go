@@ -10,11 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyboard/tallyboard/internal/doctor"
+	"github.com/tallyboard/tallyboard/internal/cli/doctor"
 	"github.com/tallyboard/tallyboard/internal/hospital"
-	"github.com/tallyboard/tallyboard/internal/identity"
-	"github.com/tallyboard/tallyboard/internal/link"
 	"github.com/tallyboard/tallyboard/internal/member"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 )
 
 const onlyMembersKeepTime = "the ledger goes by the members' clocks, but times shown here will mislead"

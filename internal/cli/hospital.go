@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	"github.com/tallyboard/tallyboard/internal/hospital"
-	"github.com/tallyboard/tallyboard/internal/sandbox"
 )
 
 func (a *app) hospital() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyboard/tallyboard/internal/board"
+	"github.com/tallyboard/tallyboard/internal/verify/board"
 )
 
 func (a *app) leaderboard() *cobra.Command {

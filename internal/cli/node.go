@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 )
 
 // configFlag adds the flag that names the settings of a member or a hospital.

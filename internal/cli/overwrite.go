@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 )
 
 // checkOutputs refuses, before a command does anything, to let it write over a key or a file that it was given.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyboard/tallyboard/internal/identity"
-	"github.com/tallyboard/tallyboard/internal/link"
-	"github.com/tallyboard/tallyboard/internal/profile"
+	"github.com/tallyboard/tallyboard/internal/cli/profile"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 )
 
 func (a *app) profile() *cobra.Command {

@@ -6,9 +6,9 @@ import (
 	"math"
 	"strings"
 
-	"github.com/tallyboard/tallyboard/internal/metrics"
-	"github.com/tallyboard/tallyboard/internal/receipt"
-	"github.com/tallyboard/tallyboard/internal/score"
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/verify/receipt"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
 // widestMatrix is the most classes whose matrix still fits a terminal. JSON has it whatever its size.

@@ -13,10 +13,10 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/tallyboard/tallyboard/internal/cli"
-	"github.com/tallyboard/tallyboard/internal/local"
-	"github.com/tallyboard/tallyboard/internal/local/localtest"
-	"github.com/tallyboard/tallyboard/internal/onnx"
-	"github.com/tallyboard/tallyboard/internal/ort"
+	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/eval/ort"
+	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/lab/local/localtest"
 )
 
 func TestMain(m *testing.M) {

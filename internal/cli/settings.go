@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyboard/tallyboard/internal/profile"
+	"github.com/tallyboard/tallyboard/internal/cli/profile"
 )
 
 // fromEnvironment lists the flags that a variable can set: TALLYBOARD_TRUST for --trust.

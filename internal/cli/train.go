@@ -11,10 +11,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/eval/jobfile"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/training"
-	"github.com/tallyboard/tallyboard/internal/training/jobfile"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/ledger/training"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func (a *app) train() *cobra.Command {

@@ -7,15 +7,15 @@ import (
 	"math/rand/v2"
 	"runtime"
 
-	"github.com/tallyboard/tallyboard/internal/challenge"
-	"github.com/tallyboard/tallyboard/internal/metrics"
-	"github.com/tallyboard/tallyboard/internal/model"
-	"github.com/tallyboard/tallyboard/internal/proving"
-	"github.com/tallyboard/tallyboard/internal/records"
-	"github.com/tallyboard/tallyboard/internal/sandbox"
-	"github.com/tallyboard/tallyboard/internal/scale"
-	"github.com/tallyboard/tallyboard/internal/scorecard"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/ledger/scale"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 const randomRecords = 256
@@ -129,7 +129,7 @@ func (t *trial) warn(spec *wire.ChallengeSpec) {
 }
 
 func (t *trial) score(spec *wire.ChallengeSpec, labels, classes []int, risks []float32) error {
-	layout := scorecard.Layout{Classes: len(spec.Classes), Bins: int(spec.Bins)}
+	layout := counts.Layout{Classes: len(spec.Classes), Bins: int(spec.Bins)}
 	counts, err := layout.Count(labels, classes, risks)
 	if err != nil {
 		return err

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/identity"
-	"github.com/tallyboard/tallyboard/internal/link"
-	"github.com/tallyboard/tallyboard/internal/wait"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // ErrNoAnswer means that a call's context ended before any member gave a proved answer.

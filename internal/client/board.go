@@ -7,11 +7,11 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tallyboard/tallyboard/internal/board"
-	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/score"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/board"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
 // provedRows are a challenge's rows at one height. They are never changed, so calls can share them.

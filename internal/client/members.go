@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/identity"
-	"github.com/tallyboard/tallyboard/internal/link"
-	"github.com/tallyboard/tallyboard/internal/wire"
-	"github.com/tallyboard/tallyboard/internal/wire/wireconnect"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
 )
 
 // A member that fails is benched: it is asked only after all the others. Its time on the bench

@@ -1,6 +1,6 @@
 package client
 
-import "github.com/tallyboard/tallyboard/internal/wire"
+import "github.com/tallyboard/tallyboard/internal/protocol/wire"
 
 // HoldModel lets the client check the proofs of inference in a model's receipts, which takes its weights.
 // [Client.Submit] does this for each model that is proved. The file is never sent anywhere for this.

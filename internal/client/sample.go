@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // PublishSample puts an admitted challenge's sample data on the ledger, with a member's or the organiser's key.

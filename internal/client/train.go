@@ -8,10 +8,10 @@ import (
 	"io"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/jobreceipt"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/wait"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/jobreceipt"
 )
 
 // jobPace is how often a wait asks about a job. Its rounds do not wait for the client.

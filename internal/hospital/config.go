@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"runtime"
 
-	"github.com/tallyboard/tallyboard/internal/config"
-	"github.com/tallyboard/tallyboard/internal/identity"
-	"github.com/tallyboard/tallyboard/internal/link"
+	"github.com/tallyboard/tallyboard/internal/host/config"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 )
 
 // Config is a hospital's TOML file. In the file, a relative path starts from the file's folder.

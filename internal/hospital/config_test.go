@@ -5,7 +5,7 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 )
 
 func TestConfigPathsStartFromItsFolder(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // duties is what the ledger asked of this hospital at one height. It is immutable.

@@ -7,10 +7,10 @@ import (
 	"path"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/privacy"
-	"github.com/tallyboard/tallyboard/internal/tally"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // Enrolment is what the ledger says that the hospital has committed to with one set of records.

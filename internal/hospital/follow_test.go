@@ -7,10 +7,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/checkpoint"
-	"github.com/tallyboard/tallyboard/internal/identity"
-	"github.com/tallyboard/tallyboard/internal/merkle"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func TestFollowerTakesOnlyNewerProvedDuties(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func TestUnwanted(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func TestAHospitalKeepsToTheHorizonButNeverLooksStalled(t *testing.T) {

@@ -11,11 +11,11 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/tallyboard/tallyboard/internal/durable"
-	"github.com/tallyboard/tallyboard/internal/monitor"
-	"github.com/tallyboard/tallyboard/internal/proving"
-	"github.com/tallyboard/tallyboard/internal/sandbox"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
+	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/host/monitor"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // An Option is for programs that wrap a hospital, such as tests. No setting leads to one.

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/challenge"
-	"github.com/tallyboard/tallyboard/internal/identity"
-	"github.com/tallyboard/tallyboard/internal/model"
-	"github.com/tallyboard/tallyboard/internal/proving"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // A subject is the model that a report is about. Exactly one field is set.

@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // lodgeTimeout leaves members time to check the columns of many hospitals that enrol at once.

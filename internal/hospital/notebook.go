@@ -12,7 +12,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/tallyboard/tallyboard/internal/durable"
+	"github.com/tallyboard/tallyboard/internal/host/durable"
 )
 
 const notebookFile = "notebook"

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func testNote(tally uint64) ([]byte, note) {

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/privacy"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // AnyTeam, among a [Training]'s teams, stands for every team that the organiser invites.

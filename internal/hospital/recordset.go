@@ -9,16 +9,16 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/challenge"
-	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/model"
-	"github.com/tallyboard/tallyboard/internal/proving"
-	"github.com/tallyboard/tallyboard/internal/records"
-	"github.com/tallyboard/tallyboard/internal/sandbox"
-	"github.com/tallyboard/tallyboard/internal/scorecard"
-	"github.com/tallyboard/tallyboard/internal/tally"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 const seedSize = 32
@@ -76,7 +76,7 @@ func loadRecordSet(path, panel string, spec *wire.ChallengeSpec, key *identity.K
 
 // explainThin names the subgroup of which the hospital has too few records, and not how many it has.
 func explainThin(err error, spec *wire.ChallengeSpec) error {
-	thin, ok := errors.AsType[*scorecard.ThinError](err)
+	thin, ok := errors.AsType[*counts.ThinError](err)
 	if !ok {
 		return err
 	}

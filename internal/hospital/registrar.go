@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // A registrar keeps the ledger's enrolments in step with the operator's files.

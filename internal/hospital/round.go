@@ -8,7 +8,7 @@ import (
 	"runtime"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/training"
+	"github.com/tallyboard/tallyboard/internal/ledger/training"
 )
 
 // train is an attempt at a round of a training job. No code of the team's runs, so it needs no

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // The ledger would ask for none of these, unless the operator's newest settings have not reached it.

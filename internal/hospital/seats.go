@@ -2,7 +2,7 @@ package hospital
 
 import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // A seat is an enrolment that the hospital has the records for. It is immutable.

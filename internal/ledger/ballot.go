@@ -3,8 +3,8 @@ package ledger
 import (
 	"slices"
 
-	"github.com/tallyboard/tallyboard/internal/identity"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // maxBacklog bounds the ballots that one member can leave open. It lets a member be the

@@ -1,6 +1,6 @@
 package ledger
 
-import "github.com/tallyboard/tallyboard/internal/wire"
+import "github.com/tallyboard/tallyboard/internal/protocol/wire"
 
 // A board is a list that only grows, under a hash chain whose end is in the state. A client that
 // reaches that end knows that no score was changed or left out, and needs only the new rows next time.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // run plays one line. Commands that make entries can be joined by "&", to share a block.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func provingSpec(c *ledgertest.Consortium, name string, setting wire.Inference) *wire.ChallengeSpec {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
-	"github.com/tallyboard/tallyboard/internal/training"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/ledger/training"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 const roundCost = 50_000_000

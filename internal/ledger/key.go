@@ -5,9 +5,9 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/tallyboard/tallyboard/internal/dkg"
-	"github.com/tallyboard/tallyboard/internal/tally"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/crypto/dkg"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // parsedKeys keeps the tables that a key builds on first use. It is looked up by the key's

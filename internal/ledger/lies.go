@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/tallyboard/tallyboard/internal/identity"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // OnRecord reports whether a party's lie over this tally is on record.

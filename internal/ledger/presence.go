@@ -3,8 +3,8 @@ package ledger
 import (
 	"slices"
 
-	"github.com/tallyboard/tallyboard/internal/identity"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // Rule 5: the ledger waits for every hospital that is making progress, however busy.

@@ -3,7 +3,7 @@ package ledger
 import (
 	"slices"
 
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // opening returns a tally that is sealed and not published, or nil.

@@ -1,6 +1,6 @@
 package ledger
 
-import "github.com/tallyboard/tallyboard/internal/wire"
+import "github.com/tallyboard/tallyboard/internal/protocol/wire"
 
 // Answer reads every record that answers a query. A member runs it over a merkle.Recorder and
 // proves what it read; the client can then call, on the witness, the methods named here:

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // collect starts a tally.

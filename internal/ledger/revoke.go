@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // Revoked returns the refusal of anything that a revoked key asks for.

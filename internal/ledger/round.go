@@ -3,8 +3,8 @@ package ledger
 import (
 	"encoding/binary"
 
-	"github.com/tallyboard/tallyboard/internal/training"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/ledger/training"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // RoundID is the id of a round's tally. Every report is tied to it, and so to the weights.

@@ -14,7 +14,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 var update = flag.Bool("update", false, "accept what the scenarios print")

@@ -5,9 +5,9 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/tallyboard/tallyboard/internal/cohort"
-	"github.com/tallyboard/tallyboard/internal/identity"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/ledger/cohort"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // searchWorkPerMs rations the searches for patches, on all panels together: the longest

@@ -9,10 +9,10 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/tallyboard/tallyboard/internal/identity"
-	"github.com/tallyboard/tallyboard/internal/metrics"
-	"github.com/tallyboard/tallyboard/internal/scorecard"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // Bounds on a challenge.
@@ -37,8 +37,8 @@ func ChallengeOf(panel string) string {
 }
 
 // Layout returns what a report on this challenge holds.
-func Layout(spec *wire.ChallengeSpec) scorecard.Layout {
-	l := scorecard.Layout{Classes: len(spec.Classes), Bins: int(spec.Bins), Lanes: int(spec.Lanes), PerRecord: spec.PerRecord, LeastInSubgroup: uint64(spec.MinSubgroupRecords)}
+func Layout(spec *wire.ChallengeSpec) counts.Layout {
+	l := counts.Layout{Classes: len(spec.Classes), Bins: int(spec.Bins), Lanes: int(spec.Lanes), PerRecord: spec.PerRecord, LeastInSubgroup: uint64(spec.MinSubgroupRecords)}
 	for _, grouping := range spec.Groupings {
 		l.Groupings = append(l.Groupings, len(grouping.Values))
 	}
@@ -46,9 +46,9 @@ func Layout(spec *wire.ChallengeSpec) scorecard.Layout {
 }
 
 // EnrolmentLayout is Layout for what is enrolled on a panel. A training set has classes and nothing else.
-func EnrolmentLayout(panel string, spec *wire.ChallengeSpec) scorecard.Layout {
+func EnrolmentLayout(panel string, spec *wire.ChallengeSpec) counts.Layout {
 	if panel == TrainingPanel(spec.Name) {
-		return scorecard.Layout{Classes: len(spec.Classes)}
+		return counts.Layout{Classes: len(spec.Classes)}
 	}
 	return Layout(spec)
 }

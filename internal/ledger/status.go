@@ -3,7 +3,7 @@ package ledger
 import (
 	"fmt"
 
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // Stage is how far a saved submission has come. It never goes back.

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/dkg"
+	"github.com/tallyboard/tallyboard/internal/crypto/dkg"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 )
 

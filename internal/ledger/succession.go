@@ -5,8 +5,8 @@ import (
 	"crypto/ed25519"
 	"slices"
 
-	"github.com/tallyboard/tallyboard/internal/identity"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // A change of members, or of t, takes four steps. The old roster goes on scoring until the third.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // A challenge opens and closes in the first block whose time has reached the appointed one, before that

@@ -1,8 +1,8 @@
 package ledger
 
 import (
-	"github.com/tallyboard/tallyboard/internal/merkle"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // View reads the state at one checkpoint. It is cheap to make, remembers what it has read,

@@ -8,13 +8,13 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/tallyboard/tallyboard/internal/bodies"
-	"github.com/tallyboard/tallyboard/internal/identity"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/link"
-	"github.com/tallyboard/tallyboard/internal/replica"
-	"github.com/tallyboard/tallyboard/internal/wire"
-	"github.com/tallyboard/tallyboard/internal/wire/wireconnect"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
 )
 
 func (m *member) handler() http.Handler {
@@ -159,17 +159,17 @@ func withCode(err error) error {
 		return err
 	case wire.ReasonOf(err) != wire.Reason_REASON_UNSPECIFIED:
 		return link.Send(err)
-	case errors.Is(err, bodies.ErrMissing):
-		return connect.NewError(connect.CodeNotFound, bodies.ErrMissing)
+	case errors.Is(err, blobs.ErrMissing):
+		return connect.NewError(connect.CodeNotFound, blobs.ErrMissing)
 	default:
 		return connect.NewError(connect.CodeUnavailable, errors.New(err.Error()))
 	}
 }
 
 // hashOf refuses bytes from a caller that cannot be a hash or an id.
-func hashOf(b []byte) (bodies.Hash, error) {
+func hashOf(b []byte) (blobs.Hash, error) {
 	if len(b) != wire.HashSize {
-		return bodies.Hash{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "a hash or an id has %d bytes, not %d", wire.HashSize, len(b))
+		return blobs.Hash{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "a hash or an id has %d bytes, not %d", wire.HashSize, len(b))
 	}
-	return bodies.Hash(b), nil
+	return blobs.Hash(b), nil
 }

@@ -6,9 +6,9 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/link"
-	"github.com/tallyboard/tallyboard/internal/replica"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 type hospitalAPI struct{ *member }

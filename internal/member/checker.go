@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/proving"
-	"github.com/tallyboard/tallyboard/internal/tally"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
 )
 
 const (

@@ -8,11 +8,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/bodies"
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/link"
-	"github.com/tallyboard/tallyboard/internal/proving"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 const (
@@ -63,8 +63,8 @@ func (api hospitalAPI) Lodge(ctx context.Context, request *wire.LodgeRequest) (*
 // columnsBody returns an enrolment's columns, and leaves them on this member's disk. Like a model, they have a pack of their own.
 func (m *member) columnsBody(ctx context.Context, e *wire.Enrolment) ([]byte, error) {
 	pack := e.Columns
-	body, err := m.evidence.Get(bodies.Hash(pack), bodies.Hash(e.Columns))
-	if !errors.Is(err, bodies.ErrMissing) {
+	body, err := m.evidence.Get(blobs.Hash(pack), blobs.Hash(e.Columns))
+	if !errors.Is(err, blobs.ErrMissing) {
 		return body, err
 	}
 	if body, err = m.mesh.FetchEvidence(ctx, pack, e.Columns, nil); err != nil {

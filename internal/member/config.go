@@ -3,9 +3,9 @@ package member
 import (
 	"fmt"
 
-	"github.com/tallyboard/tallyboard/internal/config"
-	"github.com/tallyboard/tallyboard/internal/link"
-	"github.com/tallyboard/tallyboard/internal/web"
+	"github.com/tallyboard/tallyboard/internal/host/config"
+	"github.com/tallyboard/tallyboard/internal/member/web"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 )
 
 // Config is a member's settings file. Paths in it are relative to the file.

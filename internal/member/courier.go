@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/mesh"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/member/mesh"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"github.com/tallyboard/tallyboard/internal/bodies"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // A model is stored before the ledger decides, so some are never saved. An offer that has lapsed is
@@ -91,7 +91,7 @@ func (m *member) discardUnenrolled() error {
 }
 
 // discardPast removes from both stores each pack that the ledger does not name, and whose days are all past.
-func (m *member) discardPast(days, store *bodies.Store, named map[string]bool, today uint32) error {
+func (m *member) discardPast(days, store *blobs.Store, named map[string]bool, today uint32) error {
 	packs, err := days.Packs()
 	for _, pack := range packs {
 		if err == nil && !named[string(pack[:])] {
@@ -102,7 +102,7 @@ func (m *member) discardPast(days, store *bodies.Store, named map[string]bool, t
 }
 
 // discardIfPast keeps a model that has no day. It was fetched for a tally, which may be newer than the caller knows.
-func (m *member) discardIfPast(days, store *bodies.Store, pack bodies.Hash, today uint32) error {
+func (m *member) discardIfPast(days, store *blobs.Store, pack blobs.Hash, today uint32) error {
 	m.offering.Lock()
 	defer m.offering.Unlock()
 	hashes, err := days.List(pack)

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/bodies"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func TestOnlyModelsThatCanNeverBeSavedAreDiscarded(t *testing.T) {
@@ -17,7 +17,7 @@ func TestOnlyModelsThatCanNeverBeSavedAreDiscarded(t *testing.T) {
 	today := ledger.Day(c.At.TimeMs)
 
 	m, catchUp := replicaOf(t, c)
-	m.models = lt.Must(bodies.Open(t.TempDir()))
+	m.models = lt.Must(blobs.Open(t.TempDir()))
 	defer m.models.Close()
 
 	lt.Must(0, m.put(m.models, wire.Hash([]byte("fetched")), []byte("fetched")))
@@ -31,7 +31,7 @@ func TestOnlyModelsThatCanNeverBeSavedAreDiscarded(t *testing.T) {
 		catchUp()
 		lt.Must(0, m.discardUnsaved(t.Context()))
 		for _, model := range want {
-			if _, err := m.models.Get(bodies.Hash(wire.Hash([]byte(model))), bodies.Hash(wire.Hash([]byte(model)))); err != nil {
+			if _, err := m.models.Get(blobs.Hash(wire.Hash([]byte(model))), blobs.Hash(wire.Hash([]byte(model)))); err != nil {
 				t.Errorf("on day %d, the model that was %s: %v", day, model, err)
 			}
 		}
@@ -51,7 +51,7 @@ func TestOnlyColumnsThatCanNeverBeEnrolledAreDiscarded(t *testing.T) {
 	today := ledger.Day(c.At.TimeMs)
 
 	m, catchUp := replicaOf(t, c)
-	m.evidence, m.lodgings = lt.Must(bodies.Open(t.TempDir())), lt.Must(bodies.Open(t.TempDir()))
+	m.evidence, m.lodgings = lt.Must(blobs.Open(t.TempDir())), lt.Must(blobs.Open(t.TempDir()))
 	defer m.evidence.Close()
 	defer m.lodgings.Close()
 
@@ -67,7 +67,7 @@ func TestOnlyColumnsThatCanNeverBeEnrolledAreDiscarded(t *testing.T) {
 		catchUp()
 		lt.Must(0, m.discardUnenrolled())
 		for i, body := range all {
-			hash := bodies.Hash(wire.Hash([]byte(body)))
+			hash := blobs.Hash(wire.Hash([]byte(body)))
 			if _, err := m.evidence.Get(hash, hash); (err == nil) != (i < len(all)-day) {
 				t.Errorf("on day %d, reading %q gives %v", day, body, err)
 			}

@@ -8,9 +8,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/tally"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // clearedShares is how many groundless accusations a member remembers, so as to check each only once.

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/bodies"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/tally"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // docket is this member's work on one tally. It is a cache: all of it can be had again from the
@@ -32,10 +32,10 @@ type docket struct {
 	sum     *tally.Sum
 
 	mu      sync.Mutex
-	reports map[bodies.Hash]*heldReport
+	reports map[blobs.Hash]*heldReport
 	seats   map[uint32]int // how many of those each seat has
 	pile    *tally.Pile
-	piled   map[uint32]bodies.Hash  // by seat: the reports on the pile
+	piled   map[uint32]blobs.Hash   // by seat: the reports on the pile
 	seal    *wire.Seal              // once set, only the reports in it are piled
 	accused map[uint32]bool         // seats
 	shares  map[uint32]*wire.Signed // by member: those that are not checked yet
@@ -104,10 +104,10 @@ func newDocket(v *ledger.View, t *wire.Tally) (*docket, error) {
 		opened:  terms.Opened,
 		centred: terms.Centred,
 		changed: make(chan struct{}, 1),
-		reports: map[bodies.Hash]*heldReport{},
+		reports: map[blobs.Hash]*heldReport{},
 		seats:   map[uint32]int{},
 		pile:    terms.Key.NewPile(),
-		piled:   map[uint32]bodies.Hash{},
+		piled:   map[uint32]blobs.Hash{},
 		accused: map[uint32]bool{},
 		shares:  map[uint32]*wire.Signed{},
 	}, nil
@@ -136,7 +136,7 @@ func (ds *dockets) retire(agenda *wire.Agenda) {
 }
 
 // add puts a checked report on the pile, unless its seat has one there or the seal leaves it out.
-func (d *docket) add(seat uint32, hash bodies.Hash, report *tally.Report) error {
+func (d *docket) add(seat uint32, hash blobs.Hash, report *tally.Report) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if _, taken := d.piled[seat]; taken || d.seal != nil && !inSeal(d.seal, seat, hash) {
@@ -149,7 +149,7 @@ func (d *docket) add(seat uint32, hash bodies.Hash, report *tally.Report) error 
 	return nil
 }
 
-func inSeal(seal *wire.Seal, seat uint32, hash bodies.Hash) bool {
+func inSeal(seal *wire.Seal, seat uint32, hash blobs.Hash) bool {
 	i, found := slices.BinarySearch(seal.Cohort, seat)
 	return found && bytes.Equal(seal.Reports[i], hash[:])
 }

@@ -7,12 +7,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/dkg"
-	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/crypto/dkg"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/replica"
-	"github.com/tallyboard/tallyboard/internal/tally"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // keyholder takes part in key generation, and holds this member's key shares. They live in memory

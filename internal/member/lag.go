@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 const (

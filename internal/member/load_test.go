@@ -13,16 +13,16 @@ import (
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/tallyboard/tallyboard/internal/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
-	"github.com/tallyboard/tallyboard/internal/link"
-	"github.com/tallyboard/tallyboard/internal/merkle"
-	"github.com/tallyboard/tallyboard/internal/mesh"
-	"github.com/tallyboard/tallyboard/internal/replica"
-	"github.com/tallyboard/tallyboard/internal/statedb"
-	"github.com/tallyboard/tallyboard/internal/wire"
-	"github.com/tallyboard/tallyboard/internal/wire/wireconnect"
+	"github.com/tallyboard/tallyboard/internal/member/mesh"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/member/statedb"
+	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
 )
 
 // backlog returns a consortium of five hospitals with so many tallies collecting.

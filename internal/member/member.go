@@ -1,7 +1,7 @@
 // Package member is the node that each institution runs.
 //
 // A member orders entries with the others (package consensus), keeps a copy of the ledger
-// (package replica) and the bodies that it names (package bodies), holds one key share, and serves
+// (package replica) and the bodies that it names (package blobs), holds one key share, and serves
 // the API. What it adds to those packages is the work that the ledger waits for:
 //
 //	offers.go    check a submitted model, store it, vouch for it
@@ -35,16 +35,16 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
-	"github.com/tallyboard/tallyboard/internal/bodies"
-	"github.com/tallyboard/tallyboard/internal/consensus"
-	"github.com/tallyboard/tallyboard/internal/durable"
-	"github.com/tallyboard/tallyboard/internal/identity"
-	"github.com/tallyboard/tallyboard/internal/link"
-	"github.com/tallyboard/tallyboard/internal/mesh"
-	"github.com/tallyboard/tallyboard/internal/monitor"
-	"github.com/tallyboard/tallyboard/internal/replica"
-	"github.com/tallyboard/tallyboard/internal/statedb"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/host/monitor"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/member/consensus"
+	"github.com/tallyboard/tallyboard/internal/member/mesh"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/member/statedb"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 type member struct {
@@ -59,8 +59,8 @@ type member struct {
 	fail context.CancelCauseFunc
 
 	db       *statedb.DB
-	models   *bodies.Store // a pack for each model
-	evidence *bodies.Store // a pack for each tally: its reports and shares; and one for each test set's columns
+	models   *blobs.Store // a pack for each model
+	evidence *blobs.Store // a pack for each tally: its reports and shares; and one for each test set's columns
 	mesh     *mesh.Mesh
 	replica  *replica.Replica
 	signer   *consensus.Signer
@@ -82,7 +82,7 @@ type member struct {
 	load      load
 	whole     *wholeness
 	cleared   *lru.Cache[string, struct{}] // see reviewDisputes
-	lodgings  *bodies.Store                // the days until which columns were endorsed, by their hash
+	lodgings  *blobs.Store                 // the days until which columns were endorsed, by their hash
 	offering  sync.RWMutex                 // read-locked while a model or columns are stored with a day, and locked while such are discarded
 	mending   singleflight.Group           // by the name of what is being fetched or made
 }
@@ -169,14 +169,14 @@ func (m *member) run() (err error) {
 func (m *member) openStores() error {
 	var opening errgroup.Group
 	opening.Go(func() (err error) { m.db, err = statedb.Open(m.path(ledgerDir, stateDir)); return err })
-	opening.Go(func() (err error) { m.models, err = bodies.Open(m.path("models")); return err })
-	opening.Go(func() (err error) { m.evidence, err = bodies.Open(m.path("evidence")); return err })
-	opening.Go(func() (err error) { m.lodgings, err = bodies.Open(m.path("lodgings")); return err })
+	opening.Go(func() (err error) { m.models, err = blobs.Open(m.path("models")); return err })
+	opening.Go(func() (err error) { m.evidence, err = blobs.Open(m.path("evidence")); return err })
+	opening.Go(func() (err error) { m.lodgings, err = blobs.Open(m.path("lodgings")); return err })
 	return opening.Wait()
 }
 
 func (m *member) closeStores() {
-	for _, store := range []*bodies.Store{m.evidence, m.models, m.lodgings} {
+	for _, store := range []*blobs.Store{m.evidence, m.models, m.lodgings} {
 		if store != nil {
 			store.Close()
 		}
@@ -277,14 +277,14 @@ func (m *member) path(elements ...string) string {
 }
 
 // put stores bodies in a pack and syncs them. A member that cannot do that must not go on vouching, so it stops.
-func (m *member) put(store *bodies.Store, pack []byte, contents ...[]byte) error {
+func (m *member) put(store *blobs.Store, pack []byte, contents ...[]byte) error {
 	defer steps.Time("store")()
-	var items []bodies.Item
+	var items []blobs.Item
 	for _, body := range contents {
-		items = append(items, bodies.Item{Pack: bodies.Hash(pack), Data: body})
+		items = append(items, blobs.Item{Pack: blobs.Hash(pack), Data: body})
 	}
 	err := store.Put(items...)
-	if errors.Is(err, bodies.ErrFailed) {
+	if errors.Is(err, blobs.ErrFailed) {
 		m.fail(err)
 	}
 	return err

@@ -1,8 +1,8 @@
 package member
 
 import (
-	"github.com/tallyboard/tallyboard/internal/monitor"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/host/monitor"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 var (

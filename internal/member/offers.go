@@ -6,10 +6,10 @@ import (
 	"errors"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/bodies"
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/proving"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // midnightSlack is how far from this member's clock a submission's day may begin or end.
@@ -47,7 +47,7 @@ func admit(request *ledger.Request, file []byte) (*wire.ProofDue, error) {
 // makeRoom bounds the models that a team can leave on this member's disk. Quota does not:
 // a model is stored before the ledger decides, and many can race for the last place.
 func (m *member) makeRoom(request *ledger.Request) error {
-	if held, _ := m.models.List(bodies.Hash(request.Submission.Model)); len(held) > 0 {
+	if held, _ := m.models.List(blobs.Hash(request.Submission.Model)); len(held) > 0 {
 		return nil
 	}
 	return take(m.limits.models, request.Team.Card.Key, 1, "this team has sent too many models")
@@ -81,8 +81,8 @@ func (m *member) chaseOffer(ctx context.Context, offer *wire.Offer) error {
 
 // findModel returns a model from this member's disk, or else from a peer.
 func (m *member) findModel(ctx context.Context, hash []byte, holders []uint32) ([]byte, error) {
-	file, err := m.models.Get(bodies.Hash(hash), bodies.Hash(hash))
-	if errors.Is(err, bodies.ErrMissing) {
+	file, err := m.models.Get(blobs.Hash(hash), blobs.Hash(hash))
+	if errors.Is(err, blobs.ErrMissing) {
 		return m.mesh.FetchModel(ctx, hash, holders)
 	}
 	return file, err
@@ -94,9 +94,9 @@ func (m *member) savedModel(ctx context.Context, t *wire.Tally) ([]byte, error) 
 	if err != nil {
 		return nil, err
 	}
-	hash := bodies.Hash(submission.Model)
+	hash := blobs.Hash(submission.Model)
 	file, err := m.models.Get(hash, hash)
-	if !errors.Is(err, bodies.ErrMissing) {
+	if !errors.Is(err, blobs.ErrMissing) {
 		return file, err
 	}
 	if file, err = m.mesh.FetchModel(ctx, hash[:], nil); err != nil {

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/replica"
-	"github.com/tallyboard/tallyboard/internal/web"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/member/web"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // servePages serves the web pages, if the settings ask for that, until stop is called.

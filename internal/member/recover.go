@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/identity"
-	"github.com/tallyboard/tallyboard/internal/mesh"
-	"github.com/tallyboard/tallyboard/internal/replica"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/member/mesh"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // A member cannot tell whether its disk is the one that it left, so every start has the same stages (rule 10):

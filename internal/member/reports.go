@@ -7,17 +7,17 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tallyboard/tallyboard/internal/bodies"
-	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/tally"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // arrival is a signed report, with what the ledger says about it.
 type arrival struct {
 	body      []byte
-	hash      bodies.Hash
+	hash      blobs.Hash
 	hospital  string
 	form      *ledger.Form
 	sent      tally.SentReport
@@ -36,7 +36,7 @@ func (m *member) identify(ctx context.Context, body []byte) (*arrival, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &arrival{body: body, hash: bodies.Hash(wire.Hash(body)), inference: report.Inference}
+	a := &arrival{body: body, hash: blobs.Hash(wire.Hash(body)), inference: report.Inference}
 	err = m.readTally(ctx, report.Tally, func(v *ledger.View, t *wire.Tally) (err error) {
 		if a.hospital, err = hospitalName(v, author); err == nil {
 			a.form, err = v.Form(t, a.hospital)
@@ -166,7 +166,7 @@ func (m *member) chaseReport(ctx context.Context, tallyID []byte, candidate *wir
 
 // chaseAccusation joins another member's accusation of a hospital, once it has checked the evidence.
 func (m *member) chaseAccusation(ctx context.Context, d *docket, a *wire.Accusation) error {
-	body, _, err := m.recheck(ctx, d, a.Accused, bodies.Hash(a.Evidence))
+	body, _, err := m.recheck(ctx, d, a.Accused, blobs.Hash(a.Evidence))
 	if _, isFalse := errors.AsType[falseProof](err); !isFalse {
 		return cmp.Or(err, errors.New("a member accuses a hospital over a good report"))
 	}
@@ -179,19 +179,19 @@ func (m *member) chaseAccusation(ctx context.Context, d *docket, a *wire.Accusat
 
 // findEvidence returns a report or shares from this member's disk, or else from a peer.
 func (m *member) findEvidence(ctx context.Context, tallyID, hash []byte, holders []uint32) ([]byte, error) {
-	body, err := m.evidence.Get(bodies.Hash(tallyID), bodies.Hash(hash))
-	if errors.Is(err, bodies.ErrMissing) {
+	body, err := m.evidence.Get(blobs.Hash(tallyID), blobs.Hash(hash))
+	if errors.Is(err, blobs.ErrMissing) {
 		return m.mesh.FetchEvidence(ctx, tallyID, hash, holders)
 	}
 	return body, err
 }
 
-func isCandidate(progress *wire.Progress, seat uint32, hash bodies.Hash) bool {
+func isCandidate(progress *wire.Progress, seat uint32, hash blobs.Hash) bool {
 	return slices.ContainsFunc(ledger.Candidates(progress, seat), func(c *wire.Candidate) bool { return bytes.Equal(c.Hash, hash[:]) })
 }
 
 // hasAnother reports whether a seat has sent some report, and not this one.
-func (d *docket) hasAnother(seat uint32, hash bodies.Hash) bool {
+func (d *docket) hasAnother(seat uint32, hash blobs.Hash) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.seats[seat] > 0 && d.reports[hash] == nil
@@ -199,7 +199,7 @@ func (d *docket) hasAnother(seat uint32, hash bodies.Hash) bool {
 
 // hold claims a report for checking, or returns the earlier claim. It returns nil for a seat's
 // second report, unless the ledger names it.
-func (d *docket) hold(seat uint32, hash bodies.Hash, named bool) (_ *heldReport, isNew bool) {
+func (d *docket) hold(seat uint32, hash blobs.Hash, named bool) (_ *heldReport, isNew bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if held := d.reports[hash]; held != nil || d.seats[seat] > 0 && !named {
@@ -211,7 +211,7 @@ func (d *docket) hold(seat uint32, hash bodies.Hash, named bool) (_ *heldReport,
 }
 
 // settle ends a claim. A report that failed leaves its seat free.
-func (d *docket) settle(hash bodies.Hash, held *heldReport) {
+func (d *docket) settle(hash blobs.Hash, held *heldReport) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if held.err != nil {

@@ -12,12 +12,12 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tallyboard/tallyboard/internal/consensus"
-	"github.com/tallyboard/tallyboard/internal/durable"
-	"github.com/tallyboard/tallyboard/internal/mesh"
-	"github.com/tallyboard/tallyboard/internal/replica"
-	"github.com/tallyboard/tallyboard/internal/statedb"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/member/consensus"
+	"github.com/tallyboard/tallyboard/internal/member/mesh"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/member/statedb"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // A snapshot is built in restoringDir, renamed to restoredDir once it is whole and synced,

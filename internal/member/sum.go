@@ -7,10 +7,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tallyboard/tallyboard/internal/bodies"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/tally"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // sumOf returns the sum of exactly the reports in a tally's seal, each of which this member has
@@ -40,7 +40,7 @@ func (m *member) sumOf(ctx context.Context, d *docket, t *wire.Tally) (*tally.Su
 	}
 	missing := newBatch()
 	for i, seat := range t.Seal.Cohort {
-		if hash := bodies.Hash(t.Seal.Reports[i]); piled[seat] != hash {
+		if hash := blobs.Hash(t.Seal.Reports[i]); piled[seat] != hash {
 			missing.Go(func() error { return m.pile(ctx, d, seat, hash) })
 		}
 	}
@@ -106,7 +106,7 @@ func (d *docket) clearPile() {
 }
 
 // pile puts a sealed report on the pile and on the disk.
-func (m *member) pile(ctx context.Context, d *docket, seat uint32, hash bodies.Hash) error {
+func (m *member) pile(ctx context.Context, d *docket, seat uint32, hash blobs.Hash) error {
 	d.mu.Lock()
 	held := d.reports[hash]
 	d.mu.Unlock()
@@ -129,7 +129,7 @@ func (m *member) pile(ctx context.Context, d *docket, seat uint32, hash bodies.H
 	return d.add(seat, hash, report)
 }
 
-func (m *member) unpile(ctx context.Context, d *docket, seat uint32, hash bodies.Hash) error {
+func (m *member) unpile(ctx context.Context, d *docket, seat uint32, hash blobs.Hash) error {
 	_, report, err := m.recheck(ctx, d, seat, hash)
 	if err != nil {
 		return err
@@ -141,7 +141,7 @@ func (m *member) unpile(ctx context.Context, d *docket, seat uint32, hash bodies
 }
 
 // recheck finds a report by its hash, and checks it as that of this seat and tally.
-func (m *member) recheck(ctx context.Context, d *docket, seat uint32, hash bodies.Hash) ([]byte, *tally.Report, error) {
+func (m *member) recheck(ctx context.Context, d *docket, seat uint32, hash blobs.Hash) ([]byte, *tally.Report, error) {
 	body, err := m.findEvidence(ctx, d.id, hash[:], nil)
 	if err != nil {
 		return nil, nil, err

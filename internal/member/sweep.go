@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/bodies"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/link"
-	"github.com/tallyboard/tallyboard/internal/receipt"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/receipt"
 )
 
 // scrubEvery is the pause between two readings of every body.
@@ -126,7 +126,7 @@ func (m *member) completeLie(ctx context.Context, number uint64) error {
 // any that are missing or damaged here.
 func (m *member) evidenceOf(ctx context.Context, t *wire.Tally) ([][]byte, *wire.ShareSet, error) {
 	reports, set, err := m.readEvidence(t)
-	if !errors.Is(err, bodies.ErrMissing) {
+	if !errors.Is(err, blobs.ErrMissing) {
 		return reports, set, err
 	}
 	if _, err := once(ctx, m, string(t.Id), func() (bool, error) { return true, m.mend(m.life, t) }); err != nil {
@@ -138,7 +138,7 @@ func (m *member) evidenceOf(ctx context.Context, t *wire.Tally) ([][]byte, *wire
 // sharesOf is evidenceOf without the reports.
 func (m *member) sharesOf(ctx context.Context, t *wire.Tally) (*wire.ShareSet, error) {
 	set, err := m.readShareSet(t)
-	if errors.Is(err, bodies.ErrMissing) {
+	if errors.Is(err, blobs.ErrMissing) {
 		_, set, err = m.evidenceOf(ctx, t)
 	}
 	return set, err
@@ -147,14 +147,14 @@ func (m *member) sharesOf(ctx context.Context, t *wire.Tally) (*wire.ShareSet, e
 // sealedReport returns a report that t's seal names. One that is missing here is fetched once,
 // however many ask for it.
 func (m *member) sealedReport(ctx context.Context, t *wire.Tally, hash []byte) ([]byte, error) {
-	body, err := m.evidence.Get(bodies.Hash(t.Id), bodies.Hash(hash))
-	if !errors.Is(err, bodies.ErrMissing) {
+	body, err := m.evidence.Get(blobs.Hash(t.Id), blobs.Hash(hash))
+	if !errors.Is(err, blobs.ErrMissing) {
 		return body, err
 	}
 	if _, err := once(ctx, m, string(hash), func() (bool, error) { return true, m.mendReports(m.life, t, [][]byte{hash}) }); err != nil {
 		return nil, err
 	}
-	return m.evidence.Get(bodies.Hash(t.Id), bodies.Hash(hash))
+	return m.evidence.Get(blobs.Hash(t.Id), blobs.Hash(hash))
 }
 
 // mendReports leaves these reports on the disk, or as many as anyone gives, with one sync.
@@ -173,7 +173,7 @@ func (m *member) mendReports(ctx context.Context, t *wire.Tally, hashes [][]byte
 func (m *member) readEvidence(t *wire.Tally) (reports [][]byte, set *wire.ShareSet, err error) {
 	reports = make([][]byte, len(t.Seal.Reports))
 	for i, hash := range t.Seal.Reports {
-		if reports[i], err = m.evidence.Get(bodies.Hash(t.Id), bodies.Hash(hash)); err != nil {
+		if reports[i], err = m.evidence.Get(blobs.Hash(t.Id), blobs.Hash(hash)); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -184,18 +184,18 @@ func (m *member) readEvidence(t *wire.Tally) (reports [][]byte, set *wire.ShareS
 // readShareSet finds a set of shares in a tally's pack. Only checked ones are ever put there,
 // but one may be from before a resharing.
 func (m *member) readShareSet(t *wire.Tally) (*wire.ShareSet, error) {
-	hashes, err := m.evidence.List(bodies.Hash(t.Id))
+	hashes, err := m.evidence.List(blobs.Hash(t.Id))
 	if err != nil {
 		return nil, err
 	}
 	for _, hash := range slices.Backward(hashes) {
-		if body, err := m.evidence.Get(bodies.Hash(t.Id), hash); err == nil {
+		if body, err := m.evidence.Get(blobs.Hash(t.Id), hash); err == nil {
 			if set, err := wire.Decode[wire.ShareSet](body); err == nil && sharingOf(set) == t.Result.Sharing {
 				return set, nil
 			}
 		}
 	}
-	return nil, bodies.ErrMissing
+	return nil, blobs.ErrMissing
 }
 
 func sharingOf(set *wire.ShareSet) uint32 {
@@ -210,7 +210,7 @@ func (m *member) mend(ctx context.Context, t *wire.Tally) error {
 	if err := m.mendReports(ctx, t, t.Seal.Reports); err != nil {
 		return err
 	}
-	if _, err := m.readShareSet(t); !errors.Is(err, bodies.ErrMissing) {
+	if _, err := m.readShareSet(t); !errors.Is(err, blobs.ErrMissing) {
 		return err
 	}
 	return m.fetchShareSet(ctx, t)

@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/tallyboard/tallyboard/internal/bodies"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // reviewEvery is how often a member looks for bodies that it lacks and vouches that got lost.
@@ -154,10 +154,10 @@ func (m *member) reviewReports(v *ledger.View, number uint64, wanted map[string]
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	vouched := map[bodies.Hash]bool{}
+	vouched := map[blobs.Hash]bool{}
 	for _, c := range progress.Candidates {
-		vouched[bodies.Hash(c.Hash)] = slices.Contains(c.Vouchers, m.replica.Self())
-		if counted := ledger.Counted(progress, c.Seat); d.reports[bodies.Hash(c.Hash)] == nil && (counted == nil || counted == c) {
+		vouched[blobs.Hash(c.Hash)] = slices.Contains(c.Vouchers, m.replica.Self())
+		if counted := ledger.Counted(progress, c.Seat); d.reports[blobs.Hash(c.Hash)] == nil && (counted == nil || counted == c) {
 			wanted[string(d.id)+string(c.Hash)] = func(ctx context.Context) error { return m.chaseReport(ctx, d.id, c) }
 		}
 	}

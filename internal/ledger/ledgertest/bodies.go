@@ -5,15 +5,15 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tallyboard/tallyboard/internal/identity"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/scorecard"
-	"github.com/tallyboard/tallyboard/internal/tally"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // kinds returns the kinds of a hospital's records: each in turn.
-func kinds(records uint64, layout scorecard.Layout) []int {
+func kinds(records uint64, layout counts.Layout) []int {
 	kinds := make([]int, records)
 	for i := range kinds {
 		kinds[i] = i % layout.Kinds()

@@ -3,11 +3,11 @@ package ledgertest
 import (
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tallyboard/tallyboard/internal/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/merkle"
-	"github.com/tallyboard/tallyboard/internal/receipt"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/receipt"
 )
 
 // Certify has a quorum sign a checkpoint, true or not.

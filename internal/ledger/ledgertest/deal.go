@@ -3,12 +3,12 @@ package ledgertest
 import (
 	"slices"
 
-	"github.com/tallyboard/tallyboard/internal/dkg"
-	"github.com/tallyboard/tallyboard/internal/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/dkg"
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/shamir"
+	"github.com/tallyboard/tallyboard/internal/crypto/transcript"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/shamir"
-	"github.com/tallyboard/tallyboard/internal/transcript"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // BadDeal returns a member's entry with a [BadDealing].

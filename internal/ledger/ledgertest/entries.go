@@ -1,9 +1,9 @@
 package ledgertest
 
 import (
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/tally"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // Organiser is the name of the party who organises the challenges that [Consortium.Spec] describes.

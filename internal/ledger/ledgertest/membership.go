@@ -3,8 +3,8 @@ package ledgertest
 import (
 	"crypto/ed25519"
 
-	"github.com/tallyboard/tallyboard/internal/identity"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // Replacement returns the change that retires a member, and admits the one with another's name and key.

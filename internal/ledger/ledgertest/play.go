@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // HospitalName returns "h0", "h1" and so on.

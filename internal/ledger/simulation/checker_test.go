@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tallyboard/tallyboard/internal/audit"
-	"github.com/tallyboard/tallyboard/internal/cohort"
+	"github.com/tallyboard/tallyboard/internal/client/audit"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/cohort"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // checker holds what only the simulation knows: who is honest, and what was really sent.

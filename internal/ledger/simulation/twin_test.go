@@ -4,8 +4,8 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/tallyboard/tallyboard/internal/cohort"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/cohort"
 )
 
 // A twin is rule 6 as docs/architecture.md words it, by brute force. It shares no code with package cohort,

@@ -7,12 +7,12 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tallyboard/tallyboard/internal/audit"
-	"github.com/tallyboard/tallyboard/internal/cohort"
+	"github.com/tallyboard/tallyboard/internal/client/audit"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/cohort"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
-	"github.com/tallyboard/tallyboard/internal/merkle"
-	"github.com/tallyboard/tallyboard/internal/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // A turn is one block. Delays are counted in turns, so that the bounds within which

@@ -1,0 +1,80 @@
+// Package doctor checks whether a machine is fit to be a member, a hospital or a team's client.
+//
+// Each check is a function that returns a [Finding], and leaves nothing changed. They try the real
+// thing where they can: a model in the sandbox, a sync to the disk, a proved read from each member.
+// [Survey] asks the members once, for both [Reachability] and [Clock].
+package doctor
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/tallyboard/tallyboard/internal/eval/ort"
+	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+)
+
+// Verdict is the outcome of a check.
+type Verdict string
+
+const (
+	OK   Verdict = "ok"
+	Warn Verdict = "warn" // it works, but less well than it should
+	Fail Verdict = "fail"
+)
+
+// Finding is what one check found. Unless all is well, Detail says what to do about it.
+type Finding struct {
+	Check   string  `json:"check"`
+	Verdict Verdict `json:"verdict"`
+	Detail  string  `json:"detail"`
+}
+
+func found(check string, verdict Verdict, format string, args ...any) Finding {
+	return Finding{check, verdict, fmt.Sprintf(format, args...)}
+}
+
+// Optional turns a failure into a warning, for a party that can do without what was checked.
+func (f Finding) Optional(because string) Finding {
+	if f.Verdict == Fail {
+		return found(f.Check, Warn, "%s (%s)", f.Detail, because)
+	}
+	return f
+}
+
+// Runtime loads ONNX Runtime into this process.
+func Runtime() Finding {
+	if err := ort.Load(); err != nil {
+		return found("runtime", Fail, "%v", err)
+	}
+	return found("runtime", OK, "ONNX Runtime %s", ort.Version)
+}
+
+// Sandbox runs a known model in a confined child, as a hospital does when it starts.
+func Sandbox() Finding {
+	support := sandbox.Probe()
+	if !support.Sufficient() {
+		return found("sandbox", Fail, "%v; if this is a container or a service, let it make the system call seccomp", sandbox.ErrUnsupported)
+	}
+	pool, err := sandbox.NewPool(sandbox.Options{})
+	if err != nil {
+		return found("sandbox", Fail, "no model can run: %v. If the runtime is in order, look for a limit on processes, memory or system calls", err)
+	}
+	pool.Close()
+	if support.Landlock == 0 {
+		return found("sandbox", Warn, "%v. That confines a model, but for a second wall use Linux 5.13 or later, with landlock in lsm=", support)
+	}
+	return found("sandbox", OK, "a model ran under %v", support)
+}
+
+// Key reads an identity key, and sees that other users cannot.
+func Key(path string) Finding {
+	key, err := identity.ReadKey(path)
+	if err != nil {
+		return found("key", Fail, "%v", err)
+	}
+	if info, err := os.Stat(path); err == nil && info.Mode()&0o077 != 0 {
+		return found("key", Fail, "other users may read or change %s; run chmod 600 on it", path)
+	}
+	return found("key", OK, "%s, with the fingerprint %s", path, identity.Fingerprint(key.Public()))
+}

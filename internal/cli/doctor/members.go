@@ -1,0 +1,149 @@
+package doctor
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
+)
+
+const (
+	// askTimeout leaves a member the time to say that it cannot confirm with a quorum.
+	askTimeout = 8 * time.Second
+	// maxSkew is how far the ledger lets a block's time lag the clocks of those who vouch in it.
+	maxSkew = 2 * time.Second
+)
+
+// Reply is what one member made of a read.
+type Reply struct {
+	card *wire.Card
+	err  error // why there is no proved answer
+	// Its clock read date, rounded down to a second, at some time from asked to heard.
+	date, asked, heard time.Time
+}
+
+// Survey sends each of the present members one read, and checks its answer.
+func Survey(ctx context.Context, trust *identity.Trust, routes link.Routes) []*Reply {
+	verifier := checkpoint.NewVerifier(trust)
+	replies := make([]*Reply, len(trust.Cards()))
+	var asking sync.WaitGroup
+	for i, card := range trust.Cards() {
+		replies[i] = &Reply{card: card}
+		asking.Go(func() { replies[i].err = replies[i].ask(ctx, verifier, routes) })
+	}
+	asking.Wait()
+	if newer := verifier.Trust(); newer.Epoch() > trust.Epoch() {
+		return Survey(ctx, newer, routes)
+	}
+	return replies
+}
+
+func (r *Reply) ask(ctx context.Context, verifier *checkpoint.Verifier, routes link.Routes) error {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	l, err := link.Dial(nil, r.card, routes)
+	if err != nil {
+		return err
+	}
+	defer l.CloseIdleConnections()
+	api := wireconnect.NewPublicServiceClient(dated{l, r}, l.URL, link.Reading(link.MaxResponse))
+	witness, err := api.Read(ctx, &wire.ReadRequest{Query: &wire.Query{About: &wire.Query_Consortium{Consortium: new(wire.Empty)}}})
+	if err == nil {
+		_, _, err = verifier.Fresh(witness)
+	}
+	return err
+}
+
+// dated notes the Date header, which comes even with an error, so clocks can be compared before there is a quorum.
+type dated struct {
+	*link.Link
+	reply *Reply
+}
+
+func (d dated) Do(request *http.Request) (*http.Response, error) {
+	d.reply.asked = time.Now()
+	response, err := d.Link.Do(request)
+	if err == nil {
+		d.reply.heard = time.Now()
+		d.reply.date, _ = http.ParseTime(response.Header.Get("Date")) // zero if there is none
+	}
+	return response, err
+}
+
+// Reachability says how many members gave a proved answer. Reports and submissions need a quorum.
+func Reachability(replies []*Reply) Finding {
+	var troubles []string
+	for _, r := range replies {
+		if r.err != nil {
+			troubles = append(troubles, fmt.Sprintf("%s: %.200s", r.card.Name, r.err))
+		}
+	}
+	return byQuorum("reachability", "gave a proved answer", len(replies), troubles,
+		"see that they are running, and that the firewall or proxy lets this machine reach their API ports")
+}
+
+// LedgerPorts dials the port on which each member runs the ledger. Only members need that.
+func LedgerPorts(ctx context.Context, replies []*Reply, routes link.Routes) Finding {
+	troubles := make([]string, len(replies))
+	var dialling sync.WaitGroup
+	for i, r := range replies {
+		dialling.Go(func() {
+			conn, err := (&net.Dialer{Timeout: askTimeout}).DialContext(ctx, "tcp", cmp.Or(routes.Ledger[r.card.Name], r.card.LedgerAddress))
+			if err != nil {
+				troubles[i] = fmt.Sprintf("%s: %v", r.card.Name, err)
+				return
+			}
+			conn.Close()
+		})
+	}
+	dialling.Wait()
+	return byQuorum("ledger", "accept a connection to their ledger port", len(replies), slices.DeleteFunc(troubles, func(t string) bool { return t == "" }),
+		"see that they are running, and that their firewalls admit this machine")
+}
+
+func byQuorum(check, did string, members int, troubles []string, advice string) Finding {
+	good, quorum := members-len(troubles), identity.Quorum(members)
+	if good == members {
+		return found(check, OK, "all %d members %s", members, did)
+	}
+	verdict := Warn
+	if good < quorum {
+		verdict = Fail
+	}
+	return found(check, verdict, "%d of %d members %s, and it takes %d; %s.\n%s", good, members, did, quorum, advice, strings.Join(troubles, "\n"))
+}
+
+// Clock compares this machine's clock with those of the members, but for the one with the key self.
+// It goes by the median, since any one of them may be wrong.
+func Clock(replies []*Reply, self []byte) Finding {
+	var skews []time.Duration
+	for _, r := range replies {
+		if !r.date.IsZero() && !slices.Equal(r.card.Key, self) {
+			// The least by which this clock must be ahead, or behind, whenever the date was read.
+			skews = append(skews, max(r.asked.Sub(r.date.Add(time.Second)), 0)+min(r.heard.Sub(r.date), 0))
+		}
+	}
+	if len(skews) == 0 {
+		return found("clock", Warn, "no other member told its time; run this again once they can be reached")
+	}
+	slices.SortFunc(skews, func(a, b time.Duration) int { return cmp.Compare(a.Abs(), b.Abs()) })
+	skew, way := skews[(len(skews)-1)/2], "ahead of"
+	if skew < 0 {
+		way = "behind"
+	}
+	if skew.Abs() > maxSkew {
+		return found("clock", Fail, "at least %v %s the members' clocks; keep it set by NTP, as with \"timedatectl set-ntp true\"", skew.Abs().Truncate(time.Second), way)
+	}
+	return found("clock", OK, "agrees with the median of %d members' clocks", len(skews))
+}

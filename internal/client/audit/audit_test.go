@@ -1,0 +1,173 @@
+package audit_test
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/client/audit"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
+)
+
+// member serves a consortium's public record over a real link.
+type member struct {
+	wireconnect.UnimplementedPublicServiceHandler
+	c *ledgertest.Consortium
+	// receipts is the history that receipts come from.
+	receipts *ledgertest.Consortium
+	// falsePages is how many more pages of blocks the members will falsify between them.
+	falsePages *atomic.Int32
+}
+
+func (m member) Read(_ context.Context, request *wire.ReadRequest) (*wire.Witness, error) {
+	return m.c.Witness(func(v *ledger.View) { _ = v.Answer(request.Query) }), nil
+}
+
+func (m member) GetBlocks(_ context.Context, request *wire.BlocksRequest) (*wire.Blocks, error) {
+	page := new(wire.Blocks)
+	for _, block := range m.c.Blocks[request.From-1 : request.To] {
+		page.Blocks = append(page.Blocks, wire.Encode(block))
+	}
+	if m.falsePages.Add(-1) >= 0 {
+		censored := proto.CloneOf(m.c.Blocks[request.To-1])
+		censored.Entries = censored.Entries[1:]
+		page.Blocks[len(page.Blocks)-1] = wire.Encode(censored)
+	}
+	return page, nil
+}
+
+func (m member) GetReceipt(_ context.Context, request *wire.ReceiptRequest) (*wire.Body, error) {
+	t, err := m.receipts.View().Submission(request.Submission)
+	if err != nil {
+		return nil, err
+	}
+	return &wire.Body{Data: wire.Encode(m.receipts.Receipt(t.Number))}, nil
+}
+
+func (m member) GetEvidence(_ context.Context, request *wire.EvidenceRequest) (*wire.Body, error) {
+	return &wire.Body{Data: m.c.Bodies[string(request.Hash)]}, nil
+}
+
+func (m member) audit(t *testing.T, patience time.Duration) *audit.Report {
+	mux := http.NewServeMux()
+	mux.Handle(wireconnect.NewPublicServiceHandler(m))
+	routes := link.Routes{API: map[string]string{}}
+	for _, id := range m.c.Everyone() {
+		listener := ledgertest.Must(net.Listen("tcp", "127.0.0.1:0"))
+		server := link.NewServer(m.c.Member(id), mux, slog.New(slog.DiscardHandler))
+		go server.ServeTLS(listener, "", "")
+		defer server.Close()
+		routes.API[ledgertest.MemberName(id)] = listener.Addr().String()
+	}
+	outsider := ledgertest.Must(client.New(m.c.Trust, nil, routes))
+	defer outsider.Close()
+	report, err := audit.Run(t.Context(), audit.Config{Trust: m.c.Trust, Client: outsider, Patience: patience})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
+
+func failed(checks []audit.Check) (names []string, findings string) {
+	for _, check := range checks {
+		if len(check.Findings) > 0 {
+			names, findings = append(names, check.Name), findings+strings.Join(check.Findings, "\n")+"\n"
+		}
+	}
+	return names, findings
+}
+
+func accuseHospital(c *ledgertest.Consortium, evidence func(number uint64) []byte) {
+	number := c.Save("ada", "sepsis", "second")
+	c.Accept(c.Vouches(c.Everyone()[:2], &wire.Vouch{FalseReports: []*wire.ReportRef{c.Keep(number, 0, evidence(number))}})...)
+}
+
+func accuseMember(c *ledgertest.Consortium, evidence func(number uint64) *wire.Signed) {
+	number := c.Save("ada", "sepsis", "third")
+	c.Collect(number)
+	ref := &wire.ShareRef{Tally: number, Member: 3, Hash: c.KeepBody(wire.Encode(evidence(number)))}
+	c.Accept(c.Vouches(c.Everyone()[:2], &wire.Vouch{FalseShares: []*wire.ShareRef{ref}})...)
+}
+
+func TestRun(t *testing.T) {
+	base := ledgertest.New(4)
+	base.Launch(base.Spec("sepsis"), []uint64{10, 20, 30, 40, 50}, "ada")
+	base.Score("ada", "sepsis", "first")
+
+	for _, test := range []struct {
+		name           string
+		play           func(c *ledgertest.Consortium, m *member)
+		check, finding string
+		// neverProved marks evidence that the audit asks for until its patience ends.
+		neverProved bool
+	}{
+		{name: "honest", play: func(*ledgertest.Consortium, *member) {}},
+		{name: "members that serve false blocks are passed over", play: func(_ *ledgertest.Consortium, m *member) { m.falsePages.Store(2) }},
+		{name: "true accusations", play: func(c *ledgertest.Consortium, _ *member) {
+			accuseMember(c, func(n uint64) *wire.Signed { return c.FalseShare(n, 3, c.Sum(n)) })
+			accuseHospital(c, func(n uint64) []byte { return c.FalseReport(n, 0) })
+		}},
+		{name: "a quorum signs a state that the blocks do not give", check: "replay", finding: "broke the rules", play: func(c *ledgertest.Consortium, _ *member) {
+			ledgertest.Forge(c, "team/ada", func(team *wire.Team) { team.Used = 0 })
+		}},
+		{name: "a quorum publishes false counts", check: "scores", finding: `"counts"`, neverProved: true, play: func(c *ledgertest.Consortium, _ *member) {
+			number := c.Save("ada", "sepsis", "second")
+			c.Collect(number)
+			opening := c.Opening(number)
+			opening.Counts[0]++
+			c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Openings: []*wire.Opening{opening}})...)
+		}},
+		{name: "a quorum vouches for reports that do not exist", check: "scores", finding: `"reports"`, neverProved: true, play: func(c *ledgertest.Consortium, _ *member) {
+			c.Pretend("ada", "sepsis", "second")
+		}},
+		{name: "a good receipt from a fork", check: "scores", finding: "another history", play: func(c *ledgertest.Consortium, m *member) {
+			m.receipts = c.Clone()
+			m.receipts.Score("ada", "sepsis", "second")
+			c.Score("ada", "sepsis", "second")
+		}},
+		{name: "a good report is held against a hospital", check: "lies", finding: "is good", play: func(c *ledgertest.Consortium, _ *member) {
+			accuseHospital(c, func(n uint64) []byte { return c.Report(n, 0) })
+		}},
+		{name: "another hospital's false report is", check: "lies", finding: "another hospital", play: func(c *ledgertest.Consortium, _ *member) {
+			accuseHospital(c, func(n uint64) []byte { return c.FalseReport(n, 1) })
+		}},
+		{name: "a good share is held against a member", check: "lies", finding: "is good", play: func(c *ledgertest.Consortium, _ *member) {
+			accuseMember(c, func(n uint64) *wire.Signed { return c.Share(n, 3, c.Sum(n)) })
+		}},
+		{name: "another member's false share is", check: "lies", finding: "another member's", play: func(c *ledgertest.Consortium, _ *member) {
+			accuseMember(c, func(n uint64) *wire.Signed { return c.FalseShare(n, 2, c.Sum(n)) })
+		}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			c := base.Clone()
+			m := member{c: c, receipts: c, falsePages: new(atomic.Int32)}
+			test.play(c, &m)
+			var patience time.Duration
+			if test.neverProved {
+				patience = 20 * time.Second
+			}
+			report := m.audit(t, patience)
+			names, findings := failed(report.Checks)
+			if report.Passed != (test.check == "") || !slices.Equal(names, strings.Fields(test.check)) || !strings.Contains(findings, test.finding) {
+				t.Errorf("passed is %v, with findings in %q; want %q in %q:\n%s", report.Passed, names, test.finding, test.check, findings)
+			}
+			if m.falsePages.Load() >= 0 {
+				t.Error("no member was asked for blocks after the false ones")
+			}
+		})
+	}
+}

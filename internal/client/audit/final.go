@@ -1,0 +1,74 @@
+package audit
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+func isFinalist(t *wire.Tally) bool { return t.Entered != 0 }
+
+// times checks each score's tally against the times of its challenge.
+func (r *Record) times(scores []*wire.Tally) Check {
+	c := Check{Name: "times", Claim: "every submission was saved between its challenge's opening and closing times, and no final began before the close"}
+	for _, t := range scores {
+		spec, at := r.challenges[submissionOf(t).Challenge].GetSpec(), t.Saved.GetTimeMs()
+		if closed := spec.GetClosesMs() != 0 && at >= spec.ClosesMs; closed != isFinalist(t) || at < spec.GetOpensMs() {
+			c.find("tally %d began at a time when %s did not allow it", t.Number, spec.GetName())
+		}
+	}
+	return c
+}
+
+func choiceOf(team *wire.Team, challenge string) uint64 {
+	for _, entrant := range team.GetEntrants() {
+		if entrant.Challenge == challenge {
+			return entrant.Chosen
+		}
+	}
+	return 0
+}
+
+func (r *Record) teamChanged(at *wire.Checkpoint, old, team *wire.Team) {
+	for _, entrant := range slices.Concat(old.GetEntrants(), team.Entrants) {
+		name := entrant.Challenge
+		if choiceOf(old, name) != choiceOf(team, name) && at.TimeMs >= r.challenges[name].GetSpec().GetClosesMs() {
+			r.choices.find("the choice of %s for %s changed at height %d, after the close", team.Card.GetName(), name, at.Height)
+		}
+	}
+}
+
+// checkFinals works out from the submissions and the choices who should be in each final.
+func (r *Record) checkFinals(scores []*wire.Tally) Check {
+	c := Check{Name: "finals", Findings: slices.Clone(r.choices.Findings)}
+	due := map[string]*wire.Tally{} // the submission that each team sends, by panel and team
+	cohorts, finalists := map[string][]uint32{}, 0
+	for _, t := range scores {
+		name := submissionOf(t).Challenge
+		challenge, place := r.challenges[name], name+"/final/"+t.Team
+		if !isFinalist(t) {
+			chosen := choiceOf(r.teams[t.Team], name)
+			if challenge.GetClosed() && challenge.Spec.GetFinalPatienceMs() != 0 && (chosen == 0 || chosen == t.Number) {
+				due[place] = t
+			}
+			continue
+		}
+		if sent := due[place]; sent.GetNumber() != t.Entered || t.Panel != name+"/final" || string(wire.Encode(sent.Submission)) != string(wire.Encode(t.Submission)) {
+			c.find("tally %d is not the one submission that %s sent to the final of %s", t.Number, t.Team, name)
+		}
+		delete(due, place)
+		if finalists++; cohorts[name] == nil {
+			cohorts[name] = t.Seal.GetCohort()
+		}
+		if t.Seal != nil && !slices.Equal(t.Seal.Cohort, cohorts[name]) {
+			c.find("tally %d has another cohort than the rest of the final of %s", t.Number, name)
+		}
+	}
+	for _, place := range slices.Sorted(maps.Keys(due)) {
+		c.find("%s is missing from its final", due[place].Team)
+	}
+	c.Claim = fmt.Sprintf("each of %d finalists is what its team had chosen by the close, or else its latest; no team is missing, and each final has one cohort", finalists)
+	return c
+}

@@ -1,0 +1,66 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+var errNoModel = errors.New("the audit was not given this model")
+
+func (r *Record) proofsDue(scores []*wire.Tally) Check {
+	c := Check{Name: "proofs due", Claim: "a proof of inference was due on every model in a challenge that requires one, and on none in a challenge that has them off"}
+	for _, t := range scores {
+		spec := r.challenges[submissionOf(t).Challenge].GetSpec()
+		if setting := spec.GetInference(); t.Proof == nil && setting == wire.Inference_INFERENCE_REQUIRED || t.Proof != nil && setting == wire.Inference_INFERENCE_OFF {
+			c.find("tally %d is not on the terms of %s", t.Number, spec.GetName())
+		}
+	}
+	return c
+}
+
+func (a *auditor) modelOf(t *wire.Tally) []byte {
+	submission, _ := ledger.SubmissionOf(t) // the replay has read it
+	return a.Client.HeldModel(submission.GetModel())
+}
+
+// inferenceClaim says whose word the proofs of inference rest on, if there are any.
+func (a *auditor) inferenceClaim(published []*wire.Tally) string {
+	proved, held := 0, 0
+	for _, t := range published {
+		if t.Proof == nil {
+			continue
+		}
+		if proved++; a.modelOf(t) != nil {
+			held++
+		}
+	}
+	if proved == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; inference is proved for %d, of which this audit had the models to check %d, and a quorum checked the rest", proved, held)
+}
+
+// checkInference checks a report's proof of inference, or returns errNoModel.
+func (a *auditor) checkInference(ctx context.Context, sent proving.Sent) (err error) {
+	form := sent.Form
+	file := a.modelOf(form.Tally)
+	if file == nil {
+		return errNoModel
+	}
+	if sent.Model, err = proving.ModelOf(form.Spec, form.Tally, file); err != nil {
+		return err
+	}
+	body, err := a.Client.Evidence(ctx, form.Enrolment.Columns, form.Enrolment.Columns)
+	if err != nil {
+		return err
+	}
+	if sent.Columns, err = proving.NewVerified(a.Trust.ID).CheckOne(form.Spec, form.Enrolment, body); err != nil {
+		return err
+	}
+	return proving.Check([]proving.Sent{sent})[0]
+}

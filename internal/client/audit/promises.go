@@ -1,0 +1,165 @@
+package audit
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/cohort"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// The promises' numbers, written again so that a change to the rules cannot move them.
+const (
+	dailyQuota   = 20
+	minHospitals = 5
+)
+
+// Check returns the verdicts on all that has been observed.
+func (r *Record) Check() []Check {
+	tallies := r.inOrder()
+	sealed := slices.DeleteFunc(slices.Clone(tallies), func(t *wire.Tally) bool { return t.Seal == nil })
+	seals, testSets := r.seals, r.testSets
+	seals.Name, seals.Claim = "seals", fmt.Sprintf(
+		"%d of %d tallies have been sealed, each once and before its score; no submission, seal or score ever changed or disappeared", len(sealed), len(tallies))
+	testSets.Name, testSets.Claim = "test sets", fmt.Sprintf("none of the %d enrolled test sets changed after its challenge opened", len(r.enrolments))
+	scores := slices.DeleteFunc(tallies, func(t *wire.Tally) bool { return t.Job != nil })
+	submissions := slices.DeleteFunc(slices.Clone(scores), isFinalist)
+	return []Check{quotas(submissions), r.times(scores), r.checkFinals(scores), r.proofsDue(scores), seals, testSets, r.cohorts(sealed), r.subtraction(sealed), r.checkBoards(scores), r.budgets(sealed)}
+}
+
+func (r *Record) inOrder() []*wire.Tally {
+	return slices.SortedFunc(maps.Values(r.tallies), func(a, b *wire.Tally) int { return cmp.Compare(a.Number, b.Number) })
+}
+
+func submissionOf(t *wire.Tally) *wire.Submission {
+	submission := new(wire.Submission)
+	_ = proto.Unmarshal(t.Submission.GetPayload(), submission) // what is left of a bad one fails the checks
+	return submission
+}
+
+// quotas goes by each submission's team, whichever of its keys signed, and by the time of the block that saved it.
+func quotas(tallies []*wire.Tally) Check {
+	c := Check{Name: "quotas"}
+	owners := map[string]string{} // by key
+	used, most, seen := map[[2]string]int{}, 0, map[[3]string]uint64{}
+	for _, t := range tallies {
+		key, submission := string(t.Submission.GetAuthor()), submissionOf(t)
+		if owners[key] == "" {
+			owners[key] = t.Team
+		}
+		team := owners[key]
+		day := time.UnixMilli(t.Saved.GetTimeMs()).UTC().Format(time.DateOnly)
+		if asked := time.Unix(0, 0).UTC().AddDate(0, 0, int(submission.Day)).Format(time.DateOnly); asked != day {
+			c.find("tally %d was saved on %s, and its team asked for %s", t.Number, day, asked)
+		}
+		used[[2]string{team, day}]++
+		n := used[[2]string{team, day}]
+		if most = max(most, n); n > dailyQuota {
+			c.find("tally %d is submission number %d of %s on %s", t.Number, n, t.Team, day)
+		}
+		same := [3]string{key, submission.Challenge, string(submission.Model)}
+		if first, twice := seen[same]; twice {
+			c.find("tallies %d and %d are the same submission", first, t.Number)
+		}
+		seen[same] = t.Number
+	}
+	c.Claim = fmt.Sprintf("each of %d submissions was saved once, and the most that a team had in a UTC day is %d, of %d allowed", len(tallies), most, dailyQuota)
+	return c
+}
+
+func (r *Record) least(panel string) int {
+	return max(minHospitals, int(r.challenges[r.panels[panel].GetChallenge()].GetSpec().GetMinHospitals()))
+}
+
+func (r *Record) cohorts(sealed []*wire.Tally) Check {
+	c := Check{Name: "cohorts", Claim: fmt.Sprintf("each of %d cohorts has at least its challenge's minimum of different hospitals, all enrolled, with one report each", len(sealed))}
+	for _, t := range sealed {
+		seats, keys := r.panels[t.Panel].GetSeats(), map[string]bool{}
+		for _, seat := range t.Seal.Cohort {
+			if uint64(seat) < uint64(len(seats)) {
+				keys[string(r.enrolments[t.Panel+"/"+seats[seat].Hospital].GetKey())] = true
+			}
+		}
+		delete(keys, "")
+		if len(keys) != len(t.Seal.Cohort) || len(keys) != len(t.Seal.Reports) || len(keys) < r.least(t.Panel) {
+			c.find("tally %d has %d enrolled hospitals in %d places with %d reports, and K is %d",
+				t.Number, len(keys), len(t.Seal.Cohort), len(t.Seal.Reports), r.least(t.Panel))
+		}
+	}
+	return c
+}
+
+// subtraction checks rule 6 by linear algebra, and knows nothing of cells.
+// A sealed sum counts as opened, since its shares may have gone out.
+func (r *Record) subtraction(sealed []*wire.Tally) Check {
+	c := Check{Name: "subtraction"}
+	cohorts, seen := map[string][][]int{}, map[string]bool{}
+	for _, t := range sealed {
+		var seats []int
+		for _, seat := range t.Seal.Cohort {
+			seats = append(seats, int(seat))
+		}
+		if name := fmt.Sprint(t.Panel, seats); !seen[name] {
+			seen[name], cohorts[t.Panel] = true, append(cohorts[t.Panel], seats)
+		}
+	}
+	for _, panel := range slices.Sorted(maps.Keys(cohorts)) {
+		switch leak, err := cohort.Exposed(cohorts[panel], r.least(panel)); {
+		case err != nil:
+			c.find("%s: %v", panel, err)
+		case leak != nil:
+			c.find("on %s, a combination of %d sums covers only the seats %v", panel, len(leak.Weights), leak.Hospitals)
+		}
+	}
+	c.Claim = fmt.Sprintf("no linear combination of the sums over %d different cohorts covers fewer hospitals than that minimum", len(seen))
+	return c
+}
+
+// checkBoards builds each board again from the tallies.
+func (r *Record) checkBoards(tallies []*wire.Tally) Check {
+	c := Check{Name: "boards"}
+	unlisted, published := map[uint64]*wire.Tally{}, 0
+	for _, t := range tallies {
+		if t.Result != nil {
+			unlisted[t.Number] = t
+			published++
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.boards)) {
+		var chain []byte
+		for n := range r.boards[name].Rows {
+			row := r.rows[fmt.Sprint(name, "/", n)]
+			t := unlisted[row.GetTally()]
+			if t == nil || strings.TrimSuffix(t.Panel, "/test") != name || !proto.Equal(row, rowOf(t)) {
+				c.find("row %d of %s is not a published score, or is there twice", n, name)
+				break
+			}
+			delete(unlisted, t.Number)
+			chain = wire.Digest("board", chain, wire.Encode(row))
+		}
+		if !bytes.Equal(chain, r.boards[name].Chain) {
+			c.find("the hash chain of the board of %s is not that of its scores", name)
+		}
+	}
+	for _, number := range slices.Sorted(maps.Keys(unlisted)) {
+		c.find("the score of tally %d is on no board", number)
+	}
+	c.Claim = fmt.Sprintf("the boards hold each of the %d published scores once, as it was published, and nothing else", published)
+	return c
+}
+
+func rowOf(t *wire.Tally) *wire.Row {
+	submission := submissionOf(t)
+	return &wire.Row{
+		Tally: t.Number, Entered: t.Entered, Id: t.Id, Team: t.Team, Title: submission.Title, Model: submission.Model,
+		SavedMs: t.Saved.GetTimeMs(), PublishedMs: t.Result.At.GetTimeMs(), Cohort: t.Seal.GetCohort(), Counts: t.Result.Counts,
+		InferenceProved: t.Proof != nil,
+	}
+}

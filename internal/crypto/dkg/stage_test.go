@@ -1,0 +1,185 @@
+package dkg
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/shamir"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+)
+
+var update = flag.Bool("update", false, "rewrite the scenarios' expected output")
+
+// A stage plays every member of a ceremony, the liars too.
+type stage struct {
+	*Ceremony
+	t        fataler
+	previous map[uint32]*tally.KeyShare
+}
+
+type fataler interface {
+	Helper()
+	Fatalf(format string, args ...any)
+}
+
+func seedOf(member uint32) [32]byte { return [32]byte{byte(member), byte(member >> 8), 31: 0x7b} }
+
+func keyOf(member uint32) *PrivateKey { return NewPrivateKey(seedOf(member)) }
+
+func upTo(n int) []uint32 {
+	ids := make([]uint32, n)
+	for i := range ids {
+		ids[i] = uint32(i)
+	}
+	return ids
+}
+
+func configFor(members []uint32, threshold int) Config {
+	c := Config{Context: []byte("test consortium"), Epoch: 1, Threshold: threshold, Quorum: 2*len(members)/3 + 1}
+	for _, id := range members {
+		c.Members = append(c.Members, Member{id, keyOf(id).Public()})
+	}
+	return c
+}
+
+func start(t fataler, config Config) *stage {
+	s := &stage{t: t}
+	var err error
+	s.Ceremony, err = New(config)
+	s.must(err)
+	return s
+}
+
+// finished runs a ceremony in which everyone is honest and on time.
+func finished(t fataler, members []uint32, threshold int) *stage {
+	return start(t, configFor(members, threshold)).speak(members...).speak(members...)
+}
+
+// reshare starts the resharing of s's key.
+func (s *stage) reshare(members []uint32, threshold int) *stage {
+	config := configFor(members, threshold)
+	config.Epoch, config.Previous = s.config.Epoch+1, s.Key()
+	next := start(s.t, config)
+	next.previous = s.shares()
+	return next
+}
+
+func (s *stage) must(err error) {
+	s.t.Helper()
+	if err != nil {
+		s.t.Fatalf("%v", err)
+	}
+}
+
+func (s *stage) next(member uint32) *Message { return s.Next(keyOf(member), s.previous[member]) }
+
+// add also checks that a refusal leaves no trace.
+func (s *stage) add(m *Message) (err error) {
+	before := s.bytes()
+	if m.Deal != nil {
+		err = s.AddDeal(m.Sender, m.Deal)
+	} else {
+		err = s.AddReview(m.Sender, m.Review)
+	}
+	if err != nil && !bytes.Equal(before, s.record) {
+		s.t.Fatalf("a refused message changed the record: %v", err)
+	}
+	return err
+}
+
+// speak has each member send what an honest one would.
+func (s *stage) speak(members ...uint32) *stage {
+	s.t.Helper()
+	for _, member := range members {
+		if m := s.next(member); m != nil {
+			s.must(s.add(m))
+		}
+	}
+	return s
+}
+
+func (s *stage) polynomial(dealer uint32) shamir.Polynomial {
+	_, f := s.polynomialToDeal(keyOf(dealer), s.previous[dealer])
+	return f
+}
+
+// badDeal looks right to everyone but the victims.
+func (s *stage) badDeal(dealer uint32, victims ...uint32) *Message {
+	f := s.polynomial(dealer)
+	return &Message{Sender: dealer, Deal: s.makeDeal(dealer, f, func(member uint32) *group.Scalar {
+		for _, victim := range victims {
+			if member == victim {
+				return group.RandomScalar()
+			}
+		}
+		return f.Share(member)
+	})}
+}
+
+// accusation complains of the dealers with valid proofs, whatever they dealt.
+func (s *stage) accusation(member uint32, dealers ...uint32) *Message {
+	var complaints []*complaint
+	for _, dealer := range dealers {
+		complaints = append(complaints, s.makeComplaint(s.dealOf(dealer), member, keyOf(member)))
+	}
+	return &Message{Sender: member, Review: s.encodeReview(complaints)}
+}
+
+func (s *stage) bytes() []byte {
+	b, err := s.MarshalBinary()
+	s.must(err)
+	return b
+}
+
+// reload goes on from the record's bytes, as the ledger does.
+func (s *stage) reload() {
+	c, err := Parse(s.bytes())
+	s.must(err)
+	if c.round != s.round || !bytes.Equal(c.record, s.record) || c.key != nil && !c.key.Equal(s.key) {
+		s.t.Fatalf("the record replays to another ceremony")
+	}
+	s.Ceremony = c
+}
+
+// shares returns the key share of every member who is not stranded.
+func (s *stage) shares() map[uint32]*tally.KeyShare {
+	shares := map[uint32]*tally.KeyShare{}
+	for _, m := range s.config.Members {
+		share, err := s.Share(keyOf(m.ID))
+		if !errors.Is(err, ErrStranded) {
+			s.must(err)
+			shares[m.ID] = share
+		}
+	}
+	return shares
+}
+
+func secretOf(share *tally.KeyShare) *group.Scalar { return &share.Reshare(1)[0] }
+
+// holdKey reports whether these members' shares interpolate to the collective key.
+func holdKey(shares map[uint32]*tally.KeyShare, members []uint32) bool {
+	secrets := make([]group.Scalar, len(members))
+	for i, member := range members {
+		secrets[i] = *secretOf(shares[member])
+	}
+	collective := shares[members[0]].Key().Collective()
+	return bytes.Equal(new(group.Point).ScalarBaseMult(shamir.Interpolator(members).Scalars(secrets)).Bytes(), collective[:])
+}
+
+func BenchmarkVerify(b *testing.B) {
+	for name, n := range map[string]int{"9 of 12": 12, "67 of 100": 100} {
+		b.Run(name, func(b *testing.B) {
+			s := finished(b, upTo(n), 2*n/3+1)
+			for b.Loop() {
+				c, err := Verify(s.record)
+				s.must(err)
+				_, err = c.Key().PublicShare(0) // works out every member's
+				s.must(err)
+			}
+			b.ReportMetric(float64(len(s.record)), "bytes")
+		})
+	}
+}

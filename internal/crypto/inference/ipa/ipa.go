@@ -1,0 +1,119 @@
+// Package ipa proves the value at one point of a polynomial a, given its unblinded
+// commitment Σ a[c]·g_c. It is the inner-product argument of Bootle, Cerulli,
+// Chaidos, Groth and Petit (EUROCRYPT 2016), with the two points a round of
+// Bulletproofs (Bünz et al., S&P 2018), as Hyrax uses it for a public vector.
+//
+// It hides nothing about a, not even from a stopwatch. The transcript must already
+// fix the commitment, the point and the value.
+package ipa
+
+import (
+	"sync"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/pedersen"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/scalars"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/tape"
+	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
+)
+
+// Size returns the size of a proof about a polynomial in this many variables.
+func Size(variables int) tape.Size { return tape.Size{Points: 2 * variables, Scalars: 1} }
+
+// Prove spoils a, which has 2^len(point) entries.
+func Prove(c parallel.Crew, w *tape.Writer, a, point []group.Scalar) error {
+	u := new(group.Point).ScalarMult(w.Challenge("xi"), pedersen.U)
+	b, g := scalars.Eq(point), generators{points: pedersen.Generators(len(a))}
+	for half := len(a) / 2; half > 0; half /= 2 {
+		left, err := g.product(c, a[:half], half)
+		if err != nil {
+			return err
+		}
+		right, err := g.product(c, a[half:], 0)
+		if err != nil {
+			return err
+		}
+		left.Add(left, new(group.Point).ScalarMult(scalars.Dot(a[:half], b[half:]), u))
+		right.Add(right, new(group.Point).ScalarMult(scalars.Dot(a[half:], b[:half]), u))
+		w.Points("ipa", *left, *right)
+		x := w.Challenge("x")
+		scalars.AddScaled(a[half:], x, a[:half])
+		scalars.AddScaled(b[:half], x, b[half:])
+		a, b = a[half:], b[:half]
+		if err := g.fold(c, x); err != nil {
+			return err
+		}
+	}
+	w.Scalars("a", &a[0])
+	return nil
+}
+
+// Verify takes an equation whose sum so far is the commitment, and completes it.
+func Verify(r *tape.Reader, e *pedersen.Equation, point []group.Scalar, value *group.Scalar) {
+	xi := r.Challenge("xi")
+	sent, x := make([][]group.Point, len(point)), make([]group.Scalar, len(point))
+	for j := range x {
+		sent[j], x[j] = r.Points("ipa", 2), *r.Challenge("x")
+	}
+	minusA := scalars.Minus(&r.Scalars("a", 1)[0])
+
+	// A round turns P into x·P + x²·left + right, and multiplies b by 1 − z + x·z.
+	later, b := make([]group.Scalar, len(x)), scalars.One()
+	all := scalars.One()
+	for j := len(x) - 1; j >= 0; j-- {
+		later[j] = *all
+		all.Multiply(all, &x[j])
+		factor := new(group.Scalar).Subtract(scalars.One(), &point[j])
+		b.Multiply(b, factor.MultiplyAdd(&x[j], &point[j], factor))
+	}
+	e.Add(scalars.Product(xi, value), pedersen.U)
+	e.Scale(all)
+	for j := range x {
+		e.Add(scalars.Product(&later[j], scalars.Product(&x[j], &x[j])), &sent[j][0])
+		e.Add(&later[j], &sent[j][1])
+	}
+	e.Add(scalars.Product(minusA, scalars.Product(xi, b)), pedersen.U)
+	e.SetGenerators(minusA, x)
+}
+
+// generators is points, folded by the pending challenges. Folding is dear, so it
+// is done for several rounds at once, and not at all for the last few.
+type generators struct {
+	points  []group.Point
+	pending []group.Scalar
+}
+
+const roundsTogether, fewestToFold = 3, 256
+
+// product returns the sum of a times the generators from first on.
+func (g *generators) product(c parallel.Crew, a []group.Scalar, first int) (*group.Point, error) {
+	var mu sync.Mutex
+	var sum group.Point
+	factors := scalars.Tensor(scalars.One(), g.pending)
+	n := len(a) * len(factors)
+	return &sum, c.Split(n, max(n/c.Workers(), 1024), func(from, to int) {
+		var terms group.Terms
+		terms.Grow(to - from)
+		for k := from; k < to; k++ {
+			block, i := k/len(a), k%len(a)
+			terms.Add(scalars.Product(&a[i], &factors[block]), &g.points[2*len(a)*block+first+i])
+		}
+		part := new(group.Point).VarTimeSum(&terms)
+		mu.Lock()
+		defer mu.Unlock()
+		sum.Add(&sum, part)
+	})
+}
+
+// fold replaces the generators by their first half plus x times their second.
+func (g *generators) fold(c parallel.Crew, x *group.Scalar) error {
+	g.pending = append(g.pending, *x)
+	if len(g.pending) < roundsTogether || len(g.points) < fewestToFold {
+		return nil
+	}
+	points, factors := g.points, scalars.Tensor(scalars.One(), g.pending)
+	*g = generators{points: make([]group.Point, len(points)/len(factors))}
+	return c.Split(len(g.points), 128, func(from, to int) {
+		group.VarTimeCombine(g.points[from:to], factors, points[from:], len(g.points))
+	})
+}

@@ -1,0 +1,41 @@
+package pedersen
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/scalars"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/wide"
+)
+
+func TestCommitIsTheWeightedSum(t *testing.T) {
+	vector, blinder := scalars.Random(128), group.RandomScalar()
+	vector[0] = *scalars.Minus(scalars.One()) // the only kind with the top bit set
+	want := new(group.Point).VarTimeMultiScalarMult(append(vector, *blinder), append(Generators(128), *H))
+	if !Commit(wide.LimbsOf(vector), ScalarBits, blinder).Equal(want) {
+		t.Error("the commitment is not Σ v·g + β·H")
+	}
+}
+
+func TestErrorsCannotCancel(t *testing.T) {
+	first, second := errors.New("first"), errors.New("second")
+	off := func(by int64, failure error) *Equation {
+		e := &Equation{Failure: failure}
+		e.Add(group.ScalarFromInt64(by-1), &Generators(2)[0])
+		e.Add(group.ScalarFromInt64(-2), &Generators(2)[1])
+		e.SetGenerators(scalars.One(), []group.Scalar{*group.ScalarFromInt64(2)})
+		return e
+	}
+	got := Check([][]*Equation{
+		{off(0, first), off(0, second)},
+		{off(1, first), off(-1, second)}, // within a proof
+		{off(0, first), off(5, second)},  // and between two
+		nil,
+		{off(0, first), off(-5, second)},
+	})
+	if want := []error{nil, first, second, nil, second}; !slices.Equal(got, want) {
+		t.Errorf("the verdicts are %v", got)
+	}
+}

@@ -1,0 +1,131 @@
+package rowproof
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
+)
+
+// layout places the counts in rows. Every row has the same slots, and a slot
+// takes one column for each bit of its bound.
+type layout struct {
+	rows, columns int
+	slots         []slot
+	places        []place // one for each ciphertext
+}
+
+type slot struct {
+	bound        uint64
+	first, width int // its columns
+}
+
+// place is where a count sits. Rows are numbered from 1: row 0 is the mask.
+type place struct{ row, slot int }
+
+// weight is d_c for the slot's k-th column. The last weight is cut down so that
+// the weights add up to the bound exactly.
+func (s slot) weight(k int) uint64 {
+	if k < s.width-1 {
+		return 1 << k
+	}
+	return s.bound - 1<<k + 1
+}
+
+// digits returns the bits of a count within the bound, in constant time.
+func (s slot) digits(count uint64) uint64 {
+	last := s.width - 1
+	top := count >> last
+	return (count - -top&s.weight(last)) | top<<last
+}
+
+// class is the ciphertexts that share a bound, in the statement's order.
+type class struct {
+	bound   uint64
+	members []int
+}
+
+func newLayout(bounds []uint64) *layout {
+	classes := classify(bounds)
+	l := &layout{rows: bestRows(classes), places: make([]place, len(bounds))}
+	for _, c := range classes {
+		for members := range slices.Chunk(c.members, l.rows) {
+			for k, j := range members {
+				l.places[j] = place{row: k + 1, slot: len(l.slots)}
+			}
+			l.slots = append(l.slots, slot{c.bound, l.columns, bits.Len64(c.bound)})
+			l.columns += bits.Len64(c.bound)
+		}
+	}
+	return l
+}
+
+// classify groups equal bounds, smallest first.
+func classify(bounds []uint64) []class {
+	var classes []class
+	index := map[uint64]int{}
+	for j, bound := range bounds {
+		k, seen := index[bound]
+		if !seen {
+			k, index[bound] = len(classes), len(classes)
+			classes = append(classes, class{bound: bound})
+		}
+		classes[k].members = append(classes[k].members, j)
+	}
+	slices.SortFunc(classes, func(a, b class) int { return cmp.Compare(a.bound, b.bound) })
+	return classes
+}
+
+// bestRows returns the least number of rows that gives the shortest proof. A row
+// costs a point and a scalar, and a column costs a scalar.
+func bestRows(classes []class) int {
+	columns := func(rows int) (n int) {
+		for _, c := range classes {
+			n += (len(c.members) + rows - 1) / rows * bits.Len64(c.bound)
+		}
+		return n
+	}
+	fewestColumns := columns(MaxCiphertexts)
+	best, bestCost := 0, math.MaxInt
+	for rows := 1; 2*rows+fewestColumns < bestCost; rows++ {
+		if cost := 2*rows + columns(rows); cost < bestCost {
+			best, bestCost = rows, cost
+		}
+	}
+	return best
+}
+
+// parts are the pieces of a report, in order.
+type parts struct {
+	ciphertexts []byte // A_j, B_j
+	commitments []byte // C_0..C_R
+	mask        []byte // A*, B*
+	q           []byte // q_0..q_R
+	response    []byte // f, β, ρ
+}
+
+func (l *layout) reportSize() int {
+	return (len(l.places)+1)*group.CiphertextSize +
+		(l.rows+1)*(group.PointSize+group.ScalarSize) +
+		(l.columns+2)*group.ScalarSize
+}
+
+func (l *layout) split(report []byte) (parts, error) {
+	if len(report) != l.reportSize() {
+		return parts{}, fmt.Errorf("%w: %d bytes where the statement needs %d", ErrLength, len(report), l.reportSize())
+	}
+	next := func(n int) (head []byte) {
+		head, report = report[:n:n], report[n:]
+		return head
+	}
+	return parts{
+		ciphertexts: next(len(l.places) * group.CiphertextSize),
+		commitments: next((l.rows + 1) * group.PointSize),
+		mask:        next(group.CiphertextSize),
+		q:           next((l.rows + 1) * group.ScalarSize),
+		response:    next((l.columns + 2) * group.ScalarSize),
+	}, nil
+}

@@ -1,0 +1,50 @@
+package rowproof
+
+import (
+	"crypto/subtle"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/transcript"
+)
+
+// Opening is the secret inside one ciphertext.
+type Opening struct {
+	Count      uint64
+	Randomness group.Scalar
+}
+
+// DeriveOpenings returns the openings that Prove uses for this seed. The
+// randomness depends on the key, the context and every count, so a seed that is
+// used again shows only whether all of those were the same.
+func DeriveOpenings(key *Key, context []byte, counts []uint64, seed *[32]byte) []Opening {
+	t := transcript.New("row-proof/randomness")
+	t.Append("seed", seed[:])
+	t.Append("key", key.encoded)
+	t.Append("context", context)
+	t.AppendUint64("counts", counts...)
+	openings := make([]Opening, len(counts))
+	for j, r := range t.Challenges("r", len(counts)) {
+		openings[j] = Opening{counts[j], r}
+	}
+	return openings
+}
+
+// Encrypts reports whether the ciphertexts of a report for s are exactly those
+// of the openings. It does not check the proof.
+func Encrypts(key *Key, s *Statement, report []byte, openings []Opening) bool {
+	l, err := s.layout()
+	if err != nil {
+		return false
+	}
+	parts, err := l.split(report)
+	return err == nil && subtle.ConstantTimeCompare(parts.ciphertexts, key.encrypt(openings)) == 1
+}
+
+// encrypt returns the encoded ciphertexts of the openings.
+func (k *Key) encrypt(openings []Opening) []byte {
+	counts, randomness := make([]uint64, len(openings)), make([]group.Scalar, len(openings))
+	for j, opening := range openings {
+		counts[j], randomness[j] = opening.Count, opening.Randomness
+	}
+	return group.AppendCiphertexts(nil, group.Encrypt(k.table(), counts, randomness))
+}

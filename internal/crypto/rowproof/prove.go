@@ -1,0 +1,197 @@
+package rowproof
+
+import (
+	"crypto/rand"
+	"crypto/subtle"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
+)
+
+// Witness is what the prover knows.
+type Witness struct {
+	// Counts has one entry for each of the statement's bounds.
+	Counts []uint64
+	// Anchors opens each of the statement's anchors.
+	Anchors []Opening
+	// Seed, if set, fixes the ciphertexts' randomness, so that DeriveOpenings can
+	// recreate it later. It must be secret and uniform. The proof's own randomness
+	// is always fresh.
+	Seed *[32]byte
+}
+
+// Prove encrypts the counts under key and proves s. It returns the report, and
+// the openings of its ciphertexts, which are as secret as the counts. For a
+// witness that fits, its running time depends only on s.
+func Prove(key *Key, s *Statement, w Witness) (report []byte, openings []Opening, err error) {
+	l, err := s.layout()
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := w.check(key, s); err != nil {
+		return nil, nil, err
+	}
+	if w.Seed == nil {
+		w.Seed = new([32]byte)
+		rand.Read(w.Seed[:])
+	}
+	openings = DeriveOpenings(key, s.Context, w.Counts, w.Seed)
+
+	p := newProver(l, w.Counts)
+	ciphertexts, commitments := key.encrypt(openings), p.commit()
+	c := firstChallenges(key, s, l, ciphertexts, commitments)
+	mask, q := p.mask(key, c), p.coefficients(c)
+	if err := c.second(mask, q); err != nil {
+		return nil, nil, err
+	}
+	response := p.respond(c, slices.Concat(openings, w.Anchors))
+	return slices.Concat(ciphertexts, commitments, mask, q, response), openings, nil
+}
+
+// check refuses a false statement, whose proof would fail in a way that shows by
+// how much it is false. It branches only on the outcome as a whole.
+func (w Witness) check(key *Key, s *Statement) error {
+	if len(w.Counts) != len(s.Bounds) || len(w.Anchors) != len(s.Anchors) {
+		return fmt.Errorf("%w: it needs %d counts and %d anchors", ErrWitness, len(s.Bounds), len(s.Anchors))
+	}
+	if subtle.ConstantTimeCompare(key.encrypt(w.Anchors), s.anchorBytes()) == 0 {
+		return fmt.Errorf("%w: an anchor's opening is wrong", ErrWitness)
+	}
+	fits := 1
+	counts := make([]group.Scalar, 0, len(w.Counts)+len(w.Anchors))
+	for j, count := range w.Counts {
+		_, over := bits.Sub64(s.Bounds[j], count, 0)
+		fits &^= int(over)
+		counts = append(counts, *group.ScalarFromUint64(count))
+	}
+	for j := range w.Anchors {
+		counts = append(counts, *group.ScalarFromUint64(w.Anchors[j].Count))
+	}
+	for _, c := range s.Constraints {
+		var sum group.Scalar
+		for _, term := range c.Terms {
+			group.AddMultiple(&sum, term.Coefficient, &counts[s.position(term)])
+		}
+		fits &= sum.Equal(group.ScalarFromInt64(c.Total))
+	}
+	if fits == 0 {
+		return fmt.Errorf("%w: a count is above its bound, or a constraint does not hold", ErrWitness)
+	}
+	return nil
+}
+
+// prover holds the secrets of one attempt. Answering two challenges with the
+// same prover would reveal every bit.
+type prover struct {
+	b, byColumn []bitVector
+	s           []group.Scalar // one for each column
+	p, beta     []group.Scalar // one for each row, from 0
+	rStar       group.Scalar
+}
+
+func newProver(l *layout, counts []uint64) *prover {
+	p := &prover{
+		s:     randomScalars(l.columns),
+		p:     randomScalars(l.rows + 1),
+		beta:  randomScalars(l.rows + 1),
+		rStar: *group.RandomScalar(),
+	}
+	p.b, p.byColumn = l.spread(counts)
+	return p
+}
+
+func randomScalars(n int) []group.Scalar {
+	scalars := make([]group.Scalar, n)
+	for k := range scalars {
+		scalars[k] = *group.RandomScalar()
+	}
+	return scalars
+}
+
+// commit returns C_0 = ⟨s, g⟩ + p_0 J + β_0 H and C_i = ⟨b_i, g⟩ + p_i J + β_i H.
+func (p *prover) commit() []byte {
+	g := columnGenerators(len(p.s))
+	basis := group.NewBasis(g)
+	c := make([]group.Point, len(p.b))
+	c[0].MultiScalarMult(p.s, g)
+	for i := 1; i < len(c); i++ {
+		c[i].SubsetSum(p.b[i], basis)
+	}
+	group.AddTableMults(c, p.p, tableJ())
+	group.AddTableMults(c, p.beta, tableH())
+	return group.AppendPoints(nil, c)
+}
+
+// mask returns (A*, B*), the encryption of val(s) with randomness r*.
+func (p *prover) mask(key *Key, c *challenges) []byte {
+	mask := group.Encrypt(key.table(), []uint64{0}, []group.Scalar{p.rStar})[0]
+	mask.B.Add(&mask.B, new(group.Point).ScalarBaseMult(c.val(p.s)))
+	return mask.AppendTo(nil)
+}
+
+// coefficients returns q_0..q_R: p_i plus the coefficient of u_i in
+// Σ_c y_c f_c (f_c − U), written in partial fractions.
+func (p *prover) coefficients(c *challenges) []byte {
+	q := slices.Clone(p.p)
+	ys := make([]group.Scalar, len(p.s))
+	var ysTotal group.Scalar
+	for k := range ys {
+		ysTotal.Add(&ysTotal, ys[k].Multiply(&c.y[k], &p.s[k]))
+		q[0].MultiplyAdd(&ys[k], &p.s[k], &q[0])
+	}
+	ySummands, ysSummands := newSummands(c.y), newSummands(ys)
+	reciprocal := reciprocals(len(q))
+	differing := make(bitVector, len(p.b[0]))
+	for i := 1; i < len(q); i++ {
+		set := ysSummands.sum(p.b[i])
+		q[i].Add(&q[i], set.Subtract(set.Add(set, set), &ysTotal))
+		for k := 1; k < i; k++ {
+			term := ySummands.sum(differing.xor(p.b[i], p.b[k])) // X_ik
+			term.Multiply(term, &reciprocal[i-k])
+			q[i].Subtract(&q[i], term)
+			q[k].Add(&q[k], term)
+		}
+	}
+	return appendScalars(nil, q...)
+}
+
+// reciprocals returns 1/k at each index k from 1 to n − 1.
+func reciprocals(n int) []group.Scalar {
+	r := make([]group.Scalar, n)
+	for k := 1; k < n; k++ {
+		r[k].Add(&r[k-1], one)
+	}
+	group.InvertScalars(r[1:])
+	return r
+}
+
+// respond returns f, β and ρ.
+func (p *prover) respond(c *challenges, openings []Opening) []byte {
+	u := newSummands(c.u)
+	f := make([]group.Scalar, len(p.s))
+	for k := range f {
+		f[k].Add(&p.s[k], u.sum(p.byColumn[k]))
+	}
+	rho := p.rStar
+	for j := range openings {
+		rho.MultiplyAdd(&c.w[j], &openings[j].Randomness, &rho)
+	}
+	return appendScalars(appendScalars(nil, f...), *innerProduct(c.u, p.beta), rho)
+}
+
+func innerProduct(a, b []group.Scalar) *group.Scalar {
+	sum := new(group.Scalar)
+	for k := range a {
+		sum.MultiplyAdd(&a[k], &b[k], sum)
+	}
+	return sum
+}
+
+func appendScalars(b []byte, scalars ...group.Scalar) []byte {
+	for k := range scalars {
+		b = append(b, scalars[k].Bytes()...)
+	}
+	return b
+}

@@ -1,0 +1,60 @@
+package rowproof
+
+import "github.com/tallyboard/tallyboard/internal/crypto/group"
+
+// Item is one report, with the key and statement that it must be checked against.
+type Item struct {
+	Key       *Key
+	Statement *Statement
+	Report    []byte
+}
+
+// Verdict is the outcome for one report: its ciphertexts, or why it was refused.
+type Verdict struct {
+	Ciphertexts []group.Ciphertext
+	Err         error
+}
+
+// Verify checks one report, and returns its ciphertexts.
+func Verify(key *Key, s *Statement, report []byte) ([]group.Ciphertext, error) {
+	v := VerifyBatch([]Item{{key, s, report}})[0]
+	return v.Ciphertexts, v.Err
+}
+
+// VerifyBatch checks reports for any mix of keys and statements in one
+// multiplication. Each gets the verdict that it would get alone: a good report is
+// never refused, and a bad one passes with a chance of about 2^−128.
+func VerifyBatch(items []Item) []Verdict {
+	verdicts := make([]Verdict, len(items))
+	batch := make([]weighted, 0, len(items))
+	for i, item := range items {
+		e, err := newEquations(item)
+		if err != nil {
+			verdicts[i].Err = err
+			continue
+		}
+		verdicts[i].Ciphertexts = e.ciphertexts
+		// Provers who could foresee the weights could make their errors cancel.
+		z := weights{*group.RandomWeight(), *group.RandomWeight(), *group.RandomWeight()}
+		batch = append(batch, weighted{e, z, i})
+	}
+	refuseBad(batch, residue(batch), verdicts)
+	return verdicts
+}
+
+// refuseBad halves a batch, whose residue is given, until each bad report stands
+// alone. The second half's residue comes free, by subtraction.
+func refuseBad(batch []weighted, total *group.Point, verdicts []Verdict) {
+	switch {
+	case total.IsIdentity():
+	case len(batch) == 1:
+		if err := batch[0].firstFailure(); err != nil {
+			verdicts[batch[0].item] = Verdict{Err: err}
+		}
+	default:
+		half := len(batch) / 2
+		first := residue(batch[:half])
+		refuseBad(batch[:half], first, verdicts)
+		refuseBad(batch[half:], new(group.Point).Sub(total, first), verdicts)
+	}
+}

@@ -1,0 +1,138 @@
+package rowproof
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
+)
+
+// verifyPlainly is the batch's naive twin: three equations, and no weights.
+func verifyPlainly(item Item) error {
+	e, err := newEquations(item)
+	if err != nil {
+		return err
+	}
+	sum := func(scalars []group.Scalar, points []group.Point) *group.Point {
+		return new(group.Point).MultiScalarMult(scalars, points)
+	}
+	w, a, b := append(e.w, *one), []group.Point{}, []group.Point{}
+	for _, c := range append(slices.Concat(e.ciphertexts, e.anchors), *e.mask) {
+		a, b = append(a, c.A), append(b, c.B)
+	}
+	switch {
+	case !sum(e.u, e.commitments).Equal(sum(append(slices.Clip(e.f), e.p, e.beta), append(columnGenerators(len(e.f)), *pointJ, *pointH))):
+		return ErrCommitments
+	case !sum(w, a).Equal(new(group.Point).ScalarBaseMult(&e.rho)):
+		return ErrRandomness
+	case !sum(w, b).Equal(sum([]group.Scalar{e.value, e.rho}, []group.Point{*pointG, e.key.point})):
+		return ErrCounts
+	}
+	return nil
+}
+
+func TestBatchGivesEachReportItsOwnVerdict(t *testing.T) {
+	// Small reports of many statements, under two keys, with every kind of flaw.
+	var pool []Item
+	for _, v := range readVectors() {
+		if item, err := v.item(); err == nil && len(item.Statement.Bounds) < 20 && (v.Result == "valid" || len(v.Name)%3 == 0) {
+			pool = append(pool, item)
+		}
+	}
+	bad := len(pool)
+	for seed := range 40 {
+		key := []*Key{testKey, otherKey}[seed%2]
+		pool = append(pool, rapid.Custom(func(t *rapid.T) Item {
+			s, w := drawTrue(t, key)
+			return Item{key, s, prove(t, key, s, w)}
+		}).Example(seed))
+	}
+	want := make([]error, len(pool))
+	for i := range pool {
+		want[i] = verifyPlainly(pool[i])
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		picks := rapid.SliceOfN(rapid.OneOf(rapid.IntRange(0, bad-1), rapid.IntRange(bad, len(pool)-1)), 0, 12).Draw(t, "picks")
+		var items []Item
+		for _, i := range picks {
+			items = append(items, pool[i])
+		}
+		for k, v := range VerifyBatch(items) {
+			if fmt.Sprint(v.Err) != fmt.Sprint(want[picks[k]]) {
+				t.Fatalf("report %d: got %v, alone %v", k, v.Err, want[picks[k]])
+			}
+			if v.Err == nil && !bytes.HasPrefix(items[k].Report, v.Ciphertexts[0].AppendTo(nil)) {
+				t.Fatalf("report %d got another's ciphertexts", k)
+			}
+		}
+	})
+}
+
+func TestProverAgreesWithItsNaiveTwin(t *testing.T) {
+	f := sampleForger()
+	want := must(f.layout.split(f.report()))
+	_, w := sample()
+	p := newProver(f.layout, w.Counts)
+	p.s, p.p, p.beta, p.rStar = f.s, f.p, f.beta, f.rStar
+	var openings []Opening
+	for _, r := range f.r {
+		openings = append(openings, Opening{Randomness: r})
+	}
+	got := slices.Concat(p.commit(), p.mask(testKey, f.c), p.coefficients(f.c), p.respond(f.c, openings))
+	if !bytes.Equal(got, slices.Concat(want.commitments, want.mask, want.q, want.response)) {
+		t.Fatal("the same randomness gives two different proofs")
+	}
+}
+
+// No hash is known to hit a row number, so this case has no vector.
+func TestChallengeAtAPoleIsRefused(t *testing.T) {
+	f := sampleForger()
+	f.report()
+	for x := range f.layout.rows + 2 {
+		err := f.c.evaluateAt(group.ScalarFromUint64(uint64(x)))
+		if errors.Is(err, ErrChallenge) != (x >= 1 && x <= f.layout.rows) {
+			t.Errorf("x = %d: got %v", x, err)
+		}
+	}
+}
+
+func FuzzVerify(f *testing.F) {
+	forger := sampleForger()
+	honest := forger.report()
+	f.Add([]byte{}, len(honest))
+	f.Add([]byte{1}, len(honest))
+	f.Add(honest, len(honest))
+	f.Add([]byte{}, 7)
+	f.Fuzz(func(t *testing.T, flips []byte, length int) {
+		report := make([]byte, uint(length)%uint(2*len(honest)))
+		copy(report, honest)
+		for i := range min(len(flips), len(report)) {
+			report[len(report)-1-i] ^= flips[i]
+		}
+		_, err := Verify(testKey, forger.statement, report)
+		if (err == nil) != bytes.Equal(report, honest) || fmt.Sprint(err) != fmt.Sprint(verifyPlainly(forger.item(report))) {
+			t.Fatalf("got %v for %x", err, report)
+		}
+	})
+}
+
+func FuzzStatement(f *testing.F) {
+	f.Add([]byte{3, 3, 9}, uint8(0), 2, false, int64(-1))
+	f.Add([]byte{255}, uint8(40), -1, true, int64(0))
+	f.Fuzz(func(t *testing.T, bounds []byte, shift uint8, index int, anchor bool, coefficient int64) {
+		s := &Statement{Constraints: []Constraint{{Terms: []Term{{index, anchor, coefficient}}}}}
+		for _, bound := range bounds[:min(len(bounds), 20)] {
+			s.Bounds = append(s.Bounds, uint64(bound)<<shift)
+		}
+		report, _, proveErr := Prove(testKey, s, Witness{Counts: make([]uint64, len(s.Bounds))})
+		_, err := Verify(testKey, s, report)
+		if !(proveErr == nil && err == nil || errors.Is(proveErr, ErrStatement) && errors.Is(err, ErrStatement)) {
+			t.Fatalf("Prove says %v, and Verify %v", proveErr, err)
+		}
+	})
+}

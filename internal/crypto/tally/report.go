@@ -1,0 +1,101 @@
+package tally
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/rowproof"
+)
+
+type (
+	// A Statement is what a report proves: a bound for each count, and linear
+	// constraints among the counts and anchors. Its Context must name the
+	// consortium, the tally and the hospital.
+	Statement = rowproof.Statement
+	// A Constraint says that its terms add up to a total.
+	Constraint = rowproof.Constraint
+	// A Term is a multiple of one count or anchor.
+	Term = rowproof.Term
+	// An Anchor is a ciphertext from a hospital's enrolment, with its bound.
+	Anchor = rowproof.Anchor
+	// An Opening is the secret inside an anchor. It never leaves the hospital.
+	Opening = rowproof.Opening
+)
+
+// The limits of a statement.
+const (
+	MaxBound       = rowproof.MaxBound
+	MaxCiphertexts = rowproof.MaxCiphertexts
+)
+
+// Report encrypts counts and proves the statement about them. anchors opens the
+// statement's anchors, if it has any: see [Key.Openings]. No error's text
+// depends on a count.
+func (k *Key) Report(statement *Statement, counts []uint64, anchors []Opening) ([]byte, error) {
+	report, _, err := rowproof.Prove(k.proofKey, statement, rowproof.Witness{Counts: counts, Anchors: anchors})
+	return report, err
+}
+
+// SeededReport is [Key.Report] for a hospital that wants to show later, with
+// [Key.Encrypts], what the report holds. seed fixes the ciphertexts' randomness,
+// and must be secret and uniform.
+func (k *Key) SeededReport(statement *Statement, counts []uint64, anchors []Opening, seed [32]byte) ([]byte, error) {
+	report, _, err := rowproof.Prove(k.proofKey, statement, rowproof.Witness{Counts: counts, Anchors: anchors, Seed: &seed})
+	return report, err
+}
+
+// Encrypts reports whether the ciphertexts in report are those that
+// [Key.SeededReport] makes of these counts. It does not check the proof.
+func (k *Key) Encrypts(statement *Statement, report []byte, counts []uint64, seed [32]byte) bool {
+	return rowproof.Encrypts(k.proofKey, statement, report, k.Openings(statement, counts, seed))
+}
+
+// A SentReport is a report as it arrives, with what the ledger says it must prove.
+type SentReport struct {
+	// Statement must never come from the hospital.
+	Statement *Statement
+	// Opened is how many of the counts, from the first, are summed and opened.
+	Opened int
+	Bytes  []byte
+}
+
+// A Report has passed its check, and can be summed. It is immutable, and keeps
+// only the ciphertexts that are to be opened, at about 350 bytes each.
+type Report struct {
+	collective  [group.PointSize]byte
+	context     [sha256.Size]byte
+	hash        [sha256.Size]byte
+	ciphertexts []group.Ciphertext
+	bounds      []uint64
+}
+
+// CheckReports checks reports in one batch, for any mix of tallies. For each i,
+// either reports[i] is the checked report or errs[i] says what is wrong. Each
+// verdict is that of checking the report alone.
+func (k *Key) CheckReports(sent []SentReport) (reports []*Report, errs []error) {
+	items := make([]rowproof.Item, len(sent))
+	for i, s := range sent {
+		items[i] = rowproof.Item{Key: k.proofKey, Statement: s.Statement, Report: s.Bytes}
+	}
+	reports, errs = make([]*Report, len(sent)), make([]error, len(sent))
+	for i, verdict := range rowproof.VerifyBatch(items) {
+		s := sent[i]
+		switch {
+		case verdict.Err != nil:
+			errs[i] = verdict.Err
+		case s.Opened < 1 || s.Opened > len(verdict.Ciphertexts):
+			errs[i] = fmt.Errorf("%w: it cannot open %d of %d counts", rowproof.ErrStatement, s.Opened, len(verdict.Ciphertexts))
+		default:
+			reports[i] = &Report{
+				collective:  k.Collective(),
+				context:     sha256.Sum256(s.Statement.Context),
+				hash:        sha256.Sum256(s.Bytes),
+				ciphertexts: slices.Clone(verdict.Ciphertexts[:s.Opened]),
+				bounds:      slices.Clone(s.Statement.Bounds[:s.Opened]),
+			}
+		}
+	}
+	return reports, errs
+}

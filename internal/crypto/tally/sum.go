@@ -1,0 +1,100 @@
+package tally
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/transcript"
+)
+
+// MaxCount bounds what a sum's counts could add up to, and so the time that
+// opening takes: about 10 ms for a count of 2^32, and 16 times that for 2^36.
+const MaxCount = 1 << 36
+
+// A Sum is the total of a cohort's checked reports, and the only thing that a
+// member can share. It is immutable and safe for concurrent use.
+type Sum struct {
+	key     *Key
+	context []byte
+	a, b    []group.Point // the halves of its ciphertexts
+	bounds  []uint64
+	digest  [digestSize]byte // binds a share to the context, the key and a
+
+	encoding []byte // of a, and then of b
+	quoted   bool   // see Key.QuotedSum
+}
+
+// Sum adds up the reports of a sealed cohort, in any order. context names the
+// consortium and the tally: a share made for one context fails in any other.
+//
+// Whether the cohort is sealed and large enough is the ledger's to say. The
+// caller must not share any other sum.
+func (k *Key) Sum(context []byte, reports []*Report) (*Sum, error) {
+	pile := k.NewPile()
+	for i, report := range reports {
+		if err := pile.Add(report); err != nil {
+			return nil, fmt.Errorf("sum: report %d: %w", i, err)
+		}
+	}
+	return pile.Sum(context)
+}
+
+// Sum is [Key.Sum] for the reports on the pile.
+func (p *Pile) Sum(context []byte) (*Sum, error) {
+	if len(p.held) == 0 {
+		return nil, errors.New("sum: there are no reports")
+	}
+	if slices.Max(p.bounds) > MaxCount {
+		return nil, fmt.Errorf("sum: a count could pass %d, which is too large to open", uint64(MaxCount))
+	}
+	s := Sum{context: slices.Clone(context), a: slices.Clone(p.a), b: slices.Clone(p.b), bounds: slices.Clone(p.bounds)}
+	s.encoding = group.AppendPoints(group.AppendPoints(nil, s.a), s.b)
+	return s.under(p.key), nil
+}
+
+// Bytes returns the sum's ciphertexts: every A, and then every B. The caller must not change them.
+func (s *Sum) Bytes() []byte { return s.encoding }
+
+// QuotedSum returns the sum with these [Sum.Bytes], for someone who takes another's word for it.
+// Shares and counts can be checked against it. No member can share it, since it could be any ciphertext.
+func (k *Key) QuotedSum(context, encoding []byte) (*Sum, error) {
+	n := len(encoding) / (2 * group.PointSize)
+	if n == 0 || n > MaxCiphertexts || len(encoding) != 2*n*group.PointSize {
+		return nil, fmt.Errorf("sum: %d bytes are not a list of ciphertexts", len(encoding))
+	}
+	points := make([]group.Point, 2*n)
+	if err := group.DecodePoints(points, encoding); err != nil {
+		return nil, fmt.Errorf("sum: %w", err)
+	}
+	s := Sum{context: slices.Clone(context), a: points[:n], b: points[n:], encoding: slices.Clone(encoding), quoted: true}
+	s.bounds = slices.Repeat([]uint64{MaxCount}, n)
+	return s.under(k), nil
+}
+
+// Reshared returns the same sum, for shares from another sharing of its key.
+func (s *Sum) Reshared(key *Key) (*Sum, error) {
+	if key.Collective() != s.key.Collective() {
+		return nil, errors.New("sum: it was made under another collective key")
+	}
+	return s.under(key), nil
+}
+
+func (s Sum) under(key *Key) *Sum {
+	s.key = key
+	t := transcript.New("sum")
+	t.Append("context", s.context)
+	t.Append("key", key.encoding)
+	t.Append("A", s.encoding[:len(s.encoding)/2])
+	s.digest = [digestSize]byte(t.Bytes("digest", digestSize))
+	return &s
+}
+
+const digestSize = 32
+
+// Epoch returns that of the sharing whose shares open the sum.
+func (s *Sum) Epoch() uint64 { return s.key.epoch }
+
+// Threshold returns the number of shares that open the sum.
+func (s *Sum) Threshold() int { return s.key.Threshold() }

@@ -1,0 +1,198 @@
+package tally
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/shamir"
+)
+
+func anyFixture(t *rapid.T) *fixture {
+	members := rapid.SliceOfNDistinct(rapid.Uint32Max(40), 1, 7, rapid.ID).Draw(t, "members")
+	slices.Sort(members)
+	return newFixture(t, rapid.IntRange(1, len(members)).Draw(t, "threshold"), members...)
+}
+
+func TestOpenedSumIsPlainSum(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		fx := anyFixture(t)
+		bound, n := rapid.Uint64Range(1, 1<<20).Draw(t, "bound"), rapid.IntRange(1, 3).Draw(t, "counts")
+		hospitals := rapid.SliceOfN(rapid.SliceOfN(rapid.Uint64Max(bound), n, n), 1, 3).Draw(t, "hospitals")
+		want := make([]uint64, rapid.IntRange(1, n).Draw(t, "opened"))
+		sent := fx.report(bound, hospitals...)
+		for h, counts := range hospitals {
+			sent[h].Opened = len(want)
+			for j := range want {
+				want[j] += counts[j]
+			}
+		}
+		sum, threshold := fx.sum(sent), fx.key.Threshold()
+		shares := fx.checkedShares(sum, rapid.Permutation(fx.shares).Draw(t, "holders")[:threshold]...)
+
+		got, err := sum.Open(shares)
+		must(t, err, sum.CheckCounts(shares, want))
+		if !slices.Equal(got, want) {
+			t.Fatalf("opened %v, want %v", got, want)
+		}
+		got[rapid.IntRange(0, len(got)-1).Draw(t, "spoilt")] ^= 1
+		wantRefusal(t, sum.CheckCounts(shares, got), "claimed counts")
+		if _, err := sum.Open(slices.Concat(shares[1:], shares[1:])); !errors.Is(err, ErrTooFewShares) {
+			t.Fatalf("t-1 shares, each given twice: %v", err)
+		}
+	})
+}
+
+// t-1 members who ignore the API and interpolate anyway get no count at all.
+func TestTooFewSharesOpenNothing(t *testing.T) {
+	fx := newFixture(t, 9, upTo(12)...)
+	sum := fx.sum(fx.report(1<<20, []uint64{7}))
+	var d []group.Point
+	for _, share := range fx.checkedShares(sum, fx.shares[:9]...) {
+		d = append(d, share.d[0])
+	}
+	for n := 8; n <= 9; n++ {
+		plain := new(group.Point).Sub(&sum.b[0], shamir.Interpolator(upTo(n)).Points(d[:n]))
+		if _, err := group.VarTimeLogarithms([]group.Point{*plain}, 1, sum.bounds, []uint64{0}); (err == nil) != (n == 9) {
+			t.Errorf("with %d shares: %v", n, err)
+		}
+	}
+}
+
+func TestBatchOfSharesNamesExactlyTheLiars(t *testing.T) {
+	fx := newFixture(t, 3, upTo(5)...)
+	sum := fx.sum(fx.report(9, []uint64{1, 2}))
+	honest := fx.share(sum, fx.shares...)
+	rapid.Check(t, func(t *rapid.T) {
+		sent := slices.Clone(honest)
+		liars := rapid.SliceOfDistinct(rapid.IntRange(0, len(sent)-1), rapid.ID).Draw(t, "liars")
+		for _, i := range liars {
+			// Another member's word is well formed, so that only the proof can fail.
+			at := 32 * rapid.IntRange(0, len(sent[i].Bytes)/32-1).Draw(t, "word")
+			sent[i].Bytes = slices.Clone(sent[i].Bytes)
+			copy(sent[i].Bytes[at:at+32], honest[(i+1)%len(honest)].Bytes[at:])
+			if rapid.Bool().Draw(t, "malformed too") {
+				sent[i].Bytes[at+31] |= 0x80
+			}
+		}
+		shares, errs := sum.CheckShares(sent)
+		for i := range sent {
+			_, alone := sum.CheckShares(sent[i : i+1])
+			if lied := slices.Contains(liars, i); (errs[i] != nil) != lied || (alone[0] != nil) != lied || (shares[i] == nil) != lied {
+				t.Fatalf("member %d: lied %v; in the batch %v; alone %v", i, lied, errs[i], alone[0])
+			}
+		}
+	})
+}
+
+func TestBatchOfReportsNamesExactlyTheBadOnes(t *testing.T) {
+	fx := newFixture(t, 1, 0)
+	sent := fx.report(9, slices.Repeat([][]uint64{{1, 2, 3}}, 7)...)
+	sent[0].Opened = 2
+	sent[1].Bytes = sent[0].Bytes
+	sent[2].Opened = 4
+	sent[3].Opened = 0
+	sent[4].Statement = nil
+	sent[5].Bytes = nil
+	reports, errs := fx.key.CheckReports(sent)
+	for i := range sent {
+		if good := i == 0 || i == 6; (errs[i] == nil) != good || (reports[i] != nil) != good {
+			t.Errorf("report %d: %v", i, errs[i])
+		}
+	}
+	if kept := cap(reports[0].ciphertexts); kept != 2 {
+		t.Errorf("a report that opens 2 counts keeps %d", kept)
+	}
+}
+
+func TestSumRefuses(t *testing.T) {
+	fx, other := newFixture(t, 1, 0), newFixture(t, 1, 0)
+	reports := fx.check(fx.report(9, []uint64{1}, []uint64{1, 2}))
+	for reason, cohort := range map[string][]*Report{
+		"no reports":                         nil,
+		"0: the report has not been checked": {{}},
+		"1: the report has not been checked": {reports[0], nil},
+		"another key":                        other.check(other.report(9, []uint64{1})),
+		"opens 2 counts":                     reports,
+		"a hospital counts once":             {reports[0], fx.check(fx.report(9, []uint64{2}))[0]},
+		"too large to open":                  fx.check(fx.report(MaxBound, slices.Repeat([][]uint64{{0}}, MaxCount/MaxBound+1)...)),
+	} {
+		_, err := fx.key.Sum(nil, cohort)
+		wantRefusal(t, err, reason)
+	}
+}
+
+func TestPileIsTheSumOfWhatRemains(t *testing.T) {
+	fx := newFixture(t, 1, 0)
+	sent := fx.report(9, []uint64{1}, []uint64{2}, []uint64{4})
+	reports, pile := fx.check(sent), fx.key.NewPile()
+	for _, report := range reports {
+		must(t, pile.Add(report))
+	}
+	whole, err := pile.Sum([]byte(testContext))
+	must(t, err, pile.Remove(reports[2]))
+
+	// Taking off what was never put on would open a difference of two reports.
+	secondReport := fx.check(fx.report(9, []uint64{3}))[0]
+	for _, absent := range []*Report{nil, {}, reports[2], secondReport} {
+		wantRefusal(t, pile.Remove(absent), "not on the pile")
+	}
+	rest, err := pile.Sum([]byte(testContext))
+	must(t, err)
+	if rest.digest != fx.sum(sent[:2]).digest || rest.bounds[0] != 18 {
+		t.Error("the pile is not the sum of the first two reports")
+	}
+	must(t, rest.CheckCounts(fx.checkedShares(rest, fx.shares...), []uint64{3}))
+	must(t, whole.CheckCounts(fx.checkedShares(whole, fx.shares...), []uint64{7}))
+}
+
+func TestStepsDoNotMix(t *testing.T) {
+	fx := newFixture(t, 1, 0)
+	sum, other := fx.sum(fx.report(9, []uint64{1})), fx.sum(fx.report(9, []uint64{1}))
+	for _, notOurs := range []*Sum{nil, {}, sum} {
+		_, err := newFixture(t, 1, 0).shares[0].Share(notOurs)
+		wantRefusal(t, err, "not made with member 0's key")
+	}
+	for _, share := range []*Share{{}, fx.checkedShares(other, fx.shares...)[0]} {
+		_, err := sum.Open([]*Share{share})
+		wantRefusal(t, err, "another sum")
+	}
+}
+
+func TestLargestCounts(t *testing.T) {
+	fx := newFixture(t, 2, 0, 5, 1<<32-1)
+	want := []uint64{0, 1 << 32}
+	sum := fx.sum(fx.report(MaxBound, want))
+	if got, err := sum.Open(fx.checkedShares(sum, fx.shares[1:]...)); err != nil || !slices.Equal(got, want) {
+		t.Fatal(got, err)
+	}
+}
+
+func TestShareIsTheSameInAnyOrderOfReports(t *testing.T) {
+	fx := newFixture(t, 1, 0)
+	sent := fx.report(9, []uint64{1}, []uint64{2}, []uint64{3})
+	first := fx.share(fx.sum(sent), fx.shares...)
+	slices.Reverse(sent)
+	if again := fx.share(fx.sum(sent), fx.shares...); !bytes.Equal(first[0].Bytes, again[0].Bytes) {
+		t.Fatal("the shares differ")
+	}
+}
+
+// Reports outlive a resharing. Shares do not.
+func TestResharedKey(t *testing.T) {
+	secret := group.RandomScalar()
+	before := deal(t, 1, shamir.NewPolynomial(secret, 2), upTo(2))
+	after := deal(t, 2, shamir.NewPolynomial(secret, 3), upTo(4))
+	sent := before.report(9, []uint64{4}, []uint64{5})
+	sum, err := after.key.Sum([]byte(testContext), before.check(sent))
+	must(t, err)
+	if got, err := sum.Open(after.checkedShares(sum, after.shares...)); err != nil || got[0] != 9 {
+		t.Fatal(got, err)
+	}
+	_, errs := sum.CheckShares(before.share(before.sum(sent), before.shares[0]))
+	wantRefusal(t, errs[0], "the proof fails")
+}

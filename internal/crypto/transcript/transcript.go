@@ -1,0 +1,109 @@
+// Package transcript derives every Fiat-Shamir challenge in Tallyboard.
+//
+// Start a transcript with the proof's name, append the context, the whole
+// statement and every message of the prover, and only then draw a challenge.
+// Each field is framed with its label and length, so two different sequences
+// of calls never hash the same bytes. Drawing is recorded too: two draws differ
+// even under one label. docs/protocol.md gives the bytes.
+//
+// A transcript that holds a secret serves as a key derivation function.
+package transcript
+
+import (
+	"crypto/sha512"
+	"encoding/binary"
+	"hash"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
+)
+
+// version opens every transcript. Change it with any change to a hash input.
+const version = "tallyboard/v1"
+
+// The kinds of frame.
+const (
+	frameStart = iota
+	frameAppend
+	frameDraw
+)
+
+// Transcript is a running hash of a protocol's messages. It is not safe for
+// concurrent use.
+type Transcript struct {
+	hash   hash.Hash
+	header []byte // scratch space for frame
+}
+
+// New starts a transcript for the named protocol, such as "row-proof".
+func New(protocol string) *Transcript {
+	t := &Transcript{hash: sha512.New()}
+	t.frame(frameStart, version, []byte(protocol))
+	return t
+}
+
+func (t *Transcript) frame(kind byte, label string, data []byte) {
+	h := binary.LittleEndian.AppendUint64(append(t.header[:0], kind), uint64(len(label)))
+	t.header = binary.LittleEndian.AppendUint64(append(h, label...), uint64(len(data)))
+	t.hash.Write(t.header)
+	t.hash.Write(data)
+}
+
+// Append adds a field.
+func (t *Transcript) Append(label string, data []byte) {
+	t.frame(frameAppend, label, data)
+}
+
+// AppendUint64 adds one field that holds the values, 8 little-endian bytes each.
+func (t *Transcript) AppendUint64(label string, values ...uint64) {
+	data := make([]byte, 0, 8*len(values))
+	for _, v := range values {
+		data = binary.LittleEndian.AppendUint64(data, v)
+	}
+	t.Append(label, data)
+}
+
+// AppendPoint adds the encoding of p. Encoding costs as much as decoding, so a
+// verifier that still has the bytes should Append those.
+func (t *Transcript) AppendPoint(label string, p *group.Point) {
+	t.Append(label, p.Bytes())
+}
+
+// Bytes draws n bytes.
+func (t *Transcript) Bytes(label string, n int) []byte {
+	t.frame(frameDraw, label, binary.LittleEndian.AppendUint64(nil, uint64(n)))
+	var input [sha512.Size + 8]byte
+	t.hash.Sum(input[:0])
+	out := make([]byte, 0, n+sha512.Size)
+	for counter := uint64(0); len(out) < n; counter++ {
+		binary.LittleEndian.PutUint64(input[sha512.Size:], counter)
+		block := sha512.Sum512(input[:])
+		out = append(out, block[:]...)
+	}
+	return out[:n]
+}
+
+// Challenge draws one scalar, uniform modulo ℓ.
+func (t *Transcript) Challenge(label string) *group.Scalar {
+	return &t.Challenges(label, 1)[0]
+}
+
+// Challenges draws n scalars, uniform modulo ℓ.
+func (t *Transcript) Challenges(label string, n int) []group.Scalar {
+	b := t.Bytes(label, 64*n)
+	out := make([]group.Scalar, n)
+	for i := range out {
+		out[i] = *group.ScalarFromUniform((*[64]byte)(b[64*i:]))
+	}
+	return out
+}
+
+// Challenges128 draws n scalars below 2^128. They serve to combine equations,
+// never to hide a secret.
+func (t *Transcript) Challenges128(label string, n int) []group.Scalar {
+	b := t.Bytes(label, 16*n)
+	out := make([]group.Scalar, n)
+	for i := range out {
+		out[i] = *group.ScalarFrom128((*[16]byte)(b[16*i:]))
+	}
+	return out
+}

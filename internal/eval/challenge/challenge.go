@@ -1,0 +1,39 @@
+// Package challenge reads and writes the one file in which an organiser describes a challenge.
+//
+// [Template] is a file to start from, and [Read] turns it into the spec that members admit.
+// [Schema] says what a spec asks of a hospital's records.
+package challenge
+
+import (
+	_ "embed"
+
+	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// Template is a challenge file with every setting explained.
+//
+//go:embed template.toml
+var Template string
+
+// Schema returns the columns that the challenge's records must have.
+func Schema(spec *wire.ChallengeSpec) records.Schema {
+	schema := records.Schema{Features: spec.Features, Label: spec.Label, Classes: spec.Classes}
+	for _, side := range spec.Shape {
+		schema.Shape = append(schema.Shape, int(side))
+	}
+	for _, g := range spec.Groupings {
+		schema.Groupings = append(schema.Groupings, records.Grouping{Column: g.Column, Values: g.Values, Cuts: g.Cuts})
+	}
+	return schema
+}
+
+// SchemaOn is Schema for the records on one of the challenge's panels. A training set needs no subgroups.
+func SchemaOn(panel string, spec *wire.ChallengeSpec) records.Schema {
+	schema := Schema(spec)
+	if panel == ledger.TrainingPanel(spec.Name) {
+		schema.Groupings = nil
+	}
+	return schema
+}

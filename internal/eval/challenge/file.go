@@ -1,0 +1,246 @@
+package challenge
+
+import (
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/BurntSushi/toml"
+
+	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/host/config"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const (
+	defaultSilence = 10 * time.Second
+	defaultStall   = time.Minute
+	// Lanes fill a report up to defaultCiphertexts, and there are never fewer than fewestLanes.
+	defaultCiphertexts = 200
+	fewestLanes        = 16
+)
+
+// File is a challenge as its organiser writes it. [Template] explains each setting.
+// One that is left at zero gets its default.
+type File struct {
+	Name        string `toml:"name" json:"name"`
+	Title       string `toml:"title,omitempty" json:"title"`
+	Description string `toml:"description,omitempty" json:"description"`
+	// Organiser is the path of a card. OrganiserKey, in hex, can stand in its place.
+	Organiser    string `toml:"organiser,omitempty" json:"-"`
+	OrganiserKey string `toml:"organiser_key,omitempty" json:"organiser_key"`
+
+	Features     []string `toml:"features" json:"features"`
+	Shape        []uint32 `toml:"shape,omitempty" json:"shape,omitempty"`
+	Label        string   `toml:"label" json:"label"`
+	Classes      []string `toml:"classes" json:"classes"`
+	DefaultClass string   `toml:"default_class,omitempty" json:"default_class"`
+	RankBy       string   `toml:"rank_by,omitempty" json:"rank_by"`
+
+	Opens         *Time  `toml:"opens" json:"opens"`
+	Closes        *Time  `toml:"closes" json:"closes"`
+	Final         bool   `toml:"final,omitempty" json:"final"`
+	FinalPatience string `toml:"final_patience,omitempty" json:"final_patience,omitempty"`
+
+	// Sample is the path of a file. SampleHashes can stand in its place, once that is on the ledger.
+	Sample       string        `toml:"sample,omitempty" json:"-"`
+	SampleHashes *SampleHashes `toml:"sample_hashes" json:"sample"`
+
+	Subgroups          []Grouping `toml:"subgroups,omitempty" json:"subgroups,omitempty"`
+	MinSubgroupRecords uint32     `toml:"min_subgroup_records,omitzero" json:"min_subgroup_records,omitempty"`
+
+	MinHospitals uint32 `toml:"min_hospitals,omitzero" json:"min_hospitals"`
+	// Bins and Lanes can be set to zero.
+	Bins      *uint32 `toml:"bins" json:"bins"`
+	Lanes     *uint32 `toml:"lanes" json:"lanes"`
+	PerRecord bool    `toml:"per_record,omitempty" json:"per_record"`
+
+	Silence       string `toml:"silence,omitempty" json:"silence"`
+	Stall         string `toml:"stall,omitempty" json:"stall"`
+	MaxModelBytes uint32 `toml:"max_model_bytes,omitzero" json:"max_model_bytes"`
+	MaxModelCost  uint64 `toml:"max_model_cost,omitzero" json:"max_model_cost"`
+
+	Inference    string            `toml:"inference,omitempty" json:"inference"`
+	MaxProofCost uint32            `toml:"max_proof_cost,omitzero" json:"max_proof_cost,omitempty"`
+	DefaultScale *Scale            `toml:"default_scale" json:"-"`
+	Scales       map[string]*Scale `toml:"scales,omitempty" json:"scales,omitempty"`
+}
+
+// Read returns the checked spec of the challenge file at path.
+func Read(path string) (*wire.ChallengeSpec, error) {
+	f, err := ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	spec, err := f.Spec()
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return spec, nil
+}
+
+// ReadFile parses a challenge file, and does not yet check its settings.
+func ReadFile(path string) (*File, error) {
+	f := new(File)
+	if err := config.Read(path, f); err != nil {
+		return nil, fmt.Errorf(`%w ("tallyboard challenge template" shows every setting)`, err)
+	}
+	for _, other := range []*string{&f.Organiser, &f.Sample} {
+		if *other != "" {
+			config.Resolve(path, other)
+		}
+	}
+	return f, nil
+}
+
+// Spec fills in the defaults, and checks the result as the ledger will.
+func (f *File) Spec() (_ *wire.ChallengeSpec, err error) {
+	spec := &wire.ChallengeSpec{
+		Name:          f.Name,
+		Title:         f.Title,
+		Description:   f.Description,
+		Features:      f.Features,
+		Shape:         f.Shape,
+		Label:         f.Label,
+		Classes:       f.Classes,
+		MinHospitals:  cmp.Or(f.MinHospitals, ledger.MinHospitals),
+		PerRecord:     f.PerRecord,
+		MaxModelBytes: cmp.Or(f.MaxModelBytes, model.DefaultMaxBytes),
+		MaxModelCost:  cmp.Or(f.MaxModelCost, model.DefaultMaxCost),
+		RankBy:        cmp.Or(f.RankBy, "balanced_accuracy"),
+	}
+	nameThePixels(spec)
+	f.setGroupings(spec)
+	f.layOut(spec)
+	if f.RankBy == "" && spec.Bins > 0 {
+		spec.RankBy = "auroc"
+	}
+	if f.DefaultClass != "" {
+		class := slices.Index(f.Classes, f.DefaultClass)
+		if class < 0 {
+			return nil, fmt.Errorf("default_class must be one of the classes, and %q is not", f.DefaultClass)
+		}
+		spec.DefaultClass = uint32(class)
+	}
+	if spec.SilenceMs, err = milliseconds("silence", f.Silence, defaultSilence); err != nil {
+		return nil, err
+	}
+	if spec.StallMs, err = milliseconds("stall", f.Stall, defaultStall); err != nil {
+		return nil, err
+	}
+	if err := f.setInference(spec); err != nil {
+		return nil, err
+	}
+	if err := f.setTimes(spec); err != nil {
+		return nil, err
+	}
+	if spec.Organiser, err = f.organiserKey(); err != nil {
+		return nil, err
+	}
+	if spec.Sample, err = f.sample(spec); err != nil {
+		return nil, fmt.Errorf("the sample: %w", err)
+	}
+	if err := ledger.CheckSpec(spec); err != nil {
+		return nil, err
+	}
+	return spec, nil
+}
+
+// nameThePixels gives an image with no features the columns p0, p1 and so on, with its last side varying fastest.
+func nameThePixels(spec *wire.ChallengeSpec) {
+	if len(spec.Features) > 0 || len(spec.Shape) == 0 {
+		return
+	}
+	for i := range ledger.Pixels(spec.Shape) {
+		spec.Features = append(spec.Features, fmt.Sprint("p", i))
+	}
+}
+
+func (f *File) layOut(spec *wire.ChallengeSpec) {
+	if f.Bins != nil {
+		spec.Bins = *f.Bins
+	} else if len(f.Classes) == 2 {
+		spec.Bins = counts.MaxBins
+	}
+	if f.Lanes != nil {
+		spec.Lanes = *f.Lanes
+	} else if !f.PerRecord {
+		spec.Lanes = uint32(max(defaultCiphertexts-ledger.Layout(spec).Opened(), fewestLanes))
+	}
+}
+
+func (f *File) organiserKey() ([]byte, error) {
+	if (f.Organiser == "") == (f.OrganiserKey == "") {
+		return nil, errors.New(`set organiser to the path of the card from "tallyboard keygen organiser", or else organiser_key, but not both`)
+	}
+	if f.OrganiserKey != "" {
+		key, err := hex.DecodeString(f.OrganiserKey)
+		if err != nil {
+			return nil, errors.New("organiser_key must be in hex")
+		}
+		return key, nil
+	}
+	card, err := identity.ReadCard(f.Organiser)
+	if err != nil {
+		return nil, fmt.Errorf("organiser: %w", err)
+	}
+	return card.Key, identity.CheckCard(card)
+}
+
+func milliseconds(setting, text string, fallback time.Duration) (uint32, error) {
+	d, err := time.ParseDuration(cmp.Or(text, fallback.String()))
+	if err != nil || d < 0 || d.Milliseconds() > math.MaxUint32 {
+		return 0, fmt.Errorf("%s must be a time such as %q, not %q", setting, fallback, text)
+	}
+	return uint32(d.Milliseconds()), nil
+}
+
+// FileOf returns the file that gives exactly this checked spec, and needs no card beside it.
+func FileOf(spec *wire.ChallengeSpec) *File {
+	return &File{
+		Name:               spec.Name,
+		Title:              spec.Title,
+		Description:        spec.Description,
+		OrganiserKey:       hex.EncodeToString(spec.Organiser),
+		Features:           spec.Features,
+		Shape:              spec.Shape,
+		Label:              spec.Label,
+		Classes:            spec.Classes,
+		DefaultClass:       spec.Classes[spec.DefaultClass],
+		RankBy:             spec.RankBy,
+		Opens:              timeOf(spec.OpensMs),
+		Closes:             timeOf(spec.ClosesMs),
+		Final:              ledger.HasFinal(spec),
+		FinalPatience:      patienceOf(spec),
+		SampleHashes:       hashesOf(spec.Sample),
+		Subgroups:          groupingsOf(spec),
+		MinSubgroupRecords: spec.MinSubgroupRecords,
+		MinHospitals:       spec.MinHospitals,
+		Bins:               new(spec.Bins),
+		Lanes:              new(spec.Lanes),
+		PerRecord:          spec.PerRecord,
+		Silence:            (time.Duration(spec.SilenceMs) * time.Millisecond).String(),
+		Stall:              (time.Duration(spec.StallMs) * time.Millisecond).String(),
+		MaxModelBytes:      spec.MaxModelBytes,
+		MaxModelCost:       spec.MaxModelCost,
+		Inference:          InferenceOf(spec),
+		MaxProofCost:       spec.MaxProofCost,
+		Scales:             scalesOf(spec),
+	}
+}
+
+// Encode returns the file as TOML.
+func (f *File) Encode() []byte {
+	data, err := toml.Marshal(f)
+	if err != nil {
+		panic(err) // every field has a type that TOML can hold
+	}
+	return data
+}

@@ -1,0 +1,84 @@
+package challenge
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// SampleHashes is what a spec says of its sample data, with the hashes in hex.
+type SampleHashes struct {
+	Name   string   `toml:"name" json:"name"`
+	Bytes  uint32   `toml:"bytes" json:"bytes"`
+	SHA256 string   `toml:"sha256" json:"sha256"`
+	Parts  []string `toml:"parts" json:"-"`
+}
+
+// LoadSample reads records to try a model on. They need no subgroups, and are unlabelled if they have no label column.
+func LoadSample(path string, spec *wire.ChallengeSpec) (*records.Set, error) {
+	schema := Schema(spec)
+	schema.Groupings = nil
+	set, err := records.Load(path, schema)
+	if _, badRow := errors.AsType[*records.RowError](err); err != nil && !badRow {
+		return records.LoadUnlabelled(path, schema)
+	}
+	return set, err
+}
+
+func (f *File) sample(spec *wire.ChallengeSpec) (*wire.Sample, error) {
+	if f.Sample == "" {
+		return f.SampleHashes.sample(), nil
+	}
+	if f.SampleHashes != nil {
+		return nil, errors.New("give sample or sample_hashes, but not both")
+	}
+	file, err := os.ReadFile(f.Sample)
+	if err != nil {
+		return nil, fmt.Errorf("%w; keep it beside the challenge file", err)
+	}
+	if len(file) > ledger.MaxSampleBytes {
+		return nil, fmt.Errorf("it may have %d MiB; use fewer records", ledger.MaxSampleBytes>>20)
+	}
+	set, err := LoadSample(f.Sample, spec)
+	if err != nil {
+		return nil, err
+	}
+	if spec.Inference != wire.Inference_INFERENCE_OFF {
+		if _, err := Integers(spec, set); err != nil {
+			return nil, fmt.Errorf("%w, or give the column a wider one under [scales]", err)
+		}
+	}
+	return ledger.SampleOf("sample"+strings.ToLower(filepath.Ext(f.Sample)), file), nil
+}
+
+// sample leaves a hash that is not hex short, for the ledger's check to refuse.
+func (h *SampleHashes) sample() *wire.Sample {
+	if h == nil {
+		return nil
+	}
+	sample := &wire.Sample{Name: h.Name, Bytes: h.Bytes}
+	sample.Hash, _ = hex.DecodeString(h.SHA256)
+	for _, text := range h.Parts {
+		part, _ := hex.DecodeString(text)
+		sample.Parts = append(sample.Parts, part)
+	}
+	return sample
+}
+
+func hashesOf(sample *wire.Sample) *SampleHashes {
+	if sample == nil {
+		return nil
+	}
+	h := &SampleHashes{Name: sample.Name, Bytes: sample.Bytes, SHA256: hex.EncodeToString(sample.Hash)}
+	for _, part := range sample.Parts {
+		h.Parts = append(h.Parts, hex.EncodeToString(part))
+	}
+	return h
+}

@@ -1,0 +1,60 @@
+package challenge
+
+import (
+	"encoding/json"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+type field struct {
+	Name        string `json:"name"`
+	Type        string `json:"type"`
+	Constraints struct {
+		Required bool     `json:"required"`
+		Enum     []string `json:"enum,omitempty"`
+	} `json:"constraints"`
+
+	// These are our own.
+	Role      string    `json:"role"` // feature, label or subgroup
+	Subgroups []string  `json:"subgroups,omitempty"`
+	Cuts      []float32 `json:"cuts,omitempty"`
+}
+
+// TableSchema describes a challenge's records as a Frictionless Table Schema, in JSON. The features come
+// first, in the order in which a model gets them. It follows from the spec alone, so the ledger fixes it.
+func TableSchema(spec *wire.ChallengeSpec) []byte {
+	var fields []field
+	add := func(name, role string, values []string) {
+		f := field{Name: name, Type: "number", Role: role}
+		if f.Constraints.Required, f.Constraints.Enum = true, values; values != nil {
+			f.Type = "string"
+		}
+		fields = append(fields, f)
+	}
+	for _, name := range spec.Features {
+		add(name, "feature", nil)
+	}
+	add(spec.Label, "label", spec.Classes)
+	for _, g := range spec.Groupings {
+		i := slices.Index(spec.Features, g.Column)
+		if i < 0 {
+			if i = len(fields); g.Cuts == nil {
+				add(g.Column, "subgroup", g.Values)
+			} else {
+				add(g.Column, "subgroup", nil)
+			}
+		}
+		fields[i].Subgroups, fields[i].Cuts = g.Values, g.Cuts
+	}
+	data, err := json.MarshalIndent(struct {
+		Challenge string  `json:"challenge"`
+		Shape     []int   `json:"shape"` // of one record, as a model gets it
+		Fields    []field `json:"fields"`
+	}{spec.Name, model.TaskOf(spec).Shape, fields}, "", "  ")
+	if err != nil {
+		panic(err) // a checked spec has finite cuts
+	}
+	return append(data, '\n')
+}

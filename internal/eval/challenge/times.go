@@ -1,0 +1,63 @@
+package challenge
+
+import (
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const defaultFinalPatience = 10 * time.Minute
+
+// Time is a moment with its zone, so that members in different places read one file alike.
+type Time struct{ time.Time }
+
+// UnmarshalTOML takes a date-time, or the same as a string.
+func (t *Time) UnmarshalTOML(value any) error {
+	switch v := value.(type) {
+	case time.Time:
+		// The library marks a time with no zone by the name of its location.
+		if t.Time = v; !strings.HasSuffix(v.Location().String(), "-local") {
+			return nil
+		}
+	case string:
+		if t.UnmarshalText([]byte(v)) == nil {
+			return nil
+		}
+	}
+	return errors.New("give a date and a time with its zone, such as 2030-03-01T12:00:00Z")
+}
+
+func (t *Time) ms() int64 {
+	if t == nil {
+		return 0
+	}
+	return t.UnixMilli()
+}
+
+func timeOf(ms int64) *Time {
+	if ms == 0 {
+		return nil
+	}
+	return &Time{time.UnixMilli(ms).UTC()}
+}
+
+func (f *File) setTimes(spec *wire.ChallengeSpec) (err error) {
+	spec.OpensMs, spec.ClosesMs = f.Opens.ms(), f.Closes.ms()
+	if f.Final {
+		spec.FinalPatienceMs, err = milliseconds("final_patience", f.FinalPatience, max(defaultFinalPatience, time.Duration(spec.StallMs)*time.Millisecond))
+		spec.FinalPatienceMs = max(spec.FinalPatienceMs, 1) // too short, where 0 would mean no final
+	} else if f.FinalPatience != "" {
+		err = errors.New("final_patience is for a challenge with final = true")
+	}
+	return err
+}
+
+func patienceOf(spec *wire.ChallengeSpec) string {
+	if !ledger.HasFinal(spec) {
+		return ""
+	}
+	return (time.Duration(spec.FinalPatienceMs) * time.Millisecond).String()
+}

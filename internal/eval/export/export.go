@@ -1,0 +1,61 @@
+// Package export writes a trained model as an ONNX file that "tallyboard submit" accepts.
+//
+// The file takes the challenge's features as they are recorded, scales them as the job did, and
+// gives a probability for each class. The same job and weights give the same bytes, which is
+// how a job's receipt vouches for the file.
+package export
+
+import (
+	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/ledger/training"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// ONNX returns the model with these weights. They are exact in the file, but it computes in
+// float32, so a record on the very edge between two classes may fall on the other side.
+func ONNX(plan *training.Plan, challenge *wire.ChallengeSpec, weights []int64) []byte {
+	b, features := onnx.NewBuilder(), len(challenge.Features)
+	x := input(b, challenge)
+	x = b.Op("Sub", []string{x, b.Constant(onnx.NewTensor(plan.Spec.Centres, features))})
+	x = b.Op("Div", []string{x, b.Constant(onnx.NewTensor(plan.Spec.Scales, features))})
+	floor := float32(-training.MaxActivation)
+	for _, layer := range plan.Layers {
+		x = b.Op("Clip", []string{x, scalar(b, floor), scalar(b, training.MaxActivation)})
+		x, floor = dense(b, x, layer, weights), 0
+	}
+	outputs, activation := plan.Layers[len(plan.Layers)-1].Outputs, "Softmax"
+	if outputs == 1 {
+		activation = "Sigmoid"
+	}
+	b.Output(b.Op(activation, []string{x}), onnx.DataType_FLOAT, outputs)
+	return b.Model().Bytes()
+}
+
+func input(b *onnx.Builder, challenge *wire.ChallengeSpec) string {
+	if len(challenge.Shape) == 0 {
+		return b.Input("x", onnx.DataType_FLOAT, len(challenge.Features))
+	}
+	var shape []int
+	for _, side := range challenge.Shape {
+		shape = append(shape, int(side))
+	}
+	return b.Op("Flatten", []string{b.Input("x", onnx.DataType_FLOAT, shape...)})
+}
+
+func dense(b *onnx.Builder, x string, layer training.Layer, weights []int64) string {
+	var matrix, biases []float32
+	for j := range layer.Outputs {
+		row := layer.Row(weights, j)
+		for _, w := range row[:layer.Inputs] {
+			matrix = append(matrix, float32(w)/training.One)
+		}
+		biases = append(biases, float32(row[layer.Inputs])/training.One)
+	}
+	return b.Op("Gemm", []string{
+		x, b.Constant(onnx.NewTensor(matrix, layer.Outputs, layer.Inputs)), b.Constant(onnx.NewTensor(biases, layer.Outputs)),
+	}, onnx.Int("transB", 1))
+}
+
+func scalar(b *onnx.Builder, value float32) string {
+	return b.Constant(onnx.NewTensor([]float32{value}))
+}

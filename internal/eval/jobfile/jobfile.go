@@ -1,0 +1,165 @@
+// Package jobfile reads the short file in which a team describes a training job.
+//
+// [Template] is a file to start from. [Read] parses one, and [File.Plan] fits it to its challenge.
+package jobfile
+
+import (
+	"cmp"
+	_ "embed"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/host/config"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
+	"github.com/tallyboard/tallyboard/internal/ledger/training"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// Template is a job file with every setting explained.
+//
+//go:embed template.toml
+var Template string
+
+const (
+	defaultRounds       = 40
+	defaultLearningRate = 2.0
+	defaultMomentum     = 0.8
+	defaultClip         = 2.0
+
+	// Others, in [File.Scaling], stands for every feature that is not named there.
+	Others = "*"
+)
+
+var architectures = map[string]wire.Architecture{
+	"logistic": wire.Architecture_ARCHITECTURE_LOGISTIC,
+	"softmax":  wire.Architecture_ARCHITECTURE_SOFTMAX,
+	"network":  wire.Architecture_ARCHITECTURE_NETWORK,
+}
+
+// File is a job as its team writes it. [Template] explains each setting.
+// One that is left at zero gets its default.
+type File struct {
+	Challenge string `toml:"challenge"`
+	Title     string `toml:"title,omitempty"`
+	Model     string `toml:"model"`
+	Hidden    uint32 `toml:"hidden,omitzero"`
+
+	Epsilon   float64 `toml:"epsilon,omitzero"`
+	Delta     float64 `toml:"delta,omitzero"`
+	ExactSums bool    `toml:"exact_sums,omitempty"`
+
+	Rounds       uint32   `toml:"rounds,omitzero"`
+	LearningRate float64  `toml:"learning_rate,omitzero"`
+	Momentum     *float64 `toml:"momentum"` // can be set to zero
+	Clip         float64  `toml:"clip,omitzero"`
+
+	ScaleLike string                `toml:"scale_like,omitempty"`
+	Scaling   map[string][2]float32 `toml:"scaling,omitempty"`
+}
+
+// Read parses a job file, and does not yet check its settings.
+func Read(path string) (*File, error) {
+	f := new(File)
+	if err := config.Read(path, f); err != nil {
+		return nil, fmt.Errorf("%w; \"tallyboard train template\" shows every setting", err)
+	}
+	if f.ScaleLike != "" {
+		config.Resolve(path, &f.ScaleLike)
+	}
+	return f, nil
+}
+
+// Plan fills in the defaults, and checks the result against the challenge as the ledger will.
+func (f *File) Plan(c *wire.ChallengeSpec) (_ *training.Plan, err error) {
+	spec := &wire.JobSpec{
+		Challenge:         c.Name,
+		Title:             f.Title,
+		Architecture:      architectures[f.Model],
+		Hidden:            f.Hidden,
+		Rounds:            cmp.Or(f.Rounds, defaultRounds),
+		LearningRateMilli: thousandths(cmp.Or(f.LearningRate, defaultLearningRate)),
+		MomentumMilli:     thousandths(*cmp.Or(f.Momentum, new(defaultMomentum))),
+		ClipMilli:         thousandths(cmp.Or(f.Clip, defaultClip)),
+		Delta:             f.Delta,
+	}
+	if spec.RoundCost, err = f.roundCost(spec.Rounds); err != nil {
+		return nil, err
+	}
+	scaling, err := f.scaling(c)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range c.Features {
+		pair, given := scaling[name]
+		if !given {
+			pair, given = scaling[Others]
+		}
+		if !given {
+			return nil, fmt.Errorf("give the feature %q a centre and a scale under [scaling], or set scale_like", name)
+		}
+		spec.Centres, spec.Scales = append(spec.Centres, pair[0]), append(spec.Scales, pair[1])
+	}
+	return ledger.CheckJob(spec, c)
+}
+
+// thousandths gives a number that does not fit a value which no setting allows.
+func thousandths(x float64) uint32 {
+	if !(x >= 0 && x < math.MaxUint32/1000) {
+		return math.MaxUint32
+	}
+	return uint32(math.Round(1000 * x))
+}
+
+func (f *File) roundCost(rounds uint32) (uint64, error) {
+	if f.ExactSums == (f.Epsilon != 0 || f.Delta != 0) {
+		return 0, errors.New("give epsilon and delta, or else exact_sums = true for a job without noise")
+	}
+	if f.ExactSums {
+		return 0, nil
+	}
+	cost, err := privacy.Budget(f.Epsilon, f.Delta)
+	return cost / uint64(rounds), err
+}
+
+// scaling returns what the sample gives, overruled by what the file names.
+func (f *File) scaling(c *wire.ChallengeSpec) (map[string][2]float32, error) {
+	for _, name := range slices.Sorted(maps.Keys(f.Scaling)) {
+		if name != Others && !slices.Contains(c.Features, name) {
+			return nil, fmt.Errorf("%s has no feature %q; \"tallyboard challenge show %[1]s\" lists them", c.Name, name)
+		}
+	}
+	if f.ScaleLike == "" {
+		return f.Scaling, nil
+	}
+	sample, err := records.LoadUnlabelled(f.ScaleLike, challenge.Schema(c))
+	if err != nil {
+		return nil, fmt.Errorf("scale_like: %w", err)
+	}
+	scaling := ScalingOf(sample)
+	maps.Copy(scaling, f.Scaling)
+	return scaling, nil
+}
+
+// ScalingOf returns each feature's mean and standard deviation in a public sample.
+// A feature that never varies gets the scale 1.
+func ScalingOf(sample *records.Set) map[string][2]float32 {
+	scaling, n := map[string][2]float32{}, float64(sample.Len())
+	for column, name := range sample.Schema.Features {
+		var sum, squares float64
+		for i := range sample.Len() {
+			sum += float64(sample.Row(i)[column])
+		}
+		for i := range sample.Len() {
+			gap := float64(sample.Row(i)[column]) - sum/n
+			squares += float64(gap * gap) // never fused, so every machine makes the same job of one file
+		}
+		scaling[name] = [2]float32{float32(sum / n), cmp.Or(float32(math.Sqrt(squares/n)), 1)}
+	}
+	return scaling
+}

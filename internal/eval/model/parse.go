@@ -1,0 +1,104 @@
+package model
+
+import (
+	"errors"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/protocol/protofield"
+)
+
+// A parsed file may take maxExpansion times its size, and parseAllowance more.
+const (
+	maxExpansion   = 8 // a one-byte varint becomes an int64
+	parseAllowance = 4 << 20
+)
+
+// What the decoder allocates for one item, apart from its contents.
+const (
+	messageBytes = 256
+	stringBytes  = 64 // with the garbage from growing a list of them
+	numberBytes  = 8
+)
+
+var (
+	errNotONNX   = errors.New("the file is not an ONNX model; export the model as ONNX and submit that file")
+	errTooFine   = errors.New("the model is too large: it is made of too many small parts; use fewer nodes and tensors")
+	errFieldSeen = errors.New("the file sets one field twice, as no ONNX exporter does; load it and save it again with the onnx package")
+)
+
+// parse decodes a file, and drops the fields that package onnx does not know.
+func parse(file []byte) (*onnx.Model, error) {
+	m := new(onnx.Model)
+	budget := maxExpansion*len(file) + parseAllowance
+	if err := scan(file, m.ProtoReflect().Descriptor(), &budget); err != nil {
+		return nil, err
+	}
+	// The decoder's own message is left out: its wording varies from build to build.
+	err := proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(file, m)
+	if err != nil || m.Graph == nil || m.IrVersion == 0 {
+		return nil, errNotONNX
+	}
+	return m, nil
+}
+
+// scan walks an encoded message without allocating, and refuses it if decoding
+// it would be costly. Two bytes can stand for a whole empty message, and the
+// decoder copies a list for each packed piece of it, which is quadratic.
+// The recursion ends because no message in package onnx contains itself.
+func scan(b []byte, message protoreflect.MessageDescriptor, budget *int) error {
+	var (
+		seen   uint64 // a bit for each field that may not come again
+		number protowire.Number
+		field  protoreflect.FieldDescriptor
+	)
+	for len(b) > 0 {
+		found, rest, ok := protofield.Cut(b)
+		if !ok {
+			return errNotONNX
+		}
+		b = rest
+		if found.Number != number { // a list is mostly one field, many times over
+			number, field = found.Number, message.Fields().ByNumber(found.Number)
+		}
+		if field == nil {
+			continue
+		}
+		if !found.Delimited {
+			*budget -= numberBytes
+			continue
+		}
+		if !field.IsList() || field.IsPacked() {
+			if seen&(1<<field.Index()) != 0 {
+				return errFieldSeen
+			}
+			seen |= 1 << field.Index()
+		}
+		if err := scanContents(found.Contents, field, budget); err != nil {
+			return err
+		}
+	}
+	if *budget < 0 {
+		return errTooFine
+	}
+	return nil
+}
+
+// scanContents charges for a length-prefixed field.
+func scanContents(contents []byte, field protoreflect.FieldDescriptor, budget *int) error {
+	switch field.Kind() {
+	case protoreflect.MessageKind:
+		*budget -= messageBytes
+		return scan(contents, field.Message(), budget)
+	case protoreflect.StringKind, protoreflect.BytesKind:
+		*budget -= stringBytes + len(contents)
+	case protoreflect.FloatKind, protoreflect.DoubleKind:
+		*budget -= len(contents)
+	default:
+		*budget -= numberBytes * len(contents)
+	}
+	return nil
+}

@@ -1,0 +1,110 @@
+package proving
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/inference"
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
+	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/quantize"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A Model is the integer model that is scored in place of a submitted one. It is immutable.
+type Model struct {
+	Integer *intmodel.Model
+	// Due is what members vouch for.
+	Due *wire.ProofDue
+
+	counts []inference.Count
+}
+
+// An Admission is the verdict on a model that a challenge takes.
+type Admission struct {
+	Admitted *model.Model
+	// Proved is nil if the model's reports carry no proof of inference.
+	// Unless the challenge proves none, Why then gives the reason.
+	Proved *Model
+	Why    error
+}
+
+// Due returns the proof that the model's reports must carry, or nil.
+func (a *Admission) Due() *wire.ProofDue {
+	if a.Proved == nil {
+		return nil
+	}
+	return a.Proved.Due
+}
+
+// Admit is [model.Admit] on a challenge's terms, inference included. Its errors are for the team.
+func Admit(spec *wire.ChallengeSpec, file []byte) (*Admission, error) {
+	admitted, err := model.Admit(file, model.TaskOf(spec))
+	if err != nil {
+		return nil, err
+	}
+	a := &Admission{Admitted: admitted}
+	if spec.Inference != wire.Inference_INFERENCE_OFF {
+		a.Proved, a.Why = convert(spec, file, admitted)
+	}
+	if a.Why != nil && spec.Inference == wire.Inference_INFERENCE_REQUIRED {
+		return nil, fmt.Errorf("%s requires a proof of inference, and this model cannot be proved: %w. docs/models.md says which can", spec.Name, a.Why)
+	}
+	return a, nil
+}
+
+func convert(spec *wire.ChallengeSpec, file []byte, admitted *model.Model) (*Model, error) {
+	integer, err := quantize.Convert(admitted, spec.Scales, int(spec.Bins))
+	if err != nil {
+		return nil, err
+	}
+	schema := schemaOf(spec)
+	if err := inference.Provable(schema, integer); err != nil {
+		return nil, err
+	}
+	cost := inference.Cost(schema, integer)
+	if cost > int(spec.MaxProofCost) {
+		return nil, fmt.Errorf("its proof would cost %d for each record, and the limit is %d", cost, spec.MaxProofCost)
+	}
+	// With the file in it, the digest is no easier to guess from than the file's own hash.
+	due := &wire.ProofDue{IntegerModel: wire.Digest("integer model", file, integer.Encode()), Cost: uint32(cost)}
+	return &Model{Integer: integer, Due: due, counts: countsOf(ledger.Layout(spec), integer)}, nil
+}
+
+// ErrOtherModel is [CheckFile]'s refusal.
+var ErrOtherModel = errors.New("this is not the submitted model")
+
+// CheckFile refuses a file that is not the one submitted for a tally.
+func CheckFile(t *wire.Tally, file []byte) error {
+	submission, err := ledger.SubmissionOf(t)
+	if err == nil && !bytes.Equal(wire.Hash(file), submission.Model) {
+		err = fmt.Errorf("%w, whose SHA-256 is %x", ErrOtherModel, submission.Model)
+	}
+	return err
+}
+
+// ModelOf returns the model of a tally on which a proof is due, given the submitted file.
+func ModelOf(spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (*Model, error) {
+	if err := CheckFile(t, file); err != nil {
+		return nil, err
+	}
+	a, err := Admit(spec, file)
+	if err != nil || a.Proved == nil || !proto.Equal(a.Due(), t.Proof) {
+		return nil, errors.Join(errors.New("the file does not give the integer model that the members vouched for; check that all run the same version"), err)
+	}
+	return a.Proved, nil
+}
+
+// Predictor returns what m makes of each of some records, by its number: a class, and a risk in the middle
+// of its bin. The features must be on their scales. The function is for one goroutine.
+func (m *Model) Predictor(features []int32) func(record int) (class int, risk float32) {
+	evaluator, width := m.Integer.Evaluator(), len(m.Integer.Features)
+	return func(record int) (int, float32) {
+		outcome := evaluator.Outcome(features[record*width:][:width])
+		return m.Integer.Class(outcome), (float32(outcome) + 0.5) / float32(m.Integer.Outcomes())
+	}
+}

@@ -1,0 +1,87 @@
+package quantize
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+)
+
+func FuzzConvert(f *testing.F) {
+	for _, builds := range []map[string]func(graph) string{provable, unprovable} {
+		for _, build := range builds {
+			f.Add(file(build))
+		}
+	}
+	f.Fuzz(func(t *testing.T, file []byte) { tryConverting(t, file) })
+}
+
+// FuzzOperators reaches odd shapes and pairs of operators, which few changes to a file's bytes do.
+// It reads its input as a series of choices, and keeps each node so made that admission accepts.
+func FuzzOperators(f *testing.F) {
+	names := slices.Sorted(maps.Keys(operators))
+	for i := range names {
+		for inputs := range byte(3) {
+			f.Add([]byte{byte(i), inputs, 0, 6, 0, 0, byte(i), inputs, 1, 7, 1, 2, 3})
+		}
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		data = data[:min(len(data), 96)]
+		choose := func(n int) (choice int) {
+			if len(data) > 0 {
+				choice, data = int(data[0])%n, data[1:]
+			}
+			return choice
+		}
+		g := graph{Builder: onnx.NewBuilder()}
+		g.x = g.Input("x", float, 2)
+		ints := func(values ...int64) string { return g.Constant(onnx.NewTensor(values, len(values))) }
+		values := []string{
+			g.x, g.one(g.x), g.op("Sigmoid", g.two(g.x)), g.op("Reshape", g.x, ints(0, 1, 2)), g.op("Transpose", g.one(g.x)),
+			g.Op("ArgMax", []string{g.x}, onnx.Int("axis", 1)), g.list(1), g.list(0.5, -2), g.matrix(2, 1, 2), g.matrix(2, 1, 2, 3, 4),
+			g.Constant(onnx.NewTensor([]float32{0.5})), g.Constant(onnx.NewTensor([]int64{1})), ints(0, 1), ints(-1), ints(1),
+		}
+		attributes := []*onnx.Attribute{
+			onnx.Int("axis", 0), onnx.Int("axis", 1), onnx.Int("axis", -1), onnx.Int("keepdims", 0), onnx.Int("transA", 1), onnx.Int("transB", 1),
+			onnx.Int("to", int64(float)), onnx.Int("to", int64(onnx.DataType_INT64)), onnx.Ints("perm", 1, 0, 2), onnx.Ints("value_ints", 1),
+			onnx.String("norm", "L1"), onnx.Floats("offset", 1), onnx.Floats("scale", 2), onnx.Int("targets", 1), onnx.Floats("coefficients", 1, 2),
+		}
+		m := g.Model()
+		for len(data) > 0 {
+			op, inputs, given := names[choose(len(names))], make([]string, 1+choose(3)), []*onnx.Attribute(nil)
+			for i := range inputs {
+				inputs[i] = values[choose(len(values))]
+			}
+			for range choose(3) {
+				given = append(given, attributes[choose(len(attributes))])
+			}
+			if slices.Contains([]string{"ArrayFeatureExtractor", "LinearRegressor", "Normalizer", "Scaler"}, op) {
+				op = onnx.DomainML + "." + op
+			}
+			result := g.Op(op, inputs, given...)
+			if m.Graph.Output = []*onnx.Value{{Name: g.x}}; !tryConverting(t, m.Bytes()) {
+				m.Graph.Node = m.Graph.Node[:len(m.Graph.Node)-1]
+				continue
+			}
+			values = append(values, result)
+			for _, outputs := range [][]*onnx.Value{{{Name: result}}, {{Name: result}, {Name: values[choose(len(values))]}}} {
+				m.Graph.Output = outputs
+				tryConverting(t, m.Bytes())
+			}
+		}
+	})
+}
+
+// tryConverting requires an error or a sound model, of a file that is admitted.
+func tryConverting(t *testing.T, file []byte) (isAdmitted bool) {
+	admitted, err := model.Admit(file, model.Task{Shape: []int{2}, Classes: 2})
+	if err != nil {
+		return false
+	}
+	if integer, err := Convert(admitted, scales, 64); err == nil && (integer.Validate() != nil || integer.Outcomes() != 64) {
+		t.Fatalf("%+v is no model with 64 bins: %v", integer, integer.Validate())
+	}
+	return true
+}

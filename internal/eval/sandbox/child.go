@@ -1,0 +1,77 @@
+package sandbox
+
+import (
+	"errors"
+	"os"
+	"runtime"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallyboard/tallyboard/internal/eval/ort"
+)
+
+// childEnvironment holds nothing of the parent's. It keeps Go from starting threads and
+// collecting garbage in all but the longest runs, and the runtime from reporting to its makers.
+var childEnvironment = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=96MiB", "ORT_DISABLE_TELEMETRY=1"}
+
+// A task turns a job and its features into the reply.
+type task func(*job, []float32) ([]byte, error)
+
+// childTask is a variable so that tests can play a runtime that a model has taken over.
+var childTask task = predict
+
+// A child does its work here and exits, without waiting for main: the rest of the
+// program's packages take longer to initialise than all that a child does. Go runs this
+// as soon as the package's imports are ready, so it imports nothing whose turn comes late, such as net.
+func init() {
+	if len(os.Args) != childArguments || os.Args[0] != childName {
+		return
+	}
+	if serve(childTask, os.Args[1:]) != nil {
+		unix.Exit(exitTrouble)
+	}
+	unix.Exit(0)
+}
+
+func argumentsFor(library string, support Support) []string {
+	return []string{childName, library, strconv.FormatBool(support.Seccomp), strconv.Itoa(support.Landlock)}
+}
+
+func serve(t task, arguments []string) error {
+	parent := os.NewFile(parentFD, "parent")
+	if err := prepare(arguments); err != nil {
+		problem := []byte(err.Error())
+		return errors.Join(err, writeFrame(parent, problem[:min(len(problem), maxReadyBytes)]))
+	}
+	if err := writeFrame(parent, nil); err != nil {
+		return err
+	}
+	j, features, err := receiveJob(parent)
+	if err != nil {
+		return err
+	}
+	if err := catchFaults(); err != nil {
+		return err
+	}
+	runtime.GOMAXPROCS(j.Threads)
+	reply, err := t(j, features)
+	if err != nil {
+		return err
+	}
+	_, err = parent.Write(reply)
+	return err
+}
+
+// prepare does all that can be done before the model is known.
+func prepare(arguments []string) error {
+	seccomp, errSeccomp := strconv.ParseBool(arguments[1])
+	landlock, errLandlock := strconv.Atoi(arguments[2])
+	if err := errors.Join(errSeccomp, errLandlock); err != nil {
+		return err
+	}
+	if err := ort.LoadFile(arguments[0]); err != nil {
+		return err
+	}
+	return lockDown(Support{Seccomp: seccomp, Landlock: landlock})
+}

@@ -1,0 +1,135 @@
+package sandbox
+
+import (
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+)
+
+// Variables are set before any init function runs.
+var _ = func() task {
+	childTask = predictOrMisbehave
+	return childTask
+}()
+
+func TestMain(m *testing.M) {
+	if role := roles[os.Getenv(roleVariable)]; role != nil {
+		role()
+		return
+	}
+	m.Run()
+}
+
+// predictOrMisbehave stands for a runtime that a model has taken over: given a
+// job from hostileJob, a real child runs code of the test's choosing.
+func predictOrMisbehave(j *job, features []float32) ([]byte, error) {
+	name, argument, _ := strings.Cut(string(j.Model), " ")
+	if try, ok := attempts[name]; ok {
+		return replyOf(model.Prediction{Failed: try(argument, features) != nil}), nil
+	}
+	if misbehave, ok := misbehaviours[name]; ok {
+		return misbehave(), nil
+	}
+	return predict(j, features)
+}
+
+const hostileBytes = 1 << 30
+
+// hostileJob returns a job for one record of one feature.
+func hostileJob(name, argument string) *job {
+	return &job{
+		Model: []byte(name + " " + argument), Shape: []int{1}, Outputs: model.Outputs{Classes: 2},
+		Records: 1, Batch: 1, Threads: 1, memoryBytes: hostileBytes,
+	}
+}
+
+// unadmittedJob returns a job for a model of one feature that admission would refuse.
+func unadmittedJob(b *onnx.Builder, outputs model.Outputs, records int) *job {
+	input := b.Model().Graph.Input[0]
+	return &job{
+		Model: b.Model().Bytes(), InputName: input.Name, InputType: input.Type.TensorType.ElemType, Shape: []int{1}, Outputs: outputs,
+		Records: records, Batch: maxBatch, Threads: 1, memoryBytes: hostileBytes,
+	}
+}
+
+func testPool(t testing.TB, options Options, support Support) *Pool {
+	t.Helper()
+	pool, err := newPool(options, support)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(pool.Close)
+	return pool
+}
+
+// nextChild returns the child that the pool's next run will use.
+func nextChild(pool *Pool) *process {
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	return pool.warm[0]
+}
+
+func testFeatures(t testing.TB, values []float32, width int) *Features {
+	t.Helper()
+	features, err := NewFeatures(values, width)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { features.Close() })
+	return features
+}
+
+func admit(t testing.TB, file []byte, width, classes int) *model.Model {
+	t.Helper()
+	m, err := model.Admit(file, model.Task{Shape: []int{width}, Classes: classes})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+func listed(p *Predictions, err error) (list []model.Prediction, _ error) {
+	for i := 0; p != nil && i < p.Len(); i++ {
+		list = append(list, p.At(i))
+	}
+	return list, err
+}
+
+func failures(records int) []model.Prediction {
+	return slices.Repeat([]model.Prediction{{Failed: true}}, records)
+}
+
+func mustRun(t testing.TB, pool *Pool, m *model.Model, features *Features, cores int) []model.Prediction {
+	t.Helper()
+	predictions, err := listed(pool.Run(t.Context(), m, features, cores))
+	if err != nil || len(predictions) != features.Len() {
+		t.Fatalf("got %d predictions for %d records: %v", len(predictions), features.Len(), err)
+	}
+	return predictions
+}
+
+func normals(count int) []float32 {
+	random := rand.New(rand.NewPCG(uint64(count), 0))
+	values := make([]float32, count)
+	for i := range values {
+		values[i] = float32(random.NormFloat64() / 4)
+	}
+	return values
+}
+
+// network returns a two-class network with one hidden layer.
+func network(t testing.TB, width, hidden int) *model.Model {
+	b := onnx.NewBuilder()
+	layer := func(x string, in, out int, activation string) string {
+		weights := b.Constant(onnx.NewTensor(normals(in*out), in, out))
+		return b.Op(activation, []string{b.Op("MatMul", []string{x, weights})})
+	}
+	x := layer(b.Input("x", onnx.DataType_FLOAT, width), width, hidden, "Relu")
+	b.Output(layer(x, hidden, 2, "Softmax"), onnx.DataType_FLOAT, 2)
+	return admit(t, b.Model().Bytes(), width, 2)
+}

@@ -1,0 +1,193 @@
+package sandbox
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	onnxruntime "github.com/yalue/onnxruntime_go"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyboard/tallyboard/internal/eval/forest"
+	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+)
+
+// predict is a child's task. Its error is always the machine's trouble.
+func predict(j *job, features []float32) ([]byte, error) {
+	s, err := newSession(j, features)
+	if err != nil {
+		return nil, err
+	}
+	if s == nil {
+		return allFailed(j).encoded, nil
+	}
+	// The session is not destroyed: exiting frees it faster.
+	var (
+		reply   = newPredictions(j)
+		threads errgroup.Group
+		taken   atomic.Int64
+	)
+	work := func() error {
+		for space := new(workspace); ; {
+			start := int(taken.Add(1)-1) * j.Batch
+			if start >= j.Records {
+				return nil
+			}
+			predictions := sized(&space.predictions, min(j.Batch, j.Records-start))
+			if err := s.predictBatch(space, predictions, features[start*j.width():][:len(predictions)*j.width()]); err != nil {
+				return err
+			}
+			for i, p := range predictions {
+				reply.put(start+i, p)
+			}
+		}
+	}
+	for range j.Threads - 1 {
+		threads.Go(work)
+	}
+	return reply.encoded, errors.Join(work(), threads.Wait())
+}
+
+// A workspace is the memory that one thread uses again for each batch. To touch
+// a fresh page costs more than most models spend on the records that it holds.
+type workspace struct {
+	doubles     []float64
+	forest      forest.Results
+	labels      []int64
+	scores      []float64
+	predictions []model.Prediction
+}
+
+// sized sets the length of a buffer, whose old content means nothing, and returns it.
+func sized[T any](buffer *[]T, length int) []T {
+	*buffer = slices.Grow((*buffer)[:0], length)[:length]
+	return *buffer
+}
+
+// tensors lends Go's memory to the runtime.
+type tensors struct {
+	values []onnxruntime.Value
+	err    error
+}
+
+func lend[T onnxruntime.TensorData](to *tensors, data []T, shape ...int) {
+	sizes := make(onnxruntime.Shape, len(shape))
+	for i, size := range shape {
+		sizes[i] = int64(size)
+	}
+	tensor, err := onnxruntime.NewTensor(sizes, data)
+	if err != nil {
+		to.err = err
+		return
+	}
+	to.values = append(to.values, tensor)
+}
+
+func (t *tensors) destroy() {
+	for _, v := range t.values {
+		v.Destroy()
+	}
+}
+
+// A session is a loaded model. Any number of threads may run it at once.
+type session struct {
+	*job
+	engine engine
+}
+
+// An engine fills in a model's outputs for a batch. If the model gives an error,
+// or outputs of other shapes, ok is false.
+type engine interface {
+	run(space *workspace, inputs, outputs []onnxruntime.Value) (ok bool, trouble error)
+}
+
+// A graph is an ONNX file that the runtime has loaded.
+type graph struct {
+	runtime *onnxruntime.DynamicAdvancedSession
+}
+
+// loadGraph returns nil if the runtime refuses the file.
+func loadGraph(file []byte, inputs, outputs []string) (*graph, error) {
+	options, err := onnxruntime.NewSessionOptions()
+	if err != nil {
+		return nil, err
+	}
+	defer options.Destroy()
+	// The runtime's own threads would split sums, and so round them, by their number.
+	if err := errors.Join(options.SetIntraOpNumThreads(1), options.SetInterOpNumThreads(1)); err != nil {
+		return nil, err
+	}
+	g := new(graph)
+	if ok, err := attempt(func() (err error) {
+		g.runtime, err = onnxruntime.NewDynamicAdvancedSessionWithONNXData(file, inputs, outputs, options)
+		return err
+	}); !ok {
+		return nil, err
+	}
+	return g, nil
+}
+
+func (g *graph) run(_ *workspace, inputs, outputs []onnxruntime.Value) (bool, error) {
+	return attempt(func() error { return g.runtime.Run(inputs, outputs) })
+}
+
+// newSession returns nil if the runtime refuses the model.
+func newSession(j *job, features []float32) (*session, error) {
+	whole, err := loadGraph(j.Model, []string{j.InputName}, j.outputNames())
+	if whole == nil {
+		return nil, err
+	}
+	s := &session{job: j, engine: whole}
+	if j.Trees {
+		return s.withForest(features)
+	}
+	return s, nil
+}
+
+// predictBatch runs each record of a batch alone if the model gives an error on
+// the whole, so that one record cannot make its neighbours fail.
+func (s *session) predictBatch(space *workspace, predictions []model.Prediction, features []float32) error {
+	ok, err := s.run(space, features)
+	switch {
+	case err != nil:
+		return err
+	case ok:
+		return s.Outputs.Predict(predictions, space.labels, space.scores)
+	case len(predictions) == 1:
+		predictions[0] = model.Prediction{Failed: true}
+		return nil
+	}
+	for i := range predictions {
+		if err := s.predictBatch(space, predictions[i:i+1], features[i*s.width():][:s.width()]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// run leaves a batch's labels and scores in space. If the model gives an error, ok is false.
+func (s *session) run(space *workspace, features []float32) (ok bool, err error) {
+	var inputs, outputs tensors
+	defer inputs.destroy()
+	defer outputs.destroy()
+	records := len(features) / s.width()
+	if shape := append([]int{records}, s.Shape...); s.InputType == onnx.DataType_FLOAT {
+		lend(&inputs, features, shape...)
+	} else {
+		for i := range sized(&space.doubles, len(features)) {
+			space.doubles[i] = float64(features[i])
+		}
+		lend(&inputs, space.doubles, shape...)
+	}
+	if s.Outputs.Label != "" {
+		lend(&outputs, sized(&space.labels, records), records, 1)
+	}
+	if s.Outputs.Scores != "" {
+		lend(&outputs, sized(&space.scores, records*s.Outputs.Width), records, s.Outputs.Width)
+	}
+	if err := errors.Join(inputs.err, outputs.err); err != nil {
+		return false, err
+	}
+	return s.engine.run(space, inputs.values, outputs.values)
+}

@@ -1,0 +1,53 @@
+// Package config reads and writes the TOML files in which operators keep settings.
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/BurntSushi/toml"
+
+	"github.com/tallyboard/tallyboard/internal/host/durable"
+)
+
+// Read fills settings from a file, and refuses a key that settings has no place for.
+func Read(path string, settings any) error {
+	meta, err := toml.DecodeFile(path, settings)
+	if _, unread := errors.AsType[*fs.PathError](err); unread {
+		return err
+	} else if err != nil {
+		return fmt.Errorf("%s: %w; mend that line", path, err)
+	}
+	if unknown := meta.Undecoded(); len(unknown) > 0 {
+		return fmt.Errorf("%s: there is no setting %q; check its spelling, and that this is the right file", path, unknown[0].String())
+	}
+	return nil
+}
+
+// Resolve makes each of the paths, which came from the file at path, relative to that file's folder.
+func Resolve(path string, paths ...*string) {
+	for _, p := range paths {
+		if !filepath.IsAbs(*p) {
+			*p = filepath.Join(filepath.Dir(path), *p)
+		}
+	}
+}
+
+// Write saves settings, with their paths as they stand.
+func Write(path string, settings any) error { return write(path, settings, 0o644) }
+
+// WritePrivate is [Write] to a file that only its owner can read.
+func WritePrivate(path string, settings any) error { return write(path, settings, 0o600) }
+
+func write(path string, settings any, mode fs.FileMode) error {
+	var text bytes.Buffer
+	encoder := toml.NewEncoder(&text)
+	encoder.Indent = ""
+	if err := encoder.Encode(settings); err != nil {
+		return err
+	}
+	return durable.WriteFile(path, text.Bytes(), mode)
+}

@@ -1,0 +1,239 @@
+// Package bench runs a workload against real nodes and judges what they did.
+// workloads/README.md describes the workload and every figure.
+//
+// [Run] does it all on this machine. For several, call [LayOut] once and [Play] on each. Either way,
+// package player runs the nodes and their faults, and the driver takes these steps. The clock runs
+// only during the second.
+//
+//  1. Prepare: write every model to disk, and set the consortium up through its public API.
+//  2. Drive: play the arrivals and the reads through package client, and write down a history.
+//  3. Read back: ask the ledger again for everything that was sent.
+//  4. Judge: have the players run every scored model in the clear, and have package checker judge the history.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/eval/ort"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/lab/checker"
+	"github.com/tallyboard/tallyboard/internal/lab/clear"
+	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/lab/meter"
+	"github.com/tallyboard/tallyboard/internal/lab/player"
+	"github.com/tallyboard/tallyboard/internal/lab/synth"
+	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+)
+
+// setUpTimeout is generous: it is there so that a consortium that cannot come up says what it lacks.
+const setUpTimeout = 15 * time.Minute
+
+// startLead is the time that players get to hear when the clock starts.
+const startLead = 500 * time.Millisecond
+
+// Options say where a run finds its nodes and leaves its output.
+type Options struct {
+	// Binary is the tallyboard program that the nodes run.
+	Binary string
+	// Out, unless it is empty, is a folder for the trust file, the receipts and scores.jsonl.
+	Out string
+	// Progress is told each step, and how far the load has come.
+	Progress io.Writer
+	// NotBefore is the earliest time at which the clock may start.
+	NotBefore time.Time
+	// Tap makes members record their traffic, for the checker to search.
+	Tap bool
+}
+
+// run is what the steps of one run share.
+type run struct {
+	Options
+	plan   *workload.Plan
+	world  *synth.World
+	folder string // of the models and the nodes
+	troupe *player.Troupe
+}
+
+// Run runs a workload. An error means that it could not be run to its end; what the system did
+// wrong is in the report. Unless all is well, the nodes' folders and logs are kept.
+func Run(ctx context.Context, w *workload.Workload, options Options) (*Report, error) {
+	r, err := newRun(w, options)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := ort.Find(); err != nil {
+		return nil, err
+	}
+	if err := prepareOut(options.Out); err != nil {
+		return nil, err
+	}
+	if r.folder, err = os.MkdirTemp("", "tallyboard-bench-"); err != nil {
+		return nil, err
+	}
+	report, err := r.driveHere(ctx)
+	if err != nil && ctx.Err() != nil {
+		err = errors.New("the run was interrupted")
+	} else if err != nil || report.Err() != nil || report.Pending+len(report.untrained) > 0 {
+		r.say("the nodes' folders and logs are kept in %s", r.folder)
+		return report, err
+	}
+	return report, errors.Join(err, os.RemoveAll(r.folder))
+}
+
+func newRun(w *workload.Workload, options Options) (*run, error) {
+	plan, err := workload.Draw(w)
+	if err != nil {
+		return nil, err
+	}
+	return &run{Options: options, plan: plan, world: synth.New(plan)}, nil
+}
+
+// parties returns who takes part, and what each holds.
+func (r *run) parties() (local.Plan, error) {
+	parties, err := local.Synthetic(r.plan.Workload, r.world)
+	if err != nil {
+		return parties, err
+	}
+	if checker.NeedsTeam(r.plan.Workload) {
+		parties.Teams = append(parties.Teams, checker.TeamName)
+	}
+	err = r.addTrainingSets(&parties)
+	return parties, err
+}
+
+func (r *run) modelsFolder() string { return filepath.Join(r.folder, "models") }
+
+// conduct takes the players through a run, and gives up as soon as one of them fails.
+func (r *run) conduct(ctx context.Context, layout *player.Layout, c *local.Consortium, models []modelFile) (_ *Report, err error) {
+	if r.troupe, err = player.Gather(layout); err != nil {
+		return nil, err
+	}
+	defer r.troupe.Dismiss()
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	go func() { end(r.troupe.Trouble(ctx)) }()
+
+	h, cost, err := r.play(ctx, c, models)
+	var v *verdict
+	if err == nil {
+		r.say("running the scored models in the clear")
+		v, err = judge(h, func(questions []player.Question) ([][]clear.Result, error) { return r.count(ctx, h, questions) })
+	}
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	return newReport(r.plan, h, cost, v), keepScores(r.Out, h)
+}
+
+func (r *run) announce(ctx context.Context, news player.Notice) ([]player.Status, error) {
+	return r.troupe.Announce(ctx, news, func(hosts []string) { r.say("waiting for %s", strings.Join(hosts, ", ")) })
+}
+
+// play takes the steps that need the nodes.
+func (r *run) play(ctx context.Context, c *local.Consortium, models []modelFile) (*history, *cost, error) {
+	if err := r.bringUp(ctx, c); err != nil {
+		return nil, nil, err
+	}
+	d, err := newDriver(r, c, models)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer d.close()
+	start, err := r.startClock(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	watcher, err := r.watch(ctx, c, models, start)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer watcher.Close()
+	cpuBefore := meter.OwnCPU()
+	h, err := d.drive(ctx, start)
+	if err != nil {
+		return nil, nil, err
+	}
+	clientCPU := meter.OwnCPU() - cpuBefore
+	r.say("the clock has stopped; reading everything back from the ledger")
+	statuses, err := r.announce(ctx, player.Notice{Stage: player.Stopped})
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := d.readBack(ctx); err != nil {
+		return nil, nil, err
+	}
+	h.record, err = watcher.Finish(ctx, r.schedule(start, statuses))
+	return h, costOf(statuses, clientCPU), err
+}
+
+func (r *run) bringUp(ctx context.Context, c *local.Consortium) error {
+	r.say("making the records of %d hospitals", r.plan.Hospitals.Count)
+	if _, err := r.announce(ctx, player.Notice{Stage: player.Starting}); err != nil {
+		return err
+	}
+	setUp, cancel := context.WithTimeout(ctx, setUpTimeout)
+	defer cancel()
+	if err := c.Up(setUp, func(step string) { r.say("%s", step) }); err != nil {
+		return err
+	}
+	_, err := r.announce(ctx, player.Notice{Stage: player.SetUp})
+	return errors.Join(err, keepTrust(r.Out, c.Trust))
+}
+
+// startClock agrees a time with the players, and returns when it has come.
+func (r *run) startClock(ctx context.Context) (time.Time, error) {
+	soonest := time.Now().Add(max(startLead, time.Until(r.NotBefore)))
+	start, err := startWithinOneDay(soonest, r.plan.Deadline())
+	if err != nil {
+		return start, err
+	}
+	if start.After(soonest) {
+		r.say("quotas reset at midnight UTC, which this run must not cross")
+	}
+	r.say("the clock starts at %s, which is %.1f in Unix time", start.Format(time.TimeOnly), float64(start.UnixMilli())/1000)
+	r.troupe.Publish(player.Notice{Stage: player.Running, Start: start})
+	wait.Until(ctx, start)
+	return start, ctx.Err()
+}
+
+// count returns each machine's answers, and adds what it found to the history.
+func (r *run) count(ctx context.Context, h *history, questions []player.Question) (answers [][]clear.Result, _ error) {
+	statuses, err := r.announce(ctx, player.Notice{Stage: player.Counting, Questions: questions})
+	for _, s := range statuses {
+		answers, h.record.Findings = append(answers, s.Answers), append(h.record.Findings, s.Findings...)
+		for _, crash := range s.Crashes {
+			h.found(checker.NoCrash, crash)
+		}
+		if s.Restarts > 0 && r.plan.OutsideFaultsUntil == 0 {
+			h.found(checker.NoCrash, "a machine's player was restarted, and the run expects no faults from outside")
+		}
+	}
+	return answers, err
+}
+
+// startWithinOneDay returns the first time from now at which a run of this length stays clear of
+// midnight UTC. The plan says which arrivals are over quota, and a new day would make that untrue.
+func startWithinOneDay(now time.Time, length time.Duration) (time.Time, error) {
+	const margin = 10 * time.Second // for the ledger's time, which trails ours
+	if length+2*margin >= 24*time.Hour {
+		return time.Time{}, fmt.Errorf("a run must fit in one day's quota, and this one may last %v", length)
+	}
+	midnight := ledger.DayEnd(ledger.Day(now.Add(-margin).UnixMilli()))
+	if now.Add(length + margin).Before(midnight) {
+		return now, nil
+	}
+	return midnight.Add(margin), nil
+}
+
+func (r *run) say(format string, args ...any) {
+	fmt.Fprintf(r.Progress, "%s  %s\n", time.Now().Format(time.TimeOnly), fmt.Sprintf(format, args...))
+}

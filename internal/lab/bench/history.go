@@ -1,0 +1,81 @@
+package bench
+
+import (
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/lab/checker"
+	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
+)
+
+// A history is what the clients sent and got back. Its times count from the start of the run.
+type history struct {
+	hospitals []string   // their names, by the plan's index
+	attempts  []*attempt // by arrival
+	reads     []*read
+	jobs      []*trainingRun
+	// shown holds every score that a client was shown, by any call.
+	shown sightings
+	// board holds the scores on the leaderboards after the run, by submission.
+	board map[string]*score.Score
+	// record is the checker's own history. The players' findings go straight into it.
+	record *checker.History
+}
+
+// An attempt is what became of one arrival. A time is 0 if that moment never came.
+type attempt struct {
+	workload.Arrival
+	submission, team, challenge, modelHash string
+
+	sent      time.Duration
+	refused   time.Duration
+	saved     time.Duration
+	sealed    time.Duration // when the team first heard that it was
+	published time.Duration // likewise
+	fetched   time.Duration
+	checked   time.Duration
+
+	refusal      *wire.Refusal
+	confirmation *client.Status // the answer that said that it was saved
+	score        *score.Score   // as its receipt proves it
+	receiptBytes int
+	trouble      error // why it has neither a refusal nor a score
+
+	// After the run, the ledger gave either its status or a reason why not.
+	final    *client.Status
+	finalErr error
+}
+
+// A read is one request for a leaderboard or a status.
+type read struct {
+	workload.Read
+	answered time.Duration // 0 if it never was
+	absent   bool          // the answer was that there is no such submission
+}
+
+// sightings keeps each different version of each score. It is safe for concurrent use.
+type sightings struct {
+	mu       sync.Mutex
+	versions map[string][]*score.Score // by submission, in the order first seen
+}
+
+// add ignores nil, and the scores that the checker has asked for and judges itself.
+func (s *sightings) add(seen *score.Score) {
+	if seen == nil || seen.Team == checker.TeamName {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.versions == nil {
+		s.versions = map[string][]*score.Score{}
+	}
+	known := s.versions[seen.Submission]
+	if !slices.ContainsFunc(known, func(other *score.Score) bool { return reflect.DeepEqual(other, seen) }) {
+		s.versions[seen.Submission] = append(known, seen)
+	}
+}

@@ -1,0 +1,148 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/lab/clear"
+	"github.com/tallyboard/tallyboard/internal/lab/player"
+	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
+)
+
+// A verdict has a sentence for each thing that went wrong.
+type verdict struct {
+	wrong, lost, broken []string
+	// The clear took this much CPU time for so many scores.
+	clearCPU    time.Duration
+	clearScores int
+}
+
+// A counter returns, for each machine, its answer to each question.
+type counter func([]player.Question) ([][]clear.Result, error)
+
+func judge(h *history, count counter) (*verdict, error) {
+	v := new(verdict)
+	if err := v.compare(h, count); err != nil {
+		return nil, err
+	}
+	for _, a := range h.attempts {
+		if err := h.checkKept(a); err != nil {
+			v.lost = append(v.lost, fmt.Sprintf("%v: %v", a, err))
+		}
+	}
+	v.broken = h.brokenPromises()
+	return v, nil
+}
+
+func (a *attempt) String() string {
+	return fmt.Sprintf("submission %.12s (%s, from %s, due at %.1f s)", a.submission, a.Model.Kind, a.team, a.Due.Seconds())
+}
+
+// checkKept returns an error if a was confirmed as saved, and it or its score is no longer as it was shown.
+func (h *history) checkKept(a *attempt) error {
+	shown := h.shown.versions[a.submission]
+	switch {
+	case a.confirmation == nil:
+		return nil
+	case a.final == nil:
+		return fmt.Errorf("it was saved, and cannot be read back: %w", a.finalErr)
+	case a.final.Tally != a.confirmation.Tally || a.final.SavedHeight != a.confirmation.SavedHeight:
+		return errors.New("it has moved to another place on the ledger")
+	case len(shown) == 0:
+		return nil
+	case a.final.Score == nil || h.board[a.submission] == nil:
+		return errors.New("its score was shown, and is gone")
+	case len(shown) > 1 || !reflect.DeepEqual(a.final.Score, shown[0]):
+		return errors.New("its score has changed")
+	}
+	return nil
+}
+
+// compare checks every score that was ever shown against the clear, whether or not its team got a receipt.
+func (v *verdict) compare(h *history, count counter) error {
+	var questions []player.Question
+	var owners []*attempt
+	var scores []*score.Score
+	for i, a := range h.attempts {
+		for _, s := range h.shown.versions[a.submission] {
+			cohort, err := h.cohortOf(s)
+			if err = errors.Join(err, checkSubject(a, s)); err != nil {
+				v.wrong = append(v.wrong, fmt.Sprintf("%v: %v", a, err))
+				continue
+			}
+			questions = append(questions, player.Question{Arrival: i, Hospitals: cohort})
+			owners, scores = append(owners, a), append(scores, s)
+		}
+	}
+	answers, err := count(questions)
+	if err != nil {
+		return err
+	}
+	for i := range questions {
+		var result clear.Result
+		for _, machine := range answers {
+			result.Add(machine[i])
+		}
+		v.clearCPU += result.CPU
+		v.clearScores++
+		if err := errors.Join(checkCounts(scores[i], result.Counts), checkInference(scores[i], result)); err != nil {
+			v.wrong = append(v.wrong, fmt.Sprintf("%v: %v", owners[i], err))
+		}
+	}
+	return nil
+}
+
+// cohortOf returns the indexes of the hospitals that a score names, in rising order.
+func (h *history) cohortOf(s *score.Score) (cohort []int, err error) {
+	for i, name := range h.hospitals {
+		if slices.Contains(s.Hospitals, name) {
+			cohort = append(cohort, i)
+		}
+	}
+	if len(cohort) == 0 || len(cohort) != len(s.Hospitals) {
+		return cohort, fmt.Errorf("its score names %q, which is no set of this run's hospitals", s.Hospitals)
+	}
+	return cohort, nil
+}
+
+func checkSubject(a *attempt, s *score.Score) error {
+	if a.Expect == workload.RefusedMalformed {
+		return errors.New("it has a score, and is no model")
+	}
+	if s.Team != a.team || s.Challenge != a.challenge || s.Model != a.modelHash {
+		return fmt.Errorf("its score is for model %.12s of %s in %s", s.Model, s.Team, s.Challenge)
+	}
+	return nil
+}
+
+func checkCounts(s *score.Score, want []uint64) error {
+	got := slices.Concat(slices.Concat(s.Matrix, s.Histogram)...)
+	if len(got) != len(want) {
+		return fmt.Errorf("its score has %d counts, and the clear has %d", len(got), len(want))
+	}
+	for i := range want {
+		if got[i] != want[i] {
+			return fmt.Errorf("count %d of its score is %d, and %d in the clear", i, got[i], want[i])
+		}
+	}
+	return nil
+}
+
+// checkInference requires a proof exactly where the model has an integer one, and that to be close to the original.
+func checkInference(s *score.Score, result clear.Result) error {
+	if due := result.Original != nil; s.InferenceProved != due {
+		return fmt.Errorf("its score says that inference was proved: %t; a proof was due: %t", s.InferenceProved, due)
+	}
+	var moved, records uint64
+	for i, count := range result.Original {
+		moved, records = moved+count-min(count, result.Counts[i]), records+count
+	}
+	if moved > 2+records/200 {
+		return fmt.Errorf("its integer model and the original differ on at least %d of %d records", moved, records)
+	}
+	return nil
+}

@@ -1,0 +1,66 @@
+package bench
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+)
+
+// These write the folder of [Options.Out], and do nothing if there is none.
+
+const receiptsFolder = "receipts"
+
+func prepareOut(out string) error {
+	if out == "" {
+		return nil
+	}
+	receipts := filepath.Join(out, receiptsFolder)
+	if earlier, _ := os.ReadDir(receipts); len(earlier) > 0 {
+		return fmt.Errorf("%s holds an earlier run's receipts, which a new trust file would not fit; remove it or name another folder", out)
+	}
+	return os.MkdirAll(receipts, 0o755)
+}
+
+func keepTrust(out string, trust *identity.Trust) error {
+	if out == "" {
+		return nil
+	}
+	return trust.Write(filepath.Join(out, "trust.json"))
+}
+
+func keepReceipt(out, submission string, data []byte) error {
+	if out == "" {
+		return nil
+	}
+	return os.WriteFile(filepath.Join(out, receiptsFolder, submission+".receipt"), data, 0o644)
+}
+
+func keepScores(out string, h *history) error {
+	if out == "" {
+		return nil
+	}
+	type line struct {
+		Submission string   `json:"submission"`
+		Challenge  string   `json:"challenge"`
+		Team       string   `json:"team"`
+		Hospitals  []string `json:"hospitals"`
+		Due        Figure   `json:"due_s"`
+		Wait       Figure   `json:"wait_s"`
+	}
+	var lines bytes.Buffer
+	encoder := json.NewEncoder(&lines)
+	for _, a := range h.attempts {
+		if a.score == nil {
+			continue
+		}
+		due, wait := Figure(a.Due.Seconds()), Figure((a.checked - a.Due).Seconds())
+		if err := encoder.Encode(line{a.submission, a.challenge, a.team, a.score.Hospitals, due, wait}); err != nil {
+			return err
+		}
+	}
+	return os.WriteFile(filepath.Join(out, "scores.jsonl"), lines.Bytes(), 0o644)
+}

@@ -1,0 +1,100 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/lab/checker"
+	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/lab/player"
+	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// watch starts the checker. It runs in this process, so it counts in the clients' CPU time.
+func (r *run) watch(ctx context.Context, c *local.Consortium, models []modelFile, start time.Time) (*checker.Watcher, error) {
+	setting := checker.Setting{Trust: c.Trust, Plan: r.plan, World: r.world, Model: func(hash []byte) []byte {
+		if i := slices.IndexFunc(models, func(m modelFile) bool { return bytes.Equal(m.hash[:], hash) }); i >= 0 {
+			return r.world.Model(i)
+		}
+		return nil
+	}}
+	if checker.NeedsTeam(r.plan.Workload) {
+		setting.Team = c.Teams[r.plan.Teams.Count].Key
+	}
+	return checker.Watch(ctx, setting, start)
+}
+
+func (r *run) schedule(start time.Time, statuses []player.Status) (s checker.Schedule) {
+	for _, status := range statuses {
+		s.Faults = append(s.Faults, status.Faults...)
+	}
+	if r.plan.OutsideFaultsUntil > 0 {
+		s.Outside = start.Add(r.plan.OutsideFaultsUntil.Duration())
+	}
+	return s
+}
+
+func (h *history) found(p checker.Promise, evidence string) {
+	h.record.Findings = append(h.record.Findings, checker.Finding{Promise: p, Evidence: evidence})
+}
+
+// brokenPromises has the checker judge its own record together with what the teams and readers saw.
+func (h *history) brokenPromises() (broken []string) {
+	record := *h.record
+	at := func(since time.Duration) (t time.Time) {
+		if since != 0 {
+			t = record.Start.Add(since)
+		}
+		return t
+	}
+	for _, a := range h.attempts {
+		if a.sent != 0 {
+			call := a.asCall(at)
+			call.Model = h.attempts[a.Original].Model
+			record.Calls = append(record.Calls, call)
+		}
+	}
+	for _, job := range h.jobs {
+		if job.sent != 0 {
+			record.Jobs = append(record.Jobs, checker.JobCall{Job: job.id, Sent: at(job.sent), Checked: at(job.checked)})
+		}
+	}
+	for _, r := range h.reads {
+		if r.absent {
+			record.Calls = append(record.Calls, checker.Call{
+				Kind: checker.Status, Member: checker.AnyMember, Submission: h.attempts[r.Arrival].submission,
+				Sent: record.Start.Add(r.Due), Returned: at(r.answered),
+			})
+		}
+	}
+	for submission, versions := range h.shown.versions {
+		for _, s := range versions {
+			counts := slices.Concat(slices.Concat(s.Matrix, s.Histogram)...)
+			record.Shown = append(record.Shown, checker.Shown{Submission: submission, Hospitals: s.Hospitals, Counts: counts, InferenceProved: s.InferenceProved})
+		}
+	}
+	for _, finding := range record.Check() {
+		broken = append(broken, finding.String())
+	}
+	return broken
+}
+
+var refusals = map[workload.Outcome]wire.Reason{
+	workload.RefusedMalformed: wire.Reason_REASON_BAD_MODEL,
+	workload.RefusedOverQuota: wire.Reason_REASON_QUOTA,
+}
+
+func (a *attempt) asCall(at func(time.Duration) time.Time) checker.Call {
+	c := checker.Call{
+		Kind: checker.Submit, Member: checker.AnyMember, Submission: a.submission, Team: a.team, Challenge: a.challenge,
+		Sent: at(a.sent), Returned: at(max(a.saved, a.refused)), Scored: at(a.checked),
+		MustRefuse: refusals[a.Expect], Refused: a.refusal.GetReason(),
+	}
+	if s := a.confirmation; s != nil {
+		c.Height, c.Tally = s.Height, &wire.Tally{Number: s.Tally, Saved: &wire.Moment{Height: s.SavedHeight}}
+	}
+	return c
+}

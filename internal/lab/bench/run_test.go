@@ -1,0 +1,99 @@
+package bench_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/lab/bench"
+	"github.com/tallyboard/tallyboard/internal/lab/local/localtest"
+	"github.com/tallyboard/tallyboard/internal/lab/synth"
+	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/verify/receipt"
+)
+
+const tiny = `{
+	"name": "tiny", "seed": 1, "members": 4, "threshold": 3,
+	"hospitals": {"count": 5, "records": 500, "size_skew": 0.5},
+	"teams": {"count": 2, "activity_skew": 0},
+	"challenges": [
+		{"name": "sound", "share": 1, "classes": 2, "features": 4, "ciphertexts": 14, "label_skew": 1, "min_hospitals": 5},
+		{"name": "spoilt", "share": 1, "classes": 3, "features": 4, "ciphertexts": 12, "label_skew": 1, "min_hospitals": 5}
+	],
+	"models": [{"kind": "linear", "share": 0.4}, {"kind": "trees", "share": 0.4, "trees": 3, "depth": 2}, {"kind": "malformed", "share": 0.2}],
+	"phases": [{"seconds": 0, "submissions": 5}],
+	"reads_per_second": 4,
+	"drain_seconds": 150
+}`
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// TestMain makes this binary serve as every node. One hospital gets one label wrong before it starts.
+func TestMain(m *testing.M) {
+	if folder := filepath.Dir(os.Args[len(os.Args)-1]); filepath.Base(folder) == "hospital-3" {
+		set := synth.New(must(workload.Draw(must(workload.Parse([]byte(tiny)))))).TestSet(1, 2)
+		set.Labels[0] = (set.Labels[0] + 1) % 3
+		must(0, set.Save(filepath.Join(folder, "spoilt.parquet")))
+	}
+	localtest.Main()
+	m.Run()
+}
+
+func TestOneFalseLabelMakesEveryScoreOfItsChallengeWrong(t *testing.T) {
+	t.Setenv("TMPDIR", t.TempDir())
+	w, out := must(workload.Parse([]byte(tiny))), t.TempDir()
+	w.Training = []workload.Training{{Rounds: 2, Parameters: 50}}
+	var scores [2]int
+	for _, a := range must(workload.Draw(w)).Arrivals {
+		if a.Expect == workload.Scored {
+			scores[a.Challenge]++
+		}
+	}
+	scored := scores[0] + scores[1]
+	if scores[0] == 0 || scores[1] == 0 || scored == 5 {
+		t.Fatalf("the workload must have scores in both challenges and a refusal, and has %v", scores)
+	}
+
+	r, err := bench.Run(t.Context(), w, bench.Options{Binary: must(os.Executable()), Out: out, Progress: t.Output()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.Summarise(t.Output())
+	if r.Wrong != scores[1] || r.Err() == nil {
+		t.Errorf("wrong is %d with the error %v, want %d and an error", r.Wrong, r.Err(), scores[1])
+	}
+	if broken := strings.Join(r.PromisesBroken, "\n"); len(r.PromisesBroken) != scores[1] || strings.Count(broken, "promise 4: ") != scores[1] {
+		t.Errorf("the checker should find the same scores wrong, and nothing else: %s", broken)
+	}
+	if r.Submitted != 5 || r.Scored != scored || r.Refused != 5-scored || r.Lost != 0 || r.CoverageMean != 1 || r.TrainingJobsDone != 1 {
+		t.Errorf("all else should be well: %+v", r)
+	}
+	if line := must(json.Marshal(r)); bytes.Contains(line, []byte("null")) {
+		t.Errorf("a figure is missing: %s", line)
+	}
+
+	verifier, kept := receipt.NewVerifier(must(identity.ReadTrust(filepath.Join(out, "trust.json")))), 0
+	for line := range bytes.Lines(must(os.ReadFile(filepath.Join(out, "scores.jsonl")))) {
+		var s struct{ Submission string }
+		must(0, json.Unmarshal(line, &s))
+		if _, err := verifier.Verify(must(os.ReadFile(filepath.Join(out, "receipts", s.Submission+".receipt")))); err != nil {
+			t.Error(err)
+		}
+		kept++
+	}
+	if kept != scored {
+		t.Errorf("%d scores were kept, want %d", kept, scored)
+	}
+	if _, err := bench.Run(t.Context(), w, bench.Options{Out: out}); err == nil {
+		t.Error("a second run mixed its receipts with the first's")
+	}
+}

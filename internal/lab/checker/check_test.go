@@ -1,0 +1,195 @@
+package checker
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// Each history starts with one good score, which is saved at 2 s, sealed at 3 s and published at 4 s.
+func TestEachBreachIsFoundAndNothingElse(t *testing.T) {
+	type promises = []Promise
+	const overQuota, badModel = wire.Reason_REASON_QUOTA, wire.Reason_REASON_BAD_MODEL
+	outage := func(s *scene, from, to uint64) {
+		s.fault("m0", workload.Kill, from, to)
+		s.fault("m1", workload.Cut, from, to)
+	}
+	lie := func(s *scene, name string) {
+		s.Ledger.Lies = append(s.Ledger.Lies, &wire.Lie{Liar: &wire.Party{Name: name}, At: s.moment(20)})
+	}
+	for name, c := range map[string]struct {
+		play func(*scene)
+		want promises
+	}{
+		"true answers": {play: func(s *scene) {
+			for height := range uint64(6) {
+				s.ask("m0", Status, height, height)
+				s.ask("m1", Board, height, height)
+				s.ask("m2", Quota, height, height)
+			}
+		}},
+		"saved on too few vouchers":  {func(s *scene) { s.dropVouch(2) }, promises{SavedByQuorum}},
+		"one member vouches twice":   {func(s *scene) { b := s.Ledger.Blocks[1]; b.Entries[1] = b.Entries[2] }, promises{SavedByQuorum}},
+		"a report too few checked":   {func(s *scene) { s.dropVouch(3) }, promises{ValidProofs}},
+		"counts that too few opened": {func(s *scene) { s.dropVouch(4) }, promises{WaitsWhileDown}},
+		"a share before the seal":    {func(s *scene) { s.vouch(3, 1, &wire.Vouch{Shared: []uint64{1}}) }, promises{NoEarlyShare}},
+		"confirmed in an outage":     {func(s *scene) { outage(s, 10, 30); s.score(20, 31, 32, everyone) }, promises{SavedByQuorum}},
+		"read in an outage":          {func(s *scene) { outage(s, 10, 30); s.ask("m2", Board, 20, 9) }, promises{NeverBackInTime}},
+		"read before a slow kill": {play: func(s *scene) {
+			outage(s, 10, 30)
+			s.Schedule.Faults[0].Took = s.at(21).Sub(s.at(10))
+			s.ask("m2", Board, 20, 9)
+		}},
+		"read just after a slow kill": {func(s *scene) {
+			outage(s, 10, 30)
+			s.Schedule.Faults[0].Took = s.at(20).Sub(s.at(10)) - faultSlack/2
+			s.ask("m2", Board, 20, 9)
+		}, promises{NeverBackInTime}},
+		"published in an outage": {func(s *scene) {
+			outage(s, 3, 30)
+			s.Ledger.Tallies[0].Result.At.TimeMs += 5000
+			s.ask("m2", Receipt, 20, 9)
+		}, promises{WaitsWhileDown}},
+		"saved, then gone":          {func(s *scene) { s.Ledger.Tallies, s.panel.Rows = nil, nil }, promises{NeverLost, PublishesWhileUp, NoEarlyShare}},
+		"saved, then moved":         {func(s *scene) { s.Calls[0].Tally.Number++ }, promises{NeverLost}},
+		"another checkpoint":        {func(s *scene) { s.ask("m0", Board, 9, 9); s.ask("m1", Board, 9, 9).Checkpoint.Root = hash() }, promises{OneOrder}},
+		"other blocks":              {func(s *scene) { s.ask("m0", Board, 9, 9); s.Ledger.Blocks[5].Proposer++ }, promises{OneOrder}},
+		"another cohort on the way": {func(s *scene) { s.ask("m0", Status, 3, 3).Tally.Seal.Cohort[0] = 1 }, promises{OneOrder}},
+		"not the sum":               {func(s *scene) { s.Clear[s.Calls[0].Submission]["h3"][0]++ }, promises{ExactSum}},
+		"a row with other counts":   {func(s *scene) { s.editRow(func(r *wire.Row) { r.Counts[0]++ }) }, promises{ExactSum}},
+		"a hospital counted twice":  {func(s *scene) { s.score(10, 11, 12, append(everyone, 11)) }, promises{ExactSum}},
+		"a bad receipt":             {func(s *scene) { s.ask("m0", Receipt, 9, 9).Flaw = "bad" }, promises{ValidProofs}},
+		"a liar's bad receipt":      {play: func(s *scene) { s.fault("m0", workload.Cheat, 5, 15); s.ask("m0", Receipt, 9, 9).Flaw = "bad" }},
+		"a score that changed":      {func(s *scene) { s.ask("m0", Status, 9, 9).Tally.Result.Counts[0]++ }, promises{ScoresStay}},
+		"a liar's, with a witness": {func(s *scene) {
+			s.fault("m0", workload.Cheat, 5, 15)
+			s.ask("m0", Status, 9, 9).Tally.Result.Counts[0]++
+		}, promises{ScoresStay}},
+		"a board that changed":  {func(s *scene) { s.ask("m0", Board, 9, 9); s.editRow(func(r *wire.Row) { r.Title = "new" }) }, promises{ScoresStay}},
+		"a score off the board": {func(s *scene) { s.panel.Rows = nil }, promises{ScoresStay}},
+		"a score from nowhere":  {func(s *scene) { s.Shown = []Shown{{Submission: "other"}} }, promises{ScoresStay}},
+		"a stale board":         {func(s *scene) { s.ask("m0", Board, 9, 9); s.ask("m1", Board, 10, 8) }, promises{NeverBackInTime}},
+		"two reads at once":     {play: func(s *scene) { s.ask("m0", Board, 9, 9); s.ask("m1", Board, 9, 8) }},
+		"a liar's stale board": {play: func(s *scene) {
+			s.fault("m1", workload.Cheat, 5, 15)
+			s.ask("m0", Board, 9, 9)
+			s.ask("m1", Board, 10, 8)
+		}},
+		"unknown once saved": {func(s *scene) {
+			s.Calls = append(s.Calls, Call{Kind: Status, Sent: s.at(9), Returned: s.at(9), Submission: s.Calls[0].Submission})
+		}, promises{NeverBackInTime}},
+		"a full quota":                {play: func(s *scene) { s.fillQuota(); s.refuse(100, overQuota); s.ask("m0", Quota, 101, 101) }},
+		"one over the quota":          {func(s *scene) { s.fillQuota(); s.score(100, 101, 102, everyone) }, promises{TwentyADay}},
+		"refused with quota left":     {func(s *scene) { s.fillQuota(); s.refuse(30, overQuota) }, promises{TwentyADay}},
+		"quota taken twice":           {func(s *scene) { s.ask("m0", Quota, 9, 9).Used++ }, promises{TwentyADay}},
+		"refused, and saved":          {func(s *scene) { s.refuse(9, badModel).Submission = s.Calls[0].Submission }, promises{TrueRefusals}},
+		"a good model refused":        {func(s *scene) { s.refuse(9, badModel) }, promises{TrueRefusals}},
+		"a bad model refused":         {play: func(s *scene) { s.refuse(9, badModel).MustRefuse = badModel }},
+		"a bad model saved":           {func(s *scene) { s.Calls[0].MustRefuse = badModel }, promises{TrueRefusals}},
+		"the wrong reason":            {func(s *scene) { s.fillQuota(); s.refuse(100, overQuota).MustRefuse = badModel }, promises{TrueRefusals}},
+		"nobody sent it":              {func(s *scene) { s.Calls = nil }, promises{OnlyWhatWasSent}},
+		"a cell away":                 {play: func(s *scene) { s.fault("h0", workload.Kill, 5, 20); s.score(10, 11, 12, everyone[5:]) }},
+		"one more than it takes":      {func(s *scene) { s.fault("h0", workload.Kill, 5, 20); s.score(10, 11, 12, everyone[6:]) }, promises{HealthyKeepPlace}},
+		"still out, long after":       {func(s *scene) { s.fault("h0", workload.Kill, 5, 20); s.score(100, 101, 102, everyone[5:]) }, promises{HealthyKeepPlace}},
+		"out for the ledger's outage": {func(s *scene) { outage(s, 12, 30); s.score(10, 31, 32, everyone[5:]) }, promises{HealthyKeepPlace}},
+		"out for a fault unknown":     {play: func(s *scene) { s.Schedule.Outside = s.at(20); s.score(10, 11, 12, everyone[5:]) }},
+		"a near copy on all but one":  {func(s *scene) { s.fault("h0", workload.Kill, 5, 20); s.score(10, 11, 12, everyone[1:]) }, promises{NoSubtraction}},
+		"one hospital is most of a cell": {func(s *scene) {
+			s.panel.Seats[0].Records = 1201
+			s.fault("h0", workload.Kill, 5, 20)
+			s.score(10, 11, 12, everyone[5:])
+		}, promises{NoSubtraction}},
+		"a patch":                      {play: func(s *scene) { s.patch(group{0, 1, 2, 6, 7, 8}) }},
+		"a patch that is not owned to": {func(s *scene) { s.patch(group{0, 1, 2, 6, 7, 8}); s.panel.Patched = false }, promises{NoSubtraction}},
+		"a patch four from a cell":     {func(s *scene) { s.patch(group{0, 1, 2, 3, 6, 7}) }, promises{NoSubtraction}},
+		"one is most of a patch": {func(s *scene) {
+			s.panel.Seats[3].Records, s.panel.Seats[9].Records = 1000, 1000
+			s.panel.Seats[0].Records = 1600
+			s.patch(group{0, 1, 2, 6, 7, 8})
+		}, promises{NoSubtraction}},
+		"one is just over 75% of a combination": {func(s *scene) {
+			for seat, records := range []uint64{2116, 150, 170, 100, 200, 80, 80, 140, 180, 170, 140, 90} {
+				s.panel.Seats[seat].Records = records
+			}
+			s.patch(group{0, 1, 2, 6, 7, 8})
+		}, promises{NoSubtraction}},
+		"a tight split that takes one too many": {func(s *scene) {
+			s.panel.Seats[0].Records, s.panel.Seats[6].Records = 1450, 10
+			s.fault("h0", workload.Kill, 5, 20)
+			s.score(10, 11, 12, everyone[7:])
+		}, promises{HealthyKeepPlace}},
+		"a patched cohort that is worse than whole cells": {func(s *scene) {
+			s.panel.Seats[6].Records = 50
+			s.patch(group{0, 1, 2, 6, 7, 8})
+			s.fault("h11", workload.Kill, 95, 110)
+			s.score(100, 101, 102, group{0, 1, 2, 6, 7, 8})
+		}, promises{HealthyKeepPlace}},
+		"a patch used for nobody":   {func(s *scene) { s.patch(group{0, 1, 2, 6, 7, 8}); s.score(100, 101, 102, everyone[6:]) }, promises{HealthyKeepPlace}},
+		"under K":                   {func(s *scene) { s.Schedule.Outside = s.at(20); s.score(10, 11, 12, everyone[:4]) }, promises{AtLeastK, NoSubtraction}},
+		"framed":                    {func(s *scene) { lie(s, "h0") }, promises{LiesOnRecord}},
+		"a cheat on record":         {play: func(s *scene) { s.fault("h0", workload.Cheat, 10, 40); s.score(20, 21, 22, everyone[5:]); lie(s, "h0") }},
+		"a cheat unrecorded":        {func(s *scene) { s.fault("h0", workload.Cheat, 10, 40); s.score(20, 21, 22, everyone[5:]) }, promises{LiesOnRecord}},
+		"frozen by one pause":       {func(s *scene) { s.fault("m3", workload.Pause, 5, 50); s.score(10, 11, 51, everyone) }, promises{PublishesWhileUp}},
+		"waiting out two":           {play: func(s *scene) { outage(s, 12, 50); s.score(10, 11, 51, everyone) }},
+		"never sealing":             {func(s *scene) { s.score(10, 150, 151, everyone) }, promises{PublishesWhileUp}},
+		"pending for too long":      {func(s *scene) { outage(s, 12, 20); s.score(10, 70, 81, everyone) }, promises{BacklogClears}},
+		"published, and no receipt": {func(s *scene) { outage(s, 12, 20); s.Calls[0].Scored = time.Time{} }, promises{BacklogClears}},
+		"a cheat in the cohort":     {func(s *scene) { s.fault("h0", workload.Cheat, 10, 40); s.score(20, 21, 22, everyone); lie(s, "h0") }, promises{ValidProofs}},
+
+		"a proved score":                            {play: func(s *scene) { s.prove(); s.score(10, 11, 12, everyone) }},
+		"a proof that was left off":                 {func(s *scene) { s.prove(); s.proof = nil; s.score(10, 11, 12, everyone) }, promises{ProvedAsSaid}},
+		"a proof that the challenge has no use for": {func(s *scene) { s.proof = new(wire.ProofDue); s.score(10, 11, 12, everyone) }, promises{ProvedAsSaid}},
+		"no proof where it is required":             {func(s *scene) { s.prove(); s.panel.Spec.Inference = wire.Inference_INFERENCE_REQUIRED }, promises{ProvedAsSaid}},
+		"a row that claims a proof":                 {func(s *scene) { s.editRow(func(r *wire.Row) { r.InferenceProved = true }) }, promises{ProvedAsSaid}},
+		"a client that claims one": {func(s *scene) {
+			t := s.Ledger.Tallies[0]
+			s.Shown = []Shown{{idOf(t), s.Ledger.cohortOf(t), t.Result.Counts, true}}
+		}, promises{ProvedAsSaid}},
+		"a cheat in a proved score": {func(s *scene) {
+			s.prove()
+			s.fault("h0", workload.Cheat, 10, 40)
+			s.score(20, 21, 22, everyone)
+			lie(s, "h0")
+		}, promises{TrueCounts}},
+		"one that may have stopped cheating": {play: func(s *scene) { s.prove(); s.fault("h0", workload.Cheat, 10, 22); s.score(20, 21, 22, everyone) }},
+
+		"a job through an outage":         {play: func(s *scene) { outage(s, 13, 150); s.train(everyone, 10, 12, 152, 154) }},
+		"a round that stands still":       {func(s *scene) { s.train(everyone, 10, 12, 110, 112) }, promises{JobsGoOn}},
+		"a round behind a submission":     {play: func(s *scene) { s.train(everyone, 10, 12, 110); s.score(30, 60, 61, everyone) }},
+		"a job that is late to start":     {func(s *scene) { s.train(everyone, 50, 52, 54); s.Jobs[0].Sent = s.at(10) }, promises{JobsGoOn}},
+		"a job that crawls after a fault": {func(s *scene) { outage(s, 5, 8); s.train(everyone, 10, 35, 60, 85) }, promises{JobsGoOn}},
+		"a model that never comes":        {func(s *scene) { outage(s, 5, 8); s.train(everyone, 10, 12, 14); s.Jobs[0].Checked = time.Time{} }, promises{JobsGoOn}},
+		"a round too few":                 {func(s *scene) { s.train(everyone, 10, 12, 14).Spec.Rounds++ }, promises{JobsGoOn}},
+		"a round that starts late":        {func(s *scene) { s.train(everyone, 10, 12, 16); s.Ledger.Tallies[2].Saved = s.moment(13) }, promises{JobsGoOn}},
+		"a job that stops itself":         {func(s *scene) { s.train(everyone, 10, 12, 14).Stopped = new(wire.Cause_CAUSE_SPLIT) }, promises{JobsGoOn}},
+		"a round without the healthy":     {func(s *scene) { s.train(everyone[5:], 10, 12, 14) }, promises{HealthyKeepPlace}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene()
+			s.score(2, 3, 4, slices.Clone(everyone))
+			c.play(s)
+			if got, findings := s.brokenPromises(); !slices.Equal(got, c.want) {
+				t.Errorf("want findings on %v, got %v", c.want, findings)
+			}
+		})
+	}
+}
+
+func TestExposed(t *testing.T) {
+	singles := []group{{0}, {1}, {2}, {3}, {4}}
+	for name, c := range map[string]struct {
+		cohorts []group
+		want    group
+	}{
+		"no two differ by one, and three give twice one": {[]group{{0, 1, 2}, {0, 3, 4}, {1, 2, 3, 4}}, group{0}},
+		"a sum of two, which is enough":                  {[]group{{0, 1, 2}, {0, 3, 4}}, nil},
+		"none":                                           {nil, nil},
+	} {
+		if got, decided := exposed(c.cohorts, singles, 2); !decided || !slices.Equal(got, c.want) {
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}

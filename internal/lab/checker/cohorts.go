@@ -1,0 +1,207 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const (
+	// returnTime is how long a hospital may take to be counted on again. The documents give no figure.
+	returnTime = 30 * time.Second
+	// clockSlack allows for the ledger's time, which trails ours.
+	clockSlack = 5 * time.Second
+)
+
+// A group is some of a panel's seats.
+type group []uint32
+
+// divide returns the seats for which in holds, and the rest.
+func (g group) divide(in func(seat uint32) bool) (yes, no group) {
+	for _, seat := range g {
+		if in(seat) {
+			yes = append(yes, seat)
+		} else {
+			no = append(no, seat)
+		}
+	}
+	return yes, no
+}
+
+func (g group) has(seat uint32) bool { return slices.Contains(g, seat) }
+
+// k is never below the 5 that is promised, whatever the ledger says.
+func (p *Panel) k() int { return max(5, int(p.Spec.GetMinHospitals())) }
+
+func (p *Panel) stall() time.Duration { return time.Duration(p.Spec.GetStallMs()) * time.Millisecond }
+
+func (p *Panel) everyone() (all group) {
+	for seat := range p.Seats {
+		all = append(all, uint32(seat))
+	}
+	return all
+}
+
+func (p *Panel) names(g group) (names []string) {
+	for _, seat := range g {
+		names = append(names, p.Seats[seat].Hospital)
+	}
+	slices.Sort(names)
+	return names
+}
+
+// mayBeCell reports whether rule 6 lets a split leave this part.
+func (p *Panel) mayBeCell(g group) bool { return p.hides(g, 3, 4) }
+
+// roomy reports whether this part is one that a split prefers.
+func (p *Panel) roomy(g group) bool { return p.hides(g, 5, 7) }
+
+// hides reports whether g has K seats, of which none holds more than so many parts of the records.
+func (p *Panel) hides(g group, parts, of uint64) bool {
+	return len(g) >= p.k() && of*p.Seats[slices.MaxFunc(g, p.byRecords)].Records <= parts*p.records(g)
+}
+
+func (p *Panel) byRecords(a, b uint32) int {
+	return cmp.Compare(p.Seats[a].Records, p.Seats[b].Records)
+}
+
+func (p *Panel) records(g group) (total uint64) {
+	for _, seat := range g {
+		total += p.Seats[seat].Records
+	}
+	return total
+}
+
+// couldKeep looks for a split of a cell that keeps those who were kept, and more of the healthy.
+// It tries runs of hospitals of like size as company for the sick, so it may miss one, and never makes one up.
+func (p *Panel) couldKeep(cell, kept, sick group) bool {
+	_, spare := cell.divide(func(seat uint32) bool { return kept.has(seat) || sick.has(seat) })
+	if len(sick) == 0 {
+		return len(spare) > 0
+	}
+	allowed := p.mayBeCell
+	if p.roomy(kept) && p.roomy(slices.Concat(sick, spare)) { // only then may a cheaper split have been passed over
+		allowed = p.roomy
+	}
+	slices.SortFunc(spare, p.byRecords)
+	for company := range min(len(spare), 2*p.k()) {
+		for i := 0; i+company <= len(spare); i++ {
+			if allowed(slices.Concat(sick, spare[i:i+company])) && allowed(slices.Concat(kept, spare[:i], spare[i+company:])) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// couldCover reports whether an earlier cohort, or one of whole cells, holds more records and none of the sick.
+func (p *Panel) couldCover(cohort, sick group, earlier, cells []group) bool {
+	healthy := slices.DeleteFunc(slices.Clone(cells), func(cell group) bool { return slices.ContainsFunc(sick, cell.has) })
+	return slices.ContainsFunc(append([]group{slices.Concat(healthy...)}, earlier...), func(g group) bool {
+		return p.records(g) > p.records(cohort) && !slices.ContainsFunc(sick, g.has)
+	})
+}
+
+// checkCohorts follows a panel's cells through its seals. Every hospital enrols before a run starts.
+// From the first patch on, the ledger's cells no longer show in its cohorts, and ours are only the
+// seats that no cohort tells apart. Then it takes linear algebra to check both limits.
+func (q *inquiry) checkCohorts(p *Panel) {
+	sealed := slices.DeleteFunc(slices.Clone(q.Ledger.Tallies), func(t *wire.Tally) bool { return t.Seal == nil || q.Ledger.Panels[t.Panel] != p })
+	slices.SortStableFunc(sealed, func(a, b *wire.Tally) int { return cmp.Compare(a.Seal.At.GetHeight(), b.Seal.At.GetHeight()) })
+	cells, cohorts, away := []group{p.everyone()}, []group(nil), q.absences(sealed)
+	patched, beforePatches := false, cells // the ledger's cells never join, so these can always be left out
+	for _, t := range sealed {
+		cohort := group(t.Seal.Cohort)
+		if len(cohort) < p.k() {
+			q.broken(AtLeastK, "tally %d covers %d hospitals, and K is %d", t.Number, len(cohort), p.k())
+		}
+		if !slices.ContainsFunc(cohorts, func(g group) bool { return slices.Equal(g, cohort) }) {
+			cohorts = append(cohorts, cohort)
+		}
+		patched = patched || p.Patched && slices.ContainsFunc(cells, func(cell group) bool {
+			in, out := cell.divide(cohort.has)
+			return len(in) > 0 && len(out) > 0 && !(p.mayBeCell(in) && p.mayBeCell(out))
+		})
+		isSick := func(seat uint32) bool {
+			return slices.ContainsFunc(away, func(f Fault) bool {
+				return f.Node == p.Seats[seat].Hospital && f.overlaps(timeOf(t.Saved), timeOf(t.Seal.At).Add(clockSlack))
+			})
+		}
+		leftOutTooMany := func(out group) {
+			if sick, healthy := out.divide(isSick); q.Schedule.complete() && q.Ledger.asksEveryone(t) {
+				q.broken(HealthyKeepPlace, "tally %d, saved at %s and sealed at %s, leaves out %v, which is more than the absence of %v requires",
+					t.Number, q.when(timeOf(t.Saved)), q.when(timeOf(t.Seal.At)), p.names(healthy), p.names(sick))
+			}
+		}
+		var next []group
+		for _, cell := range cells {
+			in, out := cell.divide(cohort.has)
+			if len(in) == 0 || len(out) == 0 {
+				next = append(next, cell)
+			} else if next = append(next, in, out); !patched && !(p.mayBeCell(in) && p.mayBeCell(out)) {
+				q.broken(NoSubtraction, "tally %d splits a cell into %v and %v", t.Number, p.names(in), p.names(out))
+			}
+			if sick, _ := out.divide(isSick); !patched && p.couldKeep(cell, in, sick) {
+				leftOutTooMany(out)
+			}
+		}
+		_, out := p.everyone().divide(cohort.has)
+		if sick, _ := out.divide(isSick); patched && p.couldCover(cohort, sick, cohorts, beforePatches) {
+			leftOutTooMany(out)
+		}
+		if cells = next; !patched {
+			beforePatches = cells
+		}
+	}
+	if leak, decided := exposed(cohorts, cells, p.k()); leak != nil {
+		q.broken(NoSubtraction, "the sums of %s can be combined to cover only %v", p.Name, p.names(leak))
+	} else if !decided {
+		q.broken(NoSubtraction, "the cohorts of %s are too tangled to rule out a leak", p.Name)
+	} else if patched {
+		for _, name := range p.names(p.dominated(cohorts)) {
+			q.broken(NoSubtraction, "the sums of %s can be combined so that %s holds over 75%% of the records", p.Name, name)
+		}
+	}
+}
+
+// absences lengthens each fault by the time that a hospital takes to return. By rule 5, one that stalled
+// or cheated is absent until it delivers, which takes a new job.
+func (q *inquiry) absences(sealed []*wire.Tally) []Fault {
+	faults := slices.Clone(q.Schedule.Faults)
+	for i, f := range faults {
+		if f.Do.IsLie() {
+			if job := slices.IndexFunc(sealed, func(t *wire.Tally) bool { return timeOf(t.Saved).After(f.To) }); job >= 0 {
+				f.To = timeOf(sealed[job].Saved)
+			}
+		}
+		faults[i].To = f.To.Add(returnTime)
+	}
+	return faults
+}
+
+// checkLies wants every liar on record whose false report was awaited, and nobody else.
+func (q *inquiry) checkLies() {
+	recorded := map[string]bool{}
+	for _, lie := range q.Ledger.Lies {
+		name := lie.Liar.GetName()
+		if recorded[name] = true; !q.Schedule.lied(name, time.Time{}, timeOf(lie.At).Add(clockSlack)) {
+			q.broken(LiesOnRecord, "%s was honest, and is on record for %q in tally %d", name, lie.What, lie.Tally)
+		}
+	}
+	for _, f := range q.Schedule.Faults {
+		if f.Do != workload.Cheat && f.Do != workload.Copy || recorded[f.Node] {
+			continue
+		}
+		for _, t := range q.Ledger.submissions() {
+			seated := slices.ContainsFunc(q.Ledger.Panels[t.Panel].Seats, func(s *wire.Seat) bool { return s.Hospital == f.Node })
+			during := t.Seal != nil && timeOf(t.Saved).After(f.From.Add(clockSlack)) && timeOf(t.Seal.At).Add(clockSlack).Before(f.To)
+			if seated && during {
+				q.broken(LiesOnRecord, "%s sent false proofs throughout tally %d, and is not on record", f.Node, t.Number)
+				break
+			}
+		}
+	}
+}

@@ -1,0 +1,123 @@
+package checker
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/receipt"
+)
+
+// provable follows "Proved models" in docs/models.md. Its limits are only approximate, so near them nothing is certain.
+func provable(m workload.Model) (yes, certain bool) {
+	switch m.Kind {
+	case workload.Linear:
+		return true, true
+	case workload.MLP:
+		return len(m.Hidden) == 1, len(m.Hidden) != 1 || m.Hidden[0] <= 32
+	case workload.Trees:
+		leaves := m.Trees << m.Depth
+		return leaves <= 10<<6, leaves <= 10<<6 || leaves >= 160<<6
+	}
+	return false, false
+}
+
+// checkProofsDue wants a proof to be due exactly where the challenge and the model call for one, and every score to say which.
+func (q *inquiry) checkProofsDue() {
+	models := map[string]workload.Model{}
+	for _, c := range q.Calls {
+		if c.Model.Kind != "" {
+			models[c.Submission] = c.Model
+		}
+	}
+	for _, t := range q.Ledger.Tallies {
+		due, certain := provable(models[idOf(t)])
+		switch inference := q.Ledger.Panels[t.Panel].Spec.GetInference(); {
+		case isRound(t) || inference == wire.Inference_INFERENCE_OFF:
+			due, certain = false, true
+		case inference == wire.Inference_INFERENCE_REQUIRED:
+			due, certain = true, true
+		}
+		if certain && due != (t.Proof != nil) {
+			q.broken(ProvedAsSaid, "tally %d asks for proofs of inference: %t; its challenge and model call for them: %t", t.Number, t.Proof != nil, due)
+		}
+	}
+	for _, s := range q.Shown {
+		if t := q.tallies[s.Submission]; t != nil && s.InferenceProved != (t.Proof != nil) {
+			q.broken(ProvedAsSaid, "a client showed tally %d as proved: %t; proofs were due: %t", t.Number, s.InferenceProved, t.Proof != nil)
+		}
+	}
+}
+
+// checkCheats finds reports that were made and summed while their hospital sent only false ones.
+// Where inference is proved, every other one of those has a good row proof, on counts that are possible.
+func (q *inquiry) checkCheats() {
+	for _, f := range q.Schedule.Faults {
+		if f.Do != workload.Cheat && f.Do != workload.Copy {
+			continue
+		}
+		lying := span{f.From.Add(f.Took + faultSlack), f.To.Add(-faultSlack)}
+		for _, t := range q.Ledger.Tallies {
+			if t.Seal == nil || !lying.holds(timeOf(t.Saved)) || !lying.holds(q.decided(t.Seal.At)) || !slices.Contains(q.Ledger.cohortOf(t), f.Node) {
+				continue
+			}
+			promise := ValidProofs
+			if t.Proof != nil {
+				promise = TrueCounts
+			}
+			q.broken(promise, "tally %d sums a report of %s, which sent only false ones from before the tally until after its seal", t.Number, f.Node)
+		}
+	}
+}
+
+// decided returns a time by which a block had been decided. Its own may be much earlier, but the next is timed by its votes.
+func (q *inquiry) decided(m *wire.Moment) time.Time {
+	if m.GetHeight() >= uint64(len(q.Ledger.Blocks)) {
+		return q.End
+	}
+	return time.UnixMilli(q.Ledger.Blocks[m.GetHeight()].TimeMs)
+}
+
+// checkInference looks at the proofs of inference in a receipt that is otherwise good.
+func (o *observer) checkInference(r *wire.Receipt, t *wire.Tally, data []byte) {
+	err := carriesProofs(r, t.Proof != nil)
+	if err != nil {
+		o.found(Finding{ProvedAsSaid, fmt.Sprintf("%s gave a receipt of tally %d that verifies, and %v", o.member, t.Number, err)})
+	} else if t.Proof != nil {
+		if proved, err := o.verifier.VerifyStream(bytes.NewReader(data), receipt.Options{FindModel: o.model}); err != nil {
+			o.found(Finding{TrueCounts, fmt.Sprintf("%s gave a receipt of tally %d that fails with its model: %v", o.member, t.Number, err)})
+		} else if !proved.InferenceChecked {
+			o.found(Finding{ProvedAsSaid, fmt.Sprintf("%s gave a receipt of tally %d whose proofs are not checked with its model", o.member, t.Number)})
+		}
+	}
+}
+
+func carriesProofs(r *wire.Receipt, due bool) error {
+	if due && len(r.Columns) != len(r.Reports) || !due && len(r.Columns) > 0 {
+		return fmt.Errorf("it has %d hospitals' columns for %d reports", len(r.Columns), len(r.Reports))
+	}
+	for i, data := range r.Reports {
+		signed, report := new(wire.Signed), new(wire.Report)
+		if err := errors.Join(proto.Unmarshal(data, signed), proto.Unmarshal(signed.Payload, report)); err != nil {
+			return err
+		}
+		if has := len(report.Inference) > 0; has != due {
+			return fmt.Errorf("report %d has a proof of inference: %t; one was due: %t", i, has, due)
+		}
+	}
+	return nil
+}
+
+// model returns the file with a hash, if the checker's team or the workload's has sent it.
+func (w *Watcher) model(hash []byte) []byte {
+	if own, sent := w.sent.Load(string(hash)); sent {
+		return own.([]byte)
+	}
+	return w.Model(hash)
+}

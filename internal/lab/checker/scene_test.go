@@ -1,0 +1,196 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A scene makes the history that a sound consortium of 4 members and 12 hospitals would leave, for a test to spoil.
+// The ledger has a block each second, so a height is also a time.
+type scene struct {
+	*History
+	proof   *wire.ProofDue // of the scores that are made from now on
+	members []*identity.Key
+	team    *identity.Key
+	panel   *Panel
+}
+
+const sceneLength = 200
+
+var everyone = group{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}
+
+func newScene() *scene {
+	start := time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
+	s := &scene{team: identity.NewKey(), panel: &Panel{Name: "c/test", Spec: &wire.ChallengeSpec{Name: "c", MinHospitals: 5, StallMs: 60_000}}}
+	s.History = &History{
+		Genesis: &wire.Genesis{Threshold: 3}, Consortium: hash(), Start: start, End: start.Add(sceneLength * time.Second),
+		Ledger: &Ledger{Panels: map[string]*Panel{s.panel.Name: s.panel}, Jobs: map[string]*wire.Job{}}, Clear: map[string]map[string][]uint64{},
+	}
+	for i := range 4 {
+		s.members = append(s.members, identity.NewKey())
+		s.Genesis.Members = append(s.Genesis.Members, s.members[i].Card(fmt.Sprint("m", i)))
+	}
+	for _, seat := range everyone {
+		s.panel.Seats = append(s.panel.Seats, &wire.Seat{Hospital: fmt.Sprint("h", seat), Records: 100})
+	}
+	for height := range uint64(sceneLength) {
+		s.Ledger.Blocks = append(s.Ledger.Blocks, &wire.Block{Height: height + 1, TimeMs: s.moment(height + 1).TimeMs, Entries: [][]byte{[]byte("refused")}})
+	}
+	return s
+}
+
+func (s *scene) at(seconds uint64) time.Time {
+	return s.Start.Add(time.Duration(seconds) * time.Second)
+}
+
+func (s *scene) moment(height uint64) *wire.Moment {
+	return &wire.Moment{Height: height, TimeMs: s.at(height).UnixMilli()}
+}
+
+func (s *scene) fault(node string, do workload.Action, from, to uint64) {
+	s.Schedule.Faults = append(s.Schedule.Faults, Fault{Node: node, Do: do, From: s.at(from), To: s.at(to)})
+}
+
+func (s *scene) vouch(height uint64, members int, v *wire.Vouch) {
+	b := s.Ledger.Blocks[height-1]
+	for _, key := range s.members[:members] {
+		b.Entries = append(b.Entries, encode(key.SignEntry(s.Consortium, &wire.Entry{Step: &wire.Entry_Vouch{Vouch: v}})))
+	}
+}
+
+// dropVouch takes one member's entry out of a block.
+func (s *scene) dropVouch(height uint64) {
+	b := s.Ledger.Blocks[height-1]
+	b.Entries = b.Entries[:len(b.Entries)-1]
+}
+
+// score has a submission saved, sealed and published at these heights.
+func (s *scene) score(saved, sealed, published uint64, cohort group) *wire.Tally {
+	number := uint64(len(s.Ledger.Tallies) + 1)
+	submission := &wire.Submission{Challenge: "c", Model: fmt.Append(nil, number), Day: uint32(day(s.Start))}
+	t := &wire.Tally{
+		Number: number, Id: submissionID(s.Consortium, s.team.Public(), submission), Panel: s.panel.Name, Team: "team",
+		Submission: s.team.Sign(s.Consortium, submission), Saved: s.moment(saved), Proof: s.proof,
+		Seal:   &wire.Seal{At: s.moment(sealed), Cohort: cohort},
+		Result: &wire.Result{At: s.moment(published), Counts: []uint64{uint64(len(cohort))}},
+	}
+	s.Clear[idOf(t)] = map[string][]uint64{}
+	for _, seat := range cohort {
+		s.Clear[idOf(t)][s.panel.Seats[seat].Hospital] = []uint64{1}
+	}
+	s.vouch(saved, 3, &wire.Vouch{Offers: []*wire.OfferRef{{Submission: t.Submission, Proof: t.Proof}}})
+	s.add(t)
+	s.panel.Rows = append(s.panel.Rows, encode(&wire.Row{Tally: number, Id: t.Id, Team: t.Team, Cohort: cohort, Counts: t.Result.Counts, InferenceProved: t.Proof != nil}))
+	s.Calls = append(s.Calls, Call{
+		Kind: Submit, Member: AnyMember, Sent: s.at(saved - 1), Returned: s.at(saved), Submission: idOf(t), Team: t.Team,
+		Height: saved, Tally: asOf(t, saved), Scored: s.at(published), Model: workload.Model{Kind: workload.Linear},
+	})
+	return t
+}
+
+// add puts a published tally on the ledger, with the vouches for its reports and its counts.
+func (s *scene) add(t *wire.Tally) {
+	reports := new(wire.Vouch)
+	for _, seat := range t.Seal.Cohort {
+		t.Seal.Reports = append(t.Seal.Reports, hash())
+		reports.Reports = append(reports.Reports, &wire.ReportRef{Tally: t.Number, Seat: seat, Hash: hash()})
+	}
+	s.vouch(t.Seal.At.Height, 3, reports)
+	s.vouch(t.Result.At.Height, 3, &wire.Vouch{Shared: []uint64{t.Number}, Openings: []*wire.Opening{{Tally: t.Number, Counts: t.Result.Counts}}})
+	s.Ledger.Tallies = append(s.Ledger.Tallies, t)
+}
+
+// prove makes the challenge one that proves inference, and its first score that of a model which cannot be proved.
+func (s *scene) prove() {
+	s.panel.Spec.Inference, s.proof = wire.Inference_INFERENCE_PROVABLE, &wire.ProofDue{Cost: 1}
+	s.Calls[0].Model = workload.Model{Kind: workload.MLP, Hidden: []int{8, 8}}
+}
+
+// train has a job start at the first height, and its rounds published at the others, each a block after its seal.
+func (s *scene) train(cohort group, heights ...uint64) *wire.Job {
+	job := &wire.Job{Id: []byte("job"), Spec: &wire.JobSpec{Rounds: uint32(len(heights) - 2)}, Started: s.moment(heights[0]), Seats: everyone}
+	s.Ledger.Jobs["job"], s.Ledger.Panels["c/training"] = job, &Panel{Name: "c/training", Spec: s.panel.Spec, Seats: s.panel.Seats}
+	for round, published := range heights[1:] {
+		s.add(&wire.Tally{
+			Number: uint64(len(s.Ledger.Tallies) + 1), Id: fmt.Append(nil, round), Panel: "c/training", Job: job.Id, Round: uint32(round),
+			Saved: s.moment(heights[round]), Seal: &wire.Seal{At: s.moment(published - 1), Cohort: cohort}, Result: &wire.Result{At: s.moment(published)},
+		})
+	}
+	s.Jobs = []JobCall{{Job: job.Id, Sent: s.at(heights[0] - 1), Checked: s.at(slices.Max(heights) + 1)}}
+	return job
+}
+
+// ask adds a call, made at some time and truly answered from some height. The result is good until the next is added.
+func (s *scene) ask(member string, kind Kind, seconds, height uint64) *Call {
+	c := Call{
+		Kind: kind, Member: member, Sent: s.at(seconds).Add(time.Millisecond), Returned: s.at(seconds).Add(2 * time.Millisecond),
+		Height: height, Checkpoint: s.checkpoint(height), Challenge: "c", Team: "team", Board: new(wire.Board),
+	}
+	for i, t := range s.Ledger.Tallies {
+		if t = asOf(t, height); t != nil {
+			c.Used++
+		}
+		if i == 0 && kind != Board && kind != Quota {
+			c.Number, c.Tally = 1, t
+		}
+		if t.GetResult() != nil {
+			extend(c.Board, s.panel.Rows[i])
+		}
+	}
+	s.Calls = append(s.Calls, c)
+	return &s.Calls[len(s.Calls)-1]
+}
+
+// refuse adds a sending of a model that is not on the ledger.
+func (s *scene) refuse(seconds uint64, reason wire.Reason) *Call {
+	s.Calls = append(s.Calls, Call{Kind: Submit, Member: "m0", Sent: s.at(seconds), Returned: s.at(seconds + 1), Submission: "other", Team: "team", Refused: reason})
+	return &s.Calls[len(s.Calls)-1]
+}
+
+func (s *scene) checkpoint(height uint64) *wire.Checkpoint {
+	c := &wire.Checkpoint{Height: height, TimeMs: s.at(height).UnixMilli()}
+	for _, b := range s.Ledger.Blocks[:height] {
+		c.History = digest("history", c.History, encode(b))
+	}
+	return c
+}
+
+func (s *scene) fillQuota() {
+	for height := uint64(10); len(s.Ledger.Tallies) < quota; height += 3 {
+		s.score(height, height+1, height+2, everyone)
+	}
+}
+
+func (s *scene) editRow(edit func(*wire.Row)) {
+	row := new(wire.Row)
+	proto.Unmarshal(s.panel.Rows[0], row)
+	edit(row)
+	s.panel.Rows[0] = encode(row)
+}
+
+func (s *scene) brokenPromises() (broken []Promise, findings []Finding) {
+	s.Ledger.Top = s.checkpoint(sceneLength)
+	findings = s.Check()
+	for _, f := range findings {
+		broken = append(broken, f.Promise)
+	}
+	return slices.Compact(broken), findings
+}
+
+// patch splits the panel in halves, and then leaves out some seats of each.
+func (s *scene) patch(out group) {
+	for _, seat := range everyone {
+		s.fault(fmt.Sprint("h", seat), workload.Kill, 5, 20)
+	}
+	_, cohort := everyone.divide(out.has)
+	s.score(10, 11, 12, everyone[6:])
+	s.score(13, 14, 15, cohort)
+	s.panel.Patched = true
+}

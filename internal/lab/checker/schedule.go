@@ -1,0 +1,86 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/lab/workload"
+)
+
+// A Schedule is the harm that was done during a run.
+type Schedule struct {
+	Faults []Fault
+	// Outside is when the last of any other harm ended, which made no node lie. If there was some,
+	// nothing can be said of who was left out, or of how long things took until then.
+	Outside time.Time
+}
+
+// A Fault is harm done to one node, at the times when that really happened.
+type Fault struct {
+	Node string          `json:"node"`
+	Do   workload.Action `json:"do"`
+	From time.Time       `json:"from"`
+	// Took is how long after From the harm was certain to be done.
+	Took time.Duration `json:"took"`
+	To   time.Time     `json:"to"`
+}
+
+func (f Fault) overlaps(from, to time.Time) bool { return f.From.Before(to) && f.To.After(from) }
+
+func (s Schedule) complete() bool { return s.Outside.IsZero() }
+
+// calm returns when the last harm ended, which is zero if there was none.
+func (s Schedule) calm() time.Time {
+	calm := s.Outside
+	for _, f := range s.Faults {
+		if f.To.After(calm) {
+			calm = f.To
+		}
+	}
+	return calm
+}
+
+// lied reports whether a node was made to lie at any time in a span.
+func (s Schedule) lied(node string, from, to time.Time) bool {
+	return slices.ContainsFunc(s.Faults, func(f Fault) bool {
+		return f.Node == node && f.Do.IsLie() && f.overlaps(from.Add(-faultSlack), to)
+	})
+}
+
+// A span is a stretch of time.
+type span struct{ from, to time.Time }
+
+func (s span) holds(t time.Time) bool { return !t.Before(s.from) && t.Before(s.to) }
+
+// spans returns the longest stretches of the run throughout which the faults in force meet a condition.
+func (h *History) spans(faults []Fault, condition func(inForce []Fault) bool) (spans []span) {
+	edges := []time.Time{h.Start, h.End}
+	for _, f := range faults {
+		edges = append(edges, f.From, f.To)
+	}
+	edges = slices.DeleteFunc(edges, func(t time.Time) bool { return t.Before(h.Start) || t.After(h.End) })
+	slices.SortFunc(edges, time.Time.Compare)
+	edges = slices.CompactFunc(edges, time.Time.Equal)
+	for i, to := range edges[1:] {
+		from := edges[i]
+		inForce := slices.DeleteFunc(slices.Clone(faults), func(f Fault) bool { return !f.overlaps(from, to) })
+		switch last := len(spans) - 1; {
+		case !condition(inForce):
+		case last >= 0 && spans[last].to.Equal(from):
+			spans[last].to = to
+		default:
+			spans = append(spans, span{from, to})
+		}
+	}
+	return spans
+}
+
+// membersUp counts the members that take part despite these faults. A slow one does, and a liar may.
+func (h *History) membersUp(faults []Fault, withLiars bool) (n int) {
+	for _, m := range h.Genesis.Members {
+		if !slices.ContainsFunc(faults, func(f Fault) bool { return f.Node == m.Name && f.Do != workload.Slow && !(withLiars && f.Do.IsLie()) }) {
+			n++
+		}
+	}
+	return n
+}

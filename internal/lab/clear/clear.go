@@ -1,0 +1,168 @@
+// Package clear works out what a score must be, by running the model on the records in stock ONNX Runtime, with no
+// sandbox, cryptography or ledger. A benchmark compares every published count with it.
+//
+// It is a second opinion, so it shares no code with a hospital's running or counting, and must not come to. It runs
+// models in this process with all its rights: give it only the benchmark's own. A model that fails or gives NaN is an
+// error here, since none of those does.
+//
+// Call [CountAll] once the clock has stopped, with a job for each score.
+package clear
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
+	"github.com/tallyboard/tallyboard/internal/eval/records"
+)
+
+// A Result is one score worked out in the clear.
+type Result struct {
+	// Counts is the confusion matrix, row-major by true label, then the histogram of risk: label 0's bins, then label 1's.
+	Counts []uint64 `json:"counts,omitempty"`
+	// CPU is the time that the runtime took to create one session and run it on all the records. It leaves out counting.
+	CPU time.Duration `json:"cpu_ns,omitempty"`
+	// Loading is the part of CPU that went to creating the session.
+	Loading time.Duration `json:"loading_ns,omitempty"`
+	// Original is the model's own confusion matrix, if Counts are those of its integer model.
+	Original []uint64 `json:"original,omitempty"`
+}
+
+// Add adds the result of the same model on other records. The model is charged for being loaded only once.
+func (r *Result) Add(other Result) {
+	if r.Counts == nil {
+		*r = other
+		r.Counts, r.Original = slices.Clone(other.Counts), slices.Clone(other.Original)
+		return
+	}
+	r.CPU += other.CPU - other.Loading
+	for i, count := range other.Counts {
+		r.Counts[i] += count
+	}
+	for i, count := range other.Original {
+		r.Original[i] += count
+	}
+}
+
+// A Job is one score to work out.
+type Job struct {
+	Model func() []byte  // called when the job's turn comes, so that few models are in memory at once
+	Sets  []*records.Set // of exactly the hospitals that the score names
+	Bins  int            // see [Bins]
+	// These are for a challenge that proves inference. Integer returns nil for a model that is not proved.
+	Decimals []int // of each feature
+	Integer  func(model []byte) (*intmodel.Model, error)
+}
+
+// Bins returns how many bins the histogram has in a report of the given size: for two classes, the largest even number
+// up to 64 that fits beside the matrix, and otherwise none.
+func Bins(classes, ciphertexts int) int {
+	if classes != 2 {
+		return 0
+	}
+	return min(max(ciphertexts-4, 0)/4*2, 64)
+}
+
+// CountAll does the jobs on all cores, and returns their results in order. It stops at the first error.
+func CountAll(ctx context.Context, jobs []Job) ([]Result, error) {
+	results := make([]Result, len(jobs))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, job := range jobs {
+		group.Go(func() (err error) {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			if results[i], err = job.count(); err != nil {
+				return fmt.Errorf("job %d: %w", i, err)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return results, nil
+}
+
+// Count works out one score on one thread. The sets must be labelled and share a schema. The model must take float32
+// [N, features], and give float32 probabilities [N, classes] and, if it likes, an int64 label [N].
+func Count(model []byte, sets []*records.Set, bins int) (Result, error) {
+	if len(sets) == 0 {
+		return Result{}, errors.New("no records to count")
+	}
+	features, classes := len(sets[0].Schema.Features), len(sets[0].Schema.Classes)
+	if bins != 0 && (classes != 2 || bins < 0 || bins%2 != 0) {
+		return Result{}, fmt.Errorf("%d bins for %d classes: a histogram needs two classes and an even number of bins", bins, classes)
+	}
+
+	runtime.LockOSThread() // the session reads this thread's clock
+	defer runtime.UnlockOSThread()
+	s, err := newSession(model, features, classes)
+	if err != nil {
+		return Result{}, err
+	}
+	defer s.close()
+	loading := s.cpu
+
+	c := counter{classes: classes, bins: bins, counts: make([]uint64, classes*classes+2*bins)}
+	for i, set := range sets {
+		if err := c.addSet(s, set); err != nil {
+			return Result{}, fmt.Errorf("set %d: %w", i, err)
+		}
+	}
+	return Result{Counts: c.counts, CPU: s.cpu, Loading: loading}, nil
+}
+
+type counter struct {
+	classes, bins int
+	counts        []uint64
+}
+
+// addSet starts a new batch with each set, as each hospital does, since the runtime's rounding may depend on the batch.
+func (c *counter) addSet(s *session, set *records.Set) error {
+	if len(set.Schema.Classes) != c.classes || len(set.Features) != len(set.Labels)*s.features {
+		return fmt.Errorf("is not labelled records of %d features and %d classes", s.features, c.classes)
+	}
+	for start := 0; start < len(set.Labels); start += batchRecords {
+		end := min(start+batchRecords, len(set.Labels))
+		if err := s.run(set.Features[start*s.features : end*s.features]); err != nil {
+			return err
+		}
+		for i, truth := range set.Labels[start:end] {
+			probabilities := s.probabilities[i*c.classes:][:c.classes]
+			top := slices.Max(probabilities) // NaN if any is
+			class := slices.Index(probabilities, top)
+			if class < 0 {
+				return fmt.Errorf("record %d: the model gives NaN", start+i)
+			}
+			if s.labels != nil {
+				class = int(s.labels[i])
+			}
+			if class < 0 || class >= c.classes {
+				return fmt.Errorf("record %d: the model gives the label %d, which is no class", start+i, class)
+			}
+			c.add(truth, class, probabilities[1])
+		}
+	}
+	return nil
+}
+
+func (c *counter) add(truth, class int, risk float32) {
+	c.counts[truth*c.classes+class]++
+	if c.bins == 0 {
+		return
+	}
+	// The class decides the half, so that the histogram always agrees with the matrix.
+	lowest := class * c.bins / 2
+	highest := lowest + c.bins/2 - 1
+	bin := math.Ceil(float64(risk)*float64(c.bins)) - 1
+	c.counts[4+truth*c.bins+int(min(max(bin, float64(lowest)), float64(highest)))]++
+}

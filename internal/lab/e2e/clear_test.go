@@ -1,0 +1,130 @@
+package e2e
+
+import (
+	"fmt"
+	"hash/crc32"
+	"math"
+	"math/rand/v2"
+	"path/filepath"
+
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/lab/local"
+)
+
+const (
+	features = 4
+	bins     = 64 // the default for two classes
+)
+
+// task is a challenge, with its hospitals' records in the clear.
+type task struct {
+	file *challenge.File
+	sets []*records.Set // by hospital; those beyond the end do not join
+}
+
+// newTask returns a two-class challenge whose hospitals differ in size and in mix of labels.
+// Features are whole numbers from -8 to 8.
+func newTask(name string, hospitals int) *task {
+	schema := records.Schema{Features: []string{"a", "b", "c", "d"}, Label: "outcome", Classes: []string{"well", "ill"}}
+	random := rand.New(rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(name))), 0))
+	var sets []*records.Set
+	for h := range hospitals {
+		set := &records.Set{Schema: schema}
+		for i := range 60 + 13*h {
+			for range features {
+				set.Features = append(set.Features, float32(random.IntN(17)-8))
+			}
+			label := 0
+			if int(set.Row(i)[0])+random.IntN(9) > h%8 {
+				label = 1
+			}
+			set.Labels, set.IDs = append(set.Labels, label), append(set.IDs, fmt.Sprint(name, "-", h, "-", i))
+		}
+		sets = append(sets, set)
+	}
+	return taskOf(name, sets)
+}
+
+func taskOf(name string, sets []*records.Set) *task {
+	schema := sets[0].Schema
+	return &task{&challenge.File{Name: name, Features: schema.Features, Label: schema.Label, Classes: schema.Classes, Inference: challenge.InferenceOff}, sets}
+}
+
+func (k *task) plan() local.Challenge {
+	return local.Challenge{File: k.file, Records: func(hospital int, folder string) (string, error) {
+		if hospital >= len(k.sets) {
+			return "", nil
+		}
+		file := k.file.Name + []string{".csv", ".parquet"}[hospital%2]
+		return file, k.sets[hospital].Save(filepath.Join(folder, file))
+	}}
+}
+
+// model is a file to submit to a task, and what it must say about each record.
+type model struct {
+	task    *task
+	file    []byte
+	predict func(hospital, record int) (class int, risk float64)
+}
+
+// linear returns a different linear model for each number below 9^4. Its risks are multiples
+// of 1/256, which floating point holds exactly, so no rounding can excuse a wrong count.
+func (k *task) linear(number int) *model {
+	weights := make([]float32, features)
+	for i := range weights {
+		weights[i], number = float32((number+6)%9-4)/256, number/9
+	}
+	b := onnx.NewBuilder()
+	product := b.Op("MatMul", []string{b.Input("x", onnx.DataType_FLOAT, features), b.Constant(onnx.NewTensor(weights, features, 1))})
+	b.Output(b.Op("Add", []string{product, b.Constant(onnx.NewTensor([]float32{0.5}))}), onnx.DataType_FLOAT, 1)
+	return &model{k, b.Model().Bytes(), func(hospital, record int) (class int, risk float64) {
+		risk = 0.5
+		for i, x := range k.sets[hospital].Row(record) {
+			risk += float64(x * weights[i])
+		}
+		if risk > 0.5 {
+			class = 1
+		}
+		return class, risk
+	}}
+}
+
+// linears returns the linear models with numbers from first to first+n-1.
+func (k *task) linears(first, n int) (models []*model) {
+	for i := range n {
+		models = append(models, k.linear(first+i))
+	}
+	return models
+}
+
+// matrix returns the confusion matrix over these hospitals.
+func (m *model) matrix(hospitals ...int) [][]uint64 {
+	return m.count(hospitals, len(m.task.file.Classes), func(class int, _ float64) int { return class })
+}
+
+// histogram returns the counts of risk by true class. A bin includes its upper edge,
+// and a record stays in the half of its predicted class.
+func (m *model) histogram(hospitals ...int) [][]uint64 {
+	return m.count(hospitals, bins, func(class int, risk float64) int {
+		bin := max(int(math.Ceil(risk*bins))-1, 0)
+		if class == 0 {
+			return min(bin, bins/2-1)
+		}
+		return min(max(bin, bins/2), bins-1)
+	})
+}
+
+func (m *model) count(hospitals []int, columns int, column func(class int, risk float64) int) [][]uint64 {
+	table := make([][]uint64, len(m.task.file.Classes))
+	for label := range table {
+		table[label] = make([]uint64, columns)
+	}
+	for _, h := range hospitals {
+		for i, label := range m.task.sets[h].Labels {
+			table[label][column(m.predict(h, i))]++
+		}
+	}
+	return table
+}

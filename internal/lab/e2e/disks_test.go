@@ -1,0 +1,178 @@
+package e2e
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+func TestAFullDiskStopsANodeUntilThereIsRoom(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := layOut(t, setup{tasks: []*task{k}, mayStop: true})
+	member, hospital := c.Members[3], c.Hospitals[4]
+	ballasts := []string{c.smallDisk(member), c.smallDisk(hospital)}
+	ok(t, c.Up(c.ctx, nil))
+	for _, ballast := range ballasts {
+		fill(t, ballast)
+	}
+
+	s := c.submit(k.linear(0))
+	for range ballasts {
+		select {
+		case stop := <-c.Crashes():
+			if !strings.Contains(stop.Error(), "exit status 1") || !strings.Contains(stop.Error(), "has room") {
+				t.Fatalf("a node stopped, and did not say what to do: %v", stop)
+			}
+		case <-c.ctx.Done():
+			t.Fatalf("a node runs on: member %d, hospital %d", member.PID(), hospital.PID())
+		}
+	}
+	for _, ballast := range ballasts {
+		ok(t, os.Remove(ballast))
+	}
+	c.restart(member, hospital)
+	c.Members[0].Kill()
+	c.scoreOver(5, s)
+	c.audit()
+}
+
+// smallDisk makes a node's data folder a file system of its own, and returns a path on it that the node
+// does not use. It is mounted in a user namespace, and reached through the process that holds that.
+func (c *cluster) smallDisk(n *local.Node) (spare string) {
+	mount := c.t.TempDir()
+	holder := exec.Command("unshare", "-Urm", "sh", "-c", `mount -t tmpfs -o size=32m disk "$0" && echo && exec cat`, mount)
+	in, _ := holder.StdinPipe()
+	out, _ := holder.StdoutPipe()
+	err := holder.Start()
+	if err == nil {
+		// This runs before the consortium is closed, and the node must not outlive its disk.
+		c.t.Cleanup(func() { n.Stop(); in.Close(); holder.Wait() })
+		_, err = io.ReadFull(out, make([]byte, 1))
+	}
+	if err != nil {
+		c.t.Skipf("this system gives no small disk without root: %v", err)
+	}
+	ok(c.t, os.RemoveAll(n.Data()))
+	ok(c.t, os.Symlink(fmt.Sprintf("/proc/%d/root%s", holder.Process.Pid, mount), n.Data()))
+	return filepath.Join(n.Data(), "ballast")
+}
+
+func fill(t *testing.T, path string) {
+	if err := os.WriteFile(path, make([]byte, 33<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("the disk is not full: %v", err)
+	}
+}
+
+// A loss of power can leave part of a write that was never synced, or zeros in its place.
+func TestAllMembersStartOnTornLogs(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k}})
+	tails := [][]byte{{7, 7}, make([]byte, 4096), bytes.Repeat([]byte{0xff}, 100), {1, 2, 3, 4, 0, 0, 0, 99, 5}}
+	for round := range 2 {
+		c.scoreOver(5, c.submit(k.linear(round)))
+		each(c.Members, (*local.Node).Kill)
+		for i, n := range c.Members {
+			logs, _ := filepath.Glob(filepath.Join(n.Data(), "ledger", "state", "*.log")) // of votes, blocks and state
+			ok(t, atLeast(1, len(logs), "logs were found"))
+			for _, path := range logs {
+				data, err := os.ReadFile(path)
+				ok(t, err)
+				ok(t, os.WriteFile(path, append(data, tails[(i+round)%len(tails)]...), 0o600))
+			}
+		}
+		c.restart(c.Members...)
+	}
+	c.scoreOver(5, c.submit(k.linear(2)))
+	c.checkAgreement(k, 3)
+}
+
+func TestAHospitalOnAnOldOrEmptyDiskIsCountedOnce(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k}})
+	victim, last, backup := c.Hospitals[0], c.Hospitals[4], filepath.Join(c.Dir, "backup")
+	c.scoreOver(5, c.submit(k.linear(0)))
+	ok(t, os.CopyFS(backup, os.DirFS(victim.Data())))
+	enrolled := c.enrolmentOf(k, victim)
+
+	seeds := seedsOf(victim)
+	for round, disk := range []string{backup, t.TempDir()} {
+		// It reports, and loses its disk while the tally is still open.
+		last.Pause()
+		s := c.submit(k.linear(1 + 2*round))
+		c.awaitReports(c.Members, s, 4)
+		victim.Kill()
+		seeds = append(seeds, seedsOf(victim)...)
+		ok(t, os.RemoveAll(victim.Data()))
+		ok(t, os.CopyFS(victim.Data(), os.DirFS(disk)))
+		restored := len(seedsOf(victim))
+		c.restart(victim)
+		last.Resume()
+		c.scoreOver(5, s, c.submit(k.linear(2+2*round)))
+
+		fresh := seedsOf(victim)[restored:]
+		if len(fresh) == 0 || slices.ContainsFunc(fresh, func(seed string) bool { return slices.Contains(seeds, seed) }) {
+			t.Fatalf("round %d: its new seeds are %v, after %v", round, fresh, seeds)
+		}
+	}
+	if now := c.enrolmentOf(k, victim); !bytes.Equal(wire.Encode(now), wire.Encode(enrolled)) {
+		t.Errorf("its enrolment went from %v to %v", enrolled, now)
+	}
+	c.checkAgreement(k, 5)
+}
+
+func TestAHospitalWhoseRecordsChangedRefusesToReport(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k}})
+	victim, set := c.Hospitals[0], k.sets[0]
+	path := filepath.Join(victim.Folder, "sepsis.csv")
+	enrolled := c.enrolmentOf(k, victim)
+
+	// A feature, and not a label: the class counts stay as they were, so its proofs would still hold.
+	victim.Kill()
+	set.Features[0]++
+	ok(t, set.Save(path))
+	set.Features[0]--
+	c.wipe(victim)
+	c.awaitLog(victim, "is not the set that was enrolled")
+	s := c.submit(k.linear(0))
+	c.awaitReports(c.Members, s, 4)
+	time.Sleep(watchFor)
+	if reports, _ := c.onDisk(c.Members[0], s); reports != 4 || len(seedsOf(victim)) > 0 {
+		t.Fatalf("it reported: a member holds %d reports", reports)
+	}
+
+	ok(t, set.Save(path))
+	c.scoreOver(5, s)
+	if now := c.enrolmentOf(k, victim); !bytes.Equal(now.Commitment, enrolled.Commitment) {
+		t.Error("its commitment changed")
+	}
+}
+
+// seedsOf returns the seed of each report in a hospital's notebook.
+func seedsOf(hospital *local.Node) []string {
+	notebook, _ := os.ReadFile(filepath.Join(hospital.Data(), "notebook")) // an empty disk has none
+	return regexp.MustCompile(`"seed":"[^"]+"`).FindAllString(string(notebook), -1)
+}
+
+func (c *cluster) enrolmentOf(k *task, hospital *local.Node) *wire.Enrolment {
+	c.t.Helper()
+	v, err := c.Client.Read(c.ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: hospital.Name}})
+	ok(c.t, err)
+	enrolment, err := v.Enrolment(ledger.TestPanel(k.file.Name), hospital.Name)
+	ok(c.t, err)
+	return enrolment
+}

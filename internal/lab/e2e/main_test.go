@@ -1,0 +1,70 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/eval/ort"
+)
+
+var (
+	binFolder string
+	// Each binary is built once, by the first test that needs it.
+	plainBinary = sync.OnceValues(func() (string, error) { return build("tallyboard") })
+	raceBinary  = sync.OnceValues(func() (string, error) { return build("tallyboard-race", "-race") })
+)
+
+func TestMain(m *testing.M) {
+	if err := prepare(); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.RemoveAll(binFolder)
+		os.Exit(1)
+	}
+	defer os.RemoveAll(binFolder)
+	m.Run()
+}
+
+// prepare lays a folder out as "make build" does, with the runtime beside the binary.
+func prepare() error {
+	library, err := ort.Find()
+	if err != nil {
+		return err
+	}
+	if binFolder, err = os.MkdirTemp("", "tallyboard-bin-"); err != nil {
+		return err
+	}
+	if err := os.Symlink(filepath.Dir(library), filepath.Join(binFolder, "lib")); err != nil {
+		return err
+	}
+	_, err = plainBinary()
+	return err
+}
+
+func build(name string, flags ...string) (string, error) {
+	path := filepath.Join(binFolder, name)
+	cmd := exec.Command("go", "build", "-buildvcs=false", "-o", path)
+	cmd.Args = append(append(cmd.Args, flags...), "github.com/tallyboard/tallyboard/cmd/tallyboard")
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building %s: %w\n%s", name, err, out)
+	}
+	return path, nil
+}
+
+func ok(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// upTo returns 0 to n-1.
+func upTo(n int) (all []int) {
+	for i := range n {
+		all = append(all, i)
+	}
+	return all
+}

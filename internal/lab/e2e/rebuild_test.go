@@ -1,0 +1,92 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+func TestAWipedMemberNeitherVotesNorAnswersUntilItHasTheBodies(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k}})
+	scored := c.submitAll(k.linears(0, 3)...)
+	c.scoreOver(5, scored...)
+	c.Hospitals[4].Kill()
+	open := c.submit(k.linear(3))
+	c.awaitReports(c.Members, open, 4)
+	time.Sleep(watchFor) // for those to count
+
+	// The ledger needs the victim, and the only member that still has the evidence is paused.
+	victim, keeper, d := c.Members[3], c.Members[0], c.doors(nil)[3]
+	keeper.Pause()
+	for _, n := range c.Members[1:3] {
+		c.loseEvidence(n)
+	}
+	victim.Kill()
+	ok(t, os.RemoveAll(victim.Data()))
+	invited := make(chan error, 1)
+	go func() { invited <- c.Client.Invite(c.ctx, k.file.Name, identity.NewKey().TeamCard("guest")) }()
+	ok(t, victim.Start())
+	c.awaitLog(victim, "neither votes nor answers")
+
+	// A restart must not take the half-filled disk for an intact one.
+	time.Sleep(watchFor)
+	victim.Kill()
+	ok(t, victim.Start())
+	c.await(func() error {
+		return atLeast(2, timesInLog(victim, "neither votes nor answers"), "rebuilds have begun")
+	})
+	time.Sleep(2 * watchFor)
+	if _, err := d.Read(c.ctx, &wire.ReadRequest{Query: about(open)}); err == nil || len(invited) > 0 {
+		t.Fatalf("it answered or voted without the bodies: %v", err)
+	}
+
+	keeper.Resume()
+	c.await(func() error {
+		_, err := d.Read(c.ctx, &wire.ReadRequest{Query: about(open)})
+		return err
+	})
+	victim.Pause()
+	for _, s := range append(scored, open) {
+		if reports, shareSets := c.onDisk(victim, s); s.tally == open.tally && reports != 4 || s.tally != open.tally && reports+shareSets != 6 {
+			t.Errorf("at its first answer it had %d reports and %d sets of shares of tally %d", reports, shareSets, s.tally)
+		}
+	}
+	victim.Resume()
+	ok(t, <-invited)
+	c.await(func() error { return atLeast(2, timesInLog(victim, "member is whole"), "starts have found it whole") })
+}
+
+// The ledger needs every vote that is withheld here.
+func TestMembersThatRebuildTogetherGoOnWithoutBodiesThatNobodyHas(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k}})
+	c.scoreOver(5, c.submit(k.linear(0)))
+	time.Sleep(watchFor)
+	each(c.Members, (*local.Node).Kill)
+	for _, n := range c.Members {
+		c.loseEvidence(n)
+		ok(t, os.WriteFile(filepath.Join(n.Data(), "rebuilding"), nil, 0o600))
+	}
+	wasWhole := timesInLog(c.Members[0], "member is whole")
+	c.restart(c.Members[:3]...)
+	c.scoreOver(5, c.submit(k.linear(1)))
+	c.expectInLog(c.Members[0], "no member gave some recent bodies")
+	c.awaitLog(c.Members[0], "some bodies are missing here")
+	if timesInLog(c.Members[0], "member is whole") > wasWhole {
+		t.Error("it says that it is whole")
+	}
+}
+
+// loseEvidence deletes every report and share on a member's disk.
+func (c *cluster) loseEvidence(n *local.Node) {
+	packs, _ := filepath.Glob(filepath.Join(n.Data(), "evidence", "*"))
+	for _, pack := range packs {
+		ok(c.t, os.Remove(pack))
+	}
+}

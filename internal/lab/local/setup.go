@@ -1,0 +1,268 @@
+package local
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const (
+	// callsAtOnce is high because a call spends its time waiting for a block, which many can share.
+	callsAtOnce = 2048
+	pollEvery   = 100 * time.Millisecond
+)
+
+// Up takes every step from a laid-out folder to open challenges.
+// Unless progress is nil, Up tells it each step as that begins.
+func (c *Consortium) Up(ctx context.Context, progress func(step string)) error {
+	for _, step := range []struct {
+		name string
+		take func(context.Context) error
+	}{
+		{fmt.Sprintf("starting %d members, who generate their key", len(c.Members)), c.StartMembers},
+		{"admitting hospitals and challenges", c.Admit},
+		{fmt.Sprintf("starting %d hospitals, which enrol their records", len(c.Hospitals)), c.StartHospitals},
+		{"inviting teams", c.Invite},
+		{"opening challenges", c.Open},
+	} {
+		if progress != nil {
+			progress(step.name)
+		}
+		if err := step.take(ctx); err != nil {
+			return fmt.Errorf("%s: %w", step.name, err)
+		}
+	}
+	return nil
+}
+
+// StartMembers starts the members, and waits until they have generated their key.
+func (c *Consortium) StartMembers(ctx context.Context) error {
+	return c.step(ctx, func(ctx context.Context, work *errgroup.Group) error {
+		for _, n := range c.Members {
+			work.Go(n.Start)
+		}
+		return poll(ctx, func() (string, error) {
+			view, err := c.Client.Consortium(ctx)
+			if err != nil {
+				return "", err
+			}
+			roster, err := view.Roster()
+			if roster.GetKeyEpoch() == 0 {
+				return "key generation; see " + c.Members[0].Log(), err
+			}
+			return "", nil
+		})
+	})
+}
+
+// Admit has f+1 members approve every hospital and challenge that is not yet admitted.
+func (c *Consortium) Admit(ctx context.Context) error {
+	var approvers []*client.Client
+	for _, n := range c.Members[:identity.Faulty(len(c.Members))+1] {
+		approver, err := c.clientOf(n.Key())
+		if err != nil {
+			return err
+		}
+		defer approver.Close()
+		approvers = append(approvers, approver)
+	}
+	return c.step(ctx, func(ctx context.Context, work *errgroup.Group) error {
+		motions, err := c.motions(ctx, c.Hospitals)
+		for _, motion := range motions {
+			for _, approver := range approvers {
+				work.Go(func() error {
+					_, err := approver.Approve(ctx, motion)
+					return err
+				})
+			}
+		}
+		return err
+	})
+}
+
+func (c *Consortium) motions(ctx context.Context, hospitals []*Node) (motions []*wire.Motion, _ error) {
+	view, err := c.Client.Consortium(ctx)
+	if err != nil {
+		return nil, err
+	}
+	admitted, err := view.Directory()
+	if err != nil {
+		return nil, err
+	}
+	for _, spec := range c.Challenges {
+		if !slices.Contains(admitted.Challenges, spec.Name) {
+			motions = append(motions, &wire.Motion{To: &wire.Motion_AdmitChallenge{AdmitChallenge: spec}})
+		}
+	}
+	for _, n := range hospitals {
+		if slices.Contains(admitted.Hospitals, n.Name) {
+			continue
+		}
+		card, err := identity.ReadCard(identity.CardPath(n.Folder, n.Name))
+		if err != nil {
+			return nil, err
+		}
+		motions = append(motions, &wire.Motion{To: &wire.Motion_AdmitHospital{AdmitHospital: card}})
+	}
+	return motions, nil
+}
+
+// AwaitAdmission waits until another process has had these hospitals admitted, and every challenge.
+func (c *Consortium) AwaitAdmission(ctx context.Context, hospitals []*Node) error {
+	return poll(ctx, func() (string, error) {
+		motions, err := c.motions(ctx, hospitals)
+		if len(motions) > 0 {
+			return "admission", err
+		}
+		return "", err
+	})
+}
+
+// StartHospitals starts the hospitals, and waits until each has enrolled in every challenge that it joins.
+func (c *Consortium) StartHospitals(ctx context.Context) error {
+	joined, trains := map[string][]*Node{}, map[*Node][]string{}
+	for _, n := range c.Hospitals {
+		cfg, err := hospital.ReadConfig(n.Config())
+		if err != nil {
+			return err
+		}
+		for _, challenge := range cfg.Challenges {
+			if challenge.Records != "" {
+				joined[challenge.Name] = append(joined[challenge.Name], n)
+			}
+			if t := challenge.Training; t.Records != "" && len(t.Teams)+len(t.Jobs) > 0 {
+				trains[n] = append(trains[n], ledger.TrainingPanel(challenge.Name))
+			}
+		}
+	}
+	return c.step(ctx, func(ctx context.Context, work *errgroup.Group) error {
+		for _, n := range c.Hospitals {
+			work.Go(n.Start)
+		}
+		for _, spec := range c.Challenges {
+			work.Go(func() error { return c.awaitEnrolment(ctx, spec.Name, joined[spec.Name]) })
+		}
+		for n, panels := range trains {
+			work.Go(func() error { return c.awaitPolicies(ctx, n, panels) })
+		}
+		return nil
+	})
+}
+
+// awaitPolicies waits until a hospital has enrolled its training sets, and posted its policies for them.
+func (c *Consortium) awaitPolicies(ctx context.Context, n *Node, panels []string) error {
+	return poll(ctx, func() (string, error) {
+		view, err := c.Client.Read(ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: n.Name}})
+		if err != nil {
+			return "", err
+		}
+		for _, panel := range panels {
+			// Until the hospital has enrolled, the answer says nothing of its policy.
+			if consent, _ := view.Consent(panel, n.Name); consent.GetRevision() == 0 {
+				return fmt.Sprintf("%s to enrol in %s; see %s", n.Name, panel, n.Log()), nil
+			}
+		}
+		return "", nil
+	})
+}
+
+func (c *Consortium) awaitEnrolment(ctx context.Context, challenge string, awaited []*Node) error {
+	return poll(ctx, func() (string, error) {
+		_, panel, err := c.Client.Challenge(ctx, challenge)
+		if err != nil {
+			return "", err
+		}
+		awaited = slices.DeleteFunc(awaited, func(n *Node) bool {
+			return slices.ContainsFunc(panel.Seats, func(seat *wire.Seat) bool { return seat.Hospital == n.Name })
+		})
+		if len(awaited) == 0 {
+			return "", nil
+		}
+		return fmt.Sprintf("%d hospitals to enrol in %s; see %s", len(awaited), challenge, awaited[0].Log()), nil
+	})
+}
+
+// Invite invites every team to every challenge.
+func (c *Consortium) Invite(ctx context.Context) error {
+	return c.step(ctx, func(ctx context.Context, work *errgroup.Group) error {
+		for _, spec := range c.Challenges {
+			for _, team := range c.Teams {
+				work.Go(func() error { return c.Client.Invite(ctx, spec.Name, team.Key.TeamCard(team.Name)) })
+			}
+		}
+		return nil
+	})
+}
+
+// Open publishes every challenge's sample, and opens those that wait for their organiser.
+func (c *Consortium) Open(ctx context.Context) error {
+	return c.step(ctx, func(ctx context.Context, work *errgroup.Group) error {
+		for _, spec := range c.Challenges {
+			work.Go(func() error { return c.openChallenge(ctx, spec) })
+		}
+		return nil
+	})
+}
+
+func (c *Consortium) openChallenge(ctx context.Context, spec *wire.ChallengeSpec) error {
+	if spec.Sample != nil {
+		sample, err := os.ReadFile(c.publicSample(spec))
+		if err == nil {
+			err = c.Client.PublishSample(ctx, spec.Name, sample)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if spec.OpensMs != 0 {
+		return nil
+	}
+	if err := c.Client.Open(ctx, spec.Name); wire.ReasonOf(err) != wire.Reason_REASON_CLOSED {
+		return err
+	}
+	return nil
+}
+
+// step runs begin and all the work that it starts, and gives up as soon as a node crashes.
+func (c *Consortium) step(ctx context.Context, begin func(context.Context, *errgroup.Group) error) error {
+	work, workCtx := errgroup.WithContext(ctx)
+	work.SetLimit(callsAtOnce)
+	workCtx, cancel := context.WithCancel(workCtx)
+	defer cancel()
+	work.Go(func() error { return begin(workCtx, work) })
+	done := make(chan error)
+	go func() { done <- work.Wait() }()
+	select {
+	case err := <-done:
+		return err
+	case crash := <-c.crashes:
+		cancel()
+		<-done
+		return crash
+	}
+}
+
+// poll calls check until it names nothing that is still awaited.
+func poll(ctx context.Context, check func() (awaited string, err error)) error {
+	for last := ""; ; {
+		awaited, err := check()
+		if ctx.Err() != nil && last != "" {
+			return fmt.Errorf("%w while waiting for %s", context.Cause(ctx), last)
+		}
+		if err != nil || awaited == "" {
+			return err
+		}
+		last = awaited
+		time.Sleep(pollEvery)
+	}
+}

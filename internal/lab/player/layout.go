@@ -1,0 +1,110 @@
+package player
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/lab/workload"
+)
+
+const (
+	layoutFile = "layout.json"
+	// ConsortiumFolder is where a run's folder keeps what package local lays out.
+	ConsortiumFolder = "consortium"
+)
+
+// A Layout says which machine does what in a run.
+type Layout struct {
+	// Run tells this run from any other on the same addresses.
+	Run      string             `json:"run"`
+	Workload *workload.Workload `json:"workload"`
+	// Driver is the address of the driver's notices.
+	Driver   string    `json:"driver"`
+	Machines []Machine `json:"machines"`
+	// Listen is the interface on which everything listens.
+	Listen string `json:"listen"`
+	// Tap makes members record their traffic.
+	Tap bool `json:"tap,omitempty"`
+}
+
+// A Machine is one that runs nodes.
+type Machine struct {
+	Host string `json:"host"`
+	// Address is that of its status.
+	Address   string `json:"address"`
+	Members   []int  `json:"members,omitempty"`
+	Hospitals []int  `json:"hospitals,omitempty"`
+}
+
+// A Host is a machine that is offered for nodes.
+type Host struct {
+	Name  string
+	Cores int
+}
+
+// Place deals members out in turn, and gives each hospital, largest first, to the host on which
+// that leaves the fewest records for a core. A host may be in both lists.
+func Place(plan *workload.Plan, memberHosts, hospitalHosts []Host) []Machine {
+	var machines []Machine
+	machine := func(h Host) *Machine {
+		i := slices.IndexFunc(machines, func(m Machine) bool { return m.Host == h.Name })
+		if i < 0 {
+			i, machines = len(machines), append(machines, Machine{Host: h.Name})
+		}
+		return &machines[i]
+	}
+	for member := range plan.Members {
+		m := machine(memberHosts[member%len(memberHosts)])
+		m.Members = append(m.Members, member)
+	}
+	held := map[string]int{}
+	for hospital, records := range plan.TestRecords {
+		load := func(h Host) float64 { return float64(held[h.Name]+records) / float64(h.Cores) }
+		best := slices.MinFunc(hospitalHosts, func(a, b Host) int { return cmp.Compare(load(a), load(b)) })
+		held[best.Name] += records
+		m := machine(best)
+		m.Hospitals = append(m.Hospitals, hospital)
+	}
+	return machines
+}
+
+// ReadLayout reads a run's folder.
+func ReadLayout(dir string) (*Layout, error) {
+	l := new(Layout)
+	if err := readJSON(filepath.Join(dir, layoutFile), l); err != nil || l.Workload == nil {
+		return nil, fmt.Errorf("%s is not the folder of a run that was laid out: %w", dir, cmp.Or(err, errors.New("it has no workload")))
+	}
+	return l, nil
+}
+
+// Write saves the layout in a run's folder.
+func (l *Layout) Write(dir string) error { return writeJSON(filepath.Join(dir, layoutFile), l) }
+
+// listenFor returns where to listen, so as to be reached at an address.
+func (l *Layout) listenFor(address string) string {
+	_, port, _ := net.SplitHostPort(address) // listening fails if there is none
+	return net.JoinHostPort(l.Listen, port)
+}
+
+func readJSON(path string, value any) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(data, value)
+}
+
+func writeJSON(path string, value any) error {
+	data, err := json.MarshalIndent(value, "", "\t")
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(path, append(data, '\n'), 0o644)
+}

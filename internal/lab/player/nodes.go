@@ -1,0 +1,210 @@
+package player
+
+import (
+	"context"
+	"errors"
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/lab/relay"
+	"github.com/tallyboard/tallyboard/internal/lab/rogue"
+	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/member"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+)
+
+const loopback = "127.0.0.1:0"
+
+// A node is a member or a hospital, on any machine.
+type node struct {
+	*local.Node
+	index int
+	own   bool
+	// suffers holds all that may be done to it. Only those faults' means are put in its way.
+	suffers map[workload.Action]bool
+	network relay.End
+	monitor string // the address of its metrics
+	// turn is held by the fault that is on it, so that the next begins after that has ended.
+	turn sync.Mutex
+	// endRebuild ends the check on its last loss of a disk, if there was one. Hold turn to call it.
+	endRebuild func()
+}
+
+func (p *player) cast(all []*local.Node, own []int) (nodes []*node) {
+	for i, n := range all {
+		nodes = append(nodes, &node{Node: n, index: i, own: slices.Contains(own, i), suffers: map[workload.Action]bool{}, endRebuild: func() {}})
+		if n.Elsewhere = !nodes[i].own; nodes[i].own {
+			p.own = append(p.own, nodes[i])
+		}
+	}
+	return nodes
+}
+
+func (p *player) nodesOf(f workload.Fault) []*node {
+	if f.Who.IsHospital() {
+		return p.hospitals
+	}
+	return p.members
+}
+
+func (p *player) markVictims() {
+	for i, suspects := range p.Plan.Suspects() {
+		f := p.Plan.Faults[i]
+		for _, victim := range suspects {
+			n := p.nodesOf(f)[victim]
+			if n.suffers[f.Do] = true; f.Do.IsLie() {
+				n.Wrapper = rogue.Command
+			}
+		}
+	}
+}
+
+func (p *player) startNodes(ctx context.Context) error {
+	m, _, _ := p.memory.get()
+	if m.Status.Stage < Starting {
+		if err := p.writeRecords(); err != nil {
+			return err
+		}
+	}
+	var hospitals []*local.Node
+	for _, n := range p.own {
+		// A restart may find a lie that has ended since. One that has not is told again.
+		if err := rogue.Tell(n.Folder, ""); err != nil {
+			return err
+		}
+	}
+	for _, i := range p.machine.Members {
+		if err := p.startMember(ctx, p.members[i]); err != nil {
+			return err
+		}
+	}
+	for _, i := range p.machine.Hospitals {
+		if err := p.configureHospital(ctx, p.hospitals[i]); err != nil {
+			return err
+		}
+		hospitals = append(hospitals, p.hospitals[i].Node)
+	}
+	if err := p.reach(Starting, nil); err != nil {
+		return err
+	}
+	if m.Notice.Stage < SetUp && len(hospitals) > 0 {
+		if err := p.consortium.AwaitAdmission(ctx, hospitals); err != nil {
+			return err
+		}
+	}
+	for _, n := range hospitals {
+		if err := n.Start(); err != nil {
+			return err
+		}
+	}
+	p.Say("started %d members and %d hospitals", len(p.machine.Members), len(hospitals))
+	return nil
+}
+
+func (p *player) writeRecords() error {
+	var work errgroup.Group
+	work.SetLimit(runtime.GOMAXPROCS(0))
+	for _, i := range p.machine.Hospitals {
+		work.Go(func() error {
+			return errors.Join(p.WriteRecords(i, p.hospitals[i].Folder), syncTree(p.hospitals[i].Folder))
+		})
+	}
+	return work.Wait()
+}
+
+func (p *player) startMember(ctx context.Context, n *node) error {
+	cfg, err := member.ReadConfig(n.Config())
+	if err != nil {
+		return err
+	}
+	card := p.consortium.Trust.Genesis.Members[n.index]
+	var errs [5]error
+	cfg.Routes, errs[0] = p.routes(ctx, n, true)
+	cfg.APIListen, errs[1] = p.front(ctx, n, card.ApiAddress)
+	cfg.LedgerListen, errs[2] = p.front(ctx, n, card.LedgerAddress)
+	cfg.Monitor, errs[4] = p.monitor(n)
+	if p.Layout.Tap {
+		n.Wrapper, errs[3] = rogue.Command, rogue.Tap(n.Folder)
+	}
+	if err := errors.Join(errors.Join(errs[:]...), cfg.Write(n.Config())); err != nil {
+		return err
+	}
+	return n.Start()
+}
+
+// configureHospital gives it a share of this machine's cores, by its records.
+func (p *player) configureHospital(ctx context.Context, n *node) error {
+	cfg, err := hospital.ReadConfig(n.Config())
+	if err != nil {
+		return err
+	}
+	records := 0
+	for _, i := range p.machine.Hospitals {
+		records += p.Plan.TestRecords[i]
+	}
+	cfg.Cores = int(math.Ceil(float64(runtime.GOMAXPROCS(0)*p.Plan.TestRecords[n.index]) / float64(records)))
+	if cfg.Routes, err = p.routes(ctx, n, false); err != nil {
+		return err
+	}
+	if cfg.Monitor, err = p.monitor(n); err != nil {
+		return err
+	}
+	return cfg.Write(n.Config())
+}
+
+func (p *player) monitor(n *node) (_ string, err error) {
+	n.monitor, err = p.consortium.ClaimAddress()
+	return n.monitor, err
+}
+
+// routes leads through a relay to each member with whom a node's traffic may be cut or slowed.
+// A cut acts at the caller, since only there is it known that the caller is a node and no client.
+func (p *player) routes(ctx context.Context, from *node, ledger bool) (_ link.Routes, err error) {
+	routes := link.Routes{API: map[string]string{}, Ledger: map[string]string{}}
+	for i, to := range p.members {
+		if to == from || !from.suffers[workload.Slow] && !from.suffers[workload.Cut] && !to.suffers[workload.Cut] {
+			continue
+		}
+		card := p.consortium.Trust.Genesis.Members[i]
+		way := relay.Way{Target: card.ApiAddress, Cuts: []*relay.End{&from.network, &to.network}, Caller: &from.network}
+		if routes.API[to.Name], err = relay.Open(ctx, loopback, way); err == nil && ledger {
+			way.Target = card.LedgerAddress
+			routes.Ledger[to.Name], err = relay.Open(ctx, loopback, way)
+		}
+		if err != nil {
+			break
+		}
+	}
+	return routes, err
+}
+
+// front returns where a member is to listen. One that may be slowed hides behind a relay at its
+// own address, so that its answers to clients are late too.
+func (p *player) front(ctx context.Context, n *node, address string) (string, error) {
+	if !n.suffers[workload.Slow] {
+		return p.Layout.listenFor(address), nil
+	}
+	hidden, err := p.consortium.ClaimAddress()
+	if err == nil {
+		_, err = relay.Open(ctx, p.Layout.listenFor(address), relay.Way{Target: hidden, Callee: &n.network})
+	}
+	return hidden, err
+}
+
+// cost stops the meter.
+func (p *player) cost(diskBefore int64) Cost {
+	usage, c := p.meter.Stop(), Cost{MemberDiskBytes: p.diskBytes() - diskBefore}
+	for _, i := range p.machine.Members {
+		c.Members = append(c.Members, usage[p.members[i].Name])
+	}
+	for _, i := range p.machine.Hospitals {
+		c.Hospitals = append(c.Hospitals, usage[p.hospitals[i].Name])
+	}
+	return c
+}

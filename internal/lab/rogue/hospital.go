@@ -1,0 +1,133 @@
+package rogue
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
+)
+
+// copyPatience is how long a hospital looks for another's report before it sends nothing.
+const copyPatience = 3 * time.Second
+
+type rogueHospital struct {
+	*liar
+	client  *client.Client
+	routes  atomic.Int64 // how many members it has split reports among
+	swapped sync.Map     // the tallies whose latest report is on another model
+
+	mu     sync.Mutex
+	firsts map[uint64][]byte // its first report on each tally, while it splits
+}
+
+func newRogueHospital(l *liar, c *client.Client) *rogueHospital {
+	return &rogueHospital{liar: l, client: c, firsts: map[uint64][]byte{}}
+}
+
+func (h *rogueHospital) intercept() connect.UnaryInterceptorFunc {
+	return func(next connect.UnaryFunc) connect.UnaryFunc {
+		// This runs once for each kind of call to each member, which is all that tells the members apart.
+		half := sync.OnceValue(func() int64 { return h.routes.Add(1) % 2 })
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			if request.Spec().Procedure != wireconnect.HospitalServiceDeliverProcedure {
+				return next(ctx, request)
+			}
+			lie, body := h.lie(), request.Any().(*wire.Body)
+			if lie == "" {
+				return next(ctx, request)
+			}
+			report, _, err := identity.Parse[wire.Report](h.trust.ID, body.Data)
+			if err != nil {
+				return nil, err
+			}
+			switch lie {
+			case workload.Stall:
+				return acknowledgement(), nil
+			case workload.Split:
+				if body.Data, err = h.split(report.Tally, body.Data, half()); err != nil {
+					return nil, err
+				}
+				return next(ctx, request)
+			case workload.Cheat:
+				if _, isFalse := h.swapped.Load(report.Tally); !isFalse {
+					report.Proved = falsified(report.Proved)
+				}
+			case workload.Copy:
+				if report.Proved, err = h.steal(ctx, report); err != nil {
+					return nil, err
+				}
+			}
+			body.Data = wire.Encode(h.key.Sign(h.trust.ID, report))
+			return next(ctx, request)
+		}
+	}
+}
+
+// swap moves a model's first bias. The hospital then counts, encrypts and proves as it always does,
+// so its row proof is good, and its proof of inference is a good one of the wrong model.
+func (h *rogueHospital) swap(tally uint64, m *proving.Model) *proving.Model {
+	if lie := h.lie(); lie != Favour && (lie != workload.Cheat || tally%2 == 0) {
+		h.swapped.Delete(tally)
+		return m
+	}
+	h.swapped.Store(tally, true)
+	swapped, integer := *m, *m.Integer
+	bounds, _ := integer.Bounds() // it is valid
+	integer.Output = slices.Clone(integer.Output)
+	integer.Output[0].Bias += 1 + (bounds.Scores[0].Max-bounds.Scores[0].Min)/512
+	swapped.Integer = &integer
+	return &swapped
+}
+
+func acknowledgement() connect.AnyResponse { return connect.NewResponse(new(wire.Empty)) }
+
+// split returns one good report for half of the members, and another for the rest. To get the
+// second, it keeps the first back and tells its own hospital that it was refused.
+func (h *rogueHospital) split(tally uint64, body []byte, half int64) ([]byte, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.firsts[tally] == nil {
+		h.firsts[tally] = body
+	}
+	if bytes.Equal(h.firsts[tally], body) {
+		return nil, link.Send(wire.Refuse(wire.Reason_REASON_BAD_PROOF, "this hospital wants a second report"))
+	}
+	return [][]byte{h.firsts[tally], body}[half], nil
+}
+
+// steal returns the ciphertexts and proof of another hospital's report on the same tally.
+func (h *rogueHospital) steal(ctx context.Context, own *wire.Report) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, copyPatience)
+	defer cancel()
+	for ; ; time.Sleep(100 * time.Millisecond) {
+		view, err := h.client.Read(ctx, &wire.Query{About: &wire.Query_Tally{Tally: own.Tally}})
+		if err != nil {
+			return nil, err
+		}
+		progress, _ := view.Progress(own.Tally) // there is none once it is published
+		for _, candidate := range progress.GetCandidates() {
+			if !candidate.Counted {
+				continue
+			}
+			body, err := h.client.Evidence(ctx, own.TallyId, candidate.Hash)
+			if err != nil {
+				return nil, err
+			}
+			if report, author, err := identity.Parse[wire.Report](h.trust.ID, body); err == nil && !bytes.Equal(author, h.key.Public()) {
+				return report.Proved, nil
+			}
+		}
+	}
+}

@@ -1,0 +1,150 @@
+package rogue
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
+)
+
+// rogueMember intercepts both the calls that a member serves and those that it makes.
+type rogueMember struct {
+	*liar
+	bluffs  bluffs
+	answers answers
+}
+
+func newRogueMember(l *liar) *rogueMember { return &rogueMember{liar: l} }
+
+func (m *rogueMember) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		switch lie, call := m.lie(), request.Spec(); {
+		case lie == workload.Mislead && !call.IsClient:
+			return m.answers.mislead(request, func() (connect.AnyResponse, error) { return next(ctx, request) })
+		case lie == workload.Discard || lie == workload.Bluff:
+			if discarded, err := discard(call); discarded {
+				return acknowledgement(), err
+			}
+		}
+		return next(ctx, request)
+	}
+}
+
+// discard says which calls a member skips so as to take in no body, and what it says instead.
+func discard(call connect.Spec) (discarded bool, _ error) {
+	switch call.Procedure {
+	case wireconnect.HospitalServiceDeliverProcedure, wireconnect.PeerServiceRelayProcedure:
+		return !call.IsClient, nil
+	case wireconnect.PublicServiceGetEvidenceProcedure, wireconnect.PeerServiceCopyModelProcedure:
+		return call.IsClient, errors.New("this member fetches nothing")
+	}
+	return false, nil
+}
+
+func (m *rogueMember) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return func(ctx context.Context, call connect.Spec) connect.StreamingClientConn {
+		return &outgoing{StreamingClientConn: next(ctx, call), member: m}
+	}
+}
+
+func (m *rogueMember) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
+		return next(ctx, &served{StreamingHandlerConn: stream, member: m})
+	}
+}
+
+// outgoing is a stream to a peer.
+type outgoing struct {
+	connect.StreamingClientConn
+	member *rogueMember
+	sent   int // how many of the member's bluffs
+}
+
+// Send leaves the notes as they are, since other streams share them.
+func (s *outgoing) Send(message any) error {
+	batch, isGossip := message.(*wire.Notes)
+	if !isGossip {
+		return s.StreamingClientConn.Send(message)
+	}
+	notes := slices.Clone(batch.Notes)
+	switch s.member.lie() {
+	case workload.Cheat:
+		for i, note := range notes {
+			if note.GetShare() != nil {
+				notes[i] = s.member.falseShare(note)
+			}
+		}
+	case workload.Bluff:
+		more := s.member.bluffs.from(s.sent)
+		notes, s.sent = append(notes, more...), s.sent+len(more)
+	}
+	return s.StreamingClientConn.Send(&wire.Notes{Notes: notes})
+}
+
+// falseShare gives every peer the same bytes on even tallies. On odd ones each gets its own, so that
+// no two have the same evidence.
+func (m *rogueMember) falseShare(note *wire.Note) *wire.Note {
+	share, err := wire.Decode[wire.Share](note.GetShare().Payload)
+	if err != nil {
+		return note
+	}
+	share.Proved = falsified(share.Proved)
+	if share.Tally%2 == 1 {
+		rand.Read(share.Proved[len(share.Proved)-group.ScalarSize:][1:9])
+	}
+	return &wire.Note{Is: &wire.Note_Share{Share: m.key.Sign(m.trust.ID, share)}}
+}
+
+// served is a stream from a peer, or to a hospital or a client.
+type served struct {
+	connect.StreamingHandlerConn
+	member *rogueMember
+	last   *wire.Witness // the last true one that it sent
+}
+
+func (s *served) Receive(message any) error {
+	err := s.StreamingHandlerConn.Receive(message)
+	batch, isGossip := message.(*wire.Notes)
+	if err != nil || !isGossip {
+		return err
+	}
+	switch s.member.lie() {
+	case workload.Censor:
+		// A proposer has only the entries that it was sent.
+		batch.Notes = slices.DeleteFunc(batch.Notes, func(note *wire.Note) bool { return len(s.member.vouchIn(note).GetReports()) > 0 })
+	case workload.Bluff:
+		for _, note := range batch.Notes {
+			s.member.bluffs.echo(s.member.liar, s.member.vouchIn(note))
+		}
+	}
+	return nil
+}
+
+// Send repeats an old witness for as long as the member misleads.
+func (s *served) Send(message any) error {
+	witness, isWitness := message.(*wire.Witness)
+	if !isWitness {
+		return s.StreamingHandlerConn.Send(message)
+	}
+	if s.last == nil || s.member.lie() != workload.Mislead {
+		s.last = witness
+	}
+	return s.StreamingHandlerConn.Send(s.last)
+}
+
+// vouchIn returns nil for any other note.
+func (m *rogueMember) vouchIn(note *wire.Note) *wire.Vouch {
+	if note.GetEntry() == nil {
+		return nil
+	}
+	entry, _, _ := identity.Parse[wire.Entry](m.trust.ID, note.GetEntry())
+	return entry.GetVouch()
+}

@@ -1,0 +1,95 @@
+package rogue
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// answers keeps the first true answer to each question that a misleading member is asked.
+type answers struct{ firsts sync.Map }
+
+// mislead gives one of three answers at random: a false refusal, a stale answer, or a forged one.
+func (a *answers) mislead(request connect.AnyRequest, serve func() (connect.AnyResponse, error)) (connect.AnyResponse, error) {
+	lie := rand.IntN(3)
+	if lie == 0 {
+		reason := wire.Reason_REASON_NOT_FOUND
+		if _, submits := request.Any().(*wire.SubmitRequest); submits {
+			reason = wire.Reason_REASON_QUOTA
+		}
+		return nil, link.Send(wire.Refuse(reason, "this member says no"))
+	}
+	response, err := serve()
+	if err != nil {
+		return nil, err
+	}
+	if question := questionOf(request); question != "" {
+		if first, known := a.firsts.LoadOrStore(question, response.Any()); known && lie == 1 {
+			return respond(first, response), nil
+		}
+	}
+	return respond(forged(response.Any()), response), nil
+}
+
+// questionOf names a read, whatever height its caller has seen. It returns "" for any other call.
+func questionOf(request connect.AnyRequest) string {
+	switch r := request.Any().(type) {
+	case *wire.ReadRequest:
+		return "read " + string(wire.Encode(r.Query))
+	case *wire.BoardRequest:
+		return "board " + r.Challenge
+	}
+	return ""
+}
+
+// forged returns a copy with one bit changed, or nil for an answer that it does not know how to forge.
+func forged(answer any) any {
+	switch a := answer.(type) {
+	case *wire.Witness:
+		return &wire.Witness{Certificate: a.Certificate, Proof: flipped(a.Proof)}
+	case *wire.Body:
+		return &wire.Body{Data: flipped(a.Data)}
+	case *wire.BoardPage:
+		return &wire.BoardPage{Witness: a.Witness, Rows: lastFlipped(a.Rows)}
+	case *wire.Blocks:
+		return &wire.Blocks{Blocks: lastFlipped(a.Blocks)}
+	case *wire.Reports:
+		return &wire.Reports{Reports: lastFlipped(a.Reports)}
+	}
+	return nil
+}
+
+func respond(answer any, otherwise connect.AnyResponse) connect.AnyResponse {
+	switch a := answer.(type) {
+	case *wire.Witness:
+		return connect.NewResponse(a)
+	case *wire.Body:
+		return connect.NewResponse(a)
+	case *wire.BoardPage:
+		return connect.NewResponse(a)
+	case *wire.Blocks:
+		return connect.NewResponse(a)
+	case *wire.Reports:
+		return connect.NewResponse(a)
+	}
+	return otherwise
+}
+
+func flipped(data []byte) []byte {
+	if data = slices.Clone(data); len(data) > 0 {
+		data[rand.IntN(len(data))] ^= 1
+	}
+	return data
+}
+
+func lastFlipped(list [][]byte) [][]byte {
+	if list = slices.Clone(list); len(list) > 0 {
+		list[len(list)-1] = flipped(list[len(list)-1])
+	}
+	return list
+}

@@ -1,0 +1,115 @@
+// Package rogue runs a real member or hospital that lies when it is told to. Only tests and
+// benchmarks use it: "member run" and "hospital run" have no way to reach it.
+//
+// Start a node with [RunMember] or [RunHospital], and call [Tell] from any process. The node itself
+// stays honest. Interceptors on its calls change what goes in and out, and sign that with its key.
+// A hospital can also be handed another integer model than the one that was submitted.
+package rogue
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/member"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+)
+
+// Command is what comes between the binary and "member run" or "hospital run", to start a node in this package.
+var Command = []string{"bench", "rogue"}
+
+// Favour makes a hospital report counts that are possible but false, wherever inference is proved.
+// A hospital that is told to cheat does this on tallies with odd numbers.
+const Favour workload.Action = "favour"
+
+// lieFile lies beside a node's settings, so that it outlasts a restart.
+const lieFile = "lie"
+
+// Tell makes the node whose settings are in folder tell a lie from now on, or with "" the truth.
+func Tell(folder string, lie workload.Action) error {
+	path := filepath.Join(folder, lieFile)
+	if lie != "" {
+		return durable.WriteFile(path, []byte(lie), 0o644)
+	}
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// A liar is what a rogue member and a rogue hospital have in common.
+type liar struct {
+	folder string
+	key    *identity.Key
+	trust  *identity.Trust
+}
+
+func newLiar(config, keyFile, trustFile string) (*liar, error) {
+	key, keyErr := identity.ReadKey(keyFile)
+	trust, trustErr := identity.ReadTrust(trustFile)
+	return &liar{filepath.Dir(config), key, trust}, errors.Join(keyErr, trustErr)
+}
+
+// lie returns what the node was last told.
+func (l *liar) lie() workload.Action {
+	told, _ := os.ReadFile(filepath.Join(l.folder, lieFile)) // no file, no lie
+	return workload.Action(told)
+}
+
+// RunMember is [member.Run] on a settings file.
+func RunMember(ctx context.Context, config string, log *slog.Logger) error {
+	cfg, err := member.ReadConfig(config)
+	if err != nil {
+		return err
+	}
+	l, err := newLiar(config, cfg.Key, cfg.Trust)
+	if err != nil {
+		return err
+	}
+	interceptors := []connect.Interceptor{newRogueMember(l)}
+	if t, err := openTap(l.folder); err == nil {
+		defer t.file.Close()
+		interceptors = slices.Insert(interceptors, 0, connect.Interceptor(t))
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	member.FitProcess()
+	return member.Run(ctx, cfg, log, member.WithInterceptors(interceptors...))
+}
+
+// RunHospital is [hospital.Run] on a settings file.
+func RunHospital(ctx context.Context, config string, log *slog.Logger) error {
+	cfg, err := hospital.ReadConfig(config)
+	if err != nil {
+		return err
+	}
+	l, err := newLiar(config, cfg.Key, cfg.Trust)
+	if err != nil {
+		return err
+	}
+	c, err := client.New(l.trust, nil, cfg.Routes)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	h := newRogueHospital(l, c)
+	return hospital.Run(ctx, cfg, log, hospital.WithInterceptors(h.intercept()), hospital.WithModel(h.swap))
+}
+
+// falsified changes the lowest bit of a proof's last scalar. It still parses, so only checking it can tell.
+func falsified(proved []byte) []byte {
+	proved = slices.Clone(proved)
+	proved[len(proved)-group.ScalarSize] ^= 1
+	return proved
+}

@@ -1,0 +1,66 @@
+package synth
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
+	challengefile "github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/lab/clear"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+)
+
+// Where inference is proved, features have this range and so many decimals. Their noise is 1.
+const featureLimit, featureDecimals = 32, 3
+
+// Challenge returns a challenge's file, with no organiser.
+func (w *World) Challenge(challenge int) (*challengefile.File, error) {
+	c, schema := w.plan.Challenges[challenge], w.Schema(challenge)
+	layout, err := counts.Fit(c.Classes, c.Ciphertexts)
+	if err != nil {
+		return nil, err
+	}
+	file := &challengefile.File{
+		Name:         c.Name,
+		Title:        "Synthetic records",
+		Features:     schema.Features,
+		Label:        schema.Label,
+		Classes:      schema.Classes,
+		MinHospitals: uint32(c.MinHospitals),
+		Bins:         new(uint32(layout.Bins)),
+		Lanes:        new(uint32(layout.Lanes)),
+		Inference:    challengefile.InferenceOff,
+	}
+	if c.ProveInference {
+		file.Inference = challengefile.InferenceProvable
+		file.DefaultScale = &challengefile.Scale{Min: -featureLimit, Max: featureLimit, Decimals: new(featureDecimals)}
+	}
+	return file, nil
+}
+
+// Job returns the job of scoring a model in the clear, on a challenge's terms. The caller adds the records.
+func (w *World) Job(challenge int, model func() []byte) (clear.Job, error) {
+	c := w.plan.Challenges[challenge]
+	job := clear.Job{Model: model, Bins: clear.Bins(c.Classes, c.Ciphertexts)}
+	if !c.ProveInference {
+		return job, nil
+	}
+	file, err := w.Challenge(challenge)
+	if err != nil {
+		return job, err
+	}
+	file.OrganiserKey, file.MaxModelBytes, file.MaxModelCost = strings.Repeat("00", 32), ledger.MaxModelBytes, math.MaxInt64
+	spec, err := file.Spec()
+	job.Decimals = slices.Repeat([]int{featureDecimals}, c.Features)
+	job.Integer = func(model []byte) (*intmodel.Model, error) {
+		admission, err := proving.Admit(spec, model)
+		if err != nil || admission.Proved == nil {
+			return nil, err
+		}
+		return admission.Proved.Integer, nil
+	}
+	return job, err
+}

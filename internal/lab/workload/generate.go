@@ -1,0 +1,98 @@
+package workload
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/lab/draw"
+)
+
+// The shape of a generated workload, in seconds.
+const (
+	generatedLength = 40
+	generatedDrain  = 60
+	outageEvery     = 2 // one workload in so many has an outage of the whole ledger
+	provingEvery    = 3
+	trainingEvery   = 2
+	hospitalsAtOnce = 3
+)
+
+// Generate returns a small workload whose faults follow from a seed. Several fit on one machine.
+//
+// At most f members are at fault at once, apart from an outage in which more than f, or all, are killed,
+// paused or cut off. Every fault ends, so every arrival must be scored in the end.
+func Generate(seed int64) *Workload {
+	rng := draw.Stream(seed, "generated workload")
+	members := pick(rng, 4, 4, 7, 7, 12)
+	w := &Workload{
+		Name: "faults", About: fmt.Sprintf("Faults drawn from seed %d.", seed), Seed: seed,
+		Members: members, Threshold: 2*members/3 + 1,
+		Hospitals: Hospitals{Count: 12, Records: 20_000, SizeSkew: pick(rng, 0.0, 0.5, 1)},
+		Teams:     Teams{Count: 6, ActivitySkew: 2, OverQuotaShare: 0.1},
+		Challenges: []Challenge{
+			{Name: "diagnosis", Share: 0.5, Classes: 3, Features: 8, Ciphertexts: 16, LabelSkew: 1, MinHospitals: 5},
+			{Name: "mortality", Share: 0.5, Classes: 2, Features: 8, Ciphertexts: 24, LabelSkew: 1, MinHospitals: 5},
+		},
+		Models: []Model{
+			{Kind: Linear, Share: 0.6}, {Kind: Trees, Share: 0.2, Trees: 10, Depth: 4},
+			{Kind: Repeat, Share: 0.15}, {Kind: Malformed, Share: 0.05},
+		},
+		Phases:         []Phase{{Length: generatedLength, Submissions: 60}},
+		ReadsPerSecond: 10,
+		Drain:          generatedDrain,
+	}
+	faulty := (members - 1) / 3
+	if rng.IntN(outageEvery) == 0 {
+		outage := timed(rng, Fault{Who: Member, Count: pick(rng, faulty+1, members), Do: pick(rng, Kill, Kill, Pause, Cut)})
+		w.Faults = append(w.Faults, outage)
+	}
+	for range 12 * faulty {
+		f := Fault{Who: pick(rng, Member, Proposer), Count: 1 + rng.IntN(faulty), Do: pick(rng, slices.Concat(anyNode, memberLies)...)}
+		w.addWithin(faulty, timed(rng, f))
+	}
+	for range 5 {
+		f := Fault{Who: pick(rng, Hospital, Hospital, LargestHospital), Count: 1 + rng.IntN(2), Do: pick(rng, slices.Concat(anyNode, hospitalLies)...)}
+		w.addWithin(hospitalsAtOnce, timed(rng, f))
+	}
+	w.addOtherWork(draw.Stream(seed, "generated proofs and training"))
+	slices.SortStableFunc(w.Faults, func(a, b Fault) int { return int(10 * (a.At - b.At)) })
+	return w
+}
+
+// addOtherWork may have a challenge prove inference, and may add a training job. A proof costs
+// more than all else in a report, so that challenge gets fewer arrivals, and smaller trees are sent.
+func (w *Workload) addOtherWork(rng *rand.Rand) {
+	if rng.IntN(provingEvery) == 0 {
+		c := &w.Challenges[rng.IntN(len(w.Challenges))]
+		c.ProveInference, c.Share = true, 0.125
+		w.Hospitals.Records, w.Models[1].Trees, w.Models[1].Depth = 4000, 3, 3
+	}
+	if rng.IntN(trainingEvery) == 0 {
+		w.Training = []Training{{At: Seconds(rng.IntN(generatedLength / 2)), Rounds: pick(rng, 5, 10, 20), Parameters: pick(rng, 9, 27, 60)}}
+	}
+}
+
+// timed gives a fault its times, in halves of a second, and its delay.
+func timed(rng *rand.Rand, f Fault) Fault {
+	f.At, f.For = Seconds(2+rng.IntN(2*generatedLength-6))/2, new(Seconds(1+rng.IntN(pick(rng, 8, 40)))/2)
+	if f.Do == Slow {
+		f.DelayMS = pick(rng, 100, 600, 2000)
+	}
+	return f
+}
+
+// addWithin adds a fault unless it and those that overlap it would hit more than so many nodes.
+func (w *Workload) addWithin(limit int, f Fault) {
+	hit := f.Count
+	for _, other := range w.Faults {
+		if f.competesWith(other) {
+			hit += other.Count
+		}
+	}
+	if hit <= limit {
+		w.Faults = append(w.Faults, f)
+	}
+}
+
+func pick[T any](rng *rand.Rand, choices ...T) T { return choices[rng.IntN(len(choices))] }

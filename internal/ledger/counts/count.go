@@ -1,0 +1,110 @@
+package counts
+
+import (
+	"errors"
+	"math"
+)
+
+// These name no record and no value, so that they are safe to log.
+var (
+	errLengths = errors.New("labels, predictions and risks differ in number")
+	errClass   = errors.New("a label or prediction is not one of the challenge's classes")
+)
+
+// EnrolmentCounts returns the counts of an enrolment, from each record's kind: how many records have each
+// label; the same for each subgroup; and by how many each subgroup exceeds the least allowed.
+// If one falls short, the error is a [*ThinError].
+func (l Layout) EnrolmentCounts(kinds []int) ([]uint64, error) {
+	if err := l.Validate(); err != nil {
+		return nil, err
+	}
+	ofKind := make([]uint64, l.Kinds())
+	for _, kind := range kinds {
+		if kind < 0 || kind >= len(ofKind) {
+			return nil, errClass
+		}
+		ofKind[kind]++
+	}
+	counts := make([]uint64, l.classCounts())
+	for kind, n := range ofKind {
+		for _, place := range l.enrolmentPlaces(kind) {
+			counts[place] += n
+		}
+	}
+	for subgroup := range l.Subgroups() {
+		var records uint64
+		for _, n := range counts[(1+subgroup)*l.Classes:][:l.Classes] {
+			records += n
+		}
+		if records < l.LeastInSubgroup {
+			return nil, &ThinError{subgroup}
+		}
+		counts = append(counts, records-l.LeastInSubgroup)
+	}
+	return counts, nil
+}
+
+func (l Layout) classCounts() int { return l.Classes * (1 + l.Subgroups()) }
+
+// Count returns a report's counts from each record's kind, its predicted
+// class, and the predicted risk that it is of class 1. Without bins, risks is not read.
+// No risk is an error, so a model cannot signal by making a report fail.
+func (l Layout) Count(kinds, predicted []int, risks []float32) ([]uint64, error) {
+	if len(predicted) != len(kinds) || l.Bins > 0 && len(risks) != len(kinds) {
+		return nil, errLengths
+	}
+	return l.CountFunc(kinds, func(i int) (class int, risk float32) {
+		if l.Bins > 0 {
+			risk = risks[i]
+		}
+		return predicted[i], risk
+	})
+}
+
+// CountFunc is [Layout.Count] for predictions that are kept in another form.
+func (l Layout) CountFunc(kinds []int, predict func(record int) (class int, risk float32)) ([]uint64, error) {
+	records := uint64(len(kinds))
+	if err := l.Admits(records); err != nil {
+		return nil, err
+	}
+	if l.Groupings != nil {
+		return l.countSubgroups(kinds, predict)
+	}
+	cells, lanes := l.Classes*l.Classes, l.lanes(records)
+	counts := make([]uint64, l.Opened()+lanes)
+	inLane, lane := counts[l.lane(0):], 0
+	for i, label := range kinds {
+		class, risk := predict(i)
+		if min(label, class) < 0 || max(label, class) >= l.Classes {
+			return nil, errClass
+		}
+		counts[label*l.Classes+class]++
+		if l.Bins > 0 {
+			counts[cells+label*l.Bins+BinOf(l.Bins, risk, class)]++
+		}
+		if lanes > 0 {
+			var right uint64
+			if label == class { // compiles to no branch
+				right = 1
+			}
+			inLane[lane] += right
+			if lane++; lane == lanes {
+				lane = 0
+			}
+		}
+	}
+	return counts, nil
+}
+
+// BinOf returns ceil(risk·bins) − 1, moved if need be to the nearest bin in the
+// half of the predicted class. Bins include their upper edge because a risk of
+// exactly one half predicts class 0. NaN counts as one half.
+func BinOf(bins int, risk float32, predicted int) int {
+	if math.IsNaN(float64(risk)) {
+		risk = 0.5
+	}
+	// The product is exact in 64 bits, so every machine finds the same bin.
+	bin := math.Ceil(float64(risk)*float64(bins)) - 1
+	lowest := predicted * bins / 2
+	return int(min(max(bin, float64(lowest)), float64(lowest+bins/2-1)))
+}

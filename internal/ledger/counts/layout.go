@@ -1,0 +1,138 @@
+// Package counts says what a hospital's report on a model holds, and what its
+// proof must show (rule 8 of docs/architecture.md).
+//
+// A report's counts are, in order:
+//
+//   - the confusion matrix, row by row: a row for each true class, a column for
+//     each predicted one;
+//   - for two classes, the histogram of predicted risk: the bins of class 0's
+//     records, then those of class 1's;
+//   - the same two again for each subgroup, if the challenge has any;
+//   - the lanes. Record i is in lane i mod the number of lanes, and a lane counts
+//     how many of its records the model got right.
+//
+// The matrices and the histograms are opened, as sums over a cohort. Lanes never are.
+//
+// A hospital enrols with [Layout.EnrolmentCounts] and [Layout.EnrolmentStatement], and reports with
+// [Layout.Count] and [Layout.Statement]. Members build the same statements from
+// the ledger, and read an opened sum with [Layout.Split].
+package counts
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+)
+
+// The limits of a layout.
+const (
+	MaxClasses = 100
+	MaxBins    = 64
+)
+
+// Layout is the shape of every report in one challenge.
+type Layout struct {
+	Classes   int
+	Bins      int  // of each class's histogram: 0, or for two classes an even number
+	Lanes     int  // may be 0, and must be if PerRecord is set
+	PerRecord bool // a lane for each record, so a report's size follows the hospital's
+
+	Groupings       []int  // how many subgroups each has
+	LeastInSubgroup uint64 // how many records every hospital must hold of each
+}
+
+// Fit returns the layout with exactly this many ciphertexts: the matrix, then for
+// two classes as many bins as fit, then lanes.
+func Fit(classes, ciphertexts int) (Layout, error) {
+	l := Layout{Classes: classes}
+	if err := l.Validate(); err != nil {
+		return Layout{}, err
+	}
+	if ciphertexts < l.Opened() {
+		return Layout{}, fmt.Errorf("%d classes need at least %d ciphertexts, not %d", classes, l.Opened(), ciphertexts)
+	}
+	if classes == 2 {
+		l.Bins = min((ciphertexts-l.Opened())/2, MaxBins) &^ 1
+	}
+	l.Lanes = ciphertexts - l.Opened()
+	return l, l.Validate()
+}
+
+// Validate says what is wrong with the layout, if anything.
+func (l Layout) Validate() error {
+	switch {
+	case l.Classes < 2 || l.Classes > MaxClasses:
+		return fmt.Errorf("a challenge has 2 to %d classes, not %d", MaxClasses, l.Classes)
+	case l.Bins < 0 || l.Bins > MaxBins || l.Bins%2 != 0:
+		return fmt.Errorf("bins must be an even number from 0 to %d, not %d", MaxBins, l.Bins)
+	case l.Bins > 0 && l.Classes != 2:
+		return errors.New("only a challenge with two classes can have bins")
+	case l.validateGroupings() != nil:
+		return l.validateGroupings()
+	case l.Lanes < 0 || l.Lanes > l.maxLanes():
+		return fmt.Errorf("lanes must be from 0 to %d, not %d", l.maxLanes(), l.Lanes)
+	case l.PerRecord && l.Lanes != 0:
+		return errors.New("a per-record challenge has a lane for each record: leave lanes at 0")
+	}
+	return nil
+}
+
+// Admits says why a hospital with this many records cannot report, if it cannot.
+// Ask at enrolment, so that every enrolled hospital has a statement.
+func (l Layout) Admits(records uint64) error {
+	switch err := l.Validate(); {
+	case err != nil:
+		return err
+	case records == 0 || records > tally.MaxBound:
+		return fmt.Errorf("a test set has 1 to %d records", uint64(tally.MaxBound))
+	case l.PerRecord && records > uint64(l.maxLanes()):
+		return fmt.Errorf("a test set in this per-record challenge has at most %d records", l.maxLanes())
+	}
+	return nil
+}
+
+// Opened returns how many of a report's counts, from the first, are opened.
+func (l Layout) Opened() int { return l.part() * (1 + l.Subgroups()) }
+
+// Part is the opened counts of all the records, or of one subgroup's. Both tables
+// are indexed first by true class. The histogram is nil without bins.
+type Part struct{ Matrix, Histogram [][]uint64 }
+
+// Split divides opened counts into the part for all the records, and then one for each subgroup.
+// They share opened's memory.
+func (l Layout) Split(opened []uint64) (parts []Part, _ error) {
+	if err := l.Validate(); err != nil {
+		return nil, err
+	}
+	if len(opened) != l.Opened() {
+		return nil, fmt.Errorf("a score in this challenge has %d counts, not %d", l.Opened(), len(opened))
+	}
+	cells := l.Classes * l.Classes
+	for counts := range slices.Chunk(opened, l.part()) {
+		part := Part{Matrix: slices.Collect(slices.Chunk(counts[:cells], l.Classes))}
+		if l.Bins > 0 {
+			part.Histogram = slices.Collect(slices.Chunk(counts[cells:], l.Bins))
+		}
+		parts = append(parts, part)
+	}
+	return parts, nil
+}
+
+// part returns how many counts a [Part] has.
+func (l Layout) part() int { return l.Classes * (l.Classes + l.Bins) }
+
+func (l Layout) maxLanes() int { return tally.MaxCiphertexts - l.Opened() }
+
+func (l Layout) lanes(records uint64) int {
+	if l.PerRecord {
+		return int(records)
+	}
+	return l.Lanes
+}
+
+// These give a count's place in a report.
+func (l Layout) cell(label, predicted int) int { return label*l.Classes + predicted }
+func (l Layout) bin(label, bin int) int        { return l.Classes*l.Classes + label*l.Bins + bin }
+func (l Layout) lane(lane int) int             { return l.Opened() + lane }

@@ -1,0 +1,97 @@
+package counts
+
+import (
+	"fmt"
+	"math"
+	"reflect"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+)
+
+func TestFit(t *testing.T) {
+	for _, c := range []struct {
+		classes, ciphertexts int
+		want                 Layout
+	}{
+		{10, 200, Layout{Classes: 10, Lanes: 100}},
+		{3, 9, Layout{Classes: 3}},
+		{2, 200, Layout{Classes: 2, Bins: 64, Lanes: 68}},
+		{2, 7, Layout{Classes: 2, Lanes: 3}},
+		{2, 8, Layout{Classes: 2, Bins: 2}},
+		{2, 50, Layout{Classes: 2, Bins: 22, Lanes: 2}},
+	} {
+		if got, err := Fit(c.classes, c.ciphertexts); !reflect.DeepEqual(got, c.want) || err != nil {
+			t.Errorf("Fit(%d, %d) = %+v, %v", c.classes, c.ciphertexts, got, err)
+		}
+	}
+	for _, c := range [][2]int{{10, 99}, {1, 200}, {2, -1}, {2, tally.MaxCiphertexts + 1}, {math.MaxInt, 200}} {
+		if got, err := Fit(c[0], c[1]); err == nil {
+			t.Errorf("Fit(%d, %d) = %+v", c[0], c[1], got)
+		}
+	}
+}
+
+func TestRefusedInputs(t *testing.T) {
+	for _, l := range []Layout{
+		{}, {Classes: 1}, {Classes: MaxClasses + 1},
+		{Classes: 2, Bins: 3}, {Classes: 2, Bins: -2}, {Classes: 2, Bins: 66}, {Classes: 3, Bins: 2},
+		{Classes: 2, Lanes: -1}, {Classes: 2, Lanes: math.MaxInt}, {Classes: 2, Lanes: 1, PerRecord: true},
+		{Classes: 2, Groupings: []int{2}}, {Classes: 2, Groupings: []int{1}, LeastInSubgroup: 1},
+		{Classes: 2, Groupings: []int{9, 8}, LeastInSubgroup: 1}, {Classes: 60, Groupings: []int{2}, LeastInSubgroup: 1},
+	} {
+		if _, err := l.Statement(nil, 10, make([]tally.Anchor, l.classCounts()+l.Subgroups())); err == nil {
+			t.Errorf("accepted %+v", l)
+		}
+	}
+
+	binary, perRecord := Layout{Classes: 2, Bins: 2}, Layout{Classes: 2, PerRecord: true}
+	anchors, one := make([]tally.Anchor, 2), []float32{0}
+	_, short := binary.Split(make([]uint64, 4))
+	for name, err := range map[string]error{
+		"no records":            errOf(binary.Statement(nil, 0, anchors)),
+		"too many records":      errOf(binary.Statement(nil, tally.MaxBound+1, anchors)),
+		"too many lanes":        errOf(perRecord.Statement(nil, tally.MaxCiphertexts-3, anchors)),
+		"a missing anchor":      errOf(binary.Statement(nil, 5, anchors[:1])),
+		"an empty enrolment":    errOf(binary.EnrolmentStatement(nil, 0)),
+		"an unknown class":      errOf(binary.EnrolmentCounts([]int{2})),
+		"a negative label":      errOf(binary.Count([]int{-1}, []int{0}, one)),
+		"an unknown prediction": errOf(binary.Count([]int{0}, []int{2}, one)),
+		"a missing prediction":  errOf(binary.Count([]int{0}, nil, one)),
+		"a missing risk":        errOf(binary.Count([]int{0}, []int{0}, nil)),
+		"too few opened counts": short,
+	} {
+		if err == nil {
+			t.Errorf("accepted %s", name)
+		}
+	}
+}
+
+func errOf[T any](_ T, err error) error { return err }
+
+func TestBins(t *testing.T) {
+	nan, inf := float32(math.NaN()), float32(math.Inf(1))
+	for _, c := range []struct {
+		risk float32
+		want [2]int // by predicted class
+	}{
+		{0, [2]int{0, 4}}, {0.125, [2]int{0, 4}}, {math.Nextafter32(0.125, 1), [2]int{1, 4}},
+		{0.5, [2]int{3, 4}}, {0.625, [2]int{3, 4}}, {0.63, [2]int{3, 5}}, {1, [2]int{3, 7}},
+		{-3, [2]int{0, 4}}, {1e30, [2]int{3, 7}}, {-inf, [2]int{0, 4}}, {inf, [2]int{3, 7}}, {nan, [2]int{3, 4}},
+	} {
+		if got := [2]int{BinOf(8, c.risk, 0), BinOf(8, c.risk, 1)}; got != c.want {
+			t.Errorf("risk %v: bins %v, want %v", c.risk, got, c.want)
+		}
+	}
+}
+
+func ExampleLayout_Count() {
+	l := Layout{Classes: 2, Bins: 4, Lanes: 2}
+	counts, _ := l.Count(
+		[]int{0, 0, 1, 1, 1},
+		[]int{0, 1, 1, 1, 1},
+		[]float32{0.1, 0.6, 0.7, 0.8, 0.9})
+	parts, _ := l.Split(counts[:l.Opened()])
+	fmt.Println("matrix", parts[0].Matrix, "histogram", parts[0].Histogram, "lanes", counts[l.Opened():])
+	// Output: matrix [[1 1] [0 3]] histogram [[1 0 1 0] [0 0 1 2]] lanes [3 1]
+}

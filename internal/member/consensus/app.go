@@ -1,0 +1,165 @@
+package consensus
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"strings"
+	"sync"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/p2p"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// refused is the code for "no" in any answer to CometBFT.
+const refused = 1
+
+// app presents a Machine to CometBFT.
+type app struct {
+	abci.BaseApplication
+	*packer
+	machine Machine
+	signer  *Signer
+	// ordered is told of each block's entries.
+	ordered func(entries [][]byte)
+	fail    func(error)
+
+	mu       sync.Mutex
+	peers    map[p2p.ID]string         // their addresses; replaced, never changed
+	expected map[[sha256.Size]byte]int // entries that Node.Offer is handing over
+}
+
+func newApp(machine Machine, fail func(error)) *app {
+	return &app{packer: newPacker(len(machine.Roster().Members)), machine: machine, fail: fail, expected: map[[sha256.Size]byte]int{}}
+}
+
+func (a *app) links() map[p2p.ID]string {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.peers
+}
+
+func (a *app) Info(context.Context, *abci.RequestInfo) (*abci.ResponseInfo, error) {
+	head := a.machine.Head()
+	return &abci.ResponseInfo{LastBlockHeight: int64(head.Height), LastBlockAppHash: head.Root}, nil
+}
+
+func (a *app) InitChain(context.Context, *abci.RequestInitChain) (*abci.ResponseInitChain, error) {
+	return &abci.ResponseInitChain{AppHash: a.machine.Head().Root}, nil
+}
+
+// Query is how CometBFT asks whether to keep a new connection. Only peers get one.
+func (a *app) Query(_ context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
+	if id, ok := strings.CutPrefix(req.Path, "/p2p/filter/id/"); ok && a.links()[p2p.ID(id)] == "" {
+		return &abci.ResponseQuery{Code: refused, Log: "not a member"}, nil
+	}
+	return &abci.ResponseQuery{}, nil
+}
+
+// expect lets entry through CheckTx until done is called.
+func (a *app) expect(entry []byte) (done func()) {
+	hash := sha256.Sum256(entry)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.expected[hash]++
+	return func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if a.expected[hash]--; a.expected[hash] == 0 {
+			delete(a.expected, hash)
+		}
+	}
+}
+
+// CheckTx refuses entries that a peer pushes through CometBFT's own gossip,
+// which would go around the member's limits.
+func (a *app) CheckTx(_ context.Context, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+	hash := sha256.Sum256(req.Tx)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.expected[hash] == 0 {
+		return &abci.ResponseCheckTx{Code: refused}, nil
+	}
+	return &abci.ResponseCheckTx{}, nil
+}
+
+func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	return &abci.ResponsePrepareProposal{Txs: a.pack(req.Txs)}, nil
+}
+
+// ProcessProposal looks at no entry, so that checking proofs and fetching bodies never hold up a vote.
+func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+	_, err := a.unpack(req.Txs)
+	// Left to the signer, a block that it must refuse would get no vote at all, and the round might never end.
+	if err != nil || a.signer.lockedAgainst(req.Height, req.Hash) {
+		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
+	}
+	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
+}
+
+func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	entries, err := a.unpack(req.Txs)
+	if err != nil {
+		a.fail(err)
+		return nil, err
+	}
+	a.ordered(entries)
+	roster := a.machine.Roster()
+	next, err := a.machine.Execute(&wire.Block{
+		Height:   uint64(req.Height),
+		TimeMs:   req.Time.UnixMilli(),
+		Proposer: voter(roster, req.ProposerAddress).GetId(),
+		Entries:  entries,
+	})
+	if err != nil {
+		a.fail(err)
+		return nil, err
+	}
+	return &abci.ResponseFinalizeBlock{TxResults: results(len(req.Txs)), AppHash: next.Checkpoint.Root, ValidatorUpdates: updates(roster, next.Roster)}, nil
+}
+
+// voter returns the member with a consensus address. It may have retired, since it votes on for a block.
+func voter(roster *wire.Roster, address []byte) *wire.Member {
+	for _, member := range identity.PastAndPresent(roster) {
+		if bytes.Equal(ed25519.PubKey(member.Card.VoteKey).Address(), address) {
+			return member
+		}
+	}
+	return nil
+}
+
+// updates returns what a block changes among the voters. CometBFT applies that [Lag] blocks later.
+func updates(before, after *wire.Roster) []abci.ValidatorUpdate {
+	if len(after.Retired) == len(before.Retired) {
+		return nil
+	}
+	return []abci.ValidatorUpdate{
+		abci.Ed25519ValidatorUpdate(after.Retired[len(after.Retired)-1].Card.VoteKey, 0),
+		abci.Ed25519ValidatorUpdate(after.Members[len(after.Members)-1].Card.VoteKey, 1),
+	}
+}
+
+// results tells CometBFT that a block's transactions succeeded. The entries' verdicts are in the state.
+func results(transactions int) []*abci.ExecTxResult {
+	results := make([]*abci.ExecTxResult, transactions)
+	for i := range results {
+		results[i] = new(abci.ExecTxResult)
+	}
+	return results
+}
+
+func (a *app) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
+	if err := a.machine.Commit(); err != nil {
+		a.fail(err)
+		return nil, err
+	}
+	height := int64(a.machine.Head().Height)
+	if height%pruneEvery != 0 || height <= keepBlocks {
+		return &abci.ResponseCommit{}, nil
+	}
+	return &abci.ResponseCommit{RetainHeight: height - keepBlocks}, nil
+}

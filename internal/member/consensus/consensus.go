@@ -1,0 +1,197 @@
+// Package consensus orders entries into blocks, with an embedded CometBFT node.
+//
+// It is the only package that knows about CometBFT. A member gives it a [Machine] to run blocks on,
+// and hands it entries with [Node.Offer]. An entry waits in memory only, and is not passed on:
+// whoever wants one ordered offers it to every member, until it appears in a block.
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	cmtconsensus "github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/node"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/proxy"
+	"github.com/cometbft/cometbft/types"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/statedb"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// Lag is how many blocks after a handover the newcomer first votes, in place of the member that left.
+const Lag = 2
+
+// Machine is the state machine that blocks run on. Its methods are called one at a time.
+// It keeps its state in the same database as the node. A restart may find it a block behind, and gives it that block.
+type Machine interface {
+	// Head returns the checkpoint of the last block that was committed.
+	Head() *wire.Checkpoint
+	// Roster returns the members after that block.
+	Roster() *wire.Roster
+	// Execute runs the next block, and keeps the outcome to itself.
+	Execute(*wire.Block) (*ledger.Outcome, error)
+	// Commit makes the last outcome the state. Nothing has synced the block, so the machine must
+	// sync the database before it tells anyone.
+	Commit() error
+}
+
+// Config says who this node is and where it lives.
+type Config struct {
+	DB     *statedb.DB
+	Dir    string // for what CometBFT writes and never needs again
+	Listen string
+	Key    *identity.Key
+	Signer *Signer
+	Trust  *identity.Trust
+	Routes link.Routes
+	Log    *slog.Logger
+	// RoundTrip is about how long it takes to hear back from a quorum.
+	RoundTrip time.Duration
+	// Fail is called if the machine fails. The member must then stop.
+	Fail func(error)
+}
+
+// Node is a running consensus node.
+type Node struct {
+	node    *node.Node
+	app     *app
+	pacer   *pacer
+	chain   string
+	routes  link.Routes
+	db      *statedb.DB
+	ordered *lru.Cache[types.TxKey, struct{}]
+	heard   sync.Map // when each link id was last heard from, beside consensus
+	votes   *lastVotes
+	stop    context.CancelFunc
+
+	adopting chan struct{} // holds one token while Adopt runs
+}
+
+// Start replays the blocks that machine lacks, and then joins the peers that [Node.Meet] names.
+func Start(c Config, machine Machine) (_ *Node, err error) {
+	settings, err := newSettings(c)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{app: newApp(machine, c.Fail), chain: ledger.ChainID(c.Trust.ID), routes: c.Routes, db: c.DB, votes: newLastVotes()}
+	n.adopting = make(chan struct{}, 1)
+	n.app.signer, n.app.ordered = c.Signer, n.noteOrdered
+	if n.ordered, err = lru.New[types.TxKey, struct{}](rememberedEntries); err != nil {
+		return nil, err
+	}
+	n.pacer = newPacer(c.Signer, settings.Consensus, n.nextIsAway)
+	n.node, err = node.NewNode(
+		settings,
+		n.pacer,
+		&p2p.NodeKey{PrivKey: ed25519.PrivKey(c.Key.LinkKey())},
+		// Each kind of call has its own lock, so offering an entry does not wait for a block to run.
+		proxy.NewConnSyncLocalClientCreator(n.app),
+		func() (*types.GenesisDoc, error) { return genesis(c.Trust) },
+		n.openStore,
+		metrics,
+		logger{to: c.Log, fail: c.Fail},
+	)
+	if err != nil {
+		return nil, fmt.Errorf("opening the ledger: %w", err)
+	}
+	if err := n.attach(c.Signer); err != nil {
+		return nil, err
+	}
+	n.dropBlockSync()
+	if err := n.votes.follow(n.node.EventBus(), c.Signer.hear); err != nil {
+		return nil, err
+	}
+	if err := n.node.Start(); err != nil {
+		return nil, fmt.Errorf("starting the ledger on %s: %w", c.Listen, err)
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	n.stop = stop
+	go n.keepLinks(ctx)
+	return n, nil
+}
+
+// attach gives a node that has not started its log of votes, and its signer a way to cast one.
+func (n *Node) attach(signer *Signer) error {
+	parts, err := n.node.ConfigureRPC() // which serves nothing, and is the only way to the state of consensus
+	if err != nil {
+		return err
+	}
+	consensus := parts.ConsensusState.(*cmtconsensus.State)
+	signer.cast = func(vote *types.Vote) { go consensus.AddVote(vote, "") }
+	log, err := openVoteLog(n.db, signer, n.node.BlockStore().Height(), n.push)
+	if err != nil {
+		return fmt.Errorf("reading the log of votes: %w", err)
+	}
+	return log.install(consensus)
+}
+
+// Stop leaves consensus. The database may be closed after it.
+func (n *Node) Stop() {
+	n.stop()
+	// CometBFT panics if it is stopped in the middle of an adopted block, and never ends one after a failure.
+	select {
+	case n.adopting <- struct{}{}:
+	case <-time.After(5 * time.Second):
+	}
+	if n.node.Stop() == nil {
+		n.node.Wait()
+	}
+}
+
+// ErrFull means that too many entries are waiting already.
+var ErrFull = errors.New("too many entries are waiting for a block")
+
+// Offer holds an entry for the next block that this member proposes. Offering one twice does no harm.
+func (n *Node) Offer(entry []byte) error {
+	if n.ordered.Contains(types.Tx(entry).Key()) {
+		return nil
+	}
+	defer n.app.expect(entry)()
+	err := n.node.Mempool().CheckTx(entry, nil, mempool.TxInfo{})
+	if _, full := errors.AsType[mempool.ErrMempoolIsFull](err); full {
+		return ErrFull
+	}
+	if errors.Is(err, mempool.ErrTxInCache) {
+		return nil
+	}
+	return err
+}
+
+// noteOrdered stops holding entries that a block has. CometBFT cannot see them inside their pack.
+func (n *Node) noteOrdered(entries [][]byte) {
+	for _, entry := range entries {
+		key := types.Tx(entry).Key()
+		if n.ordered.Add(key, struct{}{}); n.node != nil { // it is nil while blocks are replayed
+			_ = n.node.Mempool().RemoveTxByKey(key) // this member may never have been offered it
+		}
+	}
+}
+
+// genesis derives CometBFT's first document from the trust file, the same on every member.
+func genesis(trust *identity.Trust) (*types.GenesisDoc, error) {
+	doc := &types.GenesisDoc{
+		ChainID:         ledger.ChainID(trust.ID),
+		GenesisTime:     time.UnixMilli(trust.Genesis.FoundedMs).UTC(),
+		ConsensusParams: types.DefaultConsensusParams(),
+	}
+	doc.ConsensusParams.Block.MaxBytes = int64(blockBytes(len(trust.Genesis.Members)))
+	// No block carries CometBFT's evidence of double signing: it is checked against the block
+	// that it is about, and a member that started from a snapshot would stop for lack of that block.
+	doc.ConsensusParams.Evidence = types.EvidenceParams{MaxAgeNumBlocks: evidenceBlocks, MaxAgeDuration: time.Millisecond}
+	for _, card := range trust.Genesis.Members {
+		// Every member has the same power for good: lowering one's would shrink the quorum.
+		doc.Validators = append(doc.Validators, types.GenesisValidator{Name: card.Name, PubKey: ed25519.PubKey(card.VoteKey), Power: 1})
+	}
+	return doc, doc.ValidateAndComplete()
+}

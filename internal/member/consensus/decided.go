@@ -1,0 +1,155 @@
+package consensus
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	cmtconsensus "github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/crypto/merkle"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A node that is behind takes part in consensus all the same, and its member feeds it the blocks that
+// it lacks. CometBFT's own block sync keeps a node from voting until it has the greatest height that
+// any one peer claims, and waits 15 s for each peer that does not deliver.
+
+// A page of decisions is full at either size.
+const (
+	pageBlocks = 64
+	pageBytes  = maxBlockBytes
+)
+
+// dropBlockSync takes CometBFT's block sync out of a node that has not started.
+func (n *Node) dropBlockSync() {
+	const name = "BLOCKSYNC"
+	if reactor, ok := n.node.Switch().Reactor(name); ok {
+		n.node.Switch().RemoveReactor(name, reactor)
+	}
+}
+
+// Decisions returns some blocks after a height, for another member's [Node.Adopt].
+// There are none if this node has not come so far, or has forgotten them.
+func (n *Node) Decisions(after uint64) (page []*wire.Decision, err error) {
+	blocks := n.node.BlockStore()
+	if after >= uint64(blocks.Height()) {
+		return nil, nil
+	}
+	for h, size := int64(after)+1, 0; len(page) < pageBlocks && size < pageBytes; h++ {
+		decision, err := loadDecision(blocks, h)
+		if decision == nil || err != nil {
+			return page, err
+		}
+		page, size = append(page, decision), size+len(decision.Block)
+	}
+	return page, nil
+}
+
+// Adopt runs the blocks that this node lacks, from a page that any peer may have sent.
+// It stops at the first that a quorum has not voted for.
+func (n *Node) Adopt(ctx context.Context, page []*wire.Decision) error {
+	select {
+	case n.adopting <- struct{}{}:
+		defer func() { <-n.adopting }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for _, decision := range page[:min(len(page), pageBlocks)] {
+		s, err := statesIn(n.db).Load()
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		next, err := checkDecision(s, decision)
+		if err == nil {
+			err = n.node.ConsensusReactor().IngestVerifiedBlock(next)
+		}
+		if err != nil && !errors.Is(err, cmtconsensus.ErrAlreadyIncluded) {
+			return fmt.Errorf("adopting block %d: %w", s.LastBlockHeight+1, err)
+		}
+	}
+	return nil
+}
+
+// checkDecision returns a block in the form that consensus takes, if it is the one that follows s.
+func checkDecision(s state.State, decision *wire.Decision) (next cmtconsensus.IngestCandidate, err error) {
+	commit, err := decodeCommit(decision.GetCommit())
+	if err != nil {
+		return next, err
+	}
+	if commit.Height <= s.LastBlockHeight {
+		return next, cmtconsensus.ErrAlreadyIncluded
+	}
+	if err := s.Validators.VerifyCommit(s.ChainID, commit.BlockID, s.LastBlockHeight+1, commit); err != nil {
+		return next, err
+	}
+	block, parts, err := decodeBlock(decision.GetBlock(), commit.BlockID.PartSetHeader)
+	if err != nil {
+		return next, err
+	}
+	if next, err = cmtconsensus.NewIngestCandidate(block, parts, commit, nil, state.State.ValidateBlock); err != nil {
+		return next, err
+	}
+	err = next.Verify(s)
+	return next, err
+}
+
+// loadDecision returns nil if the block is not stored. It gives the proposer's own bytes: votes are
+// for those, and a lying proposer can send some that encoding the block again would not give.
+func loadDecision(blocks state.BlockStore, height int64) (_ *wire.Decision, err error) {
+	commit := blocks.LoadSeenCommit(height)
+	if commit == nil {
+		return nil, nil
+	}
+	decision := new(wire.Decision)
+	for i := range int(commit.BlockID.PartSetHeader.Total) {
+		part := blocks.LoadBlockPart(height, i)
+		if part == nil {
+			return nil, nil
+		}
+		decision.Block = append(decision.Block, part.Bytes...)
+	}
+	decision.Commit, err = commit.ToProto().Marshal()
+	return decision, err
+}
+
+func decodeCommit(data []byte) (*types.Commit, error) {
+	if int64(len(data)) > types.MaxCommitBytes(identity.MaxMembers) {
+		return nil, errors.New("the block has too many votes")
+	}
+	var encoded cmtproto.Commit
+	if err := encoded.Unmarshal(data); err != nil {
+		return nil, err
+	}
+	return types.CommitFromProto(&encoded)
+}
+
+// decodeBlock reads data only if it is what a quorum has voted for. The caller has checked that vote.
+func decodeBlock(data []byte, voted types.PartSetHeader) (*types.Block, *types.PartSet, error) {
+	pieces, rest := make([][]byte, voted.Total), data
+	for i := range pieces {
+		size := min(len(rest), int(types.BlockPartSizeBytes)) // the last may be empty
+		pieces[i], rest = rest[:size], rest[size:]
+	}
+	root, proofs := merkle.ProofsFromByteSlices(pieces)
+	if len(rest) > 0 || !bytes.Equal(root, voted.Hash) {
+		return nil, nil, errors.New("the votes are for another block")
+	}
+	parts := types.NewPartSetFromHeader(voted)
+	for i, piece := range pieces {
+		if _, err := parts.AddPart(&types.Part{Index: uint32(i), Bytes: piece, Proof: *proofs[i]}); err != nil {
+			return nil, nil, err
+		}
+	}
+	var encoded cmtproto.Block
+	if err := encoded.Unmarshal(data); err != nil {
+		return nil, nil, err
+	}
+	block, err := types.BlockFromProto(&encoded)
+	return block, parts, err
+}

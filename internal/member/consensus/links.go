@@ -1,0 +1,115 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/p2p"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// CometBFT passes every vote and block on over every link, so its cost grows with the members times the links.
+// With more than mostPeers, each member dials only a few, and is dialled by as many on average. It draws them
+// in secret and keeps changing them, so liars cannot arrange to surround it, and do not stay around it by chance.
+const (
+	mostPeers = 16
+	fewDials  = 5
+
+	lookAtLinksEvery = 250 * time.Millisecond
+	changeLinkEvery  = 60 // looks
+	linkSilence      = 3 * time.Second
+)
+
+// Heard notes a sign of life from a member. Members give one each second, beside consensus.
+func (n *Node) Heard(member *wire.Card) { n.heard.Store(linkID(member), time.Now()) }
+
+// dead reports whether a link has probably been cut. TCP would try it again ever more rarely, and find out
+// that the cut has healed about as long afterwards as the cut lasted. A new link finds out at once.
+func (n *Node) dead(peer p2p.Peer) bool {
+	status := peer.Status()
+	heard, _ := n.heard.LoadOrStore(peer.ID(), time.Now())
+	return time.Since(heard.(time.Time)) > linkSilence && status.Duration > linkSilence && status.RecvMonitor.Idle > linkSilence
+}
+
+// keepLinks dials the peers that it should be connected to, and hangs up on others. CometBFT would wait five
+// seconds at first, and hours in the end, which would make every outage that much longer.
+func (n *Node) keepLinks(ctx context.Context) {
+	network := n.node.Switch().(*p2p.Switch)
+	self := n.node.NodeInfo().ID()
+	var dialling atomic.Int32
+	for pass := 0; ctx.Err() == nil; pass++ {
+		peers := n.app.links()
+		var dialled []p2p.Peer
+		network.Peers().ForEach(func(peer p2p.Peer) {
+			if peers[peer.ID()] == "" || n.dead(peer) {
+				go network.StopPeerGracefully(peer)
+			} else if peer.IsOutbound() {
+				dialled = append(dialled, peer)
+			}
+		})
+		var wanted []p2p.ID
+		for id := range peers {
+			if !network.Peers().Has(id) {
+				wanted = append(wanted, id)
+			}
+		}
+		if len(peers) <= mostPeers {
+			// Two that dial each other at once may both hang up, so one of them does so only rarely.
+			wanted = slices.DeleteFunc(wanted, func(id p2p.ID) bool { return id < self && pass%8 != 4 })
+		} else {
+			wanted = draw(wanted, fewDials-len(dialled)-int(dialling.Load()), n.isHeard)
+			if len(dialled) >= fewDials && pass%changeLinkEvery == 0 {
+				go network.StopPeerGracefully(slices.MaxFunc(dialled, byAge))
+			}
+		}
+		for _, id := range wanted {
+			dialling.Add(1)
+			go func() {
+				defer dialling.Add(-1)
+				if peer, err := p2p.NewNetAddressString(p2p.IDAddressString(id, peers[id])); err == nil {
+					_ = network.DialPeerWithAddress(peer) // the next pass tries again
+				}
+			}()
+		}
+		time.Sleep(lookAtLinksEvery)
+	}
+}
+
+func byAge(a, b p2p.Peer) int { return cmp.Compare(a.Status().Duration, b.Status().Duration) }
+
+func (n *Node) isHeard(id p2p.ID) bool {
+	heard, ok := n.heard.Load(id)
+	return ok && time.Since(heard.(time.Time)) < linkSilence
+}
+
+// draw returns up to so many of the peers at random, and the silent only if there are too few others.
+func draw(peers []p2p.ID, count int, isHeard func(p2p.ID) bool) []p2p.ID {
+	var heard, silent []p2p.ID
+	for _, i := range rand.Perm(len(peers)) {
+		if isHeard(peers[i]) {
+			heard = append(heard, peers[i])
+		} else {
+			silent = append(silent, peers[i])
+		}
+	}
+	return append(heard, silent...)[:min(max(count, 0), len(peers))]
+}
+
+// Meet makes these the only ones that the node talks to. Their cards must have addresses.
+func (n *Node) Meet(members []*wire.Member) {
+	peers := map[p2p.ID]string{}
+	for _, member := range members {
+		peers[linkID(member.Card)] = cmp.Or(n.routes.Ledger[member.Card.Name], member.Card.LedgerAddress)
+	}
+	n.app.mu.Lock()
+	defer n.app.mu.Unlock()
+	n.app.peers = peers
+}
+
+func linkID(card *wire.Card) p2p.ID { return p2p.PubKeyToID(ed25519.PubKey(card.LinkKey)) }

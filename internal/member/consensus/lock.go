@@ -1,0 +1,61 @@
+package consensus
+
+import (
+	"bytes"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+)
+
+// lock is a precommit for a block that CometBFT has forgotten, so that the signer must keep to it.
+// It gives way as CometBFT's own would: to a quorum of prevotes for another block in a later round.
+// There can be no such quorum if the locked block was decided.
+type lock struct {
+	*types.Vote
+	rivals map[rival]int // how many have prevoted for each
+}
+
+type rival struct {
+	round int32
+	block string
+}
+
+func newLock(precommit *types.Vote) *lock { return &lock{precommit, map[rival]int{}} }
+
+// isLock reports whether a vote binds its author to a block.
+func isLock(vote *types.Vote) bool {
+	return vote.Type == cmtproto.PrecommitType && !vote.BlockID.IsZero()
+}
+
+// rulesOut reports whether a vote for this block could help a second one to be decided.
+func (l *lock) rulesOut(height int64, block []byte) bool {
+	return l != nil && l.Height == height && len(block) > 0 && !bytes.Equal(block, l.BlockID.Hash)
+}
+
+func (s *Signer) lockedAgainst(height int64, block []byte) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.lock.rulesOut(height, block)
+}
+
+// keepLock binds the signer to its last lock on disk, as to one that it has recalled. Call it before Start.
+func (s *Signer) keepLock() {
+	if precommit, err := decodeVote(s.last.Lock); err == nil && s.lock == nil {
+		s.lock = newLock(precommit)
+	}
+}
+
+// hear takes each vote that consensus has checked and added, once.
+func (s *Signer) hear(vote *types.Vote) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if vote.Type != cmtproto.PrevoteType || !s.lock.rulesOut(vote.Height, vote.BlockID.Hash) || vote.Round <= s.lock.Round {
+		return
+	}
+	r := rival{vote.Round, vote.BlockID.Key()}
+	if s.lock.rivals[r]++; s.lock.rivals[r] >= identity.Quorum(s.voters) {
+		s.lock = nil
+	}
+}

@@ -1,0 +1,117 @@
+package consensus
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cometbft/cometbft/config"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const (
+	// stepsToPropose is how many steps a proposer is given. It must store the last block, then sign
+	// and send its own, and it may have been a step behind.
+	stepsToPropose = 3
+	// longestPropose bounds what a dead proposer can come to cost.
+	longestPropose = 6 * time.Second
+	stepsKept      = 3
+	// silentPropose is what a proposer that is known to be away is given.
+	silentPropose = 10 * time.Millisecond
+)
+
+// pacer stretches consensus's timeouts while members are slow. CometBFT starts each height from the
+// shortest, so on starved cores or slow disks every block would first fail round after round.
+//
+// It measures a step as the time from this member's prevote to its precommit: what a quorum takes to
+// sign, sync and send a vote. A dead proposer does not lengthen that, and neither do f slow members.
+// CometBFT signs on the one goroutine that reads the timeouts, so there is no lock.
+type pacer struct {
+	types.PrivValidator
+	now      func() time.Time
+	timeouts *config.ConsensusConfig
+	shortest config.ConsensusConfig
+	propose  time.Duration // for a proposer that is there
+	// nextIsAway reports whether the proposer who follows this precommit has gone silent.
+	nextIsAway func(precommit *cmtproto.Vote) bool
+
+	// pause and othersPause are time.Durations, and the only fields that other goroutines set: see Node.Ease.
+	pause, othersPause atomic.Int64
+
+	prevote   position
+	prevoteAt time.Time
+	steps     [stepsKept]time.Duration // the latest first
+}
+
+func newPacer(signer types.PrivValidator, timeouts *config.ConsensusConfig, nextIsAway func(*cmtproto.Vote) bool) *pacer {
+	return &pacer{PrivValidator: signer, now: time.Now, timeouts: timeouts, shortest: *timeouts, propose: timeouts.TimeoutPropose, nextIsAway: nextIsAway}
+}
+
+// SignVote is for CometBFT.
+func (p *pacer) SignVote(chain string, vote *cmtproto.Vote) error {
+	now := p.now()
+	if err := p.PrivValidator.SignVote(chain, vote); err != nil {
+		return err
+	}
+	prevote := votePosition(vote.Height, vote.Round, cmtproto.PrevoteType)
+	if vote.Type == cmtproto.PrevoteType {
+		p.prevote, p.prevoteAt = prevote, now
+	} else if p.prevote == prevote {
+		p.note(now.Sub(p.prevoteAt))
+	}
+	p.timeouts.TimeoutCommit = max(p.shortest.TimeoutCommit, time.Duration(p.pause.Load()))
+	p.timeouts.TimeoutPropose = p.propose + max(time.Duration(p.othersPause.Load())-p.timeouts.TimeoutCommit, 0)
+	// A wrong guess costs one round, and the next vote undoes it.
+	if vote.Type == cmtproto.PrecommitType && p.nextIsAway(vote) {
+		p.timeouts.TimeoutPropose = silentPropose
+	}
+	return nil
+}
+
+// note goes by the median, so that an outage, which is one very long step, changes nothing.
+func (p *pacer) note(step time.Duration) {
+	copy(p.steps[1:], p.steps[:])
+	p.steps[0] = step
+	usual := slices.Sorted(slices.Values(p.steps[:]))[stepsKept/2]
+	factor := max(1, float64(min(stepsToPropose*usual, longestPropose))/float64(p.shortest.TimeoutPropose))
+	stretch := func(d time.Duration) time.Duration { return time.Duration(factor * float64(d)) }
+	p.propose = stretch(p.shortest.TimeoutPropose)
+	p.timeouts.TimeoutPrevote = stretch(p.shortest.TimeoutPrevote)
+	p.timeouts.TimeoutPrecommit = stretch(p.shortest.TimeoutPrecommit)
+}
+
+// Ease makes this node pause for at least so long after each block, so that blocks are fewer and fuller.
+// Members decide that for themselves, so it also allows for a proposer who pauses for as long as others.
+func (n *Node) Ease(pause, others time.Duration) {
+	n.pacer.pause.Store(int64(pause))
+	n.pacer.othersPause.Store(int64(others))
+}
+
+// nextIsAway reports whether the member who is due to propose after a precommit has been silent for
+// a while. If more than f seem so, the fault is more likely here, and nobody is passed over.
+func (n *Node) nextIsAway(precommit *cmtproto.Vote) bool {
+	const silence = 2 * time.Second
+	roster := n.app.machine.Roster()
+	var away []*wire.Member
+	for _, member := range roster.Members {
+		if heard, ok := n.heard.Load(linkID(member.Card)); ok && time.Since(heard.(time.Time)) > silence {
+			away = append(away, member)
+		}
+	}
+	if len(away) == 0 || len(away) > identity.Faulty(len(roster.Members)) {
+		return false
+	}
+	s, err := statesIn(n.db).Load()
+	if err != nil || s.LastBlockHeight+1 != precommit.Height {
+		return false
+	}
+	next := s.NextValidators
+	if len(precommit.BlockID.Hash) == 0 {
+		next = s.Validators.CopyIncrementProposerPriority(precommit.Round + 1)
+	}
+	return slices.Contains(away, voter(roster, next.GetProposer().Address))
+}

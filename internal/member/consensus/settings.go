@@ -1,0 +1,84 @@
+package consensus
+
+import (
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cometbft/cometbft/config"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+)
+
+const (
+	maxBlockBytes = 2 << 20 // for fewer than 50 members: see blockBytes
+	// maxBlockEntries bounds the signatures that a lying proposer can make everyone check.
+	maxBlockEntries = 1024
+
+	// Consensus keeps only its last blocks, with their votes. The member archives all of them without,
+	// and one that has fallen further behind than this starts from a snapshot.
+	keepBlocks     = 500
+	pruneEvery     = 50
+	evidenceBlocks = 16
+
+	rememberedEntries = 40_000
+
+	shortestBlock = 150 * time.Millisecond
+)
+
+// blockBytes bounds a block. Every member vouches for every report, so a score's entries grow with their number.
+func blockBytes(members int) int { return maxBlockBytes * min(max(members/25, 1), 4) }
+
+// Crowding is the unit by which members slow whatever they send to all the others, since that traffic
+// grows with the square of their number. It is nothing for 12 members, and 88 ms for 100.
+func Crowding(members int) time.Duration { return time.Duration(max(members-12, 0)) * time.Millisecond }
+
+func newSettings(c Config) (*config.Config, error) {
+	s := config.DefaultConfig().SetRoot(c.Dir)
+	s.Moniker = identity.Fingerprint(c.Key.Public())
+	s.FilterPeers = true // see app.Query
+	s.RPC.ListenAddress = ""
+	s.TxIndex.Indexer = "null"
+	s.Storage.DiscardABCIResponses = true
+	s.BlockSync.AdaptiveSync = true // so that consensus starts at once; see decided.go
+
+	s.P2P.ListenAddress = "tcp://" + c.Listen
+	s.P2P.PexReactor = false
+	s.P2P.AddrBookStrict = false
+	s.P2P.AllowDuplicateIP = true
+	s.P2P.MaxNumInboundPeers = 2 * identity.MaxMembers
+	s.P2P.HandshakeTimeout = 3 * time.Second
+	s.P2P.FlushThrottleTimeout = 2 * time.Millisecond
+	s.P2P.MaxPacketMsgPayloadSize = 64 << 10
+	s.P2P.SendRate, s.P2P.RecvRate = 100<<20, 100<<20
+
+	// Members send each entry straight to each other: n messages, where flooding takes n².
+	s.Mempool.Broadcast = false
+	s.Mempool.Recheck = false
+	s.Mempool.Size = 20_000
+	s.Mempool.CacheSize = rememberedEntries
+	s.Mempool.MaxTxBytes = ledger.MaxEntryBytes
+	s.Mempool.MaxTxsBytes = 64 << 20
+
+	// A dead proposer costs one TimeoutPropose. The deltas let a slow network through in a later round.
+	s.Consensus.CreateEmptyBlocks = false
+	// The pause after a block is there so that members who are close together do not spend their
+	// cores on tiny blocks. Distance does that for nothing: a block takes two round trips.
+	s.Consensus.TimeoutCommit = max(shortestBlock-2*c.RoundTrip, 5*time.Millisecond)
+	s.Consensus.TimeoutPropose, s.Consensus.TimeoutProposeDelta = 500*time.Millisecond, 100*time.Millisecond
+	s.Consensus.TimeoutPrevote, s.Consensus.TimeoutPrevoteDelta = 100*time.Millisecond, 100*time.Millisecond
+	s.Consensus.TimeoutPrecommit, s.Consensus.TimeoutPrecommitDelta = 20*time.Millisecond, 40*time.Millisecond
+	// Gossip polls, twice for each peer. It only makes up for a push that failed, and any peer's next poll does.
+	s.Consensus.PeerGossipSleepDuration = 60 * time.Millisecond
+
+	crowding := Crowding(len(c.Trust.Genesis.Members))
+	s.P2P.FlushThrottleTimeout += crowding / 8
+	s.Consensus.TimeoutCommit += 4 * crowding
+	s.Consensus.TimeoutPropose += 32 * crowding
+
+	if err := os.MkdirAll(filepath.Dir(s.P2P.AddrBookFile()), 0o700); err != nil {
+		return nil, err
+	}
+	return s, s.ValidateBasic()
+}

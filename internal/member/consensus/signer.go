@@ -1,0 +1,211 @@
+package consensus
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/cometbft/cometbft/crypto"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/statedb"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+)
+
+const signerNote = "consensus/signed"
+
+// Signer signs a member's votes, and never two that conflict.
+//
+// Its last vote goes to disk with the [voteLog]. But a disk can be old or empty, and a member cannot tell by looking.
+// So before it starts, a member asks its peers what they last heard from it, and passes that to
+// [Signer.Recall]. A peer cannot forge a vote, only leave one out. Unlike waiting for a few blocks
+// to go by, this never holds up a ledger that needs this member's vote to make them.
+type Signer struct {
+	db     *statedb.DB
+	key    ed25519.PrivKey
+	chain  string
+	voters int // which no handover changes
+
+	// These are set before consensus starts.
+	spent position          // nothing is signed here or earlier
+	cast  func(*types.Vote) // hands consensus a vote that it did not ask for, without waiting
+
+	mu          sync.Mutex
+	last        memory
+	lock        *lock
+	withholding bool
+	withheld    []cmtproto.Vote // the last that consensus asked for meanwhile
+}
+
+// memory is what a signer keeps on disk.
+type memory struct {
+	At   position
+	Time time.Time // that it put in Text
+	Text []byte    // that it signed at that position
+	Lock []byte    // its last precommit for a block
+}
+
+// position orders everything that a member signs.
+type position struct {
+	Height int64
+	Round  int32
+	Step   int8 // 1 to propose, 2 to prevote, 3 to precommit
+}
+
+func (p position) after(q position) bool {
+	return cmp.Or(cmp.Compare(p.Height, q.Height), cmp.Compare(p.Round, q.Round), cmp.Compare(p.Step, q.Step)) > 0
+}
+
+func votePosition(height int64, round int32, kind cmtproto.SignedMsgType) position {
+	if kind == cmtproto.PrecommitType {
+		return position{height, round, 3}
+	}
+	return position{height, round, 2}
+}
+
+func positionOf(vote *types.Vote) position { return votePosition(vote.Height, vote.Round, vote.Type) }
+
+// OpenSigner returns the signer that keeps its last vote in a database. Its key is derived, and never written.
+func OpenSigner(db *statedb.DB, key *identity.Key, trust *identity.Trust) (*Signer, error) {
+	s := &Signer{db: db, key: ed25519.PrivKey(key.VoteKey()), chain: ledger.ChainID(trust.ID), voters: len(trust.Genesis.GetMembers())}
+	last, err := db.Note(signerNote)
+	if last != nil {
+		err = json.Unmarshal(last, &s.last)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("reading this member's last vote: %w", err)
+	}
+	// A snapshot comes with no votes, and none is needed for the heights that it has decided.
+	if _, stored := StoredBlocks(db); int64(stored) > s.last.At.Height {
+		s.last = memory{At: after(stored)}
+	}
+	return s, nil
+}
+
+// after returns the position between a decided height and the next.
+func after(decided uint64) position { return position{Height: int64(decided) + 1, Round: -1} }
+
+// store syncs the signer's memory to disk, in one write with these notes.
+func (s *Signer) store(notes statedb.Notes) (err error) {
+	s.mu.Lock()
+	notes[signerNote], err = json.Marshal(s.last)
+	s.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return s.db.SetNotes(notes)
+}
+
+// Decided returns a height that this member is known to have seen decided. Call it before Start.
+func (s *Signer) Decided() uint64 { return uint64(max(s.last.At.Height, s.spent.Height, 1) - 1) }
+
+// Recall takes the votes that peers hold from this member, and a height that is known to be decided.
+// It reports whether the disk had forgotten any of those votes. Call it before Start.
+func (s *Signer) Recall(votes [][]byte, decided uint64) (forgotten bool) {
+	s.spent = after(decided)
+	var locked position
+	if own, err := decodeVote(s.last.Lock); err == nil {
+		locked = positionOf(own)
+	}
+	for _, data := range votes {
+		vote, err := decodeVote(data)
+		if err != nil || vote.Verify(s.chain, s.key.PubKey()) != nil {
+			continue
+		}
+		at := positionOf(vote)
+		// A disk that an earlier start found empty may have later votes by now, and still lack the lock.
+		if isLock(vote) && at.after(locked) {
+			s.lock, locked = newLock(vote), at
+		}
+		if at.after(s.last.At) {
+			if forgotten = true; at.after(s.spent) {
+				s.spent = at
+			}
+		}
+	}
+	return forgotten
+}
+
+var errSpent = errors.New("this member has signed here or later, or has lost its disk and may not sign here")
+
+// GetPubKey is for CometBFT.
+func (s *Signer) GetPubKey() (crypto.PubKey, error) { return s.key.PubKey(), nil }
+
+// SignProposal is for CometBFT.
+func (s *Signer) SignProposal(chain string, proposal *cmtproto.Proposal) (err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.withholding {
+		return errSpent
+	}
+	text := func() []byte { return types.ProposalSignBytes(chain, proposal) }
+	proposal.Signature, err = s.sign(position{proposal.Height, proposal.Round, 1}, &proposal.Timestamp, text)
+	return err
+}
+
+// SignVote is for CometBFT.
+func (s *Signer) SignVote(chain string, vote *cmtproto.Vote) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.withholding {
+		s.withhold(*vote)
+		return errSpent
+	}
+	return s.voteOrAbstain(chain, vote)
+}
+
+func (s *Signer) voteOrAbstain(chain string, vote *cmtproto.Vote) error {
+	err := s.signVote(chain, vote)
+	if err != nil && vote.Type == cmtproto.PrevoteType && s.cast != nil {
+		s.abstain(chain, *vote)
+	}
+	return err
+}
+
+// abstain precommits no block in a round in which this member cannot prevote. CometBFT leaves that step
+// only when a prevote arrives. If it has them all already, the others would wait for this member for ever.
+// Such a precommit is always safe, and the usual checks refuse it if there has been another.
+func (s *Signer) abstain(chain string, vote cmtproto.Vote) {
+	vote.Type, vote.BlockID = cmtproto.PrecommitType, cmtproto.BlockID{}
+	if s.signVote(chain, &vote) == nil {
+		s.castSigned(&vote)
+	}
+}
+
+func (s *Signer) signVote(chain string, vote *cmtproto.Vote) (err error) {
+	if s.lock.rulesOut(vote.Height, vote.BlockID.Hash) {
+		if vote.Type != cmtproto.PrecommitType || vote.Round <= s.lock.Round {
+			return errSpent
+		}
+		s.lock = nil // consensus precommits a block only on a quorum of prevotes, which hear may not have had yet
+	}
+	text := func() []byte { return types.VoteSignBytes(chain, vote) }
+	vote.Signature, err = s.sign(votePosition(vote.Height, vote.Round, vote.Type), &vote.Timestamp, text)
+	if err == nil && vote.Type == cmtproto.PrecommitType && len(vote.BlockID.Hash) > 0 {
+		s.last.Lock, err = vote.Marshal()
+	}
+	return err
+}
+
+// sign signs a text at a new position. A replay of the log comes to the last position again, at a
+// later time. It is given the first time back, and the same signature if nothing else differs.
+func (s *Signer) sign(at position, stamp *time.Time, text func() []byte) ([]byte, error) {
+	switch {
+	case !at.after(s.spent) || s.last.At.after(at):
+		return nil, errSpent
+	case at == s.last.At:
+		if *stamp = s.last.Time; !bytes.Equal(text(), s.last.Text) {
+			return nil, errSpent
+		}
+	default:
+		s.last.At, s.last.Time, s.last.Text = at, *stamp, text()
+	}
+	return s.key.Sign(s.last.Text)
+}

@@ -1,0 +1,152 @@
+package consensus
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"reflect"
+	"sync"
+	"time"
+
+	cmtconsensus "github.com/cometbft/cometbft/consensus"
+
+	"github.com/tallyboard/tallyboard/internal/member/statedb"
+)
+
+const (
+	logPageBytes = 1 << 20
+	// maxLogBytes bounds what lying peers can make a member write at one height.
+	maxLogBytes = 128 << 20
+)
+
+// voteLog is CometBFT's write-ahead log: all that this node has heard and signed at the present height,
+// from which a restart finds its step and its lock again.
+//
+// CometBFT's own log and signer wait for the disk four times for each signature. But a signature leaves
+// the process only after CometBFT has passed it to WriteSync. So that one call stores the log and the
+// signer's memory together, with one sync. A signature that a crash takes before that was never seen.
+//
+// The log is a run of numbered pages, each of which starts with its height. The next height writes over
+// them, and can do so only after the block that ended this one: see stores.go.
+type voteLog struct {
+	db     *statedb.DB
+	signer *Signer
+	push   func(cmtconsensus.Message) // is given this node's own messages, once they may leave
+
+	mu     sync.Mutex
+	height int64        // of the last block, which the messages follow
+	pages  int          // that are written
+	size   int          // of those
+	next   bytes.Buffer // the messages that are not
+}
+
+// openVoteLog returns the log of what followed the block at this height.
+func openVoteLog(db *statedb.DB, signer *Signer, height int64, push func(cmtconsensus.Message)) (*voteLog, error) {
+	l := &voteLog{db: db, signer: signer, push: push, height: height}
+	pages, err := l.read()
+	for _, page := range pages {
+		l.pages, l.size = l.pages+1, l.size+len(page)
+	}
+	if l.size >= maxLogBytes {
+		signer.keepLock() // which a replay may no longer find
+	}
+	return l, err
+}
+
+// install makes this the log of a consensus that has not started. CometBFT provides for that, and
+// opens its own only if it has none, but does not export the field.
+func (l *voteLog) install(consensus *cmtconsensus.State) error {
+	field := reflect.ValueOf(consensus).Elem().FieldByName("wal")
+	if !field.IsValid() || field.Type() != reflect.TypeFor[cmtconsensus.WAL]() {
+		return errors.New("this version of CometBFT takes no log of votes but its own")
+	}
+	*(*cmtconsensus.WAL)(field.Addr().UnsafePointer()) = l
+	return nil
+}
+
+func pageNote(number int) string { return fmt.Sprint("consensus/log/", number) }
+
+func (l *voteLog) pageHeader() []byte { return binary.BigEndian.AppendUint64(nil, uint64(l.height)) }
+
+func (l *voteLog) read() (pages [][]byte, err error) {
+	for {
+		stored, err := l.db.Note(pageNote(len(pages)))
+		page, present := bytes.CutPrefix(stored, l.pageHeader())
+		if !present {
+			return pages, err
+		}
+		pages = append(pages, page)
+	}
+}
+
+// Write is for CometBFT.
+func (l *voteLog) Write(message cmtconsensus.WALMessage) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if part, ok := ownMessage(message).(*cmtconsensus.BlockPartMessage); ok {
+		l.push(part) // it has no signature, and follows its proposal
+	}
+	if err := l.add(message); err != nil || l.next.Len() < logPageBytes {
+		return err
+	}
+	return l.db.Jot(l.turnPage())
+}
+
+// WriteSync is for CometBFT, which calls it for what this member has signed, and after it stores a block.
+func (l *voteLog) WriteSync(message cmtconsensus.WALMessage) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if end, ok := message.(cmtconsensus.EndHeightMessage); ok {
+		l.height, l.pages, l.size = end.Height, 0, 0
+		l.next.Reset()
+		return nil
+	}
+	if err := l.add(message); err != nil {
+		return err
+	}
+	if err := l.signer.store(l.turnPage()); err != nil {
+		return err
+	}
+	if own := ownMessage(message); own != nil {
+		l.push(own)
+	}
+	return nil
+}
+
+func (l *voteLog) add(message cmtconsensus.WALMessage) error {
+	if l.size >= maxLogBytes {
+		return nil
+	}
+	return cmtconsensus.NewWALEncoder(&l.next).Encode(&cmtconsensus.TimedWALMessage{Time: time.Now(), Msg: message})
+}
+
+// turnPage returns the write that stores the waiting messages.
+func (l *voteLog) turnPage() statedb.Notes {
+	notes := statedb.Notes{}
+	if l.next.Len() > 0 {
+		notes[pageNote(l.pages)] = append(l.pageHeader(), l.next.Bytes()...)
+		l.pages, l.size = l.pages+1, l.size+l.next.Len()
+		l.next.Reset()
+	}
+	return notes
+}
+
+// SearchForEndHeight is for CometBFT, which replays what follows the last block.
+func (l *voteLog) SearchForEndHeight(height int64, _ *cmtconsensus.WALSearchOptions) (io.ReadCloser, bool, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if height != l.height {
+		return nil, false, nil
+	}
+	pages, err := l.read()
+	return io.NopCloser(bytes.NewReader(bytes.Join(pages, nil))), true, err
+}
+
+// FlushAndSync is for CometBFT, which calls it before it signs, lest the signer's memory get ahead of the log.
+func (*voteLog) FlushAndSync() error { return nil }
+
+func (*voteLog) Start() error { return nil }
+func (*voteLog) Stop() error  { return nil }
+func (*voteLog) Wait()        {}

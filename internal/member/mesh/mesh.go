@@ -1,0 +1,297 @@
+// Package mesh is a member's links to the other members, beside consensus.
+//
+// Small notes go out on one stream to each peer and may be lost, so whoever sends one must be
+// ready to send it again. Bodies are asked for by hash. A dead or paused peer costs a bounded
+// queue, and delays nobody else.
+package mesh
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
+)
+
+const (
+	queueNotes   = 1024
+	batchBytes   = 512 << 10
+	redialAfter  = 200 * time.Millisecond
+	maxRelays    = 256 // in flight to one peer
+	hedgeAfter   = 300 * time.Millisecond
+	fetchTimeout = 10 * time.Second
+)
+
+// Mesh is safe for concurrent use.
+type Mesh struct {
+	key     *identity.Key
+	routes  link.Routes
+	calls   connect.ClientOption
+	changed chan struct{}
+	gap     atomic.Int64 // a time.Duration: see Ease
+
+	mu      sync.Mutex
+	current []*peer // replaced, never changed
+}
+
+type peer struct {
+	id       uint32
+	key      []byte
+	links    []*link.Link
+	public   wireconnect.PublicServiceClient
+	private  wireconnect.PeerServiceClient
+	recovery wireconnect.RecoveryServiceClient
+	// gossip has a connection of its own, so that no note waits behind a model.
+	gossip wireconnect.PeerServiceClient
+	queue  chan *wire.Note
+	relays chan struct{}
+	gap    *atomic.Int64 // the mesh's
+}
+
+// New returns the mesh of the member that holds key. It has no peers before Meet, and sends nothing before Run.
+func New(key *identity.Key, routes link.Routes, calls connect.ClientOption) *Mesh {
+	return &Mesh{key: key, routes: routes, calls: calls, changed: make(chan struct{}, 1)}
+}
+
+// Meet makes these the peers, and keeps the links to any that were already. Their cards must have addresses.
+func (m *Mesh) Meet(members []*wire.Member) (err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	peers := make([]*peer, len(members))
+	for i, member := range members {
+		if j := slices.IndexFunc(m.current, func(p *peer) bool { return p.id == member.Id && bytes.Equal(p.key, member.Card.Key) }); j >= 0 {
+			peers[i] = m.current[j]
+		} else if peers[i], err = m.dial(member); err != nil {
+			return err
+		}
+	}
+	m.current = peers
+	wait.Nudge(m.changed)
+	return nil
+}
+
+func (m *Mesh) dial(member *wire.Member) (*peer, error) {
+	bulk, err := link.Dial(m.key, member.Card, m.routes)
+	if err != nil {
+		return nil, err
+	}
+	quick, err := link.Dial(m.key, member.Card, m.routes)
+	if err != nil {
+		return nil, err
+	}
+	limit := connect.WithClientOptions(link.Reading(link.MaxRequest), m.calls)
+	return &peer{
+		id:       member.Id,
+		key:      member.Card.Key,
+		links:    []*link.Link{bulk, quick},
+		public:   wireconnect.NewPublicServiceClient(bulk, bulk.URL, limit),
+		private:  wireconnect.NewPeerServiceClient(bulk, bulk.URL, limit),
+		recovery: wireconnect.NewRecoveryServiceClient(bulk, bulk.URL, limit),
+		gossip:   wireconnect.NewPeerServiceClient(quick, quick.URL, limit),
+		queue:    make(chan *wire.Note, queueNotes),
+		relays:   make(chan struct{}, maxRelays),
+		gap:      &m.gap,
+	}, nil
+}
+
+func (m *Mesh) peers() []*peer {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.current
+}
+
+// Peers returns how many there are.
+func (m *Mesh) Peers() int { return len(m.peers()) }
+
+// Close hangs up.
+func (m *Mesh) Close() {
+	for _, p := range m.peers() {
+		p.close()
+	}
+}
+
+func (p *peer) close() {
+	for _, l := range p.links {
+		l.CloseIdleConnections()
+	}
+}
+
+// Source is a peer that a starting member can learn from.
+type Source struct {
+	ID uint32
+	wireconnect.RecoveryServiceClient
+	wireconnect.PublicServiceClient
+}
+
+// Sources returns the peers that are on roster, in a new random order.
+func (m *Mesh) Sources(roster *wire.Roster) (sources []Source) {
+	for _, p := range m.shuffled() {
+		if identity.MemberByKey(roster, p.key) != nil {
+			sources = append(sources, Source{p.id, p.recovery, p.public})
+		}
+	}
+	return sources
+}
+
+func (m *Mesh) shuffled() []*peer {
+	peers := slices.Clone(m.peers())
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	return peers
+}
+
+// Run sends notes until ctx ends.
+func (m *Mesh) Run(ctx context.Context) {
+	var streams sync.WaitGroup
+	defer streams.Wait()
+	for running := map[*peer]context.CancelFunc{}; ; {
+		peers := m.peers()
+		for p, stop := range running {
+			if !slices.Contains(peers, p) {
+				stop()
+				delete(running, p)
+			}
+		}
+		for _, p := range peers {
+			if running[p] == nil {
+				ctx, stop := context.WithCancel(ctx)
+				running[p] = stop
+				streams.Go(func() { p.run(ctx) })
+			}
+		}
+		select {
+		case <-m.changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (p *peer) run(ctx context.Context) {
+	defer p.close()
+	for ctx.Err() == nil {
+		p.stream(ctx)
+		time.Sleep(redialAfter)
+		for len(p.queue) > 0 {
+			<-p.queue // stale by the time that the peer is back
+		}
+	}
+}
+
+func (p *peer) stream(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := p.gossip.Gossip(ctx)
+	for err == nil {
+		select {
+		case note := <-p.queue:
+			err = stream.Send(p.batch(note))
+			time.Sleep(time.Duration(p.gap.Load()))
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+}
+
+// batch adds whatever else is waiting.
+func (p *peer) batch(first *wire.Note) *wire.Notes {
+	batch := &wire.Notes{Notes: []*wire.Note{first}}
+	for size := proto.Size(first); size < batchBytes && len(p.queue) > 0; {
+		note := <-p.queue
+		batch.Notes = append(batch.Notes, note)
+		size += proto.Size(note)
+	}
+	return batch
+}
+
+// Ease sets the least time between two sendings to a peer, in which notes gather. It starts at none.
+func (m *Mesh) Ease(gap time.Duration) { m.gap.Store(int64(gap)) }
+
+// Broadcast queues a note for every peer. It never waits.
+func (m *Mesh) Broadcast(note *wire.Note) {
+	for _, p := range m.peers() {
+		p.send(note)
+	}
+}
+
+// Send queues a note for one peer. It never waits.
+func (m *Mesh) Send(to uint32, note *wire.Note) {
+	for _, p := range m.peers() {
+		if p.id == to {
+			p.send(note)
+		}
+	}
+}
+
+func (p *peer) send(note *wire.Note) {
+	select {
+	case p.queue <- note:
+	default:
+	}
+}
+
+// Relay hands a submission to every peer, without waiting. A peer that misses it
+// fetches the model when it sees the offer on the ledger.
+func (m *Mesh) Relay(ctx context.Context, request *wire.SubmitRequest) {
+	for _, p := range m.peers() {
+		select {
+		case p.relays <- struct{}{}:
+		default:
+			continue
+		}
+		go func() {
+			defer func() { <-p.relays }()
+			ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+			defer cancel()
+			_, _ = p.private.Relay(ctx, request)
+		}()
+	}
+}
+
+// FetchModel gets a model from any peer, asking the likely holders first.
+func (m *Mesh) FetchModel(ctx context.Context, hash []byte, holders []uint32) ([]byte, error) {
+	return m.fetch(ctx, hash, holders, func(ctx context.Context, p *peer) (*wire.Body, error) {
+		return p.private.CopyModel(ctx, &wire.ModelRequest{Hash: hash})
+	})
+}
+
+// FetchEvidence gets a report or shares from any peer, asking the likely holders first.
+func (m *Mesh) FetchEvidence(ctx context.Context, tallyID, hash []byte, holders []uint32) ([]byte, error) {
+	return m.fetch(ctx, hash, holders, func(ctx context.Context, p *peer) (*wire.Body, error) {
+		return p.public.GetEvidence(ctx, &wire.EvidenceRequest{TallyId: tallyID, Hash: hash})
+	})
+}
+
+func (m *Mesh) fetch(ctx context.Context, hash []byte, holders []uint32, get func(context.Context, *peer) (*wire.Body, error)) ([]byte, error) {
+	var likely, others []*peer
+	for _, p := range m.shuffled() {
+		if slices.Contains(holders, p.id) {
+			likely = append(likely, p)
+		} else {
+			others = append(others, p)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	return link.Hedge(ctx, append(likely, others...), hedgeAfter, func(ctx context.Context, p *peer) ([]byte, error) {
+		body, err := get(ctx, p)
+		if err != nil {
+			return nil, err
+		}
+		if !bytes.Equal(wire.Hash(body.Data), hash) {
+			return nil, errors.New("a member sent a body with the wrong hash")
+		}
+		return body.Data, nil
+	})
+}

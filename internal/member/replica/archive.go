@@ -1,0 +1,127 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/statedb"
+)
+
+const pageBytes = 4 << 20
+
+// ErrGap means that a restored replica does not have its early blocks back yet.
+var ErrGap = errors.New("this member is still fetching the ledger's early blocks; ask another")
+
+// Blocks returns some of the archived blocks in a range, from its start.
+func (r *Replica) Blocks(from, to uint64) ([][]byte, error) {
+	gaps, err := gapsIn(r.DB)
+	if err != nil {
+		return nil, err
+	}
+	for _, gap := range gaps {
+		switch {
+		case from > gap.Last.Height:
+		case from > gap.Before.Height:
+			return nil, ErrGap
+		default:
+			to = min(to, gap.Before.Height)
+		}
+	}
+	return page(r.DB, from, to)
+}
+
+func page(db *statedb.DB, from, to uint64) (blocks [][]byte, err error) {
+	size := 0
+	err = db.Blocks(from, to, func(_ uint64, block []byte) bool {
+		blocks, size = append(blocks, block), size+len(block)
+		return size < pageBytes
+	})
+	return blocks, err
+}
+
+// Inherit copies every block that it lacks from a database that a restored one has replaced.
+// This member may have been the last to hold them.
+func (r *Replica) Inherit(ctx context.Context, earlier *statedb.DB) error {
+	held, err := heldIn(earlier)
+	for _, s := range held {
+		err = errors.Join(err, r.fill(s, func(from, to uint64) ([][]byte, error) {
+			blocks, err := page(earlier, from, to)
+			return blocks, errors.Join(err, ctx.Err())
+		}))
+	}
+	return err
+}
+
+// Backfill fetches the blocks from before a restored state, if any are missing. Without it the public
+// record would be lost once every member had been restored. After an error, try again with another source.
+func (r *Replica) Backfill(fetch func(from, to uint64) ([][]byte, error)) error {
+	return r.fill(span{Last: mark{Height: math.MaxUint64}}, fetch)
+}
+
+// fill closes the gaps within a span. One that fails holds up no other. It is for one goroutine.
+func (r *Replica) fill(offered span, fetch func(from, to uint64) ([][]byte, error)) error {
+	gaps, failure := gapsIn(r.DB)
+	left := gaps
+	for _, gap := range gaps {
+		part := gap.within(offered)
+		if part.empty() {
+			continue
+		}
+		err := r.archive(part, fetch)
+		if err == nil {
+			left = without(left, part)
+			err = setGaps(r.DB, left...)
+		}
+		failure = errors.Join(failure, err)
+	}
+	return failure
+}
+
+// archive stores the blocks of a span. Only the last block shows whether the hash chain is the
+// ledger's, and until then a liar could fill the disk. So it reads them twice, and stores nothing the first time.
+func (r *Replica) archive(s span, fetch func(from, to uint64) ([][]byte, error)) error {
+	histories := map[uint64][]byte{} // after each page, by its first height
+	err := eachPage(s, fetch, func(from uint64, _ [][]byte, history []byte) error {
+		histories[from] = history
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return eachPage(s, fetch, func(from uint64, blocks [][]byte, history []byte) error {
+		if !bytes.Equal(history, histories[from]) {
+			return errFalseBlocks
+		}
+		return r.DB.Archive(from, blocks)
+	})
+}
+
+var errFalseBlocks = errors.New("a member sent blocks that are not the ledger's")
+
+// eachPage visits the blocks of a span, and returns nil if they lead from its one mark to the other.
+func eachPage(s span, fetch func(from, to uint64) ([][]byte, error), visit func(from uint64, blocks [][]byte, history []byte) error) error {
+	history := s.Before.History
+	for from := s.Before.Height + 1; from <= s.Last.Height; {
+		blocks, err := fetch(from, s.Last.Height)
+		if err != nil {
+			return err
+		}
+		if len(blocks) == 0 || uint64(len(blocks)) > s.Last.Height-from+1 {
+			return errors.New("a member sent the wrong number of blocks")
+		}
+		for _, block := range blocks {
+			history = ledger.NextHistory(history, block)
+		}
+		if err := visit(from, blocks, history); err != nil {
+			return err
+		}
+		from += uint64(len(blocks))
+	}
+	if !bytes.Equal(history, s.Last.History) {
+		return errFalseBlocks
+	}
+	return nil
+}

@@ -1,0 +1,179 @@
+package replica
+
+import (
+	"context"
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// window is how many blocks ahead of a quorum, or behind it, a member can be and still certify.
+const window = 32
+
+// endorsement is a member's signature on a checkpoint, which may be one that this member has not
+// reached. It is checked only if a certificate needs it.
+type endorsement struct {
+	*wire.SignedCheckpoint
+	checked, good bool
+}
+
+func (e *endorsement) statement() *wire.Statement {
+	return &wire.Statement{Text: wire.Encode(e.Checkpoint), Signature: e.Signature}
+}
+
+// advance makes the database's present content the latest state, and signs it.
+func (r *Replica) advance(at *wire.Checkpoint, written []string) error {
+	snapshot, err := r.DB.Snapshot()
+	if err != nil {
+		return err
+	}
+	company, err := r.readCompany(at, snapshot)
+	if err != nil {
+		snapshot.Release()
+		return err
+	}
+	own := &wire.SignedCheckpoint{Checkpoint: at, Signature: checkpoint.Sign(r.Key, at)}
+	r.mu.Lock()
+	r.recent = append(r.recent, &state{at: at, snapshot: snapshot, company: company, written: written})
+	if len(r.recent) > window {
+		r.recent[0].snapshot.Release()
+		r.recent = slices.Delete(r.recent, 0, 1)
+	}
+	r.own = own
+	r.endorse(company.self, &endorsement{SignedCheckpoint: own, checked: true, good: true})
+	r.mu.Unlock()
+
+	r.Peers.Broadcast(&wire.Note{Is: &wire.Note_Endorsement{Endorsement: own}})
+	r.advanced.fire()
+	return nil
+}
+
+// Run repeats this member's latest signature until ctx ends, for peers that have restarted or missed it.
+func (r *Replica) Run(ctx context.Context) {
+	for tick := time.Tick(time.Second); ; {
+		select {
+		case <-tick:
+		case <-ctx.Done():
+			return
+		}
+		r.mu.Lock()
+		latest := r.own
+		r.mu.Unlock()
+		r.Peers.Broadcast(&wire.Note{Is: &wire.Note_Endorsement{Endorsement: latest}})
+	}
+}
+
+// Endorsed takes a peer's signature on its checkpoint.
+func (r *Replica) Endorsed(from uint32, signed *wire.SignedCheckpoint) {
+	if len(signed.GetSignature()) != ed25519.SignatureSize || signed.Checkpoint == nil || proto.Size(signed.Checkpoint) > ledger.MaxStatementBytes {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.heard[from] = sighting{time.Now(), signed.Checkpoint.Height}
+	r.endorse(from, &endorsement{SignedCheckpoint: signed})
+}
+
+type sighting struct {
+	at     time.Time
+	height uint64
+}
+
+// Heard returns when a peer last sent its signature, and the height that it claimed. Both are zero if it never has.
+func (r *Replica) Heard(member uint32) (time.Time, uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.heard[member].at, r.heard[member].height
+}
+
+func (r *Replica) endorse(from uint32, e *endorsement) {
+	if r.closed {
+		return
+	}
+	height := e.Checkpoint.Height
+	if first := r.endorsementAt(from, height); first != nil {
+		if !proto.Equal(first.Checkpoint, e.Checkpoint) {
+			r.Caught(&wire.DoubleSigning{Member: from, First: first.statement(), Second: e.statement()})
+		}
+		return
+	}
+	held := append(r.endorsements[from], e)
+	r.endorsements[from] = held[max(len(held)-window, 0):]
+
+	i := slices.IndexFunc(r.recent, func(s *state) bool { return s.at.Height == height })
+	if i < 0 || r.certified != nil && r.certified.at.Height >= height {
+		return
+	}
+	s := r.recent[i]
+	if s.certificate = r.certify(s); s.certificate == nil || !s.snapshot.Retain() {
+		return
+	}
+	if r.certified != nil {
+		r.certified.snapshot.Release()
+		r.wakeWatchers(r.certified.at.Height, height)
+	}
+	r.certified = s
+	r.settlePoll()
+	r.proved.fire()
+}
+
+// Behind returns how many blocks this member lacks that some honest member has run.
+func (r *Replica) Behind() uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var heights []uint64
+	members := r.latest().company.Roster.Members
+	for _, member := range members {
+		if held := r.endorsements[member.Id]; len(held) > 0 {
+			heights = append(heights, held[len(held)-1].Checkpoint.Height)
+		}
+	}
+	head := r.latest().at.Height
+	return max(Assured(heights, identity.Faulty(len(members))), r.floor, head) - head
+}
+
+// Assured returns the greatest height that some honest member has reached, given each one's claim.
+func Assured(heights []uint64, faulty int) uint64 {
+	if len(heights) <= faulty {
+		return 0
+	}
+	return slices.Sorted(slices.Values(heights))[len(heights)-1-faulty]
+}
+
+func (r *Replica) endorsementAt(member uint32, height uint64) *endorsement {
+	for _, e := range slices.Backward(r.endorsements[member]) {
+		if e.Checkpoint.Height == height {
+			return e
+		}
+	}
+	return nil
+}
+
+// certify returns a certificate for a state, or nil if too few members have signed it.
+func (r *Replica) certify(s *state) *wire.Certificate {
+	at, members := s.at, s.company.Roster.Members
+	certificate := &wire.Certificate{Checkpoint: at, Handovers: s.company.Handovers}
+	for _, member := range members {
+		e := r.endorsementAt(member.Id, at.Height)
+		if e == nil {
+			continue
+		}
+		if !e.checked {
+			e.checked, e.good = true, checkpoint.SignedBy(member, at, e.Signature)
+		}
+		if e.good {
+			certificate.Endorsements = append(certificate.Endorsements, &wire.Endorsement{Member: member.Id, Signature: e.Signature})
+		}
+		if len(certificate.Endorsements) == identity.Quorum(len(members)) {
+			return certificate
+		}
+	}
+	return nil
+}

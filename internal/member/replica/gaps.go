@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"encoding/json"
+
+	"github.com/tallyboard/tallyboard/internal/member/statedb"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// gapsNote lists the spans of blocks that a restored replica lacks, in order.
+const gapsNote = "gaps"
+
+// A mark is the end of the hash chain over the blocks up to a height.
+type mark struct {
+	Height  uint64
+	History []byte
+}
+
+func markOf(at *wire.Checkpoint) mark { return mark{at.Height, at.History} }
+
+// A span is the blocks after one mark, up to another. So it can be checked by itself.
+type span struct{ Before, Last mark }
+
+func (s span) empty() bool { return s.Before.Height >= s.Last.Height }
+
+// within returns the part of s that lies in other.
+func (s span) within(other span) span {
+	if other.Before.Height > s.Before.Height {
+		s.Before = other.Before
+	}
+	if other.Last.Height < s.Last.Height {
+		s.Last = other.Last
+	}
+	return s
+}
+
+// without returns the parts of spans that lie outside cut.
+func without(spans []span, cut span) (left []span) {
+	for _, s := range spans {
+		for _, side := range []span{{s.Before, cut.Before}, {cut.Last, s.Last}} {
+			if part := s.within(side); !part.empty() {
+				left = append(left, part)
+			}
+		}
+	}
+	return left
+}
+
+func gapsIn(db *statedb.DB) (gaps []span, _ error) {
+	note, err := db.Note(gapsNote)
+	if note == nil {
+		return nil, err
+	}
+	err = json.Unmarshal(note, &gaps)
+	return gaps, err
+}
+
+func setGaps(db *statedb.DB, gaps ...span) error {
+	note, _ := json.Marshal(gaps) // never fails
+	return db.SetNote(gapsNote, note)
+}
+
+// heldIn returns the spans of blocks that a database has.
+func heldIn(db *statedb.DB) ([]span, error) {
+	_, head, err := db.Head()
+	if err != nil {
+		return nil, err
+	}
+	at, err := wire.Decode[wire.Checkpoint](head)
+	if err != nil {
+		return nil, err
+	}
+	gaps, err := gapsIn(db)
+	held := []span{{Last: markOf(at)}}
+	for _, gap := range gaps {
+		held = without(held, gap)
+	}
+	return held, err
+}

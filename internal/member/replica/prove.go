@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// Certified returns a channel that is closed when the certified state next changes.
+// Take it before reading, so as to miss nothing.
+func (r *Replica) Certified() <-chan struct{} { return r.proved.next() }
+
+// Reach waits until the certified state is at least at this height.
+func (r *Replica) Reach(ctx context.Context, height uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for {
+		changed := r.Certified()
+		r.mu.Lock()
+		reached := r.certified != nil && r.certified.at.Height >= height
+		r.mu.Unlock()
+		if reached {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ErrNotCurrent
+		}
+	}
+}
+
+// Reading is what a function has read from the certified state.
+type Reading struct {
+	state *state
+	tree  *merkle.Tree
+	keys  *merkle.Recorder
+}
+
+// ReadCertified runs a function on the certified state. The Reading is good until it returns.
+func (r *Replica) ReadCertified(read func(*ledger.View, *Reading) error) error {
+	s, err := r.hold(func() *state { return r.certified })
+	if err != nil {
+		return err
+	}
+	defer s.snapshot.Release()
+	tree := merkle.New(s.snapshot)
+	reading := &Reading{state: s, tree: tree, keys: merkle.NewRecorder(tree)}
+	return read(ledger.NewView(s.at, reading.keys), reading)
+}
+
+// Prove runs a function on the certified state, and returns proof of what it read.
+func (r *Replica) Prove(read func(*ledger.View) error) (witness *wire.Witness, err error) {
+	err = r.ReadCertified(func(v *ledger.View, reading *Reading) (err error) {
+		if err = read(v); err == nil {
+			witness, err = reading.Witness()
+		}
+		return err
+	})
+	return witness, err
+}
+
+// Witness returns proof of what has been read so far.
+func (g *Reading) Witness() (*wire.Witness, error) {
+	proof, err := g.tree.Prove(g.keys.Keys())
+	return &wire.Witness{Certificate: g.state.certificate, Proof: proof}, err
+}
+
+// WitnessSince is Witness for someone who knows the roster of this epoch, and needs no handover before it.
+func (g *Reading) WitnessSince(epoch uint32) (*wire.Witness, error) {
+	witness, err := g.Witness()
+	witness.Certificate = checkpoint.Since(witness.Certificate, epoch)
+	return witness, err
+}
+
+// Keys returns the keys of what has been read so far.
+func (g *Reading) Keys() (keys []string) {
+	for _, key := range g.keys.Keys() {
+		keys = append(keys, string(key))
+	}
+	return keys
+}
+
+// Mark remembers records, to tell cheaply whether an answer that rests on them still stands.
+type Mark map[string][]byte
+
+// Mark returns a mark of what has been read so far.
+func (g *Reading) Mark() (Mark, error) {
+	mark := Mark{}
+	for _, key := range g.keys.Keys() {
+		value, err := g.tree.Get(key)
+		if err != nil {
+			return nil, err
+		}
+		mark[string(key)] = value
+	}
+	return mark, nil
+}
+
+// Unchanged reports whether every record in an earlier mark is still the same. It is false for nil.
+func (g *Reading) Unchanged(mark Mark) bool {
+	for key, earlier := range mark {
+		if value, err := g.tree.Get([]byte(key)); err != nil || !bytes.Equal(value, earlier) {
+			return false
+		}
+	}
+	return mark != nil
+}

@@ -1,0 +1,210 @@
+// Package replica is a member's copy of the ledger.
+//
+// It runs blocks through the ledger's rules, signs the checkpoint after each, and gathers the other
+// members' signatures. So it has two states to offer: the latest, on which the member acts, and the
+// certified one, a moment older, of which it can give proof.
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/statedb"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// Peers sends notes to the other members, without waiting and without promise.
+type Peers interface {
+	Broadcast(*wire.Note)
+	Send(to uint32, note *wire.Note)
+}
+
+// Config is what a replica needs.
+type Config struct {
+	DB    *statedb.DB
+	Key   *identity.Key
+	Trust *identity.Trust
+	Peers Peers
+	// Committed is told of each block and its entries' verdicts. It must not wait.
+	Committed func(*wire.Block, []error)
+	// Caught is told of a member that signed two checkpoints at one height. It must not wait.
+	Caught func(*wire.DoubleSigning)
+}
+
+// Replica is safe for concurrent use, and is a consensus.Machine.
+type Replica struct {
+	Config
+
+	// Between Execute and Commit. Only consensus touches these.
+	block   *wire.Block
+	outcome *ledger.Outcome
+
+	promised uint64 // see promise; only consensus touches this too
+
+	mu           sync.Mutex
+	recent       []*state               // by rising height, each holding its snapshot; never empty
+	certified    *state                 // nil until there is one; holds its snapshot too
+	own          *wire.SignedCheckpoint // the latest
+	endorsements map[uint32][]*endorsement
+	heard        map[uint32]sighting
+	polls        polls
+	watchers     watchers
+	closed       bool   // a late signature must not take hold of a state again
+	floor        uint64 // see Expect
+
+	advanced, proved signal
+}
+
+// state is the ledger after one block.
+type state struct {
+	at          *wire.Checkpoint
+	snapshot    *statedb.Snapshot
+	company     *Company
+	written     []string          // the records that the block changed
+	certificate *wire.Certificate // set once, before the state becomes Replica.certified
+}
+
+// Open returns the replica in a database, which may be new. The key need not be a member's yet.
+func Open(c Config) (*Replica, error) {
+	r := &Replica{Config: c, endorsements: map[uint32][]*endorsement{}, heard: map[uint32]sighting{}, watchers: watchers{}}
+	head, err := r.loadHead()
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(head.Consortium, c.Trust.ID) {
+		return nil, errors.New("the data folder belongs to another consortium; check the trust file, or use another folder")
+	}
+	if err := r.loadPromise(); err != nil {
+		return nil, err
+	}
+	return r, r.advance(head, nil)
+}
+
+func (r *Replica) loadHead() (*wire.Checkpoint, error) {
+	_, stored, err := r.DB.Head()
+	if err != nil {
+		return nil, err
+	}
+	if stored != nil {
+		return wire.Decode[wire.Checkpoint](stored)
+	}
+	genesis, err := ledger.Genesis(r.Trust)
+	if err != nil {
+		return nil, err
+	}
+	return genesis.Checkpoint, r.DB.Commit(0, wire.Encode(genesis.Checkpoint), nil, genesis.Writes)
+}
+
+// Close lets go of the database.
+func (r *Replica) Close() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, s := range r.recent {
+		s.snapshot.Release()
+	}
+	if r.certified != nil {
+		r.certified.snapshot.Release()
+	}
+	r.certified, r.closed = nil, true
+}
+
+// Head returns the latest checkpoint.
+func (r *Replica) Head() *wire.Checkpoint {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.latest().at
+}
+
+func (r *Replica) latest() *state { return r.recent[len(r.recent)-1] }
+
+// Execute runs the next block.
+func (r *Replica) Execute(block *wire.Block) (_ *ledger.Outcome, err error) {
+	r.block = block
+	if r.outcome, err = ledger.Apply(r.DB, r.Head(), block); err != nil {
+		return nil, fmt.Errorf("running block %d: %w", block.Height, err)
+	}
+	return r.outcome, nil
+}
+
+// Commit stores what Execute gave.
+func (r *Replica) Commit() error {
+	at := r.outcome.Checkpoint
+	if err := r.DB.Commit(at.Height, wire.Encode(at), wire.Encode(r.block), r.outcome.Writes); err != nil {
+		return err
+	}
+	if err := r.promise(at.Height); err != nil {
+		return err
+	}
+	if err := r.advance(at, recordKeys(r.outcome.Writes)); err != nil {
+		return err
+	}
+	r.Committed(r.block, r.outcome.Verdicts)
+	return nil
+}
+
+// Advanced returns a channel that is closed when the latest state next changes.
+// Take it before reading, so as to miss nothing.
+func (r *Replica) Advanced() <-chan struct{} { return r.advanced.next() }
+
+// Read runs a function on the latest state.
+func (r *Replica) Read(read func(*ledger.View) error) error {
+	s, err := r.hold(r.latest)
+	if err != nil {
+		return err
+	}
+	defer s.snapshot.Release()
+	return read(ledger.NewView(s.at, merkle.New(s.snapshot)))
+}
+
+// Try returns the verdict that an entry would get if it came next.
+func (r *Replica) Try(entry []byte) error {
+	s, err := r.hold(r.latest)
+	if err != nil {
+		return err
+	}
+	defer s.snapshot.Release()
+	// An idle ledger's time stands still, so by that alone yesterday's quota would never reset.
+	at := &wire.Checkpoint{Consortium: s.at.Consortium, Height: s.at.Height, TimeMs: max(s.at.TimeMs, time.Now().UnixMilli())}
+	return ledger.Try(s.snapshot, at, entry)
+}
+
+// hold returns the state that pick chooses. The caller must release its snapshot.
+func (r *Replica) hold(pick func() *state) (*state, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s := pick()
+	if s == nil || !s.snapshot.Retain() {
+		return nil, ErrNotCurrent
+	}
+	return s, nil
+}
+
+// signal wakes all who wait for something to change.
+type signal struct {
+	mu sync.Mutex
+	ch chan struct{}
+}
+
+func (s *signal) next() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ch == nil {
+		s.ch = make(chan struct{})
+	}
+	return s.ch
+}
+
+func (s *signal) fire() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ch != nil {
+		close(s.ch)
+		s.ch = nil
+	}
+}

@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+)
+
+// watchers are those who wait for a record to change, by its key. A block therefore costs
+// what it writes, however many are waiting for other things.
+type watchers map[string]map[chan struct{}]struct{}
+
+// AwaitChange returns when one of these records may have changed in the certified state since
+// it was read at a height, or when ctx ends.
+func (r *Replica) AwaitChange(ctx context.Context, height uint64, keys []string) {
+	changed := make(chan struct{}, 1)
+	r.mu.Lock()
+	if r.certified == nil || r.certified.at.Height != height {
+		r.mu.Unlock()
+		return
+	}
+	r.watchers.add(keys, changed)
+	r.mu.Unlock()
+	select {
+	case <-changed:
+	case <-ctx.Done():
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.watchers.remove(keys, changed)
+}
+
+func (w watchers) add(keys []string, changed chan struct{}) {
+	for _, key := range keys {
+		if w[key] == nil {
+			w[key] = map[chan struct{}]struct{}{}
+		}
+		w[key][changed] = struct{}{}
+	}
+}
+
+func (w watchers) remove(keys []string, changed chan struct{}) {
+	for _, key := range keys {
+		if delete(w[key], changed); len(w[key]) == 0 {
+			delete(w, key)
+		}
+	}
+}
+
+func (w watchers) wake(key string) {
+	for changed := range w[key] {
+		wait.Nudge(changed)
+	}
+}
+
+// wakeWatchers is for when the certified state moves from one height to another. The caller holds the lock.
+func (r *Replica) wakeWatchers(from, to uint64) {
+	if r.recent[0].at.Height > from+1 { // some of the blocks between are forgotten
+		for key := range r.watchers {
+			r.watchers.wake(key)
+		}
+		return
+	}
+	for _, s := range r.recent {
+		if from < s.at.Height && s.at.Height <= to {
+			for _, key := range s.written {
+				r.watchers.wake(key)
+			}
+		}
+	}
+}
+
+// recordKeys returns the keys of the ledger's records among a store's writes.
+func recordKeys(writes []merkle.Write) (keys []string) {
+	for _, w := range writes {
+		if key, ok := bytes.CutPrefix(w.Key, []byte(merkle.ValuePrefix)); ok {
+			keys = append(keys, string(key))
+		}
+	}
+	return keys
+}

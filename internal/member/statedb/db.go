@@ -1,0 +1,166 @@
+// Package statedb is a member's database: the store of the ledger's state tree,
+// the archive of blocks, and the member's own notes, which include all that consensus keeps.
+//
+// Every write is atomic, and all go through one log. A restart finds the database as it
+// was after some write, no earlier than the last that was synced. [DB.Commit] and [DB.Jot]
+// are not synced, so any number of them can share the wait for one that is.
+//
+// Queries read from a [Snapshot], so that all their reads see one height.
+//
+// If the disk fails or fills up, the process says so and exits. Pebble cannot go
+// on after a failed write, and a restart recovers as it does from any crash.
+package statedb
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble"
+	"github.com/cockroachdb/pebble/vfs"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+)
+
+// The first byte of a key names its area.
+const (
+	blockArea = "b" // then the height, big-endian
+	headKey   = "h" // holds the height, big-endian, then the head
+	noteArea  = "n" // then the note's name
+	stateArea = "s" // then a key of the tree's store
+)
+
+// ErrClosed means that the database was closed, or the snapshot released.
+var ErrClosed = errors.New("the state database is closed")
+
+// DB is safe for concurrent use, but only one goroutine may commit. Its reading
+// methods see the latest commit.
+type DB struct {
+	view
+	pebble *pebble.DB
+	closed atomic.Bool
+	freed  chan struct{}
+}
+
+// Open opens the database in dir, making it if need be.
+func Open(dir string) (*DB, error) {
+	if err := create(dir); err != nil {
+		return nil, fmt.Errorf("making the state database in %s: %w", dir, err)
+	}
+	return OpenOn(vfs.Default, dir)
+}
+
+// OpenOn is [Open] on another file system, such as one that can lose power.
+func OpenOn(fs vfs.FS, dir string) (*DB, error) {
+	opts := options(fs)
+	defer opts.Cache.Unref()
+	p, err := pebble.Open(dir, opts)
+	if err != nil {
+		return nil, fmt.Errorf("opening the state database in %s: %w", dir, err)
+	}
+	freed := make(chan struct{})
+	free := func() error {
+		defer close(freed)
+		return p.Close()
+	}
+	return &DB{view: view{p, newReferences(free)}, pebble: p, freed: freed}, nil
+}
+
+// Commit applies the writes from [merkle.Tree.Update], replaces the head, and
+// archives block unless it is nil. The height may stay the same, as it does while
+// a state is restored piece by piece, but may not fall.
+func (db *DB) Commit(height uint64, head, block []byte, storeWrites []merkle.Write) error {
+	if last, _, err := db.Head(); err != nil {
+		return err
+	} else if height < last {
+		return fmt.Errorf("cannot commit height %d after height %d", height, last)
+	}
+	return db.write(pebble.NoSync, func(batch *pebble.Batch) error {
+		for _, w := range storeWrites {
+			if err := set(batch, stateKey(w.Key), w.Value); err != nil {
+				return err
+			}
+		}
+		if block != nil {
+			if err := set(batch, blockKey(height), block); err != nil {
+				return err
+			}
+		}
+		return set(batch, []byte(headKey), append(binary.BigEndian.AppendUint64(nil, height), head...))
+	})
+}
+
+// Archive stores blocks from before a restored state, the first of them at this height, and syncs.
+func (db *DB) Archive(first uint64, blocks [][]byte) error {
+	return db.write(pebble.Sync, func(batch *pebble.Batch) error {
+		for i, block := range blocks {
+			if err := set(batch, blockKey(first+uint64(i)), block); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// Notes are the member's own, by name, and no part of the ledger's state. A nil value deletes one.
+type Notes map[string][]byte
+
+// SetNotes stores notes, and syncs.
+func (db *DB) SetNotes(notes Notes) error { return db.write(pebble.Sync, notes.fill) }
+
+// Jot stores notes, and does not sync.
+func (db *DB) Jot(notes Notes) error { return db.write(pebble.NoSync, notes.fill) }
+
+// SetNote is [DB.SetNotes] for one.
+func (db *DB) SetNote(name string, value []byte) error { return db.SetNotes(Notes{name: value}) }
+
+func (notes Notes) fill(batch *pebble.Batch) error {
+	for name, value := range notes {
+		if err := set(batch, []byte(noteArea+name), value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Note returns a note, or nil if there is none.
+func (db *DB) Note(name string) ([]byte, error) { return db.get([]byte(noteArea + name)) }
+
+// Close gives the database up. Its files are synced and closed once the last
+// snapshot is released and the last call has returned.
+func (db *DB) Close() error {
+	if db.closed.Swap(true) {
+		return ErrClosed
+	}
+	return db.refs.release()
+}
+
+// Wait returns once the files of a closed database are closed, so that its folder can be opened again.
+func (db *DB) Wait() { <-db.freed }
+
+func (db *DB) write(opts *pebble.WriteOptions, fill func(*pebble.Batch) error) error {
+	if !db.refs.retain() {
+		return ErrClosed
+	}
+	defer db.refs.release()
+	batch := db.pebble.NewBatch()
+	defer batch.Close()
+	if err := fill(batch); err != nil {
+		return err
+	}
+	return batch.Commit(opts)
+}
+
+func set(batch *pebble.Batch, key, value []byte) error {
+	if value == nil {
+		return batch.Delete(key, nil)
+	}
+	return batch.Set(key, value, nil)
+}
+
+func stateKey(key []byte) []byte    { return append([]byte(stateArea), key...) }
+func blockKey(height uint64) []byte { return binary.BigEndian.AppendUint64([]byte(blockArea), height) }
+
+// copyOf never returns nil, which would mean "absent".
+func copyOf(value []byte) []byte { return append([]byte{}, value...) }

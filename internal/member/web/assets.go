@@ -1,0 +1,132 @@
+package web
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"embed"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"html/template"
+	"io/fs"
+	"net/http"
+	"path"
+	"slices"
+	"sync"
+)
+
+//go:embed static templates all:verifier
+var files embed.FS
+
+// These are built by "make checker", and are missing after a plain "go build".
+const (
+	moduleFile  = "verifier/checker.wasm.gz"
+	runtimeFile = "verifier/wasm_exec.js"
+)
+
+var errNoChecker = errors.New("this binary was built without the checker for browsers; build it with \"make build\"")
+
+// mustRead is for files that are in the repository.
+func mustRead(name string) []byte {
+	content, err := files.ReadFile(name)
+	if err != nil {
+		panic(err)
+	}
+	return content
+}
+
+// readChecker returns the verifier as compressed WebAssembly, and the script of the worker that runs it.
+func readChecker() (module, worker []byte, _ error) {
+	module, moduleErr := files.ReadFile(moduleFile)
+	runtime, runtimeErr := files.ReadFile(runtimeFile)
+	if moduleErr != nil || runtimeErr != nil {
+		return nil, nil, errNoChecker
+	}
+	return module, slices.Concat(runtime, mustRead("static/worker.js")), nil
+}
+
+// assets are what is served under /static, by name.
+var assets = sync.OnceValue(func() map[string]*response {
+	all := map[string]*response{
+		"style.css": text("text/css", mustRead("static/style.css")),
+		"icon.svg":  text("image/svg+xml", mustRead("static/icon.svg")),
+		"live.js":   text("text/javascript", mustRead("static/live.js")),
+		"check.js":  text("text/javascript", mustRead("static/check.js")),
+	}
+	if module, worker, err := readChecker(); err == nil {
+		all["checker.wasm.gz"] = binary("application/gzip", module)
+		all["worker.js"] = text("text/javascript", worker)
+		// A worker has a policy of its own. This one may run WebAssembly, and can reach nothing.
+		all["worker.js"].header.Set("Content-Security-Policy", "default-src 'none'; script-src 'wasm-unsafe-eval'")
+	}
+	for _, r := range all {
+		r.header.Set("Cache-Control", "public, max-age=31536000, immutable")
+	}
+	return all
+})
+
+// assetURL changes with the asset's content, so browsers can keep it for good. It is "" if there is none.
+func assetURL(name string) string {
+	if r := assets()[name]; r != nil {
+		return "/static/" + name + "?v=" + r.version
+	}
+	return ""
+}
+
+func asset(r *http.Request) (*response, error) {
+	if found := assets()[r.PathValue("name")]; found != nil {
+		return found, nil
+	}
+	return nil, notFound("There is no such file.")
+}
+
+// StandAlone returns the checker as one HTML file, which works offline and is barred from the network.
+func StandAlone() ([]byte, error) {
+	module, worker, err := readChecker()
+	if err != nil {
+		return nil, err
+	}
+	style, script, encode := mustRead("static/style.css"), mustRead("static/check.js"), base64.StdEncoding.EncodeToString
+	allow := func(content []byte) string { hash := sha256.Sum256(content); return "'sha256-" + encode(hash[:]) + "'" }
+	var out bytes.Buffer
+	// Whole elements are passed in, since the template would strip comments from what the hashes cover.
+	err = templates()["standalone"].ExecuteTemplate(&out, "standalone", map[string]any{
+		"Policy": fmt.Sprintf("default-src 'none'; style-src %s; script-src %s 'wasm-unsafe-eval'; worker-src blob:; base-uri 'none'; form-action 'none'", allow(style), allow(script)),
+		"Style":  template.HTML("<style>" + string(style) + "</style>"),
+		"Scripts": template.HTML(`<script type="text/plain" id="module">` + encode(module) + "</script>\n" +
+			`<script type="text/plain" id="worker">` + encode(worker) + "</script>\n" +
+			`<script type="module">` + string(script) + "</script>"),
+	})
+	return out.Bytes(), err
+}
+
+func standAloneFile() (*response, error) {
+	content, err := StandAlone()
+	if errors.Is(err, errNoChecker) {
+		return nil, notFound("This member was built without the checker for browsers. Try another member’s pages.")
+	} else if err != nil {
+		return nil, err
+	}
+	return text("text/html", content).savedAs("tallyboard-checker.html"), nil
+}
+
+func (s *Site) verifyPage() (*response, error) {
+	return s.render(nil, page{Template: "verify", Title: "Check a receipt", Section: "verify"})
+}
+
+func (s *Site) trustFile() (*response, error) {
+	content, err := s.trust.Encode()
+	return text("application/json", content).savedAs("trust.json"), err
+}
+
+// templates holds each page, with the layout and the parts that pages share.
+var templates = sync.OnceValue(func() map[string]*template.Template {
+	shared := template.Must(template.New("").Funcs(functions()).ParseFS(files, "templates/parts/*.html"))
+	names, _ := fs.Glob(files, "templates/*.html") // fails only for a bad pattern
+	all := map[string]*template.Template{}
+	for _, name := range names {
+		base := path.Base(name)
+		all[base[:len(base)-len(".html")]] = template.Must(template.Must(shared.Clone()).ParseFS(files, name))
+	}
+	return all
+})

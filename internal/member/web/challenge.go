@@ -1,0 +1,132 @@
+package web
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// summary is what every page of a challenge says about it.
+type summary struct {
+	*wire.ChallengeSpec
+	Phase         ledger.Phase
+	Opens, Closes string // or ""
+	Ranking       *metrics.Metric
+	Teams         uint32
+	HasFinal      bool
+	Tab           string
+
+	// Final means that the rest is about the challenge's final, which has its own test sets and its own board.
+	Final     bool
+	Hospitals []string
+	Records   uint64
+	Scores    uint64
+	panel     *wire.Panel
+}
+
+func summarise(v *ledger.View, name string, final bool) (*summary, error) {
+	const missing = "There is no challenge by that name. The first page lists them all."
+	if identity.CheckName(name) != nil {
+		return nil, notFound(missing)
+	}
+	admitted, err := v.Challenge(name)
+	if err != nil {
+		return nil, orNotFound(err, missing)
+	}
+	spec, panel := admitted.Spec, ledger.TestPanel(name)
+	c := &summary{
+		ChallengeSpec: spec, Phase: ledger.PhaseOf(admitted), Opens: whenSet(spec.OpensMs), Closes: whenSet(spec.ClosesMs),
+		Ranking: metrics.Find(spec.RankBy), Teams: admitted.Teams, HasFinal: ledger.HasFinal(spec), Final: final,
+	}
+	if final {
+		if panel = ledger.FinalPanel(name); !c.HasFinal {
+			return nil, notFound("This challenge has no final. Its leaderboard is its result.")
+		}
+	}
+	if c.panel, err = v.Panel(panel); err != nil {
+		return nil, err
+	}
+	for _, seat := range c.panel.Seats {
+		c.Hospitals, c.Records = append(c.Hospitals, seat.Hospital), c.Records+seat.Records
+	}
+	slices.Sort(c.Hospitals)
+	end, err := v.Board(ledger.BoardName(name, final))
+	c.Scores = end.GetRows()
+	return c, err
+}
+
+// onChallenge is for the addresses that name a challenge, or its final.
+func (s *Site) onChallenge(final bool, build func(*visit, *summary) (*response, error)) handler {
+	return s.current(func(v *visit) (*response, error) {
+		c, err := summarise(v.view, v.PathValue("name"), final)
+		if err != nil {
+			return nil, err
+		}
+		return build(v, c)
+	})
+}
+
+func whenSet(timeMs int64) string {
+	if timeMs == 0 {
+		return ""
+	}
+	return when(time.UnixMilli(timeMs))
+}
+
+// Board is the address of the board that the summary is about.
+func (c *summary) Board() string { return "/challenges/" + ledger.BoardName(c.Name, c.Final) }
+
+// Heading is the challenge's title, or its name if it has none.
+func (c *summary) Heading() string {
+	if c.Title == "" {
+		return capital(c.Name)
+	}
+	return c.Title
+}
+
+func (s *Site) challenges(v *visit) (*response, error) {
+	directory, err := v.view.Directory()
+	if err != nil {
+		return nil, err
+	}
+	var all []*summary
+	for _, name := range slices.Backward(directory.Challenges) {
+		c, err := summarise(v.view, name, false)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, c)
+	}
+	return s.render(v, page{Template: "challenges", Title: "Challenges", Section: "challenges", Live: true, Data: all})
+}
+
+// shownFeatures keeps an image's pixels from filling the page. The schema has them all.
+const shownFeatures = 100
+
+func (s *Site) about(v *visit, c *summary) (*response, error) {
+	c.Tab = "about"
+	data := struct {
+		*summary
+		Shown []string
+		Quota int
+	}{c, c.Features[:min(len(c.Features), shownFeatures)], ledger.DailyQuota}
+	return s.render(v, page{Template: "about", Title: c.Heading(), Section: "challenges", Live: true, Data: data})
+}
+
+func schema(_ *visit, c *summary) (*response, error) {
+	return text("application/json", challenge.TableSchema(c.ChallengeSpec)).savedAs("schema.json"), nil
+}
+
+func sample(v *visit, c *summary) (*response, error) {
+	file, err := ledger.JoinSample(c.ChallengeSpec, v.view.SamplePart)
+	if err != nil {
+		return nil, orNotFound(err, "The ledger has no sample data for this challenge. Ask its organiser.")
+	}
+	// The organiser chose these bytes, so a browser must never take them for a page.
+	return binary("application/octet-stream", file).savedAs(c.Sample.Name), nil
+}

@@ -1,0 +1,76 @@
+package chart
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+)
+
+// Curves are the charts of a histogram of risk.
+type Curves struct{ ROC, Calibration, Decision *Chart }
+
+// CurvesOf returns nil if there is no histogram, or if it lacks either class.
+func CurvesOf(histogram [][]uint64) *Curves {
+	curves := metrics.CurvesOf(histogram)
+	if curves == nil || len(curves.ROC) == 0 {
+		return nil
+	}
+	return &Curves{roc(curves.ROC), calibration(curves.Calibration), decision(curves.NetBenefit)}
+}
+
+func roc(curve []metrics.ROCPoint) *Chart {
+	c := newSquare("False alarms (1 − specificity)", "Sensitivity")
+	var points []point
+	for _, p := range curve {
+		points = append(points, point{p.FalsePositiveRate, p.TruePositiveRate})
+		if p.Threshold == 0.5 {
+			y := c.y(p.TruePositiveRate)
+			label := fmt.Sprintf("Above a risk of 50%%: sensitivity %.1f%%, specificity %.1f%%", 100*p.TruePositiveRate, 100-100*p.FalsePositiveRate)
+			c.Dots = append(c.Dots, Dot{c.x(p.FalsePositiveRate), y, y, y, label})
+		}
+	}
+	c.line("model", "Model", points...)
+	c.line("reference", "Chance", point{0, 0}, point{1, 1})
+	return c
+}
+
+func calibration(curve []metrics.CalibrationPoint) *Chart {
+	c := newSquare("Predicted risk", "Observed rate")
+	var points []point
+	for _, p := range curve {
+		points = append(points, point{p.Predicted, p.Observed})
+		label := fmt.Sprintf("Predicted %.1f%%, observed %.1f%%, in %d records", 100*p.Predicted, 100*p.Observed, p.Records)
+		c.Dots = append(c.Dots, Dot{c.x(p.Predicted), c.y(p.Observed), c.y(p.Interval[0]), c.y(p.Interval[1]), label})
+	}
+	c.line("model", "Model", points...)
+	c.line("reference", "Ideal", point{0, 0}, point{1, 1})
+	return c
+}
+
+// decision scales to the prevalence, which no net benefit exceeds.
+func decision(curve []metrics.BenefitPoint) *Chart {
+	prevalence := curve[0].TreatAll
+	step := stepFor(prevalence)
+	high := step * math.Ceil(prevalence/step)
+	c := newChart("Risk at which one would act", "Net benefit per 100 patients", -high/8, high, step)
+	var model, all []point
+	for _, p := range curve {
+		model, all = append(model, point{p.Threshold, p.Model}), append(all, point{p.Threshold, p.TreatAll})
+	}
+	c.line("model", "Model", model...)
+	c.line("reference", "Treat all", all...)
+	c.line("none", "Treat none", point{0, 0}, point{1, 0})
+	return c
+}
+
+// stepFor returns 1, 2 or 5 times a power of ten, of which at most six reach high.
+func stepFor(high float64) float64 {
+	power := math.Pow(10, math.Floor(math.Log10(high/6)))
+	for _, multiple := range []float64{1, 2, 5} {
+		if 6*multiple*power >= high {
+			return multiple * power
+		}
+	}
+	return 10 * power
+}

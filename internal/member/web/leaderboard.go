@@ -1,0 +1,151 @@
+package web
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/member/web/chart"
+	"github.com/tallyboard/tallyboard/internal/verify/board"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
+)
+
+// leaderboard is one page of one cohort's scores. Two cohorts never share a table.
+type leaderboard struct {
+	*summary
+	Cohort    *cohort
+	Others    []otherCohort
+	Columns   []metrics.Metric // besides the one that ranks
+	Rows      []row
+	Pager     pager
+	All       bool // every score, and not each team's best
+	Search    string
+	NotProved []string
+	Entrants  uint64 // how many scores a final is to have
+
+	request *http.Request
+}
+
+type otherCohort struct {
+	*cohort
+	Matches int
+}
+
+type row struct {
+	board.Ranked
+	Ranking estimate
+	Whisker *chart.Whisker
+	Others  []estimate
+}
+
+// estimate is a metric of one score.
+type estimate struct {
+	*metrics.Metric
+	Defined  bool
+	Value    float64
+	Interval *metrics.Interval
+}
+
+func estimateOf(m *metrics.Metrics, metric *metrics.Metric) estimate {
+	e := estimate{Metric: metric}
+	if value := m.Named(metric.Name); value != nil {
+		e.Defined, e.Value = true, *value
+	}
+	if interval, ok := m.Intervals[metric.Name]; ok {
+		e.Interval = &interval
+	}
+	return e
+}
+
+// whiskers draws estimates on one scale. One that has no interval gets nil.
+func whiskers(estimates []estimate) []*chart.Whisker {
+	spans := make([]*chart.Span, len(estimates))
+	for i, e := range estimates {
+		if e.Defined && e.Interval != nil {
+			spans[i] = &chart.Span{Low: e.Interval[0], Value: e.Value, High: e.Interval[1]}
+		}
+	}
+	return chart.Whiskers(spans)
+}
+
+// companions returns the metrics to show beside the one that ranks.
+func companions(c *summary) (list []metrics.Metric) {
+	names := []string{"accuracy", "balanced_accuracy", "macro_f1", "mcc"}
+	if len(c.Classes) == 2 {
+		names = []string{"sensitivity", "specificity", "auroc", "accuracy", "f1"}
+	}
+	for _, name := range names {
+		if m := metrics.Find(name); name != c.RankBy && m.Applies(len(c.Classes), int(c.Bins)) {
+			list = append(list, *m)
+		}
+	}
+	return list[:3]
+}
+
+// With is the page's address with one parameter changed.
+func (l *leaderboard) With(name, value string) string { return with(l.request, name, value) }
+
+// Param returns a parameter of the page's address.
+func (l *leaderboard) Param(name string) string { return l.request.URL.Query().Get(name) }
+
+func (s *Site) leaderboard(v *visit, c *summary) (*response, error) {
+	b, err := s.standingsOf(v.view, c, false)
+	if err != nil {
+		return nil, err
+	}
+	l := &leaderboard{summary: c, Columns: companions(c), NotProved: b.NotProved, request: v.Request}
+	l.All, l.Search = l.Param("show") == "all", strings.TrimSpace(l.Param("q"))
+	if c.Tab = "leaderboard"; c.Final {
+		final, err := v.view.Final(c.Name)
+		if err != nil {
+			return nil, err
+		}
+		c.Tab, l.Entrants = "final", uint64(len(final.Teams))
+	}
+	for _, group := range b.cohorts {
+		if asked := l.Param("cohort"); l.Cohort == nil && (asked == "" || asked == group.ID) {
+			l.Cohort = group
+		} else {
+			l.Others = append(l.Others, otherCohort{group, len(l.matching(group.Scores))})
+		}
+	}
+	if l.Cohort != nil {
+		l.fill()
+	} else if len(l.Others) > 0 {
+		return nil, notFound("No score of this challenge covers that set of hospitals.")
+	}
+	return s.render(v, page{Template: "leaderboard", Title: c.Heading(), Section: "challenges", Live: true, Data: l})
+}
+
+func (l *leaderboard) fill() {
+	scores := l.Cohort.best
+	if l.All {
+		scores = l.Cohort.Scores
+	}
+	scores, l.Pager = paginate(l.request, l.matching(scores))
+	var ranking []estimate
+	for _, s := range scores {
+		ranking = append(ranking, estimateOf(&s.Metrics, l.Ranking))
+	}
+	for i, whisker := range whiskers(ranking) {
+		r := row{Ranked: scores[i], Ranking: ranking[i], Whisker: whisker}
+		for j := range l.Columns {
+			r.Others = append(r.Others, estimateOf(&r.Metrics, &l.Columns[j]))
+		}
+		l.Rows = append(l.Rows, r)
+	}
+}
+
+// matching returns the scores that the search finds. They keep their ranks.
+func (l *leaderboard) matching(scores []board.Ranked) []board.Ranked {
+	if l.Search == "" {
+		return scores
+	}
+	words := strings.ToLower(l.Search)
+	return slices.DeleteFunc(slices.Clone(scores), func(s board.Ranked) bool { return !mentions(s.Score, words) })
+}
+
+func mentions(s *score.Score, words string) bool {
+	return strings.Contains(s.Team, words) || strings.Contains(strings.ToLower(s.Title), words)
+}

@@ -1,0 +1,131 @@
+package web
+
+import (
+	"context"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tallyboard/tallyboard/internal/host/fair"
+)
+
+// However many visitors come, they get this much of a member and no more. The rest is for scoring.
+const (
+	requestsPerSecond = 1000
+	coreShare         = 0.25
+	coreBurst         = 2 * time.Second
+	bytesPerSecond    = 4 << 20
+	bytesBurst        = 32 << 20
+	memoryBytes       = 64 << 20 // for the requests under way
+	// confirmGap keeps visitors from using up the rate at which peers take this member's notes.
+	confirmGap = 100 * time.Millisecond
+)
+
+const (
+	requestBytes = 48 << 10 // a goroutine, buffers and a page
+	// From one address, which may be a proxy.
+	visitorPerSecond = 200
+	visitorBurst     = 1000
+	// refusalDelay slows whoever asks again as soon as it is refused. Refusing at once cost more than all the rest.
+	refusalDelay = time.Second
+	// patience is how long a request waits for its turn.
+	patience = 10 * time.Second
+)
+
+type limits struct {
+	visitors *fair.Rates
+	requests *rate.Limiter
+	memory   *fair.Pool
+	turns    *fair.Turns
+	core     *rate.Limiter // in microseconds
+	bytes    *rate.Limiter
+}
+
+func newLimits() *limits {
+	return &limits{
+		visitors: fair.NewRates(visitorPerSecond, visitorBurst),
+		requests: rate.NewLimiter(requestsPerSecond, 2*visitorBurst),
+		memory:   fair.NewPool(memoryBytes),
+		turns:    fair.NewTurns(1),
+		core:     rate.NewLimiter(coreShare*1e6, int(coreBurst.Microseconds())),
+		bytes:    rate.NewLimiter(bytesPerSecond, bytesBurst),
+	}
+}
+
+// inTurn runs one visitor's work at a time, taking addresses in rotation, and rests in between to keep to
+// coreShare. Work is charged by the clock, so the busier the machine is, the less of it visitors get.
+func (l *limits) inTurn(ctx context.Context, visitor string, work func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	err := l.turns.Do(ctx, visitor, func() error {
+		if l.core.Wait(ctx) != nil {
+			return errBusy
+		}
+		began := time.Now()
+		defer func() { l.core.ReserveN(time.Now(), int(min(time.Since(began), coreBurst).Microseconds())) }()
+		return work()
+	})
+	if err != nil && ctx.Err() != nil {
+		return errBusy
+	}
+	return err
+}
+
+// write sends in small pieces, so that a page does not wait behind a download.
+func (l *limits) write(ctx context.Context, w io.Writer, body []byte) {
+	for piece := range slices.Chunk(body, 16<<10) {
+		if l.bytes.WaitN(ctx, len(piece)) != nil {
+			return
+		}
+		if _, err := w.Write(piece); err != nil {
+			return
+		}
+	}
+}
+
+// confirmer lets all visitors share one confirmation in each confirmGap. A request only joins one that
+// has not begun, so no page is older than anything that its visitor can have seen elsewhere.
+type confirmer struct {
+	confirm func(context.Context) error
+
+	mu    sync.Mutex
+	next  *confirmation
+	began time.Time // the last one
+}
+
+type confirmation struct {
+	done chan struct{}
+	err  error
+}
+
+func (c *confirmer) isCurrent(ctx context.Context) bool {
+	joined := c.join()
+	select {
+	case <-joined.done:
+		return joined.err == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (c *confirmer) join() *confirmation {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.next == nil {
+		c.next = &confirmation{done: make(chan struct{})}
+		time.AfterFunc(time.Until(c.began.Add(confirmGap)), c.run)
+	}
+	return c.next
+}
+
+func (c *confirmer) run() {
+	c.mu.Lock()
+	running := c.next
+	c.next, c.began = nil, time.Now()
+	c.mu.Unlock()
+	running.err = c.confirm(context.Background())
+	close(running.done)
+}

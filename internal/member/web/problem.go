@@ -1,0 +1,62 @@
+package web
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// problem is an error that a visitor can be told.
+type problem struct {
+	status          int
+	Heading, Advice string
+}
+
+func (p *problem) Error() string { return p.Heading }
+
+// Passing reports whether it is worth the visitor's while to wait.
+func (p *problem) Passing() bool {
+	return p.status == http.StatusServiceUnavailable || p.status == http.StatusTooManyRequests
+}
+
+var (
+	errBehind = &problem{http.StatusServiceUnavailable, "This member cannot confirm that it is up to date",
+		"It may be starting, or cut off from the others. Try another member’s pages, or wait here."}
+	errBusy = &problem{http.StatusTooManyRequests, "This member is busy",
+		"It keeps most of its capacity for scoring. Try another member’s pages, or wait here."}
+	errBroken = &problem{http.StatusInternalServerError, "This member could not make the page",
+		"The reason is in its log. Try another member’s pages, and tell this one’s operator."}
+)
+
+func notFound(advice string, args ...any) error {
+	return &problem{http.StatusNotFound, "Not found", fmt.Sprintf(advice, args...)}
+}
+
+// orNotFound puts words for a visitor in place of the ledger's, which are for the command line.
+func orNotFound(err error, advice string, args ...any) error {
+	if wire.ReasonOf(err) == wire.Reason_REASON_NOT_FOUND {
+		return notFound(advice, args...)
+	}
+	return err
+}
+
+func (s *Site) problemOf(r *http.Request, err error) *problem {
+	if p, ok := errors.AsType[*problem](err); ok {
+		return p
+	}
+	s.log.Error("making a web page", "path", r.URL.Path, "error", err)
+	return errBroken
+}
+
+func (s *Site) problemPage(p *problem) *response {
+	answer, err := s.render(nil, page{Template: "problem", Title: p.Heading, Live: p.Passing(), Data: p})
+	if err != nil {
+		panic(fmt.Sprintf("the page for %q cannot be drawn: %v", p.Heading, err))
+	}
+	if answer.status = p.status; p.Passing() {
+		answer.header.Set("Retry-After", "2")
+	}
+	return answer
+}

@@ -1,0 +1,180 @@
+package web
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/member/web/chart"
+	"github.com/tallyboard/tallyboard/internal/verify/receipt"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
+)
+
+// scorePage is all that can be said about one score.
+type scorePage struct {
+	*score.Score
+	Of        *summary
+	Headline  []estimate
+	Estimates []estimate
+	Words     *inWords
+	Heat      []heatRow
+	ByClass   []classRow
+	Divisions []division
+	Curves    *chart.Curves
+	CohortID  string
+	Covered   []string
+	Without   []string
+	NotProved []string
+	// Shown is the part of the score that the checker holds against the receipt, as JSON.
+	Shown string
+}
+
+func (s *Site) scorePage(v *visit, found *submission) (*response, error) {
+	c, err := summarise(v.view, found.Spec.Name, found.Score.Final)
+	if err != nil {
+		return nil, err
+	}
+	sc := found.Score
+	p := &scorePage{
+		Score: sc, Of: c, Headline: []estimate{found.Ranking}, Words: wordsFor(sc), Heat: heatMap(sc), ByClass: byClass(sc),
+		Curves: chart.CurvesOf(sc.Histogram), CohortID: cohortID(sc.Hospitals), Without: without(c.Hospitals, sc.Hospitals),
+		Covered: slices.Sorted(slices.Values(sc.Hospitals)), NotProved: receipt.NotProved,
+	}
+	for _, m := range companions(c) {
+		p.Headline = append(p.Headline, estimateOf(&sc.Metrics, &m))
+	}
+	for _, m := range metrics.All {
+		if m.Applies(len(c.Classes), int(c.Bins)) {
+			p.Estimates = append(p.Estimates, estimateOf(&sc.Metrics, &m))
+		}
+	}
+	p.Divisions = divisions(sc, p.Headline)
+	if p.Shown, err = shown(sc); err != nil {
+		return nil, err
+	}
+	title := fmt.Sprintf("Score %d by %s", sc.Tally, sc.Team)
+	return s.render(v, page{Template: "score", Title: title, Section: "challenges", Data: p})
+}
+
+// shown leaves out the metrics, which follow from the counts, and the coverage, which a latecomer changes.
+func shown(s *score.Score) (string, error) {
+	var subgroups []any
+	for _, g := range s.Subgroups {
+		subgroups = append(subgroups, map[string]any{"column": g.Column, "value": g.Value, "matrix": g.Matrix, "histogram": g.Histogram})
+	}
+	encoded, err := json.Marshal(map[string]any{
+		"tally": s.Tally, "submission": s.Submission, "challenge": s.Challenge, "team": s.Team, "model_sha256": s.Model,
+		"hospitals": s.Hospitals, "records": s.Records, "inference_proved": s.InferenceProved,
+		"classes": s.Classes, "matrix": s.Matrix, "histogram": s.Histogram, "subgroups": subgroups, "final": s.Final,
+	})
+	return string(encoded), err
+}
+
+// inWords is a two-class matrix as natural frequencies, which are misread less often than rates.
+type inWords struct {
+	Positive                            string
+	Of, With, Found, Missed, FalseAlarm uint64
+}
+
+func (w *inWords) Others() uint64 { return w.Of - w.With }
+
+// wordsFor scales to a round number of patients that has at least 20 with the condition, if there are that many.
+func wordsFor(s *score.Score) *inWords {
+	if len(s.Classes) != 2 || s.Records == 0 {
+		return nil
+	}
+	positives, of := s.Matrix[1][0]+s.Matrix[1][1], uint64(1000)
+	for of < s.Records && positives*of < 20*s.Records {
+		of *= 10
+	}
+	of = min(of, s.Records)
+	scale := func(n uint64) uint64 { return uint64(math.Round(float64(n) * float64(of) / float64(s.Records))) }
+	w := &inWords{Positive: s.Classes[1], Of: of, With: scale(positives), Found: scale(s.Matrix[1][1])}
+	w.Missed, w.FalseAlarm = w.With-w.Found, min(scale(s.Matrix[0][1]), w.Others())
+	return w
+}
+
+type heatRow struct {
+	Class string
+	Cells []heatCell
+}
+
+type heatCell struct {
+	Count   uint64
+	Percent float64 // of its row
+	Shade   int     // 0 to 10
+	Right   bool
+}
+
+// heatMap shades each cell by its share of its true class, so that a rare class reads as well as a common one.
+func heatMap(s *score.Score) (rows []heatRow) {
+	for i, counts := range s.Matrix {
+		row := heatRow{Class: s.Classes[i]}
+		for j, n := range counts {
+			share := float64(n) / float64(max(sum(counts), 1))
+			row.Cells = append(row.Cells, heatCell{n, 100 * share, int(math.Round(10 * share)), i == j})
+		}
+		rows = append(rows, row)
+	}
+	return rows
+}
+
+// division is the subgroups of one column.
+type division struct {
+	Column string
+	Rows   []subgroupRow
+}
+
+type subgroupRow struct {
+	Value     string
+	Records   uint64
+	Estimates []estimate
+	Whisker   *chart.Whisker // of the first
+}
+
+// divisions gives each subgroup the metrics of the headline, with all their whiskers on one scale.
+func divisions(s *score.Score, headline []estimate) (all []division) {
+	var ranking []estimate
+	for _, g := range s.Subgroups {
+		ranking = append(ranking, estimateOf(&g.Metrics, headline[0].Metric))
+	}
+	for i, whisker := range whiskers(ranking) {
+		g := s.Subgroups[i]
+		row := subgroupRow{Value: g.Value, Records: g.Records, Whisker: whisker}
+		for _, e := range headline {
+			row.Estimates = append(row.Estimates, estimateOf(&g.Metrics, e.Metric))
+		}
+		if i == 0 || g.Column != s.Subgroups[i-1].Column {
+			all = append(all, division{Column: g.Column})
+		}
+		last := &all[len(all)-1]
+		last.Rows = append(last.Rows, row)
+	}
+	return all
+}
+
+type classRow struct {
+	Name    string
+	Records uint64
+	Figures []*float64
+}
+
+// byClass is for more than two classes. For two, the metrics say it all.
+func byClass(s *score.Score) (rows []classRow) {
+	if len(s.Classes) == 2 {
+		return nil
+	}
+	for i, c := range s.Metrics.Classes {
+		rows = append(rows, classRow{s.Classes[i], sum(s.Matrix[i]), []*float64{c.Sensitivity, c.Specificity, c.PPV, c.F1}})
+	}
+	return rows
+}
+
+func sum(counts []uint64) (total uint64) {
+	for _, n := range counts {
+		total += n
+	}
+	return total
+}

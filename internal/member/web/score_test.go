@@ -1,0 +1,25 @@
+package web
+
+import (
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/verify/score"
+)
+
+func TestNaturalFrequencies(t *testing.T) {
+	for name, c := range map[string]struct {
+		matrix [][]uint64
+		want   inWords
+	}{
+		"common":       {[][]uint64{{7000, 1000}, {500, 1500}}, inWords{Of: 1000, With: 200, Found: 150, Missed: 50, FalseAlarm: 100}},
+		"rare":         {[][]uint64{{989_700, 10_000}, {100, 200}}, inWords{Of: 100_000, With: 30, Found: 20, Missed: 10, FalseAlarm: 1000}},
+		"few records":  {[][]uint64{{40, 10}, {3, 7}}, inWords{Of: 60, With: 10, Found: 7, Missed: 3, FalseAlarm: 10}},
+		"no positives": {[][]uint64{{4000, 1000}, {0, 0}}, inWords{Of: 5000, FalseAlarm: 1000}},
+		"both rounded": {[][]uint64{{0, 1001}, {0, 999}}, inWords{Of: 1000, With: 500, Found: 500, FalseAlarm: 500}},
+	} {
+		s := &score.Score{Classes: []string{"", ""}, Records: sum(c.matrix[0]) + sum(c.matrix[1]), Result: score.Result{Matrix: c.matrix}}
+		if got := wordsFor(s); *got != c.want {
+			t.Errorf("%s: %+v", name, *got)
+		}
+	}
+}

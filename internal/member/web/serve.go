@@ -1,0 +1,160 @@
+package web
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/tallyboard/tallyboard/internal/host/fair"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+)
+
+// A handler answers a request. Its error is shown as a page.
+type handler func(*http.Request) (*response, error)
+
+// handle serves an address, within the site's limits.
+func (s *Site) handle(pattern string, handle handler) {
+	s.mux.HandleFunc("GET "+pattern, func(w http.ResponseWriter, r *http.Request) {
+		if err := s.send(w, r, handle); err != nil {
+			wait.For(r.Context(), refusalDelay)
+			w.Write(s.busy().bodyFor(w, r))
+		}
+	})
+}
+
+// send fails, with nothing written, only if there is no room for the request.
+func (s *Site) send(w http.ResponseWriter, r *http.Request, handle handler) error {
+	if s.limits.visitors.Take(visitor(r), 1) > 0 {
+		return errBusy
+	}
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	hold := func(size int) *fair.Claim {
+		return s.limits.memory.Claim(visitor(r), min(size, memoryBytes/2), func() {
+			cancel()
+			_ = http.NewResponseController(w).SetWriteDeadline(time.Unix(1, 0)) // a write does not look at its context
+		})
+	}
+	asking := hold(requestBytes)
+	if asking == nil {
+		return errBusy
+	}
+	defer asking.Release()
+	if s.limits.requests.Wait(ctx) != nil {
+		return errBusy
+	}
+	answer, err := s.answer(r.WithContext(ctx), handle)
+	if err != nil {
+		return err
+	}
+	answering := hold(len(answer.body))
+	if answering == nil {
+		return errBusy
+	}
+	defer answering.Release()
+	s.limits.write(ctx, w, answer.bodyFor(w, r))
+	return nil
+}
+
+// answer returns the handler's response or the page for its error, in a form that the visitor can read.
+func (s *Site) answer(r *http.Request, handle handler) (*response, error) {
+	answer, failure := handle(r)
+	switch {
+	case errors.Is(failure, errBusy):
+		return nil, errBusy
+	case failure == nil && answer.suits(r):
+		return answer, nil
+	}
+	err := s.limits.inTurn(r.Context(), visitor(r), func() error {
+		if failure != nil {
+			answer = s.problemPage(s.problemOf(r, failure))
+		}
+		if !answer.suits(r) {
+			answer = answer.unpacked()
+		}
+		return nil
+	})
+	return answer, err
+}
+
+func visitor(r *http.Request) string { return link.Origin(r.RemoteAddr) }
+
+// fixed is for a response that does not depend on the ledger.
+func fixed(build func() (*response, error)) handler {
+	once := sync.OnceValues(build)
+	return func(*http.Request) (*response, error) { return once() }
+}
+
+// visit is a request, with the state to answer it from.
+type visit struct {
+	*http.Request
+	view *ledger.View
+	// behind means that the member could not confirm that the state is current.
+	behind bool
+}
+
+// current is for a response that only a member which is up to date may give (rule 10).
+func (s *Site) current(build func(*visit) (*response, error)) handler {
+	return s.evenIfBehind(func(v *visit) (*response, error) {
+		if v.behind {
+			return nil, errBehind
+		}
+		return build(v)
+	})
+}
+
+// evenIfBehind leaves it to build to decide what a member that is behind can still say.
+func (s *Site) evenIfBehind(build func(*visit) (*response, error)) handler {
+	return func(r *http.Request) (answer *response, err error) {
+		behind := !s.confirmer.isCurrent(r.Context())
+		// Drawing the page may have to wait, and someone else may have drawn it meanwhile. So look twice.
+		look := func(mayBuild bool) error {
+			read := false
+			err := s.member.Read(func(view *ledger.View) (err error) {
+				read = true
+				key := cacheKey{r.URL.RequestURI(), view.At().Height, time.Now().Unix(), behind}
+				if answer, _ = s.cache.Get(key); answer != nil || !mayBuild {
+					return nil
+				}
+				if answer, err = build(&visit{r, view, behind}); err == nil && len(answer.body) <= maxCachedBytes {
+					s.cache.Add(key, answer)
+				}
+				return err
+			})
+			if !read {
+				return errBehind
+			}
+			return err
+		}
+		if err = look(false); err == nil && answer == nil {
+			err = s.limits.inTurn(r.Context(), visitor(r), func() error { return look(true) })
+		}
+		return answer, err
+	}
+}
+
+const (
+	cachedPages    = 128
+	maxCachedBytes = 64 << 10
+)
+
+// cacheKey has all that a page depends on. The second is for dates that pass, and members that fall silent.
+type cacheKey struct {
+	address string
+	height  uint64
+	second  int64
+	behind  bool
+}
+
+type cache = lru.Cache[cacheKey, *response]
+
+func newCache() *cache {
+	c, _ := lru.New[cacheKey, *response](cachedPages) // fails only for no room
+	return c
+}

@@ -1,0 +1,111 @@
+package web
+
+import (
+	"encoding/hex"
+	"slices"
+	"strings"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/board"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
+)
+
+// standings is a board, ranked once for all visitors.
+type standings struct {
+	*board.Board
+	seats   int
+	cohorts []*cohort
+	files   map[format]*response // those exported so far
+}
+
+// standingsKey names a board. Pages show no subgroups, and leave working those out to whoever exports.
+type standingsKey struct {
+	board     string
+	subgroups bool
+}
+
+// cohort is a group of a board.
+type cohort struct {
+	board.Group
+	ID      string   // lasts as other cohorts come, so that a link does
+	Without []string // the enrolled hospitals that it leaves out
+	best    []board.Ranked
+}
+
+// standingsOf reads only the rows that are new since the last call.
+func (s *Site) standingsOf(v *ledger.View, c *summary, subgroups bool) (_ *standings, err error) {
+	var scores []*score.Score
+	key := standingsKey{ledger.BoardName(c.Name, c.Final), subgroups && len(c.Groupings) > 0}
+	// A latecomer changes the coverage of every score.
+	if known := s.boards[key]; known != nil && known.seats == len(c.panel.Seats) {
+		if scores = known.Scores; uint64(len(scores)) == c.Scores {
+			return known, nil
+		}
+	}
+	if scores, err = appendScores(scores, v, c, key); err != nil {
+		return nil, err
+	}
+	b := &standings{Board: board.New(c.ChallengeSpec, scores), seats: len(c.panel.Seats), files: map[format]*response{}}
+	b.Final, b.Height = c.Final, v.At().Height
+	for _, group := range b.Groups {
+		b.cohorts = append(b.cohorts, cohortOf(group, c.Hospitals))
+	}
+	s.boards[key] = b
+	return b, nil
+}
+
+func appendScores(scores []*score.Score, v *ledger.View, c *summary, key standingsKey) ([]*score.Score, error) {
+	scoreOf := score.Overall
+	if key.subgroups {
+		scoreOf = score.Of
+	}
+	for n := uint64(len(scores)); n < c.Scores; n++ {
+		encoded, err := v.EncodedRow(key.board, n)
+		if err != nil {
+			return nil, err
+		}
+		row, err := wire.Decode[wire.Row](encoded)
+		if err != nil {
+			return nil, err
+		}
+		next, err := scoreOf(c.ChallengeSpec, c.panel, row)
+		if err != nil {
+			return nil, err
+		}
+		// Most scores have the same hospitals as the one before, so they can share the list.
+		if n > 0 && slices.Equal(next.Hospitals, scores[n-1].Hospitals) {
+			next.Hospitals = scores[n-1].Hospitals
+		}
+		scores = append(scores, next)
+	}
+	return scores, nil
+}
+
+func cohortOf(group board.Group, enrolled []string) *cohort {
+	return &cohort{Group: group, ID: cohortID(group.Hospitals), Without: without(enrolled, group.Hospitals), best: bestOfEachTeam(group.Scores)}
+}
+
+func cohortID(hospitals []string) string {
+	return hex.EncodeToString(wire.Hash([]byte(strings.Join(hospitals, " ")))[:6])
+}
+
+func without(all, some []string) []string {
+	return slices.DeleteFunc(slices.Clone(all), func(name string) bool { return slices.Contains(some, name) })
+}
+
+// bestOfEachTeam ranks teams, so that one which sends many models takes one place.
+func bestOfEachTeam(scores []board.Ranked) (best []board.Ranked) {
+	seen, amongAll, place := map[string]bool{}, 0, 0
+	for _, s := range scores {
+		if seen[s.Team] {
+			continue
+		}
+		if seen[s.Team] = true; s.Rank != amongAll {
+			amongAll, place = s.Rank, len(best)+1
+		}
+		s.Rank = place
+		best = append(best, s)
+	}
+	return best
+}

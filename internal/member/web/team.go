@@ -1,0 +1,151 @@
+package web
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// index lists the teams and the jobs, which the ledger's state finds only by name.
+type index struct {
+	tallies uint64 // how many have been read
+	teams   map[string]activity
+	jobs    [][]byte // oldest first
+}
+
+type activity struct {
+	Team              string
+	Submissions, Jobs int
+	Latest            time.Time
+}
+
+// update reads the tallies that are new since the last call.
+func (x *index) update(v *ledger.View) error {
+	agenda, err := v.Agenda()
+	if err != nil {
+		return err
+	}
+	for ; x.tallies < agenda.Tallies; x.tallies++ {
+		t, err := v.Fresh().Tally(x.tallies + 1)
+		if err != nil {
+			return err
+		}
+		team := x.teams[t.Team]
+		switch {
+		case t.Entered != 0: // the ledger made it, at a close
+			continue
+		case t.Job == nil:
+			team.Submissions++
+		case t.Round == 0:
+			team.Jobs, x.jobs = team.Jobs+1, append(x.jobs, t.Job)
+		}
+		team.Team, team.Latest = t.Team, time.UnixMilli(t.Saved.TimeMs)
+		x.teams[t.Team] = team
+	}
+	return nil
+}
+
+func (s *Site) teams(v *visit) (*response, error) {
+	if err := s.index.update(v.view); err != nil {
+		return nil, err
+	}
+	var data struct {
+		Search string
+		Teams  []activity
+		Pager  pager
+	}
+	data.Search = strings.TrimSpace(v.URL.Query().Get("q"))
+	words := strings.ToLower(data.Search)
+	for _, name := range slices.Sorted(maps.Keys(s.index.teams)) {
+		if strings.Contains(name, words) {
+			data.Teams = append(data.Teams, s.index.teams[name])
+		}
+	}
+	// A team that has sent nothing yet is found by its whole name.
+	if _, active := s.index.teams[words]; !active {
+		if _, err := teamNamed(v.view, words); err == nil {
+			data.Teams = slices.Insert(data.Teams, 0, activity{Team: words})
+		}
+	}
+	data.Teams, data.Pager = paginate(v.Request, data.Teams)
+	return s.render(v, page{Template: "teams", Title: "Teams", Section: "teams", Live: true, Data: data})
+}
+
+func teamNamed(v *ledger.View, name string) (*wire.Team, error) {
+	const missing = "No team has that name. A challenge’s organiser invites teams."
+	if identity.CheckName(name) != nil {
+		return nil, notFound(missing)
+	}
+	team, err := v.TeamNamed(name)
+	return team, orNotFound(err, missing)
+}
+
+type teamPage struct {
+	*wire.Team
+	Quota, QuotaLeft int
+	QuotaResets      time.Time
+	Submissions      []*submission
+	Finals           []entry
+	Newest, Older    string // addresses, or ""
+}
+
+// entry is a team's place in a final.
+type entry struct {
+	*wire.Entrant
+	Entered  uint64
+	Finalist *submission // from the close
+}
+
+func entriesOf(v *ledger.View, team *wire.Team) (entries []entry, _ error) {
+	for _, entrant := range team.Entrants {
+		final, err := v.Final(entrant.Challenge)
+		if err != nil {
+			return nil, err
+		}
+		e := entry{Entrant: entrant, Entered: ledger.Entered(entrant)}
+		if i := slices.Index(final.Teams, team.Card.Name); i >= 0 && i < len(final.Tallies) {
+			if e.Finalist, err = submissionOf(v, final.Tallies[i]); err != nil {
+				return nil, err
+			}
+		}
+		entries = append(entries, e)
+	}
+	return entries, nil
+}
+
+func (s *Site) team(v *visit) (*response, error) {
+	team, err := teamNamed(v.view, v.PathValue("name"))
+	if err != nil {
+		return nil, err
+	}
+	// A quiet ledger makes no blocks, so its time can be days old.
+	today := ledger.Day(max(v.view.At().TimeMs, time.Now().UnixMilli()))
+	p := &teamPage{Team: team, Quota: ledger.DailyQuota, QuotaLeft: ledger.QuotaLeft(team, today), QuotaResets: ledger.DayEnd(today)}
+	if p.Finals, err = entriesOf(v.view, team); err != nil {
+		return nil, err
+	}
+	number := team.Latest
+	if from, err := strconv.ParseUint(v.URL.Query().Get("from"), 10, 64); err == nil {
+		number, p.Newest = from, with(v.Request, "from", "")
+	}
+	for number != 0 && len(p.Submissions) < pageSize {
+		found, err := submissionOf(v.view, number)
+		if err != nil {
+			return nil, err
+		}
+		if found.Tally.Team != team.Card.Name {
+			return nil, notFound("That submission is another team’s.")
+		}
+		p.Submissions, number = append(p.Submissions, found), found.Tally.Previous
+	}
+	if number != 0 {
+		p.Older = with(v.Request, "from", strconv.FormatUint(number, 10))
+	}
+	return s.render(v, page{Template: "team", Title: team.Card.Name, Section: "teams", Live: true, Data: p})
+}

@@ -1,0 +1,28 @@
+package identity
+
+import (
+	"path/filepath"
+
+	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// KeyPath returns where WriteWithCard puts the key of the party with this name.
+func KeyPath(folder, name string) string { return filepath.Join(folder, name+".key") }
+
+// CardPath returns where WriteWithCard puts its card.
+func CardPath(folder, name string) string { return filepath.Join(folder, name+".card") }
+
+// WriteWithCard saves a new key and its card in a folder, which it makes if need be.
+func (k *Key) WriteWithCard(folder string, card *wire.Card) error {
+	if err := CheckName(card.Name); err != nil {
+		return err
+	}
+	if err := durable.MkdirAll(folder, 0o700); err != nil {
+		return err
+	}
+	if err := k.Write(KeyPath(folder, card.Name)); err != nil {
+		return err
+	}
+	return WriteCard(CardPath(folder, card.Name), card)
+}

@@ -1,0 +1,53 @@
+package identity
+
+import (
+	"crypto/ed25519"
+	"math/rand/v2"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// Sign returns m with a signature that holds only in this consortium and for this type of message.
+func (k *Key) Sign(consortium []byte, m proto.Message) *wire.Signed {
+	payload := wire.Encode(m)
+	return &wire.Signed{
+		Author:    k.Public(),
+		Payload:   payload,
+		Signature: ed25519.Sign(k.signing, signedDigest(consortium, m, payload)),
+	}
+}
+
+// SignEntry gives entry a fresh nonce and signs it.
+func (k *Key) SignEntry(consortium []byte, entry *wire.Entry) *wire.Signed {
+	entry.Nonce = rand.Uint64()
+	return k.Sign(consortium, entry)
+}
+
+// Open checks the signature on s and returns its payload.
+// The caller must still decide whether s.Author may say such a thing.
+func Open[T any, P wire.Pointer[T]](consortium []byte, s *wire.Signed) (P, error) {
+	digest := signedDigest(consortium, P(nil), s.GetPayload())
+	if len(s.GetAuthor()) != ed25519.PublicKeySize || !ed25519.Verify(s.GetAuthor(), digest, s.GetSignature()) {
+		return nil, wire.Refuse(wire.Reason_REASON_BAD_SIGNATURE,
+			"the signature on this %s is wrong; check that the trust file is this consortium's", typeName(P(nil)))
+	}
+	return wire.Decode[T, P](s.GetPayload())
+}
+
+// Parse is Open for a Signed that is still encoded. It also returns the author.
+func Parse[T any, P wire.Pointer[T]](consortium, data []byte) (payload P, author []byte, err error) {
+	s, err := wire.Decode[wire.Signed](data)
+	if err != nil {
+		return nil, nil, err
+	}
+	payload, err = Open[T, P](consortium, s)
+	return payload, s.Author, err
+}
+
+func signedDigest(consortium []byte, m proto.Message, payload []byte) []byte {
+	return wire.Digest("signed", consortium, []byte(typeName(m)), wire.Hash(payload))
+}
+
+func typeName(m proto.Message) string { return string(m.ProtoReflect().Descriptor().Name()) }

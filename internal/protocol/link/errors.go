@@ -1,0 +1,80 @@
+package link
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// Busy returns the error with which a member sheds load.
+func Busy(what string, wait time.Duration) error {
+	seconds := int(math.Ceil(wait.Seconds()))
+	err := connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("%s; try again in %d s", what, seconds))
+	err.Meta().Set("Retry-After", strconv.Itoa(seconds))
+	return err
+}
+
+// RetryAfter returns how long a busy member asked the caller to wait, or 0.
+func RetryAfter(err error) time.Duration {
+	failure, ok := errors.AsType[*connect.Error](err)
+	if !ok {
+		return 0
+	}
+	seconds, _ := strconv.Atoi(failure.Meta().Get("Retry-After"))
+	// The member may be lying, so it cannot send the caller away for long.
+	return time.Duration(min(max(seconds, 0), 30)) * time.Second
+}
+
+// Send readies a handler's error for the link, so that a wire.Refusal arrives as one.
+func Send(err error) error {
+	refusal, ok := errors.AsType[*wire.Refusal](err)
+	if !ok {
+		return err
+	}
+	failure := connect.NewError(codeOf(refusal.Reason), err)
+	if detail, detailErr := connect.NewErrorDetail(&wire.Refusal{Reason: refusal.Reason, Message: err.Error(), Day: refusal.Day}); detailErr == nil {
+		failure.AddDetail(detail)
+	}
+	return failure
+}
+
+// Refusal returns the refusal in a call's error, or nil if the call failed for another reason.
+// It is one member's word: believe it only when f+1 of them say the same.
+func Refusal(err error) *wire.Refusal {
+	failure, ok := errors.AsType[*connect.Error](err)
+	if !ok {
+		return nil
+	}
+	for _, detail := range failure.Details() {
+		// Not detail.Value, which would parse whatever type the sender names.
+		refusal := new(wire.Refusal)
+		if detail.Type() == string(proto.MessageName(refusal)) && wire.Unmarshal(detail.Bytes(), refusal) == nil {
+			return refusal
+		}
+	}
+	return nil
+}
+
+func codeOf(reason wire.Reason) connect.Code {
+	switch reason {
+	case wire.Reason_REASON_BAD_SIGNATURE:
+		return connect.CodeUnauthenticated
+	case wire.Reason_REASON_NOT_ALLOWED:
+		return connect.CodePermissionDenied
+	case wire.Reason_REASON_NOT_FOUND:
+		return connect.CodeNotFound
+	case wire.Reason_REASON_REPLAYED, wire.Reason_REASON_CONFLICT:
+		return connect.CodeAlreadyExists
+	case wire.Reason_REASON_NOT_OPEN, wire.Reason_REASON_QUOTA, wire.Reason_REASON_WRONG_DAY:
+		return connect.CodeFailedPrecondition
+	default:
+		return connect.CodeInvalidArgument
+	}
+}

@@ -1,0 +1,199 @@
+// Package link makes the encrypted connections between parties.
+//
+// A link is HTTP/2 over TLS 1.3, and each end is known by its identity key. There is no
+// certificate authority: a client pins the key that the trust file gives for a member, and a
+// member looks the caller's key up on the ledger.
+package link
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const (
+	dialTimeout = 5 * time.Second
+	// A peer that was cut off or lost power closes nothing. Pings find that out well within
+	// the silence that makes a hospital absent.
+	pingAfter   = 2 * time.Second
+	pingTimeout = 3 * time.Second
+	// seldom is pingAfter for links of which there are thousands: see DialPlace.
+	seldom = 30 * time.Second
+	// Large enough for a model or a receipt to cross a continent in one round trip.
+	receiveWindow = 2 << 20
+	// Calls share one connection, but while there is none each would dial its own, and a member
+	// that had gone silent would cost its callers thousands of sockets.
+	maxDials = 4
+	// visitorsIdle is how long a caller without a key keeps a link that it is not using.
+	visitorsIdle = 45 * time.Second
+)
+
+// Routes says how to reach members, where that differs from their cards.
+type Routes struct {
+	// Proxy is the URL of an HTTP or SOCKS5 proxy, for sites that allow no direct connections.
+	// The link stays encrypted from end to end.
+	Proxy string `toml:"proxy,omitempty"`
+	// API replaces members' API addresses, by name.
+	API map[string]string `toml:"api,omitempty"`
+	// Ledger replaces members' ledger addresses, by name. Only members use it.
+	Ledger map[string]string `toml:"ledger,omitempty"`
+}
+
+// Link is a lasting way to one member. It dials on first use, and again when it has to.
+type Link struct {
+	*http.Client
+	URL string
+}
+
+// Dial returns a link to member. A caller with no key of its own passes nil for self.
+func Dial(self *identity.Key, member *wire.Card, routes Routes) (*Link, error) {
+	return dialPinging(self, member, routes, pingAfter)
+}
+
+// dialPinging is Dial for a link that is pinged once it has been quiet for so long.
+func dialPinging(self *identity.Key, member *wire.Card, routes Routes, quiet time.Duration) (*Link, error) {
+	config := &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		// The check below, against a pinned key, takes the place of the usual one.
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if key := peerKey(&state); key == nil || !bytes.Equal(key, member.Key) {
+				return fmt.Errorf("the server is not %s; check its address in the trust file", member.Name)
+			}
+			return nil
+		},
+	}
+	if self != nil {
+		config.Certificates = []tls.Certificate{certificate(self)}
+	}
+	transport := &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: dialTimeout, Control: limitRetransmission}).DialContext,
+		TLSClientConfig:     config,
+		TLSHandshakeTimeout: dialTimeout,
+		DisableCompression:  true,
+		MaxConnsPerHost:     maxDials,
+		Protocols:           onlyHTTP2(),
+		HTTP2: &http.HTTP2Config{
+			SendPingTimeout:           quiet,
+			PingTimeout:               pingTimeout,
+			WriteByteTimeout:          pingAfter + pingTimeout,
+			MaxReceiveBufferPerStream: receiveWindow,
+		},
+	}
+	if self == nil {
+		// An open link is pinged, and a crowd of waiting teams would keep one to every member.
+		transport.IdleConnTimeout = visitorsIdle
+	}
+	if routes.Proxy != "" {
+		proxy, err := ParseProxy(routes.Proxy)
+		if err != nil {
+			return nil, err
+		}
+		transport.Proxy = http.ProxyURL(proxy)
+	}
+	address := member.ApiAddress
+	if moved, ok := routes.API[member.Name]; ok {
+		address = moved
+	}
+	// A lying member could otherwise send the caller, in the clear, to any address inside its own site.
+	noRedirects := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	return &Link{Client: &http.Client{Transport: transport, CheckRedirect: noRedirects}, URL: "https://" + address}, nil
+}
+
+// limitRetransmission makes a connection fail when what it sends goes unacknowledged for as long as a ping may.
+// TCP would try ever more rarely for a quarter of an hour, and miss the end of a cut.
+func limitRetransmission(_, _ string, conn syscall.RawConn) error {
+	return conn.Control(func(fd uintptr) {
+		// If this is refused, pings still find a dead link.
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int((pingAfter + pingTimeout).Milliseconds()))
+	})
+}
+
+// ParseProxy checks a value of [Routes.Proxy].
+func ParseProxy(text string) (*url.URL, error) {
+	proxy, err := url.Parse(text)
+	if err != nil || proxy.Host == "" {
+		return nil, fmt.Errorf("the proxy %q is not a URL such as http://proxy.example:3128", text)
+	}
+	return proxy, nil
+}
+
+// NewServer returns a server for handler, to be started with ServeTLS(listener, "", "").
+func NewServer(self *identity.Key, handler http.Handler, log *slog.Logger) *http.Server {
+	return &http.Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, peerKey(r.TLS))))
+		}),
+		TLSConfig: &tls.Config{
+			MinVersion:   tls.VersionTLS13,
+			Certificates: []tls.Certificate{certificate(self)},
+			// TLS makes a caller that shows a certificate prove that it holds the key in it.
+			ClientAuth:             tls.RequestClientCert,
+			SessionTicketsDisabled: true,
+		},
+		ConnContext:       withConn,
+		ReadHeaderTimeout: 2 * dialTimeout,
+		IdleTimeout:       5 * time.Minute,
+		MaxHeaderBytes:    16 << 10,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams:          1024,
+			SendPingTimeout:               4 * seldom,
+			WriteByteTimeout:              30 * time.Second,
+			MaxReceiveBufferPerStream:     receiveWindow,
+			MaxReceiveBufferPerConnection: receiveWindow,
+		},
+		// Failed handshakes are anybody's to cause.
+		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+	}
+}
+
+type callerKey struct{}
+
+// Caller returns the identity key of the party behind a request, or nil for a stranger.
+func Caller(ctx context.Context) []byte {
+	key, _ := ctx.Value(callerKey{}).([]byte)
+	return key
+}
+
+func peerKey(state *tls.ConnectionState) []byte {
+	if state == nil || len(state.PeerCertificates) == 0 {
+		return nil
+	}
+	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	return key
+}
+
+// certificate wraps the identity key for TLS. Nobody reads anything in it but the key.
+func certificate(key *identity.Key) tls.Certificate {
+	template := &x509.Certificate{
+		Subject:  pkix.Name{CommonName: "tallyboard"},
+		NotAfter: time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC),
+	}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key.Signer())
+	if err != nil {
+		panic(err) // the template is fixed and the key is Ed25519
+	}
+	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key.Signer()}
+}
+
+func onlyHTTP2() *http.Protocols {
+	protocols := new(http.Protocols)
+	protocols.SetHTTP2(true)
+	return protocols
+}

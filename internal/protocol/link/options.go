@@ -1,0 +1,60 @@
+package link
+
+import (
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// The largest messages that either end of a link will read, in bytes.
+const (
+	// MaxRequest fits the largest model that a challenge can allow.
+	MaxRequest = 33 << 20
+	// MaxResponse fits the receipt of a thousand hospitals.
+	MaxResponse = 128 << 20
+)
+
+// Reading returns the options for a Connect client or handler whose other end may be hostile.
+func Reading(maxBytes int) connect.Option {
+	return connect.WithOptions(
+		connect.WithReadMaxBytes(maxBytes),
+		connect.WithCodec(refused("json")), connect.WithCodec(refused("json; charset=utf-8")),
+		connect.WithCodec(codec{}), // a client takes the last
+	)
+}
+
+// codec is Connect's protobuf codec, with wire's care in parsing.
+type codec struct{}
+
+func (codec) Name() string { return "proto" }
+
+func (c codec) Marshal(value any) ([]byte, error) { return c.MarshalAppend(nil, value) }
+
+func (codec) MarshalAppend(buffer []byte, value any) ([]byte, error) {
+	m, ok := value.(proto.Message)
+	if !ok {
+		return nil, fmt.Errorf("%T is not a message", value)
+	}
+	return proto.MarshalOptions{}.MarshalAppend(buffer, m)
+}
+
+func (codec) Unmarshal(data []byte, value any) error {
+	m, ok := value.(proto.Message)
+	if !ok {
+		return fmt.Errorf("%T is not a message", value)
+	}
+	return wire.Unmarshal(data, m)
+}
+
+// refused takes the place of a codec that Connect would otherwise serve without that care.
+type refused string
+
+var errNotProto = errors.New("send binary protobuf, as application/proto")
+
+func (r refused) Name() string              { return string(r) }
+func (refused) Marshal(any) ([]byte, error) { return nil, errNotProto }
+func (refused) Unmarshal([]byte, any) error { return errNotProto }

@@ -1,0 +1,109 @@
+// Package board ranks a challenge's scores, and exports them as CSV or JSON.
+//
+// It checks no proof. Give [New] scores that came from a witness, or from a member's own ledger.
+package board
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/receipt"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
+)
+
+// Board is a challenge's scores at one height.
+type Board struct {
+	Challenge string `json:"challenge"`
+	// Final means that these are the scores of its final, and not of its submissions.
+	Final  bool   `json:"final"`
+	RankBy string `json:"rank_by"`
+	Height uint64 `json:"height"`
+	// Groups has the scores by cohort, widest first. Scores over different hospitals are
+	// measured on different patients, so each is ranked only within its group.
+	Groups []Group `json:"groups"`
+	// Scores has the same scores in the order of their publication.
+	Scores    []*score.Score `json:"-"`
+	NotProved []string       `json:"not_proved"`
+
+	spec *wire.ChallengeSpec
+}
+
+// Group is the scores over one cohort, best first.
+type Group struct {
+	Hospitals []string `json:"hospitals"`
+	Records   uint64   `json:"records"`
+	Coverage  float64  `json:"coverage"`
+	Scores    []Ranked `json:"scores"`
+}
+
+// Ranked is a score and its place, from 1. Equal scores share a place.
+type Ranked struct {
+	Rank int `json:"rank"`
+	*score.Score
+	merit float64
+}
+
+// New ranks scores by the challenge's metric. The caller sets the height, and whether it is a final.
+func New(spec *wire.ChallengeSpec, scores []*score.Score) *Board {
+	return &Board{Challenge: spec.Name, RankBy: spec.RankBy, Groups: Rank(scores, spec.RankBy), Scores: scores, NotProved: receipt.NotProved, spec: spec}
+}
+
+// Top returns a copy of the board with only the best n of each group.
+func (b Board) Top(n int) *Board {
+	b.Groups = slices.Clone(b.Groups)
+	for i, group := range b.Groups {
+		b.Groups[i].Scores = group.Scores[:min(n, len(group.Scores))]
+	}
+	return &b
+}
+
+// Metrics returns those that the challenge has, starting with the one that it ranks by.
+func (b *Board) Metrics() (list []metrics.Metric) {
+	for _, m := range metrics.All {
+		if m.Name == b.RankBy {
+			list = slices.Insert(list, 0, m)
+		} else if m.Applies(len(b.spec.Classes), int(b.spec.Bins)) {
+			list = append(list, m)
+		}
+	}
+	return list
+}
+
+// Rank groups scores by cohort, and orders each group by the named metric.
+func Rank(scores []*score.Score, by string) []Group {
+	groups, places, metric := []Group{}, map[string]int{}, metrics.Find(by)
+	for _, s := range scores {
+		cohort := strings.Join(s.Hospitals, " ") // no name has a space
+		i, seen := places[cohort]
+		if !seen {
+			i, groups = len(groups), append(groups, Group{Hospitals: s.Hospitals, Records: s.Records, Coverage: s.Coverage})
+			places[cohort] = i
+		}
+		groups[i].Scores = append(groups[i].Scores, Ranked{Score: s, merit: merit(s.Metric(by), metric)})
+	}
+	for _, g := range groups {
+		slices.SortFunc(g.Scores, func(a, b Ranked) int { return cmp.Or(cmp.Compare(b.merit, a.merit), cmp.Compare(a.Tally, b.Tally)) })
+		for i := range g.Scores {
+			if g.Scores[i].Rank = i + 1; i > 0 && g.Scores[i].merit == g.Scores[i-1].merit {
+				g.Scores[i].Rank = g.Scores[i-1].Rank
+			}
+		}
+	}
+	slices.SortStableFunc(groups, func(a, b Group) int { return cmp.Compare(b.Records, a.Records) })
+	return groups
+}
+
+// merit is greater for a better figure. An undefined one comes last.
+func merit(figure *float64, metric *metrics.Metric) float64 {
+	switch {
+	case figure == nil:
+		return math.Inf(-1)
+	case metric.LowerIsBetter:
+		return -*figure
+	}
+	return *figure
+}

@@ -1,0 +1,82 @@
+package board
+
+import (
+	"encoding/csv"
+	"encoding/json"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+)
+
+// WriteJSON writes the board with every count and figure.
+func (b *Board) WriteJSON(w io.Writer) error { return json.NewEncoder(w).Encode(b) }
+
+// WriteCSV writes a line for each score. The first column numbers the cohorts, widest first,
+// and a rank holds only among the lines of one cohort. An undefined figure is an empty cell.
+// Subgroups come last, each with the figure that the board ranks by.
+func (b *Board) WriteCSV(w io.Writer) error {
+	shown := b.Metrics()
+	header := []string{"cohort", "rank", "team", "title"}
+	for _, m := range shown {
+		header = append(header, m.Name, m.Name+"_low", m.Name+"_high")
+	}
+	header = append(header, "records", "coverage", "tally", "submission", "model_sha256", "saved", "published", "hospitals", "inference_proved")
+
+	for _, g := range b.spec.Groupings {
+		for _, value := range g.Values {
+			name := text(b.RankBy + " where " + g.Column + " is " + value)
+			header = append(header, name, name+" (low)", name+" (high)")
+		}
+	}
+
+	out := csv.NewWriter(w)
+	out.Write(header)
+	for i, group := range b.Groups {
+		hospitals := text(strings.Join(group.Hospitals, " "))
+		for _, s := range group.Scores {
+			cells := []string{strconv.Itoa(i + 1), strconv.Itoa(s.Rank), text(s.Team), text(s.Title)}
+			for _, m := range shown {
+				cells = append(cells, figureCells(&s.Metrics, m.Name)...)
+			}
+			cells = append(cells, strconv.FormatUint(s.Records, 10), number(s.Coverage), strconv.FormatUint(s.Tally, 10),
+				s.Submission, s.Model, s.Saved.Format(time.RFC3339), s.Published.Format(time.RFC3339), hospitals, strconv.FormatBool(s.InferenceProved))
+			for _, g := range s.Subgroups {
+				cells = append(cells, figureCells(&g.Metrics, b.RankBy)...)
+			}
+			out.Write(cells)
+		}
+	}
+	out.Flush()
+	return out.Error()
+}
+
+func figureCells(m *metrics.Metrics, name string) []string {
+	cells := make([]string, 3)
+	if value := m.Named(name); value != nil {
+		cells[0] = number(*value)
+	}
+	if interval, ok := m.Intervals[name]; ok {
+		cells[1], cells[2] = number(interval[0]), number(interval[1])
+	}
+	return cells
+}
+
+func number(value float64) string { return strconv.FormatFloat(value, 'f', -1, 64) }
+
+// text keeps a spreadsheet from running someone's words as a formula, with an apostrophe before
+// anything but a letter or a digit. It does the same after each semicolon, where spreadsheets in
+// much of Europe start a new cell. The ledger allows no tab or line break in a name or a title.
+func text(words string) string {
+	parts := strings.Split(words, ";")
+	for i, part := range parts {
+		if first, size := utf8.DecodeRuneInString(strings.TrimLeft(part, " ")); size > 0 && !unicode.In(first, unicode.Letter, unicode.Digit) {
+			parts[i] = "'" + part
+		}
+	}
+	return strings.Join(parts, ";")
+}

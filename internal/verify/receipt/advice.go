@@ -1,0 +1,22 @@
+package receipt
+
+import (
+	"errors"
+
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
+)
+
+// Advice says what to do next. Most failures are a wrong file, but a forger can choose
+// which failure to cause, so no advice says that the receipt is good.
+func (f *Failure) Advice() string {
+	switch {
+	case errors.Is(f, checkpoint.ErrOtherConsortium):
+		return "Use the trust file of the consortium that gave this receipt. If this is that file, do not rely on the receipt."
+	case errors.Is(f, proving.ErrOtherModel):
+		return "Give the very file that was submitted, or leave the model out. Do not rely on the receipt for this file."
+	case f.Step == "ledger":
+		return "See that this is the file that was saved as the receipt, and that it is whole. If it is, do not rely on it."
+	}
+	return "Fetch the receipt again, and tell the members if that copy fails too. Do not rely on this one."
+}

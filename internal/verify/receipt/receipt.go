@@ -1,0 +1,108 @@
+// Package receipt checks the evidence for one score, offline, against the trust file alone.
+//
+// It imports no server code. A member makes a receipt by proving the ledger records that [Read]
+// reads, and adding the cohort's reports, t shares, and columns if inference was proved. Every byte of a receipt is checked:
+// there is nothing in one that could be changed without [Verifier.Verify] failing.
+//
+// A receipt is checked as it is read, on several cores, so a wide cohort's reports are never all in memory.
+// A short receipt leaves them out: it proves the decryption, and takes the members' word for the sum.
+//
+// A round of training has a receipt of the same form. Package jobreceipt strings those together.
+package receipt
+
+import (
+	"fmt"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// NotProved lists what a receipt does not prove. Show it wherever a score is shown.
+var NotProved = []string{
+	"Where inference is not proved, that each hospital really ran the model: it could report counts that are possible but false. Where it is, only someone with the model's file can check that proof; others have a quorum's word for it.",
+	"That the enrolled records are real patients, or rightly labelled.",
+	"That the total reveals nothing: a crafted model can probe exact sums for a site or a patient, and a class or subgroup that one hospital holds most of shows much of that hospital's result.",
+	"That nobody colluded: as many members as it takes to open a score can together decrypt any report, and as few as four hospitals (more, if the challenge's minimum is above five) may together learn another's counts.",
+	"That quotas and the rule against subtraction held for other scores; \"tallyboard audit\" checks those.",
+}
+
+// Records are the ledger's records behind one published score.
+type Records struct {
+	Tally    *wire.Tally
+	Forms    []*ledger.Form // in the cohort's order
+	team     *wire.Team     // of a submission
+	final    *wire.Final    // of a finalist
+	job      *wire.Job      // of a round
+	roster   *wire.Roster
+	panel    *wire.Panel
+	spec     *wire.ChallengeSpec
+	key      *tally.Key
+	keyEpoch uint32
+	history  []*wire.Ceremony // of the key, up to the sharing that opened the tally
+}
+
+// Read returns the records behind a published tally.
+func Read(v *ledger.View, number uint64) (*Records, error) {
+	r, err := ReadShort(v, number)
+	if err != nil {
+		return nil, err
+	}
+	for _, seat := range r.Tally.Seal.Cohort {
+		form, err := v.Form(r.Tally, r.panel.Seats[seat].Hospital)
+		if err != nil {
+			return nil, err
+		}
+		r.Forms = append(r.Forms, form)
+	}
+	r.history, err = v.KeyHistory(r.keyEpoch, r.Tally.Result.Sharing)
+	return r, err
+}
+
+// ReadShort is [Read] for a short receipt. It leaves out the forms and the key's history.
+func ReadShort(v *ledger.View, number uint64) (r *Records, err error) {
+	r = new(Records)
+	if r.Tally, err = v.Tally(number); err != nil {
+		return nil, err
+	}
+	if r.Tally.Result == nil {
+		return nil, wire.Refuse(wire.Reason_REASON_NOT_OPEN, "this submission has no score yet; \"tallyboard status\" says what it waits for")
+	}
+	if r.Tally.Number != number || r.Tally.Saved == nil || r.Tally.Seal.GetAt() == nil || r.Tally.Result.At == nil {
+		return nil, fmt.Errorf("the record of tally %d is not whole", number)
+	}
+	if r.Tally.Job != nil {
+		r.job, err = v.Job(r.Tally.Job)
+	} else {
+		r.team, err = v.Team(r.Tally.Submission.GetAuthor())
+	}
+	if err != nil {
+		return nil, err
+	}
+	if r.roster, err = v.Roster(); err != nil {
+		return nil, err
+	}
+	if r.panel, err = v.Panel(r.Tally.Panel); err != nil {
+		return nil, err
+	}
+	challenge, err := v.Challenge(r.panel.Challenge)
+	if err != nil {
+		return nil, err
+	}
+	if r.spec = challenge.Spec; r.spec == nil {
+		return nil, fmt.Errorf("the record of %.60q is not whole", r.panel.Challenge)
+	}
+	if r.Tally.Entered != 0 {
+		if r.final, err = v.Final(r.panel.Challenge); err != nil {
+			return nil, err
+		}
+	}
+	for _, seat := range r.Tally.Seal.Cohort {
+		if uint64(seat) >= uint64(len(r.panel.Seats)) {
+			return nil, fmt.Errorf("the cohort names seat %d, which is empty", seat)
+		}
+	}
+	terms, err := v.Terms(r.Tally)
+	r.key, r.keyEpoch = terms.Key, terms.Epoch
+	return r, err
+}

@@ -1,0 +1,137 @@
+package receipt
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// These bound the bodies in memory, however wide the cohort is. Larger batches are no faster.
+const (
+	maxWorkers   = 8
+	largestBatch = 32
+)
+
+// A batch is the bodies of some hospitals, from a place in the cohort on.
+type batch struct {
+	from   int
+	bodies [][]byte
+}
+
+// inBatches reads one body for each hospital, and checks them on several cores. It returns the
+// error of the earliest batch that has one.
+func (c *check) inBatches(next func() ([]byte, error), verify func(batch) error) error {
+	// Smaller batches would cost more in all. Much of the cost of a proof of inference is shared by its batch.
+	smallest := 10
+	if c.Tally.Proof != nil {
+		smallest = 20
+	}
+	hospitals, workers := len(c.Forms), min(runtime.GOMAXPROCS(0), maxWorkers)
+	size := min(max((hospitals+workers-1)/workers, smallest), largestBatch)
+
+	var (
+		work   errgroup.Group
+		failed atomic.Bool
+		errs   = make([]error, hospitals/size+1)
+	)
+	work.SetLimit(workers)
+	for from := 0; from < hospitals && !failed.Load(); from += size {
+		b, err := batch{from, make([][]byte, min(size, hospitals-from))}, &errs[from/size]
+		for i := 0; i < len(b.bodies) && *err == nil; i++ {
+			b.bodies[i], *err = next()
+		}
+		if *err != nil {
+			break
+		}
+		work.Go(func() error {
+			if *err = verify(b); *err != nil {
+				failed.Store(true)
+			}
+			return nil
+		})
+	}
+	_ = work.Wait() // the errors are in errs
+	return cmp.Or(errs...)
+}
+
+// blame names the first hospital with an error, of those from a place in the cohort on.
+func (c *check) blame(what string, from int, errs ...error) error {
+	i := slices.IndexFunc(errs, func(err error) bool { return err != nil })
+	if i < 0 {
+		return nil
+	}
+	return fmt.Errorf("the %s of %s: %w", what, c.panel.Seats[c.Tally.Seal.Cohort[from+i]].Hospital, errs[i])
+}
+
+func (c *check) reportsAndSum() (_ string, err error) {
+	if err := c.readColumns(); err != nil {
+		return "", err
+	}
+	errCount := fmt.Errorf("there must be one report for each of the cohort's %d hospitals", len(c.Forms))
+	next := func() ([]byte, error) {
+		if field := c.stream.next(reportPart); field != nil {
+			return field.Reports[0], nil
+		}
+		return nil, errCount
+	}
+	pile, piling := c.key.NewPile(), new(sync.Mutex)
+	err = c.inBatches(next, func(b batch) error {
+		reports, err := c.checkReports(b)
+		piling.Lock()
+		defer piling.Unlock()
+		for i := 0; err == nil && i < len(reports); i++ {
+			err = c.blame("report", b.from+i, pile.Add(reports[i]))
+		}
+		return err
+	})
+	if err != nil {
+		return "", err
+	}
+	if c.stream.next(reportPart) != nil {
+		return "", errCount
+	}
+	if c.sum, err = pile.Sum(ledger.SumContext(c.trust.ID, c.Tally)); err != nil {
+		return "", err
+	}
+	c.shareSet = c.stream.next(sharesPart).GetShares()
+	return fmt.Sprintf("each of the %d hospitals signed its report, and proved that its encrypted counts are in range and add up to the test set that it committed to; their sum was recomputed",
+		len(c.Forms)), c.stream.end()
+}
+
+// checkReports checks the proofs of inference too, while it has them, and leaves that verdict for its own step.
+func (c *check) checkReports(b batch) ([]*tally.Report, error) {
+	sent, inferences := make([]tally.SentReport, len(b.bodies)), make([]proving.Sent, len(b.bodies))
+	for i, body := range b.bodies {
+		place := b.from + i
+		if !bytes.Equal(wire.Hash(body), c.Tally.Seal.Reports[place]) {
+			return nil, c.blame("report", place, errors.New("it is not the one that the ledger sealed"))
+		}
+		report, author, err := identity.Parse[wire.Report](c.trust.ID, body)
+		if err == nil {
+			sent[i], err = c.Forms[place].Sent(report, author)
+		}
+		if err != nil {
+			return nil, c.blame("report", place, err)
+		}
+		inferences[i] = proving.Sent{Form: c.Forms[place], Row: sent[i], Inference: report.Inference}
+	}
+	reports, errs := c.key.CheckReports(sent)
+	if err := c.blame("report", b.from, errs...); err != nil {
+		return nil, err
+	}
+	c.checkInferences(b.from, inferences)
+	return reports, nil
+}

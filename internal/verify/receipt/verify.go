@@ -1,0 +1,374 @@
+package receipt
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/dkg"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
+)
+
+// Verifier checks receipts. It is safe for concurrent use.
+type Verifier struct {
+	trust       *identity.Trust
+	checkpoints *checkpoint.Verifier
+	verified    *proving.Verified
+}
+
+// NewVerifier returns a verifier for the consortium that trust names.
+func NewVerifier(trust *identity.Trust) *Verifier {
+	return NewVerifierOn(checkpoint.NewVerifier(trust))
+}
+
+// NewVerifierOn returns a verifier that shows checkpoints every handover that it finds in a receipt.
+func NewVerifierOn(checkpoints *checkpoint.Verifier) *Verifier {
+	trust := checkpoints.Trust()
+	return &Verifier{trust: trust, checkpoints: checkpoints, verified: proving.NewVerified(trust.ID)}
+}
+
+// Proved is what a good receipt shows.
+type Proved struct {
+	Score *score.Score `json:"score"`
+	// Height is that of the checkpoint which the receipt rests on.
+	Height uint64 `json:"height"`
+	// Roster is the epoch of the members who signed that checkpoint: 0 for the founders.
+	Roster uint32 `json:"roster"`
+	// Short means that the receipt holds no reports, so that the sum rests on the members' word.
+	Short bool `json:"short"`
+	// InferenceChecked means that the proofs of inference were checked here, with the model's file.
+	InferenceChecked bool `json:"inference_checked"`
+
+	Steps     []Step   `json:"steps"`
+	NotProved []string `json:"not_proved"`
+}
+
+// Step is one link in the chain of proof.
+type Step struct {
+	Name   string `json:"name"`
+	Detail string `json:"detail"`
+	// Unchecked means that the step's claim was not established here. Detail says what it rests on.
+	Unchecked bool `json:"unchecked,omitempty"`
+}
+
+// Failure is the error for a bad receipt.
+type Failure struct {
+	Passed []Step
+	Step   string // the name of the one that failed
+	Err    error
+}
+
+func (f *Failure) Error() string {
+	return fmt.Sprintf("the receipt fails at the step %q: %v", f.Step, f.Err)
+}
+
+func (f *Failure) Unwrap() error { return f.Err }
+
+// Verify checks a full receipt, all but its proofs of inference if it has any. Its error is a [*Failure].
+// The caller must still see that the score is for the submission that it expected.
+func (v *Verifier) Verify(data []byte) (*Proved, error) { return v.VerifyWithModel(data, nil) }
+
+// VerifyWithModel is [Verifier.Verify] for someone who has the submitted file, and checks everything.
+func (v *Verifier) VerifyWithModel(data, model []byte) (*Proved, error) {
+	return v.VerifyStream(bytes.NewReader(data), Options{FindModel: func([]byte) []byte { return model }})
+}
+
+// Options say what a checker has, and what it will settle for.
+type Options struct {
+	// FindModel, unless it is nil, returns the submitted file with a hash, or nil.
+	FindModel func(hash []byte) []byte
+	// AllowShort accepts a short receipt too. The caller must then show [Proved.NotProved].
+	AllowShort bool
+}
+
+// VerifyStream is [Verifier.Verify] for a receipt that need not fit in memory.
+func (v *Verifier) VerifyStream(from io.Reader, options Options) (*Proved, error) {
+	c := v.newCheck(from, options)
+	passed, err := c.take(append(c.steps(step{"submission", c.submission}), step{"inference", c.inference}, step{"metrics", c.metrics}))
+	if err != nil {
+		return nil, err
+	}
+	proved := &Proved{
+		Score: c.score, Height: c.height, Roster: c.roster.Epoch, Short: c.short,
+		InferenceChecked: c.inferences.model != nil, Steps: passed, NotProved: NotProved,
+	}
+	unchecked := map[string]bool{"key": c.short, "reports": c.short, "inference": !proved.InferenceChecked}
+	for i := range passed {
+		passed[i].Unchecked = unchecked[passed[i].Name]
+	}
+	if c.short {
+		proved.NotProved = append([]string{ShortNotProved}, NotProved...)
+	}
+	return proved, nil
+}
+
+type step struct {
+	name string
+	run  func() (detail string, err error)
+}
+
+// steps returns what is checked of any tally, given the step for what it is about.
+func (c *check) steps(subject step) []step {
+	key, sum := c.collectiveKey, c.reportsAndSum
+	if c.short {
+		key, sum = c.quotedKey, c.quotedSum
+	}
+	return []step{
+		{"ledger", c.ledger},
+		{"key", key},
+		subject,
+		{"cohort", c.cohort},
+		{"reports", sum},
+		{"shares", c.decryptionShares},
+		{"counts", c.counts},
+	}
+}
+
+func (c *check) take(steps []step) (passed []Step, _ error) {
+	for _, step := range steps {
+		detail, err := step.run()
+		if c.stream.err != nil { // the encoding is the first step's concern, wherever its flaw turns up
+			return nil, &Failure{Step: steps[0].name, Err: c.stream.err}
+		}
+		if err != nil {
+			return nil, &Failure{Passed: passed, Step: step.name, Err: err}
+		}
+		passed = append(passed, Step{Name: step.name, Detail: detail})
+	}
+	return passed, nil
+}
+
+// check is one receipt being checked. Each step fills in what later ones need.
+type check struct {
+	*Verifier
+	Options
+	stream  *stream
+	number  uint64 // the tally's
+	short   bool
+	witness *wire.Witness
+
+	model  []byte // or nil
+	height uint64
+	*Records
+	inferences inferences
+	sum        *tally.Sum
+	shareSet   *wire.ShareSet
+	shares     []*tally.Share
+	score      *score.Score
+}
+
+// newCheck reads as far as the witness.
+func (v *Verifier) newCheck(from io.Reader, options Options) *check {
+	s := &stream{from: bufio.NewReader(from)}
+	return &check{
+		Verifier: v, Options: options, stream: s,
+		number: s.next(tallyPart).GetTally(), short: s.next(shortPart).GetShort(), witness: s.next(witnessPart).GetWitness(),
+	}
+}
+
+func (c *check) ledger() (string, error) {
+	read := Read
+	switch {
+	case c.witness == nil:
+		return "", errEncoding
+	case c.short && !c.AllowShort:
+		return "", errors.New("this is a short receipt, without the hospitals' proofs; fetch the full one")
+	case c.short:
+		read = ReadShort
+	}
+	at, state, err := c.checkpoints.Standalone(c.witness)
+	if err != nil {
+		return "", err
+	}
+	if c.Records, err = read(ledger.NewView(at, state), c.number); err != nil {
+		return "", err
+	}
+	c.height = at.Height
+	detail := fmt.Sprintf("%d of the %d members of %s signed the checkpoint at height %d, which holds every record used below",
+		len(c.witness.Certificate.Endorsements), len(c.roster.Members), c.trust.Genesis.Name, at.Height)
+	if at.Roster > 0 {
+		detail += fmt.Sprintf("; they are roster %d, and a quorum of each roster since the founders' signed the handover to the next", at.Roster)
+	}
+	return detail, nil
+}
+
+func (c *check) checkRoster() error {
+	trust, epoch := c.checkpoints.Trust(), c.witness.Certificate.Checkpoint.Roster
+	same := func(a, b *wire.Member) bool { return proto.Equal(a, b) }
+	if c.roster.Epoch != epoch || !slices.EqualFunc(identity.PastAndPresent(c.roster), identity.PastAndPresent(trust.RosterAt(epoch)), same) {
+		return errors.New("the ledger's members are not those in the trust file, or those that they handed over to")
+	}
+	return nil
+}
+
+func (c *check) collectiveKey() (string, error) {
+	if err := c.checkRoster(); err != nil {
+		return "", err
+	}
+	trust, epoch := c.checkpoints.Trust(), c.roster.Epoch
+	var records [][]byte
+	for _, ceremony := range c.history {
+		records = append(records, ceremony.Record)
+	}
+	last, err := dkg.Verify(records...)
+	if err != nil {
+		return "", fmt.Errorf("the challenge's key is not the one that the recorded key generation gave: %w", err)
+	}
+	if !last.Key().Equal(c.key) {
+		return "", errors.New("the challenge's key is not the one that the recorded key generation gave")
+	}
+	for _, ceremony := range c.history {
+		if ceremony.Roster > epoch || !dealtTo(trust.RosterAt(ceremony.Roster), trust.ID, ceremony) {
+			return "", errors.New("the key was not dealt to the members in the trust file, or those that they handed over to, with their threshold")
+		}
+	}
+	how := "key generation"
+	if len(records) > 1 {
+		how += fmt.Sprintf(" and resharings (%d)", len(records)-1)
+	}
+	return fmt.Sprintf("the key follows from the recorded %s, with no dealer, and takes %d of %d members to use",
+		how, c.key.Threshold(), len(c.key.Members())), nil
+}
+
+func dealtTo(roster *wire.Roster, consortium []byte, ceremony *wire.Ceremony) bool {
+	holds := func(holder dkg.Member, member *wire.Member) bool {
+		return holder.ID == member.Id && bytes.Equal(holder.DealKey[:], member.Card.DealKey)
+	}
+	config, err := dkg.ConfigOf(ceremony.Record)
+	return err == nil && bytes.Equal(config.Context, consortium) &&
+		config.Threshold == int(roster.Threshold) && slices.EqualFunc(config.Members, roster.Members, holds)
+}
+
+func (c *check) submission() (string, error) {
+	if c.Tally.Job != nil {
+		return "", errors.New("this is the receipt for one round of a training job, and not for a score")
+	}
+	submission, err := identity.Open[wire.Submission](c.trust.ID, c.Tally.Submission)
+	if err != nil {
+		return "", err
+	}
+	id, panel := ledger.SubmissionID(c.trust.ID, c.Tally.Submission.Author, submission), ledger.TestPanel(submission.Challenge)
+	if c.final != nil {
+		id, panel = ledger.FinalistID(id), ledger.FinalPanel(submission.Challenge)
+	}
+	if !bytes.Equal(c.Tally.Id, id) || c.Tally.Panel != panel || submission.Challenge != c.panel.Challenge {
+		return "", errors.New("the tally is not for the submission that the team signed")
+	}
+	if c.team.Card.GetName() != c.Tally.Team {
+		return "", errors.New("the tally is credited to another team than the one that signed it")
+	}
+	if c.spec.GetName() != submission.Challenge {
+		return "", errors.New("the tally was scored on the terms of another challenge")
+	}
+	if err := ledger.CheckSpec(c.spec); err != nil {
+		return "", err
+	}
+	if c.FindModel != nil {
+		c.model = c.FindModel(submission.Model)
+	}
+	if c.final != nil {
+		return c.finalist(submission)
+	}
+	if at := c.Tally.Saved.TimeMs; at < c.spec.OpensMs || c.spec.ClosesMs != 0 && at >= c.spec.ClosesMs {
+		return "", errors.New("the submission was saved while its challenge was not open")
+	}
+	return fmt.Sprintf("%s signed the model with SHA-256 %x for %s, and it was saved at height %d",
+		c.Tally.Team, submission.Model, submission.Challenge, c.Tally.Saved.Height), nil
+}
+
+// finalist checks that the tally is its team's only one in the final, began after the close, and has the final's one cohort.
+func (c *check) finalist(submission *wire.Submission) (string, error) {
+	place := slices.Index(c.final.Tallies, c.Tally.Number)
+	switch {
+	case place < 0 || place != slices.Index(c.final.Teams, c.Tally.Team) || c.Tally.Entered != ledger.Entered(ledger.EntrantOf(c.team, c.spec.Name)):
+		return "", errors.New("this is not the submission that the team sent to the final")
+	case c.Tally.Saved.TimeMs < c.spec.ClosesMs:
+		return "", errors.New("the final began before the challenge closed")
+	case !slices.Equal(c.Tally.Seal.Cohort, c.final.Cohort):
+		return "", errors.New("the finalist was sealed over another cohort than the final's")
+	}
+	return fmt.Sprintf("%s signed the model with SHA-256 %x for %s, and sent it to the final, which began after the close, at height %d; all %d finalists have one cohort",
+		c.Tally.Team, submission.Model, submission.Challenge, c.Tally.Saved.Height, len(c.final.Tallies)), nil
+}
+
+func (c *check) cohort() (string, error) {
+	seal, least := c.Tally.Seal, int(c.spec.MinHospitals)
+	keys := map[string]bool{}
+	for i, form := range c.Forms {
+		seat := c.panel.Seats[seal.Cohort[i]]
+		if keys[string(form.Enrolment.Key)] || form.Enrolment.Records != seat.Records {
+			return "", fmt.Errorf("%s is in the cohort twice, or with other records than it enrolled", seat.Hospital)
+		}
+		keys[string(form.Enrolment.Key)] = true
+	}
+	if seats := slices.Compact(slices.Sorted(slices.Values(seal.Cohort))); len(seats) != len(seal.Cohort) {
+		return "", errors.New("a seat is in the cohort twice")
+	}
+	if len(seal.Cohort) < least {
+		return "", fmt.Errorf("the cohort has %d hospitals, and must have at least %d", len(seal.Cohort), least)
+	}
+	if len(seal.Reports) != len(seal.Cohort) {
+		return "", fmt.Errorf("the seal names %d reports for a cohort of %d", len(seal.Reports), len(seal.Cohort))
+	}
+	return fmt.Sprintf("%d of %d hospitals were sealed as the cohort at height %d; the least allowed is %d",
+		len(seal.Cohort), len(c.panel.Seats), c.Tally.Seal.At.Height, least), nil
+}
+
+func (c *check) decryptionShares() (_ string, err error) {
+	if c.shares, err = CheckShares(c.trust.ID, c.roster, c.Tally, c.sum, c.shareSet); err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("%d members each signed a decryption share of that sum, and proved it correct", len(c.shares)), nil
+}
+
+// CheckShares checks that set holds sum, and exactly t good shares of it, in order of member.
+func CheckShares(consortium []byte, roster *wire.Roster, t *wire.Tally, sum *tally.Sum, set *wire.ShareSet) ([]*tally.Share, error) {
+	if n, threshold := len(set.GetShares()), sum.Threshold(); n != threshold {
+		return nil, fmt.Errorf("there are %d shares where there must be %d", n, threshold)
+	}
+	if !bytes.Equal(set.Sum, sum.Bytes()) {
+		return nil, errors.New("the shares come with another sum")
+	}
+	sent := make([]tally.SentShare, len(set.Shares))
+	for i, signed := range set.Shares {
+		var err error
+		if sent[i], err = ledger.OpenShare(consortium, roster, t, sum, signed); err != nil {
+			return nil, err
+		}
+		if i > 0 && sent[i].Member <= sent[i-1].Member {
+			return nil, errors.New("the shares are not from distinct members in order")
+		}
+	}
+	shares, errs := sum.CheckShares(sent)
+	return shares, errors.Join(errs...)
+}
+
+func (c *check) counts() (string, error) {
+	if err := c.sum.CheckCounts(c.shares, c.Tally.Result.Counts); err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("the %d counts published at height %d are exactly the plaintext of the sum",
+		len(c.Tally.Result.Counts), c.Tally.Result.At.Height), nil
+}
+
+func (c *check) metrics() (string, error) {
+	row, err := ledger.RowOf(c.Tally)
+	if err != nil {
+		return "", err
+	}
+	if c.score, err = score.Of(c.spec, c.panel, row); err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("every metric was computed here, from those counts over %d records", c.score.Records), nil
+}

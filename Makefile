@@ -7,7 +7,7 @@ VENV := .cache/venv
 .PHONY: build runtime venv test lint
 
 # bin/ is all that another machine needs: the binary looks for lib/ beside itself.
-build: runtime checker
+build: runtime verifier
 	go build -trimpath -o bin/tallyboard ./cmd/tallyboard
 
 .PHONY: demo bench
@@ -32,14 +32,14 @@ $(RUNTIME): tools/runtime.txt
 	mv $$wheel/onnxruntime/capi/libonnxruntime.so.* $@
 
 # The receipt verifier for browsers, which the binary embeds. Go knows best whether it is stale.
-CHECKER := internal/member/web/verifier
+VERIFIER := internal/member/web/verifier
 WASM := GOOS=js GOARCH=wasm
-.PHONY: checker
-checker:
+.PHONY: verifier
+verifier:
 	@mkdir -p .cache
-	$(WASM) go build -trimpath -buildvcs=false -ldflags='-s -w -buildid=' -o .cache/checker.wasm ./cmd/verifier
-	@gzip -dc $(CHECKER)/checker.wasm.gz 2>/dev/null | cmp -s - .cache/checker.wasm || gzip -9nc .cache/checker.wasm >$(CHECKER)/checker.wasm.gz
-	@install -m 644 "$$(go env GOROOT)/lib/wasm/wasm_exec.js" $(CHECKER)
+	$(WASM) go build -trimpath -buildvcs=false -ldflags='-s -w -buildid=' -o .cache/verifier.wasm ./cmd/verifier
+	@gzip -dc $(VERIFIER)/verifier.wasm.gz 2>/dev/null | cmp -s - .cache/verifier.wasm || gzip -9nc .cache/verifier.wasm >$(VERIFIER)/verifier.wasm.gz
+	@install -m 644 "$$(go env GOROOT)/lib/wasm/wasm_exec.js" $(VERIFIER)
 
 venv: $(VENV)/installed
 
@@ -53,7 +53,7 @@ $(VENV)/installed: tools/requirements.txt
 browser:
 	@tools/browser.sh .cache/browser
 
-test: lint runtime venv checker browser
+test: lint runtime venv verifier browser
 	go test -race $$(go list ./... | grep -v /internal/lab/e2e)
 	$(MAKE) --jobs 2 --output-sync test-python example
 	$(MAKE) test-portable test-e2e
@@ -69,7 +69,7 @@ test-portable:
 # One of them runs a consortium that is built with -race. Each has its own time limit,
 # and together they take eleven minutes on two busy cores.
 .PHONY: test-e2e
-test-e2e: runtime venv checker browser
+test-e2e: runtime venv verifier browser
 	go test -count=1 -timeout 30m ./internal/lab/e2e
 
 # The Python package is tested as users get it: installed by pip, with the program inside.
@@ -150,7 +150,7 @@ test-pruning: runtime
 
 # How long a leaderboard of 5,000 scores takes to load in a browser.
 .PHONY: bench-board
-bench-board: checker browser
+bench-board: verifier browser
 	go test -count=1 ./internal/member/web -run TestALargeBoard -scores 5000 -v
 
 # The history checker against a product with one bug planted for each promise.

@@ -23,8 +23,8 @@ Figures are those of the day on which an entry was written. Start with the first
 
 | the ledger and its members | |
 | --- | --- |
-| [vouching.md](vouching.md) | how bodies are spread and certified beside the ledger |
-| [body-store.md](body-store.md) | how a member keeps bodies on disk |
+| [vouching.md](vouching.md) | how blobs are spread and certified beside the ledger |
+| [blob-store.md](blob-store.md) | how a member keeps blobs on disk |
 | [state-tree.md](state-tree.md) | the Merkle tree that proves every answer |
 | [checkpoints.md](checkpoints.md) | why members sign their own checkpoints, in place of a light client |
 | [cohort-rule.md](cohort-rule.md) | choosing cohorts so that no subtraction exposes a hospital |

@@ -126,7 +126,7 @@ This is arithmetic on the tables, not a profile.
    a fixed cost for each run, and the first suspect is starting a sandbox and its runtime.
 3. **Members take 6.8 s.** Twelve of them each check forty reports. At the portable arithmetic's 3.6 to 5.8 ms a report, which
    was measured on the other processor, that is 1.7 to 2.8 s. Proofs are then a large part, but probably not most: the rest
-   is consensus, signatures, storing bodies, shares and reads.
+   is consensus, signatures, storing blobs, shares and reads.
 4. **A burst finishes all at once.** The median wait is within 1.2 s of the longest. Scored one after another at the same
    rate, half would be done in half the time. Either the work is spread over all submissions together, or the ledger falls
    behind while the cores are full. Reads that wait for 160 s and more point to the second, or to starved clients.

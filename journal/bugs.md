@@ -13,7 +13,7 @@ All were found by reading the member, the hospital and CometBFT's own start-up c
 | **A round could hang.** A member that had recalled a lock signed nothing when another block was proposed, and a round with exactly a quorum up needs every vote. | `TestARecalledLockLeavesAVoteForEveryProposal` | It rejects the proposal, and so votes for no block. |
 | **One liar could fill a restored member's disk.** Early blocks were stored before their hash chain was checked, at up to 33 MB each. | `TestNoBlockFromALiarReachesTheDisk` | They are read twice, and stored only the second time. Each source also has a time limit. |
 | **The public record could be lost.** A member that restored a snapshot threw its own archive away, though it might be the last to hold the early blocks. Restarting each in turn on a long ledger would do it. | `TestAMemberKeepsItsBlocksThroughASnapshot` | It keeps the old database, copies the blocks in the background, and fetches only those that it missed. The test still failed: a kill lost blocks that Pebble had only buffered. So the archive is also synced in the background. |
-| **A vouched body could be overwritten** when a member started again inside its process: a slow write by the old store landed at the new store's offset. | `TestNoWriteOutlivesItsStore` | Closing a store waits for its calls. |
+| **A vouched blob could be overwritten** when a member started again inside its process: a slow write by the old store landed at the new store's offset. | `TestNoWriteOutlivesItsStore` | Closing a store waits for its calls. |
 | **That restart could end the process,** since a request still held the database's lock. A late signature could also take hold of it for good. | `TestAFolderOpensAgainThoughAReaderWasSlow`, `TestAClosedReplicaLetsGoOfItsDatabase` | The member waits for the files to close, and a closed replica takes no signature. |
 | **A false report that differed for each member was never recorded,** since no f+1 had the same evidence. | `TestAFalseReportThatDiffersForEachMemberGoesOnRecord` | Members fetch and check each other's evidence, and may join an accusation after bringing their own. |
 | **A full disk was no clean stop.** A member ended in a panic from CometBFT. A hospital ran each model again and again, and said that it was working. | `TestAFullDiskStopsANodeUntilThereIsRoom`, on a tmpfs in a user namespace | Both exit, and say what to do. |
@@ -31,7 +31,7 @@ Closed since:
 
 | what could happen | shown by | fix |
 | --- | --- | --- |
-| **A wiped member voted and answered before it had any body.** | `TestAWipedMemberNeitherVotesNorAnswersUntilItHasTheBodies` | See [recovery.md](recovery.md#bodies). |
+| **A wiped member voted and answered before it had any blob.** | `TestAWipedMemberNeitherVotesNorAnswersUntilItHasTheBlobs` | See [recovery.md](recovery.md#blobs). |
 | **A false share that differed for each member was never recorded.** | `TestAFalseShareThatDiffersForEachMemberGoesOnRecord` | See [recovery.md](recovery.md#false-shares-that-differ). |
 | **A recalled lock lasted for its whole height,** so a ledger with exactly a quorum up could stop if the others had locked another block. | `TestARecalledLockGivesWayOnlyToALaterQuorumOfPrevotes` | It gives way to a later quorum of prevotes. |
 | A kill lost the archive's last quarter of a second, if a snapshot came next. | | The archive shares each block's one sync ([syncs.md](syncs.md)). |
@@ -52,7 +52,7 @@ Still open:
 | **A choice of finalist counted after the close,** in the first block of a ledger that had been quiet. | The same | The next block's time decides. |
 | **An organiser could take a key as a team's** before its owner was admitted as a hospital or a member, or take a team's key under another name. | `cards.txt` | A team signs its card. Other cards need no signature, since an honest member has looked at each. |
 | **A change that was overruled could not be made again,** its newcomer needed a new key, and no approval could be taken back. | `second-thoughts.txt` | An overruled ballot starts again, and a member can withdraw. Anyone can replay an entry, so each now bears a turn. One number for the whole ballot would have let a liar void the others' approvals on their way, so each member has its own. |
-| **Columns that were lodged and never enrolled were kept for ever,** since an endorsement had no end. | `TestOnlyColumnsThatCanNeverBeEnrolledAreDiscarded`, which was written with the fix | An endorsement names its last day, and they go once the ledger is past that. Each has a pack of its own, or junk could hide beside enrolled columns. |
+| **Columns that were uploaded and never enrolled were kept for ever,** since an endorsement had no end. | `TestOnlyColumnsThatCanNeverBeEnrolledAreDiscarded`, which was written with the fix | An endorsement names its last day, and they go once the ledger is past that. Each has a pack of its own, or junk could hide beside enrolled columns. |
 | **Nothing tied columns to the salted hash of the records.** | `TestColumnsOpenOnlyToTheirOwnRecords`, likewise | Only in part: the audit on the premises makes the columns again. A public proof would need the hash of every record inside a circuit. It would also gain little, since a hospital chooses what it hashes, and nothing proves that models without a proof ran on that. |
 | **One costly model could lengthen a hospital's stall time on every challenge, for good,** by up to an hour. A held tally or a finalist that was set aside stays owed, and the time for its proof applied to all panels. | Reading the rules for ways in which they combine; then `TestAProofThatIsNoLongerAwaitedExcusesNoOtherWait` | Only proofs that are still awaited count. |
 
@@ -95,7 +95,7 @@ The two were built at the same time, and had never run together. Each test named
 | **A replacement could stop the ledger.** A leaver that restarted within two blocks of its handover found itself retired and exited, though those blocks might need its vote. | `TestALeaverThatRestartsGivesItsLastVotes` | It stays until its own ledger, or f+1 members, show that it is not needed. |
 | **A retired roster could forge a snapshot.** A restoring member took a certificate of any roster, adopted the false checkpoint, and never came up. | A source that signed with the founders' keys after a handover. That field is gone, so what is kept is `TestASnapshotUnderAFalseCheckpointIsPassedOver`, which has only run on the fix. | The checkpoint comes from f+1 present members. |
 | **Nobody could give a snapshot after all had restarted,** if the quorum needed the member that asked: certificates live in memory. | `TestASnapshotIsRestoredAfterAllHaveRestarted` | The same fix, which needs no certificate. |
-| **No trained model could be fetched after any handover.** The client asked for a witness without the handovers that it had seen, and put that in the receipt. | `TestAJobGoesOnThroughAHandoverAndARevocation` | It asks for them all. |
+| **No trained model could be fetched after any handover.** The client asked for a state proof without the handovers that it had seen, and put that in the receipt. | `TestAJobGoesOnThroughAHandoverAndARevocation` | It asks for them all. |
 | **A team that got a new key lost its models.** A job's id was checked against the team's present key. | `TestAJobsReceiptAfterChangesOfKeysAndMembers` | A job records the key that started it. |
 | **A retired roster could vouch for a round** in a later roster's receipt, and so for its cohort. | The same test | No round may rest on an earlier roster than the head. |
 | **A stolen key's job outlived its revocation,** and spent hospitals' budgets with no key left to stop it. | `TestARevokedTeamsJobStops` | Revoking a team stops its job, unless it has a successor. |

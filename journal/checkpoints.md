@@ -29,7 +29,7 @@ Our own checkpoints, for one more signature and 11 small messages from each memb
 
 ## Being current
 
-A witness shows that something was true, not that it still is. A lease ("I heard from a quorum within a second")
+A state proof shows that something was true, not that it still is. A lease ("I heard from a quorum within a second")
 would let one client see a score and another, a moment later, not see it. So before a read, a member asks the others
 for their heights, and answers once a quorum are at or below its own certified height. Any newer certificate would
 share an honest member with that quorum.
@@ -37,7 +37,7 @@ share an honest member with that quorum.
 The first idea was to wait for the (f+1)-th highest height reported. That is wrong with 12 members: the 9 who signed
 and the 9 who answer may share only 6, of whom 3 may lie low, which leaves 3 where it needs 4.
 
-Concurrent reads share one round trip. The main job needs none: a published score never changes, so a witness of any
+Concurrent reads share one round trip. The main job needs none: a published score never changes, so a state proof of any
 age will do.
 
 ## Refusals

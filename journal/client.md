@@ -1,6 +1,6 @@
 # A client that trusts no one member
 
-A witness makes a false answer harmless. It does nothing about the three things that a member can do without
+A state proof makes a false answer harmless. It does nothing about the three things that a member can do without
 proof: refuse, stay silent, or say that an entry went in. The figures are from a shared 32-core machine that was
 heavily overloaded by other work, with 12 members on loopback.
 

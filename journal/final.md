@@ -65,5 +65,5 @@ the close on a shared 32-core machine.
 
 ## Sample data
 
-A body would need vouching, fetching and restoring of its own. A sample is public, at most 4 MiB and written once, so it goes
-into the state in parts of 128 KiB, each of whose hashes the members approved. Snapshots and witnesses then carry it for free.
+A blob would need vouching, fetching and restoring of its own. A sample is public, at most 4 MiB and written once, so it goes
+into the state in parts of 128 KiB, each of whose hashes the members approved. Snapshots and state proofs then carry it for free.

@@ -29,8 +29,8 @@ checker's tests take 1 s.
 - Nothing says how soon a hospital that returns is counted on again. The checker allows 30 s.
 - Rule 5's 10 s are the ledger's running time, to which a block adds at most 0.5 s. When blocks are slow that is far longer: in
   two runs on the busiest machine, hospitals that were dead for 25 s were never left out. That is safe, but is not one wait of 10 s.
-- Nothing says whether the witness from `Submit` or in a receipt is current. The checker takes it that neither is.
-- The protocol alone was enough to verify witnesses, entries, boards and the chain of blocks at the first try.
+- Nothing says whether the state proof from `Submit` or in a receipt is current. The checker takes it that neither is.
+- The protocol alone was enough to verify state proofs, entries, boards and the chain of blocks at the first try.
 
 ## What it found
 

@@ -7,9 +7,9 @@ was often very busy with other work. The memory figures mean more than the times
 
 The hospital keeps the newest proved copy of its own record, and starts or stops jobs until they match what that says it
 owes. A missed message, a restart and an empty disk are then the same case. It listens to up to four members, and drops
-unread any witness that is not the newest: an owed tally that such a witness carries came with the newest too.
+unread any state proof that is not the newest: an owed tally that such a state proof carries came with the newest too.
 
-The first version expected each witness to carry the challenge, the key and the enrolment. That would also send the whole
+The first version expected each state proof to carry the challenge, the key and the enrolment. That would also send the whole
 panel to every hospital with every tally, so members send only the record and new tallies, and the hospital reads the rest
 once. It must read it after the challenge has opened: until then another process can revise the enrolment, and a report
 on the old one would go on record as a lie. The price is one read before the first report on each challenge.

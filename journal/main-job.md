@@ -28,7 +28,7 @@ leave out the largest hospital, which holds 23% of the records and is always las
 
 ## What follows from it
 
-At the peak each member receives 470 reports a second, about 9 MB. So bodies stay out of blocks
+At the peak each member receives 470 reports a second, about 9 MB. So blobs stay out of blocks
 ([vouching.md](vouching.md)), and proofs are checked in batches beside consensus
 ([group-and-proof.md](group-and-proof.md)). Every block on the path costs at least three one-way trips, so the
 path has as few blocks as the rules allow: three ([checkpoints.md](checkpoints.md)).

@@ -14,8 +14,8 @@ here is from one run, on a shared 32-core machine whose other cores were busy.
 | before | 2 (45) | 4 (91) | 4 (133) | 4 (173) | 4 (215) |
 | checking and models at the usual priority | 0 (44) | 0 (96) | 0 (125) | 0 (164) | stopped |
 | slack, and a queue of at most 64 | 0 (47) | 5 (91) | 7 (131) | 8 (172) | 21 (201) |
-| slack, and a horizon that starts 24 ahead | 0 (47) | 12 (83) | 26 (110) | 40 (138) | stopped |
-| **slack, and a horizon that starts slowly** | 8 (39) | 20 (75) | 39 (98) | 61 (117) | 80 (140) |
+| slack, and a window that starts 24 ahead | 0 (47) | 12 (83) | 26 (110) | 40 (138) | stopped |
+| **slack, and a window that starts slowly** | 8 (39) | 20 (75) | 39 (98) | 61 (117) | 80 (140) |
 
 Before, throughput was nil from 60 waiting on. Now it is 0.63, 0.73 and 0.63 a second in the last three half-minutes, while those
 waiting go from 75 to 140.
@@ -38,7 +38,7 @@ is *starved*. The checker runs at nearly the models' priority, so this shows wha
 
 - **Slack.** It pauses after each block for an eighth of what tallies have waited already, up to 1 s, and spaces its vouches,
   batches and sendings in proportion. With a queue under 8 there is none.
-- **The horizon.** It advises hospitals to start only on the oldest tallies: six, and as many as left the queue in the last 6 s. A
+- **The window.** It advises hospitals to start only on the oldest tallies: six, and as many as left the queue in the last 6 s. A
   hospital takes the furthest advice of the members that it follows, so a liar cannot hold it back, and it starts one more tally
   every quarter of the stall time regardless, so advice cannot make it absent. No rule of the ledger changed.
 - **A bound.** At 128 tallies it tells a team that has one in the queue to try again in N s, and at 256 any team. Starved or not,
@@ -57,7 +57,7 @@ And at any load, less grows with the queue:
 - **The lower priority.** It was our suspect, and it does decide who goes hungry. But without it nothing at all was scored.
 - **A short queue is enough.** Turning submissions away at 64 bounds how far hospitals run ahead, but they spent two minutes
   getting there, and a burst passes any such bound. It also refuses teams at a deadline whom we could as well save.
-- **The horizon can wait for seals.** In `churn.json` on 8 cores it then stood still for each absent hospital. Slack made that worse: a
+- **The window can wait for seals.** In `churn.json` on 8 cores it then stood still for each absent hospital. Slack made that worse: a
   block adds at most 0.5 s to a timer, so the 10 s took 26, and for 14 s of them up to 58% of the machine was idle. We stopped that run after
   200 s, with 43 waiting. The queue now leaves out a hospital that has been silent for two fifths of its time. It also leaves out
   held tallies, and finalists that wait for the rest of their final.

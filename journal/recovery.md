@@ -41,30 +41,30 @@ Three things that we had not expected:
   each. So a member fetches them itself ([slow-members.md](slow-members.md)), and one that is 128 blocks behind and not
   closing the gap starts again from a snapshot, inside the same process.
 
-## Bodies
+## Blobs
 
-The bodies grow with the ledger's age whatever we do, so at first a member did not wait for them. But its old vouches still
+The blobs grow with the ledger's age whatever we do, so at first a member did not wait for them. But its old vouches still
 count on the ledger, and an operator who saw it voting would go on to empty the next disk.
 
 | option | why not |
 | --- | --- |
-| Wait for every body | It takes longer every day. |
+| Wait for every blob | It takes longer every day. |
 | Wait at every start, for whatever is missing | A member that was down for seconds in a rush would hold its vote back when it is most needed. |
-| Stay out of consensus meanwhile | It learns from the ledger which bodies there are, and would fall behind again as it fetched. |
+| Stay out of consensus meanwhile | It learns from the ledger which blobs there are, and would fall behind again as it fetched. |
 | **Follow the ledger, and withhold the votes until the open and the last 5,000 tallies are back** | Chosen, for a disk that proves old or empty. |
 
 A disk proves so if a peer recalls a vote that it lacks, if it has no block and the ledger has, or if it needs a snapshot from over
 ten minutes later. A file records that until the work is done, since the next start could not tell. An ordinary restart waits for
-no body. An old disk passes for an intact one only if no peer recalls the member's votes and it is not far behind.
+no blob. An old disk passes for an intact one only if no peer recalls the member's votes and it is not far behind.
 
-Thirty-two tallies are fetched at once, each body from a peer drawn at random, and from the next after 0.3 s. What could have stopped the ledger:
+Thirty-two tallies are fetched at once, each blob from a peer drawn at random, and from the next after 0.3 s. What could have stopped the ledger:
 
 - **CometBFT asks for a vote once.** The signer keeps the last two that it withheld and casts them afterwards, through its usual checks.
-- **All may be rebuilding.** So it waits for no new block, and members give each other bodies before they answer anyone else.
-- **Nobody may give a body.** A pass ends after 10 s in which no tally was completed. If a quorum then answers and another pass gains
+- **All may be rebuilding.** So it waits for no new block, and members give each other blobs before they answer anyone else.
+- **Nobody may give a blob.** A pass ends after 10 s in which no tally was completed. If a quorum then answers and another pass gains
   nothing, the member says so and goes on. A silent peer can so cost it 20 s. There are four passes at most.
 
-The older bodies come in the background, newest first, or at once if a request needs them. The same pass runs at each start and every
+The older blobs come in the background, newest first, or at once if a request needs them. The same pass runs at each start and every
 six hours, and is what notices a damaged one. When it has found all, and the early blocks are back, the member says that it is whole.
 
 We have run this with dozens of tallies, and not with 5,000. A set of shares is checked against the sum, so a rebuild checks every

@@ -10,7 +10,7 @@ A block waited for the disk 16 times in turn:
 | the proposal, the prevote and the precommit, each | 4: the log of votes, the signer's file, its folder, and the log again | 1 |
 | the decided block | 4: the block, a mark in the log, the block's results, and consensus's state | 1 |
 | a block that is adopted while catching up | 4 | one for a whole run of them |
-| a new pack of bodies | 2: the file, and then its folder | both at once |
+| a new pack of blobs | 2: the file, and then its folder | both at once |
 
 Most of these only put writes to different files in order. A start opened three LevelDB databases and one of Pebble,
 and rewrote the log. A new Pebble database takes 25 syncs in turn, since it goes through each earlier format.
@@ -40,7 +40,7 @@ so we set it by reflection. A start fails with a plain error if the field ever c
   the earlier ones on disk. So a member that is behind syncs the number h−1 once, and runs the blocks up to there with no sync.
   After a crash it claims that height in every poll until it is there again.
 - **A new database is whole or absent.** It is made aside with no sync, its files are synced together, and it is moved into place.
-- **A pack's file and its entry** are both synced before anyone is told of a body. Neither needs to come first.
+- **A pack's file and its entry** are both synced before anyone is told of a blob. Neither needs to come first.
 
 `TestAllLosePowerAndForgetNothingThatTheyHaveSaid` runs four real nodes on disks that keep only what was synced, and cuts the power
 of all at a random sync, nine times. It fails if we take out either the signer's sync or the block's. It does not reach the run
@@ -56,7 +56,7 @@ Each row is one run of the command in [slow-members.md](slow-members.md), on six
 | --- | --- | --- | --- | --- | --- | --- |
 | 19 | before | **34 of 55 scored; 7 broken twice** | 26.1 | 39.5 | 11.1 | never |
 | 19 | fewer syncs | all scored, nothing broken | 4.6 | 9.7 | 3.5 | 37 |
-| 19 | and votes withheld for bodies | all scored, nothing broken | 5.1 | 18.5 | 3.9 | 39 |
+| 19 | and votes withheld for blobs | all scored, nothing broken | 5.1 | 18.5 | 3.9 | 39 |
 | 16 | before | all scored, nothing broken | 13.1 | 16.9 | 8.2 | 38 |
 | 16 | both, with a simulation on the same cores | all scored, nothing broken | 4.0 | 36.4 | 4.1 | 56 |
 | 16 | both | all scored, nothing broken | 5.0 | 30.6 | 3.9 | 44 |

@@ -1,10 +1,10 @@
-# How bodies are spread and certified
+# How blobs are spread and certified
 
 ## The problem
 
-A body counts only once a quorum has checked it and synced it (rule 3). At the rush's peak that is 470 reports a
-second of 19 KB, and 12 models. An earlier prototype put 14 KB bodies inside CometBFT's blocks: it saturated at 240
-to 370 a second and wrote 15 times the payload. So bodies go beside the ledger, and something must tell the ledger
+A blob counts only once a quorum has checked it and synced it (rule 3). At the rush's peak that is 470 reports a
+second of 19 KB, and 12 models. An earlier prototype put 14 KB blobs inside CometBFT's blocks: it saturated at 240
+to 370 a second and wrote 15 times the payload. So blobs go beside the ledger, and something must tell the ledger
 that a quorum holds one.
 
 ## Options
@@ -15,7 +15,7 @@ certificate, and reports inside blocks, and [measured both](#the-other-sides-bui
 | | signatures that each member checks, a second | ledger bytes for a score | trips from report to proposer | weakness |
 | --- | --- | --- | --- | --- |
 | The hospital gathers 9 signatures and posts a certificate | 4,200 | 26 KB | 4 | The hospital must stay up to finish the job, and one more round trip. |
-| Members vote for a block only if they hold its bodies | 0 | 2 KB | 1 | A body sent to some members and not others stalls consensus for everyone. Block sync skips the check. Nothing can be audited. |
+| Members vote for a block only if they hold its blobs | 0 | 2 KB | 1 | A blob sent to some members and not others stalls consensus for everyone. Block sync skips the check. Nothing can be audited. |
 | Vote extensions carry the vouches | 0 more | 19 KB | 1, and a whole block | Each stage gains a block. |
 | **Members post batched vouches, and the rules count them** | at most 400 | 19 KB | 2 | Ledger bytes grow with members × hospitals. |
 
@@ -25,8 +25,8 @@ Batched vouches. The number of signatures is set by a timer, not by the load: on
 at most, however many reports it covers. The same entry carries models, shares, openings and accusations, so there is
 one mechanism, and it is all in the state machine where a simulation and an audit can reach it.
 
-- **Spreading.** A hospital sends its report to all 12 members, so no body is relayed twice. A team sends its model to
-  one member, which relays it once. A member that sees others vouch for a body that it lacks fetches it from them.
+- **Spreading.** A hospital sends its report to all 12 members, so no blob is relayed twice. A team sends its model to
+  one member, which relays it once. A member that sees others vouch for a blob that it lacks fetches it from them.
   That is also what defeats a hospital which sends different good reports to different members: each ends up with all
   of them, and the first to reach a quorum counts.
 - **Entries are not flooded.** CometBFT's mempool would send each entry over all 132 links. The author sends it to

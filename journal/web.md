@@ -8,7 +8,7 @@ The target was a board of 5,000 scores in under a second. All figures are from a
 
 ## Drawn by the member
 
-The browser could have run the whole client as WebAssembly, and checked a witness for every page. We did not build that:
+The browser could have run the whole client as WebAssembly, and checked a state proof for every page. We did not build that:
 the member would send that code too, so a liar would lose nothing, and every visitor would load megabytes first.
 Pages are Go templates over the member's certified state, and say whose word they are. Proof is kept for receipts.
 

@@ -15,7 +15,7 @@ Now every member gets the same bytes, and one round of repeats has a budget. Wit
 in both challenges after 37 s, on the same cores.
 
 At the same time we took out what reading the code showed to be wasteful, and did not measure each part. A member parsed the
-whole panel for every report, only to learn its challenge's name. It sent each hospital a witness twice a second because a timer
+whole panel for every report, only to learn its challenge's name. It sent each hospital a state proof twice a second because a timer
 had moved, and the hospital checked a quorum's signatures on each. A hospital had two links to every member.
 
 **Pings.** No score came in 140 s. The hospitals were mostly waiting, and yet used six of the 14 cores, so the sandboxes and the

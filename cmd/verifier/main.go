@@ -1,6 +1,6 @@
 //go:build js && wasm
 
-// Command checker is the receipt verifier for a browser. "make checker" compiles it to WebAssembly.
+// Command verifier is the receipt verifier for a browser. "make verifier" compiles it to WebAssembly.
 //
 // It defines one function, check(trustFile, receipt, model), which takes Uint8Arrays and returns a verdict
 // as JSON. The model may be null.

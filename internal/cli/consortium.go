@@ -168,15 +168,15 @@ func readOverview(ctx context.Context, c *connection) (*overview, error) {
 	}
 	directory, directoryErr := view.Directory()
 	agenda, agendaErr := view.Agenda()
-	succession, successionErr := view.Succession()
+	reconfiguration, reconfigurationErr := view.Reconfiguration()
 	key, keyErr := collectiveKey(view)
-	if err := errors.Join(directoryErr, agendaErr, successionErr, keyErr); err != nil {
+	if err := errors.Join(directoryErr, agendaErr, reconfigurationErr, keyErr); err != nil {
 		return nil, err
 	}
 	return &overview{
-		founding: foundingOf(c.Trust()), Change: describeSuccession(succession), Height: view.At().Height, Key: key,
+		founding: foundingOf(c.Trust()), Change: describeReconfiguration(reconfiguration), Height: view.At().Height, Key: key,
 		Hospitals: orEmpty(directory.Hospitals), Challenges: orEmpty(directory.Challenges),
-		Tallies: agenda.Tallies, Pending: len(agenda.Collecting) + len(agenda.Opening),
+		Tallies: agenda.Tallies, Pending: len(agenda.Collecting) + len(agenda.Decrypting),
 		LieCount: directory.Lies, Lies: []lieInfo{},
 	}, nil
 }

@@ -161,8 +161,8 @@ checks every receipt for ever, but leads to the present members only while one t
 	return cmd
 }
 
-// describeSuccession says what a change of roster is, and what it waits for.
-func describeSuccession(s *wire.Succession) string {
+// describeReconfiguration says what a change of roster is, and what it waits for.
+func describeReconfiguration(s *wire.Reconfiguration) string {
 	if s == nil {
 		return ""
 	}

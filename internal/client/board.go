@@ -93,7 +93,7 @@ func (c *Client) fetchRows(ctx context.Context, m *member, challenge string, fin
 		if err != nil {
 			return nil, err
 		}
-		if fetched.view, err = c.view(page.Witness, aboutChallenge(challenge), minHeight); err != nil {
+		if fetched.view, err = c.view(page.StateProof, aboutChallenge(challenge), minHeight); err != nil {
 			return nil, falseAnswer(err)
 		}
 		if _, err := fetched.view.Challenge(challenge); err != nil {

@@ -5,7 +5,7 @@
 //
 // Every call keeps to these rules:
 //
-//   - An answer is checked against a witness, and is never older than one that the client
+//   - An answer is checked against a state proof, and is never older than one that the client
 //     had seen when the call began (rule 10 of docs/architecture.md).
 //   - A member that has been replaced is no longer asked; its successor is.
 //   - A member that is slow, down or lying is passed over, and is asked last from then on.
@@ -82,7 +82,7 @@ func (c *Client) Close() {
 // the next client, which then starts from the present members, and takes no word from earlier ones.
 func (c *Client) Trust() *identity.Trust { return c.checkpoints.Trust() }
 
-// Verifier returns what the client checks witnesses with. It follows any handover shown to that.
+// Verifier returns what the client checks state proofs with. It follows any handover shown to that.
 func (c *Client) Verifier() *checkpoint.Verifier { return c.checkpoints }
 
 // Link returns the client's link to a place in [identity.Trust.Cards], for calls of other services to share.
@@ -111,8 +111,8 @@ func lookUp[T any](ctx context.Context, c *Client, query *wire.Query, pick func(
 	}
 	request := c.request(query)
 	return ask(ctx, c, &c.reads,
-		func(ctx context.Context, m *member) (*wire.Witness, error) { return m.api.Read(ctx, request) },
-		func(w *wire.Witness) (T, error) {
+		func(ctx context.Context, m *member) (*wire.StateProof, error) { return m.api.Read(ctx, request) },
+		func(w *wire.StateProof) (T, error) {
 			view, err := c.view(w, query, request.MinHeight)
 			if err != nil {
 				return found, err
@@ -138,7 +138,7 @@ func checkNames(query *wire.Query) error {
 }
 
 // view checks that w is signed, is from minHeight or later, and answers the whole query.
-func (c *Client) view(w *wire.Witness, query *wire.Query, minHeight uint64) (*ledger.View, error) {
+func (c *Client) view(w *wire.StateProof, query *wire.Query, minHeight uint64) (*ledger.View, error) {
 	at, state, err := c.checkpoints.Fresh(w)
 	if err != nil {
 		return nil, err

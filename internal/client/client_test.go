@@ -40,7 +40,7 @@ type scene struct {
 	team  *identity.Key
 
 	first, second *client.Status
-	beforeSecond  *wire.Witness // proves that the second is not saved
+	beforeSecond  *wire.StateProof // proves that the second is not saved
 	boardOfOne    *wire.BoardPage
 }
 
@@ -89,9 +89,9 @@ func (s *scene) testStatus(t *testing.T) {
 	for name, liar := range map[string]front{
 		"proves an old absence": swapFor(s.beforeSecond),
 		"answers another query": swapFor(must(direct(s.Consortium, 0).Read(s.ctx, aboutSubmission(s.first.ID)))),
-		"says nothing":          swapFor(new(wire.Witness)),
-		"changes a record":      editing(func(w *wire.Witness) { w.Proof = bytes.ReplaceAll(w.Proof, []byte("team-1"), []byte("team-9")) }),
-		"invents a height":      editing(func(w *wire.Witness) { w.Certificate.Checkpoint.Height += 1000 }),
+		"says nothing":          swapFor(new(wire.StateProof)),
+		"changes a record":      editing(func(w *wire.StateProof) { w.Proof = bytes.ReplaceAll(w.Proof, []byte("team-1"), []byte("team-9")) }),
+		"invents a height":      editing(func(w *wire.StateProof) { w.Certificate.Checkpoint.Height += 1000 }),
 		"refuses":               failing(wire.Refuse(wire.Reason_REASON_NOT_FOUND, "no")),
 	} {
 		cl := hearingFirst(t, s.Consortium, liar)
@@ -113,8 +113,8 @@ func (s *scene) testHeight(t *testing.T) {
 
 func (s *scene) testReceipt(t *testing.T) {
 	for name, liar := range map[string]front{
-		"gives another's receipt": swapFor(&wire.Body{Data: must(s.Client.Receipt(s.ctx, s.first.ID)).Data}),
-		"changes a share":         editing(func(b *wire.Body) { b.Data[len(b.Data)-1] ^= 1 }),
+		"gives another's receipt": swapFor(&wire.Blob{Data: must(s.Client.Receipt(s.ctx, s.first.ID)).Data}),
+		"changes a share":         editing(func(b *wire.Blob) { b.Data[len(b.Data)-1] ^= 1 }),
 	} {
 		r, err := hearingFirst(t, s.Consortium, liar).Receipt(s.ctx, s.second.ID)
 		if err != nil || !reflect.DeepEqual(r.Score, s.second.Score) {
@@ -129,7 +129,7 @@ func (s *scene) testReceipt(t *testing.T) {
 		"adds a report":        editing(func(r *wire.Reports) { r.Reports = append(r.Reports, r.Reports[0]) }),
 		"gives no reports":     editing(func(r *wire.Reports) { r.Reports = nil }),
 		"doles out reports":    editing(func(r *wire.Reports) { r.Reports = r.Reports[:1] }),
-		"gives another's rest": swapFor(&wire.Body{Data: must(s.Client.Receipt(s.ctx, s.first.ID)).Data}),
+		"gives another's rest": swapFor(&wire.Blob{Data: must(s.Client.Receipt(s.ctx, s.first.ID)).Data}),
 	} {
 		r, err := hearingFirst(t, s.Consortium, liar).Wait(s.ctx, s.second.ID, nil)
 		if err == nil {
@@ -160,8 +160,8 @@ func (s *scene) testRecord(t *testing.T) {
 		}
 	}
 	hash := must(view.Submission(s.first.ID)).Seal.Reports[0]
-	body, err := hearingFirst(t, s.Consortium, swapFor(&wire.Body{Data: []byte("x")})).Evidence(s.ctx, s.first.ID, hash)
-	if err != nil || !bytes.Equal(wire.Hash(body), hash) {
+	blob, err := hearingFirst(t, s.Consortium, swapFor(&wire.Blob{Data: []byte("x")})).Evidence(s.ctx, s.first.ID, hash)
+	if err != nil || !bytes.Equal(wire.Hash(blob), hash) {
 		t.Errorf("got evidence with another hash (%v)", err)
 	}
 }
@@ -304,14 +304,14 @@ func (s *scene) testSubmit(t *testing.T) {
 	}
 	submit("a false quota", hearingFirst(t, s.Consortium, failing(wire.Refuse(wire.Reason_REASON_QUOTA, "no"))))
 	submit("a false day", hearingFirst(t, s.Consortium, failing(ledger.WrongDay(1))))
-	submit("a witness of absence", hearingFirst(t, s.Consortium, swapFor(must(direct(s.Consortium, 0).Read(s.ctx, aboutSubmission(s.id(model)))))))
+	submit("a state proof of absence", hearingFirst(t, s.Consortium, swapFor(must(direct(s.Consortium, 0).Read(s.ctx, aboutSubmission(s.id(model)))))))
 
 	// To the client, this is what a wrong clock looks like: all members agree on another day.
 	var redated atomic.Bool
 	tomorrow := ledger.Day(time.Now().UnixMilli()) + 1
 	ahead := front{before: func(_ context.Context, request proto.Message) error {
 		sent, ok := request.(*wire.SubmitRequest)
-		if ok && must(identity.Open[wire.Submission](s.Trust.ID, sent.Submission)).Day == tomorrow {
+		if ok && must(identity.Verify[wire.Submission](s.Trust.ID, sent.Submission)).Day == tomorrow {
 			redated.Store(true)
 		}
 		if !redated.Load() {
@@ -325,8 +325,8 @@ func (s *scene) testSubmit(t *testing.T) {
 func (s *scene) testSilentStreams(t *testing.T) {
 	stale := must(direct(s.Consortium, 0).Read(s.ctx, aboutSubmission(s.id(10))))
 	must(s.Client.Submit(s.ctx, s.team, challenge, s.model(10), ""))
-	holding := func(opening ...*wire.Witness) front {
-		return front{watch: func(ctx context.Context, stream *connect.ServerStream[wire.Witness]) error {
+	holding := func(opening ...*wire.StateProof) front {
+		return front{watch: func(ctx context.Context, stream *connect.ServerStream[wire.StateProof]) error {
 			for _, w := range opening {
 				stream.Send(w)
 			}

@@ -41,15 +41,15 @@ func (c *Client) receipt(ctx context.Context, id []byte, reports func(*wire.Tall
 	roster, short := c.Trust().Epoch(), reports == nil
 	request := &wire.ReceiptRequest{Submission: id, MinHeight: c.Height(), WithoutReports: true, Short: short}
 	return ask(ctx, c, &c.downloads,
-		func(ctx context.Context, m *member) (*wire.Body, error) { return m.api.GetReceipt(ctx, request) },
-		func(body *wire.Body) (_ *Receipt, err error) {
+		func(ctx context.Context, m *member) (*wire.Blob, error) { return m.api.GetReceipt(ctx, request) },
+		func(blob *wire.Blob) (_ *Receipt, err error) {
 			if !short {
-				if body.Data, err = c.withReports(body.Data, id, reports); err != nil {
+				if blob.Data, err = c.withReports(blob.Data, id, reports); err != nil {
 					return nil, err
 				}
 			}
 			began := time.Now()
-			proved, err := c.receipts.VerifyStream(bytes.NewReader(body.Data), receipt.Options{FindModel: c.HeldModel, AllowShort: short})
+			proved, err := c.receipts.VerifyStream(bytes.NewReader(blob.Data), receipt.Options{FindModel: c.HeldModel, AllowShort: short})
 			if err != nil {
 				return nil, err
 			}
@@ -60,7 +60,7 @@ func (c *Client) receipt(ctx context.Context, id []byte, reports func(*wire.Tall
 				return nil, errors.New("the receipt is signed by members who have handed over")
 			}
 			c.Remember(proved.Height)
-			return &Receipt{Proved: proved, Data: body.Data, CheckTime: time.Since(began)}, nil
+			return &Receipt{Proved: proved, Data: blob.Data, CheckTime: time.Since(began)}, nil
 		})
 }
 
@@ -72,7 +72,7 @@ func (c *Client) withReports(rest, id []byte, reports func(*wire.Tally) ([][]byt
 	if err != nil || len(r.Reports) > 0 {
 		return rest, err
 	}
-	at, state, err := c.checkpoints.Witness(r.Witness)
+	at, state, err := c.checkpoints.StateProof(r.StateProof)
 	if err != nil {
 		return nil, err
 	}
@@ -129,8 +129,8 @@ func (c *Client) pageOfReports(ctx context.Context, tally uint64, from int, hash
 		})
 }
 
-// unproved turns a refusal of a body into a plain failure. As few as one honest member may hold
-// a body, so any number of refusals prove nothing.
+// unproved turns a refusal of a blob into a plain failure. As few as one honest member may hold
+// a blob, so any number of refusals prove nothing.
 func unproved(err error) error {
 	if refusal := link.Refusal(err); refusal != nil {
 		return errors.New(refusal.Message)
@@ -138,19 +138,19 @@ func unproved(err error) error {
 	return err
 }
 
-// Evidence returns a body that is kept with a tally: a report, a share or a set of shares.
+// Evidence returns a blob that is kept with a tally: a report, a share or a set of shares.
 // If no member has it, the call lasts until its context ends.
 func (c *Client) Evidence(ctx context.Context, tallyID, hash []byte) ([]byte, error) {
 	request := &wire.EvidenceRequest{TallyId: tallyID, Hash: hash}
 	return ask(ctx, c, &c.downloads,
-		func(ctx context.Context, m *member) (*wire.Body, error) {
-			body, err := m.api.GetEvidence(ctx, request)
-			return body, unproved(err)
+		func(ctx context.Context, m *member) (*wire.Blob, error) {
+			blob, err := m.api.GetEvidence(ctx, request)
+			return blob, unproved(err)
 		},
-		func(body *wire.Body) ([]byte, error) {
-			if !bytes.Equal(wire.Hash(body.Data), hash) {
-				return nil, errors.New("the body has another hash")
+		func(blob *wire.Blob) ([]byte, error) {
+			if !bytes.Equal(wire.Hash(blob.Data), hash) {
+				return nil, errors.New("the blob has another hash")
 			}
-			return body.Data, nil
+			return blob.Data, nil
 		})
 }

@@ -36,7 +36,7 @@ func (c *Client) Final(ctx context.Context, challenge string) (*Final, error) {
 }
 
 // Choose sends one of the saved submissions of the client's team to its challenge's final, in place of
-// any earlier choice. It returns once a witness proves that the ledger has the choice.
+// any earlier choice. It returns once a state proof proves that the ledger has the choice.
 func (c *Client) Choose(ctx context.Context, submission *Status) error {
 	if c.key == nil {
 		return errNoKey

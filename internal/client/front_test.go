@@ -29,7 +29,7 @@ type front struct {
 	// after may change the member's answer.
 	after func(answer proto.Message)
 	// watch replaces the member's streams.
-	watch func(ctx context.Context, stream *connect.ServerStream[wire.Witness]) error
+	watch func(ctx context.Context, stream *connect.ServerStream[wire.StateProof]) error
 }
 
 var errSwallow = errors.New("say yes and do nothing")
@@ -57,7 +57,7 @@ func (f *front) intercept(next connect.UnaryFunc) connect.UnaryFunc {
 	}
 }
 
-func (f *front) Watch(ctx context.Context, request *wire.ReadRequest, out *connect.ServerStream[wire.Witness]) error {
+func (f *front) Watch(ctx context.Context, request *wire.ReadRequest, out *connect.ServerStream[wire.StateProof]) error {
 	if f.watch != nil {
 		return f.watch(ctx, out)
 	}

@@ -117,9 +117,9 @@ func (c *Client) probe(m *member) {
 	ctx, cancel := context.WithTimeout(c.life, probeTimeout)
 	defer cancel()
 	request := c.request(aboutConsortium())
-	witness, err := m.api.Read(ctx, request)
+	stateProof, err := m.api.Read(ctx, request)
 	if err == nil {
-		_, err = c.view(witness, request.Query, request.MinHeight)
+		_, err = c.view(stateProof, request.Query, request.MinHeight)
 	}
 	if err != nil {
 		m.bench(0)

@@ -48,7 +48,7 @@ type Status struct {
 	sealed [][]byte // the hashes of the cohort's reports, once there is one
 }
 
-// Submit signs a model with a team's key, and returns once a witness proves that it is saved.
+// Submit signs a model with a team's key, and returns once a state proof proves that it is saved.
 // Sending the same model to the same challenge again is harmless, and takes no more quota.
 func (c *Client) Submit(ctx context.Context, team *identity.Key, challenge string, model []byte, title string) (*Status, error) {
 	if err := errors.Join(identity.CheckName(challenge), ledger.CheckTitle(title)); err != nil {
@@ -71,7 +71,7 @@ func (c *Client) Submit(ctx context.Context, team *identity.Key, challenge strin
 			c.HoldModel(model)
 		}
 		if err == nil && status.Height < seen {
-			// A witness of any age proves that it is saved, but not how far it has come.
+			// A state proof of any age proves that it is saved, but not how far it has come.
 			return c.Status(ctx, id)
 		}
 		return status, err
@@ -80,8 +80,8 @@ func (c *Client) Submit(ctx context.Context, team *identity.Key, challenge strin
 
 func (c *Client) submit(ctx context.Context, id []byte, request *wire.SubmitRequest) (*Status, error) {
 	return ask(ctx, c, &c.writes,
-		func(ctx context.Context, m *member) (*wire.Witness, error) { return m.api.Submit(ctx, request) },
-		func(w *wire.Witness) (*Status, error) {
+		func(ctx context.Context, m *member) (*wire.StateProof, error) { return m.api.Submit(ctx, request) },
+		func(w *wire.StateProof) (*Status, error) {
 			status, err := c.statusIn(w, id, 0)
 			if err != nil {
 				return nil, falseAnswer(err) // even a proved absence, in this reply
@@ -109,7 +109,7 @@ func (c *Client) TallyStatus(ctx context.Context, number uint64) (*Status, error
 	})
 }
 
-func (c *Client) statusIn(w *wire.Witness, id []byte, minHeight uint64) (*Status, error) {
+func (c *Client) statusIn(w *wire.StateProof, id []byte, minHeight uint64) (*Status, error) {
 	view, err := c.view(w, aboutSubmission(id), minHeight)
 	if err != nil {
 		return nil, err

@@ -116,8 +116,8 @@ func (c *Client) JobReceipt(ctx context.Context, id []byte, file io.Writer) (*jo
 	request := c.request(aboutJob(id))
 	request.Roster = 0 // a receipt holds every handover, even those that the client has seen
 	_, err := ask(ctx, c, &c.reads,
-		func(ctx context.Context, m *member) (*wire.Witness, error) { return m.api.Read(ctx, request) },
-		func(w *wire.Witness) (*wire.Job, error) {
+		func(ctx context.Context, m *member) (*wire.StateProof, error) { return m.api.Read(ctx, request) },
+		func(w *wire.StateProof) (*wire.Job, error) {
 			view, err := c.view(w, request.Query, request.MinHeight)
 			if err != nil {
 				return nil, err
@@ -125,7 +125,7 @@ func (c *Client) JobReceipt(ctx context.Context, id []byte, file io.Writer) (*jo
 			if _, _, err := c.checkpoints.Standalone(w); err != nil {
 				return nil, err
 			}
-			head = wire.Encode(&wire.JobReceipt{Job: id, Witness: w})
+			head = wire.Encode(&wire.JobReceipt{Job: id, StateProof: w})
 			return view.Job(id)
 		})
 	if err != nil {
@@ -141,8 +141,8 @@ func (c *Client) JobReceipt(ctx context.Context, id []byte, file io.Writer) (*jo
 	for number, more := replay.Next(); more; number, more = replay.Next() {
 		request := &wire.ReceiptRequest{Tally: number, MinHeight: c.Height()}
 		round, err := ask(ctx, c, &c.downloads,
-			func(ctx context.Context, m *member) (*wire.Body, error) { return m.api.GetReceipt(ctx, request) },
-			func(body *wire.Body) ([]byte, error) { return body.Data, replay.Round(body.Data) })
+			func(ctx context.Context, m *member) (*wire.Blob, error) { return m.api.GetReceipt(ctx, request) },
+			func(blob *wire.Blob) ([]byte, error) { return blob.Data, replay.Round(blob.Data) })
 		if err == nil {
 			err = jobreceipt.WritePart(file, round)
 		}

@@ -14,7 +14,7 @@ import (
 
 // A member can hold a stream open and say nothing, or feed it old news, and neither can be told
 // from a score that is not ready. So a wait follows two members, and each for a short turn.
-// Turns grow with the wait, since a change of members costs each side a witness.
+// Turns grow with the wait, since a change of members costs each side a state proof.
 const (
 	followers    = 2
 	shortestTurn = 2 * time.Second

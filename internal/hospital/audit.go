@@ -46,13 +46,13 @@ func Audit(ctx context.Context, cfg *Config, submissionID []byte) (*Finding, err
 		return nil, fmt.Errorf("no sealed cohort of this submission has %s in it, so there is no report to audit", s.name)
 	}
 	hash := t.Seal.Reports[place]
-	kept, err := findNote(cfg.Data, hash)
+	kept, err := findAuditRecord(cfg.Data, hash)
 	if err != nil {
 		return nil, err
 	}
 	asking, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	body, err := s.client.Evidence(asking, t.Id, hash)
+	blob, err := s.client.Evidence(asking, t.Id, hash)
 	if err != nil {
 		return nil, fmt.Errorf("fetching the report: %w", err)
 	}
@@ -64,13 +64,13 @@ func Audit(ctx context.Context, cfg *Config, submissionID []byte) (*Finding, err
 	if err != nil {
 		return nil, err
 	}
-	if err := checkReport(form, body, kept, counts); err != nil {
+	if err := checkReport(form, blob, kept, counts); err != nil {
 		return nil, err
 	}
 	return &Finding{
 		Challenge: form.Spec.Name, Team: t.Team, Tally: t.Number,
 		Model: fmt.Sprintf("%x", wire.Hash(model)), Report: fmt.Sprintf("%x", hash),
-		Records: form.Enrolment.Records, Ciphertexts: len(counts), Lanes: len(counts) - ledger.Layout(form.Spec).Opened(),
+		Records: form.Enrolment.Records, Ciphertexts: len(counts), Lanes: len(counts) - ledger.Layout(form.Spec).Decrypted(),
 	}, nil
 }
 
@@ -143,10 +143,10 @@ func (s *site) checkColumns(ctx context.Context, set *recordSet, e *wire.Enrolme
 	return fmt.Errorf("%w, or its proofs are about others: the columns on the ledger are not those of these records", ErrNotTrue)
 }
 
-// checkReport returns nil only if body encrypts exactly counts. A ciphertext has one plaintext,
-// so no note can make a false report pass. The note's own counts only explain a failure.
-func checkReport(form *ledger.Form, body []byte, kept *note, counts []uint64) error {
-	report, author, err := identity.Parse[wire.Report](form.Consortium, body)
+// checkReport returns nil only if blob encrypts exactly counts. A ciphertext has one plaintext,
+// so no audit record can make a false report pass. The audit record's own counts only explain a failure.
+func checkReport(form *ledger.Form, blob []byte, kept *auditRecord, counts []uint64) error {
+	report, author, err := identity.Parse[wire.Report](form.Consortium, blob)
 	if err != nil {
 		return err
 	}
@@ -161,7 +161,7 @@ func checkReport(form *ledger.Form, body []byte, kept *note, counts []uint64) er
 		return nil
 	}
 	if len(kept.Counts) != len(counts) || !encrypts(kept.Counts) {
-		return fmt.Errorf("%w, or its note is damaged: the note does not open it either", ErrNotTrue)
+		return fmt.Errorf("%w, or its audit record is damaged: the audit record does not open it either", ErrNotTrue)
 	}
 	differing := 0
 	for i := range counts {

@@ -27,15 +27,15 @@ func enrolled(set *recordSet) *ledger.Form {
 }
 
 // reportOf returns a report that members would accept, whether or not it is true.
-func reportOf(t *testing.T, set *recordSet, form *ledger.Form, counts []uint64) ([]byte, *note) {
+func reportOf(t *testing.T, set *recordSet, form *ledger.Form, counts []uint64) ([]byte, *auditRecord) {
 	t.Helper()
-	body, kept, err := set.report(form, testKey, counts)
+	blob, kept, err := set.report(form, testKey, counts)
 	wantError(t, err, "")
-	report, author, err := identity.Parse[wire.Report](testConsortium, body)
+	report, author, err := identity.Parse[wire.Report](testConsortium, blob)
 	wantError(t, err, "")
 	_, errs := form.Key.CheckReports([]tally.SentReport{must(form.Sent(report, author))})
 	wantError(t, errs[0], "")
-	return body, &kept
+	return blob, &kept
 }
 
 func TestAuditPassesOnlyATrueReport(t *testing.T) {
@@ -52,9 +52,9 @@ func TestAuditPassesOnlyATrueReport(t *testing.T) {
 		t.Fatalf("counted %v, want %v", counts, want)
 	}
 
-	body, kept := reportOf(t, set, form, counts)
-	wantError(t, checkReport(form, body, kept, counts), "")
-	if again, _ := reportOf(t, set, form, counts); bytes.Equal(again[:400], body[:400]) {
+	blob, kept := reportOf(t, set, form, counts)
+	wantError(t, checkReport(form, blob, kept, counts), "")
+	if again, _ := reportOf(t, set, form, counts); bytes.Equal(again[:400], blob[:400]) {
 		t.Error("a second report has the first one's ciphertexts")
 	}
 
@@ -62,11 +62,11 @@ func TestAuditPassesOnlyATrueReport(t *testing.T) {
 		"5 of its 10 counts differ": {2, 1, 0, 1, 2, 1, 0, 1, 2, 1},
 		"2 of its 10 counts differ": slices.Concat(matrix, histogram, []uint64{1, 1}), // only the lanes
 	} {
-		body, kept := reportOf(t, set, form, lie)
-		wantError(t, checkReport(form, body, kept, counts), want)
+		blob, kept := reportOf(t, set, form, lie)
+		wantError(t, checkReport(form, blob, kept, counts), want)
 		kept.Counts = counts
-		if err := checkReport(form, body, kept, counts); !errors.Is(err, ErrNotTrue) {
-			t.Errorf("with the true counts written into its note, a false report gave %v", err)
+		if err := checkReport(form, blob, kept, counts); !errors.Is(err, ErrNotTrue) {
+			t.Errorf("with the true counts written into its audit record, a false report gave %v", err)
 		}
 	}
 

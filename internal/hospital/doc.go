@@ -12,12 +12,12 @@
 // Each part owns its state, and hands the next an immutable value:
 //
 //	registrar  keeps the ledger's enrolments in step with the files     watch.go, registrar.go, enrol.go
-//	follower   keeps the newest proved statement of what is owed        follow.go, duties.go, horizon.go
-//	foreman    starts a job for each owed tally, and stops the others   foreman.go
-//	job        fetches, runs, proves, notes and delivers one report     job.go, recordset.go
+//	follower   keeps the newest proved statement of what is owed        follow.go, duties.go, window.go
+//	dispatcher    starts a task for each owed tally, and stops the others   dispatcher.go
+//	task        fetches, runs, proves, audit records and delivers one report     task.go, recordset.go
 //	           or, for a round of training, checks, computes and proves round.go, policy.go
-//	scheduler  says which job gets memory and cores next                scheduler.go, gate.go
-//	notebook   keeps on disk what an audit needs                        notebook.go, audit.go
-//	courier    takes reports to every member                            courier.go, route.go
+//	scheduler  says which task gets memory and cores next                scheduler.go, semaphore.go
+//	audit log   keeps on disk what an audit needs                        audit log.go, audit.go
+//	broadcaster    takes reports to every member                            broadcaster.go, route.go
 //	presence   says "working" when the ledger has waited a while        presence.go
 package hospital

@@ -79,7 +79,7 @@ func TestATestSetNeverShutsItsHospitalOutOfTheFinal(t *testing.T) {
 }
 
 func TestCommitmentNeedsOnlyTheKeyAndTheRecords(t *testing.T) {
-	path := writeFile(t, "records.csv", "y,note,x\nwell,a,1\nill,b,2.0\n")
+	path := writeFile(t, "records.csv", "y,audit_record,x\nwell,a,1\nill,b,2.0\n")
 	commitment := func(challenge string, key *identity.Key) []byte {
 		return must(loadRecordSet(path, ledger.TestPanel(challenge), testSpec(challenge), key, testConsortium)).commitment
 	}

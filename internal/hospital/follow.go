@@ -31,9 +31,9 @@ var (
 // A follower listens to several members, and keeps the newest duties that any of them has proved.
 type follower struct {
 	*site
-	log     *slog.Logger
-	duties  latest[*duties]
-	horizon horizon
+	log    *slog.Logger
+	duties latest[*duties]
+	window window
 
 	accepting sync.Mutex // held from reading duties to replacing them
 	keptEpoch uint32     // under accepting
@@ -89,16 +89,16 @@ func (f *follower) listen(ctx context.Context, m *member) error {
 	defer stream.Close()
 	defer cancel(nil) // before Close, which would wait for the member
 
-	defer f.horizon.forget(m)
+	defer f.window.forget(m)
 
 	var target uint64 // the best height known, at the time below
 	var since time.Time
 	for stream.Receive() {
 		quiet.Reset(quietLimit)
-		f.horizon.advise(m, stream.Msg().Horizon)
-		witness := stream.Msg().Witness
-		height := witness.GetCertificate().GetCheckpoint().GetHeight()
-		best, err := f.accept(witness, height)
+		f.window.advise(m, stream.Msg().Window)
+		stateProof := stream.Msg().StateProof
+		height := stateProof.GetCertificate().GetCheckpoint().GetHeight()
+		best, err := f.accept(stateProof, height)
 		switch {
 		case err != nil:
 			return err
@@ -114,18 +114,18 @@ func (f *follower) listen(ctx context.Context, m *member) error {
 	return errors.Join(context.Cause(ctx), stream.Err())
 }
 
-// accept takes in a witness that claims a height, and returns the best height known.
+// accept takes in a state proof that claims a height, and returns the best height known.
 //
 // One that is not the newest is dropped unread. It has nothing to add: a tally that it
 // carries, and that is still owed, came with the newest too.
-func (f *follower) accept(witness *wire.Witness, height uint64) (uint64, error) {
+func (f *follower) accept(stateProof *wire.StateProof, height uint64) (uint64, error) {
 	f.accepting.Lock()
 	defer f.accepting.Unlock()
 	known, _ := f.duties.get()
 	if height <= known.height {
 		return known.height, nil
 	}
-	at, state, err := f.verifier.Fresh(witness)
+	at, state, err := f.verifier.Fresh(stateProof)
 	if err != nil {
 		return 0, err
 	}

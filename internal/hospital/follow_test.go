@@ -22,8 +22,8 @@ func TestFollowerTakesOnlyNewerProvedDuties(t *testing.T) {
 	f := newFollower(must(openSite(cfg)), nil)
 	defer f.close()
 
-	// witness shows a record that owes some tallies, and carries some of those.
-	witness := func(signer *identity.Key, height uint64, owed, carried []uint64) *wire.Witness {
+	// stateProof shows a record that owes some tallies, and carries some of those.
+	stateProof := func(signer *identity.Key, height uint64, owed, carried []uint64) *wire.StateProof {
 		state := []merkle.Write{{Key: []byte("hospital/north"), Value: wire.Encode(&wire.Hospital{Duties: []*wire.Duty{{Panel: "p", Owed: owed}}})}}
 		shown := [][]byte{state[0].Key}
 		for _, number := range owed {
@@ -38,26 +38,26 @@ func TestFollowerTakesOnlyNewerProvedDuties(t *testing.T) {
 		wantError(t, err, "")
 		store.Apply(writes)
 		c := &wire.Checkpoint{Consortium: trust.ID, Height: height, Root: root[:]}
-		return &wire.Witness{
+		return &wire.StateProof{
 			Certificate: &wire.Certificate{Checkpoint: c, Endorsements: []*wire.Endorsement{{Signature: checkpoint.Sign(signer, c)}}},
 			Proof:       must(merkle.New(store).Prove(shown)),
 		}
 	}
 	for _, step := range []struct {
-		witness *wire.Witness
-		refusal string
-		height  uint64
-		owed    []uint64
+		stateProof *wire.StateProof
+		refusal    string
+		height     uint64
+		owed       []uint64
 	}{
-		{witness(member, 5, []uint64{1, 2}, []uint64{1, 2}), "", 5, []uint64{1, 2}},
-		{witness(member, 7, []uint64{2, 3}, []uint64{3}), "", 7, []uint64{2, 3}},
-		{witness(member, 6, []uint64{1, 2}, []uint64{1, 2}), "", 7, []uint64{2, 3}},
-		{witness(identity.NewKey(), 9, []uint64{4}, []uint64{4}), "signature", 7, []uint64{2, 3}},
-		{witness(member, 9, []uint64{3, 4}, nil), "tally 4 is owed and was not sent", 7, []uint64{2, 3}},
-		{new(wire.Witness), "", 7, []uint64{2, 3}},
-		{witness(member, 8, nil, nil), "", 8, nil},
+		{stateProof(member, 5, []uint64{1, 2}, []uint64{1, 2}), "", 5, []uint64{1, 2}},
+		{stateProof(member, 7, []uint64{2, 3}, []uint64{3}), "", 7, []uint64{2, 3}},
+		{stateProof(member, 6, []uint64{1, 2}, []uint64{1, 2}), "", 7, []uint64{2, 3}},
+		{stateProof(identity.NewKey(), 9, []uint64{4}, []uint64{4}), "signature", 7, []uint64{2, 3}},
+		{stateProof(member, 9, []uint64{3, 4}, nil), "tally 4 is owed and was not sent", 7, []uint64{2, 3}},
+		{new(wire.StateProof), "", 7, []uint64{2, 3}},
+		{stateProof(member, 8, nil, nil), "", 8, nil},
 	} {
-		_, err := f.accept(step.witness, step.witness.GetCertificate().GetCheckpoint().GetHeight())
+		_, err := f.accept(step.stateProof, step.stateProof.GetCertificate().GetCheckpoint().GetHeight())
 		wantError(t, err, step.refusal)
 		d, _ := f.duties.get()
 		if owed := slices.Sorted(maps.Keys(d.owed)); d.height != step.height || !slices.Equal(owed, step.owed) {

@@ -37,17 +37,17 @@ func WithModel(swap func(tally uint64, m *proving.Model) *proving.Model) Option 
 // hospital is what the parts of a running hospital share. Each field is safe for concurrent use.
 type hospital struct {
 	*site
-	options   []Option
-	log       *slog.Logger
-	fail      context.CancelCauseFunc // stops it
-	pool      *sandbox.Pool
-	notebook  *notebook
-	scheduler *scheduler
-	courier   *courier
-	duties    *latest[*duties] // set by the follower
-	horizon   *horizon         // likewise
-	seats     *latest[seats]   // set by the watcher
-	settled   atomic.Bool      // likewise: every listed set is enrolled and in order
+	options     []Option
+	log         *slog.Logger
+	fail        context.CancelCauseFunc // stops it
+	pool        *sandbox.Pool
+	auditLog    *auditLog
+	scheduler   *scheduler
+	broadcaster *broadcaster
+	duties      *latest[*duties] // set by the follower
+	window      *window          // likewise
+	seats       *latest[seats]   // set by the watcher
+	settled     atomic.Bool      // likewise: every listed set is enrolled and in order
 }
 
 // Run is the hospital, until ctx ends. It returns an error only if it cannot start or its disk fails:
@@ -76,11 +76,11 @@ func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) 
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	follower := newFollower(s, log)
-	h := &hospital{site: s, options: options, log: log, fail: fail, scheduler: newScheduler(cfg.cores()), courier: newCourier(ctx, s), duties: &follower.duties, horizon: &follower.horizon, seats: new(latest[seats])}
-	if h.notebook, err = openNotebook(cfg.Data); err != nil {
+	h := &hospital{site: s, options: options, log: log, fail: fail, scheduler: newScheduler(cfg.cores()), broadcaster: newBroadcaster(ctx, s), duties: &follower.duties, window: &follower.window, seats: new(latest[seats])}
+	if h.auditLog, err = openAuditLog(cfg.Data); err != nil {
 		return err
 	}
-	defer h.notebook.close()
+	defer h.auditLog.close()
 	if h.pool, err = newPool(cfg); err != nil {
 		return err
 	}
@@ -141,12 +141,12 @@ func newPool(cfg *Config) (*sandbox.Pool, error) {
 	return pool, err
 }
 
-func newCourier(life context.Context, s *site) *courier {
-	c := &courier{life: life}
+func newBroadcaster(life context.Context, s *site) *broadcaster {
+	c := &broadcaster{life: life}
 	for _, m := range s.members {
-		c.routes = append(c.routes, &route{call: func(ctx context.Context, body []byte) error {
+		c.routes = append(c.routes, &route{call: func(ctx context.Context, blob []byte) error {
 			began := time.Now()
-			_, err := m.hospital.Deliver(ctx, &wire.Body{Data: body})
+			_, err := m.hospital.Deliver(ctx, &wire.Blob{Data: blob})
 			if err == nil {
 				s.supplier.acknowledged(m, began)
 			}

@@ -45,7 +45,7 @@ func (s *recordSet) admit(t *wire.Tally, file []byte) (m subject, err error) {
 }
 
 // computeProved is compute for a report with a proof of inference, which is nearly all of its cost.
-func (j *job) computeProved(ctx context.Context, m *proving.Model) (body []byte, kept note, err error) {
+func (j *task) computeProved(ctx context.Context, m *proving.Model) (blob []byte, kept auditRecord, err error) {
 	work := time.Duration(m.Due.Cost) * time.Duration(j.set.records.Len())
 	queued := steps.Time("queue")
 	if long := j.scheduler.queueForLongProof(j.turn, work); long != nil {
@@ -54,9 +54,9 @@ func (j *job) computeProved(ctx context.Context, m *proving.Model) (body []byte,
 			return nil, kept, err
 		}
 	}
-	ticket := j.scheduler.queueToProveInference(j.turn, work)
-	defer ticket.release()
-	cores, err := ticket.wait(ctx)
+	permit := j.scheduler.queueToProveInference(j.turn, work)
+	defer permit.release()
+	cores, err := permit.wait(ctx)
 	if queued(); err != nil {
 		return nil, kept, err
 	}
@@ -79,5 +79,5 @@ func (j *job) computeProved(ctx context.Context, m *proving.Model) (body []byte,
 	if err != nil {
 		return nil, kept, err
 	}
-	return j.form.Body(j.key, proved, proof), kept, nil
+	return j.form.Blob(j.key, proved, proof), kept, nil
 }

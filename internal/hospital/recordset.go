@@ -141,24 +141,24 @@ func (s *recordSet) count(ctx context.Context, pool *sandbox.Pool, m subject, co
 	})
 }
 
-// report returns the signed body of a report with no proof of inference, and the note that an audit of it needs.
-func (s *recordSet) report(form *ledger.Form, key *identity.Key, counts []uint64) ([]byte, note, error) {
+// report returns the signed blob of a report with no proof of inference, and the audit record that an audit of it needs.
+func (s *recordSet) report(form *ledger.Form, key *identity.Key, counts []uint64) ([]byte, auditRecord, error) {
 	proved, kept, err := s.encrypt(form, counts)
 	if err != nil {
-		return nil, note{}, err
+		return nil, auditRecord{}, err
 	}
-	return form.Body(key, proved, nil), kept, nil
+	return form.Blob(key, proved, nil), kept, nil
 }
 
 // encrypt returns the ciphertexts and their row proof.
 // The seed is fresh and not derived, so a hospital on an old disk cannot use one twice.
-func (s *recordSet) encrypt(form *ledger.Form, counts []uint64) ([]byte, note, error) {
+func (s *recordSet) encrypt(form *ledger.Form, counts []uint64) ([]byte, auditRecord, error) {
 	statement, err := form.Statement()
 	if err != nil {
-		return nil, note{}, err
+		return nil, auditRecord{}, err
 	}
 	var seed [seedSize]byte
 	rand.Read(seed[:])
 	proved, err := form.Key.SeededReport(statement, counts, form.Key.Openings(s.statement, s.classCounts, s.anchorSeed), seed)
-	return proved, note{Tally: form.Tally.Number, Seed: seed[:], Counts: counts}, err
+	return proved, auditRecord{Tally: form.Tally.Number, Seed: seed[:], Counts: counts}, err
 }

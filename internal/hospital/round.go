@@ -12,9 +12,9 @@ import (
 )
 
 // train is an attempt at a round of a training job. No code of the team's runs, so it needs no
-// sandbox, and the counts follow from the identity key and the ledger, so it needs no note.
-func (j *job) train(ctx context.Context, shelf *ticket) error {
-	shelf.release()
+// sandbox, and the counts follow from the identity key and the ledger, so it needs no audit record.
+func (j *task) train(ctx context.Context, modelMemory *permit) error {
+	modelMemory.release()
 	plan, err := j.form.Plan()
 	if err != nil {
 		return err
@@ -42,12 +42,12 @@ func (j *job) train(ctx context.Context, shelf *ticket) error {
 	}
 	core.release()
 	j.reach(delivering)
-	return j.deliver(ctx, j.form.Body(j.key, proved, nil))
+	return j.deliver(ctx, j.form.Blob(j.key, proved, nil))
 }
 
 // checkRound holds a round against the operator's settings as they are now, which the ledger may
 // not have yet, and against what the ledger proves to have been spent.
-func (j *job) checkRound() error {
+func (j *task) checkRound() error {
 	t, job := j.form.Tally, j.form.Job
 	d, _ := j.duties.get()
 	seats, _ := j.seats.get()

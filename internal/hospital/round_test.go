@@ -24,7 +24,7 @@ func TestAHospitalChecksARoundForItself(t *testing.T) {
 		"not for its job's weights": {allowed, 1, 0, []int64{1}},
 	} {
 		const panel = "first/training"
-		j := &job{hospital: &hospital{duties: new(latest[*duties]), seats: new(latest[seats])}}
+		j := &task{hospital: &hospital{duties: new(latest[*duties]), seats: new(latest[seats])}}
 		j.duties.set(&duties{record: &wire.Hospital{Duties: []*wire.Duty{{Panel: panel, Spent: c.spent}}}})
 		j.seats.set(seats{panel: {frozen: true, policy: must(c.settings.policy())}})
 		j.form.Job = &wire.Job{Id: wire.Hash(nil), Team: "ada", Spec: &wire.JobSpec{RoundCost: c.cost}, Weights: c.weights}

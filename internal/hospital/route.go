@@ -20,14 +20,14 @@ var errCrowdedOut = errors.New("too many reports are waiting for this member")
 
 // A parcel is one report on its way to one member. done is called once, and must not block.
 type parcel struct {
-	body []byte
+	blob []byte
 	done func(error)
 }
 
 // A route takes parcels to one member. A parcel outlives the job that sent it, so that a member
 // which is slower than the quorum still gets the report, and need not fetch it from the others.
 type route struct {
-	call func(ctx context.Context, body []byte) error
+	call func(ctx context.Context, blob []byte) error
 
 	mu          sync.Mutex
 	queue       []parcel
@@ -44,17 +44,17 @@ func (r *route) send(ctx context.Context, p parcel) {
 		go r.drain(ctx, p)
 		return
 	}
-	for len(r.queue) > 0 && r.queuedBytes+len(p.body) > maxQueuedBytes {
+	for len(r.queue) > 0 && r.queuedBytes+len(p.blob) > maxQueuedBytes {
 		r.pop().done(errCrowdedOut)
 	}
 	r.queue = append(r.queue, p)
-	r.queuedBytes += len(p.body)
+	r.queuedBytes += len(p.blob)
 }
 
 func (r *route) drain(ctx context.Context, p parcel) {
 	for more := true; more; p, more = r.next() {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		p.done(r.call(ctx, p.body))
+		p.done(r.call(ctx, p.blob))
 		cancel()
 	}
 }
@@ -72,6 +72,6 @@ func (r *route) next() (parcel, bool) {
 func (r *route) pop() parcel {
 	p := r.queue[0]
 	r.queue = slices.Delete(r.queue, 0, 1)
-	r.queuedBytes -= len(p.body)
+	r.queuedBytes -= len(p.blob)
 	return p
 }

@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// The shelf holds the models that are being fetched, waiting or running. It fits two of the
+	// The model memory holds the models that are being fetched, waiting or running. It fits two of the
 	// largest that a challenge allows, or about thirty small ones.
-	shelfUnits        = 192
-	largestModelUnits = shelfUnits / 2
+	modelMemoryUnits  = 192
+	largestModelUnits = modelMemoryUnits / 2
 	smallModelUnits   = 6
 
 	// outboxBytes bounds the reports that are being made, or that the ledger has yet to count.
@@ -31,41 +31,41 @@ const (
 	warmChildren = 3
 )
 
-// A scheduler says which job goes next. Every gate serves the one that is due first.
+// A scheduler says which task goes next. Every semaphore serves the one that is due first.
 //
 // A score waits for its slowest hospital, so it pays for all hospitals to work in much the same
-// order. That is the ledger's order, with a job set back for its team's other jobs and for its weight.
+// order. That is the ledger's order, with a task set back for its team's other tasks and for its weight.
 type scheduler struct {
-	shelf, admission, outbox gate
+	modelMemory, admission, outbox semaphore
 	// A run spends part of its time waiting for a child, so proofs have turns of their own and fill those gaps.
-	cores, provers gate
+	cores, provers semaphore
 	// Long proofs of inference go one at a time, so that none waits for cores in front of light work.
-	longProofs gate
+	longProofs semaphore
 }
 
 func newScheduler(cores int) *scheduler {
 	return &scheduler{
-		shelf: gate{capacity: shelfUnits}, admission: gate{capacity: largestModelUnits}, outbox: gate{capacity: outboxBytes},
-		cores: gate{capacity: cores}, provers: gate{capacity: cores}, longProofs: gate{capacity: 1},
+		modelMemory: semaphore{capacity: modelMemoryUnits}, admission: semaphore{capacity: largestModelUnits}, outbox: semaphore{capacity: outboxBytes},
+		cores: semaphore{capacity: cores}, provers: semaphore{capacity: cores}, longProofs: semaphore{capacity: 1},
 	}
 }
 
-// A turn is a job's place in the order.
+// A turn is a task's place in the order.
 type turn struct {
 	due time.Time
 	// The ledger takes a delivery for no progress if it passes over work that is older by the
-	// stall time. No job is set back by more than a third of that.
+	// stall time. No task is set back by more than a third of that.
 	latest time.Time
 }
 
-// firstTurn places a tally whose team has so many jobs here already.
+// firstTurn places a tally whose team has so many tasks here already.
 // It takes a whole day's quota of them to set it back all the way, where a round of training starts.
-func firstTurn(t *wire.Tally, spec *wire.ChallengeSpec, teamJobs int) turn {
+func firstTurn(t *wire.Tally, spec *wire.ChallengeSpec, teamTasks int) turn {
 	saved, allowance := time.UnixMilli(t.Saved.TimeMs), time.Duration(spec.StallMs)*time.Millisecond/3
 	if t.Job != nil {
-		teamJobs = ledger.DailyQuota
+		teamTasks = ledger.DailyQuota
 	}
-	return turn{due: saved, latest: saved.Add(allowance)}.setBack(allowance / ledger.DailyQuota * time.Duration(teamJobs))
+	return turn{due: saved, latest: saved.Add(allowance)}.setBack(allowance / ledger.DailyQuota * time.Duration(teamTasks))
 }
 
 func (t turn) setBack(d time.Duration) turn {
@@ -74,26 +74,26 @@ func (t turn) setBack(d time.Duration) turn {
 }
 
 // queueToFetch asks for room for a tally's model, or for the largest if its size is not given.
-func (s *scheduler) queueToFetch(t turn, form *ledger.Form) *ticket {
+func (s *scheduler) queueToFetch(t turn, form *ledger.Form) *permit {
 	units := largestModelUnits
 	if submission, _ := ledger.SubmissionOf(form.Tally); submission.GetModelBytes() > 0 {
 		units = modelUnits(int(submission.ModelBytes), form.Spec)
 	}
-	return s.shelf.queue(t.due, units, units)
+	return s.modelMemory.queue(t.due, units, units)
 }
 
-// modelUnits returns the room that a fetched model keeps on the shelf.
+// modelUnits returns the room that a fetched model keeps on the model memory.
 func modelUnits(size int, spec *wire.ChallengeSpec) int {
 	return max(smallModelUnits, ceilDiv(size*largestModelUnits, int(spec.MaxModelBytes)))
 }
 
 // queueToAdmit asks for room to parse a model, which takes several times the size of its file.
-func (s *scheduler) queueToAdmit(t turn, units int) *ticket {
+func (s *scheduler) queueToAdmit(t turn, units int) *permit {
 	return s.admission.queue(t.due, units, units)
 }
 
 // queueToReport asks for room in the outbox, for a report with so many ciphertexts.
-func (s *scheduler) queueToReport(t turn, ciphertexts int, inference bool) *ticket {
+func (s *scheduler) queueToReport(t turn, ciphertexts int, inference bool) *permit {
 	size := 8<<10 + 80*ciphertexts
 	if inference {
 		size += inferenceBytes
@@ -102,7 +102,7 @@ func (s *scheduler) queueToReport(t turn, ciphertexts int, inference bool) *tick
 }
 
 // queueToRun asks for cores for a run that would take one core so long.
-func (s *scheduler) queueToRun(t turn, work time.Duration) *ticket {
+func (s *scheduler) queueToRun(t turn, work time.Duration) *permit {
 	cores, fewest := s.cores.capacity, ceilDiv(s.cores.capacity, maxRuns)
 	shortest := work / time.Duration(cores)
 	if shortest > longRun && cores > 1 {
@@ -117,7 +117,7 @@ func (s *scheduler) isLong(proof time.Duration) bool {
 }
 
 // queueForLongProof asks for the one turn at a long proof of inference. It returns nil for a short one.
-func (s *scheduler) queueForLongProof(t turn, work time.Duration) *ticket {
+func (s *scheduler) queueForLongProof(t turn, work time.Duration) *permit {
 	if !s.isLong(work) {
 		return nil
 	}
@@ -125,7 +125,7 @@ func (s *scheduler) queueForLongProof(t turn, work time.Duration) *ticket {
 }
 
 // queueToProveInference is queueToRun for a proof. A short one makes do with the cores that a long one leaves.
-func (s *scheduler) queueToProveInference(t turn, work time.Duration) *ticket {
+func (s *scheduler) queueToProveInference(t turn, work time.Duration) *permit {
 	if s.isLong(work) {
 		return s.queueToRun(t, work)
 	}
@@ -134,6 +134,6 @@ func (s *scheduler) queueToProveInference(t turn, work time.Duration) *ticket {
 }
 
 // queueToProve asks for a turn at making a proof.
-func (s *scheduler) queueToProve(t turn) *ticket { return s.provers.queue(t.due, 1, 1) }
+func (s *scheduler) queueToProve(t turn) *permit { return s.provers.queue(t.due, 1, 1) }
 
 func ceilDiv(a, b int) int { return (a + b - 1) / b }

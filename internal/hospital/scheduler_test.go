@@ -13,26 +13,26 @@ import (
 
 const ms = time.Millisecond
 
-// A task is a run in simulated time, counted from the start.
-type task struct {
+// A simulatedRun is a run in simulated time, counted from the start.
+type simulatedRun struct {
 	saved, work time.Duration
-	teamJobs    int
+	teamTasks   int
 
 	began, ended time.Duration
 	cores        int
 }
 
-func simulate(t *testing.T, cores int, tasks []*task) {
+func simulate(t *testing.T, cores int, tasks []*simulatedRun) {
 	synctest.Test(t, func(t *testing.T) {
 		s, start := newScheduler(cores), time.Now()
 		var runs sync.WaitGroup
 		for _, k := range tasks {
 			time.Sleep(time.Until(start.Add(k.saved)))
 			tally := &wire.Tally{Saved: &wire.Moment{TimeMs: time.Now().UnixMilli()}}
-			ticket := s.queueToRun(firstTurn(tally, testSpec("first"), k.teamJobs), k.work)
+			permit := s.queueToRun(firstTurn(tally, testSpec("first"), k.teamTasks), k.work)
 			runs.Go(func() {
-				defer ticket.release()
-				k.cores, k.began = must(ticket.wait(t.Context())), time.Since(start)
+				defer permit.release()
+				k.cores, k.began = must(permit.wait(t.Context())), time.Since(start)
 				time.Sleep(k.work / time.Duration(k.cores))
 				k.ended = time.Since(start)
 			})
@@ -42,23 +42,23 @@ func simulate(t *testing.T, cores int, tasks []*task) {
 }
 
 func TestLightModelPassesHeavyOnes(t *testing.T) {
-	light := &task{saved: 10 * ms, work: 20 * ms}
-	simulate(t, 1, []*task{{work: 500 * ms}, {work: 500 * ms}, {work: 500 * ms}, light})
+	light := &simulatedRun{saved: 10 * ms, work: 20 * ms}
+	simulate(t, 1, []*simulatedRun{{work: 500 * ms}, {work: 500 * ms}, {work: 500 * ms}, light})
 	if light.began != 500*ms {
 		t.Errorf("it began at %v, and not when the first run ended", light.began)
 	}
 }
 
 func TestLongRunIsSplitAndLeavesACore(t *testing.T) {
-	long, next, light := &task{work: 28 * time.Second}, &task{work: 28 * time.Second}, &task{saved: time.Second, work: 20 * ms}
-	simulate(t, 8, []*task{long, next, light})
+	long, next, light := &simulatedRun{work: 28 * time.Second}, &simulatedRun{work: 28 * time.Second}, &simulatedRun{saved: time.Second, work: 20 * ms}
+	simulate(t, 8, []*simulatedRun{long, next, light})
 	if long.cores != 7 || next.cores != 7 || light.began != light.saved {
 		t.Errorf("the long runs had %d and %d cores, and the light one waited %v", long.cores, next.cores, light.began-light.saved)
 	}
 }
 
 func TestSpareCoresAreTakenOnlyWhenNobodyWaits(t *testing.T) {
-	tasks := []*task{{work: 400 * ms}, {work: 400 * ms}, {work: 400 * ms}, {work: 400 * ms}}
+	tasks := []*simulatedRun{{work: 400 * ms}, {work: 400 * ms}, {work: 400 * ms}, {work: 400 * ms}}
 	simulate(t, 4, tasks)
 	for i, want := range []int{4, 1, 1, 2} {
 		if tasks[i].cores != want {
@@ -68,11 +68,11 @@ func TestSpareCoresAreTakenOnlyWhenNobodyWaits(t *testing.T) {
 }
 
 func TestBusyTeamBlocksNobody(t *testing.T) {
-	var tasks []*task
+	var tasks []*simulatedRun
 	for earlier := range 20 {
-		tasks = append(tasks, &task{work: 300 * ms, teamJobs: earlier})
+		tasks = append(tasks, &simulatedRun{work: 300 * ms, teamTasks: earlier})
 	}
-	other := &task{saved: 100 * ms, work: 300 * ms}
+	other := &simulatedRun{saved: 100 * ms, work: 300 * ms}
 	simulate(t, 1, append(tasks, other))
 	if other.began != 300*ms {
 		t.Errorf("the other team began at %v, and not after the busy team's first run", other.began)
@@ -82,10 +82,10 @@ func TestBusyTeamBlocksNobody(t *testing.T) {
 func TestOverloadKeepsTheBudgetAndPassesNothingOver(t *testing.T) {
 	for seed, cores := range []int{1, 2, 3, 8, 30} {
 		random := rand.New(rand.NewPCG(uint64(seed), 0))
-		var tasks []*task
+		var tasks []*simulatedRun
 		for i := range 600 {
 			work := []time.Duration{10 * ms, 10 * ms, 300 * ms, 300 * ms, 300 * ms, 30 * time.Second}[random.IntN(6)]
-			tasks = append(tasks, &task{saved: time.Duration(i) * 200 * ms, work: work, teamJobs: random.IntN(40)})
+			tasks = append(tasks, &simulatedRun{saved: time.Duration(i) * 200 * ms, work: work, teamTasks: random.IntN(40)})
 		}
 		simulate(t, cores, tasks)
 		for _, a := range tasks {
@@ -106,12 +106,12 @@ func TestOverloadKeepsTheBudgetAndPassesNothingOver(t *testing.T) {
 }
 
 func TestGateLosesNothing(t *testing.T) {
-	g, now := &gate{capacity: 4}, time.Now()
-	tickets := []*ticket{g.queue(now, 9, 9), g.queue(now, 3, 3), g.queue(now, 1, 1)}
+	g, now := &semaphore{capacity: 4}, time.Now()
+	tickets := []*permit{g.queue(now, 9, 9), g.queue(now, 3, 3), g.queue(now, 1, 1)}
 	want := func(held ...int) {
 		t.Helper()
 		if got := []int{tickets[0].held, tickets[1].held, tickets[2].held}; !slices.Equal(got, held) || g.taken != held[0]+held[1]+held[2] {
-			t.Fatalf("the tickets hold %v and the gate counts %d, want %v", got, g.taken, held)
+			t.Fatalf("the tickets hold %v and the semaphore counts %d, want %v", got, g.taken, held)
 		}
 	}
 	want(4, 0, 0)
@@ -126,10 +126,10 @@ func TestGateLosesNothing(t *testing.T) {
 
 func TestLongProofsLeaveRoom(t *testing.T) {
 	s, now := newScheduler(4), turn{due: time.Now(), latest: time.Now()}
-	given := func(ticket *ticket) int {
+	given := func(permit *permit) int {
 		select {
-		case <-ticket.admitted:
-			return ticket.held
+		case <-permit.admitted:
+			return permit.held
 		default:
 			return 0
 		}

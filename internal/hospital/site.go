@@ -130,9 +130,9 @@ func (s *site) catchUp(ctx context.Context) error {
 	answers := make(chan error, len(asked))
 	for _, m := range asked {
 		go func() {
-			witness, err := m.public.Read(ctx, &wire.ReadRequest{Query: s.aboutSelf()})
+			stateProof, err := m.public.Read(ctx, &wire.ReadRequest{Query: s.aboutSelf()})
 			if err == nil {
-				err = s.rememberHeight(witness)
+				err = s.rememberHeight(stateProof)
 			}
 			answers <- err
 		}()
@@ -147,14 +147,14 @@ func (s *site) catchUp(ctx context.Context) error {
 	return nil
 }
 
-// rememberHeight checks a witness only if it is news. An old one changes nothing, whether true or false.
-func (s *site) rememberHeight(witness *wire.Witness) error {
+// rememberHeight checks a state proof only if it is news. An old one changes nothing, whether true or false.
+func (s *site) rememberHeight(stateProof *wire.StateProof) error {
 	s.remembering.Lock()
 	defer s.remembering.Unlock()
-	if witness.GetCertificate().GetCheckpoint().GetHeight() <= s.client.Height() {
+	if stateProof.GetCertificate().GetCheckpoint().GetHeight() <= s.client.Height() {
 		return nil
 	}
-	at, _, err := s.verifier.Fresh(witness)
+	at, _, err := s.verifier.Fresh(stateProof)
 	s.client.Remember(at.GetHeight())
 	return err
 }
@@ -169,15 +169,15 @@ func (s *site) fetchModel(ctx context.Context, t *wire.Tally) ([]byte, error) {
 	defer cancel()
 	first := s.supplier.choice()
 	file, err := link.Hedge(ctx, rotated(s.members, max(slices.Index(s.members, first), 0)), hedgeDelay, func(ctx context.Context, m *member) ([]byte, error) {
-		body, err := m.hospital.GetModel(ctx, &wire.Number{Tally: t.Number})
-		if err == nil && !bytes.Equal(wire.Hash(body.Data), submission.Model) {
+		blob, err := m.hospital.GetModel(ctx, &wire.Number{Tally: t.Number})
+		if err == nil && !bytes.Equal(wire.Hash(blob.Data), submission.Model) {
 			err = errors.New("it sent other bytes than the ledger names")
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", m.card().Name, err)
 		}
 		s.supplier.supplied(first, m)
-		return body.Data, nil
+		return blob.Data, nil
 	})
 	if err != nil {
 		return nil, fmt.Errorf("fetching the model: %w", err)

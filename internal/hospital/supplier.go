@@ -23,7 +23,7 @@ func (s *supplier) choice() *member {
 	return s.best
 }
 
-// acknowledged notes that m has taken a report that was sent at began.
+// acknowledged audit records that m has taken a report that was sent at began.
 func (s *supplier) acknowledged(m *member, began time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -33,7 +33,7 @@ func (s *supplier) acknowledged(m *member, began time.Time) {
 	}
 }
 
-// supplied notes who sent a model, and who had been asked first.
+// supplied audit records who sent a model, and who had been asked first.
 func (s *supplier) supplied(asked, sender *member) {
 	if asked == sender {
 		return

@@ -235,8 +235,8 @@ func (s *step) vouch(member uint32, vouch *wire.Vouch) error {
 	for _, ref := range vouch.FalseShares {
 		note(s.accuseMember(member, ref))
 	}
-	for _, opening := range vouch.Openings {
-		note(s.vouchOpening(member, opening))
+	for _, opening := range vouch.Decryptions {
+		note(s.vouchDecryption(member, opening))
 	}
 	if !counted {
 		return wire.Refuse(wire.Reason_REASON_REPLAYED, "this vouch holds nothing new")

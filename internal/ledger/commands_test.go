@@ -164,7 +164,7 @@ func (s *scenario) honestEntries(c command) (entries [][]byte) {
 		change.Roster = uint32(number(c.option("roster", fmt.Sprint(s.At.Roster))))
 		return who(func(m uint32) []byte { return s.Approve(m, ledgertest.ChangeMotion(change)) })
 	case "hand-over": // MEMBERS, with t= to sign another change
-		change := proto.CloneOf(ledgertest.Must(s.View().Succession()).GetChange())
+		change := proto.CloneOf(ledgertest.Must(s.View().Reconfiguration()).GetChange())
 		if t := c.options["t"]; t != "" {
 			change.Threshold = uint32(number(t))
 		}
@@ -248,9 +248,9 @@ func (s *scenario) vouch(c command) *wire.Vouch {
 	case "shared": // MEMBERS TALLY
 		v.Shared = []uint64{tally}
 	case "opened": // MEMBERS TALLY COUNTS
-		v.Openings = []*wire.Opening{{Tally: tally, ShareSet: wire.Hash(nil), Sharing: uint32(number(c.option("sharing", "1")))}}
+		v.Decryptions = []*wire.Decryption{{Tally: tally, ShareSet: wire.Hash(nil), Sharing: uint32(number(c.option("sharing", "1")))}}
 		for _, count := range list(w[3]) {
-			v.Openings[0].Counts = append(v.Openings[0].Counts, uint64(count))
+			v.Decryptions[0].Counts = append(v.Decryptions[0].Counts, uint64(count))
 		}
 	default:
 		panic("unknown command " + w[0])

@@ -11,11 +11,11 @@
 // An error from Apply means that the store is broken, and the member must stop.
 //
 // A [View] reads the state. Members read their whole store through one. Clients, hospitals and
-// the receipt checker read the part that a witness proves, with the same code.
+// the receipt checker read the part that a state proof proves, with the same code.
 //
 // # The life of a tally
 //
-// Bodies never reach the ledger. Each member vouches for those that it has checked and synced,
+// Blobs never reach the ledger. Each member vouches for those that it has checked and synced,
 // and the rules count the vouchers:
 //
 //	offered     a member vouches for a submission's model            submit.go
@@ -30,7 +30,7 @@
 // timetable.go opens and closes challenges. After the close, final.go starts a tally for each team's
 // chosen submission, and jointseal.go seals those together.
 //
-// succession.go changes the members, and revoke.go ends the keys of hospitals and teams.
+// reconfiguration.go changes the members, and revoke.go ends the keys of hospitals and teams.
 //
 // docs/architecture.md gives the rules, by the numbers that comments here refer to.
 package ledger

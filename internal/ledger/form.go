@@ -38,9 +38,9 @@ func (v *View) Form(t *wire.Tally, hospital string) (_ *Form, err error) {
 
 // Terms is what it takes to sum and open a tally.
 type Terms struct {
-	Epoch  uint32 // of the key
-	Key    *tally.Key
-	Opened int // how many counts are opened
+	Epoch     uint32 // of the key
+	Key       *tally.Key
+	Decrypted int // how many counts are opened
 	// Centred means that the counts are likely to be near half their bounds, not near 0.
 	Centred bool
 }
@@ -48,7 +48,7 @@ type Terms struct {
 // Terms returns the terms of a tally. Until it is published, the sharing of its key can change.
 func (v *View) Terms(t *wire.Tally) (terms Terms, err error) {
 	defer catch(&err)
-	terms = Terms{Epoch: v.keyEpochOf(t), Opened: v.opened(t), Centred: t.Job != nil}
+	terms = Terms{Epoch: v.keyEpochOf(t), Decrypted: v.opened(t), Centred: t.Job != nil}
 	if t.Result != nil {
 		terms.Key, err = v.KeyAsShared(terms.Epoch, t.Result.Sharing)
 	} else {
@@ -59,9 +59,9 @@ func (v *View) Terms(t *wire.Tally) (terms Terms, err error) {
 
 func (v *View) opened(t *wire.Tally) int {
 	if job := v.jobOf(t); job != nil {
-		return v.planOf(job).Opened(t.Round)
+		return v.planOf(job).Decrypted(t.Round)
 	}
-	return Layout(v.specOf(t.Panel)).Opened()
+	return Layout(v.specOf(t.Panel)).Decrypted()
 }
 
 func (v *View) keyEpochOf(t *wire.Tally) uint32 {
@@ -83,17 +83,17 @@ func (f *Form) statement() (_ *tally.Statement, opened int, _ error) {
 	context := wire.Digest("report", f.Consortium, f.Tally.Id, []byte(f.Tally.Panel), e.Key, e.Commitment)
 	if f.Job == nil {
 		statement, err := Layout(f.Spec).Statement(context, e.Records, anchorsOf(e))
-		return statement, Layout(f.Spec).Opened(), err
+		return statement, Layout(f.Spec).Decrypted(), err
 	}
 	plan, err := f.Plan()
 	if err != nil {
 		return nil, 0, err
 	}
-	return plan.Statement(context, f.Tally.Round, e.Records), plan.Opened(f.Tally.Round), nil
+	return plan.Statement(context, f.Tally.Round, e.Records), plan.Decrypted(f.Tally.Round), nil
 }
 
-// Body signs a proved report, with its proof of inference if one is due.
-func (f *Form) Body(hospital *identity.Key, proved, inference []byte) []byte {
+// Blob signs a proved report, with its proof of inference if one is due.
+func (f *Form) Blob(hospital *identity.Key, proved, inference []byte) []byte {
 	return wire.Encode(hospital.Sign(f.Consortium, &wire.Report{Tally: f.Tally.Number, TallyId: f.Tally.Id, Proved: proved, Inference: inference}))
 }
 
@@ -106,7 +106,7 @@ func (f *Form) Sent(report *wire.Report, author []byte) (tally.SentReport, error
 		return tally.SentReport{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "a report carries a proof of inference exactly if one is due")
 	}
 	statement, opened, err := f.statement()
-	return tally.SentReport{Statement: statement, Opened: opened, Bytes: report.Proved}, err
+	return tally.SentReport{Statement: statement, Decrypted: opened, Bytes: report.Proved}, err
 }
 
 // SumContext returns the context of a sealed tally's sum. A share made in it holds for no other cohort.
@@ -119,10 +119,10 @@ func SignShare(consortium []byte, member *identity.Key, t *wire.Tally, sum *tall
 	return member.Sign(consortium, &wire.Share{Tally: t.Number, TallyId: t.Id, Proved: proved, Sharing: uint32(sum.Epoch()), Sum: wire.Hash(sum.Bytes())})
 }
 
-// OpenShare checks that a member signed a share for this tally, and readies it for sum.CheckShares.
+// VerifyShare checks that a member signed a share for this tally, and readies it for sum.CheckShares.
 // A share from another sharing is no false one, so it is refused here. Its author may have retired since.
-func OpenShare(consortium []byte, roster *wire.Roster, t *wire.Tally, sum *tally.Sum, signed *wire.Signed) (tally.SentShare, error) {
-	share, err := identity.Open[wire.Share](consortium, signed)
+func VerifyShare(consortium []byte, roster *wire.Roster, t *wire.Tally, sum *tally.Sum, signed *wire.Signed) (tally.SentShare, error) {
+	share, err := identity.Verify[wire.Share](consortium, signed)
 	if err != nil {
 		return tally.SentShare{}, err
 	}

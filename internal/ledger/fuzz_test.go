@@ -40,7 +40,7 @@ var theLive = sync.OnceValue(func() *live {
 		Offers:       []*wire.OfferRef{{Submission: c.Submission("ada", "sepsis", "4", ledger.Day(c.At.TimeMs))}},
 		FalseReports: []*wire.ReportRef{ledgertest.MadeUp(3, 9, "false")},
 		Shared:       []uint64{2},
-		Openings:     []*wire.Opening{{Tally: 2, Counts: []uint64{1, 2, 3, 4}, ShareSet: wire.Hash(nil), Sharing: 1}},
+		Decryptions:  []*wire.Decryption{{Tally: 2, Counts: []uint64{1, 2, 3, 4}, ShareSet: wire.Hash(nil), Sharing: 1}},
 		FalseShares:  []*wire.ShareRef{{Tally: 2, Member: 3, Hash: wire.Hash(nil)}},
 	}
 	for seat := range uint32(9) {
@@ -201,7 +201,7 @@ func TestALiarCannotGrowTheStateForEver(t *testing.T) {
 			return c.Vouch(3, &wire.Vouch{FalseShares: []*wire.ShareRef{{Tally: 2, Hash: hash(i)}}})
 		}},
 		"claims": {1, func(c consortium, i int) []byte {
-			return c.Vouch(3, &wire.Vouch{Openings: []*wire.Opening{{Tally: 2, Counts: []uint64{uint64(i), 0, 0, 0}, ShareSet: hash(i), Sharing: 1}}})
+			return c.Vouch(3, &wire.Vouch{Decryptions: []*wire.Decryption{{Tally: 2, Counts: []uint64{uint64(i), 0, 0, 0}, ShareSet: hash(i), Sharing: 1}}})
 		}},
 	} {
 		c := theLive().Clone()

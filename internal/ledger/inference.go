@@ -12,7 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// The rules about proofs of inference. As with any body, the rules check no such proof themselves.
+// The rules about proofs of inference. As with any blob, the rules check no such proof themselves.
 // They fix which are due, and on which columns, by what a quorum has said.
 
 const (
@@ -54,7 +54,7 @@ func CanProve(spec *wire.ChallengeSpec) error {
 		return err
 	case len(spec.Shape) > 1:
 		return errors.New("inference is proved on tables, and not on images")
-	case layout.Opened()+layout.Lanes > inference.MaxCiphertexts:
+	case layout.Decrypted()+layout.Lanes > inference.MaxCiphertexts:
 		return fmt.Errorf("a proof of inference covers at most %d ciphertexts", inference.MaxCiphertexts)
 	}
 	return inference.Schema{Features: make([]intmodel.Range, len(spec.Features)), RowClasses: make([]int, layout.Kinds())}.Validate()
@@ -63,7 +63,7 @@ func CanProve(spec *wire.ChallengeSpec) error {
 // mostProvedRecords bounds one hospital's set on a panel with columns.
 func mostProvedRecords(spec *wire.ChallengeSpec) uint64 {
 	if spec.PerRecord {
-		return uint64(inference.MaxCiphertexts - Layout(spec).Opened())
+		return uint64(inference.MaxCiphertexts - Layout(spec).Decrypted())
 	}
 	return maxProvedRecords
 }
@@ -120,10 +120,10 @@ func (s *step) checkHolders(enrol *wire.Enrol, spec *wire.ChallengeSpec, e, earl
 		return wire.Refuse(wire.Reason_REASON_MALFORMED, "%s proves inference, so an enrolment names its columns by their hash", spec.Name)
 	case earlier != nil && sameRecords(earlier, e):
 	case enrol.LastDay < Day(s.at.TimeMs):
-		return wire.Refuse(wire.Reason_REASON_BAD_SIGNATURE, "the endorsement of the columns has lapsed; check this machine's clock, and lodge them again")
+		return wire.Refuse(wire.Reason_REASON_BAD_SIGNATURE, "the endorsement of the columns has lapsed; check this machine's clock, and upload them again")
 	default:
 		if err := identity.CheckQuorum(s.roster, "endorsement of the columns", HolderDigest(s.at.Consortium, spec.Name, e, enrol.LastDay), enrol.Holders); err != nil {
-			return wire.Refuse(wire.Reason_REASON_BAD_SIGNATURE, "%v; lodge them again", err)
+			return wire.Refuse(wire.Reason_REASON_BAD_SIGNATURE, "%v; upload them again", err)
 		}
 	}
 	return nil

@@ -47,7 +47,7 @@ func wantJobRefusal(t *testing.T, c *lt.Consortium, entry []byte, reason wire.Re
 
 func wantNoTraining(t *testing.T, c *lt.Consortium) {
 	t.Helper()
-	if a := lt.Must(c.View().Agenda()); len(a.Jobs)+len(a.Collecting)+len(a.Opening)+len(a.Owing) > 0 {
+	if a := lt.Must(c.View().Agenda()); len(a.Jobs)+len(a.Collecting)+len(a.Decrypting)+len(a.Owing) > 0 {
 		t.Errorf("the agenda still has %v", a)
 	}
 }

@@ -55,9 +55,9 @@ func (v *View) beginCeremony(roster *wire.Roster, keyEpoch uint32) (err error) {
 // nextCeremony starts the most urgent one that is needed, if any is.
 func (s *step) nextCeremony() {
 	s.agenda.Ceremony, s.agenda.RoundMs, s.agenda.RoundProposers = 0, 0, nil
-	switch succession := successions.get(s.View, only); {
-	case succession != nil:
-		s.advanceSuccession(succession)
+	switch reconfiguration := reconfigurations.get(s.View, only); {
+	case reconfiguration != nil:
+		s.advanceReconfiguration(reconfiguration)
 	case s.roster.KeyEpoch == 0 || s.roster.KeyIsInherited:
 		rethrow(s.beginCeremony(s.roster, s.roster.KeyEpoch+1))
 	case len(s.agenda.Stranding) > 0:
@@ -136,7 +136,7 @@ func (s *step) advanceCeremony(number uint32, change func(*dkg.Ceremony) error) 
 	stored.Record, _ = ceremony.MarshalBinary() // never fails
 	for _, fault := range ceremony.Faults() {
 		if fault.Reason.Lie() && !slices.Contains(faults, fault) {
-			liar := identity.ByID(Known(s.roster, successions.get(s.View, only)), fault.Member)
+			liar := identity.ByID(Known(s.roster, reconfigurations.get(s.View, only)), fault.Member)
 			s.recordLie(&wire.Lie{Liar: memberParty(liar), What: string(fault.Reason) + " in key generation " + numberID(number)})
 		}
 	}
@@ -157,8 +157,8 @@ func (s *step) advanceCeremony(number uint32, change func(*dkg.Ceremony) error) 
 }
 
 func (s *step) finishCeremony(number uint32) {
-	if succession := successions.get(s.View, only); succession != nil {
-		succession.Reshared = append(succession.Reshared, number)
+	if reconfiguration := reconfigurations.get(s.View, only); reconfiguration != nil {
+		reconfiguration.Reshared = append(reconfiguration.Reshared, number)
 		return
 	}
 	epoch := s.adoptSharing(number)
@@ -182,7 +182,7 @@ func (s *step) adoptSharing(number uint32) (epoch uint32) {
 	key.Key, key.Sharings = ceremony.Key().Bytes(), append(key.Sharings, number)
 	remove(&s.agenda.Stranding, epoch)
 	// Shares of two sharings do not mix, so whatever is half opened starts again.
-	for _, opening := range s.agenda.Opening {
+	for _, opening := range s.agenda.Decrypting {
 		if s.keyEpochOf(tallies.must(s.View, numberID(opening))) == epoch {
 			progress := progresses.edit(s.View, numberID(opening))
 			progress.Shared, progress.Claims = nil, nil

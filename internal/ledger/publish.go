@@ -23,9 +23,9 @@ func HasClaimed(progress *wire.Progress, member uint32) bool {
 	return slices.ContainsFunc(progress.Claims, func(c *wire.Claim) bool { return slices.Contains(c.Members, member) })
 }
 
-// vouchOpening counts a member's word on a tally's plaintext. Any t good shares give the same one,
+// vouchDecryption counts a member's word on a tally's plaintext. Any t good shares give the same one,
 // so honest members agree whichever shares reached them first.
-func (s *step) vouchOpening(member uint32, opening *wire.Opening) bool {
+func (s *step) vouchDecryption(member uint32, opening *wire.Decryption) bool {
 	t := s.opening(opening.Tally)
 	if t == nil || len(opening.ShareSet) != wire.HashSize || len(opening.Counts) != s.opened(t) {
 		return false
@@ -48,7 +48,7 @@ func (s *step) vouchOpening(member uint32, opening *wire.Opening) bool {
 	if len(claim.Members) >= s.quorum {
 		t.Result = &wire.Result{At: s.now(), Counts: claim.Counts, ShareSets: claim.ShareSets, Sharing: opening.Sharing}
 		s.endProgress(t.Number, progress)
-		remove(&s.agenda.Opening, t.Number)
+		remove(&s.agenda.Decrypting, t.Number)
 		if job := s.jobOf(t); job != nil {
 			s.finishRound(job, t)
 		} else {

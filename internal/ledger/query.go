@@ -3,9 +3,9 @@ package ledger
 import "github.com/tallyboard/tallyboard/internal/protocol/wire"
 
 // Answer reads every record that answers a query. A member runs it over a merkle.Recorder and
-// proves what it read; the client can then call, on the witness, the methods named here:
+// proves what it read; the client can then call, on the state proof, the methods named here:
 //
-//	consortium  Roster, Succession, Directory, Agenda, and Key for the roster's epoch
+//	consortium  Roster, Reconfiguration, Directory, Agenda, and Key for the roster's epoch
 //	challenge   Challenge, Key, Board, and Panel for its test panel; if it has a final, also Final, with its Panel and Board
 //	sample_part SamplePart
 //	hospital    Hospital, and for each duty Enrolment, Consent, Challenge and Key
@@ -33,7 +33,7 @@ func (v *View) answer(query *wire.Query) (err error) {
 	case *wire.Query_Consortium:
 		directories.get(v, only)
 		agendas.get(v, only)
-		successions.get(v, only)
+		reconfigurations.get(v, only)
 		keys.get(v, numberID(rosters.must(v, only).KeyEpoch))
 	case *wire.Query_Challenge:
 		err = v.readChallenge(about.Challenge)

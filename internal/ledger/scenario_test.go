@@ -120,7 +120,7 @@ func (s *scenario) facts(fact func(kind string, n uint32, now string)) {
 		lie := ledgertest.Must(v.Lie(uint64(n + 1)))
 		fact("lie", n+1, fmt.Sprintf("by %s: %s", lie.Liar.Name, lie.What))
 	}
-	if succession := ledgertest.Must(v.Succession()); succession.GetReady() {
+	if reconfiguration := ledgertest.Must(v.Reconfiguration()); reconfiguration.GetReady() {
 		fact("roster", s.At.Roster, "is handing over")
 	}
 	if s.At.Roster > 0 {

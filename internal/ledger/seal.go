@@ -113,7 +113,7 @@ func (s *step) sealOver(t *wire.Tally, seats []uint32) {
 	}
 	s.refundLeftOut(t)
 	progress.Candidates = nil
-	s.agenda.Opening = append(s.agenda.Opening, t.Number)
+	s.agenda.Decrypting = append(s.agenda.Decrypting, t.Number)
 }
 
 // chooseCohort applies rule 6 to the reports that count. Its error is for people, so it is

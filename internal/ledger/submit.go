@@ -57,7 +57,7 @@ type Request struct {
 // CheckSubmission refuses a submission that cannot be saved on the day that it names.
 func (v *View) CheckSubmission(signed *wire.Signed) (_ *Request, err error) {
 	defer catch(&err)
-	submission, err := identity.Open[wire.Submission](v.at.Consortium, signed)
+	submission, err := identity.Verify[wire.Submission](v.at.Consortium, signed)
 	if err != nil {
 		return nil, err
 	}

@@ -14,32 +14,32 @@ import (
 
 // The state is a map from a table's prefix and an id to an encoded message.
 var (
-	rosters     = newTable[wire.Roster]("roster")
-	successions = newTable[wire.Succession]("succession")
-	handovers   = newTable[wire.Handover]("handover/") // by the epoch of the roster that it ends
-	exposures   = newTable[wire.Exposure]("exposure/") // by the member's id
-	directories = newTable[wire.Directory]("directory")
-	agendas     = newTable[wire.Agenda]("agenda")
-	ceremonies  = newTable[wire.Ceremony]("ceremony/")   // by number
-	keys        = newTable[wire.CollectiveKey]("key/")   // by epoch
-	parties     = newTable[wire.Party]("party/")         // by public key
-	ballots     = newTable[wire.Ballot]("ballot/")       // by the motion's id
-	backlogs    = newTable[wire.Backlog]("backlog/")     // by the member's id
-	hospitals   = newTable[wire.Hospital]("hospital/")   // by name
-	teams       = newTable[wire.Team]("team/")           // by name
-	challenges  = newTable[wire.Challenge]("challenge/") // by name
-	panels      = newTable[wire.Panel]("panel/")         // by name
-	enrolments  = newTable[wire.Enrolment]("enrolment/") // by panel and hospital
-	submissions = newTable[wire.Number]("submission/")   // by id
-	tallies     = newTable[wire.Tally]("tally/")         // by number
-	progresses  = newTable[wire.Progress]("progress/")   // by the tally's number
-	jobs        = newTable[wire.Job]("job/")             // by id
-	consents    = newTable[wire.Consent]("consent/")     // by panel and hospital
-	finals      = newTable[wire.Final]("final/")         // by challenge
-	sampleParts = newTable[wire.SamplePart]("sample/")   // by challenge and index
-	boards      = newTable[wire.Board]("board/")         // by challenge, or by the panel of its final
-	rows        = newTable[wire.Row]("row/")             // by board and number, from 0
-	lies        = newTable[wire.Lie]("lie/")             // by number, from 1
+	rosters          = newTable[wire.Roster]("roster")
+	reconfigurations = newTable[wire.Reconfiguration]("reconfiguration")
+	handovers        = newTable[wire.Handover]("handover/") // by the epoch of the roster that it ends
+	exposures        = newTable[wire.Exposure]("exposure/") // by the member's id
+	directories      = newTable[wire.Directory]("directory")
+	agendas          = newTable[wire.Agenda]("agenda")
+	ceremonies       = newTable[wire.Ceremony]("ceremony/")   // by number
+	keys             = newTable[wire.CollectiveKey]("key/")   // by epoch
+	parties          = newTable[wire.Party]("party/")         // by public key
+	ballots          = newTable[wire.Ballot]("ballot/")       // by the motion's id
+	backlogs         = newTable[wire.Backlog]("backlog/")     // by the member's id
+	hospitals        = newTable[wire.Hospital]("hospital/")   // by name
+	teams            = newTable[wire.Team]("team/")           // by name
+	challenges       = newTable[wire.Challenge]("challenge/") // by name
+	panels           = newTable[wire.Panel]("panel/")         // by name
+	enrolments       = newTable[wire.Enrolment]("enrolment/") // by panel and hospital
+	submissions      = newTable[wire.Number]("submission/")   // by id
+	tallies          = newTable[wire.Tally]("tally/")         // by number
+	progresses       = newTable[wire.Progress]("progress/")   // by the tally's number
+	jobs             = newTable[wire.Job]("job/")             // by id
+	consents         = newTable[wire.Consent]("consent/")     // by panel and hospital
+	finals           = newTable[wire.Final]("final/")         // by challenge
+	sampleParts      = newTable[wire.SamplePart]("sample/")   // by challenge and index
+	boards           = newTable[wire.Board]("board/")         // by challenge, or by the panel of its final
+	rows             = newTable[wire.Row]("row/")             // by board and number, from 0
+	lies             = newTable[wire.Lie]("lie/")             // by number, from 1
 )
 
 // IsProgress reports whether a record's key is that of the vouching on a tally. Such a record changes

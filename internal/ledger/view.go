@@ -9,7 +9,7 @@ import (
 // and is for one goroutine.
 //
 // A method that finds no such record returns a wire.Refusal with REASON_NOT_FOUND.
-// Over a witness, that absence is proved.
+// Over a state proof, that absence is proved.
 type View struct {
 	at      *wire.Checkpoint
 	state   merkle.Reader

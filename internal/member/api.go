@@ -30,14 +30,14 @@ func (m *member) handler() http.Handler {
 	mux := http.NewServeMux()
 	path, handler := wireconnect.NewRecoveryServiceHandler(recoveryAPI{m}, options)
 	mux.Handle(path, only(handler, isMember))
-	mux.Handle(wireconnect.RecoveryServiceRecallProcedure, handler)
+	mux.Handle(wireconnect.RecoveryServiceGetLastVotesProcedure, handler)
 	path, handler = wireconnect.NewPeerServiceHandler(peerAPI{m}, options)
 	mux.Handle(path, only(handler, isMember, m.isFollowing))
 	path, handler = wireconnect.NewHospitalServiceHandler(hospitalAPI{m}, options)
 	mux.Handle(path, only(handler, m.isCaughtUp, isHospital))
 	path, handler = wireconnect.NewPublicServiceHandler(publicAPI{m}, options)
 	mux.Handle(path, only(handler, m.isCaughtUp))
-	// Members that are rebuilding may each hold bodies that another waits for.
+	// Members that are rebuilding may each hold blobs that another waits for.
 	mux.Handle(wireconnect.PublicServiceGetEvidenceProcedure, only(handler, func(ctx context.Context) error {
 		if isMember(ctx) == nil {
 			return nil
@@ -126,7 +126,7 @@ func (m *member) firmly(ctx context.Context, check func() error) error {
 	case wire.Reason_REASON_UNSPECIFIED, wire.Reason_REASON_MALFORMED, wire.Reason_REASON_BAD_SIGNATURE, wire.Reason_REASON_BAD_MODEL:
 		return err // no later state could change these
 	}
-	if err := m.replica.Confirm(ctx); err != nil {
+	if err := m.replica.AwaitReadIndex(ctx); err != nil {
 		return err
 	}
 	return check()

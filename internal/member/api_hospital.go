@@ -23,20 +23,20 @@ func (api hospitalAPI) Duties(ctx context.Context, _ *wire.Empty, stream *connec
 	}
 	for feed := (dutyFeed{hospital: name}); ctx.Err() == nil; {
 		var (
-			witness *wire.Witness
-			height  uint64
-			keys    []string
+			stateProof *wire.StateProof
+			height     uint64
+			keys       []string
 		)
 		err := api.replica.ReadCertified(func(v *ledger.View, reading *replica.Reading) error {
-			due, err := feed.read(v, api.load.horizonNow())
+			due, err := feed.read(v, api.load.windowNow())
 			if height, keys = v.At().Height, reading.Keys(); due {
-				witness, err = reading.WitnessSince(feed.roster)
+				stateProof, err = reading.StateProofSince(feed.roster)
 				feed.roster = v.At().Roster
 			}
 			return err
 		})
-		if witness != nil && err == nil {
-			err = stream.Send(&wire.Assignment{Witness: witness, Horizon: feed.horizon})
+		if stateProof != nil && err == nil {
+			err = stream.Send(&wire.Assignment{StateProof: stateProof, Window: feed.window})
 		}
 		if err != nil {
 			return err
@@ -48,7 +48,7 @@ func (api hospitalAPI) Duties(ctx context.Context, _ *wire.Empty, stream *connec
 	return nil
 }
 
-func (api hospitalAPI) GetModel(ctx context.Context, request *wire.Number) (*wire.Body, error) {
+func (api hospitalAPI) GetModel(ctx context.Context, request *wire.Number) (*wire.Blob, error) {
 	name, err := api.callingHospital(ctx)
 	if err != nil {
 		return nil, err
@@ -65,10 +65,10 @@ func (api hospitalAPI) GetModel(ctx context.Context, request *wire.Number) (*wir
 		return nil, err
 	}
 	file, err := api.savedModel(ctx, t)
-	return &wire.Body{Data: file}, err
+	return &wire.Blob{Data: file}, err
 }
 
-func (api hospitalAPI) Deliver(ctx context.Context, request *wire.Body) (*wire.Empty, error) {
+func (api hospitalAPI) Deliver(ctx context.Context, request *wire.Blob) (*wire.Empty, error) {
 	// Good reports are bounded by what a hospital owes. Anything else it could send without end.
 	caller := link.Caller(ctx)
 	if err := take(api.limits.badReports, caller, 0, "this hospital has sent too many bad reports"); err != nil {

@@ -10,27 +10,27 @@ import (
 
 type peerAPI struct{ *member }
 
-func (api peerAPI) Gossip(ctx context.Context, stream *connect.ClientStream[wire.Notes]) (*wire.Empty, error) {
+func (api peerAPI) Gossip(ctx context.Context, stream *connect.ClientStream[wire.GossipMessages]) (*wire.Empty, error) {
 	for stream.Receive() {
 		from, err := api.callingMember(ctx) // each time, since it may have retired
 		if err != nil {
 			return nil, err
 		}
 		api.node.Load().Heard(from.Card)
-		for _, note := range stream.Msg().Notes {
-			if !api.limits.allowNote(from, note) {
+		for _, message := range stream.Msg().Messages {
+			if !api.limits.allowMessage(from, message) {
 				continue
 			}
-			switch is := note.Is.(type) {
-			case *wire.Note_Entry:
-				_ = api.courier.offer(is.Entry) // its sender repeats it
-			case *wire.Note_Endorsement:
+			switch is := message.Is.(type) {
+			case *wire.GossipMessage_Entry:
+				_ = api.submitter.offer(is.Entry) // its sender repeats it
+			case *wire.GossipMessage_Endorsement:
 				api.replica.Endorsed(from.Id, is.Endorsement)
-			case *wire.Note_Share:
+			case *wire.GossipMessage_Share:
 				api.takeShare(from, is.Share)
-			case *wire.Note_Ping:
+			case *wire.GossipMessage_Ping:
 				api.replica.Pinged(from.Id, is.Ping)
-			case *wire.Note_Pong:
+			case *wire.GossipMessage_Pong:
 				api.replica.Ponged(from.Id, is.Pong)
 			}
 		}
@@ -63,11 +63,11 @@ func (api peerAPI) Relay(ctx context.Context, request *wire.SubmitRequest) (*wir
 	return new(wire.Empty), api.vouchOffer(&wire.OfferRef{Submission: request.Submission, Proof: proof}, offer, request.Model)
 }
 
-func (api peerAPI) CopyModel(_ context.Context, request *wire.ModelRequest) (*wire.Body, error) {
+func (api peerAPI) CopyModel(_ context.Context, request *wire.ModelRequest) (*wire.Blob, error) {
 	hash, err := hashOf(request.Hash)
 	if err != nil {
 		return nil, err
 	}
 	file, err := api.models.Get(hash, hash)
-	return &wire.Body{Data: file}, err
+	return &wire.Blob{Data: file}, err
 }

@@ -30,21 +30,21 @@ type publicAPI struct{ *member }
 // catchUp returns once this member's answers cannot take the caller, or anyone, back in time (rule 10).
 func (m *member) catchUp(ctx context.Context, minHeight uint64) error {
 	defer steps.Time("confirm")()
-	if err := m.replica.Confirm(ctx); err != nil {
+	if err := m.replica.AwaitReadIndex(ctx); err != nil {
 		return err
 	}
 	return m.replica.Reach(ctx, minHeight)
 }
 
-func (api publicAPI) Read(ctx context.Context, request *wire.ReadRequest) (*wire.Witness, error) {
+func (api publicAPI) Read(ctx context.Context, request *wire.ReadRequest) (*wire.StateProof, error) {
 	if err := api.catchUp(ctx, request.MinHeight); err != nil {
 		return nil, err
 	}
-	witness, err := api.prove(ctx, func(v *ledger.View) error { return v.Answer(request.Query) })
+	stateProof, err := api.prove(ctx, func(v *ledger.View) error { return v.Answer(request.Query) })
 	if err == nil {
-		witness.Certificate = checkpoint.Since(witness.Certificate, request.Roster)
+		stateProof.Certificate = checkpoint.Since(stateProof.Certificate, request.Roster)
 	}
-	return witness, err
+	return stateProof, err
 }
 
 // readCertified is the replica's method, in the caller's turn.
@@ -53,22 +53,22 @@ func (api publicAPI) readCertified(ctx context.Context, read func(*ledger.View, 
 }
 
 // prove is the replica's method, in the caller's turn.
-func (api publicAPI) prove(ctx context.Context, read func(*ledger.View) error) (witness *wire.Witness, err error) {
+func (api publicAPI) prove(ctx context.Context, read func(*ledger.View) error) (stateProof *wire.StateProof, err error) {
 	err = api.inTurn(ctx, func() (err error) {
-		witness, err = api.replica.Prove(read)
+		stateProof, err = api.replica.Prove(read)
 		return err
 	})
-	return witness, err
+	return stateProof, err
 }
 
-func (api publicAPI) Watch(ctx context.Context, request *wire.ReadRequest, stream *connect.ServerStream[wire.Witness]) error {
+func (api publicAPI) Watch(ctx context.Context, request *wire.ReadRequest, stream *connect.ServerStream[wire.StateProof]) error {
 	if err := api.replica.Reach(ctx, request.MinHeight); err != nil {
 		return err
 	}
 	for sent, began := replica.Mark(nil), time.Now(); ctx.Err() == nil; {
 		var (
-			witness *wire.Witness
-			height  uint64
+			stateProof *wire.StateProof
+			height     uint64
 		)
 		err := api.readCertified(ctx, func(v *ledger.View, reading *replica.Reading) (err error) {
 			defer steps.Time("watch")()
@@ -79,12 +79,12 @@ func (api publicAPI) Watch(ctx context.Context, request *wire.ReadRequest, strea
 				return err
 			}
 			if sent, err = reading.Mark(); err == nil {
-				witness, err = reading.WitnessSince(request.Roster)
+				stateProof, err = reading.StateProofSince(request.Roster)
 			}
 			return err
 		})
-		if witness != nil && err == nil {
-			err = stream.Send(witness)
+		if stateProof != nil && err == nil {
+			err = stream.Send(stateProof)
 		}
 		if err != nil {
 			return err
@@ -97,7 +97,7 @@ func (api publicAPI) Watch(ctx context.Context, request *wire.ReadRequest, strea
 	return nil
 }
 
-func (api publicAPI) Submit(ctx context.Context, request *wire.SubmitRequest) (*wire.Witness, error) {
+func (api publicAPI) Submit(ctx context.Context, request *wire.SubmitRequest) (*wire.StateProof, error) {
 	var (
 		offer *ledger.Request
 		taken bool
@@ -132,7 +132,7 @@ func (api publicAPI) Submit(ctx context.Context, request *wire.SubmitRequest) (*
 }
 
 // awaitSaved returns the proof that a submission is saved, or the refusal if it lost a race for quota.
-func (m *member) awaitSaved(ctx context.Context, signed *wire.Signed, id []byte) (witness *wire.Witness, err error) {
+func (m *member) awaitSaved(ctx context.Context, signed *wire.Signed, id []byte) (stateProof *wire.StateProof, err error) {
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
 	defer cancel()
 	for {
@@ -140,13 +140,13 @@ func (m *member) awaitSaved(ctx context.Context, signed *wire.Signed, id []byte)
 		err := m.replica.ReadCertified(func(v *ledger.View, reading *replica.Reading) (err error) {
 			if _, err = v.Submission(id); err == nil {
 				if err = v.Answer(&wire.Query{About: &wire.Query_Submission{Submission: id}}); err == nil {
-					witness, err = reading.Witness()
+					stateProof, err = reading.StateProof()
 				}
 			}
 			return err
 		})
 		if err == nil {
-			return witness, nil
+			return stateProof, nil
 		}
 		if _, err := m.checkOffer(signed); err != nil {
 			return nil, err
@@ -173,19 +173,19 @@ func (api publicAPI) Post(ctx context.Context, signed *wire.Signed) (*wire.Momen
 		rates = api.limits.beats
 	}
 	// Anyone can send an entry that is on its way again, and that must not use up its author's rate.
-	if !api.courier.carries(entry) {
+	if !api.submitter.carries(entry) {
 		if err := take(rates, signed.Author, 1, "this key has sent too many entries"); err != nil {
 			return nil, err
 		}
 	}
-	parcel := api.courier.send(entry)
+	parcel := api.submitter.send(entry)
 	if err := parcel.wait(ctx); err != nil {
 		return nil, err
 	}
 	return parcel.at, api.replica.Reach(ctx, parcel.at.Height)
 }
 
-func (api publicAPI) GetReceipt(ctx context.Context, request *wire.ReceiptRequest) (*wire.Body, error) {
+func (api publicAPI) GetReceipt(ctx context.Context, request *wire.ReceiptRequest) (*wire.Blob, error) {
 	defer steps.Time("receipt")()
 	if err := api.replica.Reach(ctx, request.MinHeight); err != nil {
 		return nil, err
@@ -208,7 +208,7 @@ func (api publicAPI) GetReceipt(ctx context.Context, request *wire.ReceiptReques
 			return v.Submission(request.Submission)
 		})
 		if err == nil {
-			r.Witness, err = api.prove(ctx, func(v *ledger.View) error {
+			r.StateProof, err = api.prove(ctx, func(v *ledger.View) error {
 				records, err := readRecords(v, t.Number)
 				if err == nil {
 					t, forms = records.Tally, records.Forms
@@ -237,21 +237,21 @@ func (api publicAPI) GetReceipt(ctx context.Context, request *wire.ReceiptReques
 	if err != nil {
 		return nil, err
 	}
-	return &wire.Body{Data: wire.Encode(r)}, nil
+	return &wire.Blob{Data: wire.Encode(r)}, nil
 }
 
-// reserveReceipt claims memory for the bodies of a wide cohort's receipt, going by those of its first hospital.
+// reserveReceipt claims memory for the blobs of a wide cohort's receipt, going by those of its first hospital.
 func (m *member) reserveReceipt(ctx context.Context, t *wire.Tally, forms []*ledger.Form, withReports bool) error {
-	bodies, err := m.columnsFor(ctx, forms[:min(len(forms), 1)])
+	blobs, err := m.columnsFor(ctx, forms[:min(len(forms), 1)])
 	if err == nil && withReports {
 		var report []byte
 		report, err = m.sealedReport(ctx, t, t.Seal.Reports[0])
-		bodies = append(bodies, report)
+		blobs = append(blobs, report)
 	}
 	if err != nil {
 		return err
 	}
-	return reserve(ctx, len(slices.Concat(bodies...))*len(forms))
+	return reserve(ctx, len(slices.Concat(blobs...))*len(forms))
 }
 
 func (api publicAPI) GetReports(ctx context.Context, request *wire.ReportsRequest) (*wire.Reports, error) {
@@ -289,7 +289,7 @@ func (api publicAPI) GetBoard(ctx context.Context, request *wire.BoardRequest) (
 		if err := v.Answer(&wire.Query{About: &wire.Query_Challenge{Challenge: request.Challenge}}); err != nil {
 			return err
 		}
-		if page.Witness, err = reading.Witness(); err != nil {
+		if page.StateProof, err = reading.StateProof(); err != nil {
 			return err
 		}
 		name := ledger.BoardName(request.Challenge, request.Final)
@@ -311,7 +311,7 @@ func (api publicAPI) GetBlocks(ctx context.Context, request *wire.BlocksRequest)
 	})
 }
 
-func (api publicAPI) GetEvidence(ctx context.Context, request *wire.EvidenceRequest) (*wire.Body, error) {
+func (api publicAPI) GetEvidence(ctx context.Context, request *wire.EvidenceRequest) (*wire.Blob, error) {
 	pack, err := hashOf(request.TallyId)
 	if err != nil {
 		return nil, err
@@ -320,9 +320,9 @@ func (api publicAPI) GetEvidence(ctx context.Context, request *wire.EvidenceRequ
 	if err != nil {
 		return nil, err
 	}
-	body := new(wire.Body)
-	return body, api.inTurn(ctx, func() (err error) {
-		body.Data, err = api.evidence.Get(pack, hash)
+	blob := new(wire.Blob)
+	return blob, api.inTurn(ctx, func() (err error) {
+		blob.Data, err = api.evidence.Get(pack, hash)
 		return err
 	})
 }

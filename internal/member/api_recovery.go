@@ -12,9 +12,9 @@ import (
 
 type recoveryAPI struct{ *member }
 
-func (api recoveryAPI) Recall(ctx context.Context, _ *wire.Empty) (*wire.Recollection, error) {
+func (api recoveryAPI) GetLastVotes(ctx context.Context, _ *wire.Empty) (*wire.LastVotes, error) {
 	caller, err := api.callingMember(ctx)
-	answer := &wire.Recollection{Handovers: api.replica.Company().Handovers, Stranger: err != nil, Released: api.isReleased(link.Caller(ctx))}
+	answer := &wire.LastVotes{Handovers: api.replica.Membership().Handovers, Stranger: err != nil, Released: api.isReleased(link.Caller(ctx))}
 	if answer.Stranger {
 		return answer, nil
 	}
@@ -29,19 +29,19 @@ func (api recoveryAPI) GetSnapshot(_ context.Context, _ *wire.Empty, stream *con
 	return api.replica.Snapshot(stream.Send)
 }
 
-func (api recoveryAPI) GetFooting(ctx context.Context, at *wire.Moment) (*wire.Footing, error) {
+func (api recoveryAPI) GetBootstrapState(ctx context.Context, at *wire.Moment) (*wire.BootstrapState, error) {
 	// This member may be a moment behind the snapshot, and consensus saves its own state after the replica's.
 	ctx, cancel := context.WithTimeout(ctx, partTimeout/5)
 	defer cancel()
 	for {
-		footing, err := api.footing(ctx, at.Height)
+		bootstrapState, err := api.bootstrapState(ctx, at.Height)
 		if err == nil || !sleep(ctx, resendAfter/10) {
-			return footing, err
+			return bootstrapState, err
 		}
 	}
 }
 
-func (m *member) footing(ctx context.Context, height uint64) (*wire.Footing, error) {
+func (m *member) bootstrapState(ctx context.Context, height uint64) (*wire.BootstrapState, error) {
 	if err := m.isFollowing(ctx); err != nil {
 		return nil, err
 	}
@@ -49,11 +49,11 @@ func (m *member) footing(ctx context.Context, height uint64) (*wire.Footing, err
 	if at == nil {
 		return nil, fmt.Errorf("this member is not near height %d", height)
 	}
-	footing, err := m.node.Load().Footing(height)
+	bootstrapState, err := m.node.Load().BootstrapState(height)
 	if err == nil {
-		footing.Checkpoint = at
+		bootstrapState.Checkpoint = at
 	}
-	return footing, err
+	return bootstrapState, err
 }
 
 func (api recoveryAPI) GetDecisions(ctx context.Context, after *wire.Moment) (*wire.Decisions, error) {

@@ -18,12 +18,12 @@ import (
 const (
 	// lookForColumnsEvery is how often a member looks for enrolments that went by without it.
 	lookForColumnsEvery = 10 * time.Second
-	// maxLodgingDays lets a hospital ask for tomorrow, with a clock that has passed midnight first.
-	maxLodgingDays = 2
+	// maxUploadDays lets a hospital ask for tomorrow, with a clock that has passed midnight first.
+	maxUploadDays = 2
 )
 
-// Lodge syncs good columns to disk, and only then endorses them (rule 3).
-func (api hospitalAPI) Lodge(ctx context.Context, request *wire.LodgeRequest) (*wire.Endorsement, error) {
+// Upload syncs good columns to disk, and only then endorses them (rule 3).
+func (api hospitalAPI) Upload(ctx context.Context, request *wire.UploadRequest) (*wire.Endorsement, error) {
 	var challenge *wire.Challenge
 	err := api.firmly(ctx, func() (err error) {
 		challenge, err = read(api.replica, func(v *ledger.View) (*wire.Challenge, error) { return v.Challenge(request.Challenge) })
@@ -37,14 +37,14 @@ func (api hospitalAPI) Lodge(ctx context.Context, request *wire.LodgeRequest) (*
 	if spec.Inference == wire.Inference_INFERENCE_OFF || len(e.Commitment) != wire.HashSize {
 		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "columns are for a committed test set, in a challenge that proves inference")
 	}
-	if request.LastDay > ledger.Day(time.Now().UnixMilli())+maxLodgingDays {
-		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "columns wait for their enrolment for %d days at most; check this machine's clock", maxLodgingDays)
+	if request.LastDay > ledger.Day(time.Now().UnixMilli())+maxUploadDays {
+		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "columns wait for their enrolment for %d days at most; check this machine's clock", maxUploadDays)
 	}
 	if err := ledger.CheckSetSize(ledger.TestPanel(spec.Name), spec, e.Records); err != nil {
 		return nil, err
 	}
 	if api.inference.columns.Find(spec, e) == nil {
-		if err := take(api.limits.lodgings, e.Key, 1, "this hospital has lodged too many columns"); err != nil {
+		if err := take(api.limits.uploads, e.Key, 1, "this hospital has uploaded too many columns"); err != nil {
 			return nil, err
 		}
 		if err := api.inTurn(ctx, func() error { _, err := api.inference.columns.CheckOne(spec, e, request.Columns); return err }); err != nil {
@@ -54,23 +54,23 @@ func (api hospitalAPI) Lodge(ctx context.Context, request *wire.LodgeRequest) (*
 			return nil, wire.Refuse(wire.Reason_REASON_BAD_PROOF, "the columns: %v", err)
 		}
 	}
-	if err := api.limits.newPacks.Do(ctx, string(e.Key), func() error { return api.keepLodged(request.Columns, request.LastDay) }); err != nil {
+	if err := api.limits.newPacks.Do(ctx, string(e.Key), func() error { return api.keepUploaded(request.Columns, request.LastDay) }); err != nil {
 		return nil, err
 	}
 	return &wire.Endorsement{Member: api.replica.Self(), Signature: ed25519.Sign(api.key.Signer(), ledger.HolderDigest(api.trust.ID, spec.Name, e, request.LastDay))}, nil
 }
 
-// columnsBody returns an enrolment's columns, and leaves them on this member's disk. Like a model, they have a pack of their own.
-func (m *member) columnsBody(ctx context.Context, e *wire.Enrolment) ([]byte, error) {
+// columnsBlob returns an enrolment's columns, and leaves them on this member's disk. Like a model, they have a pack of their own.
+func (m *member) columnsBlob(ctx context.Context, e *wire.Enrolment) ([]byte, error) {
 	pack := e.Columns
-	body, err := m.evidence.Get(blobs.Hash(pack), blobs.Hash(e.Columns))
+	blob, err := m.evidence.Get(blobs.Hash(pack), blobs.Hash(e.Columns))
 	if !errors.Is(err, blobs.ErrMissing) {
-		return body, err
+		return blob, err
 	}
-	if body, err = m.mesh.FetchEvidence(ctx, pack, e.Columns, nil); err != nil {
+	if blob, err = m.mesh.FetchEvidence(ctx, pack, e.Columns, nil); err != nil {
 		return nil, err
 	}
-	return body, m.put(m.evidence, pack, body)
+	return blob, m.put(m.evidence, pack, blob)
 }
 
 // columnsOf returns an enrolment's columns, which this member has checked itself since it started (rule 4).
@@ -79,18 +79,18 @@ func (m *member) columnsOf(ctx context.Context, form *ledger.Form) (*proving.Col
 		return columns, nil
 	}
 	return once(ctx, m, "columns "+string(form.Enrolment.Columns), func() (*proving.Columns, error) {
-		body, err := m.columnsBody(m.life, form.Enrolment)
+		blob, err := m.columnsBlob(m.life, form.Enrolment)
 		if err != nil {
 			return nil, err
 		}
-		return m.inference.columns.CheckOne(form.Spec, form.Enrolment, body)
+		return m.inference.columns.CheckOne(form.Spec, form.Enrolment, blob)
 	})
 }
 
 // once shares one run of work among all who ask for it meanwhile. It goes on if they leave.
 func once[T any](ctx context.Context, m *member, name string, work func() (T, error)) (none T, _ error) {
 	select {
-	case done := <-m.mending.DoChan(name, func() (any, error) { return work() }):
+	case done := <-m.repairing.DoChan(name, func() (any, error) { return work() }):
 		return done.Val.(T), done.Err
 	case <-ctx.Done():
 		return none, ctx.Err()
@@ -112,7 +112,7 @@ func (m *member) completeColumns(ctx context.Context, held map[string]bool) erro
 	enrolments, failure := read(m.replica, (*ledger.View).EnrolmentsWithColumns)
 	for _, e := range enrolments {
 		if !held[string(e.Columns)] {
-			_, err := m.columnsBody(ctx, e)
+			_, err := m.columnsBlob(ctx, e)
 			held[string(e.Columns)], failure = err == nil, cmp.Or(failure, err)
 		}
 	}
@@ -125,11 +125,11 @@ func (m *member) columnsFor(ctx context.Context, forms []*ledger.Form) (all [][]
 		if form.Tally.Proof == nil {
 			break
 		}
-		body, err := once(ctx, m, "body "+string(form.Enrolment.Columns), func() ([]byte, error) { return m.columnsBody(m.life, form.Enrolment) })
+		blob, err := once(ctx, m, "blob "+string(form.Enrolment.Columns), func() ([]byte, error) { return m.columnsBlob(m.life, form.Enrolment) })
 		if err != nil {
 			return nil, fmt.Errorf("the columns of seat %d: %w", form.Enrolment.Seat, err)
 		}
-		all = append(all, body)
+		all = append(all, blob)
 	}
 	return all, nil
 }

@@ -14,7 +14,7 @@ type Config struct {
 	Key string `toml:"key"`
 	// Trust is the consortium's trust file.
 	Trust string `toml:"trust"`
-	// Data is the folder for the ledger and the bodies.
+	// Data is the folder for the ledger and the blobs.
 	Data string `toml:"data"`
 
 	// APIListen and LedgerListen are where to listen, if not at the addresses on the member's card.

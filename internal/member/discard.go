@@ -23,10 +23,10 @@ func (m *member) keepOffered(submission *wire.Submission, file []byte) error {
 	return m.put(m.models, submission.Model, file, binary.BigEndian.AppendUint32(nil, submission.Day))
 }
 
-func (m *member) keepLodged(columns []byte, lastDay uint32) error {
+func (m *member) keepUploaded(columns []byte, lastDay uint32) error {
 	m.offering.RLock()
 	defer m.offering.RUnlock()
-	if err := m.put(m.lodgings, wire.Hash(columns), binary.BigEndian.AppendUint32(nil, lastDay)); err != nil {
+	if err := m.put(m.uploads, wire.Hash(columns), binary.BigEndian.AppendUint32(nil, lastDay)); err != nil {
 		return err
 	}
 	return m.put(m.evidence, wire.Hash(columns), columns)
@@ -87,7 +87,7 @@ func (m *member) discardUnenrolled() error {
 	for _, e := range enrolments {
 		enrolled[string(e.Columns)] = true
 	}
-	return m.discardPast(m.lodgings, m.evidence, enrolled, today)
+	return m.discardPast(m.uploads, m.evidence, enrolled, today)
 }
 
 // discardPast removes from both stores each pack that the ledger does not name, and whose days are all past.

@@ -51,29 +51,29 @@ func TestOnlyColumnsThatCanNeverBeEnrolledAreDiscarded(t *testing.T) {
 	today := ledger.Day(c.At.TimeMs)
 
 	m, catchUp := replicaOf(t, c)
-	m.evidence, m.lodgings = lt.Must(blobs.Open(t.TempDir())), lt.Must(blobs.Open(t.TempDir()))
+	m.evidence, m.uploads = lt.Must(blobs.Open(t.TempDir())), lt.Must(blobs.Open(t.TempDir()))
 	defer m.evidence.Close()
-	defer m.lodgings.Close()
+	defer m.uploads.Close()
 
 	lt.Must(0, m.put(m.evidence, wire.Hash([]byte("report")), []byte("report")))
-	for columns, days := range map[string][]uint32{enrolled: {today}, "lapsed": {today}, "lodged again": {today + 1, today}} {
+	for columns, days := range map[string][]uint32{enrolled: {today}, "lapsed": {today}, "uploaded again": {today + 1, today}} {
 		for _, day := range days {
-			lt.Must(0, m.keepLodged([]byte(columns), day))
+			lt.Must(0, m.keepUploaded([]byte(columns), day))
 		}
 	}
-	all := []string{"report", enrolled, "lodged again", "lapsed"}
+	all := []string{"report", enrolled, "uploaded again", "lapsed"}
 	for day := range 3 {
 		c.BlockAt(ledger.DayEnd(today+uint32(day)).UnixMilli()-1, 0)
 		catchUp()
 		lt.Must(0, m.discardUnenrolled())
-		for i, body := range all {
-			hash := blobs.Hash(wire.Hash([]byte(body)))
+		for i, blob := range all {
+			hash := blobs.Hash(wire.Hash([]byte(blob)))
 			if _, err := m.evidence.Get(hash, hash); (err == nil) != (i < len(all)-day) {
-				t.Errorf("on day %d, reading %q gives %v", day, body, err)
+				t.Errorf("on day %d, reading %q gives %v", day, blob, err)
 			}
 		}
 	}
-	if left := lt.Must(m.lodgings.Packs()); len(left) != 1 {
+	if left := lt.Must(m.uploads.Packs()); len(left) != 1 {
 		t.Errorf("the days of %d columns are left", len(left))
 	}
 }

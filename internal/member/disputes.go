@@ -18,7 +18,7 @@ const clearedShares = 1024
 
 // reviewDisputes wants the evidence of each false share that another member has been sent.
 // A liar may send each member a different one, so that no f+1 would ever have the same.
-func (m *member) reviewDisputes(v *ledger.View, agenda *wire.Agenda, wanted map[string]errand) error {
+func (m *member) reviewDisputes(v *ledger.View, agenda *wire.Agenda, wanted map[string]retriedFetch) error {
 	for _, dispute := range agenda.Disputes {
 		progress, err := v.Progress(dispute.Tally)
 		if err != nil {
@@ -42,7 +42,7 @@ func (m *member) chaseDispute(ctx context.Context, name string, dispute *wire.Di
 	if err != nil {
 		return err
 	}
-	body, err := m.findEvidence(ctx, t.Id, dispute.Evidence, []uint32{dispute.Accuser})
+	blob, err := m.findEvidence(ctx, t.Id, dispute.Evidence, []uint32{dispute.Accuser})
 	if err != nil {
 		return err
 	}
@@ -50,27 +50,27 @@ func (m *member) chaseDispute(ctx context.Context, name string, dispute *wire.Di
 	if err != nil {
 		return err
 	}
-	if err := m.checkFalseShare(t, sum, dispute.Accused, body); err != nil {
+	if err := m.checkFalseShare(t, sum, dispute.Accused, blob); err != nil {
 		m.cleared.Add(name, struct{}{})
 		return err
 	}
-	ticket, err := m.accuseMember(t, dispute.Accused, body)
+	batchHandle, err := m.accuseMember(t, dispute.Accused, blob)
 	if err == nil {
 		select {
-		case <-ticket.ended:
+		case <-batchHandle.ended:
 		case <-ctx.Done():
 		}
 	}
 	return err
 }
 
-// checkFalseShare returns nil if body is a share of this sum that the accused signed, with a false proof.
-func (m *member) checkFalseShare(t *wire.Tally, sum *tally.Sum, accused uint32, body []byte) error {
-	signed, err := wire.Decode[wire.Signed](body)
+// checkFalseShare returns nil if blob is a share of this sum that the accused signed, with a false proof.
+func (m *member) checkFalseShare(t *wire.Tally, sum *tally.Sum, accused uint32, blob []byte) error {
+	signed, err := wire.Decode[wire.Signed](blob)
 	if err != nil {
 		return err
 	}
-	share, err := ledger.OpenShare(m.trust.ID, m.replica.Roster(), t, sum, signed)
+	share, err := ledger.VerifyShare(m.trust.ID, m.replica.Roster(), t, sum, signed)
 	if err != nil || share.Member != accused {
 		return cmp.Or(err, errors.New("a member accuses one member over another's share"))
 	}
@@ -81,7 +81,7 @@ func (m *member) checkFalseShare(t *wire.Tally, sum *tally.Sum, accused uint32, 
 }
 
 // accuseMember keeps a false share as evidence, and only then says so.
-func (m *member) accuseMember(t *wire.Tally, accused uint32, evidence []byte) (*ticket, error) {
+func (m *member) accuseMember(t *wire.Tally, accused uint32, evidence []byte) (*batchHandle, error) {
 	if err := m.put(m.evidence, t.Id, evidence); err != nil {
 		return nil, err
 	}

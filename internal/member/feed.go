@@ -21,7 +21,7 @@ type dutyFeed struct {
 	roster   uint32         // the stream has carried the handovers up to this epoch
 	record   *wire.Hospital // as gist gives it
 	owed     map[uint64]bool
-	horizon  uint64
+	window   uint64
 	sent     time.Time
 	next     time.Time // when to look again, even if the record stays as it is
 
@@ -31,7 +31,7 @@ type dutyFeed struct {
 }
 
 // read reads the hospital's record and its new tallies, and reports whether they are due to be sent.
-func (f *dutyFeed) read(v *ledger.View, horizon uint64) (due bool, err error) {
+func (f *dutyFeed) read(v *ledger.View, window uint64) (due bool, err error) {
 	record, err := v.Hospital(f.hospital)
 	if err != nil {
 		return false, err
@@ -42,7 +42,7 @@ func (f *dutyFeed) read(v *ledger.View, horizon uint64) (due bool, err error) {
 	owed, heldBack := map[uint64]bool{}, false
 	for _, duty := range record.Duties {
 		for _, number := range duty.Owed {
-			heldBack = heldBack || number > f.horizon
+			heldBack = heldBack || number > f.window
 			if owed[number] = true; f.owed[number] {
 				continue
 			}
@@ -55,19 +55,19 @@ func (f *dutyFeed) read(v *ledger.View, horizon uint64) (due bool, err error) {
 	if record, err = f.gist(v, record); err != nil {
 		return false, err
 	}
-	if f.next = f.sent.Add(dutiesKeepAlive); heldBack && horizon > f.horizon || !proto.Equal(record, f.record) {
+	if f.next = f.sent.Add(dutiesKeepAlive); heldBack && window > f.window || !proto.Equal(record, f.record) {
 		f.next = f.sent.Add(dutiesPace)
 	}
 	if !due && time.Now().Before(f.next) {
 		return false, nil
 	}
-	f.record, f.owed, f.horizon = record, owed, horizon
+	f.record, f.owed, f.window = record, owed, window
 	f.sent, f.next = time.Now(), time.Now().Add(dutiesKeepAlive)
 	return true, nil
 }
 
 // gist returns a record without the timers that the hospital need not act on yet. Those run with every
-// block, and each witness costs every hospital that owes a report a quorum of signatures.
+// block, and each state proof costs every hospital that owes a report a quorum of signatures.
 func (f *dutyFeed) gist(v *ledger.View, record *wire.Hospital) (*wire.Hospital, error) {
 	if f.duties == 0 {
 		f.signOfLifeMs = math.MaxUint32

@@ -17,21 +17,21 @@ const inferenceLinger = time.Second
 
 // inference is what a member keeps in order to check proofs of inference. All of it can be had again.
 type inference struct {
-	// A checker of their own keeps these proofs from holding up other reports.
-	checker *checker
-	columns *proving.Verified
-	models  *lru.Cache[string, *proving.Model] // by tally id
+	// A batch verifier of their own keeps these proofs from holding up other reports.
+	batchVerifier *batchVerifier
+	columns       *proving.Verified
+	models        *lru.Cache[string, *proving.Model] // by tally id
 }
 
 func newInference(consortium []byte, load *load) *inference {
 	models, _ := lru.New[string, *proving.Model](128) // it refuses only a size below 1
-	return &inference{newChecker(load, verifyInference), proving.NewVerified(consortium), models}
+	return &inference{newBatchVerifier(load, verifyInference), proving.NewVerified(consortium), models}
 }
 
 // checkReport checks every proof that is due on a report. Only a [falseProof] is the hospital's fault.
 func (m *member) checkReport(ctx context.Context, a *arrival) (*tally.Report, error) {
 	defer steps.Time("check_report")()
-	report, err := m.checker.check(ctx, &check{key: a.form.Key, sent: a.sent})
+	report, err := m.batchVerifier.check(ctx, &check{key: a.form.Key, sent: a.sent})
 	if err != nil || a.form.Tally.Proof == nil {
 		return report, err
 	}
@@ -43,17 +43,17 @@ func (m *member) checkReport(ctx context.Context, a *arrival) (*tally.Report, er
 		return nil, err
 	}
 	job := &check{inference: sent}
-	if d := m.dockets.find(a.form.Tally.Number); a.form.Tally.Seal == nil && d != nil && d.awaitsMore() {
+	if d := m.tallyStates.find(a.form.Tally.Number); a.form.Tally.Seal == nil && d != nil && d.awaitsMore() {
 		job.linger = inferenceLinger
 	}
-	if _, err = m.inference.checker.check(ctx, job); err != nil {
+	if _, err = m.inference.batchVerifier.check(ctx, job); err != nil {
 		return nil, err
 	}
 	return report, nil
 }
 
 // awaitsMore reports whether some seat has sent nothing yet.
-func (d *docket) awaitsMore() bool {
+func (d *tallyState) awaitsMore() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return len(d.seats) < d.panelSize

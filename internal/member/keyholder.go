@@ -18,17 +18,17 @@ import (
 // keyholder takes part in key generation, and holds this member's key shares. They live in memory
 // only: the ledger and the identity key give them again.
 type keyholder struct {
-	key     *identity.Key
-	replica *replica.Replica
-	courier *courier
-	log     *slog.Logger
+	key       *identity.Key
+	replica   *replica.Replica
+	submitter *submitter
+	log       *slog.Logger
 
 	mu     sync.Mutex
 	shares map[uint32]*tally.KeyShare // by sharing
 }
 
-func newKeyholder(key *identity.Key, replica *replica.Replica, courier *courier, log *slog.Logger) *keyholder {
-	return &keyholder{key: key, replica: replica, courier: courier, log: log, shares: map[uint32]*tally.KeyShare{}}
+func newKeyholder(key *identity.Key, replica *replica.Replica, submitter *submitter, log *slog.Logger) *keyholder {
+	return &keyholder{key: key, replica: replica, submitter: submitter, log: log, shares: map[uint32]*tally.KeyShare{}}
 }
 
 // share returns this member's share of a sealed cohort's sum. It is the only use of a key share,
@@ -130,7 +130,7 @@ func (k *keyholder) speak(ctx context.Context, ceremony *dkg.Ceremony) bool {
 		dealing.Message = &wire.Dealing_Deal{Deal: message.Deal}
 	}
 	signed := k.key.SignEntry(k.replica.Trust.ID, &wire.Entry{Step: &wire.Entry_Dealing{Dealing: dealing}})
-	if err := k.courier.send(wire.Encode(signed)).wait(ctx); err != nil {
+	if err := k.submitter.send(wire.Encode(signed)).wait(ctx); err != nil {
 		k.log.Debug("a message in key generation did not count", "error", err)
 	}
 	return true

@@ -31,16 +31,16 @@ type limits struct {
 	posts       *fair.Rates // entries by members and organisers
 	beats       *fair.Rates // entries by hospitals
 	lateReports *fair.Rates
-	lodgings    *fair.Rates // columns that a hospital makes this member check and store
+	uploads     *fair.Rates // columns that a hospital makes this member check and store
 
 	// By the party that sends them.
-	badReports                 *fair.Rates
-	badInferences              *fair.Rates // one can take most of a second to refuse
-	notes, entries, entryBytes *fair.Rates
+	badReports                    *fair.Rates
+	badInferences                 *fair.Rates // one can take most of a second to refuse
+	messages, entries, entryBytes *fair.Rates
 }
 
 func newLimits(members int) *limits {
-	// Each peer holds a stream of notes for good.
+	// Each peer holds a stream of messages for good.
 	streams := members * 2 * budgetOf(wireconnect.PeerServiceGossipProcedure).request
 	return &limits{
 		memory:          fair.NewPool(336<<20 + streams),
@@ -52,14 +52,14 @@ func newLimits(members int) *limits {
 		models:      fair.NewRates(1.0/60, 3*ledger.DailyQuota),
 		posts:       fair.NewRates(50, 2000),
 		beats:       fair.NewRates(4, 20),
-		lodgings:    fair.NewRates(1.0/60, 30),
+		uploads:     fair.NewRates(1.0/60, 30),
 		lateReports: fair.NewRates(4, 8),
 
 		badReports:    fair.NewRates(4, 40),
 		badInferences: fair.NewRates(1.0/5, 8),
 
 		// Each is some ten times what a member sends at the peak of a rush.
-		notes:      fair.NewRates(4000, 8000),
+		messages:   fair.NewRates(4000, 8000),
 		entries:    fair.NewRates(400, 4000),
 		entryBytes: fair.NewRates(1<<20, 8<<20),
 	}
@@ -74,14 +74,14 @@ func budgetOf(procedure string) budget {
 		return budget{request: link.MaxRequest}
 	case wireconnect.PublicServicePostProcedure:
 		return budget{request: ledger.MaxEntryBytes}
-	case wireconnect.HospitalServiceDeliverProcedure, wireconnect.HospitalServiceLodgeProcedure:
+	case wireconnect.HospitalServiceDeliverProcedure, wireconnect.HospitalServiceUploadProcedure:
 		return budget{request: wire.MaxReportBytes}
 	case wireconnect.PeerServiceGossipProcedure:
 		return budget{request: 2 << 20}
 	case wireconnect.PublicServiceGetReceiptProcedure, wireconnect.PublicServiceGetReportsProcedure,
 		wireconnect.HospitalServiceGetModelProcedure, wireconnect.PeerServiceCopyModelProcedure:
 		return budget{request: 1 << 10, answer: 1 << 20}
-	case wireconnect.PublicServiceGetBlocksProcedure, wireconnect.RecoveryServiceGetSnapshotProcedure, wireconnect.RecoveryServiceGetFootingProcedure,
+	case wireconnect.PublicServiceGetBlocksProcedure, wireconnect.RecoveryServiceGetSnapshotProcedure, wireconnect.RecoveryServiceGetBootstrapStateProcedure,
 		wireconnect.RecoveryServiceGetDecisionsProcedure:
 		return budget{request: 1 << 10, answer: maxPageBytes}
 	case wireconnect.PublicServiceGetBoardProcedure:
@@ -171,13 +171,13 @@ func (m *member) inTurn(ctx context.Context, work func() error) error {
 	return m.limits.cores.Do(ctx, owner, work)
 }
 
-// allowNote reports whether a peer is within its rates. Any note may be lost, so the rest are dropped.
-func (l *limits) allowNote(from *wire.Member, note *wire.Note) bool {
+// allowMessage reports whether a peer is within its rates. Any message may be lost, so the rest are dropped.
+func (l *limits) allowMessage(from *wire.Member, message *wire.GossipMessage) bool {
 	owner := string(from.Card.Key)
-	if entry, ok := note.Is.(*wire.Note_Entry); ok {
+	if entry, ok := message.Is.(*wire.GossipMessage_Entry); ok {
 		return l.entries.Take(owner, 1) == 0 && l.entryBytes.Take(owner, len(entry.Entry)) == 0
 	}
-	return l.notes.Take(owner, 1) == 0
+	return l.messages.Take(owner, 1) == 0
 }
 
 // take takes n from a key's rate, or returns the error that says how long to wait.

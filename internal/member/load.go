@@ -47,10 +47,10 @@ type load struct {
 	lack   time.Duration // how much longer checking has taken than it may
 	lackAt time.Time
 
-	queue   int           // tallies that hospitals are working on
-	waited  time.Duration // by the middle one of them
-	horizon horizon
-	panels  map[string]int // how many are collecting, by panel; nil unless very many are
+	queue  int           // tallies that hospitals are working on
+	waited time.Duration // by the middle one of them
+	window window
+	panels map[string]int // how many are collecting, by panel; nil unless very many are
 }
 
 // checked notes that some checking needed so long on a core, and took so long in all.
@@ -82,17 +82,17 @@ func (l *load) follow(v *ledger.View, agenda *wire.Agenda) error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.horizon.advance(queue, agenda.Tallies, l.starved())
+	l.window.advance(queue, agenda.Tallies, l.starved())
 	if l.queue, l.waited = len(queue), waited; len(agenda.Collecting) < longestQueue {
 		l.panels = nil
 	}
 	return nil
 }
 
-func (l *load) horizonNow() uint64 {
+func (l *load) windowNow() uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.horizon.tally
+	return l.window.tally
 }
 
 // countPanels finds whose tallies a long queue holds, so that one challenge cannot shut out another.
@@ -155,7 +155,7 @@ func (m *member) checkRoom(request *ledger.Request) error {
 // ease hands the slack to each part that has a fixed cost. A read crosses the mesh twice, so that gets least.
 func (m *member) ease() {
 	own, most := m.load.slack()
-	horizonGauge.Set(float64(m.load.horizonNow()))
+	windowGauge.Set(float64(m.load.windowNow()))
 	slackGauge.Set(own.Seconds())
 	m.node.Load().Ease(own, most)
 	crowding := consensus.Crowding(len(m.trust.Genesis.Members))

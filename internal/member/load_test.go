@@ -85,7 +85,7 @@ func TestABlockCostsNothingForThoseWhoWaitForOtherTallies(t *testing.T) {
 	defer cancel()
 
 	before, began := taken("watch"), time.Now()
-	var streams []*connect.ServerStreamForClient[wire.Witness]
+	var streams []*connect.ServerStreamForClient[wire.StateProof]
 	for number := range uint64(clients) {
 		query := &wire.Query{About: &wire.Query_Tally{Tally: number + 1}}
 		stream := lt.Must(wireconnect.NewPublicServiceClient(server.Client(), server.URL).Watch(ctx, &wire.ReadRequest{Query: query}))
@@ -106,7 +106,7 @@ func TestABlockCostsNothingForThoseWhoWaitForOtherTallies(t *testing.T) {
 	c.Collect(1)
 	catchUp()
 	for verifier := checkpoint.NewVerifier(c.Trust); streams[0].Receive(); {
-		at, state, err := verifier.Witness(streams[0].Msg())
+		at, state, err := verifier.StateProof(streams[0].Msg())
 		if lt.Must(ledger.NewView(lt.Must(at, err), state).Tally(1)).Seal != nil {
 			return
 		}
@@ -134,8 +134,8 @@ func TestReviewsCostNoMoreForALongerQueue(t *testing.T) {
 	}
 }
 
-// over advances a horizon on a queue of the tallies from first to last.
-func (h *horizon) over(first, last uint64, starved bool) {
+// over advances a window on a queue of the tallies from first to last.
+func (h *window) over(first, last uint64, starved bool) {
 	var queue []uint64
 	for number := first; number <= last; number++ {
 		queue = append(queue, number)
@@ -149,8 +149,8 @@ func TestTalliesThatNobodyIsWorkingOnAreNoQueue(t *testing.T) {
 	for _, want := range []uint64{leastWindow, 11 * leastWindow} {
 		l.checked(0, time.Minute)
 		lt.Must(0, l.follow(c.View(), lt.Must(c.View().Agenda())))
-		if l.horizon.tally < want || want == leastWindow && l.horizon.tally != want {
-			t.Errorf("with a queue of %d the horizon is %d, not %d", l.queue, l.horizon.tally, want)
+		if l.window.tally < want || want == leastWindow && l.window.tally != want {
+			t.Errorf("with a queue of %d the window is %d, not %d", l.queue, l.window.tally, want)
 		}
 		for range 10 { // every hospital is silent for half of the time that makes it absent
 			c.BlockAt(c.At.TimeMs+500, c.NextProposer())
@@ -163,29 +163,29 @@ func TestTalliesThatNobodyIsWorkingOnAreNoQueue(t *testing.T) {
 
 func TestAStarvedMemberKeepsHospitalsToTheOldestTallies(t *testing.T) {
 	for _, queue := range []uint64{100, 2000} {
-		var h horizon
+		var h window
 		for review := range uint64(400) { // one seal a second
 			oldest := 1 + review/4
 			if h.over(oldest, oldest+queue, true); h.tally < oldest+leastWindow-1 || h.tally > oldest+3*leastWindow {
-				t.Fatalf("with %d tallies from %d on, the horizon is %d", queue, oldest, h.tally)
+				t.Fatalf("with %d tallies from %d on, the window is %d", queue, oldest, h.tally)
 			}
 		}
 		for range 400 {
 			h.over(100, queue+100, false)
 		}
 		if h.tally < queue+100 {
-			t.Errorf("long after the member was starved, the horizon is still %d of %d", h.tally, queue+100)
+			t.Errorf("long after the member was starved, the window is still %d of %d", h.tally, queue+100)
 		}
 	}
 }
 
 func TestAWaitForAnAbsentHospitalHoldsNoOtherBack(t *testing.T) {
-	var h horizon
+	var h window
 	const perReview, stuckAt = 3, 200 // the peak of a rush, and then a minute without a seal
 	for review := uint64(1); review < stuckAt+240; review++ {
 		h.over(min(review, stuckAt)*perReview, (review+8)*perReview, false)
 		if next := (review + 9) * perReview; review > speedUpFor && h.tally < next {
-			t.Fatalf("at review %d the horizon is %d, and tally %d comes before the next", review, h.tally, next)
+			t.Fatalf("at review %d the window is %d, and tally %d comes before the next", review, h.tally, next)
 		}
 	}
 }

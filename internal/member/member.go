@@ -1,7 +1,7 @@
 // Package member is the node that each institution runs.
 //
 // A member orders entries with the others (package consensus), keeps a copy of the ledger
-// (package replica) and the bodies that it names (package blobs), holds one key share, and serves
+// (package replica) and the blobs that it names (package blobs), holds one key share, and serves
 // the API. What it adds to those packages is the work that the ledger waits for:
 //
 //	offers.go    check a submitted model, store it, vouch for it
@@ -9,11 +9,11 @@
 //	inference.go check its proof of inference too, on the columns that columns.go keeps
 //	opening.go   sum a sealed cohort, send a share, open from the first t, vouch for the counts
 //	keyholder.go deal and review in key generation and resharing
-//	company.go   follow changes of members, and expose those who sign twice
+//	membership.go   follow changes of members, and expose those who sign twice
 //	disputes.go  check the false shares that others were sent
 //	recover.go   come back from any disk: old, empty, or just behind
 //
-// Each of these starts when a message arrives. None depends on that: tend.go compares the ledger's
+// Each of these starts when a message arrives. None depends on that: reconcile.go compares the ledger's
 // agenda with what this member has done, and does whatever is missing. So a member keeps no
 // record of its own work, and a restart, a lost message and a pause all take the same path.
 //
@@ -72,19 +72,19 @@ type member struct {
 	node        atomic.Pointer[consensus.Node] // nil until consensus runs
 	caughtUp    chan struct{}
 
-	courier   *courier
-	vouches   *vouches
-	limits    *limits
-	checker   *checker
-	inference *inference
-	keyholder *keyholder
-	dockets   dockets
-	load      load
-	whole     *wholeness
-	cleared   *lru.Cache[string, struct{}] // see reviewDisputes
-	lodgings  *blobs.Store                 // the days until which columns were endorsed, by their hash
-	offering  sync.RWMutex                 // read-locked while a model or columns are stored with a day, and locked while such are discarded
-	mending   singleflight.Group           // by the name of what is being fetched or made
+	submitter     *submitter
+	vouches       *vouches
+	limits        *limits
+	batchVerifier *batchVerifier
+	inference     *inference
+	keyholder     *keyholder
+	tallyStates   tallyStates
+	load          load
+	whole         *replication
+	cleared       *lru.Cache[string, struct{}] // see reviewDisputes
+	uploads       *blobs.Store                 // the days until which columns were endorsed, by their hash
+	offering      sync.RWMutex                 // read-locked while a model or columns are stored with a day, and locked while such are discarded
+	repairing     singleflight.Group           // by the name of what is being fetched or made
 }
 
 // Run runs a member until ctx ends or it is replaced, which are no errors, or until it cannot go on safely.
@@ -113,9 +113,9 @@ func Run(ctx context.Context, c *Config, log *slog.Logger, options ...Option) er
 			config: c, key: key, trust: trust, log: log, calls: joined(options), limits: newLimits(len(trust.Genesis.Members)),
 			caughtUp: make(chan struct{}), caught: make(chan *wire.DoubleSigning, identity.MaxMembers),
 		}
-		m.checker, m.inference = newChecker(&m.load, verifyRows), newInference(trust.ID, &m.load)
+		m.batchVerifier, m.inference = newBatchVerifier(&m.load, verifyRows), newInference(trust.ID, &m.load)
 		m.life, m.fail = context.WithCancelCause(ctx)
-		m.whole = newWholeness(log)
+		m.whole = newReplication(log)
 		if m.cleared, err = lru.New[string, struct{}](clearedShares); err != nil {
 			return err
 		}
@@ -151,8 +151,8 @@ func (m *member) run() (err error) {
 	_, m.startHeight = consensus.StoredBlocks(m.db)
 	m.mesh = mesh.New(m.key, m.config.Routes, m.calls)
 	defer m.mesh.Close()
-	m.courier = newCourier(m.mesh, func(entry []byte) error { return m.node.Load().Offer(entry) })
-	m.replica, err = replica.Open(replica.Config{DB: m.db, Key: m.key, Trust: m.trust, Peers: m.mesh, Committed: m.courier.committed, Caught: m.catch})
+	m.submitter = newSubmitter(m.mesh, func(entry []byte) error { return m.node.Load().Offer(entry) })
+	m.replica, err = replica.Open(replica.Config{DB: m.db, Key: m.key, Trust: m.trust, Peers: m.mesh, Committed: m.submitter.committed, Caught: m.catch})
 	if err != nil {
 		return err
 	}
@@ -160,8 +160,8 @@ func (m *member) run() (err error) {
 	if err := m.resumeTrust(); err != nil {
 		return err
 	}
-	m.vouches = newVouches(m.key, m.trust.ID, m.courier)
-	m.keyholder = newKeyholder(m.key, m.replica, m.courier, m.log)
+	m.vouches = newVouches(m.key, m.trust.ID, m.submitter)
+	m.keyholder = newKeyholder(m.key, m.replica, m.submitter, m.log)
 	return m.serve()
 }
 
@@ -171,19 +171,19 @@ func (m *member) openStores() error {
 	opening.Go(func() (err error) { m.db, err = statedb.Open(m.path(ledgerDir, stateDir)); return err })
 	opening.Go(func() (err error) { m.models, err = blobs.Open(m.path("models")); return err })
 	opening.Go(func() (err error) { m.evidence, err = blobs.Open(m.path("evidence")); return err })
-	opening.Go(func() (err error) { m.lodgings, err = blobs.Open(m.path("lodgings")); return err })
+	opening.Go(func() (err error) { m.uploads, err = blobs.Open(m.path("uploads")); return err })
 	return opening.Wait()
 }
 
 func (m *member) closeStores() {
-	for _, store := range []*blobs.Store{m.evidence, m.models, m.lodgings} {
+	for _, store := range []*blobs.Store{m.evidence, m.models, m.uploads} {
 		if store != nil {
 			store.Close()
 		}
 	}
 	if m.db != nil {
 		m.db.Close()
-		m.db.Wait() // for handlers and openers, which may still be reading
+		m.db.Wait() // for handlers and decrypters, which may still be reading
 	}
 }
 
@@ -217,7 +217,7 @@ func (m *member) serve() error {
 	defer stopPages()
 
 	start(m.awaitRelease)
-	decided, err := m.recall()
+	decided, err := m.fetchLastVotes()
 	if err != nil {
 		m.fail(err)
 		return err
@@ -246,7 +246,7 @@ func (m *member) serve() error {
 	defer node.Stop()
 	node.Meet(m.peers())
 	m.node.Store(node)
-	start(m.mesh.Run, m.replica.Run, m.courier.run, m.keepUp, m.watchLag, m.followCompany, m.checker.run, m.inference.checker.run)
+	start(m.mesh.Run, m.replica.Run, m.submitter.run, m.keepUp, m.watchLag, m.followMembership, m.batchVerifier.run, m.inference.batchVerifier.run)
 
 	if rebuilding {
 		if err := m.rebuild(decided); err != nil {
@@ -258,7 +258,7 @@ func (m *member) serve() error {
 	start(m.handOver)
 	if m.catchUpAtStart() {
 		m.log.Info("member is up", "name", card.Name, "api", listener.Addr(), "height", m.replica.Head().Height)
-		start(m.vouches.run, m.keyholder.run, m.tend, m.sweep, m.sweepColumns, m.scrub, m.discard, m.backfill, m.expose)
+		start(m.vouches.run, m.keyholder.run, m.reconcile, m.sweep, m.sweepColumns, m.scrub, m.discard, m.backfill, m.expose)
 	}
 	<-m.life.Done()
 	return nil
@@ -269,19 +269,19 @@ func (m *member) isReady(ctx context.Context) error {
 	if err := cmp.Or(context.Cause(m.life), m.isCaughtUp(ctx)); err != nil {
 		return err
 	}
-	return m.replica.Confirm(ctx)
+	return m.replica.AwaitReadIndex(ctx)
 }
 
 func (m *member) path(elements ...string) string {
 	return filepath.Join(m.config.Data, filepath.Join(elements...))
 }
 
-// put stores bodies in a pack and syncs them. A member that cannot do that must not go on vouching, so it stops.
+// put stores blobs in a pack and syncs them. A member that cannot do that must not go on vouching, so it stops.
 func (m *member) put(store *blobs.Store, pack []byte, contents ...[]byte) error {
 	defer steps.Time("store")()
 	var items []blobs.Item
-	for _, body := range contents {
-		items = append(items, blobs.Item{Pack: blobs.Hash(pack), Data: body})
+	for _, blob := range contents {
+		items = append(items, blobs.Item{Pack: blobs.Hash(pack), Data: blob})
 	}
 	err := store.Put(items...)
 	if errors.Is(err, blobs.ErrFailed) {

@@ -21,11 +21,11 @@ func (m *member) servePages(name string) (stop func(), err error) {
 // pages is what the web pages may see of a member: no more than a stranger can ask of its API.
 type pages struct{ m *member }
 
-func (p pages) Confirm(ctx context.Context) error {
+func (p pages) AwaitReadIndex(ctx context.Context) error {
 	if err := p.m.isCaughtUp(ctx); err != nil {
 		return err
 	}
-	return p.m.replica.Confirm(ctx)
+	return p.m.replica.AwaitReadIndex(ctx)
 }
 
 func (p pages) Read(read func(*ledger.View) error) error {
@@ -36,8 +36,8 @@ func (p pages) Receipt(ctx context.Context, tally uint64, short bool) ([]byte, e
 	if err := p.m.isCaughtUp(ctx); err != nil {
 		return nil, err
 	}
-	body, err := publicAPI{p.m}.GetReceipt(ctx, &wire.ReceiptRequest{Tally: tally, Short: short})
-	return body.GetData(), err
+	blob, err := publicAPI{p.m}.GetReceipt(ctx, &wire.ReceiptRequest{Tally: tally, Short: short})
+	return blob.GetData(), err
 }
 
 func (p pages) Heard(member uint32) (time.Time, uint64) { return p.m.replica.Heard(member) }

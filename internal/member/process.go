@@ -16,11 +16,11 @@ var cores = min(runtime.GOMAXPROCS(0), 8)
 // FitProcess sets Go's runtime up for a process that is only a member. Call it before [Run].
 // Go's own variables in the environment take precedence.
 func FitProcess() {
-	// The checker's threads come on top, so that it is the kernel that shares the cores out: see yield.
+	// The batch verifier's threads come on top, so that it is the kernel that shares the cores out: see yield.
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(2 * cores)
 	}
-	// Nearly all that a member allocates is bodies passing through, so collect less often while there is room.
+	// Nearly all that a member allocates is blobs passing through, so collect less often while there is room.
 	if os.Getenv("GOGC") == "" && debug.SetMemoryLimit(-1) == math.MaxInt64 {
 		debug.SetGCPercent(150)
 		debug.SetMemoryLimit(800 << 20)

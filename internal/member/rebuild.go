@@ -27,7 +27,7 @@ const (
 	// Tallies are fetched several at once, each from all peers: up to so many, and about so many reports in all.
 	rebuildTallies = 32
 	rebuildReports = 2048
-	// rebuildPatience is how long a member waits for a block or a tally's bodies, while none comes.
+	// rebuildPatience is how long a member waits for a block or a tally's blobs, while none comes.
 	rebuildPatience = 10 * time.Second
 	// rebuildPasses bounds the chase after tallies that were saved during the pass before.
 	rebuildPasses = 4
@@ -46,23 +46,23 @@ func (m *member) mustRebuild() bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// rebuild returns once this member has the ledger up to a decided height, and the bodies of its open and
+// rebuild returns once this member has the ledger up to a decided height, and the blobs of its open and
 // recent tallies. The ledger may be waiting for its vote, so nothing here needs a new block, and it goes
-// on without the bodies that no member gives.
+// on without the blobs that no member gives.
 func (m *member) rebuild(decided uint64) error {
-	m.log.Info("fetching the ledger and its recent bodies; this member neither votes nor answers until it has them")
+	m.log.Info("fetching the ledger and its recent blobs; this member neither votes nor answers until it has them")
 	began := time.Now()
 	m.awaitHeight(decided)
 	stock := &stock{held: map[uint64]bool{}, columns: map[string]bool{}}
 	for pass := range rebuildPasses {
 		passBegan, had := time.Now(), len(stock.held)
-		if err := m.restock(stock); err != nil {
+		if err := m.refetch(stock); err != nil {
 			return err
 		}
 		if stock.missing == 0 && time.Since(passBegan) < time.Second || pass > 0 && len(stock.held) == had {
 			break
 		}
-		// A member that was cut off must not take that for a sign that nobody has a body.
+		// A member that was cut off must not take that for a sign that nobody has a blob.
 		if stock.missing > 0 {
 			if _, err := m.askPeers(); err != nil {
 				return err
@@ -70,9 +70,9 @@ func (m *member) rebuild(decided uint64) error {
 		}
 	}
 	if stock.missing > 0 {
-		m.log.Warn("no member gave some recent bodies; going on without them, and asking again in the background", "tallies", stock.missing)
+		m.log.Warn("no member gave some recent blobs; going on without them, and asking again in the background", "tallies", stock.missing)
 	}
-	m.log.Info("the recent bodies are back", "tallies", len(stock.held), "took", time.Since(began).Round(time.Millisecond))
+	m.log.Info("the recent blobs are back", "tallies", len(stock.held), "took", time.Since(began).Round(time.Millisecond))
 	return os.Remove(m.path(rebuildFile)) // if a crash brings it back, the next start only reads them again
 }
 
@@ -98,14 +98,14 @@ func (m *member) awaitHeight(decided uint64) {
 // stock is how far a rebuild has come.
 type stock struct {
 	mu      sync.Mutex
-	held    map[uint64]bool // tallies whose bodies were all fetched; it is true if no more can come
+	held    map[uint64]bool // tallies whose blobs were all fetched; it is true if no more can come
 	missing int             // how many tallies lacked one in the last pass
 
 	columns map[string]bool // by hash; one fetch owns it
 }
 
-// restock makes one pass over what a rebuild needs, and ends it early once nothing more is coming.
-func (m *member) restock(s *stock) error {
+// refetch makes one pass over what a rebuild needs, and ends it early once nothing more is coming.
+func (m *member) refetch(s *stock) error {
 	agenda, err := read(m.replica, (*ledger.View).Agenda)
 	if err != nil {
 		return err
@@ -125,7 +125,7 @@ func (m *member) restock(s *stock) error {
 	s.missing = len(wanted)
 	fetches.Go(func() error { return m.completeColumns(ctx, s.columns) })
 	for _, offer := range agenda.Offers {
-		fetches.Go(func() error { return m.restockOffer(ctx, offer) })
+		fetches.Go(func() error { return m.refetchOffer(ctx, offer) })
 	}
 	for _, number := range wanted {
 		fetches.Go(func() error {
@@ -157,7 +157,7 @@ func (s *stock) add(number uint64, final bool) {
 
 // neededFirst returns the open and the recent tallies, newest first.
 func neededFirst(agenda *wire.Agenda) []uint64 {
-	numbers := slices.Concat(agenda.Collecting, agenda.Opening)
+	numbers := slices.Concat(agenda.Collecting, agenda.Decrypting)
 	for back := range min(agenda.Tallies, recentTallies) {
 		numbers = append(numbers, agenda.Tallies-back)
 	}
@@ -166,8 +166,8 @@ func neededFirst(agenda *wire.Agenda) []uint64 {
 	return slices.Compact(numbers)
 }
 
-// restockOffer fetches a model that is not saved yet, if this member's word for it is on the ledger.
-func (m *member) restockOffer(ctx context.Context, offer *wire.Offer) error {
+// refetchOffer fetches a model that is not saved yet, if this member's word for it is on the ledger.
+func (m *member) refetchOffer(ctx context.Context, offer *wire.Offer) error {
 	submission, err := wire.Decode[wire.Submission](offer.Submission.GetPayload())
 	if err != nil || !slices.Contains(offer.Vouchers, m.replica.Self()) {
 		return err
@@ -200,5 +200,5 @@ func (m *member) completeOpen(ctx context.Context, number uint64) error {
 			hashes = append(hashes, c.Hash)
 		}
 	}
-	return m.mendReports(ctx, t, hashes)
+	return m.repairReports(ctx, t, hashes)
 }

@@ -19,11 +19,11 @@ import (
 //     come. If that is far, it restores a snapshot (restore.go) and starts again.
 //  2. Follow. It runs consensus, fetches the blocks that it lacks (lag.go), and signs only what
 //     comes after anything that it may have signed.
-//  3. Rebuild, if the disk has proved old or empty. It signs no vote until it has the bodies of the open
+//  3. Rebuild, if the disk has proved old or empty. It signs no vote until it has the blobs of the open
 //     and the recent tallies again (rebuild.go).
 //  4. Serve. Once a quorum confirms that it is current, it answers, vouches and shares.
 //
-// Older bodies grow with the ledger's age, so it does not wait for them: it fetches any that a request needs
+// Older blobs grow with the ledger's age, so it does not wait for them: it fetches any that a request needs
 // before it answers, and the rest in the background (sweep.go). Then it says that it is whole (whole.go).
 
 // errStartAgain ends a member's life without ending its process.
@@ -45,8 +45,8 @@ func (m *member) isCaughtUp(context.Context) error {
 	return nil
 }
 
-// recall returns a height that is decided.
-func (m *member) recall() (uint64, error) {
+// fetchLastVotes returns a height that is decided.
+func (m *member) fetchLastVotes() (uint64, error) {
 	answers, err := m.askPeers()
 	if err != nil {
 		return 0, err
@@ -59,7 +59,7 @@ func (m *member) recall() (uint64, error) {
 		heights, votes = append(heights, answer.Height), append(votes, answer.Votes[:min(len(answer.Votes), 2)]...)
 	}
 	decided := replica.Assured(heights, m.faulty())
-	if m.signer.Recall(votes, decided) || m.startHeight == 0 && decided > 0 {
+	if m.signer.RestoreVotes(votes, decided) || m.startHeight == 0 && decided > 0 {
 		m.log.Warn("the data folder is old or empty: peers hold votes or blocks that it should have")
 		if err := m.beginRebuild(); err != nil {
 			return 0, err
@@ -75,15 +75,15 @@ func (m *member) recall() (uint64, error) {
 
 // askPeers waits until enough peers have answered to make a quorum with this member.
 // With fewer than that the ledger is not running, so waiting costs nothing.
-func (m *member) askPeers() ([]*wire.Recollection, error) {
+func (m *member) askPeers() ([]*wire.LastVotes, error) {
 	ctx, cancel := context.WithCancel(m.life)
 	defer cancel()
 	sources := m.mesh.Sources(m.trust.Latest())
-	arrivals := make(chan *wire.Recollection, len(sources))
+	arrivals := make(chan *wire.LastVotes, len(sources))
 	for _, source := range sources {
 		go func() {
 			for ok := true; ok; ok = sleep(ctx, 200*time.Millisecond) {
-				if answer, err := source.Recall(ctx, new(wire.Empty)); err == nil {
+				if answer, err := source.GetLastVotes(ctx, new(wire.Empty)); err == nil {
 					if err := m.learn(answer.Handovers); err != nil {
 						m.fail(err)
 					}
@@ -96,7 +96,7 @@ func (m *member) askPeers() ([]*wire.Recollection, error) {
 		}()
 	}
 	var (
-		answers []*wire.Recollection
+		answers []*wire.LastVotes
 		enough  <-chan time.Time
 		needed  = identity.Quorum(len(m.trust.Cards())) - 1
 		remind  = time.Tick(10 * time.Second)
@@ -125,7 +125,7 @@ func (m *member) askPeers() ([]*wire.Recollection, error) {
 
 // catchUpAtStart reports whether the member caught up before its life ended.
 func (m *member) catchUpAtStart() bool {
-	for m.replica.Confirm(m.life) != nil {
+	for m.replica.AwaitReadIndex(m.life) != nil {
 		if m.life.Err() != nil {
 			return false
 		}

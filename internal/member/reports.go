@@ -16,7 +16,7 @@ import (
 
 // arrival is a signed report, with what the ledger says about it.
 type arrival struct {
-	body      []byte
+	blob      []byte
 	hash      blobs.Hash
 	hospital  string
 	form      *ledger.Form
@@ -31,12 +31,12 @@ func (a *arrival) ref() []*wire.ReportRef {
 }
 
 // identify checks a report's signature, and finds its form. It does not check the proof.
-func (m *member) identify(ctx context.Context, body []byte) (*arrival, error) {
-	report, author, err := identity.Parse[wire.Report](m.trust.ID, body)
+func (m *member) identify(ctx context.Context, blob []byte) (*arrival, error) {
+	report, author, err := identity.Parse[wire.Report](m.trust.ID, blob)
 	if err != nil {
 		return nil, err
 	}
-	a := &arrival{body: body, hash: blobs.Hash(wire.Hash(body)), inference: report.Inference}
+	a := &arrival{blob: blob, hash: blobs.Hash(wire.Hash(blob)), inference: report.Inference}
 	err = m.readTally(ctx, report.Tally, func(v *ledger.View, t *wire.Tally) (err error) {
 		if a.hospital, err = hospitalName(v, author); err == nil {
 			a.form, err = v.Form(t, a.hospital)
@@ -59,15 +59,15 @@ func (m *member) takeReport(a *arrival) error {
 	if t.Seal != nil && !inSeal(t.Seal, a.seat(), a.hash) {
 		return m.takeLateReport(a)
 	}
-	if t.Result != nil && m.dockets.find(t.Number) == nil {
-		return m.put(m.evidence, t.Id, a.body) // no share is due, and the hash says that it is the right one
+	if t.Result != nil && m.tallyStates.find(t.Number) == nil {
+		return m.put(m.evidence, t.Id, a.blob) // no share is due, and the hash says that it is the right one
 	}
 	var (
-		d        *docket
+		d        *tallyState
 		progress *wire.Progress
 	)
 	err := m.replica.Read(func(v *ledger.View) (err error) {
-		if d, err = m.docketFor(v, t); err == nil && t.Seal == nil && d.hasAnother(a.seat(), a.hash) {
+		if d, err = m.tallyStateFor(v, t); err == nil && t.Seal == nil && d.hasAnother(a.seat(), a.hash) {
 			progress, err = v.Progress(t.Number)
 		}
 		return err
@@ -90,9 +90,9 @@ func (m *member) takeReport(a *arrival) error {
 	return held.err
 }
 
-// checkAndVouch runs under the docket's life, not the request's: a hospital that has heard
+// checkAndVouch runs under the tally state's life, not the request's: a hospital that has heard
 // from a quorum may hang up, and this member still needs the report for its share.
-func (m *member) checkAndVouch(d *docket, held *heldReport, a *arrival) error {
+func (m *member) checkAndVouch(d *tallyState, held *heldReport, a *arrival) error {
 	report, err := m.checkReport(d.life, a)
 	if _, isFalse := errors.AsType[falseProof](err); isFalse {
 		return m.accuseHospital(d, a, err)
@@ -100,30 +100,30 @@ func (m *member) checkAndVouch(d *docket, held *heldReport, a *arrival) error {
 	if err != nil {
 		return err
 	}
-	if err := m.put(m.evidence, d.id, a.body); err != nil {
+	if err := m.put(m.evidence, d.id, a.blob); err != nil {
 		return err
 	}
 	if err := d.add(a.seat(), a.hash, report); err != nil {
 		return err
 	}
 	if a.form.Tally.Seal == nil {
-		ticket := m.vouches.add(&wire.Vouch{Reports: a.ref()})
+		batchHandle := m.vouches.add(&wire.Vouch{Reports: a.ref()})
 		d.mu.Lock()
-		held.ticket = ticket
+		held.batchHandle = batchHandle
 		d.mu.Unlock()
 	}
 	return nil
 }
 
 // accuseHospital keeps the first false report from a seat as evidence, and returns the refusal.
-func (m *member) accuseHospital(d *docket, a *arrival, flaw error) error {
+func (m *member) accuseHospital(d *tallyState, a *arrival, flaw error) error {
 	d.mu.Lock()
 	first := !d.accused[a.seat()]
 	d.accused[a.seat()] = true
 	d.mu.Unlock()
 	if first {
 		m.log.Warn("a hospital signed a false report", "hospital", a.hospital, "tally", d.number, "error", flaw)
-		if err := m.put(m.evidence, d.id, a.body); err != nil {
+		if err := m.put(m.evidence, d.id, a.blob); err != nil {
 			return err
 		}
 		m.vouches.add(&wire.Vouch{FalseReports: a.ref()})
@@ -153,11 +153,11 @@ func (m *member) takeLateReport(a *arrival) error {
 
 // chaseReport takes a report that others have vouched for, and that never came here.
 func (m *member) chaseReport(ctx context.Context, tallyID []byte, candidate *wire.Candidate) error {
-	body, err := m.findEvidence(ctx, tallyID, candidate.Hash, candidate.Vouchers)
+	blob, err := m.findEvidence(ctx, tallyID, candidate.Hash, candidate.Vouchers)
 	if err != nil {
 		return err
 	}
-	a, err := m.identify(ctx, body)
+	a, err := m.identify(ctx, blob)
 	if err != nil {
 		return err
 	}
@@ -165,12 +165,12 @@ func (m *member) chaseReport(ctx context.Context, tallyID []byte, candidate *wir
 }
 
 // chaseAccusation joins another member's accusation of a hospital, once it has checked the evidence.
-func (m *member) chaseAccusation(ctx context.Context, d *docket, a *wire.Accusation) error {
-	body, _, err := m.recheck(ctx, d, a.Accused, blobs.Hash(a.Evidence))
+func (m *member) chaseAccusation(ctx context.Context, d *tallyState, a *wire.Accusation) error {
+	blob, _, err := m.recheck(ctx, d, a.Accused, blobs.Hash(a.Evidence))
 	if _, isFalse := errors.AsType[falseProof](err); !isFalse {
 		return cmp.Or(err, errors.New("a member accuses a hospital over a good report"))
 	}
-	if err := m.put(m.evidence, d.id, body); err != nil {
+	if err := m.put(m.evidence, d.id, blob); err != nil {
 		return err
 	}
 	m.vouches.add(&wire.Vouch{FalseReports: []*wire.ReportRef{{Tally: d.number, Seat: a.Accused, Hash: a.Evidence}}})
@@ -179,11 +179,11 @@ func (m *member) chaseAccusation(ctx context.Context, d *docket, a *wire.Accusat
 
 // findEvidence returns a report or shares from this member's disk, or else from a peer.
 func (m *member) findEvidence(ctx context.Context, tallyID, hash []byte, holders []uint32) ([]byte, error) {
-	body, err := m.evidence.Get(blobs.Hash(tallyID), blobs.Hash(hash))
+	blob, err := m.evidence.Get(blobs.Hash(tallyID), blobs.Hash(hash))
 	if errors.Is(err, blobs.ErrMissing) {
 		return m.mesh.FetchEvidence(ctx, tallyID, hash, holders)
 	}
-	return body, err
+	return blob, err
 }
 
 func isCandidate(progress *wire.Progress, seat uint32, hash blobs.Hash) bool {
@@ -191,7 +191,7 @@ func isCandidate(progress *wire.Progress, seat uint32, hash blobs.Hash) bool {
 }
 
 // hasAnother reports whether a seat has sent some report, and not this one.
-func (d *docket) hasAnother(seat uint32, hash blobs.Hash) bool {
+func (d *tallyState) hasAnother(seat uint32, hash blobs.Hash) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.seats[seat] > 0 && d.reports[hash] == nil
@@ -199,7 +199,7 @@ func (d *docket) hasAnother(seat uint32, hash blobs.Hash) bool {
 
 // hold claims a report for checking, or returns the earlier claim. It returns nil for a seat's
 // second report, unless the ledger names it.
-func (d *docket) hold(seat uint32, hash blobs.Hash, named bool) (_ *heldReport, isNew bool) {
+func (d *tallyState) hold(seat uint32, hash blobs.Hash, named bool) (_ *heldReport, isNew bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if held := d.reports[hash]; held != nil || d.seats[seat] > 0 && !named {
@@ -211,7 +211,7 @@ func (d *docket) hold(seat uint32, hash blobs.Hash, named bool) (_ *heldReport, 
 }
 
 // settle ends a claim. A report that failed leaves its seat free.
-func (d *docket) settle(hash blobs.Hash, held *heldReport) {
+func (d *tallyState) settle(hash blobs.Hash, held *heldReport) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if held.err != nil {

@@ -161,9 +161,9 @@ func (m *member) restoreFrom(ctx context.Context, source mesh.Source, height uin
 		return err
 	}
 	stall.Reset(partTimeout)
-	// The rest of a footing may be false, though its state is not.
-	for _, footing := range footings {
-		if err = consensus.Plant(db, at, footing); err == nil {
+	// The rest of a bootstrap state may be false, though its state is not.
+	for _, bootstrapState := range footings {
+		if err = consensus.Plant(db, at, bootstrapState); err == nil {
 			err = replica.Restore(db, at, next)
 			break
 		}
@@ -171,27 +171,27 @@ func (m *member) restoreFrom(ctx context.Context, source mesh.Source, height uin
 	return errors.Join(err, db.Close())
 }
 
-// agreedFootings returns what consensus needs to start at a checkpoint, if f+1 present members give the same one, and the same footing.
+// agreedFootings returns what consensus needs to start at a checkpoint, if f+1 present members give the same one, and the same bootstrap state.
 // A certificate would not do: the keys of a retired roster can sign one.
-func (m *member) agreedFootings(ctx context.Context, at *wire.Checkpoint) ([]*wire.Footing, error) {
+func (m *member) agreedFootings(ctx context.Context, at *wire.Checkpoint) ([]*wire.BootstrapState, error) {
 	ctx, cancel := context.WithTimeout(ctx, partTimeout/2)
 	defer cancel()
 	sources := m.mesh.Sources(m.trust.Latest())
-	arrivals := make(chan *wire.Footing, len(sources))
+	arrivals := make(chan *wire.BootstrapState, len(sources))
 	for _, source := range sources {
 		go func() {
-			footing, _ := source.GetFooting(ctx, &wire.Moment{Height: at.Height})
-			arrivals <- footing
+			bootstrapState, _ := source.GetBootstrapState(ctx, &wire.Moment{Height: at.Height})
+			arrivals <- bootstrapState
 		}()
 	}
-	byState := map[string][]*wire.Footing{}
+	byState := map[string][]*wire.BootstrapState{}
 	for range sources {
-		footing := <-arrivals
-		if footing == nil || !proto.Equal(footing.Checkpoint, at) {
+		bootstrapState := <-arrivals
+		if bootstrapState == nil || !proto.Equal(bootstrapState.Checkpoint, at) {
 			continue
 		}
-		agreeing := append(byState[string(footing.State)], footing)
-		if byState[string(footing.State)] = agreeing; len(agreeing) > m.faulty() {
+		agreeing := append(byState[string(bootstrapState.State)], bootstrapState)
+		if byState[string(bootstrapState.State)] = agreeing; len(agreeing) > m.faulty() {
 			return agreeing, nil
 		}
 	}

@@ -14,8 +14,8 @@ import (
 )
 
 // sumOf returns the sum of exactly the reports in a tally's seal, each of which this member has
-// checked itself (rule 4). As a rule they are on the docket's pile already, and nothing else is.
-func (m *member) sumOf(ctx context.Context, d *docket, t *wire.Tally) (*tally.Sum, error) {
+// checked itself (rule 4). As a rule they are on the tally state's accumulator already, and nothing else is.
+func (m *member) sumOf(ctx context.Context, d *tallyState, t *wire.Tally) (*tally.Sum, error) {
 	defer steps.Time("sum")()
 	d.summing.Lock()
 	defer d.summing.Unlock()
@@ -24,24 +24,24 @@ func (m *member) sumOf(ctx context.Context, d *docket, t *wire.Tally) (*tally.Su
 	}
 	d.mu.Lock()
 	d.seal = t.Seal
-	piled := maps.Clone(d.piled)
+	accumulated := maps.Clone(d.accumulated)
 	d.mu.Unlock()
 
 	// Strays go first, so that the seat of one is free for the report that the seal names.
 	strays := newBatch()
-	for seat, hash := range piled {
+	for seat, hash := range accumulated {
 		if !inSeal(t.Seal, seat, hash) {
-			strays.Go(func() error { return m.unpile(ctx, d, seat, hash) })
+			strays.Go(func() error { return m.unaccumulate(ctx, d, seat, hash) })
 		}
 	}
 	if err := strays.Wait(); err != nil {
-		d.clearPile() // it cannot be put right, so the next try starts afresh
+		d.clearAccumulator() // it cannot be put right, so the next try starts afresh
 		return nil, err
 	}
 	missing := newBatch()
 	for i, seat := range t.Seal.Cohort {
-		if hash := blobs.Hash(t.Seal.Reports[i]); piled[seat] != hash {
-			missing.Go(func() error { return m.pile(ctx, d, seat, hash) })
+		if hash := blobs.Hash(t.Seal.Reports[i]); accumulated[seat] != hash {
+			missing.Go(func() error { return m.accumulator(ctx, d, seat, hash) })
 		}
 	}
 	if err := missing.Wait(); err != nil {
@@ -50,16 +50,16 @@ func (m *member) sumOf(ctx context.Context, d *docket, t *wire.Tally) (*tally.Su
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if !d.pileIsSeal() {
-		return nil, errors.New("the pile of reports is not the sealed cohort")
+	if !d.accumulatorIsSeal() {
+		return nil, errors.New("the accumulator of reports is not the sealed cohort")
 	}
-	sum, err := d.pile.Sum(ledger.SumContext(m.trust.ID, t))
+	sum, err := d.accumulator.Sum(ledger.SumContext(m.trust.ID, t))
 	d.sum = sum
 	return sum, err
 }
 
-// sumToOpen is sumOf for the shares that count now, or that counted when t was published.
-func (m *member) sumToOpen(ctx context.Context, d *docket, t *wire.Tally) (*tally.Sum, error) {
+// sumToDecrypt is sumOf for the shares that count now, or that counted when t was published.
+func (m *member) sumToDecrypt(ctx context.Context, d *tallyState, t *wire.Tally) (*tally.Sum, error) {
 	sum, err := m.sumOf(ctx, d, t)
 	if err != nil {
 		return nil, err
@@ -71,15 +71,15 @@ func (m *member) sumToOpen(ctx context.Context, d *docket, t *wire.Tally) (*tall
 	return sum.Reshared(terms.Key)
 }
 
-// sumAgain is sumToOpen for a tally whose docket may be gone.
+// sumAgain is sumToDecrypt for a tally whose tally state may be gone.
 func (m *member) sumAgain(ctx context.Context, t *wire.Tally) (_ *tally.Sum, err error) {
-	d := m.dockets.find(t.Number)
+	d := m.tallyStates.find(t.Number)
 	if d == nil {
-		if d, err = read(m.replica, func(v *ledger.View) (*docket, error) { return newDocket(v, t) }); err != nil {
+		if d, err = read(m.replica, func(v *ledger.View) (*tallyState, error) { return newTallyState(v, t) }); err != nil {
 			return nil, err
 		}
 	}
-	return m.sumToOpen(ctx, d, t)
+	return m.sumToDecrypt(ctx, d, t)
 }
 
 func newBatch() *errgroup.Group {
@@ -88,25 +88,25 @@ func newBatch() *errgroup.Group {
 	return batch
 }
 
-// pileIsSeal is the last look before a share can exist. The caller holds the lock.
-func (d *docket) pileIsSeal() bool {
-	for seat, hash := range d.piled {
+// accumulatorIsSeal is the last look before a share can exist. The caller holds the lock.
+func (d *tallyState) accumulatorIsSeal() bool {
+	for seat, hash := range d.accumulated {
 		if !inSeal(d.seal, seat, hash) {
 			return false
 		}
 	}
-	return len(d.piled) == len(d.seal.Cohort)
+	return len(d.accumulated) == len(d.seal.Cohort)
 }
 
-func (d *docket) clearPile() {
+func (d *tallyState) clearAccumulator() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.pile = d.key.NewPile()
-	clear(d.piled)
+	d.accumulator = d.key.NewAccumulator()
+	clear(d.accumulated)
 }
 
-// pile puts a sealed report on the pile and on the disk.
-func (m *member) pile(ctx context.Context, d *docket, seat uint32, hash blobs.Hash) error {
+// accumulator puts a sealed report on the accumulator and on the disk.
+func (m *member) accumulator(ctx context.Context, d *tallyState, seat uint32, hash blobs.Hash) error {
 	d.mu.Lock()
 	held := d.reports[hash]
 	d.mu.Unlock()
@@ -114,39 +114,39 @@ func (m *member) pile(ctx context.Context, d *docket, seat uint32, hash blobs.Ha
 		<-held.done // it came from the hospital, and may still be in a batch
 	}
 	d.mu.Lock()
-	piled := d.piled[seat] == hash
+	accumulated := d.accumulated[seat] == hash
 	d.mu.Unlock()
-	if piled {
+	if accumulated {
 		return nil
 	}
-	body, report, err := m.recheck(ctx, d, seat, hash)
+	blob, report, err := m.recheck(ctx, d, seat, hash)
 	if err != nil {
 		return err
 	}
-	if err := m.put(m.evidence, d.id, body); err != nil {
+	if err := m.put(m.evidence, d.id, blob); err != nil {
 		return err
 	}
 	return d.add(seat, hash, report)
 }
 
-func (m *member) unpile(ctx context.Context, d *docket, seat uint32, hash blobs.Hash) error {
+func (m *member) unaccumulate(ctx context.Context, d *tallyState, seat uint32, hash blobs.Hash) error {
 	_, report, err := m.recheck(ctx, d, seat, hash)
 	if err != nil {
 		return err
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	delete(d.piled, seat)
-	return d.pile.Remove(report)
+	delete(d.accumulated, seat)
+	return d.accumulator.Remove(report)
 }
 
 // recheck finds a report by its hash, and checks it as that of this seat and tally.
-func (m *member) recheck(ctx context.Context, d *docket, seat uint32, hash blobs.Hash) ([]byte, *tally.Report, error) {
-	body, err := m.findEvidence(ctx, d.id, hash[:], nil)
+func (m *member) recheck(ctx context.Context, d *tallyState, seat uint32, hash blobs.Hash) ([]byte, *tally.Report, error) {
+	blob, err := m.findEvidence(ctx, d.id, hash[:], nil)
 	if err != nil {
 		return nil, nil, err
 	}
-	a, err := m.identify(ctx, body)
+	a, err := m.identify(ctx, blob)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -154,5 +154,5 @@ func (m *member) recheck(ctx context.Context, d *docket, seat uint32, hash blobs
 		return nil, nil, errors.New("the ledger names a report from another seat or tally")
 	}
 	report, err := m.checkReport(ctx, a)
-	return body, report, err
+	return blob, report, err
 }

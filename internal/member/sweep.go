@@ -14,10 +14,10 @@ import (
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
 )
 
-// scrubEvery is the pause between two readings of every body.
+// scrubEvery is the pause between two readings of every blob.
 const scrubEvery = 6 * time.Hour
 
-// sweep fetches the bodies of new tallies that went by without this member.
+// sweep fetches the blobs of new tallies that went by without this member.
 func (m *member) sweep(ctx context.Context) {
 	var (
 		next    uint64
@@ -29,14 +29,14 @@ func (m *member) sweep(ctx context.Context) {
 			continue
 		}
 		if next == 0 { // older ones are for scrub
-			next, waiting = agenda.Tallies+1, slices.Concat(agenda.Collecting, agenda.Opening)
+			next, waiting = agenda.Tallies+1, slices.Concat(agenda.Collecting, agenda.Decrypting)
 		}
 		for ; next <= agenda.Tallies; next++ {
 			waiting = append(waiting, next)
 		}
 		waiting = slices.DeleteFunc(waiting, func(number uint64) bool {
-			if ctx.Err() != nil || m.dockets.find(number) != nil {
-				return false // a docket means that the tally is still being worked on
+			if ctx.Err() != nil || m.tallyStates.find(number) != nil {
+				return false // a tally state means that the tally is still being worked on
 			}
 			published, err := m.complete(ctx, number)
 			return published && err == nil
@@ -44,15 +44,15 @@ func (m *member) sweep(ctx context.Context) {
 	}
 }
 
-// scrub reads every body that the ledger names, newest first, and fetches again what is missing or
-// damaged. It runs at each start, which is how an empty disk gets its older bodies, and takes at most half a core.
+// scrub reads every blob that the ledger names, newest first, and fetches again what is missing or
+// damaged. It runs at each start, which is how an empty disk gets its older blobs, and takes at most half a core.
 func (m *member) scrub(ctx context.Context) {
 	for failed := 0; ctx.Err() == nil; failed = 0 {
-		each := func(count uint64, mend func(context.Context, uint64) error) {
+		each := func(count uint64, repair func(context.Context, uint64) error) {
 			for number := count; number > 0 && ctx.Err() == nil; number-- {
 				uncheckedGauge.Set(float64(number))
 				began := time.Now()
-				if err := mend(ctx, number); err != nil {
+				if err := repair(ctx, number); err != nil {
 					failed++
 				}
 				sleep(ctx, min(time.Since(began), time.Second))
@@ -72,11 +72,11 @@ func (m *member) scrub(ctx context.Context) {
 			return
 		}
 		if uncheckedGauge.Set(float64(failed)); failed > 0 {
-			m.whole.note(&m.whole.bodies, errBodiesMissing)
-			m.log.Warn("some bodies are missing here, and no member gave them", "tallies", failed)
+			m.whole.note(&m.whole.blobs, errBlobsMissing)
+			m.log.Warn("some blobs are missing here, and no member gave them", "tallies", failed)
 			sleep(ctx, 10*time.Second)
 		} else {
-			m.whole.note(&m.whole.bodies, nil)
+			m.whole.note(&m.whole.blobs, nil)
 			sleep(ctx, scrubEvery)
 		}
 	}
@@ -96,7 +96,7 @@ func (m *member) complete(ctx context.Context, number uint64) (final bool, err e
 		err = errors.Join(err, evidenceErr)
 	}
 	if err != nil && ctx.Err() == nil {
-		m.log.Debug("fetching a tally's bodies", "tally", number, "error", err)
+		m.log.Debug("fetching a tally's blobs", "tally", number, "error", err)
 	}
 	return t.Result != nil || t.Dropped != nil, err
 }
@@ -115,11 +115,11 @@ func (m *member) completeLie(ctx context.Context, number uint64) error {
 	if t == nil {
 		return err // its evidence is on the ledger itself
 	}
-	body, err := m.findEvidence(ctx, t.Id, lie.Evidence, nil)
+	blob, err := m.findEvidence(ctx, t.Id, lie.Evidence, nil)
 	if err != nil {
 		return err
 	}
-	return m.put(m.evidence, t.Id, body)
+	return m.put(m.evidence, t.Id, blob)
 }
 
 // evidenceOf returns the reports and shares of a published tally. It fetches and stores
@@ -129,7 +129,7 @@ func (m *member) evidenceOf(ctx context.Context, t *wire.Tally) ([][]byte, *wire
 	if !errors.Is(err, blobs.ErrMissing) {
 		return reports, set, err
 	}
-	if _, err := once(ctx, m, string(t.Id), func() (bool, error) { return true, m.mend(m.life, t) }); err != nil {
+	if _, err := once(ctx, m, string(t.Id), func() (bool, error) { return true, m.repair(m.life, t) }); err != nil {
 		return nil, nil, err
 	}
 	return m.readEvidence(t)
@@ -147,18 +147,18 @@ func (m *member) sharesOf(ctx context.Context, t *wire.Tally) (*wire.ShareSet, e
 // sealedReport returns a report that t's seal names. One that is missing here is fetched once,
 // however many ask for it.
 func (m *member) sealedReport(ctx context.Context, t *wire.Tally, hash []byte) ([]byte, error) {
-	body, err := m.evidence.Get(blobs.Hash(t.Id), blobs.Hash(hash))
+	blob, err := m.evidence.Get(blobs.Hash(t.Id), blobs.Hash(hash))
 	if !errors.Is(err, blobs.ErrMissing) {
-		return body, err
+		return blob, err
 	}
-	if _, err := once(ctx, m, string(hash), func() (bool, error) { return true, m.mendReports(m.life, t, [][]byte{hash}) }); err != nil {
+	if _, err := once(ctx, m, string(hash), func() (bool, error) { return true, m.repairReports(m.life, t, [][]byte{hash}) }); err != nil {
 		return nil, err
 	}
 	return m.evidence.Get(blobs.Hash(t.Id), blobs.Hash(hash))
 }
 
-// mendReports leaves these reports on the disk, or as many as anyone gives, with one sync.
-func (m *member) mendReports(ctx context.Context, t *wire.Tally, hashes [][]byte) error {
+// repairReports leaves these reports on the disk, or as many as anyone gives, with one sync.
+func (m *member) repairReports(ctx context.Context, t *wire.Tally, hashes [][]byte) error {
 	found, batch := make([][]byte, len(hashes)), newBatch()
 	for i, hash := range hashes {
 		batch.Go(func() (err error) {
@@ -167,7 +167,7 @@ func (m *member) mendReports(ctx context.Context, t *wire.Tally, hashes [][]byte
 		})
 	}
 	err := batch.Wait()
-	return errors.Join(m.put(m.evidence, t.Id, slices.DeleteFunc(found, func(body []byte) bool { return body == nil })...), err)
+	return errors.Join(m.put(m.evidence, t.Id, slices.DeleteFunc(found, func(blob []byte) bool { return blob == nil })...), err)
 }
 
 func (m *member) readEvidence(t *wire.Tally) (reports [][]byte, set *wire.ShareSet, err error) {
@@ -189,8 +189,8 @@ func (m *member) readShareSet(t *wire.Tally) (*wire.ShareSet, error) {
 		return nil, err
 	}
 	for _, hash := range slices.Backward(hashes) {
-		if body, err := m.evidence.Get(blobs.Hash(t.Id), hash); err == nil {
-			if set, err := wire.Decode[wire.ShareSet](body); err == nil && sharingOf(set) == t.Result.Sharing {
+		if blob, err := m.evidence.Get(blobs.Hash(t.Id), hash); err == nil {
+			if set, err := wire.Decode[wire.ShareSet](blob); err == nil && sharingOf(set) == t.Result.Sharing {
 				return set, nil
 			}
 		}
@@ -206,8 +206,8 @@ func sharingOf(set *wire.ShareSet) uint32 {
 	return share.GetSharing()
 }
 
-func (m *member) mend(ctx context.Context, t *wire.Tally) error {
-	if err := m.mendReports(ctx, t, t.Seal.Reports); err != nil {
+func (m *member) repair(ctx context.Context, t *wire.Tally) error {
+	if err := m.repairReports(ctx, t, t.Seal.Reports); err != nil {
 		return err
 	}
 	if _, err := m.readShareSet(t); !errors.Is(err, blobs.ErrMissing) {
@@ -223,12 +223,12 @@ func (m *member) fetchShareSet(ctx context.Context, t *wire.Tally) error {
 	if err != nil {
 		return err
 	}
-	body, err := link.Hedge(ctx, t.Result.ShareSets, resendAfter, func(ctx context.Context, hash []byte) ([]byte, error) {
-		body, err := m.mesh.FetchEvidence(ctx, t.Id, hash, nil)
+	blob, err := link.Hedge(ctx, t.Result.ShareSets, resendAfter, func(ctx context.Context, hash []byte) ([]byte, error) {
+		blob, err := m.mesh.FetchEvidence(ctx, t.Id, hash, nil)
 		if err != nil {
 			return nil, err
 		}
-		set, err := wire.Decode[wire.ShareSet](body)
+		set, err := wire.Decode[wire.ShareSet](blob)
 		if err != nil {
 			return nil, err
 		}
@@ -236,10 +236,10 @@ func (m *member) fetchShareSet(ctx context.Context, t *wire.Tally) error {
 		if err == nil {
 			_, err = receipt.CheckShares(m.trust.ID, m.replica.Roster(), t, sum, set)
 		}
-		return body, err
+		return blob, err
 	})
 	if err != nil {
 		return fmt.Errorf("no member gave the shares of tally %d: %v", t.Number, err)
 	}
-	return m.put(m.evidence, t.Id, body)
+	return m.put(m.evidence, t.Id, blob)
 }

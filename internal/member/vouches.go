@@ -26,39 +26,39 @@ const maxUnordered = 24
 type vouches struct {
 	key        *identity.Key
 	consortium []byte
-	courier    *courier
+	submitter  *submitter
 	wake       chan struct{}
 	unordered  chan struct{} // a token for each entry that waits for a block
 	gap        atomic.Int64  // a time.Duration, which counts if it is longer than vouchEvery
 
 	mu    sync.Mutex
-	queue []*ticket // only the last takes more items
+	queue []*batchHandle // only the last takes more items
 
 	offers sync.Map // the signatures of the submissions whose vouch is on its way
 }
 
-// ticket is the entry that an item went into.
-type ticket struct {
+// batchHandle is the entry that an item went into.
+type batchHandle struct {
 	vouch *wire.Vouch
 	bytes int
 	ended chan struct{} // closed a moment after the entry was ordered, or given up on
 }
 
 // lapsed reports whether an item that the ledger does not show should be vouched for again.
-// It is true for no ticket at all.
-func (t *ticket) lapsed() bool { return t == nil || closed(t.ended) }
+// It is true for no batch handle at all.
+func (t *batchHandle) lapsed() bool { return t == nil || closed(t.ended) }
 
-func newVouches(key *identity.Key, consortium []byte, courier *courier) *vouches {
-	return &vouches{key: key, consortium: consortium, courier: courier, wake: make(chan struct{}, 1), unordered: make(chan struct{}, maxUnordered)}
+func newVouches(key *identity.Key, consortium []byte, submitter *submitter) *vouches {
+	return &vouches{key: key, consortium: consortium, submitter: submitter, wake: make(chan struct{}, 1), unordered: make(chan struct{}, maxUnordered)}
 }
 
 // add queues the items in part.
-func (v *vouches) add(part *wire.Vouch) *ticket {
+func (v *vouches) add(part *wire.Vouch) *batchHandle {
 	size := proto.Size(part)
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if len(v.queue) == 0 || v.queue[len(v.queue)-1].bytes+size > ledger.MaxEntryBytes/2 {
-		v.queue = append(v.queue, &ticket{vouch: new(wire.Vouch), ended: make(chan struct{})})
+		v.queue = append(v.queue, &batchHandle{vouch: new(wire.Vouch), ended: make(chan struct{})})
 	}
 	t := v.queue[len(v.queue)-1]
 	proto.Merge(t.vouch, part)
@@ -94,7 +94,7 @@ func (v *vouches) run(ctx context.Context) {
 			case <-ctx.Done():
 				return
 			}
-			var t *ticket
+			var t *batchHandle
 			if t, more = v.next(); t != nil {
 				v.send(ctx, t)
 			} else {
@@ -105,8 +105,8 @@ func (v *vouches) run(ctx context.Context) {
 	}
 }
 
-// next takes the oldest ticket, if there is one, and reports whether there are more.
-func (v *vouches) next() (t *ticket, more bool) {
+// next takes the oldest batch handle, if there is one, and reports whether there are more.
+func (v *vouches) next() (t *batchHandle, more bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if len(v.queue) > 0 {
@@ -115,13 +115,13 @@ func (v *vouches) next() (t *ticket, more bool) {
 	return t, len(v.queue) > 0
 }
 
-func (v *vouches) send(ctx context.Context, t *ticket) {
+func (v *vouches) send(ctx context.Context, t *batchHandle) {
 	vouch := t.vouch
 	t.vouch = nil
 	if len(vouch.Offers) > 0 {
 		vouch.ClockMs = time.Now().UnixMilli()
 	}
-	p := v.courier.send(wire.Encode(v.key.SignEntry(v.consortium, &wire.Entry{Step: &wire.Entry_Vouch{Vouch: vouch}})))
+	p := v.submitter.send(wire.Encode(v.key.SignEntry(v.consortium, &wire.Entry{Step: &wire.Entry_Vouch{Vouch: vouch}})))
 	go func() {
 		ordered := steps.Time("order_vouch")
 		_ = p.wait(ctx) // the state shows what counted

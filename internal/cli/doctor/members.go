@@ -58,9 +58,9 @@ func (r *Reply) ask(ctx context.Context, verifier *checkpoint.Verifier, routes l
 	}
 	defer l.CloseIdleConnections()
 	api := wireconnect.NewPublicServiceClient(dated{l, r}, l.URL, link.Reading(link.MaxResponse))
-	witness, err := api.Read(ctx, &wire.ReadRequest{Query: &wire.Query{About: &wire.Query_Consortium{Consortium: new(wire.Empty)}}})
+	stateProof, err := api.Read(ctx, &wire.ReadRequest{Query: &wire.Query{About: &wire.Query_Consortium{Consortium: new(wire.Empty)}}})
 	if err == nil {
-		_, _, err = verifier.Fresh(witness)
+		_, _, err = verifier.Fresh(stateProof)
 	}
 	return err
 }

@@ -32,8 +32,8 @@ type member struct {
 	falsePages *atomic.Int32
 }
 
-func (m member) Read(_ context.Context, request *wire.ReadRequest) (*wire.Witness, error) {
-	return m.c.Witness(func(v *ledger.View) { _ = v.Answer(request.Query) }), nil
+func (m member) Read(_ context.Context, request *wire.ReadRequest) (*wire.StateProof, error) {
+	return m.c.StateProof(func(v *ledger.View) { _ = v.Answer(request.Query) }), nil
 }
 
 func (m member) GetBlocks(_ context.Context, request *wire.BlocksRequest) (*wire.Blocks, error) {
@@ -49,16 +49,16 @@ func (m member) GetBlocks(_ context.Context, request *wire.BlocksRequest) (*wire
 	return page, nil
 }
 
-func (m member) GetReceipt(_ context.Context, request *wire.ReceiptRequest) (*wire.Body, error) {
+func (m member) GetReceipt(_ context.Context, request *wire.ReceiptRequest) (*wire.Blob, error) {
 	t, err := m.receipts.View().Submission(request.Submission)
 	if err != nil {
 		return nil, err
 	}
-	return &wire.Body{Data: wire.Encode(m.receipts.Receipt(t.Number))}, nil
+	return &wire.Blob{Data: wire.Encode(m.receipts.Receipt(t.Number))}, nil
 }
 
-func (m member) GetEvidence(_ context.Context, request *wire.EvidenceRequest) (*wire.Body, error) {
-	return &wire.Body{Data: m.c.Bodies[string(request.Hash)]}, nil
+func (m member) GetEvidence(_ context.Context, request *wire.EvidenceRequest) (*wire.Blob, error) {
+	return &wire.Blob{Data: m.c.Blobs[string(request.Hash)]}, nil
 }
 
 func (m member) audit(t *testing.T, patience time.Duration) *audit.Report {
@@ -98,7 +98,7 @@ func accuseHospital(c *ledgertest.Consortium, evidence func(number uint64) []byt
 func accuseMember(c *ledgertest.Consortium, evidence func(number uint64) *wire.Signed) {
 	number := c.Save("ada", "sepsis", "third")
 	c.Collect(number)
-	ref := &wire.ShareRef{Tally: number, Member: 3, Hash: c.KeepBody(wire.Encode(evidence(number)))}
+	ref := &wire.ShareRef{Tally: number, Member: 3, Hash: c.KeepBlob(wire.Encode(evidence(number)))}
 	c.Accept(c.Vouches(c.Everyone()[:2], &wire.Vouch{FalseShares: []*wire.ShareRef{ref}})...)
 }
 
@@ -126,9 +126,9 @@ func TestRun(t *testing.T) {
 		{name: "a quorum publishes false counts", check: "scores", finding: `"counts"`, neverProved: true, play: func(c *ledgertest.Consortium, _ *member) {
 			number := c.Save("ada", "sepsis", "second")
 			c.Collect(number)
-			opening := c.Opening(number)
+			opening := c.Decryption(number)
 			opening.Counts[0]++
-			c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Openings: []*wire.Opening{opening}})...)
+			c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Decryptions: []*wire.Decryption{opening}})...)
 		}},
 		{name: "a quorum vouches for reports that do not exist", check: "scores", finding: `"reports"`, neverProved: true, play: func(c *ledgertest.Consortium, _ *member) {
 			c.Pretend("ada", "sepsis", "second")

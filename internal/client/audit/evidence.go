@@ -72,7 +72,7 @@ func (a *auditor) score(ctx context.Context, checkpoints *checkpoint.Verifier, r
 	if err != nil {
 		return err
 	}
-	at, state, err := checkpoints.Witness(receipt.Witness)
+	at, state, err := checkpoints.StateProof(receipt.StateProof)
 	if err != nil {
 		return err
 	}
@@ -114,14 +114,14 @@ func (a *auditor) lie(ctx context.Context, lie *wire.Lie) error {
 	if err != nil {
 		return err
 	}
-	body, err := a.Client.Evidence(ctx, t.Id, lie.Evidence)
+	blob, err := a.Client.Evidence(ctx, t.Id, lie.Evidence)
 	if err != nil {
 		return err
 	}
 	if lie.Liar.Role == wire.Role_ROLE_MEMBER {
-		return a.falseShare(ctx, v, terms.Epoch, t, lie.Liar.Name, body)
+		return a.falseShare(ctx, v, terms.Epoch, t, lie.Liar.Name, blob)
 	}
-	sent, err := a.sentReport(v, t, lie.Liar.Name, body)
+	sent, err := a.sentReport(v, t, lie.Liar.Name, blob)
 	if err != nil {
 		return err
 	}
@@ -143,12 +143,12 @@ func unless(err, expected error) error {
 	return err
 }
 
-// sentReport checks that a hospital signed this body as its report on a tally.
-func (a *auditor) sentReport(v *ledger.View, t *wire.Tally, hospital string, body []byte) (sent proving.Sent, err error) {
+// sentReport checks that a hospital signed this blob as its report on a tally.
+func (a *auditor) sentReport(v *ledger.View, t *wire.Tally, hospital string, blob []byte) (sent proving.Sent, err error) {
 	if sent.Form, err = v.Form(t, hospital); err != nil {
 		return sent, err
 	}
-	report, author, err := identity.Parse[wire.Report](a.Trust.ID, body)
+	report, author, err := identity.Parse[wire.Report](a.Trust.ID, blob)
 	if err != nil {
 		return sent, err
 	}
@@ -157,12 +157,12 @@ func (a *auditor) sentReport(v *ledger.View, t *wire.Tally, hospital string, bod
 	return sent, err
 }
 
-func (a *auditor) falseShare(ctx context.Context, v *ledger.View, keyEpoch uint32, t *wire.Tally, liar string, body []byte) error {
+func (a *auditor) falseShare(ctx context.Context, v *ledger.View, keyEpoch uint32, t *wire.Tally, liar string, blob []byte) error {
 	roster, err := v.Roster()
 	if err != nil {
 		return err
 	}
-	signed, err := wire.Decode[wire.Signed](body)
+	signed, err := wire.Decode[wire.Signed](blob)
 	if err != nil {
 		return err
 	}
@@ -178,7 +178,7 @@ func (a *auditor) falseShare(ctx context.Context, v *ledger.View, keyEpoch uint3
 	if err != nil {
 		return err
 	}
-	share, err := ledger.OpenShare(a.Trust.ID, roster, t, sum, signed)
+	share, err := ledger.VerifyShare(a.Trust.ID, roster, t, sum, signed)
 	if err != nil {
 		return err
 	}
@@ -199,11 +199,11 @@ func (a *auditor) sum(ctx context.Context, v *ledger.View, key *tally.Key, t *wi
 	}
 	sent := make([]tally.SentReport, len(t.Seal.Cohort))
 	for i, seat := range t.Seal.Cohort {
-		body, err := a.Client.Evidence(ctx, t.Id, t.Seal.Reports[i])
+		blob, err := a.Client.Evidence(ctx, t.Id, t.Seal.Reports[i])
 		if err != nil {
 			return nil, err
 		}
-		report, err := a.sentReport(v, t, panel.Seats[seat].Hospital, body)
+		report, err := a.sentReport(v, t, panel.Seats[seat].Hospital, blob)
 		if err != nil {
 			return nil, err
 		}

@@ -55,11 +55,11 @@ func (a *auditor) checkInference(ctx context.Context, sent proving.Sent) (err er
 	if sent.Model, err = proving.ModelOf(form.Spec, form.Tally, file); err != nil {
 		return err
 	}
-	body, err := a.Client.Evidence(ctx, form.Enrolment.Columns, form.Enrolment.Columns)
+	blob, err := a.Client.Evidence(ctx, form.Enrolment.Columns, form.Enrolment.Columns)
 	if err != nil {
 		return err
 	}
-	if sent.Columns, err = proving.NewVerified(a.Trust.ID).CheckOne(form.Spec, form.Enrolment, body); err != nil {
+	if sent.Columns, err = proving.NewVerified(a.Trust.ID).CheckOne(form.Spec, form.Enrolment, blob); err != nil {
 		return err
 	}
 	return proving.Check([]proving.Sent{sent})[0]

@@ -68,7 +68,7 @@ func (t *TestSet) fitsSchema() bool {
 	return true
 }
 
-func (t *TestSet) commit(workers parallel.Crew, context []byte, seed [32]byte) error {
+func (t *TestSet) commit(workers parallel.Pool, context []byte, seed [32]byte) error {
 	t.blinders = t.deriveBlinders(context, seed)
 	widest := 1
 	for _, r := range t.schema.Features {

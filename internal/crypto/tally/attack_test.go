@@ -245,8 +245,8 @@ func TestAnchorsComeFromTheLedger(t *testing.T) {
 	}
 
 	// A checker that took the liar's word for its anchor would accept any total.
-	_, invented, inventedOpenings := fx.enrol(liar, 99)
-	report, err := fx.key.Report(anchored(liar, invented), []uint64{99, 0}, inventedOpenings)
+	_, invented, inventedDecryptions := fx.enrol(liar, 99)
+	report, err := fx.key.Report(anchored(liar, invented), []uint64{99, 0}, inventedDecryptions)
 	must(t, err, check(anchored(liar, invented), report))
 	if check(anchored(liar, enrolled), report) == nil {
 		t.Error("a report on an invented anchor passes")

@@ -71,7 +71,7 @@ func BenchmarkOpening(b *testing.B) {
 	published := fx.share(sum, fx.shares...)
 	all := fx.checkedShares(sum, fx.shares...)
 	scattered := []*Share{all[0], all[2], all[3], all[5], all[6], all[7], all[9], all[10], all[11]}
-	counts, err := sum.Open(all)
+	counts, err := sum.Decrypt(all)
 	must(b, err)
 	for _, step := range []struct {
 		name string
@@ -81,8 +81,8 @@ func BenchmarkOpening(b *testing.B) {
 		{"Share", func() error { _, err := fx.shares[0].Share(sum); return err }},
 		{"CheckOneShare", func() error { _, errs := sum.CheckShares(published[:1]); return errs[0] }},
 		{"CheckNineShares", func() error { _, errs := sum.CheckShares(published[:9]); return errs[0] }},
-		{"OpenFirstNine", func() error { _, err := sum.Open(all); return err }},
-		{"OpenScatteredNine", func() error { _, err := sum.Open(scattered); return err }},
+		{"OpenFirstNine", func() error { _, err := sum.Decrypt(all); return err }},
+		{"OpenScatteredNine", func() error { _, err := sum.Decrypt(scattered); return err }},
 		{"CheckCounts", func() error { return sum.CheckCounts(scattered, counts) }},
 	} {
 		b.Run(step.name, func(b *testing.B) {

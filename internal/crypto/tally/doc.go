@@ -6,10 +6,10 @@
 //  2. Check. Each member checks reports in batches, with [Key.CheckReports],
 //     against statements that it builds itself from the ledger.
 //  3. Sum. Once the ledger has sealed a cohort, each member calls [Key.Sum], or
-//     [Pile.Sum] if it has added the reports up as they came.
+//     [Accumulator.Sum] if it has added the reports up as they came.
 //  4. Share. Each member publishes [KeyShare.Share] of that sum.
 //  5. Open. Anyone checks the shares with [Sum.CheckShares] and gets the counts
-//     from any t of them with [Sum.Open], or checks counts that someone else
+//     from any t of them with [Sum.Decrypt], or checks counts that someone else
 //     claims with [Sum.CheckCounts].
 //
 // Each step takes a type that only the step before it can make, so there is no

@@ -32,7 +32,7 @@ func Example() {
 		if err != nil {
 			log.Fatal(err)
 		}
-		sent = append(sent, tally.SentReport{Statement: statement(hospital), Opened: 2, Bytes: report})
+		sent = append(sent, tally.SentReport{Statement: statement(hospital), Decrypted: 2, Bytes: report})
 	}
 
 	// Each member checks the reports, sums the sealed cohort and shares the sum.
@@ -57,7 +57,7 @@ func Example() {
 	published[1].Bytes = published[0].Bytes
 	shares, errs := sum.CheckShares(published)
 	fmt.Println(errors.Join(errs...))
-	fmt.Println(sum.Open(shares))
+	fmt.Println(sum.Decrypt(shares))
 	// Output:
 	// share of member 1: the proof fails: the share is wrong, or made for another sum, context, member or epoch
 	// [422 78] <nil>

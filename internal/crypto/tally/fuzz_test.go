@@ -40,7 +40,7 @@ func FuzzCheckReports(f *testing.F) {
 	key, err := ParseKey(v.Key)
 	must(f, err)
 	honest := v.Reports[0].sent()
-	f.Add(honest.Bytes, honest.Opened)
+	f.Add(honest.Bytes, honest.Decrypted)
 	f.Fuzz(func(t *testing.T, b []byte, opened int) {
 		_, errs := key.CheckReports([]SentReport{{honest.Statement, opened, b}})
 		_, err := key.CheckEnrolment(honest.Statement, b)

@@ -56,9 +56,9 @@ func (k *Key) Encrypts(statement *Statement, report []byte, counts []uint64, see
 type SentReport struct {
 	// Statement must never come from the hospital.
 	Statement *Statement
-	// Opened is how many of the counts, from the first, are summed and opened.
-	Opened int
-	Bytes  []byte
+	// Decrypted is how many of the counts, from the first, are summed and opened.
+	Decrypted int
+	Bytes     []byte
 }
 
 // A Report has passed its check, and can be summed. It is immutable, and keeps
@@ -85,15 +85,15 @@ func (k *Key) CheckReports(sent []SentReport) (reports []*Report, errs []error) 
 		switch {
 		case verdict.Err != nil:
 			errs[i] = verdict.Err
-		case s.Opened < 1 || s.Opened > len(verdict.Ciphertexts):
-			errs[i] = fmt.Errorf("%w: it cannot open %d of %d counts", rowproof.ErrStatement, s.Opened, len(verdict.Ciphertexts))
+		case s.Decrypted < 1 || s.Decrypted > len(verdict.Ciphertexts):
+			errs[i] = fmt.Errorf("%w: it cannot open %d of %d counts", rowproof.ErrStatement, s.Decrypted, len(verdict.Ciphertexts))
 		default:
 			reports[i] = &Report{
 				collective:  k.Collective(),
 				context:     sha256.Sum256(s.Statement.Context),
 				hash:        sha256.Sum256(s.Bytes),
-				ciphertexts: slices.Clone(verdict.Ciphertexts[:s.Opened]),
-				bounds:      slices.Clone(s.Statement.Bounds[:s.Opened]),
+				ciphertexts: slices.Clone(verdict.Ciphertexts[:s.Decrypted]),
+				bounds:      slices.Clone(s.Statement.Bounds[:s.Decrypted]),
 			}
 		}
 	}

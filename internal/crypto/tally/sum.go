@@ -32,17 +32,17 @@ type Sum struct {
 // Whether the cohort is sealed and large enough is the ledger's to say. The
 // caller must not share any other sum.
 func (k *Key) Sum(context []byte, reports []*Report) (*Sum, error) {
-	pile := k.NewPile()
+	accumulator := k.NewAccumulator()
 	for i, report := range reports {
-		if err := pile.Add(report); err != nil {
+		if err := accumulator.Add(report); err != nil {
 			return nil, fmt.Errorf("sum: report %d: %w", i, err)
 		}
 	}
-	return pile.Sum(context)
+	return accumulator.Sum(context)
 }
 
-// Sum is [Key.Sum] for the reports on the pile.
-func (p *Pile) Sum(context []byte) (*Sum, error) {
+// Sum is [Key.Sum] for the reports on the accumulator.
+func (p *Accumulator) Sum(context []byte) (*Sum, error) {
 	if len(p.held) == 0 {
 		return nil, errors.New("sum: there are no reports")
 	}

@@ -26,7 +26,7 @@ func TestOpenedSumIsPlainSum(t *testing.T) {
 		want := make([]uint64, rapid.IntRange(1, n).Draw(t, "opened"))
 		sent := fx.report(bound, hospitals...)
 		for h, counts := range hospitals {
-			sent[h].Opened = len(want)
+			sent[h].Decrypted = len(want)
 			for j := range want {
 				want[j] += counts[j]
 			}
@@ -34,14 +34,14 @@ func TestOpenedSumIsPlainSum(t *testing.T) {
 		sum, threshold := fx.sum(sent), fx.key.Threshold()
 		shares := fx.checkedShares(sum, rapid.Permutation(fx.shares).Draw(t, "holders")[:threshold]...)
 
-		got, err := sum.Open(shares)
+		got, err := sum.Decrypt(shares)
 		must(t, err, sum.CheckCounts(shares, want))
 		if !slices.Equal(got, want) {
 			t.Fatalf("opened %v, want %v", got, want)
 		}
 		got[rapid.IntRange(0, len(got)-1).Draw(t, "spoilt")] ^= 1
 		wantRefusal(t, sum.CheckCounts(shares, got), "claimed counts")
-		if _, err := sum.Open(slices.Concat(shares[1:], shares[1:])); !errors.Is(err, ErrTooFewShares) {
+		if _, err := sum.Decrypt(slices.Concat(shares[1:], shares[1:])); !errors.Is(err, ErrTooFewShares) {
 			t.Fatalf("t-1 shares, each given twice: %v", err)
 		}
 	})
@@ -92,10 +92,10 @@ func TestBatchOfSharesNamesExactlyTheLiars(t *testing.T) {
 func TestBatchOfReportsNamesExactlyTheBadOnes(t *testing.T) {
 	fx := newFixture(t, 1, 0)
 	sent := fx.report(9, slices.Repeat([][]uint64{{1, 2, 3}}, 7)...)
-	sent[0].Opened = 2
+	sent[0].Decrypted = 2
 	sent[1].Bytes = sent[0].Bytes
-	sent[2].Opened = 4
-	sent[3].Opened = 0
+	sent[2].Decrypted = 4
+	sent[3].Decrypted = 0
 	sent[4].Statement = nil
 	sent[5].Bytes = nil
 	reports, errs := fx.key.CheckReports(sent)
@@ -126,25 +126,25 @@ func TestSumRefuses(t *testing.T) {
 	}
 }
 
-func TestPileIsTheSumOfWhatRemains(t *testing.T) {
+func TestAccumulatorIsTheSumOfWhatRemains(t *testing.T) {
 	fx := newFixture(t, 1, 0)
 	sent := fx.report(9, []uint64{1}, []uint64{2}, []uint64{4})
-	reports, pile := fx.check(sent), fx.key.NewPile()
+	reports, accumulator := fx.check(sent), fx.key.NewAccumulator()
 	for _, report := range reports {
-		must(t, pile.Add(report))
+		must(t, accumulator.Add(report))
 	}
-	whole, err := pile.Sum([]byte(testContext))
-	must(t, err, pile.Remove(reports[2]))
+	whole, err := accumulator.Sum([]byte(testContext))
+	must(t, err, accumulator.Remove(reports[2]))
 
 	// Taking off what was never put on would open a difference of two reports.
 	secondReport := fx.check(fx.report(9, []uint64{3}))[0]
 	for _, absent := range []*Report{nil, {}, reports[2], secondReport} {
-		wantRefusal(t, pile.Remove(absent), "not on the pile")
+		wantRefusal(t, accumulator.Remove(absent), "not on the accumulator")
 	}
-	rest, err := pile.Sum([]byte(testContext))
+	rest, err := accumulator.Sum([]byte(testContext))
 	must(t, err)
 	if rest.digest != fx.sum(sent[:2]).digest || rest.bounds[0] != 18 {
-		t.Error("the pile is not the sum of the first two reports")
+		t.Error("the accumulator is not the sum of the first two reports")
 	}
 	must(t, rest.CheckCounts(fx.checkedShares(rest, fx.shares...), []uint64{3}))
 	must(t, whole.CheckCounts(fx.checkedShares(whole, fx.shares...), []uint64{7}))
@@ -158,7 +158,7 @@ func TestStepsDoNotMix(t *testing.T) {
 		wantRefusal(t, err, "not made with member 0's key")
 	}
 	for _, share := range []*Share{{}, fx.checkedShares(other, fx.shares...)[0]} {
-		_, err := sum.Open([]*Share{share})
+		_, err := sum.Decrypt([]*Share{share})
 		wantRefusal(t, err, "another sum")
 	}
 }
@@ -167,7 +167,7 @@ func TestLargestCounts(t *testing.T) {
 	fx := newFixture(t, 2, 0, 5, 1<<32-1)
 	want := []uint64{0, 1 << 32}
 	sum := fx.sum(fx.report(MaxBound, want))
-	if got, err := sum.Open(fx.checkedShares(sum, fx.shares[1:]...)); err != nil || !slices.Equal(got, want) {
+	if got, err := sum.Decrypt(fx.checkedShares(sum, fx.shares[1:]...)); err != nil || !slices.Equal(got, want) {
 		t.Fatal(got, err)
 	}
 }
@@ -190,7 +190,7 @@ func TestResharedKey(t *testing.T) {
 	sent := before.report(9, []uint64{4}, []uint64{5})
 	sum, err := after.key.Sum([]byte(testContext), before.check(sent))
 	must(t, err)
-	if got, err := sum.Open(after.checkedShares(sum, after.shares...)); err != nil || got[0] != 9 {
+	if got, err := sum.Decrypt(after.checkedShares(sum, after.shares...)); err != nil || got[0] != 9 {
 		t.Fatal(got, err)
 	}
 	_, errs := sum.CheckShares(before.share(before.sum(sent), before.shares[0]))

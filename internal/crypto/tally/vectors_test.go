@@ -28,10 +28,10 @@ type vector struct {
 }
 
 type vectorReport struct {
-	Context string      `json:"context"`
-	Bounds  []uint64    `json:"bounds"`
-	Opened  int         `json:"opened"`
-	Bytes   vectors.Hex `json:"bytes"`
+	Context   string      `json:"context"`
+	Bounds    []uint64    `json:"bounds"`
+	Decrypted int         `json:"opened"`
+	Bytes     vectors.Hex `json:"bytes"`
 }
 
 type vectorShare struct {
@@ -46,7 +46,7 @@ func readVectors(tb testing.TB) []vector {
 }
 
 func (r vectorReport) sent() SentReport {
-	return SentReport{&Statement{Context: []byte(r.Context), Bounds: r.Bounds}, r.Opened, r.Bytes}
+	return SentReport{&Statement{Context: []byte(r.Context), Bounds: r.Bounds}, r.Decrypted, r.Bytes}
 }
 
 func (v vector) sum() (*Sum, error) {
@@ -82,7 +82,7 @@ func (v vector) check() (opened []uint64, err error) {
 	if err := sum.CheckCounts(shares, v.Counts); err != nil {
 		return nil, err
 	}
-	return sum.Open(shares)
+	return sum.Decrypt(shares)
 }
 
 func TestVectors(t *testing.T) {
@@ -110,7 +110,7 @@ func TestVectors(t *testing.T) {
 func newVector(name string, key *Key, reports []SentReport, shares []SentShare, counts ...uint64) vector {
 	v := vector{Name: name, Key: key.Bytes(), Context: testContext, Counts: counts}
 	for _, r := range reports {
-		v.Reports = append(v.Reports, vectorReport{string(r.Statement.Context), r.Statement.Bounds, r.Opened, r.Bytes})
+		v.Reports = append(v.Reports, vectorReport{string(r.Statement.Context), r.Statement.Bounds, r.Decrypted, r.Bytes})
 	}
 	for _, s := range shares {
 		v.Shares = append(v.Shares, vectorShare{s.Member, s.Bytes})
@@ -126,7 +126,7 @@ func (fx *fixture) goodVector(name string, holders []*KeyShare, bound uint64, co
 func makeVectors(t *testing.T) []vector {
 	fx := newFixture(t, 2, 0, 2, 7)
 	sent := fx.report(3, []uint64{1, 3, 2}, []uint64{0, 2, 2})
-	sent[0].Opened, sent[1].Opened = 2, 2
+	sent[0].Decrypted, sent[1].Decrypted = 2, 2
 	base := newVector("two hospitals, two of three counts opened", fx.key, sent, fx.share(fx.sum(sent), fx.shares...), 1, 5)
 
 	twelve := newFixture(t, 9, upTo(12)...)
@@ -174,8 +174,8 @@ func badSums(base vector) []vector {
 		base.spoilt("no reports", "no reports", func(v *vector) { v.Reports = nil }),
 		base.spoilt("one report twice", "counts once", func(v *vector) { v.Reports[1] = v.Reports[0] }),
 		base.spoilt("a copy of another hospital's report", "another statement", func(v *vector) { v.Reports[1].Bytes = v.Reports[0].Bytes }),
-		base.spoilt("reports that open different counts", "opens 3 counts", func(v *vector) { v.Reports[1].Opened = 3 }),
-		base.spoilt("more opened than reported", "cannot open 4", func(v *vector) { v.Reports[0].Opened = 4 }),
+		base.spoilt("reports that open different counts", "opens 3 counts", func(v *vector) { v.Reports[1].Decrypted = 3 }),
+		base.spoilt("more opened than reported", "cannot open 4", func(v *vector) { v.Reports[0].Decrypted = 4 }),
 		base.spoilt("shares of a larger cohort", proofFails, func(v *vector) { v.Reports = v.Reports[:1] }),
 		base.spoilt("shares of another tally", proofFails, func(v *vector) { v.Context = "tally 2" }),
 		base.spoilt("shares of another epoch", proofFails, func(v *vector) { v.Key = vectors.Replace(v.Key, 0, 2) }),

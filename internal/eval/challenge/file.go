@@ -172,7 +172,7 @@ func (f *File) layOut(spec *wire.ChallengeSpec) {
 	if f.Lanes != nil {
 		spec.Lanes = *f.Lanes
 	} else if !f.PerRecord {
-		spec.Lanes = uint32(max(defaultCiphertexts-ledger.Layout(spec).Opened(), fewestLanes))
+		spec.Lanes = uint32(max(defaultCiphertexts-ledger.Layout(spec).Decrypted(), fewestLanes))
 	}
 }
 

@@ -21,7 +21,7 @@ type Columns struct{ commitment []byte }
 // It is safe for concurrent use.
 type Verified struct {
 	consortium []byte
-	passed     *lru.Cache[string, *Columns] // by a digest of the statement and the body
+	passed     *lru.Cache[string, *Columns] // by a digest of the statement and the blob
 }
 
 // NewVerified returns one that has checked nothing yet.
@@ -40,23 +40,23 @@ func (v *Verified) name(spec *wire.ChallengeSpec, e *wire.Enrolment) string {
 	return string(wire.Digest("verified", ledger.ColumnsID(v.consortium, spec.Name, e), e.Columns, wire.Encode(spec)))
 }
 
-// Check checks in one batch that each body is good columns for its enrolment.
+// Check checks in one batch that each blob is good columns for its enrolment.
 // For each, either columns[i] or errs[i] is set.
-func (v *Verified) Check(spec *wire.ChallengeSpec, enrolments []*wire.Enrolment, bodies [][]byte) (columns []*Columns, errs []error) {
-	columns, errs = make([]*Columns, len(bodies)), make([]error, len(bodies))
+func (v *Verified) Check(spec *wire.ChallengeSpec, enrolments []*wire.Enrolment, blobs [][]byte) (columns []*Columns, errs []error) {
+	columns, errs = make([]*Columns, len(blobs)), make([]error, len(blobs))
 	var items []inference.Item
 	var places []int
 	for i, e := range enrolments {
 		size, err := schemaOf(spec).CommitmentSize(int(e.Records))
-		switch body := bodies[i]; {
+		switch blob := blobs[i]; {
 		case err != nil:
 			errs[i] = err
-		case len(body) < size || !bytes.Equal(wire.Hash(body), e.Columns):
+		case len(blob) < size || !bytes.Equal(wire.Hash(blob), e.Columns):
 			errs[i] = errors.New("they are too short, or not the ones that were enrolled")
 		default:
 			if columns[i] = v.Find(spec, e); columns[i] == nil {
-				statement := columnsStatement(v.consortium, spec, e, bytes.Clone(body[:size]))
-				items, places = append(items, inference.Item{Statement: statement, Proof: body[size:]}), append(places, i)
+				statement := columnsStatement(v.consortium, spec, e, bytes.Clone(blob[:size]))
+				items, places = append(items, inference.Item{Statement: statement, Proof: blob[size:]}), append(places, i)
 			}
 		}
 	}
@@ -71,8 +71,8 @@ func (v *Verified) Check(spec *wire.ChallengeSpec, enrolments []*wire.Enrolment,
 }
 
 // CheckOne is [Verified.Check] for one enrolment.
-func (v *Verified) CheckOne(spec *wire.ChallengeSpec, e *wire.Enrolment, body []byte) (*Columns, error) {
-	columns, errs := v.Check(spec, []*wire.Enrolment{e}, [][]byte{body})
+func (v *Verified) CheckOne(spec *wire.ChallengeSpec, e *wire.Enrolment, blob []byte) (*Columns, error) {
+	columns, errs := v.Check(spec, []*wire.Enrolment{e}, [][]byte{blob})
 	return columns[0], errs[0]
 }
 

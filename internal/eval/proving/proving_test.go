@@ -97,9 +97,9 @@ func (s scene) enrol(t *testing.T, key *tally.Key, index int) *hospital {
 		form:    ledger.Form{Spec: s.spec, Enrolment: e, Key: key, Tally: &wire.Tally{Id: []byte{1}, Panel: panel, Proof: new(wire.ProofDue)}},
 		anchors: key.Openings(statement, counts, [32]byte{1}),
 	}
-	body := must(h.Columns(t.Context(), 1))
-	e.Columns = wire.Hash(body)
-	h.columns = must(proving.NewVerified(nil).CheckOne(s.spec, e, body))
+	blob := must(h.Columns(t.Context(), 1))
+	e.Columns = wire.Hash(blob)
+	h.columns = must(proving.NewVerified(nil).CheckOne(s.spec, e, blob))
 	return h
 }
 

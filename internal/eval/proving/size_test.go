@@ -24,18 +24,18 @@ func TestWhoeverCanEnrolCanSendAnyProof(t *testing.T) {
 		if size.subgroups > 0 {
 			spec.Groupings, spec.MinSubgroupRecords = []*wire.Grouping{{Values: make([]string, size.subgroups)}}, 1
 		}
-		spec.Lanes = uint32(inference.MaxCiphertexts - ledger.Layout(spec).Opened())
+		spec.Lanes = uint32(inference.MaxCiphertexts - ledger.Layout(spec).Decrypted())
 		if err := ledger.CanProve(spec); err != nil {
 			t.Fatal(err)
 		}
 		records := sort.Search(ledger.MaxRecords, func(n int) bool { return ledger.CheckSetSize(ledger.TestPanel(spec.Name), spec, uint64(n+1)) != nil })
-		if report, columns := largestBodies(t, spec, records); max(report, columns)+envelope > wire.MaxReportBytes {
+		if report, columns := largestBlobs(t, spec, records); max(report, columns)+envelope > wire.MaxReportBytes {
 			t.Errorf("%+v: %d records can need a report of %d bytes, and columns of %d", size, records, report, columns)
 		}
 	}
 }
 
-func largestBodies(t *testing.T, spec *wire.ChallengeSpec, records int) (report, columns int) {
+func largestBlobs(t *testing.T, spec *wire.ChallengeSpec, records int) (report, columns int) {
 	bytes := func(n int, err error) int {
 		if err != nil {
 			t.Fatal(err)

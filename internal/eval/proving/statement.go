@@ -42,7 +42,7 @@ func reportStatement(form *ledger.Form, row *tally.Statement, m *Model, commitme
 
 // countsOf says which records each of a report's opened counts is the number of.
 func countsOf(layout counts.Layout, m *intmodel.Model) []inference.Count {
-	counts := make([]inference.Count, layout.Opened())
+	counts := make([]inference.Count, layout.Decrypted())
 	for kind := range layout.Kinds() {
 		for outcome := range m.Outcomes() {
 			for _, place := range layout.Places(kind, m.Class(outcome), outcome) {

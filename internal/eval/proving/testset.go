@@ -49,7 +49,7 @@ func (t *TestSet) commit(ctx context.Context, cores int) (_ *inference.TestSet, 
 	return t.committed, err
 }
 
-// Columns returns the body that a hospital lodges: its commitments to the records, then the proof that they are in range.
+// Columns returns the blob that a hospital uploads: its commitments to the records, then the proof that they are in range.
 // It gives the same bytes again, so that a member checks and keeps them once.
 func (t *TestSet) Columns(ctx context.Context, cores int) ([]byte, error) {
 	if made := t.columns.Load(); made != nil {
@@ -67,7 +67,7 @@ func (t *TestSet) Columns(ctx context.Context, cores int) ([]byte, error) {
 	return *t.columns.Load(), nil
 }
 
-// Opens reports whether a body of columns commits to exactly these records.
+// Opens reports whether a blob of columns commits to exactly these records.
 func (t *TestSet) Opens(ctx context.Context, columns []byte, cores int) (bool, error) {
 	committed, err := t.commit(ctx, cores)
 	return err == nil && bytes.HasPrefix(columns, committed.Commitment()), err

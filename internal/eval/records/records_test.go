@@ -87,11 +87,11 @@ func TestSaveThenLoad(t *testing.T) {
 
 func TestFormatsAgree(t *testing.T) {
 	type row struct {
-		Notes   []string `parquet:"notes,list"`
-		ID      int64    `parquet:"id"`
-		Age     uint32   `parquet:"age"`
-		Outcome float64  `parquet:"outcome"`
-		BMI     *float64 `parquet:"bmi,optional,snappy"`
+		Messages []string `parquet:"notes,list"`
+		ID       int64    `parquet:"id"`
+		Age      uint32   `parquet:"age"`
+		Outcome  float64  `parquet:"outcome"`
+		BMI      *float64 `parquet:"bmi,optional,snappy"`
 	}
 	want := &Set{Schema: schema, Features: []float32{22.1, 3e9, 0, 7}, Labels: []int{1, 0}, IDs: []string{"11", "12"}}
 	for _, path := range []string{

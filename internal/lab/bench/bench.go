@@ -60,7 +60,7 @@ type run struct {
 	plan   *workload.Plan
 	world  *synth.World
 	folder string // of the models and the nodes
-	troupe *player.Troupe
+	agents *player.Agents
 }
 
 // Run runs a workload. An error means that it could not be run to its end; what the system did
@@ -114,13 +114,13 @@ func (r *run) modelsFolder() string { return filepath.Join(r.folder, "models") }
 
 // conduct takes the players through a run, and gives up as soon as one of them fails.
 func (r *run) conduct(ctx context.Context, layout *player.Layout, c *local.Consortium, models []modelFile) (_ *Report, err error) {
-	if r.troupe, err = player.Gather(layout); err != nil {
+	if r.agents, err = player.Gather(layout); err != nil {
 		return nil, err
 	}
-	defer r.troupe.Dismiss()
+	defer r.agents.Dismiss()
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	go func() { end(r.troupe.Trouble(ctx)) }()
+	go func() { end(r.agents.Trouble(ctx)) }()
 
 	h, cost, err := r.play(ctx, c, models)
 	var v *verdict
@@ -135,7 +135,7 @@ func (r *run) conduct(ctx context.Context, layout *player.Layout, c *local.Conso
 }
 
 func (r *run) announce(ctx context.Context, news player.Notice) ([]player.Status, error) {
-	return r.troupe.Announce(ctx, news, func(hosts []string) { r.say("waiting for %s", strings.Join(hosts, ", ")) })
+	return r.agents.Announce(ctx, news, func(hosts []string) { r.say("waiting for %s", strings.Join(hosts, ", ")) })
 }
 
 // play takes the steps that need the nodes.
@@ -200,7 +200,7 @@ func (r *run) startClock(ctx context.Context) (time.Time, error) {
 		r.say("quotas reset at midnight UTC, which this run must not cross")
 	}
 	r.say("the clock starts at %s, which is %.1f in Unix time", start.Format(time.TimeOnly), float64(start.UnixMilli())/1000)
-	r.troupe.Publish(player.Notice{Stage: player.Running, Start: start})
+	r.agents.Publish(player.Notice{Stage: player.Running, Start: start})
 	wait.Until(ctx, start)
 	return start, ctx.Err()
 }

@@ -27,7 +27,7 @@ func (d *driver) followFaults(ctx context.Context, c *client.Client) {
 				asking, cancel := context.WithTimeout(ctx, leaderPatience)
 				defer cancel()
 				c.Consortium(asking) // only for its height
-				d.troupe.NameLeaders(i, consensus.Proposers(d.trust, d.greatestHeight()+1))
+				d.agents.NameLeaders(i, consensus.Proposers(d.trust, d.greatestHeight()+1))
 			}
 		})
 	}

@@ -88,7 +88,7 @@ func (q *inquiry) countVouch(backings []backing, height uint64, member int, v *w
 		}
 	}
 	shared := slices.Clone(v.Shared)
-	for _, o := range v.Openings {
+	for _, o := range v.Decryptions {
 		shared = append(shared, o.Tally)
 		if result := tally(o.Tally).Result; result != nil && height <= result.At.GetHeight() && slices.Equal(o.Counts, result.Counts) {
 			backings[o.Tally-1].opened.add(member)

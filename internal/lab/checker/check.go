@@ -74,7 +74,7 @@ func (q *inquiry) describe(c *Call) string {
 	return fmt.Sprintf("%s, asked at %s about %s (%s),", c.Member, q.when(c.Sent), c.Kind, about)
 }
 
-// byLiar reports whether a call went to a member that was made to lie. A good witness counts even from
+// byLiar reports whether a call went to a member that was made to lie. A good state proof counts even from
 // such a one, since a client accepts it. Nothing else that it says does.
 func (q *inquiry) byLiar(c *Call) bool { return q.Schedule.lied(c.Member, c.Sent, c.Returned) }
 

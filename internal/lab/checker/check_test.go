@@ -64,7 +64,7 @@ func TestEachBreachIsFoundAndNothingElse(t *testing.T) {
 		"a bad receipt":             {func(s *scene) { s.ask("m0", Receipt, 9, 9).Flaw = "bad" }, promises{ValidProofs}},
 		"a liar's bad receipt":      {play: func(s *scene) { s.fault("m0", workload.Cheat, 5, 15); s.ask("m0", Receipt, 9, 9).Flaw = "bad" }},
 		"a score that changed":      {func(s *scene) { s.ask("m0", Status, 9, 9).Tally.Result.Counts[0]++ }, promises{ScoresStay}},
-		"a liar's, with a witness": {func(s *scene) {
+		"a liar's, with a state proof": {func(s *scene) {
 			s.fault("m0", workload.Cheat, 5, 15)
 			s.ask("m0", Status, 9, 9).Tally.Result.Counts[0]++
 		}, promises{ScoresStay}},

@@ -1,7 +1,7 @@
 // Package checker records what clients send and get back during a run, and checks that record
 // against the promises in docs/promises.md.
 //
-// It was written from the documents alone, and decides with its own code: it parses witnesses and
+// It was written from the documents alone, and decides with its own code: it parses state proofs and
 // blocks as docs/protocol.md describes them, and does its own counting and linear algebra. The one
 // verdict that it borrows is that of package receipt, on the proofs in a receipt. Keep it so.
 //

@@ -63,7 +63,7 @@ func (w *Watcher) settle(ctx context.Context) {
 	w.racing.Wait()
 	// What is still pending when this gives up is judged from the ledger.
 	_ = w.readAny(ctx, 0, consortiumQuery, func(s *state) {
-		if agenda := new(wire.Agenda); s.read(agenda, "agenda") && len(agenda.Collecting)+len(agenda.Opening) > 0 {
+		if agenda := new(wire.Agenda); s.read(agenda, "agenda") && len(agenda.Collecting)+len(agenda.Decrypting) > 0 {
 			s.err = errors.New("scores are pending")
 		}
 	})
@@ -91,11 +91,11 @@ func (w *Watcher) readAny(ctx context.Context, first int, q *wire.Query, look fu
 	return fromAny(ctx, w.observers, first, func(o *observer) error {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		witness, err := o.api.Read(ctx, &wire.ReadRequest{Query: q, MinHeight: height})
+		stateProof, err := o.api.Read(ctx, &wire.ReadRequest{Query: q, MinHeight: height})
 		if err != nil {
 			return err
 		}
-		s := openWitness(w.Trust.Genesis, w.Trust.ID, witness)
+		s := verifyStateProof(w.Trust.Genesis, w.Trust.ID, stateProof)
 		if s.err == nil && s.at.Height < height {
 			return fmt.Errorf("it answers from height %d, below %d", s.at.Height, height)
 		}
@@ -219,7 +219,7 @@ func (o *observer) readChallenge(ctx context.Context, name string, p *Panel) err
 		if cancel(); err != nil {
 			return err
 		}
-		s, challenge, panel, board := openWitness(o.Trust.Genesis, o.Trust.ID, page.Witness), new(wire.Challenge), new(wire.Panel), new(wire.Board)
+		s, challenge, panel, board := verifyStateProof(o.Trust.Genesis, o.Trust.ID, page.StateProof), new(wire.Challenge), new(wire.Panel), new(wire.Board)
 		s.read(challenge, "challenge/%s", name)
 		s.read(panel, "panel/%s", testPanel(name))
 		s.read(board, "board/%s", name)
@@ -229,7 +229,7 @@ func (o *observer) readChallenge(ctx context.Context, name string, p *Panel) err
 			return s.err
 		}
 		if len(page.Rows) == 0 || held.Rows >= board.Rows {
-			return fmt.Errorf("its rows of %s are not those of its witness", name)
+			return fmt.Errorf("its rows of %s are not those of its state proof", name)
 		}
 	}
 }

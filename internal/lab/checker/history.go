@@ -79,7 +79,7 @@ type Call struct {
 	Scored time.Time
 }
 
-// answered reports whether the call has an answer that rests on a witness.
+// answered reports whether the call has an answer that rests on a state proof.
 func (c *Call) answered() bool { return !c.Returned.IsZero() && c.Flaw == "" && c.Refused == 0 }
 
 // Shown is a score as a client showed it.

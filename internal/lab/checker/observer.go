@@ -28,15 +28,15 @@ type observer struct {
 	boards map[string]*wire.Board
 }
 
-// call makes and records one call. Once the member's witness holds, look takes the answer from it.
-func (o *observer) call(ctx context.Context, c Call, ask func(context.Context) (*wire.Witness, error), look func(*Call, *state)) Call {
+// call makes and records one call. Once the member's state proof holds, look takes the answer from it.
+func (o *observer) call(ctx context.Context, c Call, ask func(context.Context) (*wire.StateProof, error), look func(*Call, *state)) Call {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	c.Member, c.Sent = o.member, time.Now()
-	witness, err := ask(ctx)
+	stateProof, err := ask(ctx)
 	if err == nil {
 		c.Returned = time.Now()
-		s := openWitness(o.Trust.Genesis, o.Trust.ID, witness)
+		s := verifyStateProof(o.Trust.Genesis, o.Trust.ID, stateProof)
 		if look(&c, s); s.err != nil {
 			c.Flaw = s.err.Error()
 		} else {
@@ -49,8 +49,10 @@ func (o *observer) call(ctx context.Context, c Call, ask func(context.Context) (
 	return c
 }
 
-func (o *observer) query(q *wire.Query) func(context.Context) (*wire.Witness, error) {
-	return func(ctx context.Context) (*wire.Witness, error) { return o.api.Read(ctx, &wire.ReadRequest{Query: q}) }
+func (o *observer) query(q *wire.Query) func(context.Context) (*wire.StateProof, error) {
+	return func(ctx context.Context) (*wire.StateProof, error) {
+		return o.api.Read(ctx, &wire.ReadRequest{Query: q})
+	}
 }
 
 func (o *observer) readSomething(ctx context.Context, rng *rand.Rand) {
@@ -86,16 +88,16 @@ func (o *observer) readQuota(ctx context.Context) {
 
 func (o *observer) readBoard(ctx context.Context, challenge string) {
 	held := &wire.Board{Rows: o.boards[challenge].GetRows(), Chain: o.boards[challenge].GetChain()}
-	ask := func(ctx context.Context) (*wire.Witness, error) {
+	ask := func(ctx context.Context) (*wire.StateProof, error) {
 		page, err := o.api.GetBoard(ctx, &wire.BoardRequest{Challenge: challenge, From: held.Rows})
 		extend(held, page.GetRows()...)
-		return page.GetWitness(), err
+		return page.GetStateProof(), err
 	}
 	o.call(ctx, Call{Kind: Board, Challenge: challenge}, ask, func(c *Call, s *state) {
 		c.Board = new(wire.Board)
 		s.read(c.Board, "board/%s", challenge)
 		if s.err == nil && held.Rows == c.Board.Rows && !bytes.Equal(held.Chain, c.Board.Chain) {
-			s.err = errors.New("the rows that it has sent are not those of its witness")
+			s.err = errors.New("the rows that it has sent are not those of its state proof")
 		}
 		if o.boards[challenge] = held; s.err != nil || held.Rows != c.Board.Rows {
 			delete(o.boards, challenge) // only proved rows are built on, so each flaw is that of one answer
@@ -114,7 +116,7 @@ func (o *observer) submit(ctx context.Context, challenge string, model []byte) C
 	submission := &wire.Submission{Challenge: challenge, Model: hash(model), Title: "through " + o.member, Day: uint32(day(time.Now()))}
 	o.sent.Store(string(submission.Model), model)
 	id := submissionID(o.Trust.ID, o.Team.Public(), submission)
-	ask := func(ctx context.Context) (*wire.Witness, error) {
+	ask := func(ctx context.Context) (*wire.StateProof, error) {
 		return o.api.Submit(ctx, &wire.SubmitRequest{Submission: o.Team.Sign(o.Trust.ID, submission), Model: model})
 	}
 	return o.call(ctx, Call{Kind: Submit, Submission: hex.EncodeToString(id), Team: TeamName, Challenge: challenge}, ask,
@@ -122,7 +124,7 @@ func (o *observer) submit(ctx context.Context, challenge string, model []byte) C
 			number := new(wire.Number)
 			s.read(number, "submission/%x", id)
 			if c.Tally = s.tally(number.Tally); s.err == nil && c.Tally == nil {
-				s.err = errors.New("its witness does not show the submission saved")
+				s.err = errors.New("its state proof does not show the submission saved")
 			}
 		})
 }
@@ -140,12 +142,12 @@ func (o *observer) readNewestReceipt(ctx context.Context, _ *rand.Rand) {
 // readReceipt returns the receipt of a published tally, if the member gives a good one.
 func (o *observer) readReceipt(ctx context.Context, of *wire.Tally) *wire.Receipt {
 	r, data := new(wire.Receipt), []byte(nil)
-	ask := func(ctx context.Context) (*wire.Witness, error) {
-		body, err := o.api.GetReceipt(ctx, &wire.ReceiptRequest{Submission: of.Id, MinHeight: of.Result.GetAt().GetHeight()})
-		if data = body.GetData(); proto.Unmarshal(data, r) != nil {
+	ask := func(ctx context.Context) (*wire.StateProof, error) {
+		blob, err := o.api.GetReceipt(ctx, &wire.ReceiptRequest{Submission: of.Id, MinHeight: of.Result.GetAt().GetHeight()})
+		if data = blob.GetData(); proto.Unmarshal(data, r) != nil {
 			return nil, nil // an answer, and a flawed one
 		}
-		return r.Witness, err
+		return r.StateProof, err
 	}
 	c := o.call(ctx, Call{Kind: Receipt, Number: of.Number}, ask, func(c *Call, s *state) {
 		if c.Tally = s.tally(of.Number); s.err == nil {

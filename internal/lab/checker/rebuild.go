@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// recentTallies is how many tallies' bodies a member fetches before it answers, by rule 10. The sample keeps well within that.
+	// recentTallies is how many tallies' blobs a member fetches before it answers, by rule 10. The sample keeps well within that.
 	recentTallies, sampledTallies = 5000, 8
 
 	sampleTimeout = time.Second // for each call, since some members are not there
@@ -66,8 +66,8 @@ func (r Rebuild) Check(ctx context.Context) (findings []Finding, sampled int, er
 func (o *observer) answers(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	witness, err := o.api.Read(ctx, &wire.ReadRequest{Query: consortiumQuery})
-	return err == nil && openWitness(o.Trust.Genesis, o.Trust.ID, witness).err == nil
+	stateProof, err := o.api.Read(ctx, &wire.ReadRequest{Query: consortiumQuery})
+	return err == nil && verifyStateProof(o.Trust.Genesis, o.Trust.ID, stateProof).err == nil
 }
 
 // sampleReports returns a piece of one report for each of a few tallies that were sealed before a time, the newest first,
@@ -84,8 +84,8 @@ func (w *Watcher) sampleReports(ctx context.Context, before time.Time) map[uint6
 	}
 	read := func(q *wire.Query, look func(*state)) error {
 		return ask(func(ctx context.Context, o *observer) error {
-			witness, err := o.api.Read(ctx, &wire.ReadRequest{Query: q})
-			s := openWitness(w.Trust.Genesis, w.Trust.ID, witness)
+			stateProof, err := o.api.Read(ctx, &wire.ReadRequest{Query: q})
+			s := verifyStateProof(w.Trust.Genesis, w.Trust.ID, stateProof)
 			look(s)
 			return errors.Join(err, s.err)
 		})
@@ -104,8 +104,8 @@ func (w *Watcher) sampleReports(ctx context.Context, before time.Time) map[uint6
 			continue
 		}
 		_ = ask(func(ctx context.Context, o *observer) error { // it fails only once ctx has ended
-			body, err := o.api.GetEvidence(ctx, &wire.EvidenceRequest{TallyId: t.Id, Hash: t.Seal.Reports[0]})
-			if data := body.GetData(); bytes.Equal(hash(data), t.Seal.Reports[0]) {
+			blob, err := o.api.GetEvidence(ctx, &wire.EvidenceRequest{TallyId: t.Id, Hash: t.Seal.Reports[0]})
+			if data := blob.GetData(); bytes.Equal(hash(data), t.Seal.Reports[0]) {
 				pieces[number] = data[len(data)-pieceSize:]
 				return nil
 			}

@@ -103,7 +103,7 @@ func (s *scene) add(t *wire.Tally) {
 		reports.Reports = append(reports.Reports, &wire.ReportRef{Tally: t.Number, Seat: seat, Hash: hash()})
 	}
 	s.vouch(t.Seal.At.Height, 3, reports)
-	s.vouch(t.Result.At.Height, 3, &wire.Vouch{Shared: []uint64{t.Number}, Openings: []*wire.Opening{{Tally: t.Number, Counts: t.Result.Counts}}})
+	s.vouch(t.Result.At.Height, 3, &wire.Vouch{Shared: []uint64{t.Number}, Decryptions: []*wire.Decryption{{Tally: t.Number, Counts: t.Result.Counts}}})
 	s.Ledger.Tallies = append(s.Ledger.Tallies, t)
 }
 

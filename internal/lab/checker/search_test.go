@@ -46,8 +46,8 @@ func TestSecretsAreFoundAsABugWouldWriteThem(t *testing.T) {
 		want string
 	}{
 		"noise":       {},
-		"a sum":       {data: encode(&wire.Opening{Counts: sum})},
-		"protobuf":    {encode(&wire.Opening{Counts: counts}), "the counts of hospital-2"},
+		"a sum":       {data: encode(&wire.Decryption{Counts: sum})},
+		"protobuf":    {encode(&wire.Decryption{Counts: counts}), "the counts of hospital-2"},
 		"an array":    {must(binary.Append(nil, binary.LittleEndian, counts)), "the counts of hospital-2"},
 		"a log line":  {fmt.Appendf(nil, "tally=7 matrix=%v", slices.Collect(slices.Chunk(counts, 10))), "the counts of hospital-2"},
 		"JSON":        {must(json.MarshalIndent(set.ClassCounts(), "", "  ")), "the class counts of hospital-2"},

@@ -16,8 +16,8 @@ func TestAFalseReportThatDiffersForEachMemberGoesOnRecord(t *testing.T) {
 	liar.Kill()
 	s, key := c.submit(k.linear(0)), c.keyOf(liar)
 	for i, d := range c.doors(key) {
-		body := wire.Encode(key.Sign(c.Trust.ID, &wire.Report{Tally: s.tally, TallyId: s.id, Proved: []byte{byte(i)}}))
-		if _, err := d.hospital.Deliver(c.ctx, &wire.Body{Data: body}); link.Refusal(err).GetReason() != wire.Reason_REASON_BAD_PROOF {
+		blob := wire.Encode(key.Sign(c.Trust.ID, &wire.Report{Tally: s.tally, TallyId: s.id, Proved: []byte{byte(i)}}))
+		if _, err := d.hospital.Deliver(c.ctx, &wire.Blob{Data: blob}); link.Refusal(err).GetReason() != wire.Reason_REASON_BAD_PROOF {
 			t.Fatalf("member %d said: %v", i, err)
 		}
 	}

@@ -162,10 +162,10 @@ func TestAHospitalWhoseRecordsChangedRefusesToReport(t *testing.T) {
 	}
 }
 
-// seedsOf returns the seed of each report in a hospital's notebook.
+// seedsOf returns the seed of each report in a hospital's audit log.
 func seedsOf(hospital *local.Node) []string {
-	notebook, _ := os.ReadFile(filepath.Join(hospital.Data(), "notebook")) // an empty disk has none
-	return regexp.MustCompile(`"seed":"[^"]+"`).FindAllString(string(notebook), -1)
+	auditLog, _ := os.ReadFile(filepath.Join(hospital.Data(), "audit.log")) // an empty disk has none
+	return regexp.MustCompile(`"seed":"[^"]+"`).FindAllString(string(auditLog), -1)
 }
 
 func (c *cluster) enrolmentOf(k *task, hospital *local.Node) *wire.Enrolment {

@@ -206,14 +206,14 @@ func (e *entrant) check(c *cluster, final *client.Final, blind *task, closes tim
 	}
 }
 
-// watchForAnEarlyFinal asks one member until the close. A liar's answer counts only if its witness holds.
+// watchForAnEarlyFinal asks one member until the close. A liar's answer counts only if its state proof holds.
 func (c *cluster) watchForAnEarlyFinal(d door, closes time.Time) {
 	ctx, cancel := context.WithDeadline(c.ctx, closes)
 	defer cancel()
 	verifier := checkpoint.NewVerifier(c.Trust)
 	for wait.For(ctx, 100*time.Millisecond) {
 		page, _ := d.GetBoard(ctx, &wire.BoardRequest{Challenge: "sepsis", Final: true})
-		if at, state, err := verifier.Witness(page.GetWitness()); err == nil && time.Now().Before(closes) {
+		if at, state, err := verifier.StateProof(page.GetStateProof()); err == nil && time.Now().Before(closes) {
 			if final, err := ledger.NewView(at, state).Final("sepsis"); err != nil || len(final.GetTallies()) > 0 {
 				c.t.Errorf("%v before the close, the final is %v: %v", time.Until(closes), final, err)
 			}

@@ -18,7 +18,7 @@ func TestNoMessageCrashesAMemberOrBendsAScore(t *testing.T) {
 	c.Hospitals[0].Pause()
 	s := c.submit(k.linear(1))
 
-	var gossip []func(*wire.Notes) error
+	var gossip []func(*wire.GossipMessages) error
 	for _, d := range c.doors(enemy)[:3] {
 		c.sendBlanks(d)
 		ctx, cancel := context.WithCancel(c.ctx)
@@ -74,28 +74,28 @@ func (c *cluster) sendBlanks(d door) {
 	fails(d.GetReceipt(c.ctx, new(wire.ReceiptRequest)))
 	fails(d.GetReports(c.ctx, &wire.ReportsRequest{Tally: 1 << 40, From: 1 << 31, Count: 1 << 31}))
 	fails(d.GetEvidence(c.ctx, &wire.EvidenceRequest{TallyId: []byte("../state")}))
-	fails(d.hospital.Deliver(c.ctx, new(wire.Body)))
+	fails(d.hospital.Deliver(c.ctx, new(wire.Blob)))
 	fails(d.peer.Relay(c.ctx, new(wire.SubmitRequest)))
 	fails(d.peer.CopyModel(c.ctx, new(wire.ModelRequest)))
 	// That there is no such board is an answer, with proof.
 	page, err := d.GetBoard(c.ctx, &wire.BoardRequest{From: math.MaxUint64})
 	ok(c.t, err)
-	if _, err := c.view(page.Witness).Challenge(""); wire.ReasonOf(err) != wire.Reason_REASON_NOT_FOUND || len(page.Rows) > 0 {
-		c.t.Errorf("a board with no name has %d rows, and its witness says: %v", len(page.Rows), err)
+	if _, err := c.view(page.StateProof).Challenge(""); wire.ReasonOf(err) != wire.Reason_REASON_NOT_FOUND || len(page.Rows) > 0 {
+		c.t.Errorf("a board with no name has %d rows, and its state proof says: %v", len(page.Rows), err)
 	}
 }
 
 // lies returns notes that are empty, cut short or false.
-func (c *cluster) lies(s submission, enemy *identity.Key) *wire.Notes {
+func (c *cluster) lies(s submission, enemy *identity.Key) *wire.GossipMessages {
 	made := wire.Hash([]byte("made up"))
-	notes := []*wire.Note{
+	notes := []*wire.GossipMessage{
 		{},
-		{Is: &wire.Note_Entry{Entry: []byte("junk")}},
-		{Is: &wire.Note_Share{Share: new(wire.Signed)}},
-		{Is: &wire.Note_Share{Share: enemy.Sign(c.Trust.ID, &wire.Share{Tally: s.tally, TallyId: s.id, Proved: made, Sharing: 1})}},
-		{Is: &wire.Note_Endorsement{Endorsement: &wire.SignedCheckpoint{Checkpoint: &wire.Checkpoint{Height: math.MaxUint64}, Signature: make([]byte, 64)}}},
-		{Is: &wire.Note_Ping{Ping: new(wire.Sounding)}},
-		{Is: &wire.Note_Pong{Pong: &wire.Sounding{Height: math.MaxUint64}}},
+		{Is: &wire.GossipMessage_Entry{Entry: []byte("junk")}},
+		{Is: &wire.GossipMessage_Share{Share: new(wire.Signed)}},
+		{Is: &wire.GossipMessage_Share{Share: enemy.Sign(c.Trust.ID, &wire.Share{Tally: s.tally, TallyId: s.id, Proved: made, Sharing: 1})}},
+		{Is: &wire.GossipMessage_Endorsement{Endorsement: &wire.SignedCheckpoint{Checkpoint: &wire.Checkpoint{Height: math.MaxUint64}, Signature: make([]byte, 64)}}},
+		{Is: &wire.GossipMessage_Ping{Ping: new(wire.ReadIndex)}},
+		{Is: &wire.GossipMessage_Pong{Pong: &wire.ReadIndex{Height: math.MaxUint64}}},
 	}
 	refs := []*wire.ReportRef{{}, {Tally: s.tally, Hash: made[:5]}, {Tally: s.tally, Seat: math.MaxUint32, Hash: made}}
 	for seat := range uint32(len(c.Hospitals)) {
@@ -113,11 +113,11 @@ func (c *cluster) lies(s submission, enemy *identity.Key) *wire.Notes {
 			Reports:      refs,
 			FalseReports: refs,
 			Shared:       []uint64{0, s.tally, math.MaxUint64},
-			Openings:     []*wire.Opening{{}, {Tally: s.tally, Counts: make([]uint64, 4+2*bins), ShareSet: made, Sharing: 1}},
+			Decryptions:  []*wire.Decryption{{}, {Tally: s.tally, Counts: make([]uint64, 4+2*bins), ShareSet: made, Sharing: 1}},
 			FalseShares:  []*wire.ShareRef{{}, {Tally: s.tally, Hash: made}, {Tally: s.tally, Member: math.MaxUint32, Hash: made}},
 		}}},
 	} {
-		notes = append(notes, &wire.Note{Is: &wire.Note_Entry{Entry: wire.Encode(enemy.SignEntry(c.Trust.ID, entry))}})
+		notes = append(notes, &wire.GossipMessage{Is: &wire.GossipMessage_Entry{Entry: wire.Encode(enemy.SignEntry(c.Trust.ID, entry))}})
 	}
-	return &wire.Notes{Notes: notes}
+	return &wire.GossipMessages{Messages: notes}
 }

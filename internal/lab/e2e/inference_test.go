@@ -124,9 +124,9 @@ func TestInferenceIsProved(t *testing.T) {
 	evidence, err := wire.Decode[wire.Receipt](first.Data)
 	ok(t, err)
 	for _, columns := range [][]byte{nil, evidence.Columns[0]} {
-		request := &wire.LodgeRequest{Challenge: "sepsis", Commitment: wire.Hash(nil), Records: uint64(k.sets[slices.IndexFunc(c.Hospitals, isFirst)].Len()), Columns: columns}
-		if _, err := c.doors(c.keyOf(c.Hospitals[liar]))[0].hospital.Lodge(c.ctx, request); link.Refusal(err).GetReason() != wire.Reason_REASON_BAD_PROOF {
-			t.Errorf("lodging %d bytes: %v", len(columns), err)
+		request := &wire.UploadRequest{Challenge: "sepsis", Commitment: wire.Hash(nil), Records: uint64(k.sets[slices.IndexFunc(c.Hospitals, isFirst)].Len()), Columns: columns}
+		if _, err := c.doors(c.keyOf(c.Hospitals[liar]))[0].hospital.Upload(c.ctx, request); link.Refusal(err).GetReason() != wire.Reason_REASON_BAD_PROOF {
+			t.Errorf("upload %d bytes: %v", len(columns), err)
 		}
 	}
 
@@ -136,7 +136,7 @@ func TestInferenceIsProved(t *testing.T) {
 	door := c.doors(key)[0]
 	for try := byte(0); ; try++ {
 		report := &wire.Report{Tally: pending.tally, TallyId: pending.id, Inference: []byte{try}}
-		_, err := door.hospital.Deliver(c.ctx, &wire.Body{Data: wire.Encode(key.Sign(c.Trust.ID, report))})
+		_, err := door.hospital.Deliver(c.ctx, &wire.Blob{Data: wire.Encode(key.Sign(c.Trust.ID, report))})
 		if try > 0 && link.RetryAfter(err) > 0 {
 			break
 		}

@@ -123,7 +123,7 @@ func TestAMemberServesScoresThatItMissed(t *testing.T) {
 	for _, s := range missed {
 		c.await(func() error {
 			reports, shareSets := c.onDisk(away, s)
-			return atLeast(6, reports+shareSets, "bodies are on its disk")
+			return atLeast(6, reports+shareSets, "blobs are on its disk")
 		})
 	}
 	c.checkAgreement(k, len(missed))
@@ -131,8 +131,8 @@ func TestAMemberServesScoresThatItMissed(t *testing.T) {
 	for _, s := range missed {
 		c.receiptFrom(d, s)
 	}
-	body, err := d.hospital.GetModel(c.ctx, &wire.Number{Tally: missed[1].tally})
-	if err != nil || !bytes.Equal(body.Data, missed[1].file) {
+	blob, err := d.hospital.GetModel(c.ctx, &wire.Number{Tally: missed[1].tally})
+	if err != nil || !bytes.Equal(blob.Data, missed[1].file) {
 		t.Errorf("it lacks a model that it missed: %v", err)
 	}
 }

@@ -132,10 +132,10 @@ func TestOnlyMembersAndSeatedHospitalsFetchAModel(t *testing.T) {
 		{name: "a caller with no key"},
 	} {
 		for _, d := range c.doors(caller.key) {
-			c.expectModel(caller.name, s, caller.copies, func() (*wire.Body, error) {
+			c.expectModel(caller.name, s, caller.copies, func() (*wire.Blob, error) {
 				return d.peer.CopyModel(c.ctx, &wire.ModelRequest{Hash: hash})
 			})
-			c.expectModel(caller.name, s, caller.duties, func() (*wire.Body, error) {
+			c.expectModel(caller.name, s, caller.duties, func() (*wire.Blob, error) {
 				return d.hospital.GetModel(c.ctx, &wire.Number{Tally: s.tally})
 			})
 			for _, pack := range [][]byte{hash, s.id} {
@@ -148,15 +148,15 @@ func TestOnlyMembersAndSeatedHospitalsFetchAModel(t *testing.T) {
 }
 
 // expectModel fetches until it gets the model or a refusal, and fails if that is the wrong one of the two.
-func (c *cluster) expectModel(caller string, s submission, allowed bool, fetch func() (*wire.Body, error)) {
+func (c *cluster) expectModel(caller string, s submission, allowed bool, fetch func() (*wire.Blob, error)) {
 	c.t.Helper()
 	c.await(func() error {
-		body, err := fetch()
+		blob, err := fetch()
 		if err != nil && link.Refusal(err) == nil {
 			return err
 		}
-		if allowed != (err == nil) || allowed && !bytes.Equal(body.Data, s.file) {
-			c.t.Errorf("%s got %d bytes and the error %v", caller, len(body.GetData()), err)
+		if allowed != (err == nil) || allowed && !bytes.Equal(blob.Data, s.file) {
+			c.t.Errorf("%s got %d bytes and the error %v", caller, len(blob.GetData()), err)
 		}
 		return nil
 	})

@@ -11,7 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-func TestAWipedMemberNeitherVotesNorAnswersUntilItHasTheBodies(t *testing.T) {
+func TestAWipedMemberNeitherVotesNorAnswersUntilItHasTheBlobs(t *testing.T) {
 	k := newTask("sepsis", 5)
 	c := start(t, setup{tasks: []*task{k}})
 	scored := c.submitAll(k.linears(0, 3)...)
@@ -43,7 +43,7 @@ func TestAWipedMemberNeitherVotesNorAnswersUntilItHasTheBodies(t *testing.T) {
 	})
 	time.Sleep(2 * watchFor)
 	if _, err := d.Read(c.ctx, &wire.ReadRequest{Query: about(open)}); err == nil || len(invited) > 0 {
-		t.Fatalf("it answered or voted without the bodies: %v", err)
+		t.Fatalf("it answered or voted without the blobs: %v", err)
 	}
 
 	keeper.Resume()
@@ -63,7 +63,7 @@ func TestAWipedMemberNeitherVotesNorAnswersUntilItHasTheBodies(t *testing.T) {
 }
 
 // The ledger needs every vote that is withheld here.
-func TestMembersThatRebuildTogetherGoOnWithoutBodiesThatNobodyHas(t *testing.T) {
+func TestMembersThatRebuildTogetherGoOnWithoutBlobsThatNobodyHas(t *testing.T) {
 	k := newTask("sepsis", 5)
 	c := start(t, setup{tasks: []*task{k}})
 	c.scoreOver(5, c.submit(k.linear(0)))
@@ -76,8 +76,8 @@ func TestMembersThatRebuildTogetherGoOnWithoutBodiesThatNobodyHas(t *testing.T) 
 	wasWhole := timesInLog(c.Members[0], "member is whole")
 	c.restart(c.Members[:3]...)
 	c.scoreOver(5, c.submit(k.linear(1)))
-	c.expectInLog(c.Members[0], "no member gave some recent bodies")
-	c.awaitLog(c.Members[0], "some bodies are missing here")
+	c.expectInLog(c.Members[0], "no member gave some recent blobs")
+	c.awaitLog(c.Members[0], "some blobs are missing here")
 	if timesInLog(c.Members[0], "member is whole") > wasWhole {
 		t.Error("it says that it is whole")
 	}

@@ -50,16 +50,16 @@ func forge(t *testing.T, data, otherData []byte) map[string][]byte {
 	ok(t, proto.Unmarshal(data, r))
 	ok(t, proto.Unmarshal(otherData, other))
 	forgeries := map[string][]byte{
-		"an empty file":   nil,
-		"one byte fewer":  data[:len(data)-1],
-		"an added field":  append(slices.Clone(data), 0x78, 1),
-		"another tally":   wire.Encode(&wire.Receipt{Tally: other.Tally, Witness: r.Witness, Reports: r.Reports, Shares: r.Shares}),
-		"another witness": wire.Encode(&wire.Receipt{Tally: r.Tally, Witness: other.Witness, Reports: r.Reports, Shares: r.Shares}),
-		"other reports":   wire.Encode(&wire.Receipt{Tally: r.Tally, Witness: r.Witness, Reports: other.Reports, Shares: r.Shares}),
-		"other shares":    wire.Encode(&wire.Receipt{Tally: r.Tally, Witness: r.Witness, Reports: r.Reports, Shares: other.Shares}),
+		"an empty file":       nil,
+		"one byte fewer":      data[:len(data)-1],
+		"an added field":      append(slices.Clone(data), 0x78, 1),
+		"another tally":       wire.Encode(&wire.Receipt{Tally: other.Tally, StateProof: r.StateProof, Reports: r.Reports, Shares: r.Shares}),
+		"another state proof": wire.Encode(&wire.Receipt{Tally: r.Tally, StateProof: other.StateProof, Reports: r.Reports, Shares: r.Shares}),
+		"other reports":       wire.Encode(&wire.Receipt{Tally: r.Tally, StateProof: r.StateProof, Reports: other.Reports, Shares: r.Shares}),
+		"other shares":        wire.Encode(&wire.Receipt{Tally: r.Tally, StateProof: r.StateProof, Reports: r.Reports, Shares: other.Shares}),
 	}
 	// The proof holds the ledger's records, the counts among them, and is small beside the reports.
-	proof := r.Witness.Proof
+	proof := r.StateProof.Proof
 	for at := 0; at < len(proof); at += len(proof)/100 + 1 {
 		proof[at] ^= 1
 		forgeries[fmt.Sprint("byte ", at, " of the proof")] = wire.Encode(r)

@@ -36,7 +36,7 @@ func TestAMemberComesBackFromASnapshot(t *testing.T) {
 	for _, s := range early {
 		c.await(func() error {
 			reports, shareSets := c.onDisk(wiped, s)
-			return atLeast(6, reports+shareSets, "bodies are on its disk")
+			return atLeast(6, reports+shareSets, "blobs are on its disk")
 		})
 	}
 	c.expectInLog(wiped, "the snapshot is restored")
@@ -73,13 +73,13 @@ func TestAMemberOnAnOldOrEmptyDiskComesBackWhenTheLedgerNeedsIt(t *testing.T) {
 		c.restart(victim)
 
 		// Its very first answer already has the score.
-		var witness *wire.Witness
+		var stateProof *wire.StateProof
 		d := c.doors(nil)[3]
 		c.await(func() (err error) {
-			witness, err = d.Read(c.ctx, &wire.ReadRequest{Query: about(before)})
+			stateProof, err = d.Read(c.ctx, &wire.ReadRequest{Query: about(before)})
 			return err
 		})
-		if tally, err := c.view(witness).Submission(before.id); tally.GetResult() == nil {
+		if tally, err := c.view(stateProof).Submission(before.id); tally.GetResult() == nil {
 			t.Fatalf("round %d: the member answered before it had caught up: %v", round, err)
 		}
 		c.scoreOver(5, c.submit(k.linear(2*round+1)))
@@ -97,7 +97,7 @@ func TestAMemberThatWasPausedForLongCatchesUp(t *testing.T) {
 	c.scoreOver(5, c.submit(k.linear(0)))
 }
 
-func TestDamagedBodiesAreFetchedAgain(t *testing.T) {
+func TestDamagedBlobsAreFetchedAgain(t *testing.T) {
 	k := newTask("sepsis", 5)
 	c := start(t, setup{tasks: []*task{k}})
 	s := c.submit(k.linear(0))
@@ -122,7 +122,7 @@ func TestDamagedBodiesAreFetchedAgain(t *testing.T) {
 	}
 	ok(t, atLeast(2, damaged, "packs were found"))
 	c.receiptFrom(d, s)
-	if body, err := d.hospital.GetModel(c.ctx, &wire.Number{Tally: s.tally}); err != nil || !bytes.Equal(body.Data, s.file) {
+	if blob, err := d.hospital.GetModel(c.ctx, &wire.Number{Tally: s.tally}); err != nil || !bytes.Equal(blob.Data, s.file) {
 		t.Errorf("it gave no model, or a damaged one: %v", err)
 	}
 }
@@ -163,14 +163,14 @@ func TestAMemberThatLostItsDiskInMidRoundEndsTheRound(t *testing.T) {
 	ok(t, err)
 	height := view.At().Height + 1
 	order := consensus.Proposers(c.Trust, height)
-	proposer, slow, witness, victim := c.Members[order[0]], c.Members[order[1]], c.Members[order[2]], c.Members[order[3]]
+	proposer, slow, stateProof, victim := c.Members[order[0]], c.Members[order[1]], c.Members[order[2]], c.Members[order[3]]
 	awaitStep := func(n *local.Node, step cmtproto.SignedMsgType) {
 		l, err := link.Dial(c.keyOf(n), c.Trust.Genesis.Members[slices.Index(c.Members, n)], link.Routes{})
 		ok(t, err)
 		defer l.CloseIdleConnections()
 		c.await(func() error {
 			var last cmtproto.Vote
-			if own, _ := wireconnect.NewRecoveryServiceClient(l, l.URL).Recall(c.ctx, new(wire.Empty)); len(own.GetVotes()) > 0 {
+			if own, _ := wireconnect.NewRecoveryServiceClient(l, l.URL).GetLastVotes(c.ctx, new(wire.Empty)); len(own.GetVotes()) > 0 {
 				ok(t, last.Unmarshal(own.Votes[0]))
 			}
 			return atLeast(int(height)*2+int(step), int(last.Height)*2+int(last.Type), "steps are signed")
@@ -181,8 +181,8 @@ func TestAMemberThatLostItsDiskInMidRoundEndsTheRound(t *testing.T) {
 	invited := make(chan error, 1)
 	go func() { invited <- c.Client.Invite(c.ctx, k.file.Name, identity.NewKey().TeamCard("guest")) }()
 	awaitStep(victim, cmtproto.PrevoteType)
-	awaitStep(witness, cmtproto.PrevoteType)
-	time.Sleep(watchFor) // for its prevote to reach the witness
+	awaitStep(stateProof, cmtproto.PrevoteType)
+	time.Sleep(watchFor) // for its prevote to reach the state proof
 	victim.Kill()
 	ok(t, os.RemoveAll(victim.Data()))
 	slow.Resume()

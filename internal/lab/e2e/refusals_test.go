@@ -16,10 +16,10 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// graph returns a model whose output is what body makes of an input with this many features.
-func graph(width, outputs int, body func(b *onnx.Builder, x string) string) []byte {
+// graph returns a model whose output is what blob makes of an input with this many features.
+func graph(width, outputs int, blob func(b *onnx.Builder, x string) string) []byte {
 	b := onnx.NewBuilder()
-	b.Output(body(b, b.Input("x", onnx.DataType_FLOAT, width)), onnx.DataType_FLOAT, outputs)
+	b.Output(blob(b, b.Input("x", onnx.DataType_FLOAT, width)), onnx.DataType_FLOAT, outputs)
 	return b.Model().Bytes()
 }
 
@@ -164,7 +164,7 @@ func (c *cluster) changesNothing(try func()) {
 		before, err = c.Client.Consortium(c.ctx)
 		ok(c.t, err)
 		agenda, err := before.Agenda()
-		if err == nil && len(agenda.Offers)+len(slices.Concat(agenda.Collecting, agenda.Opening)) > 0 {
+		if err == nil && len(agenda.Offers)+len(slices.Concat(agenda.Collecting, agenda.Decrypting)) > 0 {
 			err = fmt.Errorf("the ledger is busy: %v", agenda)
 		}
 		return err

@@ -51,8 +51,8 @@ func (c *cluster) submitAll(models ...*model) []submission {
 
 // request returns what a client would send to submit a model.
 func (c *cluster) request(team *identity.Key, m *model) *wire.SubmitRequest {
-	body := &wire.Submission{Challenge: m.task.file.Name, Model: wire.Hash(m.file), Day: ledger.Day(time.Now().UnixMilli())}
-	return &wire.SubmitRequest{Submission: team.Sign(c.Trust.ID, body), Model: m.file}
+	blob := &wire.Submission{Challenge: m.task.file.Name, Model: wire.Hash(m.file), Day: ledger.Day(time.Now().UnixMilli())}
+	return &wire.SubmitRequest{Submission: team.Sign(c.Trust.ID, blob), Model: m.file}
 }
 
 // score waits for a receipt, and checks its counts against those of its cohort in the clear.
@@ -106,12 +106,12 @@ func (c *cluster) cohort(s *score.Score) (hospitals []int) {
 // receiptFrom waits until one member gives a receipt, and checks it.
 func (c *cluster) receiptFrom(d door, s submission) {
 	c.t.Helper()
-	var body *wire.Body
+	var blob *wire.Blob
 	c.await(func() (err error) {
-		body, err = d.GetReceipt(c.ctx, &wire.ReceiptRequest{Submission: s.id})
+		blob, err = d.GetReceipt(c.ctx, &wire.ReceiptRequest{Submission: s.id})
 		return err
 	})
-	proved, err := receipt.NewVerifier(c.Trust).Verify(body.Data)
+	proved, err := receipt.NewVerifier(c.Trust).Verify(blob.Data)
 	ok(c.t, err)
 	c.checkCounts(s.model, proved.Score)
 }
@@ -167,9 +167,9 @@ func (c *cluster) audit() {
 	}
 }
 
-func (c *cluster) view(w *wire.Witness) *ledger.View {
+func (c *cluster) view(w *wire.StateProof) *ledger.View {
 	c.t.Helper()
-	at, state, err := checkpoint.NewVerifier(c.Trust).Witness(w)
+	at, state, err := checkpoint.NewVerifier(c.Trust).StateProof(w)
 	ok(c.t, err)
 	return ledger.NewView(at, state)
 }

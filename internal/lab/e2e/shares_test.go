@@ -50,7 +50,7 @@ func TestFourHospitalsReleaseNoShare(t *testing.T) {
 		c.held(s, "4 of 5 hospitals")
 		for _, n := range c.Members {
 			if _, others := c.onDisk(n, s); others != 0 {
-				t.Errorf("%s holds %d bodies for tally %d that are not reports", n.Name, others, s.tally)
+				t.Errorf("%s holds %d blobs for tally %d that are not reports", n.Name, others, s.tally)
 			}
 		}
 		if _, err := c.Client.Receipt(c.ctx, s.id); wire.ReasonOf(err) == wire.Reason_REASON_UNSPECIFIED {
@@ -85,7 +85,7 @@ func atLeast(want, got int, what string) error {
 	return nil
 }
 
-// onDisk counts the bodies that a member keeps for a submission: hospitals' reports, and all else.
+// onDisk counts the blobs that a member keeps for a submission: hospitals' reports, and all else.
 func (c *cluster) onDisk(n *local.Node, s submission) (reports, others int) {
 	c.t.Helper()
 	name := hex.EncodeToString(s.id)
@@ -103,9 +103,9 @@ func (c *cluster) onDisk(n *local.Node, s submission) (reports, others int) {
 	hashes, err := store.List(blobs.Hash(s.id))
 	ok(c.t, err)
 	for _, hash := range hashes {
-		body, err := store.Get(blobs.Hash(s.id), hash)
+		blob, err := store.Get(blobs.Hash(s.id), hash)
 		ok(c.t, err)
-		if _, _, err := identity.Parse[wire.Report](c.Trust.ID, body); err == nil {
+		if _, _, err := identity.Parse[wire.Report](c.Trust.ID, blob); err == nil {
 			reports++
 		}
 	}
@@ -132,7 +132,7 @@ func (c *cluster) sharesOnLedger() (mentions, unread int) {
 			if err != nil {
 				unread++
 			}
-			mentions += len(entry.GetVouch().GetShared()) + len(entry.GetVouch().GetOpenings())
+			mentions += len(entry.GetVouch().GetShared()) + len(entry.GetVouch().GetDecryptions())
 		}
 	})
 	return mentions, unread
@@ -144,11 +144,11 @@ type listener struct {
 	streams, shares atomic.Int64
 }
 
-func (l *listener) Gossip(_ context.Context, stream *connect.ClientStream[wire.Notes]) (*wire.Empty, error) {
+func (l *listener) Gossip(_ context.Context, stream *connect.ClientStream[wire.GossipMessages]) (*wire.Empty, error) {
 	l.streams.Add(1)
 	defer l.streams.Add(-1)
 	for stream.Receive() {
-		for _, note := range stream.Msg().Notes {
+		for _, note := range stream.Msg().Messages {
 			if note.GetShare() != nil {
 				l.shares.Add(1)
 			}

@@ -32,16 +32,16 @@ type falseSource struct {
 	otherHistory bool
 }
 
-func (f *falseSource) Recall(context.Context, *wire.Empty) (*wire.Recollection, error) {
-	return &wire.Recollection{Height: math.MaxUint64, Votes: [][]byte{[]byte("junk")}}, nil
+func (f *falseSource) GetLastVotes(context.Context, *wire.Empty) (*wire.LastVotes, error) {
+	return &wire.LastVotes{Height: math.MaxUint64, Votes: [][]byte{[]byte("junk")}}, nil
 }
 
-func (f *falseSource) GetFooting(ctx context.Context, at *wire.Moment) (*wire.Footing, error) {
-	footing, err := f.honest.GetFooting(ctx, at)
+func (f *falseSource) GetBootstrapState(ctx context.Context, at *wire.Moment) (*wire.BootstrapState, error) {
+	bootstrapState, err := f.honest.GetBootstrapState(ctx, at)
 	if err == nil {
-		footing.Last.Block[len(footing.Last.Block)/2] ^= 1
+		bootstrapState.Last.Block[len(bootstrapState.Last.Block)/2] ^= 1
 	}
-	return footing, err
+	return bootstrapState, err
 }
 
 func (f *falseSource) GetDecisions(ctx context.Context, after *wire.Moment) (*wire.Decisions, error) {
@@ -172,7 +172,7 @@ func TestAMemberKeepsItsBlocksThroughASnapshot(t *testing.T) {
 			return true
 		}))
 		gaps, err := json.Marshal([]any{map[string]any{"Last": gap}})
-		ok(t, errors.Join(err, db.Archive(1, make([][]byte, 10)), db.SetNote("gaps", gaps), db.Close()))
+		ok(t, errors.Join(err, db.Archive(1, make([][]byte, 10)), db.Put("gaps", gaps), db.Close()))
 	}
 	c.restart(c.Members[:3]...)
 	c.grow(1)

@@ -10,11 +10,11 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// bluffs are the entries in which a member has vouched for bodies that it never saw.
+// bluffs are the entries in which a member has vouched for blobs that it never saw.
 type bluffs struct {
-	mu     sync.Mutex
-	echoed map[string]bool
-	notes  []*wire.Note
+	mu       sync.Mutex
+	echoed   map[string]bool
+	messages []*wire.GossipMessage
 }
 
 // echo vouches for whatever is new in another member's vouch, and for a report that does not exist.
@@ -25,9 +25,9 @@ func (b *bluffs) echo(l *liar, heard *wire.Vouch) {
 		b.echoed = map[string]bool{}
 	}
 	vouch := &wire.Vouch{
-		Offers:   unechoed(b, heard.GetOffers()),
-		Reports:  unechoed(b, heard.GetReports()),
-		Openings: unechoed(b, heard.GetOpenings()),
+		Offers:      unechoed(b, heard.GetOffers()),
+		Reports:     unechoed(b, heard.GetReports()),
+		Decryptions: unechoed(b, heard.GetDecryptions()),
 	}
 	if proto.Size(vouch) == 0 {
 		return
@@ -42,7 +42,7 @@ func (b *bluffs) echo(l *liar, heard *wire.Vouch) {
 		vouch.Reports = append(vouch.Reports, unechoed(b, []*wire.ReportRef{madeUp})...)
 	}
 	entry := l.key.SignEntry(l.trust.ID, &wire.Entry{Step: &wire.Entry_Vouch{Vouch: vouch}})
-	b.notes = append(b.notes, &wire.Note{Is: &wire.Note_Entry{Entry: wire.Encode(entry)}})
+	b.messages = append(b.messages, &wire.GossipMessage{Is: &wire.GossipMessage_Entry{Entry: wire.Encode(entry)}})
 }
 
 // unechoed returns each item only the first time that it is given, or two such liars would never stop.
@@ -56,8 +56,8 @@ func unechoed[T proto.Message](b *bluffs, items []T) (fresh []T) {
 }
 
 // from returns the bluffs after the first so many.
-func (b *bluffs) from(first int) []*wire.Note {
+func (b *bluffs) from(first int) []*wire.GossipMessage {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return slices.Clone(b.notes[first:])
+	return slices.Clone(b.messages[first:])
 }

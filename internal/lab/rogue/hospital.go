@@ -44,11 +44,11 @@ func (h *rogueHospital) intercept() connect.UnaryInterceptorFunc {
 			if request.Spec().Procedure != wireconnect.HospitalServiceDeliverProcedure {
 				return next(ctx, request)
 			}
-			lie, body := h.lie(), request.Any().(*wire.Body)
+			lie, blob := h.lie(), request.Any().(*wire.Blob)
 			if lie == "" {
 				return next(ctx, request)
 			}
-			report, _, err := identity.Parse[wire.Report](h.trust.ID, body.Data)
+			report, _, err := identity.Parse[wire.Report](h.trust.ID, blob.Data)
 			if err != nil {
 				return nil, err
 			}
@@ -56,7 +56,7 @@ func (h *rogueHospital) intercept() connect.UnaryInterceptorFunc {
 			case workload.Stall:
 				return acknowledgement(), nil
 			case workload.Split:
-				if body.Data, err = h.split(report.Tally, body.Data, half()); err != nil {
+				if blob.Data, err = h.split(report.Tally, blob.Data, half()); err != nil {
 					return nil, err
 				}
 				return next(ctx, request)
@@ -69,7 +69,7 @@ func (h *rogueHospital) intercept() connect.UnaryInterceptorFunc {
 					return nil, err
 				}
 			}
-			body.Data = wire.Encode(h.key.Sign(h.trust.ID, report))
+			blob.Data = wire.Encode(h.key.Sign(h.trust.ID, report))
 			return next(ctx, request)
 		}
 	}
@@ -95,16 +95,16 @@ func acknowledgement() connect.AnyResponse { return connect.NewResponse(new(wire
 
 // split returns one good report for half of the members, and another for the rest. To get the
 // second, it keeps the first back and tells its own hospital that it was refused.
-func (h *rogueHospital) split(tally uint64, body []byte, half int64) ([]byte, error) {
+func (h *rogueHospital) split(tally uint64, blob []byte, half int64) ([]byte, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.firsts[tally] == nil {
-		h.firsts[tally] = body
+		h.firsts[tally] = blob
 	}
-	if bytes.Equal(h.firsts[tally], body) {
+	if bytes.Equal(h.firsts[tally], blob) {
 		return nil, link.Send(wire.Refuse(wire.Reason_REASON_BAD_PROOF, "this hospital wants a second report"))
 	}
-	return [][]byte{h.firsts[tally], body}[half], nil
+	return [][]byte{h.firsts[tally], blob}[half], nil
 }
 
 // steal returns the ciphertexts and proof of another hospital's report on the same tally.
@@ -121,11 +121,11 @@ func (h *rogueHospital) steal(ctx context.Context, own *wire.Report) ([]byte, er
 			if !candidate.Counted {
 				continue
 			}
-			body, err := h.client.Evidence(ctx, own.TallyId, candidate.Hash)
+			blob, err := h.client.Evidence(ctx, own.TallyId, candidate.Hash)
 			if err != nil {
 				return nil, err
 			}
-			if report, author, err := identity.Parse[wire.Report](h.trust.ID, body); err == nil && !bytes.Equal(author, h.key.Public()) {
+			if report, author, err := identity.Parse[wire.Report](h.trust.ID, blob); err == nil && !bytes.Equal(author, h.key.Public()) {
 				return report.Proved, nil
 			}
 		}

@@ -38,7 +38,7 @@ func (m *rogueMember) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	}
 }
 
-// discard says which calls a member skips so as to take in no body, and what it says instead.
+// discard says which calls a member skips so as to take in no blob, and what it says instead.
 func discard(call connect.Spec) (discarded bool, _ error) {
 	switch call.Procedure {
 	case wireconnect.HospitalServiceDeliverProcedure, wireconnect.PeerServiceRelayProcedure:
@@ -68,83 +68,83 @@ type outgoing struct {
 	sent   int // how many of the member's bluffs
 }
 
-// Send leaves the notes as they are, since other streams share them.
+// Send leaves the messages as they are, since other streams share them.
 func (s *outgoing) Send(message any) error {
-	batch, isGossip := message.(*wire.Notes)
+	batch, isGossip := message.(*wire.GossipMessages)
 	if !isGossip {
 		return s.StreamingClientConn.Send(message)
 	}
-	notes := slices.Clone(batch.Notes)
+	messages := slices.Clone(batch.Messages)
 	switch s.member.lie() {
 	case workload.Cheat:
-		for i, note := range notes {
-			if note.GetShare() != nil {
-				notes[i] = s.member.falseShare(note)
+		for i, message := range messages {
+			if message.GetShare() != nil {
+				messages[i] = s.member.falseShare(message)
 			}
 		}
 	case workload.Bluff:
 		more := s.member.bluffs.from(s.sent)
-		notes, s.sent = append(notes, more...), s.sent+len(more)
+		messages, s.sent = append(messages, more...), s.sent+len(more)
 	}
-	return s.StreamingClientConn.Send(&wire.Notes{Notes: notes})
+	return s.StreamingClientConn.Send(&wire.GossipMessages{Messages: messages})
 }
 
 // falseShare gives every peer the same bytes on even tallies. On odd ones each gets its own, so that
 // no two have the same evidence.
-func (m *rogueMember) falseShare(note *wire.Note) *wire.Note {
-	share, err := wire.Decode[wire.Share](note.GetShare().Payload)
+func (m *rogueMember) falseShare(message *wire.GossipMessage) *wire.GossipMessage {
+	share, err := wire.Decode[wire.Share](message.GetShare().Payload)
 	if err != nil {
-		return note
+		return message
 	}
 	share.Proved = falsified(share.Proved)
 	if share.Tally%2 == 1 {
 		rand.Read(share.Proved[len(share.Proved)-group.ScalarSize:][1:9])
 	}
-	return &wire.Note{Is: &wire.Note_Share{Share: m.key.Sign(m.trust.ID, share)}}
+	return &wire.GossipMessage{Is: &wire.GossipMessage_Share{Share: m.key.Sign(m.trust.ID, share)}}
 }
 
 // served is a stream from a peer, or to a hospital or a client.
 type served struct {
 	connect.StreamingHandlerConn
 	member *rogueMember
-	last   *wire.Witness // the last true one that it sent
+	last   *wire.StateProof // the last true one that it sent
 }
 
 func (s *served) Receive(message any) error {
 	err := s.StreamingHandlerConn.Receive(message)
-	batch, isGossip := message.(*wire.Notes)
+	batch, isGossip := message.(*wire.GossipMessages)
 	if err != nil || !isGossip {
 		return err
 	}
 	switch s.member.lie() {
 	case workload.Censor:
 		// A proposer has only the entries that it was sent.
-		batch.Notes = slices.DeleteFunc(batch.Notes, func(note *wire.Note) bool { return len(s.member.vouchIn(note).GetReports()) > 0 })
+		batch.Messages = slices.DeleteFunc(batch.Messages, func(message *wire.GossipMessage) bool { return len(s.member.vouchIn(message).GetReports()) > 0 })
 	case workload.Bluff:
-		for _, note := range batch.Notes {
-			s.member.bluffs.echo(s.member.liar, s.member.vouchIn(note))
+		for _, message := range batch.Messages {
+			s.member.bluffs.echo(s.member.liar, s.member.vouchIn(message))
 		}
 	}
 	return nil
 }
 
-// Send repeats an old witness for as long as the member misleads.
+// Send repeats an old state proof for as long as the member misleads.
 func (s *served) Send(message any) error {
-	witness, isWitness := message.(*wire.Witness)
-	if !isWitness {
+	stateProof, isStateProof := message.(*wire.StateProof)
+	if !isStateProof {
 		return s.StreamingHandlerConn.Send(message)
 	}
 	if s.last == nil || s.member.lie() != workload.Mislead {
-		s.last = witness
+		s.last = stateProof
 	}
 	return s.StreamingHandlerConn.Send(s.last)
 }
 
-// vouchIn returns nil for any other note.
-func (m *rogueMember) vouchIn(note *wire.Note) *wire.Vouch {
-	if note.GetEntry() == nil {
+// vouchIn returns nil for any other message.
+func (m *rogueMember) vouchIn(message *wire.GossipMessage) *wire.Vouch {
+	if message.GetEntry() == nil {
 		return nil
 	}
-	entry, _, _ := identity.Parse[wire.Entry](m.trust.ID, note.GetEntry())
+	entry, _, _ := identity.Parse[wire.Entry](m.trust.ID, message.GetEntry())
 	return entry.GetVouch()
 }

@@ -50,12 +50,12 @@ func questionOf(request connect.AnyRequest) string {
 // forged returns a copy with one bit changed, or nil for an answer that it does not know how to forge.
 func forged(answer any) any {
 	switch a := answer.(type) {
-	case *wire.Witness:
-		return &wire.Witness{Certificate: a.Certificate, Proof: flipped(a.Proof)}
-	case *wire.Body:
-		return &wire.Body{Data: flipped(a.Data)}
+	case *wire.StateProof:
+		return &wire.StateProof{Certificate: a.Certificate, Proof: flipped(a.Proof)}
+	case *wire.Blob:
+		return &wire.Blob{Data: flipped(a.Data)}
 	case *wire.BoardPage:
-		return &wire.BoardPage{Witness: a.Witness, Rows: lastFlipped(a.Rows)}
+		return &wire.BoardPage{StateProof: a.StateProof, Rows: lastFlipped(a.Rows)}
 	case *wire.Blocks:
 		return &wire.Blocks{Blocks: lastFlipped(a.Blocks)}
 	case *wire.Reports:
@@ -66,9 +66,9 @@ func forged(answer any) any {
 
 func respond(answer any, otherwise connect.AnyResponse) connect.AnyResponse {
 	switch a := answer.(type) {
-	case *wire.Witness:
+	case *wire.StateProof:
 		return connect.NewResponse(a)
-	case *wire.Body:
+	case *wire.Blob:
 		return connect.NewResponse(a)
 	case *wire.BoardPage:
 		return connect.NewResponse(a)

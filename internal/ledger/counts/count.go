@@ -71,7 +71,7 @@ func (l Layout) CountFunc(kinds []int, predict func(record int) (class int, risk
 		return l.countSubgroups(kinds, predict)
 	}
 	cells, lanes := l.Classes*l.Classes, l.lanes(records)
-	counts := make([]uint64, l.Opened()+lanes)
+	counts := make([]uint64, l.Decrypted()+lanes)
 	inLane, lane := counts[l.lane(0):], 0
 	for i, label := range kinds {
 		class, risk := predict(i)

@@ -50,13 +50,13 @@ func Fit(classes, ciphertexts int) (Layout, error) {
 	if err := l.Validate(); err != nil {
 		return Layout{}, err
 	}
-	if ciphertexts < l.Opened() {
-		return Layout{}, fmt.Errorf("%d classes need at least %d ciphertexts, not %d", classes, l.Opened(), ciphertexts)
+	if ciphertexts < l.Decrypted() {
+		return Layout{}, fmt.Errorf("%d classes need at least %d ciphertexts, not %d", classes, l.Decrypted(), ciphertexts)
 	}
 	if classes == 2 {
-		l.Bins = min((ciphertexts-l.Opened())/2, MaxBins) &^ 1
+		l.Bins = min((ciphertexts-l.Decrypted())/2, MaxBins) &^ 1
 	}
-	l.Lanes = ciphertexts - l.Opened()
+	l.Lanes = ciphertexts - l.Decrypted()
 	return l, l.Validate()
 }
 
@@ -93,8 +93,8 @@ func (l Layout) Admits(records uint64) error {
 	return nil
 }
 
-// Opened returns how many of a report's counts, from the first, are opened.
-func (l Layout) Opened() int { return l.part() * (1 + l.Subgroups()) }
+// Decrypted returns how many of a report's counts, from the first, are opened.
+func (l Layout) Decrypted() int { return l.part() * (1 + l.Subgroups()) }
 
 // Part is the opened counts of all the records, or of one subgroup's. Both tables
 // are indexed first by true class. The histogram is nil without bins.
@@ -106,8 +106,8 @@ func (l Layout) Split(opened []uint64) (parts []Part, _ error) {
 	if err := l.Validate(); err != nil {
 		return nil, err
 	}
-	if len(opened) != l.Opened() {
-		return nil, fmt.Errorf("a score in this challenge has %d counts, not %d", l.Opened(), len(opened))
+	if len(opened) != l.Decrypted() {
+		return nil, fmt.Errorf("a score in this challenge has %d counts, not %d", l.Decrypted(), len(opened))
 	}
 	cells := l.Classes * l.Classes
 	for counts := range slices.Chunk(opened, l.part()) {
@@ -123,7 +123,7 @@ func (l Layout) Split(opened []uint64) (parts []Part, _ error) {
 // part returns how many counts a [Part] has.
 func (l Layout) part() int { return l.Classes * (l.Classes + l.Bins) }
 
-func (l Layout) maxLanes() int { return tally.MaxCiphertexts - l.Opened() }
+func (l Layout) maxLanes() int { return tally.MaxCiphertexts - l.Decrypted() }
 
 func (l Layout) lanes(records uint64) int {
 	if l.PerRecord {
@@ -135,4 +135,4 @@ func (l Layout) lanes(records uint64) int {
 // These give a count's place in a report.
 func (l Layout) cell(label, predicted int) int { return label*l.Classes + predicted }
 func (l Layout) bin(label, bin int) int        { return l.Classes*l.Classes + label*l.Bins + bin }
-func (l Layout) lane(lane int) int             { return l.Opened() + lane }
+func (l Layout) lane(lane int) int             { return l.Decrypted() + lane }

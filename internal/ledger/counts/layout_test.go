@@ -91,7 +91,7 @@ func ExampleLayout_Count() {
 		[]int{0, 0, 1, 1, 1},
 		[]int{0, 1, 1, 1, 1},
 		[]float32{0.1, 0.6, 0.7, 0.8, 0.9})
-	parts, _ := l.Split(counts[:l.Opened()])
-	fmt.Println("matrix", parts[0].Matrix, "histogram", parts[0].Histogram, "lanes", counts[l.Opened():])
+	parts, _ := l.Split(counts[:l.Decrypted()])
+	fmt.Println("matrix", parts[0].Matrix, "histogram", parts[0].Histogram, "lanes", counts[l.Decrypted():])
 	// Output: matrix [[1 1] [0 3]] histogram [[1 0 1 0] [0 0 1 2]] lanes [3 1]
 }

@@ -36,7 +36,7 @@ func (l Layout) Statement(context []byte, records uint64, anchors []tally.Anchor
 	if len(anchors) != l.classCounts()+l.Subgroups() {
 		return nil, fmt.Errorf("an enrolment with %d counts does not fit %d classes and %d subgroups", len(anchors), l.Classes, l.Subgroups())
 	}
-	s := &tally.Statement{Context: context, Anchors: anchors, Bounds: slices.Repeat([]uint64{records}, l.Opened())}
+	s := &tally.Statement{Context: context, Anchors: anchors, Bounds: slices.Repeat([]uint64{records}, l.Decrypted())}
 	l.constrainMatrix(s, records)
 	l.constrainHistogram(s)
 	l.constrainGroupings(s, l.part())
@@ -59,7 +59,7 @@ func (l Layout) constrainHistogram(s *tally.Statement) {
 		return
 	}
 	half := l.Bins / 2
-	for first := 0; first < l.Opened(); first += l.part() {
+	for first := 0; first < l.Decrypted(); first += l.part() {
 		for label := range 2 {
 			for predicted := range 2 {
 				requireEqual(s, run(first+l.bin(label, predicted*half), half), tally.Term{Index: first + l.cell(label, predicted)})

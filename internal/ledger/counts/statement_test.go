@@ -123,8 +123,8 @@ func TestThroughRealProofs(t *testing.T) {
 		weaker := *s
 		weaker.Constraints = s.Constraints[l.Classes:]
 		_, errs := key.CheckReports([]tally.SentReport{
-			{Statement: s, Opened: l.Opened(), Bytes: must(key.Report(s, counts, openings))},
-			{Statement: s, Opened: l.Opened(), Bytes: must(key.Report(&weaker, relabelled, openings))},
+			{Statement: s, Decrypted: l.Decrypted(), Bytes: must(key.Report(s, counts, openings))},
+			{Statement: s, Decrypted: l.Decrypted(), Bytes: must(key.Report(&weaker, relabelled, openings))},
 		})
 		if errs[0] != nil || errs[1] == nil {
 			t.Errorf("%+v: the honest report got %v, and the false one %v", l, errs[0], errs[1])

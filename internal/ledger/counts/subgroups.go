@@ -85,13 +85,13 @@ func (l Layout) countSubgroups(kinds []int, predict func(record int) (class int,
 		class, risk := predict(i)
 		alike[outcome{kind, class, BinOf(l.Bins, risk, class)}]++
 	}
-	opened := make([]uint64, l.Opened())
+	opened := make([]uint64, l.Decrypted())
 	for o, records := range alike {
 		for _, place := range l.Places(o.kind, o.class, o.bin) {
 			opened[place] += records
 		}
 	}
-	return append(opened, whole[plain.Opened():]...), nil
+	return append(opened, whole[plain.Decrypted():]...), nil
 }
 
 func (l Layout) validateGroupings() error {
@@ -102,8 +102,8 @@ func (l Layout) validateGroupings() error {
 		}
 	}
 	switch {
-	case l.Opened() > maxOpened:
-		return fmt.Errorf("a score would have %d counts, and may have %d; use fewer subgroups or bins", l.Opened(), maxOpened)
+	case l.Decrypted() > maxOpened:
+		return fmt.Errorf("a score would have %d counts, and may have %d; use fewer subgroups or bins", l.Decrypted(), maxOpened)
 	case (len(l.Groupings) > 0) != (l.LeastInSubgroup > 0) || l.LeastInSubgroup > tally.MaxBound:
 		return fmt.Errorf("min_subgroup_records goes with subgroups, and is then at least 1")
 	}

@@ -25,7 +25,7 @@ func randomRecords(n int) (kinds, predicted []int, risks []float32) {
 
 func TestASubgroupCountsLikeItsRecordsAlone(t *testing.T) {
 	kinds, predicted, risks := randomRecords(200)
-	parts := must(grouped.Split(must(grouped.Count(kinds, predicted, risks))[:grouped.Opened()]))
+	parts := must(grouped.Split(must(grouped.Count(kinds, predicted, risks))[:grouped.Decrypted()]))
 	plain := Layout{Classes: 2, Bins: 4}
 	for part, strata := range [][]int{{0, 1, 2, 3, 4, 5}, {0, 1, 2}, {3, 4, 5}, {0, 3}, {1, 4}, {2, 5}} {
 		var (
@@ -84,7 +84,7 @@ func TestAThinSubgroupCannotEnrol(t *testing.T) {
 	anchors := must(key.CheckEnrolment(enrolment, must(key.Enrol(enrolment, enrolled, seed))))
 	s := must(grouped.Statement([]byte("report"), 60, anchors))
 	report := must(key.Report(s, must(grouped.Count(kinds, predicted, risks)), key.Openings(enrolment, enrolled, seed)))
-	if _, errs := key.CheckReports([]tally.SentReport{{Statement: s, Opened: grouped.Opened(), Bytes: report}}); errs[0] != nil {
+	if _, errs := key.CheckReports([]tally.SentReport{{Statement: s, Decrypted: grouped.Decrypted(), Bytes: report}}); errs[0] != nil {
 		t.Fatal(errs[0])
 	}
 

@@ -22,24 +22,24 @@ func (c *Consortium) Certify(at *wire.Checkpoint) *wire.Certificate {
 	return certificate
 }
 
-// Witness returns certified proof of what a function reads from the present state.
-func (c *Consortium) Witness(read func(*ledger.View)) *wire.Witness {
+// StateProof returns certified proof of what a function reads from the present state.
+func (c *Consortium) StateProof(read func(*ledger.View)) *wire.StateProof {
 	tree := merkle.New(c.Store)
 	keys := merkle.NewRecorder(tree)
 	read(ledger.NewView(c.At, keys))
-	return &wire.Witness{Certificate: c.Certify(c.At), Proof: Must(tree.Prove(keys.Keys()))}
+	return &wire.StateProof{Certificate: c.Certify(c.At), Proof: Must(tree.Prove(keys.Keys()))}
 }
 
 // Receipt gathers whatever evidence there is for a published tally, without checking it.
 func (c *Consortium) Receipt(number uint64) *wire.Receipt {
 	t := c.Tally(number)
-	r := &wire.Receipt{Tally: number, Witness: c.Witness(func(v *ledger.View) { _, _ = receipt.Read(v, number) })}
+	r := &wire.Receipt{Tally: number, StateProof: c.StateProof(func(v *ledger.View) { _, _ = receipt.Read(v, number) })}
 	for _, hash := range t.GetSeal().GetReports() {
-		r.Reports = append(r.Reports, c.Bodies[string(hash)])
+		r.Reports = append(r.Reports, c.Blobs[string(hash)])
 	}
 	for _, hash := range t.GetResult().GetShareSets() {
-		if body := c.Bodies[string(hash)]; body != nil {
-			r.Shares = Must(wire.Decode[wire.ShareSet](body))
+		if blob := c.Blobs[string(hash)]; blob != nil {
+			r.Shares = Must(wire.Decode[wire.ShareSet](blob))
 		}
 	}
 	return r
@@ -47,8 +47,8 @@ func (c *Consortium) Receipt(number uint64) *wire.Receipt {
 
 // ShortReceipt is [Consortium.Receipt] for a short one.
 func (c *Consortium) ShortReceipt(number uint64) *wire.Receipt {
-	witness := c.Witness(func(v *ledger.View) { _, _ = receipt.ReadShort(v, number) })
-	return &wire.Receipt{Tally: number, Short: true, Witness: witness, Shares: c.Receipt(number).Shares}
+	stateProof := c.StateProof(func(v *ledger.View) { _, _ = receipt.ReadShort(v, number) })
+	return &wire.Receipt{Tally: number, Short: true, StateProof: stateProof, Shares: c.Receipt(number).Shares}
 }
 
 // Forge changes the record under a key of the state behind the rules' back, as a quorum of liars could.

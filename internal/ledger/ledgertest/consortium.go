@@ -32,15 +32,15 @@ type Consortium struct {
 	Store  *merkle.Memory
 	At     *wire.Checkpoint
 	Blocks []*wire.Block
-	// Bodies holds the real reports and shares made so far, by hash.
-	Bodies map[string][]byte
+	// Blobs holds the real reports and shares made so far, by hash.
+	Blobs map[string][]byte
 
 	keys map[string]*identity.Key
 }
 
 // Found returns a consortium of n members at its genesis, before key generation.
 func Found(n, threshold int) *Consortium {
-	c := &Consortium{Store: new(merkle.Memory), Bodies: map[string][]byte{}, keys: map[string]*identity.Key{}}
+	c := &Consortium{Store: new(merkle.Memory), Blobs: map[string][]byte{}, keys: map[string]*identity.Key{}}
 	genesis := &wire.Genesis{Name: "test", FoundedMs: Founded.UnixMilli(), Threshold: uint32(threshold)}
 	for id := range uint32(n) {
 		genesis.Members = append(genesis.Members, c.Member(id).MemberCard(MemberName(id), "localhost:1", "localhost:2"))
@@ -61,7 +61,7 @@ func New(n int) *Consortium {
 
 // Clone returns a copy that goes its own way, which is far cheaper than a new set-up.
 func (c *Consortium) Clone() *Consortium {
-	return &Consortium{Trust: c.Trust, Store: c.Store.Clone(), At: c.At, Blocks: slices.Clip(c.Blocks), Bodies: maps.Clone(c.Bodies), keys: maps.Clone(c.keys)}
+	return &Consortium{Trust: c.Trust, Store: c.Store.Clone(), At: c.At, Blocks: slices.Clip(c.Blocks), Blobs: maps.Clone(c.Blobs), keys: maps.Clone(c.keys)}
 }
 
 // Key returns the key of the party with this name, and makes it on first use.

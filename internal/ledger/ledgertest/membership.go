@@ -34,7 +34,7 @@ func (c *Consortium) Change(change *wire.Change) {
 	for _, member := range next.Members {
 		reviewers = append(reviewers, member.Id)
 	}
-	for !Must(c.View().Succession()).Ready {
+	for !Must(c.View().Reconfiguration()).Ready {
 		c.Accept(Each(old, c.Dealing)...)
 		c.Accept(Each(reviewers, c.Dealing)...)
 	}

@@ -59,7 +59,7 @@ func (c *Consortium) collect(number uint64, report func(seat uint32) *wire.Repor
 
 // Publish opens a sealed tally whose reports are real, and has a quorum vouch for the counts.
 func (c *Consortium) Publish(number uint64) {
-	c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Openings: []*wire.Opening{c.Opening(number)}})...)
+	c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Decryptions: []*wire.Decryption{c.Decryption(number)}})...)
 }
 
 // Score takes a submission all the way, with real reports and shares, and returns its tally's number.
@@ -74,9 +74,9 @@ func (c *Consortium) Score(team, challenge, model string) uint64 {
 func (c *Consortium) Pretend(team, challenge, model string) uint64 {
 	number := c.Save(team, challenge, model)
 	c.collect(number, func(seat uint32) *wire.ReportRef { return MadeUp(number, seat, "") })
-	counts := make([]uint64, Must(c.View().Terms(c.Tally(number))).Opened)
+	counts := make([]uint64, Must(c.View().Terms(c.Tally(number))).Decrypted)
 	counts[0] = number
-	c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Openings: []*wire.Opening{{Tally: number, Counts: counts, ShareSet: wire.Hash(nil), Sharing: ledger.Sharing(Must(c.View().Terms(c.Tally(number))).Key)}}})...)
+	c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Decryptions: []*wire.Decryption{{Tally: number, Counts: counts, ShareSet: wire.Hash(nil), Sharing: ledger.Sharing(Must(c.View().Terms(c.Tally(number))).Key)}}})...)
 	return number
 }
 

@@ -47,10 +47,10 @@ func (w *world) isRevoked(name string) bool {
 }
 
 // bringChange brings one change at a time. It may come while the last one's roster is still generating its key.
-func (w *world) bringChange(succession *wire.Succession) {
-	stuck := w.noShow != nil && bytes.Equal(succession.GetChange().GetAdmit().GetKey(), w.noShow)
+func (w *world) bringChange(reconfiguration *wire.Reconfiguration) {
+	stuck := w.noShow != nil && bytes.Equal(reconfiguration.GetChange().GetAdmit().GetKey(), w.noShow)
 	pending := slices.ContainsFunc(w.motions, func(m *motion) bool { return m.GetChangeRoster() != nil })
-	if pending || w.turn < w.changeAt || !stuck && (succession != nil || w.changes == 0) {
+	if pending || w.turn < w.changeAt || !stuck && (reconfiguration != nil || w.changes == 0) {
 		return
 	}
 	change := &wire.Change{Roster: w.roster.Epoch, Threshold: uint32(pick(w, w.Faulty()+1, len(w.Quorum())))}
@@ -76,12 +76,12 @@ func (w *world) bringChange(succession *wire.Succession) {
 }
 
 func (w *world) governorsAct() {
-	succession := ledgertest.Must(w.view.Succession())
+	reconfiguration := ledgertest.Must(w.view.Reconfiguration())
 	w.motions = slices.DeleteFunc(w.motions, func(m *motion) bool { return w.ballot(m).Passed })
-	w.bringChange(succession)
+	w.bringChange(reconfiguration)
 	for _, m := range w.members {
 		if w.turn >= m.pausedTill && (w.turn+int(m.id))%resendTurns == 0 {
-			w.govern(m.id, succession)
+			w.govern(m.id, reconfiguration)
 		}
 	}
 	for _, liar := range w.liars {
@@ -90,7 +90,7 @@ func (w *world) governorsAct() {
 		case !w.healed() && w.agenda.Ceremony != 0 && w.chance(10):
 			w.send(parcel{entry: w.BadDeal(liar, pick(w, w.Everyone()...))})
 		case joining || !w.healed() && w.chance(50):
-			w.govern(liar, succession)
+			w.govern(liar, reconfiguration)
 		}
 	}
 }
@@ -99,14 +99,14 @@ func (w *world) ballot(m *motion) *wire.Ballot {
 	return ledgertest.Must(w.view.Ballot(ledger.MotionID(m.Motion)))
 }
 
-func (w *world) govern(id uint32, succession *wire.Succession) {
+func (w *world) govern(id uint32, reconfiguration *wire.Reconfiguration) {
 	for _, m := range w.motions {
 		if w.turn >= m.turn && !slices.Contains(w.ballot(m).Approvals, id) {
 			w.send(parcel{entry: w.Approve(id, m.Motion)})
 		}
 	}
-	if succession.GetReady() && !ledger.HasEndorsed(succession, id) {
-		w.send(parcel{entry: w.HandOver(id, succession.Change)})
+	if reconfiguration.GetReady() && !ledger.HasEndorsed(reconfiguration, id) {
+		w.send(parcel{entry: w.HandOver(id, reconfiguration.Change)})
 	}
 	// Reading a ceremony checks every deal again, so a member does it only until it has nothing to say.
 	if number := w.agenda.Ceremony; number != 0 {
@@ -123,7 +123,7 @@ func (w *world) govern(id uint32, succession *wire.Succession) {
 
 func (w *world) isMember(id uint32) bool { return slices.Contains(w.Everyone(), id) }
 
-// checkRoster takes a retired member's word out of every body that is still short of a quorum (rule 3).
+// checkRoster takes a retired member's word out of every blob that is still short of a quorum (rule 3).
 func (w *world) checkRoster() {
 	if number := w.agenda.Ceremony; number != 0 && w.agenda.RoundMs <= 500 {
 		w.ceremonyRound++ // a round may have begun
@@ -138,11 +138,11 @@ func (w *world) checkRoster() {
 		return
 	}
 	w.events["handovers"]++
-	w.events["handovers with a tally half opened"] += min(len(w.agenda.Opening), 1)
+	w.events["handovers with a tally half opened"] += min(len(w.agenda.Decrypting), 1)
 	w.events["handovers during a job"] += min(len(w.agenda.Jobs), 1)
-	for body, vouchers := range w.vouchers {
+	for blob, vouchers := range w.vouchers {
 		if len(vouchers) < len(w.Quorum()) {
-			w.vouchers[body] = slices.DeleteFunc(vouchers, func(id uint32) bool { return !w.isMember(id) })
+			w.vouchers[blob] = slices.DeleteFunc(vouchers, func(id uint32) bool { return !w.isMember(id) })
 		}
 	}
 }
@@ -165,5 +165,5 @@ func (w *world) checkKeys() {
 }
 
 func (w *world) governed() bool {
-	return w.changes+len(w.motions) == 0 && w.agenda.Ceremony == 0 && ledgertest.Must(w.view.Succession()) == nil
+	return w.changes+len(w.motions) == 0 && w.agenda.Ceremony == 0 && ledgertest.Must(w.view.Reconfiguration()) == nil
 }

@@ -17,7 +17,7 @@ import (
 type checker struct {
 	record   *audit.Record
 	good     []string                  // the reports whose proofs would hold
-	vouchers map[string][]uint32       // of each body, as ordered
+	vouchers map[string][]uint32       // of each blob, as ordered
 	cells    map[string][][]int        // by panel, worked out from the cohorts
 	cohorts  map[string][]seats        // by panel
 	before   map[string]cohort.History // of each panel, as the last seal that was checked left it
@@ -31,9 +31,9 @@ type checker struct {
 func reportName(ref *wire.ReportRef) string { return fmt.Sprint(ref.Tally, ref.Seat, ref.Hash) }
 
 func (w *world) noteVouch(member uint32, vouch *wire.Vouch) {
-	note := func(body string) {
-		if w.isMember(member) && !slices.Contains(w.vouchers[body], member) {
-			w.vouchers[body] = append(w.vouchers[body], member)
+	note := func(blob string) {
+		if w.isMember(member) && !slices.Contains(w.vouchers[blob], member) {
+			w.vouchers[blob] = append(w.vouchers[blob], member)
 		}
 	}
 	for _, ref := range vouch.GetOffers() {

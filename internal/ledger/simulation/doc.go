@@ -10,6 +10,6 @@
 //	go test ./internal/ledger/simulation -seed 1234      # replay one
 //	make test-simulation                                 # 10,000 fresh ones of each kind
 //
-// Hashes stand in for bodies, which the rules never see. Consensus is not simulated: it is taken
+// Hashes stand in for blobs, which the rules never see. Consensus is not simulated: it is taken
 // to give one order, and an honest proposer to include every entry that has reached it.
 package simulation

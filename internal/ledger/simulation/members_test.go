@@ -83,10 +83,10 @@ func (w *world) honestVouch(m *member) *wire.Vouch {
 			*list = append(*list, r.ref)
 		}
 	}
-	for _, number := range w.agenda.Opening {
+	for _, number := range w.agenda.Decrypting {
 		if !ledger.HasClaimed(ledgertest.Must(w.view.Progress(number)), m.id) && due(fmt.Sprint(number)) {
 			v.Shared = append(v.Shared, number)
-			v.Openings = append(v.Openings, &wire.Opening{Tally: number, Counts: w.plaintext(w.tally(number)), ShareSet: wire.Hash(nil), Sharing: w.sharing()})
+			v.Decryptions = append(v.Decryptions, &wire.Decryption{Tally: number, Counts: w.plaintext(w.tally(number)), ShareSet: wire.Hash(nil), Sharing: w.sharing()})
 		}
 	}
 	return v
@@ -136,9 +136,9 @@ func (w *world) lyingVouch() *wire.Vouch {
 	for range 3 {
 		number := uint64(w.rand.IntN(int(w.agenda.Tallies) + 2))
 		v.Reports = append(v.Reports, ledgertest.MadeUp(number, w.rand.Uint32N(21), "by a liar"))
-		v.Openings = append(v.Openings, &wire.Opening{Tally: number, Counts: []uint64{9, 9, 9, 9}, ShareSet: wire.Hash(nil), Sharing: w.sharing()})
+		v.Decryptions = append(v.Decryptions, &wire.Decryption{Tally: number, Counts: []uint64{9, 9, 9, 9}, ShareSet: wire.Hash(nil), Sharing: w.sharing()})
 		if t, _ := w.view.Tally(number); t.GetJob() != nil {
-			v.Openings[len(v.Openings)-1].Counts = slices.Repeat([]uint64{9}, ledgertest.Must(w.view.Terms(t)).Opened)
+			v.Decryptions[len(v.Decryptions)-1].Counts = slices.Repeat([]uint64{9}, ledgertest.Must(w.view.Terms(t)).Decrypted)
 		}
 		v.FalseShares = append(v.FalseShares, &wire.ShareRef{Tally: number, Member: w.members[0].id, Hash: wire.Hash(nil)})
 	}
@@ -148,7 +148,7 @@ func (w *world) lyingVouch() *wire.Vouch {
 // plaintext stands in for the sum of a sealed tally. It differs for any other cohort.
 func (w *world) plaintext(t *wire.Tally) []uint64 {
 	hash := wire.Digest("plaintext", t.Seal.Reports...)
-	counts := make([]uint64, ledgertest.Must(w.view.Terms(t)).Opened)
+	counts := make([]uint64, ledgertest.Must(w.view.Terms(t)).Decrypted)
 	copy(counts, []uint64{uint64(hash[0]), uint64(hash[1]), uint64(hash[2]), t.Number})
 	return counts
 }

@@ -20,8 +20,8 @@ const (
 	maxPull = 4
 )
 
-// Opened returns how many counts a round has. All of them are opened.
-func (p *Plan) Opened(round uint32) int {
+// Decrypted returns how many counts a round has. All of them are opened.
+func (p *Plan) Decrypted(round uint32) int {
 	if round == 0 {
 		return lots
 	}
@@ -34,7 +34,7 @@ func (p *Plan) Statement(context []byte, round uint32, records uint64) *tally.St
 	if round > 0 {
 		bound = 2 * uint64(p.offset(records))
 	}
-	return &tally.Statement{Context: context, Bounds: slices.Repeat([]uint64{bound}, p.Opened(round))}
+	return &tally.Statement{Context: context, Bounds: slices.Repeat([]uint64{bound}, p.Decrypted(round))}
 }
 
 // reach bounds each entry of a hospital's gradient. Cutting two gradients to it never takes them
@@ -52,7 +52,7 @@ func (p *Plan) offset(records uint64) int64 { return p.reach(records) + privacy.
 // The noise follows from the secret and the gradient. So a hospital that lost its disk reports the
 // same counts again, and never the same noise over two different gradients.
 func (p *Plan) Counts(round uint32, weights []int64, records Records, secret [32]byte) []uint64 {
-	counts := make([]uint64, p.Opened(round))
+	counts := make([]uint64, p.Decrypted(round))
 	if round == 0 {
 		drawn := wire.Digest("lots", secret[:])
 		for i := range counts {

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// A write that outlived its store could land on a body that the next one has put at the same offset.
+// A write that outlived its store could land on a blob that the next one has put at the same offset.
 func TestNoWriteOutlivesItsStore(t *testing.T) {
 	dir, kept := t.TempDir(), []byte("vouched for")
 	old := open(t, dir)

@@ -111,25 +111,25 @@ func TestEveryCrashPoint(t *testing.T) {
 	}
 }
 
-// A killed process leaves bodies that can be read but were never synced.
-func TestFoundBodyIsSyncedBeforeItIsReported(t *testing.T) {
-	body := awkward[0]
+// A killed process leaves blobs that can be read but were never synced.
+func TestFoundBlobIsSyncedBeforeItIsReported(t *testing.T) {
+	blob := awkward[0]
 	for name, report := range map[string]func(*Store) error{
-		"Put":  func(s *Store) error { return s.Put(Item{packA, body}) },
-		"Get":  func(s *Store) error { _, err := s.Get(packA, sha256.Sum256(body)); return err },
+		"Put":  func(s *Store) error { return s.Put(Item{packA, blob}) },
+		"Get":  func(s *Store) error { _, err := s.Get(packA, sha256.Sum256(blob)); return err },
 		"List": func(s *Store) error { _, err := s.List(packA); return err },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := open(t, t.TempDir())
-			must(t, os.WriteFile(s.path(packA), framed(body), 0o600))
+			must(t, os.WriteFile(s.path(packA), framed(blob), 0o600))
 			d := attach(s, -1, false)
 			must(t, report(s))
-			expect(t, d.afterPowerLoss(t), packA, body)
+			expect(t, d.afterPowerLoss(t), packA, blob)
 		})
 	}
 }
 
-func TestBodyWhoseSyncFailedIsNotFoundLater(t *testing.T) {
+func TestBlobWhoseSyncFailedIsNotFoundLater(t *testing.T) {
 	s := open(t, t.TempDir())
 	must(t, s.Put(Item{packA, awkward[0]}))
 	s.sync = func(*os.File) error { return syscall.EIO }

@@ -12,11 +12,11 @@ import (
 
 // A pack is a run of frames:
 //
-//	magic 0x01 | escaped(body's length, 8 bytes big-endian | body's SHA-256 | body)
+//	magic 0x01 | escaped(blob's length, 8 bytes big-endian | blob's SHA-256 | blob)
 //
 // Escaping puts 0x00 after each occurrence of the magic, so "magic 0x01" appears
 // only where a frame starts. A reader finds frames by that alone and never skips
-// by a length. Damage therefore costs only the frames that it touches, and a body
+// by a length. Damage therefore costs only the frames that it touches, and a blob
 // cannot smuggle in frames of its own. The magic's first byte occurs in it only
 // once, so two occurrences cannot overlap.
 var (
@@ -30,21 +30,21 @@ const (
 	headerBytes = lengthBytes + sha256.Size
 )
 
-// A frame is where a body lies in its pack. Damaged bytes may trail it before end.
+// A frame is where a blob lies in its pack. Damaged bytes may trail it before end.
 type frame struct {
 	hash       Hash
 	start, end int64
 }
 
-func encode(hash Hash, body []byte) []byte {
-	stored := slices.Concat(frameStart, binary.BigEndian.AppendUint64(nil, uint64(len(body))), hash[:], body)
+func encode(hash Hash, blob []byte) []byte {
+	stored := slices.Concat(frameStart, binary.BigEndian.AppendUint64(nil, uint64(len(blob))), hash[:], blob)
 	if content := stored[len(frameStart):]; bytes.Contains(content, magic) {
 		return slices.Concat(frameStart, bytes.ReplaceAll(content, magic, escapedMagic))
 	}
 	return stored
 }
 
-// decode returns the body of the frame that starts stored, or nil if it is not intact.
+// decode returns the blob of the frame that starts stored, or nil if it is not intact.
 func decode(stored []byte) (Hash, []byte) {
 	content, found := bytes.CutPrefix(stored, frameStart)
 	if bytes.Contains(content, escapedMagic) {
@@ -68,7 +68,7 @@ func scan(file io.ReaderAt, size int64) (map[Hash]frame, error) {
 	frames := map[Hash]frame{}
 	for start := int64(0); pieces.Scan(); {
 		end := start + int64(len(pieces.Bytes()))
-		if hash, body := decode(pieces.Bytes()); body != nil {
+		if hash, blob := decode(pieces.Bytes()); blob != nil {
 			frames[hash] = frame{hash, start, end}
 		}
 		start = end

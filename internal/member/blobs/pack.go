@@ -19,7 +19,7 @@ type pack struct {
 	mu     sync.Mutex
 	frames map[Hash]frame // these were intact when last seen, and may not be now
 	size   int64
-	kept   int64 // no body beyond this offset has been reported as held
+	kept   int64 // no blob beyond this offset has been reported as held
 	closed bool
 }
 
@@ -61,27 +61,27 @@ func (p *pack) all() []frame {
 	return slices.SortedFunc(maps.Values(p.frames), func(a, b frame) int { return cmp.Compare(a.start, b.start) })
 }
 
-// read returns a frame's body, or nil if it is damaged or cannot be read.
+// read returns a frame's blob, or nil if it is damaged or cannot be read.
 func (p *pack) read(f frame) []byte {
 	stored := make([]byte, f.end-f.start)
 	if _, err := p.file.ReadAt(stored, f.start); err != nil {
 		return nil
 	}
-	if hash, body := decode(stored); hash == f.hash {
-		return body
+	if hash, blob := decode(stored); hash == f.hash {
+		return blob
 	}
 	return nil
 }
 
-// add appends body unless an intact copy is there. A crash here leaves at worst
+// add appends blob unless an intact copy is there. A crash here leaves at worst
 // a torn frame, which the next one simply follows.
-func (p *pack) add(hash Hash, body []byte) (frame, error) {
+func (p *pack) add(hash Hash, blob []byte) (frame, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if f := p.frames[hash]; p.read(f) != nil {
 		return f, nil
 	}
-	n, err := p.store.write(p.file, encode(hash, body), p.size)
+	n, err := p.store.write(p.file, encode(hash, blob), p.size)
 	if err != nil {
 		return frame{}, p.store.fail(err)
 	}

@@ -1,7 +1,7 @@
-// Package blobs is a member's durable store of bodies: models, reports and sets
+// Package blobs is a member's durable store of blobs: models, reports and sets
 // of shares, each named by its SHA-256.
 //
-// Bodies that are used together share a pack, which is one append-only file. A
+// Blobs that are used together share a pack, which is one append-only file. A
 // pack is named by a tally's id or by a model's own hash. There is no index
 // across packs, so nothing is read at start-up, and memory does not grow with the
 // number of packs.
@@ -35,21 +35,21 @@ const (
 )
 
 var (
-	// ErrMissing means that a body is absent or damaged. Fetch it from another
+	// ErrMissing means that a blob is absent or damaged. Fetch it from another
 	// member and Put it again.
-	ErrMissing = errors.New("the body is not held here")
+	ErrMissing = errors.New("the blob is not held here")
 	// ErrFailed means that a write or a sync failed, so that what the disk holds is
 	// unknown. Every later call fails too: stop the member, and start it again
 	// once the disk has been seen to.
-	ErrFailed = errors.New("the store of bodies has failed; check that the disk is sound and has room, then restart")
+	ErrFailed = errors.New("the store of blobs has failed; check that the disk is sound and has room, then restart")
 
-	errClosed = errors.New("the store of bodies is closed")
+	errClosed = errors.New("the store of blobs is closed")
 )
 
-// Hash is the SHA-256 of a body, or the name of a pack.
+// Hash is the SHA-256 of a blob, or the name of a pack.
 type Hash = [32]byte
 
-// Item is a body and the pack that it belongs in.
+// Item is a blob and the pack that it belongs in.
 type Item struct {
 	Pack Hash
 	Data []byte
@@ -94,11 +94,11 @@ func (s *Store) Put(items ...Item) error {
 	}
 	var group errgroup.Group
 	group.SetLimit(maxParallelPacks)
-	for id, bodies := range byPack {
+	for id, blobs := range byPack {
 		group.Go(func() error {
 			return s.use(id, os.O_CREATE, func(p *pack) (end int64, err error) {
-				for _, body := range bodies {
-					frame, err := p.add(sha256.Sum256(body), body)
+				for _, blob := range blobs {
+					frame, err := p.add(sha256.Sum256(blob), blob)
 					if err != nil {
 						return 0, err
 					}
@@ -111,12 +111,12 @@ func (s *Store) Put(items ...Item) error {
 	return group.Wait()
 }
 
-// Get returns the body with this hash, or [ErrMissing].
+// Get returns the blob with this hash, or [ErrMissing].
 func (s *Store) Get(packID, hash Hash) ([]byte, error) {
-	var body []byte
+	var blob []byte
 	err := s.use(packID, 0, func(p *pack) (int64, error) {
 		frame := p.find(hash)
-		if body = p.read(frame); body == nil {
+		if blob = p.read(frame); blob == nil {
 			return 0, ErrMissing
 		}
 		return frame.end, nil
@@ -124,10 +124,10 @@ func (s *Store) Get(packID, hash Hash) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return body, nil
+	return blob, nil
 }
 
-// List returns the hashes of a pack's intact bodies, in the order they were stored.
+// List returns the hashes of a pack's intact blobs, in the order they were stored.
 func (s *Store) List(packID Hash) ([]Hash, error) {
 	var hashes []Hash
 	err := s.use(packID, 0, func(p *pack) (end int64, err error) {

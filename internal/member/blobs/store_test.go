@@ -32,23 +32,23 @@ func open(t *testing.T, dir string) *Store {
 	return s
 }
 
-func items(pack Hash, bodies ...[]byte) (items []Item) {
-	for _, body := range bodies {
-		items = append(items, Item{pack, body})
+func items(pack Hash, blobs ...[]byte) (items []Item) {
+	for _, blob := range blobs {
+		items = append(items, Item{pack, blob})
 	}
 	return items
 }
 
-// expect requires that a pack holds these bodies, in any order, and no others.
-func expect(t *testing.T, s *Store, pack Hash, bodies ...[]byte) {
+// expect requires that a pack holds these blobs, in any order, and no others.
+func expect(t *testing.T, s *Store, pack Hash, blobs ...[]byte) {
 	t.Helper()
-	for _, body := range bodies {
-		if got, err := s.Get(pack, sha256.Sum256(body)); err != nil || !bytes.Equal(got, body) {
-			t.Fatalf("got %q (%v), want %q", got, err, body)
+	for _, blob := range blobs {
+		if got, err := s.Get(pack, sha256.Sum256(blob)); err != nil || !bytes.Equal(got, blob) {
+			t.Fatalf("got %q (%v), want %q", got, err, blob)
 		}
 	}
-	if listed, err := s.List(pack); err != nil || len(listed) != len(bodies) {
-		t.Fatalf("listed %d bodies (%v), want %d", len(listed), err, len(bodies))
+	if listed, err := s.List(pack); err != nil || len(listed) != len(blobs) {
+		t.Fatalf("listed %d blobs (%v), want %d", len(listed), err, len(blobs))
 	}
 }
 
@@ -59,9 +59,9 @@ func fileOf(t *testing.T, s *Store, pack Hash) []byte {
 	return stored
 }
 
-func framed(body []byte) []byte { return encode(sha256.Sum256(body), body) }
+func framed(blob []byte) []byte { return encode(sha256.Sum256(blob), blob) }
 
-// awkward has an empty body, one that holds a frame, and ones that end like the magic.
+// awkward has an empty blob, one that holds a frame, and ones that end like the magic.
 var awkward = [][]byte{
 	[]byte("a report"),
 	slices.Concat([]byte("a model"), framed([]byte("smuggled")), escapedMagic, []byte("!")),
@@ -71,26 +71,26 @@ var awkward = [][]byte{
 
 func TestOneCopyAcrossRestarts(t *testing.T) {
 	dir := t.TempDir()
-	bodies := append(slices.Clone(awkward), magic, bytes.Repeat(frameStart, 30_000))
+	blobs := append(slices.Clone(awkward), magic, bytes.Repeat(frameStart, 30_000))
 	var want []byte
-	for _, body := range bodies {
-		want = append(want, framed(body)...)
+	for _, blob := range blobs {
+		want = append(want, framed(blob)...)
 	}
 	for range 2 {
 		s, err := Open(dir)
 		must(t, err)
-		must(t, s.Put(items(packA, slices.Concat(bodies, bodies)...)...))
-		expect(t, s, packA, bodies...)
+		must(t, s.Put(items(packA, slices.Concat(blobs, blobs)...)...))
+		expect(t, s, packA, blobs...)
 		expect(t, s, packB)
-		if _, err := s.Get(packB, sha256.Sum256(bodies[0])); !errors.Is(err, ErrMissing) {
+		if _, err := s.Get(packB, sha256.Sum256(blobs[0])); !errors.Is(err, ErrMissing) {
 			t.Errorf("from another pack: %v", err)
 		}
 		if !bytes.Equal(fileOf(t, s, packA), want) {
-			t.Error("the pack is not one frame for each body")
+			t.Error("the pack is not one frame for each blob")
 		}
 		must(t, s.Close())
 		if s.Put(Item{packB, nil}) == nil {
-			t.Error("a closed store took a body")
+			t.Error("a closed store took a blob")
 		}
 	}
 }
@@ -99,9 +99,9 @@ func TestDamageAtEveryOffset(t *testing.T) {
 	s := open(t, t.TempDir())
 	var whole []byte
 	var owner []int // of each byte
-	for i, body := range awkward {
-		whole = append(whole, framed(body)...)
-		owner = append(owner, slices.Repeat([]int{i}, len(framed(body)))...)
+	for i, blob := range awkward {
+		whole = append(whole, framed(blob)...)
+		owner = append(owner, slices.Repeat([]int{i}, len(framed(blob)))...)
 	}
 	for offset, hit := range owner {
 		flipped := bytes.Clone(whole)
@@ -126,7 +126,7 @@ func TestDamageAtEveryOffset(t *testing.T) {
 				expect(t, s, packA, awkward...)
 				repaired := fileOf(t, s, packA)
 				if frames, err := scan(bytes.NewReader(repaired), int64(len(repaired))); len(frames) != len(awkward) {
-					t.Fatalf("offset %d: a restart would find %d bodies (%v)", offset, len(frames), err)
+					t.Fatalf("offset %d: a restart would find %d blobs (%v)", offset, len(frames), err)
 				}
 			}
 		}
@@ -213,19 +213,19 @@ func TestManyPacksAtOnce(t *testing.T) {
 
 // FuzzScan requires that no bytes before or after a frame can hide it.
 func FuzzScan(f *testing.F) {
-	for _, body := range awkward {
-		f.Add(framed(body)[:20], body, magic[3:])
+	for _, blob := range awkward {
+		f.Add(framed(blob)[:20], blob, magic[3:])
 	}
 	f.Add(magic, magic, []byte{1})
-	f.Fuzz(func(t *testing.T, before, body, after []byte) {
+	f.Fuzz(func(t *testing.T, before, blob, after []byte) {
 		// Bytes that complete a frame's start across the join do change the frame.
-		tail := slices.Concat(framed(body), after)
-		if i := bytes.Index(tail[1:], frameStart); i >= 0 && i+1 < len(framed(body)) {
+		tail := slices.Concat(framed(blob), after)
+		if i := bytes.Index(tail[1:], frameStart); i >= 0 && i+1 < len(framed(blob)) {
 			t.Skip()
 		}
 		stored := slices.Concat(before, tail)
 		frames, err := scan(bytes.NewReader(stored), int64(len(stored)))
-		if _, found := frames[sha256.Sum256(body)]; err != nil || !found {
+		if _, found := frames[sha256.Sum256(blob)]; err != nil || !found {
 			t.Fatalf("not found: %v", err)
 		}
 	})

@@ -91,7 +91,7 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 	return &abci.ResponsePrepareProposal{Txs: a.pack(req.Txs)}, nil
 }
 
-// ProcessProposal looks at no entry, so that checking proofs and fetching bodies never hold up a vote.
+// ProcessProposal looks at no entry, so that checking proofs and fetching blobs never hold up a vote.
 func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
 	_, err := a.unpack(req.Txs)
 	// Left to the signer, a block that it must refuse would get no vote at all, and the round might never end.

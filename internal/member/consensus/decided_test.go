@@ -99,8 +99,8 @@ func TestADecidedBlockIsTakenHoweverItsProposerEncodedIt(t *testing.T) {
 		}
 		after := v.state.Copy()
 		after.LastBlockHeight, after.LastBlockID, after.LastValidators = 1, next.BlockID(), after.Validators
-		if err := Plant(newDisk(t), &wire.Checkpoint{Height: 1}, &wire.Footing{State: after.Bytes(), Last: decision}); err != nil {
-			t.Errorf("a block %s is no footing: %v", what, err)
+		if err := Plant(newDisk(t), &wire.Checkpoint{Height: 1}, &wire.BootstrapState{State: after.Bytes(), Last: decision}); err != nil {
+			t.Errorf("a block %s is no bootstrap state: %v", what, err)
 		}
 	}
 }

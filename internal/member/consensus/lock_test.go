@@ -17,7 +17,7 @@ func TestARecalledLockLeavesAVoteForEveryProposal(t *testing.T) {
 	lock := vote(openSigner(t, newDisk(t), key), 10, 1, precommit, 'A')
 	for proposed, want := range map[byte]byte{'A': 'A', 'B': 0} {
 		a := &app{signer: openSigner(t, newDisk(t), key)}
-		a.signer.Recall([][]byte{lock}, 0)
+		a.signer.RestoreVotes([][]byte{lock}, 0)
 		block := proposed
 		if verdict, _ := a.ProcessProposal(t.Context(), &abci.RequestProcessProposal{Height: 10, Hash: bytes.Repeat([]byte{proposed}, 32)}); !verdict.IsAccepted() {
 			block = 0
@@ -34,7 +34,7 @@ func TestARecalledLockGivesWayOnlyToALaterQuorumOfPrevotes(t *testing.T) {
 	locked := func() *Signer {
 		s := openSigner(t, newDisk(t), key)
 		s.voters = 4
-		s.Recall([][]byte{vote(openSigner(t, newDisk(t), key), 10, 1, precommit, 'A')}, 0)
+		s.RestoreVotes([][]byte{vote(openSigner(t, newDisk(t), key), 10, 1, precommit, 'A')}, 0)
 		return s
 	}
 	for _, c := range []struct {
@@ -71,11 +71,11 @@ func TestARecalledLockOutlastsAnotherRestart(t *testing.T) {
 	key, disk := identity.NewKey(), newDisk(t)
 	lock := vote(openSigner(t, newDisk(t), key), 10, 1, precommit, 'A')
 	s := openSigner(t, disk, key)
-	s.Recall([][]byte{lock}, 9)
+	s.RestoreVotes([][]byte{lock}, 9)
 	latest := vote(s, 10, 2, precommit, 0)
 
 	s = openSigner(t, disk, key)
-	if s.Recall([][]byte{latest, lock}, 9) {
+	if s.RestoreVotes([][]byte{latest, lock}, 9) {
 		t.Error("it took the disk for an old one again")
 	}
 	if vote(s, 10, 3, prevote, 'B') != nil || vote(s, 10, 3, prevote, 'A') == nil {
@@ -85,7 +85,7 @@ func TestARecalledLockOutlastsAnotherRestart(t *testing.T) {
 	// A later lock of its own is on the disk, and takes the place of the recalled one.
 	vote(s, 10, 4, precommit, 'B')
 	s = openSigner(t, disk, key)
-	if s.Recall([][]byte{lock}, 9); vote(s, 10, 5, prevote, 'B') == nil {
+	if s.RestoreVotes([][]byte{lock}, 9); vote(s, 10, 5, prevote, 'B') == nil {
 		t.Error("it went back to an earlier lock")
 	}
 }

@@ -177,9 +177,9 @@ func (g *grid) hear(vote *types.Vote, dark chan struct{}) {
 	}
 }
 
-func (s *site) Send(uint32, *wire.Note) {}
+func (s *site) Send(uint32, *wire.GossipMessage) {}
 
-func (s *site) Broadcast(note *wire.Note) {
+func (s *site) Broadcast(note *wire.GossipMessage) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if at := note.GetEndorsement().GetCheckpoint(); at != nil && !isClosed(s.dark) {

@@ -19,13 +19,13 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 )
 
-const signerNote = "consensus/signed"
+const signerKey = "consensus/signed"
 
 // Signer signs a member's votes, and never two that conflict.
 //
 // Its last vote goes to disk with the [voteLog]. But a disk can be old or empty, and a member cannot tell by looking.
 // So before it starts, a member asks its peers what they last heard from it, and passes that to
-// [Signer.Recall]. A peer cannot forge a vote, only leave one out. Unlike waiting for a few blocks
+// [Signer.RestoreVotes]. A peer cannot forge a vote, only leave one out. Unlike waiting for a few blocks
 // to go by, this never holds up a ledger that needs this member's vote to make them.
 type Signer struct {
 	db     *statedb.DB
@@ -75,7 +75,7 @@ func positionOf(vote *types.Vote) position { return votePosition(vote.Height, vo
 // OpenSigner returns the signer that keeps its last vote in a database. Its key is derived, and never written.
 func OpenSigner(db *statedb.DB, key *identity.Key, trust *identity.Trust) (*Signer, error) {
 	s := &Signer{db: db, key: ed25519.PrivKey(key.VoteKey()), chain: ledger.ChainID(trust.ID), voters: len(trust.Genesis.GetMembers())}
-	last, err := db.Note(signerNote)
+	last, err := db.Value(signerKey)
 	if last != nil {
 		err = json.Unmarshal(last, &s.last)
 	}
@@ -93,22 +93,22 @@ func OpenSigner(db *statedb.DB, key *identity.Key, trust *identity.Trust) (*Sign
 func after(decided uint64) position { return position{Height: int64(decided) + 1, Round: -1} }
 
 // store syncs the signer's memory to disk, in one write with these notes.
-func (s *Signer) store(notes statedb.Notes) (err error) {
+func (s *Signer) store(notes statedb.Values) (err error) {
 	s.mu.Lock()
-	notes[signerNote], err = json.Marshal(s.last)
+	notes[signerKey], err = json.Marshal(s.last)
 	s.mu.Unlock()
 	if err != nil {
 		return err
 	}
-	return s.db.SetNotes(notes)
+	return s.db.PutAll(notes)
 }
 
 // Decided returns a height that this member is known to have seen decided. Call it before Start.
 func (s *Signer) Decided() uint64 { return uint64(max(s.last.At.Height, s.spent.Height, 1) - 1) }
 
-// Recall takes the votes that peers hold from this member, and a height that is known to be decided.
+// RestoreVotes takes the votes that peers hold from this member, and a height that is known to be decided.
 // It reports whether the disk had forgotten any of those votes. Call it before Start.
-func (s *Signer) Recall(votes [][]byte, decided uint64) (forgotten bool) {
+func (s *Signer) RestoreVotes(votes [][]byte, decided uint64) (forgotten bool) {
 	s.spent = after(decided)
 	var locked position
 	if own, err := decodeVote(s.last.Lock); err == nil {

@@ -47,7 +47,7 @@ func vote(s *Signer, height int64, round int32, kind cmtproto.SignedMsgType, blo
 		hash := bytes.Repeat([]byte{block}, 32)
 		v.BlockID = cmtproto.BlockID{Hash: hash, PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: hash}}
 	}
-	if s.SignVote(s.chain, v) != nil || s.store(statedb.Notes{}) != nil {
+	if s.SignVote(s.chain, v) != nil || s.store(statedb.Values{}) != nil {
 		return nil
 	}
 	data, _ := v.Marshal()
@@ -76,7 +76,7 @@ func TestASignerOnAnEmptyDiskKeepsItsWord(t *testing.T) {
 		{"the next height", 11, 0, prevote, 'B', true},
 	} {
 		s := openSigner(t, newDisk(t), key)
-		if !s.Recall(heard, 0) {
+		if !s.RestoreVotes(heard, 0) {
 			t.Fatal("it did not notice the forgotten votes")
 		}
 		if signed := vote(s, c.height, c.round, c.kind, c.block) != nil; signed != c.allowed {
@@ -93,7 +93,7 @@ func TestASignerAbstainsOnlyWhereItHasNotPrecommitted(t *testing.T) {
 		for _, disk := range []*statedb.DB{newDisk(t), kept} {
 			var cast []*types.Vote
 			s := openSigner(t, disk, key)
-			s.Recall(heard, 0)
+			s.RestoreVotes(heard, 0)
 			s.cast = func(v *types.Vote) { cast = append(cast, v) }
 			if vote(s, 10, 1, prevote, 0) != nil || vote(s, 10, 2, prevote, 0) != nil || len(cast) != want {
 				t.Fatalf("after a %v, it cast %v", last, cast)
@@ -113,7 +113,7 @@ func TestPeersCannotSilenceASigner(t *testing.T) {
 	forged := vote(openSigner(t, newDisk(t), identity.NewKey()), 1000, 0, prevote, 'A')
 
 	s := openSigner(t, kept, key)
-	if s.Recall([][]byte{own, forged, []byte("junk"), nil}, 9) {
+	if s.RestoreVotes([][]byte{own, forged, []byte("junk"), nil}, 9) {
 		t.Error("it took an intact disk for an old one")
 	}
 	if vote(s, 10, 0, precommit, 'B') != nil {
@@ -126,7 +126,7 @@ func TestPeersCannotSilenceASigner(t *testing.T) {
 
 func TestASignerSkipsDecidedHeights(t *testing.T) {
 	s := openSigner(t, newDisk(t), identity.NewKey())
-	s.Recall(nil, 10)
+	s.RestoreVotes(nil, 10)
 	if vote(s, 10, 7, prevote, 'A') != nil || s.SignProposal(s.chain, &cmtproto.Proposal{Height: 10}) == nil {
 		t.Error("it signed at a height that is decided")
 	}
@@ -141,7 +141,7 @@ func TestWithheldVotesAreCastLaterIfTheyMayBe(t *testing.T) {
 	for round, want := range map[int32][]cmtproto.SignedMsgType{0: {precommit}, 1: {prevote, precommit}} {
 		var cast []cmtproto.SignedMsgType
 		s := openSigner(t, newDisk(t), key)
-		s.Recall(heard, 0)
+		s.RestoreVotes(heard, 0)
 		s.cast = func(v *types.Vote) { cast = append(cast, v.Type) }
 		s.Withhold()
 		if vote(s, 10, round, prevote, 'B') != nil || vote(s, 10, round, precommit, 'B') != nil ||

@@ -23,14 +23,16 @@ func (n *Node) openStore(c *config.DBContext) (dbm.DB, error) {
 	if c.ID == "evidence" { // of double votes, which the member puts on the ledger itself
 		return dbm.NewMemDB(), nil
 	}
-	return shelf{n.db, c.ID}, nil
+	return prefixStore{n.db, c.ID}, nil
 }
 
 func statesIn(db *statedb.DB) state.Store {
-	return state.NewStore(shelf{db, "state"}, state.StoreOptions{DiscardABCIResponses: true})
+	return state.NewStore(prefixStore{db, "state"}, state.StoreOptions{DiscardABCIResponses: true})
 }
 
-func blocksIn(db *statedb.DB) *store.BlockStore { return store.NewBlockStore(shelf{db, "blockstore"}) }
+func blocksIn(db *statedb.DB) *store.BlockStore {
+	return store.NewBlockStore(prefixStore{db, "blockstore"})
+}
 
 // StoredBlocks returns the heights of the first and last block that consensus has in a database.
 func StoredBlocks(db *statedb.DB) (first, last uint64) {
@@ -38,53 +40,57 @@ func StoredBlocks(db *statedb.DB) (first, last uint64) {
 	return uint64(blocks.Base()), uint64(blocks.Height())
 }
 
-// shelf presents one part of the member's database to CometBFT as a database of its own.
-type shelf struct {
+// prefixStore presents one part of the member's database to CometBFT as a database of its own.
+type prefixStore struct {
 	db   *statedb.DB
 	name string
 }
 
-func (s shelf) note(key []byte) string { return "consensus/" + s.name + "/" + string(key) }
+func (s prefixStore) note(key []byte) string { return "consensus/" + s.name + "/" + string(key) }
 
 // Get finds nothing in a closed database. CometBFT's gossip outlives its Stop by seconds, and panics on an error.
-func (s shelf) Get(key []byte) ([]byte, error) {
-	value, err := s.db.Note(s.note(key))
+func (s prefixStore) Get(key []byte) ([]byte, error) {
+	value, err := s.db.Value(s.note(key))
 	if errors.Is(err, statedb.ErrClosed) {
 		return nil, nil
 	}
 	return value, err
 }
 
-func (s shelf) Has(key []byte) (bool, error) {
+func (s prefixStore) Has(key []byte) (bool, error) {
 	value, err := s.Get(key)
 	return value != nil, err
 }
 
-func (s shelf) Set(key, value []byte) error     { return s.db.Jot(statedb.Notes{s.note(key): value}) }
-func (s shelf) SetSync(key, value []byte) error { return s.Set(key, value) }
-func (s shelf) Delete(key []byte) error         { return s.Set(key, nil) }
-func (s shelf) DeleteSync(key []byte) error     { return s.Delete(key) }
-func (s shelf) NewBatch() dbm.Batch             { return batch{s, statedb.Notes{}} }
+func (s prefixStore) Set(key, value []byte) error {
+	return s.db.PutAllUnsynced(statedb.Values{s.note(key): value})
+}
+func (s prefixStore) SetSync(key, value []byte) error { return s.Set(key, value) }
+func (s prefixStore) Delete(key []byte) error         { return s.Set(key, nil) }
+func (s prefixStore) DeleteSync(key []byte) error     { return s.Delete(key) }
+func (s prefixStore) NewBatch() dbm.Batch             { return batch{s, statedb.Values{}} }
 
 // The database is the member's to close and compact, and neither store needs the rest.
-func (shelf) Close() error                                      { return nil }
-func (shelf) Compact(_, _ []byte) error                         { return nil }
-func (shelf) Stats() map[string]string                          { return nil }
-func (shelf) Print() error                                      { return errors.ErrUnsupported }
-func (shelf) Iterator(_, _ []byte) (dbm.Iterator, error)        { return nil, errors.ErrUnsupported }
-func (shelf) ReverseIterator(_, _ []byte) (dbm.Iterator, error) { return nil, errors.ErrUnsupported }
+func (prefixStore) Close() error                               { return nil }
+func (prefixStore) Compact(_, _ []byte) error                  { return nil }
+func (prefixStore) Stats() map[string]string                   { return nil }
+func (prefixStore) Print() error                               { return errors.ErrUnsupported }
+func (prefixStore) Iterator(_, _ []byte) (dbm.Iterator, error) { return nil, errors.ErrUnsupported }
+func (prefixStore) ReverseIterator(_, _ []byte) (dbm.Iterator, error) {
+	return nil, errors.ErrUnsupported
+}
 
 type batch struct {
-	shelf shelf
-	notes statedb.Notes
+	prefixStore prefixStore
+	notes       statedb.Values
 }
 
 func (b batch) Set(key, value []byte) error {
-	b.notes[b.shelf.note(key)] = bytes.Clone(value)
+	b.notes[b.prefixStore.note(key)] = bytes.Clone(value)
 	return nil
 }
 
 func (b batch) Delete(key []byte) error { return b.Set(key, nil) }
-func (b batch) Write() error            { return b.shelf.db.Jot(b.notes) }
+func (b batch) Write() error            { return b.prefixStore.db.PutAllUnsynced(b.notes) }
 func (b batch) WriteSync() error        { return b.Write() }
 func (batch) Close() error              { return nil }

@@ -66,13 +66,13 @@ func (l *voteLog) install(consensus *cmtconsensus.State) error {
 	return nil
 }
 
-func pageNote(number int) string { return fmt.Sprint("consensus/log/", number) }
+func pageKey(number int) string { return fmt.Sprint("consensus/log/", number) }
 
 func (l *voteLog) pageHeader() []byte { return binary.BigEndian.AppendUint64(nil, uint64(l.height)) }
 
 func (l *voteLog) read() (pages [][]byte, err error) {
 	for {
-		stored, err := l.db.Note(pageNote(len(pages)))
+		stored, err := l.db.Value(pageKey(len(pages)))
 		page, present := bytes.CutPrefix(stored, l.pageHeader())
 		if !present {
 			return pages, err
@@ -91,7 +91,7 @@ func (l *voteLog) Write(message cmtconsensus.WALMessage) error {
 	if err := l.add(message); err != nil || l.next.Len() < logPageBytes {
 		return err
 	}
-	return l.db.Jot(l.turnPage())
+	return l.db.PutAllUnsynced(l.turnPage())
 }
 
 // WriteSync is for CometBFT, which calls it for what this member has signed, and after it stores a block.
@@ -123,10 +123,10 @@ func (l *voteLog) add(message cmtconsensus.WALMessage) error {
 }
 
 // turnPage returns the write that stores the waiting messages.
-func (l *voteLog) turnPage() statedb.Notes {
-	notes := statedb.Notes{}
+func (l *voteLog) turnPage() statedb.Values {
+	notes := statedb.Values{}
 	if l.next.Len() > 0 {
-		notes[pageNote(l.pages)] = append(l.pageHeader(), l.next.Bytes()...)
+		notes[pageKey(l.pages)] = append(l.pageHeader(), l.next.Bytes()...)
 		l.pages, l.size = l.pages+1, l.size+l.next.Len()
 		l.next.Reset()
 	}

@@ -55,7 +55,7 @@ func (l *lastVotes) note(vote *types.Vote) {
 	}
 }
 
-// LastVotes returns what this node last heard from a member, for that member's [Signer.Recall].
+// LastVotes returns what this node last heard from a member, for that member's [Signer.RestoreVotes].
 func (n *Node) LastVotes(member *wire.Card) (votes [][]byte) {
 	address := ed25519.PubKey(member.VoteKey).Address()
 	n.votes.mu.Lock()

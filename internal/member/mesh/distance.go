@@ -25,7 +25,7 @@ func sound(ctx context.Context, sources []Source, limit time.Duration) time.Dura
 	answers := make(chan struct{}, len(sources))
 	for _, source := range sources {
 		go func() {
-			if _, err := source.Recall(ctx, new(wire.Empty)); err == nil {
+			if _, err := source.GetLastVotes(ctx, new(wire.Empty)); err == nil {
 				answers <- struct{}{}
 			}
 		}()

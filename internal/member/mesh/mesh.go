@@ -1,7 +1,7 @@
 // Package mesh is a member's links to the other members, beside consensus.
 //
-// Small notes go out on one stream to each peer and may be lost, so whoever sends one must be
-// ready to send it again. Bodies are asked for by hash. A dead or paused peer costs a bounded
+// Small messages go out on one stream to each peer and may be lost, so whoever sends one must be
+// ready to send it again. Blobs are asked for by hash. A dead or paused peer costs a bounded
 // queue, and delays nobody else.
 package mesh
 
@@ -53,9 +53,9 @@ type peer struct {
 	public   wireconnect.PublicServiceClient
 	private  wireconnect.PeerServiceClient
 	recovery wireconnect.RecoveryServiceClient
-	// gossip has a connection of its own, so that no note waits behind a model.
+	// gossip has a connection of its own, so that no message waits behind a model.
 	gossip wireconnect.PeerServiceClient
-	queue  chan *wire.Note
+	queue  chan *wire.GossipMessage
 	relays chan struct{}
 	gap    *atomic.Int64 // the mesh's
 }
@@ -100,7 +100,7 @@ func (m *Mesh) dial(member *wire.Member) (*peer, error) {
 		private:  wireconnect.NewPeerServiceClient(bulk, bulk.URL, limit),
 		recovery: wireconnect.NewRecoveryServiceClient(bulk, bulk.URL, limit),
 		gossip:   wireconnect.NewPeerServiceClient(quick, quick.URL, limit),
-		queue:    make(chan *wire.Note, queueNotes),
+		queue:    make(chan *wire.GossipMessage, queueNotes),
 		relays:   make(chan struct{}, maxRelays),
 		gap:      &m.gap,
 	}, nil
@@ -151,7 +151,7 @@ func (m *Mesh) shuffled() []*peer {
 	return peers
 }
 
-// Run sends notes until ctx ends.
+// Run sends messages until ctx ends.
 func (m *Mesh) Run(ctx context.Context) {
 	var streams sync.WaitGroup
 	defer streams.Wait()
@@ -195,8 +195,8 @@ func (p *peer) stream(ctx context.Context) {
 	stream, err := p.gossip.Gossip(ctx)
 	for err == nil {
 		select {
-		case note := <-p.queue:
-			err = stream.Send(p.batch(note))
+		case message := <-p.queue:
+			err = stream.Send(p.batch(message))
 			time.Sleep(time.Duration(p.gap.Load()))
 		case <-ctx.Done():
 			err = ctx.Err()
@@ -205,38 +205,38 @@ func (p *peer) stream(ctx context.Context) {
 }
 
 // batch adds whatever else is waiting.
-func (p *peer) batch(first *wire.Note) *wire.Notes {
-	batch := &wire.Notes{Notes: []*wire.Note{first}}
+func (p *peer) batch(first *wire.GossipMessage) *wire.GossipMessages {
+	batch := &wire.GossipMessages{Messages: []*wire.GossipMessage{first}}
 	for size := proto.Size(first); size < batchBytes && len(p.queue) > 0; {
-		note := <-p.queue
-		batch.Notes = append(batch.Notes, note)
-		size += proto.Size(note)
+		message := <-p.queue
+		batch.Messages = append(batch.Messages, message)
+		size += proto.Size(message)
 	}
 	return batch
 }
 
-// Ease sets the least time between two sendings to a peer, in which notes gather. It starts at none.
+// Ease sets the least time between two sendings to a peer, in which messages gather. It starts at none.
 func (m *Mesh) Ease(gap time.Duration) { m.gap.Store(int64(gap)) }
 
-// Broadcast queues a note for every peer. It never waits.
-func (m *Mesh) Broadcast(note *wire.Note) {
+// Broadcast queues a message for every peer. It never waits.
+func (m *Mesh) Broadcast(message *wire.GossipMessage) {
 	for _, p := range m.peers() {
-		p.send(note)
+		p.send(message)
 	}
 }
 
-// Send queues a note for one peer. It never waits.
-func (m *Mesh) Send(to uint32, note *wire.Note) {
+// Send queues a message for one peer. It never waits.
+func (m *Mesh) Send(to uint32, message *wire.GossipMessage) {
 	for _, p := range m.peers() {
 		if p.id == to {
-			p.send(note)
+			p.send(message)
 		}
 	}
 }
 
-func (p *peer) send(note *wire.Note) {
+func (p *peer) send(message *wire.GossipMessage) {
 	select {
-	case p.queue <- note:
+	case p.queue <- message:
 	default:
 	}
 }
@@ -261,19 +261,19 @@ func (m *Mesh) Relay(ctx context.Context, request *wire.SubmitRequest) {
 
 // FetchModel gets a model from any peer, asking the likely holders first.
 func (m *Mesh) FetchModel(ctx context.Context, hash []byte, holders []uint32) ([]byte, error) {
-	return m.fetch(ctx, hash, holders, func(ctx context.Context, p *peer) (*wire.Body, error) {
+	return m.fetch(ctx, hash, holders, func(ctx context.Context, p *peer) (*wire.Blob, error) {
 		return p.private.CopyModel(ctx, &wire.ModelRequest{Hash: hash})
 	})
 }
 
 // FetchEvidence gets a report or shares from any peer, asking the likely holders first.
 func (m *Mesh) FetchEvidence(ctx context.Context, tallyID, hash []byte, holders []uint32) ([]byte, error) {
-	return m.fetch(ctx, hash, holders, func(ctx context.Context, p *peer) (*wire.Body, error) {
+	return m.fetch(ctx, hash, holders, func(ctx context.Context, p *peer) (*wire.Blob, error) {
 		return p.public.GetEvidence(ctx, &wire.EvidenceRequest{TallyId: tallyID, Hash: hash})
 	})
 }
 
-func (m *Mesh) fetch(ctx context.Context, hash []byte, holders []uint32, get func(context.Context, *peer) (*wire.Body, error)) ([]byte, error) {
+func (m *Mesh) fetch(ctx context.Context, hash []byte, holders []uint32, get func(context.Context, *peer) (*wire.Blob, error)) ([]byte, error) {
 	var likely, others []*peer
 	for _, p := range m.shuffled() {
 		if slices.Contains(holders, p.id) {
@@ -285,13 +285,13 @@ func (m *Mesh) fetch(ctx context.Context, hash []byte, holders []uint32, get fun
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	return link.Hedge(ctx, append(likely, others...), hedgeAfter, func(ctx context.Context, p *peer) ([]byte, error) {
-		body, err := get(ctx, p)
+		blob, err := get(ctx, p)
 		if err != nil {
 			return nil, err
 		}
-		if !bytes.Equal(wire.Hash(body.Data), hash) {
-			return nil, errors.New("a member sent a body with the wrong hash")
+		if !bytes.Equal(wire.Hash(blob.Data), hash) {
+			return nil, errors.New("a member sent a blob with the wrong hash")
 		}
-		return body.Data, nil
+		return blob.Data, nil
 	})
 }

@@ -34,23 +34,23 @@ func (r *Replica) advance(at *wire.Checkpoint, written []string) error {
 	if err != nil {
 		return err
 	}
-	company, err := r.readCompany(at, snapshot)
+	membership, err := r.readMembership(at, snapshot)
 	if err != nil {
 		snapshot.Release()
 		return err
 	}
 	own := &wire.SignedCheckpoint{Checkpoint: at, Signature: checkpoint.Sign(r.Key, at)}
 	r.mu.Lock()
-	r.recent = append(r.recent, &state{at: at, snapshot: snapshot, company: company, written: written})
+	r.recent = append(r.recent, &state{at: at, snapshot: snapshot, membership: membership, written: written})
 	if len(r.recent) > window {
 		r.recent[0].snapshot.Release()
 		r.recent = slices.Delete(r.recent, 0, 1)
 	}
 	r.own = own
-	r.endorse(company.self, &endorsement{SignedCheckpoint: own, checked: true, good: true})
+	r.endorse(membership.self, &endorsement{SignedCheckpoint: own, checked: true, good: true})
 	r.mu.Unlock()
 
-	r.Peers.Broadcast(&wire.Note{Is: &wire.Note_Endorsement{Endorsement: own}})
+	r.Peers.Broadcast(&wire.GossipMessage{Is: &wire.GossipMessage_Endorsement{Endorsement: own}})
 	r.advanced.fire()
 	return nil
 }
@@ -66,7 +66,7 @@ func (r *Replica) Run(ctx context.Context) {
 		r.mu.Lock()
 		latest := r.own
 		r.mu.Unlock()
-		r.Peers.Broadcast(&wire.Note{Is: &wire.Note_Endorsement{Endorsement: latest}})
+		r.Peers.Broadcast(&wire.GossipMessage{Is: &wire.GossipMessage_Endorsement{Endorsement: latest}})
 	}
 }
 
@@ -129,7 +129,7 @@ func (r *Replica) Behind() uint64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var heights []uint64
-	members := r.latest().company.Roster.Members
+	members := r.latest().membership.Roster.Members
 	for _, member := range members {
 		if held := r.endorsements[member.Id]; len(held) > 0 {
 			heights = append(heights, held[len(held)-1].Checkpoint.Height)
@@ -158,8 +158,8 @@ func (r *Replica) endorsementAt(member uint32, height uint64) *endorsement {
 
 // certify returns a certificate for a state, or nil if too few members have signed it.
 func (r *Replica) certify(s *state) *wire.Certificate {
-	at, members := s.at, s.company.Roster.Members
-	certificate := &wire.Certificate{Checkpoint: at, Handovers: s.company.Handovers}
+	at, members := s.at, s.membership.Roster.Members
+	certificate := &wire.Certificate{Checkpoint: at, Handovers: s.membership.Handovers}
 	for _, member := range members {
 		e := r.endorsementAt(member.Id, at.Height)
 		if e == nil {

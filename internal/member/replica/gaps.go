@@ -47,7 +47,7 @@ func without(spans []span, cut span) (left []span) {
 }
 
 func gapsIn(db *statedb.DB) (gaps []span, _ error) {
-	note, err := db.Note(gapsNote)
+	note, err := db.Value(gapsNote)
 	if note == nil {
 		return nil, err
 	}
@@ -57,7 +57,7 @@ func gapsIn(db *statedb.DB) (gaps []span, _ error) {
 
 func setGaps(db *statedb.DB, gaps ...span) error {
 	note, _ := json.Marshal(gaps) // never fails
-	return db.SetNote(gapsNote, note)
+	return db.Put(gapsNote, note)
 }
 
 // heldIn returns the spans of blocks that a database has.

@@ -54,27 +54,27 @@ func (r *Replica) ReadCertified(read func(*ledger.View, *Reading) error) error {
 }
 
 // Prove runs a function on the certified state, and returns proof of what it read.
-func (r *Replica) Prove(read func(*ledger.View) error) (witness *wire.Witness, err error) {
+func (r *Replica) Prove(read func(*ledger.View) error) (stateProof *wire.StateProof, err error) {
 	err = r.ReadCertified(func(v *ledger.View, reading *Reading) (err error) {
 		if err = read(v); err == nil {
-			witness, err = reading.Witness()
+			stateProof, err = reading.StateProof()
 		}
 		return err
 	})
-	return witness, err
+	return stateProof, err
 }
 
-// Witness returns proof of what has been read so far.
-func (g *Reading) Witness() (*wire.Witness, error) {
+// StateProof returns proof of what has been read so far.
+func (g *Reading) StateProof() (*wire.StateProof, error) {
 	proof, err := g.tree.Prove(g.keys.Keys())
-	return &wire.Witness{Certificate: g.state.certificate, Proof: proof}, err
+	return &wire.StateProof{Certificate: g.state.certificate, Proof: proof}, err
 }
 
-// WitnessSince is Witness for someone who knows the roster of this epoch, and needs no handover before it.
-func (g *Reading) WitnessSince(epoch uint32) (*wire.Witness, error) {
-	witness, err := g.Witness()
-	witness.Certificate = checkpoint.Since(witness.Certificate, epoch)
-	return witness, err
+// StateProofSince is StateProof for someone who knows the roster of this epoch, and needs no handover before it.
+func (g *Reading) StateProofSince(epoch uint32) (*wire.StateProof, error) {
+	stateProof, err := g.StateProof()
+	stateProof.Certificate = checkpoint.Since(stateProof.Certificate, epoch)
+	return stateProof, err
 }
 
 // Keys returns the keys of what has been read so far.

@@ -19,10 +19,10 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// Peers sends notes to the other members, without waiting and without promise.
+// Peers sends messages to the other members, without waiting and without promise.
 type Peers interface {
-	Broadcast(*wire.Note)
-	Send(to uint32, note *wire.Note)
+	Broadcast(*wire.GossipMessage)
+	Send(to uint32, message *wire.GossipMessage)
 }
 
 // Config is what a replica needs.
@@ -45,7 +45,7 @@ type Replica struct {
 	block   *wire.Block
 	outcome *ledger.Outcome
 
-	promised uint64 // see promise; only consensus touches this too
+	highWaterMark uint64 // see promise; only consensus touches this too
 
 	mu           sync.Mutex
 	recent       []*state               // by rising height, each holding its snapshot; never empty
@@ -65,7 +65,7 @@ type Replica struct {
 type state struct {
 	at          *wire.Checkpoint
 	snapshot    *statedb.Snapshot
-	company     *Company
+	membership  *Membership
 	written     []string          // the records that the block changed
 	certificate *wire.Certificate // set once, before the state becomes Replica.certified
 }
@@ -80,7 +80,7 @@ func Open(c Config) (*Replica, error) {
 	if !bytes.Equal(head.Consortium, c.Trust.ID) {
 		return nil, errors.New("the data folder belongs to another consortium; check the trust file, or use another folder")
 	}
-	if err := r.loadPromise(); err != nil {
+	if err := r.loadHighWaterMark(); err != nil {
 		return nil, err
 	}
 	return r, r.advance(head, nil)
@@ -138,7 +138,7 @@ func (r *Replica) Commit() error {
 	if err := r.DB.Commit(at.Height, wire.Encode(at), wire.Encode(r.block), r.outcome.Writes); err != nil {
 		return err
 	}
-	if err := r.promise(at.Height); err != nil {
+	if err := r.raiseHighWaterMark(at.Height); err != nil {
 		return err
 	}
 	if err := r.advance(at, recordKeys(r.outcome.Writes)); err != nil {

@@ -28,7 +28,7 @@ const liar = 3
 
 type note struct {
 	from, to uint32
-	*wire.Note
+	*wire.GossipMessage
 }
 
 type peers struct {
@@ -36,9 +36,9 @@ type peers struct {
 	self uint32
 }
 
-func (p peers) Send(to uint32, n *wire.Note) { p.notes = append(p.notes, note{p.self, to, n}) }
+func (p peers) Send(to uint32, n *wire.GossipMessage) { p.notes = append(p.notes, note{p.self, to, n}) }
 
-func (p peers) Broadcast(n *wire.Note) {
+func (p peers) Broadcast(n *wire.GossipMessage) {
 	for _, to := range p.Everyone() {
 		if to != p.self {
 			p.Send(to, n)
@@ -78,7 +78,7 @@ func (n *network) deliver(i int) {
 	n.notes = slices.Delete(n.notes, i, i+1)
 	switch {
 	case m.to == liar && m.GetPing() != nil:
-		n.replicas[m.from].Ponged(liar, &wire.Sounding{Nonce: m.GetPing().Nonce})
+		n.replicas[m.from].Ponged(liar, &wire.ReadIndex{Nonce: m.GetPing().Nonce})
 	case m.to == liar:
 	case m.GetEndorsement() != nil:
 		n.replicas[m.to].Endorsed(m.from, m.GetEndorsement())
@@ -102,21 +102,21 @@ func (n *network) liarEndorses(to uint32) {
 
 // certified returns the height that a member can prove, or -1.
 func (n *network) certified(id uint32) int {
-	witness, err := n.replicas[id].Prove(func(v *ledger.View) error { _, err := v.Roster(); return err })
+	stateProof, err := n.replicas[id].Prove(func(v *ledger.View) error { _, err := v.Roster(); return err })
 	if errors.Is(err, ErrNotCurrent) {
 		return -1
 	}
-	at, _, err := checkpoint.NewVerifier(n.Trust).Witness(ledgertest.Must(witness, err))
+	at, _, err := checkpoint.NewVerifier(n.Trust).StateProof(ledgertest.Must(stateProof, err))
 	return int(ledgertest.Must(at, err).Height)
 }
 
-// confirm calls Confirm for a caller who leaves at once, and returns the poll that it joined.
+// confirm calls AwaitReadIndex for a caller who leaves at once, and returns the poll that it joined.
 func (n *network) confirm(id uint32) *poll {
 	ctx, cancel := context.WithCancel(n.t.Context())
 	cancel()
 	r := n.replicas[id]
-	if err := r.Confirm(ctx); !errors.Is(err, ErrNotCurrent) {
-		n.t.Fatalf("Confirm gave %v before anyone had answered", err)
+	if err := r.AwaitReadIndex(ctx); !errors.Is(err, ErrNotCurrent) {
+		n.t.Fatalf("AwaitReadIndex gave %v before anyone had answered", err)
 	}
 	if r.polls.next != nil {
 		return r.polls.next

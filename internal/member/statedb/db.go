@@ -1,8 +1,8 @@
 // Package statedb is a member's database: the store of the ledger's state tree,
-// the archive of blocks, and the member's own notes, which include all that consensus keeps.
+// the archive of blocks, and the member's own values, which include all that consensus keeps.
 //
 // Every write is atomic, and all go through one log. A restart finds the database as it
-// was after some write, no earlier than the last that was synced. [DB.Commit] and [DB.Jot]
+// was after some write, no earlier than the last that was synced. [DB.Commit] and [DB.PutAllUnsynced]
 // are not synced, so any number of them can share the wait for one that is.
 //
 // Queries read from a [Snapshot], so that all their reads see one height.
@@ -27,7 +27,7 @@ import (
 const (
 	blockArea = "b" // then the height, big-endian
 	headKey   = "h" // holds the height, big-endian, then the head
-	noteArea  = "n" // then the note's name
+	localArea = "n" // then the value's name
 	stateArea = "s" // then a key of the tree's store
 )
 
@@ -103,29 +103,29 @@ func (db *DB) Archive(first uint64, blocks [][]byte) error {
 	})
 }
 
-// Notes are the member's own, by name, and no part of the ledger's state. A nil value deletes one.
-type Notes map[string][]byte
+// Values are the member's own, by name, and no part of the ledger's state. A nil value deletes one.
+type Values map[string][]byte
 
-// SetNotes stores notes, and syncs.
-func (db *DB) SetNotes(notes Notes) error { return db.write(pebble.Sync, notes.fill) }
+// PutAll stores values, and syncs.
+func (db *DB) PutAll(values Values) error { return db.write(pebble.Sync, values.fill) }
 
-// Jot stores notes, and does not sync.
-func (db *DB) Jot(notes Notes) error { return db.write(pebble.NoSync, notes.fill) }
+// PutAllUnsynced stores values, and does not sync.
+func (db *DB) PutAllUnsynced(values Values) error { return db.write(pebble.NoSync, values.fill) }
 
-// SetNote is [DB.SetNotes] for one.
-func (db *DB) SetNote(name string, value []byte) error { return db.SetNotes(Notes{name: value}) }
+// Put is [DB.PutAll] for one.
+func (db *DB) Put(name string, value []byte) error { return db.PutAll(Values{name: value}) }
 
-func (notes Notes) fill(batch *pebble.Batch) error {
-	for name, value := range notes {
-		if err := set(batch, []byte(noteArea+name), value); err != nil {
+func (values Values) fill(batch *pebble.Batch) error {
+	for name, value := range values {
+		if err := set(batch, []byte(localArea+name), value); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// Note returns a note, or nil if there is none.
-func (db *DB) Note(name string) ([]byte, error) { return db.get([]byte(noteArea + name)) }
+// Value returns a value, or nil if there is none.
+func (db *DB) Value(name string) ([]byte, error) { return db.get([]byte(localArea + name)) }
 
 // Close gives the database up. Its files are synced and closed once the last
 // snapshot is released and the last call has returned.

@@ -97,7 +97,7 @@ func TestSnapshotOutlivesCommitsAndClose(t *testing.T) {
 
 	_, stale := snapshot.Get(nil)
 	_, late := db.Snapshot()
-	for _, err := range []error{stale, late, db.Commit(31, nil, nil, nil), db.SetNote("note", nil), db.Close()} {
+	for _, err := range []error{stale, late, db.Commit(31, nil, nil, nil), db.Put("value", nil), db.Close()} {
 		if !errors.Is(err, ErrClosed) || snapshot.Retain() {
 			t.Errorf("after the last release: %v", err)
 		}
@@ -138,8 +138,8 @@ func TestRangesAndNotes(t *testing.T) {
 	}
 
 	for _, value := range [][]byte{[]byte("x"), {}, nil} {
-		must(t, db.SetNote(merkle.NodePrefix, value))
-		if got, err := db.Note(merkle.NodePrefix); err != nil || !bytes.Equal(got, value) || (got == nil) != (value == nil) {
+		must(t, db.Put(merkle.NodePrefix, value))
+		if got, err := db.Value(merkle.NodePrefix); err != nil || !bytes.Equal(got, value) || (got == nil) != (value == nil) {
 			t.Errorf("got %q, %v, want %q", got, err, value)
 		}
 		check(t, db.view)
@@ -149,7 +149,7 @@ func TestRangesAndNotes(t *testing.T) {
 func TestPowerLossKeepsWhatWasSynced(t *testing.T) {
 	for name, sync := range map[string]func(*DB) error{
 		"Archive": func(db *DB) error { return db.Archive(1000, [][]byte{nil}) },
-		"SetNote": func(db *DB) error { return db.SetNote("note", []byte{1}) },
+		"Put":     func(db *DB) error { return db.Put("value", []byte{1}) },
 	} {
 		fs := vfs.NewStrictMem()
 		db, err := OpenOn(fs, "")
@@ -193,7 +193,7 @@ func TestFullDiskStopsTheProcess(t *testing.T) {
 		})), dir)
 		must(t, err)
 		commit(t, db, 1, 5)
-		must(t, db.SetNote("note", nil))
+		must(t, db.Put("value", nil))
 		full.Store(true)
 		commit(t, db, 6, 1000)
 		return
@@ -221,7 +221,7 @@ func TestSmallStateTakesLittleDisk(t *testing.T) {
 	defer db.Close()
 	for height := range uint64(2) { // Pebble would reserve space at the second write
 		commit(t, db, height, height)
-		must(t, db.SetNote("note", nil))
+		must(t, db.Put("value", nil))
 	}
 	logs, _ := filepath.Glob(filepath.Join(dir, "*.log"))
 	var stat syscall.Stat_t

@@ -18,13 +18,13 @@ import (
 //go:embed static templates all:verifier
 var files embed.FS
 
-// These are built by "make checker", and are missing after a plain "go build".
+// These are built by "make verifier", and are missing after a plain "go build".
 const (
-	moduleFile  = "verifier/checker.wasm.gz"
+	moduleFile  = "verifier/verifier.wasm.gz"
 	runtimeFile = "verifier/wasm_exec.js"
 )
 
-var errNoChecker = errors.New("this binary was built without the checker for browsers; build it with \"make build\"")
+var errNoVerifier = errors.New("this binary was built without the verifier for browsers; build it with \"make build\"")
 
 // mustRead is for files that are in the repository.
 func mustRead(name string) []byte {
@@ -35,12 +35,12 @@ func mustRead(name string) []byte {
 	return content
 }
 
-// readChecker returns the verifier as compressed WebAssembly, and the script of the worker that runs it.
-func readChecker() (module, worker []byte, _ error) {
+// readVerifier returns the verifier as compressed WebAssembly, and the script of the worker that runs it.
+func readVerifier() (module, worker []byte, _ error) {
 	module, moduleErr := files.ReadFile(moduleFile)
 	runtime, runtimeErr := files.ReadFile(runtimeFile)
 	if moduleErr != nil || runtimeErr != nil {
-		return nil, nil, errNoChecker
+		return nil, nil, errNoVerifier
 	}
 	return module, slices.Concat(runtime, mustRead("static/worker.js")), nil
 }
@@ -53,8 +53,8 @@ var assets = sync.OnceValue(func() map[string]*response {
 		"live.js":   text("text/javascript", mustRead("static/live.js")),
 		"check.js":  text("text/javascript", mustRead("static/check.js")),
 	}
-	if module, worker, err := readChecker(); err == nil {
-		all["checker.wasm.gz"] = binary("application/gzip", module)
+	if module, worker, err := readVerifier(); err == nil {
+		all["verifier.wasm.gz"] = binary("application/gzip", module)
 		all["worker.js"] = text("text/javascript", worker)
 		// A worker has a policy of its own. This one may run WebAssembly, and can reach nothing.
 		all["worker.js"].header.Set("Content-Security-Policy", "default-src 'none'; script-src 'wasm-unsafe-eval'")
@@ -80,9 +80,9 @@ func asset(r *http.Request) (*response, error) {
 	return nil, notFound("There is no such file.")
 }
 
-// StandAlone returns the checker as one HTML file, which works offline and is barred from the network.
+// StandAlone returns the verifier as one HTML file, which works offline and is barred from the network.
 func StandAlone() ([]byte, error) {
-	module, worker, err := readChecker()
+	module, worker, err := readVerifier()
 	if err != nil {
 		return nil, err
 	}
@@ -102,8 +102,8 @@ func StandAlone() ([]byte, error) {
 
 func standAloneFile() (*response, error) {
 	content, err := StandAlone()
-	if errors.Is(err, errNoChecker) {
-		return nil, notFound("This member was built without the checker for browsers. Try another member’s pages.")
+	if errors.Is(err, errNoVerifier) {
+		return nil, notFound("This member was built without the verifier for browsers. Try another member’s pages.")
 	} else if err != nil {
 		return nil, err
 	}

@@ -24,12 +24,12 @@ type health struct {
 	Up, Quorum, Threshold int
 
 	// The rest is left out by a member that is behind.
-	Behind              bool
-	Hospitals           []party
-	Present             int
-	Collecting, Opening int
-	Lies                []lie
-	Pager               pager
+	Behind                 bool
+	Hospitals              []party
+	Present                int
+	Collecting, Decrypting int
+	Lies                   []lie
+	Pager                  pager
 }
 
 type party struct{ Name, State, Fingerprint string }
@@ -82,7 +82,7 @@ func (h *health) read(v *visit, faulty int) error {
 	if err != nil {
 		return err
 	}
-	h.Collecting, h.Opening = len(agenda.Collecting), len(agenda.Opening)
+	h.Collecting, h.Decrypting = len(agenda.Collecting), len(agenda.Decrypting)
 	directory, err := v.view.Directory()
 	if err != nil {
 		return err

@@ -34,7 +34,7 @@ func newMember(t *testing.T, c *ledgertest.Consortium) *member {
 	return m
 }
 
-func (m *member) Confirm(context.Context) error {
+func (m *member) AwaitReadIndex(context.Context) error {
 	if m.behind.Load() {
 		return errors.New("no quorum")
 	}
@@ -124,7 +124,7 @@ func (m *member) publish(hospitals uint32, counts func(number uint64) []uint64, 
 			reports.Reports = append(reports.Reports, ledgertest.MadeUp(number, seat, ""))
 		}
 		sharing := ledger.Sharing(ledgertest.Must(m.View().Terms(m.Tally(number))).Key)
-		openings.Openings = append(openings.Openings, &wire.Opening{Tally: number, Counts: counts(number), ShareSet: wire.Hash(nil), Sharing: sharing})
+		openings.Decryptions = append(openings.Decryptions, &wire.Decryption{Tally: number, Counts: counts(number), ShareSet: wire.Hash(nil), Sharing: sharing})
 	}
 	m.Accept(m.Vouches(m.Quorum(), reports)...)
 	for m.Tally(numbers[0]).Seal == nil {

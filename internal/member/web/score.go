@@ -27,7 +27,7 @@ type scorePage struct {
 	Covered   []string
 	Without   []string
 	NotProved []string
-	// Shown is the part of the score that the checker holds against the receipt, as JSON.
+	// Shown is the part of the score that the verifier holds against the receipt, as JSON.
 	Shown string
 }
 

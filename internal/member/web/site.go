@@ -21,9 +21,9 @@ import (
 
 // Member is what a site needs from the member that serves it. It must be safe for concurrent use.
 type Member interface {
-	// Confirm returns nil once Read is as new as anything that any member has shown (rule 10).
+	// AwaitReadIndex returns nil once Read is as new as anything that any member has shown (rule 10).
 	// It gives up by itself, within seconds.
-	Confirm(context.Context) error
+	AwaitReadIndex(context.Context) error
 	// Read runs a function on the latest state that a quorum has signed.
 	Read(func(*ledger.View) error) error
 	// Receipt returns the receipt for a published tally, or the short one.
@@ -54,7 +54,7 @@ type Site struct {
 func New(name string, trust *identity.Trust, member Member, log *slog.Logger) *Site {
 	s := &Site{
 		name: name, trust: trust, member: member, log: log, mux: http.NewServeMux(),
-		limits: newLimits(), confirmer: &confirmer{confirm: member.Confirm}, cache: newCache(),
+		limits: newLimits(), confirmer: &confirmer{confirm: member.AwaitReadIndex}, cache: newCache(),
 		boards: map[standingsKey]*standings{}, index: index{teams: map[string]activity{}},
 	}
 	s.busy = sync.OnceValue(func() *response { return s.problemPage(errBusy).unpacked() })

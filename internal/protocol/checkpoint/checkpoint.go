@@ -2,9 +2,9 @@
 //
 // After each block, every member signs a checkpoint: the block's height and time, and the root
 // of the state that it led to. A quorum's signatures make a certificate, and a certificate with
-// a Merkle proof makes a witness, which anyone can check with the trust file alone.
+// a Merkle proof makes a state proof, which anyone can check with the trust file alone.
 //
-// A member signs only after the block is on its disk, so whatever a witness shows is saved.
+// A member signs only after the block is on its disk, so whatever a state proof shows is saved.
 //
 // Members change. A certificate carries the handovers that lead from the trust file to its signers,
 // and a [Verifier] remembers them.
@@ -42,7 +42,7 @@ func Since(cert *wire.Certificate, epoch uint32) *wire.Certificate {
 	return &wire.Certificate{Checkpoint: cert.Checkpoint, Endorsements: cert.Endorsements, Handovers: cert.Handovers[len(cert.Handovers)-lacking:]}
 }
 
-// Verifier checks certificates and witnesses. It is safe for concurrent use.
+// Verifier checks certificates and state proofs. It is safe for concurrent use.
 //
 // It accepts those of any roster, since an old receipt stays true. A caller that asks about the
 // present uses [Verifier.Fresh].
@@ -63,8 +63,8 @@ func (v *Verifier) Trust() *identity.Trust {
 	return v.trust
 }
 
-// Witness checks w and returns the part of the state that it shows.
-func (v *Verifier) Witness(w *wire.Witness) (*wire.Checkpoint, *merkle.Partial, error) {
+// StateProof checks w and returns the part of the state that it shows.
+func (v *Verifier) StateProof(w *wire.StateProof) (*wire.Checkpoint, *merkle.Partial, error) {
 	if err := v.Certificate(w.GetCertificate()); err != nil {
 		return nil, nil, err
 	}
@@ -76,17 +76,17 @@ func (v *Verifier) Witness(w *wire.Witness) (*wire.Checkpoint, *merkle.Partial, 
 	return c, state, nil
 }
 
-// Standalone is Witness for a receipt, which must hold every handover, even those that v has seen.
-func (v *Verifier) Standalone(w *wire.Witness) (*wire.Checkpoint, *merkle.Partial, error) {
+// Standalone is StateProof for a receipt, which must hold every handover, even those that v has seen.
+func (v *Verifier) Standalone(w *wire.StateProof) (*wire.Checkpoint, *merkle.Partial, error) {
 	if cert := w.GetCertificate(); uint64(len(cert.GetHandovers())) != uint64(cert.GetCheckpoint().GetRoster()) {
 		return nil, nil, errors.New("the handovers do not lead from the founders to the checkpoint's roster")
 	}
-	return v.Witness(w)
+	return v.StateProof(w)
 }
 
-// Fresh is Witness for an answer about the present. It refuses a roster that is known to have handed
+// Fresh is StateProof for an answer about the present. It refuses a roster that is known to have handed
 // over by then: in time, enough of its keys may leak to sign anything.
-func (v *Verifier) Fresh(w *wire.Witness) (*wire.Checkpoint, *merkle.Partial, error) {
+func (v *Verifier) Fresh(w *wire.StateProof) (*wire.Checkpoint, *merkle.Partial, error) {
 	c := w.GetCertificate().GetCheckpoint()
 	v.mu.Lock()
 	outdated := c.GetRoster() < v.trust.Epoch() && c.GetHeight() >= v.since
@@ -94,7 +94,7 @@ func (v *Verifier) Fresh(w *wire.Witness) (*wire.Checkpoint, *merkle.Partial, er
 	if outdated {
 		return nil, nil, fmt.Errorf("the checkpoint is signed by roster %d, which has handed over", c.GetRoster())
 	}
-	return v.Witness(w)
+	return v.StateProof(w)
 }
 
 // ErrOtherConsortium is the error for a checkpoint that does not name the trust file's consortium.

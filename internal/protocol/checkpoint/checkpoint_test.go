@@ -55,29 +55,29 @@ func TestCertificate(t *testing.T) {
 	}
 }
 
-func TestWitness(t *testing.T) {
+func TestStateProof(t *testing.T) {
 	c := ledgertest.New(4)
 	read := func(v *ledger.View) { v.Hospital("h0") }
-	before := c.Witness(read)
+	before := c.StateProof(read)
 	c.Pass(c.HospitalMotion("h0"))
-	after, v := c.Witness(read), checkpoint.NewVerifier(c.Trust)
+	after, v := c.StateProof(read), checkpoint.NewVerifier(c.Trust)
 
-	for witness, want := range map[*wire.Witness]wire.Reason{before: wire.Reason_REASON_NOT_FOUND, after: wire.Reason_REASON_UNSPECIFIED} {
-		at, state, err := v.Witness(witness)
+	for stateProof, want := range map[*wire.StateProof]wire.Reason{before: wire.Reason_REASON_NOT_FOUND, after: wire.Reason_REASON_UNSPECIFIED} {
+		at, state, err := v.StateProof(stateProof)
 		if err != nil {
 			t.Fatal(err)
 		}
 		view := ledger.NewView(at, state)
-		if hospital, err := view.Hospital("h0"); wire.ReasonOf(err) != want || (hospital != nil) != (witness == after) {
+		if hospital, err := view.Hospital("h0"); wire.ReasonOf(err) != want || (hospital != nil) != (stateProof == after) {
 			t.Errorf("at height %d: %v, %v", at.Height, hospital, err)
 		}
 		if _, err := view.Roster(); !errors.Is(err, merkle.ErrNotProved) {
 			t.Errorf("a record that is not shown gives %v", err)
 		}
 	}
-	for _, witness := range []*wire.Witness{nil, {Proof: after.Proof}, {Certificate: after.Certificate}, {Certificate: after.Certificate, Proof: before.Proof}} {
-		if _, _, err := v.Witness(witness); err == nil {
-			t.Errorf("accepted %v", witness)
+	for _, stateProof := range []*wire.StateProof{nil, {Proof: after.Proof}, {Certificate: after.Certificate}, {Certificate: after.Certificate, Proof: before.Proof}} {
+		if _, _, err := v.StateProof(stateProof); err == nil {
+			t.Errorf("accepted %v", stateProof)
 		}
 	}
 }

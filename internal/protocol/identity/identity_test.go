@@ -36,11 +36,11 @@ func TestASignatureHoldsForOneMessageOnly(t *testing.T) {
 			t.Errorf("%s: %v", what, err)
 		}
 	}
-	_, err := Open[wire.Share](here, sign()) // which has the very same encoding
+	_, err := Verify[wire.Share](here, sign()) // which has the very same encoding
 	refused("as another type", err)
-	_, err = Open[wire.Report](wire.Hash([]byte("elsewhere")), sign())
+	_, err = Verify[wire.Report](wire.Hash([]byte("elsewhere")), sign())
 	refused("in another consortium", err)
-	_, err = Open[wire.Report](here, nil)
+	_, err = Verify[wire.Report](here, nil)
 	refused("nothing", err)
 	for what, change := range map[string]func(*wire.Signed){
 		"another author":    func(s *wire.Signed) { s.Author = NewKey().Public() },
@@ -50,7 +50,7 @@ func TestASignatureHoldsForOneMessageOnly(t *testing.T) {
 	} {
 		signed := sign()
 		change(signed)
-		_, err := Open[wire.Report](here, signed)
+		_, err := Verify[wire.Report](here, signed)
 		refused(what, err)
 	}
 }

@@ -25,9 +25,9 @@ func (k *Key) SignEntry(consortium []byte, entry *wire.Entry) *wire.Signed {
 	return k.Sign(consortium, entry)
 }
 
-// Open checks the signature on s and returns its payload.
+// Verify checks the signature on s and returns its payload.
 // The caller must still decide whether s.Author may say such a thing.
-func Open[T any, P wire.Pointer[T]](consortium []byte, s *wire.Signed) (P, error) {
+func Verify[T any, P wire.Pointer[T]](consortium []byte, s *wire.Signed) (P, error) {
 	digest := signedDigest(consortium, P(nil), s.GetPayload())
 	if len(s.GetAuthor()) != ed25519.PublicKeySize || !ed25519.Verify(s.GetAuthor(), digest, s.GetSignature()) {
 		return nil, wire.Refuse(wire.Reason_REASON_BAD_SIGNATURE,
@@ -36,13 +36,13 @@ func Open[T any, P wire.Pointer[T]](consortium []byte, s *wire.Signed) (P, error
 	return wire.Decode[T, P](s.GetPayload())
 }
 
-// Parse is Open for a Signed that is still encoded. It also returns the author.
+// Parse is Verify for a Signed that is still encoded. It also returns the author.
 func Parse[T any, P wire.Pointer[T]](consortium, data []byte) (payload P, author []byte, err error) {
 	s, err := wire.Decode[wire.Signed](data)
 	if err != nil {
 		return nil, nil, err
 	}
-	payload, err = Open[T, P](consortium, s)
+	payload, err = Verify[T, P](consortium, s)
 	return payload, s.Author, err
 }
 

@@ -20,7 +20,7 @@ func TestOnlyBinaryMessagesAreRead(t *testing.T) {
 		"application/json; charset=utf-8": `{"notes":[{}]}`,
 	} {
 		var read bool
-		handler := connect.NewUnaryHandlerSimple("/s/call", func(context.Context, *wire.Notes) (*wire.Empty, error) {
+		handler := connect.NewUnaryHandlerSimple("/s/call", func(context.Context, *wire.GossipMessages) (*wire.Empty, error) {
 			read = true
 			return new(wire.Empty), nil
 		}, Reading(1<<10))

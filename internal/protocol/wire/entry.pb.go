@@ -1,4 +1,4 @@
-// What parties sign: the consortium's founding file, ledger entries and bodies.
+// What parties sign: the consortium's founding file, ledger entries and blobs.
 //
 // Signed and stored messages have exactly one encoding: fields in order of number,
 // no default values, no unknown fields. docs/protocol.md gives the details.
@@ -2043,7 +2043,7 @@ type Vouch struct {
 	Reports       []*ReportRef           `protobuf:"bytes,2,rep,name=reports,proto3" json:"reports,omitempty"`
 	FalseReports  []*ReportRef           `protobuf:"bytes,3,rep,name=false_reports,json=falseReports,proto3" json:"false_reports,omitempty"`
 	Shared        []uint64               `protobuf:"varint,4,rep,packed,name=shared,proto3" json:"shared,omitempty"` // tallies whose share it has sent
-	Openings      []*Opening             `protobuf:"bytes,5,rep,name=openings,proto3" json:"openings,omitempty"`
+	Decryptions   []*Decryption          `protobuf:"bytes,5,rep,name=decryptions,proto3" json:"decryptions,omitempty"`
 	FalseShares   []*ShareRef            `protobuf:"bytes,6,rep,name=false_shares,json=falseShares,proto3" json:"false_shares,omitempty"`
 	ClockMs       int64                  `protobuf:"varint,7,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // the member's own, with offers
 	unknownFields protoimpl.UnknownFields
@@ -2108,9 +2108,9 @@ func (x *Vouch) GetShared() []uint64 {
 	return nil
 }
 
-func (x *Vouch) GetOpenings() []*Opening {
+func (x *Vouch) GetDecryptions() []*Decryption {
 	if x != nil {
-		return x.Openings
+		return x.Decryptions
 	}
 	return nil
 }
@@ -2355,31 +2355,31 @@ func (x *ShareRef) GetHash() []byte {
 	return nil
 }
 
-// Opening is a tally's plaintext, as one member got it from t good shares.
-type Opening struct {
+// Decryption is a tally's plaintext, as one member got it from t good shares.
+type Decryption struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
 	Counts        []uint64               `protobuf:"varint,2,rep,packed,name=counts,proto3" json:"counts,omitempty"`
-	ShareSet      []byte                 `protobuf:"bytes,3,opt,name=share_set,json=shareSet,proto3" json:"share_set,omitempty"` // the hash of those shares' body
+	ShareSet      []byte                 `protobuf:"bytes,3,opt,name=share_set,json=shareSet,proto3" json:"share_set,omitempty"` // the hash of those shares' blob
 	Sharing       uint32                 `protobuf:"varint,4,opt,name=sharing,proto3" json:"sharing,omitempty"`                  // theirs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Opening) Reset() {
-	*x = Opening{}
+func (x *Decryption) Reset() {
+	*x = Decryption{}
 	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Opening) String() string {
+func (x *Decryption) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Opening) ProtoMessage() {}
+func (*Decryption) ProtoMessage() {}
 
-func (x *Opening) ProtoReflect() protoreflect.Message {
+func (x *Decryption) ProtoReflect() protoreflect.Message {
 	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2391,33 +2391,33 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Opening.ProtoReflect.Descriptor instead.
-func (*Opening) Descriptor() ([]byte, []int) {
+// Deprecated: Use Decryption.ProtoReflect.Descriptor instead.
+func (*Decryption) Descriptor() ([]byte, []int) {
 	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
 }
 
-func (x *Opening) GetTally() uint64 {
+func (x *Decryption) GetTally() uint64 {
 	if x != nil {
 		return x.Tally
 	}
 	return 0
 }
 
-func (x *Opening) GetCounts() []uint64 {
+func (x *Decryption) GetCounts() []uint64 {
 	if x != nil {
 		return x.Counts
 	}
 	return nil
 }
 
-func (x *Opening) GetShareSet() []byte {
+func (x *Decryption) GetShareSet() []byte {
 	if x != nil {
 		return x.ShareSet
 	}
 	return nil
 }
 
-func (x *Opening) GetSharing() uint32 {
+func (x *Decryption) GetSharing() uint32 {
 	if x != nil {
 		return x.Sharing
 	}
@@ -2433,7 +2433,7 @@ type Enrol struct {
 	Records     uint64                 `protobuf:"varint,4,opt,name=records,proto3" json:"records,omitempty"`
 	ClassCounts []byte                 `protobuf:"bytes,5,opt,name=class_counts,json=classCounts,proto3" json:"class_counts,omitempty"` // encrypted and proved
 	// For a test set in a challenge that proves inference: the hash of its columns, and a
-	// quorum's word that they have checked and synced that body.
+	// quorum's word that they have checked and synced that blob.
 	Columns       []byte         `protobuf:"bytes,40,opt,name=columns,proto3" json:"columns,omitempty"`
 	Holders       []*Endorsement `protobuf:"bytes,41,rep,name=holders,proto3" json:"holders,omitempty"`
 	LastDay       uint32         `protobuf:"varint,42,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"` // the last UTC day on which their word counts
@@ -3065,7 +3065,7 @@ func (x *Stop) GetJob() []byte {
 	return nil
 }
 
-// Report is the payload of a report body, signed by the hospital.
+// Report is the payload of a report blob, signed by the hospital.
 type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
@@ -3211,7 +3211,7 @@ func (x *Share) GetSum() []byte {
 	return nil
 }
 
-// ShareSet is the body that holds the t shares which opened a tally.
+// ShareSet is the blob that holds the t shares which opened a tally.
 type ShareSet struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shares        []*Signed              `protobuf:"bytes,1,rep,name=shares,proto3" json:"shares,omitempty"`
@@ -3413,13 +3413,13 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\bceremony\x18\x01 \x01(\rR\bceremony\x12\x14\n" +
 	"\x04deal\x18\x02 \x01(\fH\x00R\x04deal\x12\x18\n" +
 	"\x06review\x18\x03 \x01(\fH\x00R\x06reviewB\t\n" +
-	"\amessage\"\xce\x02\n" +
+	"\amessage\"\xd7\x02\n" +
 	"\x05Vouch\x12/\n" +
 	"\x06offers\x18\x01 \x03(\v2\x17.tallyboard.v1.OfferRefR\x06offers\x122\n" +
 	"\areports\x18\x02 \x03(\v2\x18.tallyboard.v1.ReportRefR\areports\x12=\n" +
 	"\rfalse_reports\x18\x03 \x03(\v2\x18.tallyboard.v1.ReportRefR\ffalseReports\x12\x16\n" +
-	"\x06shared\x18\x04 \x03(\x04R\x06shared\x122\n" +
-	"\bopenings\x18\x05 \x03(\v2\x16.tallyboard.v1.OpeningR\bopenings\x12:\n" +
+	"\x06shared\x18\x04 \x03(\x04R\x06shared\x12;\n" +
+	"\vdecryptions\x18\x05 \x03(\v2\x19.tallyboard.v1.DecryptionR\vdecryptions\x12:\n" +
 	"\ffalse_shares\x18\x06 \x03(\v2\x17.tallyboard.v1.ShareRefR\vfalseShares\x12\x19\n" +
 	"\bclock_ms\x18\a \x01(\x03R\aclockMs\"p\n" +
 	"\bOfferRef\x125\n" +
@@ -3437,8 +3437,9 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\bShareRef\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\"n\n" +
-	"\aOpening\x12\x14\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\"q\n" +
+	"\n" +
+	"Decryption\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x1b\n" +
 	"\tshare_set\x18\x03 \x01(\fR\bshareSet\x12\x18\n" +
@@ -3567,7 +3568,7 @@ var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(*ProofDue)(nil),      // 26: tallyboard.v1.ProofDue
 	(*ReportRef)(nil),     // 27: tallyboard.v1.ReportRef
 	(*ShareRef)(nil),      // 28: tallyboard.v1.ShareRef
-	(*Opening)(nil),       // 29: tallyboard.v1.Opening
+	(*Decryption)(nil),    // 29: tallyboard.v1.Decryption
 	(*Enrol)(nil),         // 30: tallyboard.v1.Enrol
 	(*Working)(nil),       // 31: tallyboard.v1.Working
 	(*Invite)(nil),        // 32: tallyboard.v1.Invite
@@ -3617,7 +3618,7 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	25, // 32: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
 	27, // 33: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
 	27, // 34: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
-	29, // 35: tallyboard.v1.Vouch.openings:type_name -> tallyboard.v1.Opening
+	29, // 35: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
 	28, // 36: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
 	2,  // 37: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
 	26, // 38: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue

@@ -428,8 +428,8 @@ func (x *Certificate) GetHandovers() []*Handover {
 	return nil
 }
 
-// Witness is a part of the state, with proof.
-type Witness struct {
+// StateProof is a part of the state, with proof.
+type StateProof struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Certificate   *Certificate           `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	Proof         []byte                 `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
@@ -437,20 +437,20 @@ type Witness struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Witness) Reset() {
-	*x = Witness{}
+func (x *StateProof) Reset() {
+	*x = StateProof{}
 	mi := &file_tallyboard_v1_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Witness) String() string {
+func (x *StateProof) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Witness) ProtoMessage() {}
+func (*StateProof) ProtoMessage() {}
 
-func (x *Witness) ProtoReflect() protoreflect.Message {
+func (x *StateProof) ProtoReflect() protoreflect.Message {
 	mi := &file_tallyboard_v1_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -462,19 +462,19 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Witness.ProtoReflect.Descriptor instead.
-func (*Witness) Descriptor() ([]byte, []int) {
+// Deprecated: Use StateProof.ProtoReflect.Descriptor instead.
+func (*StateProof) Descriptor() ([]byte, []int) {
 	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Witness) GetCertificate() *Certificate {
+func (x *StateProof) GetCertificate() *Certificate {
 	if x != nil {
 		return x.Certificate
 	}
 	return nil
 }
 
-func (x *Witness) GetProof() []byte {
+func (x *StateProof) GetProof() []byte {
 	if x != nil {
 		return x.Proof
 	}
@@ -486,7 +486,7 @@ type Receipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
 	Short         bool                   `protobuf:"varint,2,opt,name=short,proto3" json:"short,omitempty"` // it has no columns, reports, enrolments or record of key generation
-	Witness       *Witness               `protobuf:"bytes,3,opt,name=witness,proto3" json:"witness,omitempty"`
+	StateProof    *StateProof            `protobuf:"bytes,3,opt,name=state_proof,json=stateProof,proto3" json:"state_proof,omitempty"`
 	Columns       [][]byte               `protobuf:"bytes,4,rep,name=columns,proto3" json:"columns,omitempty"` // in the cohort's order, if inference was proved
 	Reports       [][]byte               `protobuf:"bytes,5,rep,name=reports,proto3" json:"reports,omitempty"` // in the cohort's order
 	Shares        *ShareSet              `protobuf:"bytes,6,opt,name=shares,proto3" json:"shares,omitempty"`
@@ -538,9 +538,9 @@ func (x *Receipt) GetShort() bool {
 	return false
 }
 
-func (x *Receipt) GetWitness() *Witness {
+func (x *Receipt) GetStateProof() *StateProof {
 	if x != nil {
-		return x.Witness
+		return x.StateProof
 	}
 	return nil
 }
@@ -570,7 +570,7 @@ func (x *Receipt) GetShares() *ShareSet {
 type JobReceipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           []byte                 `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
-	Witness       *Witness               `protobuf:"bytes,2,opt,name=witness,proto3" json:"witness,omitempty"`
+	StateProof    *StateProof            `protobuf:"bytes,2,opt,name=state_proof,json=stateProof,proto3" json:"state_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -612,9 +612,9 @@ func (x *JobReceipt) GetJob() []byte {
 	return nil
 }
 
-func (x *JobReceipt) GetWitness() *Witness {
+func (x *JobReceipt) GetStateProof() *StateProof {
 	if x != nil {
-		return x.Witness
+		return x.StateProof
 	}
 	return nil
 }
@@ -711,8 +711,8 @@ func (x *Roster) GetKeyIsInherited() bool {
 	return false
 }
 
-// Succession is a change of roster that has passed, and has not taken effect.
-type Succession struct {
+// Reconfiguration is a change of roster that has passed, and has not taken effect.
+type Reconfiguration struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Change        *Change                `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
 	Reshared      []uint32               `protobuf:"varint,2,rep,packed,name=reshared,proto3" json:"reshared,omitempty"` // the ceremonies that have finished, one for each key in use
@@ -722,20 +722,20 @@ type Succession struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Succession) Reset() {
-	*x = Succession{}
+func (x *Reconfiguration) Reset() {
+	*x = Reconfiguration{}
 	mi := &file_tallyboard_v1_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Succession) String() string {
+func (x *Reconfiguration) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Succession) ProtoMessage() {}
+func (*Reconfiguration) ProtoMessage() {}
 
-func (x *Succession) ProtoReflect() protoreflect.Message {
+func (x *Reconfiguration) ProtoReflect() protoreflect.Message {
 	mi := &file_tallyboard_v1_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -747,33 +747,33 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Succession.ProtoReflect.Descriptor instead.
-func (*Succession) Descriptor() ([]byte, []int) {
+// Deprecated: Use Reconfiguration.ProtoReflect.Descriptor instead.
+func (*Reconfiguration) Descriptor() ([]byte, []int) {
 	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *Succession) GetChange() *Change {
+func (x *Reconfiguration) GetChange() *Change {
 	if x != nil {
 		return x.Change
 	}
 	return nil
 }
 
-func (x *Succession) GetReshared() []uint32 {
+func (x *Reconfiguration) GetReshared() []uint32 {
 	if x != nil {
 		return x.Reshared
 	}
 	return nil
 }
 
-func (x *Succession) GetReady() bool {
+func (x *Reconfiguration) GetReady() bool {
 	if x != nil {
 		return x.Ready
 	}
 	return false
 }
 
-func (x *Succession) GetEndorsements() []*Endorsement {
+func (x *Reconfiguration) GetEndorsements() []*Endorsement {
 	if x != nil {
 		return x.Endorsements
 	}
@@ -2120,7 +2120,7 @@ type Agenda struct {
 	Tallies        uint64                 `protobuf:"varint,1,opt,name=tallies,proto3" json:"tallies,omitempty"` // how many there have been; they are numbered from 1
 	Offers         []*Offer               `protobuf:"bytes,2,rep,name=offers,proto3" json:"offers,omitempty"`
 	Collecting     []uint64               `protobuf:"varint,3,rep,packed,name=collecting,proto3" json:"collecting,omitempty"`                               // tallies that are not sealed
-	Opening        []uint64               `protobuf:"varint,4,rep,packed,name=opening,proto3" json:"opening,omitempty"`                                     // sealed and not published
+	Decrypting     []uint64               `protobuf:"varint,4,rep,packed,name=decrypting,proto3" json:"decrypting,omitempty"`                               // sealed and not published
 	Owing          []string               `protobuf:"bytes,5,rep,name=owing,proto3" json:"owing,omitempty"`                                                 // hospitals that owe a report
 	Ceremony       uint32                 `protobuf:"varint,6,opt,name=ceremony,proto3" json:"ceremony,omitempty"`                                          // the one under way, or 0
 	RoundMs        uint32                 `protobuf:"varint,7,opt,name=round_ms,json=roundMs,proto3" json:"round_ms,omitempty"`                             // how long its present round has run
@@ -2188,9 +2188,9 @@ func (x *Agenda) GetCollecting() []uint64 {
 	return nil
 }
 
-func (x *Agenda) GetOpening() []uint64 {
+func (x *Agenda) GetDecrypting() []uint64 {
 	if x != nil {
-		return x.Opening
+		return x.Decrypting
 	}
 	return nil
 }
@@ -2801,7 +2801,7 @@ type Result struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	At            *Moment                `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
 	Counts        []uint64               `protobuf:"varint,2,rep,packed,name=counts,proto3" json:"counts,omitempty"`
-	ShareSets     [][]byte               `protobuf:"bytes,3,rep,name=share_sets,json=shareSets,proto3" json:"share_sets,omitempty"` // the body behind each member's opening
+	ShareSets     [][]byte               `protobuf:"bytes,3,rep,name=share_sets,json=shareSets,proto3" json:"share_sets,omitempty"` // the blob behind each member's opening
 	Sharing       uint32                 `protobuf:"varint,4,opt,name=sharing,proto3" json:"sharing,omitempty"`                     // the ceremony that dealt the key shares which opened it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3076,7 +3076,7 @@ type Accusation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Role          Role                   `protobuf:"varint,1,opt,name=role,proto3,enum=tallyboard.v1.Role" json:"role,omitempty"`
 	Accused       uint32                 `protobuf:"varint,2,opt,name=accused,proto3" json:"accused,omitempty"`  // a seat, or a member's id
-	Evidence      []byte                 `protobuf:"bytes,3,opt,name=evidence,proto3" json:"evidence,omitempty"` // the hash of the body
+	Evidence      []byte                 `protobuf:"bytes,3,opt,name=evidence,proto3" json:"evidence,omitempty"` // the hash of the blob
 	Accusers      []uint32               `protobuf:"varint,4,rep,packed,name=accusers,proto3" json:"accusers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3224,7 +3224,7 @@ type Lie struct {
 	What          string                 `protobuf:"bytes,2,opt,name=what,proto3" json:"what,omitempty"`
 	At            *Moment                `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
 	Tally         uint64                 `protobuf:"varint,4,opt,name=tally,proto3" json:"tally,omitempty"`
-	Evidence      []byte                 `protobuf:"bytes,5,opt,name=evidence,proto3" json:"evidence,omitempty"`                                // the hash of a body kept with that tally
+	Evidence      []byte                 `protobuf:"bytes,5,opt,name=evidence,proto3" json:"evidence,omitempty"`                                // the hash of a blob kept with that tally
 	DoubleSigning *DoubleSigning         `protobuf:"bytes,6,opt,name=double_signing,json=doubleSigning,proto3" json:"double_signing,omitempty"` // or the evidence itself
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3618,21 +3618,24 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"checkpoint\x18\x01 \x01(\v2\x19.tallyboard.v1.CheckpointR\n" +
 	"checkpoint\x12>\n" +
 	"\fendorsements\x18\x02 \x03(\v2\x1a.tallyboard.v1.EndorsementR\fendorsements\x125\n" +
-	"\thandovers\x18\x03 \x03(\v2\x17.tallyboard.v1.HandoverR\thandovers\"]\n" +
-	"\aWitness\x12<\n" +
+	"\thandovers\x18\x03 \x03(\v2\x17.tallyboard.v1.HandoverR\thandovers\"`\n" +
+	"\n" +
+	"StateProof\x12<\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x1a.tallyboard.v1.CertificateR\vcertificate\x12\x14\n" +
-	"\x05proof\x18\x02 \x01(\fR\x05proof\"\xcc\x01\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof\"\xd6\x01\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x14\n" +
-	"\x05short\x18\x02 \x01(\bR\x05short\x120\n" +
-	"\awitness\x18\x03 \x01(\v2\x16.tallyboard.v1.WitnessR\awitness\x12\x18\n" +
+	"\x05short\x18\x02 \x01(\bR\x05short\x12:\n" +
+	"\vstate_proof\x18\x03 \x01(\v2\x19.tallyboard.v1.StateProofR\n" +
+	"stateProof\x12\x18\n" +
 	"\acolumns\x18\x04 \x03(\fR\acolumns\x12\x18\n" +
 	"\areports\x18\x05 \x03(\fR\areports\x12/\n" +
-	"\x06shares\x18\x06 \x01(\v2\x17.tallyboard.v1.ShareSetR\x06shares\"P\n" +
+	"\x06shares\x18\x06 \x01(\v2\x17.tallyboard.v1.ShareSetR\x06shares\"Z\n" +
 	"\n" +
 	"JobReceipt\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\fR\x03job\x120\n" +
-	"\awitness\x18\x02 \x01(\v2\x16.tallyboard.v1.WitnessR\awitness\"\x88\x02\n" +
+	"\x03job\x18\x01 \x01(\fR\x03job\x12:\n" +
+	"\vstate_proof\x18\x02 \x01(\v2\x19.tallyboard.v1.StateProofR\n" +
+	"stateProof\"\x88\x02\n" +
 	"\x06Roster\x12/\n" +
 	"\amembers\x18\x01 \x03(\v2\x15.tallyboard.v1.MemberR\amembers\x12\x1c\n" +
 	"\tthreshold\x18\x02 \x01(\rR\tthreshold\x12\x1b\n" +
@@ -3640,9 +3643,8 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\rR\x05epoch\x12/\n" +
 	"\aretired\x18\x05 \x03(\v2\x15.tallyboard.v1.MemberR\aretired\x12!\n" +
 	"\fsince_height\x18\x06 \x01(\x04R\vsinceHeight\x12(\n" +
-	"\x10key_is_inherited\x18\a \x01(\bR\x0ekeyIsInherited\"\xad\x01\n" +
-	"\n" +
-	"Succession\x12-\n" +
+	"\x10key_is_inherited\x18\a \x01(\bR\x0ekeyIsInherited\"\xb2\x01\n" +
+	"\x0fReconfiguration\x12-\n" +
 	"\x06change\x18\x01 \x01(\v2\x15.tallyboard.v1.ChangeR\x06change\x12\x1a\n" +
 	"\breshared\x18\x02 \x03(\rR\breshared\x12\x14\n" +
 	"\x05ready\x18\x03 \x01(\bR\x05ready\x12>\n" +
@@ -3753,14 +3755,16 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x06cohort\x18\x04 \x03(\rR\x06cohort\"B\n" +
 	"\vAppointment\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x15\n" +
-	"\x06due_ms\x18\x02 \x01(\x03R\x05dueMs\"\xa7\x04\n" +
+	"\x06due_ms\x18\x02 \x01(\x03R\x05dueMs\"\xad\x04\n" +
 	"\x06Agenda\x12\x18\n" +
 	"\atallies\x18\x01 \x01(\x04R\atallies\x12,\n" +
 	"\x06offers\x18\x02 \x03(\v2\x14.tallyboard.v1.OfferR\x06offers\x12\x1e\n" +
 	"\n" +
 	"collecting\x18\x03 \x03(\x04R\n" +
-	"collecting\x12\x18\n" +
-	"\aopening\x18\x04 \x03(\x04R\aopening\x12\x14\n" +
+	"collecting\x12\x1e\n" +
+	"\n" +
+	"decrypting\x18\x04 \x03(\x04R\n" +
+	"decrypting\x12\x14\n" +
 	"\x05owing\x18\x05 \x03(\tR\x05owing\x12\x1a\n" +
 	"\bceremony\x18\x06 \x01(\rR\bceremony\x12\x19\n" +
 	"\bround_ms\x18\a \x01(\rR\aroundMs\x12'\n" +
@@ -3935,77 +3939,77 @@ func file_tallyboard_v1_state_proto_rawDescGZIP() []byte {
 var file_tallyboard_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_tallyboard_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_tallyboard_v1_state_proto_goTypes = []any{
-	(Role)(0),             // 0: tallyboard.v1.Role
-	(Cause)(0),            // 1: tallyboard.v1.Cause
-	(Reason)(0),           // 2: tallyboard.v1.Reason
-	(*Block)(nil),         // 3: tallyboard.v1.Block
-	(*Checkpoint)(nil),    // 4: tallyboard.v1.Checkpoint
-	(*Certificate)(nil),   // 5: tallyboard.v1.Certificate
-	(*Witness)(nil),       // 6: tallyboard.v1.Witness
-	(*Receipt)(nil),       // 7: tallyboard.v1.Receipt
-	(*JobReceipt)(nil),    // 8: tallyboard.v1.JobReceipt
-	(*Roster)(nil),        // 9: tallyboard.v1.Roster
-	(*Succession)(nil),    // 10: tallyboard.v1.Succession
-	(*Member)(nil),        // 11: tallyboard.v1.Member
-	(*Ceremony)(nil),      // 12: tallyboard.v1.Ceremony
-	(*CollectiveKey)(nil), // 13: tallyboard.v1.CollectiveKey
-	(*Party)(nil),         // 14: tallyboard.v1.Party
-	(*Directory)(nil),     // 15: tallyboard.v1.Directory
-	(*Ballot)(nil),        // 16: tallyboard.v1.Ballot
-	(*Withdrawals)(nil),   // 17: tallyboard.v1.Withdrawals
-	(*Backlog)(nil),       // 18: tallyboard.v1.Backlog
-	(*Challenge)(nil),     // 19: tallyboard.v1.Challenge
-	(*Panel)(nil),         // 20: tallyboard.v1.Panel
-	(*Seat)(nil),          // 21: tallyboard.v1.Seat
-	(*Cell)(nil),          // 22: tallyboard.v1.Cell
-	(*Enrolment)(nil),     // 23: tallyboard.v1.Enrolment
-	(*Hospital)(nil),      // 24: tallyboard.v1.Hospital
-	(*Duty)(nil),          // 25: tallyboard.v1.Duty
-	(*Team)(nil),          // 26: tallyboard.v1.Team
-	(*Entrant)(nil),       // 27: tallyboard.v1.Entrant
-	(*Final)(nil),         // 28: tallyboard.v1.Final
-	(*Appointment)(nil),   // 29: tallyboard.v1.Appointment
-	(*Agenda)(nil),        // 30: tallyboard.v1.Agenda
-	(*Offer)(nil),         // 31: tallyboard.v1.Offer
-	(*Number)(nil),        // 32: tallyboard.v1.Number
-	(*Tally)(nil),         // 33: tallyboard.v1.Tally
-	(*Job)(nil),           // 34: tallyboard.v1.Job
-	(*Moment)(nil),        // 35: tallyboard.v1.Moment
-	(*Seal)(nil),          // 36: tallyboard.v1.Seal
-	(*Result)(nil),        // 37: tallyboard.v1.Result
-	(*Progress)(nil),      // 38: tallyboard.v1.Progress
-	(*Candidate)(nil),     // 39: tallyboard.v1.Candidate
-	(*Claim)(nil),         // 40: tallyboard.v1.Claim
-	(*Accusation)(nil),    // 41: tallyboard.v1.Accusation
-	(*Dispute)(nil),       // 42: tallyboard.v1.Dispute
-	(*Lie)(nil),           // 43: tallyboard.v1.Lie
-	(*Exposure)(nil),      // 44: tallyboard.v1.Exposure
-	(*Board)(nil),         // 45: tallyboard.v1.Board
-	(*Row)(nil),           // 46: tallyboard.v1.Row
-	(*Refusal)(nil),       // 47: tallyboard.v1.Refusal
-	(*Endorsement)(nil),   // 48: tallyboard.v1.Endorsement
-	(*Handover)(nil),      // 49: tallyboard.v1.Handover
-	(*ShareSet)(nil),      // 50: tallyboard.v1.ShareSet
-	(*Change)(nil),        // 51: tallyboard.v1.Change
-	(*Card)(nil),          // 52: tallyboard.v1.Card
-	(*ChallengeSpec)(nil), // 53: tallyboard.v1.ChallengeSpec
-	(*Signed)(nil),        // 54: tallyboard.v1.Signed
-	(*ProofDue)(nil),      // 55: tallyboard.v1.ProofDue
-	(*JobSpec)(nil),       // 56: tallyboard.v1.JobSpec
-	(*DoubleSigning)(nil), // 57: tallyboard.v1.DoubleSigning
+	(Role)(0),               // 0: tallyboard.v1.Role
+	(Cause)(0),              // 1: tallyboard.v1.Cause
+	(Reason)(0),             // 2: tallyboard.v1.Reason
+	(*Block)(nil),           // 3: tallyboard.v1.Block
+	(*Checkpoint)(nil),      // 4: tallyboard.v1.Checkpoint
+	(*Certificate)(nil),     // 5: tallyboard.v1.Certificate
+	(*StateProof)(nil),      // 6: tallyboard.v1.StateProof
+	(*Receipt)(nil),         // 7: tallyboard.v1.Receipt
+	(*JobReceipt)(nil),      // 8: tallyboard.v1.JobReceipt
+	(*Roster)(nil),          // 9: tallyboard.v1.Roster
+	(*Reconfiguration)(nil), // 10: tallyboard.v1.Reconfiguration
+	(*Member)(nil),          // 11: tallyboard.v1.Member
+	(*Ceremony)(nil),        // 12: tallyboard.v1.Ceremony
+	(*CollectiveKey)(nil),   // 13: tallyboard.v1.CollectiveKey
+	(*Party)(nil),           // 14: tallyboard.v1.Party
+	(*Directory)(nil),       // 15: tallyboard.v1.Directory
+	(*Ballot)(nil),          // 16: tallyboard.v1.Ballot
+	(*Withdrawals)(nil),     // 17: tallyboard.v1.Withdrawals
+	(*Backlog)(nil),         // 18: tallyboard.v1.Backlog
+	(*Challenge)(nil),       // 19: tallyboard.v1.Challenge
+	(*Panel)(nil),           // 20: tallyboard.v1.Panel
+	(*Seat)(nil),            // 21: tallyboard.v1.Seat
+	(*Cell)(nil),            // 22: tallyboard.v1.Cell
+	(*Enrolment)(nil),       // 23: tallyboard.v1.Enrolment
+	(*Hospital)(nil),        // 24: tallyboard.v1.Hospital
+	(*Duty)(nil),            // 25: tallyboard.v1.Duty
+	(*Team)(nil),            // 26: tallyboard.v1.Team
+	(*Entrant)(nil),         // 27: tallyboard.v1.Entrant
+	(*Final)(nil),           // 28: tallyboard.v1.Final
+	(*Appointment)(nil),     // 29: tallyboard.v1.Appointment
+	(*Agenda)(nil),          // 30: tallyboard.v1.Agenda
+	(*Offer)(nil),           // 31: tallyboard.v1.Offer
+	(*Number)(nil),          // 32: tallyboard.v1.Number
+	(*Tally)(nil),           // 33: tallyboard.v1.Tally
+	(*Job)(nil),             // 34: tallyboard.v1.Job
+	(*Moment)(nil),          // 35: tallyboard.v1.Moment
+	(*Seal)(nil),            // 36: tallyboard.v1.Seal
+	(*Result)(nil),          // 37: tallyboard.v1.Result
+	(*Progress)(nil),        // 38: tallyboard.v1.Progress
+	(*Candidate)(nil),       // 39: tallyboard.v1.Candidate
+	(*Claim)(nil),           // 40: tallyboard.v1.Claim
+	(*Accusation)(nil),      // 41: tallyboard.v1.Accusation
+	(*Dispute)(nil),         // 42: tallyboard.v1.Dispute
+	(*Lie)(nil),             // 43: tallyboard.v1.Lie
+	(*Exposure)(nil),        // 44: tallyboard.v1.Exposure
+	(*Board)(nil),           // 45: tallyboard.v1.Board
+	(*Row)(nil),             // 46: tallyboard.v1.Row
+	(*Refusal)(nil),         // 47: tallyboard.v1.Refusal
+	(*Endorsement)(nil),     // 48: tallyboard.v1.Endorsement
+	(*Handover)(nil),        // 49: tallyboard.v1.Handover
+	(*ShareSet)(nil),        // 50: tallyboard.v1.ShareSet
+	(*Change)(nil),          // 51: tallyboard.v1.Change
+	(*Card)(nil),            // 52: tallyboard.v1.Card
+	(*ChallengeSpec)(nil),   // 53: tallyboard.v1.ChallengeSpec
+	(*Signed)(nil),          // 54: tallyboard.v1.Signed
+	(*ProofDue)(nil),        // 55: tallyboard.v1.ProofDue
+	(*JobSpec)(nil),         // 56: tallyboard.v1.JobSpec
+	(*DoubleSigning)(nil),   // 57: tallyboard.v1.DoubleSigning
 }
 var file_tallyboard_v1_state_proto_depIdxs = []int32{
 	4,  // 0: tallyboard.v1.Certificate.checkpoint:type_name -> tallyboard.v1.Checkpoint
 	48, // 1: tallyboard.v1.Certificate.endorsements:type_name -> tallyboard.v1.Endorsement
 	49, // 2: tallyboard.v1.Certificate.handovers:type_name -> tallyboard.v1.Handover
-	5,  // 3: tallyboard.v1.Witness.certificate:type_name -> tallyboard.v1.Certificate
-	6,  // 4: tallyboard.v1.Receipt.witness:type_name -> tallyboard.v1.Witness
+	5,  // 3: tallyboard.v1.StateProof.certificate:type_name -> tallyboard.v1.Certificate
+	6,  // 4: tallyboard.v1.Receipt.state_proof:type_name -> tallyboard.v1.StateProof
 	50, // 5: tallyboard.v1.Receipt.shares:type_name -> tallyboard.v1.ShareSet
-	6,  // 6: tallyboard.v1.JobReceipt.witness:type_name -> tallyboard.v1.Witness
+	6,  // 6: tallyboard.v1.JobReceipt.state_proof:type_name -> tallyboard.v1.StateProof
 	11, // 7: tallyboard.v1.Roster.members:type_name -> tallyboard.v1.Member
 	11, // 8: tallyboard.v1.Roster.retired:type_name -> tallyboard.v1.Member
-	51, // 9: tallyboard.v1.Succession.change:type_name -> tallyboard.v1.Change
-	48, // 10: tallyboard.v1.Succession.endorsements:type_name -> tallyboard.v1.Endorsement
+	51, // 9: tallyboard.v1.Reconfiguration.change:type_name -> tallyboard.v1.Change
+	48, // 10: tallyboard.v1.Reconfiguration.endorsements:type_name -> tallyboard.v1.Endorsement
 	52, // 11: tallyboard.v1.Member.card:type_name -> tallyboard.v1.Card
 	0,  // 12: tallyboard.v1.Party.role:type_name -> tallyboard.v1.Role
 	17, // 13: tallyboard.v1.Ballot.withdrawals:type_name -> tallyboard.v1.Withdrawals

@@ -55,9 +55,9 @@ func Decode[T any, P Pointer[T]](data []byte) (P, error) {
 	return m, nil
 }
 
-// Hash returns the name of a body: its plain SHA-256.
-func Hash(body []byte) []byte {
-	sum := sha256.Sum256(body)
+// Hash returns the name of a blob: its plain SHA-256.
+func Hash(blob []byte) []byte {
+	sum := sha256.Sum256(blob)
 	return sum[:]
 }
 

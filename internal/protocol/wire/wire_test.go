@@ -31,9 +31,9 @@ func TestUnmarshalRefusesWhatWouldCostTooMuch(t *testing.T) {
 		data []byte
 		into proto.Message
 	}{
-		"a packed list in many pieces": {bytes.Repeat([]byte{0x12, 1, 7}, 50_000), new(Opening)},
+		"a packed list in many pieces": {bytes.Repeat([]byte{0x12, 1, 7}, 50_000), new(Decryption)},
 		"the same, by merging":         {bytes.Repeat([]byte{0x22, 3, 0x22, 1, 7}, 50_000), new(Entry)},
-		"a flood of empty messages":    {bytes.Repeat([]byte{0x0a, 0}, 50_000), new(Notes)},
+		"a flood of empty messages":    {bytes.Repeat([]byte{0x0a, 0}, 50_000), new(GossipMessages)},
 	} {
 		if err := Unmarshal(c.data, c.into); err != errCostly {
 			t.Errorf("%s: got %v", flaw, err)

@@ -16,8 +16,8 @@ import (
 
 // jobParts returns the head of a job's receipt, and its rounds.
 func jobParts(c *ledgertest.Consortium, id []byte) [][]byte {
-	witness := c.Witness(func(v *ledger.View) { _, _ = v.JobStatus(id) })
-	parts, job := [][]byte{wire.Encode(&wire.JobReceipt{Job: id, Witness: witness})}, c.Job(id)
+	stateProof := c.StateProof(func(v *ledger.View) { _, _ = v.JobStatus(id) })
+	parts, job := [][]byte{wire.Encode(&wire.JobReceipt{Job: id, StateProof: stateProof})}, c.Job(id)
 	for _, number := range job.Tallies[:job.Finished] {
 		parts = append(parts, wire.Encode(c.Receipt(number)))
 	}
@@ -82,7 +82,7 @@ func TestAJobsReceipt(t *testing.T) {
 	} {
 		forged := c.Clone()
 		ledgertest.Forge(forged, fmt.Sprintf("job/%x", id), spoil)
-		head := wire.Encode(&wire.JobReceipt{Job: id, Witness: forged.Witness(func(v *ledger.View) { _, _ = v.JobStatus(id) })})
+		head := wire.Encode(&wire.JobReceipt{Job: id, StateProof: forged.StateProof(func(v *ledger.View) { _, _ = v.JobStatus(id) })})
 		if _, err := jobreceipt.Verify(c.Trust, bytes.NewReader(jobFile(append([][]byte{head}, parts[1:]...)...))); err == nil {
 			t.Errorf("a job with %s passed", name)
 		}

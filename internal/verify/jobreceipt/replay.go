@@ -96,7 +96,7 @@ func (r *Replay) readHead(trust *identity.Trust, data []byte) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	at, state, err := checkpoint.NewVerifier(trust).Standalone(head.Witness)
+	at, state, err := checkpoint.NewVerifier(trust).Standalone(head.StateProof)
 	if err != nil {
 		return "", err
 	}

@@ -21,7 +21,7 @@ func TestReceiptsOutliveTheirMembers(t *testing.T) {
 	c.Publish(early)
 	astride := c.Save("ada", "sepsis", "astride")
 	c.Collect(astride)
-	founders, before, oldShares := c.Clone(), c.Receipt(early), c.Bodies[string(c.Opening(astride).ShareSet)]
+	founders, before, oldShares := c.Clone(), c.Receipt(early), c.Blobs[string(c.Decryption(astride).ShareSet)]
 
 	c.Change(c.Replacement(0, 4))
 	c.Publish(astride)
@@ -61,7 +61,7 @@ func TestReceiptsOutliveTheirMembers(t *testing.T) {
 		},
 	} {
 		r := c.Receipt(astride)
-		spoil(r.Witness.Certificate)
+		spoil(r.StateProof.Certificate)
 		if fresh, again := verify(r); fresh == nil || again == nil {
 			t.Errorf("a receipt with %s: %v; %v", what, fresh, again)
 		}
@@ -77,10 +77,10 @@ func TestReceiptsOutliveTheirMembers(t *testing.T) {
 	verifier := checkpoint.NewVerifier(c.Trust)
 	founders.At = proto.CloneOf(founders.At)
 	founders.At.Height = c.At.Height + 1
-	if _, _, err := verifier.Fresh(c.Witness(roster)); err != nil || verifier.Trust().Cards()[0].Name != "m4" {
+	if _, _, err := verifier.Fresh(c.StateProof(roster)); err != nil || verifier.Trust().Cards()[0].Name != "m4" {
 		t.Fatalf("the verifier did not follow the handover: %v", err)
 	}
-	if _, _, err := verifier.Fresh(founders.Witness(roster)); err == nil {
+	if _, _, err := verifier.Fresh(founders.StateProof(roster)); err == nil {
 		t.Error("the verifier went back to the founders")
 	}
 }

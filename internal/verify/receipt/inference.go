@@ -44,10 +44,10 @@ func (c *check) checkColumns() error {
 	}
 	err := c.inBatches(next, func(b batch) error {
 		var enrolments []*wire.Enrolment
-		for _, form := range c.Forms[b.from:][:len(b.bodies)] {
+		for _, form := range c.Forms[b.from:][:len(b.blobs)] {
 			enrolments = append(enrolments, form.Enrolment)
 		}
-		columns, errs := c.verified.Check(c.spec, enrolments, b.bodies)
+		columns, errs := c.verified.Check(c.spec, enrolments, b.blobs)
 		copy(in.columns[b.from:], columns)
 		in.flaws[b.from] = c.blame("columns", b.from, errs...)
 		return nil

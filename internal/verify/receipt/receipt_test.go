@@ -64,26 +64,28 @@ func TestAnyChangedPartFails(t *testing.T) {
 		step   string
 		change func(r *wire.Receipt)
 	}{
-		"no witness":              {"ledger", func(r *wire.Receipt) { r.Witness = nil }},
-		"no proof":                {"ledger", func(r *wire.Receipt) { r.Witness.Proof = nil }},
-		"a signature dropped":     {"ledger", func(r *wire.Receipt) { r.Witness.Certificate.Endorsements = r.Witness.Certificate.Endorsements[1:] }},
-		"another tally's number":  {"ledger", func(r *wire.Receipt) { r.Tally = 2 }},
-		"another tally's witness": {"ledger", func(r *wire.Receipt) { r.Witness = other.Witness }},
-		"a tally with no score":   {"ledger", func(r *wire.Receipt) { r.Tally, r.Witness = 3, c.Receipt(3).Witness }},
-		"a record left out":       {"ledger", func(r *wire.Receipt) { r.Witness = c.Witness(func(v *ledger.View) { v.Tally(1) }) }},
-		"another score's records": {"reports", func(r *wire.Receipt) { r.Tally, r.Witness = 2, other.Witness }},
-		"a report dropped":        {"reports", func(r *wire.Receipt) { r.Reports = r.Reports[1:] }},
-		"a report added":          {"reports", func(r *wire.Receipt) { r.Reports = append(r.Reports, r.Reports[0]) }},
-		"reports swapped":         {"reports", func(r *wire.Receipt) { r.Reports[0], r.Reports[1] = r.Reports[1], r.Reports[0] }},
-		"a second good report":    {"reports", func(r *wire.Receipt) { r.Reports[0] = c.Report(1, 0) }},
-		"no shares":               {"shares", func(r *wire.Receipt) { r.Shares = nil }},
-		"a share dropped":         {"shares", func(r *wire.Receipt) { r.Shares.Shares = r.Shares.Shares[1:] }},
-		"a good share added":      {"shares", func(r *wire.Receipt) { r.Shares.Shares = append(r.Shares.Shares, c.Share(1, 3, sum)) }},
-		"a share twice":           {"shares", func(r *wire.Receipt) { r.Shares.Shares[1] = r.Shares.Shares[0] }},
-		"shares swapped":          {"shares", func(r *wire.Receipt) { slices.Reverse(r.Shares.Shares) }},
-		"another tally's shares":  {"shares", func(r *wire.Receipt) { r.Shares = other.Shares }},
-		"a share of another sum":  {"shares", func(r *wire.Receipt) { r.Shares.Shares[0] = c.Share(1, 0, c.Sum(2)) }},
-		"a signed false share":    {"shares", func(r *wire.Receipt) { r.Shares.Shares[0] = c.FalseShare(1, 0, sum) }},
+		"no state proof": {"ledger", func(r *wire.Receipt) { r.StateProof = nil }},
+		"no proof":       {"ledger", func(r *wire.Receipt) { r.StateProof.Proof = nil }},
+		"a signature dropped": {"ledger", func(r *wire.Receipt) {
+			r.StateProof.Certificate.Endorsements = r.StateProof.Certificate.Endorsements[1:]
+		}},
+		"another tally's number":      {"ledger", func(r *wire.Receipt) { r.Tally = 2 }},
+		"another tally's state proof": {"ledger", func(r *wire.Receipt) { r.StateProof = other.StateProof }},
+		"a tally with no score":       {"ledger", func(r *wire.Receipt) { r.Tally, r.StateProof = 3, c.Receipt(3).StateProof }},
+		"a record left out":           {"ledger", func(r *wire.Receipt) { r.StateProof = c.StateProof(func(v *ledger.View) { v.Tally(1) }) }},
+		"another score's records":     {"reports", func(r *wire.Receipt) { r.Tally, r.StateProof = 2, other.StateProof }},
+		"a report dropped":            {"reports", func(r *wire.Receipt) { r.Reports = r.Reports[1:] }},
+		"a report added":              {"reports", func(r *wire.Receipt) { r.Reports = append(r.Reports, r.Reports[0]) }},
+		"reports swapped":             {"reports", func(r *wire.Receipt) { r.Reports[0], r.Reports[1] = r.Reports[1], r.Reports[0] }},
+		"a second good report":        {"reports", func(r *wire.Receipt) { r.Reports[0] = c.Report(1, 0) }},
+		"no shares":                   {"shares", func(r *wire.Receipt) { r.Shares = nil }},
+		"a share dropped":             {"shares", func(r *wire.Receipt) { r.Shares.Shares = r.Shares.Shares[1:] }},
+		"a good share added":          {"shares", func(r *wire.Receipt) { r.Shares.Shares = append(r.Shares.Shares, c.Share(1, 3, sum)) }},
+		"a share twice":               {"shares", func(r *wire.Receipt) { r.Shares.Shares[1] = r.Shares.Shares[0] }},
+		"shares swapped":              {"shares", func(r *wire.Receipt) { slices.Reverse(r.Shares.Shares) }},
+		"another tally's shares":      {"shares", func(r *wire.Receipt) { r.Shares = other.Shares }},
+		"a share of another sum":      {"shares", func(r *wire.Receipt) { r.Shares.Shares[0] = c.Share(1, 0, c.Sum(2)) }},
+		"a signed false share":        {"shares", func(r *wire.Receipt) { r.Shares.Shares[0] = c.FalseShare(1, 0, sum) }},
 		"a share signed by a stranger": {"shares", func(r *wire.Receipt) {
 			r.Shares.Shares[0] = c.Key("stranger").Sign(c.Trust.ID, ledgertest.Must(wire.Decode[wire.Share](r.Shares.Shares[0].Payload)))
 		}},
@@ -142,7 +144,7 @@ func forge[T any, P wire.Pointer[T]](key string, change func(P)) func(consortium
 	return func(c consortium) { ledgertest.Forge(c, key, change) }
 }
 
-// A whole quorum of liars can sign any state, and still cannot prove a false score or crash the checker.
+// A whole quorum of liars can sign any state, and still cannot prove a false score or crash the verifier.
 func TestASignedFalseStateFails(t *testing.T) {
 	for name, test := range map[string]struct {
 		step  string
@@ -181,7 +183,7 @@ func TestASignedFalseStateFails(t *testing.T) {
 		"a hash missing":       {"cohort", forgeTally(func(_ consortium, t *wire.Tally) { t.Seal.Reports = t.Seal.Reports[:5] })},
 		"more records claimed": {"cohort", forge("panel/sepsis/test", func(p *wire.Panel) { p.Seats[0].Records = 1e6 })},
 
-		"a false report":            {"reports", forgeTally(func(c consortium, t *wire.Tally) { t.Seal.Reports[2] = c.KeepBody(c.FalseReport(1, 2)) })},
+		"a false report":            {"reports", forgeTally(func(c consortium, t *wire.Tally) { t.Seal.Reports[2] = c.KeepBlob(c.FalseReport(1, 2)) })},
 		"another hospital's report": {"reports", forgeTally(func(_ consortium, t *wire.Tally) { t.Seal.Reports[2] = t.Seal.Reports[3] })},
 		"another tally's report":    {"reports", forgeTally(func(c consortium, t *wire.Tally) { t.Seal.Reports[2] = c.Tally(2).Seal.Reports[2] })},
 		"another test set":          {"reports", forge("enrolment/sepsis/test/h2", func(e *wire.Enrolment) { e.Commitment[0]++ })},
@@ -202,7 +204,7 @@ func TestASignedFalseStateFails(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			defer func() {
 				if failure := recover(); failure != nil {
-					t.Errorf("the checker panics: %v", failure)
+					t.Errorf("the verifier panics: %v", failure)
 				}
 			}()
 			c := scored().Clone()
@@ -232,7 +234,7 @@ func FuzzVerify(f *testing.F) {
 		data, key := patched(wire.Encode(good)), keys[int(which)%len(keys)]
 		if key != "" {
 			c.ForgeBytes(key, patched)
-			r := &wire.Receipt{Tally: 1, Witness: c.Witness(func(v *ledger.View) { receipt.Read(v, 1) }), Reports: good.Reports, Shares: good.Shares}
+			r := &wire.Receipt{Tally: 1, StateProof: c.StateProof(func(v *ledger.View) { receipt.Read(v, 1) }), Reports: good.Reports, Shares: good.Shares}
 			data = wire.Encode(r)
 		}
 		proved, err := receipt.NewVerifier(c.Trust).Verify(data)
@@ -242,7 +244,7 @@ func FuzzVerify(f *testing.F) {
 	})
 }
 
-func TestTheCheckerStandsAlone(t *testing.T) {
+func TestTheVerifierStandsAlone(t *testing.T) {
 	out, err := exec.Command("go", "list", "-deps", ".").CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v\n%s", err, out)
@@ -250,13 +252,13 @@ func TestTheCheckerStandsAlone(t *testing.T) {
 	for path := range strings.FieldsSeq(string(out)) {
 		for _, server := range []string{"net/http", "cometbft", "pebble", "connectrpc", "onnxruntime", "internal/eval/ort", "internal/eval/sandbox", "parquet", "internal/member", "internal/member/replica", "internal/hospital"} {
 			if strings.Contains(path, server) {
-				t.Errorf("the checker imports %s", path)
+				t.Errorf("the verifier imports %s", path)
 			}
 		}
 	}
 	build := exec.Command("go", "build", ".")
 	build.Env = append(os.Environ(), "GOOS=js", "GOARCH=wasm", "CGO_ENABLED=0")
 	if out, err := build.CombinedOutput(); err != nil {
-		t.Errorf("the checker does not build for a browser: %v\n%s", err, out)
+		t.Errorf("the verifier does not build for a browser: %v\n%s", err, out)
 	}
 }

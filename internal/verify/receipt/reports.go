@@ -19,19 +19,19 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// These bound the bodies in memory, however wide the cohort is. Larger batches are no faster.
+// These bound the blobs in memory, however wide the cohort is. Larger batches are no faster.
 const (
 	maxWorkers   = 8
 	largestBatch = 32
 )
 
-// A batch is the bodies of some hospitals, from a place in the cohort on.
+// A batch is the blobs of some hospitals, from a place in the cohort on.
 type batch struct {
-	from   int
-	bodies [][]byte
+	from  int
+	blobs [][]byte
 }
 
-// inBatches reads one body for each hospital, and checks them on several cores. It returns the
+// inBatches reads one blob for each hospital, and checks them on several cores. It returns the
 // error of the earliest batch that has one.
 func (c *check) inBatches(next func() ([]byte, error), verify func(batch) error) error {
 	// Smaller batches would cost more in all. Much of the cost of a proof of inference is shared by its batch.
@@ -50,8 +50,8 @@ func (c *check) inBatches(next func() ([]byte, error), verify func(batch) error)
 	work.SetLimit(workers)
 	for from := 0; from < hospitals && !failed.Load(); from += size {
 		b, err := batch{from, make([][]byte, min(size, hospitals-from))}, &errs[from/size]
-		for i := 0; i < len(b.bodies) && *err == nil; i++ {
-			b.bodies[i], *err = next()
+		for i := 0; i < len(b.blobs) && *err == nil; i++ {
+			b.blobs[i], *err = next()
 		}
 		if *err != nil {
 			break
@@ -87,13 +87,13 @@ func (c *check) reportsAndSum() (_ string, err error) {
 		}
 		return nil, errCount
 	}
-	pile, piling := c.key.NewPile(), new(sync.Mutex)
+	accumulator, piling := c.key.NewAccumulator(), new(sync.Mutex)
 	err = c.inBatches(next, func(b batch) error {
 		reports, err := c.checkReports(b)
 		piling.Lock()
 		defer piling.Unlock()
 		for i := 0; err == nil && i < len(reports); i++ {
-			err = c.blame("report", b.from+i, pile.Add(reports[i]))
+			err = c.blame("report", b.from+i, accumulator.Add(reports[i]))
 		}
 		return err
 	})
@@ -103,7 +103,7 @@ func (c *check) reportsAndSum() (_ string, err error) {
 	if c.stream.next(reportPart) != nil {
 		return "", errCount
 	}
-	if c.sum, err = pile.Sum(ledger.SumContext(c.trust.ID, c.Tally)); err != nil {
+	if c.sum, err = accumulator.Sum(ledger.SumContext(c.trust.ID, c.Tally)); err != nil {
 		return "", err
 	}
 	c.shareSet = c.stream.next(sharesPart).GetShares()
@@ -113,13 +113,13 @@ func (c *check) reportsAndSum() (_ string, err error) {
 
 // checkReports checks the proofs of inference too, while it has them, and leaves that verdict for its own step.
 func (c *check) checkReports(b batch) ([]*tally.Report, error) {
-	sent, inferences := make([]tally.SentReport, len(b.bodies)), make([]proving.Sent, len(b.bodies))
-	for i, body := range b.bodies {
+	sent, inferences := make([]tally.SentReport, len(b.blobs)), make([]proving.Sent, len(b.blobs))
+	for i, blob := range b.blobs {
 		place := b.from + i
-		if !bytes.Equal(wire.Hash(body), c.Tally.Seal.Reports[place]) {
+		if !bytes.Equal(wire.Hash(blob), c.Tally.Seal.Reports[place]) {
 			return nil, c.blame("report", place, errors.New("it is not the one that the ledger sealed"))
 		}
-		report, author, err := identity.Parse[wire.Report](c.trust.ID, body)
+		report, author, err := identity.Parse[wire.Report](c.trust.ID, blob)
 		if err == nil {
 			sent[i], err = c.Forms[place].Sent(report, author)
 		}

@@ -101,7 +101,7 @@ func (e *endless) Read(p []byte) (int, error) {
 func TestAStreamIsReadNoFurtherThanItsFlaw(t *testing.T) {
 	c := scored()
 	r, v := c.Receipt(1), receipt.NewVerifier(c.Trust)
-	head := wire.Encode(&wire.Receipt{Tally: 1, Witness: r.Witness})
+	head := wire.Encode(&wire.Receipt{Tally: 1, StateProof: r.StateProof})
 	for name, rest := range map[string]io.Reader{
 		"reports without end":    &endless{data: wire.Encode(&wire.Receipt{Reports: r.Reports})},
 		"a report of 2^35 bytes": &endless{data: []byte{0x2a, 0x80, 0x80, 0x80, 0x80, 0x80, 1}},

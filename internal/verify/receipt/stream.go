@@ -19,12 +19,12 @@ type part struct {
 
 // These are in the order in which they are encoded, which is the order in which they are needed.
 var (
-	tallyPart   = part{number: 1}
-	shortPart   = part{number: 2}
-	witnessPart = part{3, 64 << 20}
-	columnsPart = part{4, wire.MaxReportBytes}
-	reportPart  = part{5, wire.MaxReportBytes}
-	sharesPart  = part{6, 64 << 20}
+	tallyPart      = part{number: 1}
+	shortPart      = part{number: 2}
+	stateProofPart = part{3, 64 << 20}
+	columnsPart    = part{4, wire.MaxReportBytes}
+	reportPart     = part{5, wire.MaxReportBytes}
+	sharesPart     = part{6, 64 << 20}
 )
 
 // A stream reads a receipt one field at a time, and takes exactly the bytes that wire.Decode would.

@@ -84,7 +84,7 @@ func (v *Verifier) VerifyWithModel(data, model []byte) (*Proved, error) {
 	return v.VerifyStream(bytes.NewReader(data), Options{FindModel: func([]byte) []byte { return model }})
 }
 
-// Options say what a checker has, and what it will settle for.
+// Options say what a verifier has, and what it will settle for.
 type Options struct {
 	// FindModel, unless it is nil, returns the submitted file with a hash, or nil.
 	FindModel func(hash []byte) []byte
@@ -153,10 +153,10 @@ func (c *check) take(steps []step) (passed []Step, _ error) {
 type check struct {
 	*Verifier
 	Options
-	stream  *stream
-	number  uint64 // the tally's
-	short   bool
-	witness *wire.Witness
+	stream     *stream
+	number     uint64 // the tally's
+	short      bool
+	stateProof *wire.StateProof
 
 	model  []byte // or nil
 	height uint64
@@ -168,26 +168,26 @@ type check struct {
 	score      *score.Score
 }
 
-// newCheck reads as far as the witness.
+// newCheck reads as far as the state proof.
 func (v *Verifier) newCheck(from io.Reader, options Options) *check {
 	s := &stream{from: bufio.NewReader(from)}
 	return &check{
 		Verifier: v, Options: options, stream: s,
-		number: s.next(tallyPart).GetTally(), short: s.next(shortPart).GetShort(), witness: s.next(witnessPart).GetWitness(),
+		number: s.next(tallyPart).GetTally(), short: s.next(shortPart).GetShort(), stateProof: s.next(stateProofPart).GetStateProof(),
 	}
 }
 
 func (c *check) ledger() (string, error) {
 	read := Read
 	switch {
-	case c.witness == nil:
+	case c.stateProof == nil:
 		return "", errEncoding
 	case c.short && !c.AllowShort:
 		return "", errors.New("this is a short receipt, without the hospitals' proofs; fetch the full one")
 	case c.short:
 		read = ReadShort
 	}
-	at, state, err := c.checkpoints.Standalone(c.witness)
+	at, state, err := c.checkpoints.Standalone(c.stateProof)
 	if err != nil {
 		return "", err
 	}
@@ -196,7 +196,7 @@ func (c *check) ledger() (string, error) {
 	}
 	c.height = at.Height
 	detail := fmt.Sprintf("%d of the %d members of %s signed the checkpoint at height %d, which holds every record used below",
-		len(c.witness.Certificate.Endorsements), len(c.roster.Members), c.trust.Genesis.Name, at.Height)
+		len(c.stateProof.Certificate.Endorsements), len(c.roster.Members), c.trust.Genesis.Name, at.Height)
 	if at.Roster > 0 {
 		detail += fmt.Sprintf("; they are roster %d, and a quorum of each roster since the founders' signed the handover to the next", at.Roster)
 	}
@@ -204,7 +204,7 @@ func (c *check) ledger() (string, error) {
 }
 
 func (c *check) checkRoster() error {
-	trust, epoch := c.checkpoints.Trust(), c.witness.Certificate.Checkpoint.Roster
+	trust, epoch := c.checkpoints.Trust(), c.stateProof.Certificate.Checkpoint.Roster
 	same := func(a, b *wire.Member) bool { return proto.Equal(a, b) }
 	if c.roster.Epoch != epoch || !slices.EqualFunc(identity.PastAndPresent(c.roster), identity.PastAndPresent(trust.RosterAt(epoch)), same) {
 		return errors.New("the ledger's members are not those in the trust file, or those that they handed over to")
@@ -254,7 +254,7 @@ func (c *check) submission() (string, error) {
 	if c.Tally.Job != nil {
 		return "", errors.New("this is the receipt for one round of a training job, and not for a score")
 	}
-	submission, err := identity.Open[wire.Submission](c.trust.ID, c.Tally.Submission)
+	submission, err := identity.Verify[wire.Submission](c.trust.ID, c.Tally.Submission)
 	if err != nil {
 		return "", err
 	}
@@ -343,7 +343,7 @@ func CheckShares(consortium []byte, roster *wire.Roster, t *wire.Tally, sum *tal
 	sent := make([]tally.SentShare, len(set.Shares))
 	for i, signed := range set.Shares {
 		var err error
-		if sent[i], err = ledger.OpenShare(consortium, roster, t, sum, signed); err != nil {
+		if sent[i], err = ledger.VerifyShare(consortium, roster, t, sum, signed); err != nil {
 			return nil, err
 		}
 		if i > 0 && sent[i].Member <= sent[i-1].Member {

@@ -26,7 +26,7 @@ type accumulator struct {
 
 var half = new(group.Scalar).Invert(group.ScalarFromUint64(2))
 
-func newAccumulator(workers parallel.Crew, mask *folded) (*accumulator, error) {
+func newAccumulator(workers parallel.Pool, mask *folded) (*accumulator, error) {
 	c := mask.Circuit
 	a := &accumulator{
 		quadratic: mask.quadratic, signs: make([]wide.Units, c.Bits), forms: make([]wide.Ints, len(c.Forms)),
@@ -68,7 +68,7 @@ func (a *accumulator) eachSign(w *chunk, n int, use func(bit int, signs []int64)
 }
 
 // crossTerm returns Q(f + w) − Q(f) − Q(w).
-func (a *accumulator) crossTerm(workers parallel.Crew, w *chunk) (*group.Scalar, error) {
+func (a *accumulator) crossTerm(workers parallel.Pool, w *chunk) (*group.Scalar, error) {
 	c, n := a.Circuit, a.filled(w.index)
 	ones := scalars.Product(&a.one, sum(a.y[:n]))
 	numbers, gates, sets := len(c.Widths), len(c.Gates), len(a.rowSets)
@@ -106,7 +106,7 @@ func (a *accumulator) crossCounts(w *chunk, set int) *group.Scalar {
 }
 
 // add adds r·w to f.
-func (a *accumulator) add(workers parallel.Crew, r *group.Scalar, w *chunk) error {
+func (a *accumulator) add(workers parallel.Pool, r *group.Scalar, w *chunk) error {
 	c := a.Circuit
 	plain, weighted := make([]wide.Limbs, a.run), wide.LimbsOf(scalars.Scaled(r, a.y))
 	limbs := wide.LimbsOf([]group.Scalar{*r})[0]
@@ -134,7 +134,7 @@ func (a *accumulator) add(workers parallel.Crew, r *group.Scalar, w *chunk) erro
 }
 
 // vector returns f, given its public part. It uses up the accumulator.
-func (a *accumulator) vector(workers parallel.Crew, p public) ([]group.Scalar, error) {
+func (a *accumulator) vector(workers parallel.Pool, p public) ([]group.Scalar, error) {
 	c, f := a.Circuit, make([]group.Scalar, a.length())
 	overY := scalars.Powers(new(group.Scalar).Invert(&a.y[1]), a.run)
 	for slot := range c.Enrolled {

@@ -11,7 +11,7 @@ import (
 
 // Enrol commits to the enrolled wires of each chunk, given a blinder for each. The
 // wires' values must be from 0 to 2^bits − 1.
-func Enrol(workers parallel.Crew, c *circuit.Circuit, records, bits int, a Assigner, blinders []group.Scalar) ([]group.Point, error) {
+func Enrol(workers parallel.Pool, c *circuit.Circuit, records, bits int, a Assigner, blinders []group.Scalar) ([]group.Point, error) {
 	l := newLayout(&Statement{Circuit: c, Records: records})
 	commitments := make([]group.Point, l.chunks)
 	return commitments, eachChunk(workers, l, a, func(w *chunk) {
@@ -31,7 +31,7 @@ const (
 )
 
 // eachChunk loads every chunk, in any order.
-func eachChunk(workers parallel.Crew, l *layout, a Assigner, use func(*chunk)) error {
+func eachChunk(workers parallel.Pool, l *layout, a Assigner, use func(*chunk)) error {
 	return workers.AtMost(mostLoaded).Split(l.chunks, chunksTogether/4, func(from, to int) {
 		w := newChunk(l, a)
 		for k := from; k < to; k++ {

@@ -15,7 +15,7 @@ type folded struct {
 }
 
 // newFolded works out the wires and the forms from the slots.
-func newFolded(workers parallel.Crew, q *quadratic, f []group.Scalar, p public) (*folded, error) {
+func newFolded(workers parallel.Pool, q *quadratic, f []group.Scalar, p public) (*folded, error) {
 	c := q.Circuit
 	v := &folded{quadratic: q, public: p, f: f, wires: [][]group.Scalar{p.one}, forms: make([][]group.Scalar, len(c.Forms))}
 	for slot := range c.Enrolled {
@@ -84,7 +84,7 @@ func (v *folded) sides(term int) (left, right []group.Scalar) {
 }
 
 // value returns Q of the chunk.
-func (v *folded) value(workers parallel.Crew) (*group.Scalar, error) {
+func (v *folded) value(workers parallel.Pool) (*group.Scalar, error) {
 	terms := make([]group.Scalar, v.terms())
 	err := workers.Each(len(terms), func(term int) { terms[term] = *scalars.Dot(v.sides(term)) })
 	return sum(terms), err
@@ -108,7 +108,7 @@ func newScratch(l *layout) scratch {
 }
 
 // allSides returns the sides of all terms, one after another.
-func (v *folded) allSides(workers parallel.Crew, room scratch) (left, right []group.Scalar, err error) {
+func (v *folded) allSides(workers parallel.Pool, room scratch) (left, right []group.Scalar, err error) {
 	left, right = room.a[:v.terms()*v.run], room.b[:v.terms()*v.run]
 	return left, right, workers.Each(v.terms(), func(term int) {
 		l, r := v.sides(term)

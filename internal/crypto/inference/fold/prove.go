@@ -13,7 +13,7 @@ import (
 type prover struct {
 	*layout
 	Witness
-	workers parallel.Crew
+	workers parallel.Pool
 	out     *tape.Writer
 
 	blinders     [][]group.Scalar // by strip and chunk
@@ -23,10 +23,10 @@ type prover struct {
 	epsilon group.Scalar
 }
 
-// Prove makes a proof with fresh randomness, and fails only if the crew's context
+// Prove makes a proof with fresh randomness, and fails only if the pool's context
 // ends. It does not check the witness. A proof of a false statement hides less,
 // and must not be sent.
-func Prove(workers parallel.Crew, t tape.Transcript, s *Statement, w Witness) ([]byte, error) {
+func Prove(workers parallel.Pool, t tape.Transcript, s *Statement, w Witness) ([]byte, error) {
 	p := &prover{layout: newLayout(s), Witness: w, workers: workers, out: tape.NewWriter(t), blinders: [][]group.Scalar{w.Blinders}}
 	if err := p.commit(); err != nil {
 		return nil, err
@@ -140,7 +140,7 @@ func (p *prover) sendT(value *group.Scalar) (blinder *group.Scalar) {
 // open proves the value of Q(f), given the blinders of f's strips and of the
 // commitment to that value. All of these are uniform, whatever the records are, so
 // from here on nothing is secret and nothing need run in constant time.
-func open(workers parallel.Crew, out *tape.Writer, v *folded, betas []group.Scalar, epsilon *group.Scalar) error {
+func open(workers parallel.Pool, out *tape.Writer, v *folded, betas []group.Scalar, epsilon *group.Scalar) error {
 	value, err := v.value(workers)
 	if err != nil {
 		return err
@@ -155,7 +155,7 @@ func open(workers parallel.Crew, out *tape.Writer, v *folded, betas []group.Scal
 }
 
 // reduceToLinear turns the claim about Q(f) into one about a linear function of f.
-func reduceToLinear(workers parallel.Crew, out *tape.Writer, v *folded, room scratch) (*linear, error) {
+func reduceToLinear(workers parallel.Pool, out *tape.Writer, v *folded, room scratch) (*linear, error) {
 	left, right, err := v.allSides(workers, room)
 	if err != nil {
 		return nil, err
@@ -170,7 +170,7 @@ func reduceToLinear(workers parallel.Crew, out *tape.Writer, v *folded, room scr
 
 // openLinear turns that into a claim about f at one point, and opens the strips'
 // commitments there, as Hyrax does (Wahby et al., S&P 2018).
-func openLinear(workers parallel.Crew, out *tape.Writer, v *folded, room scratch, betas []group.Scalar, sides *linear) error {
+func openLinear(workers parallel.Pool, out *tape.Writer, v *folded, room scratch, betas []group.Scalar, sides *linear) error {
 	l, f := v.layout, v.f
 	values, multiples := append(room.a[:0], f...), room.b[:len(f)]
 	clear(multiples)

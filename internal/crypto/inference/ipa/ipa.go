@@ -21,7 +21,7 @@ import (
 func Size(variables int) tape.Size { return tape.Size{Points: 2 * variables, Scalars: 1} }
 
 // Prove spoils a, which has 2^len(point) entries.
-func Prove(c parallel.Crew, w *tape.Writer, a, point []group.Scalar) error {
+func Prove(c parallel.Pool, w *tape.Writer, a, point []group.Scalar) error {
 	u := new(group.Point).ScalarMult(w.Challenge("xi"), pedersen.U)
 	b, g := scalars.Eq(point), generators{points: pedersen.Generators(len(a))}
 	for half := len(a) / 2; half > 0; half /= 2 {
@@ -86,7 +86,7 @@ type generators struct {
 const roundsTogether, fewestToFold = 3, 256
 
 // product returns the sum of a times the generators from first on.
-func (g *generators) product(c parallel.Crew, a []group.Scalar, first int) (*group.Point, error) {
+func (g *generators) product(c parallel.Pool, a []group.Scalar, first int) (*group.Point, error) {
 	var mu sync.Mutex
 	var sum group.Point
 	factors := scalars.Tensor(scalars.One(), g.pending)
@@ -106,7 +106,7 @@ func (g *generators) product(c parallel.Crew, a []group.Scalar, first int) (*gro
 }
 
 // fold replaces the generators by their first half plus x times their second.
-func (g *generators) fold(c parallel.Crew, x *group.Scalar) error {
+func (g *generators) fold(c parallel.Pool, x *group.Scalar) error {
 	g.pending = append(g.pending, *x)
 	if len(g.pending) < roundsTogether || len(g.points) < fewestToFold {
 		return nil

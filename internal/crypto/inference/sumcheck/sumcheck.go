@@ -21,7 +21,7 @@ func Size(variables int) tape.Size { return tape.Size{Scalars: 2 * variables} }
 
 // Prove returns the point, and leaves the polynomials' values there in a[0] and
 // b[0]. The vectors must be equally long, and more than half of 2^variables.
-func Prove(c parallel.Crew, w *tape.Writer, a, b []group.Scalar, variables int) ([]group.Scalar, error) {
+func Prove(c parallel.Pool, w *tape.Writer, a, b []group.Scalar, variables int) ([]group.Scalar, error) {
 	point := make([]group.Scalar, variables)
 	for j := range point {
 		half := 1 << (variables - 1 - j)
@@ -46,7 +46,7 @@ func Prove(c parallel.Crew, w *tape.Writer, a, b []group.Scalar, variables int) 
 }
 
 // round returns the coefficients of 1 and X² in the sum with X as first variable.
-func round(c parallel.Crew, a, b []group.Scalar, half int) (constant, leading *group.Scalar, err error) {
+func round(c parallel.Pool, a, b []group.Scalar, half int) (constant, leading *group.Scalar, err error) {
 	var mu sync.Mutex
 	constant, leading = new(group.Scalar), new(group.Scalar)
 	return constant, leading, c.Split(half, grain, func(from, to int) {

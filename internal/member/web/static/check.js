@@ -8,7 +8,7 @@ let attempts = 0; // only the latest may give a verdict
 
 document.addEventListener("submit", async (event) => {
   const form = event.target;
-  if (!form.matches(".checker")) return;
+  if (!form.matches(".verifier")) return;
   event.preventDefault();
   if (form.dataset.state === "checking") return;
   reset(form);
@@ -19,7 +19,7 @@ document.addEventListener("submit", async (event) => {
       chosen(form, "trust"),
       chosen(form, "receipt"),
       chosen(form, "model"),
-      embedded("module") ?? download(form.dataset.module, "the checker"),
+      embedded("module") ?? download(form.dataset.module, "the verifier"),
     ]);
     const began = performance.now();
     const verdict = await run(form, { module, trust, receipt, model });
@@ -31,7 +31,7 @@ document.addEventListener("submit", async (event) => {
 
 // A verdict is about the files that it was given, so it goes when they change.
 document.addEventListener("change", ({ target }) => {
-  if (target.form?.matches(".checker")) reset(target.form);
+  if (target.form?.matches(".verifier")) reset(target.form);
 });
 
 // chosen returns the file that the visitor chose, or else the member's, or else null.
@@ -57,7 +57,7 @@ function run(form, message) {
   const worker = new Worker(source ? URL.createObjectURL(new Blob([source], { type: "text/javascript" })) : form.dataset.worker);
   return new Promise((resolve, reject) => {
     worker.onmessage = ({ data }) => resolve(data);
-    worker.onerror = () => reject(new Error('The checker could not start. Try again, or use "tallyboard verify".'));
+    worker.onerror = () => reject(new Error('The verifier could not start. Try again, or use "tallyboard verify".'));
     worker.postMessage(message);
   }).finally(() => worker.terminate());
 }

@@ -8,6 +8,6 @@ onmessage = async ({ data: { module, trust, receipt, model } }) => {
     go.run(instance);
     postMessage(JSON.parse(check(trust, receipt, model)));
   } catch (error) {
-    postMessage({ error: `The checker could not run in this browser (${error.message}). Use "tallyboard verify".` });
+    postMessage({ error: `The verifier could not run in this browser (${error.message}). Use "tallyboard verify".` });
   }
 };

@@ -31,7 +31,7 @@ func Start(t *testing.T) *Browser {
 	module, err := exec.Command("go", "env", "GOMOD").Output()
 	program := filepath.Join(filepath.Dir(string(module)), ".cache", "browser", "chromium")
 	if _, missing := os.Stat(program); err != nil || missing != nil {
-		t.Fatal("this test needs a browser: run \"make checker browser\" first")
+		t.Fatal("this test needs a browser: run \"make verifier browser\" first")
 	}
 	options := append(slices.Clone(chromedp.DefaultExecAllocatorOptions[:]), chromedp.ExecPath(program),
 		chromedp.Flag("disable-component-update", true), chromedp.DisableGPU, chromedp.WSURLReadTimeout(patience))

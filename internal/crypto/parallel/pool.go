@@ -1,0 +1,52 @@
+// Package parallel spreads a prover's loops over several cores, and cuts them short
+// when a context ends.
+package parallel
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+)
+
+// Pool is a number of workers and the context that they work for.
+type Pool struct {
+	ctx     context.Context
+	workers int
+}
+
+// New returns a pool of at least one worker.
+func New(ctx context.Context, workers int) Pool { return Pool{ctx, max(workers, 1)} }
+
+// Workers returns the size of the pool.
+func (c Pool) Workers() int { return c.workers }
+
+// AtMost returns the pool, cut down to n workers if it has more.
+func (c Pool) AtMost(n int) Pool { return New(c.ctx, min(c.workers, n)) }
+
+// Split calls work on blocks that cover 0 to n, each at most grain long, and waits
+// for them. Once the context has ended it skips blocks and returns the context's
+// error, and whatever was computed must be thrown away.
+func (c Pool) Split(n, grain int, work func(from, to int)) error {
+	var next atomic.Int64
+	run := func() {
+		for c.ctx.Err() == nil {
+			from := int(next.Add(int64(grain))) - grain
+			if from >= n {
+				return
+			}
+			work(from, min(from+grain, n))
+		}
+	}
+	var others sync.WaitGroup
+	for range min(c.workers, (n+grain-1)/grain) - 1 {
+		others.Go(run)
+	}
+	run()
+	others.Wait()
+	return c.ctx.Err()
+}
+
+// Each is Split with blocks of one.
+func (c Pool) Each(n int, work func(i int)) error {
+	return c.Split(n, 1, func(i, _ int) { work(i) })
+}

@@ -1,0 +1,64 @@
+package tally
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
+)
+
+// A Accumulator is a running total of checked reports. It is about the size of one
+// report however many it holds, so a member can keep one for each of thousands
+// of open tallies. It is for one goroutine, and an error leaves it unchanged.
+type Accumulator struct {
+	key    *Key
+	a, b   []group.Point
+	bounds []uint64
+	held   map[[sha256.Size]byte][sha256.Size]byte // each report's hash, by its context
+}
+
+// NewAccumulator returns an empty accumulator for reports checked under k.
+func (k *Key) NewAccumulator() *Accumulator {
+	return &Accumulator{key: k, held: map[[sha256.Size]byte][sha256.Size]byte{}}
+}
+
+// Add puts a report on the accumulator.
+func (p *Accumulator) Add(report *Report) error {
+	switch {
+	case report == nil || len(report.bounds) == 0:
+		return errors.New("the report has not been checked")
+	case report.collective != p.key.Collective():
+		return errors.New("the report was checked under another key")
+	case p.bounds != nil && len(report.bounds) != len(p.bounds):
+		return fmt.Errorf("the report opens %d counts, and the others open %d", len(report.bounds), len(p.bounds))
+	}
+	if _, twice := p.held[report.context]; twice {
+		return errors.New("two reports have the same context: a hospital counts once, and a context must name it")
+	}
+	if p.bounds == nil {
+		n := len(report.bounds)
+		p.a, p.b, p.bounds = make([]group.Point, n), make([]group.Point, n), make([]uint64, n)
+	}
+	p.held[report.context] = report.hash
+	for j := range report.ciphertexts {
+		p.bounds[j] += report.bounds[j]
+		p.a[j].Add(&p.a[j], &report.ciphertexts[j].A)
+		p.b[j].Add(&p.b[j], &report.ciphertexts[j].B)
+	}
+	return nil
+}
+
+// Remove takes a report off the accumulator, for when a seal leaves it out.
+func (p *Accumulator) Remove(report *Report) error {
+	if report == nil || p.held[report.context] != report.hash || len(report.bounds) != len(p.bounds) || report.collective != p.key.Collective() {
+		return errors.New("the report is not on the accumulator")
+	}
+	delete(p.held, report.context)
+	for j := range report.ciphertexts {
+		p.bounds[j] -= report.bounds[j]
+		p.a[j].Sub(&p.a[j], &report.ciphertexts[j].A)
+		p.b[j].Sub(&p.b[j], &report.ciphertexts[j].B)
+	}
+	return nil
+}

@@ -1,0 +1,32 @@
+package tally
+
+import "testing"
+
+func TestAccumulatorForgetsWhatIsRemoved(t *testing.T) {
+	fx := newFixture(t, 1, 0)
+	reports := fx.check(fx.report(9, []uint64{1}, []uint64{2}, []uint64{4}))
+	accumulator := fx.key.NewAccumulator()
+	for _, report := range reports {
+		if err := accumulator.Add(report); err != nil {
+			t.Fatal(err)
+		}
+	}
+	// The same hospital's second report must not take the first one's place.
+	wantRefusal(t, accumulator.Remove(fx.check(fx.report(9, []uint64{3}))[0]), "not on the accumulator")
+	if err := accumulator.Remove(reports[1]); err != nil {
+		t.Fatal(err)
+	}
+	wantRefusal(t, accumulator.Remove(reports[1]), "not on the accumulator")
+
+	got, err := accumulator.Sum(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	want, err := fx.key.Sum(nil, []*Report{reports[0], reports[2]})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got.digest != want.digest || !got.b[0].Equal(&want.b[0]) || got.bounds[0] != want.bounds[0] {
+		t.Error("the accumulator differs from the sum of the reports left on it")
+	}
+}

@@ -1,0 +1,107 @@
+package tally
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/shamir"
+)
+
+// ErrTooFewShares means that fewer than t members' shares were given. Wait for more.
+var ErrTooFewShares = errors.New("too few shares")
+
+// Decrypt returns the counts of the sum, given the checked shares of at least t
+// members. Nil entries and a member's second share are passed over, so the
+// result of [Sum.CheckShares] can be used as it is.
+func (s *Sum) Decrypt(shares []*Share) ([]uint64, error) {
+	return s.decrypt(shares, make([]uint64, len(s.bounds)))
+}
+
+// DecryptCentred is [Sum.Decrypt], but quickest when the counts are near half their bounds.
+func (s *Sum) DecryptCentred(shares []*Share) ([]uint64, error) {
+	middles := make([]uint64, len(s.bounds))
+	for j, bound := range s.bounds {
+		middles[j] = bound / 2
+	}
+	return s.decrypt(shares, middles)
+}
+
+func (s *Sum) decrypt(shares []*Share, hints []uint64) ([]uint64, error) {
+	shares, interpolate, err := s.choose(shares)
+	if err != nil {
+		return nil, fmt.Errorf("open: %w", err)
+	}
+	// Each plain[j] is scale·(B_j − Σ λ_i D_ij), which needs small integers only.
+	scale := interpolate.Denominator()
+	plain, d := make([]group.Point, len(s.b)), make([]group.Point, len(shares))
+	for j := range plain {
+		for i, share := range shares {
+			d[i] = share.d[j]
+		}
+		plain[j].VarTimeSmallMult([]int64{scale}, s.b[j:j+1])
+		plain[j].Sub(&plain[j], interpolate.Numerator(d))
+	}
+	counts, err := group.VarTimeLogarithms(plain, scale, s.bounds, hints)
+	if err != nil {
+		return nil, fmt.Errorf("open: the proofs hold, yet %w: keep the evidence, for a proof is broken", err)
+	}
+	return counts, nil
+}
+
+// CheckCounts returns nil if counts are what [Sum.Decrypt] would return for these
+// shares. It takes no logarithms and builds no table.
+func (s *Sum) CheckCounts(shares []*Share, counts []uint64) error {
+	shares, interpolate, err := s.choose(shares)
+	if err != nil {
+		return fmt.Errorf("claimed counts: %w", err)
+	}
+	if len(counts) != len(s.bounds) {
+		return fmt.Errorf("claimed counts: there are %d, and the sum has %d", len(counts), len(s.bounds))
+	}
+	// B_j − Σ λ_i D_ij = m_j·G for every j. The weights are drawn after the
+	// claim: with weights known beforehand, wrong counts can be made to cancel.
+	var (
+		terms group.Terms
+		onG   group.Scalar
+	)
+	for j, count := range counts {
+		if count > s.bounds[j] {
+			return fmt.Errorf("claimed counts: count %d is %d, above its bound of %d", j, count, s.bounds[j])
+		}
+		w := group.RandomWeight()
+		onG.MultiplyAdd(w, group.ScalarFromUint64(count), &onG)
+		terms.Add(new(group.Scalar).Negate(w), &s.b[j])
+		for i, share := range shares {
+			terms.Add(product(w, &interpolate.Weights()[i]), &share.d[j])
+		}
+	}
+	terms.Add(&onG, group.Generator())
+	if !new(group.Point).VarTimeSum(&terms).IsIdentity() {
+		return errors.New("claimed counts: they are not what the shares open")
+	}
+	return nil
+}
+
+// choose returns the shares of t distinct members. Any t give the same counts;
+// the lowest IDs tend to have the smallest Lagrange coefficients.
+func (s *Sum) choose(shares []*Share) ([]*Share, *shamir.Combiner, error) {
+	shares = slices.DeleteFunc(slices.Clone(shares), func(share *Share) bool { return share == nil })
+	for _, share := range shares {
+		if share.sum != s.digest {
+			return nil, nil, fmt.Errorf("the share of member %d was checked against another sum", share.member)
+		}
+	}
+	slices.SortFunc(shares, func(a, b *Share) int { return cmp.Compare(a.member, b.member) })
+	shares = slices.CompactFunc(shares, func(a, b *Share) bool { return a.member == b.member })
+	members := make([]uint32, s.key.Threshold())
+	if len(shares) < len(members) {
+		return nil, nil, fmt.Errorf("%w: %d members of the %d needed", ErrTooFewShares, len(shares), len(members))
+	}
+	for i := range members {
+		members[i] = shares[i].member
+	}
+	return shares[:len(members)], shamir.Interpolator(members), nil
+}

@@ -1,0 +1,155 @@
+package ledgertest
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// kinds returns the kinds of a hospital's records: each in turn.
+func kinds(records uint64, layout counts.Layout) []int {
+	kinds := make([]int, records)
+	for i := range kinds {
+		kinds[i] = i % layout.Kinds()
+	}
+	return kinds
+}
+
+// enrolled returns the arguments of tally.Key.Enrol.
+func (c *Consortium) enrolled(hospital, panel string, spec *wire.ChallengeSpec, e *wire.Enrolment) (*tally.Statement, []uint64, [32]byte) {
+	layout := ledger.EnrolmentLayout(panel, spec)
+	return Must(ledger.EnrolmentStatement(c.Trust.ID, panel, spec, e)),
+		Must(layout.EnrolmentCounts(kinds(e.Records, layout))),
+		c.Key(hospital).Derive("test enrolment")
+}
+
+// Enrolment returns what [Consortium.Enrol] signs.
+func (c *Consortium) Enrolment(hospital, challenge string, records uint64, revision uint32) *wire.Enrol {
+	return c.enrolment(hospital, challenge, ledger.TestPanel(challenge), records, revision)
+}
+
+// EnrolFinal returns a hospital's enrolment of this many records for a challenge's final.
+func (c *Consortium) EnrolFinal(hospital, challenge string, records uint64) []byte {
+	return c.Entry(hospital, &wire.Entry{Step: &wire.Entry_Enrol{Enrol: c.enrolment(hospital, challenge, ledger.FinalPanel(challenge), records, 0)}})
+}
+
+func (c *Consortium) enrolment(hospital, challenge, panel string, records uint64, revision uint32) *wire.Enrol {
+	v := c.View()
+	admitted := Must(v.Challenge(challenge))
+	e := &wire.Enrolment{Key: c.Key(hospital).Public(), Commitment: wire.Hash(fmt.Append(nil, hospital, records)), Records: records}
+	proved := Must(Must(v.Key(admitted.KeyEpoch)).Enrol(c.enrolled(hospital, panel, admitted.Spec, e)))
+	enrol := &wire.Enrol{Panel: panel, Revision: revision, Commitment: e.Commitment, Records: records, ClassCounts: proved}
+	if ledger.HasColumns(panel, admitted.Spec) {
+		enrol.Columns = wire.Hash(e.Commitment) // made up, since the rules never see the blob
+		c.Hold(hospital, challenge, enrol)
+	}
+	return enrol
+}
+
+// Hold has a quorum endorse the columns that an enrolment names.
+func (c *Consortium) Hold(hospital, challenge string, enrol *wire.Enrol) {
+	e := &wire.Enrolment{Key: c.Key(hospital).Public(), Commitment: enrol.Commitment, Records: enrol.Records, Columns: enrol.Columns}
+	enrol.Holders, enrol.LastDay = nil, ledger.Day(c.At.TimeMs)+1
+	for _, id := range c.Quorum() {
+		enrol.Holders = append(enrol.Holders, &wire.Endorsement{Member: id, Signature: ed25519.Sign(c.Member(id).Signer(), ledger.HolderDigest(c.Trust.ID, challenge, e, enrol.LastDay))})
+	}
+}
+
+func (c *Consortium) form(number uint64, seat uint32) (hospital string, _ *ledger.Form) {
+	v, t := c.View(), c.Tally(number)
+	hospital = Must(v.Panel(t.Panel)).Seats[seat].Hospital
+	return hospital, Must(v.Form(t, hospital))
+}
+
+// Counts returns the plaintext of a seat's report on a tally.
+func (c *Consortium) Counts(number uint64, seat uint32) []uint64 {
+	hospital, form := c.form(number, seat)
+	if form.Job != nil {
+		return c.roundCounts(hospital, form)
+	}
+	labels := kinds(form.Enrolment.Records, ledger.Layout(form.Spec))
+	predicted, risks := make([]int, len(labels)), make([]float32, len(labels))
+	for i := range labels {
+		predicted[i] = (i + int(number) + int(seat)) / 3 % len(form.Spec.Classes)
+		risks[i] = 0.1 + 0.8*float32(min(predicted[i], 1))
+	}
+	return Must(ledger.Layout(form.Spec).Count(labels, predicted, risks))
+}
+
+// Report returns the blob of a good report. Each call gives a different one.
+func (c *Consortium) Report(number uint64, seat uint32) []byte {
+	hospital, form := c.form(number, seat)
+	var anchors []tally.Opening
+	if form.Job == nil {
+		anchors = form.Key.Openings(c.enrolled(hospital, form.Tally.Panel, form.Spec, form.Enrolment))
+	}
+	return form.Blob(c.Key(hospital), Must(form.Key.Report(Must(form.Statement()), c.Counts(number, seat), anchors)), nil)
+}
+
+// FalseReport returns a blob that the hospital has signed, and whose proof is false.
+func (c *Consortium) FalseReport(number uint64, seat uint32) []byte {
+	hospital, form := c.form(number, seat)
+	report, _, _ := identity.Parse[wire.Report](c.Trust.ID, c.Report(number, seat))
+	report.Proved[len(report.Proved)-32] ^= 1
+	return form.Blob(c.Key(hospital), report.Proved, nil)
+}
+
+// Keep stores a report, and returns what members vouch for.
+func (c *Consortium) Keep(number uint64, seat uint32, blob []byte) *wire.ReportRef {
+	return &wire.ReportRef{Tally: number, Seat: seat, Hash: c.KeepBlob(blob)}
+}
+
+// KeepBlob stores a blob, and returns its hash.
+func (c *Consortium) KeepBlob(blob []byte) []byte {
+	hash := wire.Hash(blob)
+	c.Blobs[string(hash)] = blob
+	return hash
+}
+
+// Sum returns the sum of a sealed tally, whose reports must have been kept and be good.
+func (c *Consortium) Sum(number uint64) *tally.Sum {
+	t := c.Tally(number)
+	var sent []tally.SentReport
+	for i, seat := range t.Seal.Cohort {
+		_, form := c.form(number, seat)
+		report, author, err := identity.Parse[wire.Report](c.Trust.ID, c.Blobs[string(t.Seal.Reports[i])])
+		sent = append(sent, Must(form.Sent(Must(report, err), author)))
+	}
+	key := Must(c.View().Terms(t)).Key
+	reports, errs := key.CheckReports(sent)
+	return Must(key.Sum(ledger.SumContext(c.Trust.ID, t), Must(reports, errors.Join(errs...))))
+}
+
+// Share returns a member's signed share of a tally's sum.
+func (c *Consortium) Share(number uint64, member uint32, sum *tally.Sum) *wire.Signed {
+	v, t := c.View(), c.Tally(number)
+	keyShare := Must(Must(v.KeyCeremony(Must(v.Terms(t)).Epoch)).Share(c.Member(member).DealKey()))
+	return ledger.SignShare(c.Trust.ID, c.Member(member), t, sum, Must(keyShare.Share(sum)))
+}
+
+// FalseShare returns a share that the member has signed, and whose proof is false.
+func (c *Consortium) FalseShare(number uint64, member uint32, sum *tally.Sum) *wire.Signed {
+	share := Must(wire.Decode[wire.Share](c.Share(number, member, sum).Payload))
+	share.Proved[len(share.Proved)-32] ^= 1
+	return c.Member(member).Sign(c.Trust.ID, share)
+}
+
+// Opening opens a sealed tally with the first t members' shares, and keeps those.
+func (c *Consortium) Decryption(number uint64) *wire.Decryption {
+	sum := c.Sum(number)
+	set := &wire.ShareSet{Sum: sum.Bytes()}
+	var sent []tally.SentShare
+	for _, member := range c.Everyone()[:sum.Threshold()] {
+		signed := c.Share(number, member, sum)
+		set.Shares = append(set.Shares, signed)
+		sent = append(sent, Must(ledger.VerifyShare(c.Trust.ID, c.Roster(), c.Tally(number), sum, signed)))
+	}
+	shares, _ := sum.CheckShares(sent)
+	return &wire.Decryption{Tally: number, Counts: Must(sum.Decrypt(shares)), ShareSet: c.KeepBlob(wire.Encode(set)), Sharing: uint32(sum.Epoch())}
+}

@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"math"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/statedb"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// nobody is the id of a replica whose key the ledger has not named.
+const nobody = math.MaxUint32
+
+// Membership is who runs the ledger in one state. It is immutable.
+type Membership struct {
+	Roster *wire.Roster
+	// Reconfiguration is the change of roster under way, and Newcomer is whom it admits. Either may be nil.
+	Reconfiguration *wire.Reconfiguration
+	Newcomer        *wire.Member
+	// Handovers lead from the founders to Roster.
+	Handovers []*wire.Handover
+
+	self uint32
+}
+
+func (r *Replica) readMembership(at *wire.Checkpoint, snapshot *statedb.Snapshot) (_ *Membership, err error) {
+	v, c := ledger.NewView(at, merkle.New(snapshot)), &Membership{self: nobody}
+	if c.Roster, err = v.Roster(); err != nil {
+		return nil, err
+	}
+	if c.Reconfiguration, err = v.Reconfiguration(); err != nil {
+		return nil, err
+	}
+	c.Newcomer = identity.Newcomer(c.Roster, c.Reconfiguration.GetChange())
+	if self := identity.ByKey(ledger.Known(c.Roster, c.Reconfiguration), r.Key.Public()); self != nil {
+		c.self = self.Id
+	}
+	c.Handovers, err = v.Handovers()
+	return c, err
+}
+
+// Membership returns who runs the ledger in the latest state.
+func (r *Replica) Membership() *Membership {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.latest().membership
+}
+
+// Roster returns the members in the latest state. The caller must not change it.
+func (r *Replica) Roster() *wire.Roster { return r.Membership().Roster }
+
+// Self returns this member's id. Before a newcomer's ledger has named it, that is no member's.
+func (r *Replica) Self() uint32 { return r.Membership().self }

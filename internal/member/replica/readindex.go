@@ -1,0 +1,148 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// ErrNotCurrent means that this member cannot show that it is up to date (rule 10).
+var ErrNotCurrent = errors.New("this member cannot confirm with a quorum that it is current; ask another, or try again")
+
+const (
+	patience  = 2 * time.Second
+	pingAgain = 400 * time.Millisecond
+)
+
+// poll asks every member how far it has come.
+//
+// Suppose that a quorum, asked after a request came in, are all at or below this member's certified
+// height. A later certificate would need a quorum too, and the two would share an honest member.
+// So none existed when the request came, and nobody can have been shown anything newer.
+// A liar that claims a great height is simply not among the quorum.
+//
+// The next roster's quorum need not share an honest member with this one's. But it signs nothing
+// until a quorum of this one has handed over, and a member that is ready to do that answers no poll
+// until it has seen the handover, when its height gives it away.
+type poll struct {
+	nonce   uint64
+	heights map[uint32]uint64
+	done    chan struct{}
+	pinged  time.Time
+}
+
+// polls lets any number of requests share one round trip. A request can only join a poll
+// that has not been sent yet.
+type polls struct{ running, next *poll }
+
+// AwaitReadIndex returns once the certified state is at least as new as any that a client could
+// have seen, through any member, before the call.
+func (r *Replica) AwaitReadIndex(ctx context.Context) error {
+	r.mu.Lock()
+	if r.polls.next == nil {
+		r.polls.next = &poll{nonce: rand.Uint64(), heights: map[uint32]uint64{}, done: make(chan struct{})}
+	}
+	joined := r.polls.next
+	r.settlePoll()
+	r.mu.Unlock()
+
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for {
+		select {
+		case <-joined.done:
+			return nil
+		case <-ctx.Done():
+			return ErrNotCurrent
+		case <-time.After(pingAgain):
+			r.mu.Lock()
+			if p := r.polls.running; p != nil && time.Since(p.pinged) >= pingAgain {
+				r.ping(p)
+				r.settlePoll()
+			}
+			r.mu.Unlock()
+		}
+	}
+}
+
+// settlePoll ends the running poll if it has its answer, and then starts the next.
+func (r *Replica) settlePoll() {
+	for {
+		if r.polls.running == nil {
+			if r.polls.next == nil {
+				return
+			}
+			r.polls.running, r.polls.next = r.polls.next, nil
+			r.ping(r.polls.running)
+		}
+		if !r.answered(r.polls.running) {
+			return
+		}
+		close(r.polls.running.done)
+		r.polls.running = nil
+	}
+}
+
+func (r *Replica) answered(p *poll) bool {
+	if r.certified == nil {
+		return false
+	}
+	notAhead, members := 0, r.certified.membership.Roster.Members
+	for _, member := range members {
+		if height, ok := p.heights[member.Id]; ok && height <= r.certified.at.Height {
+			notAhead++
+		}
+	}
+	return notAhead >= identity.Quorum(len(members))
+}
+
+func (r *Replica) ping(p *poll) {
+	p.pinged = time.Now()
+	if !r.handingOver() {
+		p.note(r.latest().membership.self, r.claimedHeight())
+	}
+	r.Peers.Broadcast(&wire.GossipMessage{Is: &wire.GossipMessage_Ping{Ping: &wire.ReadIndex{Nonce: p.nonce}}})
+}
+
+// message keeps a member's first answer. A later one could only be higher.
+func (p *poll) note(member uint32, height uint64) {
+	if _, ok := p.heights[member]; !ok {
+		p.heights[member] = height
+	}
+}
+
+// Expect tells the replica of a height that it may have reached, and signed, on a disk that it has
+// lost. Until it is there again it claims that height in polls, so as to hide no certificate.
+func (r *Replica) Expect(height uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.floor = max(r.floor, height)
+}
+
+func (r *Replica) claimedHeight() uint64 { return max(r.latest().at.Height, r.floor) }
+
+func (r *Replica) handingOver() bool { return r.latest().membership.Reconfiguration.GetReady() }
+
+// Pinged answers a peer's poll.
+func (r *Replica) Pinged(from uint32, ping *wire.ReadIndex) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.handingOver() {
+		return
+	}
+	r.Peers.Send(from, &wire.GossipMessage{Is: &wire.GossipMessage_Pong{Pong: &wire.ReadIndex{Nonce: ping.GetNonce(), Height: r.claimedHeight()}}})
+}
+
+// Ponged takes a peer's answer to a poll.
+func (r *Replica) Ponged(from uint32, pong *wire.ReadIndex) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if p := r.polls.running; p != nil && p.nonce == pong.GetNonce() {
+		p.note(from, pong.GetHeight())
+		r.settlePoll()
+	}
+}

@@ -30,7 +30,7 @@ func Adder(n int) *Combiner {
 // Interpolator returns the combiner that recovers a secret from the shares of
 // members, who must be distinct, or the secret times P from each share times P.
 func Interpolator(members []uint32) *Combiner {
-	c := &Combiner{weights: lagrange(members)}
+	c := &Combiner{weights: Lagrange(members)}
 	c.numerators, c.denominator = smallFractions(members)
 	return c
 }
@@ -67,8 +67,8 @@ func (c *Combiner) Numerator(shares []group.Point) *group.Point {
 // Denominator returns the positive integer by which [Combiner.Numerator] is too large.
 func (c *Combiner) Denominator() int64 { return c.denominator }
 
-// lagrange returns λ_i = Π_{k≠i} x_k / (x_k − x_i).
-func lagrange(members []uint32) []group.Scalar {
+// Lagrange returns the weights of [Interpolator] alone: λ_i = Π_{k≠i} x_k / (x_k − x_i).
+func Lagrange(members []uint32) []group.Scalar {
 	weights := make([]group.Scalar, len(members))
 	all := group.ScalarFromUint64(1)
 	for i, own := range members {

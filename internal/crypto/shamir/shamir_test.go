@@ -44,7 +44,7 @@ func BenchmarkNumerator(b *testing.B) {
 	for name, c := range map[string]*Combiner{
 		"first nine":     Interpolator([]uint32{0, 1, 2, 3, 4, 5, 6, 7, 8}),
 		"scattered nine": Interpolator(scattered),
-		"full scalars":   {weights: lagrange(scattered)},
+		"full scalars":   {weights: Lagrange(scattered)},
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

@@ -158,6 +158,10 @@ func (s *KeyShare) Key() *Key { return s.key }
 // Member returns the ID of the member who holds s.
 func (s *KeyShare) Member() uint32 { return s.member }
 
+// Secret returns the share itself, for package coin. Multiplying it into a point
+// that another party chose would decrypt whatever that party likes.
+func (s *KeyShare) Secret() *group.Scalar { return new(group.Scalar).Set(s.secret) }
+
 // Reshare returns a fresh polynomial that shares s in turn. It is for key
 // generation, and as secret as s.
 func (s *KeyShare) Reshare(threshold int) shamir.Polynomial {

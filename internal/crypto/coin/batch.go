@@ -1,0 +1,67 @@
+package coin
+
+import "github.com/tallyboard/tallyboard/internal/crypto/group"
+
+// A batch adds up equations, each under a random weight of its own that is drawn
+// after the proofs have arrived. The sum is the identity if all of them hold, and
+// otherwise with a chance of 2^-128. The zero value is empty.
+type batch struct {
+	terms group.Terms
+	// G and the public shares recur in every toss, so each gets one term.
+	onG            group.Scalar
+	onPublicShares map[holder]*term
+}
+
+// A holder is a member in one sharing.
+type holder struct {
+	sharing string
+	member  uint32
+}
+
+type term struct {
+	factor group.Scalar
+	point  *group.Point
+}
+
+// addShares adds zG = R1 + cX and zP = R2 + cD for each share. Unless onD is nil,
+// it also adds onD[i] times the D of share i, which then costs no further term.
+func (b *batch) addShares(t *Toss, shares []*Share, onD []group.Scalar) {
+	sharing := string(t.key.Bytes())
+	var onP group.Scalar
+	for i, s := range shares {
+		v, w := group.RandomWeight(), group.RandomWeight()
+		b.terms.Add(v, s.r1)
+		onX := b.publicShare(holder{sharing, s.member}, s.x)
+		onX.MultiplyAdd(v, s.c, onX)
+		b.onG.MultiplyAdd(v, s.z, &b.onG)
+
+		b.terms.Add(w, s.r2)
+		factor := new(group.Scalar).Multiply(w, s.c)
+		if onD != nil {
+			factor.Add(factor, &onD[i])
+		}
+		b.terms.Add(factor, s.d)
+		onP.MultiplyAdd(w, s.z, &onP)
+	}
+	b.terms.Add(onP.Negate(&onP), &t.point)
+}
+
+// publicShare returns the running factor of a member's public share.
+func (b *batch) publicShare(h holder, x *group.Point) *group.Scalar {
+	if b.onPublicShares == nil {
+		b.onPublicShares = make(map[holder]*term)
+	}
+	if b.onPublicShares[h] == nil {
+		b.onPublicShares[h] = &term{point: x}
+	}
+	return &b.onPublicShares[h].factor
+}
+
+// holds reports whether every equation holds. It uses the batch up.
+func (b *batch) holds() bool {
+	for _, t := range b.onPublicShares {
+		b.terms.Add(&t.factor, t.point)
+	}
+	b.terms.Add(b.onG.Negate(&b.onG), group.Generator())
+	return new(group.Point).VarTimeSum(&b.terms).IsIdentity()
+}

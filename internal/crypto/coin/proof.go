@@ -1,0 +1,147 @@
+package coin
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/shamir"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+)
+
+// A proof of a coin is V, and then t members' IDs and shares, in rising order of ID.
+// Because it states V, a verifier need not interpolate: V = Σ λ_i D_i is one more
+// equation in its batch.
+const entrySize = 4 + ShareSize
+
+// ProofSize returns the length of the proof of a coin, in bytes.
+func ProofSize(threshold int) int { return group.PointSize + threshold*entrySize }
+
+// ErrProof is the verdict on a well-formed proof that fails.
+var ErrProof = errors.New("the coin is not what t members' shares of this toss give")
+
+// Combine returns the value of the toss and a proof of it, given the checked shares
+// of at least t members, or else [tally.ErrTooFewShares]. Nil entries and a member's
+// second share are passed over, so the result of [Toss.CheckShares] can be used as it is.
+func (t *Toss) Combine(shares []*Share) (Value, []byte, error) {
+	shares = slices.DeleteFunc(slices.Clone(shares), isNil)
+	for _, s := range shares {
+		if !bytes.Equal(s.toss.name, t.name) || !s.toss.key.Equal(t.key) {
+			return Value{}, nil, fmt.Errorf("coin: the share of member %d was checked against another toss", s.member)
+		}
+	}
+	slices.SortFunc(shares, func(a, b *Share) int { return cmp.Compare(a.member, b.member) })
+	shares = slices.CompactFunc(shares, func(a, b *Share) bool { return a.member == b.member })
+	if len(shares) < t.key.Threshold() {
+		return Value{}, nil, fmt.Errorf("coin: %w: %d members of the %d needed", tally.ErrTooFewShares, len(shares), t.key.Threshold())
+	}
+	shares = shares[:t.key.Threshold()]
+
+	d := make([]group.Point, len(shares))
+	for i, s := range shares {
+		d[i] = *s.d
+	}
+	proof := new(group.Point).VarTimeMultiScalarMult(lagrange(shares), d).AppendTo(make([]byte, 0, ProofSize(len(shares))))
+	for _, s := range shares {
+		proof = append(binary.LittleEndian.AppendUint32(proof, s.member), s.bytes...)
+	}
+	return t.value(proof[:group.PointSize]), proof, nil
+}
+
+func lagrange(shares []*Share) []group.Scalar {
+	members := make([]uint32, len(shares))
+	for i, s := range shares {
+		members[i] = s.member
+	}
+	return shamir.Lagrange(members)
+}
+
+// A Claim is a proof, with the toss that it must be checked against.
+type Claim struct {
+	Toss  *Toss
+	Proof []byte
+}
+
+// Verify checks the proofs of any mix of tosses in one batch. For each i, either
+// values[i] is the coin, or errs[i] says what is wrong. Each verdict is that of
+// checking the proof alone.
+func Verify(claims []Claim) (values []Value, errs []error) {
+	values, errs = make([]Value, len(claims)), make([]error, len(claims))
+	parsed := make([]*parsedProof, len(claims))
+	var all batch
+	for i, c := range claims {
+		parsed[i], errs[i] = c.parse()
+		if errs[i] == nil {
+			parsed[i].addTo(&all)
+		}
+	}
+	allHold := all.holds()
+	for i, p := range parsed {
+		switch {
+		case errs[i] != nil:
+			errs[i] = fmt.Errorf("coin: %w", errs[i])
+		case allHold || p.holds():
+			values[i] = p.toss.value(claims[i].Proof[:group.PointSize])
+		default:
+			errs[i] = ErrProof
+		}
+	}
+	return values, errs
+}
+
+type parsedProof struct {
+	toss   *Toss
+	v      *group.Point
+	shares []*Share
+}
+
+func (c Claim) parse() (*parsedProof, error) {
+	threshold := c.Toss.key.Threshold()
+	if len(c.Proof) != ProofSize(threshold) {
+		return nil, fmt.Errorf("wrong length: %d bytes, want %d", len(c.Proof), ProofSize(threshold))
+	}
+	// Decoding is the larger part of the cost, and is quickest on many points at once.
+	entries := slices.Collect(slices.Chunk(c.Proof[group.PointSize:], entrySize))
+	encodings := append(make([]byte, 0, len(c.Proof)), c.Proof[:group.PointSize]...)
+	for _, entry := range entries {
+		encodings = append(encodings, entry[4:][:sharePoints]...)
+	}
+	points := make([]group.Point, 1+3*threshold)
+	if err := group.DecodePoints(points, encodings); err != nil {
+		return nil, err
+	}
+	p := &parsedProof{toss: c.Toss, v: &points[0]}
+	for i, entry := range entries {
+		member := binary.LittleEndian.Uint32(entry)
+		if i > 0 && member <= p.shares[i-1].member {
+			return nil, fmt.Errorf("member IDs must rise, but %d follows %d", member, p.shares[i-1].member)
+		}
+		share, err := c.Toss.newShare(member, entry[4:], points[1+3*i:])
+		if err != nil {
+			return nil, err
+		}
+		p.shares = append(p.shares, share)
+	}
+	return p, nil
+}
+
+// addTo adds the shares' equations to a batch, and V = Σ λ_i D_i.
+func (p *parsedProof) addTo(b *batch) {
+	w, onD := group.RandomWeight(), lagrange(p.shares)
+	b.terms.Add(w, p.v)
+	w.Negate(w)
+	for i := range onD {
+		onD[i].Multiply(&onD[i], w)
+	}
+	b.addShares(p.toss, p.shares, onD)
+}
+
+func (p *parsedProof) holds() bool {
+	var alone batch
+	p.addTo(&alone)
+	return alone.holds()
+}

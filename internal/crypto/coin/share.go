@@ -1,0 +1,131 @@
+package coin
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/crypto/transcript"
+)
+
+// A share is D = x·P, where X = xG is the member's public share, and then R1, R2
+// and z: a Chaum-Pedersen proof that (G, X) and (P, D) have the same logarithm.
+const (
+	sharePoints = 3 * group.PointSize
+	// ShareSize is the length of a share, in bytes.
+	ShareSize = sharePoints + group.ScalarSize
+)
+
+// ErrShare is the verdict on a well-formed share whose proof fails.
+var ErrShare = errors.New("the proof fails: the share is wrong, or made for another toss, member or sharing")
+
+// Share returns a member's share of the toss. The same toss always gives the
+// same bytes, across restarts too.
+func (t *Toss) Share(s *tally.KeyShare) ([]byte, error) {
+	if !s.Key().Equal(t.key) {
+		return nil, fmt.Errorf("coin: member %d's key share is of epoch %d, and the toss of epoch %d", s.Member(), s.Key().Epoch(), t.key.Epoch())
+	}
+	x := s.Secret()
+	return t.prove(s.Member(), x, new(group.Point).ScalarMult(x, &t.point).Bytes()), nil
+}
+
+// prove appends the proof to the encoding of D.
+func (t *Toss) prove(member uint32, x *group.Scalar, d []byte) []byte {
+	// The nonce is hashed from the secret and all that the challenge depends on,
+	// as in Ed25519, so that no nonce can meet two challenges.
+	h := t.transcript("coin-nonce", member, d)
+	h.Append("secret", x.Bytes())
+	k := h.Challenge("k")
+
+	points := new(group.Point).ScalarBaseMult(k).AppendTo(d)
+	points = new(group.Point).ScalarMult(k, &t.point).AppendTo(points)
+	z := k.MultiplyAdd(t.challenge(member, points), x, k)
+	return append(points, z.Bytes()...)
+}
+
+func (t *Toss) transcript(protocol string, member uint32, points []byte) *transcript.Transcript {
+	h := transcript.New(protocol)
+	h.Append("name", t.name)
+	h.Append("key", t.key.Bytes())
+	h.AppendUint64("member", uint64(member))
+	h.Append("points", points)
+	return h
+}
+
+// challenge returns c, given the encodings of D, R1 and R2.
+func (t *Toss) challenge(member uint32, points []byte) *group.Scalar {
+	return t.transcript("coin-share", member, points).Challenge("c")
+}
+
+// A Share is a member's share of one toss that has passed its check.
+type Share struct {
+	toss   *Toss
+	member uint32
+	bytes  []byte
+
+	x, d, r1, r2 *group.Point
+	c, z         *group.Scalar
+}
+
+// Member returns the ID of the member whose share it is.
+func (s *Share) Member() uint32 { return s.member }
+
+// newShare reads a share whose three points the caller has decoded.
+func (t *Toss) newShare(member uint32, b []byte, points []group.Point) (*Share, error) {
+	x, err := t.key.PublicShare(member)
+	if err != nil {
+		return nil, err
+	}
+	z, err := group.DecodeScalar(b[sharePoints:])
+	if err != nil {
+		return nil, err
+	}
+	return &Share{
+		toss: t, member: member, bytes: b,
+		x: x, d: &points[0], r1: &points[1], r2: &points[2], c: t.challenge(member, b[:sharePoints]), z: z,
+	}, nil
+}
+
+func (t *Toss) parseShare(sent tally.SentShare) (*Share, error) {
+	if len(sent.Bytes) != ShareSize {
+		return nil, fmt.Errorf("wrong length: %d bytes, want %d", len(sent.Bytes), ShareSize)
+	}
+	points := make([]group.Point, 3)
+	if err := group.DecodePoints(points, sent.Bytes[:sharePoints]); err != nil {
+		return nil, err
+	}
+	return t.newShare(sent.Member, slices.Clone(sent.Bytes), points)
+}
+
+// CheckShares checks shares in one batch. For each i, either shares[i] is the
+// checked share, or errs[i] names the member and says what is wrong. Each
+// verdict is that of checking the share alone.
+func (t *Toss) CheckShares(sent []tally.SentShare) (shares []*Share, errs []error) {
+	shares, errs = make([]*Share, len(sent)), make([]error, len(sent))
+	var all batch
+	for i := range sent {
+		shares[i], errs[i] = t.parseShare(sent[i])
+	}
+	all.addShares(t, slices.DeleteFunc(slices.Clone(shares), isNil), nil)
+	// Members are few, so after a failed batch each is simply checked alone.
+	allHold := all.holds()
+	for i, share := range shares {
+		if share != nil && !allHold && !share.holds() {
+			shares[i], errs[i] = nil, ErrShare
+		}
+		if errs[i] != nil {
+			errs[i] = fmt.Errorf("coin share of member %d: %w", sent[i].Member, errs[i])
+		}
+	}
+	return shares, errs
+}
+
+func (s *Share) holds() bool {
+	var alone batch
+	alone.addShares(s.toss, []*Share{s}, nil)
+	return alone.holds()
+}
+
+func isNil(s *Share) bool { return s == nil }

@@ -32,6 +32,7 @@ type Toss struct {
 	key   *tally.Key
 	name  []byte      // a digest of the collective key, the purpose and the context
 	point group.Point // P
+	need  int         // how many shares a proof holds
 }
 
 // New names a toss. Each use of the coin has a purpose of its own, and the
@@ -49,7 +50,15 @@ func New(key *tally.Key, purpose string, context ...[]byte) *Toss {
 		t.Append("context", part)
 	}
 	name := t.Bytes("name", 32)
-	return &Toss{key: key, name: name, point: *group.HashToPoint("coin", name)}
+	return &Toss{key: key, name: name, point: *group.HashToPoint("coin", name), need: key.Threshold()}
+}
+
+// Needing returns the same toss, with proofs that hold n shares if that is more than t.
+// The value is the same, and a proof then also shows that n members took part.
+func (t *Toss) Needing(n int) *Toss {
+	stricter := *t
+	stricter.need = max(n, t.key.Threshold())
+	return &stricter
 }
 
 // value hashes the encoding of V, the secret key times P. Nothing else of the

@@ -64,6 +64,17 @@ func TestATossHasOneValue(t *testing.T) {
 	}
 }
 
+func TestAProofCanNeedMoreThanTShares(t *testing.T) {
+	holders := deal(group.RandomScalar(), 1, 7, 12)
+	coin := New(holders[0].Key(), "test")
+	want, ofSeven := toss(coin, holders)
+	_, ofNine := toss(coin.Needing(9), holders)
+	values, errs := Verify([]Claim{{coin.Needing(9), ofNine}, {coin.Needing(9), ofSeven}})
+	if values[0] != want || errs[0] != nil || errs[1] == nil {
+		t.Errorf("got %x, want %x; the verdicts are %v", values[0], want, errs)
+	}
+}
+
 func TestEveryPartOfTheNameCounts(t *testing.T) {
 	key, other := deal(group.RandomScalar(), 1, 2, 3)[0].Key(), deal(group.RandomScalar(), 1, 2, 3)[0].Key()
 	seen := map[string]bool{}

@@ -18,11 +18,11 @@ import (
 // equation in its batch.
 const entrySize = 4 + ShareSize
 
-// ProofSize returns the length of the proof of a coin, in bytes.
-func ProofSize(threshold int) int { return group.PointSize + threshold*entrySize }
+// ProofSize returns the length of the proof of a coin from so many shares, in bytes.
+func ProofSize(shares int) int { return group.PointSize + shares*entrySize }
 
 // ErrProof is the verdict on a well-formed proof that fails.
-var ErrProof = errors.New("the coin is not what t members' shares of this toss give")
+var ErrProof = errors.New("the coin is not what the members' shares of this toss give")
 
 // Combine returns the value of the toss and a proof of it, given the checked shares
 // of at least t members, or else [tally.ErrTooFewShares]. Nil entries and a member's
@@ -36,10 +36,10 @@ func (t *Toss) Combine(shares []*Share) (Value, []byte, error) {
 	}
 	slices.SortFunc(shares, func(a, b *Share) int { return cmp.Compare(a.member, b.member) })
 	shares = slices.CompactFunc(shares, func(a, b *Share) bool { return a.member == b.member })
-	if len(shares) < t.key.Threshold() {
-		return Value{}, nil, fmt.Errorf("coin: %w: %d members of the %d needed", tally.ErrTooFewShares, len(shares), t.key.Threshold())
+	if len(shares) < t.need {
+		return Value{}, nil, fmt.Errorf("coin: %w: %d members of the %d needed", tally.ErrTooFewShares, len(shares), t.need)
 	}
-	shares = shares[:t.key.Threshold()]
+	shares = shares[:t.need]
 
 	d := make([]group.Point, len(shares))
 	for i, s := range shares {
@@ -100,9 +100,9 @@ type parsedProof struct {
 }
 
 func (c Claim) parse() (*parsedProof, error) {
-	threshold := c.Toss.key.Threshold()
-	if len(c.Proof) != ProofSize(threshold) {
-		return nil, fmt.Errorf("wrong length: %d bytes, want %d", len(c.Proof), ProofSize(threshold))
+	need := c.Toss.need
+	if len(c.Proof) != ProofSize(need) {
+		return nil, fmt.Errorf("wrong length: %d bytes, want %d", len(c.Proof), ProofSize(need))
 	}
 	// Decoding is the larger part of the cost, and is quickest on many points at once.
 	entries := slices.Collect(slices.Chunk(c.Proof[group.PointSize:], entrySize))
@@ -110,7 +110,7 @@ func (c Claim) parse() (*parsedProof, error) {
 	for _, entry := range entries {
 		encodings = append(encodings, entry[4:][:sharePoints]...)
 	}
-	points := make([]group.Point, 1+3*threshold)
+	points := make([]group.Point, 1+3*need)
 	if err := group.DecodePoints(points, encodings); err != nil {
 		return nil, err
 	}

@@ -1,4 +1,4 @@
-"""Builds the Go program, and puts it in the wheel with its runtime."""
+"""Builds the Go programs, and puts them in the wheel with their runtime."""
 
 import os
 import shutil
@@ -23,7 +23,7 @@ class BundleProgram(BuildHookInterface[Any]):
         # pip's PYTHONPATH would hide pip itself, with which make fetches ONNX Runtime.
         environment = {name: value for name, value in os.environ.items() if name != "PYTHONPATH"}
         subprocess.run(["make", "build"], cwd=repository, env=environment, check=True)
-        for name in ("tallyboard", "lib"):
+        for name in ("tallyboard", "tallyboard-hospital", "tallyboard-member", "tallyboard-lab", "lib"):
             build_data["force_include"][str(repository / "bin" / name)] = f"tallyboard/bin/{name}"
         build_data["force_include"][str(repository / "LICENSE")] = "tallyboard/LICENSE"
         build_data["pure_python"] = False

@@ -1,13 +1,13 @@
-// Tallyboard gives medical AI models trusted scores on hospitals' records that nobody else sees.
-// This is its one binary, for teams, organisers, hospitals and members. Run it with --help.
+// Tallyboard is the program for teams, organisers and auditors. It runs its siblings for the other parties' commands.
 package main
 
 import (
 	"os"
 
 	"github.com/tallyboard/tallyboard/internal/cli"
+	"github.com/tallyboard/tallyboard/internal/cli/teamcmd"
 )
 
 func main() {
-	os.Exit(cli.Main())
+	os.Exit(cli.Main(teamcmd.Add))
 }

@@ -38,9 +38,9 @@ func explainFlag(_ *cobra.Command, err error) error {
 
 // explainMissing adds the other ways to give a flag that is required.
 func explainMissing(cmd *cobra.Command, err error) error {
-	for _, name := range fromEnvironment {
+	for _, name := range FromEnvironment {
 		if strings.Contains(err.Error(), `"`+name+`"`) && cmd.Flags().Lookup("config") == nil {
-			return fmt.Errorf("%w; give --%s, or set %s, or keep it with \"tallyboard profile set NAME --%[2]s ...\"", err, name, variableFor(name))
+			return fmt.Errorf("%w; give --%s, or set %s, or keep it with \"tallyboard profile set NAME --%[2]s ...\"", err, name, VariableFor(name))
 		}
 	}
 	return err

@@ -1,7 +1,18 @@
-// Package cli holds the commands of the tallyboard binary.
+// Package cli is the top area: the command line of Tallyboard's four programs. It may import every other area.
+//
+// This package holds what all commands share: output, flags, profiles and the connection to a
+// consortium. The commands themselves are in one package for each program:
+//
+//	teamcmd      tallyboard           for teams, organisers and auditors, on any system
+//	hospitalcmd  tallyboard-hospital  "tallyboard hospital ..."
+//	membercmd    tallyboard-member    "tallyboard member ..."
+//	labcmd       tallyboard-lab       "tallyboard up", "demo" and "bench"
+//
+// People type only "tallyboard", which runs the sibling that has the command, as git does. So each
+// party installs and reviews only the code that it needs.
 //
 // Results go to stdout, as text or with --json as one JSON value, and everything else goes to
-// stderr. To add a command, write a method of app that returns it, and list that in app.root.
+// stderr. To add a command, write a method that returns it, and list that in its package's Add.
 package cli
 
 import (
@@ -25,47 +36,55 @@ import (
 
 // The exit statuses besides 0.
 const (
-	exitFailed = 1
-	exitUsage  = 2
+	ExitFailed = 1
+	ExitUsage  = 2
 )
 
-// app is one run of the binary.
-type app struct {
-	stdout, stderr io.Writer
-	json           bool
-	ran            bool         // the command line was understood
-	printed        bool         // stdout has had its one result
+// App is one run of a program.
+type App struct {
+	Stdout, Stderr io.Writer
+	JSON           bool         // --json was given
+	Ran            bool         // the command line was understood
+	Printed        bool         // stdout has had its one result
 	log            *slog.Logger // set once a node has one
+	root           *cobra.Command
 }
 
 // Main runs the command on the command line, and returns the exit status.
-func Main() int {
+// Each of parts adds one party's commands.
+func Main(parts ...func(*App)) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second Ctrl-C ends the process at once
 
-	a := &app{stdout: plainText{os.Stdout}, stderr: plainText{os.Stderr}}
-	cmd, err := a.root().ExecuteContextC(ctx)
+	a := &App{Stdout: plainText{os.Stdout}, Stderr: plainText{os.Stderr}}
+	a.root = a.newRoot()
+	for _, add := range parts {
+		add(a)
+	}
+	explainArguments(a.root)
+	addCompletions(a.root)
+	cmd, err := a.root.ExecuteContextC(ctx)
 	if err == nil {
 		return 0
 	}
 	err = withAdvice(cmd, err)
 	if a.log != nil {
 		a.log.Error("stopped", "error", err)
-		return exitFailed
+		return ExitFailed
 	}
-	a.note("tallyboard: %v", err)
-	if a.json && !a.printed {
-		a.print(a.failureOf(err), nil)
+	a.Note("tallyboard: %v", err)
+	if a.JSON && !a.Printed {
+		a.Print(a.failureOf(err), nil)
 	}
-	if !a.ran {
-		a.note("Run %q for usage.", cmd.CommandPath()+" --help")
-		return exitUsage
+	if !a.Ran {
+		a.Note("Run %q for usage.", cmd.CommandPath()+" --help")
+		return ExitUsage
 	}
-	return exitFailed
+	return ExitFailed
 }
 
-func (a *app) root() *cobra.Command {
+func (a *App) newRoot() *cobra.Command {
 	root := &cobra.Command{
 		Use:   "tallyboard",
 		Short: "Trusted scores for medical AI models, on records that never leave their hospitals",
@@ -78,24 +97,52 @@ and --timeout can also be set by variables such as TALLYBOARD_TRUST, or by "tall
 		SilenceUsage:      true,
 		PersistentPreRunE: a.prepare,
 	}
-	root.PersistentFlags().BoolVar(&a.json, "json", false, "print the result, or the error, as JSON")
+	root.PersistentFlags().BoolVar(&a.JSON, "json", false, "print the result, or the error, as JSON")
 	root.PersistentFlags().String("profile", "", "take settings from the profile with this `NAME` (or TALLYBOARD_PROFILE)")
-	section := func(title string, commands ...*cobra.Command) {
-		root.AddGroup(&cobra.Group{ID: title, Title: title})
-		for _, cmd := range commands {
-			cmd.GroupID = title
-			root.AddCommand(cmd)
+	root.SetFlagErrorFunc(explainFlag)
+	return root
+}
+
+// The sections of the help that several programs add to.
+const (
+	SettingUp    = "Setting up:"
+	OnOneMachine = "On one machine:"
+)
+
+// Add lists commands under a section of the help. A command replaces an earlier one of its name,
+// so a test that links several parties' commands runs them in place of their [App.Forward].
+func (a *App) Add(section string, commands ...*cobra.Command) {
+	if !a.root.ContainsGroup(section) {
+		a.root.AddGroup(&cobra.Group{ID: section, Title: section})
+	}
+	for _, cmd := range commands {
+		cmd.GroupID = section
+		replaceChild(a.root, cmd)
+	}
+}
+
+// AddDoctor adds a node's command under "doctor".
+func (a *App) AddDoctor(cmd *cobra.Command) {
+	if child(a.root, "doctor") == nil {
+		a.Add(SettingUp, Group("doctor", "Check this machine"))
+	}
+	replaceChild(child(a.root, "doctor"), cmd)
+}
+
+func child(parent *cobra.Command, name string) *cobra.Command {
+	for _, cmd := range parent.Commands() {
+		if cmd.Name() == name {
+			return cmd
 		}
 	}
-	section("Scoring models:", a.submit(), a.status(), a.leaderboard(), a.final(), a.model())
-	section("Training models:", a.train())
-	section("Checking scores:", a.receipt(), a.verify(), a.checker(), a.audit())
-	section("Setting up:", a.keygen(), a.profile(), a.doctor(), a.consortium(), a.renounce(), a.member(), a.hospital(), a.challenge())
-	section("On one machine:", a.demo(), a.up(), a.bench())
-	root.SetFlagErrorFunc(explainFlag)
-	explainArguments(root)
-	addCompletions(root)
-	return root
+	return nil
+}
+
+func replaceChild(parent, cmd *cobra.Command) {
+	if earlier := child(parent, cmd.Name()); earlier != nil {
+		parent.RemoveCommand(earlier)
+	}
+	parent.AddCommand(cmd)
 }
 
 // version is the one that the Go toolchain stamped on the binary: a tag, or a commit and its date.
@@ -106,7 +153,7 @@ func version() string {
 	return "(devel)"
 }
 
-func (a *app) prepare(cmd *cobra.Command, args []string) error {
+func (a *App) prepare(cmd *cobra.Command, args []string) error {
 	if err := fillFlags(cmd); err != nil {
 		return err
 	}
@@ -119,12 +166,12 @@ func (a *app) prepare(cmd *cobra.Command, args []string) error {
 	if err := checkOutputs(cmd, args); err != nil {
 		return err
 	}
-	a.ran = !cmd.HasSubCommands() || len(args) > 0
+	a.Ran = !cmd.HasSubCommands() || len(args) > 0
 	return nil
 }
 
-// group returns a command that only holds others.
-func group(name, short string, commands ...*cobra.Command) *cobra.Command {
+// Group returns a command that only holds others.
+func Group(name, short string, commands ...*cobra.Command) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   name,
 		Short: short,
@@ -136,43 +183,44 @@ func group(name, short string, commands ...*cobra.Command) *cobra.Command {
 	return cmd
 }
 
-// requiredFlag adds a flag that the command cannot do without.
-func requiredFlag(cmd *cobra.Command, value *string, name, usage string) {
-	if slices.Contains(fromEnvironment, name) {
-		usage += " (or " + variableFor(name) + ")"
+// RequiredFlag adds a flag that the command cannot do without.
+func RequiredFlag(cmd *cobra.Command, value *string, name, usage string) {
+	if slices.Contains(FromEnvironment, name) {
+		usage += " (or " + VariableFor(name) + ")"
 	}
 	cmd.Flags().StringVar(value, name, "", usage)
 	cmd.MarkFlagRequired(name)
 }
 
-// failure is an error in JSON. Reason is for scripts to branch on: see docs/api.md.
-type failure struct {
+// Failure is an error in JSON. Reason is for scripts to branch on: see docs/api.md.
+type Failure struct {
 	Error  string `json:"error"`
 	Reason string `json:"reason,omitempty"`
 }
 
-// A setupError is about a trust file, a key or a proxy that cannot be used.
-type setupError struct{ error }
+// A SetupError is about a trust file, a key or a proxy that cannot be used.
+type SetupError struct{ Err error }
 
-func (e setupError) Unwrap() error { return e.error }
+func (e SetupError) Error() string { return e.Err.Error() }
+func (e SetupError) Unwrap() error { return e.Err }
 
-func (a *app) failureOf(err error) failure {
-	f := failure{Error: err.Error()}
+func (a *App) failureOf(err error) Failure {
+	f := Failure{Error: err.Error()}
 	switch reason := wire.ReasonOf(err); {
-	case errors.As(err, new(setupError)):
+	case errors.As(err, new(SetupError)):
 		f.Reason = "setup"
 	case reason != wire.Reason_REASON_UNSPECIFIED:
-		f.Reason = enumName(reason)
+		f.Reason = EnumName(reason)
 	case errors.Is(err, client.ErrNoAnswer):
 		f.Reason = "unreachable"
-	case !a.ran:
+	case !a.Ran:
 		f.Reason = "usage"
 	}
 	return f
 }
 
-// enumName turns REASON_BAD_MODEL into bad_model.
-func enumName(value fmt.Stringer) string {
+// EnumName turns REASON_BAD_MODEL into bad_model.
+func EnumName(value fmt.Stringer) string {
 	_, name, _ := strings.Cut(value.String(), "_")
 	return strings.ToLower(name)
 }

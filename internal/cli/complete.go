@@ -29,7 +29,7 @@ func addCompletions(cmd *cobra.Command) {
 			_ = cmd.RegisterFlagCompletionFunc(name, complete) // the flag exists, and has none yet
 		}
 	}
-	if !cmd.HasSubCommands() {
+	if !cmd.HasSubCommands() && cmd.ValidArgsFunction == nil {
 		cmd.ValidArgsFunction = completeArgument
 	}
 }
@@ -73,15 +73,17 @@ func completeProfiles(_ *cobra.Command, _ []string, typed string) ([]string, cob
 func completeChallenges(cmd *cobra.Command, _ []string, typed string) ([]string, cobra.ShellCompDirective) {
 	var names []string
 	if fillFlags(cmd) == nil {
-		r := &remote{timeout: completionTimeout}
-		r.trustFile, _ = cmd.Flags().GetString("trust")
-		r.routes.Proxy, _ = cmd.Flags().GetString("proxy")
-		quiet := &app{stdout: io.Discard, stderr: io.Discard}
-		_ = quiet.connect(cmd, r, func(ctx context.Context, c *connection) error {
-			o, err := readOverview(ctx, c)
-			if err == nil {
-				names = o.Challenges
+		r := &Remote{Timeout: completionTimeout}
+		r.TrustFile, _ = cmd.Flags().GetString("trust")
+		r.Routes.Proxy, _ = cmd.Flags().GetString("proxy")
+		quiet := &App{Stdout: io.Discard, Stderr: io.Discard}
+		_ = quiet.Connect(cmd, r, func(ctx context.Context, c *Connection) error {
+			view, err := c.Consortium(ctx)
+			if err != nil {
+				return err
 			}
+			directory, err := view.Directory()
+			names = directory.GetChallenges()
 			return err
 		})
 	}

@@ -13,94 +13,97 @@ import (
 )
 
 const (
-	trustUsage = "the consortium's trust `FILE`"
-	proxyUsage = "reach members through the HTTP or SOCKS5 proxy at this `URL`"
+	TrustUsage = "the consortium's trust `FILE`"
+	ProxyUsage = "reach members through the HTTP or SOCKS5 proxy at this `URL`"
 )
 
-// remote holds the flags with which a command reaches a consortium.
-type remote struct {
-	trustFile, keyFile string
-	routes             link.Routes
-	timeout            time.Duration
+// PostsAtOnce is how many entries a command posts side by side, so that they share blocks.
+const PostsAtOnce = 32
+
+// Remote holds the flags with which a command reaches a consortium.
+type Remote struct {
+	TrustFile, KeyFile string
+	Routes             link.Routes
+	Timeout            time.Duration
 }
 
-// remoteFlags adds those flags to cmd. With a party, such as "team", it also needs that party's key.
-func remoteFlags(cmd *cobra.Command, party string) *remote {
-	r := new(remote)
-	requiredFlag(cmd, &r.trustFile, "trust", trustUsage)
+// RemoteFlags adds those flags to cmd. With a party, such as "team", it also needs that party's key.
+func RemoteFlags(cmd *cobra.Command, party string) *Remote {
+	r := new(Remote)
+	RequiredFlag(cmd, &r.TrustFile, "trust", TrustUsage)
 	if party != "" {
-		requiredFlag(cmd, &r.keyFile, "key", "the "+party+"'s key `FILE`")
+		RequiredFlag(cmd, &r.KeyFile, "key", "the "+party+"'s key `FILE`")
 	}
-	r.linkFlags(cmd)
+	r.LinkFlags(cmd)
 	return r
 }
 
-func (r *remote) linkFlags(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&r.routes.Proxy, "proxy", "", proxyUsage)
-	r.timeoutFlag(cmd)
+func (r *Remote) LinkFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&r.Routes.Proxy, "proxy", "", ProxyUsage)
+	r.TimeoutFlag(cmd)
 }
 
-func (r *remote) timeoutFlag(cmd *cobra.Command) {
-	cmd.Flags().DurationVar(&r.timeout, "timeout", time.Minute, "how long to keep trying members; 0 for no limit")
+func (r *Remote) TimeoutFlag(cmd *cobra.Command) {
+	cmd.Flags().DurationVar(&r.Timeout, "timeout", time.Minute, "how long to keep trying members; 0 for no limit")
 }
 
-// limit returns a context that ends with the timeout.
-func (r *remote) limit(ctx context.Context) (context.Context, context.CancelFunc) {
-	if r.timeout <= 0 {
+// Limit returns a context that ends with the timeout.
+func (r *Remote) Limit(ctx context.Context) (context.Context, context.CancelFunc) {
+	if r.Timeout <= 0 {
 		return context.WithCancel(ctx)
 	}
-	return context.WithTimeoutCause(ctx, r.timeout, fmt.Errorf("the --timeout of %v has passed", r.timeout))
+	return context.WithTimeoutCause(ctx, r.Timeout, fmt.Errorf("the --timeout of %v has passed", r.Timeout))
 }
 
-// connection is a client, and what it was made from.
-type connection struct {
+// Connection is a client, and what it was made from.
+type Connection struct {
 	*client.Client
-	trust *identity.Trust
-	key   *identity.Key // nil if none was given
+	Founding *identity.Trust // as it was read, before this run learned of any handover
+	Key      *identity.Key   // nil if none was given
 }
 
-func (r *remote) open() (_ *connection, err error) {
-	c := new(connection)
-	if c.trust, err = identity.ReadTrust(r.trustFile); err != nil {
+func (r *Remote) open() (_ *Connection, err error) {
+	c := new(Connection)
+	if c.Founding, err = identity.ReadTrust(r.TrustFile); err != nil {
 		return nil, err
 	}
-	if c.trust, err = resumeTrust(c.trust); err != nil {
+	if c.Founding, err = resumeTrust(c.Founding); err != nil {
 		return nil, err
 	}
-	if r.keyFile != "" {
-		if c.key, err = identity.ReadKey(r.keyFile); err != nil {
+	if r.KeyFile != "" {
+		if c.Key, err = identity.ReadKey(r.KeyFile); err != nil {
 			return nil, err
 		}
 	}
-	if c.Client, err = client.New(c.trust, c.key, r.routes); err != nil {
+	if c.Client, err = client.New(c.Founding, c.Key, r.Routes); err != nil {
 		return nil, err
 	}
 	return c, nil
 }
 
-// connect calls use with a client that remembers heights from run to run,
+// Connect calls use with a client that remembers heights from run to run,
 // and with a context that ends with the timeout.
-func (a *app) connect(cmd *cobra.Command, r *remote, use func(context.Context, *connection) error) error {
+func (a *App) Connect(cmd *cobra.Command, r *Remote, use func(context.Context, *Connection) error) error {
 	c, err := r.open()
 	if err != nil {
-		return setupError{err}
+		return SetupError{err}
 	}
 	defer c.Close()
 	if err := syncHeight(c); err != nil {
-		a.note("warning: an answer may be older than one seen before, since heights cannot be kept (%v); set %s to a folder that can be written", err, stateVariable)
+		a.Note("warning: an answer may be older than one seen before, since heights cannot be kept (%v); set %s to a folder that can be written", err, StateVariable)
 	} else {
 		defer syncHeight(c)
 	}
-	ctx, cancel := r.limit(cmd.Context())
+	ctx, cancel := r.Limit(cmd.Context())
 	defer cancel()
 	return use(ctx, c)
 }
 
-// online makes cmd run with a connection, and gives it the flags for that. See remoteFlags for party.
-func (a *app) online(cmd *cobra.Command, party string, run func(ctx context.Context, c *connection, args []string) error) *remote {
-	r := remoteFlags(cmd, party)
+// Online makes cmd run with a connection, and gives it the flags for that. See RemoteFlags for party.
+func (a *App) Online(cmd *cobra.Command, party string, run func(ctx context.Context, c *Connection, args []string) error) *Remote {
+	r := RemoteFlags(cmd, party)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return a.connect(cmd, r, func(ctx context.Context, c *connection) error { return run(ctx, c, args) })
+		return a.Connect(cmd, r, func(ctx context.Context, c *Connection) error { return run(ctx, c, args) })
 	}
 	return r
 }

@@ -8,36 +8,35 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
-	"syscall"
+
+	"github.com/gofrs/flock"
 
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 )
 
-const stateVariable = "TALLYBOARD_STATE"
+// StateVariable names the folder in which commands keep what they have seen of each ledger.
+const StateVariable = "TALLYBOARD_STATE"
 
 // syncHeight raises the client's height and the one on disk to the greater of the two,
 // so that no answer goes back in time from one command to the next (rule 10). It keeps new handovers too.
-func syncHeight(c *connection) error {
+func syncHeight(c *Connection) error {
 	dir, err := stateFolder()
 	if err != nil {
 		return err
 	}
-	folder, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	defer folder.Close()
 	// Without the lock, two commands that end together could leave the lower of their heights.
-	if err := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX); err != nil {
+	lock := flock.New(filepath.Join(dir, "lock"))
+	if err := lock.Lock(); err != nil {
 		return err
 	}
-	if kept, err := c.trust.Resume(keptTrust(dir, c.trust)); err == nil && kept.Epoch() < c.Trust().Epoch() {
-		if err := c.Trust().Write(keptTrust(dir, c.trust)); err != nil {
+	defer lock.Close()
+	if kept, err := c.Founding.Resume(keptTrust(dir, c.Founding)); err == nil && kept.Epoch() < c.Trust().Epoch() {
+		if err := c.Trust().Write(keptTrust(dir, c.Founding)); err != nil {
 			return err
 		}
 	}
-	path := filepath.Join(dir, identity.Fingerprint(c.trust.ID)+".height")
+	path := filepath.Join(dir, identity.Fingerprint(c.Founding.ID)+".height")
 	var kept uint64
 	text, err := os.ReadFile(path)
 	if err == nil {
@@ -66,7 +65,7 @@ func keptTrust(dir string, trust *identity.Trust) string {
 }
 
 func stateFolder() (string, error) {
-	dir := os.Getenv(stateVariable)
+	dir := os.Getenv(StateVariable)
 	if base := os.Getenv("XDG_STATE_HOME"); dir == "" && base != "" {
 		dir = filepath.Join(base, "tallyboard")
 	}

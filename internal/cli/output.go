@@ -11,27 +11,27 @@ import (
 )
 
 const (
-	timeFormat = "2006-01-02 15:04:05 MST"
-	lineWidth  = 100
+	TimeFormat = "2006-01-02 15:04:05 MST"
+	LineWidth  = 100
 )
 
-// print writes a command's result: the value with --json, and otherwise whatever text writes.
+// Print writes a command's result: the value with --json, and otherwise whatever text writes.
 // Tabs in the text line up as columns.
-func (a *app) print(value any, text func(w io.Writer)) error {
-	a.printed = true
-	if a.json {
-		encoder := json.NewEncoder(a.stdout)
+func (a *App) Print(value any, text func(w io.Writer)) error {
+	a.Printed = true
+	if a.JSON {
+		encoder := json.NewEncoder(a.Stdout)
 		encoder.SetEscapeHTML(false)
 		encoder.SetIndent("", "  ")
 		return encoder.Encode(value)
 	}
-	w := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
+	w := tabwriter.NewWriter(a.Stdout, 0, 0, 2, ' ', 0)
 	text(w)
 	return w.Flush()
 }
 
-// note writes a line that is no part of the result.
-func (a *app) note(format string, args ...any) { fmt.Fprintf(a.stderr, format+"\n", args...) }
+// Note writes a line that is no part of the result.
+func (a *App) Note(format string, args ...any) { fmt.Fprintf(a.Stderr, format+"\n", args...) }
 
 // plainText keeps other people's text, such as a member's error, from taking over a terminal.
 // It writes an unsafe character as \uXXXX, which inside a JSON string still means the same.
@@ -52,11 +52,11 @@ func (p plainText) Write(text []byte) (int, error) {
 	return len(text), nil
 }
 
-// wrap writes text in lines of a readable width, the first behind lead and the rest below it.
-func wrap(w io.Writer, lead, text string) {
+// Wrap writes text in lines of a readable width, the first behind lead and the rest below it.
+func Wrap(w io.Writer, lead, text string) {
 	line := lead
 	for i, word := range strings.Fields(text) {
-		if i > 0 && len(line)+1+len(word) > lineWidth {
+		if i > 0 && len(line)+1+len(word) > LineWidth {
 			fmt.Fprintln(w, line)
 			line = strings.Repeat(" ", len(lead))
 		} else if i > 0 {
@@ -67,8 +67,8 @@ func wrap(w io.Writer, lead, text string) {
 	fmt.Fprintln(w, line)
 }
 
-// few lists the start of a long list.
-func few(names []string) string {
+// Few lists the start of a long list.
+func Few(names []string) string {
 	const most = 8
 	switch {
 	case len(names) == 0:
@@ -79,5 +79,8 @@ func few(names []string) string {
 	return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
 }
 
-// orEmpty makes JSON show an empty list as [] and not as null.
-func orEmpty[T any](list []T) []T { return append([]T{}, list...) }
+// OrEmpty makes JSON show an empty list as [] and not as null.
+func OrEmpty[T any](list []T) []T { return append([]T{}, list...) }
+
+// NotProvedHeading opens the list of what a receipt does not prove.
+const NotProvedHeading = "What a receipt does not prove:"

@@ -43,3 +43,11 @@ func checkOutput(path string, inputs []string) error {
 	}
 	return nil
 }
+
+// CheckNew keeps a command from replacing a file that the user may have no copy of.
+func CheckNew(path string) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s exists; remove it, or choose another name", path)
+	}
+	return nil
+}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/ort"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
@@ -20,7 +19,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	testscript.Main(m, map[string]func(){"tallyboard": func() { os.Exit(cli.Main()) }})
+	testscript.Main(m, map[string]func(){"tallyboard": func() { os.Exit(localtest.Commands()) }})
 }
 
 // TestScripts runs what a user would type. Each script starts with the files of writeFixtures,

@@ -12,24 +12,24 @@ import (
 	"github.com/tallyboard/tallyboard/internal/cli/profile"
 )
 
-// fromEnvironment lists the flags that a variable can set: TALLYBOARD_TRUST for --trust.
-var fromEnvironment = []string{"trust", "key", "challenge", "config", "proxy", "timeout"}
+// FromEnvironment lists the flags that a variable can set: TALLYBOARD_TRUST for --trust.
+var FromEnvironment = []string{"trust", "key", "challenge", "config", "proxy", "timeout"}
 
-// literal marks a command whose flags are only ever what was typed.
-const literal = "literal"
+// Literal marks a command whose flags are only ever what was typed.
+const Literal = "literal"
 
-func variableFor(flag string) string { return "TALLYBOARD_" + strings.ToUpper(flag) }
+func VariableFor(flag string) string { return "TALLYBOARD_" + strings.ToUpper(flag) }
 
 // A source has values for some flags, and says where each came from.
 type source func(flag string) (value, origin string)
 
 // fillFlags sets each flag that was not typed, from the first source that has a value for it.
 func fillFlags(cmd *cobra.Command) error {
-	open := slices.DeleteFunc(slices.Clone(fromEnvironment), func(name string) bool {
+	open := slices.DeleteFunc(slices.Clone(FromEnvironment), func(name string) bool {
 		flag := cmd.Flags().Lookup(name)
 		return flag == nil || flag.Changed
 	})
-	if len(open) == 0 || cmd.Annotations[literal] != "" {
+	if len(open) == 0 || cmd.Annotations[Literal] != "" {
 		return nil
 	}
 	sources, err := sourcesOf(cmd)
@@ -51,7 +51,7 @@ func fillFlags(cmd *cobra.Command) error {
 // sourcesOf puts what is nearest to this command first: a profile named on its line, then the
 // environment, then the standing profile.
 func sourcesOf(cmd *cobra.Command) ([]source, error) {
-	environment := func(flag string) (string, string) { return os.Getenv(variableFor(flag)), variableFor(flag) }
+	environment := func(flag string) (string, string) { return os.Getenv(VariableFor(flag)), VariableFor(flag) }
 	typed, _ := cmd.Flags().GetString("profile")
 	// A node has settings of its own, and must not be given the key of its operator's team by default.
 	if cmd.Flags().Lookup("config") != nil && typed == "" {
@@ -61,7 +61,7 @@ func sourcesOf(cmd *cobra.Command) ([]source, error) {
 	if err != nil {
 		return nil, err
 	}
-	name := cmp.Or(typed, os.Getenv(variableFor("profile")), file.Default)
+	name := cmp.Or(typed, os.Getenv(VariableFor("profile")), file.Default)
 	if name == "" {
 		return []source{environment}, nil
 	}
@@ -81,10 +81,10 @@ func sourcesOf(cmd *cobra.Command) ([]source, error) {
 	return []source{environment, chosen}, nil
 }
 
-// challengeArgument lets a command's one argument stand for --challenge, so that a profile can stand for both.
-func challengeArgument(cmd *cobra.Command) *string {
+// ChallengeArgument lets a command's one argument stand for --challenge, so that a profile can stand for both.
+func ChallengeArgument(cmd *cobra.Command) *string {
 	name := new(string)
-	requiredFlag(cmd, name, "challenge", "the challenge's `NAME`, in place of the argument")
+	RequiredFlag(cmd, name, "challenge", "the challenge's `NAME`, in place of the argument")
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
 		if len(args) == 1 {
 			return cmd.Flags().Set("challenge", args[0])

@@ -8,9 +8,8 @@ package doctor
 import (
 	"fmt"
 	"os"
+	"runtime"
 
-	"github.com/tallyboard/tallyboard/internal/eval/ort"
-	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 )
 
@@ -42,38 +41,13 @@ func (f Finding) Optional(because string) Finding {
 	return f
 }
 
-// Runtime loads ONNX Runtime into this process.
-func Runtime() Finding {
-	if err := ort.Load(); err != nil {
-		return found("runtime", Fail, "%v", err)
-	}
-	return found("runtime", OK, "ONNX Runtime %s", ort.Version)
-}
-
-// Sandbox runs a known model in a confined child, as a hospital does when it starts.
-func Sandbox() Finding {
-	support := sandbox.Probe()
-	if !support.Sufficient() {
-		return found("sandbox", Fail, "%v; if this is a container or a service, let it make the system call seccomp", sandbox.ErrUnsupported)
-	}
-	pool, err := sandbox.NewPool(sandbox.Options{})
-	if err != nil {
-		return found("sandbox", Fail, "no model can run: %v. If the runtime is in order, look for a limit on processes, memory or system calls", err)
-	}
-	pool.Close()
-	if support.Landlock == 0 {
-		return found("sandbox", Warn, "%v. That confines a model, but for a second wall use Linux 5.13 or later, with landlock in lsm=", support)
-	}
-	return found("sandbox", OK, "a model ran under %v", support)
-}
-
 // Key reads an identity key, and sees that other users cannot.
 func Key(path string) Finding {
 	key, err := identity.ReadKey(path)
 	if err != nil {
 		return found("key", Fail, "%v", err)
 	}
-	if info, err := os.Stat(path); err == nil && info.Mode()&0o077 != 0 {
+	if info, err := os.Stat(path); err == nil && info.Mode()&0o077 != 0 && runtime.GOOS != "windows" { // which has no such bits
 		return found("key", Fail, "other users may read or change %s; run chmod 600 on it", path)
 	}
 	return found("key", OK, "%s, with the fingerprint %s", path, identity.Fingerprint(key.Public()))

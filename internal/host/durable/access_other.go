@@ -2,5 +2,5 @@
 
 package durable
 
-// canChange exists here so that the receipt checker builds for a browser, where it writes no file.
+// canChange is false on Windows and in a browser, where a folder cannot be synced.
 func canChange(string) bool { return false }

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -66,6 +67,9 @@ func MkdirAll(path string, perm fs.FileMode) error {
 
 // SyncDir makes lasting the files that were created, renamed or removed in dir.
 func SyncDir(dir string) error {
+	if runtime.GOOS == "windows" {
+		return nil // it cannot sync a folder, and only a team's program runs there
+	}
 	f, err := os.Open(dir)
 	if err != nil {
 		return err

@@ -64,7 +64,7 @@ func (b bug) build(t *testing.T) string {
 		overlay[path] = write(dir, fmt.Sprint(i, ".go"), []byte(strings.Replace(source, edit[1], edit[2], 1)))
 	}
 	binary, replacements := filepath.Join(dir, "tallyboard"), write(dir, "overlay.json", must(json.Marshal(map[string]any{"Replace": overlay})))
-	if out, err := exec.Command("go", "build", "-C", root, "-trimpath", "-overlay", replacements, "-o", binary, "./cmd/tallyboard").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", "-C", root, "-trimpath", "-overlay", replacements, "-o", dir, "./cmd/tallyboard...").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 	must(0, os.Symlink(filepath.Join(root, "bin", "lib"), filepath.Join(dir, "lib")))

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -14,8 +15,8 @@ import (
 var (
 	binFolder string
 	// Each binary is built once, by the first test that needs it.
-	plainBinary = sync.OnceValues(func() (string, error) { return build("tallyboard") })
-	raceBinary  = sync.OnceValues(func() (string, error) { return build("tallyboard-race", "-race") })
+	plainBinary = sync.OnceValues(func() (string, error) { return build("plain") })
+	raceBinary  = sync.OnceValues(func() (string, error) { return build("race", "-race") })
 )
 
 func TestMain(m *testing.M) {
@@ -37,21 +38,25 @@ func prepare() error {
 	if binFolder, err = os.MkdirTemp("", "tallyboard-bin-"); err != nil {
 		return err
 	}
-	if err := os.Symlink(filepath.Dir(library), filepath.Join(binFolder, "lib")); err != nil {
-		return err
+	for _, kind := range []string{"plain", "race"} {
+		folder := filepath.Join(binFolder, kind)
+		if err := errors.Join(os.Mkdir(folder, 0o700), os.Symlink(filepath.Dir(library), filepath.Join(folder, "lib"))); err != nil {
+			return err
+		}
 	}
 	_, err = plainBinary()
 	return err
 }
 
+// build puts all four programs in a folder, and returns the path of the one that people type.
 func build(name string, flags ...string) (string, error) {
-	path := filepath.Join(binFolder, name)
-	cmd := exec.Command("go", "build", "-buildvcs=false", "-o", path)
-	cmd.Args = append(append(cmd.Args, flags...), "github.com/tallyboard/tallyboard/cmd/tallyboard")
+	folder := filepath.Join(binFolder, name)
+	cmd := exec.Command("go", "build", "-buildvcs=false", "-o", folder)
+	cmd.Args = append(append(cmd.Args, flags...), "github.com/tallyboard/tallyboard/cmd/tallyboard...")
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building %s: %w\n%s", name, err, out)
 	}
-	return path, nil
+	return filepath.Join(folder, "tallyboard"), nil
 }
 
 func ok(t testing.TB, err error) {

@@ -56,7 +56,7 @@ func (v *visitor) want(expression string) {
 
 func (v *visitor) check(verdict string) {
 	v.t.Helper()
-	v.TabTo(".checker button")
+	v.TabTo(".verifier button")
 	v.Type("\r")
 	v.Await(".verdict", verdict)
 }

@@ -174,7 +174,7 @@ func (p *party) command(script string) *exec.Cmd {
 	cmd.Dir, cmd.WaitDelay = p.dir, time.Second
 	cmd.Env = []string{
 		"HOME=" + p.dir, "PYTHONPATH=" + filepath.Join(p.root, "python/src"), "OMP_NUM_THREADS=1", "GOMAXPROCS=2",
-		"PATH=" + strings.Join([]string{binFolder, filepath.Join(p.root, ".cache/venv/bin"), os.Getenv("PATH")}, ":"),
+		"PATH=" + strings.Join([]string{filepath.Join(binFolder, "plain"), filepath.Join(p.root, ".cache/venv/bin"), os.Getenv("PATH")}, ":"),
 	}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return cmd

@@ -18,10 +18,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -114,15 +111,6 @@ func dialPinging(self *identity.Key, member *wire.Card, routes Routes, quiet tim
 	// A lying member could otherwise send the caller, in the clear, to any address inside its own site.
 	noRedirects := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	return &Link{Client: &http.Client{Transport: transport, CheckRedirect: noRedirects}, URL: "https://" + address}, nil
-}
-
-// limitRetransmission makes a connection fail when what it sends goes unacknowledged for as long as a ping may.
-// TCP would try ever more rarely for a quarter of an hour, and miss the end of a cut.
-func limitRetransmission(_, _ string, conn syscall.RawConn) error {
-	return conn.Control(func(fd uintptr) {
-		// If this is refused, pings still find a dead link.
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int((pingAfter + pingTimeout).Milliseconds()))
-	})
 }
 
 // ParseProxy checks a value of [Routes.Proxy].

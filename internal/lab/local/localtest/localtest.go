@@ -13,6 +13,10 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/cli"
+	"github.com/tallyboard/tallyboard/internal/cli/hospitalcmd"
+	"github.com/tallyboard/tallyboard/internal/cli/labcmd"
+	"github.com/tallyboard/tallyboard/internal/cli/membercmd"
+	"github.com/tallyboard/tallyboard/internal/cli/teamcmd"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/synth"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
@@ -24,8 +28,13 @@ const Challenge = "mortality"
 // Main returns at once, unless this process was started as a node or a benchmark's player.
 func Main() {
 	if len(os.Args) > 1 && slices.Contains([]string{"member", "hospital", "bench"}, os.Args[1]) {
-		os.Exit(cli.Main())
+		os.Exit(Commands())
 	}
+}
+
+// Commands runs the command line with the commands of all four programs, and returns the exit status.
+func Commands() int {
+	return cli.Main(teamcmd.Add, membercmd.Add, hospitalcmd.Add, labcmd.Add)
 }
 
 // Small returns the least plan that withstands a fault and gives scores: 4 members, 5 hospitals,

@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"strconv"
+
+	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// ReadCards reads and checks every card, so that a bad one stops a command before it changes anything.
+func ReadCards(paths []string, check func(*wire.Card) error) (cards []*wire.Card, _ error) {
+	for _, path := range paths {
+		card, err := identity.ReadCard(path)
+		if err != nil {
+			return nil, err
+		}
+		if err := check(card); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		cards = append(cards, card)
+	}
+	return cards, nil
+}
+
+func FindSubmission(ctx context.Context, c *Connection, numberOrID string) (*client.Status, error) {
+	if id, err := hex.DecodeString(numberOrID); err == nil && len(id) == wire.HashSize {
+		return c.Status(ctx, id)
+	}
+	number, err := strconv.ParseUint(numberOrID, 10, 64)
+	if err != nil {
+		return nil, fmt.Errorf("%.80q is not a submission; give the number or the id that \"tallyboard submit\" printed", numberOrID)
+	}
+	status, err := c.TallyStatus(ctx, number)
+	if wire.ReasonOf(err) == wire.Reason_REASON_NOT_FOUND {
+		return nil, wire.Refuse(wire.Reason_REASON_NOT_FOUND, "there is no submission %d; \"tallyboard status --key FILE\" lists a team's", number)
+	}
+	return status, err
+}
+
+func (a *App) WarnOfWeakness(members, threshold int) {
+	if quorum := identity.Quorum(members); threshold < quorum {
+		a.Note("warning: with a threshold of %d, that many members together can decrypt any report. Yet scores still need %d members up, since the ledger stops first.",
+			threshold, quorum)
+	}
+	if identity.Faulty(members) == 0 {
+		a.Note("warning: it takes 4 members to withstand one that fails or lies.")
+	}
+}

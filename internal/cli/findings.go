@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/tallyboard/tallyboard/internal/cli/doctor"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+)
+
+// OnlyMembersKeepTime is why a wrong clock is only a warning for other parties.
+const OnlyMembersKeepTime = "the ledger goes by the members' clocks, but times shown here will mislead"
+
+func Survey(ctx context.Context, trustFile string, routes link.Routes) ([]*doctor.Reply, error) {
+	trust, err := identity.ReadTrust(trustFile)
+	if err == nil {
+		trust, err = resumeTrust(trust)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return doctor.Survey(ctx, trust, routes), nil
+}
+
+func (a *App) PrintFindings(findings []doctor.Finding) error {
+	err := a.Print(findings, func(w io.Writer) {
+		for _, f := range findings {
+			lead := fmt.Sprintf("%-6s%-14s", f.Verdict, f.Check)
+			for line := range strings.Lines(f.Detail) {
+				Wrap(w, lead, line)
+				lead = strings.Repeat(" ", len(lead))
+			}
+		}
+	})
+	if slices.ContainsFunc(findings, func(f doctor.Finding) bool { return f.Verdict == doctor.Fail }) {
+		return errors.Join(errors.New("a check has failed; do what it says, and run this again"), err)
+	}
+	return err
+}

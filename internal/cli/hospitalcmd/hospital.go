@@ -1,0 +1,189 @@
+package hospitalcmd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyboard/tallyboard/internal/cli"
+	"github.com/tallyboard/tallyboard/internal/cli/doctor"
+	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
+	"github.com/tallyboard/tallyboard/internal/hospital"
+)
+
+func (a *app) hospital() *cobra.Command {
+	return cli.Group("hospital", "Score models on a hospital's own records", a.hospitalInit(), a.hospitalRun(), a.hospitalEnrol(), a.hospitalAudit())
+}
+
+func (a *app) hospitalInit() *cobra.Command {
+	cfg := new(hospital.Config)
+	cmd := &cobra.Command{
+		Use:   "init NAME",
+		Short: "Write a hospital's settings",
+		Long: `Write the settings of the hospital that has NAME on its card. To join another challenge later,
+add a [[challenge]] table, with name and records, to that file. A running hospital notices it.`,
+		Args: cobra.ExactArgs(1),
+	}
+	files := cli.NodeFlags(cmd, "hospital")
+	joins := cmd.Flags().StringArray("join", nil, "join a challenge with a .csv, .parquet or .npz test set, as `CHALLENGE=FILE`; may be repeated")
+	finals := cmd.Flags().StringArray("final", nil, "enrol a test set for a challenge's final, apart from the others, as `CHALLENGE=FILE`; may be repeated")
+	trains := cmd.Flags().StringArray("train", nil, "enrol a training set, apart from the test set, as `CHALLENGE=FILE`; may be repeated")
+	var policy hospital.Training
+	cmd.Flags().StringSliceVar(&policy.Teams, "train-for", nil, "the `TEAMS` whose training jobs the hospital joins, or * for all")
+	cmd.Flags().Float64Var(&policy.Epsilon, "epsilon", 0, "each training set's privacy budget, over all jobs")
+	cmd.Flags().Float64Var(&policy.Delta, "delta", 0, "the delta of that budget, such as 1e-6")
+	cmd.MarkFlagsRequiredTogether("train", "train-for", "epsilon", "delta")
+	cmd.Flags().IntVar(&cfg.Cores, "cores", 0, "how many cores to use (default: all)")
+	cmd.Flags().StringVar(&cfg.Routes.Proxy, "proxy", "", cli.ProxyUsage)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		_, trust, err := files.Read()
+		if err != nil {
+			return err
+		}
+		cfg.Name, cfg.Key, cfg.Trust, cfg.Data = args[0], files.FromConfig(files.Key), files.FromConfig(files.Trust), files.FromConfig(files.Data)
+		cfg.Monitor = files.Monitor
+		for i, set := range slices.Concat(*joins, *finals, *trains) {
+			name, path, ok := strings.Cut(set, "=")
+			if !ok {
+				return fmt.Errorf("--join, --final and --train take CHALLENGE=FILE, not %q", set)
+			}
+			if _, err := os.Stat(path); err != nil {
+				return fmt.Errorf("the records for %s: %w", name, err)
+			}
+			if path = files.FromConfig(path); i < len(*joins) {
+				cfg.Challenges = append(cfg.Challenges, hospital.Challenge{Name: name, Records: path})
+			} else if i < len(*joins)+len(*finals) {
+				cfg.AddFinal(name, path)
+			} else {
+				policy.Records = path
+				cfg.AddTraining(name, policy)
+			}
+		}
+		if err := cfg.Write(*files.Config); err != nil {
+			return err
+		}
+		if !sandbox.Probe().Sufficient() {
+			a.Note("warning: the hospital will not start here: %v", sandbox.ErrUnsupported)
+		}
+		return a.PrintInit(files, cfg.Name, trust)
+	}
+	return cmd
+}
+
+func (a *app) hospitalRun() *cobra.Command {
+	cmd := &cobra.Command{Use: "run", Short: "Enrol the listed records and report on models, until interrupted", Args: cobra.NoArgs}
+	config, log := cli.ConfigFlag(cmd, "hospital"), a.LogFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		cfg, err := hospital.ReadConfig(*config)
+		if err != nil {
+			return err
+		}
+		hospital.FitProcess(cfg)
+		return cli.UnlessInterrupted(cmd, hospital.Run(cmd.Context(), cfg, log()))
+	}
+	return cmd
+}
+
+func (a *app) hospitalEnrol() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "enrol",
+		Short: "Check the listed records, and commit to them on the ledger",
+		Long: `Check the listed records, and commit to them on the ledger. "tallyboard hospital run" does this by
+itself. This command says at once what is wrong, and is safe to run again.`,
+		Args: cobra.NoArgs,
+	}
+	config, r := cli.ConfigFlag(cmd, "hospital"), new(cli.Remote)
+	r.TimeoutFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		cfg, err := hospital.ReadConfig(*config)
+		if err != nil {
+			return err
+		}
+		if len(cfg.Challenges) == 0 {
+			return fmt.Errorf("%s lists no challenge; add a [[challenge]] table with name and records", *config)
+		}
+		ctx, cancel := r.Limit(cmd.Context())
+		defer cancel()
+		enrolments, err := hospital.Enrol(ctx, cfg)
+		if len(enrolments) == 0 {
+			return err
+		}
+		return errors.Join(err, a.Print(enrolments, func(w io.Writer) {
+			fmt.Fprintln(w, "CHALLENGE\tRECORDS\tUSE\tFROZEN\tEPSILON SPENT\tCOMMITMENT")
+			for _, e := range enrolments {
+				spent := "-"
+				if e.EpsilonSpent != nil {
+					spent = fmt.Sprintf("%.3g", *e.EpsilonSpent)
+				}
+				fmt.Fprintf(w, "%s\t%d\t%s\t%t\t%s\t%s\n", e.Challenge, e.Records, e.Use, e.Open, spent, e.Commitment)
+			}
+		}))
+	}
+	return cmd
+}
+
+func (a *app) hospitalAudit() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "audit SUBMISSION",
+		Short: "Show, on the hospital's premises, that a past report was true",
+		Long: `Run a submission's model on the enrolled records again, encrypt the counts again, and compare
+every ciphertext with the report that the ledger sealed. No count is printed.`,
+		Args: cobra.ExactArgs(1),
+	}
+	config, r := cli.ConfigFlag(cmd, "hospital"), new(cli.Remote)
+	r.TimeoutFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		cfg, err := hospital.ReadConfig(*config)
+		if err != nil {
+			return err
+		}
+		r.TrustFile, r.Routes = cfg.Trust, cfg.Routes
+		return a.Connect(cmd, r, func(ctx context.Context, c *cli.Connection) error {
+			status, err := cli.FindSubmission(ctx, c, args[0])
+			if err != nil {
+				return err
+			}
+			// The timeout is for reaching members, and the model may run for longer.
+			f, err := hospital.Audit(cmd.Context(), cfg, status.ID)
+			if err != nil {
+				return err
+			}
+			return a.Print(f, func(w io.Writer) {
+				fmt.Fprintf(w, "The report of %s on submission %d was true.\n", cfg.Name, f.Tally)
+				fmt.Fprintf(w, "challenge\t%s\nteam\t%s\nmodel\t%s\nreport\t%s\n", f.Challenge, f.Team, f.Model, f.Report)
+				fmt.Fprintf(w, "checked\t%d ciphertexts, of which %d lanes, made again from %d records\n", f.Ciphertexts, f.Lanes, f.Records)
+			})
+		})
+	}
+	return cmd
+}
+
+func (a *app) doctorHospital() *cobra.Command {
+	cmd := &cobra.Command{Use: "hospital", Short: "Check a hospital's machine", Args: cobra.NoArgs}
+	config := cli.ConfigFlag(cmd, "hospital")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		cfg, err := hospital.ReadConfig(*config)
+		if err != nil {
+			return err
+		}
+		replies, err := cli.Survey(cmd.Context(), cfg.Trust, cfg.Routes)
+		if err != nil {
+			return err
+		}
+		confinement := doctor.Sandbox()
+		if cfg.RunModelsWithoutASandbox {
+			confinement = confinement.Optional("the settings let models run without one")
+		}
+		return a.PrintFindings([]doctor.Finding{
+			doctor.Runtime(), confinement, doctor.Key(cfg.Key), doctor.Disk(cfg.Data, doctor.HospitalDisk),
+			doctor.Clock(replies, nil).Optional(cli.OnlyMembersKeepTime), doctor.Reachability(replies),
+		})
+	}
+	return cmd
+}

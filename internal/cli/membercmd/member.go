@@ -1,0 +1,217 @@
+package membercmd
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyboard/tallyboard/internal/cli"
+	"github.com/tallyboard/tallyboard/internal/cli/doctor"
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+func (a *app) member() *cobra.Command {
+	admit := cli.Group("admit", "Approve a hospital or a challenge; it takes f+1 members", a.admitHospitals(), a.admitChallenge())
+	return cli.Group("member", "Run one of the consortium's members", a.memberInit(), a.memberRun(), admit, a.memberReplace(), a.memberThreshold(), a.memberRevoke())
+}
+
+func (a *app) memberInit() *cobra.Command {
+	cfg := new(member.Config)
+	cmd := &cobra.Command{Use: "init", Short: "Write a member's settings", Args: cobra.NoArgs}
+	files := cli.NodeFlags(cmd, "member")
+	cmd.Flags().Var((*cli.Address)(&cfg.APIListen), "api-listen", "the `HOST:PORT` to serve the API on (default: the card's)")
+	cmd.Flags().Var((*cli.Address)(&cfg.LedgerListen), "ledger-listen", "the `HOST:PORT` to run the ledger on (default: the card's)")
+	cmd.Flags().Var((*cli.Address)(&cfg.Web.Listen), "web-listen", "the `HOST:PORT` to serve the web pages on (default: none)")
+	join := cmd.Flags().String("join", "", "be a newcomer, with the card in this `FILE`: the node waits until a quorum runs \"member replace\"")
+	cmd.RunE = func(*cobra.Command, []string) error {
+		key, trust, err := files.Read()
+		if err != nil {
+			return err
+		}
+		card := identity.MemberByKey(trust.Latest(), key.Public()).GetCard()
+		if *join != "" {
+			cards, err := cli.ReadCards([]string{*join}, identity.CheckMemberCard)
+			if err != nil {
+				return err
+			}
+			if card = cards[0]; !bytes.Equal(card.Key, key.Public()) {
+				return fmt.Errorf("%s is not the card of %s", *join, files.Key)
+			}
+			cfg.APIListen, cfg.LedgerListen = cmp.Or(cfg.APIListen, card.ApiAddress), cmp.Or(cfg.LedgerListen, card.LedgerAddress)
+		}
+		if card == nil {
+			return fmt.Errorf("%s is not the key of a member of %s; check that the trust file was made with its card, or use --join", files.Key, trust.Genesis.Name)
+		}
+		cfg.Key, cfg.Trust, cfg.Data = files.FromConfig(files.Key), files.FromConfig(files.Trust), files.FromConfig(files.Data)
+		cfg.Monitor = files.Monitor
+		if err := cfg.Write(*files.Config); err != nil {
+			return err
+		}
+		return a.PrintInit(files, card.Name, trust)
+	}
+	return cmd
+}
+
+func (a *app) memberRun() *cobra.Command {
+	cmd := &cobra.Command{Use: "run", Short: "Run a member until it is interrupted", Args: cobra.NoArgs}
+	config, log := cli.ConfigFlag(cmd, "member"), a.LogFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		cfg, err := member.ReadConfig(*config)
+		if err != nil {
+			return err
+		}
+		member.FitProcess()
+		return cli.UnlessInterrupted(cmd, member.Run(cmd.Context(), cfg, log()))
+	}
+	return cmd
+}
+
+func (a *app) admitHospitals() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "hospital CARD...",
+		Short: "Approve hospitals",
+		Long: `Approve hospitals. First make sure, by another channel, that each card's fingerprint is that of a
+real hospital: made-up ones would defeat the rule that a score covers at least five.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	return a.admitting(cmd, func(paths []string) (approvals []*approval, _ error) {
+		cards, err := cli.ReadCards(paths, identity.CheckCard)
+		for _, card := range cards {
+			motion := &wire.Motion{To: &wire.Motion_AdmitHospital{AdmitHospital: card}}
+			approvals = append(approvals, &approval{motion: motion, Name: card.Name, Fingerprint: identity.Fingerprint(card.Key)})
+		}
+		return approvals, err
+	})
+}
+
+func (a *app) admitChallenge() *cobra.Command {
+	cmd := &cobra.Command{Use: "challenge FILE", Short: "Approve a challenge; members must approve the same file", Args: cobra.ExactArgs(1)}
+	cmd.Long = `Approve a challenge. Members must approve the same file. If it names sample data, first make sure
+that this holds no patient's record: it becomes public, and can never be taken back.`
+	return a.admitting(cmd, func(paths []string) ([]*approval, error) {
+		file, err := challenge.ReadFile(paths[0])
+		if err != nil {
+			return nil, err
+		}
+		spec, err := file.Spec()
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", paths[0], err)
+		}
+		motion := &wire.Motion{To: &wire.Motion_AdmitChallenge{AdmitChallenge: spec}}
+		return []*approval{{motion: motion, sample: file.Sample, Name: spec.Name, Fingerprint: identity.Fingerprint(ledger.MotionID(motion))}}, nil
+	})
+}
+
+// approval is a motion, and where it stands once this member has approved it.
+type approval struct {
+	motion      *wire.Motion
+	sample      string // the path of a challenge's sample data, which goes on the ledger once the motion has passed
+	Name        string `json:"name"`
+	Fingerprint string `json:"fingerprint"`
+	Approvals   int    `json:"approvals"`
+	Needed      int    `json:"needed"`
+	Passed      bool   `json:"passed"`
+}
+
+// admitting makes cmd approve what read finds in its arguments.
+func (a *app) admitting(cmd *cobra.Command, read func(paths []string) ([]*approval, error)) *cobra.Command {
+	return a.approving(cmd, "admitted", func(_ context.Context, _ *cli.Connection, args []string) ([]*approval, error) { return read(args) })
+}
+
+// approving makes cmd approve motions, as the member in the settings. outcome describes one that has passed.
+func (a *app) approving(cmd *cobra.Command, outcome string, motions func(context.Context, *cli.Connection, []string) ([]*approval, error)) *cobra.Command {
+	config, r := cli.ConfigFlag(cmd, "member"), new(cli.Remote)
+	r.TimeoutFlag(cmd)
+	withdraw := cmd.Flags().Bool("withdraw", false, "take this member's approval back, if the motion has not passed")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		cfg, err := member.ReadConfig(*config)
+		if err != nil {
+			return err
+		}
+		r.TrustFile, r.KeyFile, r.Routes = cfg.Trust, cfg.Key, cfg.Routes
+		return a.Connect(cmd, r, func(ctx context.Context, c *cli.Connection) error {
+			approvals, err := motions(ctx, c, args)
+			if err != nil {
+				return err
+			}
+			return a.approve(ctx, c, approvals, outcome, *withdraw)
+		})
+	}
+	return cmd
+}
+
+func (a *app) approve(ctx context.Context, c *cli.Connection, approvals []*approval, outcome string, withdraw bool) error {
+	speak, doing, next := c.Approve, "approving", "other members must run this command too"
+	if withdraw {
+		speak, doing, next = c.Withdraw, "withdrawing from", "this member's is withdrawn"
+	}
+	var work errgroup.Group
+	work.SetLimit(cli.PostsAtOnce)
+	for _, p := range approvals {
+		work.Go(func() error {
+			ballot, err := speak(ctx, p.motion)
+			if err != nil {
+				return fmt.Errorf("%s %s: %w", doing, p.Name, err)
+			}
+			roster := c.Trust().Latest()
+			p.Approvals, p.Needed, p.Passed = ledger.Approvals(roster, ballot), ledger.ApprovalsNeeded(roster, p.motion), ballot.Passed
+			if !p.Passed || p.sample == "" {
+				return nil
+			}
+			file, err := os.ReadFile(p.sample)
+			if err == nil {
+				err = c.PublishSample(ctx, p.Name, file)
+			}
+			if err != nil {
+				return fmt.Errorf("%s is admitted, but its sample is not on the ledger; run this again: %w", p.Name, err)
+			}
+			return nil
+		})
+	}
+	if err := work.Wait(); err != nil {
+		return err
+	}
+	return a.Print(approvals, func(w io.Writer) {
+		for _, p := range approvals {
+			state := outcome
+			if !p.Passed {
+				state = fmt.Sprintf("%d of %d approvals; %s", p.Approvals, p.Needed, next)
+			}
+			fmt.Fprintf(w, "%s\t%s\t%s\n", p.Name, p.Fingerprint, state)
+		}
+	})
+}
+
+func (a *app) doctorMember() *cobra.Command {
+	cmd := &cobra.Command{Use: "member", Short: "Check a member's machine", Args: cobra.NoArgs}
+	config := cli.ConfigFlag(cmd, "member")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		cfg, err := member.ReadConfig(*config)
+		if err != nil {
+			return err
+		}
+		replies, err := cli.Survey(cmd.Context(), cfg.Trust, cfg.Routes)
+		if err != nil {
+			return err
+		}
+		var self []byte
+		if key, err := identity.ReadKey(cfg.Key); err == nil {
+			self = key.Public()
+		}
+		return a.PrintFindings([]doctor.Finding{
+			doctor.Key(cfg.Key), doctor.Disk(cfg.Data, doctor.MemberDisk), doctor.Clock(replies, self),
+			doctor.Reachability(replies), doctor.LedgerPorts(cmd.Context(), replies, cfg.Routes),
+		})
+	}
+	return cmd
+}

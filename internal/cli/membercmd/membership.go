@@ -1,0 +1,128 @@
+package membercmd
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyboard/tallyboard/internal/cli"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const changePassed = `passed; "tallyboard consortium show" says when it has taken effect`
+
+func (a *app) memberReplace() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "replace NAME CARD",
+		Short: "Approve a newcomer in place of a member; it takes a quorum",
+		Long: `Approve a newcomer in place of a member. First compare the card's fingerprint by another channel.
+
+The newcomer runs "member init --join" and "member run". Once a quorum has approved, the members
+reshare their keys with it and hand over, while scoring goes on. The one that leaves need not be running.`,
+		Args: cobra.ExactArgs(2),
+	}
+	return a.approving(cmd, changePassed, func(ctx context.Context, c *cli.Connection, args []string) ([]*approval, error) {
+		cards, err := cli.ReadCards(args[1:], identity.CheckMemberCard)
+		if err != nil {
+			return nil, err
+		}
+		return changeRoster(ctx, c, cards[0].Name+" for "+args[0], func(change *wire.Change) { change.Retire, change.Admit = args[0], cards[0] })
+	})
+}
+
+func (a *app) memberThreshold() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "threshold T",
+		Short: "Approve a change in how many members open a score; it takes a quorum",
+		Long: `Approve a change in how many members it takes to open a score.
+
+Raising it protects only challenges that open afterwards, since old shares cannot be taken back.
+Giving the present value deals everyone fresh shares, and overrules a change that is under way.`,
+		Args: cobra.ExactArgs(1),
+	}
+	return a.approving(cmd, changePassed, func(ctx context.Context, c *cli.Connection, args []string) ([]*approval, error) {
+		threshold, err := strconv.ParseUint(args[0], 10, 16)
+		if err != nil {
+			return nil, fmt.Errorf("%q is not a number of members; give one from f+1 to the quorum", args[0])
+		}
+		a.WarnOfWeakness(len(c.Founding.Cards()), int(threshold))
+		return changeRoster(ctx, c, "threshold "+args[0], func(change *wire.Change) { change.Threshold = uint32(threshold) })
+	})
+}
+
+// changeRoster returns the motion for a change to the present roster.
+func changeRoster(ctx context.Context, c *cli.Connection, name string, edit func(*wire.Change)) ([]*approval, error) {
+	if _, err := c.Consortium(ctx); err != nil {
+		return nil, err
+	}
+	roster := c.Trust().Latest()
+	change := &wire.Change{Roster: roster.Epoch, Threshold: roster.Threshold}
+	edit(change)
+	motion := &wire.Motion{To: &wire.Motion_ChangeRoster{ChangeRoster: change}}
+	return []*approval{{motion: motion, Name: name, Fingerprint: identity.Fingerprint(ledger.MotionID(motion))}}, nil
+}
+
+func (a *app) memberRevoke() *cobra.Command {
+	return cli.Group("revoke", "Approve the end of a hospital's or a team's key; it takes f+1 members", a.revokeHospital(), a.revokeTeam())
+}
+
+func (a *app) revokeHospital() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "hospital NAME",
+		Short: "Revoke a hospital's key, for good",
+		Long: `Revoke a hospital's key, for good. So that no subtraction exposes it, up to K-1 other hospitals
+then drop out of each challenge with it, or its whole cell if that has fewer than 2K.
+K is the challenge's min_hospitals, by default 5.`,
+		Args: cobra.ExactArgs(1),
+	}
+	return a.approving(cmd, "revoked", func(ctx context.Context, c *cli.Connection, args []string) ([]*approval, error) {
+		view, err := c.Read(ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: args[0]}})
+		if err != nil {
+			return nil, err
+		}
+		hospital, err := view.Hospital(args[0])
+		if err != nil {
+			return nil, err
+		}
+		return revocation(hospital.Card, nil), nil
+	})
+}
+
+func (a *app) revokeTeam() *cobra.Command {
+	cmd := &cobra.Command{Use: "team NAME", Short: "Revoke a team's key, and perhaps give it a new one", Args: cobra.ExactArgs(1)}
+	successor := cmd.Flags().String("successor", "", "the card `FILE` of the team's new key, which keeps its name, invitations and quota")
+	return a.approving(cmd, "revoked", func(ctx context.Context, c *cli.Connection, args []string) ([]*approval, error) {
+		view, err := c.Read(ctx, &wire.Query{About: &wire.Query_TeamName{TeamName: args[0]}})
+		if err != nil {
+			return nil, err
+		}
+		team, err := view.TeamNamed(args[0])
+		if err != nil {
+			return nil, err
+		}
+		if *successor == "" {
+			return revocation(team.Card, nil), nil
+		}
+		cards, err := cli.ReadCards([]string{*successor}, identity.CheckTeamCard)
+		if err != nil {
+			return nil, err
+		}
+		if cards[0].Name != args[0] {
+			return nil, fmt.Errorf("%s is the card of %s; ask %s for one with its own name", *successor, cards[0].Name, args[0])
+		}
+		if bytes.Equal(cards[0].Key, team.Card.Key) {
+			return nil, fmt.Errorf("%s has the key in %s already", args[0], *successor)
+		}
+		return revocation(team.Card, cards[0].Key), nil
+	})
+}
+
+func revocation(card *wire.Card, successor []byte) []*approval {
+	motion := &wire.Motion{To: &wire.Motion_Revoke{Revoke: &wire.Revocation{Key: card.Key, Successor: successor}}}
+	return []*approval{{motion: motion, Name: card.Name, Fingerprint: identity.Fingerprint(card.Key)}}
+}

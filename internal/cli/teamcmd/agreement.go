@@ -1,0 +1,90 @@
+package teamcmd
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// leastAgreement is what ordinary models reach on sensible scales.
+const leastAgreement = 0.995
+
+// inferenceReport says whether a model's scores will carry proofs of inference.
+type inferenceReport struct {
+	Proved bool   `json:"proved"`
+	Reason string `json:"reason,omitempty"` // if not
+
+	Cost    uint32 `json:"cost,omitempty"`
+	MaxCost uint32 `json:"max_cost,omitempty"`
+	// Agreement is the share of the trial's records to which the integer model gives the original's class,
+	// and BinAgreement the share that it puts in the same bin of risk.
+	Agreement    *float64 `json:"agreement,omitempty"`
+	BinAgreement *float64 `json:"bin_agreement,omitempty"`
+}
+
+func reportInference(spec *wire.ChallengeSpec, admission *proving.Admission) *inferenceReport {
+	switch {
+	case admission.Proved != nil:
+		return &inferenceReport{Proved: true, Cost: admission.Proved.Due.Cost, MaxCost: spec.MaxProofCost}
+	case admission.Why != nil:
+		return &inferenceReport{Reason: admission.Why.Error()}
+	}
+	return &inferenceReport{Reason: "the challenge has that turned off"}
+}
+
+// compare measures the integer model against the original's answers, and puts its own in their place.
+func (r *inferenceReport) compare(spec *wire.ChallengeSpec, m *proving.Model, integers []int32, classes []int, risks []float32) {
+	predict, bins := m.Predictor(integers), int(spec.Bins)
+	var sameClass, sameBin float64
+	for i := range classes {
+		class, risk := predict(i)
+		if class == classes[i] {
+			sameClass++
+		}
+		if counts.BinOf(bins, risk, class) == counts.BinOf(bins, risks[i], classes[i]) {
+			sameBin++
+		}
+		classes[i], risks[i] = class, risk
+	}
+	if r.Agreement = new(sameClass / float64(len(classes))); spec.Bins > 0 {
+		r.BinAgreement = new(sameBin / float64(len(classes)))
+	}
+}
+
+func (r *inferenceReport) warnings() []string {
+	if r.Agreement == nil || *r.Agreement >= leastAgreement {
+		return nil
+	}
+	return []string{"the integer model, which is what is scored, often differs from yours. Round your training data to the challenge's scales, " +
+		"so that the model does not rely on finer digits, and keep its weights moderate."}
+}
+
+func (r *inferenceReport) write(w io.Writer) {
+	if !r.Proved {
+		fmt.Fprintf(w, "inference\twill not be proved: %s\n", r.Reason)
+		return
+	}
+	fmt.Fprintf(w, "inference\twill be proved, at a cost of %d, of at most %d\n", r.Cost, r.MaxCost)
+	fmt.Fprintf(w, "integer model\tgives the same class for %.2f%% of the records", 100**r.Agreement)
+	if r.BinAgreement != nil {
+		fmt.Fprintf(w, ", and the same bin of risk for %.2f%%", 100**r.BinAgreement)
+	}
+	fmt.Fprintln(w)
+}
+
+var inferenceTerms = map[string]string{
+	challenge.InferenceProvable: "is proved for every model that can be; \"tallyboard model check\" says whether yours can",
+	challenge.InferenceRequired: "must be proved, so models that cannot be are refused",
+	challenge.InferenceOff:      "is not proved",
+}
+
+func provedOrNot(proved bool) string {
+	if proved {
+		return "proved"
+	}
+	return "not proved"
+}

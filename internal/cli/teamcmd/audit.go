@@ -1,0 +1,69 @@
+package teamcmd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyboard/tallyboard/internal/cli"
+	"github.com/tallyboard/tallyboard/internal/client/audit"
+)
+
+func (a *app) audit() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "audit",
+		Short: "Replay the whole public record, and check every score and promise in it",
+		Long: `Replay the whole public record, and check every score and promise in it.
+
+It needs only the trust file, and trusts no member. It fetches and checks the evidence for every
+score, so it can take a long time. --timeout applies to each piece of evidence, not to the whole.
+Proofs of inference can be checked only for the models that it is given.`,
+		Args: cobra.NoArgs,
+	}
+	models := cmd.Flags().StringArray("model", nil, "a submitted `FILE`, whose proofs of inference are then checked too; may be repeated")
+	var r *cli.Remote
+	r = a.Online(cmd, "", func(_ context.Context, c *cli.Connection, _ []string) error {
+		for _, path := range *models {
+			file, err := readModel(path)
+			if err != nil {
+				return err
+			}
+			c.HoldModel(file)
+		}
+		a.Note("Replaying the ledger of %s and checking every score's evidence.", c.Founding.Genesis.Name)
+		report, err := audit.Run(cmd.Context(), audit.Config{Trust: c.Founding, Client: c.Client, Patience: max(r.Timeout, 0)})
+		if err != nil {
+			return fmt.Errorf("the audit could not be finished: %w", err)
+		}
+		err = a.Print(report, func(w io.Writer) {
+			writeChecks(w, report.Checks)
+			if report.Passed {
+				fmt.Fprintf(w, "\nThe record of %s is in order up to height %d (%s).\n", c.Founding.Genesis.Name, report.Height, report.Time.Format(cli.TimeFormat))
+				fmt.Fprintln(w, "An audit cannot show that records are real, or that a hospital really ran a model whose inference is not proved.")
+			}
+		})
+		if !report.Passed {
+			return errors.Join(errors.New("the audit failed; keep this output, and show it to the members"), err)
+		}
+		return err
+	})
+	return cmd
+}
+
+func writeChecks(w io.Writer, checks []audit.Check) {
+	const most = 10
+	for _, check := range checks {
+		if len(check.Findings) == 0 {
+			cli.Wrap(w, fmt.Sprintf("ok    %-13s", check.Name), check.Claim)
+		}
+		for _, finding := range check.Findings[:min(len(check.Findings), most)] {
+			cli.Wrap(w, fmt.Sprintf("FAIL  %-13s", check.Name), finding)
+		}
+		if more := len(check.Findings) - most; more > 0 {
+			cli.Wrap(w, fmt.Sprintf("FAIL  %-13s", check.Name), fmt.Sprintf("and %d more, which --json lists", more))
+		}
+	}
+}

@@ -1,0 +1,198 @@
+package teamcmd
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyboard/tallyboard/internal/cli"
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+func (a *app) challenge() *cobra.Command {
+	return cli.Group("challenge", "See challenges, or organise one",
+		a.challengeList(), a.challengeShow(), a.challengeDownload(), a.challengeTemplate(), a.challengeInvite(), a.challengeOpen())
+}
+
+// challengeInfo is an admitted challenge, and who has enrolled in it.
+type challengeInfo struct {
+	*challenge.File
+	Phase     ledger.Phase `json:"phase"`
+	Open      bool         `json:"open"` // to submissions
+	Hospitals []string     `json:"hospitals"`
+	Records   uint64       `json:"records"`
+	spec      *wire.ChallengeSpec
+}
+
+func readChallenge(ctx context.Context, c *cli.Connection, name string) (*challengeInfo, error) {
+	admitted, panel, err := c.Challenge(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	info := &challengeInfo{File: challenge.FileOf(admitted.Spec), Phase: ledger.PhaseOf(admitted), Hospitals: []string{}, spec: admitted.Spec}
+	info.Open = info.Phase == ledger.Open
+	for _, seat := range panel.Seats {
+		info.Hospitals = append(info.Hospitals, seat.Hospital)
+		info.Records += seat.Records
+	}
+	return info, nil
+}
+
+func (c *challengeInfo) state() string {
+	if c.Phase == ledger.Upcoming {
+		return "not yet open"
+	}
+	return string(c.Phase)
+}
+
+func (c *challengeInfo) writeTimes(w io.Writer) {
+	if c.Opens != nil {
+		fmt.Fprintf(w, "opens\t%s\n", c.Opens.Format(cli.TimeFormat))
+	}
+	if c.Closes != nil {
+		fmt.Fprintf(w, "closes\t%s\n", c.Closes.Format(cli.TimeFormat))
+	}
+	if c.Final {
+		fmt.Fprintln(w, "final\tafter the close, on other records; see \"tallyboard final\"")
+	}
+}
+
+func (c *challengeInfo) write(w io.Writer) {
+	fmt.Fprintf(w, "challenge\t%s\ntitle\t%s\nstate\t%s\n", c.Name, c.Title, c.state())
+	c.writeTimes(w)
+	fmt.Fprintf(w, "hospitals\t%d with %d records: %s\n", len(c.Hospitals), c.Records, cli.Few(c.Hospitals))
+	fmt.Fprintf(w, "a score\tcovers at least %d hospitals, and is ranked by %s\n", c.MinHospitals, c.RankBy)
+	fmt.Fprintf(w, "a model\ttakes records of shape %v, in at most %d bytes and at a cost of at most %d\n",
+		model.TaskOf(c.spec).Shape, c.MaxModelBytes, c.MaxModelCost)
+	fmt.Fprintf(w, "inference\t%s\n", inferenceTerms[c.Inference])
+	features := strings.Join(c.Features, ", ")
+	if len(c.Shape) > 1 {
+		features = cli.Few(c.Features)
+	}
+	fmt.Fprintf(w, "features\t%s\nclasses\t%s\n", features, strings.Join(c.Classes, ", "))
+	fmt.Fprintf(w, "label column\t%s\ndefault class\t%s\n", c.Label, c.DefaultClass)
+	for _, g := range c.Subgroups {
+		fmt.Fprintf(w, "subgroups\tby %s: %s\n", g.Column, strings.Join(g.Values, ", "))
+	}
+	if c.SampleHashes != nil {
+		fmt.Fprintf(w, "sample data\t%d bytes; \"tallyboard challenge download %s\" saves it\n", c.SampleHashes.Bytes, c.Name)
+	}
+	if c.Description != "" {
+		fmt.Fprintf(w, "\n%s\n", c.Description)
+	}
+}
+
+func (a *app) challengeList() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "List the admitted challenges", Args: cobra.NoArgs}
+	a.Online(cmd, "", func(ctx context.Context, c *cli.Connection, _ []string) error {
+		o, err := readOverview(ctx, c)
+		if err != nil {
+			return err
+		}
+		infos := make([]*challengeInfo, len(o.Challenges))
+		for i, name := range o.Challenges {
+			if infos[i], err = readChallenge(ctx, c, name); err != nil {
+				return err
+			}
+		}
+		return a.Print(infos, func(w io.Writer) {
+			fmt.Fprintln(w, "NAME\tSTATE\tCLASSES\tHOSPITALS\tRECORDS\tTITLE")
+			for _, c := range infos {
+				fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%d\t%s\n", c.Name, c.state(), len(c.Classes), len(c.Hospitals), c.Records, c.Title)
+			}
+		})
+	})
+	return cmd
+}
+
+func (a *app) challengeShow() *cobra.Command {
+	cmd := &cobra.Command{Use: "show [NAME]", Short: "Show what a challenge asks of a model"}
+	name := cli.ChallengeArgument(cmd)
+	asFile := cmd.Flags().Bool("toml", false, `print its challenge file, with which "tallyboard model check" works offline`)
+	a.Online(cmd, "", func(ctx context.Context, c *cli.Connection, _ []string) error {
+		info, err := readChallenge(ctx, c, *name)
+		if err != nil {
+			return err
+		}
+		if *asFile {
+			return a.Print(info, func(io.Writer) { a.Stdout.Write(info.Encode()) })
+		}
+		return a.Print(info, info.write)
+	})
+	return cmd
+}
+
+func (a *app) challengeTemplate() *cobra.Command {
+	return &cobra.Command{
+		Use:   "template",
+		Short: "Print a challenge file to start from",
+		Args:  cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			return a.Print(map[string]string{"template": challenge.Template}, func(w io.Writer) { io.WriteString(w, challenge.Template) })
+		},
+	}
+}
+
+func (a *app) challengeInvite() *cobra.Command {
+	cmd := &cobra.Command{Use: "invite NAME CARD...", Short: "Let teams submit to a challenge", Args: cobra.MinimumNArgs(2)}
+	a.Online(cmd, "organiser", func(ctx context.Context, c *cli.Connection, args []string) error {
+		cards, err := cli.ReadCards(args[1:], identity.CheckTeamCard)
+		if err != nil {
+			return err
+		}
+		var teams []string
+		var work errgroup.Group
+		work.SetLimit(cli.PostsAtOnce)
+		for _, card := range cards {
+			teams = append(teams, card.Name)
+			work.Go(func() error { return c.Invite(ctx, args[0], card) })
+		}
+		if err := work.Wait(); err != nil {
+			return err
+		}
+		return a.Print(map[string]any{"challenge": args[0], "invited": teams}, func(w io.Writer) {
+			for _, team := range teams {
+				fmt.Fprintf(w, "%s is invited to %s\n", team, args[0])
+			}
+		})
+	})
+	return cmd
+}
+
+func (a *app) challengeOpen() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "open NAME",
+		Short: "Start taking submissions, in a challenge with no opening time",
+		Long: `Start taking submissions. This cannot be undone: the enrolled test sets are frozen, and hospitals
+that enrol later join only in groups of min_hospitals. "tallyboard challenge show" says who has enrolled.`,
+		Args: cobra.ExactArgs(1),
+	}
+	early := cmd.Flags().Bool("early", false, "open it though too few hospitals have enrolled for a score")
+	a.Online(cmd, "organiser", func(ctx context.Context, c *cli.Connection, args []string) error {
+		info, err := readChallenge(ctx, c, args[0])
+		if err != nil {
+			return err
+		}
+		if len(info.Hospitals) < int(info.MinHospitals) && !*early {
+			return fmt.Errorf("a score takes %d hospitals, and %d have enrolled; opening cannot be undone, so wait for the others, or add --early", info.MinHospitals, len(info.Hospitals))
+		}
+		if err := c.Open(ctx, args[0]); err != nil {
+			return err
+		}
+		if info, err = readChallenge(ctx, c, args[0]); err != nil {
+			return err
+		}
+		return a.Print(info, func(w io.Writer) {
+			fmt.Fprintf(w, "%s is open, with %d hospitals and %d records\n", info.Name, len(info.Hospitals), info.Records)
+		})
+	})
+	return cmd
+}

@@ -1,0 +1,41 @@
+package teamcmd
+
+import (
+	"encoding/hex"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/member/web"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+func (a *app) checker() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "checker",
+		Short: "Write a web page that checks receipts offline",
+		Long: `Write one HTML file that checks receipts as "tallyboard verify" does. It opens in any recent browser,
+takes a receipt and a trust file, and cannot use the network. Give it to those who have no command line.`,
+		Args: cobra.NoArgs,
+	}
+	out := cmd.Flags().StringP("out", "o", "tallyboard-checker.html", "the `FILE` to write")
+	cmd.RunE = func(*cobra.Command, []string) error {
+		page, err := web.StandAlone()
+		if err != nil {
+			return err
+		}
+		if err := durable.WriteFile(*out, page, 0o644); err != nil {
+			return fmt.Errorf("saving the checker: %w; choose another --out", err)
+		}
+		result := struct {
+			File string `json:"file"`
+			Hash string `json:"sha256"`
+		}{*out, hex.EncodeToString(wire.Hash(page))}
+		return a.Print(result, func(w io.Writer) {
+			fmt.Fprintf(w, "Open %s in a browser. Its SHA-256 is %s.\n", result.File, result.Hash)
+		})
+	}
+	return cmd
+}

@@ -1,0 +1,59 @@
+package teamcmd
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyboard/tallyboard/internal/cli"
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+func (a *app) challengeDownload() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "download [NAME]",
+		Short: "Save a challenge's sample data, schema and file",
+		Long: `Save a challenge's public sample data, the schema of its records, and its challenge file, all proved
+against the ledger. With those, "tallyboard model check" works offline.`,
+	}
+	name := cli.ChallengeArgument(cmd)
+	out := cmd.Flags().StringP("out", "o", "", "the `FOLDER` to write to (default: the challenge's name)")
+	a.Online(cmd, "", func(ctx context.Context, c *cli.Connection, _ []string) error {
+		info, err := readChallenge(ctx, c, *name)
+		if err != nil {
+			return err
+		}
+		files := map[string][]byte{"challenge.toml": info.Encode(), "schema.json": challenge.TableSchema(info.spec)}
+		if sample := info.spec.Sample; sample != nil {
+			if files[sample.Name], err = c.Sample(ctx, info.spec); err != nil {
+				return err
+			}
+		}
+		folder, hashes := cmp.Or(*out, info.Name), map[string]string{}
+		if err := os.MkdirAll(folder, 0o755); err != nil {
+			return fmt.Errorf("%w; choose another folder with --out", err)
+		}
+		for name, data := range files {
+			path := filepath.Join(folder, name)
+			if err := durable.WriteFile(path, data, 0o644); err != nil {
+				return err
+			}
+			hashes[path] = fmt.Sprintf("%x", wire.Hash(data))
+		}
+		return a.Print(map[string]any{"challenge": info.Name, "sha256": hashes}, func(w io.Writer) {
+			for _, path := range slices.Sorted(maps.Keys(hashes)) {
+				fmt.Fprintf(w, "%s  %s\n", hashes[path], path)
+			}
+		})
+	})
+	return cmd
+}

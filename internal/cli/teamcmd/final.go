@@ -1,0 +1,136 @@
+package teamcmd
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyboard/tallyboard/internal/cli"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+func (a *app) final() *cobra.Command {
+	return cli.Group("final", "Choose a model for a challenge's blind final, or see where that stands", a.finalChoose(), a.finalShow())
+}
+
+func (a *app) finalChoose() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "choose SUBMISSION",
+		Short: "Send one of the team's submissions to the final",
+		Long: `Send one of the team's saved submissions, given by its number or its id, to its challenge's final.
+The choice can be changed until the close. A team that makes none sends its latest submission.`,
+		Args: cobra.ExactArgs(1),
+	}
+	a.Online(cmd, "team", func(ctx context.Context, c *cli.Connection, args []string) error {
+		status, err := cli.FindSubmission(ctx, c, args[0])
+		if err != nil {
+			return err
+		}
+		if err := c.Choose(ctx, status); err != nil {
+			return err
+		}
+		return a.Print(map[string]any{"challenge": status.Challenge, "team": status.Team, "chosen": status.Tally}, func(w io.Writer) {
+			fmt.Fprintf(w, "%s sends submission %d to the final of %s.\n", status.Team, status.Tally, status.Challenge)
+		})
+	})
+	return cmd
+}
+
+// finalInfo is where a final stands.
+type finalInfo struct {
+	Challenge string       `json:"challenge"`
+	Phase     ledger.Phase `json:"phase"`
+	Hospitals []string     `json:"hospitals"`
+	// Cohort is empty until the finalists are sealed.
+	Cohort    []string   `json:"cohort"`
+	Finalists []finalist `json:"finalists"`
+	Published int        `json:"published"`
+	// Entered is what the team whose key was given sends, and Chosen whether it said so.
+	Entered uint64 `json:"entered,omitempty"`
+	Chosen  bool   `json:"chosen,omitempty"`
+}
+
+type finalist struct {
+	Team  string `json:"team"`
+	Tally uint64 `json:"tally,omitempty"` // from the close
+}
+
+func (a *app) finalShow() *cobra.Command {
+	var challenge string
+	cmd := &cobra.Command{Use: "show --challenge NAME", Short: "Show where a final stands, and with --key what the team sends to it", Args: cobra.NoArgs}
+	cli.RequiredFlag(cmd, &challenge, "challenge", "the challenge's `NAME`")
+	r := a.Online(cmd, "", func(ctx context.Context, c *cli.Connection, _ []string) error {
+		info, err := readFinal(ctx, c, challenge)
+		if err != nil {
+			return err
+		}
+		return a.Print(info, info.write)
+	})
+	cmd.Flags().StringVar(&r.KeyFile, "key", "", "the team's key `FILE`")
+	return cmd
+}
+
+func readFinal(ctx context.Context, c *cli.Connection, challenge string) (*finalInfo, error) {
+	final, err := c.Final(ctx, challenge)
+	if err != nil {
+		return nil, err
+	}
+	info := &finalInfo{
+		Challenge: challenge, Phase: ledger.PhaseOf(final.Challenge), Published: final.Published,
+		Hospitals: []string{}, Cohort: []string{}, Finalists: []finalist{},
+	}
+	for _, seat := range final.Panel.Seats {
+		info.Hospitals = append(info.Hospitals, seat.Hospital)
+	}
+	for _, seat := range final.Cohort {
+		info.Cohort = append(info.Cohort, info.Hospitals[seat])
+	}
+	for _, team := range final.Teams {
+		info.Finalists = append(info.Finalists, finalist{Team: team})
+	}
+	for i, number := range final.Tallies {
+		info.Finalists[i].Tally = number
+	}
+	if c.Key == nil {
+		return info, nil
+	}
+	team, err := c.Team(ctx, c.Key.Public())
+	if wire.ReasonOf(err) == wire.Reason_REASON_NOT_FOUND {
+		return info, nil // the key may be the organiser's, from a profile
+	}
+	entrant := ledger.EntrantOf(team, challenge)
+	info.Entered, info.Chosen = ledger.Entered(entrant), entrant.GetChosen() != 0
+	return info, err
+}
+
+func (f *finalInfo) stage() string {
+	switch {
+	case f.Phase != ledger.Closed:
+		return "starts at the close"
+	case len(f.Finalists) == 0:
+		return "no team had submitted by the close"
+	case len(f.Cohort) == 0:
+		return "hospitals are scoring the finalists"
+	}
+	return fmt.Sprintf("sealed over %d hospitals; %d of %d scores are published", len(f.Cohort), f.Published, len(f.Finalists))
+}
+
+func (f *finalInfo) write(w io.Writer) {
+	fmt.Fprintf(w, "final of\t%s\nstage\t%s\nhospitals\t%d: %s\nteams\t%d\n", f.Challenge, f.stage(), len(f.Hospitals), cli.Few(f.Hospitals), len(f.Finalists))
+	if f.Chosen {
+		fmt.Fprintf(w, "you send\tsubmission %d, which you chose\n", f.Entered)
+	} else if f.Entered != 0 {
+		fmt.Fprintf(w, "you send\tsubmission %d, your latest, since you have not run \"tallyboard final choose\"\n", f.Entered)
+	}
+	if f.Phase != ledger.Closed || len(f.Finalists) == 0 {
+		return
+	}
+	fmt.Fprintln(w, "\nTEAM\tIN THE FINAL AS")
+	for _, finalist := range f.Finalists {
+		fmt.Fprintf(w, "%s\tsubmission %d\n", finalist.Team, finalist.Tally)
+	}
+	fmt.Fprintln(w, "\n\"tallyboard status SUBMISSION\" says what one waits for, and \"tallyboard leaderboard --final\" ranks them.")
+}

@@ -1,0 +1,82 @@
+package teamcmd
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyboard/tallyboard/internal/cli"
+	"github.com/tallyboard/tallyboard/internal/verify/board"
+)
+
+func (a *app) leaderboard() *cobra.Command {
+	var challenge string
+	cmd := &cobra.Command{
+		Use:   "leaderboard --challenge NAME",
+		Short: "Show a challenge's scores, best first",
+		Long: `Show a challenge's scores, best first, with proof that none was changed or left out.
+Scores over different hospitals are measured on different patients, so they are ranked apart.`,
+		Args: cobra.NoArgs,
+	}
+	cli.RequiredFlag(cmd, &challenge, "challenge", "the challenge's `NAME`")
+	top := cmd.Flags().Int("top", 0, "show only the best `N` over each set of hospitals")
+	final := cmd.Flags().Bool("final", false, "show the ranking of the challenge's blind final")
+	asCSV := cmd.Flags().Bool("csv", false, "print every metric with its interval, as CSV that is safe to open in a spreadsheet")
+	a.Online(cmd, "", func(ctx context.Context, c *cli.Connection, _ []string) error {
+		read := c.Leaderboard
+		if *final {
+			read = c.FinalBoard
+		}
+		b, err := read(ctx, challenge)
+		if err != nil {
+			return err
+		}
+		if *final {
+			if f, err := c.Final(ctx, challenge); err == nil && len(b.Scores) < len(f.Teams) {
+				a.Note("warning: %d of %d finalists have a score; \"tallyboard final show\" says more.", len(b.Scores), len(f.Teams))
+			}
+		}
+		if *top > 0 {
+			b = b.Top(*top)
+		}
+		if *asCSV { // --json is then for errors alone
+			a.Printed = true
+			return b.WriteCSV(a.Stdout)
+		}
+		return a.Print(b, func(w io.Writer) { writeLeaderboard(w, b) })
+	})
+	return cmd
+}
+
+func writeLeaderboard(w io.Writer, b *board.Board) {
+	name := b.Challenge
+	if b.Final {
+		name = "The final of " + name
+	}
+	if len(b.Groups) == 0 {
+		fmt.Fprintf(w, "%s has no scores yet.\n", name)
+		return
+	}
+	fmt.Fprintf(w, "%s, ranked by %s, at height %d\n", name, b.RankBy, b.Height)
+	others := slices.DeleteFunc([]string{"accuracy", "balanced_accuracy", "macro_f1"}, func(name string) bool { return name == b.RankBy })
+	for i, group := range b.Groups {
+		fmt.Fprintf(w, "\nOver %s", coverage(group.Hospitals, group.Records, group.Coverage))
+		if i > 0 {
+			fmt.Fprint(w, " (other patients, so not comparable with the scores above)")
+		}
+		fmt.Fprintf(w, ":\nRANK\tTEAM\t%s\t95%% INTERVAL\t%s\tINFERENCE\tSUBMISSION\tTITLE\n", strings.ToUpper(b.RankBy), strings.ToUpper(strings.Join(others, "\t")))
+		for _, s := range group.Scores {
+			fmt.Fprintf(w, "%d\t%s\t%s\t%s\t", s.Rank, s.Team, figure(s.Metric(b.RankBy)), interval(&s.Metrics, b.RankBy))
+			for _, name := range others {
+				fmt.Fprintf(w, "%s\t", figure(s.Metric(name)))
+			}
+			fmt.Fprintf(w, "%s\t%d\t%s\n", provedOrNot(s.InferenceProved), s.Tally, s.Title)
+		}
+	}
+	fmt.Fprintln(w, "\nA quorum of members signed these scores. \"tallyboard receipt SUBMISSION\" checks the proofs behind one.")
+	writeNotProved(w)
+}

@@ -1,0 +1,190 @@
+package teamcmd
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyboard/tallyboard/internal/cli"
+	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/jobreceipt"
+	"github.com/tallyboard/tallyboard/internal/verify/receipt"
+)
+
+func (a *app) receipt() *cobra.Command {
+	cmd := &cobra.Command{Use: "receipt SUBMISSION", Short: "Fetch, check and save the receipt for a score", Args: cobra.ExactArgs(1)}
+	out := cmd.Flags().StringP("out", "o", "", "the `FILE` to write (default CHALLENGE-NUMBER.receipt)")
+	short := cmd.Flags().Bool("short", false, "fetch the short receipt, which proves the decryption and takes the hospitals' proofs on the members' word")
+	modelFile := modelFlag(cmd)
+	a.Online(cmd, "", func(ctx context.Context, c *cli.Connection, args []string) error {
+		status, err := cli.FindSubmission(ctx, c, args[0])
+		if err != nil {
+			return err
+		}
+		if status.Score == nil {
+			return wire.Refuse(wire.Reason_REASON_NOT_OPEN, "submission %d has no score yet (%s); wait for it with \"tallyboard status %[1]d --wait\"", status.Tally, stage(status))
+		}
+		if err := holdModel(c, *modelFile, status); err != nil {
+			return err
+		}
+		fetch := c.Receipt
+		if *short {
+			fetch = c.ShortReceipt
+		}
+		fetched, err := fetch(ctx, status.ID)
+		if err != nil {
+			return err
+		}
+		saved, err := saveReceipt(fetched, *out)
+		if err != nil {
+			return err
+		}
+		return a.Print(saved, saved.write)
+	})
+	return cmd
+}
+
+func modelFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("model", "", "the submitted `FILE`, with which the receipt's proofs of inference are checked too")
+}
+
+// holdModel gives the client a submission's model, if there is a path.
+func holdModel(c *cli.Connection, path string, status *client.Status) error {
+	if path == "" {
+		return nil
+	}
+	file, err := readModel(path)
+	if err != nil {
+		return err
+	}
+	if hex.EncodeToString(wire.Hash(file)) != status.Model {
+		return fmt.Errorf("%s is not the model of submission %d, whose SHA-256 is %s", path, status.Tally, status.Model)
+	}
+	c.HoldModel(file)
+	return nil
+}
+
+type savedReceipt struct {
+	File string `json:"receipt"`
+	*receipt.Proved
+}
+
+func saveReceipt(r *client.Receipt, path string) (*savedReceipt, error) {
+	suffix := "receipt"
+	if r.Short {
+		suffix = "short.receipt"
+	}
+	path = cmp.Or(path, fmt.Sprintf("%s-%d.%s", r.Score.Challenge, r.Score.Tally, suffix))
+	if err := durable.WriteFile(path, r.Data, 0o644); err != nil {
+		return nil, fmt.Errorf("saving the receipt: %w; fetch it again with \"tallyboard receipt %d --out FILE\"", err, r.Score.Tally)
+	}
+	return &savedReceipt{File: path, Proved: r.Proved}, nil
+}
+
+func (s *savedReceipt) write(w io.Writer) {
+	writeScore(w, s.Score)
+	extent := "in full"
+	if s.Short {
+		extent = "as far as a short one goes"
+	} else if s.Score.InferenceProved && !s.InferenceChecked {
+		extent = "but for its proofs of inference, which need --model"
+	}
+	fmt.Fprintf(w, "\nThe receipt was checked %s, and is in %s. \"tallyboard verify\" checks it again, offline.\n", extent, s.File)
+	writeCautions(w, s.NotProved)
+}
+
+func (a *app) verify() *cobra.Command {
+	var (
+		trustFile, modelFile string
+		full                 bool
+	)
+	cmd := &cobra.Command{
+		Use:   "verify RECEIPT --trust FILE",
+		Short: "Check the receipt for a score or a trained model offline, against the trust file alone",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			trust, err := identity.ReadTrust(trustFile)
+			if err != nil {
+				return cli.SetupError{Err: err}
+			}
+			opened, err := os.Open(args[0])
+			if err != nil {
+				return fmt.Errorf("reading the receipt: %w", err)
+			}
+			defer opened.Close()
+			file := bufio.NewReader(opened)
+			if jobreceipt.Detect(file) {
+				return a.verifyJob(trust, file, modelFile)
+			}
+			var model []byte
+			if modelFile != "" {
+				if model, err = readModel(modelFile); err != nil {
+					return err
+				}
+			}
+			proved, err := receipt.NewVerifier(trust).VerifyStream(file, receipt.Options{FindModel: func([]byte) []byte { return model }, AllowShort: !full})
+			if err != nil {
+				return a.printRejection(err)
+			}
+			result := struct {
+				Valid bool `json:"valid"`
+				*receipt.Proved
+			}{true, proved}
+			return a.Print(result, func(w io.Writer) {
+				writeValid(w, trust, proved.Steps)
+				if proved.Short {
+					fmt.Fprint(w, "It is a short receipt: the hospitals' proofs were taken on the members' word.\n\n")
+				}
+				writeScore(w, proved.Score)
+				writeCautions(w, proved.NotProved)
+			})
+		},
+	}
+	cli.RequiredFlag(cmd, &trustFile, "trust", cli.TrustUsage)
+	cmd.Flags().BoolVar(&full, "full", false, "refuse a short receipt")
+	cmd.Flags().StringVar(&modelFile, "model", "", "also check that this `FILE` is the model, and with it the proofs of inference")
+	return cmd
+}
+
+func writeValid(w io.Writer, trust *identity.Trust, steps []receipt.Step) {
+	writeSteps(w, steps)
+	fmt.Fprintf(w, "\nThe receipt is valid for %s (%s).\n\n", trust.Genesis.Name, identity.Fingerprint(trust.ID))
+}
+
+func (a *app) printRejection(err error) error {
+	failed, ok := errors.AsType[*receipt.Failure](err)
+	if !ok {
+		return err
+	}
+	result := struct {
+		Valid  bool           `json:"valid"`
+		Steps  []receipt.Step `json:"steps"`
+		Failed string         `json:"failed_step"`
+		cli.Failure
+	}{false, cli.OrEmpty(failed.Passed), failed.Step, cli.Failure{Error: failed.Error() + ". " + failed.Advice(), Reason: "bad_receipt"}}
+	printErr := a.Print(result, func(w io.Writer) {
+		writeSteps(w, failed.Passed)
+		fmt.Fprintf(w, "FAIL  %s\n", failed.Step)
+	})
+	return errors.Join(fmt.Errorf("%w\n%s", err, failed.Advice()), printErr)
+}
+
+func writeSteps(w io.Writer, steps []receipt.Step) {
+	for _, step := range steps {
+		verdict := "ok"
+		if step.Unchecked {
+			verdict = "note"
+		}
+		cli.Wrap(w, fmt.Sprintf("%-6s%-12s", verdict, step.Name), step.Detail)
+	}
+}

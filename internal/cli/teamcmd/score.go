@@ -1,0 +1,110 @@
+package teamcmd
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"strings"
+
+	"github.com/tallyboard/tallyboard/internal/cli"
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/verify/receipt"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
+)
+
+// widestMatrix is the most classes whose matrix still fits a terminal. JSON has it whatever its size.
+const widestMatrix = 12
+
+func writeScore(w io.Writer, s *score.Score) {
+	writeSubmission(w, s.Tally, s.Submission, s.Challenge, s.Team, s.Title)
+	if s.Final {
+		fmt.Fprintf(w, "final\tthis is submission %d, on the test sets of the final\n", s.Entered)
+	}
+	fmt.Fprintf(w, "published\t%s\n", s.Published.Format(cli.TimeFormat))
+	fmt.Fprintf(w, "covers\t%s\n", coverage(s.Hospitals, s.Records, s.Coverage))
+	fmt.Fprintf(w, "inference\t%s\n", provedOrNot(s.InferenceProved))
+	writeMetrics(w, &s.Metrics)
+	writeMatrix(w, s.Classes, s.Matrix)
+	writeSubgroups(w, s)
+}
+
+// writeSubgroups has room for three figures of each. JSON has them all.
+func writeSubgroups(w io.Writer, s *score.Score) {
+	if len(s.Subgroups) == 0 {
+		return
+	}
+	names := []string{"accuracy", "balanced_accuracy", "macro_f1"}
+	if len(s.Classes) == 2 {
+		names = []string{"accuracy", "sensitivity", "specificity"}
+	}
+	if s.Histogram != nil {
+		names[0] = "auroc"
+	}
+	fmt.Fprintf(w, "\nSUBGROUP\tRECORDS\t%s\n", strings.ToUpper(strings.Join(names, "\t")))
+	for _, g := range s.Subgroups {
+		fmt.Fprintf(w, "%s: %s\t%d", g.Column, g.Value, g.Records)
+		for _, name := range names {
+			fmt.Fprintf(w, "\t%s (%s)", figure(g.Metrics.Named(name)), interval(&g.Metrics, name))
+		}
+		fmt.Fprintln(w)
+	}
+}
+
+func writeSubmission(w io.Writer, tally uint64, id, challenge, team, title string) {
+	fmt.Fprintf(w, "submission\t%d (%s)\nchallenge\t%s\nteam\t%s\n", tally, id, challenge, team)
+	if title != "" {
+		fmt.Fprintf(w, "title\t%s\n", title)
+	}
+}
+
+func coverage(hospitals []string, records uint64, share float64) string {
+	// Rounded down, so that only a score which leaves out nobody shows as 100%.
+	return fmt.Sprintf("%d hospitals with %d records, %.1f%% of those enrolled", len(hospitals), records, math.Floor(1000*share)/10)
+}
+
+func writeMetrics(w io.Writer, m *metrics.Metrics) {
+	fmt.Fprintln(w, "\nMETRIC\tVALUE\t95% INTERVAL")
+	for _, metric := range metrics.All {
+		if value := m.Named(metric.Name); value != nil {
+			fmt.Fprintf(w, "%s\t%s\t%s\n", metric.Title, figure(value), interval(m, metric.Name))
+		}
+	}
+}
+
+func interval(m *metrics.Metrics, name string) string {
+	if ends, ok := m.Intervals[name]; ok {
+		return fmt.Sprintf("%.4f to %.4f", ends[0], ends[1])
+	}
+	return "-"
+}
+
+func figure(value *float64) string {
+	if value == nil {
+		return "-"
+	}
+	return fmt.Sprintf("%.4f", *value)
+}
+
+func writeMatrix(w io.Writer, classes []string, matrix [][]uint64) {
+	if len(classes) > widestMatrix {
+		return
+	}
+	fmt.Fprintf(w, "\ntrue \\ predicted\t%s\n", strings.Join(classes, "\t"))
+	for i, row := range matrix {
+		fmt.Fprint(w, classes[i])
+		for _, count := range row {
+			fmt.Fprintf(w, "\t%d", count)
+		}
+		fmt.Fprintln(w)
+	}
+}
+
+// writeNotProved goes wherever a score is shown.
+func writeNotProved(w io.Writer) { writeCautions(w, receipt.NotProved) }
+
+func writeCautions(w io.Writer, notProved []string) {
+	fmt.Fprintln(w, "\n"+cli.NotProvedHeading)
+	for _, limit := range notProved {
+		cli.Wrap(w, "  - ", limit)
+	}
+}

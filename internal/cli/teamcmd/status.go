@@ -1,0 +1,116 @@
+package teamcmd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyboard/tallyboard/internal/cli"
+	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/verify/receipt"
+)
+
+func (a *app) status() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status [SUBMISSION]",
+		Short: "Show how far a submission has come, or a team's latest ones",
+		Long: `Show the stage of a submission, given by its number or its id, and what it waits for.
+With a team's key and no submission, show that team's quota and latest submissions.`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	wait, modelFile := waitFlags(cmd), modelFlag(cmd)
+	latest := cmd.Flags().Int("latest", ledger.DailyQuota, "how many of a team's submissions to list")
+	r := a.Online(cmd, "", func(ctx context.Context, c *cli.Connection, args []string) error {
+		if len(args) == 0 {
+			if c.Key == nil || wait.on {
+				return errors.New("give a submission's number or id; or give --key, without --wait, to list a team's submissions")
+			}
+			return a.teamStatus(ctx, c, *latest)
+		}
+		status, err := cli.FindSubmission(ctx, c, args[0])
+		if err != nil {
+			return err
+		}
+		if err := holdModel(c, *modelFile, status); err != nil {
+			return err
+		}
+		if wait.on {
+			return a.await(cmd.Context(), c, status, wait)
+		}
+		return a.printStatus(status)
+	})
+	cmd.Flags().StringVar(&r.KeyFile, "key", "", "the team's key `FILE`")
+	return cmd
+}
+
+func (a *app) printStatus(s *client.Status) error {
+	result := struct {
+		*client.Status
+		NotProved []string `json:"not_proved,omitempty"`
+	}{Status: s}
+	if s.Score != nil {
+		result.NotProved = receipt.NotProved
+	}
+	return a.Print(result, func(w io.Writer) {
+		fmt.Fprintf(w, "stage\t%s\nsaved\t%s\nquota\t%s\n", stage(s), s.Saved.Format(cli.TimeFormat), quota(s.QuotaLeft, s.QuotaResets))
+		if s.Score == nil {
+			writeSubmission(w, s.Tally, s.Submission, s.Challenge, s.Team, s.Title)
+			return
+		}
+		writeScore(w, s.Score)
+		fmt.Fprintf(w, "\nA quorum of members signed these counts. \"tallyboard receipt %d\" checks the proofs behind them.\n", s.Tally)
+		writeNotProved(w)
+	})
+}
+
+func stage(s *client.Status) string {
+	text := string(s.Stage)
+	if s.WaitsFor != "" {
+		text += ": " + s.WaitsFor
+	}
+	if s.Held != "" {
+		text += "; " + s.Held
+	}
+	return text
+}
+
+func quota(left int, resets time.Time) string {
+	return fmt.Sprintf("%d of %d submissions left until %s", left, ledger.DailyQuota, resets.Format("2006-01-02 15:04 MST"))
+}
+
+func (a *app) teamStatus(ctx context.Context, c *cli.Connection, latest int) error {
+	team, err := c.Team(ctx, c.Key.Public())
+	if err != nil {
+		return err
+	}
+	today := max(team.Day, ledger.Day(time.Now().UnixMilli()))
+	result := struct {
+		Team        string           `json:"team"`
+		Challenges  []string         `json:"challenges"`
+		QuotaLeft   int              `json:"quota_left"`
+		QuotaResets time.Time        `json:"quota_resets"`
+		Submissions []*client.Status `json:"submissions"`
+		NotProved   []string         `json:"not_proved"`
+	}{team.Card.Name, team.Challenges, ledger.QuotaLeft(team, today), ledger.DayEnd(today), []*client.Status{}, receipt.NotProved}
+	for number := team.Latest; number != 0 && len(result.Submissions) < latest; {
+		status, err := c.TallyStatus(ctx, number)
+		if err != nil {
+			return err
+		}
+		result.Submissions, number = append(result.Submissions, status), status.Previous
+	}
+	return a.Print(result, func(w io.Writer) {
+		fmt.Fprintf(w, "team\t%s\ninvited to\t%s\nquota\t%s\n", result.Team, cli.Few(result.Challenges), quota(result.QuotaLeft, result.QuotaResets))
+		if len(result.Submissions) > 0 {
+			fmt.Fprintln(w, "\nSUBMISSION\tCHALLENGE\tSAVED\tSTAGE\tTITLE")
+		}
+		for _, s := range result.Submissions {
+			fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\n", s.Tally, s.Challenge, s.Saved.Format(cli.TimeFormat), stage(s), s.Title)
+		}
+	})
+}

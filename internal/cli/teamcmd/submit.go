@@ -1,0 +1,104 @@
+package teamcmd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyboard/tallyboard/internal/cli"
+	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+func (a *app) submit() *cobra.Command {
+	var challenge, title string
+	cmd := &cobra.Command{
+		Use:   "submit MODEL.onnx --challenge NAME",
+		Short: "Submit a model to a challenge",
+		Long: `Submit a model to a challenge. The command returns once the submission is saved on the ledger,
+or with --wait once it has a score. Sending the same model again is safe, and takes no more quota.`,
+		Args: cobra.ExactArgs(1),
+	}
+	cli.RequiredFlag(cmd, &challenge, "challenge", "the challenge's `NAME`")
+	cmd.Flags().StringVar(&title, "title", "", "a few words for the leaderboard")
+	wait := waitFlags(cmd)
+	a.Online(cmd, "team", func(ctx context.Context, c *cli.Connection, args []string) error {
+		model, err := readModel(args[0])
+		if err != nil {
+			return err
+		}
+		status, err := c.Submit(ctx, c.Key, challenge, model, title)
+		if err != nil && ctx.Err() != nil {
+			return fmt.Errorf("%w\nThe submission may yet be saved. Send it again to find out; it counts only once", err)
+		}
+		if err != nil {
+			return err
+		}
+		if wait.on {
+			a.Note("saved as submission %d; %s", status.Tally, quota(status.QuotaLeft, status.QuotaResets))
+			return a.await(cmd.Context(), c, status, wait)
+		}
+		defer a.Note("Follow it with \"tallyboard status %d --wait\".", status.Tally)
+		return a.printStatus(status)
+	})
+	return cmd
+}
+
+func readModel(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("reading the model: %w", err)
+	}
+	defer file.Close()
+	model, err := io.ReadAll(io.LimitReader(file, ledger.MaxModelBytes+1))
+	if len(model) > ledger.MaxModelBytes {
+		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%s is too large: no challenge allows a model of more than %d MiB", path, ledger.MaxModelBytes>>20)
+	}
+	return model, err
+}
+
+type waiting struct {
+	on      bool
+	receipt string
+}
+
+func waitFlags(cmd *cobra.Command) *waiting {
+	w := new(waiting)
+	cmd.Flags().BoolVar(&w.on, "wait", false, "wait for the score, however long it takes, then check and save its receipt")
+	cmd.Flags().StringVar(&w.receipt, "receipt", "", "with --wait, the `FILE` for the receipt (default CHALLENGE-NUMBER.receipt)")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if w.receipt != "" && !w.on {
+			return errors.New("there is no receipt until there is a score; add --wait, or leave out --receipt")
+		}
+		return nil
+	}
+	return w
+}
+
+func (a *app) await(ctx context.Context, c *cli.Connection, saved *client.Status, wait *waiting) error {
+	latest := saved
+	receipt, err := c.Wait(ctx, saved.ID, func(s *client.Status) {
+		latest = s
+		a.Note("%s", stage(s))
+	})
+	if err != nil {
+		return err
+	}
+	checked, err := saveReceipt(receipt, wait.receipt)
+	if err != nil {
+		return err
+	}
+	latest.Score = receipt.Score
+	result := struct {
+		*client.Status
+		Receipt          string   `json:"receipt"`
+		InferenceChecked bool     `json:"inference_checked"`
+		NotProved        []string `json:"not_proved"`
+	}{latest, checked.File, receipt.InferenceChecked, receipt.NotProved}
+	return a.Print(result, checked.write)
+}

@@ -1,0 +1,134 @@
+package teamcmd
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyboard/tallyboard/internal/cli"
+	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/verify/jobreceipt"
+)
+
+// roundPatience is how long a round may take before a wait says what it is waiting for.
+const roundPatience = 3 * time.Second
+
+// trainedFiles is where a job's results go.
+type trainedFiles struct {
+	Model   string `json:"model"`
+	Receipt string `json:"receipt"`
+}
+
+func trainedFlags(cmd *cobra.Command) *trainedFiles {
+	files := new(trainedFiles)
+	cmd.Flags().StringVarP(&files.Model, "out", "o", "", "the `FILE` for the model (default CHALLENGE-JOB.onnx)")
+	cmd.Flags().StringVar(&files.Receipt, "receipt", "", "the `FILE` for the receipt (default: beside the model)")
+	return files
+}
+
+// awaitModel saves what a job has finished, and then fails if it stopped early.
+func (a *app) awaitModel(ctx context.Context, c *cli.Connection, id []byte, files *trainedFiles) error {
+	job, err := c.WaitJob(ctx, id, a.jobProgress())
+	if err != nil {
+		return err
+	}
+	if !job.HasWeights {
+		return fmt.Errorf("the job stopped before it had any weights: %s", job.Stopped)
+	}
+	a.Note("checking all %d rounds", job.Rounds)
+	files.Model = cmp.Or(files.Model, fmt.Sprintf("%s-%.8s.onnx", job.Challenge, job.Job))
+	files.Receipt = cmp.Or(files.Receipt, strings.TrimSuffix(files.Model, filepath.Ext(files.Model))+".receipt")
+	var trained *jobreceipt.Trained
+	err = durable.Write(files.Receipt, 0o644, func(file io.Writer) (err error) {
+		trained, err = c.JobReceipt(ctx, id, file)
+		return err
+	})
+	if err == nil {
+		err = durable.WriteFile(files.Model, trained.Model, 0o644)
+	}
+	if err != nil {
+		return fmt.Errorf("saving the model and its receipt: %w; try again with \"tallyboard train wait %s\"", err, job.Job)
+	}
+	result := struct {
+		*trainedFiles
+		*jobreceipt.Trained
+	}{files, trained}
+	err = a.Print(result, func(w io.Writer) {
+		writeTrained(w, trained)
+		fmt.Fprintf(w, "\nThe model is in %s, ready for \"tallyboard submit\". Its receipt was checked in full, and is in %s.\n", files.Model, files.Receipt)
+		writeCautions(w, trained.NotProved)
+	})
+	if trained.Rounds < trained.Planned {
+		return errors.Join(fmt.Errorf("the job stopped after %d of %d rounds: %s", trained.Rounds, trained.Planned, job.Stopped), err)
+	}
+	return err
+}
+
+// jobProgress notes each round once, and more about one that is slow.
+func (a *app) jobProgress() func(*client.Job) {
+	var (
+		round uint32
+		since = time.Now()
+		said  string
+	)
+	return func(job *client.Job) {
+		if job.Round > round {
+			round, since = job.Round, time.Now()
+			a.Note("round %d of %d", round, job.Planned)
+		}
+		if news := jobStage(job); news != said && time.Since(since) > roundPatience {
+			said = news
+			a.Note("%s", news)
+		}
+	}
+}
+
+func writeTrained(w io.Writer, t *jobreceipt.Trained) {
+	fmt.Fprintf(w, "job\t%s\nchallenge\t%s\nteam\t%s\n", t.Job, t.Challenge, t.Team)
+	fmt.Fprintf(w, "rounds\t%d of %d\n", t.Rounds, t.Planned)
+	if t.Stopped != "" {
+		fmt.Fprintf(w, "stopped\t%s\n", t.Stopped)
+	}
+	fmt.Fprintf(w, "learnt from\t%d records at %d hospitals\n", t.Records, len(t.Hospitals))
+	if t.Epsilon != nil {
+		fmt.Fprintf(w, "privacy\tepsilon %.3g, delta %g\n", *t.Epsilon, t.Delta)
+	} else {
+		fmt.Fprintln(w, "privacy\tno noise: each round's exact sum is public")
+	}
+	fmt.Fprintf(w, "model\t%d parameters, SHA-256 %s\n", t.Parameters, t.ModelHash)
+}
+
+// verifyJob checks a job's receipt and, unless modelFile is empty, that this is its model.
+func (a *app) verifyJob(trust *identity.Trust, file io.Reader, modelFile string) error {
+	trained, err := jobreceipt.Verify(trust, file)
+	if err != nil {
+		return a.printRejection(err)
+	}
+	if modelFile != "" {
+		model, err := readModel(modelFile)
+		if err != nil {
+			return err
+		}
+		if err := trained.CheckFile(modelFile, model); err != nil {
+			return a.printRejection(err)
+		}
+	}
+	result := struct {
+		Valid bool `json:"valid"`
+		*jobreceipt.Trained
+	}{true, trained}
+	return a.Print(result, func(w io.Writer) {
+		writeValid(w, trust, trained.Steps)
+		writeTrained(w, trained)
+		writeCautions(w, trained.NotProved)
+	})
+}

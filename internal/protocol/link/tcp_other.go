@@ -1,0 +1,8 @@
+//go:build !linux
+
+package link
+
+import "syscall"
+
+// limitRetransmission does nothing where TCP has no such setting. Pings still find a dead link.
+func limitRetransmission(string, string, syscall.RawConn) error { return nil }

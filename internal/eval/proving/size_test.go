@@ -5,7 +5,7 @@ import (
 	"sort"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/inference"
+	inference "github.com/tallyboard/tallyboard/internal/crypto/exact"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/ledger"

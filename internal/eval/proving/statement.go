@@ -3,8 +3,8 @@ package proving
 import (
 	"slices"
 
+	inference "github.com/tallyboard/tallyboard/internal/crypto/exact"
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/ledger"

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	inference "github.com/tallyboard/tallyboard/internal/crypto/exact"
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )

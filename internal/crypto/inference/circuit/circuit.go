@@ -1,22 +1,34 @@
-// Package circuit describes what must hold for each record: quadratic constraints
-// on its wires.
+// Package circuit describes what must hold for one record: quadratic constraints
+// that tie its features to its outcome.
 //
-// Wire 0 is [One]. The enrolled wires follow: they were committed whole, at
-// enrolment. All others are numbers, which each proof commits to bit by bit, so a
-// number of width n is known to be from 0 to 2^n − 1.
+// A circuit has two kinds of wire. A number is committed bit by bit, so it is
+// known to lie in its range. A sum is a linear form of earlier wires, which is not
+// committed and costs only its terms. Wire 0 is the number [One], and the next
+// wires are the numbers that hold the features.
 //
-// Constraints hold modulo ℓ. With int64 coefficients and wires below 2^63, a
-// constraint of fewer than 2^20 terms and products stays far below ℓ, and so holds
-// for the integers. An honest prover also needs each form's value to fit an int64.
+// A prover pays about as much for one bit as for ten terms of a sum. Terms of a
+// constraint's linear part cost it almost nothing. Gates whose second side is the
+// same wire are merged, and each different second side costs as much as ten bits.
+//
+// Constraints hold modulo ℓ. It is for the circuit's author to keep every
+// constraint below 2^252 in size for all values of the numbers, so that it holds
+// for the integers. An honest prover also needs the value of each side of a gate,
+// and of the outcome, to fit an int64.
 package circuit
 
-import "slices"
+import (
+	"math/bits"
+	"slices"
+)
 
 // Wire is an index into a record's values.
-type Wire int
+type Wire int32
 
-// One is 1 in every record. In the padding after the last, all wires are 0.
+// One is 1 in every record.
 const One Wire = 0
+
+// Feature returns the wire that holds feature f less its minimum.
+func Feature(f int) Wire { return Wire(1 + f) }
 
 // Term is a multiple of a wire.
 type Term struct {
@@ -27,8 +39,8 @@ type Term struct {
 // Form is a sum of terms.
 type Form []Term
 
-// Gate is the product of two forms, which it names by index.
-type Gate struct{ A, B int }
+// Gate is the product of two wires.
+type Gate struct{ A, B Wire }
 
 // Product is a multiple of a gate, which it names by index.
 type Product struct {
@@ -36,45 +48,68 @@ type Product struct {
 	Coefficient int64
 }
 
-// Sum is a form plus products.
+// Sum is a form plus products. The zero value is 0.
 type Sum struct {
 	Linear   Form
 	Products []Product
 }
 
-// Circuit is a list of constraints, and the wires that are counted.
-type Circuit struct {
-	Enrolled int   // wires 1 to Enrolled
-	Widths   []int // of the numbers, which are the wires after those
-	Bits     int   // the sum of the widths
-
-	// Forms starts with each wire alone, from One to the last that is enrolled.
-	Forms       []Form
-	Gates       []Gate
-	Constraints [][]Product // each adds up to 0
-
-	// A record counts for a row and an outcome as the product of their wires, and
-	// for its lane as Correct. An honest prover has only 0 or 1 in these.
-	Rows, Outcomes []Wire
-	Correct        Wire
+// Definition says what a wire holds. If Most is above 0, it is a number from 0 to
+// Most. Otherwise it is the value of Form, which names only earlier wires.
+type Definition struct {
+	Most int64
+	Form Form
 }
 
-// New returns a circuit with no numbers and no constraints.
-func New(enrolled int) *Circuit {
-	c := &Circuit{Enrolled: enrolled}
-	for w := range Wire(1 + enrolled) {
-		c.Forms = append(c.Forms, Form{{w, 1}})
+// Width returns how many bits are committed for the wire.
+func (d *Definition) Width() int { return bits.Len64(uint64(d.Most)) }
+
+// Circuit is a list of wires and of constraints on them.
+type Circuit struct {
+	Features    int
+	Wires       []Definition
+	Bits        int // the sum of the wires' widths
+	Gates       []Gate
+	Constraints []Sum // each comes to 0
+
+	// Outcome holds the record's outcome, from 0 to Outcomes − 1. The constraints
+	// must leave it only one value for given features.
+	Outcome  Wire
+	Outcomes int
+}
+
+// New returns a circuit that has only [One] and the features. Each span is a
+// feature's maximum less its minimum.
+func New(spans []int64) *Circuit {
+	c := &Circuit{Features: len(spans)}
+	c.UpTo(1)
+	for _, span := range spans {
+		c.UpTo(span)
 	}
 	return c
 }
 
-// Wires returns how many values a record has.
-func (c *Circuit) Wires() int { return 1 + c.Enrolled + len(c.Widths) }
+// UpTo adds a number that takes exactly the values 0 to most, which is below 2^62.
+func (c *Circuit) UpTo(most int64) Wire { return c.add(Definition{Most: most}) }
 
-// Number adds a wire of 0 to 62 bits.
-func (c *Circuit) Number(width int) Wire {
-	c.Widths, c.Bits = append(c.Widths, width), c.Bits+width
-	return Wire(c.Wires() - 1)
+// Number adds a number of 0 to 62 bits.
+func (c *Circuit) Number(width int) Wire { return c.UpTo(1<<width - 1) }
+
+func (c *Circuit) add(d Definition) Wire {
+	c.Wires, c.Bits = append(c.Wires, d), c.Bits+d.Width()
+	return Wire(len(c.Wires) - 1)
+}
+
+// Define returns a wire that holds s, which must have no products. It adds one
+// unless s is a single wire already. Use it for a sum that is needed many times.
+func (c *Circuit) Define(s Sum) Wire {
+	if len(s.Products) > 0 {
+		panic("circuit: a wire cannot hold a product")
+	}
+	if len(s.Linear) == 1 && s.Linear[0].Coefficient == 1 {
+		return s.Linear[0].Wire
+	}
+	return c.add(Definition{Form: slices.Clip(s.Linear)})
 }
 
 // Choice adds n bits, of which exactly one is 1.
@@ -87,40 +122,24 @@ func (c *Circuit) Choice(n int) []Wire {
 	return wires
 }
 
-// Multiply adds a gate for two linear sums, and returns its output.
+// Multiply adds a gate for two sums that have no products, and returns its output.
+// If many gates share a side, make that side b.
 func (c *Circuit) Multiply(a, b Sum) Sum {
-	c.Gates = append(c.Gates, Gate{c.form(a), c.form(b)})
+	c.Gates = append(c.Gates, Gate{c.Define(a), c.Define(b)})
 	return Sum{Products: []Product{{len(c.Gates) - 1, 1}}}
 }
 
-func (c *Circuit) form(s Sum) int {
-	if len(s.Products) > 0 {
-		panic("circuit: a gate's input holds a product")
-	}
-	if f := s.Linear; len(f) == 1 && f[0].Coefficient == 1 && int(f[0].Wire) <= c.Enrolled {
-		return int(f[0].Wire)
-	}
-	c.Forms = append(c.Forms, s.Linear)
-	return len(c.Forms) - 1
-}
+// Require adds the constraint that s is 0.
+func (c *Circuit) Require(s Sum) { c.Constraints = append(c.Constraints, s) }
 
-// Require adds the constraint that s is 0. Its linear part is multiplied by One,
-// since folding needs every term to have degree two.
-func (c *Circuit) Require(s Sum) {
-	products := s.Products
-	if len(s.Linear) > 0 {
-		products = slices.Concat(products, c.Multiply(Sum{Linear: s.Linear}, Total(One)).Products)
-	}
-	c.Constraints = append(c.Constraints, products)
-}
-
-// Terms returns how many coefficients the circuit has.
+// Terms returns how many coefficients the circuit has. A verifier's time for each
+// proof grows with that and with Bits.
 func (c *Circuit) Terms() (n int) {
-	for _, form := range c.Forms {
-		n += len(form)
+	for i := range c.Wires {
+		n += len(c.Wires[i].Form)
 	}
-	for _, products := range c.Constraints {
-		n += len(products)
+	for _, s := range c.Constraints {
+		n += len(s.Linear) + len(s.Products)
 	}
 	return n
 }
@@ -148,7 +167,9 @@ func (s Sum) PlusSum(k int64, t Sum) Sum {
 		s = s.Plus(k*term.Coefficient, term.Wire)
 	}
 	for _, p := range t.Products {
-		s.Products = append(s.Products, Product{p.Gate, k * p.Coefficient})
+		if k != 0 {
+			s.Products = append(s.Products, Product{p.Gate, k * p.Coefficient})
+		}
 	}
 	return s
 }

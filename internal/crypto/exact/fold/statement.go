@@ -14,8 +14,8 @@ package fold
 import (
 	"errors"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/exact/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
 )
 
 // The reasons for refusing a proof that can be read, in the order of the checks.

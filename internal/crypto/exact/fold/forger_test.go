@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/exact/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/ipa"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/pedersen"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/scalars"

@@ -7,9 +7,9 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/exact/compile"
+	"github.com/tallyboard/tallyboard/internal/crypto/exact/fold"
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/fold"
 	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
 	"github.com/tallyboard/tallyboard/internal/crypto/transcript"
 )

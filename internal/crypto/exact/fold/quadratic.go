@@ -3,8 +3,8 @@ package fold
 import (
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/exact/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/scalars"
 )
 

@@ -11,7 +11,7 @@ package compile
 import (
 	"math/bits"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
+	"github.com/tallyboard/tallyboard/internal/crypto/exact/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 )
 

@@ -5,8 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/exact/fold"
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/fold"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/pedersen"
 	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
 )

@@ -1,7 +1,7 @@
 package compile
 
 import (
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
+	"github.com/tallyboard/tallyboard/internal/crypto/exact/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 )
 

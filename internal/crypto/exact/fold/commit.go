@@ -1,8 +1,8 @@
 package fold
 
 import (
+	"github.com/tallyboard/tallyboard/internal/crypto/exact/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/pedersen"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/scalars"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/wide"

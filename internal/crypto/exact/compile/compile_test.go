@@ -8,7 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
+	"github.com/tallyboard/tallyboard/internal/crypto/exact/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 )
 

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/exact/circuit"
+	"github.com/tallyboard/tallyboard/internal/crypto/exact/compile"
+	"github.com/tallyboard/tallyboard/internal/crypto/exact/fold"
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/fold"
 	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
 )
 

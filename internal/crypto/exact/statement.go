@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/exact/compile"
+	"github.com/tallyboard/tallyboard/internal/crypto/exact/fold"
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/fold"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/crypto/transcript"
 )

@@ -3,7 +3,7 @@ package fold
 import (
 	"math/bits"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
+	"github.com/tallyboard/tallyboard/internal/crypto/exact/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/pedersen"
 )
 

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/exact/compile"
+	"github.com/tallyboard/tallyboard/internal/crypto/exact/fold"
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/fold"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/crypto/transcript"
 )

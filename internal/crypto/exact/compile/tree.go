@@ -3,7 +3,7 @@ package compile
 import (
 	"slices"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
+	"github.com/tallyboard/tallyboard/internal/crypto/exact/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 )
 

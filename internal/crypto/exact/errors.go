@@ -3,7 +3,7 @@ package inference
 import (
 	"errors"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/fold"
+	"github.com/tallyboard/tallyboard/internal/crypto/exact/fold"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/tape"
 )
 

@@ -126,7 +126,7 @@ func (s *site) recount(ctx context.Context, cfg *Config, form *ledger.Form, file
 	return set.count(ctx, pool, m, cfg.cores())
 }
 
-// checkColumns ties an enrolment's columns, if it has any, to the records behind its salted hash. No proof on the ledger does.
+// checkColumns ties an enrolment's feature commitments, if it has any, to the records behind its salted hash. No proof on the ledger does.
 func (s *site) checkColumns(ctx context.Context, set *recordSet, e *wire.Enrolment, cores int) error {
 	if set.integers == nil {
 		return nil
@@ -135,7 +135,7 @@ func (s *site) checkColumns(ctx context.Context, set *recordSet, e *wire.Enrolme
 	defer cancel()
 	columns, err := s.client.Evidence(asking, e.Columns, e.Columns)
 	if err != nil {
-		return fmt.Errorf("fetching the columns: %w", err)
+		return fmt.Errorf("fetching the feature commitments: %w", err)
 	}
 	if same, err := set.integers.Opens(ctx, columns, cores); same || err != nil {
 		return err

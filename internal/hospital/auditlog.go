@@ -19,7 +19,7 @@ const auditLogFile = "audit.log"
 
 var errNoAuditRecord = errors.New("the data folder has no audit record of this report; restore the file named " + auditLogFile + " from the time when it was made")
 
-// An audit record is what an audit needs of one report, beyond the records and the public record.
+// An auditRecord is what an audit needs of one report, beyond the records and the public record.
 // It is as secret as the records.
 type auditRecord struct {
 	Tally  uint64   `json:"tally"`
@@ -27,7 +27,7 @@ type auditRecord struct {
 	Counts []uint64 `json:"counts"`
 }
 
-// An audit log is a file with a line for each report: its hash, then its audit record in JSON. It is only
+// An auditLog is a file with a line for each report: its hash, then its audit record in JSON. It is only
 // ever appended to, and only an audit reads it, so losing it costs audits and nothing else.
 // A line needs no checksum, since an audit checks the audit record against the report itself.
 type auditLog struct{ file *os.File }

@@ -26,12 +26,12 @@ func wantAuditRecord(t *testing.T, dir string, tally uint64) {
 }
 
 func keepAuditRecords(t *testing.T, dir string, tallies ...uint64) {
-	book := must(openAuditLog(dir))
-	defer book.close()
+	log := must(openAuditLog(dir))
+	defer log.close()
 	var writers sync.WaitGroup
 	for _, tally := range tallies {
 		writers.Go(func() {
-			if err := book.keep(testAuditRecord(tally)); err != nil {
+			if err := log.keep(testAuditRecord(tally)); err != nil {
 				t.Error(err)
 			}
 			wantAuditRecord(t, dir, tally)

@@ -20,28 +20,28 @@ type dispatcher struct {
 	*hospital
 	tasks   map[uint64]*task // by tally
 	running sync.WaitGroup
-	started time.Time // the latest task
+	started time.Time // when the latest task was
 }
 
 func (h *hospital) work(ctx context.Context) {
-	f := &dispatcher{hospital: h, tasks: map[uint64]*task{}}
-	defer f.running.Wait()
+	d := &dispatcher{hospital: h, tasks: map[uint64]*task{}}
+	defer d.running.Wait()
 	// The collector leaves a heap at its peak for as long as nothing is allocated.
 	idle := time.AfterFunc(idleAfter, debug.FreeOSMemory)
 	defer idle.Stop()
 	for ctx.Err() == nil {
-		if len(f.tasks) > 0 {
+		if len(d.tasks) > 0 {
 			idle.Reset(idleAfter)
 		}
-		d, newDuties := h.duties.get()
+		asked, newDuties := h.duties.get()
 		seats, newSeats := h.seats.get()
 		window, newWindow := h.window.get()
-		for _, j := range unwanted(f.tasks, d, seats, h.faulty()) {
-			j.cancel()
-			delete(f.tasks, j.form.Tally.Number)
+		for _, t := range unwanted(d.tasks, asked, seats, h.faulty()) {
+			t.cancel()
+			delete(d.tasks, t.form.Tally.Number)
 		}
-		numbers, rest := f.due(d, seats, window, time.Now())
-		f.start(ctx, d, seats, numbers)
+		numbers, rest := d.due(asked, seats, window, time.Now())
+		d.start(ctx, asked, seats, numbers)
 		var rested <-chan time.Time
 		if rest > 0 {
 			rested = time.After(rest)
@@ -59,40 +59,41 @@ func (h *hospital) work(ctx context.Context) {
 // unwanted returns the tasks to drop: those whose tally is no longer owed, or whose records have gone.
 //
 // Nobody waits for a stalled hospital, so if it dropped each task at the seal it might never finish
-// one. It keeps one on each such panel, since a late report is how it returns (rule 5).
-func unwanted(tasks map[uint64]*task, d *duties, seats seats, faulty int) (dropped []*task) {
+// one. It keeps one on each such panel, since a late report is how it stops being absent.
+func unwanted(tasks map[uint64]*task, asked *duties, seats seats, faulty int) (dropped []*task) {
 	late := map[string]*task{} // by panel
 	for _, number := range slices.Sorted(maps.Keys(tasks)) {
-		j := tasks[number]
-		panel := j.form.Tally.Panel
+		t := tasks[number]
+		panel := t.form.Tally.Panel
 		switch kept := late[panel]; {
 		case seats.ready(panel) == nil:
-		case d.owed[number] != nil:
+		case asked.owed[number] != nil:
 			continue
-		case j.reached() == finished || !ledger.WantsLate(ledger.DutyOn(d.record, panel), j.form.Spec, faulty, number):
+		case t.reached() == finished || !ledger.WantsLate(ledger.DutyOn(asked.record, panel), t.form.Spec, faulty, number):
 		case kept == nil:
-			late[panel] = j
+			late[panel] = t
 			continue
 		// One that has not got going may be the cause of the stall, so a newer one takes its place.
-		case j.reached() > kept.reached() || kept.reached() == waiting:
-			late[panel], j = j, kept
+		case t.reached() > kept.reached() || kept.reached() == waiting:
+			late[panel], t = t, kept
 		}
-		dropped = append(dropped, j)
+		dropped = append(dropped, t)
 	}
 	return dropped
 }
 
 // due returns the tallies to start on, in order, and how long until one past the window is due too, or 0.
-// The hospital owes those as well, so it starts one often enough never to look stalled (rule 5).
-func (f *dispatcher) due(d *duties, seats seats, window uint64, now time.Time) (numbers []uint64, rest time.Duration) {
-	for _, number := range slices.Sorted(maps.Keys(d.owed)) {
-		if f.tasks[number] != nil || seats.ready(d.owed[number].Panel) == nil {
+// The hospital owes those as well, so it starts one often enough never to look stalled.
+func (d *dispatcher) due(asked *duties, seats seats, window uint64, now time.Time) (numbers []uint64, rest time.Duration) {
+	for _, number := range slices.Sorted(maps.Keys(asked.owed)) {
+		if d.tasks[number] != nil || seats.ready(asked.owed[number].Panel) == nil {
 			continue
 		}
-		if rest = f.started.Add(seats.stall() / 4).Sub(now); number > window && rest > 0 {
+		rest = d.started.Add(seats.stall() / 4).Sub(now)
+		if number > window && rest > 0 {
 			return numbers, rest
 		}
-		numbers, f.started = append(numbers, number), now
+		numbers, d.started = append(numbers, number), now
 	}
 	return numbers, 0
 }
@@ -106,28 +107,28 @@ func (s seats) stall() time.Duration {
 	return shortest
 }
 
-func (f *dispatcher) start(ctx context.Context, d *duties, seats seats, numbers []uint64) {
+func (d *dispatcher) start(ctx context.Context, asked *duties, seats seats, numbers []uint64) {
 	teamTasks := map[string]int{}
-	for _, j := range f.tasks {
-		if j.reached() < delivering {
-			teamTasks[j.form.Tally.Team]++
+	for _, t := range d.tasks {
+		if t.reached() < delivering {
+			teamTasks[t.form.Tally.Team]++
 		}
 	}
 	var fresh []*task
 	for _, number := range numbers {
-		t := d.owed[number]
-		seat := seats.ready(t.Panel)
-		j := &task{hospital: f.hospital, form: seat.form, set: seat.set}
-		j.form.Tally, j.form.Job, j.turn = t, d.jobs[number], firstTurn(t, j.form.Spec, teamTasks[t.Team])
-		teamTasks[t.Team]++
-		f.tasks[number], fresh = j, append(fresh, j)
+		owed := asked.owed[number]
+		seat := seats.ready(owed.Panel)
+		t := &task{hospital: d.hospital, form: seat.form, set: seat.set}
+		t.form.Tally, t.form.Job, t.turn = owed, asked.jobs[number], firstTurn(owed, t.form.Spec, teamTasks[owed.Team])
+		teamTasks[owed.Team]++
+		d.tasks[number], fresh = t, append(fresh, t)
 	}
 	// They queue here and in order, since goroutines start in any.
 	slices.SortStableFunc(fresh, func(a, b *task) int { return a.turn.due.Compare(b.turn.due) })
-	for _, j := range fresh {
+	for _, t := range fresh {
 		ctx, cancel := context.WithCancel(ctx)
-		j.cancel = cancel
-		modelMemory := f.scheduler.queueToFetch(j.turn, &j.form)
-		f.running.Go(func() { j.run(ctx, modelMemory) })
+		t.cancel = cancel
+		modelMemory := d.scheduler.queueToFetch(t.turn, &t.form)
+		d.running.Go(func() { t.run(ctx, modelMemory) })
 	}
 }

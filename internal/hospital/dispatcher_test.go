@@ -41,7 +41,8 @@ func TestUnwanted(t *testing.T) {
 		for _, j := range unwanted(tasks, d, seats{panel: c.seat}, 1) {
 			got = append(got, j.form.Tally.Number)
 		}
-		if slices.Sort(got); !slices.Equal(got, c.want) {
+		slices.Sort(got)
+		if !slices.Equal(got, c.want) {
 			t.Errorf("%s: dropped %v, want %v", name, got, c.want)
 		}
 	}

@@ -6,18 +6,17 @@
 //
 // A hospital only dials out, and takes no member's word for anything. What it has enrolled and
 // what it owes are read from the ledger with proof, so a restart needs nothing from its disk.
-// Its only output is its reports: no count, and no failure of a model, is logged or sent
-// (rule 7 of docs/architecture.md).
+// Its only output is its reports: no count, and no failure of a model, is logged or sent.
 //
 // Each part owns its state, and hands the next an immutable value:
 //
-//	registrar  keeps the ledger's enrolments in step with the files     watch.go, registrar.go, enrol.go
-//	follower   keeps the newest proved statement of what is owed        follow.go, duties.go, window.go
-//	dispatcher    starts a task for each owed tally, and stops the others   dispatcher.go
-//	task        fetches, runs, proves, audit records and delivers one report     task.go, recordset.go
-//	           or, for a round of training, checks, computes and proves round.go, policy.go
-//	scheduler  says which task gets memory and cores next                scheduler.go, semaphore.go
-//	audit log   keeps on disk what an audit needs                        audit log.go, audit.go
-//	broadcaster    takes reports to every member                            broadcaster.go, route.go
-//	presence   says "working" when the ledger has waited a while        presence.go
+//	registrar    keeps the ledger's enrolments in step with the files     watch.go, registrar.go, enrol.go
+//	follower     keeps the newest proved statement of what is owed        follow.go, duties.go, window.go
+//	dispatcher   starts a task for each owed tally, and stops the others  dispatcher.go
+//	task         fetches, runs, proves, logs and delivers one report      task.go, recordset.go
+//	             or, for a round of training, checks, computes and proves round.go, policy.go
+//	scheduler    says which task gets memory and cores next               scheduler.go, semaphore.go
+//	audit log    keeps on disk what an audit needs                        auditlog.go, audit.go
+//	broadcaster  takes reports to every member                            broadcaster.go, route.go
+//	presence     says "working" when the ledger has waited a while        presence.go
 package hospital

@@ -24,10 +24,12 @@ func (d *duties) next(view *ledger.View, name string) (*duties, error) {
 	next := &duties{height: view.At().Height, record: record, owed: map[uint64]*wire.Tally{}, jobs: map[uint64]*wire.Job{}}
 	for _, duty := range record.Duties {
 		for _, number := range duty.Owed {
-			if next.owed[number], next.jobs[number] = d.owed[number], d.jobs[number]; next.owed[number] != nil {
+			next.owed[number], next.jobs[number] = d.owed[number], d.jobs[number]
+			if next.owed[number] != nil {
 				continue
 			}
-			if next.owed[number], next.jobs[number], err = view.Work(number); err != nil {
+			next.owed[number], next.jobs[number], err = view.Work(number)
+			if err != nil {
 				return nil, fmt.Errorf("tally %d is owed and was not sent: %w", number, err)
 			}
 		}

@@ -89,7 +89,7 @@ var (
 
 // judge says what stands in the way of each set. Those that the ledger has come first, oldest first.
 //
-// Rule 6 holds within one panel. Records that are on two could be exposed by subtracting a sum on
+// The rule against subtraction holds within one panel. Records that are on two could be exposed by subtracting a sum on
 // one from a sum on the other, and only the hospital can see that, so it must refuse.
 func judge(standings []*standing) {
 	for i, st := range standings {
@@ -105,7 +105,8 @@ func judge(standings []*standing) {
 		case st.enrolment != nil && st.open:
 			st.problem = fmt.Errorf("%s is not the set that was enrolled, and the challenge has opened; restore the enrolled records", st.path)
 		default:
-			if st.problem = st.mayEnrol(standings); st.problem == nil {
+			st.problem = st.mayEnrol(standings)
+			if st.problem == nil {
 				st.problem = errUnenrolled
 			}
 		}

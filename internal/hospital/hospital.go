@@ -77,11 +77,13 @@ func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) 
 	defer fail(nil)
 	follower := newFollower(s, log)
 	h := &hospital{site: s, options: options, log: log, fail: fail, scheduler: newScheduler(cfg.cores()), broadcaster: newBroadcaster(ctx, s), duties: &follower.duties, window: &follower.window, seats: new(latest[seats])}
-	if h.auditLog, err = openAuditLog(cfg.Data); err != nil {
+	h.auditLog, err = openAuditLog(cfg.Data)
+	if err != nil {
 		return err
 	}
 	defer h.auditLog.close()
-	if h.pool, err = newPool(cfg); err != nil {
+	h.pool, err = newPool(cfg)
+	if err != nil {
 		return err
 	}
 	defer h.pool.Close()

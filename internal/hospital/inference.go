@@ -45,39 +45,40 @@ func (s *recordSet) admit(t *wire.Tally, file []byte) (m subject, err error) {
 }
 
 // computeProved is compute for a report with a proof of inference, which is nearly all of its cost.
-func (j *task) computeProved(ctx context.Context, m *proving.Model) (blob []byte, kept auditRecord, err error) {
-	work := time.Duration(m.Due.Cost) * time.Duration(j.set.records.Len())
+func (t *task) computeProved(ctx context.Context, m *proving.Model) (blob []byte, kept auditRecord, err error) {
+	work := time.Duration(m.Due.Cost) * time.Duration(t.set.records.Len())
 	queued := steps.Time("queue")
-	if long := j.scheduler.queueForLongProof(j.turn, work); long != nil {
+	if long := t.scheduler.queueForLongProof(t.turn, work); long != nil {
 		defer long.release()
 		if _, err := long.wait(ctx); err != nil {
 			return nil, kept, err
 		}
 	}
-	permit := j.scheduler.queueToProveInference(j.turn, work)
+	permit := t.scheduler.queueToProveInference(t.turn, work)
 	defer permit.release()
 	cores, err := permit.wait(ctx)
-	if queued(); err != nil {
+	queued()
+	if err != nil {
 		return nil, kept, err
 	}
-	j.reach(running)
+	t.reach(running)
 	defer steps.Time("prove_inference")()
-	for _, option := range j.options {
+	for _, option := range t.options {
 		if option.model != nil {
-			m = option.model(j.form.Tally.Number, m)
+			m = option.model(t.form.Tally.Number, m)
 		}
 	}
-	counts, err := j.set.integers.Count(m)
+	counts, err := t.set.integers.Count(m)
 	if err != nil {
 		return nil, kept, err
 	}
-	proved, kept, err := j.set.encrypt(&j.form, counts)
+	proved, kept, err := t.set.encrypt(&t.form, counts)
 	if err != nil {
 		return nil, kept, err
 	}
-	proof, err := j.set.integers.Prove(ctx, &j.form, m, proved, counts, [seedSize]byte(kept.Seed), cores)
+	proof, err := t.set.integers.Prove(ctx, &t.form, m, proved, counts, [seedSize]byte(kept.Seed), cores)
 	if err != nil {
 		return nil, kept, err
 	}
-	return j.form.Blob(j.key, proved, proof), kept, nil
+	return t.form.Blob(t.key, proved, proof), kept, nil
 }

@@ -66,7 +66,8 @@ func (t Training) policy() (_ *wire.Policy, err error) {
 		policy.Jobs = append(policy.Jobs, id)
 	}
 	if t.Epsilon != 0 || t.Delta != 0 {
-		if policy.Budget, err = privacy.Budget(t.Epsilon, t.Delta); err != nil {
+		policy.Budget, err = privacy.Budget(t.Epsilon, t.Delta)
+		if err != nil {
 			return nil, err
 		}
 	} else if len(t.Teams)+len(t.Jobs) > 0 && !t.AllowExactSums {
@@ -93,7 +94,8 @@ func listings(challenges []Challenge) (_ []listing, err error) {
 			tests = append(tests, listing{challenge: c.Name, panel: ledger.FinalPanel(c.Name), path: c.FinalRecords})
 		}
 		l := listing{challenge: c.Name, panel: ledger.TrainingPanel(c.Name), path: c.Training.Records, delta: c.Training.Delta}
-		if l.policy, err = c.Training.policy(); err != nil {
+		l.policy, err = c.Training.policy()
+		if err != nil {
 			return nil, fmt.Errorf("training in %s: %w", c.Name, err)
 		}
 		if l.path != "" {

@@ -10,7 +10,7 @@ import (
 )
 
 // stayPresent sends a sign of life whenever the ledger has waited a quarter of the silence that
-// would make this hospital absent (rule 5). One that is idle or quick sends none. The ledger keeps
+// would make this hospital absent. One that is idle or quick sends none. The ledger keeps
 // the timer of one that was away, so that one speaks as soon as it is back.
 func (h *hospital) stayPresent(ctx context.Context) {
 	for ctx.Err() == nil {

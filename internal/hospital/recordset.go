@@ -24,7 +24,7 @@ import (
 const seedSize = 32
 
 // A recordSet is this hospital's records on one panel, with the secrets that tie its reports
-// to them (rule 8). The secrets derive from the identity key. It is immutable.
+// to them. The secrets derive from the identity key. It is immutable.
 type recordSet struct {
 	panel string
 	spec  *wire.ChallengeSpec
@@ -32,7 +32,7 @@ type recordSet struct {
 	records  *records.Set
 	features *sandbox.Features
 	kinds    []int
-	integers *proving.TestSet // if the panel has columns
+	integers *proving.TestSet // if the panel has feature commitments
 
 	commitment  []byte
 	classCounts []uint64
@@ -52,7 +52,8 @@ func loadRecordSet(path, panel string, spec *wire.ChallengeSpec, key *identity.K
 	commitment := loaded.Commitment(key.Derive("commitment salt", consortium, []byte(panel)))
 	s := &recordSet{panel: panel, spec: spec, records: loaded, commitment: commitment[:], anchorSeed: key.Derive("anchor seed", consortium, []byte(panel))}
 	s.kinds = loaded.Kinds()
-	if s.classCounts, err = ledger.EnrolmentLayout(panel, spec).EnrolmentCounts(s.kinds); err != nil {
+	s.classCounts, err = ledger.EnrolmentLayout(panel, spec).EnrolmentCounts(s.kinds)
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, explainThin(err, spec))
 	}
 	if s.statement, err = ledger.EnrolmentStatement(consortium, panel, spec, &wire.Enrolment{Key: key.Public(), Commitment: s.commitment, Records: size}); err != nil {
@@ -60,11 +61,13 @@ func loadRecordSet(path, panel string, spec *wire.ChallengeSpec, key *identity.K
 	}
 	values := loaded.Features
 	if ledger.HasColumns(panel, spec) {
-		if values, err = s.putOnScales(key, consortium); err != nil {
+		values, err = s.putOnScales(key, consortium)
+		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	if s.features, err = sandbox.NewFeatures(values, len(spec.Features)); err != nil {
+	s.features, err = sandbox.NewFeatures(values, len(spec.Features))
+	if err != nil {
 		return nil, err
 	}
 	if s.integers == nil {
@@ -122,7 +125,7 @@ func (s *recordSet) work(m *model.Model) time.Duration {
 }
 
 // count runs m and returns the counts of a report. An error is the machine's, never the model's:
-// the records on which the model fails get the default class, and nobody is told (rule 7).
+// the records on which the model fails get the default class, and nobody is told: a visible failure would be a message from the model.
 func (s *recordSet) count(ctx context.Context, pool *sandbox.Pool, m subject, cores int) ([]uint64, error) {
 	if m.proved != nil {
 		return s.integers.Count(m.proved)

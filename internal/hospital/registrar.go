@@ -116,10 +116,12 @@ func (r *registrar) survey(ctx context.Context, listed []listing) ([]*standing, 
 	var standings []*standing
 	for _, duty := range record.Duties {
 		st := &standing{listing: listing{challenge: ledger.ChallengeOf(duty.Panel), panel: duty.Panel}, spent: duty.Spent, problem: errNotListed}
-		if st.enrolment, err = self.Enrolment(duty.Panel, r.name); err != nil {
+		st.enrolment, err = self.Enrolment(duty.Panel, r.name)
+		if err != nil {
 			return nil, err
 		}
-		if st.consent, err = self.Consent(duty.Panel, r.name); err != nil {
+		st.consent, err = self.Consent(duty.Panel, r.name)
+		if err != nil {
 			return nil, err
 		}
 		standings = append(standings, st)
@@ -153,7 +155,8 @@ func (r *registrar) fill(st *standing, view *ledger.View) (file recordsFile, err
 		return file, fmt.Errorf("%s has no final; remove final_records from the settings", st.challenge)
 	}
 	st.open, st.keyEpoch = challenge.Open, challenge.KeyEpoch
-	if st.key, err = view.Key(challenge.KeyEpoch); err != nil {
+	st.key, err = view.Key(challenge.KeyEpoch)
+	if err != nil {
 		return file, err
 	}
 	file = r.files[st.panel]

@@ -13,49 +13,49 @@ import (
 
 // train is an attempt at a round of a training job. No code of the team's runs, so it needs no
 // sandbox, and the counts follow from the identity key and the ledger, so it needs no audit record.
-func (j *task) train(ctx context.Context, modelMemory *permit) error {
+func (t *task) train(ctx context.Context, modelMemory *permit) error {
 	modelMemory.release()
-	plan, err := j.form.Plan()
+	plan, err := t.form.Plan()
 	if err != nil {
 		return err
 	}
-	statement, outbox, err := j.enterOutbox(ctx)
+	statement, outbox, err := t.enterOutbox(ctx)
 	if err != nil {
 		return err
 	}
 	defer outbox.release()
-	core := j.scheduler.queueToRun(j.turn, 0)
+	core := t.scheduler.queueToRun(t.turn, 0)
 	defer core.release()
 	if _, err := core.wait(ctx); err != nil {
 		return err
 	}
-	if err := j.checkRound(); err != nil {
+	if err := t.checkRound(); err != nil {
 		return err
 	}
-	j.reach(running)
-	t, records := j.form.Tally, training.Records{Features: j.set.records.Features, Labels: j.set.records.Labels}
-	counts := plan.Counts(t.Round, j.form.Job.Weights, records, j.key.Derive("training secret", j.form.Consortium, t.Id))
-	runtime.KeepAlive(j.set)
-	proved, err := j.form.Key.Report(statement, counts, nil)
+	t.reach(running)
+	round, records := t.form.Tally, training.Records{Features: t.set.records.Features, Labels: t.set.records.Labels}
+	counts := plan.Counts(round.Round, t.form.Job.Weights, records, t.key.Derive("training secret", t.form.Consortium, round.Id))
+	runtime.KeepAlive(t.set)
+	proved, err := t.form.Key.Report(statement, counts, nil)
 	if err != nil {
 		return err
 	}
 	core.release()
-	j.reach(delivering)
-	return j.deliver(ctx, j.form.Blob(j.key, proved, nil))
+	t.reach(delivering)
+	return t.deliver(ctx, t.form.Blob(t.key, proved, nil))
 }
 
 // checkRound holds a round against the operator's settings as they are now, which the ledger may
 // not have yet, and against what the ledger proves to have been spent.
-func (j *task) checkRound() error {
-	t, job := j.form.Tally, j.form.Job
-	d, _ := j.duties.get()
-	seats, _ := j.seats.get()
-	seat := seats.ready(t.Panel)
-	if seat == nil || !bytes.Equal(t.Id, ledger.RoundID(job.Id, t.Round, job.Weights)) {
+func (t *task) checkRound() error {
+	round, job := t.form.Tally, t.form.Job
+	d, _ := t.duties.get()
+	seats, _ := t.seats.get()
+	seat := seats.ready(round.Panel)
+	if seat == nil || !bytes.Equal(round.Id, ledger.RoundID(job.Id, round.Round, job.Weights)) {
 		return errors.New("the round is not for these records, or not for its job's weights")
 	}
-	if objection := ledger.Objects(seat.policy, job, ledger.DutyOn(d.record, t.Panel).GetSpent()); objection != "" {
+	if objection := ledger.Objects(seat.policy, job, ledger.DutyOn(d.record, round.Panel).GetSpent()); objection != "" {
 		return fmt.Errorf("staying out of the job %x: %s", job.Id, objection)
 	}
 	return nil

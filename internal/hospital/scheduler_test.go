@@ -105,22 +105,22 @@ func TestOverloadKeepsTheBudgetAndPassesNothingOver(t *testing.T) {
 	}
 }
 
-func TestGateLosesNothing(t *testing.T) {
+func TestASemaphoreLosesNothing(t *testing.T) {
 	g, now := &semaphore{capacity: 4}, time.Now()
-	tickets := []*permit{g.queue(now, 9, 9), g.queue(now, 3, 3), g.queue(now, 1, 1)}
+	permits := []*permit{g.queue(now, 9, 9), g.queue(now, 3, 3), g.queue(now, 1, 1)}
 	want := func(held ...int) {
 		t.Helper()
-		if got := []int{tickets[0].held, tickets[1].held, tickets[2].held}; !slices.Equal(got, held) || g.taken != held[0]+held[1]+held[2] {
-			t.Fatalf("the tickets hold %v and the semaphore counts %d, want %v", got, g.taken, held)
+		if got := []int{permits[0].held, permits[1].held, permits[2].held}; !slices.Equal(got, held) || g.taken != held[0]+held[1]+held[2] {
+			t.Fatalf("the permits hold %v and the semaphore counts %d, want %v", got, g.taken, held)
 		}
 	}
 	want(4, 0, 0)
-	tickets[0].shrink(2)
+	permits[0].shrink(2)
 	want(2, 0, 0) // the last would fit, and waits its turn
-	tickets[1].release()
+	permits[1].release()
 	want(2, 0, 1)
-	tickets[0].release()
-	tickets[0].release()
+	permits[0].release()
+	permits[0].release()
 	want(0, 0, 1)
 }
 

@@ -28,60 +28,60 @@ type permit struct {
 
 // queue asks for least, and for up to most if that much is spare and nobody else is waiting.
 // Nobody gets more than the capacity. The permit must be released.
-func (g *semaphore) queue(due time.Time, least, most int) *permit {
-	t := &permit{semaphore: g, due: due, least: min(least, g.capacity), most: most, admitted: make(chan struct{})}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	place := sort.Search(len(g.waiting), func(i int) bool { return g.waiting[i].due.After(due) })
-	g.waiting = slices.Insert(g.waiting, place, t)
-	g.admit()
-	return t
+func (s *semaphore) queue(due time.Time, least, most int) *permit {
+	p := &permit{semaphore: s, due: due, least: min(least, s.capacity), most: most, admitted: make(chan struct{})}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	place := sort.Search(len(s.waiting), func(i int) bool { return s.waiting[i].due.After(due) })
+	s.waiting = slices.Insert(s.waiting, place, p)
+	s.admit()
+	return p
 }
 
 // admit goes strictly in order, so that small requests cannot starve a large one.
-func (g *semaphore) admit() {
-	for len(g.waiting) > 0 && g.taken+g.waiting[0].least <= g.capacity {
-		t := g.waiting[0]
-		g.waiting = slices.Delete(g.waiting, 0, 1)
-		t.held = t.least
-		if len(g.waiting) == 0 {
-			t.held = min(t.most, g.capacity-g.taken)
+func (s *semaphore) admit() {
+	for len(s.waiting) > 0 && s.taken+s.waiting[0].least <= s.capacity {
+		p := s.waiting[0]
+		s.waiting = slices.Delete(s.waiting, 0, 1)
+		p.held = p.least
+		if len(s.waiting) == 0 {
+			p.held = min(p.most, s.capacity-s.taken)
 		}
-		g.taken += t.held
-		close(t.admitted)
+		s.taken += p.held
+		close(p.admitted)
 	}
 }
 
 // wait returns how much the permit was given.
-func (t *permit) wait(ctx context.Context) (int, error) {
+func (p *permit) wait(ctx context.Context) (int, error) {
 	select {
-	case <-t.admitted:
+	case <-p.admitted:
 	case <-ctx.Done():
 	}
-	t.semaphore.mu.Lock()
-	defer t.semaphore.mu.Unlock()
-	return t.held, ctx.Err()
+	p.semaphore.mu.Lock()
+	defer p.semaphore.mu.Unlock()
+	return p.held, ctx.Err()
 }
 
 // shrink gives back whatever an admitted permit holds beyond amount.
-func (t *permit) shrink(amount int) {
-	t.semaphore.mu.Lock()
-	defer t.semaphore.mu.Unlock()
-	t.keep(amount)
+func (p *permit) shrink(amount int) {
+	p.semaphore.mu.Lock()
+	defer p.semaphore.mu.Unlock()
+	p.keep(amount)
 }
 
 // release leaves the queue, or gives everything back. It may be called again.
-func (t *permit) release() {
-	g := t.semaphore
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.waiting = slices.DeleteFunc(g.waiting, func(other *permit) bool { return other == t })
-	t.keep(0)
+func (p *permit) release() {
+	s := p.semaphore
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.waiting = slices.DeleteFunc(s.waiting, func(other *permit) bool { return other == p })
+	p.keep(0)
 }
 
-func (t *permit) keep(amount int) {
-	extra := max(t.held-amount, 0)
-	t.held -= extra
-	t.semaphore.taken -= extra
-	t.semaphore.admit()
+func (p *permit) keep(amount int) {
+	extra := max(p.held-amount, 0)
+	p.held -= extra
+	p.semaphore.taken -= extra
+	p.semaphore.admit()
 }

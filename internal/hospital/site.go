@@ -56,16 +56,20 @@ func openSite(cfg *Config, options ...Option) (_ *site, err error) {
 		return nil, err
 	}
 	s := &site{name: cfg.Name, keptTrust: filepath.Join(cfg.Data, "trust.json")}
-	if s.key, err = identity.ReadKey(cfg.Key); err != nil {
+	s.key, err = identity.ReadKey(cfg.Key)
+	if err != nil {
 		return nil, err
 	}
-	if s.trust, err = identity.ReadTrust(cfg.Trust); err != nil {
+	s.trust, err = identity.ReadTrust(cfg.Trust)
+	if err != nil {
 		return nil, err
 	}
-	if s.trust, err = s.trust.Resume(s.keptTrust); err != nil {
+	s.trust, err = s.trust.Resume(s.keptTrust)
+	if err != nil {
 		return nil, err
 	}
-	if s.client, err = client.New(s.trust, s.key, cfg.Routes); err != nil {
+	s.client, err = client.New(s.trust, s.key, cfg.Routes)
+	if err != nil {
 		return nil, err
 	}
 	s.verifier = s.client.Verifier()
@@ -138,9 +142,13 @@ func (s *site) catchUp(ctx context.Context) error {
 		}()
 	}
 	for good, bad := 0, 0; good <= s.faulty(); {
-		if err := <-answers; err == nil {
+		err := <-answers
+		if err == nil {
 			good++
-		} else if bad++; bad > s.faulty() {
+			continue
+		}
+		bad++
+		if bad > s.faulty() {
 			return fmt.Errorf("too few members could say how far the ledger has come; try again: %w", err)
 		}
 	}

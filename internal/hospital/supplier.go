@@ -23,7 +23,7 @@ func (s *supplier) choice() *member {
 	return s.best
 }
 
-// acknowledged audit records that m has taken a report that was sent at began.
+// acknowledged records that m has taken a report that was sent at began.
 func (s *supplier) acknowledged(m *member, began time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -33,7 +33,7 @@ func (s *supplier) acknowledged(m *member, began time.Time) {
 	}
 }
 
-// supplied audit records who sent a model, and who had been asked first.
+// supplied records who sent a model, and who had been asked first.
 func (s *supplier) supplied(asked, sender *member) {
 	if asked == sender {
 		return

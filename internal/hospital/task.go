@@ -35,64 +35,64 @@ type task struct {
 	stage  atomic.Int32
 }
 
-func (j *task) reached() stage { return stage(j.stage.Load()) }
-func (j *task) reach(s stage)  { j.stage.Store(int32(s)) }
+func (t *task) reached() stage { return stage(t.stage.Load()) }
+func (t *task) reach(s stage)  { t.stage.Store(int32(s)) }
 
-// run starts over after any trouble, which therefore never becomes a count (rule 7).
-func (j *task) run(ctx context.Context, modelMemory *permit) {
-	attempt := j.score
-	if j.form.Job != nil {
-		attempt = j.train
+// run starts over after any trouble with the machine, so that such trouble never becomes a count.
+func (t *task) run(ctx context.Context, modelMemory *permit) {
+	attempt := t.score
+	if t.form.Job != nil {
+		attempt = t.train
 	}
 	for failures := 0; ; failures++ {
 		err := attempt(ctx, modelMemory)
 		if err == nil || ctx.Err() != nil {
-			j.reach(finished)
+			t.reach(finished)
 			return
 		}
-		j.reach(waiting)
-		j.log.Warn("could not report; will try again", "tally", j.form.Tally.Number, "reason", err)
+		t.reach(waiting)
+		t.log.Warn("could not report; will try again", "tally", t.form.Tally.Number, "reason", err)
 		if !wait.For(ctx, backoff(failures, 250*time.Millisecond, 15*time.Second)) {
 			return
 		}
-		modelMemory = j.scheduler.queueToFetch(j.turn, &j.form)
+		modelMemory = t.scheduler.queueToFetch(t.turn, &t.form)
 	}
 }
 
 // score is an attempt at a submission. It passes the semaphores in one order, model memory, admission, outbox, long proofs,
 // cores, provers, so no two tasks wait for each other.
-func (j *task) score(ctx context.Context, modelMemory *permit) error {
+func (t *task) score(ctx context.Context, modelMemory *permit) error {
 	defer modelMemory.release()
-	m, err := j.fetch(ctx, modelMemory)
+	m, err := t.fetch(ctx, modelMemory)
 	if err != nil {
 		return err
 	}
-	_, outbox, err := j.enterOutbox(ctx)
+	_, outbox, err := t.enterOutbox(ctx)
 	if err != nil {
 		return err
 	}
 	defer outbox.release()
-	blob, kept, err := j.compute(ctx, m)
+	blob, kept, err := t.compute(ctx, m)
 	if err != nil {
 		return err
 	}
 	modelMemory.release()
-	if err := j.auditLog.keep(wire.Hash(blob), kept); err != nil {
+	if err := t.auditLog.keep(wire.Hash(blob), kept); err != nil {
 		// Trying again would hold every score up for the stall time, and trust a sync that follows a failed one.
-		j.fail(fmt.Errorf("noting a report for audits; check that the disk is sound and has room, then restart: %w", err))
+		t.fail(fmt.Errorf("writing to the audit log; check that the disk is sound and has room, then restart: %w", err))
 		return err
 	}
-	j.reach(delivering)
-	return j.deliver(ctx, blob)
+	t.reach(delivering)
+	return t.deliver(ctx, blob)
 }
 
 // enterOutbox waits for room for the report, and returns what it must prove.
-func (j *task) enterOutbox(ctx context.Context) (*tally.Statement, *permit, error) {
-	statement, err := j.form.Statement()
+func (t *task) enterOutbox(ctx context.Context) (*tally.Statement, *permit, error) {
+	statement, err := t.form.Statement()
 	if err != nil {
 		return nil, nil, err
 	}
-	outbox := j.scheduler.queueToReport(j.turn, len(statement.Bounds), j.form.Tally.Proof != nil)
+	outbox := t.scheduler.queueToReport(t.turn, len(statement.Bounds), t.form.Tally.Proof != nil)
 	if _, err := outbox.wait(ctx); err != nil {
 		outbox.release()
 		return nil, nil, err
@@ -100,68 +100,70 @@ func (j *task) enterOutbox(ctx context.Context) (*tally.Statement, *permit, erro
 	return statement, outbox, nil
 }
 
-func (j *task) fetch(ctx context.Context, modelMemory *permit) (none subject, _ error) {
+func (t *task) fetch(ctx context.Context, modelMemory *permit) (none subject, _ error) {
 	defer steps.Time("fetch")()
 	if _, err := modelMemory.wait(ctx); err != nil {
 		return none, err
 	}
-	file, err := j.fetchModel(ctx, j.form.Tally)
+	file, err := t.fetchModel(ctx, t.form.Tally)
 	if err != nil {
 		return none, err
 	}
-	units := modelUnits(len(file), j.form.Spec)
+	units := modelUnits(len(file), t.form.Spec)
 	defer modelMemory.shrink(units)
-	admission := j.scheduler.queueToAdmit(j.turn, units)
+	admission := t.scheduler.queueToAdmit(t.turn, units)
 	defer admission.release()
 	if _, err := admission.wait(ctx); err != nil {
 		return none, err
 	}
-	return j.set.admit(j.form.Tally, file)
+	return t.set.admit(t.form.Tally, file)
 }
 
-func (j *task) compute(ctx context.Context, m subject) (blob []byte, kept auditRecord, err error) {
+func (t *task) compute(ctx context.Context, m subject) (blob []byte, kept auditRecord, err error) {
 	if m.proved != nil {
-		return j.computeProved(ctx, m.proved)
+		return t.computeProved(ctx, m.proved)
 	}
-	permit := j.scheduler.queueToRun(j.turn, j.set.work(m.sandboxed))
+	permit := t.scheduler.queueToRun(t.turn, t.set.work(m.sandboxed))
 	defer permit.release()
 	queued := steps.Time("queue")
 	cores, err := permit.wait(ctx)
-	if queued(); err != nil {
+	queued()
+	if err != nil {
 		return nil, kept, err
 	}
-	j.reach(running)
+	t.reach(running)
 	ran := steps.Time("run")
-	counts, err := j.set.count(ctx, j.pool, m, cores)
+	counts, err := t.set.count(ctx, t.pool, m, cores)
 	ran()
 	if err != nil {
 		return nil, kept, err
 	}
 	permit.release()
 	defer steps.Time("prove")()
-	prover := j.scheduler.queueToProve(j.turn)
+	prover := t.scheduler.queueToProve(t.turn)
 	defer prover.release()
 	if _, err := prover.wait(ctx); err != nil {
 		return nil, kept, err
 	}
-	return j.set.report(&j.form, j.key, counts)
+	return t.set.report(&t.form, t.key, counts)
 }
 
 // deliver sends the same bytes for as long as the ledger shows them owed.
 // An acknowledgement proves nothing: the member may have lied, or lost its vouch in a restart.
-func (j *task) deliver(ctx context.Context, blob []byte) error {
+func (t *task) deliver(ctx context.Context, blob []byte) error {
 	for rounds := 0; ; rounds++ {
 		delivered := steps.Time("deliver")
-		err := j.broadcaster.deliver(ctx, blob)
-		if delivered(); err != nil {
+		err := t.broadcaster.deliver(ctx, blob)
+		delivered()
+		if err != nil {
 			return err
 		}
 		// Many members take longer to count a report, and each round costs a copy for every one.
-		first := max(4*time.Second, time.Duration(len(j.members))*150*time.Millisecond)
+		first := max(4*time.Second, time.Duration(len(t.members))*150*time.Millisecond)
 		if !wait.For(ctx, backoff(rounds, first, max(15*time.Second, 2*first))) {
 			return ctx.Err()
 		}
-		if d, _ := j.duties.get(); d.owed[j.form.Tally.Number] == nil {
+		if d, _ := t.duties.get(); d.owed[t.form.Tally.Number] == nil {
 			return nil
 		}
 	}

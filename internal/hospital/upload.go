@@ -14,10 +14,10 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// uploadTimeout leaves members time to check the columns of many hospitals that enrol at once.
+// uploadTimeout leaves members time to check the feature commitments of many hospitals that enrol at once.
 const uploadTimeout = 2 * time.Minute
 
-// addColumns completes an enrolment in a challenge that proves inference. Columns that the ledger
+// addColumns completes an enrolment in a challenge that proves inference. Feature commitments that the ledger
 // has already are kept, since the same records and identity key open them under any collective key.
 func (r *registrar) addColumns(ctx context.Context, st *standing, enrol *wire.Enrol) error {
 	if st.set.matches(st.enrolment) {
@@ -33,7 +33,7 @@ func (r *registrar) addColumns(ctx context.Context, st *standing, enrol *wire.En
 	return err
 }
 
-// upload sends columns to every member, and returns the first quorum of endorsements.
+// upload sends feature commitments to every member, and returns the first quorum of endorsements.
 // A member that is left behind fetches them once it sees the enrolment.
 func (s *site) upload(ctx context.Context, request *wire.UploadRequest) ([]*wire.Endorsement, error) {
 	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)

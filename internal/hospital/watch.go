@@ -49,12 +49,14 @@ func (w *watcher) run(ctx context.Context) {
 				stamp, changed = now, time.Now()
 			}
 			w.settled.Store(w.settle(ctx))
-			if retry = nil; !w.settled.Load() {
+			retry = nil
+			if !w.settled.Load() {
 				retry = time.After(min(max(time.Since(changed)/4, soonestRetry), latestRetry))
 			}
 		}
 		d, newDuties := w.duties.get()
-		if due = w.newlyAsked(d); due {
+		due = w.newlyAsked(d)
+		if due {
 			changed = time.Now()
 			continue
 		}

@@ -18,22 +18,22 @@ type window struct {
 	advice   map[*member]uint64
 }
 
-func (h *window) advise(from *member, tally uint64) {
-	h.advising.Lock()
-	defer h.advising.Unlock()
-	if h.advice == nil {
-		h.advice = map[*member]uint64{}
+func (w *window) advise(from *member, tally uint64) {
+	w.advising.Lock()
+	defer w.advising.Unlock()
+	if w.advice == nil {
+		w.advice = map[*member]uint64{}
 	}
-	h.advice[from] = tally
-	furthest := slices.Max(slices.Collect(maps.Values(h.advice)))
-	if known, _ := h.get(); furthest != known {
-		h.set(furthest)
+	w.advice[from] = tally
+	furthest := slices.Max(slices.Collect(maps.Values(w.advice)))
+	if known, _ := w.get(); furthest != known {
+		w.set(furthest)
 	}
 }
 
 // forget is for a member that is no longer followed. Its advice counts until the next comes.
-func (h *window) forget(from *member) {
-	h.advising.Lock()
-	defer h.advising.Unlock()
-	delete(h.advice, from)
+func (w *window) forget(from *member) {
+	w.advising.Lock()
+	defer w.advising.Unlock()
+	delete(w.advice, from)
 }

@@ -66,7 +66,8 @@ func broadcastInputs(n *node, elem onnx.DataType) (value, error) {
 	out := value{elem: elem}
 	for _, in := range n.in {
 		var err error
-		if out.shape, err = broadcast(out.shape, in.shape); err != nil {
+		out.shape, err = broadcast(out.shape, in.shape)
+		if err != nil {
 			return value{}, err
 		}
 	}

@@ -117,7 +117,8 @@ func flatten(n *node) (value, error) {
 	axis := len(in.shape)
 	if listed := n.int("axis", 1); listed != int64(axis) {
 		var err error
-		if axis, err = n.axis(listed, len(in.shape)); err != nil {
+		axis, err = n.axis(listed, len(in.shape))
+		if err != nil {
 			return value{}, err
 		}
 	}

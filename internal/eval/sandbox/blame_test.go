@@ -170,7 +170,8 @@ func TestShortageOfMemoryIsNeverAPrediction(t *testing.T) {
 			}
 			break
 		}
-		if failures++; limit > 1<<30 {
+		failures++
+		if limit > 1<<30 {
 			t.Fatal(err)
 		}
 	}

@@ -61,7 +61,8 @@ var attempts = map[string]func(argument string, features []float32) error{
 		for range 128 {
 			litter = make([]byte, 1<<20)
 		}
-		if runtime.ReadMemStats(&stats); stats.NumGC == 0 {
+		runtime.ReadMemStats(&stats)
+		if stats.NumGC == 0 {
 			return os.ErrInvalid
 		}
 		return nil

@@ -62,7 +62,8 @@ func sealedFile(content []byte) (*os.File, error) {
 		return nil, err
 	}
 	file := os.NewFile(uintptr(fd), name)
-	if _, err = file.Write(content); err == nil {
+	_, err = file.Write(content)
+	if err == nil {
 		_, err = unix.FcntlInt(file.Fd(), unix.F_ADD_SEALS, unix.F_SEAL_WRITE|unix.F_SEAL_SHRINK|unix.F_SEAL_GROW|unix.F_SEAL_SEAL)
 	}
 	if err != nil {
@@ -77,7 +78,8 @@ func sealedFile(content []byte) (*os.File, error) {
 // The mapping starts at a huge page's boundary. It lies within space, which is what to unmap.
 func mapFeatures(fd, values int) (mapping, space []byte, err error) {
 	size := values * featureBytes
-	if space, err = unix.Mmap(-1, 0, size+hugePageBytes, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS); err != nil {
+	space, err = unix.Mmap(-1, 0, size+hugePageBytes, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
 		return nil, nil, fmt.Errorf("cannot map the features: %w", err)
 	}
 	mapping = space[-uintptr(unsafe.Pointer(&space[0]))%hugePageBytes:][:size]

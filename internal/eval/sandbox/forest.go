@@ -56,11 +56,13 @@ func loadSplit(j *job) (*splitGraph, error) {
 	}
 	g := &splitGraph{forest: parts.Forest}
 	if parts.Head != nil {
-		if g.head, err = loadGraph(parts.Head, []string{j.InputName}, []string{parts.HeadOutput}); g.head == nil {
+		g.head, err = loadGraph(parts.Head, []string{j.InputName}, []string{parts.HeadOutput})
+		if g.head == nil {
 			return nil, err
 		}
 	}
-	if g.tail, err = loadGraph(parts.Tail, parts.TailInputs, j.outputNames()); g.tail == nil {
+	g.tail, err = loadGraph(parts.Tail, parts.TailInputs, j.outputNames())
+	if g.tail == nil {
 		return nil, err
 	}
 	return g, nil
@@ -86,7 +88,8 @@ func (g *splitGraph) run(space *workspace, inputs, outputs []onnxruntime.Value) 
 	if space.forest.Labels != nil {
 		lend(&results, space.forest.Labels, int(shape[0]))
 	}
-	if lend(&results, space.forest.Scores, int(shape[0]), g.forest.Width()); results.err != nil {
+	lend(&results, space.forest.Scores, int(shape[0]), g.forest.Width())
+	if results.err != nil {
 		return false, results.err
 	}
 	return g.tail.run(space, results.values, outputs)

@@ -62,13 +62,15 @@ func startForker(ctx context.Context, running *sync.WaitGroup, library string, s
 			// In a group of their own, the children are spared a Ctrl-C that is meant for the parent.
 			Sys: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true},
 		})
-		if started <- err; err == nil {
+		started <- err
+		if err == nil {
 			defer context.AfterFunc(ctx, func() { process.Kill() })()
 			process.Wait() // the next fork finds out
 		}
 	})
 	f := &forker{control: ours, kill: kill}
-	if err = <-started; err == nil {
+	err = <-started
+	if err == nil {
 		_, err = ours.Write(trial)
 	}
 	if err != nil {

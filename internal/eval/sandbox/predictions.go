@@ -80,7 +80,8 @@ func (p *Predictions) get(record int) (class int, risk float64) {
 
 func (p *Predictions) put(record int, prediction model.Prediction) {
 	at := p.encoded[record*predictionBytes(p.classes):]
-	if at[0] = byte(prediction.Class); prediction.Failed {
+	at[0] = byte(prediction.Class)
+	if prediction.Failed {
 		at[0] = failedClass
 	}
 	if p.classes == 2 {

@@ -74,7 +74,8 @@ func (p *process) watchRun(ctx context.Context, j *job, features *Features) (*Pr
 			return nil, ctx.Err()
 		case <-looks:
 			before := used
-			if used = p.cpuTime(); used-before < j.patience/leastShare && !p.hasExited() {
+			used = p.cpuTime()
+			if used-before < j.patience/leastShare && !p.hasExited() {
 				return nil, errStarved
 			}
 		}

@@ -46,7 +46,8 @@ func TestChildrenMakeWayAgainLater(t *testing.T) {
 	pool := testPool(t, Options{}, Probe())
 	pool.insist()
 	pool.starved = pool.starved.Add(-insistFor)
-	if pool.refill(); !makesWay(readyChild(t, pool)) {
+	pool.refill()
+	if !makesWay(readyChild(t, pool)) {
 		t.Error("a child has kept the usual priority")
 	}
 }

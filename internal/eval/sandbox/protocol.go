@@ -74,7 +74,8 @@ func receiveJob(parent *os.File) (*job, []float32, error) {
 	if err := json.Unmarshal(header, j); err != nil {
 		return nil, nil, err
 	}
-	if j.Model, err = readFrame(parent, math.MaxInt32); err != nil {
+	j.Model, err = readFrame(parent, math.MaxInt32)
+	if err != nil {
 		return nil, nil, err
 	}
 	mapping, _, err := mapFeatures(fd, j.Records*j.width())

@@ -185,12 +185,14 @@ func (p *Pool) fill(count int) error {
 
 func (p *Pool) start() (child *process, err error) {
 	if p.forker != nil {
-		if child, err = startProcess(p.ctx, &p.running, p.forker, p.priority()); err == nil {
+		child, err = startProcess(p.ctx, &p.running, p.forker, p.priority())
+		if err == nil {
 			return child, nil
 		}
 		p.forker.discard() // it may have been killed
 	}
-	if p.forker, err = p.testedForker(); err != nil {
+	p.forker, err = p.testedForker()
+	if err != nil {
 		return nil, err
 	}
 	return startProcess(p.ctx, &p.running, p.forker, p.priority())

@@ -50,6 +50,19 @@ func (v *View) Party(key []byte) (*wire.Party, error) {
 	return parties.find(v, bytesID(key), "this key is unknown to the consortium")
 }
 
+// HospitalName returns the name of the hospital that has a key. It takes a revoked key too,
+// since a seal may hold a report from before the revocation.
+func (v *View) HospitalName(key []byte) (string, error) {
+	party, err := v.Party(key)
+	if err != nil && wire.ReasonOf(err) != wire.Reason_REASON_NOT_FOUND {
+		return "", err
+	}
+	if party.GetRole() != wire.Role_ROLE_HOSPITAL {
+		return "", wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "this key is not an admitted hospital's; send its card to the members")
+	}
+	return party.Name, nil
+}
+
 // Ballot returns the approvals of a motion so far.
 func (v *View) Ballot(motionID []byte) (_ *wire.Ballot, err error) {
 	defer catch(&err)

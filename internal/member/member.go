@@ -1,23 +1,22 @@
-// Package member is the node that each institution runs.
+// Package member is the node that each institution runs. This package only starts and stops its parts.
 //
-// A member orders entries with the others (package consensus), keeps a copy of the ledger
-// (package replica) and the blobs that it names (package blobs), holds one key share, and serves
-// the API. What it adds to those packages is the work that the ledger waits for:
+// Four parts do a member's work. Each owns its state, and uses only those above it in this list:
 //
-//	offers.go    check a submitted model, store it, vouch for it
-//	reports.go   check a report's proof, store it, vouch for it
-//	inference.go check its proof of inference too, on the columns that columns.go keeps
-//	opening.go   sum a sealed cohort, send a share, open from the first t, vouch for the counts
-//	keyholder.go deal and review in key generation and resharing
-//	membership.go   follow changes of members, and expose those who sign twice
-//	disputes.go  check the false shares that others were sent
-//	recover.go   come back from any disk: old, empty, or just behind
+//	blobs      keeps the models, reports and shares that the ledger names, and fetches any that are missing
+//	tallies    checks models and reports, vouches for them, and decrypts each sealed sum
+//	recovery   brings the member back from any disk: behind, old or empty
+//	api        serves teams, hospitals and peers, within limits that keep one from starving another
 //
-// Each of these starts when a message arrives. None depends on that: reconcile.go compares the ledger's
-// agenda with what this member has done, and does whatever is missing. So a member keeps no
-// record of its own work, and a restart, a lost message and a pause all take the same path.
+// They stand on the ledger's machinery:
 //
-// load.go keeps that work moving when there is more of it than the machine can do.
+//	statedb    the database
+//	replica    this member's copy of the ledger, and proofs of what it holds
+//	consensus  orders entries into blocks, with CometBFT
+//	mesh       links to the other members
+//	submitter  repeats an entry until a block holds it
+//	membership follows changes of the roster
+//
+// Package web serves the pages that browsers see.
 package member
 
 import (
@@ -26,66 +25,27 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"sync"
-	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
-	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/singleflight"
 
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
+	"github.com/tallyboard/tallyboard/internal/member/api"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/member/consensus"
+	"github.com/tallyboard/tallyboard/internal/member/membership"
 	"github.com/tallyboard/tallyboard/internal/member/mesh"
+	"github.com/tallyboard/tallyboard/internal/member/recovery"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
+	"github.com/tallyboard/tallyboard/internal/member/submitter"
+	"github.com/tallyboard/tallyboard/internal/member/tallies"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
-
-type member struct {
-	config *Config
-	key    *identity.Key
-	trust  *identity.Trust // with the handovers known at this start
-	log    *slog.Logger
-	calls  connect.Option // for every call that it serves, or makes to a peer
-
-	// life ends when the member stops. Work that must outlast the request that caused it runs under it.
-	life context.Context
-	fail context.CancelCauseFunc
-
-	db       *statedb.DB
-	models   *blobs.Store // a pack for each model
-	evidence *blobs.Store // a pack for each tally: its reports and shares; and one for each test set's columns
-	mesh     *mesh.Mesh
-	replica  *replica.Replica
-	signer   *consensus.Signer
-	members  atomic.Pointer[[]*wire.Member] // who may call as one, with their addresses
-	caught   chan *wire.DoubleSigning
-
-	// How far the start has come.
-	startHeight uint64                         // of the last block on disk, which the state may lag
-	node        atomic.Pointer[consensus.Node] // nil until consensus runs
-	caughtUp    chan struct{}
-
-	submitter     *submitter
-	vouches       *vouches
-	limits        *limits
-	batchVerifier *batchVerifier
-	inference     *inference
-	keyholder     *keyholder
-	tallyStates   tallyStates
-	load          load
-	whole         *replication
-	cleared       *lru.Cache[string, struct{}] // see reviewDisputes
-	uploads       *blobs.Store                 // the days until which columns were endorsed, by their hash
-	offering      sync.RWMutex                 // read-locked while a model or columns are stored with a day, and locked while such are discarded
-	repairing     singleflight.Group           // by the name of what is being fetched or made
-}
 
 // Run runs a member until ctx ends or it is replaced, which are no errors, or until it cannot go on safely.
 func Run(ctx context.Context, c *Config, log *slog.Logger, options ...Option) error {
@@ -109,26 +69,18 @@ func Run(ctx context.Context, c *Config, log *slog.Logger, options ...Option) er
 	}
 	defer stopMonitor()
 	for {
-		m := &member{
-			config: c, key: key, trust: trust, log: log, calls: joined(options), limits: newLimits(len(trust.Genesis.Members)),
-			caughtUp: make(chan struct{}), caught: make(chan *wire.DoubleSigning, identity.MaxMembers),
-		}
-		m.batchVerifier, m.inference = newBatchVerifier(&m.load, verifyRows), newInference(trust.ID, &m.load)
+		m := &member{config: c, key: key, log: log, calls: joined(options), health: health, replication: newReplication(log)}
 		m.life, m.fail = context.WithCancelCause(ctx)
-		m.whole = newReplication(log)
-		if m.cleared, err = lru.New[string, struct{}](clearedShares); err != nil {
-			return err
-		}
-		health.Ask(m.isReady)
-		health.AskWhole(m.whole.check)
-		m.fail(m.run())
+		health.Ask(func(context.Context) error { return recovery.ErrStarting })
+		health.AskWhole(m.replication.check)
+		m.fail(m.run(trust))
 		switch cause := context.Cause(m.life); {
 		case ctx.Err() != nil:
 			return nil
-		case errors.Is(cause, errRetired):
+		case errors.Is(cause, membership.ErrRetired):
 			log.Info(cause.Error())
 			return nil
-		case errors.Is(cause, errStartAgain):
+		case errors.Is(cause, recovery.ErrStartAgain):
 			log.Info(cause.Error())
 		default:
 			return cause
@@ -136,158 +88,183 @@ func Run(ctx context.Context, c *Config, log *slog.Logger, options ...Option) er
 	}
 }
 
-// run opens the data folder, and runs every part of the member until its life ends.
-func (m *member) run() (err error) {
-	if err := m.adoptRestored(); err != nil {
+// member holds the parts for one start. A member starts again within its process after it restores a snapshot.
+type member struct {
+	config      *Config
+	key         *identity.Key
+	log         *slog.Logger
+	calls       connect.Option // for every call that it serves, or makes to a peer
+	health      *monitor.Health
+	replication *replication
+
+	// life ends when the member stops, and fail ends it with a cause.
+	life context.Context
+	fail context.CancelCauseFunc
+
+	mesh        *mesh.Mesh
+	replica     *replica.Replica
+	submitter   *submitter.Submitter
+	signer      *consensus.Signer
+	membership  *membership.Tracker
+	doubleSigns chan *wire.DoubleSigning // from the replica to membership
+
+	blobs    *blobs.Keeper
+	tallies  *tallies.Worker
+	recovery *recovery.Recovery
+	api      *api.Server
+}
+
+// run opens the data folder, and runs the member until its life ends.
+func (m *member) run(trust *identity.Trust) error {
+	db, err := recovery.OpenLedger(m.config.Data)
+	if err != nil {
 		return err
 	}
-	defer m.closeStores()
-	if err := m.openStores(); err != nil {
-		return err
-	}
-	if m.signer, err = consensus.OpenSigner(m.db, m.key, m.trust); err != nil {
-		return err
-	}
-	_, m.startHeight = consensus.StoredBlocks(m.db)
+	defer db.Wait() // for handlers and decrypters, which may still be reading
+	defer db.Close()
 	m.mesh = mesh.New(m.key, m.config.Routes, m.calls)
 	defer m.mesh.Close()
-	m.submitter = newSubmitter(m.mesh, func(entry []byte) error { return m.node.Load().Offer(entry) })
-	m.replica, err = replica.Open(replica.Config{DB: m.db, Key: m.key, Trust: m.trust, Peers: m.mesh, Committed: m.submitter.committed, Caught: m.catch})
-	if err != nil {
+	if err := m.openReplica(db, trust); err != nil {
 		return err
 	}
 	defer m.replica.Close()
-	if err := m.resumeTrust(); err != nil {
-		return err
-	}
-	m.vouches = newVouches(m.key, m.trust.ID, m.submitter)
-	m.keyholder = newKeyholder(m.key, m.replica, m.submitter, m.log)
-	return m.serve()
-}
-
-// openStores opens all at once, since each waits for the disk.
-func (m *member) openStores() error {
-	var opening errgroup.Group
-	opening.Go(func() (err error) { m.db, err = statedb.Open(m.path(ledgerDir, stateDir)); return err })
-	opening.Go(func() (err error) { m.models, err = blobs.Open(m.path("models")); return err })
-	opening.Go(func() (err error) { m.evidence, err = blobs.Open(m.path("evidence")); return err })
-	opening.Go(func() (err error) { m.uploads, err = blobs.Open(m.path("uploads")); return err })
-	return opening.Wait()
-}
-
-func (m *member) closeStores() {
-	for _, store := range []*blobs.Store{m.evidence, m.models, m.uploads} {
-		if store != nil {
-			store.Close()
-		}
-	}
-	if m.db != nil {
-		m.db.Close()
-		m.db.Wait() // for handlers and decrypters, which may still be reading
-	}
-}
-
-// serve goes through the stages of a start, which recover.go explains.
-func (m *member) serve() error {
-	var parts sync.WaitGroup
-	defer parts.Wait()
-	start := func(runs ...func(context.Context)) {
-		for _, run := range runs {
-			parts.Go(func() { run(m.life) })
-		}
-	}
-	card, err := m.ownCard()
+	m.blobs, err = blobs.Open(m.life, blobs.Config{
+		Dir: m.config.Data, Replica: m.replica, Peers: m.mesh, Log: m.log, Fail: m.fail, Replicated: m.replication.setBlobs,
+	})
 	if err != nil {
 		return err
 	}
-	if err := m.meet(m.trust); err != nil {
+	defer m.blobs.Close()
+	if err := m.connectParts(); err != nil {
+		return err
+	}
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	err = m.serve(func(runs ...func(context.Context)) {
+		for _, run := range runs {
+			loops.Go(func() { run(m.life) })
+		}
+	})
+	m.fail(err) // which ends the loops
+	return err
+}
+
+func (m *member) openReplica(db *statedb.DB, trust *identity.Trust) (err error) {
+	if m.signer, err = consensus.OpenSigner(db, m.key, trust); err != nil {
+		return err
+	}
+	m.submitter = submitter.New(m.key, trust.ID, m.mesh, func(entry []byte) error { return m.recovery.Node().Offer(entry) })
+	m.doubleSigns = make(chan *wire.DoubleSigning, identity.MaxMembers)
+	caught := func(d *wire.DoubleSigning) {
+		select {
+		case m.doubleSigns <- d:
+		default: // the replica must not wait, and one proof for each liar is enough
+		}
+	}
+	m.replica, err = replica.Open(replica.Config{DB: db, Key: m.key, Trust: trust, Peers: m.mesh, Committed: m.submitter.Committed, Caught: caught})
+	return err
+}
+
+func (m *member) connectParts() (err error) {
+	m.membership, err = membership.Open(membership.Config{
+		Dir: m.config.Data, Key: m.key, Replica: m.replica, Mesh: m.mesh, Submitter: m.submitter, Log: m.log, Fail: m.fail,
+	})
+	if err != nil {
+		return err
+	}
+	m.recovery = recovery.New(recovery.Config{
+		Dir: m.config.Data, Replica: m.replica, Signer: m.signer, Mesh: m.mesh, Membership: m.membership, Blobs: m.blobs,
+		Log: m.log, Fail: m.fail, Replicated: m.replication.setBlocks,
+	})
+	m.tallies = tallies.New(m.life, tallies.Config{
+		Replica: m.replica, Peers: m.mesh, Submitter: m.submitter, Blobs: m.blobs, Log: m.log, Fail: m.fail, Cores: cores,
+		EaseBlocks: func(own, most time.Duration) { m.recovery.Node().Ease(own, most) },
+	})
+	m.api = api.New(api.Config{
+		Replica: m.replica, Submitter: m.submitter, Membership: m.membership,
+		Blobs: m.blobs, Tallies: m.tallies, Recovery: m.recovery, Cores: cores, Calls: m.calls,
+	})
+	m.health.Ask(func(ctx context.Context) error { return cmp.Or(context.Cause(m.life), m.api.AwaitReadIndex(ctx)) })
+	return nil
+}
+
+// serve goes through the stages of a start, which package recovery explains. It hands each loop to
+// start as soon as that loop may run.
+func (m *member) serve(start func(...func(context.Context))) error {
+	card, err := m.ownCard()
+	if err != nil {
 		return err
 	}
 	listener, err := link.Listen(cmp.Or(m.config.APIListen, card.ApiAddress))
 	if err != nil {
 		return fmt.Errorf("serving the API (api_listen sets another address): %w", err)
 	}
-	server := link.NewServer(m.key, m.handler(), m.log)
+	server := link.NewServer(m.key, m.api.Handler(), m.log)
 	defer server.Close()
-	parts.Go(func() { m.fail(server.ServeTLS(listener, "", "")) })
+	start(func(context.Context) { m.fail(server.ServeTLS(listener, "", "")) })
 	stopPages, err := m.servePages(card.Name)
 	if err != nil {
+		m.fail(err) // before the server's end becomes the cause
 		return err
 	}
 	defer stopPages()
 
-	start(m.awaitRelease)
-	decided, err := m.fetchLastVotes()
-	if err != nil {
+	start(m.membership.AwaitRelease)
+	if err := m.recovery.FetchLastVotes(m.life); err != nil {
 		m.fail(err)
 		return err
 	}
-	rebuilding := m.mustRebuild()
-	if rebuilding {
-		m.signer.Withhold()
-	}
-	node, err := consensus.Start(consensus.Config{
-		DB:     m.db,
-		Dir:    m.path(ledgerDir, consensusDir),
-		Listen: cmp.Or(m.config.LedgerListen, card.LedgerAddress),
-		Key:    m.key,
-		Signer: m.signer,
-		Trust:  m.trust,
-		Routes: m.config.Routes,
-		Log:    m.log,
-		Fail:   m.fail,
-
-		RoundTrip: m.mesh.RoundTrip(m.life, m.trust.Latest()),
-	}, m.replica)
+	node, err := m.startConsensus(cmp.Or(m.config.LedgerListen, card.LedgerAddress))
 	if err != nil {
 		m.fail(err)
 		return err
 	}
 	defer node.Stop()
-	node.Meet(m.peers())
-	m.node.Store(node)
-	start(m.mesh.Run, m.replica.Run, m.submitter.run, m.keepUp, m.watchLag, m.followMembership, m.batchVerifier.run, m.inference.batchVerifier.run)
+	m.membership.Attach(node)
+	m.recovery.Attach(node)
+	start(m.mesh.Run, m.replica.Run, m.submitter.Run, m.recovery.KeepUp, m.recovery.WatchLag, m.membership.Follow, m.tallies.RunVerifiers)
 
-	if rebuilding {
-		if err := m.rebuild(decided); err != nil {
-			m.fail(err)
-			return err
-		}
-		m.signer.Resume()
+	if err := m.recovery.Rebuild(m.life); err != nil {
+		m.fail(err)
+		return err
 	}
-	start(m.handOver)
-	if m.catchUpAtStart() {
+	start(m.membership.HandOver)
+	if m.recovery.CatchUp(m.life) {
 		m.log.Info("member is up", "name", card.Name, "api", listener.Addr(), "height", m.replica.Head().Height)
-		start(m.vouches.run, m.keyholder.run, m.reconcile, m.sweep, m.sweepColumns, m.scrub, m.discard, m.backfill, m.expose)
+		start(m.tallies.Run, m.recovery.Backfill,
+			func(ctx context.Context) { m.blobs.Repair(ctx, m.tallies.InProgress) },
+			func(ctx context.Context) { m.membership.Expose(ctx, m.doubleSigns) })
 	}
 	<-m.life.Done()
 	return nil
 }
 
-// isReady reports why this member could not answer a read now.
-func (m *member) isReady(ctx context.Context) error {
-	if err := cmp.Or(context.Cause(m.life), m.isCaughtUp(ctx)); err != nil {
-		return err
+// ownCard returns this member's card, or as much of it as a newcomer's settings give.
+func (m *member) ownCard() (*wire.Card, error) {
+	card, err := m.membership.OwnCard()
+	switch {
+	case card != nil || err != nil:
+		return card, err
+	case m.config.APIListen == "" || m.config.LedgerListen == "":
+		return nil, fmt.Errorf("this key is not that of a member of %s; check the key and the trust file, or run \"tallyboard member init --join\" if it is to replace one", m.replica.Trust.Genesis.Name)
+	default:
+		return &wire.Card{Name: "newcomer"}, nil
 	}
-	return m.replica.AwaitReadIndex(ctx)
 }
 
-func (m *member) path(elements ...string) string {
-	return filepath.Join(m.config.Data, filepath.Join(elements...))
-}
+func (m *member) startConsensus(listen string) (*consensus.Node, error) {
+	trust := m.membership.Trust()
+	return consensus.Start(consensus.Config{
+		DB:     m.replica.DB,
+		Dir:    recovery.ConsensusDir(m.config.Data),
+		Listen: listen,
+		Key:    m.key,
+		Signer: m.signer,
+		Trust:  trust,
+		Routes: m.config.Routes,
+		Log:    m.log,
+		Fail:   m.fail,
 
-// put stores blobs in a pack and syncs them. A member that cannot do that must not go on vouching, so it stops.
-func (m *member) put(store *blobs.Store, pack []byte, contents ...[]byte) error {
-	defer steps.Time("store")()
-	var items []blobs.Item
-	for _, blob := range contents {
-		items = append(items, blobs.Item{Pack: blobs.Hash(pack), Data: blob})
-	}
-	err := store.Put(items...)
-	if errors.Is(err, blobs.ErrFailed) {
-		m.fail(err)
-	}
-	return err
+		RoundTrip: m.mesh.RoundTrip(m.life, trust.Latest()),
+	}, m.replica)
 }
-
-func (m *member) faulty() int { return identity.Faulty(len(m.replica.Roster().Members)) }

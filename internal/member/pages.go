@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/api"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/member/web"
-	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // servePages serves the web pages, if the settings ask for that, until stop is called.
@@ -15,29 +15,23 @@ func (m *member) servePages(name string) (stop func(), err error) {
 	if m.config.Web.Listen == "" {
 		return func() {}, nil
 	}
-	return web.Serve(m.config.Web, web.New(name, m.trust, pages{m}, m.log))
+	return web.Serve(m.config.Web, web.New(name, m.membership.Trust(), pages{m.api, m.replica}, m.log))
 }
 
 // pages is what the web pages may see of a member: no more than a stranger can ask of its API.
-type pages struct{ m *member }
-
-func (p pages) AwaitReadIndex(ctx context.Context) error {
-	if err := p.m.isCaughtUp(ctx); err != nil {
-		return err
-	}
-	return p.m.replica.AwaitReadIndex(ctx)
+type pages struct {
+	api     *api.Server
+	replica *replica.Replica
 }
 
+func (p pages) AwaitReadIndex(ctx context.Context) error { return p.api.AwaitReadIndex(ctx) }
+
 func (p pages) Read(read func(*ledger.View) error) error {
-	return p.m.replica.ReadCertified(func(v *ledger.View, _ *replica.Reading) error { return read(v) })
+	return p.replica.ReadCertified(func(v *ledger.View, _ *replica.Reading) error { return read(v) })
 }
 
 func (p pages) Receipt(ctx context.Context, tally uint64, short bool) ([]byte, error) {
-	if err := p.m.isCaughtUp(ctx); err != nil {
-		return nil, err
-	}
-	blob, err := publicAPI{p.m}.GetReceipt(ctx, &wire.ReceiptRequest{Tally: tally, Short: short})
-	return blob.GetData(), err
+	return p.api.Receipt(ctx, tally, short)
 }
 
-func (p pages) Heard(member uint32) (time.Time, uint64) { return p.m.replica.Heard(member) }
+func (p pages) Heard(member uint32) (time.Time, uint64) { return p.replica.Heard(member) }

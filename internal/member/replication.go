@@ -5,13 +5,13 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+
+	"github.com/tallyboard/tallyboard/internal/host/monitor"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/member/recovery"
 )
 
-var (
-	errBlobsUnread   = errors.New("it has not yet read or fetched every blob")
-	errBlobsMissing  = errors.New("some blobs are missing, and no member has given them")
-	errBlocksMissing = errors.New("it has not yet fetched the ledger's early blocks")
-)
+var replicatedGauge = monitor.NewGauge("member", "whole", "1 while it is fully replicated: it holds every block and every blob.")
 
 // replication says whether a member holds all of the public record. Until every member does, emptying
 // the disk of another leaves fewer copies of something than the ledger counted on.
@@ -23,25 +23,29 @@ type replication struct {
 }
 
 func newReplication(log *slog.Logger) *replication {
-	wholeGauge.Set(0)
-	return &replication{log: log, blobs: errBlobsUnread, blocks: errBlocksMissing}
+	replicatedGauge.Set(0)
+	return &replication{log: log, blobs: blobs.ErrUnread, blocks: recovery.ErrBlocksUnread}
 }
 
-func (w *replication) check(context.Context) error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return errors.Join(w.blobs, w.blocks)
+func (r *replication) check(context.Context) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return errors.Join(r.blobs, r.blocks)
 }
 
-// note sets one of w's own reasons.
-func (w *replication) note(reason *error, to error) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	changed := *reason != to
-	if *reason = to; w.blobs != nil || w.blocks != nil {
-		wholeGauge.Set(0)
-	} else if changed {
-		wholeGauge.Set(1)
-		w.log.Info("member is whole: it holds every block and every blob")
+func (r *replication) setBlobs(reason error)  { r.set(&r.blobs, reason) }
+func (r *replication) setBlocks(reason error) { r.set(&r.blocks, reason) }
+
+func (r *replication) set(field *error, reason error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	changed := *field != reason
+	*field = reason
+	switch {
+	case r.blobs != nil || r.blocks != nil:
+		replicatedGauge.Set(0)
+	case changed:
+		replicatedGauge.Set(1)
+		r.log.Info("member is fully replicated: it holds every block and every blob")
 	}
 }

@@ -5,6 +5,7 @@
 package monitor
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -43,13 +44,17 @@ func Serve(address string, health *Health, log *slog.Logger) (stop func(), err e
 // Steps times the steps of one kind of node's work.
 type Steps struct{ seconds *prometheus.HistogramVec }
 
-// NewSteps registers tallyboard_NODE_step_seconds.
+// NewSteps returns tallyboard_NODE_step_seconds, and registers it at the first call for a kind of node.
 func NewSteps(node string) Steps {
-	return Steps{promauto.NewHistogramVec(prometheus.HistogramOpts{
+	seconds := prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Namespace: "tallyboard", Subsystem: node, Name: "step_seconds",
 		Help:    "How long each step took, waiting included.",
 		Buckets: prometheus.ExponentialBuckets(0.001, 2, 17),
-	}, []string{"step"})}
+	}, []string{"step"})
+	if first, ok := errors.AsType[prometheus.AlreadyRegisteredError](prometheus.Register(seconds)); ok {
+		seconds = first.ExistingCollector.(*prometheus.HistogramVec)
+	}
+	return Steps{seconds}
 }
 
 // Time starts timing a step, which ends when the result is called.

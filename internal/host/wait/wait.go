@@ -4,6 +4,8 @@ package wait
 import (
 	"context"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 )
 
 // For waits until d has passed or ctx has ended, and reports whether ctx is still alive.
@@ -23,5 +25,25 @@ func Nudge(wake chan<- struct{}) {
 	select {
 	case wake <- struct{}{}:
 	default:
+	}
+}
+
+// Closed reports whether a channel has been closed. It never blocks.
+func Closed(ch <-chan struct{}) bool {
+	select {
+	case <-ch:
+		return true
+	default:
+		return false
+	}
+}
+
+// Shared runs work once for all who ask for the same name meanwhile. The work goes on if they leave.
+func Shared[T any](ctx context.Context, group *singleflight.Group, name string, work func() (T, error)) (none T, _ error) {
+	select {
+	case done := <-group.DoChan(name, func() (any, error) { return work() }):
+		return done.Val.(T), done.Err
+	case <-ctx.Done():
+		return none, ctx.Err()
 	}
 }

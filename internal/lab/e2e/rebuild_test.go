@@ -59,7 +59,9 @@ func TestAWipedMemberNeitherVotesNorAnswersUntilItHasTheBlobs(t *testing.T) {
 	}
 	victim.Resume()
 	ok(t, <-invited)
-	c.await(func() error { return atLeast(2, timesInLog(victim, "member is whole"), "starts have found it whole") })
+	c.await(func() error {
+		return atLeast(2, timesInLog(victim, "member is fully replicated"), "starts have found it whole")
+	})
 }
 
 // The ledger needs every vote that is withheld here.
@@ -73,12 +75,12 @@ func TestMembersThatRebuildTogetherGoOnWithoutBlobsThatNobodyHas(t *testing.T) {
 		c.loseEvidence(n)
 		ok(t, os.WriteFile(filepath.Join(n.Data(), "rebuilding"), nil, 0o600))
 	}
-	wasWhole := timesInLog(c.Members[0], "member is whole")
+	wasWhole := timesInLog(c.Members[0], "member is fully replicated")
 	c.restart(c.Members[:3]...)
 	c.scoreOver(5, c.submit(k.linear(1)))
 	c.expectInLog(c.Members[0], "no member gave some recent blobs")
 	c.awaitLog(c.Members[0], "some blobs are missing here")
-	if timesInLog(c.Members[0], "member is whole") > wasWhole {
+	if timesInLog(c.Members[0], "member is fully replicated") > wasWhole {
 		t.Error("it says that it is whole")
 	}
 }

@@ -16,7 +16,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallyboard/tallyboard/internal/lab/local"
-	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/member/blobs/packs"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
@@ -97,13 +97,13 @@ func (c *cluster) onDisk(n *local.Node, s submission) (reports, others int) {
 	// A store has one user at a time, so this reads a copy.
 	folder := c.t.TempDir()
 	ok(c.t, os.WriteFile(filepath.Join(folder, name), pack, 0o600))
-	store, err := blobs.Open(folder)
+	store, err := packs.Open(folder)
 	ok(c.t, err)
 	defer store.Close()
-	hashes, err := store.List(blobs.Hash(s.id))
+	hashes, err := store.List(packs.Hash(s.id))
 	ok(c.t, err)
 	for _, hash := range hashes {
-		blob, err := store.Get(blobs.Hash(s.id), hash)
+		blob, err := store.Get(packs.Hash(s.id), hash)
 		ok(c.t, err)
 		if _, _, err := identity.Parse[wire.Report](c.Trust.ID, blob); err == nil {
 			reports++

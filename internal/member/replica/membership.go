@@ -53,3 +53,6 @@ func (r *Replica) Roster() *wire.Roster { return r.Membership().Roster }
 
 // Self returns this member's id. Before a newcomer's ledger has named it, that is no member's.
 func (r *Replica) Self() uint32 { return r.Membership().self }
+
+// Faulty returns f, the number of faulty members that the latest roster tolerates.
+func (r *Replica) Faulty() int { return identity.Faulty(len(r.Roster().Members)) }

@@ -7,6 +7,7 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -160,6 +161,41 @@ func (r *Replica) Read(read func(*ledger.View) error) error {
 	}
 	defer s.snapshot.Release()
 	return read(ledger.NewView(s.at, merkle.New(s.snapshot)))
+}
+
+// Get returns what a function reads from the latest state.
+func Get[T any](r *Replica, get func(*ledger.View) (T, error)) (value T, err error) {
+	err = r.Read(func(v *ledger.View) error {
+		value, err = get(v)
+		return err
+	})
+	return value, err
+}
+
+// ReadTally runs a function on a tally in the latest state. Whoever names a tally may have heard
+// of it from a quicker member, so this waits a moment for one that it does not know.
+func (r *Replica) ReadTally(ctx context.Context, number uint64, use func(*ledger.View, *wire.Tally) error) error {
+	for timeout := time.After(patience); ; {
+		advanced, found := r.Advanced(), false
+		err := r.Read(func(v *ledger.View) error {
+			t, err := v.Tally(number)
+			found = wire.ReasonOf(err) != wire.Reason_REASON_NOT_FOUND
+			if err != nil {
+				return err
+			}
+			return use(v, t)
+		})
+		if found {
+			return err
+		}
+		select {
+		case <-advanced:
+		case <-timeout:
+			return ErrNotCurrent
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 // Try returns the verdict that an entry would get if it came next.

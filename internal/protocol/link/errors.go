@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -19,6 +20,14 @@ func Busy(what string, wait time.Duration) error {
 	err := connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("%s; try again in %d s", what, seconds))
 	err.Meta().Set("Retry-After", strconv.Itoa(seconds))
 	return err
+}
+
+// Throttle takes n from a key's rate, or returns the [Busy] error that says how long to wait.
+func Throttle(rates *fair.Rates, key []byte, n int, what string) error {
+	if wait := rates.Take(string(key), n); wait > 0 {
+		return Busy(what, wait)
+	}
+	return nil
 }
 
 // RetryAfter returns how long a busy member asked the caller to wait, or 0.

@@ -1,0 +1,191 @@
+// Package api serves a member's callers: the public, hospitals, and the other members.
+//
+// Handlers are thin. They establish who is calling, wait for a read index where an answer needs one, and
+// leave the work to packages tallies, blobs and recovery. limits.go shares memory and cores among the callers,
+// so that no flood from one of them starves the others. docs/api.md describes the calls.
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallyboard/tallyboard/internal/host/monitor"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/member/membership"
+	"github.com/tallyboard/tallyboard/internal/member/recovery"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/member/submitter"
+	"github.com/tallyboard/tallyboard/internal/member/tallies"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
+)
+
+var steps = monitor.NewSteps("member")
+
+// Config is what a server needs.
+type Config struct {
+	Replica    *replica.Replica
+	Submitter  *submitter.Submitter
+	Membership *membership.Tracker
+	Blobs      *blobs.Keeper
+	Tallies    *tallies.Worker
+	Recovery   *recovery.Recovery
+	// Cores is how many the member may use. Requests get half of them.
+	Cores int
+	// Calls applies to every handler.
+	Calls connect.Option
+}
+
+// Server is safe for concurrent use.
+type Server struct {
+	Config
+	limits *limits
+}
+
+// New returns a server. Until the member has caught up, it answers only what other members need in order to start.
+func New(c Config) *Server {
+	return &Server{Config: c, limits: newLimits(len(c.Replica.Trust.Genesis.Members), c.Cores)}
+}
+
+// AwaitReadIndex returns nil once this member could answer a read, and otherwise says why it cannot.
+func (s *Server) AwaitReadIndex(ctx context.Context) error {
+	if err := s.Recovery.CaughtUp(ctx); err != nil {
+		return err
+	}
+	return s.Replica.AwaitReadIndex(ctx)
+}
+
+// Receipt returns the receipt of a tally, as the public API would.
+func (s *Server) Receipt(ctx context.Context, tally uint64, short bool) ([]byte, error) {
+	if err := s.Recovery.CaughtUp(ctx); err != nil {
+		return nil, err
+	}
+	blob, err := publicAPI{s}.GetReceipt(ctx, &wire.ReceiptRequest{Tally: tally, Short: short})
+	return blob.GetData(), err
+}
+
+// Handler returns the handler of all four services.
+func (s *Server) Handler() http.Handler {
+	options := connect.WithHandlerOptions(
+		connect.WithConditionalHandlerOptions(readLimit),
+		// Ciphertexts do not shrink, and trying costs more than checking their proofs.
+		connect.WithCompression("gzip", nil, nil),
+		s.Calls,
+		connect.WithInterceptors(errorCodes{}),
+	)
+	isMember := func(ctx context.Context) error { _, err := s.callingMember(ctx); return err }
+	isHospital := func(ctx context.Context) error { _, err := s.callingHospital(ctx); return err }
+	mux := http.NewServeMux()
+	path, handler := wireconnect.NewRecoveryServiceHandler(recoveryAPI{s}, options)
+	mux.Handle(path, only(handler, isMember))
+	mux.Handle(wireconnect.RecoveryServiceGetLastVotesProcedure, handler)
+	path, handler = wireconnect.NewPeerServiceHandler(peerAPI{s}, options)
+	mux.Handle(path, only(handler, isMember, s.Recovery.Following))
+	path, handler = wireconnect.NewHospitalServiceHandler(hospitalAPI{s}, options)
+	mux.Handle(path, only(handler, s.Recovery.CaughtUp, isHospital))
+	path, handler = wireconnect.NewPublicServiceHandler(publicAPI{s}, options)
+	mux.Handle(path, only(handler, s.Recovery.CaughtUp))
+	// Members that are rebuilding may each hold blobs that another waits for.
+	mux.Handle(wireconnect.PublicServiceGetEvidenceProcedure, only(handler, func(ctx context.Context) error {
+		if isMember(ctx) == nil {
+			return nil
+		}
+		return s.Recovery.CaughtUp(ctx)
+	}))
+	return s.metered(mux)
+}
+
+// only turns a caller away before any of its request is read.
+func only(next http.Handler, conditions ...func(context.Context) error) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		for _, condition := range conditions {
+			if err := condition(r.Context()); err != nil {
+				writeError(w, r, err)
+				return
+			}
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+var errorWriter = connect.NewErrorWriter()
+
+func writeError(w http.ResponseWriter, r *http.Request, err error) {
+	_ = errorWriter.Write(w, r, withCode(err)) // it fails only if the caller is gone
+}
+
+func (s *Server) callingMember(ctx context.Context) (*wire.Member, error) {
+	if peer := s.Membership.Member(link.Caller(ctx)); peer != nil {
+		return peer, nil
+	}
+	return nil, wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "this call is for members")
+}
+
+func (s *Server) callingHospital(ctx context.Context) (string, error) {
+	return replica.Get(s.Replica, func(v *ledger.View) (string, error) {
+		if party, _ := v.Party(link.Caller(ctx)); party.GetRevoked() {
+			return "", ledger.Revoked(party)
+		}
+		return v.HospitalName(link.Caller(ctx))
+	})
+}
+
+// firmly runs a check, and lets a refusal stand only if it holds once this member is known to be current.
+func (s *Server) firmly(ctx context.Context, check func() error) error {
+	err := check()
+	switch wire.ReasonOf(err) {
+	case wire.Reason_REASON_UNSPECIFIED, wire.Reason_REASON_MALFORMED, wire.Reason_REASON_BAD_SIGNATURE, wire.Reason_REASON_BAD_MODEL:
+		return err // no later state could change these
+	}
+	if err := s.Replica.AwaitReadIndex(ctx); err != nil {
+		return err
+	}
+	return check()
+}
+
+// errorCodes gives each handler's error the code that tells a caller what to do.
+type errorCodes struct{}
+
+func (errorCodes) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		response, err := next(ctx, request)
+		return response, withCode(err)
+	}
+}
+
+func (errorCodes) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
+		return withCode(next(ctx, stream))
+	}
+}
+
+func (errorCodes) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}
+
+func withCode(err error) error {
+	// Only this member's own verdict may travel as one: a peer's error is not passed on as it is.
+	switch _, coded := err.(*connect.Error); {
+	case err == nil || coded:
+		return err
+	case wire.ReasonOf(err) != wire.Reason_REASON_UNSPECIFIED:
+		return link.Send(err)
+	case errors.Is(err, blobs.ErrMissing):
+		return connect.NewError(connect.CodeNotFound, blobs.ErrMissing)
+	default:
+		return connect.NewError(connect.CodeUnavailable, errors.New(err.Error()))
+	}
+}
+
+// hashOf refuses bytes from a caller that cannot be a hash or an id.
+func hashOf(b []byte) (blobs.Hash, error) {
+	if len(b) != wire.HashSize {
+		return blobs.Hash{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "a hash or an id has %d bytes, not %d", wire.HashSize, len(b))
+	}
+	return blobs.Hash(b), nil
+}

@@ -1,0 +1,92 @@
+package api
+
+import (
+	"math"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const (
+	dutiesPace      = 500 * time.Millisecond
+	dutiesKeepAlive = 5 * time.Second
+)
+
+// dutyFeed is what one stream has told a hospital.
+type dutyFeed struct {
+	hospital string
+	roster   uint32         // the stream has carried the handovers up to this epoch
+	record   *wire.Hospital // as gist gives it
+	owed     map[uint64]bool
+	window   uint64
+	sent     time.Time
+	next     time.Time // when to look again, even if the record stays as it is
+
+	// signOfLifeMs is the least of those for the first so many duties. Duties are only ever added.
+	signOfLifeMs uint32
+	duties       int
+}
+
+// read reads the hospital's record and its new tallies, and reports whether they are due to be sent.
+func (f *dutyFeed) read(v *ledger.View, window uint64) (due bool, err error) {
+	record, err := v.Hospital(f.hospital)
+	if err != nil {
+		return false, err
+	}
+	if record.Revoked {
+		return false, ledger.Revoked(&wire.Party{Name: f.hospital})
+	}
+	owed, heldBack := map[uint64]bool{}, false
+	for _, duty := range record.Duties {
+		for _, number := range duty.Owed {
+			heldBack = heldBack || number > f.window
+			if owed[number] = true; f.owed[number] {
+				continue
+			}
+			if _, _, err := v.Work(number); err != nil {
+				return false, err
+			}
+			due = true
+		}
+	}
+	if record, err = f.gist(v, record); err != nil {
+		return false, err
+	}
+	if f.next = f.sent.Add(dutiesKeepAlive); heldBack && window > f.window || !proto.Equal(record, f.record) {
+		f.next = f.sent.Add(dutiesPace)
+	}
+	if !due && time.Now().Before(f.next) {
+		return false, nil
+	}
+	f.record, f.owed, f.window = record, owed, window
+	f.sent, f.next = time.Now(), time.Now().Add(dutiesKeepAlive)
+	return true, nil
+}
+
+// gist returns a record without the timers that the hospital need not act on yet. Those run with every
+// block, and each state proof costs every hospital that owes a report a quorum of signatures.
+func (f *dutyFeed) gist(v *ledger.View, record *wire.Hospital) (*wire.Hospital, error) {
+	if f.duties == 0 {
+		f.signOfLifeMs = math.MaxUint32
+	}
+	for ; f.duties < len(record.Duties); f.duties++ {
+		challenge, err := v.Challenge(ledger.ChallengeOf(record.Duties[f.duties].Panel))
+		if err != nil {
+			return nil, err
+		}
+		f.signOfLifeMs = min(f.signOfLifeMs, ledger.SignOfLifeMs(challenge.Spec))
+	}
+	record = proto.CloneOf(record)
+	if record.SilentMs < f.signOfLifeMs {
+		record.SilentMs = 0
+	}
+	for _, duty := range record.Duties {
+		if len(duty.IdleProposers) == 0 {
+			duty.IdleMs = 0
+		}
+	}
+	return record, nil
+}

@@ -1,0 +1,87 @@
+package api
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+type hospitalAPI struct{ *Server }
+
+func (api hospitalAPI) Duties(ctx context.Context, _ *wire.Empty, stream *connect.ServerStream[wire.Assignment]) error {
+	name, err := api.callingHospital(ctx)
+	if err != nil {
+		return err
+	}
+	if err := api.Replica.Reach(ctx, api.Replica.Head().Height); err != nil {
+		return err
+	}
+	for feed := (dutyFeed{hospital: name}); ctx.Err() == nil; {
+		var (
+			stateProof *wire.StateProof
+			height     uint64
+			keys       []string
+		)
+		err := api.Replica.ReadCertified(func(v *ledger.View, reading *replica.Reading) error {
+			due, err := feed.read(v, api.Tallies.Window())
+			height, keys = v.At().Height, reading.Keys()
+			if due {
+				stateProof, err = reading.StateProofSince(feed.roster)
+				feed.roster = v.At().Roster
+			}
+			return err
+		})
+		if stateProof != nil && err == nil {
+			err = stream.Send(&wire.Assignment{StateProof: stateProof, Window: feed.window})
+		}
+		if err != nil {
+			return err
+		}
+		waiting, cancel := context.WithDeadline(ctx, feed.next)
+		api.Replica.AwaitChange(waiting, height, keys)
+		cancel()
+	}
+	return nil
+}
+
+func (api hospitalAPI) GetModel(ctx context.Context, request *wire.Number) (*wire.Blob, error) {
+	name, err := api.callingHospital(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var t *wire.Tally
+	err = api.Replica.ReadTally(ctx, request.Tally, func(v *ledger.View, found *wire.Tally) error {
+		t = found
+		if t.Job != nil {
+			return wire.Refuse(wire.Reason_REASON_NOT_FOUND, "a round of training has no model file")
+		}
+		_, err := v.Enrolment(t.Panel, name)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	file, err := api.Blobs.ModelOf(ctx, t)
+	return &wire.Blob{Data: file}, err
+}
+
+func (api hospitalAPI) Deliver(ctx context.Context, request *wire.Blob) (*wire.Empty, error) {
+	return new(wire.Empty), api.Tallies.TakeReport(ctx, link.Caller(ctx), request.Data)
+}
+
+func (api hospitalAPI) Upload(ctx context.Context, request *wire.UploadRequest) (*wire.Endorsement, error) {
+	var challenge *wire.Challenge
+	err := api.firmly(ctx, func() (err error) {
+		challenge, err = replica.Get(api.Replica, func(v *ledger.View) (*wire.Challenge, error) { return v.Challenge(request.Challenge) })
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return api.Tallies.EndorseCommitments(ctx, link.Caller(ctx), challenge.Spec, request, api.inTurn)
+}

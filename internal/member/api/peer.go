@@ -1,0 +1,62 @@
+package api
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/member/tallies"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+type peerAPI struct{ *Server }
+
+func (api peerAPI) Gossip(ctx context.Context, stream *connect.ClientStream[wire.GossipMessages]) (*wire.Empty, error) {
+	for stream.Receive() {
+		from, err := api.callingMember(ctx) // each time, since it may have retired
+		if err != nil {
+			return nil, err
+		}
+		api.Recovery.Node().Heard(from.Card)
+		for _, message := range stream.Msg().Messages {
+			if !api.limits.allowMessage(from, message) {
+				continue
+			}
+			switch is := message.Is.(type) {
+			case *wire.GossipMessage_Entry:
+				_ = api.Recovery.Node().Offer(is.Entry) // its sender repeats it
+			case *wire.GossipMessage_Endorsement:
+				api.Replica.Endorsed(from.Id, is.Endorsement)
+			case *wire.GossipMessage_Share:
+				api.Tallies.TakeShare(from, is.Share)
+			case *wire.GossipMessage_Ping:
+				api.Replica.Pinged(from.Id, is.Ping)
+			case *wire.GossipMessage_Pong:
+				api.Replica.Ponged(from.Id, is.Pong)
+			}
+		}
+	}
+	return new(wire.Empty), stream.Err()
+}
+
+func (api peerAPI) Relay(ctx context.Context, request *wire.SubmitRequest) (*wire.Empty, error) {
+	var offer *tallies.Offer
+	err := api.inTurn(ctx, func() (err error) {
+		offer, err = api.Tallies.Admit(request, true)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return new(wire.Empty), api.Tallies.Accept(offer)
+}
+
+func (api peerAPI) CopyModel(_ context.Context, request *wire.ModelRequest) (*wire.Blob, error) {
+	hash, err := hashOf(request.Hash)
+	if err != nil {
+		return nil, err
+	}
+	file, err := api.Blobs.Held(blobs.Model(hash[:]))
+	return &wire.Blob{Data: file}, err
+}

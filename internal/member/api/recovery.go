@@ -1,0 +1,41 @@
+package api
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+type recoveryAPI struct{ *Server }
+
+func (api recoveryAPI) GetLastVotes(ctx context.Context, _ *wire.Empty) (*wire.LastVotes, error) {
+	caller, err := api.callingMember(ctx)
+	answer := &wire.LastVotes{Handovers: api.Replica.Membership().Handovers, Stranger: err != nil, Released: api.Membership.IsReleased(link.Caller(ctx))}
+	if answer.Stranger {
+		return answer, nil
+	}
+	answer.Height = api.Recovery.Height()
+	if node := api.Recovery.Node(); node != nil {
+		answer.Votes = node.LastVotes(caller.Card)
+	}
+	return answer, nil
+}
+
+func (api recoveryAPI) GetSnapshot(_ context.Context, _ *wire.Empty, stream *connect.ServerStream[wire.SnapshotPart]) error {
+	return api.Replica.Snapshot(stream.Send)
+}
+
+func (api recoveryAPI) GetBootstrapState(ctx context.Context, at *wire.Moment) (*wire.BootstrapState, error) {
+	return api.Recovery.BootstrapState(ctx, at.Height)
+}
+
+func (api recoveryAPI) GetDecisions(ctx context.Context, after *wire.Moment) (*wire.Decisions, error) {
+	if err := api.Recovery.Following(ctx); err != nil {
+		return nil, err
+	}
+	page, err := api.Recovery.Node().Decisions(after.Height)
+	return &wire.Decisions{Decisions: page}, err
+}

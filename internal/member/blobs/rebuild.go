@@ -1,0 +1,100 @@
+package blobs
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const (
+	// recentTallies is how many tallies' blobs a member must hold before it votes, beside the open ones.
+	// It is a day's worth at a deadline.
+	recentTallies = 5000
+
+	// A rebuild fetches several tallies at once: up to so many, with about so many reports in all.
+	rebuildTallies = 32
+	rebuildReports = 2048
+)
+
+// A Rebuild fetches the blobs that a member on an old or empty disk must hold before it votes or answers:
+// those of the open and the recent tallies, and all feature commitments. It is for one goroutine.
+type Rebuild struct {
+	keeper *Keeper
+
+	mu      sync.Mutex      // for the fetches of one pass
+	held    map[uint64]bool // tallies whose blobs were all fetched; true if no more can come
+	missing int
+}
+
+// NewRebuild returns a rebuild that has fetched nothing yet.
+func (k *Keeper) NewRebuild() *Rebuild { return &Rebuild{keeper: k, held: map[uint64]bool{}} }
+
+// Pass tries once for everything that the ledger now names, and gives up when no tally has been completed
+// for as long as patience. It returns how many tallies are complete after all passes so far, and how many are not.
+func (r *Rebuild) Pass(ctx context.Context, patience time.Duration) (held, missing int, _ error) {
+	wants, atOnce, err := r.wants()
+	if err != nil {
+		return 0, 0, err
+	}
+	pass, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stall := time.AfterFunc(patience, cancel)
+	defer stall.Stop()
+	r.keeper.satisfyAll(pass, wants, atOnce, func(w want, final bool, err error) {
+		if err != nil {
+			return
+		}
+		stall.Reset(patience)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if w.tally != 0 {
+			r.held[w.tally] = final
+			r.missing--
+			uncheckedGauge.Set(float64(r.missing))
+		}
+	})
+	return len(r.held), r.missing, ctx.Err()
+}
+
+func (r *Rebuild) wants() (wants []want, atOnce int, err error) {
+	err = r.keeper.Replica.Read(func(v *ledger.View) error {
+		agenda, agendaErr := v.Agenda()
+		directory, directoryErr := v.Directory()
+		enrolments, enrolmentsErr := v.EnrolmentsWithColumns()
+		if err := errors.Join(agendaErr, directoryErr, enrolmentsErr); err != nil {
+			return err
+		}
+		atOnce = min(2+rebuildReports/(1+len(directory.Hospitals)), rebuildTallies)
+		for _, offer := range agenda.Offers {
+			wants = append(wants, want{offer: offer})
+		}
+		r.missing = 0
+		for _, number := range openAndRecent(agenda) {
+			if !r.held[number] {
+				wants = append(wants, want{tally: number})
+				r.missing++
+			}
+		}
+		for _, e := range enrolments {
+			wants = append(wants, want{blob: Commitments(e.Columns)})
+		}
+		return nil
+	})
+	return wants, atOnce, err
+}
+
+// openAndRecent returns the open and the recent tallies, newest first.
+func openAndRecent(agenda *wire.Agenda) []uint64 {
+	numbers := slices.Concat(agenda.Collecting, agenda.Decrypting)
+	for back := range min(agenda.Tallies, recentTallies) {
+		numbers = append(numbers, agenda.Tallies-back)
+	}
+	slices.Sort(numbers)
+	slices.Reverse(numbers)
+	return slices.Compact(numbers)
+}

@@ -1,0 +1,138 @@
+package blobs
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A want is something that the ledger names, and that this member should therefore hold.
+// Exactly one field is set.
+type want struct {
+	tally uint64      // its model, its reports and its shares
+	lie   uint64      // the evidence of it
+	offer *wire.Offer // the model of a submission that is not saved yet
+	blob  Ref
+}
+
+// satisfyAll fetches what each want lacks, several at a time, and reports each outcome to done.
+// A want is final once the ledger can name no more blobs for it.
+func (k *Keeper) satisfyAll(ctx context.Context, wants []want, atOnce int, done func(w want, final bool, err error)) {
+	var fetches errgroup.Group
+	fetches.SetLimit(atOnce)
+	for _, w := range wants {
+		if ctx.Err() != nil {
+			break
+		}
+		fetches.Go(func() error {
+			final, err := k.satisfy(ctx, w)
+			if err != nil && ctx.Err() == nil {
+				k.Log.Debug("fetching missing blobs", "tally", w.tally, "error", err)
+			}
+			done(w, final, err)
+			return nil
+		})
+	}
+	_ = fetches.Wait() // done has had every error
+}
+
+func (k *Keeper) satisfy(ctx context.Context, w want) (final bool, err error) {
+	switch {
+	case w.tally != 0:
+		return k.keepTally(ctx, w.tally)
+	case w.lie != 0:
+		return true, k.keepLie(ctx, w.lie)
+	case w.offer != nil:
+		return true, k.keepOffer(ctx, w.offer)
+	default:
+		return true, k.keep(ctx, w.blob)
+	}
+}
+
+func (k *Keeper) keepTally(ctx context.Context, number uint64) (final bool, err error) {
+	var (
+		t       *wire.Tally
+		reports []Ref
+	)
+	err = k.Replica.Read(func(v *ledger.View) (err error) {
+		if t, err = v.Tally(number); err != nil {
+			return err
+		}
+		reports, err = k.reportsOf(v, t)
+		return err
+	})
+	if err != nil {
+		return false, err
+	}
+	err = k.keep(ctx, reports...)
+	if t.Job == nil {
+		submission, decodeErr := ledger.SubmissionOf(t)
+		if decodeErr != nil {
+			return false, decodeErr
+		}
+		err = errors.Join(err, k.keep(ctx, Model(submission.Model)))
+	}
+	if t.Result != nil {
+		_, sharesErr := k.Shares(ctx, t)
+		err = errors.Join(err, sharesErr)
+	}
+	return t.Result != nil || t.Dropped != nil, err
+}
+
+// reportsOf returns the reports that a tally has sealed. Before it is published, it adds those that
+// count already, and those that this member has vouched for.
+func (k *Keeper) reportsOf(v *ledger.View, t *wire.Tally) (reports []Ref, _ error) {
+	if t.Dropped != nil {
+		return nil, nil
+	}
+	for _, hash := range t.Seal.GetReports() {
+		reports = append(reports, Evidence(t.Id, hash))
+	}
+	if t.Result != nil {
+		return reports, nil
+	}
+	progress, err := v.Progress(t.Number)
+	for _, c := range progress.GetCandidates() {
+		ref := Evidence(t.Id, c.Hash)
+		if (c.Counted || slices.Contains(c.Vouchers, k.Replica.Self())) && !slices.Contains(reports, ref) {
+			reports = append(reports, ref)
+		}
+	}
+	return reports, err
+}
+
+func (k *Keeper) keepLie(ctx context.Context, number uint64) error {
+	var (
+		lie *wire.Lie
+		t   *wire.Tally
+	)
+	err := k.Replica.Read(func(v *ledger.View) (err error) {
+		if lie, err = v.Lie(number); err != nil || lie.Tally == 0 {
+			return err // the evidence of a lie about no tally is on the ledger itself
+		}
+		t, err = v.Tally(lie.Tally)
+		return err
+	})
+	if t == nil {
+		return err
+	}
+	return k.keep(ctx, Evidence(t.Id, lie.Evidence))
+}
+
+// keepOffer fetches a model that is not saved yet, if this member's vouch for it is on the ledger.
+func (k *Keeper) keepOffer(ctx context.Context, offer *wire.Offer) error {
+	submission, err := wire.Decode[wire.Submission](offer.Submission.GetPayload())
+	if err != nil || !slices.Contains(offer.Vouchers, k.Replica.Self()) {
+		return err
+	}
+	file, err := k.Find(ctx, Model(submission.Model), offer.Vouchers...)
+	if err != nil {
+		return err
+	}
+	return k.PutOffered(submission, file)
+}

@@ -1,0 +1,220 @@
+// Package membership keeps a member in step with the roster: who its peers are, when it must sign a
+// handover, and when it has been replaced and must stop. It also reports members that sign twice.
+package membership
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/consensus"
+	"github.com/tallyboard/tallyboard/internal/member/mesh"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/member/submitter"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const (
+	// keptTrust is a copy of the trust file with every handover that this member has seen.
+	keptTrust = "trust.json"
+	// farewellBlocks is how long a retired member stays a peer. It votes for consensus.Lag of them.
+	farewellBlocks = 16
+)
+
+// ErrRetired is why a member stops once the roster can do without it.
+var ErrRetired = errors.New("this member has been replaced, and stops; destroy its identity key, which still gives its old key shares")
+
+// Config is what a tracker needs.
+type Config struct {
+	Dir       string // the member's data folder
+	Key       *identity.Key
+	Replica   *replica.Replica
+	Mesh      *mesh.Mesh
+	Submitter *submitter.Submitter
+	Log       *slog.Logger
+	// Fail stops the member.
+	Fail func(error)
+}
+
+// Tracker is safe for concurrent use.
+type Tracker struct {
+	Config
+	trust   *identity.Trust
+	members atomic.Pointer[[]*wire.Member] // who may call as a member, with their addresses
+	node    atomic.Pointer[consensus.Node] // nil until consensus runs
+}
+
+// Open adds the handovers on this member's disk to its trust file, and links the mesh to the newest roster.
+func Open(c Config) (*Tracker, error) {
+	trust, err := c.Replica.Trust.Resume(filepath.Join(c.Dir, keptTrust))
+	if err != nil {
+		return nil, err
+	}
+	if trust, err = trust.Extend(c.Replica.Membership().Handovers); err != nil {
+		return nil, err
+	}
+	t := &Tracker{Config: c, trust: trust}
+	return t, t.meet(trust)
+}
+
+// Trust returns the trust file, with the handovers that were known at this start.
+func (t *Tracker) Trust() *identity.Trust { return t.trust }
+
+// Member returns the peer that has this key, or nil. Peers include whoever is joining or leaving.
+func (t *Tracker) Member(key []byte) *wire.Member { return identity.ByKey(*t.members.Load(), key) }
+
+// Learn saves a peer's handovers for the next start, and reports whether they lead to a newer roster.
+// False handovers are that peer's lie, and no error.
+func (t *Tracker) Learn(handovers []*wire.Handover) (newer bool, _ error) {
+	trust, err := t.trust.Extend(handovers)
+	if err != nil || trust == t.trust {
+		return false, nil
+	}
+	return true, trust.Write(filepath.Join(t.Dir, keptTrust))
+}
+
+// OwnCard returns this member's card. That is nil for a newcomer, whom no roster names yet.
+func (t *Tracker) OwnCard() (*wire.Card, error) {
+	roster := t.trust.Latest()
+	if self := identity.MemberByKey(roster, t.Key.Public()); self != nil {
+		return t.trust.Card(self), nil
+	}
+	self := identity.ByKey(roster.Retired, t.Key.Public())
+	switch {
+	case self == nil:
+		return nil, nil
+	case t.IsReleased(t.Key.Public()):
+		return nil, ErrRetired
+	default:
+		return t.trust.Card(self), nil // the ledger may be waiting for its last votes
+	}
+}
+
+// IsReleased reports whether this member's ledger has retired a key, and is past the last block that it votes for.
+func (t *Tracker) IsReleased(key []byte) bool {
+	roster := t.Replica.Roster()
+	return identity.ByKey(roster.Retired, key) != nil && t.Replica.Head().Height >= roster.SinceHeight+consensus.Lag
+}
+
+// AwaitRelease stops a member that starts as a retired one, once f+1 others say that they can do without it.
+// Its own ledger may never show that, since they do not stay linked to it.
+func (t *Tracker) AwaitRelease(ctx context.Context) {
+	if identity.ByKey(t.trust.Latest().Retired, t.Key.Public()) == nil {
+		return
+	}
+	for released, ok := map[uint32]bool{}, true; ok; ok = wait.For(ctx, time.Second) {
+		for _, source := range t.Mesh.Sources(t.trust.Latest()) {
+			ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+			if answer, _ := source.GetLastVotes(ctx, new(wire.Empty)); answer.GetReleased() {
+				released[source.ID] = true
+			}
+			cancel()
+			if len(released) > t.Replica.Faulty() {
+				t.Fail(ErrRetired)
+			}
+		}
+	}
+}
+
+// Attach links a consensus node to the peers, now and whenever they change.
+func (t *Tracker) Attach(node *consensus.Node) {
+	node.Meet(t.peers())
+	t.node.Store(node)
+}
+
+// meet links this member to the newest roster that it knows of, and to whoever is joining or leaving that.
+func (t *Tracker) meet(trust *identity.Trust) error {
+	membership, members := t.Replica.Membership(), slices.Clone(trust.Latest().Members)
+	if roster := membership.Roster; roster.Epoch == trust.Epoch() {
+		if membership.Newcomer != nil {
+			members = append(members, membership.Newcomer)
+		}
+		if roster.Epoch > 0 && membership.Handovers[roster.Epoch-1].Change.Admit != nil && t.Replica.Head().Height < roster.SinceHeight+farewellBlocks {
+			members = append(members, roster.Retired[len(roster.Retired)-1])
+		}
+	}
+	for i, member := range members {
+		members[i] = &wire.Member{Id: member.Id, Card: trust.Card(member)}
+	}
+	t.members.Store(&members)
+	if node := t.node.Load(); node != nil {
+		node.Meet(t.peers())
+	}
+	return t.Mesh.Meet(t.peers())
+}
+
+func (t *Tracker) peers() []*wire.Member {
+	isSelf := func(member *wire.Member) bool { return bytes.Equal(member.Card.Key, t.Key.Public()) }
+	return slices.DeleteFunc(slices.Clone(*t.members.Load()), isSelf)
+}
+
+// Follow keeps this member's links in step with the ledger, and stops the member once it is replaced.
+func (t *Tracker) Follow(ctx context.Context) {
+	for trust := t.trust; ctx.Err() == nil; {
+		advanced, membership := t.Replica.Advanced(), t.Replica.Membership()
+		newer, err := trust.Extend(membership.Handovers)
+		if err == nil && newer != trust {
+			t.Log.Info("the members have changed", "roster", newer.Epoch(), "height", membership.Roster.SinceHeight)
+			trust, err = newer, newer.Write(filepath.Join(t.Dir, keptTrust))
+		}
+		if err == nil {
+			err = t.meet(trust)
+		}
+		if err != nil {
+			t.Fail(err)
+		}
+		if t.IsReleased(t.Key.Public()) {
+			wait.For(ctx, time.Second) // so that its last votes reach everyone
+			t.Fail(ErrRetired)
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// HandOver signs each change of roster once that is ready. It does not wait for a read index first,
+// because members answer none during a handover. That is safe, since a ready change is never taken back.
+func (t *Tracker) HandOver(ctx context.Context) {
+	for ctx.Err() == nil {
+		advanced, membership := t.Replica.Advanced(), t.Replica.Membership()
+		self := identity.MemberByKey(membership.Roster, t.Key.Public())
+		if s := membership.Reconfiguration; self != nil && s.GetReady() && !ledger.HasEndorsed(s, self.Id) {
+			signature := ed25519.Sign(t.Key.Signer(), identity.HandoverDigest(t.trust.ID, s.Change))
+			_ = t.Submitter.Post(&wire.Entry{Step: &wire.Entry_HandOver{HandOver: signature}}).Wait(ctx) // the state shows whether it counted
+			continue
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// Expose takes evidence of double signing to the ledger, if the rules would record it. Conflicting
+// votes come from consensus, so call [Tracker.Attach] first, and conflicting checkpoints from the channel.
+func (t *Tracker) Expose(ctx context.Context, checkpoints <-chan *wire.DoubleSigning) {
+	for wait.For(ctx, 250*time.Millisecond) {
+		caught := t.node.Load().DoubleVotes()
+		for range len(checkpoints) {
+			caught = append(caught, <-checkpoints)
+		}
+		for _, d := range caught {
+			entry := &wire.Entry{Step: &wire.Entry_Expose{Expose: d}}
+			if t.Replica.Try(wire.Encode(t.Key.SignEntry(t.trust.ID, entry))) == nil {
+				t.Log.Warn("a member signed twice", "member", d.Member, "votes", d.Votes)
+				_ = t.Submitter.Post(entry).Wait(ctx) // another member may be first
+			}
+		}
+	}
+}

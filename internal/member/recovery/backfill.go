@@ -1,0 +1,84 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/member/mesh"
+	"github.com/tallyboard/tallyboard/internal/member/statedb"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// ErrBlocksUnread is the reason why a member that has just started is not known to hold every block.
+var ErrBlocksUnread = errors.New("it has not yet fetched the ledger's early blocks")
+
+// Backfill fetches the blocks from before a snapshot, from one peer after another until they are right.
+func (r *Recovery) Backfill(ctx context.Context) {
+	if err := r.inherit(ctx); err != nil && ctx.Err() == nil {
+		r.Log.Warn("copying the blocks from before the snapshot", "error", err)
+	}
+	// A liar could send a block now and then for days, so each peer has a time, which grows if all need more.
+	for ok, allowed := true, time.Minute; ok; ok, allowed = wait.For(ctx, 5*time.Second), min(2*allowed, 24*time.Hour) {
+		sources := r.Mesh.Sources(r.Replica.Roster())
+		for i := range sources {
+			ctx, cancel := context.WithTimeout(ctx, allowed)
+			inTurn := slices.Concat(sources[i:], sources[:i])
+			err := r.Replica.Backfill(func(from, to uint64) ([][]byte, error) { return fetchPage(ctx, inTurn, from, to) })
+			cancel()
+			if err != nil {
+				r.Log.Debug("fetching early blocks", "error", err)
+				continue
+			}
+			if err := os.RemoveAll(r.path(earlierDir)); err != nil {
+				r.Log.Warn("removing a state from before the snapshot", "error", err)
+			}
+			r.Replicated(nil)
+			return
+		}
+	}
+}
+
+// fetchPage returns a page from the first source that has it. Each may have gaps of its own.
+func fetchPage(ctx context.Context, sources []mesh.Source, from, to uint64) (_ [][]byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, partTimeout)
+	defer cancel()
+	for _, source := range sources {
+		var page *wire.Blocks
+		if page, err = source.GetBlocks(ctx, &wire.BlocksRequest{From: from, To: to}); err == nil {
+			return page.Blocks, nil
+		}
+	}
+	return nil, err
+}
+
+// inherit copies the blocks that this member held before its snapshots. A state that it cannot
+// copy stays until the blocks have been fetched, since the next start may have more luck.
+func (r *Recovery) inherit(ctx context.Context) error {
+	states, err := os.ReadDir(r.path(earlierDir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, state := range states {
+		err = errors.Join(err, r.inheritFrom(ctx, r.path(earlierDir, state.Name())))
+	}
+	if err != nil {
+		return err
+	}
+	return os.Remove(r.path(earlierDir))
+}
+
+func (r *Recovery) inheritFrom(ctx context.Context, dir string) error {
+	earlier, err := statedb.Open(dir)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(r.Replica.Inherit(ctx, earlier), earlier.Close()); err != nil {
+		return err
+	}
+	return os.RemoveAll(dir)
+}

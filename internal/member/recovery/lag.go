@@ -1,0 +1,72 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const (
+	// fetchLag is how many missing blocks are left to consensus, which passes them on
+	// one at a time, hardly faster than it makes new ones.
+	fetchLag = 2
+	// snapshotLag is how many missing blocks make a snapshot quicker than running them.
+	snapshotLag = 128
+	// askNextAfter is how long one peer has to send blocks before another is asked as well.
+	askNextAfter = 500 * time.Millisecond
+)
+
+// KeepUp fetches blocks whenever some honest member is well ahead.
+func (r *Recovery) KeepUp(ctx context.Context) {
+	for ctx.Err() == nil {
+		// The first block is left to consensus too: peers hang up on a CometBFT that is adopting that one.
+		if r.Replica.Head().Height == 0 || r.Replica.Behind() <= fetchLag || !r.fetchBlocks(ctx) {
+			wait.For(ctx, 100*time.Millisecond)
+		}
+	}
+}
+
+// fetchBlocks runs the first page of blocks that takes this member further, and reports whether any did.
+func (r *Recovery) fetchBlocks(ctx context.Context) bool {
+	asking, cancel := context.WithTimeout(ctx, partTimeout)
+	defer cancel()
+	after, sources := r.Replica.Head().Height, r.sources()
+	pages := make(chan []*wire.Decision, len(sources))
+	for asked, answered := 0, 0; answered < len(sources); {
+		if asked < len(sources) {
+			source := sources[asked]
+			asked++
+			go func() {
+				page, _ := source.GetDecisions(asking, &wire.Moment{Height: after}) // another peer may do better
+				pages <- page.GetDecisions()
+			}()
+		}
+		select {
+		case page := <-pages:
+			answered++
+			if err := r.Node().Adopt(ctx, page); err != nil && ctx.Err() == nil {
+				r.Log.Warn("a member sent a block that is not the ledger's", "error", err)
+			}
+			if len(page) > 0 && r.Replica.Head().Height > after {
+				return true
+			}
+		case <-time.After(askNextAfter):
+		}
+	}
+	return false
+}
+
+// WatchLag starts the member again, and so from a snapshot, if it is far behind and not closing the gap.
+func (r *Recovery) WatchLag(ctx context.Context) {
+	// A start that is fetching blocks gets some seconds to show it.
+	for earlier, ok := uint64(0), wait.For(ctx, 3*time.Second); ok; ok = wait.For(ctx, time.Second) {
+		lag := r.Replica.Behind()
+		if earlier > snapshotLag && lag > max(snapshotLag, earlier*3/4) {
+			r.Fail(fmt.Errorf("%d blocks behind the others; %w", lag, ErrStartAgain))
+		}
+		earlier = lag
+	}
+}

@@ -1,0 +1,98 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+)
+
+const (
+	// rebuildFile is there from when a member finds its disk old or empty until it may vote again.
+	rebuildFile = "rebuilding"
+	// longAbsence makes a disk count as old though no peer recalls a later vote: they may all have restarted.
+	longAbsence = 10 * time.Minute
+
+	// rebuildPatience is how long a member waits for a block or a tally's blobs, while none comes.
+	rebuildPatience = 10 * time.Second
+	// rebuildPasses bounds the chase after tallies that were saved during the pass before.
+	rebuildPasses = 4
+)
+
+// beginRebuild records that the disk is old or empty. The next start could no longer tell.
+func (r *Recovery) beginRebuild() error {
+	if r.mustRebuild() {
+		return nil
+	}
+	return durable.WriteFile(r.path(rebuildFile), nil, 0o600)
+}
+
+func (r *Recovery) mustRebuild() bool {
+	_, err := os.Stat(r.path(rebuildFile))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// Rebuild does nothing unless the disk has proved old or empty. Then it fetches the ledger up to a decided
+// height, and the blobs of its open and recent tallies, and lets the signer vote again. The ledger may be
+// waiting for that vote, so nothing here needs a new block, and it goes on without the blobs that no member gives.
+func (r *Recovery) Rebuild(ctx context.Context) error {
+	if !r.mustRebuild() {
+		return nil
+	}
+	r.Log.Info("fetching the ledger and its recent blobs; this member neither votes nor answers until it has them")
+	began := time.Now()
+	r.awaitHeight(ctx, r.decided)
+	var (
+		rebuild       = r.Blobs.NewRebuild()
+		held, missing int
+		err           error
+	)
+	for pass := range rebuildPasses {
+		passBegan, had := time.Now(), held
+		if held, missing, err = rebuild.Pass(ctx, rebuildPatience); err != nil {
+			return err
+		}
+		if (missing == 0 && time.Since(passBegan) < time.Second) || (pass > 0 && held == had) {
+			break
+		}
+		// A member that was cut off must not take that for a sign that nobody has a blob.
+		if missing > 0 {
+			if _, err := r.askPeers(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	if missing > 0 {
+		r.Log.Warn("no member gave some recent blobs; going on without them, and asking again in the background", "tallies", missing)
+	}
+	r.Log.Info("the recent blobs are back", "tallies", held, "took", time.Since(began).Round(time.Millisecond))
+	// If a crash brings the file back, the next start only reads the blobs again.
+	if err := os.Remove(r.path(rebuildFile)); err != nil {
+		return err
+	}
+	r.Signer.Resume()
+	return nil
+}
+
+// awaitHeight waits for as long as blocks come, until this member has caught up.
+func (r *Recovery) awaitHeight(ctx context.Context, decided uint64) {
+	for {
+		advanced := r.Replica.Advanced()
+		if r.Replica.Head().Height >= decided && r.Replica.Behind() <= fetchLag {
+			return
+		}
+		select {
+		case <-advanced:
+		case <-time.After(rebuildPatience):
+			if _, err := r.askPeers(ctx); err != nil || (!wait.Closed(advanced) && !r.fetchBlocks(ctx)) {
+				return
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,209 @@
+// Package recovery brings a member back from any disk: one that is a little behind, an old copy, or an empty one.
+//
+// A member cannot tell whether its disk is the one that it left, and its answers must never go back in time.
+// So every start has the same stages, which the caller runs in order:
+//
+//  1. [Recovery.FetchLastVotes] asks enough peers to make a quorum what this member last signed, and how far
+//     the ledger has come. If the member is far behind, it restores a snapshot and starts again.
+//  2. The caller starts consensus and calls [Recovery.Attach]. The signer signs only what comes after anything
+//     that it may have signed before, and [Recovery.KeepUp] fetches the missing blocks.
+//  3. [Recovery.Rebuild], if the disk has proved old or empty, fetches the blobs of the open and the recent
+//     tallies. The member casts no vote until it has them.
+//  4. [Recovery.CatchUp] waits until a quorum confirms that the member is current. It then answers and vouches.
+//
+// Older blocks and blobs grow with the ledger's age, so a start does not wait for them. [Recovery.Backfill]
+// fetches the blocks in the background, and package blobs the blobs.
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/member/consensus"
+	"github.com/tallyboard/tallyboard/internal/member/membership"
+	"github.com/tallyboard/tallyboard/internal/member/mesh"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+var (
+	// ErrStartAgain asks the member to stop its parts and start them again, without ending its process.
+	ErrStartAgain = errors.New("starting again")
+	// ErrStarting is a member's answer to any request until it has caught up.
+	ErrStarting = errors.New("this member is catching up, and answers nothing until it has; ask another")
+)
+
+// Config is what recovery needs.
+type Config struct {
+	Dir        string // the member's data folder
+	Replica    *replica.Replica
+	Signer     *consensus.Signer
+	Mesh       *mesh.Mesh
+	Membership *membership.Tracker
+	Blobs      *blobs.Keeper
+	Log        *slog.Logger
+	// Fail stops the member. With [ErrStartAgain] it must then start again.
+	Fail func(error)
+	// Replicated is told why this member does not hold every block, or nil once it does.
+	Replicated func(error)
+}
+
+// Recovery is how far one start has come. It is safe for concurrent use.
+type Recovery struct {
+	Config
+	startHeight uint64                         // of the last block on disk, which the state may lag
+	decided     uint64                         // a height that the peers had decided at this start
+	node        atomic.Pointer[consensus.Node] // nil until consensus runs
+	caughtUp    atomic.Bool
+}
+
+// New returns the recovery of a member that has just opened its ledger.
+func New(c Config) *Recovery {
+	r := &Recovery{Config: c}
+	_, r.startHeight = consensus.StoredBlocks(c.Replica.DB)
+	return r
+}
+
+// Attach records that consensus runs.
+func (r *Recovery) Attach(node *consensus.Node) { r.node.Store(node) }
+
+// Node returns the consensus node, or nil before [Recovery.Attach].
+func (r *Recovery) Node() *consensus.Node { return r.node.Load() }
+
+// Height returns the height of the last block that this member has stored.
+func (r *Recovery) Height() uint64 { return max(r.startHeight, r.Replica.Head().Height) }
+
+// Following returns [ErrStarting] until consensus runs.
+func (r *Recovery) Following(context.Context) error {
+	if r.Node() == nil {
+		return ErrStarting
+	}
+	return nil
+}
+
+// CaughtUp returns [ErrStarting] until the member may answer.
+func (r *Recovery) CaughtUp(context.Context) error {
+	if !r.caughtUp.Load() {
+		return ErrStarting
+	}
+	return nil
+}
+
+func (r *Recovery) path(elements ...string) string {
+	return filepath.Join(r.Dir, filepath.Join(elements...))
+}
+
+// sources returns the peers on the newest roster that was known at this start, in random order.
+func (r *Recovery) sources() []mesh.Source { return r.Mesh.Sources(r.Membership.Trust().Latest()) }
+
+// FetchLastVotes gives the signer the votes that peers remember from this member, and withholds new ones
+// if the disk is old or empty. It returns [ErrStartAgain] once it has restored a snapshot.
+func (r *Recovery) FetchLastVotes(ctx context.Context) error {
+	answers, err := r.askPeers(ctx)
+	if err != nil {
+		return err
+	}
+	var (
+		heights []uint64
+		votes   [][]byte
+	)
+	for _, answer := range answers {
+		heights, votes = append(heights, answer.Height), append(votes, answer.Votes[:min(len(answer.Votes), 2)]...)
+	}
+	r.decided = replica.Assured(heights, r.Replica.Faulty())
+	if r.Signer.RestoreVotes(votes, r.decided) || (r.startHeight == 0 && r.decided > 0) {
+		r.Log.Warn("the data folder is old or empty: peers hold votes or blocks that it should have")
+		if err := r.beginRebuild(); err != nil {
+			return err
+		}
+	}
+	r.Replica.Expect(r.Signer.Decided())
+	if r.decided > r.startHeight+snapshotLag {
+		r.Log.Info("restoring a snapshot", "height", r.startHeight, "ledger", r.decided)
+		if err := r.restore(ctx, r.decided); err != nil {
+			return err
+		}
+	}
+	if r.mustRebuild() {
+		r.Signer.Withhold()
+	}
+	return nil
+}
+
+// learn starts the member again if a peer knows of newer members, who may be needed for a quorum.
+func (r *Recovery) learn(handovers []*wire.Handover) error {
+	newer, err := r.Membership.Learn(handovers)
+	if newer && err == nil {
+		return fmt.Errorf("the members have changed; %w", ErrStartAgain)
+	}
+	return err
+}
+
+// askPeers waits until enough peers have answered to make a quorum with this member.
+// With fewer than that the ledger is not running, so waiting costs nothing.
+func (r *Recovery) askPeers(ctx context.Context) ([]*wire.LastVotes, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	sources := r.sources()
+	arrivals := make(chan *wire.LastVotes, len(sources))
+	for _, source := range sources {
+		go func() {
+			for ok := true; ok; ok = wait.For(ctx, 200*time.Millisecond) {
+				if answer, err := source.GetLastVotes(ctx, new(wire.Empty)); err == nil {
+					if err := r.learn(answer.Handovers); err != nil {
+						r.Fail(err)
+					}
+					if !answer.Stranger {
+						arrivals <- answer
+						return
+					}
+				}
+			}
+		}()
+	}
+	var (
+		answers []*wire.LastVotes
+		enough  <-chan time.Time
+		needed  = identity.Quorum(len(r.Membership.Trust().Cards())) - 1
+		remind  = time.Tick(10 * time.Second)
+	)
+	for len(answers) < len(sources) {
+		if len(answers) == needed && enough == nil {
+			enough = time.After(200 * time.Millisecond) // each further answer makes a forgotten vote less likely
+		}
+		select {
+		case answer := <-arrivals:
+			answers = append(answers, answer)
+		case <-enough:
+			return answers, nil
+		case <-remind:
+			awaited := "other members to start"
+			if identity.MemberByKey(r.Membership.Trust().Latest(), r.Replica.Key.Public()) == nil {
+				awaited = "a quorum to approve this newcomer, with \"tallyboard member replace\""
+			}
+			r.Log.Info("waiting for "+awaited, "answered", len(answers), "needed", needed)
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return answers, nil
+}
+
+// CatchUp waits for a read index, and reports whether that came before ctx ended.
+func (r *Recovery) CatchUp(ctx context.Context) bool {
+	for r.Replica.AwaitReadIndex(ctx) != nil {
+		if ctx.Err() != nil {
+			return false
+		}
+	}
+	r.caughtUp.Store(true)
+	return true
+}

@@ -1,0 +1,149 @@
+// Package submitter sees entries onto the ledger. It offers each to every member, since any may propose
+// the next block, and repeats the same bytes until a block holds them. So an outage adds no backlog.
+package submitter
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const (
+	resendAfter = time.Second
+	giveUpAfter = time.Minute
+	// resendBytes is about the most that one round sends to all peers together. Repeating a backlog would keep it there.
+	resendBytes = 1 << 20
+)
+
+var errNotOrdered = errors.New("the ledger has not ordered this entry; it needs a quorum of members, so try again when they are up")
+
+// Peers sends messages to the other members, and may lose them.
+type Peers interface {
+	Broadcast(*wire.GossipMessage)
+	Peers() int
+}
+
+// Submitter is safe for concurrent use.
+type Submitter struct {
+	key        *identity.Key
+	consortium []byte
+	peers      Peers
+	offer      func(entry []byte) error // to this member's own consensus node
+
+	mu      sync.Mutex
+	pending map[[sha256.Size]byte]*Pending
+}
+
+// Pending is an entry on its way to the ledger.
+type Pending struct {
+	// At is the block that holds the entry. It is set once Wait has returned nil.
+	At *wire.Moment
+
+	entry   []byte
+	sent    time.Time
+	due     time.Time // to be sent again; under the submitter's lock
+	done    chan struct{}
+	verdict error // set before done is closed
+}
+
+// New returns the submitter of the member that holds key. It repeats nothing before [Submitter.Run].
+func New(key *identity.Key, consortium []byte, peers Peers, offer func([]byte) error) *Submitter {
+	return &Submitter{key: key, consortium: consortium, peers: peers, offer: offer, pending: map[[sha256.Size]byte]*Pending{}}
+}
+
+// Post signs an entry as this member, and sends it.
+func (s *Submitter) Post(entry *wire.Entry) *Pending {
+	return s.Send(wire.Encode(s.key.SignEntry(s.consortium, entry)))
+}
+
+// Send sends a signed entry, unless it is on its way already. It never waits for the ledger.
+func (s *Submitter) Send(entry []byte) *Pending {
+	hash := sha256.Sum256(entry)
+	s.mu.Lock()
+	p, known := s.pending[hash]
+	if !known {
+		p = &Pending{entry: entry, sent: time.Now(), due: time.Now().Add(resendAfter), done: make(chan struct{})}
+		s.pending[hash] = p
+	}
+	s.mu.Unlock()
+	if !known {
+		s.spread(entry)
+	}
+	return p
+}
+
+// Carries reports whether an entry is on its way.
+func (s *Submitter) Carries(entry []byte) bool {
+	hash := sha256.Sum256(entry)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.pending[hash] != nil
+}
+
+func (s *Submitter) spread(entry []byte) {
+	s.peers.Broadcast(&wire.GossipMessage{Is: &wire.GossipMessage_Entry{Entry: entry}})
+	_ = s.offer(entry) // if there is no room now, there may be on the next round
+}
+
+// Wait returns the ledger's verdict on the entry.
+func (p *Pending) Wait(ctx context.Context) error {
+	select {
+	case <-p.done:
+		return p.verdict
+	case <-ctx.Done():
+		return errNotOrdered
+	}
+}
+
+// Committed must be told of each block, with the verdict on each of its entries.
+func (s *Submitter) Committed(block *wire.Block, verdicts []error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, entry := range block.Entries {
+		hash := sha256.Sum256(entry)
+		if p := s.pending[hash]; p != nil {
+			p.At, p.verdict = &wire.Moment{Height: block.Height, TimeMs: block.TimeMs}, verdicts[i]
+			close(p.done)
+			delete(s.pending, hash)
+		}
+	}
+}
+
+// Run repeats the entries that no block holds yet, until ctx ends.
+func (s *Submitter) Run(ctx context.Context) {
+	for wait.For(ctx, resendAfter/2) {
+		for _, entry := range s.overdue() {
+			s.spread(entry)
+		}
+	}
+}
+
+// overdue returns the entries to send again, those that have been due for longest first.
+func (s *Submitter) overdue() (entries [][]byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var due []*Pending
+	for hash, p := range s.pending {
+		if time.Since(p.sent) > giveUpAfter {
+			p.verdict = errNotOrdered
+			close(p.done)
+			delete(s.pending, hash)
+		} else if time.Now().After(p.due) {
+			due = append(due, p)
+		}
+	}
+	slices.SortFunc(due, func(a, b *Pending) int { return a.due.Compare(b.due) })
+	for size := 0; len(due) > 0 && size < resendBytes; due = due[1:] {
+		p := due[0]
+		p.due = time.Now().Add(min(time.Since(p.sent)/2, 2*resendAfter)) // a slow ledger has lost nothing
+		entries, size = append(entries, p.entry), size+len(p.entry)*s.peers.Peers()
+	}
+	return entries
+}

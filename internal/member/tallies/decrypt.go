@@ -1,0 +1,239 @@
+package tallies
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// decrypter opens one sealed tally. Shares go straight from member to member, and each member opens
+// from the first t good ones to reach it, so nobody waits for a slow member or for a block.
+type decrypter struct {
+	*Worker
+	d *tallyState
+	t *wire.Tally
+	attempt
+}
+
+// attempt is the work under one sharing of the key. It starts again if the key is reshared.
+type attempt struct {
+	sum     *tally.Sum
+	own     *wire.Signed // nil if this member has no key share
+	good    map[uint32]goodShare
+	accused map[uint32]bool
+	opening *wire.Decryption
+
+	sharedBatchHandle, decryptionBatchHandle *batchHandle
+}
+
+type goodShare struct {
+	signed *wire.Signed
+	share  *tally.Share
+}
+
+// decrypt runs until the tally is published. t comes from this member's own ledger, and is sealed.
+func (w *Worker) decrypt(d *tallyState, t *wire.Tally) {
+	o := &decrypter{Worker: w, d: d, t: t}
+	for tick := time.Tick(resendAfter); ; {
+		err := o.advance()
+		if err != nil && d.life.Err() == nil {
+			w.Log.Warn("opening a tally", "tally", t.Number, "error", err)
+		}
+		changed := d.changed
+		if err != nil {
+			changed = nil // or each share would bring another try at once
+		}
+		select {
+		case <-changed:
+		case <-tick:
+			if o.repeat() {
+				o.checkLateShares()
+				return
+			}
+		case <-d.life.Done():
+			return
+		}
+	}
+}
+
+// advance does as much as can be done now.
+func (o *decrypter) advance() (err error) {
+	if o.sum == nil {
+		sum, err := o.sumToDecrypt(o.d.life, o.d, o.t)
+		if err != nil {
+			return err
+		}
+		o.attempt = attempt{sum: sum, good: map[uint32]goodShare{}, accused: map[uint32]bool{}}
+		if err := o.sendShare(); err != nil && identity.MemberByKey(o.Replica.Roster(), o.key.Public()) != nil {
+			o.Log.Warn("this member cannot share, and opens with the others' shares", "tally", o.t.Number, "error", err)
+		}
+	}
+	if o.opening != nil {
+		return nil
+	}
+	if err := o.checkShares(); err != nil || len(o.good) < o.sum.Threshold() {
+		return err
+	}
+	return o.decryptSum()
+}
+
+func (o *decrypter) sendShare() error {
+	defer steps.Time("share")()
+	proved, err := o.keyholder.share(o.sum)
+	if err != nil {
+		return err
+	}
+	o.own = ledger.SignShare(o.trust.ID, o.key, o.t, o.sum, proved)
+	o.Peers.Broadcast(&wire.GossipMessage{Is: &wire.GossipMessage_Share{Share: o.own}})
+	o.sharedBatchHandle = o.vouches.add(&wire.Vouch{Shared: []uint64{o.t.Number}})
+	o.d.putShare(o.Replica.Self(), o.own)
+	return nil
+}
+
+// checkShares checks the shares that have come, in one batch, once they could be enough.
+func (o *decrypter) checkShares() error {
+	o.d.mu.Lock()
+	maps.DeleteFunc(o.d.shares, func(member uint32, _ *wire.Signed) bool { return o.good[member].share != nil })
+	var unchecked map[uint32]*wire.Signed
+	if len(o.good)+len(o.d.shares) >= o.sum.Threshold() {
+		unchecked, o.d.shares = o.d.shares, map[uint32]*wire.Signed{}
+	}
+	o.d.mu.Unlock()
+
+	var sent []tally.SentShare
+	for member, signed := range unchecked {
+		if share, err := ledger.VerifyShare(o.trust.ID, o.Replica.Roster(), o.t, o.sum, signed); err == nil && share.Member == member {
+			sent = append(sent, share)
+		}
+	}
+	shares, errs := o.sum.CheckShares(sent)
+	for i, s := range sent {
+		if errs[i] == nil {
+			o.good[s.Member] = goodShare{unchecked[s.Member], shares[i]}
+		} else if err := o.accuse(s.Member, wire.Encode(unchecked[s.Member]), errs[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkLateShares looks at those that came after t good ones. They are of no use, but may be lies.
+func (o *decrypter) checkLateShares() {
+	if o.opening == nil {
+		return
+	}
+	if err := o.checkShares(); err != nil {
+		o.Log.Warn("checking late shares", "tally", o.t.Number, "error", err)
+	}
+}
+
+func (o *decrypter) accuse(member uint32, evidence []byte, flaw error) error {
+	if o.accused[member] {
+		return nil
+	}
+	o.accused[member] = true
+	o.Log.Warn("a member signed a false share", "tally", o.t.Number, "error", flaw)
+	_, err := o.accuseMember(o.t, member, evidence)
+	return err
+}
+
+// decryptSum syncs the shares to disk before it vouches, so that a published score always has a receipt.
+func (o *decrypter) decryptSum() error {
+	defer steps.Time("open")()
+	set := &wire.ShareSet{Sum: o.sum.Bytes()}
+	var shares []*tally.Share
+	for _, member := range slices.Sorted(maps.Keys(o.good))[:o.sum.Threshold()] {
+		set.Shares, shares = append(set.Shares, o.good[member].signed), append(shares, o.good[member].share)
+	}
+	open := o.sum.Decrypt
+	if o.d.centred {
+		open = o.sum.DecryptCentred
+	}
+	counts, err := open(shares)
+	if err != nil {
+		return err
+	}
+	blob := wire.Encode(set)
+	if err := o.Blobs.PutEvidence(o.t.Id, blob); err != nil {
+		return err
+	}
+	o.opening = &wire.Decryption{Tally: o.t.Number, Counts: counts, ShareSet: wire.Hash(blob), Sharing: uint32(o.sum.Epoch())}
+	o.decryptionBatchHandle = o.vouches.add(&wire.Vouch{Decryptions: []*wire.Decryption{o.opening}})
+	return nil
+}
+
+// repeat sends again whatever the ledger shows to be missing, and reports whether the tally is published.
+func (o *decrypter) repeat() (published bool) {
+	var (
+		progress *wire.Progress
+		terms    ledger.Terms
+	)
+	err := o.Replica.Read(func(v *ledger.View) error {
+		t, err := v.Tally(o.t.Number)
+		if published = t.GetResult() != nil; err == nil {
+			progress, err = v.Progress(o.t.Number)
+		}
+		if err == nil {
+			terms, err = v.Terms(o.t)
+		}
+		return err
+	})
+	if err != nil || published {
+		return published
+	}
+	if o.sum != nil && o.sum.Epoch() != terms.Key.Epoch() {
+		o.attempt = attempt{}
+	}
+	self := o.Replica.Self()
+	if o.own != nil {
+		for _, peer := range o.Replica.Roster().Members {
+			if !ledger.HasClaimed(progress, peer.Id) {
+				o.Peers.Send(peer.Id, &wire.GossipMessage{Is: &wire.GossipMessage_Share{Share: o.own}})
+			}
+		}
+		if !slices.Contains(progress.Shared, self) && o.sharedBatchHandle.lapsed() {
+			o.sharedBatchHandle = o.vouches.add(&wire.Vouch{Shared: []uint64{o.t.Number}})
+		}
+	}
+	if o.opening != nil && !ledger.HasClaimed(progress, self) && o.decryptionBatchHandle.lapsed() {
+		o.decryptionBatchHandle = o.vouches.add(&wire.Vouch{Decryptions: []*wire.Decryption{o.opening}})
+	}
+	return false
+}
+
+// TakeShare keeps a peer's share for the decrypter. It may come before this member has seen the seal.
+func (w *Worker) TakeShare(from *wire.Member, signed *wire.Signed) {
+	share, err := wire.Decode[wire.Share](signed.GetPayload())
+	if err != nil || !bytes.Equal(signed.GetAuthor(), from.Card.Key) {
+		return
+	}
+	d := w.tallyStates.find(share.Tally)
+	if d == nil {
+		d, _ = replica.Get(w.Replica, func(v *ledger.View) (*tallyState, error) {
+			t, err := v.Tally(share.Tally)
+			if err != nil || t.Result != nil {
+				return nil, err
+			}
+			return w.tallyStateFor(v, t)
+		})
+	}
+	const envelope = 256
+	if d != nil && len(signed.Payload)+len(signed.Signature) <= tally.ShareSize(d.opened)+envelope {
+		d.putShare(from.Id, signed)
+	}
+}
+
+func (d *tallyState) putShare(member uint32, signed *wire.Signed) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.shares[member] = signed
+	wait.Nudge(d.changed)
+}

@@ -1,0 +1,165 @@
+package tallies
+
+import (
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/consensus"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const (
+	// Checking is starved while it gets less than this share of a core: 1 in 4.
+	starvedBelow = 4
+	// A burst may starve it for a moment. What it lacked is forgotten over a few seconds.
+	toleratedLack = 200 * time.Millisecond
+	greatestLack  = 8 * toleratedLack
+	lackHalfLife  = 2 * time.Second
+
+	// With fewer tallies than this there is no queue, only waits for someone.
+	shortQueue = 8
+	// Slack is this part of the time that tallies have waited already, so it adds little to that.
+	slackPart    = 8
+	longestSlack = time.Second
+
+	// A starved member takes no submission while this many tallies are in the queue, or twice as many
+	// if its team has none among them. Each has a client waiting, and those are not free.
+	starvedQueue = 128
+	// longestQueue bounds the tallies that one challenge has collecting, whatever holds them up.
+	longestQueue = 2000
+
+	longestRetry = 20 * time.Second
+)
+
+// load is how far behind the consortium is, and whether this member's machine is a reason.
+//
+// Blocks, vouches and polls cost the same however little they carry, run as often as they can, and
+// go before checking and models (see yield). On a machine that is full they would take all of it.
+// So a member watches what is left for checking, and when that is too little it does those things
+// less often, keeps hospitals to the oldest tallies, and takes less work.
+// Its zero value is ready, and it is safe for concurrent use.
+type load struct {
+	mu     sync.Mutex
+	lack   time.Duration // how much longer checking has taken than it may
+	lackAt time.Time
+
+	queue  int           // tallies that hospitals are working on
+	waited time.Duration // by the middle one of them
+	window window
+	panels map[string]int // how many are collecting, by panel; nil unless very many are
+}
+
+// checked notes that some checking needed so long on a core, and took so long in all.
+func (l *load) checked(needed, took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.lack, l.lackAt = min(max(l.lackNow()+took-starvedBelow*needed, 0), greatestLack), time.Now()
+}
+
+func (l *load) lackNow() time.Duration {
+	return time.Duration(float64(l.lack) * math.Exp2(-float64(time.Since(l.lackAt))/float64(lackHalfLife)))
+}
+
+func (l *load) starved() bool { return l.lackNow() > toleratedLack }
+
+// follow notes the queue's length, and how long it makes a tally wait. It is for each review.
+func (l *load) follow(v *ledger.View, agenda *wire.Agenda) error {
+	queue, err := v.Queue()
+	if err != nil {
+		return err
+	}
+	var waited time.Duration
+	if len(queue) >= shortQueue {
+		middle, err := v.Tally(queue[len(queue)/2])
+		if err != nil {
+			return err
+		}
+		waited = time.Duration(v.At().TimeMs-middle.Saved.TimeMs) * time.Millisecond
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.window.advance(queue, agenda.Tallies, l.starved())
+	if l.queue, l.waited = len(queue), waited; len(agenda.Collecting) < longestQueue {
+		l.panels = nil
+	}
+	return nil
+}
+
+func (l *load) windowNow() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.window.tally
+}
+
+// countPanels finds whose tallies a long queue holds, so that one challenge cannot shut out another.
+func (l *load) countPanels(v *ledger.View, agenda *wire.Agenda) error {
+	if len(agenda.Collecting) < longestQueue {
+		return nil
+	}
+	panels := map[string]int{}
+	for _, number := range agenda.Collecting {
+		t, err := v.Tally(number)
+		if err != nil {
+			return err
+		}
+		panels[t.Panel]++
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.panels = panels
+	return nil
+}
+
+// slack returns how long this member puts off what has a fixed cost, and how long any member may.
+func (l *load) slack() (own, most time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	most = min(l.waited/slackPart, longestSlack)
+	if l.starved() {
+		own = most
+	}
+	return own, most
+}
+
+// room returns nil if a new submission may join the queue, and otherwise says when to try again.
+// Nothing that another member has taken is turned away, and nothing saved is ever dropped.
+func (l *load) room(panel string, teamWaits bool) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	full := l.starved() && (l.queue >= 2*starvedQueue || l.queue >= starvedQueue && teamWaits)
+	if !full && l.panels[panel] < longestQueue {
+		return nil
+	}
+	// Well before the queue could run dry.
+	retry := min(max(l.waited/2, time.Second), longestRetry)
+	return link.Busy(fmt.Sprintf("%d submissions are waiting to be scored, and this one is not saved yet", max(l.queue, l.panels[panel])), retry)
+}
+
+// checkRoom turns a new submission away while the queue is full.
+func (w *Worker) checkRoom(request *ledger.Request) error {
+	var teamWaits bool
+	if latest := request.Team.Latest; latest != 0 {
+		t, err := replica.Get(w.Replica, func(v *ledger.View) (*wire.Tally, error) { return v.Tally(latest) })
+		if err != nil {
+			return err
+		}
+		teamWaits = t.Seal == nil
+	}
+	return w.load.room(ledger.TestPanel(request.Submission.Challenge), teamWaits)
+}
+
+// ease hands the slack to each part that has a fixed cost. A read crosses the mesh twice, so that gets least.
+func (w *Worker) ease() {
+	own, most := w.load.slack()
+	windowGauge.Set(float64(w.load.windowNow()))
+	slackGauge.Set(own.Seconds())
+	w.EaseBlocks(own, most)
+	crowding := consensus.Crowding(len(w.trust.Genesis.Members))
+	w.vouches.gap.Store(int64(max(own/2, 8*crowding)))
+	w.Peers.Ease(max(own/8, crowding))
+}

@@ -1,0 +1,117 @@
+package tallies
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/member/membertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+)
+
+func TestReviewsCostNoMoreForALongerQueue(t *testing.T) {
+	const reviews = 40
+	for _, tallies := range []int{reviewTallies, 10 * reviewTallies} {
+		c := membertest.Backlog(tallies)
+		held, _ := membertest.Replica(t, c)
+		r, agenda := &reviewer{Worker: New(t.Context(), Config{Replica: held})}, lt.Must(c.View().Agenda())
+		reads, seen := 0, map[string]bool{}
+		for range reviews {
+			state := merkle.NewRecorder(merkle.New(c.Store))
+			lt.Must(0, r.reviewQueue(ledger.NewView(c.At, state), agenda))
+			for _, key := range state.Keys() {
+				reads, seen[string(key)] = reads+1, true
+			}
+		}
+		if reads > reviews*reviewTallies || len(seen) != tallies {
+			t.Errorf("with %d tallies, %d reviews made %d reads of %d records", tallies, reviews, reads, len(seen))
+		}
+	}
+}
+
+// over advances a window on a queue of the tallies from first to last.
+func (h *window) over(first, last uint64, starved bool) {
+	var queue []uint64
+	for number := first; number <= last; number++ {
+		queue = append(queue, number)
+	}
+	h.advance(queue, last, starved)
+}
+
+func TestTalliesThatNobodyIsWorkingOnAreNoQueue(t *testing.T) {
+	c := membertest.Backlog(10 * leastWindow)
+	l := new(load)
+	for _, want := range []uint64{leastWindow, 11 * leastWindow} {
+		l.checked(0, time.Minute)
+		lt.Must(0, l.follow(c.View(), lt.Must(c.View().Agenda())))
+		if l.window.tally < want || want == leastWindow && l.window.tally != want {
+			t.Errorf("with a queue of %d the window is %d, not %d", l.queue, l.window.tally, want)
+		}
+		for range 10 { // every hospital is silent for half of the time that makes it absent
+			c.BlockAt(c.At.TimeMs+500, c.NextProposer())
+		}
+	}
+	if collecting := lt.Must(c.View().Agenda()).Collecting; l.queue != 0 || len(collecting) == 0 {
+		t.Errorf("%d tallies that wait for silent hospitals make a queue of %d", len(collecting), l.queue)
+	}
+}
+
+func TestAStarvedMemberKeepsHospitalsToTheOldestTallies(t *testing.T) {
+	for _, queue := range []uint64{100, 2000} {
+		var h window
+		for review := range uint64(400) { // one seal a second
+			oldest := 1 + review/4
+			if h.over(oldest, oldest+queue, true); h.tally < oldest+leastWindow-1 || h.tally > oldest+3*leastWindow {
+				t.Fatalf("with %d tallies from %d on, the window is %d", queue, oldest, h.tally)
+			}
+		}
+		for range 400 {
+			h.over(100, queue+100, false)
+		}
+		if h.tally < queue+100 {
+			t.Errorf("long after the member was starved, the window is still %d of %d", h.tally, queue+100)
+		}
+	}
+}
+
+func TestAWaitForAnAbsentHospitalHoldsNoOtherBack(t *testing.T) {
+	var h window
+	const perReview, stuckAt = 3, 200 // the peak of a rush, and then a minute without a seal
+	for review := uint64(1); review < stuckAt+240; review++ {
+		h.over(min(review, stuckAt)*perReview, (review+8)*perReview, false)
+		if next := (review + 9) * perReview; review > speedUpFor && h.tally < next {
+			t.Fatalf("at review %d the window is %d, and tally %d comes before the next", review, h.tally, next)
+		}
+	}
+}
+
+func TestOnlyAFullQueueTurnsSubmissionsAway(t *testing.T) {
+	for _, c := range []struct {
+		what               string
+		starved, teamWaits bool
+		queue              int
+		panels             map[string]int
+		busy               bool
+	}{
+		{"a long queue on a machine with room", false, true, longestQueue - 1, nil, false},
+		{"a short queue on a starved one", true, true, starvedQueue - 1, nil, false},
+		{"a team that is in the queue already", true, true, starvedQueue, nil, true},
+		{"a team that is not", true, false, starvedQueue, nil, false},
+		{"any team, in the end", true, false, 2 * starvedQueue, nil, true},
+		{"the longest queue", false, false, longestQueue, map[string]int{"ours": longestQueue}, true},
+		{"another challenge's", false, true, longestQueue, map[string]int{"theirs": longestQueue}, false},
+	} {
+		l := &load{queue: c.queue, panels: c.panels, waited: time.Hour}
+		if l.checked(time.Second, 3*time.Second); c.starved {
+			l.checked(time.Millisecond, time.Minute)
+		}
+		if retry := link.RetryAfter(l.room("ours", c.teamWaits)); retry > 0 != c.busy || retry > longestRetry {
+			t.Errorf("%s: try again in %v", c.what, retry)
+		}
+		if own, most := l.slack(); own > 0 != c.starved || most != longestSlack {
+			t.Errorf("%s: a slack of %v, of at most %v", c.what, own, most)
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package tallies
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// midnightSlack is how far from this member's clock a submission's day may begin or end.
+const midnightSlack = 10 * time.Second
+
+// CheckOffer refuses a submission that this member would not vouch for, whatever its model.
+func (w *Worker) CheckOffer(signed *wire.Signed) (*ledger.Request, error) {
+	request, err := replica.Get(w.Replica, func(v *ledger.View) (*ledger.Request, error) { return v.CheckSubmission(signed) })
+	if err != nil || request.Saved {
+		return request, err
+	}
+	// A quiet ledger's time is that of its last block, so only a clock knows what day it is.
+	now, day := time.Now(), request.Submission.Day
+	if day < ledger.Day(now.Add(-midnightSlack).UnixMilli()) || day > ledger.Day(now.Add(midnightSlack).UnixMilli()) {
+		return nil, ledger.WrongDay(ledger.Day(now.UnixMilli()))
+	}
+	return request, nil
+}
+
+// An Offer is a submission whose model this member has admitted.
+type Offer struct {
+	*ledger.Request
+	sent    *wire.SubmitRequest
+	proof   *wire.ProofDue
+	relayed bool // by a peer, who has also handed it to the others
+	taken   bool // nothing is left for this member to do
+}
+
+// Admit checks a submission and its model, which came from a team or was relayed by a peer.
+// It only computes, and changes nothing. Only a team is turned away while the queue is full.
+func (w *Worker) Admit(sent *wire.SubmitRequest, relayed bool) (*Offer, error) {
+	request, err := w.CheckOffer(sent.Submission)
+	if err != nil {
+		return nil, err
+	}
+	o := &Offer{Request: request, sent: sent, relayed: relayed, taken: (request.Saved && !relayed) || w.vouches.offering(sent.Submission)}
+	if o.taken {
+		return o, nil
+	}
+	if !relayed {
+		if err := w.checkRoom(request); err != nil {
+			return nil, err
+		}
+	}
+	o.proof, err = admit(request, sent.Model)
+	return o, err
+}
+
+// Accept stores an admitted model and vouches for it. It relays a team's submission to the other members.
+func (w *Worker) Accept(o *Offer) error {
+	if o.taken {
+		return nil
+	}
+	if o.Saved {
+		return w.Blobs.PutModel(o.sent.Model)
+	}
+	if err := w.makeRoom(o.Request); err != nil {
+		return err
+	}
+	if !o.relayed {
+		w.Peers.Relay(w.life, o.sent)
+	}
+	return w.vouchOffer(&wire.OfferRef{Submission: o.sent.Submission, Proof: o.proof}, o.Request, o.sent.Model)
+}
+
+// admit refuses a file that is not the submitted model, or may not run (rule 7). Otherwise it returns
+// the proof of inference that reports on the model must carry, or nil.
+func admit(request *ledger.Request, file []byte) (*wire.ProofDue, error) {
+	defer steps.Time("admit")()
+	size := int(request.Submission.ModelBytes)
+	if !bytes.Equal(wire.Hash(file), request.Submission.Model) || size != 0 && size != len(file) {
+		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "the file is not the model that the submission names")
+	}
+	admission, err := proving.Admit(request.Challenge.Spec, file)
+	if err != nil {
+		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%v", err)
+	}
+	return admission.Due(), nil
+}
+
+// makeRoom bounds the models that a team can leave on this member's disk. Quota does not:
+// a model is stored before the ledger decides, and many can race for the last place.
+func (w *Worker) makeRoom(request *ledger.Request) error {
+	if w.Blobs.Holds(blobs.Model(request.Submission.Model)) {
+		return nil
+	}
+	return link.Throttle(w.limits.models, request.Team.Card.Key, 1, "this team has sent too many models")
+}
+
+// vouchOffer syncs an admitted model to disk, and only then vouches for it (rule 3).
+func (w *Worker) vouchOffer(ref *wire.OfferRef, request *ledger.Request, file []byte) error {
+	if err := w.Blobs.PutOffered(request.Submission, file); err != nil {
+		return err
+	}
+	w.vouches.addOffer(ref)
+	return nil
+}
+
+// chaseOffer vouches for an offer on the ledger whose model never came here.
+func (w *Worker) chaseOffer(ctx context.Context, offer *wire.Offer) error {
+	request, err := w.CheckOffer(offer.Submission)
+	if err != nil || request.Saved || w.vouches.offering(offer.Submission) {
+		return err
+	}
+	file, err := w.Blobs.Find(ctx, blobs.Model(request.Submission.Model), offer.Vouchers...)
+	if err != nil {
+		return err
+	}
+	proof, err := admit(request, file)
+	if err != nil {
+		return err
+	}
+	return w.vouchOffer(&wire.OfferRef{Submission: offer.Submission, Proof: proof}, request, file)
+}

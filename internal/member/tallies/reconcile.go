@@ -1,0 +1,222 @@
+package tallies
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// reviewEvery is how often a member looks for blobs that it lacks and vouches that got lost.
+// A blob is fetched only if it is missing twice in a row, since most are just on their way.
+const reviewEvery = 250 * time.Millisecond
+
+// reviewTallies is how many tallies' reports are reviewed in that time. A longer queue is gone
+// through less often, so that it costs no more.
+const reviewTallies = 32
+
+// A reviewer finds what this member has missed. It is for one goroutine.
+type reviewer struct {
+	*Worker
+	urgent, reports retriedFetches
+	ticks           int // since the reports were reviewed
+}
+
+// reconcile does whatever the ledger's agenda needs from this member and has not had.
+func (w *Worker) reconcile(ctx context.Context) {
+	r := &reviewer{Worker: w}
+	for tick, review := time.Tick(reviewEvery), true; ; {
+		advanced := w.Replica.Advanced()
+		err := w.Replica.Read(func(v *ledger.View) error {
+			agenda, err := v.Agenda()
+			if err != nil {
+				return err
+			}
+			if err := w.startDecrypters(v, agenda); err != nil || !review {
+				return err
+			}
+			return r.review(v, agenda)
+		})
+		if err != nil {
+			w.Fail(err) // the member's own state cannot be read
+		}
+		select {
+		case <-advanced:
+			review = false
+		case <-tick:
+			review = true
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (w *Worker) startDecrypters(v *ledger.View, agenda *wire.Agenda) error {
+	for _, number := range agenda.Decrypting {
+		if d := w.tallyStates.find(number); d != nil && d.decrypting {
+			continue
+		}
+		t, err := v.Tally(number)
+		if err != nil {
+			return err
+		}
+		d, err := w.tallyStateFor(v, t)
+		if err != nil {
+			return err
+		}
+		d.decrypting = true
+		go w.decrypt(d, t)
+	}
+	return nil
+}
+
+func (r *reviewer) review(v *ledger.View, agenda *wire.Agenda) error {
+	r.gauge(v.At(), agenda)
+	if err := r.load.follow(v, agenda); err != nil {
+		return err
+	}
+	r.ease()
+	r.reviewUrgent(v, agenda)
+	return r.reviewQueue(v, agenda)
+}
+
+// reviewUrgent is for offers and the timetable, which never wait their turn behind the queue.
+func (r *reviewer) reviewUrgent(v *ledger.View, agenda *wire.Agenda) {
+	wanted := map[string]retriedFetch{}
+	for _, offer := range agenda.Offers {
+		if !slices.Contains(offer.Vouchers, r.Replica.Self()) {
+			wanted[string(offer.Submission.Signature)] = func(ctx context.Context) error { return r.chaseOffer(ctx, offer) }
+		}
+	}
+	for _, next := range agenda.Timetable {
+		if height := v.At().Height; time.Now().UnixMilli() >= next.DueMs {
+			wanted["tick"] = func(ctx context.Context) error { return r.tick(ctx, height) }
+		}
+	}
+	r.urgent.want(r.life, wanted, r.failed)
+}
+
+func (r *reviewer) reviewQueue(v *ledger.View, agenda *wire.Agenda) error {
+	if r.ticks++; r.ticks*reviewTallies < len(agenda.Collecting) {
+		return nil
+	}
+	r.ticks = 0
+	r.tallyStates.retire(agenda)
+	wanted := map[string]retriedFetch{}
+	for _, number := range agenda.Collecting {
+		if err := r.reviewReports(v, number, wanted); err != nil {
+			return err
+		}
+	}
+	if err := r.reviewDisputes(v, agenda, wanted); err != nil {
+		return err
+	}
+	r.reports.want(r.life, wanted, r.failed)
+	return r.load.countPanels(v, agenda)
+}
+
+// tick wakes the ledger for a challenge that is due to open or close. Every member does, and one is enough.
+func (w *Worker) tick(ctx context.Context, height uint64) error {
+	entry := &wire.Entry{Step: &wire.Entry_Tick{Tick: &wire.Tick{SeenHeight: height}}}
+	_ = w.Submitter.Post(entry).Wait(ctx) // the agenda shows whether another is needed
+	return nil
+}
+
+func (r *reviewer) failed(err error) { r.Log.Debug("fetching a blob", "error", err) }
+
+// reviewReports vouches again for reports whose vouch did not count, and wants those that only others hold.
+func (w *Worker) reviewReports(v *ledger.View, number uint64, wanted map[string]retriedFetch) error {
+	progress, err := v.Progress(number)
+	d := w.tallyStates.find(number)
+	if err != nil || d == nil && len(progress.Candidates)+len(progress.Accusations) == 0 {
+		return err
+	}
+	if d == nil {
+		t, err := v.Tally(number)
+		if err != nil {
+			return err
+		}
+		if d, err = w.tallyStateFor(v, t); err != nil {
+			return err
+		}
+	}
+	for _, a := range progress.Accusations {
+		if a.Role == wire.Role_ROLE_HOSPITAL && !slices.Contains(a.Accusers, w.Replica.Self()) && !ledger.OnRecord(progress, a.Role, a.Accused, w.Replica.Faulty()) {
+			wanted[fmt.Sprint("accusation", number, a.Accused, a.Evidence)] = func(ctx context.Context) error { return w.chaseAccusation(ctx, d, a) }
+		}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	vouched := map[blobs.Hash]bool{}
+	for _, c := range progress.Candidates {
+		vouched[blobs.Hash(c.Hash)] = slices.Contains(c.Vouchers, w.Replica.Self())
+		if counted := ledger.Counted(progress, c.Seat); d.reports[blobs.Hash(c.Hash)] == nil && (counted == nil || counted == c) {
+			wanted[string(d.id)+string(c.Hash)] = func(ctx context.Context) error { return w.chaseReport(ctx, d.id, c) }
+		}
+	}
+	for hash, held := range d.reports {
+		if wait.Closed(held.done) && !vouched[hash] && held.batchHandle.lapsed() && ledger.Counted(progress, held.seat) == nil {
+			held.batchHandle = w.vouches.add(&wire.Vouch{Reports: []*wire.ReportRef{{Tally: number, Seat: held.seat, Hash: hash[:]}}})
+		}
+	}
+	return nil
+}
+
+type retriedFetch func(context.Context) error
+
+// retriedFetches runs fetches in the background: each at most once at a time, a bounded number in all,
+// and ever more rarely for one that keeps failing, as that of a blob which a liar made up does.
+type retriedFetches struct {
+	mu    sync.Mutex
+	known map[string]*retriedFetchState
+	slots *semaphore.Weighted
+}
+
+type retriedFetchState struct {
+	running  bool
+	failures int
+	due      time.Time
+}
+
+// want replaces the list of retried fetches, and starts those that were on the last one too.
+func (e *retriedFetches) want(ctx context.Context, wanted map[string]retriedFetch, failed func(error)) {
+	const maxRunning = 64
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.slots == nil {
+		e.slots = semaphore.NewWeighted(maxRunning)
+	}
+	known := make(map[string]*retriedFetchState, len(wanted))
+	for name, run := range wanted {
+		state := e.known[name]
+		if state == nil {
+			known[name] = new(retriedFetchState)
+			continue
+		}
+		known[name] = state
+		if state.running || time.Now().Before(state.due) || !e.slots.TryAcquire(1) {
+			continue
+		}
+		state.running = true
+		go func() {
+			err := run(ctx)
+			e.slots.Release(1)
+			e.mu.Lock()
+			defer e.mu.Unlock()
+			state.running, state.due = false, time.Now().Add(resendAfter<<min(state.failures, 3))
+			if err != nil {
+				state.failures++
+				failed(err)
+			}
+		}()
+	}
+	e.known = known
+}

@@ -1,0 +1,159 @@
+package tallies
+
+import (
+	"context"
+	"errors"
+	"maps"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// sumOf returns the sum of exactly the reports in a tally's seal, each of which this member has
+// checked itself (rule 4). As a rule they are on the tally state's accumulator already, and nothing else is.
+func (w *Worker) sumOf(ctx context.Context, d *tallyState, t *wire.Tally) (*tally.Sum, error) {
+	defer steps.Time("sum")()
+	d.summing.Lock()
+	defer d.summing.Unlock()
+	if d.sum != nil {
+		return d.sum, nil
+	}
+	d.mu.Lock()
+	d.seal = t.Seal
+	accumulated := maps.Clone(d.accumulated)
+	d.mu.Unlock()
+
+	// Strays go first, so that the seat of one is free for the report that the seal names.
+	strays := newBatch()
+	for seat, hash := range accumulated {
+		if !inSeal(t.Seal, seat, hash) {
+			strays.Go(func() error { return w.unaccumulate(ctx, d, seat, hash) })
+		}
+	}
+	if err := strays.Wait(); err != nil {
+		d.clearAccumulator() // it cannot be put right, so the next try starts afresh
+		return nil, err
+	}
+	missing := newBatch()
+	for i, seat := range t.Seal.Cohort {
+		if hash := blobs.Hash(t.Seal.Reports[i]); accumulated[seat] != hash {
+			missing.Go(func() error { return w.accumulate(ctx, d, seat, hash) })
+		}
+	}
+	if err := missing.Wait(); err != nil {
+		return nil, err
+	}
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.accumulatorIsSeal() {
+		return nil, errors.New("the accumulator of reports is not the sealed cohort")
+	}
+	sum, err := d.accumulator.Sum(ledger.SumContext(w.trust.ID, t))
+	d.sum = sum
+	return sum, err
+}
+
+// sumToDecrypt is sumOf for the shares that count now, or that counted when t was published.
+func (w *Worker) sumToDecrypt(ctx context.Context, d *tallyState, t *wire.Tally) (*tally.Sum, error) {
+	sum, err := w.sumOf(ctx, d, t)
+	if err != nil {
+		return nil, err
+	}
+	terms, err := replica.Get(w.Replica, func(v *ledger.View) (ledger.Terms, error) { return v.Terms(t) })
+	if err != nil {
+		return nil, err
+	}
+	return sum.Reshared(terms.Key)
+}
+
+// sumAgain is sumToDecrypt for a tally whose tally state may be gone.
+func (w *Worker) sumAgain(ctx context.Context, t *wire.Tally) (_ *tally.Sum, err error) {
+	d := w.tallyStates.find(t.Number)
+	if d == nil {
+		if d, err = replica.Get(w.Replica, func(v *ledger.View) (*tallyState, error) { return newTallyState(v, t) }); err != nil {
+			return nil, err
+		}
+	}
+	return w.sumToDecrypt(ctx, d, t)
+}
+
+func newBatch() *errgroup.Group {
+	batch := new(errgroup.Group)
+	batch.SetLimit(2 * maxBatch)
+	return batch
+}
+
+// accumulatorIsSeal is the last look before a share can exist. The caller holds the lock.
+func (d *tallyState) accumulatorIsSeal() bool {
+	for seat, hash := range d.accumulated {
+		if !inSeal(d.seal, seat, hash) {
+			return false
+		}
+	}
+	return len(d.accumulated) == len(d.seal.Cohort)
+}
+
+func (d *tallyState) clearAccumulator() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.accumulator = d.key.NewAccumulator()
+	clear(d.accumulated)
+}
+
+// accumulate puts a sealed report on the accumulator and on the disk.
+func (w *Worker) accumulate(ctx context.Context, d *tallyState, seat uint32, hash blobs.Hash) error {
+	d.mu.Lock()
+	held := d.reports[hash]
+	d.mu.Unlock()
+	if held != nil {
+		<-held.done // it came from the hospital, and may still be in a batch
+	}
+	d.mu.Lock()
+	accumulated := d.accumulated[seat] == hash
+	d.mu.Unlock()
+	if accumulated {
+		return nil
+	}
+	blob, report, err := w.recheck(ctx, d, seat, hash)
+	if err != nil {
+		return err
+	}
+	if err := w.Blobs.PutEvidence(d.id, blob); err != nil {
+		return err
+	}
+	return d.add(seat, hash, report)
+}
+
+func (w *Worker) unaccumulate(ctx context.Context, d *tallyState, seat uint32, hash blobs.Hash) error {
+	_, report, err := w.recheck(ctx, d, seat, hash)
+	if err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.accumulated, seat)
+	return d.accumulator.Remove(report)
+}
+
+// recheck finds a report by its hash, and checks it as that of this seat and tally.
+func (w *Worker) recheck(ctx context.Context, d *tallyState, seat uint32, hash blobs.Hash) ([]byte, *tally.Report, error) {
+	blob, err := w.Blobs.Find(ctx, blobs.Evidence(d.id, hash[:]))
+	if err != nil {
+		return nil, nil, err
+	}
+	a, err := w.identify(ctx, blob)
+	if err != nil {
+		return nil, nil, err
+	}
+	if a.form.Tally.Number != d.number || a.seat() != seat {
+		return nil, nil, errors.New("the ledger names a report from another seat or tally")
+	}
+	report, err := w.checkReport(ctx, a)
+	return blob, report, err
+}

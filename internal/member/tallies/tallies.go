@@ -1,0 +1,130 @@
+// Package tallies does the work that the ledger waits for, from a submitted model to a published score.
+//
+//	offers.go       admit a submitted model, store it, vouch for it
+//	commitments.go  check a hospital's feature commitments, store them, endorse them
+//	reports.go      check a report's proof, store it, vouch for it
+//	inference.go    check its proof of inference too
+//	sum.go          sum the reports of a sealed cohort
+//	decrypt.go      send a share, decrypt from the first t good ones, vouch for the counts
+//	disputes.go     check the false shares that other members were sent
+//	keyholder.go    deal and review in key generation and resharing
+//
+// Each of these starts when a message arrives, but none depends on that: reconcile.go compares the
+// ledger's agenda with what this member has done, and does whatever is missing. So a member keeps no
+// record of its own work, and a restart, a lost message and a pause all take the same path.
+//
+// load.go keeps the work moving when there is more of it than the machine can do.
+package tallies
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/tallyboard/tallyboard/internal/host/fair"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/member/submitter"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// resendAfter is how long a message or a vouch has to take effect before it is sent again.
+const resendAfter = time.Second
+
+// Peers is the links to the other members. Any message may be lost.
+type Peers interface {
+	replica.Peers
+	// Relay hands a submission to every peer, without waiting.
+	Relay(context.Context, *wire.SubmitRequest)
+	// Ease sets the least time between two sendings to a peer.
+	Ease(gap time.Duration)
+}
+
+// Config is what a worker needs.
+type Config struct {
+	Replica   *replica.Replica
+	Peers     Peers
+	Submitter *submitter.Submitter
+	Blobs     *blobs.Keeper
+	Log       *slog.Logger
+	// Cores is how many threads verify each kind of proof.
+	Cores int
+	// EaseBlocks is told how long this member puts off blocks for want of cores, and how long any member may.
+	EaseBlocks func(own, most time.Duration)
+	// Fail stops the member.
+	Fail func(error)
+}
+
+// Worker is safe for concurrent use.
+type Worker struct {
+	Config
+	key   *identity.Key
+	trust *identity.Trust
+	life  context.Context // of work that must outlast the request that caused it
+
+	vouches       *vouches
+	batchVerifier *batchVerifier
+	inference     *inference
+	keyholder     *keyholder
+	tallyStates   tallyStates
+	load          load
+	limits        limits
+	cleared       *lru.Cache[string, struct{}] // see reviewDisputes
+	making        singleflight.Group           // integer models and checked commitments, by name
+}
+
+// limits bounds what one team or hospital can make this member check or store.
+type limits struct {
+	// These are by the key that signed the thing, whoever brings it.
+	models, uploads, lateReports *fair.Rates
+	// These are by the hospital that sends them. A false proof of inference can take most of a second to refuse.
+	badReports, badInferences *fair.Rates
+	// newPacks is for feature commitments. Each set has a file of its own, and holds a thread while that is synced.
+	newPacks *fair.Turns
+}
+
+// New returns a worker whose background work ends with ctx.
+func New(ctx context.Context, c Config) *Worker {
+	w := &Worker{Config: c, key: c.Replica.Key, trust: c.Replica.Trust, life: ctx, vouches: newVouches(c.Submitter)}
+	w.batchVerifier = newBatchVerifier(&w.load, c.Cores, verifyRows)
+	w.inference = newInference(w.trust.ID, &w.load, c.Cores)
+	w.keyholder = newKeyholder(w.key, c.Replica, c.Submitter, c.Log)
+	w.cleared, _ = lru.New[string, struct{}](clearedShares) // it refuses only a size below 1
+	w.limits = limits{
+		models:        fair.NewRates(1.0/60, 3*ledger.DailyQuota),
+		uploads:       fair.NewRates(1.0/60, 30),
+		lateReports:   fair.NewRates(4, 8),
+		badReports:    fair.NewRates(4, 40),
+		badInferences: fair.NewRates(1.0/5, 8),
+		newPacks:      fair.NewTurns(16),
+	}
+	return w
+}
+
+// RunVerifiers checks proofs until ctx ends. It may run while the member is catching up.
+func (w *Worker) RunVerifiers(ctx context.Context) {
+	runAll(ctx, w.batchVerifier.run, w.inference.batchVerifier.run)
+}
+
+// Run vouches, shares and takes part in key generation until ctx ends. Call it once the member has caught up.
+func (w *Worker) Run(ctx context.Context) { runAll(ctx, w.vouches.run, w.keyholder.run, w.reconcile) }
+
+func runAll(ctx context.Context, loops ...func(context.Context)) {
+	var running sync.WaitGroup
+	for _, loop := range loops {
+		running.Go(func() { loop(ctx) })
+	}
+	running.Wait()
+}
+
+// InProgress reports whether this member is still working on a tally.
+func (w *Worker) InProgress(number uint64) bool { return w.tallyStates.find(number) != nil }
+
+// Window returns the last tally that this member advises hospitals to start on.
+func (w *Worker) Window() uint64 { return w.load.windowNow() }

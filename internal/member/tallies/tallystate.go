@@ -1,0 +1,155 @@
+package tallies
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// tallyState is this member's work on one tally. It is a cache: all of it can be had again from the
+// disk, the ledger and the peers. Its size does not grow with the reports that it has summed.
+type tallyState struct {
+	number    uint64
+	id        []byte
+	key       *tally.Key
+	opened    int  // how many counts the tally opens
+	centred   bool // they are likely to be near half their bounds
+	panelSize int
+
+	// life ends a little after the tally is published.
+	life    context.Context
+	end     context.CancelFunc
+	changed chan struct{} // nudged for each share
+
+	summing sync.Mutex // held by sumOf, which owns sum
+	sum     *tally.Sum
+
+	mu          sync.Mutex
+	reports     map[blobs.Hash]*heldReport
+	seats       map[uint32]int // how many of those each seat has
+	accumulator *tally.Accumulator
+	accumulated map[uint32]blobs.Hash   // by seat: the reports on the accumulator
+	seal        *wire.Seal              // once set, only the reports in it are accumulated
+	accused     map[uint32]bool         // seats
+	shares      map[uint32]*wire.Signed // by member: those that are not checked yet
+
+	// These belong to reconcile.
+	decrypting bool
+	finished   time.Time
+}
+
+// heldReport is a report that is being checked, or has been checked and stored.
+type heldReport struct {
+	seat        uint32
+	done        chan struct{}
+	err         error        // set before done is closed
+	batchHandle *batchHandle // under the tally state's lock
+}
+
+type tallyStates struct {
+	mu  sync.Mutex
+	all map[uint64]*tallyState
+}
+
+func (ds *tallyStates) find(number uint64) *tallyState {
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	return ds.all[number]
+}
+
+// tallyStateFor returns the tally state of a tally, and starts one if there is none.
+func (w *Worker) tallyStateFor(v *ledger.View, t *wire.Tally) (*tallyState, error) {
+	if d := w.tallyStates.find(t.Number); d != nil {
+		return d, nil
+	}
+	d, err := newTallyState(v, t)
+	if err != nil {
+		return nil, err
+	}
+	w.tallyStates.mu.Lock()
+	defer w.tallyStates.mu.Unlock()
+	if first := w.tallyStates.all[t.Number]; first != nil {
+		return first, nil
+	}
+	if w.tallyStates.all == nil {
+		w.tallyStates.all = map[uint64]*tallyState{}
+	}
+	d.life, d.end = context.WithCancel(w.life)
+	w.tallyStates.all[t.Number] = d
+	return d, nil
+}
+
+func newTallyState(v *ledger.View, t *wire.Tally) (*tallyState, error) {
+	terms, err := v.Terms(t)
+	if err != nil {
+		return nil, err
+	}
+	panel, err := v.Panel(t.Panel)
+	if err != nil {
+		return nil, err
+	}
+	return &tallyState{
+		panelSize: len(panel.Seats),
+
+		number:      t.Number,
+		id:          t.Id,
+		key:         terms.Key,
+		opened:      terms.Decrypted,
+		centred:     terms.Centred,
+		changed:     make(chan struct{}, 1),
+		reports:     map[blobs.Hash]*heldReport{},
+		seats:       map[uint32]int{},
+		accumulator: terms.Key.NewAccumulator(),
+		accumulated: map[uint32]blobs.Hash{},
+		accused:     map[uint32]bool{},
+		shares:      map[uint32]*wire.Signed{},
+	}, nil
+}
+
+// retire drops the tally states of tallies that have been off the agenda for a while.
+// The delay lets a member that was a moment slower than the quorum finish by itself.
+func (ds *tallyStates) retire(agenda *wire.Agenda) {
+	const grace = 3 * time.Second
+	open := map[uint64]bool{}
+	for _, number := range slices.Concat(agenda.Collecting, agenda.Decrypting) {
+		open[number] = true
+	}
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	for number, d := range ds.all {
+		switch {
+		case open[number] || number > agenda.Tallies:
+		case d.finished.IsZero():
+			d.finished = time.Now()
+		case time.Since(d.finished) > grace:
+			d.end()
+			delete(ds.all, number)
+		}
+	}
+}
+
+// add puts a checked report on the accumulator, unless its seat has one there or the seal leaves it out.
+func (d *tallyState) add(seat uint32, hash blobs.Hash, report *tally.Report) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if _, taken := d.accumulated[seat]; taken || d.seal != nil && !inSeal(d.seal, seat, hash) {
+		return nil
+	}
+	if err := d.accumulator.Add(report); err != nil {
+		return err
+	}
+	d.accumulated[seat] = hash
+	return nil
+}
+
+func inSeal(seal *wire.Seal, seat uint32, hash blobs.Hash) bool {
+	i, found := slices.BinarySearch(seal.Cohort, seat)
+	return found && bytes.Equal(seal.Reports[i], hash[:])
+}

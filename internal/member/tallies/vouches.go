@@ -1,0 +1,134 @@
+package tallies
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/submitter"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// vouchEvery is the least time between two of a member's vouches: a fraction of a block, so it
+// adds little to a wait, and long enough that one signature covers dozens of reports.
+const vouchEvery = 50 * time.Millisecond
+
+// maxUnordered is how many of a member's vouches may wait for a block: a second's worth. When the ledger is
+// slower than that, items gather into fewer and larger entries, and no backlog of small ones fills its blocks.
+const maxUnordered = 24
+
+// vouches gathers what this member has to say into few entries.
+type vouches struct {
+	submitter *submitter.Submitter
+	wake      chan struct{}
+	unordered chan struct{} // a token for each entry that waits for a block
+	gap       atomic.Int64  // a time.Duration, which counts if it is longer than vouchEvery
+
+	mu    sync.Mutex
+	queue []*batchHandle // only the last takes more items
+
+	offers sync.Map // the signatures of the submissions whose vouch is on its way
+}
+
+// batchHandle is the entry that an item went into.
+type batchHandle struct {
+	vouch *wire.Vouch
+	bytes int
+	ended chan struct{} // closed a moment after the entry was ordered, or given up on
+}
+
+// lapsed reports whether an item that the ledger does not show should be vouched for again.
+// It is true for no batch handle at all.
+func (t *batchHandle) lapsed() bool { return t == nil || wait.Closed(t.ended) }
+
+func newVouches(submitter *submitter.Submitter) *vouches {
+	return &vouches{submitter: submitter, wake: make(chan struct{}, 1), unordered: make(chan struct{}, maxUnordered)}
+}
+
+// add queues the items in part.
+func (v *vouches) add(part *wire.Vouch) *batchHandle {
+	size := proto.Size(part)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if len(v.queue) == 0 || v.queue[len(v.queue)-1].bytes+size > ledger.MaxEntryBytes/2 {
+		v.queue = append(v.queue, &batchHandle{vouch: new(wire.Vouch), ended: make(chan struct{})})
+	}
+	t := v.queue[len(v.queue)-1]
+	proto.Merge(t.vouch, part)
+	t.bytes += size
+	wait.Nudge(v.wake)
+	return t
+}
+
+// addOffer queues a vouch for a submission, unless one is on its way. A client tries one member after
+// another while the ledger is slow, and an entry from every member for each try would keep it slow.
+func (v *vouches) addOffer(ref *wire.OfferRef) {
+	if _, known := v.offers.LoadOrStore(string(ref.Submission.Signature), true); !known {
+		v.add(&wire.Vouch{Offers: []*wire.OfferRef{ref}})
+	}
+}
+
+// offering reports whether a vouch for a submission is on its way, so its model is admitted and on disk.
+func (v *vouches) offering(signed *wire.Signed) bool {
+	_, known := v.offers.Load(string(signed.Signature))
+	return known
+}
+
+func (v *vouches) run(ctx context.Context) {
+	for {
+		select {
+		case <-v.wake:
+		case <-ctx.Done():
+			return
+		}
+		for more := true; more; {
+			select {
+			case v.unordered <- struct{}{}:
+			case <-ctx.Done():
+				return
+			}
+			var t *batchHandle
+			if t, more = v.next(); t != nil {
+				v.send(ctx, t)
+			} else {
+				<-v.unordered
+			}
+		}
+		wait.For(ctx, max(vouchEvery, time.Duration(v.gap.Load())))
+	}
+}
+
+// next takes the oldest batch handle, if there is one, and reports whether there are more.
+func (v *vouches) next() (t *batchHandle, more bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if len(v.queue) > 0 {
+		t, v.queue = v.queue[0], v.queue[1:]
+	}
+	return t, len(v.queue) > 0
+}
+
+func (v *vouches) send(ctx context.Context, t *batchHandle) {
+	vouch := t.vouch
+	t.vouch = nil
+	if len(vouch.Offers) > 0 {
+		vouch.ClockMs = time.Now().UnixMilli()
+	}
+	p := v.submitter.Post(&wire.Entry{Step: &wire.Entry_Vouch{Vouch: vouch}})
+	go func() {
+		ordered := steps.Time("order_vouch")
+		_ = p.Wait(ctx) // the state shows what counted
+		ordered()
+		<-v.unordered
+		wait.For(ctx, resendAfter)
+		for _, offer := range vouch.Offers {
+			v.offers.Delete(string(offer.Submission.Signature))
+		}
+		close(t.ended)
+	}()
+}

@@ -1,9 +1,10 @@
 package client
 
 import (
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
 // The least that a call waits for one member before it also asks another.
@@ -31,9 +32,7 @@ func (p *pace) observe(took time.Duration) {
 	p.typical.Store(typical + (int64(min(took, longestDelay))-typical)/8)
 }
 
-// backoff returns the wait after a number of failures in a row. It is spread at random,
-// so that the callers who sat out an outage do not all return at once.
+// backoff returns how long to wait after a number of failures in a row.
 func backoff(failures int) time.Duration {
-	wait := 50 * time.Millisecond << min(failures, 5)
-	return wait/2 + rand.N(wait)
+	return wait.Backoff(failures, 60*time.Millisecond, 2*time.Second)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -55,9 +56,9 @@ func (c *broadcaster) deliver(ctx context.Context, blob []byte) error {
 					return fmt.Errorf("%d members refused the report: %w", len(refusers), a.err)
 				}
 			}
-			wait := max(backoff(failures[a.member], 100*time.Millisecond, 3*time.Second), link.RetryAfter(a.err))
+			rest := max(wait.Backoff(failures[a.member], 100*time.Millisecond, 3*time.Second), link.RetryAfter(a.err))
 			failures[a.member]++
-			time.AfterFunc(wait, func() { ready <- a.member })
+			time.AfterFunc(rest, func() { ready <- a.member })
 		}
 	}
 	return nil

@@ -61,7 +61,7 @@ func (f *follower) run(ctx context.Context) {
 				if time.Since(start) > 2*quietLimit {
 					failures = 0
 				}
-				if !wait.For(ctx, max(backoff(failures, 50*time.Millisecond, 2*time.Second), min(link.RetryAfter(err), lagLimit))) {
+				if !wait.For(ctx, max(wait.Backoff(failures, 50*time.Millisecond, 2*time.Second), min(link.RetryAfter(err), lagLimit))) {
 					return
 				}
 				// One member's failure is routine. Say something once a stream has tried them all.

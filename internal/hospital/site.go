@@ -130,27 +130,15 @@ func (s *site) readSelf(ctx context.Context) (*ledger.View, *wire.Hospital, erro
 func (s *site) catchUp(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	asked := s.members[:2*s.faulty()+1]
-	answers := make(chan error, len(asked))
-	for _, m := range asked {
-		go func() {
-			stateProof, err := m.public.Read(ctx, &wire.ReadRequest{Query: s.aboutSelf()})
-			if err == nil {
-				err = s.rememberHeight(stateProof)
-			}
-			answers <- err
-		}()
-	}
-	for good, bad := 0, 0; good <= s.faulty(); {
-		err := <-answers
-		if err == nil {
-			good++
-			continue
+	_, err := link.Gather(ctx, s.members[:2*s.faulty()+1], s.faulty()+1, nil, func(ctx context.Context, m *member) (*wire.StateProof, error) {
+		stateProof, err := m.public.Read(ctx, &wire.ReadRequest{Query: s.aboutSelf()})
+		if err != nil {
+			return nil, err
 		}
-		bad++
-		if bad > s.faulty() {
-			return fmt.Errorf("too few members could say how far the ledger has come; try again: %w", err)
-		}
+		return stateProof, s.rememberHeight(stateProof)
+	})
+	if err != nil {
+		return fmt.Errorf("too few members could say how far the ledger has come; try again: %w", err)
 	}
 	return nil
 }

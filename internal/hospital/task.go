@@ -52,7 +52,7 @@ func (t *task) run(ctx context.Context, modelMemory *permit) {
 		}
 		t.reach(waiting)
 		t.log.Warn("could not report; will try again", "tally", t.form.Tally.Number, "reason", err)
-		if !wait.For(ctx, backoff(failures, 250*time.Millisecond, 15*time.Second)) {
+		if !wait.For(ctx, wait.Backoff(failures, 250*time.Millisecond, 15*time.Second)) {
 			return
 		}
 		modelMemory = t.scheduler.queueToFetch(t.turn, &t.form)
@@ -160,7 +160,7 @@ func (t *task) deliver(ctx context.Context, blob []byte) error {
 		}
 		// Many members take longer to count a report, and each round costs a copy for every one.
 		first := max(4*time.Second, time.Duration(len(t.members))*150*time.Millisecond)
-		if !wait.For(ctx, backoff(rounds, first, max(15*time.Second, 2*first))) {
+		if !wait.For(ctx, wait.Backoff(rounds, first, max(15*time.Second, 2*first))) {
 			return ctx.Err()
 		}
 		if d, _ := t.duties.get(); d.owed[t.form.Tally.Number] == nil {

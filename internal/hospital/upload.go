@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -41,31 +41,20 @@ func (s *site) upload(ctx context.Context, request *wire.UploadRequest) ([]*wire
 	roster := s.client.Trust().Latest()
 	digest := ledger.HolderDigest(s.trust.ID, request.Challenge,
 		&wire.Enrolment{Key: s.key.Public(), Commitment: request.Commitment, Records: request.Records, Columns: wire.Hash(request.Columns)}, request.LastDay)
-	type answer struct {
-		endorsement *wire.Endorsement
-		err         error
-	}
-	answers := make(chan answer, len(s.members))
-	for _, m := range s.members {
-		go func() {
-			card := m.card()
-			e, err := m.hospital.Upload(ctx, request)
-			if holder := identity.MemberByKey(roster, card.Key); err == nil && (holder == nil || holder.Id != e.Member || !ed25519.Verify(card.Key, digest, e.Signature)) {
-				err = errors.New("its endorsement is false")
-			}
-			if err != nil {
-				err = fmt.Errorf("%s: %v", card.Name, err) // not wrapped: one member's word is no verdict
-			}
-			answers <- answer{e, err}
-		}()
-	}
-	var holders []*wire.Endorsement
-	for quorum, failed := identity.Quorum(len(s.members)), 0; len(holders) < quorum; {
-		if a := <-answers; a.err == nil {
-			holders = append(holders, a.endorsement)
-		} else if failed++; failed > len(s.members)-quorum {
-			return nil, fmt.Errorf("too few members took the commitments to the records; try again: %w", a.err)
+	holders, err := link.Gather(ctx, s.members, identity.Quorum(len(s.members)), nil, func(ctx context.Context, m *member) (*wire.Endorsement, error) {
+		card := m.card()
+		e, err := m.hospital.Upload(ctx, request)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %v", card.Name, err) // not wrapped: one member's word is no verdict
 		}
+		holder := identity.MemberByKey(roster, card.Key)
+		if holder == nil || holder.Id != e.Member || !ed25519.Verify(card.Key, digest, e.Signature) {
+			return nil, fmt.Errorf("%s: its endorsement is false", card.Name)
+		}
+		return e, nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("too few members took the commitments to the records; try again: %w", err)
 	}
 	slices.SortFunc(holders, func(a, b *wire.Endorsement) int { return cmp.Compare(a.Member, b.Member) })
 	return holders, nil

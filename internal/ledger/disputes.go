@@ -27,7 +27,7 @@ func (s *step) accuseMember(member uint32, ref *wire.ShareRef) bool {
 		return false
 	}
 	accusation := &wire.Accusation{Role: wire.Role_ROLE_MEMBER, Accused: ref.Member, Evidence: ref.Hash}
-	counted, proved := s.accuse(member, t, accusation, accused.Card.Name, "signed a false decryption share")
+	counted, proved := s.accuse(member, t, accusation, accused.Card.Name, wire.Misconduct_MISCONDUCT_FALSE_SHARE)
 	if !counted {
 		return false
 	}

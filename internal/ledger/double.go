@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"encoding/hex"
 	"errors"
-	"fmt"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -28,9 +27,9 @@ func (s *step) expose(_ uint32, d *wire.DoubleSigning) error {
 		return wire.Refuse(wire.Reason_REASON_NOT_FOUND, "there is no member %d", d.Member)
 	}
 	exposure := exposures.edit(s.View, numberID(d.Member))
-	exposed, check := &exposure.Checkpoints, s.checkTwoCheckpoints
+	kind, exposed, check := wire.Misconduct_MISCONDUCT_TWO_CHECKPOINTS, &exposure.Checkpoints, s.checkTwoCheckpoints
 	if d.Votes {
-		exposed, check = &exposure.Votes, s.checkTwoVotes
+		kind, exposed, check = wire.Misconduct_MISCONDUCT_TWO_VOTES, &exposure.Votes, s.checkTwoVotes
 	}
 	if *exposed {
 		return wire.Refuse(wire.Reason_REASON_REPLAYED, "%s is on record for this already", liar.Card.Name)
@@ -38,12 +37,12 @@ func (s *step) expose(_ uint32, d *wire.DoubleSigning) error {
 	if max(len(d.First.GetText()), len(d.Second.GetText())) > MaxStatementBytes {
 		return wire.Refuse(wire.Reason_REASON_MALFORMED, "a statement may have %d bytes", MaxStatementBytes)
 	}
-	what, err := check(liar, d.First, d.Second)
+	height, err := check(liar, d.First, d.Second)
 	if err != nil {
 		return wire.Refuse(wire.Reason_REASON_BAD_PROOF, "this shows no double signing by %s: %v", liar.Card.Name, err)
 	}
 	*exposed = true
-	s.recordLie(&wire.Lie{Liar: memberParty(liar), What: what, DoubleSigning: d})
+	s.recordLie(&wire.Lie{Liar: memberParty(liar), Kind: kind, Height: height, DoubleSigning: d})
 	return nil
 }
 
@@ -52,22 +51,22 @@ var (
 	errNoConflict = errors.New("an honest member could sign both")
 )
 
-func (s *step) checkTwoCheckpoints(liar *wire.Member, first, second *wire.Statement) (what string, _ error) {
+func (s *step) checkTwoCheckpoints(liar *wire.Member, first, second *wire.Statement) (height uint64, _ error) {
 	var heights [2]uint64
 	for i, statement := range []*wire.Statement{first, second} {
 		c, err := wire.Decode[wire.Checkpoint](statement.GetText())
 		if err != nil || !bytes.Equal(c.Consortium, s.at.Consortium) || !checkpoint.SignedBy(liar, c, statement.GetSignature()) {
-			return "", errNotSigned
+			return 0, errNotSigned
 		}
 		heights[i] = c.Height
 	}
 	if heights[0] != heights[1] || bytes.Equal(first.Text, second.Text) {
-		return "", errNoConflict
+		return 0, errNoConflict
 	}
-	return fmt.Sprint("signed two checkpoints at height ", heights[0]), nil
+	return heights[0], nil
 }
 
-func (s *step) checkTwoVotes(liar *wire.Member, first, second *wire.Statement) (what string, _ error) {
+func (s *step) checkTwoVotes(liar *wire.Member, first, second *wire.Statement) (height uint64, _ error) {
 	var votes [2]wire.Vote
 	for i, statement := range []*wire.Statement{first, second} {
 		vote := &votes[i]
@@ -75,13 +74,13 @@ func (s *step) checkTwoVotes(liar *wire.Member, first, second *wire.Statement) (
 		// A vote key also signs proposals, which have another step.
 		if !ed25519.Verify(liar.Card.VoteKey, statement.GetText(), statement.GetSignature()) || wire.Unmarshal(encoded, vote) != nil ||
 			string(vote.Chain) != ChainID(s.at.Consortium) || vote.Step != 1 && vote.Step != 2 {
-			return "", errNotSigned
+			return 0, errNotSigned
 		}
 	}
 	// Two that differ in their time alone are what a restart can give.
 	a, b := &votes[0], &votes[1]
 	if a.Step != b.Step || a.Height != b.Height || a.Round != b.Round || bytes.Equal(a.Block, b.Block) {
-		return "", errNoConflict
+		return 0, errNoConflict
 	}
-	return fmt.Sprint("voted twice at height ", a.Height), nil
+	return uint64(a.Height), nil
 }

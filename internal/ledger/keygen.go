@@ -137,7 +137,7 @@ func (s *step) advanceCeremony(number uint32, change func(*dkg.Ceremony) error) 
 	for _, fault := range ceremony.Faults() {
 		if fault.Reason.Lie() && !slices.Contains(faults, fault) {
 			liar := identity.ByID(Known(s.roster, reconfigurations.get(s.View, only)), fault.Member)
-			s.recordLie(&wire.Lie{Liar: memberParty(liar), What: string(fault.Reason) + " in key generation " + numberID(number)})
+			s.recordLie(&wire.Lie{Liar: memberParty(liar), Kind: dealingLies[fault.Reason], Ceremony: number})
 		}
 	}
 	switch now := ceremony.Round(); {
@@ -210,4 +210,11 @@ func (s *step) keysInUse() (epochs []uint32) {
 	}
 	add(&epochs, s.roster.KeyEpoch)
 	return epochs
+}
+
+// dealingLies gives the kind under which each proven lie in a key generation goes on record.
+var dealingLies = map[dkg.Reason]wire.Misconduct{
+	dkg.BadDeal:          wire.Misconduct_MISCONDUCT_BAD_DEAL,
+	dkg.BadDealFoundLate: wire.Misconduct_MISCONDUCT_BAD_DEAL_FOUND_LATE,
+	dkg.FalseComplaint:   wire.Misconduct_MISCONDUCT_FALSE_COMPLAINT,
 }

@@ -2,11 +2,33 @@ package ledger
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
+
+// DescribeLie says what a liar did, for people to read. No rule depends on the words.
+func DescribeLie(lie *wire.Lie) string {
+	switch lie.GetKind() {
+	case wire.Misconduct_MISCONDUCT_FALSE_REPORT:
+		return "signed a report with a false proof"
+	case wire.Misconduct_MISCONDUCT_FALSE_SHARE:
+		return "signed a false decryption share"
+	case wire.Misconduct_MISCONDUCT_TWO_CHECKPOINTS:
+		return fmt.Sprint("signed two checkpoints at height ", lie.Height)
+	case wire.Misconduct_MISCONDUCT_TWO_VOTES:
+		return fmt.Sprint("voted twice at height ", lie.Height)
+	case wire.Misconduct_MISCONDUCT_BAD_DEAL:
+		return fmt.Sprint("bad deal in key generation ", lie.Ceremony)
+	case wire.Misconduct_MISCONDUCT_BAD_DEAL_FOUND_LATE:
+		return fmt.Sprint("bad deal, found late in key generation ", lie.Ceremony)
+	case wire.Misconduct_MISCONDUCT_FALSE_COMPLAINT:
+		return fmt.Sprint("false complaint in key generation ", lie.Ceremony)
+	}
+	return "misconduct of a kind that this program does not know; upgrade it"
+}
 
 // OnRecord reports whether a party's lie over this tally is on record.
 func OnRecord(progress *wire.Progress, role wire.Role, accused uint32, faulty int) bool {
@@ -26,7 +48,7 @@ func HasAccused(progress *wire.Progress, member uint32, role wire.Role, accused 
 // accuse counts one member's accusation. With f+1 on the same evidence, an honest member has
 // checked it and keeps it, and the lie goes on record. A liar may give each member different
 // evidence, so one that has brought its own can still join another's accusation.
-func (s *step) accuse(member uint32, t *wire.Tally, accusation *wire.Accusation, name, what string) (counted, proved bool) {
+func (s *step) accuse(member uint32, t *wire.Tally, accusation *wire.Accusation, name string, kind wire.Misconduct) (counted, proved bool) {
 	progress := progresses.edit(s.View, numberID(t.Number))
 	if OnRecord(progress, accusation.Role, accusation.Accused, s.faulty) {
 		return false, false
@@ -50,7 +72,7 @@ func (s *step) accuse(member uint32, t *wire.Tally, accusation *wire.Accusation,
 	if len(accusation.Accusers) <= s.faulty {
 		return true, false
 	}
-	s.recordLie(&wire.Lie{Liar: &wire.Party{Role: accusation.Role, Name: name}, What: what, Tally: t.Number, Evidence: accusation.Evidence})
+	s.recordLie(&wire.Lie{Liar: &wire.Party{Role: accusation.Role, Name: name}, Kind: kind, Tally: t.Number, Evidence: accusation.Evidence})
 	return true, true
 }
 

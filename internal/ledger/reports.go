@@ -151,7 +151,7 @@ func (s *step) accuseHospital(member uint32, ref *wire.ReportRef) bool {
 		return false
 	}
 	accusation := &wire.Accusation{Role: wire.Role_ROLE_HOSPITAL, Accused: ref.Seat, Evidence: ref.Hash}
-	counted, proved := s.accuse(member, t, accusation, hospital.Card.Name, "signed a report with a false proof")
+	counted, proved := s.accuse(member, t, accusation, hospital.Card.Name, wire.Misconduct_MISCONDUCT_FALSE_REPORT)
 	if proved {
 		duty.Barred, duty.LateVouchers = true, nil
 		s.release(hospital, duty, t.Number)

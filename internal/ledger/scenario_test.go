@@ -118,7 +118,7 @@ func (s *scenario) facts(fact func(kind string, n uint32, now string)) {
 	agenda, directory := ledgertest.Must(v.Agenda()), ledgertest.Must(v.Directory())
 	for n := range uint32(directory.Lies) {
 		lie := ledgertest.Must(v.Lie(uint64(n + 1)))
-		fact("lie", n+1, fmt.Sprintf("by %s: %s", lie.Liar.Name, lie.What))
+		fact("lie", n+1, fmt.Sprintf("by %s: %s", lie.Liar.Name, ledger.DescribeLie(lie)))
 	}
 	if reconfiguration := ledgertest.Must(v.Reconfiguration()); reconfiguration.GetReady() {
 		fact("roster", s.At.Roster, "is handing over")

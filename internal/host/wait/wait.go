@@ -3,6 +3,7 @@ package wait
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -19,6 +20,13 @@ func For(ctx context.Context, d time.Duration) bool {
 
 // Until is [For] with a moment in place of a length of time.
 func Until(ctx context.Context, t time.Time) bool { return For(ctx, time.Until(t)) }
+
+// Backoff returns a wait that doubles with each earlier failure, from first up to most. Up to half
+// of it is left out at random, so that callers which failed together do not all return together.
+func Backoff(failures int, first, most time.Duration) time.Duration {
+	full := min(first<<min(failures, 16), most)
+	return full - rand.N(full/2+1)
+}
 
 // Nudge wakes whoever waits on a channel with room for one. It never blocks.
 func Nudge(wake chan<- struct{}) {

@@ -188,7 +188,7 @@ func (q *inquiry) checkLies() {
 	for _, lie := range q.Ledger.Lies {
 		name := lie.Liar.GetName()
 		if recorded[name] = true; !q.Schedule.lied(name, time.Time{}, timeOf(lie.At).Add(clockSlack)) {
-			q.broken(LiesOnRecord, "%s was honest, and is on record for %q in tally %d", name, lie.What, lie.Tally)
+			q.broken(LiesOnRecord, "%s was honest, and is on record for %q in tally %d", name, lie.Kind, lie.Tally)
 		}
 	}
 	for _, f := range q.Schedule.Faults {

@@ -143,3 +143,6 @@ func (h *health) readLies(v *visit, recorded uint64) error {
 	}
 	return nil
 }
+
+// What says what the liar did.
+func (l lie) What() string { return ledger.DescribeLie(l.Lie) }

@@ -133,6 +133,71 @@ func (Cause) EnumDescriptor() ([]byte, []int) {
 	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{1}
 }
 
+// Misconduct is the kind of a lie. The state holds no sentence about it, so the wording can change without a fork.
+type Misconduct int32
+
+const (
+	Misconduct_MISCONDUCT_UNSPECIFIED         Misconduct = 0
+	Misconduct_MISCONDUCT_FALSE_REPORT        Misconduct = 1
+	Misconduct_MISCONDUCT_FALSE_SHARE         Misconduct = 2
+	Misconduct_MISCONDUCT_TWO_CHECKPOINTS     Misconduct = 3
+	Misconduct_MISCONDUCT_TWO_VOTES           Misconduct = 4
+	Misconduct_MISCONDUCT_BAD_DEAL            Misconduct = 5
+	Misconduct_MISCONDUCT_BAD_DEAL_FOUND_LATE Misconduct = 6
+	Misconduct_MISCONDUCT_FALSE_COMPLAINT     Misconduct = 7
+)
+
+// Enum value maps for Misconduct.
+var (
+	Misconduct_name = map[int32]string{
+		0: "MISCONDUCT_UNSPECIFIED",
+		1: "MISCONDUCT_FALSE_REPORT",
+		2: "MISCONDUCT_FALSE_SHARE",
+		3: "MISCONDUCT_TWO_CHECKPOINTS",
+		4: "MISCONDUCT_TWO_VOTES",
+		5: "MISCONDUCT_BAD_DEAL",
+		6: "MISCONDUCT_BAD_DEAL_FOUND_LATE",
+		7: "MISCONDUCT_FALSE_COMPLAINT",
+	}
+	Misconduct_value = map[string]int32{
+		"MISCONDUCT_UNSPECIFIED":         0,
+		"MISCONDUCT_FALSE_REPORT":        1,
+		"MISCONDUCT_FALSE_SHARE":         2,
+		"MISCONDUCT_TWO_CHECKPOINTS":     3,
+		"MISCONDUCT_TWO_VOTES":           4,
+		"MISCONDUCT_BAD_DEAL":            5,
+		"MISCONDUCT_BAD_DEAL_FOUND_LATE": 6,
+		"MISCONDUCT_FALSE_COMPLAINT":     7,
+	}
+)
+
+func (x Misconduct) Enum() *Misconduct {
+	p := new(Misconduct)
+	*p = x
+	return p
+}
+
+func (x Misconduct) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Misconduct) Descriptor() protoreflect.EnumDescriptor {
+	return file_tallyboard_v1_state_proto_enumTypes[2].Descriptor()
+}
+
+func (Misconduct) Type() protoreflect.EnumType {
+	return &file_tallyboard_v1_state_proto_enumTypes[2]
+}
+
+func (x Misconduct) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Misconduct.Descriptor instead.
+func (Misconduct) EnumDescriptor() ([]byte, []int) {
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{2}
+}
+
 type Reason int32
 
 const (
@@ -196,11 +261,11 @@ func (x Reason) String() string {
 }
 
 func (Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_tallyboard_v1_state_proto_enumTypes[2].Descriptor()
+	return file_tallyboard_v1_state_proto_enumTypes[3].Descriptor()
 }
 
 func (Reason) Type() protoreflect.EnumType {
-	return &file_tallyboard_v1_state_proto_enumTypes[2]
+	return &file_tallyboard_v1_state_proto_enumTypes[3]
 }
 
 func (x Reason) Number() protoreflect.EnumNumber {
@@ -209,7 +274,7 @@ func (x Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reason.Descriptor instead.
 func (Reason) EnumDescriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{2}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{3}
 }
 
 // Block is all that the rules learn from consensus.
@@ -3221,11 +3286,13 @@ func (x *Dispute) GetUntilMs() int64 {
 type Lie struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Liar          *Party                 `protobuf:"bytes,1,opt,name=liar,proto3" json:"liar,omitempty"`
-	What          string                 `protobuf:"bytes,2,opt,name=what,proto3" json:"what,omitempty"`
+	Kind          Misconduct             `protobuf:"varint,2,opt,name=kind,proto3,enum=tallyboard.v1.Misconduct" json:"kind,omitempty"`
 	At            *Moment                `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
 	Tally         uint64                 `protobuf:"varint,4,opt,name=tally,proto3" json:"tally,omitempty"`
 	Evidence      []byte                 `protobuf:"bytes,5,opt,name=evidence,proto3" json:"evidence,omitempty"`                                // the hash of a blob kept with that tally
 	DoubleSigning *DoubleSigning         `protobuf:"bytes,6,opt,name=double_signing,json=doubleSigning,proto3" json:"double_signing,omitempty"` // or the evidence itself
+	Height        uint64                 `protobuf:"varint,7,opt,name=height,proto3" json:"height,omitempty"`                                   // at which it signed twice
+	Ceremony      uint32                 `protobuf:"varint,8,opt,name=ceremony,proto3" json:"ceremony,omitempty"`                               // in which it dealt or complained
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3267,11 +3334,11 @@ func (x *Lie) GetLiar() *Party {
 	return nil
 }
 
-func (x *Lie) GetWhat() string {
+func (x *Lie) GetKind() Misconduct {
 	if x != nil {
-		return x.What
+		return x.Kind
 	}
-	return ""
+	return Misconduct_MISCONDUCT_UNSPECIFIED
 }
 
 func (x *Lie) GetAt() *Moment {
@@ -3300,6 +3367,20 @@ func (x *Lie) GetDoubleSigning() *DoubleSigning {
 		return x.DoubleSigning
 	}
 	return nil
+}
+
+func (x *Lie) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Lie) GetCeremony() uint32 {
+	if x != nil {
+		return x.Ceremony
+	}
+	return 0
 }
 
 // Exposure says which kinds of double signing are on record against a member.
@@ -3865,14 +3946,16 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\aaccused\x18\x02 \x01(\rR\aaccused\x12\x1a\n" +
 	"\bevidence\x18\x03 \x01(\fR\bevidence\x12\x18\n" +
 	"\aaccuser\x18\x04 \x01(\rR\aaccuser\x12\x19\n" +
-	"\buntil_ms\x18\x05 \x01(\x03R\auntilMs\"\xe1\x01\n" +
+	"\buntil_ms\x18\x05 \x01(\x03R\auntilMs\"\xb0\x02\n" +
 	"\x03Lie\x12(\n" +
-	"\x04liar\x18\x01 \x01(\v2\x14.tallyboard.v1.PartyR\x04liar\x12\x12\n" +
-	"\x04what\x18\x02 \x01(\tR\x04what\x12%\n" +
+	"\x04liar\x18\x01 \x01(\v2\x14.tallyboard.v1.PartyR\x04liar\x12-\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x19.tallyboard.v1.MisconductR\x04kind\x12%\n" +
 	"\x02at\x18\x03 \x01(\v2\x15.tallyboard.v1.MomentR\x02at\x12\x14\n" +
 	"\x05tally\x18\x04 \x01(\x04R\x05tally\x12\x1a\n" +
 	"\bevidence\x18\x05 \x01(\fR\bevidence\x12C\n" +
-	"\x0edouble_signing\x18\x06 \x01(\v2\x1c.tallyboard.v1.DoubleSigningR\rdoubleSigning\"B\n" +
+	"\x0edouble_signing\x18\x06 \x01(\v2\x1c.tallyboard.v1.DoubleSigningR\rdoubleSigning\x12\x16\n" +
+	"\x06height\x18\a \x01(\x04R\x06height\x12\x1a\n" +
+	"\bceremony\x18\b \x01(\rR\bceremony\"B\n" +
 	"\bExposure\x12\x14\n" +
 	"\x05votes\x18\x01 \x01(\bR\x05votes\x12 \n" +
 	"\vcheckpoints\x18\x02 \x01(\bR\vcheckpoints\"1\n" +
@@ -3907,7 +3990,17 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x11CAUSE_WITHDRAWALS\x10\x02\x12\x14\n" +
 	"\x10CAUSE_DIVERGENCE\x10\x03\x12\x14\n" +
 	"\x10CAUSE_REVOCATION\x10\x04\x12\x0f\n" +
-	"\vCAUSE_SPLIT\x10\x05*\xa4\x02\n" +
+	"\vCAUSE_SPLIT\x10\x05*\xf8\x01\n" +
+	"\n" +
+	"Misconduct\x12\x1a\n" +
+	"\x16MISCONDUCT_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17MISCONDUCT_FALSE_REPORT\x10\x01\x12\x1a\n" +
+	"\x16MISCONDUCT_FALSE_SHARE\x10\x02\x12\x1e\n" +
+	"\x1aMISCONDUCT_TWO_CHECKPOINTS\x10\x03\x12\x18\n" +
+	"\x14MISCONDUCT_TWO_VOTES\x10\x04\x12\x17\n" +
+	"\x13MISCONDUCT_BAD_DEAL\x10\x05\x12\"\n" +
+	"\x1eMISCONDUCT_BAD_DEAL_FOUND_LATE\x10\x06\x12\x1e\n" +
+	"\x1aMISCONDUCT_FALSE_COMPLAINT\x10\a*\xa4\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_MALFORMED\x10\x01\x12\x18\n" +
@@ -3936,122 +4029,124 @@ func file_tallyboard_v1_state_proto_rawDescGZIP() []byte {
 	return file_tallyboard_v1_state_proto_rawDescData
 }
 
-var file_tallyboard_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_tallyboard_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_tallyboard_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_tallyboard_v1_state_proto_goTypes = []any{
 	(Role)(0),               // 0: tallyboard.v1.Role
 	(Cause)(0),              // 1: tallyboard.v1.Cause
-	(Reason)(0),             // 2: tallyboard.v1.Reason
-	(*Block)(nil),           // 3: tallyboard.v1.Block
-	(*Checkpoint)(nil),      // 4: tallyboard.v1.Checkpoint
-	(*Certificate)(nil),     // 5: tallyboard.v1.Certificate
-	(*StateProof)(nil),      // 6: tallyboard.v1.StateProof
-	(*Receipt)(nil),         // 7: tallyboard.v1.Receipt
-	(*JobReceipt)(nil),      // 8: tallyboard.v1.JobReceipt
-	(*Roster)(nil),          // 9: tallyboard.v1.Roster
-	(*Reconfiguration)(nil), // 10: tallyboard.v1.Reconfiguration
-	(*Member)(nil),          // 11: tallyboard.v1.Member
-	(*Ceremony)(nil),        // 12: tallyboard.v1.Ceremony
-	(*CollectiveKey)(nil),   // 13: tallyboard.v1.CollectiveKey
-	(*Party)(nil),           // 14: tallyboard.v1.Party
-	(*Directory)(nil),       // 15: tallyboard.v1.Directory
-	(*Ballot)(nil),          // 16: tallyboard.v1.Ballot
-	(*Withdrawals)(nil),     // 17: tallyboard.v1.Withdrawals
-	(*Backlog)(nil),         // 18: tallyboard.v1.Backlog
-	(*Challenge)(nil),       // 19: tallyboard.v1.Challenge
-	(*Panel)(nil),           // 20: tallyboard.v1.Panel
-	(*Seat)(nil),            // 21: tallyboard.v1.Seat
-	(*Cell)(nil),            // 22: tallyboard.v1.Cell
-	(*Enrolment)(nil),       // 23: tallyboard.v1.Enrolment
-	(*Hospital)(nil),        // 24: tallyboard.v1.Hospital
-	(*Duty)(nil),            // 25: tallyboard.v1.Duty
-	(*Team)(nil),            // 26: tallyboard.v1.Team
-	(*Entrant)(nil),         // 27: tallyboard.v1.Entrant
-	(*Final)(nil),           // 28: tallyboard.v1.Final
-	(*Appointment)(nil),     // 29: tallyboard.v1.Appointment
-	(*Agenda)(nil),          // 30: tallyboard.v1.Agenda
-	(*Offer)(nil),           // 31: tallyboard.v1.Offer
-	(*Number)(nil),          // 32: tallyboard.v1.Number
-	(*Tally)(nil),           // 33: tallyboard.v1.Tally
-	(*Job)(nil),             // 34: tallyboard.v1.Job
-	(*Moment)(nil),          // 35: tallyboard.v1.Moment
-	(*Seal)(nil),            // 36: tallyboard.v1.Seal
-	(*Result)(nil),          // 37: tallyboard.v1.Result
-	(*Progress)(nil),        // 38: tallyboard.v1.Progress
-	(*Candidate)(nil),       // 39: tallyboard.v1.Candidate
-	(*Claim)(nil),           // 40: tallyboard.v1.Claim
-	(*Accusation)(nil),      // 41: tallyboard.v1.Accusation
-	(*Dispute)(nil),         // 42: tallyboard.v1.Dispute
-	(*Lie)(nil),             // 43: tallyboard.v1.Lie
-	(*Exposure)(nil),        // 44: tallyboard.v1.Exposure
-	(*Board)(nil),           // 45: tallyboard.v1.Board
-	(*Row)(nil),             // 46: tallyboard.v1.Row
-	(*Refusal)(nil),         // 47: tallyboard.v1.Refusal
-	(*Endorsement)(nil),     // 48: tallyboard.v1.Endorsement
-	(*Handover)(nil),        // 49: tallyboard.v1.Handover
-	(*ShareSet)(nil),        // 50: tallyboard.v1.ShareSet
-	(*Change)(nil),          // 51: tallyboard.v1.Change
-	(*Card)(nil),            // 52: tallyboard.v1.Card
-	(*ChallengeSpec)(nil),   // 53: tallyboard.v1.ChallengeSpec
-	(*Signed)(nil),          // 54: tallyboard.v1.Signed
-	(*ProofDue)(nil),        // 55: tallyboard.v1.ProofDue
-	(*JobSpec)(nil),         // 56: tallyboard.v1.JobSpec
-	(*DoubleSigning)(nil),   // 57: tallyboard.v1.DoubleSigning
+	(Misconduct)(0),         // 2: tallyboard.v1.Misconduct
+	(Reason)(0),             // 3: tallyboard.v1.Reason
+	(*Block)(nil),           // 4: tallyboard.v1.Block
+	(*Checkpoint)(nil),      // 5: tallyboard.v1.Checkpoint
+	(*Certificate)(nil),     // 6: tallyboard.v1.Certificate
+	(*StateProof)(nil),      // 7: tallyboard.v1.StateProof
+	(*Receipt)(nil),         // 8: tallyboard.v1.Receipt
+	(*JobReceipt)(nil),      // 9: tallyboard.v1.JobReceipt
+	(*Roster)(nil),          // 10: tallyboard.v1.Roster
+	(*Reconfiguration)(nil), // 11: tallyboard.v1.Reconfiguration
+	(*Member)(nil),          // 12: tallyboard.v1.Member
+	(*Ceremony)(nil),        // 13: tallyboard.v1.Ceremony
+	(*CollectiveKey)(nil),   // 14: tallyboard.v1.CollectiveKey
+	(*Party)(nil),           // 15: tallyboard.v1.Party
+	(*Directory)(nil),       // 16: tallyboard.v1.Directory
+	(*Ballot)(nil),          // 17: tallyboard.v1.Ballot
+	(*Withdrawals)(nil),     // 18: tallyboard.v1.Withdrawals
+	(*Backlog)(nil),         // 19: tallyboard.v1.Backlog
+	(*Challenge)(nil),       // 20: tallyboard.v1.Challenge
+	(*Panel)(nil),           // 21: tallyboard.v1.Panel
+	(*Seat)(nil),            // 22: tallyboard.v1.Seat
+	(*Cell)(nil),            // 23: tallyboard.v1.Cell
+	(*Enrolment)(nil),       // 24: tallyboard.v1.Enrolment
+	(*Hospital)(nil),        // 25: tallyboard.v1.Hospital
+	(*Duty)(nil),            // 26: tallyboard.v1.Duty
+	(*Team)(nil),            // 27: tallyboard.v1.Team
+	(*Entrant)(nil),         // 28: tallyboard.v1.Entrant
+	(*Final)(nil),           // 29: tallyboard.v1.Final
+	(*Appointment)(nil),     // 30: tallyboard.v1.Appointment
+	(*Agenda)(nil),          // 31: tallyboard.v1.Agenda
+	(*Offer)(nil),           // 32: tallyboard.v1.Offer
+	(*Number)(nil),          // 33: tallyboard.v1.Number
+	(*Tally)(nil),           // 34: tallyboard.v1.Tally
+	(*Job)(nil),             // 35: tallyboard.v1.Job
+	(*Moment)(nil),          // 36: tallyboard.v1.Moment
+	(*Seal)(nil),            // 37: tallyboard.v1.Seal
+	(*Result)(nil),          // 38: tallyboard.v1.Result
+	(*Progress)(nil),        // 39: tallyboard.v1.Progress
+	(*Candidate)(nil),       // 40: tallyboard.v1.Candidate
+	(*Claim)(nil),           // 41: tallyboard.v1.Claim
+	(*Accusation)(nil),      // 42: tallyboard.v1.Accusation
+	(*Dispute)(nil),         // 43: tallyboard.v1.Dispute
+	(*Lie)(nil),             // 44: tallyboard.v1.Lie
+	(*Exposure)(nil),        // 45: tallyboard.v1.Exposure
+	(*Board)(nil),           // 46: tallyboard.v1.Board
+	(*Row)(nil),             // 47: tallyboard.v1.Row
+	(*Refusal)(nil),         // 48: tallyboard.v1.Refusal
+	(*Endorsement)(nil),     // 49: tallyboard.v1.Endorsement
+	(*Handover)(nil),        // 50: tallyboard.v1.Handover
+	(*ShareSet)(nil),        // 51: tallyboard.v1.ShareSet
+	(*Change)(nil),          // 52: tallyboard.v1.Change
+	(*Card)(nil),            // 53: tallyboard.v1.Card
+	(*ChallengeSpec)(nil),   // 54: tallyboard.v1.ChallengeSpec
+	(*Signed)(nil),          // 55: tallyboard.v1.Signed
+	(*ProofDue)(nil),        // 56: tallyboard.v1.ProofDue
+	(*JobSpec)(nil),         // 57: tallyboard.v1.JobSpec
+	(*DoubleSigning)(nil),   // 58: tallyboard.v1.DoubleSigning
 }
 var file_tallyboard_v1_state_proto_depIdxs = []int32{
-	4,  // 0: tallyboard.v1.Certificate.checkpoint:type_name -> tallyboard.v1.Checkpoint
-	48, // 1: tallyboard.v1.Certificate.endorsements:type_name -> tallyboard.v1.Endorsement
-	49, // 2: tallyboard.v1.Certificate.handovers:type_name -> tallyboard.v1.Handover
-	5,  // 3: tallyboard.v1.StateProof.certificate:type_name -> tallyboard.v1.Certificate
-	6,  // 4: tallyboard.v1.Receipt.state_proof:type_name -> tallyboard.v1.StateProof
-	50, // 5: tallyboard.v1.Receipt.shares:type_name -> tallyboard.v1.ShareSet
-	6,  // 6: tallyboard.v1.JobReceipt.state_proof:type_name -> tallyboard.v1.StateProof
-	11, // 7: tallyboard.v1.Roster.members:type_name -> tallyboard.v1.Member
-	11, // 8: tallyboard.v1.Roster.retired:type_name -> tallyboard.v1.Member
-	51, // 9: tallyboard.v1.Reconfiguration.change:type_name -> tallyboard.v1.Change
-	48, // 10: tallyboard.v1.Reconfiguration.endorsements:type_name -> tallyboard.v1.Endorsement
-	52, // 11: tallyboard.v1.Member.card:type_name -> tallyboard.v1.Card
+	5,  // 0: tallyboard.v1.Certificate.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	49, // 1: tallyboard.v1.Certificate.endorsements:type_name -> tallyboard.v1.Endorsement
+	50, // 2: tallyboard.v1.Certificate.handovers:type_name -> tallyboard.v1.Handover
+	6,  // 3: tallyboard.v1.StateProof.certificate:type_name -> tallyboard.v1.Certificate
+	7,  // 4: tallyboard.v1.Receipt.state_proof:type_name -> tallyboard.v1.StateProof
+	51, // 5: tallyboard.v1.Receipt.shares:type_name -> tallyboard.v1.ShareSet
+	7,  // 6: tallyboard.v1.JobReceipt.state_proof:type_name -> tallyboard.v1.StateProof
+	12, // 7: tallyboard.v1.Roster.members:type_name -> tallyboard.v1.Member
+	12, // 8: tallyboard.v1.Roster.retired:type_name -> tallyboard.v1.Member
+	52, // 9: tallyboard.v1.Reconfiguration.change:type_name -> tallyboard.v1.Change
+	49, // 10: tallyboard.v1.Reconfiguration.endorsements:type_name -> tallyboard.v1.Endorsement
+	53, // 11: tallyboard.v1.Member.card:type_name -> tallyboard.v1.Card
 	0,  // 12: tallyboard.v1.Party.role:type_name -> tallyboard.v1.Role
-	17, // 13: tallyboard.v1.Ballot.withdrawals:type_name -> tallyboard.v1.Withdrawals
-	53, // 14: tallyboard.v1.Challenge.spec:type_name -> tallyboard.v1.ChallengeSpec
-	21, // 15: tallyboard.v1.Panel.seats:type_name -> tallyboard.v1.Seat
-	22, // 16: tallyboard.v1.Panel.cells:type_name -> tallyboard.v1.Cell
-	22, // 17: tallyboard.v1.Panel.patches:type_name -> tallyboard.v1.Cell
-	52, // 18: tallyboard.v1.Hospital.card:type_name -> tallyboard.v1.Card
-	25, // 19: tallyboard.v1.Hospital.duties:type_name -> tallyboard.v1.Duty
-	52, // 20: tallyboard.v1.Team.card:type_name -> tallyboard.v1.Card
-	27, // 21: tallyboard.v1.Team.entrants:type_name -> tallyboard.v1.Entrant
-	35, // 22: tallyboard.v1.Final.sealed:type_name -> tallyboard.v1.Moment
-	31, // 23: tallyboard.v1.Agenda.offers:type_name -> tallyboard.v1.Offer
-	42, // 24: tallyboard.v1.Agenda.disputes:type_name -> tallyboard.v1.Dispute
-	29, // 25: tallyboard.v1.Agenda.timetable:type_name -> tallyboard.v1.Appointment
-	54, // 26: tallyboard.v1.Offer.submission:type_name -> tallyboard.v1.Signed
-	55, // 27: tallyboard.v1.Offer.proof:type_name -> tallyboard.v1.ProofDue
-	54, // 28: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
-	35, // 29: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
-	36, // 30: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
-	37, // 31: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
-	55, // 32: tallyboard.v1.Tally.proof:type_name -> tallyboard.v1.ProofDue
-	35, // 33: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
-	56, // 34: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
-	35, // 35: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
+	18, // 13: tallyboard.v1.Ballot.withdrawals:type_name -> tallyboard.v1.Withdrawals
+	54, // 14: tallyboard.v1.Challenge.spec:type_name -> tallyboard.v1.ChallengeSpec
+	22, // 15: tallyboard.v1.Panel.seats:type_name -> tallyboard.v1.Seat
+	23, // 16: tallyboard.v1.Panel.cells:type_name -> tallyboard.v1.Cell
+	23, // 17: tallyboard.v1.Panel.patches:type_name -> tallyboard.v1.Cell
+	53, // 18: tallyboard.v1.Hospital.card:type_name -> tallyboard.v1.Card
+	26, // 19: tallyboard.v1.Hospital.duties:type_name -> tallyboard.v1.Duty
+	53, // 20: tallyboard.v1.Team.card:type_name -> tallyboard.v1.Card
+	28, // 21: tallyboard.v1.Team.entrants:type_name -> tallyboard.v1.Entrant
+	36, // 22: tallyboard.v1.Final.sealed:type_name -> tallyboard.v1.Moment
+	32, // 23: tallyboard.v1.Agenda.offers:type_name -> tallyboard.v1.Offer
+	43, // 24: tallyboard.v1.Agenda.disputes:type_name -> tallyboard.v1.Dispute
+	30, // 25: tallyboard.v1.Agenda.timetable:type_name -> tallyboard.v1.Appointment
+	55, // 26: tallyboard.v1.Offer.submission:type_name -> tallyboard.v1.Signed
+	56, // 27: tallyboard.v1.Offer.proof:type_name -> tallyboard.v1.ProofDue
+	55, // 28: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
+	36, // 29: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
+	37, // 30: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
+	38, // 31: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
+	56, // 32: tallyboard.v1.Tally.proof:type_name -> tallyboard.v1.ProofDue
+	36, // 33: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
+	57, // 34: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
+	36, // 35: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
 	1,  // 36: tallyboard.v1.Job.stopped:type_name -> tallyboard.v1.Cause
-	35, // 37: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
-	35, // 38: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
-	35, // 39: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
-	39, // 40: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
-	40, // 41: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
-	41, // 42: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
+	36, // 37: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
+	36, // 38: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
+	36, // 39: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
+	40, // 40: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
+	41, // 41: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
+	42, // 42: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
 	0,  // 43: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
-	14, // 44: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
-	35, // 45: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
-	57, // 46: tallyboard.v1.Lie.double_signing:type_name -> tallyboard.v1.DoubleSigning
-	2,  // 47: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	15, // 44: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
+	2,  // 45: tallyboard.v1.Lie.kind:type_name -> tallyboard.v1.Misconduct
+	36, // 46: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
+	58, // 47: tallyboard.v1.Lie.double_signing:type_name -> tallyboard.v1.DoubleSigning
+	3,  // 48: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_state_proto_init() }
@@ -4067,7 +4162,7 @@ func file_tallyboard_v1_state_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_state_proto_rawDesc), len(file_tallyboard_v1_state_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,

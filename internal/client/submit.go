@@ -48,16 +48,21 @@ type Status struct {
 	sealed [][]byte // the hashes of the cohort's reports, once there is one
 }
 
-// Submit signs a model with a team's key, and returns once a state proof proves that it is saved.
-// Sending the same model to the same challenge again is harmless, and takes no more quota.
+// Submit is [Client.SubmitWithBins] with the standard bins, which suit a model whose risks are roughly calibrated.
 func (c *Client) Submit(ctx context.Context, team *identity.Key, challenge string, model []byte, title string) (*Status, error) {
+	return c.SubmitWithBins(ctx, team, challenge, model, nil, title)
+}
+
+// SubmitWithBins signs a model and its bins of risk with a team's key, and returns once a state proof shows
+// that they are saved. Sending both to the same challenge again is harmless, and takes no more quota.
+func (c *Client) SubmitWithBins(ctx context.Context, team *identity.Key, challenge string, model []byte, bins *wire.Bins, title string) (*Status, error) {
 	if err := errors.Join(identity.CheckName(challenge), ledger.CheckTitle(title)); err != nil {
 		return nil, err
 	}
 	if len(model) > ledger.MaxModelBytes {
 		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "the model is too large: no challenge allows more than %d bytes", ledger.MaxModelBytes)
 	}
-	submission := &wire.Submission{Challenge: challenge, Model: wire.Hash(model), ModelBytes: uint32(len(model)), Title: title, Day: ledger.Day(time.Now().UnixMilli())}
+	submission := &wire.Submission{Challenge: challenge, Model: wire.Hash(model), ModelBytes: uint32(len(model)), Bins: bins, Title: title, Day: ledger.Day(time.Now().UnixMilli())}
 	id, seen := ledger.SubmissionID(c.trust.ID, team.Public(), submission), c.Height()
 	for failures := 0; ; failures++ {
 		status, err := c.submit(ctx, id, &wire.SubmitRequest{Submission: team.Sign(c.trust.ID, submission), Model: model})

@@ -8,12 +8,15 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// A subject is the model that a report is about. Exactly one field is set.
+// A subject is the model that a report is about. It is either sandboxed or proved.
 type subject struct {
+	layout    counts.Layout // with the submission's bins
 	sandboxed *model.Model
 	// An integer model is data and no program, so it needs no sandbox.
 	proved *proving.Model
@@ -33,6 +36,10 @@ func (s *recordSet) putOnScales(key *identity.Key, consortium []byte) ([]float32
 
 // admit repeats the members' admission, which the hospital does not take on trust.
 func (s *recordSet) admit(t *wire.Tally, file []byte) (m subject, err error) {
+	m.layout, err = ledger.LayoutOf(s.spec, t)
+	if err != nil {
+		return subject{}, err
+	}
 	if t.Proof != nil {
 		m.proved, err = proving.ModelOf(s.spec, t, file)
 	} else {

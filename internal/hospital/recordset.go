@@ -136,7 +136,7 @@ func (s *recordSet) count(ctx context.Context, pool *sandbox.Pool, m subject, co
 		return nil, err
 	}
 	fallback := int(s.spec.DefaultClass)
-	return ledger.Layout(s.spec).CountFunc(s.kinds, func(i int) (int, float32) {
+	return m.layout.CountFunc(s.kinds, func(i int) (int, float32) {
 		if p := predictions.At(i); !p.Failed {
 			return p.Class, float32(p.Risk)
 		}

@@ -44,6 +44,7 @@ func RowOf(t *wire.Tally) (*wire.Row, error) {
 		PublishedMs: t.GetResult().GetAt().GetTimeMs(),
 		Cohort:      t.GetSeal().GetCohort(),
 		Counts:      t.GetResult().GetCounts(),
+		Bins:        submission.Bins,
 
 		InferenceProved: t.Proof != nil,
 	}, nil

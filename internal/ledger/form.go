@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -68,11 +69,14 @@ func (v *View) keyEpochOf(t *wire.Tally) uint32 {
 	return challenges.must(v, ChallengeOf(t.Panel)).KeyEpoch
 }
 
+// Layout returns the layout of the report, if the form's tally is a submission's.
+func (f *Form) Layout() (counts.Layout, error) { return LayoutOf(f.Spec, f.Tally) }
+
 // Plan returns the plan of the form's job.
 func (f *Form) Plan() (*training.Plan, error) { return training.NewPlan(f.Job.Spec, f.Spec) }
 
 // Statement returns what the report must prove. The tally's id covers the team, the challenge, and
-// the model or the round's weights.
+// the model with its bins, or the round's weights.
 func (f *Form) Statement() (*tally.Statement, error) {
 	statement, _, err := f.statement()
 	return statement, err
@@ -82,8 +86,12 @@ func (f *Form) statement() (_ *tally.Statement, opened int, _ error) {
 	e := f.Enrolment
 	context := wire.Digest("report", f.Consortium, f.Tally.Id, []byte(f.Tally.Panel), e.Key, e.Commitment)
 	if f.Job == nil {
-		statement, err := Layout(f.Spec).Statement(context, e.Records, anchorsOf(e))
-		return statement, Layout(f.Spec).Decrypted(), err
+		layout, err := f.Layout()
+		if err != nil {
+			return nil, 0, err
+		}
+		statement, err := layout.Statement(context, e.Records, anchorsOf(e))
+		return statement, layout.Decrypted(), err
 	}
 	plan, err := f.Plan()
 	if err != nil {

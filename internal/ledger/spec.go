@@ -9,6 +9,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -36,13 +37,29 @@ func ChallengeOf(panel string) string {
 	return challenge
 }
 
-// Layout returns what a report on this challenge holds.
+// Layout returns the shape of every report on this challenge. It takes [LayoutOf] to count or prove one.
 func Layout(spec *wire.ChallengeSpec) counts.Layout {
 	l := counts.Layout{Classes: len(spec.Classes), Bins: int(spec.Bins), Lanes: int(spec.Lanes), PerRecord: spec.PerRecord, LeastInSubgroup: uint64(spec.MinSubgroupRecords)}
 	for _, grouping := range spec.Groupings {
 		l.Groupings = append(l.Groupings, len(grouping.Values))
 	}
 	return l
+}
+
+// LayoutOf returns the layout of the reports on one submission's tally, with that submission's bins.
+func LayoutOf(spec *wire.ChallengeSpec, t *wire.Tally) (counts.Layout, error) {
+	submission, err := SubmissionOf(t)
+	if err != nil {
+		return counts.Layout{}, err
+	}
+	return LayoutWith(spec, submission.Bins)
+}
+
+// LayoutWith returns the layout of the reports on a submission that brings these bins, or none.
+func LayoutWith(spec *wire.ChallengeSpec, bins *wire.Bins) (l counts.Layout, err error) {
+	l = Layout(spec)
+	l.Binning, err = binning.New(spec, bins)
+	return l, err
 }
 
 // EnrolmentLayout is Layout for what is enrolled on a panel. A training set has classes and nothing else.
@@ -147,6 +164,10 @@ func checkSettings(spec *wire.ChallengeSpec) error {
 		return fmt.Errorf("max_model_bytes must be from 1 to %d", MaxModelBytes)
 	case spec.MaxModelCost < 1:
 		return fmt.Errorf("give max_model_cost")
+	case spec.Threshold != 0 && spec.Bins == 0:
+		return fmt.Errorf("a threshold needs two classes and bins of risk")
+	case !(spec.Threshold < 1) || math.Signbit(float64(spec.Threshold)):
+		return fmt.Errorf("the threshold is a risk between 0 and 1, such as 0.05, not %v", spec.Threshold)
 	}
 	return metrics.CheckRanking(spec.RankBy, len(spec.Classes), int(spec.Bins))
 }

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -39,10 +40,11 @@ func QuotaLeft(team *wire.Team, day uint32) int {
 	return DailyQuota - int(team.Used)
 }
 
-// SubmissionID names a submission. It leaves out the title and the day, so that a team which
-// sends the same model again, whenever and through whichever member, is counted once (rule 9).
+// SubmissionID names a submission. It leaves out the title and the day, so that a team which sends
+// the same model again, whenever and through whichever member, is counted once against its quota.
+// It covers the bins, since other bins tell more of the records, and every proof on a tally covers its id.
 func SubmissionID(consortium, teamKey []byte, submission *wire.Submission) []byte {
-	return wire.Digest("submission", consortium, teamKey, []byte(submission.Challenge), submission.Model)
+	return wire.Digest("submission", consortium, teamKey, []byte(submission.Challenge), submission.Model, wire.Encode(submission.Bins))
 }
 
 // Request is a signed submission that the rules allow, as far as they can tell without its model.
@@ -73,6 +75,9 @@ func (v *View) CheckSubmission(signed *wire.Signed) (_ *Request, err error) {
 	}
 	if r.Challenge, err = v.Challenge(submission.Challenge); err != nil {
 		return nil, err
+	}
+	if _, err := binning.New(r.Challenge.Spec, submission.Bins); err != nil {
+		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "%v", err)
 	}
 	r.Saved = submissions.get(v, bytesID(r.ID)) != nil
 	switch shutOut := mayEnter(r.Team, r.Challenge); {

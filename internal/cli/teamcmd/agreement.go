@@ -6,7 +6,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
-	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -38,14 +38,15 @@ func reportInference(spec *wire.ChallengeSpec, admission *proving.Admission) *in
 
 // compare measures the integer model against the original's answers, and puts its own in their place.
 func (r *inferenceReport) compare(spec *wire.ChallengeSpec, m *proving.Model, integers []int32, classes []int, risks []float32) {
-	predict, bins := m.Predictor(integers), int(spec.Bins)
+	predict := m.Predictor(integers)
+	bins, _ := binning.New(spec, nil)
 	var sameClass, sameBin float64
 	for i := range classes {
 		class, risk := predict(i)
 		if class == classes[i] {
 			sameClass++
 		}
-		if counts.BinOf(bins, risk, class) == counts.BinOf(bins, risks[i], classes[i]) {
+		if bins != nil && bins.Of(risk, class) == bins.Of(risks[i], classes[i]) {
 			sameBin++
 		}
 		classes[i], risks[i] = class, risk

@@ -57,7 +57,7 @@ The model does not leave this machine, and no quota is used.`,
 		if err != nil {
 			return err
 		}
-		admission, err := proving.Admit(spec, file)
+		admission, err := proving.Admit(spec, file, nil)
 		if err != nil {
 			return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%s would be refused: %v", args[0], err)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
@@ -117,6 +118,7 @@ func (t *trial) warn(spec *wire.ChallengeSpec) {
 
 func (t *trial) score(spec *wire.ChallengeSpec, labels, classes []int, risks []float32) error {
 	layout := counts.Layout{Classes: len(spec.Classes), Bins: int(spec.Bins)}
+	layout.Binning, _ = binning.New(spec, nil)
 	counts, err := layout.Count(labels, classes, risks)
 	if err != nil {
 		return err
@@ -125,7 +127,7 @@ func (t *trial) score(spec *wire.ChallengeSpec, labels, classes []int, risks []f
 	if err != nil {
 		return err
 	}
-	figures, err := metrics.Compute(parts[0].Matrix, parts[0].Histogram)
+	figures, err := metrics.Compute(parts[0].Matrix, parts[0].Histogram, layout.Binning)
 	t.Classes, t.Matrix, t.Metrics = spec.Classes, parts[0].Matrix, &figures
 	return err
 }

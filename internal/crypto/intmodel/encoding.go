@@ -10,7 +10,7 @@ import (
 var ErrEncoding = errors.New("not the canonical encoding of an integer model")
 
 // Encode returns the model's one encoding: its fields in order, each number as 8
-// little-endian bytes of two's complement, and each list after its length.
+// little-endian bytes of two's complement, and each list after its length. A ClassCut of 0 is left out.
 func (m *Model) Encode() []byte {
 	var w writer
 	w.put(int64(len(m.Features)))
@@ -29,6 +29,9 @@ func (m *Model) Encode() []byte {
 		}
 	}
 	w.list(m.Cuts)
+	if m.ClassCut != 0 {
+		w.put(int64(m.ClassCut))
+	}
 	return w
 }
 
@@ -39,6 +42,9 @@ func Decode(b []byte) (*Model, error) {
 	m.Hidden, m.Shift, m.Output = list(&r, r.unit), int(r.next()), list(&r, r.unit)
 	m.Trees = list(&r, func() Tree { return list(&r, r.node) })
 	m.Cuts = list(&r, r.next)
+	if len(r) > 0 {
+		m.ClassCut = int(r.next())
+	}
 	if !bytes.Equal(m.Encode(), b) {
 		return nil, ErrEncoding
 	}

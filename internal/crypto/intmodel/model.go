@@ -45,9 +45,11 @@ type Model struct {
 	//
 	// A model of two classes has one score, its logit, and an odd number of cuts,
 	// none less than the one before. The outcome is the number of cuts that the
-	// score is strictly above, which is its bin in the histogram of risk. The lower
-	// half of the bins predict class 0. With no histogram, there is one cut.
+	// score is strictly above, which is its bin in the histogram of risk. With no
+	// histogram, there is one cut.
 	Cuts []int64
+	// ClassCut says at which cut the class changes from 0 to 1, counted from the middle one.
+	ClassCut int
 }
 
 // Unit is the sum Bias + Σ Weights[i]·input[i].
@@ -77,4 +79,9 @@ func (m *Model) Classes() int { return max(len(m.Output), 2) }
 func (m *Model) Outcomes() int { return max(len(m.Output), len(m.Cuts)+1) }
 
 // Class returns the class that an outcome predicts.
-func (m *Model) Class(outcome int) int { return outcome * m.Classes() / m.Outcomes() }
+func (m *Model) Class(outcome int) int {
+	if len(m.Cuts) == 0 {
+		return outcome
+	}
+	return int(above(int64(outcome), int64(len(m.Cuts)/2+m.ClassCut)))
+}

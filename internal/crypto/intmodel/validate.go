@@ -88,6 +88,8 @@ func (m *Model) checkCuts() error {
 		return errors.New("only a model with one score has cuts")
 	case len(m.Output) == 1 && (len(m.Cuts)%2 == 0 || !slices.IsSorted(m.Cuts)):
 		return errors.New("a model with one score needs an odd number of cuts, in order")
+	case m.ClassCut < -len(m.Cuts)/2 || m.ClassCut > len(m.Cuts)/2:
+		return errors.New("the class must change at one of the cuts")
 	case !fit(m.Cuts...):
 		return errors.New("a cut exceeds 2^60")
 	}

@@ -43,6 +43,7 @@ type File struct {
 	Classes      []string `toml:"classes" json:"classes"`
 	DefaultClass string   `toml:"default_class,omitempty" json:"default_class"`
 	RankBy       string   `toml:"rank_by,omitempty" json:"rank_by"`
+	Threshold    float32  `toml:"threshold,omitzero" json:"threshold,omitempty"`
 
 	Opens         *Time  `toml:"opens" json:"opens"`
 	Closes        *Time  `toml:"closes" json:"closes"`
@@ -115,6 +116,7 @@ func (f *File) Spec() (_ *wire.ChallengeSpec, err error) {
 		MaxModelBytes: cmp.Or(f.MaxModelBytes, model.DefaultMaxBytes),
 		MaxModelCost:  cmp.Or(f.MaxModelCost, model.DefaultMaxCost),
 		RankBy:        cmp.Or(f.RankBy, "balanced_accuracy"),
+		Threshold:     f.Threshold,
 	}
 	nameThePixels(spec)
 	f.setGroupings(spec)
@@ -215,6 +217,7 @@ func FileOf(spec *wire.ChallengeSpec) *File {
 		Classes:            spec.Classes,
 		DefaultClass:       spec.Classes[spec.DefaultClass],
 		RankBy:             spec.RankBy,
+		Threshold:          spec.Threshold,
 		Opens:              timeOf(spec.OpensMs),
 		Closes:             timeOf(spec.ClosesMs),
 		Final:              ledger.HasFinal(spec),

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/quantize"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -21,6 +22,7 @@ type Model struct {
 	// Due is what members vouch for.
 	Due *wire.ProofDue
 
+	layout counts.Layout
 	counts []inference.Count
 }
 
@@ -41,15 +43,20 @@ func (a *Admission) Due() *wire.ProofDue {
 	return a.Proved.Due
 }
 
-// Admit is [model.Admit] on a challenge's terms, inference included. Its errors are for the team.
-func Admit(spec *wire.ChallengeSpec, file []byte) (*Admission, error) {
+// Admit is [model.Admit] on a challenge's terms, inference included, for a submission that brings
+// these bins, or none. Its errors are for the team.
+func Admit(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins) (*Admission, error) {
+	layout, err := ledger.LayoutWith(spec, bins)
+	if err != nil {
+		return nil, err
+	}
 	admitted, err := model.Admit(file, model.TaskOf(spec))
 	if err != nil {
 		return nil, err
 	}
 	a := &Admission{Admitted: admitted}
 	if spec.Inference != wire.Inference_INFERENCE_OFF {
-		a.Proved, a.Why = convert(spec, file, admitted)
+		a.Proved, a.Why = convert(spec, layout, file, admitted)
 	}
 	if a.Why != nil && spec.Inference == wire.Inference_INFERENCE_REQUIRED {
 		return nil, fmt.Errorf("%s requires a proof of inference, and this model cannot be proved: %w. docs/models.md says which can", spec.Name, a.Why)
@@ -57,8 +64,8 @@ func Admit(spec *wire.ChallengeSpec, file []byte) (*Admission, error) {
 	return a, nil
 }
 
-func convert(spec *wire.ChallengeSpec, file []byte, admitted *model.Model) (*Model, error) {
-	integer, err := quantize.Convert(admitted, spec.Scales, int(spec.Bins))
+func convert(spec *wire.ChallengeSpec, layout counts.Layout, file []byte, admitted *model.Model) (*Model, error) {
+	integer, err := quantize.Convert(admitted, spec.Scales, layout.Binning)
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +79,7 @@ func convert(spec *wire.ChallengeSpec, file []byte, admitted *model.Model) (*Mod
 	}
 	// With the file in it, the digest is no easier to guess from than the file's own hash.
 	due := &wire.ProofDue{IntegerModel: wire.Digest("integer model", file, integer.Encode()), Cost: uint32(cost)}
-	return &Model{Integer: integer, Due: due, counts: countsOf(ledger.Layout(spec), integer)}, nil
+	return &Model{Integer: integer, Due: due, layout: layout, counts: countsOf(layout, integer)}, nil
 }
 
 // ErrOtherModel is [CheckFile]'s refusal.
@@ -92,19 +99,26 @@ func ModelOf(spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (*Model, erro
 	if err := CheckFile(t, file); err != nil {
 		return nil, err
 	}
-	a, err := Admit(spec, file)
+	submission, err := ledger.SubmissionOf(t)
+	if err != nil {
+		return nil, err
+	}
+	a, err := Admit(spec, file, submission.Bins)
 	if err != nil || a.Proved == nil || !proto.Equal(a.Due(), t.Proof) {
 		return nil, errors.Join(errors.New("the file does not give the integer model that the members vouched for; check that all run the same version"), err)
 	}
 	return a.Proved, nil
 }
 
-// Predictor returns what m makes of each of some records, by its number: a class, and a risk in the middle
-// of its bin. The features must be on their scales. The function is for one goroutine.
+// Predictor returns what m makes of each of some records, by its number: a class, and the risk that stands
+// for its bin. The features must be on their scales. The function is for one goroutine.
 func (m *Model) Predictor(features []int32) func(record int) (class int, risk float32) {
 	evaluator, width := m.Integer.Evaluator(), len(m.Integer.Features)
 	return func(record int) (int, float32) {
 		outcome := evaluator.Outcome(features[record*width:][:width])
-		return m.Integer.Class(outcome), (float32(outcome) + 0.5) / float32(m.Integer.Outcomes())
+		if m.layout.Binning == nil {
+			return m.Integer.Class(outcome), 0
+		}
+		return m.Integer.Class(outcome), m.layout.Binning.Risks[outcome]
 	}
 }

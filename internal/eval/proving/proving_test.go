@@ -54,7 +54,7 @@ func newScene(classes, ciphertexts, size int, change func(*challenge.File)) scen
 }
 
 func (s scene) model(arrival int) *proving.Model {
-	return must(proving.Admit(s.spec, s.Model(arrival))).Proved
+	return must(proving.Admit(s.spec, s.Model(arrival), nil)).Proved
 }
 
 func TestCountsAreThoseOfTheBenchmarksOwnEvaluator(t *testing.T) {
@@ -163,11 +163,11 @@ func TestAdmission(t *testing.T) {
 	s.spec.MaxProofCost = s.model(linear).Due.Cost
 	for arrival, reason := range map[int]string{deepNetwork: "more than one hidden layer", network: "its proof would cost"} {
 		s.spec.Inference = wire.Inference_INFERENCE_PROVABLE
-		if a := must(proving.Admit(s.spec, s.Model(arrival))); a.Due() != nil || !strings.Contains(a.Why.Error(), reason) {
+		if a := must(proving.Admit(s.spec, s.Model(arrival), nil)); a.Due() != nil || !strings.Contains(a.Why.Error(), reason) {
 			t.Errorf("where proofs are optional: %v", a.Why)
 		}
 		s.spec.Inference = wire.Inference_INFERENCE_REQUIRED
-		if _, err := proving.Admit(s.spec, s.Model(arrival)); err == nil || !strings.Contains(err.Error(), reason) {
+		if _, err := proving.Admit(s.spec, s.Model(arrival), nil); err == nil || !strings.Contains(err.Error(), reason) {
 			t.Errorf("where they are required: %v", err)
 		}
 	}

@@ -75,7 +75,7 @@ func (t *TestSet) Opens(ctx context.Context, columns []byte, cores int) (bool, e
 
 // Count returns the counts of a report on m.
 func (t *TestSet) Count(m *Model) ([]uint64, error) {
-	return ledger.Layout(t.spec).CountFunc(t.kinds, m.Predictor(t.features))
+	return m.layout.CountFunc(t.kinds, m.Predictor(t.features))
 }
 
 // Prove returns the proof of inference for what [tally.Key.SeededReport] made of these counts with this seed.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
 )
 
 func FuzzConvert(f *testing.F) {
@@ -80,7 +81,7 @@ func tryConverting(t *testing.T, file []byte) (isAdmitted bool) {
 	if err != nil {
 		return false
 	}
-	if integer, err := Convert(admitted, scales, 64); err == nil && (integer.Validate() != nil || integer.Outcomes() != 64) {
+	if integer, err := Convert(admitted, scales, binningtest.Equal(64)); err == nil && (integer.Validate() != nil || integer.Outcomes() != 64) {
 		t.Fatalf("%+v is no model with 64 bins: %v", integer, integer.Validate())
 	}
 	return true

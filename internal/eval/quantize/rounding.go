@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -32,9 +33,9 @@ const (
 
 var errNotFinite = errors.New("a weight is NaN or infinite, or far too large")
 
-// Convert returns the integer model of m, for a table with these scales and a histogram with so
-// many bins. An error says what about the model is in the way, in words that follow "because".
-func Convert(m *model.Model, scales []*wire.Scale, bins int) (*intmodel.Model, error) {
+// Convert returns the integer model of m, for a table with these scales and a histogram with these
+// bins, or nil. An error says what about the model is in the way, in words that follow "because".
+func Convert(m *model.Model, scales []*wire.Scale, bins *binning.Bins) (*intmodel.Model, error) {
 	if len(m.Shape) != 1 || m.Shape[0] != len(scales) {
 		return nil, errors.New("its records are not rows of a table")
 	}
@@ -68,8 +69,9 @@ func Convert(m *model.Model, scales []*wire.Scale, bins int) (*intmodel.Model, e
 	if err != nil {
 		return nil, err
 	}
-	if len(n.scores) == 1 && bins > 0 {
+	if len(n.scores) == 1 && bins != nil {
 		integer.Cuts = n.risk.cuts(bins, multiplier, exponent, bounds.Scores[0])
+		integer.ClassCut = bins.Negative - bins.Len()/2
 	}
 	return integer, nil
 }
@@ -176,33 +178,27 @@ func isZero(f form) bool {
 	return f.bias == 0 && !slices.ContainsFunc(f.weights, func(w float64) bool { return w != 0 })
 }
 
-// cuts returns the integer margins at which the risk passes each edge between bins. As for
-// any model, the middle one is where the class changes, and the others stay on their side of it.
-func (r risk) cuts(bins int, multiplier float64, exponent int, margins intmodel.Interval) []int64 {
-	cuts := make([]int64, bins-1)
-	for k := 1; k < bins; k++ {
+// cuts returns the integer margins at which the risk passes each edge between bins. Where the model's
+// label decides the class, the threshold's cut is 0, and the others stay on their side of it.
+func (r risk) cuts(bins *binning.Bins, multiplier float64, exponent int, margins intmodel.Interval) []int64 {
+	cuts := make([]int64, len(bins.Edges))
+	for k, edge := range bins.Edges {
 		var cut float64
 		if r.slope != 0 {
-			edge := float64(k) / float64(bins)
+			score := float64(edge)
 			if r.logit {
-				edge = logarithm(k) - logarithm(bins-k)
+				score = binning.Logit(edge)
 			}
-			cut = math.Floor(math.Ldexp((edge-r.offset)/r.slope*multiplier, exponent))
+			cut = math.Floor(math.Ldexp((score-r.offset)/r.slope*multiplier, exponent))
 		}
-		if 2*k <= bins {
+		if !bins.Clinical && edge <= bins.Threshold {
 			cut = min(cut, 0)
 		}
-		if 2*k >= bins {
+		if !bins.Clinical && edge >= bins.Threshold {
 			cut = max(cut, 0)
 		}
 		// One that no record can reach need be no further out than this.
-		cuts[k-1] = min(max(int64(min(max(cut, -intmodel.MaxValue), intmodel.MaxValue)), margins.Min-1), margins.Max)
+		cuts[k] = min(max(int64(min(max(cut, -intmodel.MaxValue), intmodel.MaxValue)), margins.Min-1), margins.Max)
 	}
 	return cuts
-}
-
-// logarithm returns ln n to 24 binary places. Machines differ in the last bits of math.Log, but for
-// no number of bins is it near enough to a tie for that to show, as a test confirms.
-func logarithm(n int) float64 {
-	return math.Ldexp(math.RoundToEven(math.Ldexp(math.Log(float64(n)), 24)), -24)
 }

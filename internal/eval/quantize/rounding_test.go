@@ -14,7 +14,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/lab/clear"
-	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -46,7 +47,12 @@ func file(build func(graph) string) []byte {
 	return g.Model().Bytes()
 }
 
+// convert uses so many standard bins.
 func convert(file []byte, bins int) (*intmodel.Model, error) {
+	return convertWith(file, must(binning.New(&wire.ChallengeSpec{Bins: uint32(bins)}, nil)))
+}
+
+func convertWith(file []byte, bins *binning.Bins) (*intmodel.Model, error) {
 	return Convert(must(model.Admit(file, model.Task{Shape: []int{2}, Classes: 2})), scales, bins)
 }
 
@@ -54,14 +60,14 @@ func convert(file []byte, bins int) (*intmodel.Model, error) {
 // more, in a float32) and −0.25, and the bias 100. The bound is about 100 + 3·80 + 0.25·400 = 440, which is below 2^9.
 // The largest integer, 400, has 9 bits, so the exponent is 9 + 24 − 9 = 24.
 func TestThePublishedRule(t *testing.T) {
-	got := must(convert(file(func(g graph) string {
+	got := must(convertWith(file(func(g graph) string {
 		return g.op("Sigmoid", g.op("Add", g.op("MatMul", g.x, g.matrix(2, 0.3, -0.25)), g.list(1)))
-	}), 4))
-	const ln3 = 18431656 * 100 // ln 3 · 2^24 is 18431656.2
+	}), binningtest.Equal(4)))
+	const ln3 = 1843165566 // 100 · ln 3 · 2^24 is 1843165566.7
 	want := &intmodel.Model{
 		Features: []intmodel.Range{{Min: -80, Max: 80}, {Min: 0, Max: 400}},
 		Output:   []intmodel.Unit{{Weights: []int64{3<<24 + 2, -1 << 22}, Bias: 100 << 24}},
-		Cuts:     []int64{-ln3, 0, ln3},
+		Cuts:     []int64{-ln3 - 1, 0, ln3},
 	}
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v", got)
@@ -84,10 +90,15 @@ func TestAPointsScoreKeepsItsTies(t *testing.T) {
 	}
 }
 
-func TestNoLogarithmIsNearATie(t *testing.T) {
-	for n := 1; n < counts.MaxBins; n++ {
-		if _, fraction := math.Modf(math.Ldexp(math.Log(float64(n)), 24)); math.Abs(fraction-0.5) < 1e-3 {
-			t.Errorf("ln %d could be rounded either way", n)
+// An organiser's threshold overrides the label, and an edge of 0 has no logit.
+func TestTheClassChangesAtTheOrganisersThreshold(t *testing.T) {
+	bins := binningtest.Checked(0.1, binning.Between(0, 0.02, 0.1, 0.5, 0.9))
+	integer := must(convertWith(file(func(g graph) string { return g.op("Sigmoid", g.one(g.x)) }), bins))
+	for a := -80; a <= 80; a++ {
+		risk := 1 / (1 + math.Exp(0.83*2-0.37*float64(a)/10))
+		bin := outcomeOf(t, integer.Evaluator(), scales, []float32{float32(a) / 10, 2})
+		if low, high := bins.Range(bin); risk <= float64(low) || risk > float64(high) || (integer.Class(bin) == 1) != (risk > 0.1) {
+			t.Errorf("a risk of %v is in bin %d, of class %d", risk, bin, integer.Class(bin))
 		}
 	}
 }

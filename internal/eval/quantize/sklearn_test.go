@@ -9,6 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/sklearntest"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -62,7 +63,7 @@ func TestIntegerModelsAgreeWithScikitLearn(t *testing.T) {
 			admitted := must(model.Admit(must(os.ReadFile(original.Path)), model.Task{Shape: []int{len(tb.Records[0])}, Classes: tb.Classes}))
 			for _, given := range []bool{true, false} {
 				scales := tb.scales(given)
-				integer, err := Convert(admitted, scales, bins)
+				integer, err := Convert(admitted, scales, binningtest.Equal(bins))
 				if err != nil {
 					t.Errorf("%s, %s: %v", tb.Name, original.Name, err)
 					break

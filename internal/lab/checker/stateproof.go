@@ -44,7 +44,7 @@ func open(consortium []byte, s *wire.Signed, m proto.Message) bool {
 }
 
 func submissionID(consortium, team []byte, s *wire.Submission) []byte {
-	return digest("submission", consortium, team, []byte(s.Challenge), s.Model)
+	return digest("submission", consortium, team, []byte(s.Challenge), s.Model, encode(s.Bins))
 }
 
 func checkCertificate(g *wire.Genesis, consortium []byte, c *wire.Certificate) error {

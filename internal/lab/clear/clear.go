@@ -56,6 +56,7 @@ type Job struct {
 	Model func() []byte  // called when the job's turn comes, so that few models are in memory at once
 	Sets  []*records.Set // of exactly the hospitals that the score names
 	Bins  int            // see [Bins]
+	Edges []float32      // between those, if the submission brought its own
 	// These are for a challenge that proves inference. Integer returns nil for a model that is not proved.
 	Decimals []int // of each feature
 	Integer  func(model []byte) (*intmodel.Model, error)
@@ -92,9 +93,30 @@ func CountAll(ctx context.Context, jobs []Job) ([]Result, error) {
 	return results, nil
 }
 
-// Count works out one score on one thread. The sets must be labelled and share a schema. The model must take float32
+// StandardEdges returns the edges of a submission that brings none, as docs/protocol.md defines them.
+func StandardEdges(bins int) (edges []float32) {
+	for k := 1; k < bins; k++ {
+		odds := math.Pow(1+16/float64(bins), float64(k-5*bins/8))
+		edges = append(edges, float32(odds/(1+odds)))
+	}
+	return edges
+}
+
+// Count works out one score on one thread, in so many standard bins. The sets must be labelled and share a schema. The model must take float32
 // [N, features], and give float32 probabilities [N, classes] and, if it likes, an int64 label [N].
 func Count(model []byte, sets []*records.Set, bins int) (Result, error) {
+	return Job{Bins: bins}.run(model, sets)
+}
+
+func (j Job) edges() []float32 {
+	if j.Edges == nil {
+		return StandardEdges(j.Bins)
+	}
+	return j.Edges
+}
+
+func (j Job) run(model []byte, sets []*records.Set) (Result, error) {
+	bins := j.Bins
 	if len(sets) == 0 {
 		return Result{}, errors.New("no records to count")
 	}
@@ -112,7 +134,7 @@ func Count(model []byte, sets []*records.Set, bins int) (Result, error) {
 	defer s.close()
 	loading := s.cpu
 
-	c := counter{classes: classes, bins: bins, counts: make([]uint64, classes*classes+2*bins)}
+	c := counter{classes: classes, bins: bins, edges: j.edges(), counts: make([]uint64, classes*classes+2*bins)}
 	for i, set := range sets {
 		if err := c.addSet(s, set); err != nil {
 			return Result{}, fmt.Errorf("set %d: %w", i, err)
@@ -123,6 +145,7 @@ func Count(model []byte, sets []*records.Set, bins int) (Result, error) {
 
 type counter struct {
 	classes, bins int
+	edges         []float32
 	counts        []uint64
 }
 
@@ -160,9 +183,12 @@ func (c *counter) add(truth, class int, risk float32) {
 	if c.bins == 0 {
 		return
 	}
-	// The class decides the half, so that the histogram always agrees with the matrix.
-	lowest := class * c.bins / 2
-	highest := lowest + c.bins/2 - 1
-	bin := math.Ceil(float64(risk)*float64(c.bins)) - 1
-	c.counts[4+truth*c.bins+int(min(max(bin, float64(lowest)), float64(highest)))]++
+	// The class decides the side of one half, so that the histogram always agrees with the matrix.
+	if class == 0 {
+		risk = min(risk, 0.5)
+	} else {
+		risk = max(risk, math.Nextafter32(0.5, 1))
+	}
+	bin, _ := slices.BinarySearch(c.edges, risk)
+	c.counts[4+truth*c.bins+bin]++
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // echo returns a model whose probabilities are a record's features, so that a test can dictate them.
@@ -37,6 +39,7 @@ func table(classes int, labels []int, features ...float32) *records.Set {
 
 func TestOneRecord(t *testing.T) {
 	above := func(x float32) float32 { return math.Nextafter32(x, 2) }
+	eighths := Job{Bins: 8, Edges: []float32{0.125, 0.25, 0.375, 0.5, 0.625, 0.75, 0.875}}
 	for name, c := range map[string]struct {
 		model      []byte
 		features   []float32
@@ -56,7 +59,7 @@ func TestOneRecord(t *testing.T) {
 		for truth := range 2 {
 			want := make([]uint64, 4+2*8)
 			want[2*truth+c.class], want[4+8*truth+c.bin] = 1, 1
-			got, err := Count(c.model, []*records.Set{table(2, []int{truth}, c.features...)}, 8)
+			got, err := eighths.run(c.model, []*records.Set{table(2, []int{truth}, c.features...)})
 			if err != nil || !slices.Equal(got.Counts, want) {
 				t.Errorf("%s, truly %d: got %v, %v; want %v", name, truth, got.Counts, err, want)
 			}
@@ -113,6 +116,16 @@ func TestRefusals(t *testing.T) {
 		job := Job{Model: func() []byte { return c.model }, Sets: c.sets, Bins: c.bins}
 		if _, err := CountAll(t.Context(), []Job{job}); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("got %v, want %q", err, c.want)
+		}
+	}
+}
+
+// The two are written apart, and must agree to the last bit.
+func TestStandardEdgesAreTheLedgers(t *testing.T) {
+	for bins := 2; bins <= 64; bins += 2 {
+		theirs, err := binning.New(&wire.ChallengeSpec{Bins: uint32(bins)}, nil)
+		if err != nil || !slices.Equal(StandardEdges(bins), theirs.Edges) {
+			t.Errorf("%d bins: %v, %v", bins, StandardEdges(bins), err)
 		}
 	}
 }

@@ -13,16 +13,16 @@ import (
 func (j Job) count() (Result, error) {
 	model := j.Model()
 	if j.Integer == nil {
-		return Count(model, j.Sets, j.Bins)
+		return j.run(model, j.Sets)
 	}
 	integer, err := j.Integer(model)
 	if err != nil {
 		return Result{}, err
 	}
 	if integer == nil {
-		return Count(model, j.roundedSets(), j.Bins)
+		return j.run(model, j.roundedSets())
 	}
-	result, err := Count(model, j.Sets, j.Bins)
+	result, err := j.run(model, j.Sets)
 	if err != nil {
 		return Result{}, err
 	}

@@ -3,13 +3,14 @@ package e2e
 import (
 	"fmt"
 	"hash/crc32"
-	"math"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/lab/clear"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 )
 
@@ -104,15 +105,17 @@ func (m *model) matrix(hospitals ...int) [][]uint64 {
 	return m.count(hospitals, len(m.task.file.Classes), func(class int, _ float64) int { return class })
 }
 
-// histogram returns the counts of risk by true class. A bin includes its upper edge,
-// and a record stays in the half of its predicted class.
+// histogram returns the counts of risk by true class, in the standard bins. A bin includes its
+// upper edge, and a record stays on its predicted class's side of one half.
 func (m *model) histogram(hospitals ...int) [][]uint64 {
+	edges := clear.StandardEdges(bins)
+	half := slices.Index(edges, 0.5)
 	return m.count(hospitals, bins, func(class int, risk float64) int {
-		bin := max(int(math.Ceil(risk*bins))-1, 0)
+		bin, _ := slices.BinarySearch(edges, float32(risk))
 		if class == 0 {
-			return min(bin, bins/2-1)
+			return min(bin, half)
 		}
-		return min(max(bin, bins/2), bins-1)
+		return max(bin, half+1)
 	})
 }
 

@@ -56,7 +56,7 @@ func (w *World) Job(challenge int, model func() []byte) (clear.Job, error) {
 	spec, err := file.Spec()
 	job.Decimals = slices.Repeat([]int{featureDecimals}, c.Features)
 	job.Integer = func(model []byte) (*intmodel.Model, error) {
-		admission, err := proving.Admit(spec, model)
+		admission, err := proving.Admit(spec, model, nil)
 		if err != nil || admission.Proved == nil {
 			return nil, err
 		}

@@ -1,9 +1,6 @@
 package counts
 
-import (
-	"errors"
-	"math"
-)
+import "errors"
 
 // These name no record and no value, so that they are safe to log.
 var (
@@ -64,7 +61,7 @@ func (l Layout) Count(kinds, predicted []int, risks []float32) ([]uint64, error)
 // CountFunc is [Layout.Count] for predictions that are kept in another form.
 func (l Layout) CountFunc(kinds []int, predict func(record int) (class int, risk float32)) ([]uint64, error) {
 	records := uint64(len(kinds))
-	if err := l.Admits(records); err != nil {
+	if err := l.admitsReport(records); err != nil {
 		return nil, err
 	}
 	if l.Groupings != nil {
@@ -78,9 +75,10 @@ func (l Layout) CountFunc(kinds []int, predict func(record int) (class int, risk
 		if min(label, class) < 0 || max(label, class) >= l.Classes {
 			return nil, errClass
 		}
+		class, bin := l.Outcome(class, risk)
 		counts[label*l.Classes+class]++
 		if l.Bins > 0 {
-			counts[cells+label*l.Bins+BinOf(l.Bins, risk, class)]++
+			counts[cells+label*l.Bins+bin]++
 		}
 		if lanes > 0 {
 			var right uint64
@@ -88,7 +86,8 @@ func (l Layout) CountFunc(kinds []int, predict func(record int) (class int, risk
 				right = 1
 			}
 			inLane[lane] += right
-			if lane++; lane == lanes {
+			lane++
+			if lane == lanes {
 				lane = 0
 			}
 		}
@@ -96,15 +95,12 @@ func (l Layout) CountFunc(kinds []int, predict func(record int) (class int, risk
 	return counts, nil
 }
 
-// BinOf returns ceil(risk·bins) − 1, moved if need be to the nearest bin in the
-// half of the predicted class. Bins include their upper edge because a risk of
-// exactly one half predicts class 0. NaN counts as one half.
-func BinOf(bins int, risk float32, predicted int) int {
-	if math.IsNaN(float64(risk)) {
-		risk = 0.5
+// Outcome returns the class and the bin in which a record is counted, given what the model made of it.
+// The class differs from the model's only under an organiser's threshold. Without bins, the bin is 0.
+func (l *Layout) Outcome(predicted int, risk float32) (class, bin int) {
+	if l.Binning == nil {
+		return predicted, 0
 	}
-	// The product is exact in 64 bits, so every machine finds the same bin.
-	bin := math.Ceil(float64(risk)*float64(bins)) - 1
-	lowest := predicted * bins / 2
-	return int(min(max(bin, float64(lowest)), float64(lowest+bins/2-1)))
+	bin = l.Binning.Of(risk, predicted)
+	return l.Binning.Class(bin), bin
 }

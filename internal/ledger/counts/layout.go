@@ -1,5 +1,5 @@
 // Package counts says what a hospital's report on a model holds, and what its
-// proof must show (rule 8 of docs/architecture.md).
+// proof must show, so that it is tied to the committed test set.
 //
 // A report's counts are, in order:
 //
@@ -24,15 +24,16 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 )
 
 // The limits of a layout.
 const (
 	MaxClasses = 100
-	MaxBins    = 64
+	MaxBins    = binning.Max
 )
 
-// Layout is the shape of every report in one challenge.
+// Layout is the shape of every report in one challenge, and the bins of one submission.
 type Layout struct {
 	Classes   int
 	Bins      int  // of each class's histogram: 0, or for two classes an even number
@@ -41,6 +42,9 @@ type Layout struct {
 
 	Groupings       []int  // how many subgroups each has
 	LeastInSubgroup uint64 // how many records every hospital must hold of each
+
+	// Binning is the submission's bins. Only counting and a report's statement need them.
+	Binning *binning.Bins
 }
 
 // Fit returns the layout with exactly this many ciphertexts: the matrix, then for
@@ -91,6 +95,14 @@ func (l Layout) Admits(records uint64) error {
 		return fmt.Errorf("a test set in this per-record challenge has at most %d records", l.maxLanes())
 	}
 	return nil
+}
+
+// admitsReport is [Layout.Admits] for a report, which also needs its submission's bins.
+func (l Layout) admitsReport(records uint64) error {
+	if l.Binning.Len() != l.Bins {
+		return fmt.Errorf("the challenge has %d bins, and the submission %d", l.Bins, l.Binning.Len())
+	}
+	return l.Admits(records)
 }
 
 // Decrypted returns how many of a report's counts, from the first, are opened.

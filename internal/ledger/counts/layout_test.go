@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
 )
 
 func TestFit(t *testing.T) {
@@ -40,15 +41,16 @@ func TestRefusedInputs(t *testing.T) {
 		{Classes: 2, Groupings: []int{2}}, {Classes: 2, Groupings: []int{1}, LeastInSubgroup: 1},
 		{Classes: 2, Groupings: []int{9, 8}, LeastInSubgroup: 1}, {Classes: 60, Groupings: []int{2}, LeastInSubgroup: 1},
 	} {
-		if _, err := l.Statement(nil, 10, make([]tally.Anchor, l.classCounts()+l.Subgroups())); err == nil {
+		if _, err := l.Statement(nil, 10, make([]tally.Anchor, l.classCounts()+l.Subgroups())); err == nil || l.Validate() == nil {
 			t.Errorf("accepted %+v", l)
 		}
 	}
 
-	binary, perRecord := Layout{Classes: 2, Bins: 2}, Layout{Classes: 2, PerRecord: true}
+	binary, perRecord := Layout{Classes: 2, Bins: 2, Binning: binningtest.Equal(2)}, Layout{Classes: 2, PerRecord: true}
 	anchors, one := make([]tally.Anchor, 2), []float32{0}
 	_, short := binary.Split(make([]uint64, 4))
 	for name, err := range map[string]error{
+		"a statement without the submission's bins": errOf(Layout{Classes: 2, Bins: 2}.Statement(nil, 5, anchors)),
 		"no records":            errOf(binary.Statement(nil, 0, anchors)),
 		"too many records":      errOf(binary.Statement(nil, tally.MaxBound+1, anchors)),
 		"too many lanes":        errOf(perRecord.Statement(nil, tally.MaxCiphertexts-3, anchors)),
@@ -69,24 +71,8 @@ func TestRefusedInputs(t *testing.T) {
 
 func errOf[T any](_ T, err error) error { return err }
 
-func TestBins(t *testing.T) {
-	nan, inf := float32(math.NaN()), float32(math.Inf(1))
-	for _, c := range []struct {
-		risk float32
-		want [2]int // by predicted class
-	}{
-		{0, [2]int{0, 4}}, {0.125, [2]int{0, 4}}, {math.Nextafter32(0.125, 1), [2]int{1, 4}},
-		{0.5, [2]int{3, 4}}, {0.625, [2]int{3, 4}}, {0.63, [2]int{3, 5}}, {1, [2]int{3, 7}},
-		{-3, [2]int{0, 4}}, {1e30, [2]int{3, 7}}, {-inf, [2]int{0, 4}}, {inf, [2]int{3, 7}}, {nan, [2]int{3, 4}},
-	} {
-		if got := [2]int{BinOf(8, c.risk, 0), BinOf(8, c.risk, 1)}; got != c.want {
-			t.Errorf("risk %v: bins %v, want %v", c.risk, got, c.want)
-		}
-	}
-}
-
 func ExampleLayout_Count() {
-	l := Layout{Classes: 2, Bins: 4, Lanes: 2}
+	l := Layout{Classes: 2, Bins: 4, Lanes: 2, Binning: binningtest.Equal(4)}
 	counts, _ := l.Count(
 		[]int{0, 0, 1, 1, 1},
 		[]int{0, 1, 1, 1, 1},

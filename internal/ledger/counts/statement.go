@@ -30,7 +30,7 @@ func (l Layout) EnrolmentStatement(context []byte, records uint64) (*tally.State
 // Statement returns what a hospital's report must prove. records and anchors come
 // from its enrolment on the ledger.
 func (l Layout) Statement(context []byte, records uint64, anchors []tally.Anchor) (*tally.Statement, error) {
-	if err := l.Admits(records); err != nil {
+	if err := l.admitsReport(records); err != nil {
 		return nil, err
 	}
 	if len(anchors) != l.classCounts()+l.Subgroups() {
@@ -53,17 +53,16 @@ func (l Layout) constrainMatrix(s *tally.Statement, records uint64) {
 	s.Constraints = append(s.Constraints, tally.Constraint{Terms: run(0, l.Classes*l.Classes), Total: int64(records)})
 }
 
-// Each half of a class's bins adds up to the cell of the class that it predicts.
+// A class's bins on each side of the threshold add up to the cell of the class that they predict.
 func (l Layout) constrainHistogram(s *tally.Statement) {
 	if l.Bins == 0 {
 		return
 	}
-	half := l.Bins / 2
+	below := l.Binning.Negative
 	for first := 0; first < l.Decrypted(); first += l.part() {
 		for label := range 2 {
-			for predicted := range 2 {
-				requireEqual(s, run(first+l.bin(label, predicted*half), half), tally.Term{Index: first + l.cell(label, predicted)})
-			}
+			requireEqual(s, run(first+l.bin(label, 0), below), tally.Term{Index: first + l.cell(label, 0)})
+			requireEqual(s, run(first+l.bin(label, below), l.Bins-below), tally.Term{Index: first + l.cell(label, 1)})
 		}
 	}
 }

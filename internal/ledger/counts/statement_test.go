@@ -9,6 +9,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/rowproof"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallytest"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
 )
 
 func must[T any](value T, err error) T {
@@ -61,8 +63,10 @@ func TestExactlyThePossibleReportsHold(t *testing.T) {
 		{Layout{Classes: 2, Lanes: 3}, []uint64{1, 3}},
 		{Layout{Classes: 2, Lanes: 5}, []uint64{2, 1}},
 		{Layout{Classes: 2, PerRecord: true}, []uint64{2, 2}},
-		{Layout{Classes: 2, Bins: 2, Lanes: 2}, []uint64{1, 2}},
-		{Layout{Classes: 2, Bins: 4, Lanes: 1}, []uint64{1, 1}},
+		{Layout{Classes: 2, Bins: 2, Lanes: 2, Binning: binningtest.Equal(2)}, []uint64{1, 2}},
+		{Layout{Classes: 2, Bins: 4, Lanes: 1, Binning: binningtest.Equal(4)}, []uint64{1, 1}},
+		{Layout{Classes: 2, Bins: 4, Lanes: 1, Binning: binningtest.Checked(0, binning.Between(0.1, 0.2, 0.5))}, []uint64{1, 1}},
+		{Layout{Classes: 2, Bins: 4, Lanes: 1, Binning: binningtest.Checked(0.1, binning.Between(0.1, 0.2, 0.5))}, []uint64{1, 1}},
 		{Layout{Classes: 3, Lanes: 2}, []uint64{1, 0, 1}},
 	} {
 		l := c.layout
@@ -78,8 +82,11 @@ func TestExactlyThePossibleReportsHold(t *testing.T) {
 			var risks []float32
 			for _, outcome := range outcomes {
 				label, output := int(outcome)/outputs, int(outcome)%outputs
-				labels, predicted = append(labels, label), append(predicted, output*l.Classes/outputs)
-				risks = append(risks, (float32(output)+0.5)/float32(outputs))
+				class, risk := output, float32(0)
+				if l.Bins > 0 {
+					class, risk = l.Binning.Class(output), l.Binning.Risks[output]
+				}
+				labels, predicted, risks = append(labels, label), append(predicted, class), append(risks, risk)
 			}
 			if slices.Equal(must(l.EnrolmentCounts(labels)), c.classCounts) {
 				possible[fmt.Sprint(must(l.Count(labels, predicted, risks)))] = true
@@ -114,7 +121,7 @@ func TestThroughRealProofs(t *testing.T) {
 	anchors := must(key.CheckEnrolment(enrolment, must(key.Enrol(enrolment, classCounts, seed))))
 	openings := key.Openings(enrolment, classCounts, seed)
 
-	for _, l := range []Layout{{Classes: 2}, {Classes: 2, PerRecord: true}, {Classes: 2, Lanes: 2}, {Classes: 2, Bins: 4, Lanes: 8}} {
+	for _, l := range []Layout{{Classes: 2}, {Classes: 2, PerRecord: true}, {Classes: 2, Lanes: 2}, {Classes: 2, Bins: 4, Lanes: 8, Binning: binningtest.Equal(4)}} {
 		s := must(l.Statement([]byte("report"), 5, anchors))
 		counts := must(l.Count(labels, predicted, risks))
 
@@ -143,6 +150,7 @@ func TestLimitsFitTheProof(t *testing.T) {
 		tally.MaxCiphertexts - 4: {Classes: 2, PerRecord: true},
 		tally.MaxBound - 1:       {Classes: 2, Bins: MaxBins, Groupings: []int{MaxStrata}, LeastInSubgroup: 1},
 	} {
+		l.Binning = binningtest.Equal(l.Bins)
 		anchors := slices.Repeat([]tally.Anchor{{Bound: records}}, l.classCounts()+l.Subgroups())
 		if _, err := must(l.Statement([]byte("report"), records, anchors)).ReportSize(); err != nil {
 			t.Errorf("%+v: %v", l, err)

@@ -74,7 +74,7 @@ func (l Layout) countSubgroups(kinds []int, predict func(record int) (class int,
 			return nil, errClass
 		}
 	}
-	plain := Layout{Classes: l.Classes, Bins: l.Bins, Lanes: l.Lanes, PerRecord: l.PerRecord}
+	plain := Layout{Classes: l.Classes, Bins: l.Bins, Lanes: l.Lanes, PerRecord: l.PerRecord, Binning: l.Binning}
 	whole, err := plain.CountFunc(labels, predict)
 	if err != nil {
 		return nil, err
@@ -82,8 +82,8 @@ func (l Layout) countSubgroups(kinds []int, predict func(record int) (class int,
 	type outcome struct{ kind, class, bin int }
 	alike := map[outcome]uint64{}
 	for i, kind := range kinds {
-		class, risk := predict(i)
-		alike[outcome{kind, class, BinOf(l.Bins, risk, class)}]++
+		class, bin := l.Outcome(predict(i))
+		alike[outcome{kind, class, bin}]++
 	}
 	opened := make([]uint64, l.Decrypted())
 	for o, records := range alike {

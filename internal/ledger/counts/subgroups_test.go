@@ -10,9 +10,10 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/rowproof"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallytest"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
 )
 
-var grouped = Layout{Classes: 2, Bins: 4, Lanes: 3, Groupings: []int{2, 3}, LeastInSubgroup: 5}
+var grouped = Layout{Classes: 2, Bins: 4, Lanes: 3, Groupings: []int{2, 3}, LeastInSubgroup: 5, Binning: binningtest.Equal(4)}
 
 func randomRecords(n int) (kinds, predicted []int, risks []float32) {
 	r := rand.New(rand.NewPCG(1, 2))
@@ -26,7 +27,7 @@ func randomRecords(n int) (kinds, predicted []int, risks []float32) {
 func TestASubgroupCountsLikeItsRecordsAlone(t *testing.T) {
 	kinds, predicted, risks := randomRecords(200)
 	parts := must(grouped.Split(must(grouped.Count(kinds, predicted, risks))[:grouped.Decrypted()]))
-	plain := Layout{Classes: 2, Bins: 4}
+	plain := Layout{Classes: 2, Bins: 4, Binning: grouped.Binning}
 	for part, strata := range [][]int{{0, 1, 2, 3, 4, 5}, {0, 1, 2}, {3, 4, 5}, {0, 3}, {1, 4}, {2, 5}} {
 		var (
 			labels, classes []int

@@ -79,7 +79,7 @@ func (c *Consortium) Counts(number uint64, seat uint32) []uint64 {
 		predicted[i] = (i + int(number) + int(seat)) / 3 % len(form.Spec.Classes)
 		risks[i] = 0.1 + 0.8*float32(min(predicted[i], 1))
 	}
-	return Must(ledger.Layout(form.Spec).Count(labels, predicted, risks))
+	return Must(Must(form.Layout()).Count(labels, predicted, risks))
 }
 
 // Report returns the blob of a good report. Each call gives a different one.

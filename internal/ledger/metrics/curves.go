@@ -1,6 +1,10 @@
 package metrics
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+)
 
 // Curves are what a histogram says at each threshold. A record is flagged if its risk is above the threshold.
 // A curve that needs a class which has no records is empty.
@@ -8,7 +12,9 @@ type Curves struct {
 	// ROC runs from (0, 0) to (1, 1), and PrecisionRecall by rising recall. Both pass over empty bins.
 	ROC             []ROCPoint       `json:"roc"`
 	PrecisionRecall []PrecisionPoint `json:"precision_recall"`
-	// Calibration has a point for each tenth of the range of risk that holds records, rising.
+	// Reach is the top of the range of risk that matters. On a rare outcome it is far below 1.
+	Reach float64 `json:"reach"`
+	// Calibration has a point for each tenth of that range which holds records, rising. The last takes any higher risks too.
 	Calibration []CalibrationPoint `json:"calibration"`
 	// NetBenefit is the decision curve of Vickers and Elkin, by rising threshold. Treating nobody is worth 0.
 	NetBenefit []BenefitPoint `json:"net_benefit"`
@@ -44,20 +50,22 @@ type BenefitPoint struct {
 }
 
 // CurvesOf returns the curves of a histogram, or nil if there is none.
-func CurvesOf(histogram [][]uint64) *Curves {
-	if !isHistogram(histogram) {
+func CurvesOf(histogram [][]uint64, bins *binning.Bins) *Curves {
+	if !isHistogram(histogram, bins) {
 		return nil
 	}
-	t := tableOf(histogram)
+	t := tableOf(histogram, bins)
 	negatives, positives := t.rows[0], t.rows[1]
-	c := &Curves{ROC: []ROCPoint{}, PrecisionRecall: []PrecisionPoint{}, Calibration: calibration(t), NetBenefit: []BenefitPoint{}}
+	c := &Curves{ROC: []ROCPoint{}, PrecisionRecall: []PrecisionPoint{}, Reach: reach(t), NetBenefit: []BenefitPoint{}}
+	c.Calibration = calibration(t, c.Reach)
 	if negatives*positives > 0 {
 		c.ROC = append(c.ROC, ROCPoint{Threshold: 1})
 	}
 	var alarms, found float64 // false and true positives
 	for bin, count := range slices.Backward(t.columns) {
 		alarms, found = alarms+t.cells[0][bin], found+t.cells[1][bin]
-		threshold := float64(bin) / float64(len(t.columns))
+		edge, _ := bins.Range(bin)
+		threshold := float64(edge)
 		if count > 0 && negatives*positives > 0 {
 			c.ROC = append(c.ROC, ROCPoint{threshold, alarms / negatives, found / positives})
 		}
@@ -72,9 +80,30 @@ func CurvesOf(histogram [][]uint64) *Curves {
 	return c
 }
 
-func calibration(t *table) []CalibrationPoint {
+// reach returns the least of 1, 0.5, 0.2, 0.1 and so on, down to 0.001, that is above the risks of
+// 99% of the records and 90% of the positive ones, and above a clinical threshold.
+func reach(t *table) float64 {
+	var records, positives, highest float64
+	for bin, count := range slices.Backward(t.columns) {
+		records, positives, highest = records+count, positives+t.cells[1][bin], t.risk(bin)
+		if 100*records > t.total || 10*positives > t.rows[1] {
+			break
+		}
+	}
+	if t.bins.Clinical {
+		highest = max(highest, float64(t.bins.Threshold))
+	}
+	for _, top := range []float64{0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5} {
+		if top > highest {
+			return top
+		}
+	}
+	return 1
+}
+
+func calibration(t *table, reach float64) []CalibrationPoint {
 	points := []CalibrationPoint{}
-	for _, b := range t.bands() {
+	for _, b := range t.bands(reach) {
 		if b.records > 0 {
 			points = append(points, CalibrationPoint{b.expected / b.records, b.positives / b.records, wilson(b.positives, b.records), uint64(b.records)})
 		}

@@ -3,6 +3,8 @@ package metrics
 import (
 	"math"
 	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 )
 
 // The formulas on a histogram, whose rows are the negative and the positive records, and whose
@@ -23,29 +25,74 @@ func auroc(t *table) (float64, slope) {
 	return value, func(label, bin int) float64 { return (ordered[label][bin]/t.rows[1-label] - value) / t.rows[label] }
 }
 
-// averagePrecision is the mean, over positive records, of the precision among those in their bin or higher.
+// averagePrecision is the mean, over positive records, of the precision among those at their risk or higher.
 func averagePrecision(t *table) (float64, slope) {
-	bins, positives := len(t.columns), t.cells[1]
-	precisions, flagged := make([]float64, bins), make([]float64, bins)
-	var found, all float64
-	for bin, count := range slices.Backward(t.columns) {
-		if found, all = found+positives[bin], all+count; all > 0 {
-			precisions[bin], flagged[bin] = found/all, all
+	sums := make([]precisionSum, len(t.columns))
+	var value, found, flagged float64
+	for bin, records := range slices.Backward(t.columns) {
+		positives := t.cells[1][bin]
+		if t.bins.IsTied(bin) {
+			sums[bin] = tiedPrecisions(found, flagged, positives, records)
+		} else {
+			sums[bin] = interpolatedPrecisions(found, flagged, positives, records)
 		}
+		value, found, flagged = value+sums[bin].value, found+positives, flagged+records
 	}
-	value := dot(positives, precisions) / t.rows[1]
+	value /= t.rows[1]
 
-	// One more record moves the precision of every positive one at or below it.
-	slopes := [2][]float64{make([]float64, bins), make([]float64, bins)}
-	var lost, gained float64
-	for bin, p := range positives {
-		if p > 0 {
-			lost += p * precisions[bin] / flagged[bin]
-			gained += p * (1 - precisions[bin]) / flagged[bin]
-		}
-		slopes[0][bin], slopes[1][bin] = -lost, precisions[bin]+gained-value
+	// One more record changes the sum of its own bin, and of every bin below it.
+	slopes := [2][]float64{make([]float64, len(sums)), make([]float64, len(sums))}
+	var byFound, byFlagged float64
+	for bin, sum := range sums {
+		slopes[0][bin] = byFlagged + sum.byRecords
+		slopes[1][bin] = slopes[0][bin] + byFound + sum.byPositives - value
+		byFound, byFlagged = byFound+sum.byFound, byFlagged+sum.byFlagged
 	}
 	return value, func(label, bin int) float64 { return slopes[label][bin] / t.rows[1] }
+}
+
+// A precisionSum is the sum of the precisions at one bin's positive records. It has its derivatives by
+// the positives found and the records flagged in higher bins, and by the bin's own positives and records.
+type precisionSum struct{ value, byFound, byFlagged, byPositives, byRecords float64 }
+
+// tiedPrecisions gives each positive record the precision at the end of its bin, as scikit-learn does for ties.
+func tiedPrecisions(found, flagged, positives, records float64) precisionSum {
+	all := flagged + records
+	if all <= 0 {
+		return precisionSum{}
+	}
+	value := positives * (found + positives) / all
+	return precisionSum{value, positives / all, -value / all, (found + float64(2*positives)) / all, -value / all}
+}
+
+// interpolatedPrecisions spreads a bin's positive records evenly through it, as Davis and Goadrich do, and
+// integrates the precision. Half a record is added to both of its terms, because each positive record
+// counts itself in full. Without that, a test set with few of them would score too low.
+func interpolatedPrecisions(found, flagged, positives, records float64) precisionSum {
+	found, flagged = found+0.5, flagged+0.5
+	if flagged <= 0 || flagged+records <= 0 {
+		return precisionSum{}
+	}
+	// The integral is positives·(found·g + positives·h)/flagged, where g = ln(1 + u)/u and h = (1 − g)/u.
+	u := records / flagged
+	var g, h, gSlope, hSlope float64
+	if math.Abs(u) < 1e-3 { // where those quotients lose their digits
+		h, hSlope = 0.5-u/3+u*u/4, u/2-1.0/3
+		g, gSlope = 1-float64(u*h), -h-float64(u*hSlope)
+	} else {
+		g = binning.Log(1+u) / u
+		h, gSlope = (1-g)/u, (1/(1+u)-g)/u
+		hSlope = -(gSlope + h) / u
+	}
+	value := positives * (float64(found*g) + float64(positives*h)) / flagged
+	byU := positives * (float64(found*gSlope) + float64(positives*hSlope)) / flagged
+	return precisionSum{
+		value:       value,
+		byFound:     positives * g / flagged,
+		byFlagged:   -(value + float64(byU*u)) / flagged,
+		byPositives: (float64(found*g) + float64(2*positives*h)) / flagged,
+		byRecords:   byU / flagged,
+	}
 }
 
 func brier(t *table) (float64, slope) {
@@ -66,25 +113,52 @@ func brier(t *table) (float64, slope) {
 // calibrationError has no slope, and so no interval: near 0 it is all bias.
 func calibrationError(t *table) (float64, slope) {
 	var sum float64
-	for _, band := range t.bands() {
+	for _, band := range t.bands(1) {
 		sum += math.Abs(band.positives - band.expected)
 	}
 	return sum / t.total, nil
 }
 
-// risk is the middle of a bin.
-func (t *table) risk(bin int) float64 { return (float64(bin) + 0.5) / float64(len(t.columns)) }
+// risk stands for the risks of a bin's records.
+func (t *table) risk(bin int) float64 { return float64(t.bins.Risks[bin]) }
 
-// A band is the bins whose middles lie in one tenth of the range of risk.
-// Single bins hold too few records to show calibration.
+// A band is the bins whose risks lie in one tenth of a range. Single bins hold too few records to show calibration.
 type band struct{ records, positives, expected float64 }
 
-func (t *table) bands() (bands [10]band) {
+// bands divides the risks from 0 to top. The last band also takes those above it.
+func (t *table) bands(top float64) (bands [10]band) {
 	for bin, count := range t.columns {
-		b := &bands[len(bands)*(2*bin+1)/(2*len(t.columns))]
+		b := &bands[min(int(t.risk(bin)/top*10), 9)]
 		b.records += count
 		b.positives += t.cells[1][bin]
 		b.expected += float64(count * t.risk(bin))
 	}
 	return bands
+}
+
+// Hidden is the most by which a figure on the model's exact risks can differ from the one on its bins.
+// It follows from the counts and the edges alone, so it holds whatever the team claimed of its bins.
+// It takes the worst order and the worst risks within every bin, so the true gap is usually far smaller.
+type Hidden struct {
+	AUROC float64 `json:"auroc"`
+	Brier float64 `json:"brier"`
+}
+
+// hiddenBy returns nil if the histogram lacks either class.
+func hiddenBy(t *table) *Hidden {
+	if t.rows[0] <= 0 || t.rows[1] <= 0 {
+		return nil
+	}
+	// A pair within one bin counts as half right, and could be right or wrong. A record's loss is
+	// greatest at the edge of its bin that is further from its outcome, and least at the other.
+	var under, over float64
+	for bin := range t.columns {
+		low, high := t.bins.Range(bin)
+		for label, edges := range [2][2]float32{{low, high}, {high, low}} {
+			loss := func(risk float64) float64 { return float64((risk - float64(label)) * (risk - float64(label))) }
+			over += float64(t.cells[label][bin] * (loss(t.risk(bin)) - loss(float64(edges[0]))))
+			under += float64(t.cells[label][bin] * (loss(float64(edges[1])) - loss(t.risk(bin))))
+		}
+	}
+	return &Hidden{AUROC: max(dot(t.cells[0], t.cells[1])/(2*t.rows[0]*t.rows[1]), 0), Brier: max(under, over, 0) / t.total}
 }

@@ -1,6 +1,10 @@
 package metrics
 
-import "math"
+import (
+	"math"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+)
 
 // z is the normal quantile for 95%.
 const z = 1.959963984540054
@@ -14,8 +18,8 @@ type Interval [2]float64
 // samples are the counts as seen, and padded with four made-up records of which half are right.
 type samples struct{ seen, padded *table }
 
-func samplesOf(counts [][]uint64, pad func(*table)) samples {
-	s := samples{tableOf(counts), tableOf(counts)}
+func samplesOf(counts [][]uint64, bins *binning.Bins, pad func(*table)) samples {
+	s := samples{tableOf(counts, bins), tableOf(counts, bins)}
 	pad(s.padded)
 	return s
 }

@@ -5,6 +5,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
 )
 
 // A population is many records, from which test sets are drawn.
@@ -48,6 +50,10 @@ func (p population) sample(r *rand.Rand, records int) (matrix, histogram [][]uin
 	return matrix, histogram
 }
 
+func (p population) compute(matrix, histogram [][]uint64) (Metrics, error) {
+	return Compute(matrix, histogram, binningtest.Equal(p.bins))
+}
+
 var populations = []population{patients(0.5, 1), patients(0.1, 1.5), patients(0.3, 3.5), unevenClasses(3, 0.5), unevenClasses(10, 0.9)}
 
 // An interval must hold the population's figure about 95 times in 100. On few records it may be
@@ -56,14 +62,14 @@ func TestCoverage(t *testing.T) {
 	const trials = 1000
 	for _, p := range populations {
 		r := rand.New(rand.NewPCG(1, 2))
-		truth, _ := Compute(p.sample(r, 2_000_000))
+		truth, _ := p.compute(p.sample(r, 2_000_000))
 		for _, size := range []struct {
 			records int
 			most    float64
 		}{{100, 1}, {3000, 0.98}} {
 			held, tried := map[string]float64{}, map[string]float64{}
 			for range trials {
-				m, _ := Compute(p.sample(r, size.records))
+				m, _ := p.compute(p.sample(r, size.records))
 				for name, interval := range m.Intervals {
 					tried[name]++
 					held[name] += one(interval[0] <= *truth.Named(name) && *truth.Named(name) <= interval[1])
@@ -88,6 +94,10 @@ func TestSlopesAreDerivatives(t *testing.T) {
 	const step = 1e-4
 	for _, p := range populations {
 		matrix, histogram := p.sample(rand.New(rand.NewPCG(3, 4)), 300)
+		bins := binningtest.Equal(p.bins)
+		if bins != nil {
+			bins.Tied = []uint32{3, 20, 40}
+		}
 		for _, m := range All {
 			if !m.Applies(p.classes, p.bins) {
 				continue
@@ -96,10 +106,10 @@ func TestSlopesAreDerivatives(t *testing.T) {
 			if m.source == riskHistogram {
 				counts, pad = histogram, padHistogram
 			}
-			value, slope := m.formula(samplesOf(counts, pad).padded)
+			value, slope := m.formula(samplesOf(counts, bins, pad).padded)
 			for i := 0; slope != nil && i < len(counts); i++ {
 				for j := range counts[i] {
-					moved := samplesOf(counts, pad).padded
+					moved := samplesOf(counts, bins, pad).padded
 					moved.add(i, j, step)
 					if next, _ := m.formula(moved); !(math.Abs((next-value)/step-slope(i, j)) < 1e-6) {
 						t.Fatalf("%s, %s at %d, %d: slope %v, difference %v", p.name, m.Name, i, j, slope(i, j), (next-value)/step)
@@ -114,8 +124,9 @@ func TestSlopesAreDerivatives(t *testing.T) {
 func TestEveryIntervalHoldsItsFigureAndHasWidth(t *testing.T) {
 	r := rand.New(rand.NewPCG(5, 6))
 	for trial := range 5000 {
-		matrix, histogram := populations[trial%len(populations)].sample(r, r.IntN(6))
-		m, _ := Compute(matrix, histogram)
+		p := populations[trial%len(populations)]
+		matrix, histogram := p.sample(r, r.IntN(6))
+		m, _ := p.compute(matrix, histogram)
 		for _, metric := range All {
 			value, interval := m.Named(metric.Name), m.Intervals[metric.Name]
 			if value != nil && metric.Name != "calibration_error" &&
@@ -131,7 +142,7 @@ func BenchmarkCompute(b *testing.B) {
 		matrix, histogram := p.sample(rand.New(rand.NewPCG(7, 8)), 50_000)
 		b.Run(p.name, func(b *testing.B) {
 			for b.Loop() {
-				Compute(matrix, histogram)
+				p.compute(matrix, histogram)
 			}
 		})
 	}

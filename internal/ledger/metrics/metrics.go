@@ -3,7 +3,7 @@
 // [Compute] gives every figure in [All] with its 95% interval, and [CurvesOf] gives the curves.
 // The definitions are scikit-learn's, except that a figure with nothing to divide by is nil, and
 // null in JSON, where scikit-learn would warn and give 0 or NaN. Whatever needs a record's risk
-// takes it to be the middle of its bin. The ledger holds only counts: anyone can derive these again.
+// takes the one that its submission gave for its bin. The ledger holds only counts: anyone can derive these again.
 package metrics
 
 import (
@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 )
 
 // Metrics are the figures of one score, each nil if undefined. [All] says what they mean.
@@ -28,12 +30,13 @@ type Metrics struct {
 	NPV         *float64 `json:"npv"`
 	F1          *float64 `json:"f1"`
 
-	// These need a histogram. Records in one bin count as tied, so they are close
-	// to the figures for the exact risks only if the model spreads those over the bins.
+	// These need a histogram. They are close to the figures for the exact
+	// risks if the bins suit the model, and BinsCouldHide says how close at worst.
 	AUROC            *float64 `json:"auroc"`
 	AveragePrecision *float64 `json:"average_precision"`
 	Brier            *float64 `json:"brier"`
 	CalibrationError *float64 `json:"calibration_error"`
+	BinsCouldHide    *Hidden  `json:"bins_could_hide,omitempty"`
 
 	// Intervals are by name. Every defined figure has one, but for the calibration error.
 	Intervals map[string]Interval `json:"intervals"`
@@ -49,29 +52,30 @@ type Class struct {
 	F1          *float64 `json:"f1"`
 }
 
-// Compute takes a confusion matrix and, for two classes, a histogram of predicted
-// risk or nil. Both are indexed first by true class.
-func Compute(matrix, histogram [][]uint64) (Metrics, error) {
-	if err := checkShapes(matrix, histogram); err != nil {
+// Compute takes a confusion matrix and, for two classes, a histogram of predicted risk
+// with its bins, or nil for those two. Matrix and histogram are indexed first by true class.
+func Compute(matrix, histogram [][]uint64, bins *binning.Bins) (Metrics, error) {
+	if err := checkShapes(matrix, histogram, bins); err != nil {
 		return Metrics{}, err
 	}
-	confusion := samplesOf(matrix, padMatrix)
+	confusion := samplesOf(matrix, nil, padMatrix)
 	from := map[source]samples{anyMatrix: confusion}
 	if len(matrix) == 2 {
 		from[binaryMatrix] = confusion
 	}
-	if len(histogram) > 0 {
-		from[riskHistogram] = samplesOf(histogram, padHistogram)
-	}
-
 	m := Metrics{Intervals: make(map[string]Interval, len(All))}
+	if len(histogram) > 0 {
+		from[riskHistogram] = samplesOf(histogram, bins, padHistogram)
+		m.BinsCouldHide = hiddenBy(from[riskHistogram].seen)
+	}
 	for _, metric := range All {
 		s, ok := from[metric.source]
 		if !ok {
 			continue
 		}
 		value, slope := metric.formula(s.seen)
-		if *metric.field(&m) = defined(value); *metric.field(&m) != nil && slope != nil {
+		*metric.field(&m) = defined(value)
+		if *metric.field(&m) != nil && slope != nil {
 			m.Intervals[metric.Name] = metric.interval(value, s.padded)
 		}
 	}
@@ -111,16 +115,16 @@ func CheckRanking(name string, classes, bins int) error {
 	return nil
 }
 
-func checkShapes(matrix, histogram [][]uint64) error {
+func checkShapes(matrix, histogram [][]uint64, bins *binning.Bins) error {
 	if len(matrix) < 2 || slices.ContainsFunc(matrix, func(row []uint64) bool { return len(row) != len(matrix) }) {
 		return errors.New("a confusion matrix is square, with at least two classes")
 	}
-	if len(histogram) > 0 && (len(matrix) != 2 || !isHistogram(histogram)) {
+	if len(histogram) > 0 && (len(matrix) != 2 || !isHistogram(histogram, bins)) {
 		return errors.New("a histogram needs two classes with the same bins")
 	}
 	return nil
 }
 
-func isHistogram(counts [][]uint64) bool {
-	return len(counts) == 2 && len(counts[0]) > 0 && len(counts[0]) == len(counts[1])
+func isHistogram(counts [][]uint64, bins *binning.Bins) bool {
+	return len(counts) == 2 && bins != nil && len(counts[0]) == bins.Len() && len(counts[1]) == bins.Len()
 }

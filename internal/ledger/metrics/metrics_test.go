@@ -7,6 +7,9 @@ import (
 	"os"
 	"reflect"
 	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
 )
 
 // rounded returns a JSON document as plain values, to ten decimals.
@@ -54,12 +57,21 @@ func TestAgainstScikitLearn(t *testing.T) {
 		if err := json.Unmarshal(line, &c); err != nil {
 			t.Fatal(err)
 		}
-		m, err := Compute(c.Matrix, c.Histogram)
+		var bins *binning.Bins
+		if c.Histogram != nil { // every record's risk is the middle of its bin
+			bins = binningtest.Equal(len(c.Histogram[0]))
+			for bin := range uint32(bins.Len()) {
+				bins.Tied = append(bins.Tied, bin)
+			}
+		}
+		m, err := Compute(c.Matrix, c.Histogram, bins)
 		got := throughJSON(t, m).(map[string]any)
-		if delete(got, "intervals"); err != nil || !reflect.DeepEqual(got, rounded(c.Want)) {
+		delete(got, "intervals")
+		delete(got, "bins_could_hide")
+		if err != nil || !reflect.DeepEqual(got, rounded(c.Want)) {
 			t.Errorf("%s: %v\n got %v\nwant %v", c.Name, err, got, c.Want)
 		}
-		if got := throughJSON(t, CurvesOf(c.Histogram)); !reflect.DeepEqual(got, rounded(c.Curves)) {
+		if got := throughJSON(t, CurvesOf(c.Histogram, bins)); !reflect.DeepEqual(got, rounded(c.Curves)) {
 			t.Errorf("%s: curves\n got %v\nwant %v", c.Name, got, c.Curves)
 		}
 		delete(c.Want, "classes")
@@ -73,7 +85,7 @@ func TestAgainstScikitLearn(t *testing.T) {
 
 func TestNoRecordsDefineNothing(t *testing.T) {
 	zeros := [][]uint64{{0, 0}, {0, 0}}
-	if m, err := Compute(zeros, zeros); err != nil || !reflect.DeepEqual(m, Metrics{Intervals: map[string]Interval{}, Classes: make([]Class, 2)}) {
+	if m, err := Compute(zeros, zeros, binningtest.Equal(2)); err != nil || !reflect.DeepEqual(m, Metrics{Intervals: map[string]Interval{}, Classes: make([]Class, 2)}) {
 		t.Errorf("got %+v, %v", m, err)
 	}
 }
@@ -88,7 +100,7 @@ func TestRefused(t *testing.T) {
 		{square, {{3, 0}}},
 		{square, {{3, 0}, {7}}},
 	} {
-		if _, err := Compute(c[0], c[1]); err == nil {
+		if _, err := Compute(c[0], c[1], binningtest.Equal(2)); err == nil {
 			t.Errorf("accepted %v", c)
 		}
 	}

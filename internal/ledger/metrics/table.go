@@ -1,6 +1,10 @@
 package metrics
 
-import "math"
+import (
+	"math"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+)
 
 // A table is a confusion matrix or a histogram, with a row for each true class.
 // Sums of counts are far below 2^53, so they are exact.
@@ -8,6 +12,7 @@ type table struct {
 	cells         [][]float64
 	rows, columns []float64 // their sums
 	total         float64
+	bins          *binning.Bins // a histogram's
 }
 
 // A formula returns a figure, which is NaN if undefined, and its slope. Wherever a figure adds a
@@ -17,8 +22,8 @@ type formula func(*table) (float64, slope)
 // A slope is a figure's derivative by the count in one cell.
 type slope func(row, column int) float64
 
-func tableOf(counts [][]uint64) *table {
-	t := &table{rows: make([]float64, len(counts)), columns: make([]float64, len(counts[0]))}
+func tableOf(counts [][]uint64, bins *binning.Bins) *table {
+	t := &table{bins: bins, rows: make([]float64, len(counts)), columns: make([]float64, len(counts[0]))}
 	for i, row := range counts {
 		t.cells = append(t.cells, make([]float64, len(row)))
 		for j, count := range row {

@@ -84,7 +84,7 @@ func admit(request *ledger.Request, file []byte) (*wire.ProofDue, error) {
 	if !bytes.Equal(wire.Hash(file), request.Submission.Model) || size != 0 && size != len(file) {
 		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "the file is not the model that the submission names")
 	}
-	admission, err := proving.Admit(request.Challenge.Spec, file)
+	admission, err := proving.Admit(request.Challenge.Spec, file, request.Submission.Bins)
 	if err != nil {
 		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%v", err)
 	}

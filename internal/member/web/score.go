@@ -39,7 +39,7 @@ func (s *Site) scorePage(v *visit, found *submission) (*response, error) {
 	sc := found.Score
 	p := &scorePage{
 		Score: sc, Of: c, Headline: []estimate{found.Ranking}, Words: wordsFor(sc), Heat: heatMap(sc), ByClass: byClass(sc),
-		Curves: chart.CurvesOf(sc.Histogram), CohortID: cohortID(sc.Hospitals), Without: without(c.Hospitals, sc.Hospitals),
+		Curves: chart.CurvesOf(sc.Histogram, sc.Bins), CohortID: cohortID(sc.Hospitals), Without: without(c.Hospitals, sc.Hospitals),
 		Covered: slices.Sorted(slices.Values(sc.Hospitals)), NotProved: receipt.NotProved,
 	}
 	for _, m := range companions(c) {
@@ -67,7 +67,7 @@ func shown(s *score.Score) (string, error) {
 	encoded, err := json.Marshal(map[string]any{
 		"tally": s.Tally, "submission": s.Submission, "challenge": s.Challenge, "team": s.Team, "model_sha256": s.Model,
 		"hospitals": s.Hospitals, "records": s.Records, "inference_proved": s.InferenceProved,
-		"classes": s.Classes, "matrix": s.Matrix, "histogram": s.Histogram, "subgroups": subgroups, "final": s.Final,
+		"classes": s.Classes, "bins": s.Bins, "matrix": s.Matrix, "histogram": s.Histogram, "subgroups": subgroups, "final": s.Final,
 	})
 	return string(encoded), err
 }

@@ -1372,8 +1372,11 @@ type ChallengeSpec struct {
 	Groupings          []*Grouping `protobuf:"bytes,33,rep,name=groupings,proto3" json:"groupings,omitempty"`
 	MinSubgroupRecords uint32      `protobuf:"varint,34,opt,name=min_subgroup_records,json=minSubgroupRecords,proto3" json:"min_subgroup_records,omitempty"` // that each hospital holds of each subgroup
 	FinalPatienceMs    uint32      `protobuf:"varint,35,opt,name=final_patience_ms,json=finalPatienceMs,proto3" json:"final_patience_ms,omitempty"`          // the stall time in its final; 0 if it has none
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The risk above which a record is predicted to be of class 1, whatever the model's label.
+	// If it is 0, the label decides, and the class changes at one half.
+	Threshold     float32 `protobuf:"fixed32,90,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChallengeSpec) Reset() {
@@ -1591,6 +1594,13 @@ func (x *ChallengeSpec) GetMinSubgroupRecords() uint32 {
 func (x *ChallengeSpec) GetFinalPatienceMs() uint32 {
 	if x != nil {
 		return x.FinalPatienceMs
+	}
+	return 0
+}
+
+func (x *ChallengeSpec) GetThreshold() float32 {
+	if x != nil {
+		return x.Threshold
 	}
 	return 0
 }
@@ -2679,6 +2689,7 @@ type Submission struct {
 	Day uint32 `protobuf:"varint,4,opt,name=day,proto3" json:"day,omitempty"`
 	// The file's size, so that a hospital can fetch many small models at once. It may be left out.
 	ModelBytes    uint32 `protobuf:"varint,5,opt,name=model_bytes,json=modelBytes,proto3" json:"model_bytes,omitempty"`
+	Bins          *Bins  `protobuf:"bytes,90,opt,name=bins,proto3" json:"bins,omitempty"` // the standard ones if left out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2748,6 +2759,74 @@ func (x *Submission) GetModelBytes() uint32 {
 	return 0
 }
 
+func (x *Submission) GetBins() *Bins {
+	if x != nil {
+		return x.Bins
+	}
+	return nil
+}
+
+// Bins divide the predicted risks from 0 to 1. Bin b holds those above edges[b-1], up to and including edges[b].
+type Bins struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Edges         []float32              `protobuf:"fixed32,1,rep,packed,name=edges,proto3" json:"edges,omitempty"` // rising, with the challenge's threshold among them
+	Risks         []float32              `protobuf:"fixed32,2,rep,packed,name=risks,proto3" json:"risks,omitempty"` // one inside each bin, which stands for its records
+	Tied          []uint32               `protobuf:"varint,3,rep,packed,name=tied,proto3" json:"tied,omitempty"`    // rising: the bins whose records all have one risk
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bins) Reset() {
+	*x = Bins{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bins) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bins) ProtoMessage() {}
+
+func (x *Bins) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bins.ProtoReflect.Descriptor instead.
+func (*Bins) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Bins) GetEdges() []float32 {
+	if x != nil {
+		return x.Edges
+	}
+	return nil
+}
+
+func (x *Bins) GetRisks() []float32 {
+	if x != nil {
+		return x.Risks
+	}
+	return nil
+}
+
+func (x *Bins) GetTied() []uint32 {
+	if x != nil {
+		return x.Tied
+	}
+	return nil
+}
+
 // Consent says which training jobs a hospital joins.
 type Consent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2760,7 +2839,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2772,7 +2851,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2785,7 +2864,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{33}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Consent) GetPanel() string {
@@ -2823,7 +2902,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +2914,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +2927,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{34}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Policy) GetAnyTeam() bool {
@@ -2909,7 +2988,7 @@ type JobSpec struct {
 
 func (x *JobSpec) Reset() {
 	*x = JobSpec{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2921,7 +3000,7 @@ func (x *JobSpec) String() string {
 func (*JobSpec) ProtoMessage() {}
 
 func (x *JobSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2934,7 +3013,7 @@ func (x *JobSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobSpec.ProtoReflect.Descriptor instead.
 func (*JobSpec) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{35}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *JobSpec) GetChallenge() string {
@@ -3030,7 +3109,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3042,7 +3121,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3055,7 +3134,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{36}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Stop) GetJob() []byte {
@@ -3078,7 +3157,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3090,7 +3169,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3103,7 +3182,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{37}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Report) GetTally() uint64 {
@@ -3148,7 +3227,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3160,7 +3239,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3173,7 +3252,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{38}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Share) GetTally() uint64 {
@@ -3222,7 +3301,7 @@ type ShareSet struct {
 
 func (x *ShareSet) Reset() {
 	*x = ShareSet{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3234,7 +3313,7 @@ func (x *ShareSet) String() string {
 func (*ShareSet) ProtoMessage() {}
 
 func (x *ShareSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3247,7 +3326,7 @@ func (x *ShareSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareSet.ProtoReflect.Descriptor instead.
 func (*ShareSet) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{39}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ShareSet) GetShares() []*Signed {
@@ -3351,7 +3430,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x05round\x18\x03 \x01(\x10R\x05round\x12\x14\n" +
 	"\x05block\x18\x04 \x01(\fR\x05block\x12\x12\n" +
 	"\x04time\x18\x05 \x01(\fR\x04time\x12\x14\n" +
-	"\x05chain\x18\x06 \x01(\fR\x05chain\"\x97\a\n" +
+	"\x05chain\x18\x06 \x01(\fR\x05chain\"\xb5\a\n" +
 	"\rChallengeSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12 \n" +
@@ -3382,7 +3461,8 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x06sample\x18  \x01(\v2\x15.tallyboard.v1.SampleR\x06sample\x125\n" +
 	"\tgroupings\x18! \x03(\v2\x17.tallyboard.v1.GroupingR\tgroupings\x120\n" +
 	"\x14min_subgroup_records\x18\" \x01(\rR\x12minSubgroupRecords\x12*\n" +
-	"\x11final_patience_ms\x18# \x01(\rR\x0ffinalPatienceMs\"I\n" +
+	"\x11final_patience_ms\x18# \x01(\rR\x0ffinalPatienceMs\x12\x1c\n" +
+	"\tthreshold\x18Z \x01(\x02R\tthreshold\"I\n" +
 	"\x05Scale\x12\x1a\n" +
 	"\bdecimals\x18\x01 \x01(\x11R\bdecimals\x12\x10\n" +
 	"\x03low\x18\x02 \x01(\x11R\x03low\x12\x12\n" +
@@ -3462,7 +3542,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12'\n" +
 	"\x04team\x18\x02 \x01(\v2\x13.tallyboard.v1.CardR\x04team\"$\n" +
 	"\x04Open\x12\x1c\n" +
-	"\tchallenge\x18\x01 \x01(\tR\tchallenge\"\x89\x01\n" +
+	"\tchallenge\x18\x01 \x01(\tR\tchallenge\"\xb2\x01\n" +
 	"\n" +
 	"Submission\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x14\n" +
@@ -3470,7 +3550,12 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x05title\x18\x03 \x01(\tR\x05title\x12\x10\n" +
 	"\x03day\x18\x04 \x01(\rR\x03day\x12\x1f\n" +
 	"\vmodel_bytes\x18\x05 \x01(\rR\n" +
-	"modelBytes\"j\n" +
+	"modelBytes\x12'\n" +
+	"\x04bins\x18Z \x01(\v2\x13.tallyboard.v1.BinsR\x04bins\"F\n" +
+	"\x04Bins\x12\x14\n" +
+	"\x05edges\x18\x01 \x03(\x02R\x05edges\x12\x14\n" +
+	"\x05risks\x18\x02 \x03(\x02R\x05risks\x12\x12\n" +
+	"\x04tied\x18\x03 \x03(\rR\x04tied\"j\n" +
 	"\aConsent\x12\x14\n" +
 	"\x05panel\x18\x01 \x01(\tR\x05panel\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\rR\brevision\x12-\n" +
@@ -3537,7 +3622,7 @@ func file_tallyboard_v1_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_tallyboard_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(Inference)(0),        // 0: tallyboard.v1.Inference
 	(Architecture)(0),     // 1: tallyboard.v1.Architecture
@@ -3574,13 +3659,14 @@ var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(*Invite)(nil),        // 32: tallyboard.v1.Invite
 	(*Open)(nil),          // 33: tallyboard.v1.Open
 	(*Submission)(nil),    // 34: tallyboard.v1.Submission
-	(*Consent)(nil),       // 35: tallyboard.v1.Consent
-	(*Policy)(nil),        // 36: tallyboard.v1.Policy
-	(*JobSpec)(nil),       // 37: tallyboard.v1.JobSpec
-	(*Stop)(nil),          // 38: tallyboard.v1.Stop
-	(*Report)(nil),        // 39: tallyboard.v1.Report
-	(*Share)(nil),         // 40: tallyboard.v1.Share
-	(*ShareSet)(nil),      // 41: tallyboard.v1.ShareSet
+	(*Bins)(nil),          // 35: tallyboard.v1.Bins
+	(*Consent)(nil),       // 36: tallyboard.v1.Consent
+	(*Policy)(nil),        // 37: tallyboard.v1.Policy
+	(*JobSpec)(nil),       // 38: tallyboard.v1.JobSpec
+	(*Stop)(nil),          // 39: tallyboard.v1.Stop
+	(*Report)(nil),        // 40: tallyboard.v1.Report
+	(*Share)(nil),         // 41: tallyboard.v1.Share
+	(*ShareSet)(nil),      // 42: tallyboard.v1.ShareSet
 }
 var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	3,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
@@ -3596,9 +3682,9 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	31, // 10: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
 	32, // 11: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
 	33, // 12: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
-	35, // 13: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
-	37, // 14: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
-	38, // 15: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
+	36, // 13: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
+	38, // 14: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
+	39, // 15: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
 	13, // 16: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
 	11, // 17: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
 	21, // 18: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
@@ -3624,14 +3710,15 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	26, // 38: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
 	7,  // 39: tallyboard.v1.Enrol.holders:type_name -> tallyboard.v1.Endorsement
 	3,  // 40: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	36, // 41: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	1,  // 42: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	2,  // 43: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	35, // 41: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
+	37, // 42: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	1,  // 43: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	2,  // 44: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }
@@ -3674,7 +3761,7 @@ func file_tallyboard_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_entry_proto_rawDesc), len(file_tallyboard_v1_entry_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3502,6 +3502,7 @@ type Row struct {
 	Counts          []uint64               `protobuf:"varint,9,rep,packed,name=counts,proto3" json:"counts,omitempty"`
 	InferenceProved bool                   `protobuf:"varint,40,opt,name=inference_proved,json=inferenceProved,proto3" json:"inference_proved,omitempty"`
 	Entered         uint64                 `protobuf:"varint,30,opt,name=entered,proto3" json:"entered,omitempty"`
+	Bins            *Bins                  `protobuf:"bytes,90,opt,name=bins,proto3" json:"bins,omitempty"` // the submission's
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -3611,6 +3612,13 @@ func (x *Row) GetEntered() uint64 {
 		return x.Entered
 	}
 	return 0
+}
+
+func (x *Row) GetBins() *Bins {
+	if x != nil {
+		return x.Bins
+	}
+	return nil
 }
 
 // Refusal says why a request changed nothing. Sending it again will not help.
@@ -3961,7 +3969,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\vcheckpoints\x18\x02 \x01(\bR\vcheckpoints\"1\n" +
 	"\x05Board\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x14\n" +
-	"\x05chain\x18\x02 \x01(\fR\x05chain\"\x9e\x02\n" +
+	"\x05chain\x18\x02 \x01(\fR\x05chain\"\xc7\x02\n" +
 	"\x03Row\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x12\n" +
@@ -3973,7 +3981,8 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x06cohort\x18\b \x03(\rR\x06cohort\x12\x16\n" +
 	"\x06counts\x18\t \x03(\x04R\x06counts\x12)\n" +
 	"\x10inference_proved\x18( \x01(\bR\x0finferenceProved\x12\x18\n" +
-	"\aentered\x18\x1e \x01(\x04R\aentered\"d\n" +
+	"\aentered\x18\x1e \x01(\x04R\aentered\x12'\n" +
+	"\x04bins\x18Z \x01(\v2\x13.tallyboard.v1.BinsR\x04bins\"d\n" +
 	"\aRefusal\x12-\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x15.tallyboard.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
@@ -4091,6 +4100,7 @@ var file_tallyboard_v1_state_proto_goTypes = []any{
 	(*ProofDue)(nil),        // 56: tallyboard.v1.ProofDue
 	(*JobSpec)(nil),         // 57: tallyboard.v1.JobSpec
 	(*DoubleSigning)(nil),   // 58: tallyboard.v1.DoubleSigning
+	(*Bins)(nil),            // 59: tallyboard.v1.Bins
 }
 var file_tallyboard_v1_state_proto_depIdxs = []int32{
 	5,  // 0: tallyboard.v1.Certificate.checkpoint:type_name -> tallyboard.v1.Checkpoint
@@ -4141,12 +4151,13 @@ var file_tallyboard_v1_state_proto_depIdxs = []int32{
 	2,  // 45: tallyboard.v1.Lie.kind:type_name -> tallyboard.v1.Misconduct
 	36, // 46: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
 	58, // 47: tallyboard.v1.Lie.double_signing:type_name -> tallyboard.v1.DoubleSigning
-	3,  // 48: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	59, // 48: tallyboard.v1.Row.bins:type_name -> tallyboard.v1.Bins
+	3,  // 49: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_state_proto_init() }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -36,6 +37,8 @@ type Score struct {
 	Final   bool   `json:"final"`
 
 	Classes []string `json:"classes"`
+	// Bins are those of the histograms, which the submission brought.
+	Bins *binning.Bins `json:"bins,omitempty"`
 	Result
 	Subgroups []Subgroup `json:"subgroups,omitempty"`
 }
@@ -59,7 +62,7 @@ type Subgroup struct {
 func Of(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Score, error) {
 	s, err := describe(spec, panel, row)
 	if err == nil {
-		s.Result, s.Subgroups, err = Read(spec, row.Counts)
+		s.Result, s.Subgroups, err = Read(spec, s.Bins, row.Counts)
 	}
 	return s, err
 }
@@ -75,12 +78,16 @@ func Overall(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Score
 		return nil, err
 	}
 	s.Matrix, s.Histogram = parts[0].Matrix, parts[0].Histogram
-	s.Metrics, err = metrics.Compute(s.Matrix, s.Histogram)
+	s.Metrics, err = metrics.Compute(s.Matrix, s.Histogram, s.Bins)
 	return s, err
 }
 
 // describe fills in all but the results.
 func describe(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Score, error) {
+	bins, err := binning.New(spec, row.Bins)
+	if err != nil {
+		return nil, fmt.Errorf("tally %d: %w", row.Tally, err)
+	}
 	s := &Score{
 		Submission: hex.EncodeToString(row.Id),
 		Tally:      row.Tally,
@@ -93,6 +100,7 @@ func describe(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Scor
 		Entered:    row.Entered,
 		Final:      row.Entered != 0,
 		Classes:    spec.Classes,
+		Bins:       bins,
 
 		InferenceProved: row.InferenceProved,
 	}
@@ -111,16 +119,16 @@ func describe(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Scor
 	return s, nil
 }
 
-// Read returns the results in the opened counts of a challenge.
-func Read(spec *wire.ChallengeSpec, opened []uint64) (all Result, subgroups []Subgroup, _ error) {
-	parts, err := ledger.Layout(spec).Split(opened)
+// Read returns the results in the decrypted counts of a submission with these bins.
+func Read(spec *wire.ChallengeSpec, bins *binning.Bins, decrypted []uint64) (all Result, subgroups []Subgroup, _ error) {
+	parts, err := ledger.Layout(spec).Split(decrypted)
 	if err != nil {
 		return all, nil, err
 	}
 	results := make([]Result, len(parts))
 	for i, part := range parts {
 		results[i].Matrix, results[i].Histogram = part.Matrix, part.Histogram
-		if results[i].Metrics, err = metrics.Compute(part.Matrix, part.Histogram); err != nil {
+		if results[i].Metrics, err = metrics.Compute(part.Matrix, part.Histogram, bins); err != nil {
 			return all, nil, err
 		}
 	}

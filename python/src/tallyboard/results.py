@@ -96,6 +96,8 @@ class Result:
     """Counts of records, with a row for each true class and a column for each predicted one."""
     histogram: pd.DataFrame | None
     """For two classes, counts by true class and by the upper edge of a bin of predicted risk."""
+    bins_could_hide: Mapping[str, float]
+    """The most by which auroc and brier, on the model's exact risks, can differ from these."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -125,7 +127,7 @@ class Score(Result):
     def from_json(cls, checked: Json, receipt: Path) -> Self:
         raw = checked["score"]
         return cls(
-            **vars(_result(raw, raw["classes"])),
+            **vars(_result(raw, raw)),
             number=raw["tally"],
             challenge=raw["challenge"],
             team=raw["team"],
@@ -133,7 +135,7 @@ class Score(Result):
             final=raw["final"],
             hospitals=tuple(raw["hospitals"]),
             coverage=raw["coverage"],
-            subgroups={(g["column"], g["value"]): _result(g, raw["classes"]) for g in raw.get("subgroups", [])},
+            subgroups={(g["column"], g["value"]): _result(g, raw) for g in raw.get("subgroups", [])},
             inference_proved=raw["inference_proved"],
             inference_checked=checked["inference_checked"],
             not_proved=tuple(checked["not_proved"]),
@@ -149,6 +151,12 @@ class Score(Result):
         for name, value in self.metrics.items():
             interval = "  ({:.4f} to {:.4f})".format(*self.intervals[name]) if name in self.intervals else ""
             lines.append(f"  {name:<18} {value:7.4f}{interval}")
+        if self.bins_could_hide:
+            lines.append(
+                "The bins could hide at most {auroc:.4f} of auroc and {brier:.4f} of brier.".format(
+                    **self.bins_could_hide
+                )
+            )
         unchecked = self.inference_proved and not self.inference_checked
         extent = "but for its proofs of inference, which need the model" if unchecked else "in full"
         lines.append(f"Inference is {'proved' if self.inference_proved else 'not proved'}.")
@@ -160,16 +168,19 @@ def _figures(metrics: Json) -> dict[str, float]:
     return {name: float(value) for name, value in metrics.items() if isinstance(value, int | float)}
 
 
-def _result(raw: Json, classes: list[str]) -> Result:
+def _result(raw: Json, score: Json) -> Result:
+    classes, bins = score["classes"], score.get("bins")
+
     def counts(rows: list[list[int]], columns: "pd.Index[Any]") -> pd.DataFrame:
         return pd.DataFrame(rows, index=pd.Index(classes, name="true"), columns=columns)
 
-    bins = len(raw["histogram"][0]) if "histogram" in raw else 0
-    edges = pd.Index([(i + 1) / bins for i in range(bins)], name="risk")
+    # Risks and edges are 32-bit numbers, and JSON gives each with only the digits that tell it apart.
+    edges = pd.Index([*bins["edges"], 1] if bins else [], name="risk", dtype="float32").astype("float64")
     return Result(
         records=raw["records"],
         metrics=_figures(raw["metrics"]),
         intervals={name: (low, high) for name, (low, high) in (raw["metrics"].get("intervals") or {}).items()},
         matrix=counts(raw["matrix"], pd.Index(classes, name="predicted")),
         histogram=counts(raw["histogram"], edges) if bins else None,
+        bins_could_hide=raw["metrics"].get("bins_could_hide", {}),
     )

@@ -31,6 +31,14 @@ def points(**columns):
     return [dict(zip(columns, row)) for row in zip(*columns.values())]
 
 
+def calibration_of(labels, risk, reach):
+    assert risk.max() < reach
+    observed, predicted = calibration_curve(labels, risk / reach, n_bins=10)
+    records = [int(n) for n in np.histogram(risk, 10, (0, reach))[0] if n]
+    intervals = [list(binomtest(round(o * n), n).proportion_ci(method="wilson")) for o, n in zip(observed, records)]
+    return points(predicted=predicted * reach, observed=observed, interval=intervals, records=records)
+
+
 def curves_of(labels, risk, bins):
     """Each risk is the middle of its bin, so a threshold is half a bin below."""
     curves = {"roc": [], "precision_recall": [], "net_benefit": []}
@@ -40,10 +48,11 @@ def curves_of(labels, risk, bins):
         precision, recall, at = metrics.precision_recall_curve(labels, risk)
         curves["precision_recall"] = points(threshold=at - 0.5 / bins, recall=recall, precision=precision)[::-1]
 
-    observed, predicted = calibration_curve(labels, risk, n_bins=10)
-    records = [int(n) for n in np.histogram(risk, 10, (0, 1))[0] if n]
-    intervals = [list(binomtest(round(o * n), n).proportion_ci(method="wilson")) for o, n in zip(observed, records)]
-    curves["calibration"] = points(predicted=predicted, observed=observed, interval=intervals, records=records)
+    most = [np.quantile(risk, 0.99, method="inverted_cdf")]
+    if labels.any():
+        most.append(np.quantile(risk[labels == 1], 0.9, method="inverted_cdf"))
+    curves["reach"] = next(top for top in (0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1) if top > max(most))
+    curves["calibration"] = calibration_of(labels, risk, curves["reach"])
 
     def benefit(treated, threshold):
         _, fp, _, tp = metrics.confusion_matrix(labels, treated, labels=[0, 1], normalize="all").ravel()
@@ -75,7 +84,7 @@ def case(name, classes, labels, predicted, bin_of=None, bins=0):
         want["auroc"] = defined(metrics.roc_auc_score(labels, risk))
         want["average_precision"] = metrics.average_precision_score(labels, risk) if labels.any() else None
         want["brier"] = metrics.brier_score_loss(labels, risk)
-        want["calibration_error"] = sum(p["records"] * abs(p["observed"] - p["predicted"]) for p in curves["calibration"]) / len(risk)
+        want["calibration_error"] = sum(p["records"] * abs(p["observed"] - p["predicted"]) for p in calibration_of(labels, risk, 1)) / len(risk)
     matrix = metrics.confusion_matrix(labels, predicted, labels=range(classes)).tolist()
     print(json.dumps({"name": name, "matrix": matrix, "histogram": histogram, "want": want, "curves": curves}))
 

@@ -13,7 +13,7 @@ const (
 	top, bottom = 8, 256
 )
 
-// Chart is a plot whose x runs from 0 to 1.
+// Chart is a plot whose x runs from 0.
 type Chart struct {
 	XLabel, YLabel string
 	XTicks, YTicks []Tick
@@ -21,6 +21,7 @@ type Chart struct {
 	Dots           []Dot
 
 	low, high float64 // of y
+	reach     float64 // the greatest x
 }
 
 // Tick is a grid line.
@@ -41,10 +42,11 @@ type Dot struct {
 type point struct{ x, y float64 }
 
 // newChart has a grid line at each multiple of step from low to high.
-func newChart(xLabel, yLabel string, low, high, step float64) *Chart {
-	c := &Chart{XLabel: xLabel, YLabel: yLabel, low: low, high: high}
+func newChart(xLabel, yLabel string, reach, low, high, step float64) *Chart {
+	c := &Chart{reach: reach, XLabel: xLabel, YLabel: yLabel, low: low, high: high}
 	for i := range 6 {
-		c.XTicks = append(c.XTicks, Tick{c.x(float64(i) / 5), fmt.Sprintf("%d%%", 20*i)})
+		at := reach * float64(i) / 5
+		c.XTicks = append(c.XTicks, Tick{c.x(at), fmt.Sprintf("%.3g%%", 100*at)})
 	}
 	for i := 0.0; i*step <= high*(1+1e-9); i++ {
 		c.YTicks = append(c.YTicks, Tick{c.y(i * step), fmt.Sprintf("%.3g", 100*i*step)})
@@ -52,16 +54,16 @@ func newChart(xLabel, yLabel string, low, high, step float64) *Chart {
 	return c
 }
 
-// newSquare is for a share against a share.
-func newSquare(xLabel, yLabel string) *Chart {
-	c := newChart(xLabel, yLabel, 0, 1, 0.2)
+// newSquare is for a share against a share, each from 0 to reach.
+func newSquare(xLabel, yLabel string, reach float64) *Chart {
+	c := newChart(xLabel, yLabel, reach, 0, reach, reach/5)
 	for i := range c.YTicks {
 		c.YTicks[i].Label += "%"
 	}
 	return c
 }
 
-func (c *Chart) x(value float64) float64 { return round(left + value*(right-left)) }
+func (c *Chart) x(value float64) float64 { return round(left + value/c.reach*(right-left)) }
 
 func (c *Chart) y(value float64) float64 {
 	return round(bottom - (value-c.low)/(c.high-c.low)*(bottom-top))

@@ -163,6 +163,10 @@ func (s *step) apply(data []byte) error {
 		return asMember(s, author, s.endorseHandover, step.HandOver)
 	case *wire.Entry_Expose:
 		return asMember(s, author, s.expose, step.Expose)
+	case *wire.Entry_TwoCommitments:
+		return asMember(s, author, s.exposeCommitments, step.TwoCommitments)
+	case *wire.Entry_FalseCoinShare:
+		return asHospital(s, author, s.exposeCoinShare, step.FalseCoinShare)
 	case *wire.Entry_Renounce:
 		return s.renounce(author)
 	case *wire.Entry_Vouch:

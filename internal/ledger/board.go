@@ -45,8 +45,7 @@ func RowOf(t *wire.Tally) (*wire.Row, error) {
 		Cohort:      t.GetSeal().GetCohort(),
 		Counts:      t.GetResult().GetCounts(),
 		Bins:        submission.Bins,
-
-		InferenceProved: t.Proof != nil,
+		Sampling:    t.Sampling,
 	}, nil
 }
 

@@ -19,6 +19,8 @@ type Form struct {
 	Spec       *wire.ChallengeSpec
 	Enrolment  *wire.Enrolment
 	Key        *tally.Key
+
+	sharings *wire.CollectiveKey // every way in which Key has been shared
 }
 
 // Form returns the form for a hospital on a tally's panel.
@@ -34,6 +36,7 @@ func (v *View) Form(t *wire.Tally, hospital string) (_ *Form, err error) {
 	if f.Key, err = v.Key(v.keyEpochOf(t)); err != nil {
 		return nil, err
 	}
+	f.sharings = keys.must(v, numberID(v.keyEpochOf(t)))
 	return f, nil
 }
 

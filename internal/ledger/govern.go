@@ -46,6 +46,9 @@ func (s *step) considerChallenge(spec *wire.ChallengeSpec) (func(), error) {
 	if challenges.get(s.View, spec.Name) != nil {
 		return nil, wire.Refuse(wire.Reason_REASON_CONFLICT, "another challenge is named %s; choose another name", spec.Name)
 	}
+	if err := s.checkNewSample(spec); err != nil {
+		return nil, err
+	}
 	dueMs := firstAppointment(spec)
 	if dueMs != 0 && dueMs <= s.at.TimeMs {
 		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "%s has passed; give %s later times, which leave hospitals room to enrol", moment(dueMs), spec.Name)

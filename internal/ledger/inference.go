@@ -25,8 +25,8 @@ const (
 func checkInference(spec *wire.ChallengeSpec) error {
 	switch {
 	case spec.Inference == wire.Inference_INFERENCE_OFF:
-		if len(spec.Scales) > 0 || spec.MaxProofCost > 0 {
-			return errors.New("scales and max_proof_cost are for a challenge that proves inference")
+		if len(spec.Scales) > 0 || spec.MaxProofCost > 0 || spec.ProofSample > 0 || len(spec.RareClasses) > 0 || spec.RarePerMille > 0 {
+			return errors.New("scales, max_proof_cost, proof_sample and rare classes are for a challenge that proves inference")
 		}
 		return nil
 	case spec.Inference != wire.Inference_INFERENCE_PROVABLE && spec.Inference != wire.Inference_INFERENCE_REQUIRED:
@@ -43,7 +43,7 @@ func checkInference(spec *wire.ChallengeSpec) error {
 			return fmt.Errorf("the scale of %q: %w", spec.Features[i], err)
 		}
 	}
-	return nil
+	return checkSampling(spec)
 }
 
 // CanProve says why inference cannot be proved on a challenge's records and reports, if it cannot.
@@ -73,7 +73,7 @@ func allowsProof(spec *wire.ChallengeSpec, proof *wire.ProofDue) bool {
 	if proof == nil {
 		return spec.Inference != wire.Inference_INFERENCE_REQUIRED
 	}
-	return len(proof.IntegerModel) == wire.HashSize && proof.Cost >= 1 && proof.Cost <= spec.MaxProofCost
+	return len(proof.IntegerModel) == wire.HashSize && proof.Cost >= 1 && proof.Cost <= spec.MaxProofCost && proof.MostRecords >= 1
 }
 
 // HasColumns reports whether the enrolments on a challenge's panel come with columns.
@@ -131,8 +131,8 @@ func (s *step) checkHolders(enrol *wire.Enrol, spec *wire.ChallengeSpec, e, earl
 
 // provingMs returns how long a hospital may take over a proof, beyond the stall time:
 // twice what one core should need. It is 0 if none is due.
-func provingMs(proof *wire.ProofDue, records uint64) uint32 {
-	return uint32(min(2*uint64(proof.GetCost())*records/1e6, maxTimerMs))
+func provingMs(spec *wire.ChallengeSpec, t *wire.Tally, records uint64) uint32 {
+	return uint32(min(2*uint64(t.Proof.GetCost())*ProvedRecords(spec, t.Sampling, records)/1e6, maxTimerMs))
 }
 
 // graceMs is what a hospital's stall time grows by (rule 5). A proof for one panel keeps it from all,

@@ -32,15 +32,15 @@ func TestTheProofThatIsDueIsWhatAQuorumSaid(t *testing.T) {
 	for name, setting := range map[string]wire.Inference{"off": wire.Inference_INFERENCE_OFF, "provable": wire.Inference_INFERENCE_PROVABLE, "required": wire.Inference_INFERENCE_REQUIRED} {
 		c.Launch(provingSpec(c, name, setting), []uint64{10, 10, 10, 10, 10}, "ada")
 	}
-	due := &wire.ProofDue{IntegerModel: wire.Hash(nil), Cost: 5000}
+	due := &wire.ProofDue{IntegerModel: wire.Hash(nil), Cost: 5000, MostRecords: 1 << 20}
 	for name, refused := range map[string]struct {
 		challenge string
 		proof     *wire.ProofDue
 	}{
 		"a proof where inference is off": {"off", due},
 		"none where it is required":      {"required", nil},
-		"a proof of no model":            {"provable", &wire.ProofDue{Cost: 1}},
-		"a proof that costs too much":    {"provable", &wire.ProofDue{IntegerModel: due.IntegerModel, Cost: 2_000_001}},
+		"a proof of no model":            {"provable", &wire.ProofDue{Cost: 1, MostRecords: 1}},
+		"a proof that costs too much":    {"provable", &wire.ProofDue{IntegerModel: due.IntegerModel, Cost: 2_000_001, MostRecords: 1}},
 	} {
 		if offer(c, c.Everyone(), refused.challenge, name, refused.proof) != nil {
 			t.Errorf("%s was saved", name)
@@ -51,7 +51,7 @@ func TestTheProofThatIsDueIsWhatAQuorumSaid(t *testing.T) {
 	}
 
 	// A liar speaks first, and says that no proof is due, or that one of another model is.
-	for model, lie := range map[string]*wire.ProofDue{"none": nil, "another": {IntegerModel: wire.Hash([]byte("other")), Cost: 5000}} {
+	for model, lie := range map[string]*wire.ProofDue{"none": nil, "another": {IntegerModel: wire.Hash([]byte("other")), Cost: 5000, MostRecords: 1 << 20}} {
 		offer(c, []uint32{0}, "provable", model, lie)
 		if offer(c, []uint32{1, 2}, "provable", model, due) != nil {
 			t.Error("vouches that disagree made a quorum")
@@ -125,7 +125,7 @@ func TestALongProofIsNoStall(t *testing.T) {
 			c.BlockAt(c.At.TimeMs+500, c.NextProposer(), c.Working("h4"))
 		}
 	}
-	proved := offer(c, c.Quorum(), "sepsis", "network", &wire.ProofDue{IntegerModel: wire.Hash(nil), Cost: 2_000_000})
+	proved := offer(c, c.Quorum(), "sepsis", "network", &wire.ProofDue{IntegerModel: wire.Hash(nil), Cost: 2_000_000, MostRecords: 1 << 20})
 	if seconds := patience(proved.Number); seconds < 100 || seconds > 102 {
 		t.Errorf("a proof of 20 s stalls after %v s, and should after 60 + 2·20", seconds)
 	}
@@ -145,7 +145,7 @@ func TestAProofThatIsNoLongerAwaitedExcusesNoOtherWait(t *testing.T) {
 		}
 		return seconds
 	}
-	offer(c, c.Quorum(), "sepsis", "network", &wire.ProofDue{IntegerModel: wire.Hash(nil), Cost: 2_000_000})
+	offer(c, c.Quorum(), "sepsis", "network", &wire.ProofDue{IntegerModel: wire.Hash(nil), Cost: 2_000_000, MostRecords: 1 << 20})
 	patience("sepsis")
 	offer(c, c.Quorum(), "stroke", "forest", nil)
 	if seconds := patience("stroke"); seconds > 62 {

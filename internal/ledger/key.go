@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -20,14 +21,18 @@ func (v *View) Key(epoch uint32) (*tally.Key, error) {
 	if err != nil {
 		return nil, err
 	}
-	if key, ok := parsedKeys.Get(string(stored.Key)); ok {
+	return parseKey(stored.Key)
+}
+
+func parseKey(encoding []byte) (*tally.Key, error) {
+	if key, ok := parsedKeys.Get(string(encoding)); ok {
 		return key, nil
 	}
-	key, err := tally.ParseKey(stored.Key)
+	key, err := tally.ParseKey(encoding)
 	if err != nil {
-		return nil, fmt.Errorf("the key of epoch %d: %w", epoch, err)
+		return nil, fmt.Errorf("the ledger's collective key: %w", err)
 	}
-	parsedKeys.Add(string(stored.Key), key)
+	parsedKeys.Add(string(encoding), key)
 	return key, nil
 }
 
@@ -40,21 +45,17 @@ func (v *View) KeyAsShared(epoch, sharing uint32) (*tally.Key, error) {
 	if err != nil {
 		return nil, err
 	}
-	if n := len(stored.Sharings); n > 0 && stored.Sharings[n-1] == sharing {
-		return v.Key(epoch)
+	return asShared(stored, sharing)
+}
+
+func asShared(stored *wire.CollectiveKey, sharing uint32) (*tally.Key, error) {
+	switch i := slices.Index(stored.GetSharings(), sharing); {
+	case i < 0:
+		return nil, wire.Refuse(wire.Reason_REASON_NOT_FOUND, "the key has had no sharing %d", sharing)
+	case i < len(stored.Earlier):
+		return parseKey(stored.Earlier[i])
 	}
-	history, err := v.KeyHistory(epoch, sharing)
-	if err != nil {
-		return nil, err
-	}
-	ceremony, err := dkg.Parse(history[len(history)-1].Record)
-	if err != nil {
-		return nil, err
-	}
-	if ceremony.Key() == nil {
-		return nil, fmt.Errorf("key generation %d has not finished", sharing)
-	}
-	return ceremony.Key(), nil
+	return parseKey(stored.Key)
 }
 
 // KeyHistory returns the ceremony that made the key of an epoch, and each resharing up to the given one.

@@ -179,6 +179,9 @@ func (s *step) adoptSharing(number uint32) (epoch uint32) {
 	ceremony, _ := s.ceremony(number) // it has finished, so it exists
 	epoch = ceremonies.must(s.View, numberID(number)).KeyEpoch
 	key := keys.edit(s.View, numberID(epoch))
+	if len(key.Sharings) > 0 {
+		key.Earlier = append(key.Earlier, key.Key)
+	}
 	key.Key, key.Sharings = ceremony.Key().Bytes(), append(key.Sharings, number)
 	remove(&s.agenda.Stranding, epoch)
 	// Shares of two sharings do not mix, so whatever is half opened starts again.

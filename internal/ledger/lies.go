@@ -16,6 +16,10 @@ func DescribeLie(lie *wire.Lie) string {
 		return "signed a report with a false proof"
 	case wire.Misconduct_MISCONDUCT_FALSE_SHARE:
 		return "signed a false decryption share"
+	case wire.Misconduct_MISCONDUCT_TWO_COMMITMENTS:
+		return "committed to two sets of results"
+	case wire.Misconduct_MISCONDUCT_FALSE_COIN_SHARE:
+		return "signed a false share of a coin"
 	case wire.Misconduct_MISCONDUCT_TWO_CHECKPOINTS:
 		return fmt.Sprint("signed two checkpoints at height ", lie.Height)
 	case wire.Misconduct_MISCONDUCT_TWO_VOTES:

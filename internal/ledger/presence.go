@@ -141,8 +141,8 @@ func (s *step) oblige(panel string, seat uint32, number uint64) {
 	}
 	if i, owed := slices.BinarySearch(duty.Owed, number); !owed {
 		duty.Owed = slices.Insert(duty.Owed, i, number)
-		proof := tallies.must(s.View, numberID(number)).Proof
-		duty.GraceMs = max(duty.GraceMs, provingMs(proof, panels.must(s.View, panel).Seats[seat].Records))
+		t := tallies.must(s.View, numberID(number))
+		duty.GraceMs = max(duty.GraceMs, provingMs(s.specOf(panel), t, panels.must(s.View, panel).Seats[seat].Records))
 	}
 }
 

@@ -52,6 +52,9 @@ func (s *step) considerChange(change *wire.Change) (func(), error) {
 	if _, err := identity.Succeed(s.roster, change); err != nil {
 		return nil, err
 	}
+	if err := s.checkNewThreshold(change.Threshold); err != nil {
+		return nil, err
+	}
 	switch {
 	case s.roster.KeyEpoch == 0:
 		return nil, wire.Refuse(wire.Reason_REASON_NOT_OPEN, "the founders are still generating their key; wait for that, or found the consortium again")

@@ -153,9 +153,14 @@ func (s *step) accuseHospital(member uint32, ref *wire.ReportRef) bool {
 	accusation := &wire.Accusation{Role: wire.Role_ROLE_HOSPITAL, Accused: ref.Seat, Evidence: ref.Hash}
 	counted, proved := s.accuse(member, t, accusation, hospital.Card.Name, wire.Misconduct_MISCONDUCT_FALSE_REPORT)
 	if proved {
-		duty.Barred, duty.LateVouchers = true, nil
-		s.release(hospital, duty, t.Number)
-		s.stirredPanels[t.Panel] = true
+		s.bar(hospital, duty, t)
 	}
 	return counted
+}
+
+// bar stops the waiting for a hospital that has lied over a tally, until it delivers a good report.
+func (s *step) bar(hospital *wire.Hospital, duty *wire.Duty, t *wire.Tally) {
+	duty.Barred, duty.LateVouchers = true, nil
+	s.release(hospital, duty, t.Number)
+	s.stirredPanels[t.Panel] = true
 }

@@ -203,7 +203,7 @@ func (s *step) save(offer *wire.Offer, request *Request) {
 // beginScore numbers, dates and starts the tally of a submission or a finalist.
 func (s *step) beginScore(t *wire.Tally) {
 	s.agenda.Tallies++
-	t.Number, t.Saved = s.agenda.Tallies, s.now()
+	t.Number, t.Saved, t.Sampling = s.agenda.Tallies, s.now(), s.samplingOf(t)
 	tallies.put(s.View, numberID(t.Number), t)
 	submissions.put(s.View, bytesID(t.Id), &wire.Number{Tally: t.Number})
 	s.collect(t)

@@ -18,6 +18,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/member"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
 func (a *app) member() *cobra.Command {
@@ -106,6 +107,9 @@ that this holds no patient's record: it becomes public, and can never be taken b
 		spec, err := file.Spec()
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", paths[0], err)
+		}
+		for _, warning := range score.OutlookOf(spec, 0, file.ClassShares(spec)).Warnings {
+			a.Note("warning: %s", warning)
 		}
 		motion := &wire.Motion{To: &wire.Motion_AdmitChallenge{AdmitChallenge: spec}}
 		return []*approval{{motion: motion, sample: file.Sample, Name: spec.Name, Fingerprint: identity.Fingerprint(ledger.MotionID(motion))}}, nil

@@ -82,10 +82,3 @@ var inferenceTerms = map[string]string{
 	challenge.InferenceRequired: "must be proved, so models that cannot be are refused",
 	challenge.InferenceOff:      "is not proved",
 }
-
-func provedOrNot(proved bool) string {
-	if proved {
-		return "proved"
-	}
-	return "not proved"
-}

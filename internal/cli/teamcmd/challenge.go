@@ -15,20 +15,22 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
 func (a *app) challenge() *cobra.Command {
 	return cli.Group("challenge", "See challenges, or organise one",
-		a.challengeList(), a.challengeShow(), a.challengeDownload(), a.challengeTemplate(), a.challengeInvite(), a.challengeOpen())
+		a.challengeList(), a.challengeShow(), a.challengeDownload(), a.challengeTemplate(), a.challengeCheck(), a.challengeInvite(), a.challengeOpen())
 }
 
 // challengeInfo is an admitted challenge, and who has enrolled in it.
 type challengeInfo struct {
 	*challenge.File
-	Phase     ledger.Phase `json:"phase"`
-	Open      bool         `json:"open"` // to submissions
-	Hospitals []string     `json:"hospitals"`
-	Records   uint64       `json:"records"`
+	Phase     ledger.Phase  `json:"phase"`
+	Open      bool          `json:"open"` // to submissions
+	Hospitals []string      `json:"hospitals"`
+	Records   uint64        `json:"records"`
+	Outlook   score.Outlook `json:"proof"`
 	spec      *wire.ChallengeSpec
 }
 
@@ -43,6 +45,7 @@ func readChallenge(ctx context.Context, c *cli.Connection, name string) (*challe
 		info.Hospitals = append(info.Hospitals, seat.Hospital)
 		info.Records += seat.Records
 	}
+	info.Outlook = score.OutlookOf(admitted.Spec, info.Records, nil)
 	return info, nil
 }
 
@@ -85,6 +88,8 @@ func (c *challengeInfo) write(w io.Writer) {
 	if c.SampleHashes != nil {
 		fmt.Fprintf(w, "sample data\t%d bytes; \"tallyboard challenge download %s\" saves it\n", c.SampleHashes.Bytes, c.Name)
 	}
+	fmt.Fprintln(w)
+	cli.Wrap(w, "", c.Outlook.Words)
 	if c.Description != "" {
 		fmt.Fprintf(w, "\n%s\n", c.Description)
 	}
@@ -139,6 +144,36 @@ func (a *app) challengeTemplate() *cobra.Command {
 			return a.Print(map[string]string{"template": challenge.Template}, func(w io.Writer) { io.WriteString(w, challenge.Template) })
 		},
 	}
+}
+
+func (a *app) challengeCheck() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "check FILE",
+		Short: "Check a challenge file, and see how far its scores can be trusted",
+		Long: `Check a challenge file as the members will, and see how many records of a score could be misreported.
+Do this before you send the file to the members: nothing in it can be changed once it is admitted.`,
+		Args: cobra.ExactArgs(1),
+	}
+	records := cmd.Flags().Uint64("records", 0, "how many test records you expect, over all hospitals (default: any number)")
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		file, err := challenge.ReadFile(args[0])
+		if err != nil {
+			return err
+		}
+		spec, err := file.Spec()
+		if err != nil {
+			return fmt.Errorf("%s: %w", args[0], err)
+		}
+		outlook := score.OutlookOf(spec, *records, file.ClassShares(spec))
+		for _, warning := range outlook.Warnings {
+			a.Note("warning: %s", warning)
+		}
+		return a.Print(map[string]any{"challenge": spec.Name, "proof": outlook}, func(w io.Writer) {
+			fmt.Fprintf(w, "%s can be admitted as it is.\n\n", spec.Name)
+			cli.Wrap(w, "", outlook.Words)
+		})
+	}
+	return cmd
 }
 
 func (a *app) challengeInvite() *cobra.Command {

@@ -74,7 +74,7 @@ func writeLeaderboard(w io.Writer, b *board.Board) {
 			for _, name := range others {
 				fmt.Fprintf(w, "%s\t", figure(s.Metric(name)))
 			}
-			fmt.Fprintf(w, "%s\t%d\t%s\n", provedOrNot(s.InferenceProved), s.Tally, s.Title)
+			fmt.Fprintf(w, "%s\t%d\t%s\n", s.Proof.Label(), s.Tally, s.Title)
 		}
 	}
 	fmt.Fprintln(w, "\nA quorum of members signed these scores. \"tallyboard receipt SUBMISSION\" checks the proofs behind one.")

@@ -22,10 +22,12 @@ func writeScore(w io.Writer, s *score.Score) {
 	}
 	fmt.Fprintf(w, "published\t%s\n", s.Published.Format(cli.TimeFormat))
 	fmt.Fprintf(w, "covers\t%s\n", coverage(s.Hospitals, s.Records, s.Coverage))
-	fmt.Fprintf(w, "inference\t%s\n", provedOrNot(s.InferenceProved))
-	writeMetrics(w, &s.Metrics)
+	fmt.Fprintf(w, "inference\t%s\n", s.Proof.Label())
+	writeMetrics(w, &s.Metrics, s.CouldMove)
 	writeMatrix(w, s.Classes, s.Matrix)
 	writeSubgroups(w, s)
+	fmt.Fprintln(w)
+	cli.Wrap(w, "", s.Proof.Words)
 }
 
 // writeSubgroups has room for three figures of each. JSON has them all.
@@ -62,12 +64,23 @@ func coverage(hospitals []string, records uint64, share float64) string {
 	return fmt.Sprintf("%d hospitals with %d records, %.1f%% of those enrolled", len(hospitals), records, math.Floor(1000*share)/10)
 }
 
-func writeMetrics(w io.Writer, m *metrics.Metrics) {
-	fmt.Fprintln(w, "\nMETRIC\tVALUE\t95% INTERVAL")
+// writeMetrics has a further column if it is told how far misreported records could move the figures.
+func writeMetrics(w io.Writer, m *metrics.Metrics, couldMove map[string]float64) {
+	fmt.Fprint(w, "\nMETRIC\tVALUE\t95% INTERVAL")
+	if couldMove != nil {
+		fmt.Fprint(w, "\tIF MISREPORTED")
+	}
+	fmt.Fprintln(w)
 	for _, metric := range metrics.All {
-		if value := m.Named(metric.Name); value != nil {
-			fmt.Fprintf(w, "%s\t%s\t%s\n", metric.Title, figure(value), interval(m, metric.Name))
+		value := m.Named(metric.Name)
+		if value == nil {
+			continue
 		}
+		fmt.Fprintf(w, "%s\t%s\t%s", metric.Title, figure(value), interval(m, metric.Name))
+		if couldMove != nil {
+			fmt.Fprintf(w, "\t±%.4f", couldMove[metric.Name])
+		}
+		fmt.Fprintln(w)
 	}
 }
 

@@ -139,7 +139,7 @@ func (t *trial) write(w io.Writer) {
 	}
 	fmt.Fprintf(w, "trial\tanswered %d of %d records %s\n", t.Records-t.Failed, t.Records, source)
 	if t.Metrics != nil {
-		writeMetrics(w, t.Metrics)
+		writeMetrics(w, t.Metrics, nil)
 		writeMatrix(w, t.Classes, t.Matrix)
 	}
 }

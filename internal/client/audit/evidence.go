@@ -102,8 +102,8 @@ func (a *auditor) lies(ctx context.Context) Check {
 }
 
 func (a *auditor) lie(ctx context.Context, lie *wire.Lie) error {
-	if lie.GetTally() == 0 {
-		return nil // double signing and lies in key generation are proved on the ledger, and the replay has judged it again
+	if len(lie.GetEvidence()) == 0 {
+		return nil // any lie but a false report or decryption share is proved on the ledger, and the replay has judged it again
 	}
 	v := a.view()
 	t, err := v.Tally(lie.Tally)

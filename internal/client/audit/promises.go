@@ -160,6 +160,6 @@ func rowOf(t *wire.Tally) *wire.Row {
 	return &wire.Row{
 		Tally: t.Number, Entered: t.Entered, Id: t.Id, Team: t.Team, Title: submission.Title, Model: submission.Model,
 		SavedMs: t.Saved.GetTimeMs(), PublishedMs: t.Result.At.GetTimeMs(), Cohort: t.Seal.GetCohort(), Counts: t.Result.Counts,
-		InferenceProved: t.Proof != nil,
+		Sampling: t.Sampling,
 	}
 }

@@ -70,6 +70,9 @@ type File struct {
 
 	Inference    string            `toml:"inference,omitempty" json:"inference"`
 	MaxProofCost uint32            `toml:"max_proof_cost,omitzero" json:"max_proof_cost,omitempty"`
+	ProofSample  *ProofSample      `toml:"proof_sample" json:"proof_sample,omitempty"`
+	RareClasses  []string          `toml:"rare_classes,omitempty" json:"rare_classes,omitempty"`
+	RareShare    float64           `toml:"rare_share,omitzero" json:"rare_share,omitempty"`
 	DefaultScale *Scale            `toml:"default_scale" json:"-"`
 	Scales       map[string]*Scale `toml:"scales,omitempty" json:"scales,omitempty"`
 }
@@ -235,6 +238,9 @@ func FileOf(spec *wire.ChallengeSpec) *File {
 		MaxModelCost:       spec.MaxModelCost,
 		Inference:          InferenceOf(spec),
 		MaxProofCost:       spec.MaxProofCost,
+		ProofSample:        proofSampleOf(spec),
+		RareClasses:        rareClassesOf(spec),
+		RareShare:          float64(spec.RarePerMille) / 1000,
 		Scales:             scalesOf(spec),
 	}
 }

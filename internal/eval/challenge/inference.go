@@ -43,8 +43,8 @@ func (f *File) setInference(spec *wire.ChallengeSpec) error {
 		return fmt.Errorf("inference must be %q, %q or %q, not %q", InferenceProvable, InferenceRequired, InferenceOff, setting)
 	}
 	if setting == InferenceOff {
-		if f.Scales != nil || f.DefaultScale != nil || f.MaxProofCost != 0 {
-			return errors.New("inference is off, so leave out scales, default_scale and max_proof_cost")
+		if f.Scales != nil || f.DefaultScale != nil || f.MaxProofCost != 0 || f.ProofSample != nil || f.RareClasses != nil || f.RareShare != 0 {
+			return errors.New("inference is off, so leave out scales, default_scale, max_proof_cost, proof_sample, rare_classes and rare_share")
 		}
 		return nil
 	}
@@ -62,7 +62,7 @@ func (f *File) setInference(spec *wire.ChallengeSpec) error {
 		}
 		spec.Scales = append(spec.Scales, s)
 	}
-	return nil
+	return f.setSampling(spec)
 }
 
 func (s *Scale) spec() (*wire.Scale, error) {

@@ -78,7 +78,7 @@ func convert(spec *wire.ChallengeSpec, layout counts.Layout, file []byte, admitt
 		return nil, fmt.Errorf("its proof would cost %d for each record, and the limit is %d", cost, spec.MaxProofCost)
 	}
 	// With the file in it, the digest is no easier to guess from than the file's own hash.
-	due := &wire.ProofDue{IntegerModel: wire.Digest("integer model", file, integer.Encode()), Cost: uint32(cost)}
+	due := &wire.ProofDue{IntegerModel: wire.Digest("integer model", file, integer.Encode()), Cost: uint32(cost), MostRecords: inference.MaxRecords}
 	return &Model{Integer: integer, Due: due, layout: layout, counts: countsOf(layout, integer)}, nil
 }
 

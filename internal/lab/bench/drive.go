@@ -155,7 +155,7 @@ func (d *driver) send(ctx context.Context, s *send) error {
 	if receipt.Score.InferenceProved && !receipt.InferenceChecked {
 		return errors.New("a team's client left the proofs of inference unchecked, so its wait is not the whole")
 	}
-	s.score, s.receiptBytes = receipt.Score, len(receipt.Data)
+	s.score, s.receiptBytes, s.inferenceChecked = receipt.Score, len(receipt.Data), receipt.InferenceChecked
 	d.history.shown.add(s.score)
 	d.scored.Add(1)
 	return keepReceipt(d.Out, s.submission, receipt.Data)

@@ -40,11 +40,12 @@ type attempt struct {
 	fetched   time.Duration
 	checked   time.Duration
 
-	refusal      *wire.Refusal
-	confirmation *client.Status // the answer that said that it was saved
-	score        *score.Score   // as its receipt proves it
-	receiptBytes int
-	trouble      error // why it has neither a refusal nor a score
+	refusal          *wire.Refusal
+	confirmation     *client.Status // the answer that said that it was saved
+	score            *score.Score   // as its receipt proves it
+	receiptBytes     int
+	inferenceChecked bool  // its team checked a proof of inference from every hospital
+	trouble          error // why it has neither a refusal nor a score
 
 	// After the run, the ledger gave either its status or a reason why not.
 	final    *client.Status

@@ -36,6 +36,7 @@ type Report struct {
 
 	CoverageMean         Figure `json:"coverage_mean"`
 	CoverageMinHospitals int    `json:"coverage_min_hospitals"`
+	ProvedShare          Figure `json:"proved_share"`
 
 	TrainingJobsDone int    `json:"training_jobs_done"`
 	TrainingRound    Figure `json:"training_round_s"`
@@ -112,6 +113,7 @@ func newReport(plan *workload.Plan, h *history, c *cost, v *verdict) *Report {
 
 func (r *Report) countOutcomes(h *history) {
 	var last time.Duration
+	proved := 0
 	for _, a := range h.attempts {
 		switch {
 		case a.sent == 0:
@@ -122,6 +124,9 @@ func (r *Report) countOutcomes(h *history) {
 			r.Scored++
 			r.ReceiptBytesMax = max(r.ReceiptBytesMax, a.receiptBytes)
 			last = max(last, a.checked)
+			if a.inferenceChecked {
+				proved++
+			}
 		default:
 			r.Pending++
 		}
@@ -130,7 +135,7 @@ func (r *Report) countOutcomes(h *history) {
 			r.unscored = append(r.unscored, fmt.Sprintf("%v: %s", a, a.whyUnscored()))
 		}
 	}
-	r.ScoresPerHour = ratio(r.Scored, last.Hours())
+	r.ScoresPerHour, r.ProvedShare = ratio(r.Scored, last.Hours()), ratio(proved, r.Scored)
 }
 
 func (a *attempt) whyUnscored() string {

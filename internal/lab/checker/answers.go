@@ -116,8 +116,8 @@ func (q *inquiry) checkBoard(p *Panel) {
 			q.broken(ExactSum, "row %d of %s is not the one score of tally %d", i, name, row.Tally)
 			return
 		}
-		if row.InferenceProved != (t.Proof != nil) {
-			q.broken(ProvedAsSaid, "row %d of %s says that inference was proved: %t; proofs were due: %t", i, name, row.InferenceProved, t.Proof != nil)
+		if !proto.Equal(row.Sampling, t.Sampling) || (row.Sampling != nil) != (t.Proof != nil) {
+			q.broken(ProvedAsSaid, "row %d of %s says that inference was proved with the strides {%v}; its tally has {%v}, and proofs were due: %t", i, name, row.Sampling, t.Sampling, t.Proof != nil)
 		}
 		next := proto.CloneOf(boards[i])
 		extend(next, data)

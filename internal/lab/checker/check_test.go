@@ -143,7 +143,7 @@ func TestEachBreachIsFoundAndNothingElse(t *testing.T) {
 		"a proof that was left off":                 {func(s *scene) { s.prove(); s.proof = nil; s.score(10, 11, 12, everyone) }, promises{ProvedAsSaid}},
 		"a proof that the challenge has no use for": {func(s *scene) { s.proof = new(wire.ProofDue); s.score(10, 11, 12, everyone) }, promises{ProvedAsSaid}},
 		"no proof where it is required":             {func(s *scene) { s.prove(); s.panel.Spec.Inference = wire.Inference_INFERENCE_REQUIRED }, promises{ProvedAsSaid}},
-		"a row that claims a proof":                 {func(s *scene) { s.editRow(func(r *wire.Row) { r.InferenceProved = true }) }, promises{ProvedAsSaid}},
+		"a row that claims a proof":                 {func(s *scene) { s.editRow(func(r *wire.Row) { r.Sampling = &wire.Sampling{Stride: 1, RareStride: 1} }) }, promises{ProvedAsSaid}},
 		"a client that claims one": {func(s *scene) {
 			t := s.Ledger.Tallies[0]
 			s.Shown = []Shown{{idOf(t), s.Ledger.cohortOf(t), t.Result.Counts, true}}

@@ -85,9 +85,12 @@ func (s *scene) score(saved, sealed, published uint64, cohort group) *wire.Tally
 	for _, seat := range cohort {
 		s.Clear[idOf(t)][s.panel.Seats[seat].Hospital] = []uint64{1}
 	}
+	if t.Proof != nil {
+		t.Sampling = &wire.Sampling{Stride: 1, RareStride: 1}
+	}
 	s.vouch(saved, 3, &wire.Vouch{Offers: []*wire.OfferRef{{Submission: t.Submission, Proof: t.Proof}}})
 	s.add(t)
-	s.panel.Rows = append(s.panel.Rows, encode(&wire.Row{Tally: number, Id: t.Id, Team: t.Team, Cohort: cohort, Counts: t.Result.Counts, InferenceProved: t.Proof != nil}))
+	s.panel.Rows = append(s.panel.Rows, encode(&wire.Row{Tally: number, Id: t.Id, Team: t.Team, Cohort: cohort, Counts: t.Result.Counts, Sampling: t.Sampling}))
 	s.Calls = append(s.Calls, Call{
 		Kind: Submit, Member: AnyMember, Sent: s.at(saved - 1), Returned: s.at(saved), Submission: idOf(t), Team: t.Team,
 		Height: saved, Tally: asOf(t, saved), Scored: s.at(published), Model: workload.Model{Kind: workload.Linear},

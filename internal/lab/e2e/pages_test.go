@@ -103,7 +103,7 @@ func (v *visitor) watchTheBoardGrow(m *model) {
 	v.want(`document.activeElement.matches("#score-1 small a") && document.querySelector("input[name=q]").value === "half a word"`)
 	v.Await("#score-1", hostileTitle)
 	v.Await("#score-1", "Inference proved")
-	v.Await("#score-2", "Counts only")
+	v.Await("#score-2", "Inference not proved")
 	v.want(`performance.getEntriesByType("resource").every((loaded) => loaded.name.startsWith(location.origin))`)
 }
 

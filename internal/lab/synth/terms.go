@@ -36,6 +36,7 @@ func (w *World) Challenge(challenge int) (*challengefile.File, error) {
 	}
 	if c.ProveInference {
 		file.Inference = challengefile.InferenceProvable
+		file.ProofSample = new(challengefile.ProofSample(c.Sample))
 		file.DefaultScale = &challengefile.Scale{Min: -featureLimit, Max: featureLimit, Decimals: new(featureDecimals)}
 	}
 	return file, nil

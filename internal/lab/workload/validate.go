@@ -79,6 +79,8 @@ func (w *Workload) validateChallenges(p *problems) {
 		within(p, key+"ciphertexts", c.Ciphertexts, c.Classes*c.Classes, maxRecords)
 		within(p, key+"label_skew", c.LabelSkew, 0, maxSkew)
 		within(p, key+"min_hospitals", c.MinHospitals, 1, maxNodes)
+		p.require(c.Sample == 0 || c.ProveInference, key+"sample", "goes with prove_inference")
+		within(p, key+"sample", c.Sample, 0, maxRecords)
 		names[c.Name] = true
 		shares += c.Share
 	}

@@ -57,6 +57,7 @@ type Challenge struct {
 	LabelSkew      float64 `json:"label_skew"`
 	MinHospitals   int     `json:"min_hospitals"`
 	ProveInference bool    `json:"prove_inference,omitempty"`
+	Sample         int     `json:"sample,omitempty"` // on about how many records of a score inference is proved; 0 for all
 }
 
 // A Model is one kind and size of model that teams send.

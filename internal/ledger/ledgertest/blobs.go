@@ -133,6 +133,13 @@ func (c *Consortium) Share(number uint64, member uint32, sum *tally.Sum) *wire.S
 	return ledger.SignShare(c.Trust.ID, c.Member(member), t, sum, Must(keyShare.Share(sum)))
 }
 
+// CoinAnswer returns a member's answer to a seat's request for its coin, before it is signed.
+func (c *Consortium) CoinAnswer(number uint64, seat, member uint32, digest []byte) *wire.CoinAnswer {
+	_, form := c.form(number, seat)
+	keyShare := Must(Must(c.View().KeyCeremony(form.Enrolment.KeyEpoch)).Share(c.Member(member).DealKey()))
+	return Must(form.AnswerCoin(keyShare, digest))
+}
+
 // FalseShare returns a share that the member has signed, and whose proof is false.
 func (c *Consortium) FalseShare(number uint64, member uint32, sum *tally.Sum) *wire.Signed {
 	share := Must(wire.Decode[wire.Share](c.Share(number, member, sum).Payload))

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
 // summary is what every page of a challenge says about it.
@@ -80,6 +81,9 @@ func whenSet(timeMs int64) string {
 
 // Board is the address of the board that the summary is about.
 func (c *summary) Board() string { return "/challenges/" + ledger.BoardName(c.Name, c.Final) }
+
+// Outlook says what the challenge's proofs of inference show.
+func (c *summary) Outlook() score.Outlook { return score.OutlookOf(c.ChallengeSpec, c.Records, nil) }
 
 // Heading is the challenge's title, or its name if it has none.
 func (c *summary) Heading() string {

@@ -67,6 +67,7 @@ func shown(s *score.Score) (string, error) {
 	encoded, err := json.Marshal(map[string]any{
 		"tally": s.Tally, "submission": s.Submission, "challenge": s.Challenge, "team": s.Team, "model_sha256": s.Model,
 		"hospitals": s.Hospitals, "records": s.Records, "inference_proved": s.InferenceProved,
+		"proof":   map[string]any{"extent": s.Proof.Extent, "records": s.Proof.Records},
 		"classes": s.Classes, "bins": s.Bins, "matrix": s.Matrix, "histogram": s.Histogram, "subgroups": subgroups, "final": s.Final,
 	})
 	return string(encoded), err

@@ -570,6 +570,8 @@ type Entry struct {
 	//	*Entry_Tick
 	//	*Entry_SamplePart
 	//	*Entry_Choose
+	//	*Entry_TwoCommitments
+	//	*Entry_FalseCoinShare
 	Step          isEntry_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -772,6 +774,24 @@ func (x *Entry) GetChoose() *Choose {
 	return nil
 }
 
+func (x *Entry) GetTwoCommitments() *TwoCommitments {
+	if x != nil {
+		if x, ok := x.Step.(*Entry_TwoCommitments); ok {
+			return x.TwoCommitments
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetFalseCoinShare() *Signed {
+	if x != nil {
+		if x, ok := x.Step.(*Entry_FalseCoinShare); ok {
+			return x.FalseCoinShare
+		}
+	}
+	return nil
+}
+
 type isEntry_Step interface {
 	isEntry_Step()
 }
@@ -844,6 +864,14 @@ type Entry_Choose struct {
 	Choose *Choose `protobuf:"bytes,32,opt,name=choose,proto3,oneof"` // by a team
 }
 
+type Entry_TwoCommitments struct {
+	TwoCommitments *TwoCommitments `protobuf:"bytes,70,opt,name=two_commitments,json=twoCommitments,proto3,oneof"` // by a member
+}
+
+type Entry_FalseCoinShare struct {
+	FalseCoinShare *Signed `protobuf:"bytes,71,opt,name=false_coin_share,json=falseCoinShare,proto3,oneof"` // by a hospital: a CoinAnswer
+}
+
 func (*Entry_Approve) isEntry_Step() {}
 
 func (*Entry_Withdraw) isEntry_Step() {}
@@ -877,6 +905,10 @@ func (*Entry_Tick) isEntry_Step() {}
 func (*Entry_SamplePart) isEntry_Step() {}
 
 func (*Entry_Choose) isEntry_Step() {}
+
+func (*Entry_TwoCommitments) isEntry_Step() {}
+
+func (*Entry_FalseCoinShare) isEntry_Step() {}
 
 // Approval is what a member gives to a motion, or takes back.
 type Approval struct {
@@ -1364,8 +1396,12 @@ type ChallengeSpec struct {
 	RankBy        string                 `protobuf:"bytes,18,opt,name=rank_by,json=rankBy,proto3" json:"rank_by,omitempty"`
 	Inference     Inference              `protobuf:"varint,40,opt,name=inference,proto3,enum=tallyboard.v1.Inference" json:"inference,omitempty"`
 	// These two are set unless that is off.
-	Scales             []*Scale    `protobuf:"bytes,41,rep,name=scales,proto3" json:"scales,omitempty"` // one for each feature
-	MaxProofCost       uint32      `protobuf:"varint,42,opt,name=max_proof_cost,json=maxProofCost,proto3" json:"max_proof_cost,omitempty"`
+	Scales       []*Scale `protobuf:"bytes,41,rep,name=scales,proto3" json:"scales,omitempty"` // one for each feature
+	MaxProofCost uint32   `protobuf:"varint,42,opt,name=max_proof_cost,json=maxProofCost,proto3" json:"max_proof_cost,omitempty"`
+	ProofSample  uint32   `protobuf:"varint,70,opt,name=proof_sample,json=proofSample,proto3" json:"proof_sample,omitempty"` // on about how many records of a score inference is proved; 0 for all
+	// These classes get half of that sample. At no hospital may they make up more than so many thousandths of the records.
+	RareClasses        []uint32    `protobuf:"varint,71,rep,packed,name=rare_classes,json=rareClasses,proto3" json:"rare_classes,omitempty"`
+	RarePerMille       uint32      `protobuf:"varint,72,opt,name=rare_per_mille,json=rarePerMille,proto3" json:"rare_per_mille,omitempty"`
 	OpensMs            int64       `protobuf:"varint,30,opt,name=opens_ms,json=opensMs,proto3" json:"opens_ms,omitempty"`    // 0 if the organiser opens it
 	ClosesMs           int64       `protobuf:"varint,31,opt,name=closes_ms,json=closesMs,proto3" json:"closes_ms,omitempty"` // 0 if it never closes
 	Sample             *Sample     `protobuf:"bytes,32,opt,name=sample,proto3" json:"sample,omitempty"`
@@ -1552,6 +1588,27 @@ func (x *ChallengeSpec) GetScales() []*Scale {
 func (x *ChallengeSpec) GetMaxProofCost() uint32 {
 	if x != nil {
 		return x.MaxProofCost
+	}
+	return 0
+}
+
+func (x *ChallengeSpec) GetProofSample() uint32 {
+	if x != nil {
+		return x.ProofSample
+	}
+	return 0
+}
+
+func (x *ChallengeSpec) GetRareClasses() []uint32 {
+	if x != nil {
+		return x.RareClasses
+	}
+	return nil
+}
+
+func (x *ChallengeSpec) GetRarePerMille() uint32 {
+	if x != nil {
+		return x.RarePerMille
 	}
 	return 0
 }
@@ -2197,6 +2254,7 @@ type ProofDue struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IntegerModel  []byte                 `protobuf:"bytes,1,opt,name=integer_model,json=integerModel,proto3" json:"integer_model,omitempty"` // a digest of the submitted file and of the integer model that it gives
 	Cost          uint32                 `protobuf:"varint,2,opt,name=cost,proto3" json:"cost,omitempty"`                                    // about the nanoseconds that one core takes to prove one record
+	MostRecords   uint32                 `protobuf:"varint,70,opt,name=most_records,json=mostRecords,proto3" json:"most_records,omitempty"`  // how many records one hospital's proof has room for
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2245,6 +2303,318 @@ func (x *ProofDue) GetCost() uint32 {
 	return 0
 }
 
+func (x *ProofDue) GetMostRecords() uint32 {
+	if x != nil {
+		return x.MostRecords
+	}
+	return 0
+}
+
+// Sampling says on which records inference is proved: one in each stride. With strides of 1 the proof is exact.
+type Sampling struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stride        uint32                 `protobuf:"varint,1,opt,name=stride,proto3" json:"stride,omitempty"`
+	RareStride    uint32                 `protobuf:"varint,2,opt,name=rare_stride,json=rareStride,proto3" json:"rare_stride,omitempty"` // for the rare classes; the same as the other if there are none
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sampling) Reset() {
+	*x = Sampling{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sampling) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sampling) ProtoMessage() {}
+
+func (x *Sampling) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sampling.ProtoReflect.Descriptor instead.
+func (*Sampling) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Sampling) GetStride() uint32 {
+	if x != nil {
+		return x.Stride
+	}
+	return 0
+}
+
+func (x *Sampling) GetRareStride() uint32 {
+	if x != nil {
+		return x.RareStride
+	}
+	return 0
+}
+
+// ResultCommitment is what a hospital signs to ask for the coin that picks its sample.
+type ResultCommitment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
+	TallyId       []byte                 `protobuf:"bytes,2,opt,name=tally_id,json=tallyId,proto3" json:"tally_id,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"` // of its commitments to every record's result
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResultCommitment) Reset() {
+	*x = ResultCommitment{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResultCommitment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResultCommitment) ProtoMessage() {}
+
+func (x *ResultCommitment) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResultCommitment.ProtoReflect.Descriptor instead.
+func (*ResultCommitment) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ResultCommitment) GetTally() uint64 {
+	if x != nil {
+		return x.Tally
+	}
+	return 0
+}
+
+func (x *ResultCommitment) GetTallyId() []byte {
+	if x != nil {
+		return x.TallyId
+	}
+	return nil
+}
+
+func (x *ResultCommitment) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+// CoinAnswer is what a member signs in return.
+type CoinAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
+	Seat          uint32                 `protobuf:"varint,2,opt,name=seat,proto3" json:"seat,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Sharing       uint32                 `protobuf:"varint,4,opt,name=sharing,proto3" json:"sharing,omitempty"` // the ceremony that dealt the key share
+	Share         []byte                 `protobuf:"bytes,5,opt,name=share,proto3" json:"share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CoinAnswer) Reset() {
+	*x = CoinAnswer{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CoinAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CoinAnswer) ProtoMessage() {}
+
+func (x *CoinAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CoinAnswer.ProtoReflect.Descriptor instead.
+func (*CoinAnswer) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *CoinAnswer) GetTally() uint64 {
+	if x != nil {
+		return x.Tally
+	}
+	return 0
+}
+
+func (x *CoinAnswer) GetSeat() uint32 {
+	if x != nil {
+		return x.Seat
+	}
+	return 0
+}
+
+func (x *CoinAnswer) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *CoinAnswer) GetSharing() uint32 {
+	if x != nil {
+		return x.Sharing
+	}
+	return 0
+}
+
+func (x *CoinAnswer) GetShare() []byte {
+	if x != nil {
+		return x.Share
+	}
+	return nil
+}
+
+// Coin proves which sample a hospital's commitment drew.
+type Coin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"` // as in the ResultCommitment
+	Sharing       uint32                 `protobuf:"varint,2,opt,name=sharing,proto3" json:"sharing,omitempty"`
+	Proof         []byte                 `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"` // a quorum's shares
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Coin) Reset() {
+	*x = Coin{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Coin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Coin) ProtoMessage() {}
+
+func (x *Coin) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Coin.ProtoReflect.Descriptor instead.
+func (*Coin) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Coin) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Coin) GetSharing() uint32 {
+	if x != nil {
+		return x.Sharing
+	}
+	return 0
+}
+
+func (x *Coin) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+// TwoCommitments is two ResultCommitments by one hospital for one tally, of which an honest one signs only one.
+type TwoCommitments struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         *Signed                `protobuf:"bytes,1,opt,name=first,proto3" json:"first,omitempty"`
+	Second        *Signed                `protobuf:"bytes,2,opt,name=second,proto3" json:"second,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TwoCommitments) Reset() {
+	*x = TwoCommitments{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TwoCommitments) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TwoCommitments) ProtoMessage() {}
+
+func (x *TwoCommitments) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TwoCommitments.ProtoReflect.Descriptor instead.
+func (*TwoCommitments) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *TwoCommitments) GetFirst() *Signed {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+func (x *TwoCommitments) GetSecond() *Signed {
+	if x != nil {
+		return x.Second
+	}
+	return nil
+}
+
 type ReportRef struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
@@ -2256,7 +2626,7 @@ type ReportRef struct {
 
 func (x *ReportRef) Reset() {
 	*x = ReportRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2638,7 @@ func (x *ReportRef) String() string {
 func (*ReportRef) ProtoMessage() {}
 
 func (x *ReportRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2651,7 @@ func (x *ReportRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRef.ProtoReflect.Descriptor instead.
 func (*ReportRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{25}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReportRef) GetTally() uint64 {
@@ -2316,7 +2686,7 @@ type ShareRef struct {
 
 func (x *ShareRef) Reset() {
 	*x = ShareRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2698,7 @@ func (x *ShareRef) String() string {
 func (*ShareRef) ProtoMessage() {}
 
 func (x *ShareRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2711,7 @@ func (x *ShareRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRef.ProtoReflect.Descriptor instead.
 func (*ShareRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{26}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ShareRef) GetTally() uint64 {
@@ -2378,7 +2748,7 @@ type Decryption struct {
 
 func (x *Decryption) Reset() {
 	*x = Decryption{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2760,7 @@ func (x *Decryption) String() string {
 func (*Decryption) ProtoMessage() {}
 
 func (x *Decryption) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2773,7 @@ func (x *Decryption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decryption.ProtoReflect.Descriptor instead.
 func (*Decryption) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Decryption) GetTally() uint64 {
@@ -2453,7 +2823,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2835,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2848,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{28}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Enrol) GetPanel() string {
@@ -2547,7 +2917,7 @@ type Working struct {
 
 func (x *Working) Reset() {
 	*x = Working{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2559,7 +2929,7 @@ func (x *Working) String() string {
 func (*Working) ProtoMessage() {}
 
 func (x *Working) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2572,7 +2942,7 @@ func (x *Working) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Working.ProtoReflect.Descriptor instead.
 func (*Working) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{29}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Working) GetSeenHeight() uint64 {
@@ -2592,7 +2962,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2604,7 +2974,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2617,7 +2987,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{30}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Invite) GetChallenge() string {
@@ -2643,7 +3013,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +3025,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +3038,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{31}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Open) GetChallenge() string {
@@ -2696,7 +3066,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2708,7 +3078,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2721,7 +3091,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{32}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Submission) GetChallenge() string {
@@ -2778,7 +3148,7 @@ type Bins struct {
 
 func (x *Bins) Reset() {
 	*x = Bins{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2790,7 +3160,7 @@ func (x *Bins) String() string {
 func (*Bins) ProtoMessage() {}
 
 func (x *Bins) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2803,7 +3173,7 @@ func (x *Bins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bins.ProtoReflect.Descriptor instead.
 func (*Bins) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{33}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Bins) GetEdges() []float32 {
@@ -2839,7 +3209,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2851,7 +3221,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2864,7 +3234,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{34}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Consent) GetPanel() string {
@@ -2902,7 +3272,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2914,7 +3284,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2927,7 +3297,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{35}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Policy) GetAnyTeam() bool {
@@ -2988,7 +3358,7 @@ type JobSpec struct {
 
 func (x *JobSpec) Reset() {
 	*x = JobSpec{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3000,7 +3370,7 @@ func (x *JobSpec) String() string {
 func (*JobSpec) ProtoMessage() {}
 
 func (x *JobSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3013,7 +3383,7 @@ func (x *JobSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobSpec.ProtoReflect.Descriptor instead.
 func (*JobSpec) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{36}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *JobSpec) GetChallenge() string {
@@ -3109,7 +3479,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3121,7 +3491,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3134,7 +3504,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{37}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Stop) GetJob() []byte {
@@ -3151,13 +3521,14 @@ type Report struct {
 	TallyId       []byte                 `protobuf:"bytes,2,opt,name=tally_id,json=tallyId,proto3" json:"tally_id,omitempty"`
 	Proved        []byte                 `protobuf:"bytes,3,opt,name=proved,proto3" json:"proved,omitempty"`        // ciphertexts and their proof
 	Inference     []byte                 `protobuf:"bytes,40,opt,name=inference,proto3" json:"inference,omitempty"` // the proof of inference, exactly if one is due
+	Coin          *Coin                  `protobuf:"bytes,70,opt,name=coin,proto3" json:"coin,omitempty"`           // exactly if that proof is on a sample
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3169,7 +3540,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3182,7 +3553,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{38}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Report) GetTally() uint64 {
@@ -3213,6 +3584,13 @@ func (x *Report) GetInference() []byte {
 	return nil
 }
 
+func (x *Report) GetCoin() *Coin {
+	if x != nil {
+		return x.Coin
+	}
+	return nil
+}
+
 // Share is the payload of a member's signed decryption share.
 type Share struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3227,7 +3605,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3239,7 +3617,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3252,7 +3630,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{39}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Share) GetTally() uint64 {
@@ -3301,7 +3679,7 @@ type ShareSet struct {
 
 func (x *ShareSet) Reset() {
 	*x = ShareSet{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3313,7 +3691,7 @@ func (x *ShareSet) String() string {
 func (*ShareSet) ProtoMessage() {}
 
 func (x *ShareSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3326,7 +3704,7 @@ func (x *ShareSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareSet.ProtoReflect.Descriptor instead.
 func (*ShareSet) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{40}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ShareSet) GetShares() []*Signed {
@@ -3379,7 +3757,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\fendorsements\x18\x02 \x03(\v2\x1a.tallyboard.v1.EndorsementR\fendorsements\"C\n" +
 	"\vEndorsement\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xe5\x06\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xf2\a\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x123\n" +
 	"\aapprove\x18\x02 \x01(\v2\x17.tallyboard.v1.ApprovalH\x00R\aapprove\x125\n" +
@@ -3400,7 +3778,9 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x04tick\x18\x1e \x01(\v2\x13.tallyboard.v1.TickH\x00R\x04tick\x12<\n" +
 	"\vsample_part\x18\x1f \x01(\v2\x19.tallyboard.v1.SamplePartH\x00R\n" +
 	"samplePart\x12/\n" +
-	"\x06choose\x18  \x01(\v2\x15.tallyboard.v1.ChooseH\x00R\x06chooseB\x06\n" +
+	"\x06choose\x18  \x01(\v2\x15.tallyboard.v1.ChooseH\x00R\x06choose\x12H\n" +
+	"\x0ftwo_commitments\x18F \x01(\v2\x1d.tallyboard.v1.TwoCommitmentsH\x00R\x0etwoCommitments\x12A\n" +
+	"\x10false_coin_share\x18G \x01(\v2\x15.tallyboard.v1.SignedH\x00R\x0efalseCoinShareB\x06\n" +
 	"\x04step\"M\n" +
 	"\bApproval\x12-\n" +
 	"\x06motion\x18\x01 \x01(\v2\x15.tallyboard.v1.MotionR\x06motion\x12\x12\n" +
@@ -3430,7 +3810,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x05round\x18\x03 \x01(\x10R\x05round\x12\x14\n" +
 	"\x05block\x18\x04 \x01(\fR\x05block\x12\x12\n" +
 	"\x04time\x18\x05 \x01(\fR\x04time\x12\x14\n" +
-	"\x05chain\x18\x06 \x01(\fR\x05chain\"\xb5\a\n" +
+	"\x05chain\x18\x06 \x01(\fR\x05chain\"\xa1\b\n" +
 	"\rChallengeSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12 \n" +
@@ -3455,7 +3835,10 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\arank_by\x18\x12 \x01(\tR\x06rankBy\x126\n" +
 	"\tinference\x18( \x01(\x0e2\x18.tallyboard.v1.InferenceR\tinference\x12,\n" +
 	"\x06scales\x18) \x03(\v2\x14.tallyboard.v1.ScaleR\x06scales\x12$\n" +
-	"\x0emax_proof_cost\x18* \x01(\rR\fmaxProofCost\x12\x19\n" +
+	"\x0emax_proof_cost\x18* \x01(\rR\fmaxProofCost\x12!\n" +
+	"\fproof_sample\x18F \x01(\rR\vproofSample\x12!\n" +
+	"\frare_classes\x18G \x03(\rR\vrareClasses\x12$\n" +
+	"\x0erare_per_mille\x18H \x01(\rR\frarePerMille\x12\x19\n" +
 	"\bopens_ms\x18\x1e \x01(\x03R\aopensMs\x12\x1b\n" +
 	"\tcloses_ms\x18\x1f \x01(\x03R\bclosesMs\x12-\n" +
 	"\x06sample\x18  \x01(\v2\x15.tallyboard.v1.SampleR\x06sample\x125\n" +
@@ -3506,10 +3889,33 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\n" +
 	"submission\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\n" +
 	"submission\x12-\n" +
-	"\x05proof\x18\x02 \x01(\v2\x17.tallyboard.v1.ProofDueR\x05proof\"C\n" +
+	"\x05proof\x18\x02 \x01(\v2\x17.tallyboard.v1.ProofDueR\x05proof\"f\n" +
 	"\bProofDue\x12#\n" +
 	"\rinteger_model\x18\x01 \x01(\fR\fintegerModel\x12\x12\n" +
-	"\x04cost\x18\x02 \x01(\rR\x04cost\"I\n" +
+	"\x04cost\x18\x02 \x01(\rR\x04cost\x12!\n" +
+	"\fmost_records\x18F \x01(\rR\vmostRecords\"C\n" +
+	"\bSampling\x12\x16\n" +
+	"\x06stride\x18\x01 \x01(\rR\x06stride\x12\x1f\n" +
+	"\vrare_stride\x18\x02 \x01(\rR\n" +
+	"rareStride\"[\n" +
+	"\x10ResultCommitment\x12\x14\n" +
+	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x19\n" +
+	"\btally_id\x18\x02 \x01(\fR\atallyId\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"~\n" +
+	"\n" +
+	"CoinAnswer\x12\x14\n" +
+	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x12\n" +
+	"\x04seat\x18\x02 \x01(\rR\x04seat\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x18\n" +
+	"\asharing\x18\x04 \x01(\rR\asharing\x12\x14\n" +
+	"\x05share\x18\x05 \x01(\fR\x05share\"N\n" +
+	"\x04Coin\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x18\n" +
+	"\asharing\x18\x02 \x01(\rR\asharing\x12\x14\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\"l\n" +
+	"\x0eTwoCommitments\x12+\n" +
+	"\x05first\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\x05first\x12-\n" +
+	"\x06second\x18\x02 \x01(\v2\x15.tallyboard.v1.SignedR\x06second\"I\n" +
 	"\tReportRef\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\rR\x04seat\x12\x12\n" +
@@ -3584,12 +3990,13 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"round_cost\x18\v \x01(\x04R\troundCost\x12\x14\n" +
 	"\x05delta\x18\f \x01(\x01R\x05delta\"\x18\n" +
 	"\x04Stop\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\fR\x03job\"o\n" +
+	"\x03job\x18\x01 \x01(\fR\x03job\"\x98\x01\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x19\n" +
 	"\btally_id\x18\x02 \x01(\fR\atallyId\x12\x16\n" +
 	"\x06proved\x18\x03 \x01(\fR\x06proved\x12\x1c\n" +
-	"\tinference\x18( \x01(\fR\tinference\"|\n" +
+	"\tinference\x18( \x01(\fR\tinference\x12'\n" +
+	"\x04coin\x18F \x01(\v2\x13.tallyboard.v1.CoinR\x04coin\"|\n" +
 	"\x05Share\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x19\n" +
 	"\btally_id\x18\x02 \x01(\fR\atallyId\x12\x16\n" +
@@ -3622,51 +4029,56 @@ func file_tallyboard_v1_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_tallyboard_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_tallyboard_v1_entry_proto_goTypes = []any{
-	(Inference)(0),        // 0: tallyboard.v1.Inference
-	(Architecture)(0),     // 1: tallyboard.v1.Architecture
-	(*Signed)(nil),        // 2: tallyboard.v1.Signed
-	(*Card)(nil),          // 3: tallyboard.v1.Card
-	(*Genesis)(nil),       // 4: tallyboard.v1.Genesis
-	(*Change)(nil),        // 5: tallyboard.v1.Change
-	(*Handover)(nil),      // 6: tallyboard.v1.Handover
-	(*Endorsement)(nil),   // 7: tallyboard.v1.Endorsement
-	(*Entry)(nil),         // 8: tallyboard.v1.Entry
-	(*Approval)(nil),      // 9: tallyboard.v1.Approval
-	(*Motion)(nil),        // 10: tallyboard.v1.Motion
-	(*Empty)(nil),         // 11: tallyboard.v1.Empty
-	(*Revocation)(nil),    // 12: tallyboard.v1.Revocation
-	(*DoubleSigning)(nil), // 13: tallyboard.v1.DoubleSigning
-	(*Statement)(nil),     // 14: tallyboard.v1.Statement
-	(*Vote)(nil),          // 15: tallyboard.v1.Vote
-	(*ChallengeSpec)(nil), // 16: tallyboard.v1.ChallengeSpec
-	(*Scale)(nil),         // 17: tallyboard.v1.Scale
-	(*Grouping)(nil),      // 18: tallyboard.v1.Grouping
-	(*Sample)(nil),        // 19: tallyboard.v1.Sample
-	(*SamplePart)(nil),    // 20: tallyboard.v1.SamplePart
-	(*Tick)(nil),          // 21: tallyboard.v1.Tick
-	(*Choose)(nil),        // 22: tallyboard.v1.Choose
-	(*Dealing)(nil),       // 23: tallyboard.v1.Dealing
-	(*Vouch)(nil),         // 24: tallyboard.v1.Vouch
-	(*OfferRef)(nil),      // 25: tallyboard.v1.OfferRef
-	(*ProofDue)(nil),      // 26: tallyboard.v1.ProofDue
-	(*ReportRef)(nil),     // 27: tallyboard.v1.ReportRef
-	(*ShareRef)(nil),      // 28: tallyboard.v1.ShareRef
-	(*Decryption)(nil),    // 29: tallyboard.v1.Decryption
-	(*Enrol)(nil),         // 30: tallyboard.v1.Enrol
-	(*Working)(nil),       // 31: tallyboard.v1.Working
-	(*Invite)(nil),        // 32: tallyboard.v1.Invite
-	(*Open)(nil),          // 33: tallyboard.v1.Open
-	(*Submission)(nil),    // 34: tallyboard.v1.Submission
-	(*Bins)(nil),          // 35: tallyboard.v1.Bins
-	(*Consent)(nil),       // 36: tallyboard.v1.Consent
-	(*Policy)(nil),        // 37: tallyboard.v1.Policy
-	(*JobSpec)(nil),       // 38: tallyboard.v1.JobSpec
-	(*Stop)(nil),          // 39: tallyboard.v1.Stop
-	(*Report)(nil),        // 40: tallyboard.v1.Report
-	(*Share)(nil),         // 41: tallyboard.v1.Share
-	(*ShareSet)(nil),      // 42: tallyboard.v1.ShareSet
+	(Inference)(0),           // 0: tallyboard.v1.Inference
+	(Architecture)(0),        // 1: tallyboard.v1.Architecture
+	(*Signed)(nil),           // 2: tallyboard.v1.Signed
+	(*Card)(nil),             // 3: tallyboard.v1.Card
+	(*Genesis)(nil),          // 4: tallyboard.v1.Genesis
+	(*Change)(nil),           // 5: tallyboard.v1.Change
+	(*Handover)(nil),         // 6: tallyboard.v1.Handover
+	(*Endorsement)(nil),      // 7: tallyboard.v1.Endorsement
+	(*Entry)(nil),            // 8: tallyboard.v1.Entry
+	(*Approval)(nil),         // 9: tallyboard.v1.Approval
+	(*Motion)(nil),           // 10: tallyboard.v1.Motion
+	(*Empty)(nil),            // 11: tallyboard.v1.Empty
+	(*Revocation)(nil),       // 12: tallyboard.v1.Revocation
+	(*DoubleSigning)(nil),    // 13: tallyboard.v1.DoubleSigning
+	(*Statement)(nil),        // 14: tallyboard.v1.Statement
+	(*Vote)(nil),             // 15: tallyboard.v1.Vote
+	(*ChallengeSpec)(nil),    // 16: tallyboard.v1.ChallengeSpec
+	(*Scale)(nil),            // 17: tallyboard.v1.Scale
+	(*Grouping)(nil),         // 18: tallyboard.v1.Grouping
+	(*Sample)(nil),           // 19: tallyboard.v1.Sample
+	(*SamplePart)(nil),       // 20: tallyboard.v1.SamplePart
+	(*Tick)(nil),             // 21: tallyboard.v1.Tick
+	(*Choose)(nil),           // 22: tallyboard.v1.Choose
+	(*Dealing)(nil),          // 23: tallyboard.v1.Dealing
+	(*Vouch)(nil),            // 24: tallyboard.v1.Vouch
+	(*OfferRef)(nil),         // 25: tallyboard.v1.OfferRef
+	(*ProofDue)(nil),         // 26: tallyboard.v1.ProofDue
+	(*Sampling)(nil),         // 27: tallyboard.v1.Sampling
+	(*ResultCommitment)(nil), // 28: tallyboard.v1.ResultCommitment
+	(*CoinAnswer)(nil),       // 29: tallyboard.v1.CoinAnswer
+	(*Coin)(nil),             // 30: tallyboard.v1.Coin
+	(*TwoCommitments)(nil),   // 31: tallyboard.v1.TwoCommitments
+	(*ReportRef)(nil),        // 32: tallyboard.v1.ReportRef
+	(*ShareRef)(nil),         // 33: tallyboard.v1.ShareRef
+	(*Decryption)(nil),       // 34: tallyboard.v1.Decryption
+	(*Enrol)(nil),            // 35: tallyboard.v1.Enrol
+	(*Working)(nil),          // 36: tallyboard.v1.Working
+	(*Invite)(nil),           // 37: tallyboard.v1.Invite
+	(*Open)(nil),             // 38: tallyboard.v1.Open
+	(*Submission)(nil),       // 39: tallyboard.v1.Submission
+	(*Bins)(nil),             // 40: tallyboard.v1.Bins
+	(*Consent)(nil),          // 41: tallyboard.v1.Consent
+	(*Policy)(nil),           // 42: tallyboard.v1.Policy
+	(*JobSpec)(nil),          // 43: tallyboard.v1.JobSpec
+	(*Stop)(nil),             // 44: tallyboard.v1.Stop
+	(*Report)(nil),           // 45: tallyboard.v1.Report
+	(*Share)(nil),            // 46: tallyboard.v1.Share
+	(*ShareSet)(nil),         // 47: tallyboard.v1.ShareSet
 }
 var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	3,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
@@ -3678,47 +4090,52 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	9,  // 6: tallyboard.v1.Entry.withdraw:type_name -> tallyboard.v1.Approval
 	23, // 7: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
 	24, // 8: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
-	30, // 9: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
-	31, // 10: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
-	32, // 11: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
-	33, // 12: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
-	36, // 13: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
-	38, // 14: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
-	39, // 15: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
+	35, // 9: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
+	36, // 10: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
+	37, // 11: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
+	38, // 12: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
+	41, // 13: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
+	43, // 14: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
+	44, // 15: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
 	13, // 16: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
 	11, // 17: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
 	21, // 18: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
 	20, // 19: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
 	22, // 20: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
-	10, // 21: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
-	3,  // 22: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
-	16, // 23: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
-	5,  // 24: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
-	12, // 25: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
-	14, // 26: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
-	14, // 27: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
-	0,  // 28: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
-	17, // 29: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
-	19, // 30: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
-	18, // 31: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
-	25, // 32: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
-	27, // 33: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
-	27, // 34: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
-	29, // 35: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
-	28, // 36: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
-	2,  // 37: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
-	26, // 38: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
-	7,  // 39: tallyboard.v1.Enrol.holders:type_name -> tallyboard.v1.Endorsement
-	3,  // 40: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	35, // 41: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
-	37, // 42: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	1,  // 43: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	2,  // 44: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	31, // 21: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
+	2,  // 22: tallyboard.v1.Entry.false_coin_share:type_name -> tallyboard.v1.Signed
+	10, // 23: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
+	3,  // 24: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
+	16, // 25: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
+	5,  // 26: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
+	12, // 27: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
+	14, // 28: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
+	14, // 29: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
+	0,  // 30: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
+	17, // 31: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
+	19, // 32: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
+	18, // 33: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
+	25, // 34: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
+	32, // 35: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
+	32, // 36: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
+	34, // 37: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
+	33, // 38: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
+	2,  // 39: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
+	26, // 40: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
+	2,  // 41: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
+	2,  // 42: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
+	7,  // 43: tallyboard.v1.Enrol.holders:type_name -> tallyboard.v1.Endorsement
+	3,  // 44: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
+	40, // 45: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
+	42, // 46: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	1,  // 47: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	30, // 48: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
+	2,  // 49: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }
@@ -3744,6 +4161,8 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Entry_Tick)(nil),
 		(*Entry_SamplePart)(nil),
 		(*Entry_Choose)(nil),
+		(*Entry_TwoCommitments)(nil),
+		(*Entry_FalseCoinShare)(nil),
 	}
 	file_tallyboard_v1_entry_proto_msgTypes[8].OneofWrappers = []any{
 		(*Motion_AdmitHospital)(nil),
@@ -3761,7 +4180,7 @@ func file_tallyboard_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_entry_proto_rawDesc), len(file_tallyboard_v1_entry_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   41,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

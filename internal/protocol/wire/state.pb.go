@@ -145,19 +145,23 @@ const (
 	Misconduct_MISCONDUCT_BAD_DEAL            Misconduct = 5
 	Misconduct_MISCONDUCT_BAD_DEAL_FOUND_LATE Misconduct = 6
 	Misconduct_MISCONDUCT_FALSE_COMPLAINT     Misconduct = 7
+	Misconduct_MISCONDUCT_TWO_COMMITMENTS     Misconduct = 70
+	Misconduct_MISCONDUCT_FALSE_COIN_SHARE    Misconduct = 71
 )
 
 // Enum value maps for Misconduct.
 var (
 	Misconduct_name = map[int32]string{
-		0: "MISCONDUCT_UNSPECIFIED",
-		1: "MISCONDUCT_FALSE_REPORT",
-		2: "MISCONDUCT_FALSE_SHARE",
-		3: "MISCONDUCT_TWO_CHECKPOINTS",
-		4: "MISCONDUCT_TWO_VOTES",
-		5: "MISCONDUCT_BAD_DEAL",
-		6: "MISCONDUCT_BAD_DEAL_FOUND_LATE",
-		7: "MISCONDUCT_FALSE_COMPLAINT",
+		0:  "MISCONDUCT_UNSPECIFIED",
+		1:  "MISCONDUCT_FALSE_REPORT",
+		2:  "MISCONDUCT_FALSE_SHARE",
+		3:  "MISCONDUCT_TWO_CHECKPOINTS",
+		4:  "MISCONDUCT_TWO_VOTES",
+		5:  "MISCONDUCT_BAD_DEAL",
+		6:  "MISCONDUCT_BAD_DEAL_FOUND_LATE",
+		7:  "MISCONDUCT_FALSE_COMPLAINT",
+		70: "MISCONDUCT_TWO_COMMITMENTS",
+		71: "MISCONDUCT_FALSE_COIN_SHARE",
 	}
 	Misconduct_value = map[string]int32{
 		"MISCONDUCT_UNSPECIFIED":         0,
@@ -168,6 +172,8 @@ var (
 		"MISCONDUCT_BAD_DEAL":            5,
 		"MISCONDUCT_BAD_DEAL_FOUND_LATE": 6,
 		"MISCONDUCT_FALSE_COMPLAINT":     7,
+		"MISCONDUCT_TWO_COMMITMENTS":     70,
+		"MISCONDUCT_FALSE_COIN_SHARE":    71,
 	}
 )
 
@@ -964,6 +970,7 @@ type CollectiveKey struct {
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Sharings      []uint32               `protobuf:"varint,2,rep,packed,name=sharings,proto3" json:"sharings,omitempty"` // the ceremony that made it, and then each that reshared it
 	Rescued       []uint32               `protobuf:"varint,3,rep,packed,name=rescued,proto3" json:"rescued,omitempty"`   // stranded members for whom it has been reshared under this roster
+	Earlier       [][]byte               `protobuf:"bytes,70,rep,name=earlier,proto3" json:"earlier,omitempty"`          // the key as it was in each sharing but the last
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1015,6 +1022,13 @@ func (x *CollectiveKey) GetSharings() []uint32 {
 func (x *CollectiveKey) GetRescued() []uint32 {
 	if x != nil {
 		return x.Rescued
+	}
+	return nil
+}
+
+func (x *CollectiveKey) GetEarlier() [][]byte {
+	if x != nil {
+		return x.Earlier
 	}
 	return nil
 }
@@ -2479,6 +2493,7 @@ type Tally struct {
 	Seal       *Seal                  `protobuf:"bytes,8,opt,name=seal,proto3" json:"seal,omitempty"`
 	Result     *Result                `protobuf:"bytes,9,opt,name=result,proto3" json:"result,omitempty"`
 	Proof      *ProofDue              `protobuf:"bytes,40,opt,name=proof,proto3" json:"proof,omitempty"`
+	Sampling   *Sampling              `protobuf:"bytes,70,opt,name=sampling,proto3" json:"sampling,omitempty"` // exactly if a proof is due
 	// A round of a training job has these, and no submission or previous tally.
 	Job     []byte  `protobuf:"bytes,20,opt,name=job,proto3" json:"job,omitempty"`
 	Round   uint32  `protobuf:"varint,21,opt,name=round,proto3" json:"round,omitempty"`    // 0 draws the first weights
@@ -2585,6 +2600,13 @@ func (x *Tally) GetResult() *Result {
 func (x *Tally) GetProof() *ProofDue {
 	if x != nil {
 		return x.Proof
+	}
+	return nil
+}
+
+func (x *Tally) GetSampling() *Sampling {
+	if x != nil {
+		return x.Sampling
 	}
 	return nil
 }
@@ -2932,14 +2954,15 @@ func (x *Result) GetSharing() uint32 {
 
 // Progress is the vouching on one tally. It is dropped when the tally is published.
 type Progress struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Candidates    []*Candidate           `protobuf:"bytes,1,rep,name=candidates,proto3" json:"candidates,omitempty"`
-	Held          bool                   `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"` // nobody more was awaited, and no cohort could be sealed
-	Shared        []uint32               `protobuf:"varint,3,rep,packed,name=shared,proto3" json:"shared,omitempty"`
-	Claims        []*Claim               `protobuf:"bytes,4,rep,name=claims,proto3" json:"claims,omitempty"`
-	Accusations   []*Accusation          `protobuf:"bytes,5,rep,name=accusations,proto3" json:"accusations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Candidates     []*Candidate           `protobuf:"bytes,1,rep,name=candidates,proto3" json:"candidates,omitempty"`
+	Held           bool                   `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"` // nobody more was awaited, and no cohort could be sealed
+	Shared         []uint32               `protobuf:"varint,3,rep,packed,name=shared,proto3" json:"shared,omitempty"`
+	Claims         []*Claim               `protobuf:"bytes,4,rep,name=claims,proto3" json:"claims,omitempty"`
+	Accusations    []*Accusation          `protobuf:"bytes,5,rep,name=accusations,proto3" json:"accusations,omitempty"`
+	CommittedTwice []uint32               `protobuf:"varint,70,rep,packed,name=committed_twice,json=committedTwice,proto3" json:"committed_twice,omitempty"` // seats that are on record for two ResultCommitments
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -3003,6 +3026,13 @@ func (x *Progress) GetClaims() []*Claim {
 func (x *Progress) GetAccusations() []*Accusation {
 	if x != nil {
 		return x.Accusations
+	}
+	return nil
+}
+
+func (x *Progress) GetCommittedTwice() []uint32 {
+	if x != nil {
+		return x.CommittedTwice
 	}
 	return nil
 }
@@ -3291,6 +3321,7 @@ type Lie struct {
 	Tally         uint64                 `protobuf:"varint,4,opt,name=tally,proto3" json:"tally,omitempty"`
 	Evidence      []byte                 `protobuf:"bytes,5,opt,name=evidence,proto3" json:"evidence,omitempty"`                                // the hash of a blob kept with that tally
 	DoubleSigning *DoubleSigning         `protobuf:"bytes,6,opt,name=double_signing,json=doubleSigning,proto3" json:"double_signing,omitempty"` // or the evidence itself
+	Statements    []*Signed              `protobuf:"bytes,70,rep,name=statements,proto3" json:"statements,omitempty"`                           // likewise: two ResultCommitments, or a CoinAnswer
 	Height        uint64                 `protobuf:"varint,7,opt,name=height,proto3" json:"height,omitempty"`                                   // at which it signed twice
 	Ceremony      uint32                 `protobuf:"varint,8,opt,name=ceremony,proto3" json:"ceremony,omitempty"`                               // in which it dealt or complained
 	unknownFields protoimpl.UnknownFields
@@ -3369,6 +3400,13 @@ func (x *Lie) GetDoubleSigning() *DoubleSigning {
 	return nil
 }
 
+func (x *Lie) GetStatements() []*Signed {
+	if x != nil {
+		return x.Statements
+	}
+	return nil
+}
+
 func (x *Lie) GetHeight() uint64 {
 	if x != nil {
 		return x.Height
@@ -3383,11 +3421,12 @@ func (x *Lie) GetCeremony() uint32 {
 	return 0
 }
 
-// Exposure says which kinds of double signing are on record against a member.
+// Exposure says which kinds of self-evident lie are on record against a member.
 type Exposure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Votes         bool                   `protobuf:"varint,1,opt,name=votes,proto3" json:"votes,omitempty"`
 	Checkpoints   bool                   `protobuf:"varint,2,opt,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	CoinShares    bool                   `protobuf:"varint,70,opt,name=coin_shares,json=coinShares,proto3" json:"coin_shares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3432,6 +3471,13 @@ func (x *Exposure) GetVotes() bool {
 func (x *Exposure) GetCheckpoints() bool {
 	if x != nil {
 		return x.Checkpoints
+	}
+	return false
+}
+
+func (x *Exposure) GetCoinShares() bool {
+	if x != nil {
+		return x.CoinShares
 	}
 	return false
 }
@@ -3490,21 +3536,21 @@ func (x *Board) GetChain() []byte {
 }
 
 type Row struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Tally           uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
-	Id              []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Team            string                 `protobuf:"bytes,3,opt,name=team,proto3" json:"team,omitempty"`
-	Title           string                 `protobuf:"bytes,4,opt,name=title,proto3" json:"title,omitempty"`
-	Model           []byte                 `protobuf:"bytes,5,opt,name=model,proto3" json:"model,omitempty"`
-	SavedMs         int64                  `protobuf:"varint,6,opt,name=saved_ms,json=savedMs,proto3" json:"saved_ms,omitempty"`
-	PublishedMs     int64                  `protobuf:"varint,7,opt,name=published_ms,json=publishedMs,proto3" json:"published_ms,omitempty"`
-	Cohort          []uint32               `protobuf:"varint,8,rep,packed,name=cohort,proto3" json:"cohort,omitempty"`
-	Counts          []uint64               `protobuf:"varint,9,rep,packed,name=counts,proto3" json:"counts,omitempty"`
-	InferenceProved bool                   `protobuf:"varint,40,opt,name=inference_proved,json=inferenceProved,proto3" json:"inference_proved,omitempty"`
-	Entered         uint64                 `protobuf:"varint,30,opt,name=entered,proto3" json:"entered,omitempty"`
-	Bins            *Bins                  `protobuf:"bytes,90,opt,name=bins,proto3" json:"bins,omitempty"` // the submission's
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
+	Id            []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Team          string                 `protobuf:"bytes,3,opt,name=team,proto3" json:"team,omitempty"`
+	Title         string                 `protobuf:"bytes,4,opt,name=title,proto3" json:"title,omitempty"`
+	Model         []byte                 `protobuf:"bytes,5,opt,name=model,proto3" json:"model,omitempty"`
+	SavedMs       int64                  `protobuf:"varint,6,opt,name=saved_ms,json=savedMs,proto3" json:"saved_ms,omitempty"`
+	PublishedMs   int64                  `protobuf:"varint,7,opt,name=published_ms,json=publishedMs,proto3" json:"published_ms,omitempty"`
+	Cohort        []uint32               `protobuf:"varint,8,rep,packed,name=cohort,proto3" json:"cohort,omitempty"`
+	Counts        []uint64               `protobuf:"varint,9,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	Sampling      *Sampling              `protobuf:"bytes,70,opt,name=sampling,proto3" json:"sampling,omitempty"` // if inference was proved
+	Entered       uint64                 `protobuf:"varint,30,opt,name=entered,proto3" json:"entered,omitempty"`
+	Bins          *Bins                  `protobuf:"bytes,90,opt,name=bins,proto3" json:"bins,omitempty"` // the submission's
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Row) Reset() {
@@ -3600,11 +3646,11 @@ func (x *Row) GetCounts() []uint64 {
 	return nil
 }
 
-func (x *Row) GetInferenceProved() bool {
+func (x *Row) GetSampling() *Sampling {
 	if x != nil {
-		return x.InferenceProved
+		return x.Sampling
 	}
-	return false
+	return nil
 }
 
 func (x *Row) GetEntered() uint64 {
@@ -3744,11 +3790,12 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\bCeremony\x12\x16\n" +
 	"\x06record\x18\x01 \x01(\fR\x06record\x12\x1b\n" +
 	"\tkey_epoch\x18\x02 \x01(\rR\bkeyEpoch\x12\x16\n" +
-	"\x06roster\x18\x03 \x01(\rR\x06roster\"W\n" +
+	"\x06roster\x18\x03 \x01(\rR\x06roster\"q\n" +
 	"\rCollectiveKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
 	"\bsharings\x18\x02 \x03(\rR\bsharings\x12\x18\n" +
-	"\arescued\x18\x03 \x03(\rR\arescued\"^\n" +
+	"\arescued\x18\x03 \x03(\rR\arescued\x12\x18\n" +
+	"\aearlier\x18F \x03(\fR\aearlier\"^\n" +
 	"\x05Party\x12'\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x13.tallyboard.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -3878,7 +3925,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x06age_ms\x18\x04 \x01(\rR\x05ageMs\x12-\n" +
 	"\x05proof\x18( \x01(\v2\x17.tallyboard.v1.ProofDueR\x05proof\"\x1e\n" +
 	"\x06Number\x12\x14\n" +
-	"\x05tally\x18\x01 \x01(\x04R\x05tally\"\xd3\x03\n" +
+	"\x05tally\x18\x01 \x01(\x04R\x05tally\"\x88\x04\n" +
 	"\x05Tally\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -3891,7 +3938,8 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x05saved\x18\a \x01(\v2\x15.tallyboard.v1.MomentR\x05saved\x12'\n" +
 	"\x04seal\x18\b \x01(\v2\x13.tallyboard.v1.SealR\x04seal\x12-\n" +
 	"\x06result\x18\t \x01(\v2\x15.tallyboard.v1.ResultR\x06result\x12-\n" +
-	"\x05proof\x18( \x01(\v2\x17.tallyboard.v1.ProofDueR\x05proof\x12\x10\n" +
+	"\x05proof\x18( \x01(\v2\x17.tallyboard.v1.ProofDueR\x05proof\x123\n" +
+	"\bsampling\x18F \x01(\v2\x17.tallyboard.v1.SamplingR\bsampling\x12\x10\n" +
 	"\x03job\x18\x14 \x01(\fR\x03job\x12\x14\n" +
 	"\x05round\x18\x15 \x01(\rR\x05round\x12/\n" +
 	"\adropped\x18\x16 \x01(\v2\x15.tallyboard.v1.MomentR\adropped\x12\x18\n" +
@@ -3924,7 +3972,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x1d\n" +
 	"\n" +
 	"share_sets\x18\x03 \x03(\fR\tshareSets\x12\x18\n" +
-	"\asharing\x18\x04 \x01(\rR\asharing\"\xdb\x01\n" +
+	"\asharing\x18\x04 \x01(\rR\asharing\"\x84\x02\n" +
 	"\bProgress\x128\n" +
 	"\n" +
 	"candidates\x18\x01 \x03(\v2\x18.tallyboard.v1.CandidateR\n" +
@@ -3932,7 +3980,8 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x04held\x18\x02 \x01(\bR\x04held\x12\x16\n" +
 	"\x06shared\x18\x03 \x03(\rR\x06shared\x12,\n" +
 	"\x06claims\x18\x04 \x03(\v2\x14.tallyboard.v1.ClaimR\x06claims\x12;\n" +
-	"\vaccusations\x18\x05 \x03(\v2\x19.tallyboard.v1.AccusationR\vaccusations\"i\n" +
+	"\vaccusations\x18\x05 \x03(\v2\x19.tallyboard.v1.AccusationR\vaccusations\x12'\n" +
+	"\x0fcommitted_twice\x18F \x03(\rR\x0ecommittedTwice\"i\n" +
 	"\tCandidate\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1a\n" +
@@ -3954,22 +4003,27 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\aaccused\x18\x02 \x01(\rR\aaccused\x12\x1a\n" +
 	"\bevidence\x18\x03 \x01(\fR\bevidence\x12\x18\n" +
 	"\aaccuser\x18\x04 \x01(\rR\aaccuser\x12\x19\n" +
-	"\buntil_ms\x18\x05 \x01(\x03R\auntilMs\"\xb0\x02\n" +
+	"\buntil_ms\x18\x05 \x01(\x03R\auntilMs\"\xe7\x02\n" +
 	"\x03Lie\x12(\n" +
 	"\x04liar\x18\x01 \x01(\v2\x14.tallyboard.v1.PartyR\x04liar\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.tallyboard.v1.MisconductR\x04kind\x12%\n" +
 	"\x02at\x18\x03 \x01(\v2\x15.tallyboard.v1.MomentR\x02at\x12\x14\n" +
 	"\x05tally\x18\x04 \x01(\x04R\x05tally\x12\x1a\n" +
 	"\bevidence\x18\x05 \x01(\fR\bevidence\x12C\n" +
-	"\x0edouble_signing\x18\x06 \x01(\v2\x1c.tallyboard.v1.DoubleSigningR\rdoubleSigning\x12\x16\n" +
+	"\x0edouble_signing\x18\x06 \x01(\v2\x1c.tallyboard.v1.DoubleSigningR\rdoubleSigning\x125\n" +
+	"\n" +
+	"statements\x18F \x03(\v2\x15.tallyboard.v1.SignedR\n" +
+	"statements\x12\x16\n" +
 	"\x06height\x18\a \x01(\x04R\x06height\x12\x1a\n" +
-	"\bceremony\x18\b \x01(\rR\bceremony\"B\n" +
+	"\bceremony\x18\b \x01(\rR\bceremony\"c\n" +
 	"\bExposure\x12\x14\n" +
 	"\x05votes\x18\x01 \x01(\bR\x05votes\x12 \n" +
-	"\vcheckpoints\x18\x02 \x01(\bR\vcheckpoints\"1\n" +
+	"\vcheckpoints\x18\x02 \x01(\bR\vcheckpoints\x12\x1f\n" +
+	"\vcoin_shares\x18F \x01(\bR\n" +
+	"coinShares\"1\n" +
 	"\x05Board\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x14\n" +
-	"\x05chain\x18\x02 \x01(\fR\x05chain\"\xc7\x02\n" +
+	"\x05chain\x18\x02 \x01(\fR\x05chain\"\xd1\x02\n" +
 	"\x03Row\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x12\n" +
@@ -3979,8 +4033,8 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\bsaved_ms\x18\x06 \x01(\x03R\asavedMs\x12!\n" +
 	"\fpublished_ms\x18\a \x01(\x03R\vpublishedMs\x12\x16\n" +
 	"\x06cohort\x18\b \x03(\rR\x06cohort\x12\x16\n" +
-	"\x06counts\x18\t \x03(\x04R\x06counts\x12)\n" +
-	"\x10inference_proved\x18( \x01(\bR\x0finferenceProved\x12\x18\n" +
+	"\x06counts\x18\t \x03(\x04R\x06counts\x123\n" +
+	"\bsampling\x18F \x01(\v2\x17.tallyboard.v1.SamplingR\bsampling\x12\x18\n" +
 	"\aentered\x18\x1e \x01(\x04R\aentered\x12'\n" +
 	"\x04bins\x18Z \x01(\v2\x13.tallyboard.v1.BinsR\x04bins\"d\n" +
 	"\aRefusal\x12-\n" +
@@ -3999,7 +4053,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x11CAUSE_WITHDRAWALS\x10\x02\x12\x14\n" +
 	"\x10CAUSE_DIVERGENCE\x10\x03\x12\x14\n" +
 	"\x10CAUSE_REVOCATION\x10\x04\x12\x0f\n" +
-	"\vCAUSE_SPLIT\x10\x05*\xf8\x01\n" +
+	"\vCAUSE_SPLIT\x10\x05*\xb9\x02\n" +
 	"\n" +
 	"Misconduct\x12\x1a\n" +
 	"\x16MISCONDUCT_UNSPECIFIED\x10\x00\x12\x1b\n" +
@@ -4009,7 +4063,9 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x14MISCONDUCT_TWO_VOTES\x10\x04\x12\x17\n" +
 	"\x13MISCONDUCT_BAD_DEAL\x10\x05\x12\"\n" +
 	"\x1eMISCONDUCT_BAD_DEAL_FOUND_LATE\x10\x06\x12\x1e\n" +
-	"\x1aMISCONDUCT_FALSE_COMPLAINT\x10\a*\xa4\x02\n" +
+	"\x1aMISCONDUCT_FALSE_COMPLAINT\x10\a\x12\x1e\n" +
+	"\x1aMISCONDUCT_TWO_COMMITMENTS\x10F\x12\x1f\n" +
+	"\x1bMISCONDUCT_FALSE_COIN_SHARE\x10G*\xa4\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_MALFORMED\x10\x01\x12\x18\n" +
@@ -4098,9 +4154,10 @@ var file_tallyboard_v1_state_proto_goTypes = []any{
 	(*ChallengeSpec)(nil),   // 54: tallyboard.v1.ChallengeSpec
 	(*Signed)(nil),          // 55: tallyboard.v1.Signed
 	(*ProofDue)(nil),        // 56: tallyboard.v1.ProofDue
-	(*JobSpec)(nil),         // 57: tallyboard.v1.JobSpec
-	(*DoubleSigning)(nil),   // 58: tallyboard.v1.DoubleSigning
-	(*Bins)(nil),            // 59: tallyboard.v1.Bins
+	(*Sampling)(nil),        // 57: tallyboard.v1.Sampling
+	(*JobSpec)(nil),         // 58: tallyboard.v1.JobSpec
+	(*DoubleSigning)(nil),   // 59: tallyboard.v1.DoubleSigning
+	(*Bins)(nil),            // 60: tallyboard.v1.Bins
 }
 var file_tallyboard_v1_state_proto_depIdxs = []int32{
 	5,  // 0: tallyboard.v1.Certificate.checkpoint:type_name -> tallyboard.v1.Checkpoint
@@ -4136,28 +4193,31 @@ var file_tallyboard_v1_state_proto_depIdxs = []int32{
 	37, // 30: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
 	38, // 31: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
 	56, // 32: tallyboard.v1.Tally.proof:type_name -> tallyboard.v1.ProofDue
-	36, // 33: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
-	57, // 34: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
-	36, // 35: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
-	1,  // 36: tallyboard.v1.Job.stopped:type_name -> tallyboard.v1.Cause
-	36, // 37: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
-	36, // 38: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
-	36, // 39: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
-	40, // 40: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
-	41, // 41: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
-	42, // 42: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
-	0,  // 43: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
-	15, // 44: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
-	2,  // 45: tallyboard.v1.Lie.kind:type_name -> tallyboard.v1.Misconduct
-	36, // 46: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
-	58, // 47: tallyboard.v1.Lie.double_signing:type_name -> tallyboard.v1.DoubleSigning
-	59, // 48: tallyboard.v1.Row.bins:type_name -> tallyboard.v1.Bins
-	3,  // 49: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	57, // 33: tallyboard.v1.Tally.sampling:type_name -> tallyboard.v1.Sampling
+	36, // 34: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
+	58, // 35: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
+	36, // 36: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
+	1,  // 37: tallyboard.v1.Job.stopped:type_name -> tallyboard.v1.Cause
+	36, // 38: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
+	36, // 39: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
+	36, // 40: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
+	40, // 41: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
+	41, // 42: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
+	42, // 43: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
+	0,  // 44: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
+	15, // 45: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
+	2,  // 46: tallyboard.v1.Lie.kind:type_name -> tallyboard.v1.Misconduct
+	36, // 47: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
+	59, // 48: tallyboard.v1.Lie.double_signing:type_name -> tallyboard.v1.DoubleSigning
+	55, // 49: tallyboard.v1.Lie.statements:type_name -> tallyboard.v1.Signed
+	57, // 50: tallyboard.v1.Row.sampling:type_name -> tallyboard.v1.Sampling
+	60, // 51: tallyboard.v1.Row.bins:type_name -> tallyboard.v1.Bins
+	3,  // 52: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_state_proto_init() }

@@ -25,7 +25,8 @@ func (b *Board) WriteCSV(w io.Writer) error {
 	for _, m := range shown {
 		header = append(header, m.Name, m.Name+"_low", m.Name+"_high")
 	}
-	header = append(header, "records", "coverage", "tally", "submission", "model_sha256", "saved", "published", "hospitals", "inference_proved")
+	header = append(header, "records", "coverage", "tally", "submission", "model_sha256", "saved", "published", "hospitals",
+		"inference_proved", "proof", "misreported_at_most")
 
 	for _, g := range b.spec.Groupings {
 		for _, value := range g.Values {
@@ -44,7 +45,8 @@ func (b *Board) WriteCSV(w io.Writer) error {
 				cells = append(cells, figureCells(&s.Metrics, m.Name)...)
 			}
 			cells = append(cells, strconv.FormatUint(s.Records, 10), number(s.Coverage), strconv.FormatUint(s.Tally, 10),
-				s.Submission, s.Model, s.Saved.Format(time.RFC3339), s.Published.Format(time.RFC3339), hospitals, strconv.FormatBool(s.InferenceProved))
+				s.Submission, s.Model, s.Saved.Format(time.RFC3339), s.Published.Format(time.RFC3339), hospitals,
+				strconv.FormatBool(s.InferenceProved), string(s.Proof.Extent), strconv.FormatUint(s.Proof.Misreported, 10))
 			for _, g := range s.Subgroups {
 				cells = append(cells, figureCells(&g.Metrics, b.RankBy)...)
 			}

@@ -29,8 +29,9 @@ type Score struct {
 	// Coverage is the share of all the records enrolled so far that the score covers.
 	Coverage float64 `json:"coverage"`
 
-	// InferenceProved means that each hospital proved its counts to be this model's results on its enrolled records.
-	InferenceProved bool `json:"inference_proved"`
+	// InferenceProved means that each hospital proved inference, exactly or on a sample. Proof says which.
+	InferenceProved bool  `json:"inference_proved"`
+	Proof           Proof `json:"proof"`
 
 	// Entered is set for a score in a final: the tally of the submission that its team sent there.
 	Entered uint64 `json:"entered,omitempty"`
@@ -48,6 +49,8 @@ type Result struct {
 	Matrix    [][]uint64      `json:"matrix"`
 	Histogram [][]uint64      `json:"histogram,omitempty"`
 	Metrics   metrics.Metrics `json:"metrics"`
+	// CouldMove says how far misreported records could move each figure, if inference is proved on a sample.
+	CouldMove map[string]float64 `json:"could_move,omitempty"`
 }
 
 // Subgroup is the result over the records that have one value in a column.
@@ -61,10 +64,15 @@ type Subgroup struct {
 // Of returns the score in a row of a board, given the panel that it was scored on.
 func Of(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Score, error) {
 	s, err := describe(spec, panel, row)
-	if err == nil {
-		s.Result, s.Subgroups, err = Read(spec, s.Bins, row.Counts)
+	if err != nil {
+		return nil, err
 	}
-	return s, err
+	s.Result, s.Subgroups, err = Read(spec, s.Bins, row.Counts)
+	if err != nil {
+		return nil, err
+	}
+	s.addProof(spec, panel, row.Sampling)
+	return s, nil
 }
 
 // Overall is [Of] without the subgroups, each of which costs as much time as the rest.
@@ -79,7 +87,11 @@ func Overall(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Score
 	}
 	s.Matrix, s.Histogram = parts[0].Matrix, parts[0].Histogram
 	s.Metrics, err = metrics.Compute(s.Matrix, s.Histogram, s.Bins)
-	return s, err
+	if err != nil {
+		return nil, err
+	}
+	s.addProof(spec, panel, row.Sampling)
+	return s, nil
 }
 
 // describe fills in all but the results.
@@ -101,8 +113,6 @@ func describe(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Scor
 		Final:      row.Entered != 0,
 		Classes:    spec.Classes,
 		Bins:       bins,
-
-		InferenceProved: row.InferenceProved,
 	}
 	for _, seat := range row.Cohort {
 		if uint64(seat) >= uint64(len(panel.Seats)) {

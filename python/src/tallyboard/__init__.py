@@ -30,7 +30,7 @@ from tallyboard.errors import (
     TallyboardWarning,
     Unreachable,
 )
-from tallyboard.results import Challenge, Check, Result, Score, Submission
+from tallyboard.results import Challenge, Check, Proof, Result, Score, Submission
 
 _default = Client()
 challenge = _default.challenge
@@ -53,6 +53,7 @@ __all__ = [
     "NotAllowed",
     "NotFound",
     "NotOpen",
+    "Proof",
     "QuotaExceeded",
     "Refused",
     "Result",

@@ -98,6 +98,24 @@ class Result:
     """For two classes, counts by true class and by the upper edge of a bin of predicted risk."""
     bins_could_hide: Mapping[str, float]
     """The most by which auroc and brier, on the model's exact risks, can differ from these."""
+    could_move: Mapping[str, float]
+    """If inference is proved on a sample, how far misreported records could move each metric."""
+
+
+@dataclass(frozen=True)
+class Proof:
+    """How far hospitals proved that a score's counts are the model's results."""
+
+    extent: Literal["exact", "sampled", "none"]
+    records: int
+    """On about how many records inference was proved."""
+    misreported_at_most: int
+    """More false results than this pass with a chance below 2**-20, allowing for absences and retries."""
+    words: str
+
+    @classmethod
+    def from_json(cls, raw: Json) -> Self:
+        return cls(raw["extent"], raw["records"], raw["misreported_at_most"], raw["words"])
 
 
 @dataclass(frozen=True, eq=False)
@@ -117,6 +135,8 @@ class Score(Result):
     """By column and value, if the challenge declares any."""
     inference_proved: bool
     """Whether hospitals proved that they ran the model. The score is then that of its integer form."""
+    proof: Proof
+    """Whether that was on every record or on a sample, and what a sample leaves open."""
     inference_checked: bool
     """Whether those proofs were checked here too, which takes the model. If not, a quorum vouches for them."""
     not_proved: tuple[str, ...]
@@ -137,6 +157,7 @@ class Score(Result):
             coverage=raw["coverage"],
             subgroups={(g["column"], g["value"]): _result(g, raw) for g in raw.get("subgroups", [])},
             inference_proved=raw["inference_proved"],
+            proof=Proof.from_json(raw["proof"]),
             inference_checked=checked["inference_checked"],
             not_proved=tuple(checked["not_proved"]),
             receipt=receipt,
@@ -150,7 +171,8 @@ class Score(Result):
         ]
         for name, value in self.metrics.items():
             interval = "  ({:.4f} to {:.4f})".format(*self.intervals[name]) if name in self.intervals else ""
-            lines.append(f"  {name:<18} {value:7.4f}{interval}")
+            leeway = f"  ±{self.could_move[name]:.4f} if misreported" if name in self.could_move else ""
+            lines.append(f"  {name:<18} {value:7.4f}{interval}{leeway}")
         if self.bins_could_hide:
             lines.append(
                 "The bins could hide at most {auroc:.4f} of auroc and {brier:.4f} of brier.".format(
@@ -159,7 +181,7 @@ class Score(Result):
             )
         unchecked = self.inference_proved and not self.inference_checked
         extent = "but for its proofs of inference, which need the model" if unchecked else "in full"
-        lines.append(f"Inference is {'proved' if self.inference_proved else 'not proved'}.")
+        lines.append(self.proof.words)
         lines.append(f"The receipt is in {self.receipt}, and was checked {extent}. What it does not prove:")
         return "\n".join(lines + [f"  - {limit}" for limit in self.not_proved])
 
@@ -183,4 +205,5 @@ def _result(raw: Json, score: Json) -> Result:
         matrix=counts(raw["matrix"], pd.Index(classes, name="predicted")),
         histogram=counts(raw["histogram"], edges) if bins else None,
         bins_could_hide=raw["metrics"].get("bins_could_hide", {}),
+        could_move=raw.get("could_move", {}),
     )

@@ -137,9 +137,9 @@ function describe(form, proved) {
     ["Covers", `${subject.records.toLocaleString("en")} records in ${subject.hospitals.length} hospitals`],
     ["Hospitals", subject.hospitals.toSorted().join(", ")],
   ];
-  if (score) facts.push(["Inference", proved.inference_checked ? "Proved, and checked here" : score.inference_proved ? "Proved, on a quorum’s word" : "Not proved"]);
+  if (score) facts.push(["Inference", score.proof.words + (proved.inference_checked ? " The proofs were checked here." : score.inference_proved ? " That is on a quorum’s word." : "")]);
   for (const [name, value] of Object.entries(score?.metrics ?? {})) {
-    if (typeof value === "number") facts.push([name.replaceAll("_", " "), value.toFixed(4)]);
+    if (typeof value === "number") facts.push([name.replaceAll("_", " "), value.toFixed(4) + (score.could_move ? ` ± ${score.could_move[name]?.toFixed(4)} if misreported` : "")]);
   }
   add(place, "h2", "What it proves");
   const list = add(place, "dl");

@@ -1,0 +1,97 @@
+package challenge
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A ProofSample is on about how many records of each score inference is proved.
+// A file holds it as a number, or as "all".
+type ProofSample uint32
+
+const (
+	// AllRecords asks for exact proofs.
+	AllRecords ProofSample = 0
+	// DefaultProofSample lets about a quarter of one percent of the records through misreported, however many there are.
+	DefaultProofSample ProofSample = 8000
+)
+
+// UnmarshalTOML implements [toml.Unmarshaler].
+func (s *ProofSample) UnmarshalTOML(value any) error {
+	records, isNumber := value.(int64)
+	switch {
+	case value == "all":
+		*s = AllRecords
+	case isNumber && records >= 1 && records <= math.MaxUint32:
+		*s = ProofSample(records)
+	default:
+		return errors.New(`give a number of records, or "all"`)
+	}
+	return nil
+}
+
+// MarshalTOML implements [toml.Marshaler].
+func (s ProofSample) MarshalTOML() ([]byte, error) {
+	if s == AllRecords {
+		return []byte(`"all"`), nil
+	}
+	return strconv.AppendUint(nil, uint64(s), 10), nil
+}
+
+// MarshalJSON implements [json.Marshaler].
+func (s ProofSample) MarshalJSON() ([]byte, error) { return s.MarshalTOML() }
+
+func (f *File) setSampling(spec *wire.ChallengeSpec) error {
+	spec.ProofSample = uint32(DefaultProofSample)
+	if f.ProofSample != nil {
+		spec.ProofSample = uint32(*f.ProofSample)
+	}
+	for _, name := range f.RareClasses {
+		class := slices.Index(f.Classes, name)
+		if class < 0 {
+			return fmt.Errorf("rare_classes must be among the classes, and %q is not", name)
+		}
+		spec.RareClasses = append(spec.RareClasses, uint32(class))
+	}
+	slices.Sort(spec.RareClasses)
+	if !(f.RareShare >= 0 && f.RareShare <= 1) {
+		return errors.New("rare_share is a share of the records, such as 0.05")
+	}
+	spec.RarePerMille = uint32(math.Round(1000 * f.RareShare))
+	return nil
+}
+
+func proofSampleOf(spec *wire.ChallengeSpec) *ProofSample {
+	if spec.Inference == wire.Inference_INFERENCE_OFF {
+		return nil
+	}
+	return new(ProofSample(spec.ProofSample))
+}
+
+func rareClassesOf(spec *wire.ChallengeSpec) (names []string) {
+	for _, class := range spec.RareClasses {
+		names = append(names, spec.Classes[class])
+	}
+	return names
+}
+
+// ClassShares returns each class's share of the challenge's sample data, or nil if it has none with labels.
+func (f *File) ClassShares(spec *wire.ChallengeSpec) []float64 {
+	if f.Sample == "" {
+		return nil
+	}
+	set, err := LoadSample(f.Sample, spec)
+	if err != nil || len(set.Labels) == 0 {
+		return nil
+	}
+	shares := make([]float64, len(spec.Classes))
+	for _, label := range set.Labels {
+		shares[label] += 1 / float64(len(set.Labels))
+	}
+	return shares
+}

@@ -1,0 +1,132 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// Inference is proved on one record in each stride. A challenge fixes the size of the sample, and the
+// ledger turns that into strides when it begins a tally. So the sample keeps its size when latecomers
+// add records, and a model too large for the whole sample is still proved on as many records as fit.
+
+const (
+	// MinProofSample is the least sample that an organiser can choose. It would let about a fifth of the records through misreported.
+	MinProofSample = 100
+	// maxRarePerMille keeps the rare classes' half of the sample at least as dense as the other half.
+	maxRarePerMille = 500
+)
+
+func checkSampling(spec *wire.ChallengeSpec) error {
+	rare := spec.RareClasses
+	switch {
+	case spec.ProofSample != 0 && spec.ProofSample < MinProofSample:
+		return fmt.Errorf(`proof_sample must be at least %d, or "all"`, MinProofSample)
+	case (len(rare) > 0) != (spec.RarePerMille > 0) || spec.RarePerMille > maxRarePerMille:
+		return errors.New("rare_classes and rare_share go together, and the share is from 0.001 to 0.5")
+	case len(rare) >= len(spec.Classes):
+		return errors.New("some class must not be rare")
+	}
+	for i, class := range rare {
+		if int(class) >= len(spec.Classes) || (i > 0 && class <= rare[i-1]) {
+			return errors.New("rare_classes must name classes of the challenge, each once and in their order")
+		}
+	}
+	return nil
+}
+
+// IsSampled reports whether a proof of inference leaves some records out, and so needs a coin.
+// That is false of an exact proof, and of nil, which stands for no proof.
+func IsSampled(sampling *wire.Sampling) bool { return sampling.GetStride() > 1 }
+
+// ProvedRecords returns on about how many of so many records inference is proved.
+func ProvedRecords(spec *wire.ChallengeSpec, sampling *wire.Sampling, records uint64) uint64 {
+	if sampling == nil {
+		return 0
+	}
+	front := frontOf(spec, records)
+	return divideUp(front, uint64(sampling.RareStride)) + divideUp(records-front, uint64(sampling.Stride))
+}
+
+// frontOf returns how many of the records are set aside for the rare classes. Hospitals fill that room up with others.
+func frontOf(spec *wire.ChallengeSpec, records uint64) uint64 {
+	return divideUp(records*uint64(spec.RarePerMille), 1000)
+}
+
+// SamplingFor returns the strides that take a sample of about this size from so many records.
+func SamplingFor(spec *wire.ChallengeSpec, records, sample uint64) *wire.Sampling {
+	if sample >= records {
+		return &wire.Sampling{Stride: 1, RareStride: 1}
+	}
+	front := frontOf(spec, records)
+	fromFront := min(front, sample/2)
+	stride := divideUp(records-front, sample-fromFront)
+	rareStride := stride
+	if fromFront > 0 {
+		rareStride = min(stride, divideUp(front, fromFront))
+	}
+	return &wire.Sampling{Stride: uint32(stride), RareStride: uint32(rareStride)}
+}
+
+func divideUp(a, b uint64) uint64 { return (a + b - 1) / max(b, 1) }
+
+// samplingOf returns the strides of a new tally, or nil if no proof is due. A finalist is proved on every
+// record, like any model in a challenge with no sample, unless the largest hospital's proof would not fit.
+func (s *step) samplingOf(t *wire.Tally) *wire.Sampling {
+	if t.Proof == nil {
+		return nil
+	}
+	spec, panel := s.specOf(t.Panel), panels.must(s.View, t.Panel)
+	records, largest := recordsOn(panel), uint64(1)
+	for _, seat := range panel.Seats {
+		largest = max(largest, seat.Records)
+	}
+	sample := records
+	if spec.ProofSample != 0 && t.Entered == 0 {
+		sample = uint64(spec.ProofSample)
+	}
+	if s.coinIsSafe() {
+		sample = min(sample, max(records*min(uint64(t.Proof.MostRecords), largest)/largest, 1))
+	}
+	return SamplingFor(spec, records, sample)
+}
+
+// A hospital must get only one coin for a tally. It learns a coin from t shares, of which f may come from
+// liars, and its report needs a quorum's. Honest members answer one commitment each, so if t is over 2f,
+// too few of them are left for a second coin once the hospital has seen the first.
+
+func (s *step) allowsSampling(threshold uint32) bool { return int(threshold) > 2*s.faulty }
+
+// coinIsSafe reports whether t allows sampling now, and after any change of members that is under way.
+func (s *step) coinIsSafe() bool {
+	next := reconfigurations.get(s.View, only)
+	return s.allowsSampling(s.roster.Threshold) && (next == nil || s.allowsSampling(next.Change.Threshold))
+}
+
+func (s *step) checkNewSample(spec *wire.ChallengeSpec) error {
+	if spec.ProofSample == 0 || s.coinIsSafe() {
+		return nil
+	}
+	return wire.Refuse(wire.Reason_REASON_CONFLICT,
+		`%s proves inference on a sample, which needs a threshold of at least %d; set proof_sample = "all", or ask the members to raise theirs`, spec.Name, 2*s.faulty+1)
+}
+
+func (s *step) checkNewThreshold(threshold uint32) error {
+	if s.allowsSampling(threshold) {
+		return nil
+	}
+	for _, name := range directories.edit(s.View, only).Challenges {
+		challenge := challenges.must(s.View, name)
+		collectsSamples := slices.ContainsFunc(s.agenda.Collecting, func(number uint64) bool {
+			t := tallies.must(s.View, numberID(number))
+			return ChallengeOf(t.Panel) == name && IsSampled(t.Sampling)
+		})
+		if collectsSamples || (challenge.Spec.ProofSample != 0 && !challenge.Closed) {
+			return wire.Refuse(wire.Reason_REASON_CONFLICT,
+				"%s proves inference on a sample, which needs a threshold of at least %d; keep to that until it has closed and is scored", name, 2*s.faulty+1)
+		}
+	}
+	return nil
+}

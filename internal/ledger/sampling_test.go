@@ -1,0 +1,176 @@
+package ledger_test
+
+import (
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/coin"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+func samplingSpec(c *ledgertest.Consortium, name string, sample uint32) *wire.ChallengeSpec {
+	spec := provingSpec(c, name, wire.Inference_INFERENCE_PROVABLE)
+	spec.ProofSample = sample
+	return spec
+}
+
+func roomFor(records uint32) *wire.ProofDue {
+	return &wire.ProofDue{IntegerModel: wire.Hash(nil), Cost: 5000, MostRecords: records}
+}
+
+var tenThousand = []uint64{1000, 1000, 1000, 2000, 5000}
+
+func wantStrides(t *testing.T, what string, got *wire.Tally, stride, rare uint32) {
+	t.Helper()
+	if want := (&wire.Sampling{Stride: stride, RareStride: rare}); !proto.Equal(got.GetSampling(), want) {
+		t.Errorf("%s: the strides are {%v}, and should be {%v}", what, got.GetSampling(), want)
+	}
+}
+
+func TestStridesFollowTheSampleAndWhatFits(t *testing.T) {
+	c := ledgertest.New(4)
+	rare, closing := samplingSpec(c, "rare", 200), samplingSpec(c, "closing", 200)
+	rare.RareClasses, rare.RarePerMille = []uint32{1}, 50
+	for _, spec := range []*wire.ChallengeSpec{samplingSpec(c, "sampled", 300), samplingSpec(c, "small", 10_000), samplingSpec(c, "all", 0), rare} {
+		c.Launch(spec, tenThousand, "ada")
+	}
+	wantStrides(t, "300 of 10,000", offer(c, c.Quorum(), "sampled", "a", roomFor(1<<20)), 34, 34)
+	wantStrides(t, "a model with room for 50 records", offer(c, c.Quorum(), "sampled", "b", roomFor(50)), 100, 100)
+	wantStrides(t, "a sample of every record", offer(c, c.Quorum(), "small", "a", roomFor(5000)), 1, 1)
+	wantStrides(t, "no sample", offer(c, c.Quorum(), "all", "a", roomFor(5000)), 1, 1)
+	wantStrides(t, "no sample, and no room", offer(c, c.Quorum(), "all", "b", roomFor(4999)), 2, 2)
+	wantStrides(t, "a rare class", offer(c, c.Quorum(), "rare", "a", roomFor(1<<20)), 95, 5)
+	if unproved := offer(c, c.Quorum(), "sampled", "c", nil); unproved.Sampling != nil {
+		t.Errorf("a model with no proof has the strides {%v}", unproved.Sampling)
+	}
+
+	closing.ClosesMs, closing.FinalPatienceMs = c.At.TimeMs+60_000, closing.StallMs
+	c.Pass(ledgertest.ChallengeMotion(closing))
+	for seat, records := range tenThousand {
+		name := ledgertest.HospitalName(uint32(seat))
+		c.Accept(c.Enrol(name, "closing", records, 0), c.EnrolFinal(name, "closing", records))
+	}
+	c.Accept(c.Invite("closing", "ada"), c.Open("closing"))
+	wantStrides(t, "before the close", offer(c, c.Quorum(), "closing", "a", roomFor(5000)), 50, 50)
+	c.BlockAt(closing.ClosesMs, 0)
+	wantStrides(t, "in the final", c.Tally(ledgertest.Must(c.View().Final("closing")).Tallies[0]), 1, 1)
+}
+
+func TestNoSampleIsDrawnUnlessTheThresholdIsOverTwiceTheLiars(t *testing.T) {
+	c := ledgertest.New(4)
+	lower := ledgertest.ChangeMotion(&wire.Change{Threshold: 2})
+	refused := func(c *ledgertest.Consortium, motion *wire.Motion) bool {
+		return strings.Contains(describe(c.Block(c.Approve(0, motion)).Verdicts[0]), "threshold of at least 3")
+	}
+	c.Key(ledgertest.Organiser) // before the clones, so that they share it
+	low := c.Clone()
+	low.Change(lower.GetChangeRoster())
+	if !refused(low, ledgertest.ChallengeMotion(samplingSpec(c, "sampled", 300))) {
+		t.Error("a challenge may sample at t = 2f")
+	}
+	low.Launch(samplingSpec(c, "all", 0), tenThousand, "ada")
+	wantStrides(t, "at t = 2f", offer(low, low.Quorum(), "all", "a", roomFor(50)), 1, 1)
+
+	changing := c.Clone()
+	changing.Accept(ledgertest.Each(c.Quorum(), func(member uint32) []byte { return changing.Approve(member, lower) })...)
+	if !refused(changing, ledgertest.ChallengeMotion(samplingSpec(c, "sampled", 300))) {
+		t.Error("a challenge may sample while t is being lowered")
+	}
+
+	tooLarge := c.Clone()
+	tooLarge.Launch(samplingSpec(c, "all", 0), tenThousand, "ada")
+	offer(tooLarge, c.Quorum(), "all", "a", roomFor(50))
+	c.Launch(samplingSpec(c, "sampled", 300), tenThousand, "ada")
+	if !refused(c, lower) || !refused(tooLarge, lower) {
+		t.Error("t may be lowered while a challenge samples")
+	}
+}
+
+func sampledTally(members int) (*ledgertest.Consortium, *ledger.Form) {
+	c := ledgertest.New(members)
+	c.Launch(samplingSpec(c, "sepsis", 300), tenThousand, "ada")
+	return c, ledgertest.Must(c.View().Form(offer(c, c.Quorum(), "sepsis", "a", roomFor(5000)), "h0"))
+}
+
+func TestACoinOutlastsAChangeOfMembers(t *testing.T) {
+	c, form := sampledTally(4)
+	digest, before := wire.Hash(nil), ledger.Sharing(form.Key)
+	toss := func(form *ledger.Form) (coin.Value, []byte) {
+		var sent []tally.SentShare
+		for _, member := range c.Everyone() {
+			sent = append(sent, tally.SentShare{Member: member, Bytes: c.CoinAnswer(form.Tally.Number, 0, member, digest).Share})
+		}
+		toss := ledgertest.Must(form.Toss(ledger.Sharing(form.Key), digest))
+		shares, _ := toss.CheckShares(sent)
+		value, proof, err := toss.Combine(shares)
+		return value, ledgertest.Must(proof, err)
+	}
+	first, proof := toss(form)
+	c.Change(c.Replacement(0, 4))
+	form = ledgertest.Must(c.View().Form(form.Tally, "h0"))
+	second, _ := toss(form)
+	values, errs := coin.Verify([]coin.Claim{{Toss: ledgertest.Must(form.Toss(before, digest)), Proof: proof}})
+	if ledger.Sharing(form.Key) == before || second != first || values[0] != first {
+		t.Errorf("the coin was %x and is %x, and its old proof gives %x (%v)", first, second, values[0], errs[0])
+	}
+}
+
+func TestASecondCommitmentGoesOnRecord(t *testing.T) {
+	c, form := sampledTally(4)
+	commit := func(hospital, results string) *wire.Signed {
+		return form.Commit(c.Key(hospital), wire.Hash([]byte(results)))
+	}
+	expose := func(first, second *wire.Signed) error {
+		two := &wire.TwoCommitments{First: first, Second: second}
+		return c.Block(c.Entry(ledgertest.MemberName(1), &wire.Entry{Step: &wire.Entry_TwoCommitments{TwoCommitments: two}})).Verdicts[0]
+	}
+	forged := commit("h1", "b")
+	forged.Author = c.Key("h0").Public()
+	next := ledgertest.Must(c.View().Form(offer(c, c.Quorum(), "sepsis", "b", roomFor(5000)), "h0"))
+	for name, second := range map[string]*wire.Signed{
+		"the same again": commit("h0", "a"), "another hospital's": commit("h1", "b"), "a forgery": forged, "nothing": nil,
+		"one for another tally": next.Commit(c.Key("h0"), wire.Hash(nil)),
+	} {
+		if expose(commit("h0", "a"), second) == nil {
+			t.Errorf("%s was taken for a second commitment", name)
+		}
+	}
+	if err := expose(commit("h0", "a"), commit("h0", "b")); err != nil {
+		t.Fatal(err)
+	}
+	lie, duty := ledgertest.Must(c.View().Lie(1)), ledgertest.Must(c.View().Hospital("h0")).Duties[0]
+	if lie.Liar.Name != "h0" || len(lie.Statements) != 2 || !duty.Barred {
+		t.Errorf("the lie is %v, and the duty %v", lie, duty)
+	}
+	if err := expose(commit("h0", "a"), commit("h0", "c")); wire.ReasonOf(err) != wire.Reason_REASON_REPLAYED {
+		t.Errorf("a third commitment: %v", err)
+	}
+}
+
+func TestAFalseCoinShareGoesOnRecord(t *testing.T) {
+	c, form := sampledTally(4)
+	expose := func(signer string, answer *wire.CoinAnswer) error {
+		signed := c.Key(signer).Sign(c.Trust.ID, answer)
+		signed.Author = c.Member(2).Public()
+		return c.Block(c.Entry("h0", &wire.Entry{Step: &wire.Entry_FalseCoinShare{FalseCoinShare: signed}})).Verdicts[0]
+	}
+	answer := c.CoinAnswer(form.Tally.Number, 0, 2, wire.Hash(nil))
+	if expose("m2", answer) == nil {
+		t.Error("a good share went on record")
+	}
+	answer.Share[coin.ShareSize-32] ^= 1
+	if expose("h0", answer) == nil {
+		t.Error("a hospital framed a member")
+	}
+	if err := expose("m2", answer); err != nil || ledgertest.Must(c.View().Lie(1)).Liar.Name != "m2" {
+		t.Errorf("a false share: %v", err)
+	}
+	if err := expose("m2", answer); wire.ReasonOf(err) != wire.Reason_REASON_REPLAYED {
+		t.Errorf("the same member again: %v", err)
+	}
+}

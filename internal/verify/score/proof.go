@@ -1,0 +1,142 @@
+package score
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// Extent is how much of a score's inference is proved.
+type Extent string
+
+// The extents of a proof.
+const (
+	Exact   Extent = "exact"   // on every record
+	Sampled Extent = "sampled" // the totals exactly, and each record's result on a sample
+	None    Extent = "none"    // the counts are only proved to be possible
+)
+
+// Proof says how far hospitals proved that a score's counts are the model's results.
+type Proof struct {
+	Extent Extent `json:"extent"`
+	// Records is on about how many records inference was proved.
+	Records uint64 `json:"records"`
+	// Misreported is how many records could have been given a false result. More pass with a chance
+	// below 2^-20, even if all hospitals collude. Without a proof it is every record.
+	Misreported uint64 `json:"misreported_at_most"`
+	// RareMisreported is the same for the records of the challenge's rare classes, if it names any.
+	RareMisreported uint64 `json:"rare_misreported_at_most,omitempty"`
+	// Absent and Tries are what those bounds allow for: hospitals that may have left the cohort
+	// after they saw their sample, and the number of scores of which a board may keep the best.
+	Absent int `json:"absent,omitempty"`
+	Tries  int `json:"tries,omitempty"`
+	// Words says all this to people.
+	Words string `json:"words"`
+}
+
+// Label names the extent in a few words, for a table.
+func (p Proof) Label() string {
+	return map[Extent]string{Exact: "proved exactly", Sampled: "proved on a sample", None: "not proved"}[p.Extent]
+}
+
+const (
+	// riskBits says that a bound fails with a chance of 2^-20, which is about one in a million.
+	riskBits = 20
+	// usualTries is a month of a team's quota. It is assumed if the terms give no end to its submissions.
+	usualTries = 600
+)
+
+// MostMisreported returns how many records could be misreported under a stride, with so many of a panel's
+// seats outside the cohort, in the best of so many tries.
+//
+// Each false result escapes the sample with a chance of at most 1 − 1/stride. A liar sees its sample before
+// it reports and can go silent, so every choice of the absent counts as a try of its own.
+func MostMisreported(stride uint32, seats, absent, tries int) uint64 {
+	if stride <= 1 {
+		return 0
+	}
+	logFactorial := func(n int) float64 {
+		log, _ := math.Lgamma(float64(n + 1))
+		return log
+	}
+	logCohorts := logFactorial(seats) - logFactorial(absent) - logFactorial(seats-absent)
+	return uint64(math.Ceil((riskBits*math.Ln2 + logCohorts + math.Log(float64(tries))) / -math.Log1p(-1/float64(stride))))
+}
+
+// triesIn returns how many scores one team can have on a challenge's open board.
+func triesIn(spec *wire.ChallengeSpec) int {
+	if spec.OpensMs == 0 || spec.ClosesMs == 0 {
+		return usualTries
+	}
+	return ledger.DailyQuota * int(1+ledger.Day(spec.ClosesMs)-ledger.Day(spec.OpensMs))
+}
+
+// addProof completes a score whose results are filled in.
+func (s *Score) addProof(spec *wire.ChallengeSpec, panel *wire.Panel, sampling *wire.Sampling) {
+	p := &s.Proof
+	p.Records, s.InferenceProved = ledger.ProvedRecords(spec, sampling, s.Records), sampling != nil
+	switch {
+	case sampling == nil:
+		p.Extent, p.Misreported = None, s.Records
+		p.Words = "Inference is not proved. Each hospital proved that its counts are possible, but not that the model gave them."
+		return
+	case !ledger.IsSampled(sampling):
+		p.Extent = Exact
+		p.Words = fmt.Sprintf("Inference is proved exactly. Each hospital proved that its counts are this model's results on every record, %s in all.", grouped(s.Records))
+		return
+	}
+	p.Extent, p.Absent, p.Tries = Sampled, len(panel.Seats)-len(s.Hospitals), triesIn(spec)
+	if s.Final {
+		p.Tries = 1
+	}
+	p.Misreported = MostMisreported(sampling.Stride, len(panel.Seats), p.Absent, p.Tries)
+	most := slices.Repeat([]uint64{p.Misreported}, len(s.Classes))
+	for _, class := range spec.RareClasses {
+		p.RareMisreported = MostMisreported(sampling.RareStride, len(panel.Seats), p.Absent, p.Tries)
+		most[class] = p.RareMisreported
+	}
+	s.CouldMove = s.Metrics.Leeway(s.Matrix, most)
+	for i := range s.Subgroups {
+		g := &s.Subgroups[i]
+		g.CouldMove = g.Metrics.Leeway(g.Matrix, most)
+	}
+	p.Misreported = min(p.Misreported, s.Records)
+	p.Words = s.sampleWords(spec)
+}
+
+func (s *Score) sampleWords(spec *wire.ChallengeSpec) string {
+	p := &s.Proof
+	words := fmt.Sprintf("Inference is proved on a sample, not exactly: about %s of the %s records, drawn after the hospitals had committed to every result. Up to %s records (%s) could be misreported",
+		grouped(p.Records), grouped(s.Records), grouped(p.Misreported), percent(float64(p.Misreported)/float64(s.Records)))
+	if len(spec.RareClasses) > 0 {
+		words += fmt.Sprintf(", and up to %s of the rare classes", grouped(p.RareMisreported))
+	}
+	if move, ok := s.CouldMove[spec.RankBy]; ok {
+		words += fmt.Sprintf(", which could move %s by %.4f", metrics.Find(spec.RankBy).Title, move)
+	}
+	var allowed []string
+	if p.Absent > 0 {
+		allowed = append(allowed, fmt.Sprintf("with %d of the hospitals absent", p.Absent))
+	}
+	if p.Tries > 1 {
+		allowed = append(allowed, fmt.Sprintf("in the best of a team's %s tries", grouped(uint64(p.Tries))))
+	}
+	return words + ". More would pass with a chance below one in a million, " + strings.Join(append([]string{"even if all hospitals colluded"}, allowed...), ", ") + "."
+}
+
+// grouped writes a number with a comma between its thousands.
+func grouped(n uint64) string {
+	if n < 1000 {
+		return strconv.FormatUint(n, 10)
+	}
+	return fmt.Sprintf("%s,%03d", grouped(n/1000), n%1000)
+}
+
+// percent rounds up, so that a bound is never shown as smaller than it is.
+func percent(share float64) string { return fmt.Sprintf("%.2f%%", math.Ceil(10000*share)/100) }

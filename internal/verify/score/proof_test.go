@@ -1,0 +1,71 @@
+package score
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+func TestAScoreSaysHowMuchOfItIsProved(t *testing.T) {
+	spec := &wire.ChallengeSpec{Classes: []string{"no", "yes"}, RankBy: "balanced_accuracy", Inference: wire.Inference_INFERENCE_PROVABLE, ProofSample: 8000}
+	rare := &wire.ChallengeSpec{Classes: spec.Classes, RankBy: spec.RankBy, RareClasses: []uint32{1}, RarePerMille: 31}
+	panel, everyone := new(wire.Panel), []uint32{}
+	for seat := range uint32(40) {
+		panel.Seats, everyone = append(panel.Seats, &wire.Seat{Records: 50_000}), append(everyone, seat)
+	}
+	sampled := &wire.Sampling{Stride: 256, RareStride: 256}
+	for _, c := range []struct {
+		spec        *wire.ChallengeSpec
+		row         *wire.Row
+		extent      Extent
+		misreported uint64
+		sensitivity float64 // how far it could move
+		words       string
+	}{
+		{spec, &wire.Row{Cohort: everyone}, None, 2_000_000, 0, "is not proved"},
+		{spec, &wire.Row{Cohort: everyone, Sampling: &wire.Sampling{Stride: 1, RareStride: 1}}, Exact, 0, 0, "on every record, 2,000,000 in all"},
+		{spec, &wire.Row{Cohort: everyone, Sampling: sampled, Entered: 1}, Sampled, 3542, 0.1771, "Up to 3,542 records (0.18%) could be misreported"},
+		{spec, &wire.Row{Cohort: everyone[5:], Sampling: sampled, Entered: 1}, Sampled, 6965, 0.34825, "with 5 of the hospitals absent"},
+		{spec, &wire.Row{Cohort: everyone, Sampling: sampled}, Sampled, 5177, 0.25885, "could move balanced accuracy by 0.1294"},
+		{rare, &wire.Row{Cohort: everyone, Sampling: &wire.Sampling{Stride: 485, RareStride: 16}}, Sampled, 9816, 0.0157, "up to 314 of the rare classes"},
+	} {
+		c.row.Counts = []uint64{1_900_000, 80_000, 5000, 15_000}
+		s, err := Of(c.spec, panel, c.row)
+		if err != nil {
+			t.Fatal(err)
+		}
+		p := s.Proof
+		if p.Extent != c.extent || p.Misreported != c.misreported || s.CouldMove["sensitivity"] != c.sensitivity || !strings.Contains(p.Words, c.words) {
+			t.Errorf("got %+v and %v, want %+v", p, s.CouldMove["sensitivity"], c)
+		}
+		if s.InferenceProved != (c.extent != None) || strings.Contains(p.Words+p.Label(), "proved exactly") != (c.extent == Exact) {
+			t.Errorf("a proof that is %s is called %q: %s", c.extent, p.Label(), p.Words)
+		}
+	}
+}
+
+func TestAnOrganiserIsWarnedOfASmallSample(t *testing.T) {
+	for _, c := range []struct {
+		sample  uint32
+		records uint64
+		rare    []uint32
+		shares  []float64
+		warning string
+	}{
+		{sample: 8000},
+		{sample: 8000, shares: []float64{0.8, 0.2}},
+		{sample: 500, warning: "too small to mean much"},
+		{sample: 500, records: 400},
+		{sample: 8000, shares: []float64{0.99, 0.01}, warning: "name it in rare_classes"},
+		{sample: 8000, shares: []float64{0.99, 0.01}, rare: []uint32{1}},
+	} {
+		spec := &wire.ChallengeSpec{
+			Classes: []string{"no", "yes"}, Inference: wire.Inference_INFERENCE_PROVABLE, ProofSample: c.sample, RareClasses: c.rare, RarePerMille: uint32(30 * len(c.rare)),
+		}
+		warnings := strings.Join(OutlookOf(spec, c.records, c.shares).Warnings, "\n")
+		if !strings.Contains(warnings, c.warning) || (warnings == "") != (c.warning == "") {
+			t.Errorf("%+v: got %q", c, warnings)
+		}
+	}
+}

@@ -32,6 +32,8 @@ Figures are those of the day on which an entry was written. Start with the first
 | [slow-members.md](slow-members.md) | staying live when members are slow |
 | [syncs.md](syncs.md) | which syncs safety needs, and why a block now waits for four |
 | [membership.md](membership.md) | changing the members while the first trust file stays good |
+| [2027-01-04-forks.md](2027-01-04-forks.md) | noticing that a quorum was restored from backups |
+| [2027-01-04-clocks.md](2027-01-04-clocks.md) | voting with the time that a quorum's clocks have reached |
 | [floods.md](floods.md) | sharing a member's memory and time among parties that may be flooding |
 
 | hospitals and teams | |

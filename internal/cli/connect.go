@@ -89,10 +89,10 @@ func (a *App) Connect(cmd *cobra.Command, r *Remote, use func(context.Context, *
 		return SetupError{err}
 	}
 	defer c.Close()
-	if err := syncHeight(c); err != nil {
+	if err := syncSeen(c); err != nil {
 		a.Note("warning: an answer may be older than one seen before, since heights cannot be kept (%v); set %s to a folder that can be written", err, StateVariable)
 	} else {
-		defer syncHeight(c)
+		defer syncSeen(c)
 	}
 	ctx, cancel := r.Limit(cmd.Context())
 	defer cancel()

@@ -6,7 +6,8 @@
 // Every call keeps to these rules:
 //
 //   - An answer is checked against a state proof, and is never older than one that the client
-//     had seen when the call began (rule 10 of docs/architecture.md).
+//     had seen when the call began.
+//   - If the ledger no longer holds what the client has seen, the call is refused with REASON_FORK.
 //   - A member that has been replaced is no longer asked; its successor is.
 //   - A member that is slow, down or lying is passed over, and is asked last from then on.
 //   - A refusal is believed only when f+1 members give it. It is then a [*wire.Refusal].
@@ -15,10 +16,14 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"sync"
 	"sync/atomic"
 
+	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -35,7 +40,7 @@ type Client struct {
 	checkpoints *checkpoint.Verifier
 	receipts    *receipt.Verifier
 
-	height atomic.Uint64
+	seen   atomic.Pointer[link.Seen]
 	boards sync.Map // by challenge, a *boardCache
 	models sync.Map // files, by their hashes as strings
 
@@ -58,12 +63,14 @@ func New(trust *identity.Trust, key *identity.Key, routes link.Routes) (*Client,
 		writes:      pace{least: writeDelay},
 		downloads:   pace{least: downloadDelay},
 	}
+	c.seen.Store(new(link.Seen))
 	c.receipts = receipt.NewVerifierOn(c.checkpoints)
 	for place := range trust.Cards() {
 		m, err := newMember(key, func() *wire.Card { return c.Trust().Cards()[place] }, len(trust.Cards()), routes)
 		if err != nil {
 			return nil, err
 		}
+		m.link.Tell(c.Seen)
 		c.members = append(c.members, m)
 	}
 	c.life, c.close = context.WithCancel(context.Background())
@@ -88,14 +95,41 @@ func (c *Client) Verifier() *checkpoint.Verifier { return c.checkpoints }
 // Link returns the client's link to a place in [identity.Trust.Cards], for calls of other services to share.
 func (c *Client) Link(place int) *link.Link { return c.members[place].link }
 
-// Height returns the greatest height that the client has seen proved.
-func (c *Client) Height() uint64 { return c.height.Load() }
+// Seen returns the newest checkpoint that the client has seen proved.
+func (c *Client) Seen() link.Seen { return *c.seen.Load() }
 
-// Remember makes the client refuse answers from below a height, such as an earlier run's Height.
-func (c *Client) Remember(height uint64) {
-	for seen := c.height.Load(); seen < height; seen = c.height.Load() {
-		c.height.CompareAndSwap(seen, height)
+// Height returns the height of [Client.Seen].
+func (c *Client) Height() uint64 { return c.seen.Load().Height }
+
+// Remember makes the client refuse answers from before a checkpoint, such as an earlier run's Seen,
+// and makes members refuse its calls if their history does not hold that checkpoint.
+func (c *Client) Remember(seen link.Seen) {
+	for known := c.seen.Load(); known.Height < seen.Height; known = c.seen.Load() {
+		c.seen.CompareAndSwap(known, &seen)
 	}
+}
+
+// RememberCheckpoint is [Client.Remember] for a checkpoint that the caller has verified.
+func (c *Client) RememberCheckpoint(at *wire.Checkpoint) {
+	c.Remember(link.Seen{Height: at.GetHeight(), History: at.GetHistory()})
+}
+
+// SyncSeen raises what the client has seen, and what a file holds, to the newer of the two.
+// The caller must keep others from writing the file meanwhile.
+func (c *Client) SyncSeen(path string) error {
+	var kept link.Seen
+	text, err := os.ReadFile(path)
+	if err == nil {
+		kept, err = link.ParseSeen(string(text))
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	c.Remember(kept)
+	if seen := c.Seen(); seen.Height > kept.Height {
+		return durable.WriteFile(path, fmt.Appendln(nil, seen), 0o600)
+	}
+	return nil
 }
 
 // Read returns a view that answers the query: [ledger.View.Answer] says which methods it supports.
@@ -150,7 +184,7 @@ func (c *Client) view(w *wire.StateProof, query *wire.Query, minHeight uint64) (
 	if err := view.Answer(query); err != nil {
 		return nil, err
 	}
-	c.Remember(at.Height)
+	c.RememberCheckpoint(at)
 	return view, nil
 }
 

@@ -42,6 +42,7 @@ type scene struct {
 	first, second *client.Status
 	beforeSecond  *wire.StateProof // proves that the second is not saved
 	boardOfOne    *wire.BoardPage
+	seen          link.Seen // once the second was published
 }
 
 func aboutSubmission(id []byte) *wire.ReadRequest {
@@ -56,6 +57,7 @@ func newScene(t *testing.T) *scene {
 	s.beforeSecond = must(direct(s.Consortium, 0).Read(s.ctx, aboutSubmission(s.id(1))))
 	s.boardOfOne = must(direct(s.Consortium, 0).GetBoard(s.ctx, &wire.BoardRequest{Challenge: challenge}))
 	s.second = s.score(1)
+	s.seen = s.Client.Seen()
 	return s
 }
 
@@ -105,7 +107,7 @@ func (s *scene) testStatus(t *testing.T) {
 func (s *scene) testHeight(t *testing.T) {
 	query := aboutSubmission(s.second.ID).Query
 	cl := hearingFirst(t, s.Consortium, swapFor(s.beforeSecond))
-	cl.Remember(s.second.Height)
+	cl.Remember(s.seen)
 	if _, err := must(cl.Read(s.ctx, query)).Submission(s.second.ID); err != nil {
 		t.Error(err)
 	}
@@ -273,7 +275,7 @@ func (s *scene) testLeaderboard(t *testing.T) {
 		"gives short pages": editing(func(p *wire.BoardPage) { p.Rows = p.Rows[:1] }),
 	} {
 		cl := hearingFirst(t, s.Consortium, liar)
-		cl.Remember(s.second.Height)
+		cl.Remember(s.seen)
 		if got := tallies(cl); !slices.Equal(got, []uint64{1, 2}) {
 			t.Errorf("a member that %s: got tallies %v", name, got)
 		}

@@ -59,7 +59,7 @@ func (c *Client) receipt(ctx context.Context, id []byte, reports func(*wire.Tall
 			if proved.Roster < roster {
 				return nil, errors.New("the receipt is signed by members who have handed over")
 			}
-			c.Remember(proved.Height)
+			c.Remember(link.Seen{Height: proved.Height, History: proved.History})
 			return &Receipt{Proved: proved, Data: blob.Data, CheckTime: time.Since(began)}, nil
 		})
 }
@@ -130,9 +130,9 @@ func (c *Client) pageOfReports(ctx context.Context, tally uint64, from int, hash
 }
 
 // unproved turns a refusal of a blob into a plain failure. As few as one honest member may hold
-// a blob, so any number of refusals prove nothing.
+// a blob, so any number of refusals prove nothing, unless they are about the whole ledger.
 func unproved(err error) error {
-	if refusal := link.Refusal(err); refusal != nil {
+	if refusal := link.Refusal(err); refusal != nil && refusal.Reason != wire.Reason_REASON_FORK {
 		return errors.New(refusal.Message)
 	}
 	return err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -83,7 +84,7 @@ type watch struct {
 	id        []byte
 	minHeight uint64
 	began     time.Time
-	news      chan *Status // nil says that there is no such submission
+	news      chan *Status // nil says that there is no such submission, or that the ledger has forked
 
 	choosing sync.Mutex
 	followed [followers]*member
@@ -138,6 +139,12 @@ func (w *watch) listen(ctx context.Context, m *member, turn time.Duration) (serv
 		select {
 		case w.news <- status:
 			served = true
+		case <-ctx.Done():
+		}
+	}
+	if link.Refusal(stream.Err()).GetReason() == wire.Reason_REASON_FORK {
+		select {
+		case w.news <- nil:
 		case <-ctx.Done():
 		}
 	}

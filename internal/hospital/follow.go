@@ -57,6 +57,7 @@ func (f *follower) run(ctx context.Context) {
 			for failures := 0; ; failures++ {
 				m, start := <-unused, time.Now()
 				err := f.listen(ctx, m)
+				f.noticeFork(err)
 				unused <- m
 				if time.Since(start) > 2*quietLimit {
 					failures = 0
@@ -133,7 +134,7 @@ func (f *follower) accept(stateProof *wire.StateProof, height uint64) (uint64, e
 	if err != nil {
 		return 0, err
 	}
-	f.client.Remember(next.height)
+	f.client.RememberCheckpoint(at)
 	f.duties.set(next)
 	if trust := f.verifier.Trust(); trust.Epoch() > f.keptEpoch {
 		f.keptEpoch = trust.Epoch()

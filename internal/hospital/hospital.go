@@ -50,7 +50,7 @@ type hospital struct {
 	settled     atomic.Bool      // likewise: every listed set is enrolled and in order
 }
 
-// Run is the hospital, until ctx ends. It returns an error only if it cannot start or its disk fails:
+// Run is the hospital, until ctx ends. It returns an error only if it cannot start, its disk fails or the ledger forks:
 // other trouble is logged and waited out.
 //
 // If cfg came from [ReadConfig], its list of challenges follows that file.
@@ -98,6 +98,7 @@ func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) 
 	parts.Go(func() { newWatcher(h, cfg).run(ctx) })
 	parts.Go(func() { h.work(ctx) })
 	parts.Go(func() { h.stayPresent(ctx) })
+	parts.Go(func() { h.guardHistory(ctx) })
 	if h.awaitEnrolment(ctx) {
 		follower.run(ctx)
 	}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -36,13 +37,15 @@ type site struct {
 	key       *identity.Key
 	trust     *identity.Trust
 	keptTrust string               // the path of a copy with the handovers that the hospital has seen
+	keptSeen  string               // the path of the newest checkpoint that it has seen
 	verifier  *checkpoint.Verifier // the client's
 	client    *client.Client
 	// Each hospital lists the members from a different one on, which spreads the load.
 	members  []*member
 	supplier supplier
 
-	remembering sync.Mutex // so that many answers from one height are checked once
+	forkClaimed atomic.Bool // see guardHistory
+	remembering sync.Mutex  // so that many answers from one height are checked once
 }
 
 type member struct {
@@ -55,7 +58,7 @@ func openSite(cfg *Config, options ...Option) (_ *site, err error) {
 	if err := cfg.check(); err != nil {
 		return nil, err
 	}
-	s := &site{name: cfg.Name, keptTrust: filepath.Join(cfg.Data, "trust.json")}
+	s := &site{name: cfg.Name, keptTrust: filepath.Join(cfg.Data, "trust.json"), keptSeen: filepath.Join(cfg.Data, "seen")}
 	s.key, err = identity.ReadKey(cfg.Key)
 	if err != nil {
 		return nil, err
@@ -73,6 +76,9 @@ func openSite(cfg *Config, options ...Option) (_ *site, err error) {
 		return nil, err
 	}
 	s.verifier = s.client.Verifier()
+	if err := s.client.SyncSeen(s.keptSeen); err != nil {
+		return nil, err
+	}
 
 	// Hashes and ciphertexts do not compress, and weights hardly.
 	settings := []connect.ClientOption{link.Reading(link.MaxRequest), connect.WithAcceptCompression("gzip", nil, nil)}
@@ -99,7 +105,9 @@ func (s *site) faulty() int { return identity.Faulty(len(s.members)) }
 func (s *site) read(ctx context.Context, query *wire.Query) (*ledger.View, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	return s.client.Read(ctx, query)
+	view, err := s.client.Read(ctx, query)
+	s.noticeFork(err)
+	return view, err
 }
 
 func (s *site) aboutSelf() *wire.Query {
@@ -133,6 +141,7 @@ func (s *site) catchUp(ctx context.Context) error {
 	_, err := link.Gather(ctx, s.members[:2*s.faulty()+1], s.faulty()+1, nil, func(ctx context.Context, m *member) (*wire.StateProof, error) {
 		stateProof, err := m.public.Read(ctx, &wire.ReadRequest{Query: s.aboutSelf()})
 		if err != nil {
+			s.noticeFork(err)
 			return nil, err
 		}
 		return stateProof, s.rememberHeight(stateProof)
@@ -151,7 +160,7 @@ func (s *site) rememberHeight(stateProof *wire.StateProof) error {
 		return nil
 	}
 	at, _, err := s.verifier.Fresh(stateProof)
-	s.client.Remember(at.GetHeight())
+	s.client.RememberCheckpoint(at)
 	return err
 }
 

@@ -13,6 +13,7 @@
 //	replica    this member's copy of the ledger, and proofs of what it holds
 //	consensus  orders entries into blocks, with CometBFT
 //	mesh       links to the other members
+//	clock      the time that a quorum's clocks have reached
 //	submitter  repeats an entry until a block holds it
 //	membership follows changes of the roster
 //
@@ -34,6 +35,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
 	"github.com/tallyboard/tallyboard/internal/member/api"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/member/clock"
 	"github.com/tallyboard/tallyboard/internal/member/consensus"
 	"github.com/tallyboard/tallyboard/internal/member/membership"
 	"github.com/tallyboard/tallyboard/internal/member/mesh"
@@ -104,6 +106,7 @@ type member struct {
 	mesh        *mesh.Mesh
 	replica     *replica.Replica
 	submitter   *submitter.Submitter
+	clock       *clock.Clock
 	signer      *consensus.Signer
 	membership  *membership.Tracker
 	doubleSigns chan *wire.DoubleSigning // from the replica to membership
@@ -161,7 +164,8 @@ func (m *member) openReplica(db *statedb.DB, trust *identity.Trust) (err error) 
 		default: // the replica must not wait, and one proof for each liar is enough
 		}
 	}
-	m.replica, err = replica.Open(replica.Config{DB: db, Key: m.key, Trust: trust, Peers: m.mesh, Committed: m.submitter.Committed, Caught: caught})
+	m.clock = clock.New(time.Now, func() (*wire.Roster, uint32) { return m.replica.Roster(), m.replica.Self() })
+	m.replica, err = replica.Open(replica.Config{Now: m.clock.Now, DB: db, Key: m.key, Trust: trust, Peers: m.mesh, Committed: m.submitter.Committed, Caught: caught})
 	return err
 }
 
@@ -182,7 +186,7 @@ func (m *member) connectParts() (err error) {
 	})
 	m.api = api.New(api.Config{
 		Replica: m.replica, Submitter: m.submitter, Membership: m.membership,
-		Blobs: m.blobs, Tallies: m.tallies, Recovery: m.recovery, Cores: cores, Calls: m.calls,
+		Blobs: m.blobs, Tallies: m.tallies, Recovery: m.recovery, Clock: m.clock, Cores: cores, Calls: m.calls,
 	})
 	m.health.Ask(func(ctx context.Context) error { return cmp.Or(context.Cause(m.life), m.api.AwaitReadIndex(ctx)) })
 	return nil
@@ -222,6 +226,7 @@ func (m *member) serve(start func(...func(context.Context))) error {
 	defer node.Stop()
 	m.membership.Attach(node)
 	m.recovery.Attach(node)
+	start(func(ctx context.Context) { m.clock.Run(ctx, m.mesh.Broadcast, m.log) })
 	start(m.mesh.Run, m.replica.Run, m.submitter.Run, m.recovery.KeepUp, m.recovery.WatchLag, m.membership.Follow, m.tallies.RunVerifiers)
 
 	if err := m.recovery.Rebuild(m.life); err != nil {
@@ -264,6 +269,7 @@ func (m *member) startConsensus(listen string) (*consensus.Node, error) {
 		Routes: m.config.Routes,
 		Log:    m.log,
 		Fail:   m.fail,
+		Now:    m.clock.Agreed,
 
 		RoundTrip: m.mesh.RoundTrip(m.life, trust.Latest()),
 	}, m.replica)

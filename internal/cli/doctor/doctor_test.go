@@ -158,6 +158,7 @@ func TestClock(t *testing.T) {
 	expect(t, clock(0, 0, 0, minute), OK, "agrees")
 	expect(t, clock(0, 0, minute, minute), Fail, "behind")
 	expect(t, clock(0, -minute, -minute, -minute), Fail, "ahead of")
+	expect(t, clock(0, 0, 0, 0, 0, 0, minute, minute, minute, minute, minute, minute), Fail, "behind")
 	expect(t, clock(0), Warn, "no other member")
 	expect(t, clock(0, minute).Optional("no matter"), Warn, "no matter")
 }

@@ -31,6 +31,7 @@ type Reply struct {
 	err  error // why there is no proved answer
 	// Its clock read date, rounded down to a second, at some time from asked to heard.
 	date, asked, heard time.Time
+	ledgerTime         time.Time // in its proved answer
 }
 
 // Survey sends each of the present members one read, and checks its answer.
@@ -59,9 +60,11 @@ func (r *Reply) ask(ctx context.Context, verifier *checkpoint.Verifier, routes l
 	defer l.CloseIdleConnections()
 	api := wireconnect.NewPublicServiceClient(dated{l, r}, l.URL, link.Reading(link.MaxResponse))
 	stateProof, err := api.Read(ctx, &wire.ReadRequest{Query: &wire.Query{About: &wire.Query_Consortium{Consortium: new(wire.Empty)}}})
-	if err == nil {
-		_, _, err = verifier.Fresh(stateProof)
+	if err != nil {
+		return err
 	}
+	at, _, err := verifier.Fresh(stateProof)
+	r.ledgerTime = time.UnixMilli(at.GetTimeMs())
 	return err
 }
 
@@ -125,7 +128,7 @@ func byQuorum(check, did string, members int, troubles []string, advice string) 
 }
 
 // Clock compares this machine's clock with those of the members, but for the one with the key self.
-// It goes by the median, since any one of them may be wrong.
+// Up to f of them may be wrong, so it fails if more than f differ from this one. It also warns if the ledger's time is in the future.
 func Clock(replies []*Reply, self []byte) Finding {
 	var skews []time.Duration
 	for _, r := range replies {
@@ -138,12 +141,17 @@ func Clock(replies []*Reply, self []byte) Finding {
 		return found("clock", Warn, "no other member told its time; run this again once they can be reached")
 	}
 	slices.SortFunc(skews, func(a, b time.Duration) int { return cmp.Compare(a.Abs(), b.Abs()) })
-	skew, way := skews[(len(skews)-1)/2], "ahead of"
+	skew, way := skews[max(len(skews)-1-identity.Faulty(len(replies)), 0)], "ahead of"
 	if skew < 0 {
 		way = "behind"
 	}
 	if skew.Abs() > maxSkew {
-		return found("clock", Fail, "at least %v %s the members' clocks; keep it set by NTP, as with \"timedatectl set-ntp true\"", skew.Abs().Truncate(time.Second), way)
+		return found("clock", Fail, "at least %v %s the clocks of more than f members; keep it set by NTP, as with \"timedatectl set-ntp true\", and if it is, tell those members", skew.Abs().Truncate(time.Second), way)
 	}
-	return found("clock", OK, "agrees with the median of %d members' clocks", len(skews))
+	for _, r := range replies {
+		if ahead := time.Until(r.ledgerTime); ahead > 2*maxSkew {
+			return found("clock", Warn, "the ledger's time is %v ahead, because most members' clocks once were; it stands still until then, and scores go on", ahead.Truncate(time.Second))
+		}
+	}
+	return found("clock", OK, "agrees with the clocks of the %d members that told their time, but for at most f", len(skews))
 }

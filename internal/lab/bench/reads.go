@@ -92,7 +92,7 @@ func (d *driver) readBack(ctx context.Context) error {
 		return err
 	}
 	for _, other := range d.clients {
-		c.Remember(other.Height())
+		c.Remember(other.Seen())
 	}
 	asking, cancel := context.WithTimeout(ctx, readBackTimeout)
 	defer cancel()

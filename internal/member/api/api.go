@@ -15,6 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/member/clock"
 	"github.com/tallyboard/tallyboard/internal/member/membership"
 	"github.com/tallyboard/tallyboard/internal/member/recovery"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
@@ -35,6 +36,7 @@ type Config struct {
 	Blobs      *blobs.Keeper
 	Tallies    *tallies.Worker
 	Recovery   *recovery.Recovery
+	Clock      *clock.Clock
 	// Cores is how many the member may use. Requests get half of them.
 	Cores int
 	// Calls applies to every handler.
@@ -87,9 +89,9 @@ func (s *Server) Handler() http.Handler {
 	path, handler = wireconnect.NewPeerServiceHandler(peerAPI{s}, options)
 	mux.Handle(path, only(handler, isMember, s.Recovery.Following))
 	path, handler = wireconnect.NewHospitalServiceHandler(hospitalAPI{s}, options)
-	mux.Handle(path, only(handler, s.Recovery.CaughtUp, isHospital))
+	mux.Handle(path, only(s.unforked(handler), s.Recovery.CaughtUp, isHospital))
 	path, handler = wireconnect.NewPublicServiceHandler(publicAPI{s}, options)
-	mux.Handle(path, only(handler, s.Recovery.CaughtUp))
+	mux.Handle(path, only(s.unforked(handler), s.Recovery.CaughtUp))
 	// Members that are rebuilding may each hold blobs that another waits for.
 	mux.Handle(wireconnect.PublicServiceGetEvidenceProcedure, only(handler, func(ctx context.Context) error {
 		if isMember(ctx) == nil {
@@ -108,6 +110,17 @@ func only(next http.Handler, conditions ...func(context.Context) error) http.Han
 				writeError(w, r, err)
 				return
 			}
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// unforked turns away a caller that has seen a history other than this member's.
+func (s *Server) unforked(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := s.Replica.CheckSeen(r.Context(), link.SeenBy(r)); err != nil {
+			writeError(w, r, err)
+			return
 		}
 		next.ServeHTTP(w, r)
 	})

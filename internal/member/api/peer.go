@@ -32,6 +32,8 @@ func (api peerAPI) Gossip(ctx context.Context, stream *connect.ClientStream[wire
 				api.Tallies.TakeShare(from, is.Share)
 			case *wire.GossipMessage_Ping:
 				api.Replica.Pinged(from.Id, is.Ping)
+			case *wire.GossipMessage_ClockMs:
+				api.Clock.Hear(from.Id, is.ClockMs)
 			case *wire.GossipMessage_Pong:
 				api.Replica.Ponged(from.Id, is.Pong)
 			}

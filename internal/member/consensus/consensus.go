@@ -56,6 +56,8 @@ type Config struct {
 	Trust  *identity.Trust
 	Routes link.Routes
 	Log    *slog.Logger
+	// Now returns the time to vote with, or the zero time if that is not known.
+	Now func() time.Time
 	// RoundTrip is about how long it takes to hear back from a quorum.
 	RoundTrip time.Duration
 	// Fail is called if the machine fails. The member must then stop.
@@ -90,7 +92,8 @@ func Start(c Config, machine Machine) (_ *Node, err error) {
 	if n.ordered, err = lru.New[types.TxKey, struct{}](rememberedEntries); err != nil {
 		return nil, err
 	}
-	n.pacer = newPacer(c.Signer, settings.Consensus, n.nextIsAway)
+	stamper := &stamper{PrivValidator: c.Signer, now: c.Now}
+	n.pacer = newPacer(stamper, settings.Consensus, n.nextIsAway)
 	n.node, err = node.NewNode(
 		settings,
 		n.pacer,
@@ -105,7 +108,7 @@ func Start(c Config, machine Machine) (_ *Node, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the ledger: %w", err)
 	}
-	if err := n.attach(c.Signer); err != nil {
+	if err := n.attach(c.Signer, stamper); err != nil {
 		return nil, err
 	}
 	n.dropBlockSync()
@@ -122,12 +125,13 @@ func Start(c Config, machine Machine) (_ *Node, err error) {
 }
 
 // attach gives a node that has not started its log of votes, and its signer a way to cast one.
-func (n *Node) attach(signer *Signer) error {
+func (n *Node) attach(signer *Signer, stamper *stamper) error {
 	parts, err := n.node.ConfigureRPC() // which serves nothing, and is the only way to the state of consensus
 	if err != nil {
 		return err
 	}
 	consensus := parts.ConsensusState.(*cmtconsensus.State)
+	stamper.consensus = consensus
 	signer.cast = func(vote *types.Vote) { go consensus.AddVote(vote, "") }
 	log, err := openVoteLog(n.db, signer, n.node.BlockStore().Height(), n.push)
 	if err != nil {

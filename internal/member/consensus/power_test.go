@@ -29,7 +29,7 @@ func TestAllLosePowerAndForgetNothingThatTheyHaveSaid(t *testing.T) {
 	g := &grid{Consortium: ledgertest.Found(4, 3), t: t, histories: map[uint64][]byte{}, votes: map[string]types.BlockID{}}
 	g.Trust.Genesis.FoundedMs = time.Now().UnixMilli() // consensus waits for that time
 	for range 4 {
-		g.sites = append(g.sites, &site{grid: g, disk: vfs.NewStrictMem()})
+		g.sites = append(g.sites, &site{grid: g, now: time.Now, disk: vfs.NewStrictMem()})
 	}
 	for range 8 {
 		g.runUntilCut(1 + mathrand.Int64N(40))
@@ -56,6 +56,7 @@ type grid struct {
 // site is one member, and what the others have had from it.
 type site struct {
 	*grid
+	now     func() time.Time
 	disk    *vfs.MemFS
 	db      *statedb.DB
 	replica *replica.Replica
@@ -117,7 +118,7 @@ func (s *site) start(id uint32) *wire.Member {
 	s.replica = ledgertest.Must(replica.Open(replica.Config{DB: s.db, Key: key, Trust: s.Trust, Peers: s, Committed: func(*wire.Block, []error) {}}))
 	s.node = ledgertest.Must(Start(Config{
 		DB: s.db, Dir: s.t.TempDir(), Listen: socket.Addr().String(), Key: key, Signer: signer, Trust: s.Trust,
-		Log: slog.New(slog.DiscardHandler), RoundTrip: time.Second, Fail: func(err error) { s.t.Error(err) },
+		Log: slog.New(slog.DiscardHandler), Now: s.now, RoundTrip: time.Second, Fail: func(err error) { s.t.Error(err) },
 	}, s.replica))
 	s.checkLock(id)
 	votes := ledgertest.Must(s.node.node.EventBus().SubscribeUnbuffered(s.t.Context(), "test", types.EventQueryVote))

@@ -61,6 +61,10 @@ func newSettings(c Config) (*config.Config, error) {
 	s.Mempool.MaxTxBytes = ledger.MaxEntryBytes
 	s.Mempool.MaxTxsBytes = 64 << 20
 
+	// CometBFT would panic on a decided block whose time is a minute ahead of this machine's clock.
+	// The check adds nothing: a block's time lies between those of two honest votes.
+	s.Consensus.BlockTimeTolerance = 100 * 365 * 24 * time.Hour
+
 	// A dead proposer costs one TimeoutPropose. The deltas let a slow network through in a later round.
 	s.Consensus.CreateEmptyBlocks = false
 	// The pause after a block is there so that members who are close together do not spend their

@@ -91,10 +91,15 @@ func (r *Replica) archive(s span, fetch func(from, to uint64) ([][]byte, error))
 	if err != nil {
 		return err
 	}
+	before := s.Before.History
 	return eachPage(s, fetch, func(from uint64, blocks [][]byte, history []byte) error {
 		if !bytes.Equal(history, histories[from]) {
 			return errFalseBlocks
 		}
+		if err := r.DB.PutAllUnsynced(historiesOf(from, before, blocks)); err != nil {
+			return err
+		}
+		before = history
 		return r.DB.Archive(from, blocks)
 	})
 }

@@ -28,6 +28,8 @@ type Peers interface {
 
 // Config is what a replica needs.
 type Config struct {
+	// Now returns the time as the members agree on it. If it is nil, this machine's clock serves.
+	Now   func() time.Time
 	DB    *statedb.DB
 	Key   *identity.Key
 	Trust *identity.Trust
@@ -73,6 +75,9 @@ type state struct {
 
 // Open returns the replica in a database, which may be new. The key need not be a member's yet.
 func Open(c Config) (*Replica, error) {
+	if c.Now == nil {
+		c.Now = time.Now
+	}
 	r := &Replica{Config: c, endorsements: map[uint32][]*endorsement{}, heard: map[uint32]sighting{}, watchers: watchers{}}
 	head, err := r.loadHead()
 	if err != nil {
@@ -136,6 +141,9 @@ func (r *Replica) Execute(block *wire.Block) (_ *ledger.Outcome, err error) {
 // Commit stores what Execute gave.
 func (r *Replica) Commit() error {
 	at := r.outcome.Checkpoint
+	if err := r.DB.PutAllUnsynced(statedb.Values{historyKey(at.Height): at.History}); err != nil {
+		return err
+	}
 	if err := r.DB.Commit(at.Height, wire.Encode(at), wire.Encode(r.block), r.outcome.Writes); err != nil {
 		return err
 	}
@@ -206,7 +214,7 @@ func (r *Replica) Try(entry []byte) error {
 	}
 	defer s.snapshot.Release()
 	// An idle ledger's time stands still, so by that alone yesterday's quota would never reset.
-	at := &wire.Checkpoint{Consortium: s.at.Consortium, Height: s.at.Height, TimeMs: max(s.at.TimeMs, time.Now().UnixMilli())}
+	at := &wire.Checkpoint{Consortium: s.at.Consortium, Height: s.at.Height, TimeMs: max(s.at.TimeMs, r.Now().UnixMilli())}
 	return ledger.Try(s.snapshot, at, entry)
 }
 

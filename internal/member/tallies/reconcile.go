@@ -97,7 +97,7 @@ func (r *reviewer) reviewUrgent(v *ledger.View, agenda *wire.Agenda) {
 		}
 	}
 	for _, next := range agenda.Timetable {
-		if height := v.At().Height; time.Now().UnixMilli() >= next.DueMs {
+		if height := v.At().Height; r.Replica.Now().UnixMilli() >= next.DueMs {
 			wanted["tick"] = func(ctx context.Context) error { return r.tick(ctx, height) }
 		}
 	}

@@ -91,7 +91,7 @@ type limits struct {
 
 // New returns a worker whose background work ends with ctx.
 func New(ctx context.Context, c Config) *Worker {
-	w := &Worker{Config: c, key: c.Replica.Key, trust: c.Replica.Trust, life: ctx, vouches: newVouches(c.Submitter)}
+	w := &Worker{Config: c, key: c.Replica.Key, trust: c.Replica.Trust, life: ctx, vouches: newVouches(c.Submitter, c.Replica.Now)}
 	w.batchVerifier = newBatchVerifier(&w.load, c.Cores, verifyRows)
 	w.inference = newInference(w.trust.ID, &w.load, c.Cores)
 	w.keyholder = newKeyholder(w.key, c.Replica, c.Submitter, c.Log)

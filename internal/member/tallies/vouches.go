@@ -24,6 +24,7 @@ const maxUnordered = 24
 
 // vouches gathers what this member has to say into few entries.
 type vouches struct {
+	now       func() time.Time
 	submitter *submitter.Submitter
 	wake      chan struct{}
 	unordered chan struct{} // a token for each entry that waits for a block
@@ -46,8 +47,8 @@ type batchHandle struct {
 // It is true for no batch handle at all.
 func (t *batchHandle) lapsed() bool { return t == nil || wait.Closed(t.ended) }
 
-func newVouches(submitter *submitter.Submitter) *vouches {
-	return &vouches{submitter: submitter, wake: make(chan struct{}, 1), unordered: make(chan struct{}, maxUnordered)}
+func newVouches(submitter *submitter.Submitter, now func() time.Time) *vouches {
+	return &vouches{submitter: submitter, now: now, wake: make(chan struct{}, 1), unordered: make(chan struct{}, maxUnordered)}
 }
 
 // add queues the items in part.
@@ -117,7 +118,7 @@ func (v *vouches) send(ctx context.Context, t *batchHandle) {
 	vouch := t.vouch
 	t.vouch = nil
 	if len(vouch.Offers) > 0 {
-		vouch.ClockMs = time.Now().UnixMilli()
+		vouch.ClockMs = v.now().UnixMilli()
 	}
 	p := v.submitter.Post(&wire.Entry{Step: &wire.Entry_Vouch{Vouch: vouch}})
 	go func() {

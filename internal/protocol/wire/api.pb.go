@@ -1382,6 +1382,7 @@ type GossipMessage struct {
 	//	*GossipMessage_Share
 	//	*GossipMessage_Ping
 	//	*GossipMessage_Pong
+	//	*GossipMessage_ClockMs
 	Is            isGossipMessage_Is `protobuf_oneof:"is"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1469,6 +1470,15 @@ func (x *GossipMessage) GetPong() *ReadIndex {
 	return nil
 }
 
+func (x *GossipMessage) GetClockMs() int64 {
+	if x != nil {
+		if x, ok := x.Is.(*GossipMessage_ClockMs); ok {
+			return x.ClockMs
+		}
+	}
+	return 0
+}
+
 type isGossipMessage_Is interface {
 	isGossipMessage_Is()
 }
@@ -1493,6 +1503,10 @@ type GossipMessage_Pong struct {
 	Pong *ReadIndex `protobuf:"bytes,5,opt,name=pong,proto3,oneof"`
 }
 
+type GossipMessage_ClockMs struct {
+	ClockMs int64 `protobuf:"varint,120,opt,name=clock_ms,json=clockMs,proto3,oneof"` // what the sender's own clock reads
+}
+
 func (*GossipMessage_Entry) isGossipMessage_Is() {}
 
 func (*GossipMessage_Endorsement) isGossipMessage_Is() {}
@@ -1502,6 +1516,8 @@ func (*GossipMessage_Share) isGossipMessage_Is() {}
 func (*GossipMessage_Ping) isGossipMessage_Is() {}
 
 func (*GossipMessage_Pong) isGossipMessage_Is() {}
+
+func (*GossipMessage_ClockMs) isGossipMessage_Is() {}
 
 type SignedCheckpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1715,13 +1731,14 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"\fModelRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\"J\n" +
 	"\x0eGossipMessages\x128\n" +
-	"\bmessages\x18\x01 \x03(\v2\x1c.tallyboard.v1.GossipMessageR\bmessages\"\x81\x02\n" +
+	"\bmessages\x18\x01 \x03(\v2\x1c.tallyboard.v1.GossipMessageR\bmessages\"\x9e\x02\n" +
 	"\rGossipMessage\x12\x16\n" +
 	"\x05entry\x18\x01 \x01(\fH\x00R\x05entry\x12C\n" +
 	"\vendorsement\x18\x02 \x01(\v2\x1f.tallyboard.v1.SignedCheckpointH\x00R\vendorsement\x12-\n" +
 	"\x05share\x18\x03 \x01(\v2\x15.tallyboard.v1.SignedH\x00R\x05share\x12.\n" +
 	"\x04ping\x18\x04 \x01(\v2\x18.tallyboard.v1.ReadIndexH\x00R\x04ping\x12.\n" +
-	"\x04pong\x18\x05 \x01(\v2\x18.tallyboard.v1.ReadIndexH\x00R\x04pongB\x04\n" +
+	"\x04pong\x18\x05 \x01(\v2\x18.tallyboard.v1.ReadIndexH\x00R\x04pong\x12\x1b\n" +
+	"\bclock_ms\x18x \x01(\x03H\x00R\aclockMsB\x04\n" +
 	"\x02is\"k\n" +
 	"\x10SignedCheckpoint\x129\n" +
 	"\n" +
@@ -1897,6 +1914,7 @@ func file_tallyboard_v1_api_proto_init() {
 		(*GossipMessage_Share)(nil),
 		(*GossipMessage_Ping)(nil),
 		(*GossipMessage_Pong)(nil),
+		(*GossipMessage_ClockMs)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -220,24 +220,26 @@ const (
 	Reason_REASON_BAD_MODEL     Reason = 10
 	Reason_REASON_BAD_PROOF     Reason = 11
 	Reason_REASON_CLOSED        Reason = 30
+	Reason_REASON_FORK          Reason = 120 // the member's ledger lacks a checkpoint that the caller has seen
 )
 
 // Enum value maps for Reason.
 var (
 	Reason_name = map[int32]string{
-		0:  "REASON_UNSPECIFIED",
-		1:  "REASON_MALFORMED",
-		2:  "REASON_BAD_SIGNATURE",
-		3:  "REASON_NOT_ALLOWED",
-		4:  "REASON_NOT_FOUND",
-		5:  "REASON_REPLAYED",
-		6:  "REASON_CONFLICT",
-		7:  "REASON_NOT_OPEN",
-		8:  "REASON_QUOTA",
-		9:  "REASON_WRONG_DAY",
-		10: "REASON_BAD_MODEL",
-		11: "REASON_BAD_PROOF",
-		30: "REASON_CLOSED",
+		0:   "REASON_UNSPECIFIED",
+		1:   "REASON_MALFORMED",
+		2:   "REASON_BAD_SIGNATURE",
+		3:   "REASON_NOT_ALLOWED",
+		4:   "REASON_NOT_FOUND",
+		5:   "REASON_REPLAYED",
+		6:   "REASON_CONFLICT",
+		7:   "REASON_NOT_OPEN",
+		8:   "REASON_QUOTA",
+		9:   "REASON_WRONG_DAY",
+		10:  "REASON_BAD_MODEL",
+		11:  "REASON_BAD_PROOF",
+		30:  "REASON_CLOSED",
+		120: "REASON_FORK",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":   0,
@@ -253,6 +255,7 @@ var (
 		"REASON_BAD_MODEL":     10,
 		"REASON_BAD_PROOF":     11,
 		"REASON_CLOSED":        30,
+		"REASON_FORK":          120,
 	}
 )
 
@@ -4065,7 +4068,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x1eMISCONDUCT_BAD_DEAL_FOUND_LATE\x10\x06\x12\x1e\n" +
 	"\x1aMISCONDUCT_FALSE_COMPLAINT\x10\a\x12\x1e\n" +
 	"\x1aMISCONDUCT_TWO_COMMITMENTS\x10F\x12\x1f\n" +
-	"\x1bMISCONDUCT_FALSE_COIN_SHARE\x10G*\xa4\x02\n" +
+	"\x1bMISCONDUCT_FALSE_COIN_SHARE\x10G*\xb5\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_MALFORMED\x10\x01\x12\x18\n" +
@@ -4080,7 +4083,8 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x10REASON_BAD_MODEL\x10\n" +
 	"\x12\x14\n" +
 	"\x10REASON_BAD_PROOF\x10\v\x12\x11\n" +
-	"\rREASON_CLOSED\x10\x1eB9Z7github.com/tallyboard/tallyboard/internal/protocol/wireb\x06proto3"
+	"\rREASON_CLOSED\x10\x1e\x12\x0f\n" +
+	"\vREASON_FORK\x10xB9Z7github.com/tallyboard/tallyboard/internal/protocol/wireb\x06proto3"
 
 var (
 	file_tallyboard_v1_state_proto_rawDescOnce sync.Once

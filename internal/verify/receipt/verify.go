@@ -43,6 +43,8 @@ type Proved struct {
 	Score *score.Score `json:"score"`
 	// Height is that of the checkpoint which the receipt rests on.
 	Height uint64 `json:"height"`
+	// History is that checkpoint's hash chain over the blocks.
+	History []byte `json:"-"`
 	// Roster is the epoch of the members who signed that checkpoint: 0 for the founders.
 	Roster uint32 `json:"roster"`
 	// Short means that the receipt holds no reports, so that the sum rests on the members' word.
@@ -100,7 +102,7 @@ func (v *Verifier) VerifyStream(from io.Reader, options Options) (*Proved, error
 		return nil, err
 	}
 	proved := &Proved{
-		Score: c.score, Height: c.height, Roster: c.roster.Epoch, Short: c.short,
+		Score: c.score, Height: c.height, History: c.stateProof.Certificate.Checkpoint.History, Roster: c.roster.Epoch, Short: c.short,
 		InferenceChecked: c.inferences.model != nil, Steps: passed, NotProved: NotProved,
 	}
 	unchecked := map[string]bool{"key": c.short, "reports": c.short, "inference": !proved.InferenceChecked}

@@ -1,13 +1,8 @@
 package cli
 
 import (
-	"errors"
-	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"strconv"
-	"strings"
 
 	"github.com/gofrs/flock"
 
@@ -18,9 +13,9 @@ import (
 // StateVariable names the folder in which commands keep what they have seen of each ledger.
 const StateVariable = "TALLYBOARD_STATE"
 
-// syncHeight raises the client's height and the one on disk to the greater of the two,
-// so that no answer goes back in time from one command to the next (rule 10). It keeps new handovers too.
-func syncHeight(c *Connection) error {
+// syncSeen merges what the client has seen of the ledger with what earlier commands kept on disk, so that
+// no answer goes back in time, and no fork goes unnoticed, from one command to the next. It keeps new handovers too.
+func syncSeen(c *Connection) error {
 	dir, err := stateFolder()
 	if err != nil {
 		return err
@@ -36,26 +31,14 @@ func syncHeight(c *Connection) error {
 			return err
 		}
 	}
-	path := filepath.Join(dir, identity.Fingerprint(c.Founding.ID)+".height")
-	var kept uint64
-	text, err := os.ReadFile(path)
-	if err == nil {
-		kept, err = strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	if c.Remember(kept); c.Height() == kept {
-		return nil
-	}
-	return durable.WriteFile(path, fmt.Appendln(nil, c.Height()), 0o600)
+	return c.SyncSeen(filepath.Join(dir, identity.Fingerprint(c.Founding.ID)+".seen"))
 }
 
 // resumeTrust adds the handovers that earlier commands have seen.
 func resumeTrust(trust *identity.Trust) (*identity.Trust, error) {
 	dir, err := stateFolder()
 	if err != nil {
-		return trust, nil // syncHeight warns of this
+		return trust, nil // syncSeen warns of this
 	}
 	return trust.Resume(keptTrust(dir, trust))
 }

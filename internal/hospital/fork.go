@@ -1,0 +1,40 @@
+package hospital
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// keepSeenEvery is the most that a hospital forgets of the ledger's history if it is killed.
+const keepSeenEvery = 5 * time.Second
+
+// guardHistory keeps the newest checkpoint on disk, and stops the hospital if the ledger forks.
+//
+// A forked ledger has forgotten some of the cohorts that were decrypted and some of the privacy budget
+// that was spent. Reporting to it could expose this hospital, so only its operator can decide to go on.
+func (h *hospital) guardHistory(ctx context.Context) {
+	for running := true; running; {
+		if h.forkClaimed.Swap(false) {
+			_, err := h.read(ctx, h.aboutSelf()) // which believes a refusal only from f+1 members
+			if wire.ReasonOf(err) == wire.Reason_REASON_FORK {
+				h.fail(fmt.Errorf("%w; this hospital will not report until its operator has done so", err))
+			}
+		}
+		running = wait.For(ctx, keepSeenEvery)
+		if err := h.client.SyncSeen(h.keptSeen); err != nil {
+			h.log.Warn("after a restart, a fork of the ledger could go unnoticed", "error", err)
+		}
+	}
+}
+
+// noticeFork has guardHistory look into an error, if a member says in it that the ledger has forked.
+func (s *site) noticeFork(err error) {
+	if wire.ReasonOf(err) == wire.Reason_REASON_FORK || link.Refusal(err).GetReason() == wire.Reason_REASON_FORK {
+		s.forkClaimed.Store(true)
+	}
+}

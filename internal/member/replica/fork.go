@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/statedb"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// usualLag is how long a member waits for a block that a caller has seen before it asks its peers whether that block exists.
+const usualLag = time.Second
+
+// historyKey names the local value that holds the hash chain over the blocks up to a height.
+func historyKey(height uint64) string { return fmt.Sprintf("history/%020d", height) }
+
+// historiesOf returns the local values for a run of blocks, given the chain before them.
+func historiesOf(from uint64, history []byte, blocks [][]byte) statedb.Values {
+	values := statedb.Values{}
+	for i, block := range blocks {
+		history = ledger.NextHistory(history, block)
+		values[historyKey(from+uint64(i))] = history
+	}
+	return values
+}
+
+// CheckSeen returns nil once this replica's ledger holds what a caller has seen, and a refusal if it never will.
+//
+// That is so if the block at the caller's height is another one, or if a quorum confirms that the ledger has
+// not come that far. A replica that is still fetching its early blocks cannot compare those, and lets them pass.
+func (r *Replica) CheckSeen(ctx context.Context, seen link.Seen) error {
+	if seen.Height == 0 {
+		return nil
+	}
+	if !r.reach(ctx, seen.Height) {
+		if err := r.AwaitReadIndex(ctx); err != nil {
+			return err
+		}
+		if r.Head().Height < seen.Height {
+			return errFork
+		}
+	}
+	head := r.Head()
+	history := head.History
+	if seen.Height < head.Height {
+		var err error
+		history, err = r.DB.Value(historyKey(seen.Height))
+		if history == nil {
+			return err
+		}
+	}
+	if !bytes.Equal(history, seen.History) {
+		return errFork
+	}
+	return nil
+}
+
+// errFork has no figures in it, because a client passes on only words that f+1 members share.
+var errFork = wire.Refuse(wire.Reason_REASON_FORK, "the ledger has forked: the members' history no longer holds a block that they signed and that was seen here, "+
+	"so submissions and scores may have vanished. That happens when most members are restored from backups. "+
+	"Keep your receipts, tell the consortium, and read \"After a disaster\" in the operations guide")
+
+// reach reports whether the replica has a block, or gets it within usualLag.
+func (r *Replica) reach(ctx context.Context, height uint64) bool {
+	if r.Head().Height >= height {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, usualLag)
+	defer cancel()
+	for {
+		advanced := r.Advanced()
+		if r.Head().Height >= height {
+			return true
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}

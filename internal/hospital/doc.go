@@ -16,7 +16,8 @@
 //	task         fetches, runs, proves, logs and delivers one report      task.go, recordset.go
 //	             or, for a round of training, checks, computes and proves round.go, policy.go
 //	scheduler    says which task gets memory and cores next               scheduler.go, semaphore.go
+//	time slot    hides how long a model took, and lets a long run yield   slot.go, run.go
 //	audit log    keeps on disk what an audit needs                        auditlog.go, audit.go
 //	broadcaster  takes reports to every member                            broadcaster.go, route.go
-//	presence     says "working" when the ledger has waited a while        presence.go
+//	presence     says "working" when the ledger has waited a while        presence.go, claims.go
 package hospital

@@ -41,6 +41,8 @@ type hospital struct {
 	log         *slog.Logger
 	fail        context.CancelCauseFunc // stops it
 	pool        *sandbox.Pool
+	slowness    float64 // of this machine, against the costs of models
+	claims      claims
 	auditLog    *auditLog
 	scheduler   *scheduler
 	broadcaster *broadcaster
@@ -87,8 +89,12 @@ func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) 
 		return err
 	}
 	defer h.pool.Close()
+	h.slowness, err = h.pool.Slowness(ctx)
+	if err != nil && outer.Err() == nil {
+		return err
+	}
 	support := sandbox.Probe()
-	log.Info("hospital started", "name", cfg.Name, "cores", cfg.cores(), "sandbox", support.String())
+	log.Info("hospital started", "name", cfg.Name, "cores", cfg.cores(), "slowness", fmt.Sprintf("%.1f", h.slowness), "sandbox", support.String())
 	if !support.Sufficient() {
 		log.Warn("models run without a sandbox, as the settings allow")
 	}

@@ -11,14 +11,16 @@ import (
 
 // stayPresent sends a sign of life whenever the ledger has waited a quarter of the silence that
 // would make this hospital absent. One that is idle or quick sends none. The ledger keeps
-// the timer of one that was away, so that one speaks as soon as it is back.
+// the timer of one that was away, so that one speaks as soon as it is back. Claims of overruns go the same way.
 func (h *hospital) stayPresent(ctx context.Context) {
 	for ctx.Err() == nil {
 		d, newDuties := h.duties.get()
 		seats, newSeats := h.seats.get()
 		patience := seats.signOfLife()
-		if patience == 0 || time.Duration(d.record.GetSilentMs())*time.Millisecond < patience {
+		overruns, newClaims := h.claims.unheard(d)
+		if len(overruns) == 0 && (patience == 0 || time.Duration(d.record.GetSilentMs())*time.Millisecond < patience) {
 			select {
+			case <-newClaims:
 			case <-newDuties:
 			case <-newSeats:
 			case <-ctx.Done():
@@ -28,7 +30,7 @@ func (h *hospital) stayPresent(ctx context.Context) {
 		// An acceptance is only one member's word. If the record still says the same after
 		// a pause, the entry goes again, most likely through another member.
 		posting, cancel := context.WithTimeout(ctx, max(2*patience, 5*time.Second))
-		err := h.client.Post(posting, &wire.Entry{Step: &wire.Entry_Working{Working: &wire.Working{SeenHeight: d.height}}})
+		err := h.client.Post(posting, &wire.Entry{Step: &wire.Entry_Working{Working: &wire.Working{SeenHeight: d.height, Overruns: overruns}}})
 		cancel()
 		h.log.Debug("sent a sign of life", "height", d.height, "error", err)
 		wait.For(ctx, min(max(patience/2, 600*time.Millisecond), 2*time.Second))

@@ -7,11 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
-	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
@@ -119,13 +117,7 @@ func (s *recordSet) enrolment(key *tally.Key, revision uint32) (*wire.Enrol, err
 	}, nil
 }
 
-// work estimates how long m takes on one core.
-func (s *recordSet) work(m *model.Model) time.Duration {
-	return time.Duration(float64(m.UsualCost) * float64(s.records.Len()))
-}
-
-// count runs m and returns the counts of a report. An error is the machine's, never the model's:
-// the records on which the model fails get the default class, and nobody is told: a visible failure would be a message from the model.
+// count runs m and returns the counts of a report. It is for an audit, whose time nobody outside sees.
 func (s *recordSet) count(ctx context.Context, pool *sandbox.Pool, m subject, cores int) ([]uint64, error) {
 	if m.proved != nil {
 		return s.integers.Count(m.proved)
@@ -135,8 +127,14 @@ func (s *recordSet) count(ctx context.Context, pool *sandbox.Pool, m subject, co
 	if err != nil {
 		return nil, err
 	}
+	return s.countPredictions(m.layout, predictions)
+}
+
+// countPredictions gives the default class to the records on which the model failed. Nobody is told,
+// since a visible failure would be a message from the model.
+func (s *recordSet) countPredictions(layout counts.Layout, predictions *sandbox.Predictions) ([]uint64, error) {
 	fallback := int(s.spec.DefaultClass)
-	return m.layout.CountFunc(s.kinds, func(i int) (int, float32) {
+	return layout.CountFunc(s.kinds, func(i int) (int, float32) {
 		if p := predictions.At(i); !p.Failed {
 			return p.Class, float32(p.Risk)
 		}

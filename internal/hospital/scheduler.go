@@ -20,9 +20,9 @@ const (
 	inferenceBytes = 64 << 10
 
 	// A run takes spare cores until it is as short as briefRun, and waits for
-	// as many as it needs to be no longer than longRun.
+	// as many as it needs to be no longer than longRun. One that all the cores cannot make so short is long.
 	briefRun = 50 * time.Millisecond
-	longRun  = time.Second
+	longRun  = 500 * time.Millisecond
 	// A proof of inference is long if it would take all the cores more than this.
 	longProof = 5 * time.Second
 	// maxRuns bounds the children, and the predictions in memory. With more cores, each run has more.
@@ -41,12 +41,16 @@ type scheduler struct {
 	cores, provers semaphore
 	// Long proofs of inference go one at a time, so that none waits for cores in front of light work.
 	longProofs semaphore
+	// A task in the long or the overrun lane holds the lane in place of model memory, so that however
+	// many of them wait, there is room for ordinary ones.
+	longLane, overrunLane semaphore
 }
 
 func newScheduler(cores int) *scheduler {
 	return &scheduler{
 		modelMemory: semaphore{capacity: modelMemoryUnits}, admission: semaphore{capacity: largestModelUnits}, outbox: semaphore{capacity: outboxBytes},
 		cores: semaphore{capacity: cores}, provers: semaphore{capacity: cores}, longProofs: semaphore{capacity: 1},
+		longLane: semaphore{capacity: 1}, overrunLane: semaphore{capacity: 1},
 	}
 }
 
@@ -57,6 +61,12 @@ type turn struct {
 	// stall time. No task is set back by more than a third of that.
 	latest time.Time
 }
+
+// These places are behind those of all ordinary tasks.
+var (
+	afterOrdinaryWork = time.Unix(1<<40, 0)
+	lastTurn          = turn{due: afterOrdinaryWork.Add(time.Second), latest: afterOrdinaryWork.Add(time.Second)}
+)
 
 // firstTurn places a tally whose team has so many tasks here already.
 // It takes a whole day's quota of them to set it back all the way, where a round of training starts.
@@ -80,6 +90,18 @@ func (s *scheduler) queueToFetch(t turn, form *ledger.Form) *permit {
 		units = modelUnits(int(submission.ModelBytes), form.Spec)
 	}
 	return s.modelMemory.queue(t.due, units, units)
+}
+
+// queueForLane asks for room for a task's model in its lane. Of the tasks that have overrun, those
+// that have done so least often go first, so an endless one keeps no other from its turn.
+func (s *scheduler) queueForLane(t *task) *permit {
+	switch t.lane {
+	case long:
+		return s.longLane.queue(t.turn.due, 1, 1)
+	case overrun:
+		return s.overrunLane.queue(t.turn.due.Add(time.Duration(t.overruns)), 1, 1)
+	}
+	return s.queueToFetch(t.turn, &t.form)
 }
 
 // modelUnits returns the room that a fetched model keeps on the model memory.
@@ -106,10 +128,14 @@ func (s *scheduler) queueToRun(t turn, work time.Duration) *permit {
 	cores, fewest := s.cores.capacity, ceilDiv(s.cores.capacity, maxRuns)
 	shortest := work / time.Duration(cores)
 	if shortest > longRun && cores > 1 {
-		cores -= fewest // a run cannot be interrupted, so a long one leaves room for light models
+		cores -= fewest // a proof cannot be interrupted, so a long one leaves room for light models
 	}
 	toFinishIn := func(d time.Duration) int { return max(fewest, min(cores, ceilDiv(int(work), int(d)))) }
 	return s.cores.queue(t.setBack(2*shortest).due, toFinishIn(longRun), toFinishIn(briefRun))
+}
+
+func (s *scheduler) isLongRun(work time.Duration) bool {
+	return work > longRun*time.Duration(s.cores.capacity)
 }
 
 func (s *scheduler) isLong(proof time.Duration) bool {

@@ -26,7 +26,7 @@ type permit struct {
 	held        int // guarded by semaphore.mu
 }
 
-// queue asks for least, and for up to most if that much is spare and nobody else is waiting.
+// queue asks for least, and for up to most if that much is spare and no ordinary work is waiting.
 // Nobody gets more than the capacity. The permit must be released.
 func (s *semaphore) queue(due time.Time, least, most int) *permit {
 	p := &permit{semaphore: s, due: due, least: min(least, s.capacity), most: most, admitted: make(chan struct{})}
@@ -44,12 +44,35 @@ func (s *semaphore) admit() {
 		p := s.waiting[0]
 		s.waiting = slices.Delete(s.waiting, 0, 1)
 		p.held = p.least
-		if len(s.waiting) == 0 {
+		if !s.hasWaiterBefore(afterOrdinaryWork) {
 			p.held = min(p.most, s.capacity-s.taken)
 		}
 		s.taken += p.held
 		close(p.admitted)
 	}
+}
+
+func (s *semaphore) hasWaiterBefore(due time.Time) bool {
+	return len(s.waiting) > 0 && s.waiting[0].due.Before(due)
+}
+
+// wantedBefore reports whether anyone who is due before a time is waiting.
+func (s *semaphore) wantedBefore(due time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.hasWaiterBefore(due)
+}
+
+// grow adds to an admitted permit what has become spare, and returns how much it then holds.
+func (p *permit) grow() int {
+	s := p.semaphore
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if p.held > 0 && !s.hasWaiterBefore(afterOrdinaryWork) {
+		extra := min(p.most-p.held, s.capacity-s.taken)
+		p.held, s.taken = p.held+extra, s.taken+extra
+	}
+	return p.held
 }
 
 // wait returns how much the permit was given.

@@ -2,11 +2,13 @@ package hospital
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -30,9 +32,13 @@ type task struct {
 	*hospital
 	form   ledger.Form
 	set    *recordSet
-	turn   turn
 	cancel context.CancelFunc
 	stage  atomic.Int32
+
+	// Once the task has started, only its own goroutine uses these.
+	turn     turn
+	lane     lane
+	overruns int // how many attempts have overrun
 }
 
 func (t *task) reached() stage { return stage(t.stage.Load()) }
@@ -44,18 +50,23 @@ func (t *task) run(ctx context.Context, modelMemory *permit) {
 	if t.form.Job != nil {
 		attempt = t.train
 	}
-	for failures := 0; ; failures++ {
+	for failures := 0; ; {
 		err := attempt(ctx, modelMemory)
 		if err == nil || ctx.Err() != nil {
 			t.reach(finished)
 			return
 		}
 		t.reach(waiting)
+		if errors.Is(err, errChangedLane) || errors.Is(err, sandbox.ErrStarved) {
+			modelMemory = t.scheduler.queueForLane(t)
+			continue
+		}
 		t.log.Warn("could not report; will try again", "tally", t.form.Tally.Number, "reason", err)
 		if !wait.For(ctx, wait.Backoff(failures, 250*time.Millisecond, 15*time.Second)) {
 			return
 		}
-		modelMemory = t.scheduler.queueToFetch(t.turn, &t.form)
+		failures++
+		modelMemory = t.scheduler.queueForLane(t)
 	}
 }
 
@@ -105,6 +116,9 @@ func (t *task) fetch(ctx context.Context, modelMemory *permit) (none subject, _ 
 	if _, err := modelMemory.wait(ctx); err != nil {
 		return none, err
 	}
+	if t.laneFor(0) == overrun && t.moveTo(overrun) {
+		return none, errChangedLane
+	}
 	file, err := t.fetchModel(ctx, t.form.Tally)
 	if err != nil {
 		return none, err
@@ -123,22 +137,10 @@ func (t *task) compute(ctx context.Context, m subject) (blob []byte, kept auditR
 	if m.proved != nil {
 		return t.computeProved(ctx, m.proved)
 	}
-	permit := t.scheduler.queueToRun(t.turn, t.set.work(m.sandboxed))
-	defer permit.release()
-	queued := steps.Time("queue")
-	cores, err := permit.wait(ctx)
-	queued()
+	counts, err := t.count(ctx, m)
 	if err != nil {
 		return nil, kept, err
 	}
-	t.reach(running)
-	ran := steps.Time("run")
-	counts, err := t.set.count(ctx, t.pool, m, cores)
-	ran()
-	if err != nil {
-		return nil, kept, err
-	}
-	permit.release()
 	defer steps.Time("prove")()
 	prover := t.scheduler.queueToProve(t.turn)
 	defer prover.release()

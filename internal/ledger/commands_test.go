@@ -215,9 +215,12 @@ func (s *scenario) honestEntries(c command) (entries [][]byte) {
 		})
 	case "open": // CHALLENGE
 		return [][]byte{s.Open(w[1])}
-	case "working": // HOSPITALS
+	case "working": // HOSPITALS, with overruns=TALLIES
 		return who(func(h uint32) []byte {
 			working := &wire.Working{SeenHeight: s.At.Height + number(c.option("ahead", "0"))}
+			for _, tally := range list("," + c.option("overruns", "")) {
+				working.Overruns = append(working.Overruns, uint64(tally))
+			}
 			return s.Entry(ledgertest.HospitalName(h), &wire.Entry{Step: &wire.Entry_Working{Working: working}})
 		})
 	}

@@ -7,11 +7,12 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// Rule 5: the ledger waits for every hospital that is making progress, however busy.
+// The ledger waits for every hospital that is making progress, however busy.
 //
 // Two timers run while a hospital keeps a tally waiting: one since its last sign of life, and
 // one, for each panel, since its last delivery. They stop when they make it absent and keep
 // their values, so a hospital that is away costs one wait, not one for each score.
+// overrun.go has a third, for models that run too long.
 
 // Absent reports whether tallies on a panel have stopped waiting for a hospital.
 func Absent(hospital *wire.Hospital, duty *wire.Duty, spec *wire.ChallengeSpec, faulty int) bool {
@@ -77,19 +78,31 @@ func (s *step) runTimer(timerMs *uint32, proposers *[]uint32, limitMs uint32) {
 func (s *step) timeHospitals() {
 	for _, name := range s.agenda.Owing {
 		hospital := hospitals.must(s.View, name)
-		var awaited []*wire.Duty
+		var awaited, timed []*wire.Duty // those with work that is due, and those with any timer running
 		shortestMs := uint32(maxTimerMs)
 		for _, duty := range hospital.Duties {
-			if len(duty.Owed) > 0 && !s.absent(hospital, duty) {
+			if len(duty.Owed) == 0 || s.absent(hospital, duty) {
+				continue
+			}
+			isDue, isOverrun := len(duty.Owed) > len(duty.Overruns), s.timesOverruns(duty)
+			if isDue {
 				awaited = append(awaited, duty)
+			}
+			if isOverrun {
+				s.timeOverruns(duty)
+			}
+			if isDue || isOverrun {
+				timed = append(timed, duty)
 				shortestMs = min(shortestMs, s.specOf(duty.Panel).SilenceMs)
 			}
 		}
-		if len(awaited) > 0 {
+		if len(timed) > 0 {
 			s.runTimer(&hospital.SilentMs, &hospital.SilentProposers, shortestMs)
 		}
 		for _, duty := range awaited {
 			s.runTimer(&duty.IdleMs, &duty.IdleProposers, stallMs(duty, s.specOf(duty.Panel))+graceMs(awaited))
+		}
+		for _, duty := range timed {
 			if s.absent(hospital, duty) {
 				s.stirredPanels[duty.Panel] = true
 			}
@@ -103,6 +116,7 @@ func (s *step) working(hospital *wire.Hospital, working *wire.Working) error {
 	}
 	hospital.HeardHeight = s.at.Height
 	hospital.SilentMs, hospital.SilentProposers = 0, nil
+	s.claimOverruns(hospital, working.Overruns)
 	return nil
 }
 
@@ -116,6 +130,9 @@ func (s *step) delivered(hospital *wire.Hospital, duty *wire.Duty, t *wire.Tally
 			other.IdleMs, other.IdleProposers, other.Barred = 0, nil, false
 		}
 	}
+	if len(duty.Overruns) == 0 || duty.Overruns[0] == t.Number {
+		duty.OverrunMs, duty.OverrunProposers = 0, nil
+	}
 	s.release(hospital, duty, t.Number)
 }
 
@@ -123,11 +140,8 @@ func (s *step) delivered(hospital *wire.Hospital, duty *wire.Duty, t *wire.Tally
 // Such a delivery is no progress, and ends no stall: a hospital could otherwise hold back one
 // team's score for ever.
 func (s *step) passesOver(duty *wire.Duty, t *wire.Tally) bool {
-	if len(duty.Owed) == 0 {
-		return false
-	}
-	oldest := tallies.must(s.View, numberID(duty.Owed[0]))
-	return t.Saved.TimeMs-oldest.Saved.TimeMs > int64(s.specOf(duty.Panel).StallMs)
+	oldest := s.oldestDue(duty)
+	return oldest != nil && t.Saved.TimeMs-oldest.Saved.TimeMs > int64(s.specOf(duty.Panel).StallMs)
 }
 
 // oblige makes the hospital in a seat owe a report on a tally, if it does not already.
@@ -150,7 +164,9 @@ func (s *step) release(hospital *wire.Hospital, duty *wire.Duty, number uint64) 
 	if !slices.Contains(duty.Owed, number) {
 		return
 	}
-	if remove(&duty.Owed, number); len(duty.Owed) == 0 {
+	remove(&duty.Owed, number)
+	remove(&duty.Overruns, number)
+	if len(duty.Owed) == 0 {
 		duty.GraceMs = 0
 	}
 	if !owes(hospital) {
@@ -159,13 +175,18 @@ func (s *step) release(hospital *wire.Hospital, duty *wire.Duty, number uint64) 
 	s.stirredTallies[number] = true
 }
 
-// excuse releases a hospital from a round that it can no longer deliver on, and forgets the wait for it.
+// excuse releases a hospital from a tally that it can no longer deliver on, and forgets the wait for it.
 // Otherwise teams could make a healthy hospital absent, by starting jobs and stopping them.
 func (s *step) excuse(hospital *wire.Hospital, duty *wire.Duty, number uint64) {
 	s.release(hospital, duty, number)
+	s.forgetWait(duty)
+}
+
+// forgetWait takes off a hospital's stall timer the time from before its oldest tally that is still due.
+func (s *step) forgetWait(duty *wire.Duty) {
 	var waitedMs int64
-	if len(duty.Owed) > 0 {
-		waitedMs = s.at.TimeMs - tallies.must(s.View, numberID(duty.Owed[0])).Saved.TimeMs
+	if oldest := s.oldestDue(duty); oldest != nil {
+		waitedMs = s.at.TimeMs - oldest.Saved.TimeMs
 	}
 	if waitedMs < int64(duty.IdleMs) && !Stalled(duty, s.specOf(duty.Panel), s.faulty) {
 		duty.IdleMs, duty.IdleProposers = uint32(waitedMs), nil

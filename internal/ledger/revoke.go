@@ -48,10 +48,12 @@ func (s *step) considerRevocation(r *wire.Revocation) (func(), error) {
 		return nil, wire.Refuse(wire.Reason_REASON_REPLAYED, "this key of %s has been revoked already", party.Name)
 	}
 	return func() {
-		if party.Revoked = true; party.Role == wire.Role_ROLE_HOSPITAL {
+		party.Revoked = true
+		if party.Role == wire.Role_ROLE_HOSPITAL {
 			s.dismiss(hospitals.must(s.View, party.Name))
 		} else {
 			s.abandonJob(teams.must(s.View, party.Name))
+			s.demoteTeam(teams.must(s.View, party.Name))
 		}
 	}, nil
 }

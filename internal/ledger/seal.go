@@ -20,7 +20,7 @@ func (s *step) sealReady() {
 	if len(s.stirredTallies) == 0 && len(s.stirredPanels) == 0 {
 		return
 	}
-	awaited := s.owedTallies(s.absent)
+	awaited := s.owedTallies(s.absent, s.waitsForOverruns)
 	var (
 		split       []*wire.Job
 		finalPanels []string
@@ -50,7 +50,8 @@ func (s *step) sealReady() {
 }
 
 // Queue returns the tallies that hospitals are still working on, oldest first. It leaves out those that
-// are collecting only for want of a cohort, of the rest of their final, or of a hospital that has gone quiet.
+// are collecting only for want of a cohort, of the rest of their final, or of a hospital that has gone quiet
+// or has put them behind all other work.
 // No rule depends on it.
 func (v *View) Queue() (_ []uint64, err error) {
 	defer catch(&err)
@@ -59,12 +60,12 @@ func (v *View) Queue() (_ []uint64, err error) {
 		// One that is working gives a sign of life after a quarter of the silence.
 		spec := v.specOf(duty.Panel)
 		return hospital.SilentMs > spec.SilenceMs/5*2 || Absent(hospital, duty, spec, faulty)
-	})
+	}, func(*wire.Duty) bool { return false })
 	return slices.Sorted(maps.Keys(owed)), nil
 }
 
 // owedTallies returns those that a hospital which is not away has yet to report on.
-func (v *View) owedTallies(away func(*wire.Hospital, *wire.Duty) bool) map[uint64]bool {
+func (v *View) owedTallies(away func(*wire.Hospital, *wire.Duty) bool, withOverruns func(*wire.Duty) bool) map[uint64]bool {
 	owed := map[uint64]bool{}
 	for _, name := range agendas.edit(v, only).Owing {
 		hospital := hospitals.must(v, name)
@@ -73,7 +74,9 @@ func (v *View) owedTallies(away func(*wire.Hospital, *wire.Duty) bool) map[uint6
 				continue
 			}
 			for _, number := range duty.Owed {
-				owed[number] = true
+				if !Overruns(duty, number) || withOverruns(duty) {
+					owed[number] = true
+				}
 			}
 		}
 	}
@@ -126,6 +129,16 @@ func (v *View) chooseCohort(t *wire.Tally, progress *wire.Progress, mayPatch boo
 	reported := func(seat int) bool {
 		_, isAsked := slices.BinarySearch(asked, uint32(seat))
 		return isAsked && Counted(progress, uint32(seat)) != nil
+	}
+	faulty := identity.Faulty(len(rosters.must(v, only).Members))
+	if running, maySplit := v.stillRunning(t, progress, faulty); len(running) > 0 {
+		seats, history, err = rule.ChooseWithoutCellsOf(running, CohortHistory(panel), reported)
+		if err == nil {
+			return seats, history, 0, nil
+		}
+		if !maySplit {
+			return nil, history, 0, errOverrun
+		}
 	}
 	if mayPatch {
 		return rule.ChooseAndPatch(CohortHistory(panel), reported)

@@ -65,6 +65,9 @@ func (v *View) Status(t *wire.Tally) (_ *Status, err error) {
 		reported, asked = len(s.Panel.Seats), int(s.Spec.MinHospitals)
 	}
 	s.Stage, s.WaitsFor = Collecting, fmt.Sprintf("%d of %d hospitals", reported, asked)
+	if len(progress.Overran) > 0 {
+		s.WaitsFor += fmt.Sprintf(" (it has overrun at %d)", len(progress.Overran))
+	}
 	switch {
 	case t.Entered != 0 && progress.Held:
 		s.Held = v.whyFinalistWaits(t)

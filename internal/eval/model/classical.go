@@ -76,7 +76,7 @@ func oneHot(n *node) (value, error) {
 	if len(slices.Compact(slices.Sorted(slices.Values(categories)))) != len(categories) {
 		return value{}, errors.New("it lists a category twice")
 	}
-	n.work = slow.over(n.in[0])
+	n.work = hashing.over(n.in[0])
 	return value{elem: f32, shape: slices.Concat(n.in[0].shape, shape{int64(len(categories))})}, nil
 }
 

@@ -13,17 +13,21 @@ type rate struct {
 	row          picoseconds // for each run along the last axis
 }
 
-// The figures here were fitted to ONNX Runtime; see journal/admission.md.
+// The figures here were fitted to ONNX Runtime, each on the values that make it slowest, since a hospital
+// hides a model's running time behind its cost. See journal/admission.md and journal/2027-01-04-running-time.md.
 var (
 	copying     = rate{narrow: 200, wide: 400}
 	simple      = rate{narrow: 400, wide: 800}
-	smooth      = rate{narrow: 1000, wide: 7000} // only FLOAT has vector kernels
+	smooth      = rate{narrow: 1000, wide: 15_000} // only FLOAT has vector kernels
 	branching   = rate{narrow: 2500, wide: 2500}
 	pairing     = rate{narrow: 300, wide: 600, row: 10 * nanosecond}
 	scanning    = rate{narrow: 1500, wide: 2000, row: 4 * nanosecond}
-	normalising = rate{narrow: 1000, wide: 7000, row: 16 * nanosecond}
+	normalising = rate{narrow: 1000, wide: 15_000, row: 16 * nanosecond}
 	scattering  = rate{narrow: 6000, wide: 10_000, row: 10 * nanosecond}
-	slow        = rate{narrow: 10_000, wide: 20_000, row: 10 * nanosecond}
+	hashing     = rate{narrow: 10_000, wide: 20_000, row: 10 * nanosecond}
+	// These call the C library, which leaves its fast path for very large and very small numbers.
+	exponential = rate{narrow: 10_000, wide: 20_000}
+	slow        = rate{narrow: 30_000, wide: 40_000, row: 10 * nanosecond}
 )
 
 const (
@@ -35,11 +39,27 @@ const (
 
 	// Kernels work on this many columns or channels at once, needed or not.
 	vectorWidth = 16
-	// Work that is done once for a batch is shared among this many records.
-	usualBatch = 1024
-	// Package forest does the work of trees about this many times as fast; see journal/forests.md.
-	forestSpeedup = 8
+
+	// MaxBatch is the most records that run together. A batch has fewer if they would need over batchBytes.
+	MaxBatch   = 1024
+	batchBytes = 32 << 20
 )
+
+// forestWork returns what package forest spends on a tree of so many nodes that costs the runtime so much.
+// It gains less on one that does not fit the processor's cache, and takes two steps to test for equality.
+func forestWork(work picoseconds, nodes int, testsEquality bool) picoseconds {
+	speedup := picoseconds(8) // see journal/forests.md
+	switch {
+	case nodes > 4096:
+		speedup = 2
+	case nodes > 1024:
+		speedup = 4
+	}
+	if testsEquality {
+		speedup /= 2
+	}
+	return work / speedup
+}
 
 const (
 	// The runtime holds weights as a file, as a parsed graph and rearranged.
@@ -56,7 +76,7 @@ const (
 type usage struct {
 	recordWork, batchWork   picoseconds
 	recordBytes, fixedBytes int64
-	treeWork                picoseconds // the part of recordWork that package forest can take
+	forestSaving            picoseconds // the part of recordWork that package forest can save
 	ensembles               int
 }
 
@@ -73,6 +93,8 @@ func (u *usage) addNode(n *node, op operator, out value) {
 	for _, in := range n.in {
 		if in.shape.batched() == out.shape.batched() {
 			work = max(work, op.rate.over(in))
+		} else if out.shape.batched() {
+			u.batchWork += copying.over(in) // each batch reads the weights again
 		}
 	}
 	work += n.work
@@ -80,7 +102,7 @@ func (u *usage) addNode(n *node, op operator, out value) {
 	if n.treeWork > 0 {
 		u.ensembles++
 		if n.in[0].elem == f32 {
-			u.treeWork += n.treeWork
+			u.forestSaving += n.treeWork - n.forestWork
 		}
 	}
 	u.fixedBytes += nodeBytes + weightCopies*n.storedBytes
@@ -104,15 +126,24 @@ func (r rate) over(v value) picoseconds {
 
 func wholeVectors(size int64) int64 { return ceilDiv(size, vectorWidth) * vectorWidth }
 
+func (u usage) batch() int64 {
+	records := int64(MaxBatch)
+	for records > 1 && product(u.recordBytes, records) > batchBytes {
+		records /= 2
+	}
+	return records
+}
+
+// cost shares the work that is done once for a batch among that batch's records.
 func (u usage) cost() uint64 {
-	return uint64(ceilDiv(u.recordWork+u.batchWork/usualBatch, nanosecond))
+	return uint64(ceilDiv(u.recordWork+u.batchWork/u.batch(), nanosecond))
 }
 
 // usualCost is cost if package forest takes the trees, as it does nearly every
 // lone ensemble over FLOAT.
 func (u usage) usualCost() uint64 {
 	if u.ensembles == 1 {
-		u.recordWork -= u.treeWork - u.treeWork/forestSpeedup
+		u.recordWork -= u.forestSaving
 	}
 	return u.cost()
 }

@@ -6,7 +6,7 @@
 // the file and the [Task], so all of them agree. A hospital then
 //
 //  1. loads [Model.Runnable], never the submitted file, into ONNX Runtime,
-//  2. feeds it batches of any size, with [Model.Memory] as a guide, and
+//  2. feeds it batches of [Model.Batch] records, and
 //  3. passes each batch's outputs to [Outputs.Predict].
 //
 // Admission works out the type and shape of every tensor, with the number of
@@ -57,6 +57,8 @@ type Model struct {
 	Cost uint64
 	// UsualCost is what a hospital can expect to pay, which is less for trees.
 	UsualCost uint64
+	// Batch is how many records to run together. The costs assume it.
+	Batch int
 	// The input has the shape [N, Shape...], and is FLOAT or DOUBLE.
 	Shape     []int // the task's
 	InputName string
@@ -97,6 +99,7 @@ func Admit(file []byte, task Task) (*Model, error) {
 	return &Model{
 		Cost:      g.usage.cost(),
 		UsualCost: g.usage.usualCost(),
+		Batch:     int(g.usage.batch()),
 		Shape:     slices.Clone(task.Shape),
 		InputName: input.Name,
 		InputType: input.Type.TensorType.ElemType,

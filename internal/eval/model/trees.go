@@ -74,6 +74,7 @@ func checkEnsemble(n *node, prefix string, columns int64) error {
 			return fmt.Errorf("tree %d: %w", t.id, err)
 		}
 		n.treeWork += work
+		n.forestWork += forestWork(work, len(t.nodes), slices.ContainsFunc(t.nodes, e.testsEquality))
 	}
 	n.work += n.treeWork
 	n.scratchBytes = 16 * columns
@@ -195,6 +196,10 @@ func (e *ensemble) tree(id int64) tree {
 		return tree{}
 	}
 	return e.trees[i]
+}
+
+func (e *ensemble) testsEquality(n treeNode) bool {
+	return string(e.modes[n.index]) == "BRANCH_EQ" || string(e.modes[n.index]) == "BRANCH_NEQ"
 }
 
 func (e *ensemble) isLeaf(n *treeNode) bool { return string(e.modes[n.index]) == "LEAF" }

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"encoding/binary"
 	"errors"
 	"os"
 	"runtime"
@@ -15,8 +16,8 @@ import (
 // collecting garbage in all but the longest runs, and the runtime from reporting to its makers.
 var childEnvironment = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=96MiB", "ORT_DISABLE_TELEMETRY=1"}
 
-// A task turns a job and its features into the reply.
-type task func(*job, []float32) ([]byte, error)
+// A task turns a job into the reply. Once it has loaded the model it calls loaded, which returns the features.
+type task func(j *job, loaded func(forest bool) ([]float32, error)) ([]byte, error)
 
 // childTask is a variable so that tests can play a runtime that a model has taken over.
 var childTask task = predict
@@ -47,7 +48,7 @@ func serve(t task, arguments []string) error {
 	if err := writeFrame(parent, nil); err != nil {
 		return err
 	}
-	j, features, err := receiveJob(parent)
+	j, err := receiveJob(parent)
 	if err != nil {
 		return err
 	}
@@ -55,7 +56,12 @@ func serve(t task, arguments []string) error {
 		return err
 	}
 	runtime.GOMAXPROCS(j.Threads)
-	reply, err := t(j, features)
+	reply, err := t(j, func(forest bool) ([]float32, error) {
+		if err := binary.Write(parent, binary.LittleEndian, forest); err != nil {
+			return nil, err
+		}
+		return receiveFeatures(j)
+	})
 	if err != nil {
 		return err
 	}

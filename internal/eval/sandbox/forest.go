@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 
 	onnxruntime "github.com/yalue/onnxruntime_go"
@@ -13,21 +14,40 @@ import (
 const trialRecords = 128
 
 // withForest returns a session that leaves the model's trees to package forest.
-// It returns s itself if that package declines them, or if the two sessions differ
-// on a sample of the records. Nobody is told which: it may depend on the records.
-func (s *session) withForest(features []float32) (*session, error) {
+// It returns s itself if that package declines them, or if the two sessions differ on made-up records.
+// With real ones, a model could make the choice, and so its running time, depend on a patient.
+func (s *session) withForest() (*session, error) {
 	split, err := loadSplit(s.job)
 	if split == nil {
 		return s, err
 	}
-	return s.replaceIfSame(&session{job: s.job, engine: split}, features)
+	return s.replaceIfSame(&session{job: s.job, engine: split}, madeUp(min(trialRecords, s.Batch)*s.width()))
 }
 
-func (s *session) replaceIfSame(other *session, features []float32) (*session, error) {
-	var sample []float32
-	for i, count := 0, min(trialRecords, s.Batch, s.Records); i < count; i++ {
-		sample = append(sample, features[i*s.Records/count*s.width():][:s.width()]...)
+func (s *session) usesForest() bool {
+	_, ok := s.engine.(*splitGraph)
+	return ok
+}
+
+// madeUp returns features that reach many of a forest's leaves, whatever its units: small whole
+// numbers, missing values, and numbers of every size from 0.01 to 1,000.
+func madeUp(count int) []float32 {
+	random := rand.New(rand.NewPCG(0, 0))
+	values := make([]float32, count)
+	for i := range values {
+		switch kind := random.IntN(32); {
+		case kind == 0:
+			values[i] = float32(math.NaN())
+		case kind < 8:
+			values[i] = float32(random.IntN(5))
+		default:
+			values[i] = float32(random.NormFloat64() * math.Pow10(random.IntN(5)-1))
+		}
 	}
+	return values
+}
+
+func (s *session) replaceIfSame(other *session, sample []float32) (*session, error) {
 	var want, got workspace
 	if ok, err := s.run(&want, sample); !ok {
 		return s, err

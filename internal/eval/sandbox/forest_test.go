@@ -23,7 +23,7 @@ func sessions(t testing.TB, m *model.Model, values []float32) (chosen, stock *se
 	load := func(trees bool) *session {
 		j := jobFor(m, len(values)/m.Shape[0], 1)
 		j.Trees = j.Trees && trees
-		s, err := newSession(j, values)
+		s, err := newSession(j)
 		if s == nil {
 			t.Fatalf("the model did not load: %v", err)
 		}
@@ -32,16 +32,11 @@ func sessions(t testing.TB, m *model.Model, values []float32) (chosen, stock *se
 	return load(true), load(false)
 }
 
-func isSplit(s *session) bool {
-	_, ok := s.engine.(*splitGraph)
-	return ok
-}
-
 // checkForest requires a child's predictions to be those of the runtime alone.
 func checkForest(t *testing.T, pool *Pool, m *model.Model, values []float32, wantSplit bool) {
 	t.Helper()
 	chosen, stock := sessions(t, m, values)
-	if isSplit(chosen) != wantSplit {
+	if chosen.usesForest() != wantSplit {
 		t.Errorf("our evaluator is used: %v, want %v", !wantSplit, wantSplit)
 	}
 	var want []model.Prediction
@@ -196,7 +191,7 @@ func BenchmarkForest(b *testing.B) {
 		for name, s := range map[string]*session{"ours": ours, "runtime": stock} {
 			b.Run(c.name+"/load-"+name, func(b *testing.B) {
 				for b.Loop() {
-					newSession(s.job, values)
+					newSession(s.job)
 				}
 			})
 			b.Run(c.name+"/run-"+name, func(b *testing.B) {

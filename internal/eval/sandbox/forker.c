@@ -40,6 +40,20 @@ static void warm_up(const char *library, const char *model, size_t size) {
 	create_session(env, model, size, options, &session);
 }
 
+// flush_denormals makes this thread, and those that it starts, read and write denormal numbers as zero.
+// A processor may take a hundred times as long over them, and a model can choose which records meet one.
+static void flush_denormals(void) {
+#if defined(__x86_64__)
+	enum { FLUSH_TO_ZERO = 1 << 15, DENORMALS_ARE_ZERO = 1 << 6 };
+	__builtin_ia32_ldmxcsr(__builtin_ia32_stmxcsr() | FLUSH_TO_ZERO | DENORMALS_ARE_ZERO);
+#elif defined(__aarch64__)
+	enum { FLUSH_TO_ZERO = 1 << 24 };
+	unsigned long control;
+	__asm__ volatile("mrs %0, fpcr" : "=r"(control));
+	__asm__ volatile("msr fpcr, %0" : : "r"(control | FLUSH_TO_ZERO));
+#endif
+}
+
 // receive_socket returns the next copy's end of its socket, or -1 once the parent has gone.
 // With it comes how much lower than the forker's that copy's priority is to be.
 static int receive_socket(unsigned char *lower) {
@@ -73,8 +87,9 @@ __attribute__((constructor)) static void serve_copies(int argc, char **argv) {
 		if (pid == 0) {
 			// This also closes the copy's way to ask for more copies.
 			if (dup2(fd, PARENT_FD) < 0 || close(fd) || prctl(PR_SET_PDEATHSIG, SIGKILL)) _exit(1);
-			// Go has no threads yet, so all of them inherit this.
+			// Go has no threads yet, so all of them inherit these.
 			if (nice(lower) < 0) {}
+			flush_denormals();
 			return;
 		}
 		if (send(PARENT_FD, &pid, sizeof pid, 0) < 0) break;

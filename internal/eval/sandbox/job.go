@@ -10,10 +10,6 @@ import (
 )
 
 const (
-	// A batch has maxBatch records, or fewer if they would need over batchBytes.
-	maxBatch   = 1024
-	batchBytes = 32 << 20
-
 	// Memory that a child may use whatever its model: for the allocators' slack,
 	// and for each thread's stack and heap. It is a ceiling, and is not reserved.
 	spareBytes  = 256 << 20
@@ -37,7 +33,7 @@ type job struct {
 	Threads int
 
 	memoryBytes uint64 // how far the child may grow
-	// patience is how long a child of low priority may starve before it is given up. With 0, it never is.
+	// patience is how long a child of low priority may starve before it is given up. With 0, it is the pool's timeout.
 	patience time.Duration
 }
 
@@ -55,11 +51,7 @@ func newJob(m *model.Model, features *Features, cores int) (*job, error) {
 func jobFor(m *model.Model, records, cores int) *job {
 	j := &job{
 		Model: m.Runnable(), InputName: m.InputName, InputType: m.InputType, Shape: m.Shape, Outputs: m.Outputs,
-		Trees: m.HasTrees(), Records: records, Batch: maxBatch,
-	}
-	fixed := m.Memory(0)
-	for j.Batch > 1 && m.Memory(j.Batch)-fixed > batchBytes {
-		j.Batch /= 2
+		Trees: m.HasTrees(), Records: records, Batch: m.Batch,
 	}
 	j.Threads = max(1, min(cores, j.batches()))
 	// The runtime's arena grows by doubling, so it may hold twice what it needs.

@@ -27,18 +27,25 @@ func TestMain(m *testing.M) {
 
 // predictOrMisbehave stands for a runtime that a model has taken over: given a
 // job from hostileJob, a real child runs code of the test's choosing.
-func predictOrMisbehave(j *job, features []float32) ([]byte, error) {
+func predictOrMisbehave(j *job, loaded func(bool) ([]float32, error)) ([]byte, error) {
 	name, argument, _ := strings.Cut(string(j.Model), " ")
+	if attempts[name] == nil && misbehaviours[name] == nil {
+		return predict(j, loaded)
+	}
+	features, err := loaded(false)
+	if err != nil {
+		return nil, err
+	}
 	if try, ok := attempts[name]; ok {
 		return replyOf(model.Prediction{Failed: try(argument, features) != nil}), nil
 	}
-	if misbehave, ok := misbehaviours[name]; ok {
-		return misbehave(), nil
-	}
-	return predict(j, features)
+	return misbehaviours[name](), nil
 }
 
-const hostileBytes = 1 << 30
+const (
+	hostileBytes = 1 << 30
+	maxBatch     = model.MaxBatch
+)
 
 // hostileJob returns a job for one record of one feature.
 func hostileJob(name, argument string) *job {

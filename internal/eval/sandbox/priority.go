@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	"context"
 	"errors"
 	"time"
 
@@ -29,7 +28,8 @@ const (
 	insistFor = time.Minute
 )
 
-var errStarved = errors.New("the child has had almost no time on a core")
+// ErrStarved means that a run should be started again at once, in a child of the usual priority.
+var ErrStarved = errors.New("the child has had almost no time on a core")
 
 // priority returns that of the next child. The caller holds p.mu.
 func (p *Pool) priority() priority {
@@ -47,39 +47,6 @@ func (p *Pool) insist() {
 		p.dropWarm()
 	}
 	p.starved = time.Now()
-}
-
-// watchRun is run, but gives up if ctx ends or the child starves. The caller must then discard
-// the child. Nothing waits for its end, since even that needs a turn on a core.
-func (p *process) watchRun(ctx context.Context, j *job, features *Features) (*Predictions, error) {
-	var looks <-chan time.Time
-	if p.priority == low {
-		looks = time.Tick(j.patience)
-	}
-	var (
-		predictions *Predictions
-		done        = make(chan error, 1)
-		used        = p.cpuTime()
-	)
-	go func() {
-		var err error
-		predictions, err = p.run(j, features)
-		done <- err
-	}()
-	for {
-		select {
-		case err := <-done:
-			return predictions, err
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-looks:
-			before := used
-			used = p.cpuTime()
-			if used-before < j.patience/leastShare && !p.hasExited() {
-				return nil, errStarved
-			}
-		}
-	}
 }
 
 // cpuTime returns how long all the child's threads have spent on cores, or 0 once it has gone.

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -73,29 +74,50 @@ func (p *process) awaitReady() error {
 	return nil
 }
 
-// run gives the child its one job.
-func (p *process) run(j *job, features *Features) (*Predictions, error) {
+var errModelCrashed = errors.New("the model made the runtime crash")
+
+// load gives the child its one job, and reports whether package forest has taken the model's trees.
+func (p *process) load(j *job) (forest bool, err error) {
 	if err := p.awaitReady(); err != nil {
-		return nil, err
+		return false, err
 	}
 	if err := p.limitMemory(j.memoryBytes); err != nil {
-		return nil, fmt.Errorf("limiting a child's memory: %w", err)
+		return false, fmt.Errorf("limiting a child's memory: %w", err)
 	}
-	if err := sendJob(p.socket, j, features); err != nil {
-		return nil, fmt.Errorf("a child ended before it had its model (%v)", p.outcome())
+	if err := sendJob(p.socket, j); err != nil {
+		return false, fmt.Errorf("a child ended before it had its model (%v)", p.outcome())
+	}
+	if err := binary.Read(p.socket, binary.LittleEndian, &forest); err != nil {
+		return false, p.whyEnded()
+	}
+	return forest, nil
+}
+
+// predict gives the records to a child that has loaded its model.
+func (p *process) predict(j *job, features *Features) (*Predictions, error) {
+	if err := sendDescriptor(p.socket, features.file, 0); err != nil {
+		return nil, fmt.Errorf("a child ended before it had the records (%v)", p.outcome())
 	}
 	predictions, err := readPredictions(p.socket, j)
 	if err == nil || errors.Is(err, errInvalidPrediction) {
 		return predictions, err
 	}
-	// The exit status is the child's to choose, so it is not repeated.
-	switch status := p.outcome().Sys().(syscall.WaitStatus); {
-	case status.Signaled():
-		return nil, fmt.Errorf("the child was ended by a signal (%v)", status.Signal())
-	case status.ExitStatus() == exitModelCrashed:
+	err = p.whyEnded()
+	if errors.Is(err, errModelCrashed) {
 		return allFailed(j), nil
 	}
-	return nil, errors.New("the child gave up; the machine may be short of memory")
+	return nil, err
+}
+
+// whyEnded explains a child that has hung up. The exit status is the child's to choose, so it is not repeated.
+func (p *process) whyEnded() error {
+	switch status := p.outcome().Sys().(syscall.WaitStatus); {
+	case status.Signaled():
+		return fmt.Errorf("the child was ended by a signal (%v)", status.Signal())
+	case status.ExitStatus() == exitModelCrashed:
+		return errModelCrashed
+	}
+	return errors.New("the child gave up; the machine may be short of memory")
 }
 
 // limitMemory lets the child's writable memory grow by so many bytes. RLIMIT_AS

@@ -11,11 +11,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Parent and child exchange three messages over one socket:
+// Parent and child exchange five messages over one socket:
 //
 //	child:  a frame that is empty if it is ready, or else says why it is not
-//	parent: a byte that carries the features' descriptor, a frame with the job,
-//	        and a frame with the model
+//	parent: a frame with the job, and a frame with the model
+//	child:  a byte once it has loaded the model, which is 1 if package forest runs the trees
+//	parent: a byte that carries the features' descriptor
 //	child:  a prediction for each record
 //
 // The first comes before the child has met a model or a record, so its text may
@@ -45,12 +46,9 @@ func readFrame(r io.Reader, limit uint32) ([]byte, error) {
 	return content, err
 }
 
-func sendJob(child *os.File, j *job, features *Features) error {
+func sendJob(child *os.File, j *job) error {
 	header, err := json.Marshal(j)
 	if err != nil {
-		return err
-	}
-	if err := sendDescriptor(child, features.file, 0); err != nil {
 		return err
 	}
 	if err := writeFrame(child, header); err != nil {
@@ -59,30 +57,30 @@ func sendJob(child *os.File, j *job, features *Features) error {
 	return writeFrame(child, j.Model)
 }
 
-// receiveJob returns the job and its features.
-func receiveJob(parent *os.File) (*job, []float32, error) {
-	fd, err := receiveDescriptor()
-	if err != nil {
-		return nil, nil, err
-	}
-	defer unix.Close(fd)
+func receiveJob(parent *os.File) (*job, error) {
 	header, err := readFrame(parent, math.MaxInt32)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	j := new(job)
 	if err := json.Unmarshal(header, j); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	j.Model, err = readFrame(parent, math.MaxInt32)
+	return j, err
+}
+
+func receiveFeatures(j *job) ([]float32, error) {
+	fd, err := receiveDescriptor()
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
+	defer unix.Close(fd)
 	mapping, _, err := mapFeatures(fd, j.Records*j.width())
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	return j, asFloats(mapping), nil
+	return asFloats(mapping), nil
 }
 
 // sendDescriptor never has to wait, since the socket holds at most one small message.

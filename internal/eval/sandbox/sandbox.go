@@ -6,7 +6,10 @@
 // labels or a second model, and whatever it prints is discarded.
 //
 //  1. Make one [Pool] for the process, and one [Features] for each set.
-//  2. Call [Pool.Run] for each model that package model has admitted.
+//  2. Call [Pool.Run] for each model that package model has admitted. A caller that must
+//     limit, pause or time the run calls [Pool.Start] instead.
+//
+// Inside a child, denormal numbers are read and written as zero.
 //
 // What a model does wrong is a prediction that has failed. What the machine
 // does wrong is an error, and the caller should try again.
@@ -34,7 +37,7 @@ type Options struct {
 	Warm int
 	// IdleTimeout is how long they wait after the last run. The default is 5 minutes.
 	IdleTimeout time.Duration
-	// Timeout is the longest that a run may take. The default is 10 minutes.
+	// Timeout is the longest that [Pool.Run] may take, and that any child may hang. The default is 10 minutes.
 	Timeout time.Duration
 }
 
@@ -107,30 +110,24 @@ func (p *Pool) Run(ctx context.Context, m *model.Model, features *Features, core
 	}
 	j.patience = patience
 	for {
-		if predictions, err := p.run(ctx, j, features); !errors.Is(err, errStarved) {
+		if predictions, err := p.run(ctx, j, features); !errors.Is(err, ErrStarved) {
 			return predictions, err
 		}
-		p.insist()
 	}
 }
 
 func (p *Pool) run(ctx context.Context, j *job, features *Features) (*Predictions, error) {
 	ctx, cancel := context.WithTimeout(ctx, p.options.Timeout)
 	defer cancel()
-	child, err := p.take()
+	r, err := p.begin(j, features)
 	if err != nil {
-		return nil, fmt.Errorf("sandbox: %w", err)
+		return nil, err
 	}
-	// The run does not wait for its successor to be made.
-	var refilling sync.WaitGroup
-	defer refilling.Wait()
-	refilling.Go(p.refill)
-	defer child.discard()
-	predictions, err := child.watchRun(ctx, j, features)
-	if err != nil {
-		return nil, fmt.Errorf("sandbox: %w", cmp.Or(ctx.Err(), err))
+	defer r.Close()
+	if err := r.Load(ctx, 0); err != nil {
+		return nil, err
 	}
-	return predictions, nil
+	return r.Predict(ctx, 0)
 }
 
 // take hands out the child that has waited longest.

@@ -14,8 +14,12 @@ import (
 )
 
 // predict is a child's task. Its error is always the machine's trouble.
-func predict(j *job, features []float32) ([]byte, error) {
-	s, err := newSession(j, features)
+func predict(j *job, loaded func(forest bool) ([]float32, error)) ([]byte, error) {
+	s, err := newSession(j)
+	if err != nil {
+		return nil, err
+	}
+	features, err := loaded(s != nil && s.usesForest())
 	if err != nil {
 		return nil, err
 	}
@@ -133,14 +137,14 @@ func (g *graph) run(_ *workspace, inputs, outputs []onnxruntime.Value) (bool, er
 }
 
 // newSession returns nil if the runtime refuses the model.
-func newSession(j *job, features []float32) (*session, error) {
+func newSession(j *job) (*session, error) {
 	whole, err := loadGraph(j.Model, []string{j.InputName}, j.outputNames())
 	if whole == nil {
 		return nil, err
 	}
 	s := &session{job: j, engine: whole}
 	if j.Trees {
-		return s.withForest(features)
+		return s.withForest()
 	}
 	return s, nil
 }

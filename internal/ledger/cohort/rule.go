@@ -82,6 +82,18 @@ func (r Rule) Choose(h History, reported func(hospital int) bool) (cohort []int,
 	return r.without(everyone, out), next, nil
 }
 
+// ChooseWithoutCellsOf is [Rule.Choose], but leaves out the whole cells of some hospitals. So their
+// absence splits no cell, and does not count towards a patch.
+func (r Rule) ChooseWithoutCellsOf(hospitals []int, h History, reported func(hospital int) bool) (cohort []int, next History, err error) {
+	named, out := r.mark(hospitals), r.mark()
+	for _, cell := range h.Cells {
+		out.put(cell, named.meets(cell))
+	}
+	cohort, next, err = r.Choose(h, func(hospital int) bool { return !out[hospital] && reported(hospital) })
+	next.Absent, next.Searched = h.Absent, h.Searched
+	return cohort, next, err
+}
+
 // ChooseAndPatch is [Rule.Choose], but may make a new patch for a larger cohort.
 //
 // Patches are few, so one is searched for only once an absence has lasted for two seals running,

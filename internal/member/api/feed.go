@@ -87,6 +87,7 @@ func (f *dutyFeed) gist(v *ledger.View, record *wire.Hospital) (*wire.Hospital, 
 		if len(duty.IdleProposers) == 0 {
 			duty.IdleMs = 0
 		}
+		duty.OverrunMs = 0
 	}
 	return record, nil
 }

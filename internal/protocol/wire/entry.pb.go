@@ -2911,6 +2911,7 @@ func (x *Enrol) GetLastDay() uint32 {
 type Working struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SeenHeight    uint64                 `protobuf:"varint,1,opt,name=seen_height,json=seenHeight,proto3" json:"seen_height,omitempty"` // proves that it is no replay
+	Overruns      []uint64               `protobuf:"varint,100,rep,packed,name=overruns,proto3" json:"overruns,omitempty"`              // tallies whose models have run far longer than their costs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2950,6 +2951,13 @@ func (x *Working) GetSeenHeight() uint64 {
 		return x.SeenHeight
 	}
 	return 0
+}
+
+func (x *Working) GetOverruns() []uint64 {
+	if x != nil {
+		return x.Overruns
+	}
+	return nil
 }
 
 type Invite struct {
@@ -3940,10 +3948,11 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\fclass_counts\x18\x05 \x01(\fR\vclassCounts\x12\x18\n" +
 	"\acolumns\x18( \x01(\fR\acolumns\x124\n" +
 	"\aholders\x18) \x03(\v2\x1a.tallyboard.v1.EndorsementR\aholders\x12\x19\n" +
-	"\blast_day\x18* \x01(\rR\alastDay\"*\n" +
+	"\blast_day\x18* \x01(\rR\alastDay\"F\n" +
 	"\aWorking\x12\x1f\n" +
 	"\vseen_height\x18\x01 \x01(\x04R\n" +
-	"seenHeight\"O\n" +
+	"seenHeight\x12\x1a\n" +
+	"\boverruns\x18d \x03(\x04R\boverruns\"O\n" +
 	"\x06Invite\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12'\n" +
 	"\x04team\x18\x02 \x01(\v2\x13.tallyboard.v1.CardR\x04team\"$\n" +

@@ -1774,19 +1774,22 @@ func (x *Hospital) GetRevoked() bool {
 }
 
 type Duty struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Panel         string                 `protobuf:"bytes,1,opt,name=panel,proto3" json:"panel,omitempty"`
-	Seat          uint32                 `protobuf:"varint,2,opt,name=seat,proto3" json:"seat,omitempty"`
-	Owed          []uint64               `protobuf:"varint,3,rep,packed,name=owed,proto3" json:"owed,omitempty"`            // tallies, oldest first
-	IdleMs        uint32                 `protobuf:"varint,4,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"` // like silent_ms, since its last delivery
-	IdleProposers []uint32               `protobuf:"varint,5,rep,packed,name=idle_proposers,json=idleProposers,proto3" json:"idle_proposers,omitempty"`
-	Delivered     uint64                 `protobuf:"varint,6,opt,name=delivered,proto3" json:"delivered,omitempty"`                                  // the newest tally that it has reported on
-	LateVouchers  []uint32               `protobuf:"varint,7,rep,packed,name=late_vouchers,json=lateVouchers,proto3" json:"late_vouchers,omitempty"` // members that saw a good report come after the seal
-	Barred        bool                   `protobuf:"varint,8,opt,name=barred,proto3" json:"barred,omitempty"`                                        // its last report was false
-	Spent         uint64                 `protobuf:"varint,20,opt,name=spent,proto3" json:"spent,omitempty"`                                         // the privacy cost of the rounds that it was in, or has agreed to be in
-	GraceMs       uint32                 `protobuf:"varint,40,opt,name=grace_ms,json=graceMs,proto3" json:"grace_ms,omitempty"`                      // added to the stall time, for the longest proof of inference since it owed nothing
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Panel            string                 `protobuf:"bytes,1,opt,name=panel,proto3" json:"panel,omitempty"`
+	Seat             uint32                 `protobuf:"varint,2,opt,name=seat,proto3" json:"seat,omitempty"`
+	Owed             []uint64               `protobuf:"varint,3,rep,packed,name=owed,proto3" json:"owed,omitempty"`            // tallies, oldest first
+	IdleMs           uint32                 `protobuf:"varint,4,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"` // like silent_ms, since its last delivery
+	IdleProposers    []uint32               `protobuf:"varint,5,rep,packed,name=idle_proposers,json=idleProposers,proto3" json:"idle_proposers,omitempty"`
+	Delivered        uint64                 `protobuf:"varint,6,opt,name=delivered,proto3" json:"delivered,omitempty"`                                  // the newest tally that it has reported on
+	LateVouchers     []uint32               `protobuf:"varint,7,rep,packed,name=late_vouchers,json=lateVouchers,proto3" json:"late_vouchers,omitempty"` // members that saw a good report come after the seal
+	Barred           bool                   `protobuf:"varint,8,opt,name=barred,proto3" json:"barred,omitempty"`                                        // its last report was false
+	Spent            uint64                 `protobuf:"varint,20,opt,name=spent,proto3" json:"spent,omitempty"`                                         // the privacy cost of the rounds that it was in, or has agreed to be in
+	GraceMs          uint32                 `protobuf:"varint,40,opt,name=grace_ms,json=graceMs,proto3" json:"grace_ms,omitempty"`                      // added to the stall time, for the longest proof of inference since it owed nothing
+	Overruns         []uint64               `protobuf:"varint,100,rep,packed,name=overruns,proto3" json:"overruns,omitempty"`                           // the owed tallies that it does only after all other work, rising
+	OverrunMs        uint32                 `protobuf:"varint,101,opt,name=overrun_ms,json=overrunMs,proto3" json:"overrun_ms,omitempty"`               // like idle_ms, since it last delivered on the oldest of those
+	OverrunProposers []uint32               `protobuf:"varint,102,rep,packed,name=overrun_proposers,json=overrunProposers,proto3" json:"overrun_proposers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Duty) Reset() {
@@ -1887,6 +1890,27 @@ func (x *Duty) GetGraceMs() uint32 {
 		return x.GraceMs
 	}
 	return 0
+}
+
+func (x *Duty) GetOverruns() []uint64 {
+	if x != nil {
+		return x.Overruns
+	}
+	return nil
+}
+
+func (x *Duty) GetOverrunMs() uint32 {
+	if x != nil {
+		return x.OverrunMs
+	}
+	return 0
+}
+
+func (x *Duty) GetOverrunProposers() []uint32 {
+	if x != nil {
+		return x.OverrunProposers
+	}
+	return nil
 }
 
 type Team struct {
@@ -2964,6 +2988,7 @@ type Progress struct {
 	Claims         []*Claim               `protobuf:"bytes,4,rep,name=claims,proto3" json:"claims,omitempty"`
 	Accusations    []*Accusation          `protobuf:"bytes,5,rep,name=accusations,proto3" json:"accusations,omitempty"`
 	CommittedTwice []uint32               `protobuf:"varint,70,rep,packed,name=committed_twice,json=committedTwice,proto3" json:"committed_twice,omitempty"` // seats that are on record for two ResultCommitments
+	Overran        []uint32               `protobuf:"varint,100,rep,packed,name=overran,proto3" json:"overran,omitempty"`                                    // the seats that have ever had this tally among their overruns
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3036,6 +3061,13 @@ func (x *Progress) GetAccusations() []*Accusation {
 func (x *Progress) GetCommittedTwice() []uint32 {
 	if x != nil {
 		return x.CommittedTwice
+	}
+	return nil
+}
+
+func (x *Progress) GetOverran() []uint32 {
+	if x != nil {
+		return x.Overran
 	}
 	return nil
 }
@@ -3856,7 +3888,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\tsilent_ms\x18\x03 \x01(\rR\bsilentMs\x12)\n" +
 	"\x10silent_proposers\x18\x04 \x03(\rR\x0fsilentProposers\x12!\n" +
 	"\fheard_height\x18\x05 \x01(\x04R\vheardHeight\x12\x18\n" +
-	"\arevoked\x18\x06 \x01(\bR\arevoked\"\x90\x02\n" +
+	"\arevoked\x18\x06 \x01(\bR\arevoked\"\xf8\x02\n" +
 	"\x04Duty\x12\x14\n" +
 	"\x05panel\x18\x01 \x01(\tR\x05panel\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\rR\x04seat\x12\x12\n" +
@@ -3867,7 +3899,11 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\rlate_vouchers\x18\a \x03(\rR\flateVouchers\x12\x16\n" +
 	"\x06barred\x18\b \x01(\bR\x06barred\x12\x14\n" +
 	"\x05spent\x18\x14 \x01(\x04R\x05spent\x12\x19\n" +
-	"\bgrace_ms\x18( \x01(\rR\agraceMs\"\x98\x02\n" +
+	"\bgrace_ms\x18( \x01(\rR\agraceMs\x12\x1a\n" +
+	"\boverruns\x18d \x03(\x04R\boverruns\x12\x1d\n" +
+	"\n" +
+	"overrun_ms\x18e \x01(\rR\toverrunMs\x12+\n" +
+	"\x11overrun_proposers\x18f \x03(\rR\x10overrunProposers\"\x98\x02\n" +
 	"\x04Team\x12'\n" +
 	"\x04card\x18\x01 \x01(\v2\x13.tallyboard.v1.CardR\x04card\x12\x1e\n" +
 	"\n" +
@@ -3975,7 +4011,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x1d\n" +
 	"\n" +
 	"share_sets\x18\x03 \x03(\fR\tshareSets\x12\x18\n" +
-	"\asharing\x18\x04 \x01(\rR\asharing\"\x84\x02\n" +
+	"\asharing\x18\x04 \x01(\rR\asharing\"\x9e\x02\n" +
 	"\bProgress\x128\n" +
 	"\n" +
 	"candidates\x18\x01 \x03(\v2\x18.tallyboard.v1.CandidateR\n" +
@@ -3984,7 +4020,8 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x06shared\x18\x03 \x03(\rR\x06shared\x12,\n" +
 	"\x06claims\x18\x04 \x03(\v2\x14.tallyboard.v1.ClaimR\x06claims\x12;\n" +
 	"\vaccusations\x18\x05 \x03(\v2\x19.tallyboard.v1.AccusationR\vaccusations\x12'\n" +
-	"\x0fcommitted_twice\x18F \x03(\rR\x0ecommittedTwice\"i\n" +
+	"\x0fcommitted_twice\x18F \x03(\rR\x0ecommittedTwice\x12\x18\n" +
+	"\aoverran\x18d \x03(\rR\aoverran\"i\n" +
 	"\tCandidate\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1a\n" +

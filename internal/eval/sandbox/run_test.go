@@ -1,0 +1,76 @@
+package sandbox
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/model/modeltest"
+	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+)
+
+// Only some processors are slow with denormal numbers, so this looks for the numbers and not for the time.
+func TestNoThreadOfAChildMeetsADenormal(t *testing.T) {
+	const records = 16 * maxBatch
+	pool := testPool(t, Options{}, Probe())
+	for name, c := range map[string]struct{ feature, factor float32 }{"made": {1e-20, 1e-20}, "given": {1e-40, 1e30}} {
+		b := onnx.NewBuilder()
+		product := b.Op("Mul", []string{b.Input("x", onnx.DataType_FLOAT, 1), b.Constant(onnx.NewTensor([]float32{c.factor}, 1))})
+		b.Output(b.Op("Sign", []string{product}), onnx.DataType_FLOAT, 1)
+		got := mustRun(t, pool, admit(t, b.Model().Bytes(), 1, 2), testFeatures(t, slices.Repeat([]float32{c.feature}, records), 1), 4)
+		if !slices.Equal(got, make([]model.Prediction, records)) {
+			t.Errorf("a denormal number that is %s is not zero", name)
+		}
+	}
+}
+
+func loaded(t *testing.T, m *model.Model, features *Features) *Run {
+	t.Helper()
+	run := must(testPool(t, Options{}, Probe()).Start(m, features, 1))
+	t.Cleanup(run.Close)
+	if err := run.Load(t.Context(), 0); err != nil {
+		t.Fatal(err)
+	}
+	return run
+}
+
+func TestARunOverItsLimitIsAnOverrun(t *testing.T) {
+	m := admit(t, modeltest.Denormal(512, 8), modeltest.Features, 2)
+	run := loaded(t, m, testFeatures(t, modeltest.Records(500_000, 1), modeltest.Features))
+	if _, err := run.Predict(t.Context(), time.Millisecond); !errors.Is(err, ErrOverrun) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAPausedRunStandsStillAndHasNotStarved(t *testing.T) {
+	m := admit(t, modeltest.Unbalanced(4, 20), modeltest.Features, 2)
+	run := loaded(t, m, testFeatures(t, modeltest.Records(100, 1), modeltest.Features))
+	if !run.UsesForest() {
+		t.Error("the run does not say that package forest has its trees")
+	}
+	run.Pause()
+	done := make(chan error, 1)
+	go func() {
+		_, err := run.Predict(t.Context(), 0)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		t.Fatalf("it ended while it was paused: %v", err)
+	case <-time.After(patience + 4*lookEvery):
+	}
+	run.Resume()
+	if err := <-done; err != nil {
+		t.Error(err)
+	}
+}
+
+func TestSlowness(t *testing.T) {
+	slowness, err := testPool(t, Options{}, Probe()).Slowness(t.Context())
+	t.Log(slowness)
+	if err != nil || slowness < 1 {
+		t.Errorf("got %v, %v", slowness, err)
+	}
+}

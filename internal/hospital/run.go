@@ -1,0 +1,209 @@
+package hospital
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+)
+
+// A lane says how a task shares the hospital with others. A task only ever moves to a later one.
+type lane int
+
+const (
+	// An ordinary run is short, and is never interrupted.
+	ordinary lane = iota
+	// Long runs go one at a time, and yield their cores to ordinary ones.
+	long
+	// Runs that have overrun their cost go one at a time too, and yield to all other work.
+	overrun
+)
+
+// errChangedLane ends an attempt that must start again in the task's new lane.
+var errChangedLane = errors.New("the task has changed lanes")
+
+// These bound what a run takes on the machines that costs were fitted to.
+// journal/2027-01-04-running-time.md has the measurements.
+const (
+	// costMargin multiplies a model's cost.
+	costMargin = 1.5
+	// perPrediction is for turning a record's outputs into a prediction, and perCount for checking and counting it.
+	perPrediction = 50 * time.Nanosecond
+	perCount      = 30 * time.Nanosecond
+	// perRun is for mapping the records and touching fresh memory.
+	perRun = 5 * time.Millisecond
+	// perByte is for loading a model.
+	perByte = 300 * time.Nanosecond
+
+	// A run has overrun once it has taken twice its bound and this much more. Each
+	// further attempt may take overrunGrowth times as long as the one before.
+	overrunAllowance = time.Second
+	overrunGrowth    = 8
+)
+
+// A budget is what a model's run on a set of records may take. It follows from public facts and from the
+// speed of the machine, and never from what the records hold.
+type budget struct {
+	model    *model.Model
+	cost     uint64 // for one record, in the engine that runs the model
+	records  int
+	slowness float64 // of this machine
+}
+
+func (b budget) scaled(d time.Duration) time.Duration { return time.Duration(float64(d) * b.slowness) }
+
+func (b budget) perRecord() time.Duration {
+	return time.Duration(float64(b.cost)*costMargin) + perPrediction
+}
+
+// work bounds the run on one core.
+func (b budget) work() time.Duration { return b.scaled(b.perRecord() * time.Duration(b.records)) }
+
+// slot bounds the run and its counting on so many cores, which take whole batches.
+func (b budget) slot(cores int) time.Duration {
+	onOneCore := min(ceilDiv(b.records, b.model.Batch*cores)*b.model.Batch, b.records)
+	return b.scaled(perRun + b.perRecord()*time.Duration(onOneCore) + perCount*time.Duration(b.records))
+}
+
+// limits returns the processor time after which loading and predicting have overrun, if they have so often before.
+func (b budget) limits(overruns int) (load, predict time.Duration) {
+	load = b.scaled(overrunAllowance + perByte*time.Duration(len(b.model.Runnable())))
+	predict = b.scaled(overrunAllowance) + 2*b.work()
+	for ; overruns > 0 && max(load, predict) < 24*time.Hour; overruns-- {
+		load, predict = load*overrunGrowth, predict*overrunGrowth
+	}
+	return load, predict
+}
+
+// moveTo reports whether a lane is later than the task's, and if so moves the task there.
+func (t *task) moveTo(l lane) bool {
+	if l <= t.lane {
+		return false
+	}
+	t.lane = l
+	if l == overrun {
+		t.turn = lastTurn
+	}
+	return true
+}
+
+// laneFor returns the earliest lane that allows a run with so much work.
+func (t *task) laneFor(work time.Duration) lane {
+	asked, _ := t.duties.get()
+	switch {
+	// The ledger remembers a claim through a restart, and makes one for each task of a revoked team.
+	case ledger.Overruns(ledger.DutyOn(asked.record, t.form.Tally.Panel), t.form.Tally.Number):
+		return overrun
+	case t.scheduler.isLongRun(work) || t.claims.suspects(t.form.Tally.Team):
+		return long
+	}
+	return ordinary
+}
+
+// count runs a model in the sandbox, within a time slot, and returns the counts of its report.
+func (t *task) count(ctx context.Context, m subject) (counts []uint64, err error) {
+	b := budget{model: m.sandboxed, cost: m.sandboxed.UsualCost, records: t.set.records.Len(), slowness: t.slowness}
+	if t.moveTo(t.laneFor(b.work())) {
+		return nil, errChangedLane
+	}
+	if t.lane == ordinary {
+		counts, err = t.countAtOnce(ctx, m, b)
+	} else {
+		counts, err = t.countYielding(ctx, m, b)
+	}
+	if errors.Is(err, sandbox.ErrOverrun) {
+		t.log.Warn("a model runs far longer than its cost says; it now comes after all other work", "tally", t.form.Tally.Number, "team", t.form.Tally.Team)
+		t.overruns++
+		t.moveTo(overrun)
+		t.claims.add(t.form.Tally)
+		return nil, errChangedLane
+	}
+	return counts, err
+}
+
+func (t *task) countAtOnce(ctx context.Context, m subject, b budget) (counts []uint64, err error) {
+	permit := t.scheduler.queueToRun(t.turn, b.work())
+	defer permit.release()
+	queued := steps.Time("queue")
+	cores, err := permit.wait(ctx)
+	queued()
+	if err != nil {
+		return nil, err
+	}
+	if t.moveTo(t.laneFor(b.work())) { // its team may have overrun, or been revoked, meanwhile
+		return nil, errChangedLane
+	}
+	defer steps.Time("run")()
+	run, err := t.pool.Start(b.model, t.set.features, cores)
+	if err != nil {
+		return nil, err
+	}
+	defer run.Close()
+	b, err = t.load(ctx, run, b)
+	if err != nil {
+		return nil, err
+	}
+	if t.moveTo(t.laneFor(b.work())) {
+		return nil, errChangedLane
+	}
+	err = inSlot(ctx, b.slot(cores), func() (err error) {
+		counts, err = t.predict(ctx, run, m, b)
+		return err
+	})
+	return counts, err
+}
+
+func (t *task) countYielding(ctx context.Context, m subject, b budget) (counts []uint64, err error) {
+	cores := t.scheduler.cores.capacity
+	run, err := t.pool.Start(b.model, t.set.features, cores)
+	if err != nil {
+		return nil, err
+	}
+	defer run.Close()
+	y := t.scheduler.newYielder(run, t.lane, t.turn, t.nearlyStalled)
+	defer y.release()
+	// Loading has nothing to hide. It is in a slot so that it yields too.
+	err = runSlot(ctx, yieldEvery, func() (err error) {
+		b, err = t.load(ctx, run, b)
+		return err
+	}, y.advance)
+	if err != nil {
+		return nil, err
+	}
+	err = runSlot(ctx, b.slot(cores), func() (err error) {
+		counts, err = t.predict(ctx, run, m, b)
+		return err
+	}, y.advance)
+	return counts, err
+}
+
+// load returns the budget for the engine that has taken the model.
+func (t *task) load(ctx context.Context, run *sandbox.Run, b budget) (budget, error) {
+	t.reach(running)
+	limit, _ := b.limits(t.overruns)
+	if err := run.Load(ctx, limit); err != nil {
+		return b, err
+	}
+	if !run.UsesForest() {
+		b.cost = b.model.Cost
+	}
+	return b, nil
+}
+
+func (t *task) predict(ctx context.Context, run *sandbox.Run, m subject, b budget) ([]uint64, error) {
+	_, limit := b.limits(t.overruns)
+	predictions, err := run.Predict(ctx, limit)
+	if err != nil {
+		return nil, err
+	}
+	return t.set.countPredictions(m.layout, predictions)
+}
+
+// nearlyStalled reports whether the ledger has seen no progress from this hospital for a quarter of the stall time.
+func (t *task) nearlyStalled() bool {
+	asked, _ := t.duties.get()
+	return ledger.DutyOn(asked.record, t.form.Tally.Panel).GetIdleMs() >= t.form.Spec.StallMs/4
+}

@@ -1,0 +1,132 @@
+package hospital
+
+import (
+	"context"
+	"time"
+)
+
+// Anyone can see when a hospital reports, and a model can take longer on the records that it chooses.
+// So whatever reads the records with a team's model runs in a time slot, whose length follows from
+// public facts alone. The task keeps its cores until the slot ends, since the next task's report would
+// otherwise give the time away, and sends nothing until then.
+//
+// Work that misses the end of its slot gets one of twice the length. An observer then learns the number
+// of doublings and no more. This is the predictive mitigation of Askarov, Zhang and Myers (CCS 2010).
+
+const (
+	// A run that yields looks this often for work that is waiting for its cores.
+	yieldEvery = 20 * time.Millisecond
+	// A long run that has yielded for maxYield takes a turn of longRun, so it keeps a third of a busy hospital.
+	maxYield = 2 * longRun
+)
+
+// inSlot calls work, and returns when a slot of the given length ends. The caller holds its cores throughout.
+// An error comes back at once, so it must not depend on the records.
+func inSlot(ctx context.Context, length time.Duration, work func() error) error {
+	return runSlot(ctx, length, work, sleep)
+}
+
+// runSlot is inSlot on a clock of the caller's. Each call of advance lets up to so much of the slot pass,
+// and returns how much did. Nothing but the slot's end depends on when work returns.
+func runSlot(ctx context.Context, length time.Duration, work func() error, advance func(context.Context, time.Duration) time.Duration) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		if err := work(); err != nil {
+			fail(err)
+		}
+	}()
+	for used, end := time.Duration(0), max(length, time.Microsecond); ; end *= 2 {
+		for used < end && ctx.Err() == nil {
+			used += advance(ctx, end-used)
+		}
+		if ctx.Err() != nil {
+			<-finished
+		}
+		select {
+		case <-finished:
+			return context.Cause(ctx)
+		default:
+		}
+	}
+}
+
+// sleep returns how long it slept, which is less than d if ctx ends.
+func sleep(ctx context.Context, d time.Duration) time.Duration {
+	began := time.Now()
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return time.Since(began)
+}
+
+// A yielder holds cores for a long run, and gives them up whenever other work waits for them.
+// It is for one goroutine.
+type yielder struct {
+	cores *semaphore
+	run   pauser
+	// behind is its place in the queue while it yields.
+	behind time.Time
+	// due is its place once it has yielded for maxYield. If that is zero, it yields for as long as it takes.
+	due time.Time
+	// urgent reports whether the hospital would soon look stalled, so that it must not yield at all.
+	urgent func() bool
+
+	permit *permit
+	keepTo time.Time // it does not yield before this
+}
+
+type pauser interface {
+	Pause()
+	Resume()
+}
+
+func (s *scheduler) newYielder(run pauser, l lane, t turn, urgent func() bool) *yielder {
+	if l == overrun {
+		return &yielder{cores: &s.cores, run: run, behind: lastTurn.due, urgent: func() bool { return false }}
+	}
+	return &yielder{cores: &s.cores, run: run, behind: afterOrdinaryWork, due: t.due, urgent: urgent}
+}
+
+// advance is a clock for [runSlot]. It stands still while the run is paused, and runs slow while the run has
+// fewer cores than threads.
+func (y *yielder) advance(ctx context.Context, most time.Duration) time.Duration {
+	if y.permit != nil && y.cores.wantedBefore(y.behind) && !time.Now().Before(y.keepTo) && !y.urgent() {
+		y.release()
+	}
+	if y.permit == nil {
+		y.run.Pause()
+		y.acquire(ctx)
+		y.run.Resume()
+	}
+	held := y.permit.grow()
+	return sleep(ctx, min(most, yieldEvery)) * time.Duration(held) / time.Duration(y.cores.capacity)
+}
+
+// acquire returns with cores, unless ctx ends.
+func (y *yielder) acquire(ctx context.Context) {
+	patient, cancel := ctx, func() {}
+	if !y.due.IsZero() {
+		patient, cancel = context.WithTimeout(ctx, maxYield)
+	}
+	defer cancel()
+	y.permit = y.cores.queue(y.behind, 1, y.cores.capacity)
+	if held, _ := y.permit.wait(patient); held == 0 && ctx.Err() == nil {
+		y.permit.release()
+		y.permit = y.cores.queue(y.due, max(y.cores.capacity/maxRuns, 1), y.cores.capacity)
+		_, _ = y.permit.wait(ctx) // the slot sees for itself that ctx has ended
+		y.keepTo = time.Now().Add(longRun)
+	}
+}
+
+func (y *yielder) release() {
+	if y.permit != nil {
+		y.permit.release()
+		y.permit = nil
+	}
+}

@@ -1,0 +1,127 @@
+package hospital
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// seen is all that an observer learns of a run in a slot of 100 ms: when it reports, and when the next run gets the core.
+func seen(t *testing.T, takes time.Duration) (reported, next time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		s, start := newScheduler(1), time.Now()
+		first, second := s.queueToRun(turn{}, 100*ms), s.queueToRun(turn{}, ms)
+		go func() {
+			defer first.release()
+			must(0, inSlot(t.Context(), 100*ms, func() error { time.Sleep(takes); return nil }))
+			reported = time.Since(start)
+		}()
+		must(second.wait(t.Context()))
+		next = time.Since(start)
+	})
+	return reported, next
+}
+
+func TestOnlyTheEndOfASlotCanBeSeen(t *testing.T) {
+	for takes, want := range map[time.Duration]time.Duration{ms: 100 * ms, 37 * ms: 100 * ms, 99 * ms: 100 * ms, 101 * ms: 200 * ms, 199 * ms: 200 * ms, 700 * ms: 800 * ms} {
+		if reported, next := seen(t, takes); reported != want || next != want {
+			t.Errorf("work of %v reported at %v and freed its core at %v, want %v", takes, reported, next, want)
+		}
+	}
+}
+
+func TestASlotEndsWithItsWorksError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		trouble, start := errors.New("trouble"), time.Now()
+		if err := inSlot(t.Context(), time.Hour, func() error { return trouble }); err != trouble || time.Since(start) > 0 {
+			t.Errorf("got %v after %v", err, time.Since(start))
+		}
+	})
+}
+
+// A pausable is work that takes so long, not counting the time for which it is paused.
+type pausable struct {
+	gate chan struct{} // holds a token while it is paused
+}
+
+func (p pausable) Pause()  { p.gate <- struct{}{} }
+func (p pausable) Resume() { <-p.gate }
+
+func (p pausable) work(d time.Duration) func() error {
+	return func() error {
+		for range d / ms {
+			time.Sleep(ms)
+			p.Pause()
+			p.Resume()
+		}
+		return nil
+	}
+}
+
+// beside runs work in a yielding slot of 10 s, beside ordinary runs of 50 ms that come at an interval for
+// a minute. It returns when the slot ended, and the longest that an ordinary run waited.
+func beside(t *testing.T, l lane, takes, every time.Duration) (ended, longestWait time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		s, start, run := newScheduler(1), time.Now(), pausable{make(chan struct{}, 1)}
+		waits := make(chan time.Duration, time.Minute/every)
+		go func() {
+			time.Sleep(ms / 2) // so that no arrival ties with a look
+			for range cap(waits) {
+				came := time.Now()
+				permit := s.queueToRun(turn{due: came, latest: came}, 50*ms)
+				go func() {
+					defer permit.release()
+					must(permit.wait(context.Background()))
+					waited := time.Since(came)
+					time.Sleep(50 * ms)
+					waits <- waited
+				}()
+				time.Sleep(every)
+			}
+		}()
+		y := s.newYielder(run, l, turn{due: start}, func() bool { return false })
+		must(0, runSlot(t.Context(), 10*time.Second, run.work(takes), y.advance))
+		y.release()
+		ended = time.Since(start)
+		for range cap(waits) {
+			longestWait = max(longestWait, <-waits)
+		}
+		time.Sleep(every)
+	})
+	return ended, longestWait
+}
+
+func TestALongRunYieldsAndShowsOnlyItsSlot(t *testing.T) {
+	for _, l := range []lane{long, overrun} {
+		quick, waitBesideQuick := beside(t, l, 10*ms, 200*ms)
+		slow, waitBesideSlow := beside(t, l, 9*time.Second, 200*ms)
+		if quick != slow || waitBesideQuick != waitBesideSlow {
+			t.Errorf("lane %d: the runs ended at %v and %v, and others waited %v and %v", l, quick, slow, waitBesideQuick, waitBesideSlow)
+		}
+		if waitBesideSlow > yieldEvery {
+			t.Errorf("lane %d: an ordinary run waited %v", l, waitBesideSlow)
+		}
+	}
+}
+
+func TestOnAFullHospitalALongRunKeepsAShareAndAnOverrunHasNone(t *testing.T) {
+	if ended, _ := beside(t, long, time.Second, 49*ms); ended > 32*time.Second {
+		t.Errorf("a long run of 10 s ended at %v", ended)
+	}
+	if ended, _ := beside(t, overrun, time.Second, 49*ms); ended < time.Minute {
+		t.Errorf("an overrun ended at %v, while other work was waiting", ended)
+	}
+}
+
+func TestWorkThatYieldsLeavesSpareCoresToOrdinaryRuns(t *testing.T) {
+	s := newScheduler(8)
+	holder := s.cores.queue(afterOrdinaryWork, 1, 8)
+	light := s.queueToRun(turn{}, 400*ms)
+	s.cores.queue(lastTurn.due, 1, 8)
+	holder.release()
+	if light.held != 8 {
+		t.Errorf("it has %d of 8 cores", light.held)
+	}
+}

@@ -1,0 +1,124 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A model may run far longer than its cost says. A hospital that finds so claims an overrun, and goes on with
+// that model only when it has nothing else to do. Nobody can check the claim, so the rules must suit both a
+// hostile team and a lying hospital:
+//
+//   - A claimed tally no longer counts towards the hospital's stall, so the team cannot make it absent.
+//   - The tally waits for the hospital for one stall time. Then it is sealed without the hospital's whole
+//     cell, so the team cannot use up the panel's splits.
+//   - If that leaves no cohort, and fewer than K hospitals ever made the claim, then after ten stall times they
+//     are left out like any that are absent. So a liar cannot hold a score for ever.
+//   - If K or more made it, the model is to blame. Its tally waits until they finish, or it is set aside.
+
+// overrunStalls is how many stall times a tally waits before a claim of an overrun may split a cell.
+const overrunStalls = 10
+
+// Overruns reports whether a hospital does a tally only after all its other work.
+func Overruns(duty *wire.Duty, number uint64) bool {
+	_, found := slices.BinarySearch(duty.GetOverruns(), number)
+	return found
+}
+
+// oldestDue returns the oldest tally that a hospital owes and has claimed no overrun on, or nil.
+func (v *View) oldestDue(duty *wire.Duty) *wire.Tally {
+	for _, number := range duty.Owed {
+		if !Overruns(duty, number) {
+			return tallies.must(v, numberID(number))
+		}
+	}
+	return nil
+}
+
+// claimOverruns takes a hospital's claims. Finding an overrun takes time, so a new claim is progress like a
+// delivery, except that it ends no stall.
+func (s *step) claimOverruns(hospital *wire.Hospital, numbers []uint64) {
+	for _, duty := range hospital.Duties {
+		for _, number := range numbers {
+			if _, owed := slices.BinarySearch(duty.Owed, number); !owed || Overruns(duty, number) {
+				continue
+			}
+			t := tallies.must(s.View, numberID(number))
+			if t.Job != nil { // a round of training runs no model of the team's
+				continue
+			}
+			s.markOverrun(duty, number)
+			for _, other := range hospital.Duties {
+				if !s.passesOver(other, t) && !Stalled(other, s.specOf(other.Panel), s.faulty) {
+					other.IdleMs, other.IdleProposers = 0, nil
+				}
+			}
+		}
+	}
+}
+
+func (s *step) markOverrun(duty *wire.Duty, number uint64) {
+	if i, found := slices.BinarySearch(duty.Overruns, number); !found {
+		duty.Overruns = slices.Insert(duty.Overruns, i, number)
+		add(&progresses.edit(s.View, numberID(number)).Overran, duty.Seat)
+		s.stirredTallies[number] = true
+	}
+}
+
+// demoteTeam treats all that a revoked team has collecting as overruns. It is still scored, after all other work.
+func (s *step) demoteTeam(team *wire.Team) {
+	for _, name := range s.agenda.Owing {
+		for _, duty := range hospitals.must(s.View, name).Duties {
+			for _, number := range duty.Owed {
+				if t := tallies.must(s.View, numberID(number)); t.Team == team.Card.Name && t.Job == nil {
+					s.markOverrun(duty, number)
+				}
+			}
+			s.forgetWait(duty)
+		}
+	}
+}
+
+// waitsForOverruns reports whether the tallies on which a hospital has claimed an overrun still wait for it.
+// Like the other timers this one keeps its value, so a hospital that claims everything costs one wait.
+func (s *step) waitsForOverruns(duty *wire.Duty) bool {
+	return duty.OverrunMs < stallMs(duty, s.specOf(duty.Panel)) || len(duty.OverrunProposers) <= s.faulty
+}
+
+// overrunsLapsed reports whether a hospital's claims no longer keep its cell from being split.
+func (v *View) overrunsLapsed(duty *wire.Duty) bool {
+	return duty.OverrunMs >= overrunStalls*stallMs(duty, v.specOf(duty.Panel))
+}
+
+// timesOverruns reports whether a hospital's timer for overruns is running.
+func (s *step) timesOverruns(duty *wire.Duty) bool {
+	return len(duty.Overruns) > 0 && (s.waitsForOverruns(duty) || !s.overrunsLapsed(duty))
+}
+
+func (s *step) timeOverruns(duty *wire.Duty) {
+	waited := s.waitsForOverruns(duty)
+	s.runTimer(&duty.OverrunMs, &duty.OverrunProposers, stallMs(duty, s.specOf(duty.Panel)))
+	if waited != s.waitsForOverruns(duty) || !s.timesOverruns(duty) {
+		for _, number := range duty.Overruns {
+			s.stirredTallies[number] = true
+		}
+	}
+}
+
+var errOverrun = errors.New("the model runs far longer than its cost says, so hospitals go on with it only when they have nothing else to do")
+
+// stillRunning returns the seats of the hospitals that are present and overrun on a tally,
+// and whether a cell may now be split to leave them out.
+func (v *View) stillRunning(t *wire.Tally, progress *wire.Progress, faulty int) (seats []int, maySplit bool) {
+	spec := v.specOf(t.Panel)
+	maySplit = len(progress.Overran) < int(spec.MinHospitals)
+	for _, seat := range progress.Overran {
+		if hospital, duty := v.seated(t.Panel, seat); Overruns(duty, t.Number) && !Absent(hospital, duty, spec, faulty) {
+			seats = append(seats, int(seat))
+			maySplit = maySplit && v.overrunsLapsed(duty)
+		}
+	}
+	return seats, maySplit
+}

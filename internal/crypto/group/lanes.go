@@ -19,6 +19,8 @@ type accelerator struct {
 	combine func(dst []Point, factors []Scalar, points []Point, stride int)
 	// subsetSums is like SubsetSums.
 	subsetSums func(subsets [][]uint64, b *Basis) []Point
+	// fillBuckets is like the function of that name. Its addresses are not constant.
+	fillBuckets func(buckets []Point, stride int, indices [][]uint16, b *Basis)
 }
 
 const (

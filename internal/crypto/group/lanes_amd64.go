@@ -14,7 +14,7 @@ var lanes = func() *accelerator {
 	}
 	a := &accelerator{
 		decodeInLanes, encodeInLanes, windowSumsInLanes, maxWidth,
-		addTableMultsInLanes, laneSums, combineInLanes, subsetSumsInLanes,
+		addTableMultsInLanes, laneSums, combineInLanes, subsetSumsInLanes, fillBucketsInLanes,
 	}
 	if field8.IFMA {
 		a.widest = 8 // the buckets of wider ones take longer to fetch than to multiply

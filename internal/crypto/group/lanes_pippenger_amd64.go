@@ -16,11 +16,7 @@ func windowSumsInLanes(points []affine, d digits) []extended {
 	sums := make([]extended, 0, d.windows)
 	buckets := make([][laneCount]field8.Row, 1<<(d.width-1)+1)
 	for first := 0; first < d.windows; first += laneCount {
-		for b := range buckets {
-			for i := range laneCount {
-				buckets[b][i] = field8.Row{Y: *feOne, Z: *feOne}
-			}
-		}
+		emptyBuckets(buckets)
 		// Buckets are picked and fetched a few points before they are needed.
 		const ahead = 4
 		var picks [ahead]pick

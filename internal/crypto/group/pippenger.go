@@ -21,6 +21,12 @@ func (t *Terms) Grow(n int) {
 	t.scalars, t.points = slices.Grow(t.scalars, n), slices.Grow(t.points, n)
 }
 
+// Len returns the number of products.
+func (t *Terms) Len() int { return len(t.points) }
+
+// Reset drops the products, and keeps their memory.
+func (t *Terms) Reset() { t.scalars, t.points = t.scalars[:0], t.points[:0] }
+
 // Add adds the product s·p. It copies s, but p must not change before the sum.
 func (t *Terms) Add(s *Scalar, p *Point) {
 	t.scalars, t.points = append(t.scalars, *s), append(t.points, p)

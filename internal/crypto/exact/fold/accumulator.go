@@ -3,9 +3,9 @@ package fold
 import (
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/exact/wide"
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/scalars"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/wide"
 	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
 )
 

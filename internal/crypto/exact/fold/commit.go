@@ -2,10 +2,10 @@ package fold
 
 import (
 	"github.com/tallyboard/tallyboard/internal/crypto/exact/circuit"
+	"github.com/tallyboard/tallyboard/internal/crypto/exact/wide"
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/pedersen"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/scalars"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/wide"
 	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
 )
 

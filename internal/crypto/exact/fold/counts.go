@@ -3,11 +3,11 @@ package fold
 import (
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/exact/wide"
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/pedersen"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/scalars"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/tape"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/wide"
 )
 
 // weighCounts returns the weighted sum of each chunk's counts.

@@ -5,11 +5,11 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/exact/circuit"
+	"github.com/tallyboard/tallyboard/internal/crypto/exact/sumcheck"
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/ipa"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/pedersen"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/scalars"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/sumcheck"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/tape"
 	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
 	"github.com/tallyboard/tallyboard/internal/crypto/transcript"

@@ -3,9 +3,9 @@ package fold
 import (
 	"fmt"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/exact/sumcheck"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/ipa"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/scalars"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/sumcheck"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/tape"
 )
 

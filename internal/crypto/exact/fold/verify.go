@@ -1,11 +1,11 @@
 package fold
 
 import (
+	"github.com/tallyboard/tallyboard/internal/crypto/exact/sumcheck"
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/ipa"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/pedersen"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/scalars"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/sumcheck"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/tape"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/wide"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/scalars"
 )
 
 // ScalarBits is the length of the greatest scalar.
@@ -26,27 +26,78 @@ func CommitBits(vectors [][]uint64, blinders []group.Scalar) []group.Point {
 	return points
 }
 
-// Commit returns a commitment to a vector whose entries are below 2^bits, and
-// whose length is a multiple of 64. Its cost is in proportion to bits.
-func Commit(vector []wide.Limbs, bits int, blinder *group.Scalar) *group.Point {
-	var sum, blinding group.Point
-	for _, plane := range slices.Backward(group.SubsetSums(planes(vector, bits), basis(len(vector)))) {
-		sum.Add(sum.Add(&sum, &sum), &plane)
-	}
-	return sum.Add(&sum, blinding.TableMult(blinder, tableH()))
+// AddValues adds values[i]·G to each commitment to a vector.
+func AddValues(commitments []group.Point, values []group.Scalar) {
+	group.AddTableMults(commitments, values, tableG())
 }
 
-// planes returns, for each bit, the vector of that bit of every entry.
-func planes(vector []wide.Limbs, bits int) [][]uint64 {
-	out := make([][]uint64, bits)
-	for bit := range out {
-		out[bit] = make([]uint64, len(vector)/64)
+// Commit returns a commitment to a vector whose entries are below 2^bits. Its cost
+// is in proportion to bits.
+func Commit(vector []scalars.Limbs, bits int, blinder *group.Scalar) *group.Point {
+	return &commitPlanes(planes(vector, bits), []group.Scalar{*blinder})[0]
+}
+
+// CommitSmall returns a commitment to each vector, whose entries are below 2^bits.
+// bits must be at least 1, and no vector may be longer than length.
+func CommitSmall(vectors [][]uint16, length, bits int, blinders []group.Scalar) []group.Point {
+	var all [][]uint64
+	for _, vector := range vectors {
+		for bit := range bits {
+			plane := make([]uint64, words(length))
+			for i, v := range vector {
+				plane[i/64] |= uint64(v>>(bit&15)&1) << (i & 63)
+			}
+			all = append(all, plane)
+		}
 	}
-	for word := range len(vector) / 64 {
+	return commitPlanes(all, blinders)
+}
+
+// CommitFromTable returns a commitment to each vector whose entry i is
+// table[indices[i]]. The table must be public. No vector may be longer than length.
+// This alone does not run in constant time: its addresses depend on the indices.
+func CommitFromTable(indices [][]uint16, length int, table, blinders []group.Scalar) []group.Point {
+	if len(table) <= length {
+		points := group.IndexedSums(indices, table, basis(length))
+		group.AddTableMults(points, blinders, tableH())
+		return points
+	}
+	// With more buckets than entries, weighing the buckets would cost more than this.
+	points, limbs := make([]group.Point, len(indices)), scalars.LimbsOf(table)
+	for k := range points {
+		vector := make([]scalars.Limbs, len(indices[k]))
+		for i, index := range indices[k] {
+			vector[i] = limbs[index]
+		}
+		points[k] = *Commit(vector, ScalarBits, &blinders[k])
+	}
+	return points
+}
+
+// commitPlanes takes equally many bit planes for each blinder, lowest first.
+func commitPlanes(planes [][]uint64, blinders []group.Scalar) []group.Point {
+	sums, bits := group.SubsetSums(planes, basis(64*len(planes[0]))), len(planes)/len(blinders)
+	points := make([]group.Point, len(blinders))
+	for k := range points {
+		for _, plane := range slices.Backward(sums[k*bits:][:bits]) {
+			points[k].Add(&points[k], &points[k]).Add(&points[k], &plane)
+		}
+	}
+	group.AddTableMults(points, blinders, tableH())
+	return points
+}
+
+func words(bits int) int { return (bits + 63) / 64 }
+
+// planes returns, for each bit, the vector of that bit of every entry.
+func planes(vector []scalars.Limbs, bits int) [][]uint64 {
+	out := slices.Collect(slices.Chunk(make([]uint64, bits*words(len(vector))), words(len(vector))))
+	for word := range words(len(vector)) {
+		entries := vector[64*word : min(64*word+64, len(vector))]
 		for first := 0; first < bits; first += 64 {
 			var square [64]uint64
-			for i := range square {
-				square[i] = vector[64*word+i][first/64]
+			for i := range entries {
+				square[i] = entries[i][first/64]
 			}
 			Transpose(&square)
 			for bit := first; bit < min(first+64, bits); bit++ {

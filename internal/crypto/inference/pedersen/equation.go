@@ -1,6 +1,8 @@
 package pedersen
 
 import (
+	"slices"
+
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/scalars"
 )
@@ -23,8 +25,11 @@ func (e *Equation) Add(s *group.Scalar, p *group.Point) {
 
 // AddAll adds x·s[i]·points[i] for each of the points.
 func (e *Equation) AddAll(x *group.Scalar, s []group.Scalar, points []group.Point) {
+	first := len(e.scalars)
+	e.scalars, e.points = append(e.scalars, make([]group.Scalar, len(points))...), slices.Grow(e.points, len(points))
+	scalars.AddScaled(e.scalars[first:], x, s[:len(points)])
 	for i := range points {
-		e.Add(scalars.Product(x, &s[i]), &points[i])
+		e.points = append(e.points, &points[i])
 	}
 }
 
@@ -81,33 +86,34 @@ func firstFailure(equations []weighted) error {
 	return equations[0].Failure
 }
 
+// mostTerms ends a multiplication before its points have left the cache.
+const mostTerms = 4096
+
 // residue returns the weighted sum of the equations.
 func residue(batch ...[]weighted) *group.Point {
 	var sum, part group.Point
+	var terms group.Terms
 	var multiples []group.Scalar // of the generators, which all equations share
 	for _, equations := range batch {
-		var terms group.Terms
 		for _, e := range equations {
-			for i := range e.points {
-				terms.Add(scalars.Product(e.weight, &e.scalars[i]), e.points[i])
+			terms.Grow(len(e.points))
+			for i, s := range scalars.Scaled(e.weight, e.scalars) {
+				terms.Add(&s, e.points[i])
 			}
 			if e.tensor != nil {
-				multiples = add(multiples, scalars.Tensor(scalars.Product(e.weight, &e.first), e.tensor))
+				n := 1 << len(e.tensor)
+				multiples = append(multiples, make([]group.Scalar, max(n-len(multiples), 0))...)
+				scalars.ProductsOf(e.tensor).Scaled(scalars.Product(e.weight, &e.first)).AddTo(multiples[:n])
 			}
 		}
-		// One proof has enough points to fill the buckets, and they stay in the cache.
-		sum.Add(&sum, part.VarTimeSum(&terms))
+		if terms.Len() >= mostTerms {
+			sum.Add(&sum, part.VarTimeSum(&terms))
+			terms.Reset()
+		}
 	}
-	return sum.Add(&sum, part.VarTimeMultiScalarMult(multiples, Generators(len(multiples))))
-}
-
-// add returns a + b in the memory of the longer.
-func add(a, b []group.Scalar) []group.Scalar {
-	if len(a) < len(b) {
-		a, b = b, a
+	generators := Generators(len(multiples))
+	for c := range generators {
+		terms.Add(&multiples[c], &generators[c])
 	}
-	for i := range b {
-		a[i].Add(&a[i], &b[i])
-	}
-	return a
+	return sum.Add(&sum, part.VarTimeSum(&terms))
 }

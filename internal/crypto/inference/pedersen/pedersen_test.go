@@ -7,14 +7,13 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/scalars"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/wide"
 )
 
 func TestCommitIsTheWeightedSum(t *testing.T) {
 	vector, blinder := scalars.Random(128), group.RandomScalar()
 	vector[0] = *scalars.Minus(scalars.One()) // the only kind with the top bit set
 	want := new(group.Point).VarTimeMultiScalarMult(append(vector, *blinder), append(Generators(128), *H))
-	if !Commit(wide.LimbsOf(vector), ScalarBits, blinder).Equal(want) {
+	if !Commit(scalars.LimbsOf(vector), ScalarBits, blinder).Equal(want) {
 		t.Error("the commitment is not Σ v·g + β·H")
 	}
 }

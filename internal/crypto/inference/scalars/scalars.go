@@ -5,71 +5,95 @@
 package scalars
 
 import (
+	"crypto/rand"
+	"encoding/binary"
 	"math/bits"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 )
 
+var one = *group.ScalarFromUint64(1)
+
 // One returns 1.
-func One() *group.Scalar { return group.ScalarFromUint64(1) }
+func One() *group.Scalar { return new(one) }
 
 // Product returns a·b.
-func Product(a, b *group.Scalar) *group.Scalar { return new(group.Scalar).Multiply(a, b) }
+func Product(a, b *group.Scalar) *group.Scalar {
+	product := new(group.Scalar)
+	AddProduct(product, a, b)
+	return product
+}
+
+// AddProduct adds a·b to sum.
+func AddProduct(sum, a, b *group.Scalar) { addProducts(sum, a, b, 1, steps{}) }
 
 // Minus returns −a.
 func Minus(a *group.Scalar) *group.Scalar { return new(group.Scalar).Negate(a) }
 
-// Random returns n uniform scalars.
+// Random returns n uniform scalars. Each is made of two halves of 252 random bits.
 func Random(n int) []group.Scalar {
-	v := make([]group.Scalar, n)
-	for i := range v {
-		v[i] = *group.RandomScalar()
+	v, half, random := make([]group.Scalar, n), make([]Limbs, n), make([]byte, n*group.ScalarSize)
+	for _, weight := range []*group.Scalar{&one, &twoTo252} {
+		rand.Read(random)
+		for i := range half {
+			for k := range half[i] {
+				half[i][k] = binary.LittleEndian.Uint64(random[group.ScalarSize*i+8*k:])
+			}
+			half[i][3] >>= 4
+		}
+		AddScaledLimbs(v, weight, half)
 	}
 	return v
 }
 
 // Powers returns 1, x, …, x^(n−1).
 func Powers(x *group.Scalar, n int) []group.Scalar {
-	v, power := make([]group.Scalar, n), One()
+	return PowersOf(x, Variables(max(n, 1))).Expand(n)
+}
+
+// Total returns the sum of the entries.
+func Total(v []group.Scalar) *group.Scalar {
+	sum := new(group.Scalar)
 	for i := range v {
-		v[i] = *power
-		power.Multiply(power, x)
+		sum.Add(sum, &v[i])
 	}
-	return v
+	return sum
 }
 
 // Dot returns Σ a[i]·b[i], as far as the shorter goes.
 func Dot(a, b []group.Scalar) *group.Scalar {
-	var sum, product group.Scalar
-	for i := range min(len(a), len(b)) {
-		sum.Add(&sum, product.Multiply(&a[i], &b[i]))
+	sum := new(group.Scalar)
+	if n := min(len(a), len(b)); n > 0 {
+		addProducts(sum, &a[0], &b[0], n, steps{a: group.ScalarSize})
 	}
-	return &sum
+	return sum
 }
 
-// AddScaled adds x·v to dst, as far as the shorter goes.
+// AddScaled adds x·v to dst, as far as the shorter goes. x must not lie in dst.
 func AddScaled(dst []group.Scalar, x *group.Scalar, v []group.Scalar) {
-	var product group.Scalar
-	for i := range min(len(dst), len(v)) {
-		dst[i].Add(&dst[i], product.Multiply(x, &v[i]))
+	if n := min(len(dst), len(v)); n > 0 {
+		addProducts(&dst[0], x, &v[0], n, steps{sum: group.ScalarSize})
+	}
+}
+
+// AddTimes adds a[i]·b[i] to each dst[i], as far as the shortest goes.
+func AddTimes(dst, a, b []group.Scalar) {
+	if n := min(len(dst), len(a), len(b)); n > 0 {
+		addProducts(&dst[0], &a[0], &b[0], n, steps{group.ScalarSize, group.ScalarSize})
 	}
 }
 
 // Scaled returns x·v.
 func Scaled(x *group.Scalar, v []group.Scalar) []group.Scalar {
 	scaled := make([]group.Scalar, len(v))
-	for i := range v {
-		scaled[i].Multiply(x, &v[i])
-	}
+	AddScaled(scaled, x, v)
 	return scaled
 }
 
-// Times returns the vector of a[i]·b[i].
+// Times returns the vector of a[i]·b[i], which is as long as a.
 func Times(a, b []group.Scalar) []group.Scalar {
 	products := make([]group.Scalar, len(a))
-	for i := range a {
-		products[i].Multiply(&a[i], &b[i])
-	}
+	AddTimes(products, a, b)
 	return products
 }
 
@@ -77,27 +101,10 @@ func Times(a, b []group.Scalar) []group.Scalar {
 func Variables(n int) int { return bits.Len(uint(n - 1)) }
 
 // Eq returns the vector whose dot product with a polynomial is its value at point.
-func Eq(point []group.Scalar) []group.Scalar {
-	v := make([]group.Scalar, 1<<len(point))
-	v[0] = *One()
-	for j := range point {
-		x, n := &point[len(point)-1-j], 1<<j
-		for i := range n {
-			v[i].Subtract(&v[i], v[n+i].Multiply(&v[i], x))
-		}
-	}
-	return v
-}
+func Eq(point []group.Scalar) []group.Scalar { return EqOf(point).Expand(1 << len(point)) }
 
 // Tensor returns the vector whose entry i is first times the x[j] for which
 // variable j of i is 1.
 func Tensor(first *group.Scalar, x []group.Scalar) []group.Scalar {
-	v := make([]group.Scalar, 1<<len(x))
-	v[0] = *first
-	for j := range x {
-		for i := range 1 << j {
-			v[1<<j+i].Multiply(&v[i], &x[len(x)-1-j])
-		}
-	}
-	return v
+	return ProductsOf(x).Scaled(first).Expand(1 << len(x))
 }

@@ -7,80 +7,53 @@
 package sumcheck
 
 import (
-	"sync"
-
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/scalars"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/tape"
-	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
 )
 
-const grain = 4096
-
-// Size returns the size of a proof about polynomials in this many variables.
-func Size(variables int) tape.Size { return tape.Size{Scalars: 2 * variables} }
+// Size returns the size of a proof about vectors of this length.
+func Size(length int) tape.Size { return tape.Size{Scalars: 2 * scalars.Variables(length)} }
 
 // Prove returns the point, and leaves the polynomials' values there in a[0] and
-// b[0]. The vectors must be equally long, and more than half of 2^variables.
-func Prove(c parallel.Pool, w *tape.Writer, a, b []group.Scalar, variables int) ([]group.Scalar, error) {
-	point := make([]group.Scalar, variables)
+// b[0]. The vectors must be equally long.
+func Prove(w *tape.Writer, a, b []group.Scalar) []group.Scalar {
+	point := make([]group.Scalar, scalars.Variables(len(a)))
 	for j := range point {
-		half := 1 << (variables - 1 - j)
-		constant, leading, err := round(c, a, b, half)
-		if err != nil {
-			return nil, err
+		half := 1 << (len(point) - 1 - j)
+		// The entries from paired to half have only zeros opposite them.
+		paired := len(a) - half
+		for i := range paired {
+			a[half+i].Subtract(&a[half+i], &a[i])
+			b[half+i].Subtract(&b[half+i], &b[i])
 		}
-		w.Scalars("sumcheck", constant, leading)
+		unpaired := scalars.Dot(a[paired:half], b[paired:half])
+		constant, leading := scalars.Dot(a[:paired], b), scalars.Dot(a[half:], b[half:])
+		w.Scalars("sumcheck", constant.Add(constant, unpaired), leading.Add(leading, unpaired))
 		point[j] = *w.Challenge("s")
-		if err := c.Split(half, grain, func(from, to int) {
-			var step group.Scalar
-			for i := from; i < to; i++ {
-				a[i].Add(&a[i], step.Multiply(slope(&step, a, i, half), &point[j]))
-				b[i].Add(&b[i], step.Multiply(slope(&step, b, i, half), &point[j]))
-			}
-		}); err != nil {
-			return nil, err
+		for _, v := range [][]group.Scalar{a, b} {
+			scalars.AddScaled(v[:paired], &point[j], v[half:])
+			scalars.AddScaled(v[paired:half], scalars.Minus(&point[j]), v[paired:half])
 		}
 		a, b = a[:half], b[:half]
 	}
-	return point, nil
-}
-
-// round returns the coefficients of 1 and X² in the sum with X as first variable.
-func round(c parallel.Pool, a, b []group.Scalar, half int) (constant, leading *group.Scalar, err error) {
-	var mu sync.Mutex
-	constant, leading = new(group.Scalar), new(group.Scalar)
-	return constant, leading, c.Split(half, grain, func(from, to int) {
-		var c0, c2, x, y group.Scalar
-		for i := from; i < to; i++ {
-			c0.Add(&c0, x.Multiply(&a[i], &b[i]))
-			c2.Add(&c2, x.Multiply(slope(&x, a, i, half), slope(&y, b, i, half)))
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		constant.Add(constant, &c0)
-		leading.Add(leading, &c2)
-	})
-}
-
-func slope(dst *group.Scalar, v []group.Scalar, i, half int) *group.Scalar {
-	if half+i >= len(v) {
-		return dst.Negate(&v[i])
-	}
-	return dst.Subtract(&v[half+i], &v[i])
+	return point
 }
 
 // Verify returns the point, and the product that the polynomials must have there
 // if their dot product is claim. The caller must check that product.
-func Verify(r *tape.Reader, claim *group.Scalar, variables int) (point []group.Scalar, product *group.Scalar) {
-	point, product = make([]group.Scalar, variables), new(group.Scalar).Set(claim)
+func Verify(r *tape.Reader, claim *group.Scalar, length int) (point []group.Scalar, product *group.Scalar) {
+	point, product = make([]group.Scalar, scalars.Variables(length)), new(*claim)
 	for j := range point {
 		sent := r.Scalars("sumcheck", 2)
 		point[j] = *r.Challenge("s")
-		constant, leading, s := &sent[0], &sent[1], &point[j]
+		constant, leading, s := sent[0], &sent[1], &point[j]
 		// The values at 0 and 1 add up to the last claim, which fixes the coefficient of X.
 		var linear group.Scalar
-		linear.Subtract(product, constant).Subtract(&linear, constant).Subtract(&linear, leading)
-		product.MultiplyAdd(leading, s, &linear).MultiplyAdd(product, s, constant)
+		linear.Subtract(product, &constant).Subtract(&linear, &constant).Subtract(&linear, leading)
+		scalars.AddProduct(&linear, leading, s)
+		scalars.AddProduct(&constant, &linear, s)
+		*product = constant
 	}
 	return point, product
 }

@@ -10,6 +10,7 @@ import (
 	"math/bits"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/scalars"
 )
 
 // With these, a dot product stays below 2^(253+21+20) in [Units], which has 320
@@ -17,7 +18,7 @@ import (
 const MaxAdds, MaxLength = 1 << 20, 1 << 20
 
 // Limbs is a scalar's least residue, lowest limb first.
-type Limbs [4]uint64
+type Limbs = scalars.Limbs
 
 // LimbsOf returns the limbs of each scalar.
 func LimbsOf(v []group.Scalar) []Limbs {

@@ -1,0 +1,160 @@
+// Package bitfold folds vectors of bits into one vector of scalars, in constant
+// time, and gives the cross term of each fold.
+//
+// The quadratic form is Q(f) = Σ y^(c+1)·f[c]·(f[c] − one), which is 0 for a vector
+// of bits with one = 1. Folding bits b with the challenge r adds r·b to f, and r to
+// one. With F = 2f − one and σ = 2b − 1, which is 1 or −1, the cross term is
+//
+//	Q(f + b) − Q(f) = (Σ y^(c+1)·F[c]·σ[c] − one·Σ y^(c+1)) / 2
+//
+// and the fold adds r·σ to F. So the package keeps F, with the low part of its
+// weight multiplied in, and each bit costs additions alone.
+package bitfold
+
+import (
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/scalars"
+)
+
+const (
+	blockWords = 4
+	blockSize  = 64 * blockWords
+	lanes      = 4
+	limbs      = 6
+	limbBits   = 43
+	// A limb is below 2^43 at first and grows by less than that in each fold. So up
+	// to this many folds, the sum of a block's limbs fits an int64.
+	mostFolds = 1<<(63-limbBits)/blockSize - 1
+)
+
+// block holds scalars as signed limbs whose carries are put off. Limb k of entry i
+// is at [i/lanes][k][i%lanes].
+type block [blockSize / lanes][limbs][lanes]int64
+
+var (
+	half        = new(group.Scalar).Invert(group.ScalarFromUint64(2))
+	limbWeights = scalars.Powers(group.ScalarFromUint64(1<<limbBits), limbs)
+)
+
+// Accumulator is the fold so far. It is for one goroutine.
+type Accumulator struct {
+	y         group.Scalar
+	low, high []group.Scalar // entry i of block b has the weight high[b]·low[i]
+	weights   group.Scalar   // their sum
+	one       group.Scalar
+	blocks    []block // low[i]·F
+	folds     int     // since the limbs were last reduced
+	step      *block  // scratch space for Add
+	dots      []group.Scalar
+}
+
+// New starts from a mask, whose one is 0.
+func New(y *group.Scalar, mask []group.Scalar) *Accumulator {
+	n := (len(mask) + blockSize - 1) / blockSize
+	low := scalars.Powers(y, blockSize+1)
+	a := &Accumulator{
+		y: *y, low: low[:blockSize], high: scalars.Scaled(y, scalars.Powers(&low[blockSize], n)),
+		blocks: make([]block, n), step: new(block), dots: make([]group.Scalar, n),
+	}
+	a.weights = *scalars.Product(scalars.Total(a.low), scalars.Total(a.high))
+	twice := scalars.Scaled(group.ScalarFromUint64(2), a.low)
+	for b := range a.blocks {
+		a.blocks[b].set(scalars.Times(twice, mask[b*blockSize:]))
+	}
+	return a
+}
+
+// Cross returns the cross term with a vector of bits. Entry c is bit c%64 of word c/64.
+func (a *Accumulator) Cross(bits []uint64) *group.Scalar {
+	for b := range a.blocks {
+		var sums [limbs][lanes]int64
+		dot(&sums, &a.blocks[b], new(wordsOf(bits, b)))
+		var sum scalars.Sum
+		for k, lane := range sums {
+			sum.Add(&limbWeights[k], lane[0]+lane[1]+lane[2]+lane[3])
+		}
+		a.dots[b] = sum.Value()
+	}
+	cross := scalars.Dot(a.dots, a.high)
+	return scalars.Product(half, cross.Subtract(cross, scalars.Product(&a.one, &a.weights)))
+}
+
+// Add folds in a vector of bits with the challenge r.
+func (a *Accumulator) Add(r *group.Scalar, bits []uint64) {
+	if a.folds == mostFolds {
+		for b := range a.blocks {
+			a.blocks[b].set(a.blocks[b].values())
+		}
+		a.folds = 0
+	}
+	a.step.set(scalars.Scaled(r, a.low))
+	for b := range a.blocks {
+		add(&a.blocks[b], a.step, new(wordsOf(bits, b)))
+	}
+	a.one.Add(&a.one, r)
+	a.folds++
+}
+
+// Vector sets f, which is as long as the mask, to the fold.
+func (a *Accumulator) Vector(f []group.Scalar) {
+	unweigh := scalars.Scaled(half, scalars.Powers(new(group.Scalar).Invert(&a.y), blockSize))
+	halfOne := scalars.Product(half, &a.one)
+	for c := range f {
+		f[c] = *halfOne
+	}
+	for b := range a.blocks {
+		scalars.AddTimes(f[b*blockSize:], unweigh, a.blocks[b].values())
+	}
+}
+
+// wordsOf returns the bits of block b. Those after the end are 0.
+func wordsOf(bits []uint64, b int) (words [blockWords]uint64) {
+	copy(words[:], bits[b*blockWords:])
+	return words
+}
+
+func (b *block) set(values []group.Scalar) {
+	const mask = 1<<limbBits - 1
+	for i, v := range scalars.LimbsOf(values) {
+		row, lane := &b[i/lanes], i%lanes
+		row[0][lane] = int64(v[0] & mask)
+		row[1][lane] = int64((v[0]>>43 | v[1]<<21) & mask)
+		row[2][lane] = int64((v[1]>>22 | v[2]<<42) & mask)
+		row[3][lane] = int64(v[2] >> 1 & mask)
+		row[4][lane] = int64((v[2]>>44 | v[3]<<20) & mask)
+		row[5][lane] = int64(v[3] >> 23)
+	}
+}
+
+func (b *block) values() []group.Scalar {
+	values := make([]group.Scalar, blockSize)
+	for i := range values {
+		var sum scalars.Sum
+		for k := range limbs {
+			sum.Add(&limbWeights[k], b[i/lanes][k][i%lanes])
+		}
+		values[i] = sum.Value()
+	}
+	return values
+}
+
+// dotPortably sets sums to the sum of σ[i] times entry i, in each lane.
+func dotPortably(sums *[limbs][lanes]int64, b *block, bits *[blockWords]uint64) {
+	*sums = [limbs][lanes]int64{}
+	for i := range uint(blockSize) {
+		flip, row := int64(bits[i/64]>>(i%64)&1)-1, &b[i/lanes]
+		for k := range row {
+			sums[k][i%lanes] += (row[k][i%lanes] ^ flip) - flip
+		}
+	}
+}
+
+// addPortably adds σ[i] times entry i of step to entry i of b.
+func addPortably(b, step *block, bits *[blockWords]uint64) {
+	for i := range uint(blockSize) {
+		flip, to, from := int64(bits[i/64]>>(i%64)&1)-1, &b[i/lanes], &step[i/lanes]
+		for k := range to {
+			to[k][i%lanes] += (from[k][i%lanes] ^ flip) - flip
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package inference
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
+	"github.com/tallyboard/tallyboard/internal/crypto/transcript"
+)
+
+// Subject is all that is fixed before a hospital commits to its outcomes.
+type Subject struct {
+	// Context ties the proof to one use by one hospital. It must fix the model.
+	Context   []byte
+	Enrolment *Enrolment
+	Model     *Model
+	Strides   Strides
+}
+
+func (s *Subject) layout() (*layout, error) {
+	if s.Enrolment == nil || s.Model == nil || !s.Enrolment.schema.equal(s.Model.schema) {
+		return nil, fmt.Errorf("%w: it needs an enrolment and a model with the same schema", ErrStatement)
+	}
+	return newLayout(s.Enrolment.pagination, s.Model, s.Strides)
+}
+
+func (s *Subject) appendTo(t *transcript.Transcript) {
+	t.Append("context", s.Context)
+	t.Append("enrolment", s.Enrolment.digest[:])
+	appendInts(t, "strides", s.Strides.Front, s.Strides.Rest)
+}
+
+func (s *Subject) digest(commitment []byte) [32]byte {
+	t := transcript.New("inference/commitment")
+	s.appendTo(t)
+	t.Append("outcomes", commitment)
+	return digestOf(t)
+}
+
+// Digest returns the digest of the commitment with which a proof starts, for which
+// its coin must have been tossed. It does not check the proof, or read s.Model.
+func Digest(s Subject, proof []byte) ([32]byte, error) {
+	if s.Enrolment == nil {
+		return [32]byte{}, fmt.Errorf("%w: it has no enrolment", ErrStatement)
+	}
+	size := s.Enrolment.commitmentSize()
+	if len(proof) < size {
+		return [32]byte{}, ErrLength
+	}
+	return s.digest(proof[:size]), nil
+}
+
+// Commitment is a hospital's commitment to the outcome of every record, with what
+// opens it. All but its digest is secret. It is immutable.
+type Commitment struct {
+	set      *TestSet
+	outcomes []uint16 // by place
+	blinders []group.Scalar
+	encoded  []byte
+	digest   [32]byte
+}
+
+// Digest returns what the hospital asks a coin for.
+func (c *Commitment) Digest() [32]byte { return c.digest }
+
+// Outcomes returns each record's outcome, in the order in which they were enrolled.
+func (c *Commitment) Outcomes() []uint16 {
+	outcomes := make([]uint16, len(c.outcomes))
+	for place, record := range c.set.recordAt {
+		outcomes[record] = c.outcomes[place]
+	}
+	return outcomes
+}
+
+// Commit evaluates the model on every record, and commits to the outcomes, on as
+// many cores as there are workers.
+//
+// The same subject gives the same commitment. A hospital gets a coin for only one,
+// so that is what lets it carry on after a restart, with nothing on its disk.
+func (t *TestSet) Commit(ctx context.Context, s Subject, workers int) (*Commitment, error) {
+	if err := t.check(&s); err != nil {
+		return nil, err
+	}
+	const recordsTogether = 1024
+	outcomes, n := make([]uint16, t.records), len(t.schema.Features)
+	if err := parallel.New(ctx, workers).Split(t.records, recordsTogether, func(from, to int) {
+		s.Model.program.Evaluate(t.features[from*n:to*n], outcomes[from:to])
+	}); err != nil {
+		return nil, err
+	}
+	return t.CommitTo(ctx, s, outcomes, workers)
+}
+
+// CommitTo is [TestSet.Commit] for outcomes that the caller has worked out.
+func (t *TestSet) CommitTo(ctx context.Context, s Subject, outcomes []uint16, workers int) (*Commitment, error) {
+	if err := t.check(&s); err != nil {
+		return nil, err
+	}
+	if len(outcomes) != t.records || int(slices.Max(outcomes)) >= s.Model.program.Outcomes {
+		return nil, ErrWitness
+	}
+	c, encoded := &Commitment{set: t, outcomes: make([]uint16, t.records)}, make([]byte, 2*t.records)
+	for place, record := range t.recordAt {
+		c.outcomes[place] = outcomes[record]
+		binary.LittleEndian.PutUint16(encoded[2*place:], outcomes[record])
+	}
+	// The outcomes go in, since two commitments with one blinder would show their difference.
+	h := transcript.New("inference/outcome-blinders")
+	h.Append("seed", t.seed[:])
+	s.appendTo(h)
+	h.Append("outcomes", encoded)
+	c.blinders = h.Challenges("beta", len(t.pages))
+
+	points, err := t.commitColumn(parallel.New(ctx, workers), c.outcomes, s.Model.program.Outcomes, c.blinders)
+	if err != nil {
+		return nil, err
+	}
+	c.encoded = group.AppendPoints(nil, points)
+	c.digest = s.digest(c.encoded)
+	return c, nil
+}
+
+func (t *TestSet) check(s *Subject) error {
+	if _, err := s.layout(); err != nil {
+		return err
+	}
+	if s.Enrolment.digest != t.enrolment.digest {
+		return ErrWitness
+	}
+	return nil
+}

@@ -1,0 +1,205 @@
+package inference
+
+import (
+	"context"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/pedersen"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/scalars"
+	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
+	"github.com/tallyboard/tallyboard/internal/crypto/transcript"
+)
+
+// Enrolment is a hospital's public commitment to its records. It is immutable.
+//
+// It needs no proof of its own. Every proof of inference shows that each record has
+// a row of the schema, that no rare record lies behind the front, and that the
+// sampled records' features are in range. A record that is out of range can never
+// be proved, so it counts among those that [Bound] allows to be misreported.
+type Enrolment struct {
+	*pagination
+	encoded []byte
+	points  []group.Point // by column, which is a pack or at last the rows, and then by page
+	digest  [32]byte
+}
+
+// ParseEnrolment decodes an enrolment of this many records.
+func ParseEnrolment(schema Schema, records int, b []byte) (*Enrolment, error) {
+	p, err := schema.paginate(records)
+	if err != nil {
+		return nil, err
+	}
+	e := &Enrolment{pagination: p, encoded: slices.Clone(b), points: make([]group.Point, p.enrolledPoints())}
+	if group.DecodePoints(e.points, b) != nil {
+		return nil, ErrEnrolment
+	}
+	t := transcript.New("inference/enrolment")
+	schema.appendTo(t)
+	appendInts(t, "records", records)
+	t.Append("enrolment", b)
+	e.digest = digestOf(t)
+	return e, nil
+}
+
+// Bytes returns what the hospital publishes.
+func (e *Enrolment) Bytes() []byte { return slices.Clone(e.encoded) }
+
+// TestSet is a hospital's records, with what opens its enrolment. It is secret, and immutable.
+type TestSet struct {
+	*pagination
+	enrolment *Enrolment
+	seed      [32]byte
+	features  []int32 // by record
+
+	// These are by place, which differs from the record's number only if there is a front.
+	recordAt []int32
+	rows     []uint16
+	packed   [][]scalars.Limbs // for each pack
+
+	blinders []group.Scalar // of the enrolment's points
+}
+
+// Enrol commits to records, on as many cores as there are workers. features holds
+// one record after another. It is kept, and must not change.
+//
+// The same arguments give the same enrolment, so a hospital need keep nothing but
+// its records and the seed, which must be secret and uniform. A seed that is used
+// again shows only whether the schema, the context and all records were the same.
+func Enrol(ctx context.Context, schema Schema, context []byte, features []int32, rows []int, seed [32]byte, workers int) (*TestSet, error) {
+	p, err := schema.paginate(len(rows))
+	if err != nil {
+		return nil, err
+	}
+	if !schema.admits(features, rows) {
+		return nil, ErrWitness
+	}
+	t := &TestSet{pagination: p, seed: seed, features: features}
+	if t.recordAt, err = schema.arrange(rows); err != nil {
+		return nil, err
+	}
+	t.pack(rows)
+	t.blinders = t.deriveBlinders(context, rows)
+	points, err := t.commit(parallel.New(ctx, workers))
+	if err != nil {
+		return nil, err
+	}
+	if t.enrolment, err = ParseEnrolment(schema, len(rows), group.AppendPoints(nil, points)); err != nil {
+		return nil, err
+	}
+	return t, nil
+}
+
+// Enrolment returns the public commitment to the records.
+func (t *TestSet) Enrolment() *Enrolment { return t.enrolment }
+
+func (t *TestSet) record(number int) []int32 {
+	n := len(t.schema.Features)
+	return t.features[number*n:][:n]
+}
+
+func (s Schema) admits(features []int32, rows []int) bool {
+	if len(features) != len(rows)*len(s.Features) {
+		return false
+	}
+	for record := range slices.Chunk(features, len(s.Features)) {
+		for f, v := range record {
+			if r := s.Features[f]; v < r.Min || v > r.Max {
+				return false
+			}
+		}
+	}
+	return slices.Min(rows) >= 0 && slices.Max(rows) < s.Rows
+}
+
+// rareRows returns, for each row, whether it is rare.
+func (s Schema) rareRows() []bool {
+	rare := make([]bool, s.Rows)
+	for _, row := range s.Rare {
+		rare[row] = true
+	}
+	return rare
+}
+
+// arrange returns the record at each place: the rare ones first, and then the others.
+func (s Schema) arrange(rows []int) ([]int32, error) {
+	var rare, common []int32
+	isRare := s.rareRows()
+	for record, row := range rows {
+		if isRare[row] {
+			rare = append(rare, int32(record))
+		} else {
+			common = append(common, int32(record))
+		}
+	}
+	if len(rare) > s.Front(len(rows)) {
+		return nil, ErrFront
+	}
+	return slices.Concat(rare, common), nil
+}
+
+// pack fills in the rows and the packs of every place.
+func (t *TestSet) pack(rows []int) {
+	t.rows, t.packed = make([]uint16, t.records), make([][]scalars.Limbs, t.packs())
+	for pack := range t.packed {
+		t.packed[pack] = make([]scalars.Limbs, t.records)
+	}
+	for place, record := range t.recordAt {
+		t.rows[place] = uint16(rows[record])
+		for f, v := range t.record(int(record)) {
+			at, u := t.positions[f], uint64(int64(v)-int64(t.schema.Features[f].Min))
+			putBits(t.packed[at.pack][place][:], 1, at.bit, u)
+		}
+	}
+}
+
+// putBits writes value from the given bit on, in a vector whose words are step apart.
+func putBits(words []uint64, step, bit int, value uint64) {
+	at, shift := bit/64*step, bit%64
+	words[at] |= value << shift
+	if at+step < len(words) {
+		words[at+step] |= value >> 1 >> (63 - shift)
+	}
+}
+
+func (t *TestSet) deriveBlinders(context []byte, rows []int) []group.Scalar {
+	h := transcript.New("inference/blinders")
+	h.Append("seed", t.seed[:])
+	h.Append("context", context)
+	t.schema.appendTo(h)
+	var b []byte
+	for record, row := range rows {
+		b = binary.LittleEndian.AppendUint32(b[:0], uint32(row))
+		for _, v := range t.record(record) {
+			b = binary.LittleEndian.AppendUint32(b, uint32(v))
+		}
+		h.Append("record", b)
+	}
+	return h.Challenges("beta", t.enrolledPoints())
+}
+
+func (t *TestSet) commit(workers parallel.Pool) ([]group.Point, error) {
+	points := make([]group.Point, t.packs()*len(t.pages))
+	if err := workers.Each(len(points), func(n int) {
+		pack, page := n/len(t.pages), t.pages[n%len(t.pages)]
+		points[n] = *pedersen.Commit(t.packed[pack][page.first:][:page.filled], max(t.packWidth[pack], 1), &t.blinders[n])
+	}); err != nil {
+		return nil, err
+	}
+	rows, err := t.commitColumn(workers, t.rows, t.schema.Rows, t.blinders[len(points):])
+	return append(points, rows...), err
+}
+
+// pagesTogether is enough to fill the processor's lanes several times.
+const pagesTogether = 32
+
+// commitColumn commits to each page of a column whose entries are below limit.
+func (p *pagination) commitColumn(workers parallel.Pool, column []uint16, limit int, blinders []group.Scalar) ([]group.Point, error) {
+	points, pages := make([]group.Point, len(p.pages)), byPage(p.pages, column)
+	width := max(bits.Len(uint(limit-1)), 1)
+	return points, workers.Split(len(pages), pagesTogether, func(from, to int) {
+		copy(points[from:], pedersen.CommitSmall(pages[from:to], p.pageSize, width, blinders[from:to]))
+	})
+}

@@ -1,0 +1,29 @@
+package inference
+
+import (
+	"errors"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/tape"
+)
+
+// The reasons for refusing a proof, in the order in which they are checked. Match
+// them with errors.Is. ErrStatement is the caller's fault; the others are the
+// prover's, if both meant the same statement.
+var (
+	ErrStatement   = errors.New("the statement is malformed")
+	ErrEnrolment   = errors.New("the commitment to the records is malformed")
+	ErrCiphertexts = errors.New("the ciphertexts are malformed")
+	ErrLength      = tape.ErrLength
+	ErrPoint       = tape.ErrPoint
+	ErrScalar      = tape.ErrScalar
+	ErrSumcheck    = errors.New("the proof does not show that the constraints hold, or was made for another statement")
+	ErrOpening     = errors.New("the proof does not open its commitments")
+	ErrPages       = errors.New("the proof's sums are not those of its pages")
+	ErrCounts      = errors.New("the ciphertexts, the committed outcomes and the sample do not agree")
+)
+
+// A prover's answers when its secrets do not fit. Their text never depends on a record.
+var (
+	ErrWitness = errors.New("the records, the outcomes or the ciphertexts do not fit the statement")
+	ErrFront   = errors.New("the rare records do not fit in the front; leave some out, or add common records")
+)

@@ -1,0 +1,197 @@
+package inference
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/ipa"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/scalars"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/sumcheck"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/tape"
+)
+
+// MaxProofSize bounds a proof's bytes, and so the memory of whoever makes or checks it.
+const MaxProofSize = 1 << 26
+
+const (
+	minPageSize, maxPageSize = 64, 4096
+	maxWidth                 = 1 << 15
+	maxRun                   = 1 << 10
+	// maxLength bounds the bits in a chunk of several records.
+	maxLength = 1 << 19
+)
+
+// A zone is the front, or the places after it. With no front, all places are one zone.
+type zone struct {
+	first, records int
+	isFront        bool
+}
+
+// A page is a run of places in one zone. Only the last of a zone can be short.
+type page struct{ zone, first, filled int }
+
+// pagination cuts a test set into pages. It does not depend on the model or the
+// strides, so one enrolment serves for every proof.
+type pagination struct {
+	schema    Schema
+	records   int
+	positions []position
+	packWidth []int // the bits in use in each pack
+	pageSize  int
+	zones     []zone
+	pages     []page
+}
+
+func (s Schema) paginate(records int) (*pagination, error) {
+	if err := s.Validate(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrStatement, err)
+	}
+	if records < 1 || records > MaxRecords {
+		return nil, fmt.Errorf("%w: a proof covers 1 to %d records, not %d", ErrStatement, MaxRecords, records)
+	}
+	p := &pagination{schema: s, records: records, pageSize: minPageSize}
+	p.positions, p.packWidth = s.positions()
+	// Longer pages cost a prover more, and a verifier less.
+	for p.pageSize*p.pageSize < 32*records && p.pageSize < maxPageSize {
+		p.pageSize *= 2
+	}
+	front := s.Front(records)
+	for _, z := range []zone{{0, front, true}, {front, records - front, false}} {
+		for i := 0; i < z.records; i += p.pageSize {
+			p.pages = append(p.pages, page{len(p.zones), z.first + i, min(p.pageSize, z.records-i)})
+		}
+		if z.records > 0 {
+			p.zones = append(p.zones, z)
+		}
+	}
+	return p, nil
+}
+
+func (p *pagination) packs() int { return len(p.packWidth) }
+
+// enrolledPoints counts a commitment to each pack, and to the rows, of each page.
+func (p *pagination) enrolledPoints() int { return (p.packs() + 1) * len(p.pages) }
+
+// locate returns the page that holds a place, and the place's index there.
+func (p *pagination) locate(place int) (k, i int) {
+	if first := p.zones[0].records; place >= first {
+		k, place = ceil(first, p.pageSize), place-first
+	}
+	return k + place/p.pageSize, place % p.pageSize
+}
+
+// byPage cuts a column with an entry for each place into its pages.
+func byPage[T any](pages []page, column []T) [][]T {
+	cut := make([][]T, len(pages))
+	for k, page := range pages {
+		cut[k] = column[page.first:][:page.filled]
+	}
+	return cut
+}
+
+// The columns of a page, each of which has a strip in the folded vector.
+const (
+	linkColumn       = iota // x: the packs and the outcome, mixed
+	cellColumn              // v: the outcome plus ζ times the row
+	reciprocalColumn        // h: 1/(X − v)
+	columns
+)
+
+// layout places all that a proof opens in one vector f, which is cut into strips of
+// equal width, each with a commitment. First come the strips of a chunk of sampled
+// records, then one for each column of a page, and then those of the joint counts.
+type layout struct {
+	*pagination
+	model   *Model
+	strides []int // of each zone
+	sampled int
+
+	run, chunks int // the records in a chunk, and the chunks
+	width       int
+}
+
+func newLayout(p *pagination, m *Model, strides Strides) (*layout, error) {
+	if min(strides.Front, strides.Rest) < 1 || max(strides.Front, strides.Rest) > MaxRecords {
+		return nil, fmt.Errorf("%w: a stride is from 1 to %d", ErrStatement, MaxRecords)
+	}
+	l := &layout{pagination: p, model: m}
+	for _, z := range p.zones {
+		stride := strides.Rest
+		if z.isFront {
+			stride = strides.Front
+		}
+		l.strides, l.sampled = append(l.strides, stride), l.sampled+ceil(z.records, stride)
+	}
+	best, least := *l, int64(math.MaxInt64)
+	for l.width = p.pageSize; l.width <= maxWidth; l.width *= 2 {
+		for l.run = 1; l.run == 1 || (l.run <= maxRun && l.length() <= maxLength); l.run *= 2 {
+			l.chunks = ceil(l.sampled, l.run)
+			if cost := l.cost(); cost < least {
+				best, least = *l, cost
+			}
+		}
+	}
+	// The first test keeps the size within an int of 32 bits.
+	if best.chunks > MaxProofSize/best.chunkStrips() || best.bytes() > MaxProofSize {
+		return nil, fmt.Errorf("%w: a proof of %d records would have over %d bytes; sample fewer", ErrStatement, l.sampled, MaxProofSize)
+	}
+	return &best, nil
+}
+
+// cost weighs the layout's effects on the prover and a dozen verifiers, roughly in
+// microseconds: the last argument, the mask, the messages, and the chunks' bits.
+func (l *layout) cost() int64 {
+	chunks, length := int64(l.chunks), int64(l.length())
+	messages := chunks*int64(l.chunkStrips()+1) + 2*int64(l.countStrips())
+	return 12*int64(l.width) + 3*length + 96*messages + chunks*length/64
+}
+
+// length is the number of bits in a chunk. Word w of its record i is word w·run + i.
+func (l *layout) length() int { return 64 * l.model.words * l.run }
+
+// jointCounts is the number of them: one for each cell, in each zone.
+func (l *layout) jointCounts() int { return len(l.zones) * l.model.cells() }
+
+func (l *layout) chunkStrips() int { return ceil(l.length(), l.width) }
+func (l *layout) countStrips() int { return ceil(l.jointCounts(), l.width) }
+
+// columnStrip and firstCountStrip return the index of a strip in f.
+func (l *layout) columnStrip(column int) int { return l.chunkStrips() + column }
+func (l *layout) firstCountStrip() int       { return l.chunkStrips() + columns }
+func (l *layout) strips() int                { return l.firstCountStrip() + l.countStrips() }
+
+// used returns how many entries of strip t are in use. The others are 0.
+func (l *layout) used(t int) int {
+	switch {
+	case t < l.chunkStrips():
+		return min(l.width, l.length()-t*l.width)
+	case t < l.firstCountStrip():
+		return l.pageSize
+	}
+	return min(l.width, l.jointCounts()-(t-l.firstCountStrip())*l.width)
+}
+
+// gateSides is the length of each vector of the gates' sumcheck.
+func (l *layout) gateSides() int { return len(l.model.terms) * l.run }
+
+// messages counts what a proof holds after its commitment.
+func (l *layout) messages() tape.Size {
+	pages := len(l.pages)
+	size := tape.Size{
+		// The masks, C, J, H and D, and then M, three nonces and T.
+		Points: l.strips() + l.chunks*l.chunkStrips() + l.countStrips() + 2*pages + 5,
+		// The two folds' cross terms, and then those of "linked", "responses", "pages",
+		// "bits", "sides" and "opening".
+		Scalars: 1 + l.chunks + pages + 2 + 4 + 3 + 1 + 3*2 + 2,
+	}
+	for _, length := range []int{l.length(), l.gateSides(), 2 * l.pageSize, l.strips() * l.width} {
+		size = size.Plus(sumcheck.Size(length))
+	}
+	return size.Plus(ipa.Size(scalars.Variables(l.width)))
+}
+
+// commitmentSize is the length of the commitment to the outcomes, with which a proof starts.
+func (p *pagination) commitmentSize() int { return len(p.pages) * group.PointSize }
+
+func (l *layout) bytes() int { return l.commitmentSize() + l.messages().Bytes() }

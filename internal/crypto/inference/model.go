@@ -1,0 +1,153 @@
+package inference
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
+	"github.com/tallyboard/tallyboard/internal/crypto/transcript"
+)
+
+// The limits of a model.
+const (
+	// MaxBits bounds a circuit's bits for each record, and so a prover's memory.
+	MaxBits = 1 << 21
+	// MaxTerms bounds its coefficients, and so a verifier's time.
+	MaxTerms       = 1 << 23
+	MaxCiphertexts = 1 << 15
+	// maxCounted bounds the cells of all counts together.
+	maxCounted = 1 << 20
+)
+
+// Count is the number of records that have one of the Rows and one of the
+// Outcomes. Each list is in strictly ascending order.
+type Count struct{ Rows, Outcomes []int }
+
+// Model is a program and the counts that a report holds, made ready for proofs.
+// Make one for each tally, and share it among its hospitals. It is immutable.
+type Model struct {
+	schema  Schema
+	program *circuit.Program
+	counts  []Count
+	// digest is as secret as the model, since every challenge depends on it.
+	digest [32]byte
+
+	words        int // of 64 bits, in a record
+	coefficients int
+	// Gates that have the same second side make one term of the quadratic form. Term 0
+	// is that of One, and also holds the linear part of every constraint.
+	terms []term
+	// These list the gates term by term: each one's first side, and the constraints that
+	// use it, as a form whose wires are the constraints' numbers.
+	sides []circuit.Wire
+	uses  []circuit.Form
+}
+
+// term is a wire, times a weighted sum of the first sides of some gates.
+type term struct {
+	left     circuit.Wire
+	from, to int
+}
+
+// NewModel prepares a program, which must have been compiled for the schema's
+// features. It keeps its arguments, which must not change. Its error says why
+// inference cannot be proved, in words for the model's team.
+func NewModel(schema Schema, p *circuit.Program, counts []Count) (*Model, error) {
+	m := &Model{schema: schema, program: p, counts: counts, words: ceil(p.Bits, 64), coefficients: p.Terms()}
+	if err := errors.Join(schema.Validate(), m.validateCircuit(), m.validateCounts()); err != nil {
+		return nil, err
+	}
+	m.mergeGates()
+	t := transcript.New("inference/model")
+	t.Append("model", p.Encoding)
+	appendInts(t, "sizes", p.Outcomes, len(counts))
+	for _, count := range counts {
+		appendInts(t, "count/rows", count.Rows...)
+		appendInts(t, "count/outcomes", count.Outcomes...)
+	}
+	m.digest = digestOf(t)
+	return m, nil
+}
+
+// cells counts the pairs of a row and an outcome. A pair's cell is row·outcomes + outcome.
+func (m *Model) cells() int { return m.schema.Rows * m.program.Outcomes }
+
+func (m *Model) validateCircuit() error {
+	p := m.program
+	if p.Bits > MaxBits || m.coefficients > MaxTerms {
+		return fmt.Errorf("the model needs %d bits and %d coefficients for each record, and a proof has room for %d and %d: use fewer units or leaves", p.Bits, m.coefficients, MaxBits, MaxTerms)
+	}
+	if p.Outcomes < 1 || p.Outcomes > MaxCells/max(m.schema.Rows, 1) {
+		return fmt.Errorf("%d outcomes for each of %d kinds of record are too many: a proof tells %d pairs apart", p.Outcomes, m.schema.Rows, MaxCells)
+	}
+	if len(p.Encoding) == 0 {
+		return errors.New("the model has no encoding")
+	}
+	same := p.Features == len(m.schema.Features)
+	for f := 0; same && f < p.Features; f++ {
+		same = p.Wires[circuit.Feature(f)].Most == span(m.schema.Features[f])
+	}
+	if !same {
+		return errors.New("the model's features are not the challenge's")
+	}
+	return nil
+}
+
+func (m *Model) validateCounts() error {
+	counted := 0
+	for j, count := range m.counts {
+		if !ascend(count.Rows, m.schema.Rows) || !ascend(count.Outcomes, m.program.Outcomes) {
+			return fmt.Errorf("count %d names a row or an outcome that does not exist, or is out of order", j)
+		}
+		counted += len(count.Rows) * len(count.Outcomes)
+	}
+	if len(m.counts) > MaxCiphertexts || counted > maxCounted {
+		return fmt.Errorf("a proof covers at most %d counts, of %d cells in all", MaxCiphertexts, maxCounted)
+	}
+	return nil
+}
+
+// mergeGates gives each different second side a term, in the order of first use.
+func (m *Model) mergeGates() {
+	c := m.program.Circuit
+	uses := make([]circuit.Form, len(c.Gates))
+	for n, constraint := range c.Constraints {
+		for _, p := range constraint.Products {
+			uses[p.Gate] = append(uses[p.Gate], circuit.Term{Wire: circuit.Wire(n), Coefficient: p.Coefficient})
+		}
+	}
+	lefts, gates := []circuit.Wire{circuit.One}, map[circuit.Wire][]int{}
+	for g, gate := range c.Gates {
+		if gate.B != circuit.One && gates[gate.B] == nil {
+			lefts = append(lefts, gate.B)
+		}
+		gates[gate.B] = append(gates[gate.B], g)
+	}
+	for _, left := range lefts {
+		from := len(m.sides)
+		for _, g := range gates[left] {
+			m.sides, m.uses = append(m.sides, c.Gates[g].A), append(m.uses, slices.Clip(uses[g]))
+		}
+		m.terms = append(m.terms, term{left, from, len(m.sides)})
+	}
+}
+
+// topWeight returns the weight of a number's highest bit. The others weigh powers
+// of two, so that together they reach exactly 0 to d.Most.
+func topWeight(d *circuit.Definition) int64 { return d.Most - 1<<(d.Width()-1) + 1 }
+
+// writeBits writes a record's numbers as bits, in a vector whose words are step apart.
+func (m *Model) writeBits(words []uint64, step int, wires []int64) {
+	bit := 0
+	for w := range m.program.Wires {
+		d := &m.program.Wires[w]
+		if d.Most == 0 {
+			continue
+		}
+		lower := d.Width() - 1
+		top := wires[w] >> lower & 1
+		putBits(words, step, bit, uint64((wires[w]-top*topWeight(d))&(1<<lower-1)|top<<lower))
+		bit += lower + 1
+	}
+}

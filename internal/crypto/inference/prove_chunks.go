@@ -1,0 +1,172 @@
+package inference
+
+import (
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/bitfold"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/pedersen"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/scalars"
+)
+
+// This file is the prover's work on the sample. A chunk is worked out twice, once to
+// commit to it and once to fold it, so that memory does not grow with the sample.
+
+// chunk holds some sampled records. It is for one goroutine at a time.
+type chunk struct {
+	*prover
+	assign func(features []int32, wires []int64)
+	wires  []int64
+	bits   []uint64
+	// sides has term t of record i at t·run + i. The right side includes δ^i.
+	sides sides
+}
+
+func (p *prover) newChunk() *chunk {
+	return &chunk{prover: p, assign: p.model.program.Assigner(), wires: make([]int64, len(p.model.program.Wires))}
+}
+
+// load sets bits, which must be 0, to those of chunk k. If each is not nil, it is
+// called while the wires are those of each record.
+func (c *chunk) load(k int, bits []uint64, each func(i int)) {
+	for i := range c.run {
+		features := c.set.record(int(c.set.recordAt[c.place(k, i)]))
+		clear(c.wires)
+		c.wires[circuit.One] = 1
+		for f, limits := range c.schema.Features {
+			c.wires[circuit.Feature(f)] = int64(features[f]) - int64(limits.Min)
+		}
+		c.assign(features, c.wires)
+		c.model.writeBits(bits[i:], c.run, c.wires)
+		if each != nil {
+			each(i)
+		}
+	}
+}
+
+// loadWithSides sets c.bits and c.sides to those of chunk k.
+func (c *chunk) loadWithSides(k int, delta []group.Scalar) {
+	if c.bits == nil {
+		c.bits, c.sides = make([]uint64, c.length()/64), newSides(c.gateSides())
+	}
+	clear(c.bits)
+	w := c.weights
+	c.load(k, c.bits, func(i int) {
+		w.program.Complete(c.wires)
+		// The constraints hold, so the linear parts in term 0 cancel all the other terms.
+		var others scalars.Sum
+		for t := 1; t < len(w.terms); t++ {
+			var sum scalars.Sum
+			for g := w.terms[t].from; g < w.terms[t].to; g++ {
+				sum.Add(&w.kappa[g], c.wires[w.sides[g]])
+			}
+			left, right := c.wires[w.terms[t].left], scalars.Product(&delta[i], new(sum.Value()))
+			c.sides.left[t*c.run+i], c.sides.right[t*c.run+i] = scalars.FromInt(left), *right
+			others.Add(right, left)
+		}
+		c.sides.left[i] = *scalars.One()
+		c.sides.right[i].Negate(new(others.Value()))
+	})
+}
+
+// commitChunks commits to every strip of every chunk. The first also holds its pad.
+func (p *prover) commitChunks() error {
+	// A task has enough chunks to fill the processor's lanes several times.
+	const lanes, mostTogether = 8, 64
+	together := min(lanes*ceil(p.chunks, lanes*p.workers.Workers()), mostTogether)
+	points := make([]group.Point, p.chunkStrips()*p.chunks)
+	p.chunkBlinders = scalars.Random(len(points))
+	if err := p.workers.Split(p.chunks, together, func(from, to int) {
+		c, loaded, strips := p.newChunk(), make([][]uint64, to-from), make([][]uint64, to-from)
+		for n := range loaded {
+			loaded[n] = make([]uint64, p.length()/64)
+			c.load(from+n, loaded[n], nil)
+		}
+		for t := range p.chunkStrips() {
+			for n, bits := range loaded {
+				strips[n] = bits[t*p.width/64:][:p.used(t)/64]
+			}
+			first := t*p.chunks + from
+			copy(points[first:], pedersen.CommitBits(strips, p.chunkBlinders[first:][:len(strips)]))
+		}
+		pedersen.AddValues(points[from:to], p.chunkPads[1+from:1+to])
+	}); err != nil {
+		return err
+	}
+	p.out.Points("C", points...)
+	return nil
+}
+
+// foldChunks folds every chunk into the mask, and gives the link's value before and after.
+func (p *prover) foldChunks() error {
+	f, link := p.f[:p.length()], make([]group.Scalar, p.length())
+	p.spread(link, p.model.onBits(p.weights.linked()), p.gamma)
+	p.maskLinkBlinder = group.RandomScalar()
+	p.out.Points("M", pedersen.CommitValues([]group.Scalar{*scalars.Dot(link, f)}, []group.Scalar{*p.maskLinkBlinder})...)
+
+	delta := p.delta.Expand(p.run)
+	if err := p.startGates(delta); err != nil {
+		return err
+	}
+	ofMask := scalars.Dot(scalars.Times(f, p.bitWeights().Expand(len(f))), f)
+	ofMask.Add(ofMask, scalars.Dot(p.gates.left, p.gates.right))
+	p.out.Scalars("q", ofMask.Add(ofMask, &p.chunkPads[0]))
+
+	bits := bitfold.New(p.y, f)
+	if err := p.eachChunk(delta, func(c *chunk) {
+		cross := bits.Cross(c.bits)
+		cross.Add(cross, p.gates.cross(c.sides))
+		p.out.Scalars("q", cross.Add(cross, &p.chunkPads[1+len(p.r)]))
+		r := p.out.Challenge("r")
+		bits.Add(r, c.bits)
+		p.gates.add(r, c.sides)
+		p.r = append(p.r, *r)
+	}); err != nil {
+		return err
+	}
+	bits.Vector(f)
+	for t := range p.chunkStrips() {
+		p.blinders[t].Add(&p.blinders[t], scalars.Dot(p.r, p.chunkBlinders[t*p.chunks:]))
+	}
+	p.out.Scalars("linked", foldPads(p.chunkPads, p.r), scalars.Dot(link, f))
+	return nil
+}
+
+// foldPads returns the mask's pad, plus each other pad times its challenge.
+func foldPads(pads, challenges []group.Scalar) *group.Scalar {
+	return new(group.Scalar).Add(&pads[0], scalars.Dot(pads[1:], challenges))
+}
+
+// startGates sets the gates' sides to those of the mask.
+func (p *prover) startGates(delta []group.Scalar) error {
+	p.gates = newSides(p.gateSides())
+	return p.workers.Each(p.run, func(i int) {
+		bits := make([]group.Scalar, 0, 64*p.model.words)
+		for word := range p.model.words {
+			bits = append(bits, p.f[64*(word*p.run+i):][:64]...)
+		}
+		left, right := p.weights.sidesOf(p.model.wiresOf(bits))
+		for t := range left {
+			p.gates.left[t*p.run+i], p.gates.right[t*p.run+i] = left[t], *scalars.Product(&delta[i], &right[t])
+		}
+	})
+}
+
+// eachChunk calls use on the chunks in turn. It makes several ready side by side.
+func (p *prover) eachChunk(delta []group.Scalar, use func(*chunk)) error {
+	// A loaded chunk can take 100 MB, so this bounds memory on many cores.
+	const mostLoaded = 4
+	ready := make([]*chunk, min(p.workers.Workers(), p.chunks, mostLoaded))
+	for n := range ready {
+		ready[n] = p.newChunk()
+	}
+	for first := 0; first < p.chunks; first += len(ready) {
+		batch := ready[:min(len(ready), p.chunks-first)]
+		if err := p.workers.Each(len(batch), func(n int) { batch[n].loadWithSides(first+n, delta) }); err != nil {
+			return err
+		}
+		for _, c := range batch {
+			use(c)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,245 @@
+package inference
+
+import (
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/ipa"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/pedersen"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/scalars"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/sumcheck"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/tape"
+)
+
+// Item is one proof, with the statement that it must be checked against.
+type Item struct {
+	Statement *Statement
+	Proof     []byte
+}
+
+// Verify checks one proof.
+func Verify(s *Statement, proof []byte) error { return VerifyBatch([]Item{{s, proof}})[0] }
+
+// VerifyBatch checks proofs of any mix of statements, on the caller's goroutine.
+// Most of the cost of one proof is shared by the whole batch. Each gets the verdict
+// that it would get alone: a good proof is never refused, and a bad one passes with
+// a chance of about 2^−128.
+func VerifyBatch(items []Item) []error {
+	verdicts, equations := make([]error, len(items)), make([][]*pedersen.Equation, len(items))
+	for i, item := range items {
+		v, err := newVerifier(item.Statement, item.Proof)
+		if err == nil {
+			equations[i], err = v.equations()
+		}
+		verdicts[i] = err
+	}
+	for i, err := range pedersen.Check(equations) {
+		if err != nil {
+			verdicts[i] = err
+		}
+	}
+	return verdicts
+}
+
+// verifier reads one proof, in the order of docs/protocol.md.
+type verifier struct {
+	*public
+	in *tape.Reader
+
+	// These are the commitments. Those to the chunks are by strip, and then by chunk.
+	outcomes, masks, chunkBits, counts, pageReciprocals []group.Point
+	// The pads of the two folds, which are multiples of G in their commitments.
+	chunkPad, pagePad *group.Scalar
+	// values has the value of each linear claim about f.
+	values [claims]group.Scalar
+}
+
+func newVerifier(s *Statement, proof []byte) (*verifier, error) {
+	p, err := s.decode()
+	if err != nil {
+		return nil, err
+	}
+	if len(proof) != p.bytes() {
+		return nil, ErrLength
+	}
+	v, commitment := &verifier{public: p, outcomes: make([]group.Point, len(p.pages))}, proof[:p.commitmentSize()]
+	if group.DecodePoints(v.outcomes, commitment) != nil {
+		return nil, ErrPoint
+	}
+	v.in, err = tape.NewReader(s.transcript(commitment), proof[len(commitment):], p.messages())
+	return v, err
+}
+
+// equations checks the proof's scalars. The proof is good only if the equations that
+// it returns also pass [pedersen.Check].
+func (v *verifier) equations() ([]*pedersen.Equation, error) {
+	v.masks = v.in.Points("mask", v.strips())
+	v.chunkBits = v.in.Points("C", v.chunkStrips()*v.chunks)
+	v.counts = v.in.Points("J", v.countStrips())
+	v.drawWeights(v.in)
+	v.pageReciprocals = v.in.Points("H", len(v.pages))
+	maskLink := &v.in.Points("M", 1)[0]
+
+	ofChunks := v.foldChunks()
+	v.drawCountWeights(v.in)
+	d := v.in.Points("D", len(v.pages))
+	counts := v.countEquations(maskLink, d)
+	pages, ofPages := v.foldPages(d)
+
+	phi, err := v.reduceToLinear(ofChunks, ofPages)
+	if err != nil {
+		return nil, err
+	}
+	opening, err := v.open(phi)
+	return append([]*pedersen.Equation{opening, pages}, counts...), err
+}
+
+// readFold reads n cross terms, and returns the challenges and Σ challenge·term.
+func (v *verifier) readFold(n int, term, challenge string) (challenges []group.Scalar, sum *group.Scalar) {
+	challenges, sum = make([]group.Scalar, n), new(group.Scalar)
+	for k := range challenges {
+		cross := &v.in.Scalars(term, 1)[0]
+		challenges[k] = *v.in.Challenge(challenge)
+		scalars.AddProduct(sum, &challenges[k], cross)
+	}
+	return challenges, sum
+}
+
+// foldChunks returns the claimed value of the chunks' quadratic form on their fold.
+func (v *verifier) foldChunks() (value *group.Scalar) {
+	ofMask := &v.in.Scalars("q", 1)[0]
+	v.r, value = v.readFold(v.chunks, "q", "r")
+	sent := v.in.Scalars("linked", 2)
+	v.chunkPad, v.values[linkClaim] = &sent[0], sent[1]
+	return value.Add(value, ofMask).Subtract(value, v.chunkPad)
+}
+
+// countEquations is Schnorr's proof that the ciphertexts hold some m, that ΣD + M
+// holds the link's value plus some s, and that m + s is the joint counts times ψ.
+func (v *verifier) countEquations(maskLink *group.Point, d []group.Point) []*pedersen.Equation {
+	nonces := v.in.Points("nonces", 3)
+	v.c = v.in.Challenge("c")
+	z := v.in.Scalars("responses", 4)
+	zM, zR, zS, zDelta := &z[0], &z[1], &z[2], &z[3]
+	v.values[countsClaim].Add(zM, zS)
+
+	equations := make([]*pedersen.Equation, len(nonces))
+	for i := range equations {
+		equations[i] = &pedersen.Equation{Failure: ErrCounts}
+		equations[i].Add(scalars.One(), &nonces[i])
+	}
+	first, second, committed := equations[0], equations[1], equations[2]
+	for j, weight := range scalars.Scaled(v.c, v.rho) {
+		first.Add(&weight, &v.ciphertexts[j].A)
+		second.Add(&weight, &v.ciphertexts[j].B)
+	}
+	first.Add(scalars.Minus(zR), pedersen.G)
+	second.Add(scalars.Minus(zM), pedersen.G)
+	second.Add(scalars.Minus(zR), &v.key)
+
+	total, onG := new(group.Point).Set(maskLink), scalars.Product(v.c, &v.values[linkClaim])
+	for k := range d {
+		total.Add(total, &d[k])
+	}
+	committed.Add(v.c, total)
+	committed.Add(scalars.Minus(onG.Add(onG, zS)), pedersen.G)
+	committed.Add(scalars.Minus(zDelta), pedersen.H)
+	return equations
+}
+
+// foldPages returns the claimed value of the pages' quadratic form on their fold, and
+// the equation that ties it to the D.
+func (v *verifier) foldPages(d []group.Point) (e *pedersen.Equation, value *group.Scalar) {
+	v.eta = v.in.Challenge("eta")
+	ofMask := &v.in.Points("T", 1)[0]
+	v.u, value = v.readFold(len(d), "t", "u")
+	sent := v.in.Scalars("pages", 3)
+	v.pagePad = &sent[0]
+
+	squares := scalars.Times(v.u, v.u)
+	e = &pedersen.Equation{Failure: ErrPages}
+	e.Add(scalars.One(), ofMask)
+	e.AddAll(scalars.One(), squares, d)
+	e.Add(scalars.Minus(&sent[1]), pedersen.G)
+	e.Add(scalars.Minus(&sent[2]), pedersen.H)
+
+	// Each record's reciprocal, times its difference, must come to 1.
+	weights := v.placeWeights()
+	v.shapes(func(shape page, from, to int) {
+		scalars.AddProduct(value, scalars.Total(squares[from:to]), weights.Total(shape.filled))
+	})
+	return e, value.Add(value, &sent[1]).Subtract(value, v.pagePad)
+}
+
+// reduceToLinear follows the sumchecks of the bits, the gates and the pages. It takes
+// the public part out of each side, and leaves the values of linear functions of f.
+func (v *verifier) reduceToLinear(ofChunks, ofPages *group.Scalar) (*function, error) {
+	ofBits := &v.in.Scalars("bits", 1)[0]
+	var points [3][]group.Scalar
+	for n, sum := range []struct {
+		value  *group.Scalar
+		length int
+	}{{ofBits, v.length()}, {new(group.Scalar).Subtract(ofChunks, ofBits), v.gateSides()}, {ofPages, 2 * v.pageSize}} {
+		point, product := sumcheck.Verify(v.in, sum.value, sum.length)
+		sides := v.in.Scalars("sides", 2)
+		if scalars.Product(&sides[0], &sides[1]).Equal(product) != 1 {
+			return nil, ErrSumcheck
+		}
+		points[n], v.values[2*n], v.values[2*n+1] = point, sides[0], sides[1]
+	}
+	one := scalars.Total(v.r)
+	scalars.AddProduct(&v.values[bitsRight], one, piece{v.bitWeights(), 0, v.length()}.dot(scalars.EqOf(points[0])))
+	v.values[pagesRight].Subtract(&v.values[pagesRight], v.knownOfPages(scalars.EqOf(points[2])))
+	scalars.AddProduct(&v.values[oneClaim], one, v.gamma.Total(v.run))
+	return v.newFunction(points[0], points[1], points[2], v.in.Challenge("theta")), nil
+}
+
+// knownOfPages returns the dot product of eq with the public part of the pages' right
+// side. Its second half is λ, the weight in the link of each sampled place.
+func (v *verifier) knownOfPages(eq scalars.Factored) *group.Scalar {
+	known := new(group.Scalar)
+	for _, piece := range v.knownFactor() {
+		known.Add(known, piece.dot(eq))
+	}
+	second := eq.Block(v.pageSize, scalars.Variables(v.pageSize))
+	byPlace, gamma := second.Lookup(), v.gamma.Expand(v.run)
+	inChunk := make([]group.Scalar, v.run)
+	for k := range v.r {
+		for i := range inChunk {
+			page, at := v.locate(v.place(k, i))
+			inChunk[i] = *scalars.Product(&v.u[page], new(byPlace(at)))
+		}
+		scalars.AddProduct(known, &v.r[k], scalars.Dot(gamma, inChunk))
+	}
+	return known
+}
+
+// open follows the last sumcheck, and returns the equation that opens the strips at its point.
+func (v *verifier) open(phi *function) (*pedersen.Equation, error) {
+	z, product := sumcheck.Verify(v.in, scalars.Dot(phi.theta, v.values[:]), v.strips()*v.width)
+	sent := v.in.Scalars("opening", 2)
+	if scalars.Product(&sent[0], phi.at(z)).Equal(product) != 1 {
+		return nil, ErrSumcheck
+	}
+	split := len(z) - scalars.Variables(v.width)
+	by, e := scalars.EqOf(z[:split]).Expand(v.strips()), &pedersen.Equation{Failure: ErrOpening}
+	e.AddAll(scalars.One(), by, v.masks)
+	for t := range v.chunkStrips() {
+		e.AddAll(&by[t], v.r, v.chunkBits[t*v.chunks:][:v.chunks])
+	}
+	e.AddAll(v.c, by[v.firstCountStrip():], v.counts)
+
+	link, cell, reciprocal := &by[v.columnStrip(linkColumn)], &by[v.columnStrip(cellColumn)], &by[v.columnStrip(reciprocalColumn)]
+	pages, packs := len(v.pages), v.packs()
+	for t := range packs {
+		e.AddAll(scalars.Product(link, &v.mix[t]), v.u, v.enrolment.points[t*pages:][:pages])
+	}
+	e.AddAll(scalars.Product(cell, v.zeta), v.u, v.enrolment.points[packs*pages:])
+	e.AddAll(new(group.Scalar).MultiplyAdd(link, &v.mix[packs], cell), v.u, v.outcomes)
+	e.AddAll(reciprocal, v.u, v.pageReciprocals)
+
+	pads := scalars.Product(&by[0], v.chunkPad)
+	scalars.AddProduct(pads, reciprocal, v.pagePad)
+	e.Add(scalars.Minus(pads), pedersen.G)
+	e.Add(scalars.Minus(&sent[1]), pedersen.H)
+	ipa.Verify(v.in, e, z[split:], &sent[0])
+	return e, nil
+}

@@ -133,6 +133,9 @@ func (m *member) run(trust *identity.Trust) error {
 	defer m.replica.Close()
 	m.blobs, err = blobs.Open(m.life, blobs.Config{
 		Dir: m.config.Data, Replica: m.replica, Peers: m.mesh, Log: m.log, Fail: m.fail, Replicated: m.replication.setBlobs,
+		RemakeShare: func(ctx context.Context, n *wire.Number) (*wire.RemadeShare, error) {
+			return m.tallies.RemakeShare(ctx, n.Tally)
+		},
 	})
 	if err != nil {
 		return err
@@ -236,7 +239,7 @@ func (m *member) serve(start func(...func(context.Context))) error {
 	start(m.membership.HandOver)
 	if m.recovery.CatchUp(m.life) {
 		m.log.Info("member is up", "name", card.Name, "api", listener.Addr(), "height", m.replica.Head().Height)
-		start(m.tallies.Run, m.recovery.Backfill,
+		start(m.tallies.Run, m.recovery.KeepBlocks,
 			func(ctx context.Context) { m.blobs.Repair(ctx, m.tallies.InProgress) },
 			func(ctx context.Context) { m.membership.Expose(ctx, m.doubleSigns) })
 	}

@@ -26,6 +26,7 @@ import (
 
 // falseSource passes on what an honest member gives a starting one, with something wrong in each answer.
 type falseSource struct {
+	wireconnect.UnimplementedRecoveryServiceHandler
 	honest    wireconnect.RecoveryServiceClient
 	snapshots atomic.Int64
 	// With otherHistory, a snapshot has all its records, under a false checkpoint.

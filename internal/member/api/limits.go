@@ -30,6 +30,7 @@ type limits struct {
 
 	// By the party that sends them.
 	messages, entries, entryBytes *fair.Rates
+	remakes                       *fair.Rates // shares of published tallies
 }
 
 func newLimits(members, cores int) *limits {
@@ -42,6 +43,8 @@ func newLimits(members, cores int) *limits {
 
 		posts: fair.NewRates(50, 2000),
 		beats: fair.NewRates(4, 20),
+
+		remakes: fair.NewRates(0.5, 32),
 
 		// Each is some ten times what a member sends at the peak of a rush.
 		messages:   fair.NewRates(4000, 8000),

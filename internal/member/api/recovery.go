@@ -5,6 +5,9 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -38,4 +41,24 @@ func (api recoveryAPI) GetDecisions(ctx context.Context, after *wire.Moment) (*w
 	}
 	page, err := api.Recovery.Node().Decisions(after.Height)
 	return &wire.Decisions{Decisions: page}, err
+}
+
+func (api recoveryAPI) GetShares(_ context.Context, request *wire.Number) (*wire.ShareSet, error) {
+	t, err := replica.Get(api.Replica, func(v *ledger.View) (*wire.Tally, error) { return v.Tally(request.Tally) })
+	if err != nil || t.Result == nil {
+		return nil, blobs.ErrMissing
+	}
+	return api.Blobs.HeldShares(t)
+}
+
+func (api recoveryAPI) RemakeShare(ctx context.Context, request *wire.Number) (*wire.RemadeShare, error) {
+	if err := api.Recovery.Following(ctx); err != nil {
+		return nil, err
+	}
+	// It checks every report of the tally again, so a member that asks without need must not crowd out new ones.
+	caller := link.Caller(ctx)
+	if err := link.Throttle(api.limits.remakes, caller, 1, "this member has asked for too many shares"); err != nil {
+		return nil, err
+	}
+	return api.Tallies.RemakeShare(ctx, request.Tally)
 }

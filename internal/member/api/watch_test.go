@@ -33,7 +33,7 @@ func taken(step string) int {
 func TestABlockCostsNothingForThoseWhoWaitForOtherTallies(t *testing.T) {
 	const clients, blocks = 30, 60
 	c := membertest.Backlog(clients)
-	r, catchUp := membertest.Replica(t, c)
+	r, catchUp := membertest.Replica(t, c, 0)
 	mux := http.NewServeMux()
 	mux.Handle(wireconnect.NewPublicServiceHandler(publicAPI{New(Config{Replica: r})}))
 	server := httptest.NewServer(mux)

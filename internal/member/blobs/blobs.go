@@ -23,6 +23,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/blobs/packs"
+	"github.com/tallyboard/tallyboard/internal/member/mesh"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -53,8 +54,11 @@ func Evidence(tallyID, hash []byte) Ref { return Ref{pack: Hash(tallyID), hash: 
 // Commitments refers to a hospital's feature commitments.
 func Commitments(hash []byte) Ref { return Evidence(hash, hash) }
 
-// Peers fetches a blob from any other member, asking the likely holders first, and checks its hash.
+// Peers is the links to the other members.
 type Peers interface {
+	// Sources returns the peers that are on a roster.
+	Sources(*wire.Roster) []mesh.Source
+	// These fetch a blob from any peer, asking the likely holders first, and check its hash.
 	FetchModel(ctx context.Context, hash []byte, holders []uint32) ([]byte, error)
 	FetchEvidence(ctx context.Context, tallyID, hash []byte, holders []uint32) ([]byte, error)
 }
@@ -65,6 +69,8 @@ type Config struct {
 	Replica *replica.Replica
 	Peers   Peers
 	Log     *slog.Logger
+	// RemakeShare makes this member's own share of a published tally again.
+	RemakeShare func(context.Context, *wire.Number) (*wire.RemadeShare, error)
 	// Fail is called if the disk fails. The member must then stop, since it can no longer vouch.
 	Fail func(error)
 	// Replicated is told why this member does not hold every blob, or nil once it does.

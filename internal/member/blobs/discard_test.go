@@ -1,13 +1,11 @@
 package blobs
 
 import (
-	"log/slog"
 	"slices"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
-	"github.com/tallyboard/tallyboard/internal/member/membertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -17,7 +15,8 @@ func TestOnlyModelsThatCanNeverBeSavedAreDiscarded(t *testing.T) {
 	c.Save("ada", "sepsis", "saved")
 	today := ledger.Day(c.At.TimeMs)
 
-	k, catchUp := keeperOf(t, c)
+	k := newConsortium(t, c).keepers[0]
+	catchUp := k.catchUp
 
 	lt.Must(0, k.put(k.models, wire.Hash([]byte("fetched")), []byte("fetched")))
 	for model, days := range map[string][]uint32{"saved": {today}, "lapsed": {today}, "sent again": {today + 1, today}} {
@@ -49,7 +48,8 @@ func TestOnlyColumnsThatCanNeverBeEnrolledAreDiscarded(t *testing.T) {
 	enrolled := string(lt.Must(c.View().Enrolment(ledger.TestPanel("sepsis"), "h0")).Commitment)
 	today := ledger.Day(c.At.TimeMs)
 
-	k, catchUp := keeperOf(t, c)
+	k := newConsortium(t, c).keepers[0]
+	catchUp := k.catchUp
 
 	lt.Must(0, k.put(k.evidence, wire.Hash([]byte("report")), []byte("report")))
 	for columns, days := range map[string][]uint32{enrolled: {today}, "lapsed": {today}, "uploaded again": {today + 1, today}} {
@@ -72,11 +72,4 @@ func TestOnlyColumnsThatCanNeverBeEnrolledAreDiscarded(t *testing.T) {
 	if left := lt.Must(k.uploads.Packs()); len(left) != 1 {
 		t.Errorf("the days of %d columns are left", len(left))
 	}
-}
-
-func keeperOf(t *testing.T, c *lt.Consortium) (k *Keeper, catchUp func()) {
-	r, catchUp := membertest.Replica(t, c)
-	k = lt.Must(Open(t.Context(), Config{Dir: t.TempDir(), Replica: r, Log: slog.New(slog.DiscardHandler)}))
-	t.Cleanup(k.Close)
-	return k, catchUp
 }

@@ -3,16 +3,12 @@ package blobs
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/member/replica"
-	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 const (
@@ -38,103 +34,44 @@ var (
 	uncheckedGauge = monitor.NewGauge("member", "tallies_unchecked", "Tallies whose blobs it has yet to read or fetch, in the present pass.")
 )
 
-// backlog is what the repair loop has yet to find on the disk. Its zero value is ready.
-type backlog struct {
-	mu      sync.Mutex
-	pending map[want]struct{}  // not tried yet, or not final when it was
-	failed  map[want]time.Time // with when to try again
-}
-
-func (b *backlog) add(w want) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.pending == nil {
-		b.pending = map[want]struct{}{}
-	}
-	if _, failed := b.failed[w]; !failed {
-		b.pending[w] = struct{}{}
-	}
-}
-
-// settle records the outcome of a try.
-func (b *backlog) settle(w want, final bool, err error) {
-	b.mu.Lock()
-	delete(b.pending, w)
-	delete(b.failed, w)
-	if err != nil {
-		if b.failed == nil {
-			b.failed = map[want]time.Time{}
-		}
-		b.failed[w] = time.Now().Add(retryAfter)
-	}
-	b.mu.Unlock()
-	if err == nil && !final {
-		b.add(w)
-	}
-}
-
-// due returns what is pending, and the failures that have waited longest for another try.
-func (b *backlog) due() []want {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	var retries []want
-	for w, at := range b.failed {
-		if time.Now().After(at) {
-			retries = append(retries, w)
-		}
-	}
-	slices.SortFunc(retries, func(x, y want) int { return b.failed[x].Compare(b.failed[y]) })
-	return slices.AppendSeq(retries[:min(len(retries), stepTallies)], maps.Keys(b.pending))
-}
-
-func (b *backlog) failures() int {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return len(b.failed)
-}
-
-// noteMissing hands the repair loop a blob that a caller needed, and that no member gave.
-func (k *Keeper) noteMissing(w want) {
-	k.backlog.settle(w, false, errMissing)
-	k.Replicated(errMissing)
-}
-
 // A repairer is the state of the repair loop, which is one goroutine.
 type repairer struct {
 	*Keeper
 	inProgress func(tally uint64) bool
 
-	// What the loop has seen the ledger name so far.
-	tallies, lies  uint64
-	commitments    map[Ref]bool
-	followed       time.Time
-	readEnrolments time.Time
+	progress
+	lies        uint64 // how many it has seen the ledger name
+	commitments map[Ref]bool
 
-	// The scrub reads the blobs of tallies from this one down, and starts again at nextScrub.
-	unscrubbed uint64
-	nextScrub  time.Time
-	scrubbed   bool // it has reached the first tally since this member started
+	followed, readEnrolments, saved, warned time.Time // when it last did each
 }
 
 // Repair keeps every blob that the ledger names on this member's disk, until ctx ends.
 //
 // It follows the ledger, and fetches the blobs that went by without this member, except for tallies
-// that are still in progress here. It also scrubs: at each start, and every few hours, it reads all older
-// blobs from the newest down, and fetches those that are missing or damaged. That is how an empty disk gets
-// its older blobs back. After each scrub it discards the blobs that the ledger can no longer come to name.
+// that are still in progress here. It also scrubs: every few hours it reads all blobs, from the newest
+// down, and fetches those that are missing or damaged. On an empty disk the first scrub starts at once,
+// and is how the older blobs come back. After each scrub it discards the blobs that the ledger can no
+// longer come to name. It saves its progress, so the work of a start does not grow with the ledger's age.
 func (k *Keeper) Repair(ctx context.Context, inProgress func(tally uint64) bool) {
-	r := &repairer{Keeper: k, inProgress: inProgress}
+	r := k.newRepairer(inProgress)
 	for ctx.Err() == nil {
 		began := time.Now()
 		if err := r.step(ctx); err != nil && ctx.Err() == nil {
 			k.Log.Warn("looking for missing blobs", "error", err)
 		}
 		rest := repairEvery
-		if r.unscrubbed > 0 {
+		if r.Unscrubbed > 0 {
 			rest = min(time.Since(began), rest) // a scrub works half of the time
 		}
 		wait.For(ctx, rest)
 	}
+}
+
+func (k *Keeper) newRepairer(inProgress func(uint64) bool) *repairer {
+	r := &repairer{Keeper: k, inProgress: inProgress, commitments: map[Ref]bool{}}
+	r.resume()
+	return r
 }
 
 func (r *repairer) step(ctx context.Context) error {
@@ -145,23 +82,25 @@ func (r *repairer) step(ctx context.Context) error {
 		}
 		wants = slices.DeleteFunc(r.backlog.due(), func(w want) bool { return w.tally != 0 && r.inProgress(w.tally) })
 	}
-	scrubbing := r.unscrubbed > 0 || r.nextScrub.IsZero()
-	for range min(r.unscrubbed, stepTallies) {
-		r.forgetTally(r.unscrubbed)
-		wants = append(wants, want{tally: r.unscrubbed})
-		r.unscrubbed--
+	for range min(r.Unscrubbed, stepTallies) {
+		r.forgetTally(r.Unscrubbed)
+		wants = append(wants, want{tally: r.Unscrubbed})
+		r.Unscrubbed--
 	}
 	r.satisfyAll(ctx, wants, repairsAtOnce, r.backlog.settle)
 	if ctx.Err() != nil {
-		return nil
+		return nil // some wants were not tried, so this progress must not be saved
 	}
-	finished := scrubbing && r.unscrubbed == 0
+	finished := r.NextScrub.IsZero() && r.Unscrubbed == 0
 	if finished {
-		r.scrubbed, r.nextScrub = true, time.Now().Add(scrubEvery)
+		r.Scrubbed, r.NextScrub = true, time.Now().Add(scrubEvery)
 	}
-	r.report(finished)
-	if finished {
-		return r.discard(ctx)
+	r.report()
+	switch {
+	case finished:
+		return errors.Join(r.save(), r.discard(ctx))
+	case time.Since(r.saved) >= saveEvery:
+		return r.save()
 	}
 	return nil
 }
@@ -175,16 +114,15 @@ func (r *repairer) follow() error {
 		if err := errors.Join(agendaErr, directoryErr); err != nil {
 			return err
 		}
-		starting := r.commitments == nil
-		if starting {
-			r.tallies = agenda.Tallies // the scrub has those
-		}
-		if starting || (r.unscrubbed == 0 && time.Now().After(r.nextScrub)) {
-			r.unscrubbed, r.nextScrub = agenda.Tallies, time.Time{}
+		if r.Unscrubbed == 0 && time.Now().After(r.NextScrub) {
+			if !r.Scrubbed {
+				r.Tallies = agenda.Tallies // the first scrub takes those
+			}
+			r.Unscrubbed, r.NextScrub = r.Tallies, time.Time{}
 			r.lies, r.commitments, r.readEnrolments = 0, map[Ref]bool{}, time.Time{}
 		}
-		for ; r.tallies < agenda.Tallies; r.tallies++ {
-			r.backlog.add(want{tally: r.tallies + 1})
+		for ; r.Tallies < agenda.Tallies; r.Tallies++ {
+			r.backlog.add(want{tally: r.Tallies + 1})
 		}
 		for ; r.lies < directory.Lies; r.lies++ {
 			r.backlog.add(want{lie: r.lies + 1})
@@ -211,29 +149,27 @@ func (r *repairer) followEnrolments(v *ledger.View) error {
 
 // forgetTally makes the next look at a tally's blobs read them from the disk.
 func (r *repairer) forgetTally(number uint64) {
-	t, err := replica.Get(r.Replica, func(v *ledger.View) (*wire.Tally, error) { return v.Tally(number) })
+	t, model, _, err := r.blobsOf(number)
 	if err != nil {
 		return // the repair of this tally meets the same error, and reports it
 	}
 	r.evidence.Forget(Hash(t.Id))
-	if t.Job != nil {
-		return
-	}
-	if submission, err := ledger.SubmissionOf(t); err == nil {
-		r.models.Forget(Hash(submission.Model))
+	for _, ref := range model {
+		r.models.Forget(ref.pack)
 	}
 }
 
-func (r *repairer) report(warn bool) {
+func (r *repairer) report() {
 	failures := r.backlog.failures()
-	uncheckedGauge.Set(float64(r.unscrubbed) + float64(failures))
+	uncheckedGauge.Set(float64(r.Unscrubbed) + float64(failures))
 	switch {
 	case failures > 0:
 		r.Replicated(errMissing)
-		if warn {
+		if time.Since(r.warned) >= retryAfter {
+			r.warned = time.Now()
 			r.Log.Warn("some blobs are missing here, and no member gave them", "tallies", failures)
 		}
-	case r.scrubbed:
+	case r.Scrubbed:
 		r.Replicated(nil)
 	}
 }

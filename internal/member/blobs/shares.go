@@ -1,18 +1,30 @@
 package blobs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/mesh"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
+)
+
+const (
+	// A peer has sharesHedge to give its set before the next is asked too, and all of them have sharesTimeout.
+	sharesHedge   = 300 * time.Millisecond
+	sharesTimeout = 10 * time.Second
+	// remakeTimeout allows for a member that must fetch and check every report of a wide cohort.
+	remakeTimeout = time.Minute
 )
 
 // Shares returns a set of shares that decrypts a published tally, and leaves it on this member's disk.
@@ -64,30 +76,95 @@ func sharingOf(set *wire.ShareSet) uint32 {
 	return share.GetSharing()
 }
 
-// fetchShares stores one of the sets that the ledger names. A liar may have named a false one,
-// so each is checked. Its t members signed the sum, which spares checking every report again for it.
+// fetchShares stores a good set of shares: one that a peer holds, or else one that t members make again.
 func (k *Keeper) fetchShares(ctx context.Context, t *wire.Tally) error {
+	asking, cancel := context.WithTimeout(ctx, sharesTimeout)
+	defer cancel()
+	// The ledger names the sets of the first quorum to decrypt, but a member may hold any other.
+	set, err := link.Hedge(asking, k.Peers.Sources(k.Replica.Roster()), sharesHedge, func(ctx context.Context, source mesh.Source) (*wire.ShareSet, error) {
+		set, err := source.GetShares(ctx, &wire.Number{Tally: t.Number})
+		if err != nil {
+			return nil, err
+		}
+		return set, k.checkShares(t, set)
+	})
+	if err != nil {
+		set, err = k.remakeShares(ctx, t)
+	}
+	if err != nil {
+		return fmt.Errorf("no member gave the shares of tally %d, and too few could make theirs again: %v", t.Number, err)
+	}
+	return k.PutEvidence(t.Id, wire.Encode(set))
+}
+
+// remakeShares asks every member, this one included, for a new share, and makes a set of the first t good ones.
+func (k *Keeper) remakeShares(ctx context.Context, t *wire.Tally) (*wire.ShareSet, error) {
+	// A member shares only a sum of reports that it has checked, so nobody can if a report is lost too.
+	if err := k.keep(ctx, sealedReports(t)...); err != nil {
+		return nil, err
+	}
 	terms, err := replica.Get(k.Replica, func(v *ledger.View) (ledger.Terms, error) { return v.Terms(t) })
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, remakeTimeout)
+	defer cancel()
+	type remade struct {
+		member uint32
+		*wire.RemadeShare
+	}
+	ask := map[uint32]func(context.Context, *wire.Number) (*wire.RemadeShare, error){k.Replica.Self(): k.RemakeShare}
+	for _, source := range k.Peers.Sources(k.Replica.Roster()) {
+		ask[source.ID] = source.RemakeShare
+	}
+	sumOf := func(r remade) string { return string(r.Sum) }
+	good, err := link.Gather(ctx, slices.Collect(maps.Keys(ask)), terms.Key.Threshold(), sumOf, func(ctx context.Context, member uint32) (remade, error) {
+		answer, err := ask[member](ctx, &wire.Number{Tally: t.Number})
+		if err != nil {
+			return remade{}, err
+		}
+		return remade{member, answer}, k.checkRemadeShare(t, member, answer)
+	})
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(good, func(a, b remade) int { return cmp.Compare(a.member, b.member) })
+	set := &wire.ShareSet{Sum: good[0].Sum}
+	for _, r := range good {
+		set.Shares = append(set.Shares, r.Share)
+	}
+	k.Log.Info("no member held the shares of a tally, so they were made again", "tally", t.Number)
+	return set, k.checkShares(t, set)
+}
+
+// checkShares checks a set against the sum that comes with it. Its t signers include an honest member,
+// who signed the hash of that sum, so the reports need not be checked and summed again.
+func (k *Keeper) checkShares(t *wire.Tally, set *wire.ShareSet) error {
+	sum, err := k.quotedSum(t, set.Sum)
 	if err != nil {
 		return err
 	}
-	blob, err := link.Hedge(ctx, t.Result.ShareSets, time.Second, func(ctx context.Context, hash []byte) ([]byte, error) {
-		blob, err := k.Find(ctx, Evidence(t.Id, hash))
-		if err != nil {
-			return nil, err
-		}
-		set, err := wire.Decode[wire.ShareSet](blob)
-		if err != nil {
-			return nil, err
-		}
-		sum, err := terms.Key.QuotedSum(ledger.SumContext(k.Replica.Trust.ID, t), set.Sum)
-		if err == nil {
-			_, err = receipt.CheckShares(k.Replica.Trust.ID, k.Replica.Roster(), t, sum, set)
-		}
-		return blob, err
-	})
+	_, err = receipt.CheckShares(k.Replica.Trust.ID, k.Replica.Roster(), t, sum, set)
+	return err
+}
+
+func (k *Keeper) checkRemadeShare(t *wire.Tally, member uint32, remade *wire.RemadeShare) error {
+	sum, err := k.quotedSum(t, remade.Sum)
 	if err != nil {
-		return fmt.Errorf("no member gave the shares of tally %d: %v", t.Number, err)
+		return err
 	}
-	return k.PutEvidence(t.Id, blob)
+	share, err := ledger.VerifyShare(k.Replica.Trust.ID, k.Replica.Roster(), t, sum, remade.Share)
+	if err != nil || share.Member != member {
+		return cmp.Or(err, errors.New("a member sent another's share"))
+	}
+	_, errs := sum.CheckShares([]tally.SentShare{share})
+	return errs[0]
+}
+
+func (k *Keeper) quotedSum(t *wire.Tally, ciphertexts []byte) (*tally.Sum, error) {
+	terms, err := replica.Get(k.Replica, func(v *ledger.View) (ledger.Terms, error) { return v.Terms(t) })
+	if err != nil {
+		return nil, err
+	}
+	return terms.Key.QuotedSum(ledger.SumContext(k.Replica.Trust.ID, t), ciphertexts)
 }

@@ -55,10 +55,29 @@ func (k *Keeper) satisfy(ctx context.Context, w want) (final bool, err error) {
 }
 
 func (k *Keeper) keepTally(ctx context.Context, number uint64) (final bool, err error) {
-	var (
-		t       *wire.Tally
-		reports []Ref
-	)
+	t, model, reports, err := k.blobsOf(number)
+	if err != nil {
+		return false, err
+	}
+	err = errors.Join(k.keep(ctx, model...), k.keep(ctx, reports...))
+	if t.Result != nil {
+		_, sharesErr := k.Shares(ctx, t)
+		err = errors.Join(err, sharesErr)
+	}
+	return t.Result != nil || t.Dropped != nil, err
+}
+
+// holdsTally reports whether keepTally would have nothing to fetch.
+func (k *Keeper) holdsTally(number uint64) bool {
+	t, model, reports, err := k.blobsOf(number)
+	if err == nil && t.Result != nil {
+		_, err = k.HeldShares(t)
+	}
+	return err == nil && !slices.ContainsFunc(append(model, reports...), func(ref Ref) bool { return !k.Holds(ref) })
+}
+
+// blobsOf returns a tally with its reports and its model. A round of training has no model.
+func (k *Keeper) blobsOf(number uint64) (t *wire.Tally, model, reports []Ref, err error) {
 	err = k.Replica.Read(func(v *ledger.View) (err error) {
 		if t, err = v.Tally(number); err != nil {
 			return err
@@ -66,22 +85,14 @@ func (k *Keeper) keepTally(ctx context.Context, number uint64) (final bool, err 
 		reports, err = k.reportsOf(v, t)
 		return err
 	})
+	if err != nil || t.Job != nil {
+		return t, nil, reports, err
+	}
+	submission, err := ledger.SubmissionOf(t)
 	if err != nil {
-		return false, err
+		return nil, nil, nil, err
 	}
-	err = k.keep(ctx, reports...)
-	if t.Job == nil {
-		submission, decodeErr := ledger.SubmissionOf(t)
-		if decodeErr != nil {
-			return false, decodeErr
-		}
-		err = errors.Join(err, k.keep(ctx, Model(submission.Model)))
-	}
-	if t.Result != nil {
-		_, sharesErr := k.Shares(ctx, t)
-		err = errors.Join(err, sharesErr)
-	}
-	return t.Result != nil || t.Dropped != nil, err
+	return t, []Ref{Model(submission.Model)}, reports, nil
 }
 
 // reportsOf returns the reports that a tally has sealed. Before it is published, it adds those that
@@ -90,9 +101,7 @@ func (k *Keeper) reportsOf(v *ledger.View, t *wire.Tally) (reports []Ref, _ erro
 	if t.Dropped != nil {
 		return nil, nil
 	}
-	for _, hash := range t.Seal.GetReports() {
-		reports = append(reports, Evidence(t.Id, hash))
-	}
+	reports = sealedReports(t)
 	if t.Result != nil {
 		return reports, nil
 	}
@@ -104,6 +113,13 @@ func (k *Keeper) reportsOf(v *ledger.View, t *wire.Tally) (reports []Ref, _ erro
 		}
 	}
 	return reports, err
+}
+
+func sealedReports(t *wire.Tally) (reports []Ref) {
+	for _, hash := range t.Seal.GetReports() {
+		reports = append(reports, Evidence(t.Id, hash))
+	}
+	return reports
 }
 
 func (k *Keeper) keepLie(ctx context.Context, number uint64) error {

@@ -20,17 +20,17 @@ type NoPeers struct{}
 func (NoPeers) Broadcast(*wire.GossipMessage)    {}
 func (NoPeers) Send(uint32, *wire.GossipMessage) {}
 
-// Replica returns member 0's replica, and a function that brings it up to c's height and certifies that.
-func Replica(t testing.TB, c *lt.Consortium) (r *replica.Replica, catchUp func()) {
+// Replica returns a member's replica, and a function that brings it up to c's height and certifies that.
+func Replica(t testing.TB, c *lt.Consortium, member uint32) (r *replica.Replica, catchUp func()) {
 	db := lt.Must(statedb.Open(t.TempDir()))
-	r = lt.Must(replica.Open(replica.Config{DB: db, Key: c.Member(0), Trust: c.Trust, Peers: NoPeers{}, Committed: func(*wire.Block, []error) {}}))
+	r = lt.Must(replica.Open(replica.Config{DB: db, Key: c.Member(member), Trust: c.Trust, Peers: NoPeers{}, Committed: func(*wire.Block, []error) {}}))
 	t.Cleanup(func() { r.Close(); db.Close() })
 	catchUp = func() {
 		for _, block := range c.Blocks[r.Head().Height:] {
 			lt.Must(r.Execute(block))
 			lt.Must(0, r.Commit())
 		}
-		for _, id := range c.Quorum()[1:] {
+		for _, id := range c.Everyone() {
 			r.Endorsed(id, &wire.SignedCheckpoint{Checkpoint: c.At, Signature: checkpoint.Sign(c.Member(id), c.At)})
 		}
 	}

@@ -14,11 +14,36 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// ErrBlocksUnread is the reason why a member that has just started is not known to hold every block.
-var ErrBlocksUnread = errors.New("it has not yet fetched the ledger's early blocks")
+// scrubEvery is the pause between two readings of the whole database.
+const scrubEvery = 6 * time.Hour
 
-// Backfill fetches the blocks from before a snapshot, from one peer after another until they are right.
-func (r *Recovery) Backfill(ctx context.Context) {
+// ErrBlocksUnread is the reason why a member that has just started is not known to hold every block.
+var ErrBlocksUnread = errors.New("it has not yet read or fetched every block")
+
+// KeepBlocks fetches the blocks from before a snapshot, and then scrubs the database at intervals until ctx ends.
+// The member counts as fully replicated only while no read of the database has found it damaged.
+func (r *Recovery) KeepBlocks(ctx context.Context) {
+	r.backfill(ctx)
+	for ctx.Err() == nil {
+		err := r.Replica.Scrub(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		r.Replicated(err)
+		if err != nil {
+			r.Log.Error(err.Error())
+			return
+		}
+		select {
+		case <-r.Replica.DB.Damaged():
+		case <-time.After(scrubEvery):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// backfill asks one peer after another for the missing blocks, until they are right or ctx ends.
+func (r *Recovery) backfill(ctx context.Context) {
 	if err := r.inherit(ctx); err != nil && ctx.Err() == nil {
 		r.Log.Warn("copying the blocks from before the snapshot", "error", err)
 	}
@@ -37,7 +62,6 @@ func (r *Recovery) Backfill(ctx context.Context) {
 			if err := os.RemoveAll(r.path(earlierDir)); err != nil {
 				r.Log.Warn("removing a state from before the snapshot", "error", err)
 			}
-			r.Replicated(nil)
 			return
 		}
 	}

@@ -11,7 +11,7 @@
 //     tallies. The member casts no vote until it has them.
 //  4. [Recovery.CatchUp] waits until a quorum confirms that the member is current. It then answers and vouches.
 //
-// Older blocks and blobs grow with the ledger's age, so a start does not wait for them. [Recovery.Backfill]
+// Older blocks and blobs grow with the ledger's age, so a start does not wait for them. [Recovery.KeepBlocks]
 // fetches the blocks in the background, and package blobs the blobs.
 package recovery
 

@@ -19,7 +19,7 @@ func TestNoSnapshotCostsAMemberABlock(t *testing.T) {
 	for name, copiesInBetween := range map[string]bool{"gaps unfilled": true, "blocks not yet copied": false} {
 		t.Run(name, func(t *testing.T) {
 			c := lt.Found(4, 3)
-			source, catchUp := membertest.Replica(t, c)
+			source, catchUp := membertest.Replica(t, c, 0)
 			grow := func() {
 				for range 5 {
 					c.Block()

@@ -53,18 +53,19 @@ func Open(dir string) (*DB, error) {
 
 // OpenOn is [Open] on another file system, such as one that can lose power.
 func OpenOn(fs vfs.FS, dir string) (*DB, error) {
-	opts := options(fs)
+	damage := &damage{dir: dir, found: make(chan struct{})}
+	opts := options(fs, damage)
 	defer opts.Cache.Unref()
 	p, err := pebble.Open(dir, opts)
 	if err != nil {
-		return nil, fmt.Errorf("opening the state database in %s: %w", dir, err)
+		return nil, fmt.Errorf("opening the state database in %s: %w", dir, damage.record(err))
 	}
 	freed := make(chan struct{})
 	free := func() error {
 		defer close(freed)
 		return p.Close()
 	}
-	return &DB{view: view{p, newReferences(free)}, pebble: p, freed: freed}, nil
+	return &DB{view: view{p, damage, newReferences(free)}, pebble: p, freed: freed}, nil
 }
 
 // Commit applies the writes from [merkle.Tree.Update], replaces the head, and

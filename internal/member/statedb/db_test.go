@@ -2,6 +2,7 @@ package statedb
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"math"
@@ -19,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/vfs/errorfs"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
 func must(t *testing.T, err error) {
@@ -228,5 +230,36 @@ func TestSmallStateTakesLittleDisk(t *testing.T) {
 	must(t, syscall.Stat(logs[0], &stat))
 	if used := stat.Blocks * 512; used > memtableBytes/4 {
 		t.Errorf("the log takes %d bytes of disk for %d of data", used, stat.Size)
+	}
+}
+
+func TestAFailedChecksumIsRememberedAndNamesTheCure(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "ledger", "state")
+	for _, blocks := range []uint64{40, 0} { // the second opening moves the blocks into a table
+		db, err := Open(dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for height := range blocks {
+			err = errors.Join(err, db.Commit(height+1, []byte("head"), []byte(strings.Repeat(rand.Text(), 400)), nil))
+		}
+		if err := errors.Join(err, db.Scrub(t.Context()), db.Close()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	db, err := Open(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	tables, _ := filepath.Glob(filepath.Join(dir, "*.sst"))
+	for _, name := range tables {
+		table, _ := os.OpenFile(name, os.O_WRONLY, 0)
+		table.WriteAt([]byte("damage"), 5000)
+		table.Close()
+	}
+	err = db.Scrub(t.Context())
+	if err == nil || !strings.Contains(err.Error(), "delete the folder "+filepath.Dir(dir)) || !wait.Closed(db.Damaged()) {
+		t.Errorf("a scrub of damaged tables gives %v", err)
 	}
 }

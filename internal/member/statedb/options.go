@@ -16,7 +16,7 @@ const (
 	memtableBytes = 4 << 20
 )
 
-func options(fs vfs.FS) *pebble.Options {
+func options(fs vfs.FS, damage *damage) *pebble.Options {
 	return &pebble.Options{
 		FS:                 vfs.OnDiskFull(unreservedFS{fs}, func() { stop("the disk is full") }),
 		FormatMajorVersion: pebble.FormatVirtualSSTables,
@@ -27,7 +27,7 @@ func options(fs vfs.FS) *pebble.Options {
 		Levels: []pebble.LevelOptions{{FilterPolicy: bloom.FilterPolicy(10)}},
 		Logger: logger{},
 		// Otherwise Pebble retries a failed flush for ever, and commits stall in silence.
-		EventListener: &pebble.EventListener{BackgroundError: func(err error) { stop(err.Error()) }},
+		EventListener: &pebble.EventListener{BackgroundError: func(err error) { stop(damage.record(err).Error()) }},
 	}
 }
 

@@ -21,7 +21,7 @@ func (db *DB) Snapshot() (*Snapshot, error) {
 		return nil, ErrClosed
 	}
 	s := db.pebble.NewSnapshot()
-	return &Snapshot{view{s, newReferences(func() error { return errors.Join(s.Close(), db.refs.release()) })}}, nil
+	return &Snapshot{view{s, db.damage, newReferences(func() error { return errors.Join(s.Close(), db.refs.release()) })}}, nil
 }
 
 // Retain adds a holder, who must release the snapshot too. It returns false if
@@ -34,6 +34,7 @@ func (s *Snapshot) Release() { s.refs.release() }
 // A view has the reading methods that a database and a snapshot share.
 type view struct {
 	reader pebble.Reader
+	damage *damage // the database's
 	refs   *references
 }
 
@@ -47,7 +48,7 @@ func (v view) Head() (height uint64, head []byte, err error) {
 		return 0, nil, err
 	}
 	if len(stored) < 8 {
-		return 0, nil, fmt.Errorf("the state database is damaged: its head is %x", stored)
+		return 0, nil, v.damage.set(fmt.Errorf("its head is %x", stored))
 	}
 	return binary.BigEndian.Uint64(stored), stored[8:], nil
 }
@@ -84,7 +85,7 @@ func (v view) get(key []byte) ([]byte, error) {
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
 	} else if err != nil {
-		return nil, err
+		return nil, v.damage.record(err)
 	}
 	defer closer.Close()
 	return copyOf(value), nil
@@ -103,7 +104,7 @@ func (v view) scan(start, end []byte, visit func(key, value []byte) bool) error 
 	for more := it.First(); more && visit(it.Key(), copyOf(it.Value())); {
 		more = it.Next()
 	}
-	return it.Close()
+	return v.damage.record(it.Close())
 }
 
 // references closes something after its last use. Pebble panics on a use after

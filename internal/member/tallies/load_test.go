@@ -15,7 +15,7 @@ func TestReviewsCostNoMoreForALongerQueue(t *testing.T) {
 	const reviews = 40
 	for _, tallies := range []int{reviewTallies, 10 * reviewTallies} {
 		c := membertest.Backlog(tallies)
-		held, _ := membertest.Replica(t, c)
+		held, _ := membertest.Replica(t, c, 0)
 		r, agenda := &reviewer{Worker: New(t.Context(), Config{Replica: held})}, lt.Must(c.View().Agenda())
 		reads, seen := 0, map[string]bool{}
 		for range reviews {

@@ -79,6 +79,58 @@ func (x *Assignment) GetWindow() uint64 {
 	return 0
 }
 
+type RemadeShare struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Share         *Signed                `protobuf:"bytes,1,opt,name=share,proto3" json:"share,omitempty"`
+	Sum           []byte                 `protobuf:"bytes,2,opt,name=sum,proto3" json:"sum,omitempty"` // the ciphertexts that it decrypts
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemadeShare) Reset() {
+	*x = RemadeShare{}
+	mi := &file_tallyboard_v1_api_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemadeShare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemadeShare) ProtoMessage() {}
+
+func (x *RemadeShare) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_api_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemadeShare.ProtoReflect.Descriptor instead.
+func (*RemadeShare) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RemadeShare) GetShare() *Signed {
+	if x != nil {
+		return x.Share
+	}
+	return nil
+}
+
+func (x *RemadeShare) GetSum() []byte {
+	if x != nil {
+		return x.Sum
+	}
+	return nil
+}
+
 type LastVotes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
@@ -92,7 +144,7 @@ type LastVotes struct {
 
 func (x *LastVotes) Reset() {
 	*x = LastVotes{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[1]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -104,7 +156,7 @@ func (x *LastVotes) String() string {
 func (*LastVotes) ProtoMessage() {}
 
 func (x *LastVotes) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[1]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -117,7 +169,7 @@ func (x *LastVotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastVotes.ProtoReflect.Descriptor instead.
 func (*LastVotes) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{1}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LastVotes) GetHeight() uint64 {
@@ -167,7 +219,7 @@ type SnapshotPart struct {
 
 func (x *SnapshotPart) Reset() {
 	*x = SnapshotPart{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[2]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -179,7 +231,7 @@ func (x *SnapshotPart) String() string {
 func (*SnapshotPart) ProtoMessage() {}
 
 func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[2]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -192,7 +244,7 @@ func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPart.ProtoReflect.Descriptor instead.
 func (*SnapshotPart) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{2}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SnapshotPart) GetCheckpoint() *Checkpoint {
@@ -229,7 +281,7 @@ type BootstrapState struct {
 
 func (x *BootstrapState) Reset() {
 	*x = BootstrapState{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[3]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -241,7 +293,7 @@ func (x *BootstrapState) String() string {
 func (*BootstrapState) ProtoMessage() {}
 
 func (x *BootstrapState) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[3]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -254,7 +306,7 @@ func (x *BootstrapState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapState.ProtoReflect.Descriptor instead.
 func (*BootstrapState) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{3}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BootstrapState) GetState() []byte {
@@ -289,7 +341,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[4]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +353,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[4]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +366,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{4}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Decision) GetBlock() []byte {
@@ -340,7 +392,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[5]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +404,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[5]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +417,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{5}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Decisions) GetDecisions() []*Decision {
@@ -384,7 +436,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[6]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +448,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[6]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +461,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{6}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Blob) GetData() []byte {
@@ -441,7 +493,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[7]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +505,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[7]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +518,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Query) GetAbout() isQuery_About {
@@ -656,7 +708,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[8]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +720,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[8]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +733,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadRequest) GetQuery() *Query {
@@ -715,7 +767,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[9]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +779,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[9]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +792,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SubmitRequest) GetSubmission() *Signed {
@@ -771,7 +823,7 @@ type UploadRequest struct {
 
 func (x *UploadRequest) Reset() {
 	*x = UploadRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +835,7 @@ func (x *UploadRequest) String() string {
 func (*UploadRequest) ProtoMessage() {}
 
 func (x *UploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +848,7 @@ func (x *UploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRequest.ProtoReflect.Descriptor instead.
 func (*UploadRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UploadRequest) GetChallenge() string {
@@ -847,7 +899,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +911,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +924,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReceiptRequest) GetSubmission() []byte {
@@ -922,7 +974,7 @@ type ReportsRequest struct {
 
 func (x *ReportsRequest) Reset() {
 	*x = ReportsRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +986,7 @@ func (x *ReportsRequest) String() string {
 func (*ReportsRequest) ProtoMessage() {}
 
 func (x *ReportsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +999,7 @@ func (x *ReportsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportsRequest.ProtoReflect.Descriptor instead.
 func (*ReportsRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReportsRequest) GetTally() uint64 {
@@ -980,7 +1032,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1044,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1057,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Reports) GetReports() [][]byte {
@@ -1027,7 +1079,7 @@ type BoardRequest struct {
 
 func (x *BoardRequest) Reset() {
 	*x = BoardRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1091,7 @@ func (x *BoardRequest) String() string {
 func (*BoardRequest) ProtoMessage() {}
 
 func (x *BoardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1104,7 @@ func (x *BoardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoardRequest.ProtoReflect.Descriptor instead.
 func (*BoardRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BoardRequest) GetChallenge() string {
@@ -1095,7 +1147,7 @@ type BoardPage struct {
 
 func (x *BoardPage) Reset() {
 	*x = BoardPage{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1159,7 @@ func (x *BoardPage) String() string {
 func (*BoardPage) ProtoMessage() {}
 
 func (x *BoardPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1172,7 @@ func (x *BoardPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoardPage.ProtoReflect.Descriptor instead.
 func (*BoardPage) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BoardPage) GetStateProof() *StateProof {
@@ -1147,7 +1199,7 @@ type BlocksRequest struct {
 
 func (x *BlocksRequest) Reset() {
 	*x = BlocksRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1211,7 @@ func (x *BlocksRequest) String() string {
 func (*BlocksRequest) ProtoMessage() {}
 
 func (x *BlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1224,7 @@ func (x *BlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlocksRequest.ProtoReflect.Descriptor instead.
 func (*BlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BlocksRequest) GetFrom() uint64 {
@@ -1198,7 +1250,7 @@ type Blocks struct {
 
 func (x *Blocks) Reset() {
 	*x = Blocks{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1262,7 @@ func (x *Blocks) String() string {
 func (*Blocks) ProtoMessage() {}
 
 func (x *Blocks) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1275,7 @@ func (x *Blocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocks.ProtoReflect.Descriptor instead.
 func (*Blocks) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Blocks) GetBlocks() [][]byte {
@@ -1243,7 +1295,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1307,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1320,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EvidenceRequest) GetTallyId() []byte {
@@ -1294,7 +1346,7 @@ type ModelRequest struct {
 
 func (x *ModelRequest) Reset() {
 	*x = ModelRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1358,7 @@ func (x *ModelRequest) String() string {
 func (*ModelRequest) ProtoMessage() {}
 
 func (x *ModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1371,7 @@ func (x *ModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelRequest.ProtoReflect.Descriptor instead.
 func (*ModelRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ModelRequest) GetHash() []byte {
@@ -1338,7 +1390,7 @@ type GossipMessages struct {
 
 func (x *GossipMessages) Reset() {
 	*x = GossipMessages{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1402,7 @@ func (x *GossipMessages) String() string {
 func (*GossipMessages) ProtoMessage() {}
 
 func (x *GossipMessages) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1415,7 @@ func (x *GossipMessages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GossipMessages.ProtoReflect.Descriptor instead.
 func (*GossipMessages) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GossipMessages) GetMessages() []*GossipMessage {
@@ -1390,7 +1442,7 @@ type GossipMessage struct {
 
 func (x *GossipMessage) Reset() {
 	*x = GossipMessage{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1454,7 @@ func (x *GossipMessage) String() string {
 func (*GossipMessage) ProtoMessage() {}
 
 func (x *GossipMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1467,7 @@ func (x *GossipMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GossipMessage.ProtoReflect.Descriptor instead.
 func (*GossipMessage) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GossipMessage) GetIs() isGossipMessage_Is {
@@ -1529,7 +1581,7 @@ type SignedCheckpoint struct {
 
 func (x *SignedCheckpoint) Reset() {
 	*x = SignedCheckpoint{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1593,7 @@ func (x *SignedCheckpoint) String() string {
 func (*SignedCheckpoint) ProtoMessage() {}
 
 func (x *SignedCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1606,7 @@ func (x *SignedCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedCheckpoint.ProtoReflect.Descriptor instead.
 func (*SignedCheckpoint) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SignedCheckpoint) GetCheckpoint() *Checkpoint {
@@ -1582,7 +1634,7 @@ type ReadIndex struct {
 
 func (x *ReadIndex) Reset() {
 	*x = ReadIndex{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1646,7 @@ func (x *ReadIndex) String() string {
 func (*ReadIndex) ProtoMessage() {}
 
 func (x *ReadIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1659,7 @@ func (x *ReadIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndex.ProtoReflect.Descriptor instead.
 func (*ReadIndex) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReadIndex) GetNonce() uint64 {
@@ -1633,7 +1685,10 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"Assignment\x12:\n" +
 	"\vstate_proof\x18\x01 \x01(\v2\x19.tallyboard.v1.StateProofR\n" +
 	"stateProof\x12\x16\n" +
-	"\x06window\x18\x02 \x01(\x04R\x06window\"\xa8\x01\n" +
+	"\x06window\x18\x02 \x01(\x04R\x06window\"L\n" +
+	"\vRemadeShare\x12+\n" +
+	"\x05share\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\x05share\x12\x10\n" +
+	"\x03sum\x18\x02 \x01(\fR\x03sum\"\xa8\x01\n" +
 	"\tLastVotes\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05votes\x18\x02 \x03(\fR\x05votes\x125\n" +
@@ -1768,12 +1823,14 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"\vPeerService\x12?\n" +
 	"\x06Gossip\x12\x1d.tallyboard.v1.GossipMessages\x1a\x14.tallyboard.v1.Empty(\x01\x12;\n" +
 	"\x05Relay\x12\x1c.tallyboard.v1.SubmitRequest\x1a\x14.tallyboard.v1.Empty\x12=\n" +
-	"\tCopyModel\x12\x1b.tallyboard.v1.ModelRequest\x1a\x13.tallyboard.v1.Blob2\xa1\x02\n" +
+	"\tCopyModel\x12\x1b.tallyboard.v1.ModelRequest\x1a\x13.tallyboard.v1.Blob2\xa0\x03\n" +
 	"\x0fRecoveryService\x12>\n" +
 	"\fGetLastVotes\x12\x14.tallyboard.v1.Empty\x1a\x18.tallyboard.v1.LastVotes\x12B\n" +
 	"\vGetSnapshot\x12\x14.tallyboard.v1.Empty\x1a\x1b.tallyboard.v1.SnapshotPart0\x01\x12I\n" +
 	"\x11GetBootstrapState\x12\x15.tallyboard.v1.Moment\x1a\x1d.tallyboard.v1.BootstrapState\x12?\n" +
-	"\fGetDecisions\x12\x15.tallyboard.v1.Moment\x1a\x18.tallyboard.v1.DecisionsB9Z7github.com/tallyboard/tallyboard/internal/protocol/wireb\x06proto3"
+	"\fGetDecisions\x12\x15.tallyboard.v1.Moment\x1a\x18.tallyboard.v1.Decisions\x12;\n" +
+	"\tGetShares\x12\x15.tallyboard.v1.Number\x1a\x17.tallyboard.v1.ShareSet\x12@\n" +
+	"\vRemakeShare\x12\x15.tallyboard.v1.Number\x1a\x1a.tallyboard.v1.RemadeShareB9Z7github.com/tallyboard/tallyboard/internal/protocol/wireb\x06proto3"
 
 var (
 	file_tallyboard_v1_api_proto_rawDescOnce sync.Once
@@ -1787,105 +1844,112 @@ func file_tallyboard_v1_api_proto_rawDescGZIP() []byte {
 	return file_tallyboard_v1_api_proto_rawDescData
 }
 
-var file_tallyboard_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_tallyboard_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_tallyboard_v1_api_proto_goTypes = []any{
 	(*Assignment)(nil),       // 0: tallyboard.v1.Assignment
-	(*LastVotes)(nil),        // 1: tallyboard.v1.LastVotes
-	(*SnapshotPart)(nil),     // 2: tallyboard.v1.SnapshotPart
-	(*BootstrapState)(nil),   // 3: tallyboard.v1.BootstrapState
-	(*Decision)(nil),         // 4: tallyboard.v1.Decision
-	(*Decisions)(nil),        // 5: tallyboard.v1.Decisions
-	(*Blob)(nil),             // 6: tallyboard.v1.Blob
-	(*Query)(nil),            // 7: tallyboard.v1.Query
-	(*ReadRequest)(nil),      // 8: tallyboard.v1.ReadRequest
-	(*SubmitRequest)(nil),    // 9: tallyboard.v1.SubmitRequest
-	(*UploadRequest)(nil),    // 10: tallyboard.v1.UploadRequest
-	(*ReceiptRequest)(nil),   // 11: tallyboard.v1.ReceiptRequest
-	(*ReportsRequest)(nil),   // 12: tallyboard.v1.ReportsRequest
-	(*Reports)(nil),          // 13: tallyboard.v1.Reports
-	(*BoardRequest)(nil),     // 14: tallyboard.v1.BoardRequest
-	(*BoardPage)(nil),        // 15: tallyboard.v1.BoardPage
-	(*BlocksRequest)(nil),    // 16: tallyboard.v1.BlocksRequest
-	(*Blocks)(nil),           // 17: tallyboard.v1.Blocks
-	(*EvidenceRequest)(nil),  // 18: tallyboard.v1.EvidenceRequest
-	(*ModelRequest)(nil),     // 19: tallyboard.v1.ModelRequest
-	(*GossipMessages)(nil),   // 20: tallyboard.v1.GossipMessages
-	(*GossipMessage)(nil),    // 21: tallyboard.v1.GossipMessage
-	(*SignedCheckpoint)(nil), // 22: tallyboard.v1.SignedCheckpoint
-	(*ReadIndex)(nil),        // 23: tallyboard.v1.ReadIndex
-	(*StateProof)(nil),       // 24: tallyboard.v1.StateProof
-	(*Handover)(nil),         // 25: tallyboard.v1.Handover
-	(*Checkpoint)(nil),       // 26: tallyboard.v1.Checkpoint
-	(*Empty)(nil),            // 27: tallyboard.v1.Empty
-	(*SamplePart)(nil),       // 28: tallyboard.v1.SamplePart
-	(*Signed)(nil),           // 29: tallyboard.v1.Signed
-	(*Number)(nil),           // 30: tallyboard.v1.Number
-	(*Moment)(nil),           // 31: tallyboard.v1.Moment
-	(*Endorsement)(nil),      // 32: tallyboard.v1.Endorsement
+	(*RemadeShare)(nil),      // 1: tallyboard.v1.RemadeShare
+	(*LastVotes)(nil),        // 2: tallyboard.v1.LastVotes
+	(*SnapshotPart)(nil),     // 3: tallyboard.v1.SnapshotPart
+	(*BootstrapState)(nil),   // 4: tallyboard.v1.BootstrapState
+	(*Decision)(nil),         // 5: tallyboard.v1.Decision
+	(*Decisions)(nil),        // 6: tallyboard.v1.Decisions
+	(*Blob)(nil),             // 7: tallyboard.v1.Blob
+	(*Query)(nil),            // 8: tallyboard.v1.Query
+	(*ReadRequest)(nil),      // 9: tallyboard.v1.ReadRequest
+	(*SubmitRequest)(nil),    // 10: tallyboard.v1.SubmitRequest
+	(*UploadRequest)(nil),    // 11: tallyboard.v1.UploadRequest
+	(*ReceiptRequest)(nil),   // 12: tallyboard.v1.ReceiptRequest
+	(*ReportsRequest)(nil),   // 13: tallyboard.v1.ReportsRequest
+	(*Reports)(nil),          // 14: tallyboard.v1.Reports
+	(*BoardRequest)(nil),     // 15: tallyboard.v1.BoardRequest
+	(*BoardPage)(nil),        // 16: tallyboard.v1.BoardPage
+	(*BlocksRequest)(nil),    // 17: tallyboard.v1.BlocksRequest
+	(*Blocks)(nil),           // 18: tallyboard.v1.Blocks
+	(*EvidenceRequest)(nil),  // 19: tallyboard.v1.EvidenceRequest
+	(*ModelRequest)(nil),     // 20: tallyboard.v1.ModelRequest
+	(*GossipMessages)(nil),   // 21: tallyboard.v1.GossipMessages
+	(*GossipMessage)(nil),    // 22: tallyboard.v1.GossipMessage
+	(*SignedCheckpoint)(nil), // 23: tallyboard.v1.SignedCheckpoint
+	(*ReadIndex)(nil),        // 24: tallyboard.v1.ReadIndex
+	(*StateProof)(nil),       // 25: tallyboard.v1.StateProof
+	(*Signed)(nil),           // 26: tallyboard.v1.Signed
+	(*Handover)(nil),         // 27: tallyboard.v1.Handover
+	(*Checkpoint)(nil),       // 28: tallyboard.v1.Checkpoint
+	(*Empty)(nil),            // 29: tallyboard.v1.Empty
+	(*SamplePart)(nil),       // 30: tallyboard.v1.SamplePart
+	(*Number)(nil),           // 31: tallyboard.v1.Number
+	(*Moment)(nil),           // 32: tallyboard.v1.Moment
+	(*Endorsement)(nil),      // 33: tallyboard.v1.Endorsement
+	(*ShareSet)(nil),         // 34: tallyboard.v1.ShareSet
 }
 var file_tallyboard_v1_api_proto_depIdxs = []int32{
-	24, // 0: tallyboard.v1.Assignment.state_proof:type_name -> tallyboard.v1.StateProof
-	25, // 1: tallyboard.v1.LastVotes.handovers:type_name -> tallyboard.v1.Handover
-	26, // 2: tallyboard.v1.SnapshotPart.checkpoint:type_name -> tallyboard.v1.Checkpoint
-	4,  // 3: tallyboard.v1.BootstrapState.last:type_name -> tallyboard.v1.Decision
-	26, // 4: tallyboard.v1.BootstrapState.checkpoint:type_name -> tallyboard.v1.Checkpoint
-	4,  // 5: tallyboard.v1.Decisions.decisions:type_name -> tallyboard.v1.Decision
-	27, // 6: tallyboard.v1.Query.consortium:type_name -> tallyboard.v1.Empty
-	28, // 7: tallyboard.v1.Query.sample_part:type_name -> tallyboard.v1.SamplePart
-	7,  // 8: tallyboard.v1.ReadRequest.query:type_name -> tallyboard.v1.Query
-	29, // 9: tallyboard.v1.SubmitRequest.submission:type_name -> tallyboard.v1.Signed
-	24, // 10: tallyboard.v1.BoardPage.state_proof:type_name -> tallyboard.v1.StateProof
-	21, // 11: tallyboard.v1.GossipMessages.messages:type_name -> tallyboard.v1.GossipMessage
-	22, // 12: tallyboard.v1.GossipMessage.endorsement:type_name -> tallyboard.v1.SignedCheckpoint
-	29, // 13: tallyboard.v1.GossipMessage.share:type_name -> tallyboard.v1.Signed
-	23, // 14: tallyboard.v1.GossipMessage.ping:type_name -> tallyboard.v1.ReadIndex
-	23, // 15: tallyboard.v1.GossipMessage.pong:type_name -> tallyboard.v1.ReadIndex
-	26, // 16: tallyboard.v1.SignedCheckpoint.checkpoint:type_name -> tallyboard.v1.Checkpoint
-	8,  // 17: tallyboard.v1.PublicService.Read:input_type -> tallyboard.v1.ReadRequest
-	8,  // 18: tallyboard.v1.PublicService.Watch:input_type -> tallyboard.v1.ReadRequest
-	9,  // 19: tallyboard.v1.PublicService.Submit:input_type -> tallyboard.v1.SubmitRequest
-	29, // 20: tallyboard.v1.PublicService.Post:input_type -> tallyboard.v1.Signed
-	11, // 21: tallyboard.v1.PublicService.GetReceipt:input_type -> tallyboard.v1.ReceiptRequest
-	12, // 22: tallyboard.v1.PublicService.GetReports:input_type -> tallyboard.v1.ReportsRequest
-	14, // 23: tallyboard.v1.PublicService.GetBoard:input_type -> tallyboard.v1.BoardRequest
-	16, // 24: tallyboard.v1.PublicService.GetBlocks:input_type -> tallyboard.v1.BlocksRequest
-	18, // 25: tallyboard.v1.PublicService.GetEvidence:input_type -> tallyboard.v1.EvidenceRequest
-	27, // 26: tallyboard.v1.HospitalService.Duties:input_type -> tallyboard.v1.Empty
-	30, // 27: tallyboard.v1.HospitalService.GetModel:input_type -> tallyboard.v1.Number
-	6,  // 28: tallyboard.v1.HospitalService.Deliver:input_type -> tallyboard.v1.Blob
-	10, // 29: tallyboard.v1.HospitalService.Upload:input_type -> tallyboard.v1.UploadRequest
-	20, // 30: tallyboard.v1.PeerService.Gossip:input_type -> tallyboard.v1.GossipMessages
-	9,  // 31: tallyboard.v1.PeerService.Relay:input_type -> tallyboard.v1.SubmitRequest
-	19, // 32: tallyboard.v1.PeerService.CopyModel:input_type -> tallyboard.v1.ModelRequest
-	27, // 33: tallyboard.v1.RecoveryService.GetLastVotes:input_type -> tallyboard.v1.Empty
-	27, // 34: tallyboard.v1.RecoveryService.GetSnapshot:input_type -> tallyboard.v1.Empty
-	31, // 35: tallyboard.v1.RecoveryService.GetBootstrapState:input_type -> tallyboard.v1.Moment
-	31, // 36: tallyboard.v1.RecoveryService.GetDecisions:input_type -> tallyboard.v1.Moment
-	24, // 37: tallyboard.v1.PublicService.Read:output_type -> tallyboard.v1.StateProof
-	24, // 38: tallyboard.v1.PublicService.Watch:output_type -> tallyboard.v1.StateProof
-	24, // 39: tallyboard.v1.PublicService.Submit:output_type -> tallyboard.v1.StateProof
-	31, // 40: tallyboard.v1.PublicService.Post:output_type -> tallyboard.v1.Moment
-	6,  // 41: tallyboard.v1.PublicService.GetReceipt:output_type -> tallyboard.v1.Blob
-	13, // 42: tallyboard.v1.PublicService.GetReports:output_type -> tallyboard.v1.Reports
-	15, // 43: tallyboard.v1.PublicService.GetBoard:output_type -> tallyboard.v1.BoardPage
-	17, // 44: tallyboard.v1.PublicService.GetBlocks:output_type -> tallyboard.v1.Blocks
-	6,  // 45: tallyboard.v1.PublicService.GetEvidence:output_type -> tallyboard.v1.Blob
-	0,  // 46: tallyboard.v1.HospitalService.Duties:output_type -> tallyboard.v1.Assignment
-	6,  // 47: tallyboard.v1.HospitalService.GetModel:output_type -> tallyboard.v1.Blob
-	27, // 48: tallyboard.v1.HospitalService.Deliver:output_type -> tallyboard.v1.Empty
-	32, // 49: tallyboard.v1.HospitalService.Upload:output_type -> tallyboard.v1.Endorsement
-	27, // 50: tallyboard.v1.PeerService.Gossip:output_type -> tallyboard.v1.Empty
-	27, // 51: tallyboard.v1.PeerService.Relay:output_type -> tallyboard.v1.Empty
-	6,  // 52: tallyboard.v1.PeerService.CopyModel:output_type -> tallyboard.v1.Blob
-	1,  // 53: tallyboard.v1.RecoveryService.GetLastVotes:output_type -> tallyboard.v1.LastVotes
-	2,  // 54: tallyboard.v1.RecoveryService.GetSnapshot:output_type -> tallyboard.v1.SnapshotPart
-	3,  // 55: tallyboard.v1.RecoveryService.GetBootstrapState:output_type -> tallyboard.v1.BootstrapState
-	5,  // 56: tallyboard.v1.RecoveryService.GetDecisions:output_type -> tallyboard.v1.Decisions
-	37, // [37:57] is the sub-list for method output_type
-	17, // [17:37] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	25, // 0: tallyboard.v1.Assignment.state_proof:type_name -> tallyboard.v1.StateProof
+	26, // 1: tallyboard.v1.RemadeShare.share:type_name -> tallyboard.v1.Signed
+	27, // 2: tallyboard.v1.LastVotes.handovers:type_name -> tallyboard.v1.Handover
+	28, // 3: tallyboard.v1.SnapshotPart.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	5,  // 4: tallyboard.v1.BootstrapState.last:type_name -> tallyboard.v1.Decision
+	28, // 5: tallyboard.v1.BootstrapState.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	5,  // 6: tallyboard.v1.Decisions.decisions:type_name -> tallyboard.v1.Decision
+	29, // 7: tallyboard.v1.Query.consortium:type_name -> tallyboard.v1.Empty
+	30, // 8: tallyboard.v1.Query.sample_part:type_name -> tallyboard.v1.SamplePart
+	8,  // 9: tallyboard.v1.ReadRequest.query:type_name -> tallyboard.v1.Query
+	26, // 10: tallyboard.v1.SubmitRequest.submission:type_name -> tallyboard.v1.Signed
+	25, // 11: tallyboard.v1.BoardPage.state_proof:type_name -> tallyboard.v1.StateProof
+	22, // 12: tallyboard.v1.GossipMessages.messages:type_name -> tallyboard.v1.GossipMessage
+	23, // 13: tallyboard.v1.GossipMessage.endorsement:type_name -> tallyboard.v1.SignedCheckpoint
+	26, // 14: tallyboard.v1.GossipMessage.share:type_name -> tallyboard.v1.Signed
+	24, // 15: tallyboard.v1.GossipMessage.ping:type_name -> tallyboard.v1.ReadIndex
+	24, // 16: tallyboard.v1.GossipMessage.pong:type_name -> tallyboard.v1.ReadIndex
+	28, // 17: tallyboard.v1.SignedCheckpoint.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	9,  // 18: tallyboard.v1.PublicService.Read:input_type -> tallyboard.v1.ReadRequest
+	9,  // 19: tallyboard.v1.PublicService.Watch:input_type -> tallyboard.v1.ReadRequest
+	10, // 20: tallyboard.v1.PublicService.Submit:input_type -> tallyboard.v1.SubmitRequest
+	26, // 21: tallyboard.v1.PublicService.Post:input_type -> tallyboard.v1.Signed
+	12, // 22: tallyboard.v1.PublicService.GetReceipt:input_type -> tallyboard.v1.ReceiptRequest
+	13, // 23: tallyboard.v1.PublicService.GetReports:input_type -> tallyboard.v1.ReportsRequest
+	15, // 24: tallyboard.v1.PublicService.GetBoard:input_type -> tallyboard.v1.BoardRequest
+	17, // 25: tallyboard.v1.PublicService.GetBlocks:input_type -> tallyboard.v1.BlocksRequest
+	19, // 26: tallyboard.v1.PublicService.GetEvidence:input_type -> tallyboard.v1.EvidenceRequest
+	29, // 27: tallyboard.v1.HospitalService.Duties:input_type -> tallyboard.v1.Empty
+	31, // 28: tallyboard.v1.HospitalService.GetModel:input_type -> tallyboard.v1.Number
+	7,  // 29: tallyboard.v1.HospitalService.Deliver:input_type -> tallyboard.v1.Blob
+	11, // 30: tallyboard.v1.HospitalService.Upload:input_type -> tallyboard.v1.UploadRequest
+	21, // 31: tallyboard.v1.PeerService.Gossip:input_type -> tallyboard.v1.GossipMessages
+	10, // 32: tallyboard.v1.PeerService.Relay:input_type -> tallyboard.v1.SubmitRequest
+	20, // 33: tallyboard.v1.PeerService.CopyModel:input_type -> tallyboard.v1.ModelRequest
+	29, // 34: tallyboard.v1.RecoveryService.GetLastVotes:input_type -> tallyboard.v1.Empty
+	29, // 35: tallyboard.v1.RecoveryService.GetSnapshot:input_type -> tallyboard.v1.Empty
+	32, // 36: tallyboard.v1.RecoveryService.GetBootstrapState:input_type -> tallyboard.v1.Moment
+	32, // 37: tallyboard.v1.RecoveryService.GetDecisions:input_type -> tallyboard.v1.Moment
+	31, // 38: tallyboard.v1.RecoveryService.GetShares:input_type -> tallyboard.v1.Number
+	31, // 39: tallyboard.v1.RecoveryService.RemakeShare:input_type -> tallyboard.v1.Number
+	25, // 40: tallyboard.v1.PublicService.Read:output_type -> tallyboard.v1.StateProof
+	25, // 41: tallyboard.v1.PublicService.Watch:output_type -> tallyboard.v1.StateProof
+	25, // 42: tallyboard.v1.PublicService.Submit:output_type -> tallyboard.v1.StateProof
+	32, // 43: tallyboard.v1.PublicService.Post:output_type -> tallyboard.v1.Moment
+	7,  // 44: tallyboard.v1.PublicService.GetReceipt:output_type -> tallyboard.v1.Blob
+	14, // 45: tallyboard.v1.PublicService.GetReports:output_type -> tallyboard.v1.Reports
+	16, // 46: tallyboard.v1.PublicService.GetBoard:output_type -> tallyboard.v1.BoardPage
+	18, // 47: tallyboard.v1.PublicService.GetBlocks:output_type -> tallyboard.v1.Blocks
+	7,  // 48: tallyboard.v1.PublicService.GetEvidence:output_type -> tallyboard.v1.Blob
+	0,  // 49: tallyboard.v1.HospitalService.Duties:output_type -> tallyboard.v1.Assignment
+	7,  // 50: tallyboard.v1.HospitalService.GetModel:output_type -> tallyboard.v1.Blob
+	29, // 51: tallyboard.v1.HospitalService.Deliver:output_type -> tallyboard.v1.Empty
+	33, // 52: tallyboard.v1.HospitalService.Upload:output_type -> tallyboard.v1.Endorsement
+	29, // 53: tallyboard.v1.PeerService.Gossip:output_type -> tallyboard.v1.Empty
+	29, // 54: tallyboard.v1.PeerService.Relay:output_type -> tallyboard.v1.Empty
+	7,  // 55: tallyboard.v1.PeerService.CopyModel:output_type -> tallyboard.v1.Blob
+	2,  // 56: tallyboard.v1.RecoveryService.GetLastVotes:output_type -> tallyboard.v1.LastVotes
+	3,  // 57: tallyboard.v1.RecoveryService.GetSnapshot:output_type -> tallyboard.v1.SnapshotPart
+	4,  // 58: tallyboard.v1.RecoveryService.GetBootstrapState:output_type -> tallyboard.v1.BootstrapState
+	6,  // 59: tallyboard.v1.RecoveryService.GetDecisions:output_type -> tallyboard.v1.Decisions
+	34, // 60: tallyboard.v1.RecoveryService.GetShares:output_type -> tallyboard.v1.ShareSet
+	1,  // 61: tallyboard.v1.RecoveryService.RemakeShare:output_type -> tallyboard.v1.RemadeShare
+	40, // [40:62] is the sub-list for method output_type
+	18, // [18:40] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_api_proto_init() }
@@ -1895,7 +1959,7 @@ func file_tallyboard_v1_api_proto_init() {
 	}
 	file_tallyboard_v1_entry_proto_init()
 	file_tallyboard_v1_state_proto_init()
-	file_tallyboard_v1_api_proto_msgTypes[7].OneofWrappers = []any{
+	file_tallyboard_v1_api_proto_msgTypes[8].OneofWrappers = []any{
 		(*Query_Consortium)(nil),
 		(*Query_Challenge)(nil),
 		(*Query_Hospital)(nil),
@@ -1908,7 +1972,7 @@ func file_tallyboard_v1_api_proto_init() {
 		(*Query_TeamName)(nil),
 		(*Query_SamplePart)(nil),
 	}
-	file_tallyboard_v1_api_proto_msgTypes[21].OneofWrappers = []any{
+	file_tallyboard_v1_api_proto_msgTypes[22].OneofWrappers = []any{
 		(*GossipMessage_Entry)(nil),
 		(*GossipMessage_Endorsement)(nil),
 		(*GossipMessage_Share)(nil),
@@ -1922,7 +1986,7 @@ func file_tallyboard_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_api_proto_rawDesc), len(file_tallyboard_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -90,6 +90,12 @@ const (
 	// RecoveryServiceGetDecisionsProcedure is the fully-qualified name of the RecoveryService's
 	// GetDecisions RPC.
 	RecoveryServiceGetDecisionsProcedure = "/tallyboard.v1.RecoveryService/GetDecisions"
+	// RecoveryServiceGetSharesProcedure is the fully-qualified name of the RecoveryService's GetShares
+	// RPC.
+	RecoveryServiceGetSharesProcedure = "/tallyboard.v1.RecoveryService/GetShares"
+	// RecoveryServiceRemakeShareProcedure is the fully-qualified name of the RecoveryService's
+	// RemakeShare RPC.
+	RecoveryServiceRemakeShareProcedure = "/tallyboard.v1.RecoveryService/RemakeShare"
 )
 
 // PublicServiceClient is a client for the tallyboard.v1.PublicService service.
@@ -745,6 +751,10 @@ type RecoveryServiceClient interface {
 	GetBootstrapState(context.Context, *wire.Moment) (*wire.BootstrapState, error)
 	// GetDecisions returns some blocks after a recent height, each with the votes that decided it.
 	GetDecisions(context.Context, *wire.Moment) (*wire.Decisions, error)
+	// GetShares returns the set of shares that this member holds for a published tally. Any good set serves.
+	GetShares(context.Context, *wire.Number) (*wire.ShareSet, error)
+	// RemakeShare returns this member's own share of a published tally, for when every set has been lost.
+	RemakeShare(context.Context, *wire.Number) (*wire.RemadeShare, error)
 }
 
 // NewRecoveryServiceClient constructs a client for the tallyboard.v1.RecoveryService service. By
@@ -782,6 +792,18 @@ func NewRecoveryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(recoveryServiceMethods.ByName("GetDecisions")),
 			connect.WithClientOptions(opts...),
 		),
+		getShares: connect.NewClient[wire.Number, wire.ShareSet](
+			httpClient,
+			baseURL+RecoveryServiceGetSharesProcedure,
+			connect.WithSchema(recoveryServiceMethods.ByName("GetShares")),
+			connect.WithClientOptions(opts...),
+		),
+		remakeShare: connect.NewClient[wire.Number, wire.RemadeShare](
+			httpClient,
+			baseURL+RecoveryServiceRemakeShareProcedure,
+			connect.WithSchema(recoveryServiceMethods.ByName("RemakeShare")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -791,6 +813,8 @@ type recoveryServiceClient struct {
 	getSnapshot       *connect.Client[wire.Empty, wire.SnapshotPart]
 	getBootstrapState *connect.Client[wire.Moment, wire.BootstrapState]
 	getDecisions      *connect.Client[wire.Moment, wire.Decisions]
+	getShares         *connect.Client[wire.Number, wire.ShareSet]
+	remakeShare       *connect.Client[wire.Number, wire.RemadeShare]
 }
 
 // GetLastVotes calls tallyboard.v1.RecoveryService.GetLastVotes.
@@ -825,6 +849,24 @@ func (c *recoveryServiceClient) GetDecisions(ctx context.Context, req *wire.Mome
 	return nil, err
 }
 
+// GetShares calls tallyboard.v1.RecoveryService.GetShares.
+func (c *recoveryServiceClient) GetShares(ctx context.Context, req *wire.Number) (*wire.ShareSet, error) {
+	response, err := c.getShares.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RemakeShare calls tallyboard.v1.RecoveryService.RemakeShare.
+func (c *recoveryServiceClient) RemakeShare(ctx context.Context, req *wire.Number) (*wire.RemadeShare, error) {
+	response, err := c.remakeShare.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // RecoveryServiceHandler is an implementation of the tallyboard.v1.RecoveryService service.
 type RecoveryServiceHandler interface {
 	// GetLastVotes tells the caller how far the ledger has come, and what the caller last signed.
@@ -836,6 +878,10 @@ type RecoveryServiceHandler interface {
 	GetBootstrapState(context.Context, *wire.Moment) (*wire.BootstrapState, error)
 	// GetDecisions returns some blocks after a recent height, each with the votes that decided it.
 	GetDecisions(context.Context, *wire.Moment) (*wire.Decisions, error)
+	// GetShares returns the set of shares that this member holds for a published tally. Any good set serves.
+	GetShares(context.Context, *wire.Number) (*wire.ShareSet, error)
+	// RemakeShare returns this member's own share of a published tally, for when every set has been lost.
+	RemakeShare(context.Context, *wire.Number) (*wire.RemadeShare, error)
 }
 
 // NewRecoveryServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -869,6 +915,18 @@ func NewRecoveryServiceHandler(svc RecoveryServiceHandler, opts ...connect.Handl
 		connect.WithSchema(recoveryServiceMethods.ByName("GetDecisions")),
 		connect.WithHandlerOptions(opts...),
 	)
+	recoveryServiceGetSharesHandler := connect.NewUnaryHandlerSimple(
+		RecoveryServiceGetSharesProcedure,
+		svc.GetShares,
+		connect.WithSchema(recoveryServiceMethods.ByName("GetShares")),
+		connect.WithHandlerOptions(opts...),
+	)
+	recoveryServiceRemakeShareHandler := connect.NewUnaryHandlerSimple(
+		RecoveryServiceRemakeShareProcedure,
+		svc.RemakeShare,
+		connect.WithSchema(recoveryServiceMethods.ByName("RemakeShare")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tallyboard.v1.RecoveryService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case RecoveryServiceGetLastVotesProcedure:
@@ -879,6 +937,10 @@ func NewRecoveryServiceHandler(svc RecoveryServiceHandler, opts ...connect.Handl
 			recoveryServiceGetBootstrapStateHandler.ServeHTTP(w, r)
 		case RecoveryServiceGetDecisionsProcedure:
 			recoveryServiceGetDecisionsHandler.ServeHTTP(w, r)
+		case RecoveryServiceGetSharesProcedure:
+			recoveryServiceGetSharesHandler.ServeHTTP(w, r)
+		case RecoveryServiceRemakeShareProcedure:
+			recoveryServiceRemakeShareHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -902,4 +964,12 @@ func (UnimplementedRecoveryServiceHandler) GetBootstrapState(context.Context, *w
 
 func (UnimplementedRecoveryServiceHandler) GetDecisions(context.Context, *wire.Moment) (*wire.Decisions, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.RecoveryService.GetDecisions is not implemented"))
+}
+
+func (UnimplementedRecoveryServiceHandler) GetShares(context.Context, *wire.Number) (*wire.ShareSet, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.RecoveryService.GetShares is not implemented"))
+}
+
+func (UnimplementedRecoveryServiceHandler) RemakeShare(context.Context, *wire.Number) (*wire.RemadeShare, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.RecoveryService.RemakeShare is not implemented"))
 }

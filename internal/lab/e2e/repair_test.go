@@ -1,0 +1,111 @@
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/member"
+	"github.com/tallyboard/tallyboard/internal/member/blobs/packs"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+func TestSharesThatEveryMemberHasLostAreMadeAgain(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k}, configure: withMonitor})
+	s := c.submit(k.linear(0))
+	c.scoreOver(5, s)
+	c.awaitReports(c.Members, s, 5)
+	each(c.Members, (*local.Node).Kill)
+	for _, n := range c.Members {
+		c.keepOnlyReports(n, s)
+	}
+
+	c.restart(c.Members[:3]...) // exactly t
+	for i, d := range c.doors(nil)[:3] {
+		c.receiptFrom(d, s)
+		c.await(func() error { return c.fullyReplicated(c.Members[i]) })
+	}
+}
+
+func TestAMemberWithDamagedBlocksSaysSoAndNamesTheCure(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k}, configure: withMonitor})
+	c.scoreOver(5, c.submit(k.linear(0)))
+	victim := c.Members[3]
+	victim.Stop()
+	c.restart(victim) // which moves the blocks from the database's log into a table
+	c.await(func() error { return c.fullyReplicated(victim) })
+	victim.Stop()
+
+	tables, _ := filepath.Glob(filepath.Join(victim.Data(), "ledger", "state", "*.sst"))
+	ok(t, atLeast(1, len(tables), "tables were found"))
+	table, err := os.ReadFile(tables[0])
+	ok(t, err)
+	table[100] ^= 1 // blocks sort first, and a start reads none of the oldest
+	ok(t, os.WriteFile(tables[0], table, 0o600))
+
+	c.restart(victim)
+	c.await(func() error {
+		err := c.fullyReplicated(victim)
+		if err == nil {
+			t.Fatal("it says that it is fully replicated")
+		}
+		if strings.Contains(err.Error(), "is damaged") && strings.Contains(err.Error(), "delete") {
+			return nil
+		}
+		return err
+	})
+
+	victim.Stop()
+	ok(t, os.RemoveAll(filepath.Join(victim.Data(), "ledger")))
+	c.restart(victim)
+	c.await(func() error { return c.fullyReplicated(victim) })
+}
+
+func withMonitor(c *local.Consortium, _ int, cfg *member.Config) (err error) {
+	cfg.Monitor, err = c.ClaimAddress()
+	return err
+}
+
+// fullyReplicated returns what /health/whole says of a member that was set up withMonitor.
+func (c *cluster) fullyReplicated(n *local.Node) error {
+	cfg, err := member.ReadConfig(n.Config())
+	ok(c.t, err)
+	response, err := (&http.Client{Timeout: 10 * time.Second}).Get("http://" + cfg.Monitor + "/health/whole")
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if said, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s is %s", n.Name, said)
+	}
+	return nil
+}
+
+// keepOnlyReports takes the shares of a submission off the disk of a member that is stopped.
+func (c *cluster) keepOnlyReports(n *local.Node, s submission) {
+	store, err := packs.Open(filepath.Join(n.Data(), "evidence"))
+	ok(c.t, err)
+	defer store.Close()
+	pack := packs.Hash(s.id)
+	hashes, err := store.List(pack)
+	ok(c.t, err)
+	var reports []packs.Item
+	for _, hash := range hashes {
+		blob, err := store.Get(pack, hash)
+		ok(c.t, err)
+		if _, _, err := identity.Parse[wire.Report](c.Trust.ID, blob); err == nil {
+			reports = append(reports, packs.Item{Pack: pack, Data: blob})
+		}
+	}
+	ok(c.t, store.Remove(pack))
+	ok(c.t, store.Put(reports...))
+}

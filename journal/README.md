@@ -54,6 +54,10 @@ Figures are those of the day on which an entry was written. Start with the first
 | [operators.md](operators.md) | profiles, health, `doctor`, systemd units and guides that are run |
 | [training.md](training.md) | joint training as a chain of tallies, with differential privacy |
 
+| the code | |
+| --- | --- |
+| [2027-01-04-areas-and-programs.md](2027-01-04-areas-and-programs.md) | a tree that shows the design, a program for each party, and the field's own words |
+
 | how we know that it works | |
 | --- | --- |
 | [benchmark-inputs.md](benchmark-inputs.md) | the benchmark's plan, records, models and counts in the clear |

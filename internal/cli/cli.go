@@ -18,14 +18,12 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"os"
 	"os/signal"
 	"runtime/debug"
 	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -210,17 +208,11 @@ func (a *App) failureOf(err error) Failure {
 	case errors.As(err, new(SetupError)):
 		f.Reason = "setup"
 	case reason != wire.Reason_REASON_UNSPECIFIED:
-		f.Reason = EnumName(reason)
+		f.Reason = wire.EnumName(reason)
 	case errors.Is(err, client.ErrNoAnswer):
 		f.Reason = "unreachable"
 	case !a.Ran:
 		f.Reason = "usage"
 	}
 	return f
-}
-
-// EnumName turns REASON_BAD_MODEL into bad_model.
-func EnumName(value fmt.Stringer) string {
-	_, name, _ := strings.Cut(value.String(), "_")
-	return strings.ToLower(name)
 }

@@ -12,6 +12,9 @@
 //   - A member that is slow, down or lying is passed over, and is asked last from then on.
 //   - A refusal is believed only when f+1 members give it. It is then a [*wire.Refusal].
 //   - Any other trouble is waited out, so give each call a context that ends.
+//
+// This area is whatever talks to members from outside: this package, and audit below it.
+// It may import areas host to verify, and none of a node's code.
 package client
 
 import (

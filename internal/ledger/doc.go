@@ -11,7 +11,7 @@
 // An error from Apply means that the store is broken, and the member must stop.
 //
 // A [View] reads the state. Members read their whole store through one. Clients, hospitals and
-// the receipt checker read the part that a state proof proves, with the same code.
+// the receipt verifier read the part that a state proof proves, with the same code.
 //
 // # The life of a tally
 //
@@ -22,7 +22,7 @@
 //	saved       a quorum has, and the team has quota left
 //	collecting  a report counts once a quorum vouches for it         reports.go
 //	sealed      nobody more is awaited, and a safe cohort exists     presence.go, seal.go
-//	published   a quorum opened the cohort's sum to the same counts  publish.go
+//	published   a quorum decrypted the sum to the same counts        publish.go
 //
 // A round of a training job is a tally too. The rules start it themselves, at collecting, and take
 // its counts into the job's weights: job.go, round.go and consent.go.
@@ -32,5 +32,11 @@
 //
 // reconfiguration.go changes the members, and revoke.go ends the keys of hospitals and teams.
 //
-// docs/architecture.md gives the rules, by the numbers that comments here refer to.
+// docs/architecture.md gives the rules, by the names that comments here use.
+//
+// # The area
+//
+// The packages below this one hold the arithmetic that the rules and their verifiers share: cohort (which
+// hospitals a sum may cover), counts (the layout of a report), binning, scale, metrics, privacy (the
+// accountant) and training. The area may import areas host, crypto and protocol, and does no I/O.
 package ledger

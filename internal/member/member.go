@@ -18,6 +18,8 @@
 //	membership follows changes of the roster
 //
 // Package web serves the pages that browsers see.
+//
+// This area is the only one that holds a key share. It may import areas host to client, and none of a hospital's code.
 package member
 
 import (

@@ -134,7 +134,7 @@ func (a *app) consortiumShow() *cobra.Command {
 				return err
 			}
 			o.Lies = append(o.Lies, lieInfo{
-				Role: cli.EnumName(lie.Liar.GetRole()), Name: lie.Liar.GetName(), What: ledger.DescribeLie(lie),
+				Role: wire.EnumName(lie.Liar.GetRole()), Name: lie.Liar.GetName(), What: ledger.DescribeLie(lie),
 				At: time.UnixMilli(lie.At.GetTimeMs()).UTC(), Tally: lie.Tally, Evidence: hex.EncodeToString(lie.Evidence),
 			})
 		}

@@ -1,0 +1,22 @@
+// Package crypto is the area of threshold ElGamal and of every proof. It may import only area host.
+// It touches no disk and no network, and knows no message format: callers give it bytes and a context to bind.
+// docs/protocol.md has the equations, in the same symbols.
+//
+// The encrypted sum, from the ground up:
+//
+//	group       ristretto255, with fast arithmetic in batches
+//	transcript  the Fiat-Shamir transcript from which every proof draws its challenges
+//	shamir      secret sharing, and interpolation in the exponent
+//	rowproof    proves that ciphertexts hold bounded integers which meet linear constraints
+//	tally       makes reports, checks and sums them, and decrypts the sum from t shares
+//	dkg         generates and reshares the collective key, with no dealer
+//	coin        a random value that a threshold of members toss together
+//
+// The proof that the counts are a model's results:
+//
+//	intmodel    a model in integers, which gives the same result on every machine
+//	inference   proves and verifies that
+//
+// Besides those, merkle is the tree over the ledger's state, parallel spreads a prover's loops over
+// cores, and vectors reads the frozen test vectors.
+package crypto

@@ -1,0 +1,20 @@
+// Package eval is the area of models and records: what a team submits, what a hospital holds, and how the one
+// is run on the other. It may import areas host, crypto, protocol and ledger, and it never uses the network.
+//
+// What people write:
+//
+//	challenge  an organiser's file, which becomes a challenge's terms
+//	jobfile    a team's file for a training job
+//	records    a hospital's test set, from CSV, Parquet or npz
+//
+// The way of a model:
+//
+//	onnx       the file format
+//	model      admission, which bounds a model from its graph so that all members agree
+//	quantize   turns an admitted model into the integer model that is proved
+//	proving    ties the proof of inference to a tally, for hospitals and for verifiers
+//	sandbox    runs a model that has no proof in a confined child process, with ort or forest
+//	export     writes a jointly trained model as ONNX
+//
+// Only sandbox and ort need Linux and cgo.
+package eval

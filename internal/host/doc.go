@@ -1,0 +1,9 @@
+// Package host is the first area: what any of the programs needs of the machine that it runs on.
+// Nothing in it knows about tallies, members or models, and it may import no other area.
+//
+//	config   reads and writes settings files, and refuses unknown keys
+//	durable  changes files so that the change survives a loss of power
+//	fair     shares a limited resource among callers
+//	monitor  serves health, metrics and profiles
+//	wait     rests, backs off and wakes goroutines
+package host

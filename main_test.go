@@ -1,0 +1,92 @@
+package tallyboard_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/eval/ort"
+	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/lab/local/localtest"
+)
+
+// source is this package's folder. The examples run in the folder of a real consortium.
+var source, _ = os.Getwd()
+
+func TestMain(m *testing.M) {
+	localtest.Main()
+	if err := withConsortium(m); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func withConsortium(m *testing.M) error {
+	runtime, err := ort.Find()
+	if err != nil {
+		return err
+	}
+	os.Setenv(ort.PathVariable, runtime)
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	dir, err := os.MkdirTemp("", "tallyboard-examples-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	c, err := local.LayOutSample(dir, program, local.Sizes{Members: 4, Hospitals: 5, Teams: 1, Records: 400})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), 8*time.Minute)
+	defer cancel()
+	if err := c.Up(ctx, nil); err != nil {
+		return err
+	}
+	if err := os.Chdir(dir); err != nil {
+		return err
+	}
+	if err := savePapersReceipt(ctx, c); err != nil {
+		return err
+	}
+	m.Run()
+	return nil
+}
+
+func savePapersReceipt(ctx context.Context, c *local.Consortium) error {
+	model, err := os.ReadFile("samples/mortality/linear.onnx")
+	if err != nil {
+		return err
+	}
+	saved, err := c.Client.Submit(ctx, c.Teams[0].Key, "mortality", model, "")
+	if err != nil {
+		return err
+	}
+	receipt, err := c.Client.Wait(ctx, saved.ID, nil)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile("paper.receipt", receipt.Data, 0o600)
+}
+
+// A type from internal/ in a signature or a field could never be changed, and callers could not name it.
+func TestThePackageShowsNoInternalType(t *testing.T) {
+	documentation, err := exec.Command("go", "doc", "-C", source, "-all").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, match := range regexp.MustCompile(`\b([a-z]+)\.[A-Z]\w+`).FindAllStringSubmatch(string(documentation), -1) {
+		switch match[1] {
+		case "context", "errors", "json", "time":
+		default:
+			t.Errorf("the public API shows %s", match[0])
+		}
+	}
+}

@@ -1,0 +1,108 @@
+package tallyboard
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/verify/receipt"
+)
+
+// Trust is a consortium's trust file: the keys of its founding members. It is safe for concurrent use.
+//
+// Everything else is checked against it, so get it by a channel that you trust, and compare its
+// [Trust.Fingerprint] with more than one member.
+type Trust struct {
+	file     *identity.Trust
+	receipts *receipt.Verifier
+}
+
+// ReadTrust reads a trust file.
+func ReadTrust(path string) (*Trust, error) {
+	file, err := identity.ReadTrust(path)
+	if err != nil {
+		return nil, err
+	}
+	return &Trust{file: file, receipts: receipt.NewVerifier(file)}, nil
+}
+
+// Name returns the consortium's name.
+func (t *Trust) Name() string { return t.file.Genesis.Name }
+
+// Fingerprint returns the text that "tallyboard consortium show" prints to identify the consortium.
+func (t *Trust) Fingerprint() string { return identity.Fingerprint(t.file.ID) }
+
+// ErrBadReceipt is wrapped by the error for a receipt that does not prove its score.
+var ErrBadReceipt = errors.New("bad receipt")
+
+// Verify checks a receipt offline, and returns the score that it proves. The caller must still see
+// that the score is for the team, the model and the challenge that it expected.
+//
+// Given the submitted ONNX file, it also checks the hospitals' proofs of inference. With a nil model,
+// those rest on the word of a quorum of members, and [Score.InferenceChecked] is false.
+func (t *Trust) Verify(receipt, model []byte) (*Score, error) {
+	proved, err := t.receipts.VerifyWithModel(receipt, model)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %v", ErrBadReceipt, err)
+	}
+	return scoreOf(proved, receipt)
+}
+
+// Score is a published score whose receipt has been checked.
+type Score struct {
+	Challenge, Team, Title string
+	// Submission and Model are the submission's id and the SHA-256 of its file, in hex.
+	Submission, Model string
+	Published         time.Time
+	// Final means that the score is from the challenge's blind final.
+	Final bool
+
+	// Hospitals are those whose records the score covers, and Records is the number of those records.
+	Hospitals []string
+	Records   uint64
+	// Metrics holds each figure that is defined, by the name that docs/metrics.md gives it, such as "auroc".
+	Metrics map[string]Metric
+
+	// Inference says in words how far the counts are proved to be the model's results.
+	Inference        string
+	InferenceChecked bool
+	// NotProved lists what the receipt leaves open. Show it wherever you show the score.
+	NotProved []string
+
+	// JSON is all that "tallyboard verify --json" would say, with the counts and any subgroups.
+	JSON json.RawMessage
+	// Receipt is the file that proves the score.
+	Receipt []byte
+}
+
+// Metric is a figure and its 95% interval. If it has no interval, Low and High equal Value.
+type Metric struct{ Value, Low, High float64 }
+
+func scoreOf(proved *receipt.Proved, file []byte) (*Score, error) {
+	details, err := json.Marshal(proved)
+	if err != nil {
+		return nil, err
+	}
+	s := proved.Score
+	figures := map[string]Metric{}
+	for _, metric := range metrics.All {
+		value := s.Metrics.Named(metric.Name)
+		if value == nil {
+			continue
+		}
+		interval, ok := s.Metrics.Intervals[metric.Name]
+		if !ok {
+			interval = metrics.Interval{*value, *value}
+		}
+		figures[metric.Name] = Metric{Value: *value, Low: interval[0], High: interval[1]}
+	}
+	return &Score{
+		Challenge: s.Challenge, Team: s.Team, Title: s.Title, Submission: s.Submission, Model: s.Model, Published: s.Published, Final: s.Final,
+		Hospitals: s.Hospitals, Records: s.Records, Metrics: figures,
+		Inference: s.Proof.Words, InferenceChecked: proved.InferenceChecked, NotProved: proved.NotProved,
+		JSON: details, Receipt: file,
+	}, nil
+}

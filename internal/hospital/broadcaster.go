@@ -3,6 +3,7 @@ package hospital
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
@@ -11,57 +12,193 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// A broadcaster takes reports to every member at once.
+// reviewEvery is how long a report may stay owed before the hospital looks for members that lack it.
+const reviewEvery = 4 * time.Second
+
+// A broadcaster takes requests to every member at once. It is safe for concurrent use.
 type broadcaster struct {
-	life   context.Context // of the hospital; parcels outlive their tasks
-	routes []*route
+	routes []*route    // in the order of the site's members
+	change RequestSwap // nil but in tests
 }
 
-// deliver returns nil once a quorum has acknowledged blob, and an error if an honest member must
-// be among those that refuse it. Until then, it sends the same bytes again to each that fails.
-func (c *broadcaster) deliver(ctx context.Context, blob []byte) error {
-	type answer struct {
-		member int
-		err    error
+func newBroadcaster(s *site, options []Option) *broadcaster {
+	b := new(broadcaster)
+	for _, m := range s.members {
+		b.routes = append(b.routes, m.route)
 	}
-	var (
-		members = len(c.routes)
-		// Each member is in at most one of these at a time, so sending on them never blocks.
-		answers = make(chan answer, members)
-		ready   = make(chan int, members)
+	for _, option := range options {
+		if option.request != nil {
+			b.change = option.request
+		}
+	}
+	return b
+}
 
-		failures     = make([]int, members)
-		refusers     = map[int]bool{}
-		acknowledged = 0
-	)
-	send := func(member int) {
-		c.routes[member].send(c.life, parcel{blob, func(err error) { answers <- answer{member, err} }})
+func (b *broadcaster) run(ctx context.Context) {
+	var routes sync.WaitGroup
+	for _, r := range b.routes {
+		routes.Go(func() { r.run(ctx) })
+	}
+	routes.Wait()
+}
+
+// An exchange is one request to all members. It is for one goroutine, which must not send
+// to a member that it has yet to hear from. So no send on its channels blocks.
+type exchange struct {
+	*broadcaster
+	parcel   parcel
+	replies  chan memberReply
+	retries  chan int // members whose pause is over
+	failures []int
+}
+
+type memberReply struct {
+	member int
+	reply
+}
+
+// start sends a request about a tally to every member. The exchange is needed until ctx ends.
+func (b *broadcaster) start(ctx context.Context, tally uint64, request *wire.Request) *exchange {
+	members := len(b.routes)
+	e := &exchange{
+		broadcaster: b, parcel: parcel{request: request, tally: tally, needed: ctx},
+		replies: make(chan memberReply, members), retries: make(chan int, members), failures: make([]int, members),
 	}
 	for member := range members {
-		send(member)
+		e.send(member)
 	}
-	for acknowledged < identity.Quorum(members) {
+	return e
+}
+
+func (e *exchange) send(member int) {
+	p := e.parcel
+	p.done = func(r reply) { e.replies <- memberReply{member, r} }
+	if e.change == nil {
+		e.routes[member].send(p)
+		return
+	}
+	go func() {
+		changed, err := e.change(p.needed, member, p.request)
+		if err != nil {
+			p.done(reply{err: err})
+			return
+		}
+		p.request = changed
+		e.routes[member].send(p)
+	}()
+}
+
+// retry puts a member on the channel of retries, after a pause that grows with its failures.
+func (e *exchange) retry(member int, err error) {
+	pause := max(wait.Backoff(e.failures[member], 100*time.Millisecond, 3*time.Second), link.RetryAfter(err))
+	e.failures[member]++
+	time.AfterFunc(pause, func() { e.retries <- member })
+}
+
+// ask sends a request to every member, and hands each answer to take until that has enough.
+// A member that fails, or whose answer take refuses with an error, is asked again.
+func (b *broadcaster) ask(ctx context.Context, tally uint64, request *wire.Request, take func(member int, answer *wire.Answer) (enough bool, err error)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for e := b.start(ctx, tally, request); ; {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case member := <-ready:
-			send(member)
-		case a := <-answers:
-			if a.err == nil {
-				acknowledged++
-				continue
+		case member := <-e.retries:
+			e.send(member)
+		case r := <-e.replies:
+			var enough bool
+			if r.err == nil {
+				enough, r.err = take(r.member, r.answer)
 			}
-			if blamesReport(a.err) {
-				if refusers[a.member] = true; len(refusers) > identity.Faulty(members) {
-					return fmt.Errorf("%d members refused the report: %w", len(refusers), a.err)
-				}
+			if enough {
+				return nil
 			}
-			rest := max(wait.Backoff(failures[a.member], 100*time.Millisecond, 3*time.Second), link.RetryAfter(a.err))
-			failures[a.member]++
-			time.AfterFunc(rest, func() { ready <- a.member })
+			if r.err != nil {
+				e.retry(r.member, r.err)
+			}
 		}
 	}
+}
+
+// A delivery is what each member has said about one report.
+type delivery struct {
+	*exchange
+	holders  map[int]context.Context // the members that acknowledged it, and the life of the stream on which each did
+	refusers map[int]bool
+	resting  []int // members that failed, and are not tried again before the next review
+}
+
+// deliver sends a report to every member. It returns nil once a quorum has acknowledged it and it is
+// no longer owed, and an error if an honest member must be among those that refuse it.
+//
+// A member that has acknowledged a report sees to it that its vouch is ordered, for as long as it runs.
+// So it is sent the report again only if its stream has ended since. A slow ledger therefore brings
+// no further traffic, which would only make it slower.
+func (b *broadcaster) deliver(ctx context.Context, tally uint64, blob []byte, owed func() bool) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	acknowledged := sync.OnceFunc(steps.Time("deliver"))
+	request := &wire.Request{Is: &wire.Request_Report{Report: blob}}
+	d := &delivery{exchange: b.start(ctx, tally, request), holders: map[int]context.Context{}, refusers: map[int]bool{}}
+	for reviews := time.Tick(reviewEvery); ; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case r := <-d.replies:
+			if err := d.take(r); err != nil {
+				return err
+			}
+			if d.hasQuorum() {
+				acknowledged()
+			}
+		case member := <-d.retries:
+			if d.hasQuorum() {
+				d.resting = append(d.resting, member)
+			} else {
+				d.send(member)
+			}
+		case <-reviews:
+			if d.hasQuorum() && !owed() {
+				return nil
+			}
+			d.review()
+		}
+	}
+}
+
+func (d *delivery) hasQuorum() bool { return len(d.holders) >= identity.Quorum(len(d.routes)) }
+
+func (d *delivery) take(r memberReply) error {
+	if r.err == nil {
+		d.holders[r.member] = r.stream
+		return nil
+	}
+	if blamesReport(r.err) {
+		d.refusers[r.member] = true
+	}
+	if len(d.refusers) > identity.Faulty(len(d.routes)) {
+		return fmt.Errorf("%d members refused the report: %w", len(d.refusers), r.err)
+	}
+	d.retry(r.member, r.err)
 	return nil
+}
+
+// review is for a report that the ledger has not counted yet. Some acknowledgements may have
+// been lies, or from members that have restarted since.
+func (d *delivery) review() {
+	for member, stream := range d.holders {
+		if stream.Err() == nil {
+			d.routes[member].probe()
+			continue
+		}
+		delete(d.holders, member)
+		d.send(member)
+	}
+	for _, member := range d.resting {
+		d.send(member)
+	}
+	d.resting = nil
 }
 
 // blamesReport tells a refusal of the report from one by a member that is only behind.

@@ -18,7 +18,7 @@
 //	scheduler    says which task gets memory and cores next               scheduler.go, semaphore.go
 //	time slot    hides how long a model took, and lets a long run yield   slot.go, run.go
 //	audit log    keeps on disk what an audit needs                        auditlog.go, audit.go
-//	broadcaster  takes reports to every member                            broadcaster.go, route.go
+//	broadcaster  takes reports to every member, as each has room          broadcaster.go, route.go
 //	presence     says "working" when the ledger has waited a while        presence.go, claims.go
 //	presence     says "working" when the ledger has waited a while        presence.go
 //

@@ -139,6 +139,9 @@ func (f *follower) accept(stateProof *wire.StateProof, height uint64) (uint64, e
 	if trust := f.verifier.Trust(); trust.Epoch() > f.keptEpoch {
 		f.keptEpoch = trust.Epoch()
 		f.log.Info("the members have changed", "roster", f.keptEpoch)
+		for _, m := range f.members {
+			m.route.hangUp() // a member that has retired might never do so itself
+		}
 		if err := trust.Write(f.keptTrust); err != nil {
 			f.log.Warn("the next start will have to learn of that again", "error", err)
 		}

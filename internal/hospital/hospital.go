@@ -7,9 +7,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
@@ -20,18 +17,20 @@ import (
 
 // An Option is for programs that wrap a hospital, such as tests. No setting leads to one.
 type Option struct {
-	calls connect.ClientOption
-	model func(tally uint64, m *proving.Model) *proving.Model
+	request RequestSwap
+	model   func(tally uint64, m *proving.Model) *proving.Model
 }
 
-// WithInterceptors passes the hospital's calls to wire's HospitalService through interceptors.
-func WithInterceptors(interceptors ...connect.Interceptor) Option {
-	return Option{calls: connect.WithInterceptors(interceptors...)}
-}
+// A RequestSwap returns what to send to one member in place of a request, or the failure that the hospital
+// is to see instead. Members are numbered from 0. It may block, and must not change the request itself.
+type RequestSwap func(ctx context.Context, member int, request *wire.Request) (*wire.Request, error)
+
+// WithRequests passes every request on the hospital's streams, such as a report, through swap.
+func WithRequests(swap RequestSwap) Option { return Option{request: swap} }
 
 // WithModel makes the hospital count and prove with whatever swap returns for a tally's integer model.
 func WithModel(swap func(tally uint64, m *proving.Model) *proving.Model) Option {
-	return Option{calls: connect.WithClientOptions(), model: swap}
+	return Option{model: swap}
 }
 
 // hospital is what the parts of a running hospital share. Each field is safe for concurrent use.
@@ -57,7 +56,7 @@ type hospital struct {
 //
 // If cfg came from [ReadConfig], its list of challenges follows that file.
 func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) error {
-	s, err := openSite(cfg, options...)
+	s, err := openSite(cfg)
 	if err != nil {
 		return err
 	}
@@ -78,7 +77,7 @@ func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) 
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	follower := newFollower(s, log)
-	h := &hospital{site: s, options: options, log: log, fail: fail, scheduler: newScheduler(cfg.cores()), broadcaster: newBroadcaster(ctx, s), duties: &follower.duties, window: &follower.window, seats: new(latest[seats])}
+	h := &hospital{site: s, options: options, log: log, fail: fail, scheduler: newScheduler(cfg.cores()), broadcaster: newBroadcaster(s, options), duties: &follower.duties, window: &follower.window, seats: new(latest[seats])}
 	h.auditLog, err = openAuditLog(cfg.Data)
 	if err != nil {
 		return err
@@ -106,6 +105,7 @@ func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) 
 	parts.Go(func() { h.stayPresent(ctx) })
 	parts.Go(func() { h.guardHistory(ctx) })
 	if h.awaitEnrolment(ctx) {
+		parts.Go(func() { h.broadcaster.run(ctx) })
 		follower.run(ctx)
 	}
 	parts.Wait()
@@ -148,19 +148,4 @@ func newPool(cfg *Config) (*sandbox.Pool, error) {
 		return nil, fmt.Errorf("%w; move to a system that does, or accept the risk with run_models_without_a_sandbox = true", err)
 	}
 	return pool, err
-}
-
-func newBroadcaster(life context.Context, s *site) *broadcaster {
-	c := &broadcaster{life: life}
-	for _, m := range s.members {
-		c.routes = append(c.routes, &route{call: func(ctx context.Context, blob []byte) error {
-			began := time.Now()
-			_, err := m.hospital.Deliver(ctx, &wire.Blob{Data: blob})
-			if err == nil {
-				s.supplier.acknowledged(m, began)
-			}
-			return err
-		}})
-	}
-	return c
 }

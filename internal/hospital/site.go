@@ -52,9 +52,10 @@ type member struct {
 	card     func() *wire.Card // of whoever holds this place now
 	public   wireconnect.PublicServiceClient
 	hospital wireconnect.HospitalServiceClient
+	route    *route
 }
 
-func openSite(cfg *Config, options ...Option) (_ *site, err error) {
+func openSite(cfg *Config) (_ *site, err error) {
 	if err := cfg.check(); err != nil {
 		return nil, err
 	}
@@ -82,9 +83,6 @@ func openSite(cfg *Config, options ...Option) (_ *site, err error) {
 
 	// Hashes and ciphertexts do not compress, and weights hardly.
 	settings := []connect.ClientOption{link.Reading(link.MaxRequest), connect.WithAcceptCompression("gzip", nil, nil)}
-	for _, option := range options {
-		settings = append(settings, option.calls)
-	}
 	for place := range s.trust.Cards() {
 		card := func() *wire.Card { return s.client.Trust().Cards()[place] }
 		l := s.client.Link(place)
@@ -92,6 +90,11 @@ func openSite(cfg *Config, options ...Option) (_ *site, err error) {
 			card:     card,
 			public:   wireconnect.NewPublicServiceClient(l, l.URL, settings...),
 			hospital: wireconnect.NewHospitalServiceClient(l, l.URL, settings...),
+			route: newRoute(func(ctx context.Context) (stream, error) {
+				opened, err := l.Open(ctx, link.RequestsStream)
+				s.noticeFork(err)
+				return opened, err
+			}),
 		})
 	}
 	s.members = rotated(s.members, int(binary.BigEndian.Uint16(s.key.Public())))
@@ -172,7 +175,7 @@ func (s *site) fetchModel(ctx context.Context, t *wire.Tally) ([]byte, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	first := s.supplier.choice()
+	first := s.supplier.choice(s.members)
 	file, err := link.Hedge(ctx, rotated(s.members, max(slices.Index(s.members, first), 0)), hedgeDelay, func(ctx context.Context, m *member) ([]byte, error) {
 		blob, err := m.hospital.GetModel(ctx, &wire.Number{Tally: t.Number})
 		if err == nil && !bytes.Equal(wire.Hash(blob.Data), submission.Model) {

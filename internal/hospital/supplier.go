@@ -1,6 +1,8 @@
 package hospital
 
 import (
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 )
@@ -8,29 +10,30 @@ import (
 // passOverFor is how long a member that did not send a model in time is not asked first.
 const passOverFor = 30 * time.Second
 
-// supplier chooses the member to ask first for a model: the one that was quickest to acknowledge
-// the latest report, which is near and not overloaded. It is safe for concurrent use.
+// supplier chooses the member to ask first for a model. It is safe for concurrent use.
 type supplier struct {
 	mu         sync.Mutex
-	best       *member
-	chosen     time.Time
 	passedOver map[*member]time.Time
 }
 
-func (s *supplier) choice() *member {
+// choice returns any of the members that answer pings soonest. Were it always the very quickest,
+// all the hospitals of a region would fetch every model from one member.
+// A liar can be quick and then hold models back, so one that has just done that is passed over.
+func (s *supplier) choice(members []*member) *member {
+	const hardlyFurther = 20 * time.Millisecond
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.best
-}
-
-// acknowledged records that m has taken a report that was sent at began.
-func (s *supplier) acknowledged(m *member, began time.Time) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	// A liar can be the quickest to acknowledge, and then hold models back.
-	if began.After(s.chosen) && time.Since(s.passedOver[m]) > passOverFor {
-		s.best, s.chosen = m, time.Now()
+	trips, shortest := map[*member]time.Duration{}, time.Hour
+	for _, m := range members {
+		if trip := m.route.roundTrip(); trip > 0 && time.Since(s.passedOver[m]) > passOverFor {
+			trips[m], shortest = trip, min(shortest, trip)
+		}
 	}
+	near := slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return trips[m] == 0 || trips[m] > shortest+hardlyFurther })
+	if len(near) == 0 {
+		return members[0]
+	}
+	return near[rand.N(len(near))]
 }
 
 // supplied records who sent a model, and who had been asked first.
@@ -43,5 +46,5 @@ func (s *supplier) supplied(asked, sender *member) {
 	if s.passedOver == nil {
 		s.passedOver = map[*member]time.Time{}
 	}
-	s.best, s.passedOver[asked] = sender, time.Now()
+	s.passedOver[asked] = time.Now()
 }

@@ -150,23 +150,11 @@ func (t *task) compute(ctx context.Context, m subject) (blob []byte, kept auditR
 	return t.set.report(&t.form, t.key, counts)
 }
 
-// deliver sends the same bytes for as long as the ledger shows them owed.
-// An acknowledgement proves nothing: the member may have lied, or lost its vouch in a restart.
+// deliver sees a report to the members, for as long as the ledger shows it owed.
 func (t *task) deliver(ctx context.Context, blob []byte) error {
-	for rounds := 0; ; rounds++ {
-		delivered := steps.Time("deliver")
-		err := t.broadcaster.deliver(ctx, blob)
-		delivered()
-		if err != nil {
-			return err
-		}
-		// Many members take longer to count a report, and each round costs a copy for every one.
-		first := max(4*time.Second, time.Duration(len(t.members))*150*time.Millisecond)
-		if !wait.For(ctx, wait.Backoff(rounds, first, max(15*time.Second, 2*first))) {
-			return ctx.Err()
-		}
-		if d, _ := t.duties.get(); d.owed[t.form.Tally.Number] == nil {
-			return nil
-		}
-	}
+	number := t.form.Tally.Number
+	return t.broadcaster.deliver(ctx, number, blob, func() bool {
+		d, _ := t.duties.get()
+		return d.owed[number] != nil
+	})
 }

@@ -24,6 +24,15 @@ func NewView(at *wire.Checkpoint, state merkle.Reader) *View {
 // Fresh returns a view of the same state that has read nothing, for a scan that must not keep every record.
 func (v *View) Fresh() *View { return NewView(v.at, v.state) }
 
+// MoveTo returns a view of a later state, in which only the records with these keys differ.
+// It takes over what v has read of the others, so v must not be used again.
+func (v *View) MoveTo(at *wire.Checkpoint, state merkle.Reader, changed []string) *View {
+	for _, key := range changed {
+		delete(v.records, key)
+	}
+	return &View{at: at, state: state, records: v.records}
+}
+
 // At returns the checkpoint whose state this is.
 func (v *View) At() *wire.Checkpoint { return v.at }
 

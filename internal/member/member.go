@@ -97,7 +97,7 @@ type member struct {
 	config      *Config
 	key         *identity.Key
 	log         *slog.Logger
-	calls       connect.Option // for every call that it serves, or makes to a peer
+	calls       []connect.Interceptor // for every call that it serves, or makes to a peer
 	health      *monitor.Health
 	replication *replication
 
@@ -191,7 +191,7 @@ func (m *member) connectParts() (err error) {
 	})
 	m.api = api.New(api.Config{
 		Replica: m.replica, Submitter: m.submitter, Membership: m.membership,
-		Blobs: m.blobs, Tallies: m.tallies, Recovery: m.recovery, Clock: m.clock, Cores: cores, Calls: m.calls,
+		Blobs: m.blobs, Tallies: m.tallies, Recovery: m.recovery, Clock: m.clock, Cores: cores, Calls: m.calls, Life: m.life,
 	})
 	m.health.Ask(func(ctx context.Context) error { return cmp.Or(context.Cause(m.life), m.api.AwaitReadIndex(ctx)) })
 	return nil

@@ -3,17 +3,14 @@ package member
 import "connectrpc.com/connect"
 
 // An Option is for programs that wrap a member, such as tests. No setting leads to one.
-type Option struct{ calls connect.Option }
+type Option struct{ interceptors []connect.Interceptor }
 
-// WithInterceptors passes the calls that a member serves, and those that it makes to its peers, through interceptors.
-func WithInterceptors(interceptors ...connect.Interceptor) Option {
-	return Option{connect.WithInterceptors(interceptors...)}
-}
+// WithInterceptors passes the calls and streams that a member serves, and those that it makes to its peers, through interceptors.
+func WithInterceptors(interceptors ...connect.Interceptor) Option { return Option{interceptors} }
 
-func joined(options []Option) connect.Option {
-	var all []connect.Option
+func joined(options []Option) (all []connect.Interceptor) {
 	for _, option := range options {
-		all = append(all, option.calls)
+		all = append(all, option.interceptors...)
 	}
-	return connect.WithOptions(all...)
+	return all
 }

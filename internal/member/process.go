@@ -1,10 +1,10 @@
 package member
 
 import (
-	"math"
 	"os"
 	"runtime"
-	"runtime/debug"
+
+	"github.com/tallyboard/tallyboard/internal/host/heap"
 )
 
 // cores is how many a member uses for each kind of work. More would only spin, and join in each collection.
@@ -17,9 +17,5 @@ func FitProcess() {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(2 * cores)
 	}
-	// Nearly all that a member allocates is blobs passing through, so collect less often while there is room.
-	if os.Getenv("GOGC") == "" && debug.SetMemoryLimit(-1) == math.MaxInt64 {
-		debug.SetGCPercent(150)
-		debug.SetMemoryLimit(800 << 20)
-	}
+	heap.Pace(256<<20, 0.5)
 }

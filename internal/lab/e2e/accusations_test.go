@@ -17,7 +17,7 @@ func TestAFalseReportThatDiffersForEachMemberGoesOnRecord(t *testing.T) {
 	s, key := c.submit(k.linear(0)), c.keyOf(liar)
 	for i, d := range c.doors(key) {
 		blob := wire.Encode(key.Sign(c.Trust.ID, &wire.Report{Tally: s.tally, TallyId: s.id, Proved: []byte{byte(i)}}))
-		if _, err := d.hospital.Deliver(c.ctx, &wire.Blob{Data: blob}); link.Refusal(err).GetReason() != wire.Reason_REASON_BAD_PROOF {
+		if err := d.deliver(c.ctx, blob); link.Refusal(err).GetReason() != wire.Reason_REASON_BAD_PROOF {
 			t.Fatalf("member %d said: %v", i, err)
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/member"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
 )
 
@@ -193,6 +194,25 @@ type door struct {
 	wireconnect.PublicServiceClient
 	hospital wireconnect.HospitalServiceClient
 	peer     wireconnect.PeerServiceClient
+	link     *link.Link
+}
+
+// deliver sends one report on a stream of its own, and returns the member's verdict.
+func (d door) deliver(ctx context.Context, report []byte) error {
+	stream, err := d.link.Open(ctx, link.RequestsStream)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	answers := new(wire.Answers)
+	err = stream.Send(&wire.Request{Is: &wire.Request_Report{Report: report}})
+	for err == nil && len(answers.Answers) == 0 {
+		err = stream.Receive(answers)
+	}
+	if err != nil {
+		return err
+	}
+	return link.ErrorOf(answers.Answers[0].Failure)
 }
 
 // doors returns every member's door, for the holder of a key or, with nil, for a stranger.
@@ -205,6 +225,7 @@ func (c *cluster) doors(key *identity.Key) (doors []door) {
 			wireconnect.NewPublicServiceClient(l, l.URL),
 			wireconnect.NewHospitalServiceClient(l, l.URL),
 			wireconnect.NewPeerServiceClient(l, l.URL),
+			l,
 		})
 	}
 	return doors

@@ -45,7 +45,7 @@ func TestFloodsAreToldToWaitAndStarveNobody(t *testing.T) {
 	hospital := c.keyOf(c.Hospitals[0])
 	for _, d := range c.doors(hospital) {
 		f.add("bad reports", 4, func(ctx context.Context, _ int) error {
-			_, err := d.hospital.Deliver(ctx, &wire.Blob{Data: wire.Encode(hospital.Sign(c.Trust.ID, &wire.Report{Tally: first.tally}))})
+			err := d.deliver(ctx, wire.Encode(hospital.Sign(c.Trust.ID, &wire.Report{Tally: first.tally})))
 			return err
 		})
 	}

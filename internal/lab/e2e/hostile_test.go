@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -18,13 +19,14 @@ func TestNoMessageCrashesAMemberOrBendsAScore(t *testing.T) {
 	c.Hospitals[0].Pause()
 	s := c.submit(k.linear(1))
 
-	var gossip []func(*wire.GossipMessages) error
+	var gossip []func(any) error
 	for _, d := range c.doors(enemy)[:3] {
 		c.sendBlanks(d)
 		ctx, cancel := context.WithCancel(c.ctx)
 		defer cancel()
-		stream, err := d.peer.Gossip(ctx)
+		stream, err := d.link.Open(ctx, link.GossipStream)
 		ok(t, err)
+		go stream.Next() // to hear the answers to its pings
 		gossip = append(gossip, stream.Send)
 	}
 	for _, d := range c.doors(c.keyOf(c.Hospitals[1]))[:3] {
@@ -74,7 +76,7 @@ func (c *cluster) sendBlanks(d door) {
 	fails(d.GetReceipt(c.ctx, new(wire.ReceiptRequest)))
 	fails(d.GetReports(c.ctx, &wire.ReportsRequest{Tally: 1 << 40, From: 1 << 31, Count: 1 << 31}))
 	fails(d.GetEvidence(c.ctx, &wire.EvidenceRequest{TallyId: []byte("../state")}))
-	fails(d.hospital.Deliver(c.ctx, new(wire.Blob)))
+	fails(nil, d.deliver(c.ctx, []byte{}))
 	fails(d.peer.Relay(c.ctx, new(wire.SubmitRequest)))
 	fails(d.peer.CopyModel(c.ctx, new(wire.ModelRequest)))
 	// That there is no such board is an answer, with proof.

@@ -178,7 +178,7 @@ func TestRevokedKeysCanDoNothingMore(t *testing.T) {
 	for _, d := range c.doors(c.keyOf(hospital)) {
 		c.await(func() error {
 			_, modelErr := d.hospital.GetModel(c.ctx, &wire.Number{Tally: early.tally})
-			_, deliverErr := d.hospital.Deliver(c.ctx, new(wire.Blob))
+			deliverErr := d.deliver(c.ctx, []byte{})
 			stream, err := d.hospital.Duties(c.ctx, new(wire.Empty))
 			if err == nil && !stream.Receive() {
 				err = stream.Err()

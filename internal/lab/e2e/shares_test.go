@@ -13,13 +13,11 @@ import (
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/member/blobs/packs"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
-	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
 )
 
 func TestFourHospitalsReleaseNoShare(t *testing.T) {
@@ -140,28 +138,33 @@ func (c *cluster) sharesOnLedger() (mentions, unread int) {
 
 // listener counts what the other members send to one whose place it has taken.
 type listener struct {
-	wireconnect.UnimplementedPeerServiceHandler
+	life            context.Context
 	streams, shares atomic.Int64
 }
 
-func (l *listener) Gossip(_ context.Context, stream *connect.ClientStream[wire.GossipMessages]) (*wire.Empty, error) {
+func (l *listener) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	stream, err := link.Accept(w, r, link.MaxRequest, nil)
+	if err != nil {
+		return
+	}
+	defer stream.Close()
+	defer context.AfterFunc(l.life, func() { stream.Close() })()
 	l.streams.Add(1)
 	defer l.streams.Add(-1)
-	for stream.Receive() {
-		for _, note := range stream.Msg().Messages {
-			if note.GetShare() != nil {
+	for batch := new(wire.GossipMessages); stream.Receive(batch) == nil; {
+		for _, message := range batch.Messages {
+			if message.GetShare() != nil {
 				l.shares.Add(1)
 			}
 		}
 	}
-	return new(wire.Empty), stream.Err()
 }
 
 // listenAs puts a listener in a member's place.
 func (c *cluster) listenAs(member int) *listener {
 	c.t.Helper()
-	l, mux := new(listener), http.NewServeMux()
-	mux.Handle(wireconnect.NewPeerServiceHandler(l))
+	l, mux := &listener{life: c.ctx}, http.NewServeMux()
+	mux.Handle(link.GossipStream, l)
 	c.serveAs(member, mux)
 	return l
 }

@@ -3,12 +3,10 @@ package rogue
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
@@ -16,7 +14,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
-	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
 )
 
 // copyPatience is how long a hospital looks for another's report before it sends nothing.
@@ -25,8 +22,7 @@ const copyPatience = 3 * time.Second
 type rogueHospital struct {
 	*liar
 	client  *client.Client
-	routes  atomic.Int64 // how many members it has split reports among
-	swapped sync.Map     // the tallies whose latest report is on another model
+	swapped sync.Map // the tallies whose latest report is on another model
 
 	mu     sync.Mutex
 	firsts map[uint64][]byte // its first report on each tally, while it splits
@@ -36,43 +32,30 @@ func newRogueHospital(l *liar, c *client.Client) *rogueHospital {
 	return &rogueHospital{liar: l, client: c, firsts: map[uint64][]byte{}}
 }
 
-func (h *rogueHospital) intercept() connect.UnaryInterceptorFunc {
-	return func(next connect.UnaryFunc) connect.UnaryFunc {
-		// This runs once for each kind of call to each member, which is all that tells the members apart.
-		half := sync.OnceValue(func() int64 { return h.routes.Add(1) % 2 })
-		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-			if request.Spec().Procedure != wireconnect.HospitalServiceDeliverProcedure {
-				return next(ctx, request)
-			}
-			lie, blob := h.lie(), request.Any().(*wire.Blob)
-			if lie == "" {
-				return next(ctx, request)
-			}
-			report, _, err := identity.Parse[wire.Report](h.trust.ID, blob.Data)
-			if err != nil {
-				return nil, err
-			}
-			switch lie {
-			case workload.Stall:
-				return acknowledgement(), nil
-			case workload.Split:
-				if blob.Data, err = h.split(report.Tally, blob.Data, half()); err != nil {
-					return nil, err
-				}
-				return next(ctx, request)
-			case workload.Cheat:
-				if _, isFalse := h.swapped.Load(report.Tally); !isFalse {
-					report.Proved = falsified(report.Proved)
-				}
-			case workload.Copy:
-				if report.Proved, err = h.steal(ctx, report); err != nil {
-					return nil, err
-				}
-			}
-			blob.Data = wire.Encode(h.key.Sign(h.trust.ID, report))
-			return next(ctx, request)
-		}
+// change returns what one member is sent in place of a request.
+func (h *rogueHospital) change(ctx context.Context, member int, request *wire.Request) (*wire.Request, error) {
+	lie, blob := h.lie(), request.GetReport()
+	if lie == "" || blob == nil {
+		return request, nil
 	}
+	report, _, err := identity.Parse[wire.Report](h.trust.ID, blob)
+	if err != nil {
+		return nil, err
+	}
+	switch lie {
+	case workload.Stall:
+		return nil, errors.New("this hospital keeps its reports to itself")
+	case workload.Split:
+		blob, err = h.split(report.Tally, blob, member%2)
+		return &wire.Request{Is: &wire.Request_Report{Report: blob}}, err
+	case workload.Cheat:
+		if _, isFalse := h.swapped.Load(report.Tally); !isFalse {
+			report.Proved = falsified(report.Proved)
+		}
+	case workload.Copy:
+		report.Proved, err = h.steal(ctx, report)
+	}
+	return &wire.Request{Is: &wire.Request_Report{Report: wire.Encode(h.key.Sign(h.trust.ID, report))}}, err
 }
 
 // swap moves a model's first bias. The hospital then counts, encrypts and proves as it always does,
@@ -91,11 +74,9 @@ func (h *rogueHospital) swap(tally uint64, m *proving.Model) *proving.Model {
 	return &swapped
 }
 
-func acknowledgement() connect.AnyResponse { return connect.NewResponse(new(wire.Empty)) }
-
 // split returns one good report for half of the members, and another for the rest. To get the
 // second, it keeps the first back and tells its own hospital that it was refused.
-func (h *rogueHospital) split(tally uint64, blob []byte, half int64) ([]byte, error) {
+func (h *rogueHospital) split(tally uint64, blob []byte, half int) ([]byte, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.firsts[tally] == nil {

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"slices"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -31,7 +32,7 @@ func (m *rogueMember) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 			return m.answers.mislead(request, func() (connect.AnyResponse, error) { return next(ctx, request) })
 		case lie == workload.Discard || lie == workload.Bluff:
 			if discarded, err := discard(call); discarded {
-				return acknowledgement(), err
+				return connect.NewResponse(new(wire.Empty)), err
 			}
 		}
 		return next(ctx, request)
@@ -41,7 +42,7 @@ func (m *rogueMember) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 // discard says which calls a member skips so as to take in no blob, and what it says instead.
 func discard(call connect.Spec) (discarded bool, _ error) {
 	switch call.Procedure {
-	case wireconnect.HospitalServiceDeliverProcedure, wireconnect.PeerServiceRelayProcedure:
+	case wireconnect.PeerServiceRelayProcedure:
 		return !call.IsClient, nil
 	case wireconnect.PublicServiceGetEvidenceProcedure, wireconnect.PeerServiceCopyModelProcedure:
 		return call.IsClient, errors.New("this member fetches nothing")
@@ -108,10 +109,16 @@ type served struct {
 	connect.StreamingHandlerConn
 	member *rogueMember
 	last   *wire.StateProof // the last true one that it sent
+
+	requests  uint64   // how many have come
+	discarded sync.Map // the numbers of those that await a false acknowledgement
 }
 
 func (s *served) Receive(message any) error {
 	err := s.StreamingHandlerConn.Receive(message)
+	if request, ok := message.(*wire.Request); ok && err == nil {
+		s.discardReport(request)
+	}
 	batch, isGossip := message.(*wire.GossipMessages)
 	if err != nil || !isGossip {
 		return err
@@ -128,8 +135,24 @@ func (s *served) Receive(message any) error {
 	return nil
 }
 
-// Send repeats an old state proof for as long as the member misleads.
+// discardReport empties a report that the member is to take no notice of. It will refuse what is left.
+func (s *served) discardReport(request *wire.Request) {
+	if lie := s.member.lie(); request.GetReport() != nil && (lie == workload.Discard || lie == workload.Bluff) {
+		request.Is = nil
+		s.discarded.Store(s.requests, true)
+	}
+	s.requests++
+}
+
+// Send acknowledges the reports that were discarded, and repeats an old state proof for as long as the member misleads.
 func (s *served) Send(message any) error {
+	if answers, ok := message.(*wire.Answers); ok {
+		for _, answer := range answers.Answers {
+			if _, discarded := s.discarded.LoadAndDelete(answer.Request); discarded {
+				answer.Failure = nil
+			}
+		}
+	}
 	stateProof, isStateProof := message.(*wire.StateProof)
 	if !isStateProof {
 		return s.StreamingHandlerConn.Send(message)

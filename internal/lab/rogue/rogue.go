@@ -104,7 +104,7 @@ func RunHospital(ctx context.Context, config string, log *slog.Logger) error {
 	}
 	defer c.Close()
 	h := newRogueHospital(l, c)
-	return hospital.Run(ctx, cfg, log, hospital.WithInterceptors(h.intercept()), hospital.WithModel(h.swap))
+	return hospital.Run(ctx, cfg, log, hospital.WithRequests(h.change), hospital.WithModel(h.swap))
 }
 
 // falsified changes the lowest bit of a proof's last scalar. It still parses, so only checking it can tell.

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -40,18 +41,21 @@ type Config struct {
 	// Cores is how many the member may use. Requests get half of them.
 	Cores int
 	// Calls applies to every handler.
-	Calls connect.Option
+	Calls []connect.Interceptor
+	// Life ends when the member stops, and every stream with it.
+	Life context.Context
 }
 
 // Server is safe for concurrent use.
 type Server struct {
 	Config
 	limits *limits
+	intake *intake
 }
 
 // New returns a server. Until the member has caught up, it answers only what other members need in order to start.
 func New(c Config) *Server {
-	return &Server{Config: c, limits: newLimits(len(c.Replica.Trust.Genesis.Members), c.Cores)}
+	return &Server{Config: c, limits: newLimits(len(c.Replica.Trust.Genesis.Members), c.Cores), intake: newIntake()}
 }
 
 // AwaitReadIndex returns nil once this member could answer a read, and otherwise says why it cannot.
@@ -71,13 +75,13 @@ func (s *Server) Receipt(ctx context.Context, tally uint64, short bool) ([]byte,
 	return blob.GetData(), err
 }
 
-// Handler returns the handler of all four services.
+// Handler returns the handler of all four services, and of the two kinds of stream.
 func (s *Server) Handler() http.Handler {
 	options := connect.WithHandlerOptions(
 		connect.WithConditionalHandlerOptions(readLimit),
 		// Ciphertexts do not shrink, and trying costs more than checking their proofs.
 		connect.WithCompression("gzip", nil, nil),
-		s.Calls,
+		connect.WithInterceptors(s.Calls...),
 		connect.WithInterceptors(errorCodes{}),
 	)
 	isMember := func(ctx context.Context) error { _, err := s.callingMember(ctx); return err }
@@ -88,8 +92,10 @@ func (s *Server) Handler() http.Handler {
 	mux.Handle(wireconnect.RecoveryServiceGetLastVotesProcedure, handler)
 	path, handler = wireconnect.NewPeerServiceHandler(peerAPI{s}, options)
 	mux.Handle(path, only(handler, isMember, s.Recovery.Following))
+	mux.Handle(link.GossipStream, s.streams(peerAPI{s}.gossip, isMember, s.Recovery.Following))
 	path, handler = wireconnect.NewHospitalServiceHandler(hospitalAPI{s}, options)
 	mux.Handle(path, only(s.unforked(handler), s.Recovery.CaughtUp, isHospital))
+	mux.Handle(link.RequestsStream, s.streams(hospitalAPI{s}.requests, s.Recovery.CaughtUp, isHospital))
 	path, handler = wireconnect.NewPublicServiceHandler(publicAPI{s}, options)
 	mux.Handle(path, only(s.unforked(handler), s.Recovery.CaughtUp))
 	// Members that are rebuilding may each hold blobs that another waits for.
@@ -105,11 +111,9 @@ func (s *Server) Handler() http.Handler {
 // only turns a caller away before any of its request is read.
 func only(next http.Handler, conditions ...func(context.Context) error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		for _, condition := range conditions {
-			if err := condition(r.Context()); err != nil {
-				writeError(w, r, err)
-				return
-			}
+		if err := unmet(r.Context(), conditions); err != nil {
+			writeError(w, r, err)
+			return
 		}
 		next.ServeHTTP(w, r)
 	})
@@ -126,6 +130,42 @@ func (s *Server) unforked(next http.Handler) http.Handler {
 	})
 }
 
+func unmet(ctx context.Context, conditions []func(context.Context) error) error {
+	for _, condition := range conditions {
+		if err := condition(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// streams is [only] for a kind of stream. It hands each one to serve, and closes it afterwards.
+func (s *Server) streams(serve func(context.Context, messages) error, conditions ...func(context.Context) error) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		refusal := unmet(r.Context(), conditions)
+		if refusal == nil {
+			refusal = s.Replica.CheckSeen(r.Context(), link.SeenBy(r)) // as in unforked
+		}
+		stream, err := link.Accept(w, r, budgetOf(r.URL.Path).message, withCode(refusal))
+		if err != nil {
+			return
+		}
+		defer stream.Close()
+		ctx, cancel := context.WithCancel(r.Context())
+		defer cancel()
+		defer context.AfterFunc(s.Life, cancel)()
+		context.AfterFunc(ctx, func() { stream.Close() })
+
+		handle := connect.StreamingHandlerFunc(func(ctx context.Context, conn connect.StreamingHandlerConn) error {
+			return serve(ctx, messages{conn, stream.Next, stream.Close})
+		})
+		for _, interceptor := range slices.Backward(s.Calls) {
+			handle = interceptor.WrapStreamingHandler(handle)
+		}
+		_ = handle(ctx, stream) // the caller sees it end, and dials again
+	})
+}
+
 var errorWriter = connect.NewErrorWriter()
 
 func writeError(w http.ResponseWriter, r *http.Request, err error) {
@@ -139,13 +179,15 @@ func (s *Server) callingMember(ctx context.Context) (*wire.Member, error) {
 	return nil, wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "this call is for members")
 }
 
-func (s *Server) callingHospital(ctx context.Context) (string, error) {
-	return replica.Get(s.Replica, func(v *ledger.View) (string, error) {
+func (s *Server) callingHospital(ctx context.Context) (name string, err error) {
+	err = s.Replica.ReadCached(func(v *ledger.View) (err error) {
 		if party, _ := v.Party(link.Caller(ctx)); party.GetRevoked() {
-			return "", ledger.Revoked(party)
+			return ledger.Revoked(party)
 		}
-		return v.HospitalName(link.Caller(ctx))
+		name, err = v.HospitalName(link.Caller(ctx))
+		return err
 	})
+	return name, err
 }
 
 // firmly runs a check, and lets a refusal stand only if it holds once this member is known to be current.

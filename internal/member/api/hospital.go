@@ -70,8 +70,26 @@ func (api hospitalAPI) GetModel(ctx context.Context, request *wire.Number) (*wir
 	return &wire.Blob{Data: file}, err
 }
 
-func (api hospitalAPI) Deliver(ctx context.Context, request *wire.Blob) (*wire.Empty, error) {
-	return new(wire.Empty), api.Tallies.TakeReport(ctx, link.Caller(ctx), request.Data)
+// requests serves a hospital's stream.
+func (api hospitalAPI) requests(ctx context.Context, stream messages) error {
+	name, err := api.callingHospital(ctx)
+	if err != nil {
+		return err
+	}
+	return api.intake.serve(ctx, name, stream, api.answer)
+}
+
+// answer runs in a goroutine of its own, and holds some of the hospital's credit until it returns.
+func (api hospitalAPI) answer(ctx context.Context, request *wire.Request) (*wire.Answer, error) {
+	if _, err := api.callingHospital(ctx); err != nil { // each time, since its key may have been revoked
+		return nil, err
+	}
+	switch is := request.Is.(type) {
+	case *wire.Request_Report:
+		return new(wire.Answer), api.Tallies.TakeReport(ctx, link.Caller(ctx), is.Report)
+	default:
+		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "this member knows no such request; one of the two may need an upgrade")
+	}
 }
 
 func (api hospitalAPI) Upload(ctx context.Context, request *wire.UploadRequest) (*wire.Endorsement, error) {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
@@ -35,7 +34,7 @@ type limits struct {
 
 func newLimits(members, cores int) *limits {
 	// Each peer holds a stream of messages for good.
-	streams := members * 2 * budgetOf(wireconnect.PeerServiceGossipProcedure).request
+	streams := members * budgetOf(link.GossipStream).answer
 	return &limits{
 		memory:          fair.NewPool(336<<20 + streams),
 		strangersMemory: fair.NewPool(256 << 20),
@@ -54,7 +53,8 @@ func newLimits(members, cores int) *limits {
 }
 
 // budget is the most that a call's request may have, and about what its answer takes, in bytes.
-type budget struct{ request, answer int }
+// A stream has a limit for each message instead.
+type budget struct{ request, answer, message int }
 
 func budgetOf(procedure string) budget {
 	switch procedure {
@@ -62,10 +62,12 @@ func budgetOf(procedure string) budget {
 		return budget{request: link.MaxRequest}
 	case wireconnect.PublicServicePostProcedure:
 		return budget{request: ledger.MaxEntryBytes}
-	case wireconnect.HospitalServiceDeliverProcedure, wireconnect.HospitalServiceUploadProcedure:
+	case wireconnect.HospitalServiceUploadProcedure:
 		return budget{request: wire.MaxReportBytes}
-	case wireconnect.PeerServiceGossipProcedure:
-		return budget{request: 2 << 20}
+	case link.RequestsStream:
+		return budget{message: wire.MaxReportBytes} // the intake bounds how many are held
+	case link.GossipStream:
+		return budget{message: 2 << 20, answer: 4 << 20} // one is held at a time, as it came and parsed
 	case wireconnect.PublicServiceGetReceiptProcedure, wireconnect.PublicServiceGetReportsProcedure,
 		wireconnect.HospitalServiceGetModelProcedure, wireconnect.PeerServiceCopyModelProcedure:
 		return budget{request: 1 << 10, answer: 1 << 20}
@@ -113,7 +115,11 @@ func (a *account) release() {
 func (s *Server) metered(next http.Handler) http.Handler {
 	const overhead = 48 << 10 // a goroutine, buffers, and a small answer
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		party, err := replica.Get(s.Replica, func(v *ledger.View) (*wire.Party, error) { return v.Party(link.Caller(r.Context())) })
+		var party *wire.Party
+		err := s.Replica.ReadCached(func(v *ledger.View) (err error) {
+			party, err = v.Party(link.Caller(r.Context()))
+			return err
+		})
 		known, size := err == nil && !party.Revoked, budgetOf(r.URL.Path)
 		a := &account{owner: link.Own(r.Context(), known), memory: s.limits.memory, answer: size.answer}
 		if !known {

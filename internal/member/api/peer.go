@@ -3,8 +3,6 @@ package api
 import (
 	"context"
 
-	"connectrpc.com/connect"
-
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/member/tallies"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -12,14 +10,19 @@ import (
 
 type peerAPI struct{ *Server }
 
-func (api peerAPI) Gossip(ctx context.Context, stream *connect.ClientStream[wire.GossipMessages]) (*wire.Empty, error) {
-	for stream.Receive() {
+// gossip serves a peer's stream.
+func (api peerAPI) gossip(ctx context.Context, stream messages) error {
+	for {
+		batch := new(wire.GossipMessages)
+		if err := stream.Receive(batch); err != nil {
+			return err
+		}
 		from, err := api.callingMember(ctx) // each time, since it may have retired
 		if err != nil {
-			return nil, err
+			return err
 		}
 		api.Recovery.Node().Heard(from.Card)
-		for _, message := range stream.Msg().Messages {
+		for _, message := range batch.Messages {
 			if !api.limits.allowMessage(from, message) {
 				continue
 			}
@@ -39,7 +42,6 @@ func (api peerAPI) Gossip(ctx context.Context, stream *connect.ClientStream[wire
 			}
 		}
 	}
-	return new(wire.Empty), stream.Err()
 }
 
 func (api peerAPI) Relay(ctx context.Context, request *wire.SubmitRequest) (*wire.Empty, error) {

@@ -38,7 +38,7 @@ const (
 type Mesh struct {
 	key     *identity.Key
 	routes  link.Routes
-	calls   connect.ClientOption
+	calls   []connect.Interceptor
 	changed chan struct{}
 	gap     atomic.Int64 // a time.Duration: see Ease
 
@@ -49,19 +49,18 @@ type Mesh struct {
 type peer struct {
 	id       uint32
 	key      []byte
-	links    []*link.Link
+	link     *link.Link
 	public   wireconnect.PublicServiceClient
 	private  wireconnect.PeerServiceClient
 	recovery wireconnect.RecoveryServiceClient
-	// gossip has a connection of its own, so that no message waits behind a model.
-	gossip wireconnect.PeerServiceClient
-	queue  chan *wire.GossipMessage
-	relays chan struct{}
-	gap    *atomic.Int64 // the mesh's
+	calls    []connect.Interceptor // the mesh's
+	queue    chan *wire.GossipMessage
+	relays   chan struct{}
+	gap      *atomic.Int64 // the mesh's
 }
 
 // New returns the mesh of the member that holds key. It has no peers before Meet, and sends nothing before Run.
-func New(key *identity.Key, routes link.Routes, calls connect.ClientOption) *Mesh {
+func New(key *identity.Key, routes link.Routes, calls []connect.Interceptor) *Mesh {
 	return &Mesh{key: key, routes: routes, calls: calls, changed: make(chan struct{}, 1)}
 }
 
@@ -87,19 +86,15 @@ func (m *Mesh) dial(member *wire.Member) (*peer, error) {
 	if err != nil {
 		return nil, err
 	}
-	quick, err := link.Dial(m.key, member.Card, m.routes)
-	if err != nil {
-		return nil, err
-	}
-	limit := connect.WithClientOptions(link.Reading(link.MaxRequest), m.calls)
+	limit := connect.WithClientOptions(link.Reading(link.MaxRequest), connect.WithInterceptors(m.calls...))
 	return &peer{
 		id:       member.Id,
 		key:      member.Card.Key,
-		links:    []*link.Link{bulk, quick},
+		link:     bulk,
 		public:   wireconnect.NewPublicServiceClient(bulk, bulk.URL, limit),
 		private:  wireconnect.NewPeerServiceClient(bulk, bulk.URL, limit),
 		recovery: wireconnect.NewRecoveryServiceClient(bulk, bulk.URL, limit),
-		gossip:   wireconnect.NewPeerServiceClient(quick, quick.URL, limit),
+		calls:    m.calls,
 		queue:    make(chan *wire.GossipMessage, queueNotes),
 		relays:   make(chan struct{}, maxRelays),
 		gap:      &m.gap,
@@ -122,11 +117,7 @@ func (m *Mesh) Close() {
 	}
 }
 
-func (p *peer) close() {
-	for _, l := range p.links {
-		l.CloseIdleConnections()
-	}
-}
+func (p *peer) close() { p.link.CloseIdleConnections() }
 
 // Source is a peer that a starting member can learn from.
 type Source struct {
@@ -189,10 +180,22 @@ func (p *peer) run(ctx context.Context) {
 	}
 }
 
+// stream sends messages until the connection fails. That is not the link's own, so no message waits behind a model.
 func (p *peer) stream(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := p.gossip.Gossip(ctx)
+	opened, err := p.link.Open(ctx, link.GossipStream)
+	if err != nil {
+		return
+	}
+	go func() {
+		_, _ = opened.Next() // nothing comes but the answers to pings, so this returns when the stream ends
+		cancel()
+	}()
+	stream := connect.StreamingClientConn(opened)
+	for _, interceptor := range slices.Backward(p.calls) {
+		stream = interceptor.WrapStreamingClient(func(context.Context, connect.Spec) connect.StreamingClientConn { return stream })(ctx, opened.Spec())
+	}
 	for err == nil {
 		select {
 		case message := <-p.queue:

@@ -62,6 +62,7 @@ type Replica struct {
 	floor        uint64 // see Expect
 
 	advanced, proved signal
+	cache            cache
 }
 
 // state is the ledger after one block.
@@ -180,12 +181,12 @@ func Get[T any](r *Replica, get func(*ledger.View) (T, error)) (value T, err err
 	return value, err
 }
 
-// ReadTally runs a function on a tally in the latest state. Whoever names a tally may have heard
+// ReadTally is [Replica.ReadCached] for a tally. Whoever names a tally may have heard
 // of it from a quicker member, so this waits a moment for one that it does not know.
 func (r *Replica) ReadTally(ctx context.Context, number uint64, use func(*ledger.View, *wire.Tally) error) error {
 	for timeout := time.After(patience); ; {
 		advanced, found := r.Advanced(), false
-		err := r.Read(func(v *ledger.View) error {
+		err := r.ReadCached(func(v *ledger.View) error {
 			t, err := v.Tally(number)
 			found = wire.ReasonOf(err) != wire.Reason_REASON_NOT_FOUND
 			if err != nil {

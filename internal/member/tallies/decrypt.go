@@ -67,6 +67,10 @@ func (w *Worker) decrypt(d *tallyState, t *wire.Tally) {
 // advance does as much as can be done now.
 func (o *decrypter) advance() (err error) {
 	if o.sum == nil {
+		o.awaitSenders(o.d.life, o.d, o.t.Seal)
+		if o.isPublished() {
+			return nil // the others were quicker, and the repair loop will fetch their shares
+		}
 		sum, err := o.sumToDecrypt(o.d.life, o.d, o.t)
 		if err != nil {
 			return err
@@ -83,6 +87,14 @@ func (o *decrypter) advance() (err error) {
 		return err
 	}
 	return o.decryptSum()
+}
+
+func (o *decrypter) isPublished() (published bool) {
+	_ = o.Replica.ReadTally(o.d.life, o.t.Number, func(_ *ledger.View, t *wire.Tally) error { // if it fails, the work goes on
+		published = t.Result != nil
+		return nil
+	})
+	return published
 }
 
 func (o *decrypter) sendShare() error {

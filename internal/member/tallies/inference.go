@@ -57,7 +57,7 @@ func (w *Worker) checkReport(ctx context.Context, a *arrival) (*tally.Report, er
 func (d *tallyState) awaitsMore() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return len(d.seats) < d.panelSize
+	return len(d.seats) < len(d.panel)
 }
 
 // provedModel returns the integer model of a report's tally, which this member makes from the file itself.

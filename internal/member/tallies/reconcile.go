@@ -158,7 +158,10 @@ func (w *Worker) reviewReports(v *ledger.View, number uint64, wanted map[string]
 	vouched := map[blobs.Hash]bool{}
 	for _, c := range progress.Candidates {
 		vouched[blobs.Hash(c.Hash)] = slices.Contains(c.Vouchers, w.Replica.Self())
-		if counted := ledger.Counted(progress, c.Seat); d.reports[blobs.Hash(c.Hash)] == nil && (counted == nil || counted == c) {
+		if d.reports[blobs.Hash(c.Hash)] != nil || (d.seats[c.Seat] == 0 && w.senders.active(d, c.Seat)) {
+			continue
+		}
+		if counted := ledger.Counted(progress, c.Seat); counted == nil || counted == c {
 			wanted[string(d.id)+string(c.Hash)] = func(ctx context.Context) error { return w.chaseReport(ctx, d.id, c) }
 		}
 	}

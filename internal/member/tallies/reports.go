@@ -40,7 +40,9 @@ func (w *Worker) TakeReport(ctx context.Context, caller, blob []byte) error {
 	}
 	a, err := w.identify(ctx, blob)
 	if err == nil {
+		end := w.senders.begin(a.hospital)
 		err = w.takeDelivery(caller, a)
+		end()
 	}
 	if wire.ReasonOf(err) != wire.Reason_REASON_UNSPECIFIED {
 		w.limits.badReports.Take(string(caller), 1)
@@ -92,14 +94,15 @@ func (w *Worker) takeReport(a *arrival) error {
 	if t.Seal != nil && !inSeal(t.Seal, a.seat(), a.hash) {
 		return w.takeLateReport(a)
 	}
-	if t.Result != nil && w.tallyStates.find(t.Number) == nil {
-		return w.Blobs.PutEvidence(t.Id, a.blob) // no share is due, and the hash says that it is the right one
+	if t.Result != nil {
+		// No share is due, and the hash says that it is the right one. This is how a slow member catches up.
+		return w.Blobs.PutEvidence(t.Id, a.blob)
 	}
 	var (
 		d        *tallyState
 		progress *wire.Progress
 	)
-	err := w.Replica.Read(func(v *ledger.View) (err error) {
+	err := w.Replica.ReadCached(func(v *ledger.View) (err error) {
 		if d, err = w.tallyStateFor(v, t); err == nil && t.Seal == nil && d.hasAnother(a.seat(), a.hash) {
 			progress, err = v.Progress(t.Number)
 		}

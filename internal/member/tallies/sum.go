@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
@@ -106,18 +109,17 @@ func (d *tallyState) clearAccumulator() {
 	clear(d.accumulated)
 }
 
-// accumulate puts a sealed report on the accumulator and on the disk.
+// accumulate puts a sealed report on the accumulator and on the disk. All tallies together fetch
+// only a few at once, so a member that has fallen behind does not ask its peers for its whole backlog.
 func (w *Worker) accumulate(ctx context.Context, d *tallyState, seat uint32, hash blobs.Hash) error {
-	d.mu.Lock()
-	held := d.reports[hash]
-	d.mu.Unlock()
-	if held != nil {
-		<-held.done // it came from the hospital, and may still be in a batch
+	if d.settled(seat, hash) {
+		return nil
 	}
-	d.mu.Lock()
-	accumulated := d.accumulated[seat] == hash
-	d.mu.Unlock()
-	if accumulated {
+	if err := w.fetching.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer w.fetching.Release(1)
+	if d.settled(seat, hash) {
 		return nil
 	}
 	blob, report, err := w.recheck(ctx, d, seat, hash)
@@ -128,6 +130,34 @@ func (w *Worker) accumulate(ctx context.Context, d *tallyState, seat uint32, has
 		return err
 	}
 	return d.add(seat, hash, report)
+}
+
+// settled reports whether a report is on the accumulator. If it is being checked, it waits for that first.
+func (d *tallyState) settled(seat uint32, hash blobs.Hash) bool {
+	d.mu.Lock()
+	held := d.reports[hash]
+	d.mu.Unlock()
+	if held != nil {
+		<-held.done
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.accumulated[seat] == hash
+}
+
+// awaitSenders waits a little for the reports of a seal that their hospitals are still sending.
+// Those need not be fetched, and a member that is short of cores should not check them twice.
+func (w *Worker) awaitSenders(ctx context.Context, d *tallyState, seal *wire.Seal) {
+	const patience, step = 2 * time.Second, 20 * time.Millisecond
+	coming := func(seat uint32) bool {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		return d.seats[seat] == 0 && w.senders.active(d, seat)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for slices.ContainsFunc(seal.Cohort, coming) && wait.For(ctx, step) {
+	}
 }
 
 func (w *Worker) unaccumulate(ctx context.Context, d *tallyState, seat uint32, hash blobs.Hash) error {

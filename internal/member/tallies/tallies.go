@@ -23,6 +23,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/tallyboard/tallyboard/internal/host/fair"
@@ -73,6 +74,8 @@ type Worker struct {
 	inference     *inference
 	keyholder     *keyholder
 	tallyStates   tallyStates
+	senders       senders
+	fetching      *semaphore.Weighted // see accumulate
 	load          load
 	limits        limits
 	cleared       *lru.Cache[string, struct{}] // see reviewDisputes
@@ -92,6 +95,7 @@ type limits struct {
 // New returns a worker whose background work ends with ctx.
 func New(ctx context.Context, c Config) *Worker {
 	w := &Worker{Config: c, key: c.Replica.Key, trust: c.Replica.Trust, life: ctx, vouches: newVouches(c.Submitter, c.Replica.Now)}
+	w.fetching = semaphore.NewWeighted(2 * maxBatch)
 	w.batchVerifier = newBatchVerifier(&w.load, c.Cores, verifyRows)
 	w.inference = newInference(w.trust.ID, &w.load, c.Cores)
 	w.keyholder = newKeyholder(w.key, c.Replica, c.Submitter, c.Log)

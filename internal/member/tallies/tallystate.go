@@ -16,12 +16,12 @@ import (
 // tallyState is this member's work on one tally. It is a cache: all of it can be had again from the
 // disk, the ledger and the peers. Its size does not grow with the reports that it has summed.
 type tallyState struct {
-	number    uint64
-	id        []byte
-	key       *tally.Key
-	opened    int  // how many counts the tally opens
-	centred   bool // they are likely to be near half their bounds
-	panelSize int
+	number  uint64
+	id      []byte
+	key     *tally.Key
+	opened  int          // how many counts the tally opens
+	centred bool         // they are likely to be near half their bounds
+	panel   []*wire.Seat // as it was when this state began
 
 	// life ends a little after the tally is published.
 	life    context.Context
@@ -96,7 +96,7 @@ func newTallyState(v *ledger.View, t *wire.Tally) (*tallyState, error) {
 		return nil, err
 	}
 	return &tallyState{
-		panelSize: len(panel.Seats),
+		panel: panel.Seats,
 
 		number:      t.Number,
 		id:          t.Id,

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -69,6 +70,34 @@ func Refusal(err error) *wire.Refusal {
 		}
 	}
 	return nil
+}
+
+// FailureOf returns an error as it travels on a [Stream], or nil for nil. Pass it through [Send] first.
+func FailureOf(err error) *wire.Failure {
+	if err == nil {
+		return nil
+	}
+	f := &wire.Failure{Code: uint32(connect.CodeOf(err)), Message: err.Error(), Refusal: Refusal(err), RetryAfterS: uint32(RetryAfter(err) / time.Second)}
+	if coded, ok := errors.AsType[*connect.Error](err); ok {
+		f.Message = coded.Message()
+	}
+	f.Message = strings.ToValidUTF8(f.Message, "?")
+	return f
+}
+
+// ErrorOf undoes [FailureOf], so [Refusal] and [RetryAfter] work on the result as on the error of a call.
+func ErrorOf(f *wire.Failure) error {
+	if f.GetCode() == 0 {
+		return nil
+	}
+	err := connect.NewError(connect.Code(f.Code), errors.New(f.Message))
+	err.Meta().Set("Retry-After", strconv.FormatUint(uint64(f.RetryAfterS), 10))
+	if f.Refusal != nil {
+		if detail, detailErr := connect.NewErrorDetail(f.Refusal); detailErr == nil {
+			err.AddDetail(detail)
+		}
+	}
+	return err
 }
 
 func codeOf(reason wire.Reason) connect.Code {

@@ -3,6 +3,9 @@
 // A link is HTTP/2 over TLS 1.3, and each end is known by its identity key. There is no
 // certificate authority: a client pins the key that the trust file gives for a member, and a
 // member looks the caller's key up on the ledger.
+//
+// Calls go through Connect. The two kinds of traffic that never stop, reports and members'
+// gossip, each have a [Stream] instead.
 package link
 
 import (
@@ -37,6 +40,8 @@ const (
 	// Calls share one connection, but while there is none each would dial its own, and a member
 	// that had gone silent would cost its callers thousands of sockets.
 	maxDials = 4
+	// memberWriteTimeout is how long a member waits for a caller that reads nothing.
+	memberWriteTimeout = 30 * time.Second
 	// visitorsIdle is how long a caller without a key keeps a link that it is not using.
 	visitorsIdle = 45 * time.Second
 )
@@ -56,6 +61,9 @@ type Routes struct {
 type Link struct {
 	*http.Client
 	URL string
+
+	open func(ctx context.Context, procedure string, seen func() Seen) (*Stream, error)
+	seen func() Seen // nil unless Tell was called
 }
 
 // Dial returns a link to member. A caller with no key of its own passes nil for self.
@@ -110,7 +118,9 @@ func dialPinging(self *identity.Key, member *wire.Card, routes Routes, quiet tim
 	}
 	// A lying member could otherwise send the caller, in the clear, to any address inside its own site.
 	noRedirects := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return &Link{Client: &http.Client{Transport: transport, CheckRedirect: noRedirects}, URL: "https://" + address}, nil
+	l := &Link{Client: &http.Client{Transport: transport, CheckRedirect: noRedirects}, URL: "https://" + address}
+	l.open = upgrader{dial: transport.DialContext, proxy: transport.Proxy, tls: config.Clone(), url: l.URL, quiet: quiet}.open
+	return l, nil
 }
 
 // ParseProxy checks a value of [Routes.Proxy].
@@ -142,7 +152,7 @@ func NewServer(self *identity.Key, handler http.Handler, log *slog.Logger) *http
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams:          1024,
 			SendPingTimeout:               4 * seldom,
-			WriteByteTimeout:              30 * time.Second,
+			WriteByteTimeout:              memberWriteTimeout,
 			MaxReceiveBufferPerStream:     receiveWindow,
 			MaxReceiveBufferPerConnection: receiveWindow,
 		},

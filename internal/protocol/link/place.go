@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"context"
 	"net/http"
 	"net/url"
 	"sync"
@@ -25,7 +26,7 @@ func DialPlace(self *identity.Key, holder func() *wire.Card, places int, routes 
 	if err != nil {
 		return nil, err
 	}
-	return &Link{Client: &http.Client{Transport: p, CheckRedirect: first.CheckRedirect}, URL: "https://member"}, nil
+	return &Link{Client: &http.Client{Transport: p, CheckRedirect: first.CheckRedirect}, URL: "https://member", open: p.open}, nil
 }
 
 type place struct {
@@ -53,6 +54,14 @@ func (p *place) current() (*Link, error) {
 		p.key, p.link = card.Key, next
 	}
 	return p.link, nil
+}
+
+func (p *place) open(ctx context.Context, procedure string, seen func() Seen) (*Stream, error) {
+	l, err := p.current()
+	if err != nil {
+		return nil, err
+	}
+	return l.open(ctx, procedure, seen)
 }
 
 func (p *place) RoundTrip(request *http.Request) (*http.Response, error) {

@@ -33,8 +33,8 @@ func SeenBy(r *http.Request) Seen {
 	return seen
 }
 
-// Tell makes every later call over the link carry what seen returns. Call it before the link is used.
-func (l *Link) Tell(seen func() Seen) { l.Transport = telling{l.Transport, seen} }
+// Tell makes every later call and stream over the link carry what seen returns. Call it before the link is used.
+func (l *Link) Tell(seen func() Seen) { l.Transport, l.seen = telling{l.Transport, seen}, seen }
 
 type telling struct {
 	next http.RoundTripper

@@ -79,6 +79,250 @@ func (x *Assignment) GetWindow() uint64 {
 	return 0
 }
 
+// Request is one message on a hospital's stream to a member. Requests are numbered from 0 on each stream.
+type Request struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Is:
+	//
+	//	*Request_Report
+	Is            isRequest_Is `protobuf_oneof:"is"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Request) Reset() {
+	*x = Request{}
+	mi := &file_tallyboard_v1_api_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Request) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Request) ProtoMessage() {}
+
+func (x *Request) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_api_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Request.ProtoReflect.Descriptor instead.
+func (*Request) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Request) GetIs() isRequest_Is {
+	if x != nil {
+		return x.Is
+	}
+	return nil
+}
+
+func (x *Request) GetReport() []byte {
+	if x != nil {
+		if x, ok := x.Is.(*Request_Report); ok {
+			return x.Report
+		}
+	}
+	return nil
+}
+
+type isRequest_Is interface {
+	isRequest_Is()
+}
+
+type Request_Report struct {
+	// It is answered once it is checked and on disk, or is no longer needed.
+	Report []byte `protobuf:"bytes,1,opt,name=report,proto3,oneof"`
+}
+
+func (*Request_Report) isRequest_Is() {}
+
+// Answers is one message on the stream's way back. Answers come in any order.
+type Answers struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many slots the hospital may fill with reports that have no answer yet. It may fill as many
+	// again with other requests, and may always send one of either kind, however large.
+	Credit        uint32    `protobuf:"varint,1,opt,name=credit,proto3" json:"credit,omitempty"`
+	Answers       []*Answer `protobuf:"bytes,2,rep,name=answers,proto3" json:"answers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Answers) Reset() {
+	*x = Answers{}
+	mi := &file_tallyboard_v1_api_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Answers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Answers) ProtoMessage() {}
+
+func (x *Answers) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_api_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Answers.ProtoReflect.Descriptor instead.
+func (*Answers) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Answers) GetCredit() uint32 {
+	if x != nil {
+		return x.Credit
+	}
+	return 0
+}
+
+func (x *Answers) GetAnswers() []*Answer {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+type Answer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Request       uint64                 `protobuf:"varint,1,opt,name=request,proto3" json:"request,omitempty"` // its number
+	Failure       *Failure               `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Answer) Reset() {
+	*x = Answer{}
+	mi := &file_tallyboard_v1_api_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Answer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Answer) ProtoMessage() {}
+
+func (x *Answer) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_api_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Answer.ProtoReflect.Descriptor instead.
+func (*Answer) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Answer) GetRequest() uint64 {
+	if x != nil {
+		return x.Request
+	}
+	return 0
+}
+
+func (x *Answer) GetFailure() *Failure {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
+// Failure is an error on a stream. It says what the error of a call would.
+type Failure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Code          uint32                 `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"` // Connect's; 0 is no error
+	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Refusal       *Refusal               `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	RetryAfterS   uint32                 `protobuf:"varint,4,opt,name=retry_after_s,json=retryAfterS,proto3" json:"retry_after_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Failure) Reset() {
+	*x = Failure{}
+	mi := &file_tallyboard_v1_api_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Failure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Failure) ProtoMessage() {}
+
+func (x *Failure) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_api_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Failure.ProtoReflect.Descriptor instead.
+func (*Failure) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Failure) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *Failure) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *Failure) GetRefusal() *Refusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
+func (x *Failure) GetRetryAfterS() uint32 {
+	if x != nil {
+		return x.RetryAfterS
+	}
+	return 0
+}
+
 type RemadeShare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Share         *Signed                `protobuf:"bytes,1,opt,name=share,proto3" json:"share,omitempty"`
@@ -89,7 +333,7 @@ type RemadeShare struct {
 
 func (x *RemadeShare) Reset() {
 	*x = RemadeShare{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[1]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -101,7 +345,7 @@ func (x *RemadeShare) String() string {
 func (*RemadeShare) ProtoMessage() {}
 
 func (x *RemadeShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[1]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -114,7 +358,7 @@ func (x *RemadeShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemadeShare.ProtoReflect.Descriptor instead.
 func (*RemadeShare) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{1}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RemadeShare) GetShare() *Signed {
@@ -144,7 +388,7 @@ type LastVotes struct {
 
 func (x *LastVotes) Reset() {
 	*x = LastVotes{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[2]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -156,7 +400,7 @@ func (x *LastVotes) String() string {
 func (*LastVotes) ProtoMessage() {}
 
 func (x *LastVotes) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[2]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -169,7 +413,7 @@ func (x *LastVotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastVotes.ProtoReflect.Descriptor instead.
 func (*LastVotes) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{2}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LastVotes) GetHeight() uint64 {
@@ -219,7 +463,7 @@ type SnapshotPart struct {
 
 func (x *SnapshotPart) Reset() {
 	*x = SnapshotPart{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[3]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +475,7 @@ func (x *SnapshotPart) String() string {
 func (*SnapshotPart) ProtoMessage() {}
 
 func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[3]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +488,7 @@ func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPart.ProtoReflect.Descriptor instead.
 func (*SnapshotPart) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{3}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotPart) GetCheckpoint() *Checkpoint {
@@ -281,7 +525,7 @@ type BootstrapState struct {
 
 func (x *BootstrapState) Reset() {
 	*x = BootstrapState{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[4]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +537,7 @@ func (x *BootstrapState) String() string {
 func (*BootstrapState) ProtoMessage() {}
 
 func (x *BootstrapState) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[4]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +550,7 @@ func (x *BootstrapState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapState.ProtoReflect.Descriptor instead.
 func (*BootstrapState) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{4}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BootstrapState) GetState() []byte {
@@ -341,7 +585,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[5]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +597,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[5]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +610,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{5}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Decision) GetBlock() []byte {
@@ -392,7 +636,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[6]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +648,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[6]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +661,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{6}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Decisions) GetDecisions() []*Decision {
@@ -436,7 +680,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[7]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +692,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[7]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +705,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Blob) GetData() []byte {
@@ -493,7 +737,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[8]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +749,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[8]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +762,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Query) GetAbout() isQuery_About {
@@ -708,7 +952,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[9]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +964,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[9]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +977,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadRequest) GetQuery() *Query {
@@ -767,7 +1011,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +1023,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[10]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +1036,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SubmitRequest) GetSubmission() *Signed {
@@ -823,7 +1067,7 @@ type UploadRequest struct {
 
 func (x *UploadRequest) Reset() {
 	*x = UploadRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +1079,7 @@ func (x *UploadRequest) String() string {
 func (*UploadRequest) ProtoMessage() {}
 
 func (x *UploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[11]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +1092,7 @@ func (x *UploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRequest.ProtoReflect.Descriptor instead.
 func (*UploadRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UploadRequest) GetChallenge() string {
@@ -899,7 +1143,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1155,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[12]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1168,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReceiptRequest) GetSubmission() []byte {
@@ -974,7 +1218,7 @@ type ReportsRequest struct {
 
 func (x *ReportsRequest) Reset() {
 	*x = ReportsRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1230,7 @@ func (x *ReportsRequest) String() string {
 func (*ReportsRequest) ProtoMessage() {}
 
 func (x *ReportsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1243,7 @@ func (x *ReportsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportsRequest.ProtoReflect.Descriptor instead.
 func (*ReportsRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReportsRequest) GetTally() uint64 {
@@ -1032,7 +1276,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1288,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1301,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Reports) GetReports() [][]byte {
@@ -1079,7 +1323,7 @@ type BoardRequest struct {
 
 func (x *BoardRequest) Reset() {
 	*x = BoardRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1335,7 @@ func (x *BoardRequest) String() string {
 func (*BoardRequest) ProtoMessage() {}
 
 func (x *BoardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1348,7 @@ func (x *BoardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoardRequest.ProtoReflect.Descriptor instead.
 func (*BoardRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BoardRequest) GetChallenge() string {
@@ -1147,7 +1391,7 @@ type BoardPage struct {
 
 func (x *BoardPage) Reset() {
 	*x = BoardPage{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1403,7 @@ func (x *BoardPage) String() string {
 func (*BoardPage) ProtoMessage() {}
 
 func (x *BoardPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1416,7 @@ func (x *BoardPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoardPage.ProtoReflect.Descriptor instead.
 func (*BoardPage) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BoardPage) GetStateProof() *StateProof {
@@ -1199,7 +1443,7 @@ type BlocksRequest struct {
 
 func (x *BlocksRequest) Reset() {
 	*x = BlocksRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1455,7 @@ func (x *BlocksRequest) String() string {
 func (*BlocksRequest) ProtoMessage() {}
 
 func (x *BlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1468,7 @@ func (x *BlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlocksRequest.ProtoReflect.Descriptor instead.
 func (*BlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BlocksRequest) GetFrom() uint64 {
@@ -1250,7 +1494,7 @@ type Blocks struct {
 
 func (x *Blocks) Reset() {
 	*x = Blocks{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1506,7 @@ func (x *Blocks) String() string {
 func (*Blocks) ProtoMessage() {}
 
 func (x *Blocks) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1519,7 @@ func (x *Blocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocks.ProtoReflect.Descriptor instead.
 func (*Blocks) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Blocks) GetBlocks() [][]byte {
@@ -1295,7 +1539,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1551,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1564,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EvidenceRequest) GetTallyId() []byte {
@@ -1346,7 +1590,7 @@ type ModelRequest struct {
 
 func (x *ModelRequest) Reset() {
 	*x = ModelRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1602,7 @@ func (x *ModelRequest) String() string {
 func (*ModelRequest) ProtoMessage() {}
 
 func (x *ModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1615,7 @@ func (x *ModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelRequest.ProtoReflect.Descriptor instead.
 func (*ModelRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ModelRequest) GetHash() []byte {
@@ -1390,7 +1634,7 @@ type GossipMessages struct {
 
 func (x *GossipMessages) Reset() {
 	*x = GossipMessages{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1646,7 @@ func (x *GossipMessages) String() string {
 func (*GossipMessages) ProtoMessage() {}
 
 func (x *GossipMessages) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1659,7 @@ func (x *GossipMessages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GossipMessages.ProtoReflect.Descriptor instead.
 func (*GossipMessages) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GossipMessages) GetMessages() []*GossipMessage {
@@ -1442,7 +1686,7 @@ type GossipMessage struct {
 
 func (x *GossipMessage) Reset() {
 	*x = GossipMessage{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1698,7 @@ func (x *GossipMessage) String() string {
 func (*GossipMessage) ProtoMessage() {}
 
 func (x *GossipMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1711,7 @@ func (x *GossipMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GossipMessage.ProtoReflect.Descriptor instead.
 func (*GossipMessage) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GossipMessage) GetIs() isGossipMessage_Is {
@@ -1581,7 +1825,7 @@ type SignedCheckpoint struct {
 
 func (x *SignedCheckpoint) Reset() {
 	*x = SignedCheckpoint{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1837,7 @@ func (x *SignedCheckpoint) String() string {
 func (*SignedCheckpoint) ProtoMessage() {}
 
 func (x *SignedCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1850,7 @@ func (x *SignedCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedCheckpoint.ProtoReflect.Descriptor instead.
 func (*SignedCheckpoint) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SignedCheckpoint) GetCheckpoint() *Checkpoint {
@@ -1634,7 +1878,7 @@ type ReadIndex struct {
 
 func (x *ReadIndex) Reset() {
 	*x = ReadIndex{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1890,7 @@ func (x *ReadIndex) String() string {
 func (*ReadIndex) ProtoMessage() {}
 
 func (x *ReadIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1903,7 @@ func (x *ReadIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndex.ProtoReflect.Descriptor instead.
 func (*ReadIndex) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReadIndex) GetNonce() uint64 {
@@ -1685,7 +1929,21 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"Assignment\x12:\n" +
 	"\vstate_proof\x18\x01 \x01(\v2\x19.tallyboard.v1.StateProofR\n" +
 	"stateProof\x12\x16\n" +
-	"\x06window\x18\x02 \x01(\x04R\x06window\"L\n" +
+	"\x06window\x18\x02 \x01(\x04R\x06window\")\n" +
+	"\aRequest\x12\x18\n" +
+	"\x06report\x18\x01 \x01(\fH\x00R\x06reportB\x04\n" +
+	"\x02is\"R\n" +
+	"\aAnswers\x12\x16\n" +
+	"\x06credit\x18\x01 \x01(\rR\x06credit\x12/\n" +
+	"\aanswers\x18\x02 \x03(\v2\x15.tallyboard.v1.AnswerR\aanswers\"T\n" +
+	"\x06Answer\x12\x18\n" +
+	"\arequest\x18\x01 \x01(\x04R\arequest\x120\n" +
+	"\afailure\x18\x02 \x01(\v2\x16.tallyboard.v1.FailureR\afailure\"\x8d\x01\n" +
+	"\aFailure\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x120\n" +
+	"\arefusal\x18\x03 \x01(\v2\x16.tallyboard.v1.RefusalR\arefusal\x12\"\n" +
+	"\rretry_after_s\x18\x04 \x01(\rR\vretryAfterS\"L\n" +
 	"\vRemadeShare\x12+\n" +
 	"\x05share\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\x05share\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\fR\x03sum\"\xa8\x01\n" +
@@ -1814,14 +2072,12 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"GetReports\x12\x1d.tallyboard.v1.ReportsRequest\x1a\x16.tallyboard.v1.Reports\x12A\n" +
 	"\bGetBoard\x12\x1b.tallyboard.v1.BoardRequest\x1a\x18.tallyboard.v1.BoardPage\x12@\n" +
 	"\tGetBlocks\x12\x1c.tallyboard.v1.BlocksRequest\x1a\x15.tallyboard.v1.Blocks\x12B\n" +
-	"\vGetEvidence\x12\x1e.tallyboard.v1.EvidenceRequest\x1a\x13.tallyboard.v1.Blob2\x80\x02\n" +
+	"\vGetEvidence\x12\x1e.tallyboard.v1.EvidenceRequest\x1a\x13.tallyboard.v1.Blob2\xca\x01\n" +
 	"\x0fHospitalService\x12;\n" +
 	"\x06Duties\x12\x14.tallyboard.v1.Empty\x1a\x19.tallyboard.v1.Assignment0\x01\x126\n" +
-	"\bGetModel\x12\x15.tallyboard.v1.Number\x1a\x13.tallyboard.v1.Blob\x124\n" +
-	"\aDeliver\x12\x13.tallyboard.v1.Blob\x1a\x14.tallyboard.v1.Empty\x12B\n" +
-	"\x06Upload\x12\x1c.tallyboard.v1.UploadRequest\x1a\x1a.tallyboard.v1.Endorsement2\xca\x01\n" +
-	"\vPeerService\x12?\n" +
-	"\x06Gossip\x12\x1d.tallyboard.v1.GossipMessages\x1a\x14.tallyboard.v1.Empty(\x01\x12;\n" +
+	"\bGetModel\x12\x15.tallyboard.v1.Number\x1a\x13.tallyboard.v1.Blob\x12B\n" +
+	"\x06Upload\x12\x1c.tallyboard.v1.UploadRequest\x1a\x1a.tallyboard.v1.Endorsement2\x89\x01\n" +
+	"\vPeerService\x12;\n" +
 	"\x05Relay\x12\x1c.tallyboard.v1.SubmitRequest\x1a\x14.tallyboard.v1.Empty\x12=\n" +
 	"\tCopyModel\x12\x1b.tallyboard.v1.ModelRequest\x1a\x13.tallyboard.v1.Blob2\xa0\x03\n" +
 	"\x0fRecoveryService\x12>\n" +
@@ -1844,112 +2100,116 @@ func file_tallyboard_v1_api_proto_rawDescGZIP() []byte {
 	return file_tallyboard_v1_api_proto_rawDescData
 }
 
-var file_tallyboard_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_tallyboard_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_tallyboard_v1_api_proto_goTypes = []any{
 	(*Assignment)(nil),       // 0: tallyboard.v1.Assignment
-	(*RemadeShare)(nil),      // 1: tallyboard.v1.RemadeShare
-	(*LastVotes)(nil),        // 2: tallyboard.v1.LastVotes
-	(*SnapshotPart)(nil),     // 3: tallyboard.v1.SnapshotPart
-	(*BootstrapState)(nil),   // 4: tallyboard.v1.BootstrapState
-	(*Decision)(nil),         // 5: tallyboard.v1.Decision
-	(*Decisions)(nil),        // 6: tallyboard.v1.Decisions
-	(*Blob)(nil),             // 7: tallyboard.v1.Blob
-	(*Query)(nil),            // 8: tallyboard.v1.Query
-	(*ReadRequest)(nil),      // 9: tallyboard.v1.ReadRequest
-	(*SubmitRequest)(nil),    // 10: tallyboard.v1.SubmitRequest
-	(*UploadRequest)(nil),    // 11: tallyboard.v1.UploadRequest
-	(*ReceiptRequest)(nil),   // 12: tallyboard.v1.ReceiptRequest
-	(*ReportsRequest)(nil),   // 13: tallyboard.v1.ReportsRequest
-	(*Reports)(nil),          // 14: tallyboard.v1.Reports
-	(*BoardRequest)(nil),     // 15: tallyboard.v1.BoardRequest
-	(*BoardPage)(nil),        // 16: tallyboard.v1.BoardPage
-	(*BlocksRequest)(nil),    // 17: tallyboard.v1.BlocksRequest
-	(*Blocks)(nil),           // 18: tallyboard.v1.Blocks
-	(*EvidenceRequest)(nil),  // 19: tallyboard.v1.EvidenceRequest
-	(*ModelRequest)(nil),     // 20: tallyboard.v1.ModelRequest
-	(*GossipMessages)(nil),   // 21: tallyboard.v1.GossipMessages
-	(*GossipMessage)(nil),    // 22: tallyboard.v1.GossipMessage
-	(*SignedCheckpoint)(nil), // 23: tallyboard.v1.SignedCheckpoint
-	(*ReadIndex)(nil),        // 24: tallyboard.v1.ReadIndex
-	(*StateProof)(nil),       // 25: tallyboard.v1.StateProof
-	(*Signed)(nil),           // 26: tallyboard.v1.Signed
-	(*Handover)(nil),         // 27: tallyboard.v1.Handover
-	(*Checkpoint)(nil),       // 28: tallyboard.v1.Checkpoint
-	(*Empty)(nil),            // 29: tallyboard.v1.Empty
-	(*SamplePart)(nil),       // 30: tallyboard.v1.SamplePart
-	(*Number)(nil),           // 31: tallyboard.v1.Number
-	(*Moment)(nil),           // 32: tallyboard.v1.Moment
-	(*Endorsement)(nil),      // 33: tallyboard.v1.Endorsement
-	(*ShareSet)(nil),         // 34: tallyboard.v1.ShareSet
+	(*Request)(nil),          // 1: tallyboard.v1.Request
+	(*Answers)(nil),          // 2: tallyboard.v1.Answers
+	(*Answer)(nil),           // 3: tallyboard.v1.Answer
+	(*Failure)(nil),          // 4: tallyboard.v1.Failure
+	(*RemadeShare)(nil),      // 5: tallyboard.v1.RemadeShare
+	(*LastVotes)(nil),        // 6: tallyboard.v1.LastVotes
+	(*SnapshotPart)(nil),     // 7: tallyboard.v1.SnapshotPart
+	(*BootstrapState)(nil),   // 8: tallyboard.v1.BootstrapState
+	(*Decision)(nil),         // 9: tallyboard.v1.Decision
+	(*Decisions)(nil),        // 10: tallyboard.v1.Decisions
+	(*Blob)(nil),             // 11: tallyboard.v1.Blob
+	(*Query)(nil),            // 12: tallyboard.v1.Query
+	(*ReadRequest)(nil),      // 13: tallyboard.v1.ReadRequest
+	(*SubmitRequest)(nil),    // 14: tallyboard.v1.SubmitRequest
+	(*UploadRequest)(nil),    // 15: tallyboard.v1.UploadRequest
+	(*ReceiptRequest)(nil),   // 16: tallyboard.v1.ReceiptRequest
+	(*ReportsRequest)(nil),   // 17: tallyboard.v1.ReportsRequest
+	(*Reports)(nil),          // 18: tallyboard.v1.Reports
+	(*BoardRequest)(nil),     // 19: tallyboard.v1.BoardRequest
+	(*BoardPage)(nil),        // 20: tallyboard.v1.BoardPage
+	(*BlocksRequest)(nil),    // 21: tallyboard.v1.BlocksRequest
+	(*Blocks)(nil),           // 22: tallyboard.v1.Blocks
+	(*EvidenceRequest)(nil),  // 23: tallyboard.v1.EvidenceRequest
+	(*ModelRequest)(nil),     // 24: tallyboard.v1.ModelRequest
+	(*GossipMessages)(nil),   // 25: tallyboard.v1.GossipMessages
+	(*GossipMessage)(nil),    // 26: tallyboard.v1.GossipMessage
+	(*SignedCheckpoint)(nil), // 27: tallyboard.v1.SignedCheckpoint
+	(*ReadIndex)(nil),        // 28: tallyboard.v1.ReadIndex
+	(*StateProof)(nil),       // 29: tallyboard.v1.StateProof
+	(*Refusal)(nil),          // 30: tallyboard.v1.Refusal
+	(*Signed)(nil),           // 31: tallyboard.v1.Signed
+	(*Handover)(nil),         // 32: tallyboard.v1.Handover
+	(*Checkpoint)(nil),       // 33: tallyboard.v1.Checkpoint
+	(*Empty)(nil),            // 34: tallyboard.v1.Empty
+	(*SamplePart)(nil),       // 35: tallyboard.v1.SamplePart
+	(*Number)(nil),           // 36: tallyboard.v1.Number
+	(*Moment)(nil),           // 37: tallyboard.v1.Moment
+	(*Endorsement)(nil),      // 38: tallyboard.v1.Endorsement
+	(*ShareSet)(nil),         // 39: tallyboard.v1.ShareSet
 }
 var file_tallyboard_v1_api_proto_depIdxs = []int32{
-	25, // 0: tallyboard.v1.Assignment.state_proof:type_name -> tallyboard.v1.StateProof
-	26, // 1: tallyboard.v1.RemadeShare.share:type_name -> tallyboard.v1.Signed
-	27, // 2: tallyboard.v1.LastVotes.handovers:type_name -> tallyboard.v1.Handover
-	28, // 3: tallyboard.v1.SnapshotPart.checkpoint:type_name -> tallyboard.v1.Checkpoint
-	5,  // 4: tallyboard.v1.BootstrapState.last:type_name -> tallyboard.v1.Decision
-	28, // 5: tallyboard.v1.BootstrapState.checkpoint:type_name -> tallyboard.v1.Checkpoint
-	5,  // 6: tallyboard.v1.Decisions.decisions:type_name -> tallyboard.v1.Decision
-	29, // 7: tallyboard.v1.Query.consortium:type_name -> tallyboard.v1.Empty
-	30, // 8: tallyboard.v1.Query.sample_part:type_name -> tallyboard.v1.SamplePart
-	8,  // 9: tallyboard.v1.ReadRequest.query:type_name -> tallyboard.v1.Query
-	26, // 10: tallyboard.v1.SubmitRequest.submission:type_name -> tallyboard.v1.Signed
-	25, // 11: tallyboard.v1.BoardPage.state_proof:type_name -> tallyboard.v1.StateProof
-	22, // 12: tallyboard.v1.GossipMessages.messages:type_name -> tallyboard.v1.GossipMessage
-	23, // 13: tallyboard.v1.GossipMessage.endorsement:type_name -> tallyboard.v1.SignedCheckpoint
-	26, // 14: tallyboard.v1.GossipMessage.share:type_name -> tallyboard.v1.Signed
-	24, // 15: tallyboard.v1.GossipMessage.ping:type_name -> tallyboard.v1.ReadIndex
-	24, // 16: tallyboard.v1.GossipMessage.pong:type_name -> tallyboard.v1.ReadIndex
-	28, // 17: tallyboard.v1.SignedCheckpoint.checkpoint:type_name -> tallyboard.v1.Checkpoint
-	9,  // 18: tallyboard.v1.PublicService.Read:input_type -> tallyboard.v1.ReadRequest
-	9,  // 19: tallyboard.v1.PublicService.Watch:input_type -> tallyboard.v1.ReadRequest
-	10, // 20: tallyboard.v1.PublicService.Submit:input_type -> tallyboard.v1.SubmitRequest
-	26, // 21: tallyboard.v1.PublicService.Post:input_type -> tallyboard.v1.Signed
-	12, // 22: tallyboard.v1.PublicService.GetReceipt:input_type -> tallyboard.v1.ReceiptRequest
-	13, // 23: tallyboard.v1.PublicService.GetReports:input_type -> tallyboard.v1.ReportsRequest
-	15, // 24: tallyboard.v1.PublicService.GetBoard:input_type -> tallyboard.v1.BoardRequest
-	17, // 25: tallyboard.v1.PublicService.GetBlocks:input_type -> tallyboard.v1.BlocksRequest
-	19, // 26: tallyboard.v1.PublicService.GetEvidence:input_type -> tallyboard.v1.EvidenceRequest
-	29, // 27: tallyboard.v1.HospitalService.Duties:input_type -> tallyboard.v1.Empty
-	31, // 28: tallyboard.v1.HospitalService.GetModel:input_type -> tallyboard.v1.Number
-	7,  // 29: tallyboard.v1.HospitalService.Deliver:input_type -> tallyboard.v1.Blob
-	11, // 30: tallyboard.v1.HospitalService.Upload:input_type -> tallyboard.v1.UploadRequest
-	21, // 31: tallyboard.v1.PeerService.Gossip:input_type -> tallyboard.v1.GossipMessages
-	10, // 32: tallyboard.v1.PeerService.Relay:input_type -> tallyboard.v1.SubmitRequest
-	20, // 33: tallyboard.v1.PeerService.CopyModel:input_type -> tallyboard.v1.ModelRequest
-	29, // 34: tallyboard.v1.RecoveryService.GetLastVotes:input_type -> tallyboard.v1.Empty
-	29, // 35: tallyboard.v1.RecoveryService.GetSnapshot:input_type -> tallyboard.v1.Empty
-	32, // 36: tallyboard.v1.RecoveryService.GetBootstrapState:input_type -> tallyboard.v1.Moment
-	32, // 37: tallyboard.v1.RecoveryService.GetDecisions:input_type -> tallyboard.v1.Moment
-	31, // 38: tallyboard.v1.RecoveryService.GetShares:input_type -> tallyboard.v1.Number
-	31, // 39: tallyboard.v1.RecoveryService.RemakeShare:input_type -> tallyboard.v1.Number
-	25, // 40: tallyboard.v1.PublicService.Read:output_type -> tallyboard.v1.StateProof
-	25, // 41: tallyboard.v1.PublicService.Watch:output_type -> tallyboard.v1.StateProof
-	25, // 42: tallyboard.v1.PublicService.Submit:output_type -> tallyboard.v1.StateProof
-	32, // 43: tallyboard.v1.PublicService.Post:output_type -> tallyboard.v1.Moment
-	7,  // 44: tallyboard.v1.PublicService.GetReceipt:output_type -> tallyboard.v1.Blob
-	14, // 45: tallyboard.v1.PublicService.GetReports:output_type -> tallyboard.v1.Reports
-	16, // 46: tallyboard.v1.PublicService.GetBoard:output_type -> tallyboard.v1.BoardPage
-	18, // 47: tallyboard.v1.PublicService.GetBlocks:output_type -> tallyboard.v1.Blocks
-	7,  // 48: tallyboard.v1.PublicService.GetEvidence:output_type -> tallyboard.v1.Blob
-	0,  // 49: tallyboard.v1.HospitalService.Duties:output_type -> tallyboard.v1.Assignment
-	7,  // 50: tallyboard.v1.HospitalService.GetModel:output_type -> tallyboard.v1.Blob
-	29, // 51: tallyboard.v1.HospitalService.Deliver:output_type -> tallyboard.v1.Empty
-	33, // 52: tallyboard.v1.HospitalService.Upload:output_type -> tallyboard.v1.Endorsement
-	29, // 53: tallyboard.v1.PeerService.Gossip:output_type -> tallyboard.v1.Empty
-	29, // 54: tallyboard.v1.PeerService.Relay:output_type -> tallyboard.v1.Empty
-	7,  // 55: tallyboard.v1.PeerService.CopyModel:output_type -> tallyboard.v1.Blob
-	2,  // 56: tallyboard.v1.RecoveryService.GetLastVotes:output_type -> tallyboard.v1.LastVotes
-	3,  // 57: tallyboard.v1.RecoveryService.GetSnapshot:output_type -> tallyboard.v1.SnapshotPart
-	4,  // 58: tallyboard.v1.RecoveryService.GetBootstrapState:output_type -> tallyboard.v1.BootstrapState
-	6,  // 59: tallyboard.v1.RecoveryService.GetDecisions:output_type -> tallyboard.v1.Decisions
-	34, // 60: tallyboard.v1.RecoveryService.GetShares:output_type -> tallyboard.v1.ShareSet
-	1,  // 61: tallyboard.v1.RecoveryService.RemakeShare:output_type -> tallyboard.v1.RemadeShare
-	40, // [40:62] is the sub-list for method output_type
-	18, // [18:40] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	29, // 0: tallyboard.v1.Assignment.state_proof:type_name -> tallyboard.v1.StateProof
+	3,  // 1: tallyboard.v1.Answers.answers:type_name -> tallyboard.v1.Answer
+	4,  // 2: tallyboard.v1.Answer.failure:type_name -> tallyboard.v1.Failure
+	30, // 3: tallyboard.v1.Failure.refusal:type_name -> tallyboard.v1.Refusal
+	31, // 4: tallyboard.v1.RemadeShare.share:type_name -> tallyboard.v1.Signed
+	32, // 5: tallyboard.v1.LastVotes.handovers:type_name -> tallyboard.v1.Handover
+	33, // 6: tallyboard.v1.SnapshotPart.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	9,  // 7: tallyboard.v1.BootstrapState.last:type_name -> tallyboard.v1.Decision
+	33, // 8: tallyboard.v1.BootstrapState.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	9,  // 9: tallyboard.v1.Decisions.decisions:type_name -> tallyboard.v1.Decision
+	34, // 10: tallyboard.v1.Query.consortium:type_name -> tallyboard.v1.Empty
+	35, // 11: tallyboard.v1.Query.sample_part:type_name -> tallyboard.v1.SamplePart
+	12, // 12: tallyboard.v1.ReadRequest.query:type_name -> tallyboard.v1.Query
+	31, // 13: tallyboard.v1.SubmitRequest.submission:type_name -> tallyboard.v1.Signed
+	29, // 14: tallyboard.v1.BoardPage.state_proof:type_name -> tallyboard.v1.StateProof
+	26, // 15: tallyboard.v1.GossipMessages.messages:type_name -> tallyboard.v1.GossipMessage
+	27, // 16: tallyboard.v1.GossipMessage.endorsement:type_name -> tallyboard.v1.SignedCheckpoint
+	31, // 17: tallyboard.v1.GossipMessage.share:type_name -> tallyboard.v1.Signed
+	28, // 18: tallyboard.v1.GossipMessage.ping:type_name -> tallyboard.v1.ReadIndex
+	28, // 19: tallyboard.v1.GossipMessage.pong:type_name -> tallyboard.v1.ReadIndex
+	33, // 20: tallyboard.v1.SignedCheckpoint.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	13, // 21: tallyboard.v1.PublicService.Read:input_type -> tallyboard.v1.ReadRequest
+	13, // 22: tallyboard.v1.PublicService.Watch:input_type -> tallyboard.v1.ReadRequest
+	14, // 23: tallyboard.v1.PublicService.Submit:input_type -> tallyboard.v1.SubmitRequest
+	31, // 24: tallyboard.v1.PublicService.Post:input_type -> tallyboard.v1.Signed
+	16, // 25: tallyboard.v1.PublicService.GetReceipt:input_type -> tallyboard.v1.ReceiptRequest
+	17, // 26: tallyboard.v1.PublicService.GetReports:input_type -> tallyboard.v1.ReportsRequest
+	19, // 27: tallyboard.v1.PublicService.GetBoard:input_type -> tallyboard.v1.BoardRequest
+	21, // 28: tallyboard.v1.PublicService.GetBlocks:input_type -> tallyboard.v1.BlocksRequest
+	23, // 29: tallyboard.v1.PublicService.GetEvidence:input_type -> tallyboard.v1.EvidenceRequest
+	34, // 30: tallyboard.v1.HospitalService.Duties:input_type -> tallyboard.v1.Empty
+	36, // 31: tallyboard.v1.HospitalService.GetModel:input_type -> tallyboard.v1.Number
+	15, // 32: tallyboard.v1.HospitalService.Upload:input_type -> tallyboard.v1.UploadRequest
+	14, // 33: tallyboard.v1.PeerService.Relay:input_type -> tallyboard.v1.SubmitRequest
+	24, // 34: tallyboard.v1.PeerService.CopyModel:input_type -> tallyboard.v1.ModelRequest
+	34, // 35: tallyboard.v1.RecoveryService.GetLastVotes:input_type -> tallyboard.v1.Empty
+	34, // 36: tallyboard.v1.RecoveryService.GetSnapshot:input_type -> tallyboard.v1.Empty
+	37, // 37: tallyboard.v1.RecoveryService.GetBootstrapState:input_type -> tallyboard.v1.Moment
+	37, // 38: tallyboard.v1.RecoveryService.GetDecisions:input_type -> tallyboard.v1.Moment
+	36, // 39: tallyboard.v1.RecoveryService.GetShares:input_type -> tallyboard.v1.Number
+	36, // 40: tallyboard.v1.RecoveryService.RemakeShare:input_type -> tallyboard.v1.Number
+	29, // 41: tallyboard.v1.PublicService.Read:output_type -> tallyboard.v1.StateProof
+	29, // 42: tallyboard.v1.PublicService.Watch:output_type -> tallyboard.v1.StateProof
+	29, // 43: tallyboard.v1.PublicService.Submit:output_type -> tallyboard.v1.StateProof
+	37, // 44: tallyboard.v1.PublicService.Post:output_type -> tallyboard.v1.Moment
+	11, // 45: tallyboard.v1.PublicService.GetReceipt:output_type -> tallyboard.v1.Blob
+	18, // 46: tallyboard.v1.PublicService.GetReports:output_type -> tallyboard.v1.Reports
+	20, // 47: tallyboard.v1.PublicService.GetBoard:output_type -> tallyboard.v1.BoardPage
+	22, // 48: tallyboard.v1.PublicService.GetBlocks:output_type -> tallyboard.v1.Blocks
+	11, // 49: tallyboard.v1.PublicService.GetEvidence:output_type -> tallyboard.v1.Blob
+	0,  // 50: tallyboard.v1.HospitalService.Duties:output_type -> tallyboard.v1.Assignment
+	11, // 51: tallyboard.v1.HospitalService.GetModel:output_type -> tallyboard.v1.Blob
+	38, // 52: tallyboard.v1.HospitalService.Upload:output_type -> tallyboard.v1.Endorsement
+	34, // 53: tallyboard.v1.PeerService.Relay:output_type -> tallyboard.v1.Empty
+	11, // 54: tallyboard.v1.PeerService.CopyModel:output_type -> tallyboard.v1.Blob
+	6,  // 55: tallyboard.v1.RecoveryService.GetLastVotes:output_type -> tallyboard.v1.LastVotes
+	7,  // 56: tallyboard.v1.RecoveryService.GetSnapshot:output_type -> tallyboard.v1.SnapshotPart
+	8,  // 57: tallyboard.v1.RecoveryService.GetBootstrapState:output_type -> tallyboard.v1.BootstrapState
+	10, // 58: tallyboard.v1.RecoveryService.GetDecisions:output_type -> tallyboard.v1.Decisions
+	39, // 59: tallyboard.v1.RecoveryService.GetShares:output_type -> tallyboard.v1.ShareSet
+	5,  // 60: tallyboard.v1.RecoveryService.RemakeShare:output_type -> tallyboard.v1.RemadeShare
+	41, // [41:61] is the sub-list for method output_type
+	21, // [21:41] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_api_proto_init() }
@@ -1959,7 +2219,10 @@ func file_tallyboard_v1_api_proto_init() {
 	}
 	file_tallyboard_v1_entry_proto_init()
 	file_tallyboard_v1_state_proto_init()
-	file_tallyboard_v1_api_proto_msgTypes[8].OneofWrappers = []any{
+	file_tallyboard_v1_api_proto_msgTypes[1].OneofWrappers = []any{
+		(*Request_Report)(nil),
+	}
+	file_tallyboard_v1_api_proto_msgTypes[12].OneofWrappers = []any{
 		(*Query_Consortium)(nil),
 		(*Query_Challenge)(nil),
 		(*Query_Hospital)(nil),
@@ -1972,7 +2235,7 @@ func file_tallyboard_v1_api_proto_init() {
 		(*Query_TeamName)(nil),
 		(*Query_SamplePart)(nil),
 	}
-	file_tallyboard_v1_api_proto_msgTypes[22].OneofWrappers = []any{
+	file_tallyboard_v1_api_proto_msgTypes[26].OneofWrappers = []any{
 		(*GossipMessage_Entry)(nil),
 		(*GossipMessage_Endorsement)(nil),
 		(*GossipMessage_Share)(nil),
@@ -1986,7 +2249,7 @@ func file_tallyboard_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_api_proto_rawDesc), len(file_tallyboard_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

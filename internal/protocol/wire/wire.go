@@ -32,6 +32,12 @@ func Encode(m proto.Message) []byte {
 // MaxReportBytes bounds a report, and a test set's columns. It fits the most ciphertexts beside the longest proof of inference.
 const MaxReportBytes = 8 << 20
 
+// SlotBytes is the unit of a member's credit to a hospital. Most reports fill one slot.
+const SlotBytes = 128 << 10
+
+// Slots returns how much credit a request of this size takes.
+func Slots(size int) int { return 1 + size/SlotBytes }
+
 // FullReportsBytes is the size at which a page of reports is full. Those of 40 hospitals usually fit in one.
 const FullReportsBytes = 1 << 20
 

@@ -68,12 +68,8 @@ const (
 	// HospitalServiceGetModelProcedure is the fully-qualified name of the HospitalService's GetModel
 	// RPC.
 	HospitalServiceGetModelProcedure = "/tallyboard.v1.HospitalService/GetModel"
-	// HospitalServiceDeliverProcedure is the fully-qualified name of the HospitalService's Deliver RPC.
-	HospitalServiceDeliverProcedure = "/tallyboard.v1.HospitalService/Deliver"
 	// HospitalServiceUploadProcedure is the fully-qualified name of the HospitalService's Upload RPC.
 	HospitalServiceUploadProcedure = "/tallyboard.v1.HospitalService/Upload"
-	// PeerServiceGossipProcedure is the fully-qualified name of the PeerService's Gossip RPC.
-	PeerServiceGossipProcedure = "/tallyboard.v1.PeerService/Gossip"
 	// PeerServiceRelayProcedure is the fully-qualified name of the PeerService's Relay RPC.
 	PeerServiceRelayProcedure = "/tallyboard.v1.PeerService/Relay"
 	// PeerServiceCopyModelProcedure is the fully-qualified name of the PeerService's CopyModel RPC.
@@ -439,8 +435,6 @@ type HospitalServiceClient interface {
 	Duties(context.Context, *wire.Empty) (*connect.ServerStreamForClient[wire.Assignment], error)
 	// GetModel returns the model of a tally on whose panel the caller sits.
 	GetModel(context.Context, *wire.Number) (*wire.Blob, error)
-	// Deliver returns once a report is checked and on disk, or is no longer needed.
-	Deliver(context.Context, *wire.Blob) (*wire.Empty, error)
 	// Upload returns the member's endorsement of a test set's columns, once they are checked and on disk.
 	Upload(context.Context, *wire.UploadRequest) (*wire.Endorsement, error)
 }
@@ -468,12 +462,6 @@ func NewHospitalServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(hospitalServiceMethods.ByName("GetModel")),
 			connect.WithClientOptions(opts...),
 		),
-		deliver: connect.NewClient[wire.Blob, wire.Empty](
-			httpClient,
-			baseURL+HospitalServiceDeliverProcedure,
-			connect.WithSchema(hospitalServiceMethods.ByName("Deliver")),
-			connect.WithClientOptions(opts...),
-		),
 		upload: connect.NewClient[wire.UploadRequest, wire.Endorsement](
 			httpClient,
 			baseURL+HospitalServiceUploadProcedure,
@@ -487,7 +475,6 @@ func NewHospitalServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 type hospitalServiceClient struct {
 	duties   *connect.Client[wire.Empty, wire.Assignment]
 	getModel *connect.Client[wire.Number, wire.Blob]
-	deliver  *connect.Client[wire.Blob, wire.Empty]
 	upload   *connect.Client[wire.UploadRequest, wire.Endorsement]
 }
 
@@ -499,15 +486,6 @@ func (c *hospitalServiceClient) Duties(ctx context.Context, req *wire.Empty) (*c
 // GetModel calls tallyboard.v1.HospitalService.GetModel.
 func (c *hospitalServiceClient) GetModel(ctx context.Context, req *wire.Number) (*wire.Blob, error) {
 	response, err := c.getModel.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
-// Deliver calls tallyboard.v1.HospitalService.Deliver.
-func (c *hospitalServiceClient) Deliver(ctx context.Context, req *wire.Blob) (*wire.Empty, error) {
-	response, err := c.deliver.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -532,8 +510,6 @@ type HospitalServiceHandler interface {
 	Duties(context.Context, *wire.Empty, *connect.ServerStream[wire.Assignment]) error
 	// GetModel returns the model of a tally on whose panel the caller sits.
 	GetModel(context.Context, *wire.Number) (*wire.Blob, error)
-	// Deliver returns once a report is checked and on disk, or is no longer needed.
-	Deliver(context.Context, *wire.Blob) (*wire.Empty, error)
 	// Upload returns the member's endorsement of a test set's columns, once they are checked and on disk.
 	Upload(context.Context, *wire.UploadRequest) (*wire.Endorsement, error)
 }
@@ -557,12 +533,6 @@ func NewHospitalServiceHandler(svc HospitalServiceHandler, opts ...connect.Handl
 		connect.WithSchema(hospitalServiceMethods.ByName("GetModel")),
 		connect.WithHandlerOptions(opts...),
 	)
-	hospitalServiceDeliverHandler := connect.NewUnaryHandlerSimple(
-		HospitalServiceDeliverProcedure,
-		svc.Deliver,
-		connect.WithSchema(hospitalServiceMethods.ByName("Deliver")),
-		connect.WithHandlerOptions(opts...),
-	)
 	hospitalServiceUploadHandler := connect.NewUnaryHandlerSimple(
 		HospitalServiceUploadProcedure,
 		svc.Upload,
@@ -575,8 +545,6 @@ func NewHospitalServiceHandler(svc HospitalServiceHandler, opts ...connect.Handl
 			hospitalServiceDutiesHandler.ServeHTTP(w, r)
 		case HospitalServiceGetModelProcedure:
 			hospitalServiceGetModelHandler.ServeHTTP(w, r)
-		case HospitalServiceDeliverProcedure:
-			hospitalServiceDeliverHandler.ServeHTTP(w, r)
 		case HospitalServiceUploadProcedure:
 			hospitalServiceUploadHandler.ServeHTTP(w, r)
 		default:
@@ -596,18 +564,12 @@ func (UnimplementedHospitalServiceHandler) GetModel(context.Context, *wire.Numbe
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.HospitalService.GetModel is not implemented"))
 }
 
-func (UnimplementedHospitalServiceHandler) Deliver(context.Context, *wire.Blob) (*wire.Empty, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.HospitalService.Deliver is not implemented"))
-}
-
 func (UnimplementedHospitalServiceHandler) Upload(context.Context, *wire.UploadRequest) (*wire.Endorsement, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.HospitalService.Upload is not implemented"))
 }
 
 // PeerServiceClient is a client for the tallyboard.v1.PeerService service.
 type PeerServiceClient interface {
-	// Gossip carries small messages, any of which may be lost.
-	Gossip(context.Context) (*connect.ClientStreamForClientSimple[wire.GossipMessages, wire.Empty], error)
 	// Relay hands on a submission that a team sent.
 	Relay(context.Context, *wire.SubmitRequest) (*wire.Empty, error)
 	// CopyModel returns a model by its hash.
@@ -625,12 +587,6 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 	baseURL = strings.TrimRight(baseURL, "/")
 	peerServiceMethods := wire.File_tallyboard_v1_api_proto.Services().ByName("PeerService").Methods()
 	return &peerServiceClient{
-		gossip: connect.NewClient[wire.GossipMessages, wire.Empty](
-			httpClient,
-			baseURL+PeerServiceGossipProcedure,
-			connect.WithSchema(peerServiceMethods.ByName("Gossip")),
-			connect.WithClientOptions(opts...),
-		),
 		relay: connect.NewClient[wire.SubmitRequest, wire.Empty](
 			httpClient,
 			baseURL+PeerServiceRelayProcedure,
@@ -648,14 +604,8 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 
 // peerServiceClient implements PeerServiceClient.
 type peerServiceClient struct {
-	gossip    *connect.Client[wire.GossipMessages, wire.Empty]
 	relay     *connect.Client[wire.SubmitRequest, wire.Empty]
 	copyModel *connect.Client[wire.ModelRequest, wire.Blob]
-}
-
-// Gossip calls tallyboard.v1.PeerService.Gossip.
-func (c *peerServiceClient) Gossip(ctx context.Context) (*connect.ClientStreamForClientSimple[wire.GossipMessages, wire.Empty], error) {
-	return c.gossip.CallClientStreamSimple(ctx)
 }
 
 // Relay calls tallyboard.v1.PeerService.Relay.
@@ -678,8 +628,6 @@ func (c *peerServiceClient) CopyModel(ctx context.Context, req *wire.ModelReques
 
 // PeerServiceHandler is an implementation of the tallyboard.v1.PeerService service.
 type PeerServiceHandler interface {
-	// Gossip carries small messages, any of which may be lost.
-	Gossip(context.Context, *connect.ClientStream[wire.GossipMessages]) (*wire.Empty, error)
 	// Relay hands on a submission that a team sent.
 	Relay(context.Context, *wire.SubmitRequest) (*wire.Empty, error)
 	// CopyModel returns a model by its hash.
@@ -693,12 +641,6 @@ type PeerServiceHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	peerServiceMethods := wire.File_tallyboard_v1_api_proto.Services().ByName("PeerService").Methods()
-	peerServiceGossipHandler := connect.NewClientStreamHandlerSimple(
-		PeerServiceGossipProcedure,
-		svc.Gossip,
-		connect.WithSchema(peerServiceMethods.ByName("Gossip")),
-		connect.WithHandlerOptions(opts...),
-	)
 	peerServiceRelayHandler := connect.NewUnaryHandlerSimple(
 		PeerServiceRelayProcedure,
 		svc.Relay,
@@ -713,8 +655,6 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 	)
 	return "/tallyboard.v1.PeerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
-		case PeerServiceGossipProcedure:
-			peerServiceGossipHandler.ServeHTTP(w, r)
 		case PeerServiceRelayProcedure:
 			peerServiceRelayHandler.ServeHTTP(w, r)
 		case PeerServiceCopyModelProcedure:
@@ -727,10 +667,6 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 
 // UnimplementedPeerServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedPeerServiceHandler struct{}
-
-func (UnimplementedPeerServiceHandler) Gossip(context.Context, *connect.ClientStream[wire.GossipMessages]) (*wire.Empty, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.PeerService.Gossip is not implemented"))
-}
 
 func (UnimplementedPeerServiceHandler) Relay(context.Context, *wire.SubmitRequest) (*wire.Empty, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.PeerService.Relay is not implemented"))

@@ -1,0 +1,109 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// flooder is a hospital that has reports to send without end, and heeds no credit.
+type flooder struct {
+	connect.StreamingHandlerConn
+	ctx                       context.Context
+	size                      int
+	left                      atomic.Int64
+	credit, answers, messages atomic.Int64
+}
+
+func (f *flooder) next() (int, error) {
+	if f.left.Add(-1) < 0 {
+		<-f.ctx.Done()
+		return 0, io.EOF
+	}
+	return f.size, nil
+}
+
+func (f *flooder) Receive(message any) error {
+	message.(*wire.Request).Is = &wire.Request_Report{Report: []byte("report")}
+	return nil
+}
+
+func (f *flooder) Send(message any) error {
+	f.credit.Store(int64(message.(*wire.Answers).Credit))
+	f.answers.Add(int64(len(message.(*wire.Answers).Answers)))
+	f.messages.Add(1)
+	return nil
+}
+
+func flood(ctx context.Context, in *intake, hospital string, reports, size int, check func()) *flooder {
+	f := &flooder{ctx: ctx, size: size}
+	f.left.Store(int64(reports))
+	go in.serve(ctx, hospital, messages{f, f.next, func() error { return nil }}, func(context.Context, *wire.Request) (*wire.Answer, error) {
+		check()
+		return new(wire.Answer), nil
+	})
+	return f
+}
+
+func TestWorkUnderWayIsBoundedHoweverMuchIsSent(t *testing.T) {
+	for name, c := range map[string]struct{ hospitals, streams, size, most int }{
+		"a thousand hospitals":   {1000, 1, 20 << 10, 2 * intakeSlots},
+		"one, with many streams": {1, 50, 20 << 10, 2 * mostCredit},
+		"the largest reports":    {1000, 1, wire.MaxReportBytes, oversizeBytes / wire.MaxReportBytes},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				in, resume := newIntake(), make(chan struct{})
+				var underWay atomic.Int64
+				for h := range c.hospitals {
+					flood(t.Context(), in, fmt.Sprint(h), 0, 0, nil) // so that all have joined first
+				}
+				synctest.Wait()
+				var flooders []*flooder
+				for i := range c.hospitals * c.streams {
+					flooders = append(flooders, flood(t.Context(), in, fmt.Sprint(i%c.hospitals), 20, c.size, func() {
+						underWay.Add(1)
+						<-resume
+					}))
+				}
+				synctest.Wait()
+				if n := int(underWay.Load()); n > c.most || n < c.most*9/10 {
+					t.Errorf("%d requests are under way, want nearly %d", n, c.most)
+				}
+				close(resume)
+				time.Sleep(answerWithin)
+				synctest.Wait()
+				for _, f := range flooders {
+					if f.answers.Load() != 20 {
+						t.Fatalf("a stream got %d answers of 20", f.answers.Load())
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestAFloodTakesNoOtherHospitalsRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in := newIntake()
+		for h := range 39 {
+			flood(t.Context(), in, fmt.Sprint(h), 1000, 20<<10, func() { <-t.Context().Done() })
+		}
+		synctest.Wait()
+		honest := flood(t.Context(), in, "honest", 10, 20<<10, func() {})
+		time.Sleep(answerWithin)
+		synctest.Wait()
+		// The first message grants the credit, and the second has all the answers.
+		if honest.answers.Load() != 10 || honest.messages.Load() != 2 || honest.credit.Load() != intakeSlots/40 {
+			t.Errorf("it got %d answers in %d messages, and a credit of %d", honest.answers.Load(), honest.messages.Load(), honest.credit.Load())
+		}
+	})
+}

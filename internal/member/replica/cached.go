@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"sync"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+)
+
+// cachedReads is how many reads share one cache. Starting afresh after that bounds its size.
+const cachedReads = 1 << 14
+
+// cache is a view that follows the latest state, and keeps the parsed records that no block has changed.
+type cache struct {
+	mu    sync.Mutex
+	view  *ledger.View
+	reads int
+}
+
+// ReadCached is [Replica.Read] for the look-ups that every report and every call repeat. Callers share
+// the records, so read must be brief, and nobody may change a record that it returns.
+func (r *Replica) ReadCached(read func(*ledger.View) error) error {
+	c := &r.cache
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s, err := r.hold(r.latest)
+	if err != nil {
+		return err
+	}
+	defer s.snapshot.Release()
+	c.reads++
+	if c.view == nil || c.reads > cachedReads {
+		c.view, c.reads = ledger.NewView(s.at, merkle.New(s.snapshot)), 0
+	} else if height := c.view.At().Height; height != s.at.Height {
+		written, known := r.writtenBetween(height, s.at.Height)
+		c.view = c.view.MoveTo(s.at, merkle.New(s.snapshot), written)
+		if !known {
+			c.view, c.reads = c.view.Fresh(), 0
+		}
+	}
+	return read(c.view)
+}
+
+// writtenBetween returns the keys that the blocks after one height and up to another have changed,
+// unless some of those blocks are forgotten.
+func (r *Replica) writtenBetween(from, to uint64) (keys []string, known bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.recent[0].at.Height > from {
+		return nil, false
+	}
+	for _, s := range r.recent {
+		if from < s.at.Height && s.at.Height <= to {
+			keys = append(keys, s.written...)
+		}
+	}
+	return keys, true
+}

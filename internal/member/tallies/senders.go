@@ -1,0 +1,55 @@
+package tallies
+
+import (
+	"sync"
+	"time"
+)
+
+// sendersGap is the longest pause between two reports from a hospital that has a backlog for this member.
+const sendersGap = 500 * time.Millisecond
+
+// senders knows which hospitals are sending this member reports.
+//
+// A member that is slower than the others sees them vouch for reports that still wait for its credit.
+// To fetch those from its peers would add to the work of the one member that has too much already.
+// Its zero value is ready, and it is safe for concurrent use.
+type senders struct {
+	mu  sync.Mutex
+	all map[string]*sending // by the hospital's name
+}
+
+type sending struct {
+	reports int // that are being checked
+	ended   time.Time
+}
+
+// begin records that a report from a hospital is being checked, until end is called.
+func (s *senders) begin(hospital string) (end func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.all == nil {
+		s.all = map[string]*sending{}
+	}
+	if s.all[hospital] == nil {
+		s.all[hospital] = new(sending)
+	}
+	from := s.all[hospital]
+	from.reports++
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		from.reports--
+		from.ended = time.Now()
+	}
+}
+
+// active reports whether more is likely to come from the hospital in a seat, without being asked for.
+func (s *senders) active(d *tallyState, seat uint32) bool {
+	if int(seat) >= len(d.panel) {
+		return false // a latecomer
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	from := s.all[d.panel[seat].Hospital]
+	return from != nil && (from.reports > 0 || time.Since(from.ended) < sendersGap)
+}

@@ -1,0 +1,209 @@
+package link
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+)
+
+// The paths at which a member serves streams.
+const (
+	// RequestsStream carries a hospital's wire.Request to a member, and wire.Answers back.
+	RequestsStream = "/tallyboard.v1.Streams/Requests"
+	// GossipStream carries wire.GossipMessages from one member to another. Any may be lost.
+	GossipStream = "/tallyboard.v1.Streams/Gossip"
+)
+
+// A frame is a length of four bytes, big-endian, and then a message of that length.
+// These two lengths have no message: the caller sends a ping, and the member answers it.
+const (
+	ping        = math.MaxUint32
+	pong        = math.MaxUint32 - 1
+	headerBytes = 4
+)
+
+// A Stream carries messages both ways on a TLS connection of its own, which starts as an HTTP/1.1
+// upgrade, as a WebSocket does. A message costs one write and wakes one goroutine. In HTTP/2 it
+// wakes five, and its window update is a packet of its own (journal/2027-01-04-capacity.md).
+//
+// One goroutine may receive while others send. The caller's end must keep receiving, since that is how
+// it hears the answers to its pings. A Stream has the methods of Connect's, so interceptors can wrap it.
+type Stream struct {
+	procedure string
+	conn      net.Conn
+	cork      *corked // nil at the member's end
+
+	reader *bufio.Reader
+	limit  int
+	next   int // the length of the message whose header has been read, or -1
+
+	writing sync.Mutex
+
+	// These are for the caller's end. Times count from opened.
+	opened    time.Time
+	heard     atomic.Int64
+	pinged    atomic.Int64 // 0 unless a ping is unanswered
+	roundTrip atomic.Int64
+	closed    chan struct{}
+	close     func() error
+}
+
+func newStream(procedure string, conn net.Conn, reader *bufio.Reader, limit int) *Stream {
+	s := &Stream{procedure: procedure, conn: conn, reader: reader, limit: limit, next: -1, opened: time.Now(), closed: make(chan struct{})}
+	s.close = sync.OnceValue(func() error {
+		close(s.closed)
+		return beneathTLS(conn).Close() // a TLS farewell could wait for a peer that is not reading
+	})
+	return s
+}
+
+// buffers holds encoded messages for as long as it takes to write or to parse them.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Send writes a protobuf message.
+func (s *Stream) Send(message any) error {
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	frame, err := codec{}.MarshalAppend(append((*buffer)[:0], make([]byte, headerBytes)...), message)
+	if err != nil {
+		return err
+	}
+	*buffer = frame
+	binary.BigEndian.PutUint32(frame, uint32(len(frame)-headerBytes))
+	return s.write(frame)
+}
+
+func (s *Stream) write(frame []byte) error {
+	return s.Together(func() error {
+		s.writing.Lock()
+		defer s.writing.Unlock()
+		if s.cork == nil {
+			_ = s.conn.SetWriteDeadline(time.Now().Add(memberWriteTimeout)) // it fails only if the write will
+		}
+		_, err := s.conn.Write(frame)
+		return err
+	})
+}
+
+// Together hands the kernel whatever sends writes in one piece, at the caller's end. TLS by itself
+// makes a system call, and often a packet, for every 16 kB.
+func (s *Stream) Together(sends func() error) error {
+	if s.cork == nil {
+		return sends()
+	}
+	s.cork.hold()
+	return errors.Join(sends(), s.cork.release())
+}
+
+// Next waits for the next message and returns its length, without reading any of it.
+func (s *Stream) Next() (int, error) {
+	for s.next < 0 {
+		var header [headerBytes]byte
+		if _, err := io.ReadFull(s.reader, header[:]); err != nil {
+			return 0, err
+		}
+		s.heard.Store(s.now())
+		switch length := binary.BigEndian.Uint32(header[:]); {
+		case length == ping && s.cork == nil:
+			if err := s.write(binary.BigEndian.AppendUint32(nil, pong)); err != nil {
+				return 0, err
+			}
+		case length == pong:
+			s.notePong()
+		case int64(length) > int64(s.limit):
+			return 0, fmt.Errorf("a message of %d bytes is over this stream's limit of %d", length, s.limit)
+		default:
+			s.next = int(length)
+		}
+	}
+	return s.next, nil
+}
+
+// Receive reads the next message into a protobuf message.
+func (s *Stream) Receive(message any) error {
+	length, err := s.Next()
+	if err != nil {
+		return err
+	}
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	*buffer, s.next = slices.Grow((*buffer)[:0], length)[:length], -1
+	if _, err := io.ReadFull(s.reader, *buffer); err != nil {
+		return err
+	}
+	return codec{}.Unmarshal(*buffer, message)
+}
+
+// Close ends the stream, and any Send or Receive under way. It may be called again.
+func (s *Stream) Close() error { return s.close() }
+
+func (s *Stream) now() int64 { return int64(time.Since(s.opened)) + 1 }
+
+// Ping sends a few bytes, unless the last ping is still unanswered. That measures the round trip.
+// It also ends a stream whose member has lost power, which nothing shows until something is sent.
+func (s *Stream) Ping() error {
+	if !s.pinged.CompareAndSwap(0, s.now()) {
+		return nil
+	}
+	return s.write(binary.BigEndian.AppendUint32(nil, ping))
+}
+
+// notePong lets the round trip rise only slowly, since a busy moment says nothing about distance.
+func (s *Stream) notePong() {
+	sent := s.pinged.Swap(0)
+	if sent == 0 {
+		return
+	}
+	sample := s.now() - sent
+	if known := s.roundTrip.Load(); known > 0 {
+		sample = min(sample, 2*known)
+	}
+	s.roundTrip.Store(max(sample, 1))
+}
+
+// RoundTrip returns how long pings have taken lately, or 0 before the first is answered.
+func (s *Stream) RoundTrip() time.Duration { return time.Duration(s.roundTrip.Load()) }
+
+// watch pings a stream that has been quiet for so long, and closes it if that brings no answer.
+func (s *Stream) watch(quiet time.Duration) {
+	patience := max(pingTimeout, quiet/2)
+	for {
+		wait := quiet - time.Duration(s.now()-s.heard.Load())
+		heard, silent := s.heard.Load(), wait <= 0
+		if silent {
+			_ = s.Ping() // if it cannot be sent, no answer comes
+			wait = patience
+		}
+		select {
+		case <-s.closed:
+			return
+		case <-time.After(wait):
+		}
+		if silent && s.heard.Load() == heard {
+			s.Close()
+		}
+	}
+}
+
+// Spec is for Connect's interceptors, as are the methods that follow it.
+func (s *Stream) Spec() connect.Spec {
+	return connect.Spec{StreamType: connect.StreamTypeBidi, Procedure: s.procedure, IsClient: s.cork != nil}
+}
+
+func (s *Stream) Peer() connect.Peer           { return connect.Peer{Addr: s.conn.RemoteAddr().String()} }
+func (s *Stream) RequestHeader() http.Header   { return http.Header{} }
+func (s *Stream) ResponseHeader() http.Header  { return http.Header{} }
+func (s *Stream) ResponseTrailer() http.Header { return http.Header{} }
+func (s *Stream) CloseRequest() error          { return s.Close() }
+func (s *Stream) CloseResponse() error         { return s.Close() }

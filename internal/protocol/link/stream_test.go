@@ -1,0 +1,89 @@
+package link
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const echoLimit = 512 << 10
+
+// echo sends each message back behind the caller's key, and turns strangers away.
+func echo(w http.ResponseWriter, r *http.Request) {
+	var refusal error
+	if Caller(r.Context()) == nil {
+		refusal = Send(wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "show a key"))
+	}
+	s, err := Accept(w, r, echoLimit, refusal)
+	if err != nil {
+		return
+	}
+	defer s.Close()
+	for blob := new(wire.Blob); s.Receive(blob) == nil; {
+		s.Send(&wire.Blob{Data: append(bytes.Clone(Caller(r.Context())), blob.Data...)})
+	}
+}
+
+func TestStreamCarriesMessagesInOrderUpToItsLimit(t *testing.T) {
+	key := identity.NewKey()
+	s, err := dial(t, key, serve(t, echo)).Open(t.Context(), GossipStream)
+	if err != nil {
+		t.Fatal(err)
+	}
+	sent := [][]byte{nil, []byte("short"), bytes.Repeat([]byte("long"), 100<<10)}
+	go s.Together(func() error {
+		return errors.Join(s.Ping(), s.Send(&wire.Blob{Data: sent[0]}), s.Send(&wire.Blob{Data: sent[1]}), s.Send(&wire.Blob{Data: sent[2]}))
+	})
+	got := new(wire.Blob)
+	for _, data := range sent {
+		if err := s.Receive(got); err != nil || !bytes.Equal(got.Data, append(key.Public(), data...)) {
+			t.Fatalf("sent %d bytes, and got %d: %v", len(data), len(got.Data), err)
+		}
+	}
+	if s.RoundTrip() <= 0 {
+		t.Error("the ping was not answered")
+	}
+	s.Send(&wire.Blob{Data: make([]byte, echoLimit)})
+	if err := s.Receive(got); err == nil {
+		t.Error("a message over the limit was read")
+	}
+}
+
+func TestStreamIsRefusedLikeACall(t *testing.T) {
+	card := serve(t, echo)
+	if _, err := dial(t, nil, card).Open(t.Context(), GossipStream); Refusal(err).GetReason() != wire.Reason_REASON_NOT_ALLOWED {
+		t.Errorf("a stranger got %v", err)
+	}
+	card.Key = identity.NewKey().Public()
+	if _, err := dial(t, identity.NewKey(), card).Open(t.Context(), GossipStream); err == nil {
+		t.Error("a stream was opened to a server with another key")
+	}
+	if wait := RetryAfter(ErrorOf(FailureOf(Busy("full", 3*time.Second)))); wait != 3*time.Second {
+		t.Errorf("a busy member asked for %v", wait)
+	}
+}
+
+func TestStreamToASilentMemberEnds(t *testing.T) {
+	card := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if s, err := Accept(w, r, echoLimit, nil); err == nil {
+			defer s.Close()
+			<-t.Context().Done()
+		}
+	})
+	l, err := dialPinging(nil, card, Routes{}, time.Millisecond)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, err := l.Open(t.Context(), GossipStream)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := s.Next(); err == nil {
+		t.Error("a message came")
+	}
+}

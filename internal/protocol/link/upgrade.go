@@ -1,0 +1,194 @@
+package link
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const (
+	streamProtocol = "tallyboard-stream"
+	// maxAnswerBytes bounds each message that a member sends on a stream.
+	maxAnswerBytes = 1 << 20
+)
+
+// Open starts a stream to the member, which lasts until it is closed or ctx ends.
+// If the member turns the caller away, the error is like that of a call.
+func (l *Link) Open(ctx context.Context, procedure string) (*Stream, error) {
+	return l.open(ctx, procedure, l.seen)
+}
+
+// upgrader opens streams by the same route as a link's calls.
+type upgrader struct {
+	dial  func(ctx context.Context, network, address string) (net.Conn, error)
+	proxy func(*http.Request) (*url.URL, error)
+	tls   *tls.Config
+	url   string
+	quiet time.Duration
+}
+
+func (u upgrader) open(ctx context.Context, procedure string, seen func() Seen) (*Stream, error) {
+	opening, cancel := context.WithTimeout(ctx, 3*dialTimeout)
+	defer cancel()
+	s, err := u.upgrade(opening, procedure, seen)
+	if err != nil {
+		return nil, err
+	}
+	// The member's first message says whether it takes the stream.
+	verdict, stop := new(wire.Failure), context.AfterFunc(opening, func() { s.Close() })
+	err = s.Receive(verdict)
+	stop()
+	if err == nil {
+		err = ErrorOf(verdict)
+	}
+	if err != nil {
+		s.Close()
+		return nil, err
+	}
+	go func() {
+		stop := context.AfterFunc(ctx, func() { s.Close() })
+		defer stop()
+		s.watch(u.quiet)
+	}()
+	return s, nil
+}
+
+func (u upgrader) upgrade(ctx context.Context, procedure string, seen func() Seen) (*Stream, error) {
+	var (
+		cork = new(corked)
+		conn net.Conn
+	)
+	transport := &http.Transport{
+		DialContext: func(ctx context.Context, network, address string) (_ net.Conn, err error) {
+			cork.Conn, err = u.dial(ctx, network, address)
+			return cork, err
+		},
+		Proxy:               u.proxy,
+		TLSClientConfig:     u.tls,
+		TLSHandshakeTimeout: dialTimeout,
+	}
+	defer transport.CloseIdleConnections()
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { conn = got.Conn }})
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, u.url+procedure, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Connection", "Upgrade")
+	request.Header.Set("Upgrade", streamProtocol)
+	var sender http.RoundTripper = transport
+	if seen != nil {
+		sender = telling{transport, seen}
+	}
+	response, err := sender.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusSwitchingProtocols {
+		response.Body.Close()
+		return nil, fmt.Errorf("the member would not start a stream (HTTP status %d); try again", response.StatusCode)
+	}
+	s := newStream(procedure, conn, bufio.NewReader(response.Body), maxAnswerBytes)
+	s.cork = cork
+	return s, nil
+}
+
+// Accept takes over the connection of a request from [Link.Open], for messages of up to limit bytes.
+// If refusal is not nil, it sends the caller that instead, and returns it.
+func Accept(w http.ResponseWriter, r *http.Request, limit int, refusal error) (*Stream, error) {
+	if r.Header.Get("Upgrade") != streamProtocol || r.ProtoMajor != 1 {
+		http.Error(w, "this path serves a stream; upgrade to "+streamProtocol+" over HTTP/1.1", http.StatusUpgradeRequired)
+		return nil, errors.New("the request is not for a stream")
+	}
+	w.Header().Set("Connection", "Upgrade")
+	w.Header().Set("Upgrade", streamProtocol)
+	w.WriteHeader(http.StatusSwitchingProtocols)
+	conn, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return nil, err
+	}
+	// A caller sends nothing before the verdict, so the server's own reader holds nothing of the stream.
+	buffered.Reader.Reset(conn)
+	s, verdict := newStream(r.URL.Path, conn, buffered.Reader, limit), new(wire.Failure)
+	if refusal != nil {
+		verdict = FailureOf(refusal)
+	}
+	if err := errors.Join(refusal, s.Send(verdict)); err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func beneathTLS(conn net.Conn) net.Conn {
+	if secure, ok := conn.(*tls.Conn); ok {
+		return beneathTLS(secure.NetConn())
+	}
+	return conn
+}
+
+// corked is a connection that can hold writes back, and then pass them on as one.
+type corked struct {
+	net.Conn
+
+	mu      sync.Mutex
+	holders int
+	held    *bytes.Buffer // nil unless there are holders
+}
+
+var corks = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func (c *corked) hold() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.holders == 0 {
+		c.held = corks.Get().(*bytes.Buffer)
+	}
+	c.holders++
+}
+
+// release writes what was held back, if the caller is the last holder. It closes a connection
+// that takes no bytes for as long as a ping may go unanswered.
+func (c *corked) release() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.holders--
+	if c.holders > 0 {
+		return nil
+	}
+	defer func() {
+		c.held.Reset()
+		corks.Put(c.held)
+		c.held = nil
+	}()
+	for c.held.Len() > 0 {
+		_ = c.SetWriteDeadline(time.Now().Add(pingAfter + pingTimeout)) // it fails only if the write will
+		n, err := c.Conn.Write(c.held.Bytes())
+		c.held.Next(n)
+		if err != nil && (n == 0 || !errors.Is(err, os.ErrDeadlineExceeded)) {
+			c.Close()
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *corked) Write(b []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.held != nil {
+		return c.held.Write(b)
+	}
+	return c.Conn.Write(b)
+}

@@ -45,7 +45,8 @@ type Status struct {
 	// Previous is the team's tally before this one, or 0.
 	Previous uint64 `json:"-"`
 
-	sealed [][]byte // the hashes of the cohort's reports, once there is one
+	grounds wire.Grounds // on which it was set aside
+	sealed  [][]byte     // the hashes of the cohort's reports, once there is one
 }
 
 // Submit is [Client.SubmitWithBins] with the standard bins, which suit a model whose risks are roughly calibrated.
@@ -93,6 +94,14 @@ func (c *Client) submit(ctx context.Context, id []byte, request *wire.SubmitRequ
 			}
 			return status, nil
 		})
+}
+
+// Err returns a refusal if the submission was set aside, and so will never be scored.
+func (s *Status) Err() error {
+	if s.Stage != ledger.SetAside {
+		return nil
+	}
+	return ledger.WasSetAside(s.Tally, s.grounds)
 }
 
 // Status returns where a submission stands, by its id.
@@ -156,6 +165,7 @@ func statusOf(v *ledger.View, t *wire.Tally) (*Status, error) {
 		Entered:      t.Entered,
 		InferenceDue: t.Proof != nil,
 		Previous:     t.Previous,
+		grounds:      t.Grounds,
 		sealed:       t.Seal.GetReports(),
 	}
 	if s.Stage != ledger.Published {

@@ -24,6 +24,7 @@ const (
 
 // Wait returns a submission's receipt, checked in full, as soon as its score is published.
 // Unless progress is nil, Wait calls it whenever the stage or what it waits for changes.
+// If the members set the submission aside, the error is a refusal with [wire.Reason_REASON_SET_ASIDE].
 func (c *Client) Wait(ctx context.Context, id []byte, progress func(*Status)) (*Receipt, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -72,9 +73,13 @@ func (c *Client) WaitPublished(ctx context.Context, id []byte, progress func(*St
 		if progress != nil && (status.Stage != last.Stage || status.WaitsFor != last.WaitsFor || status.Held != last.Held) {
 			progress(status)
 		}
-		if last = status; status.Stage == ledger.Published {
+		switch status.Stage {
+		case ledger.Published:
 			return status, nil
+		case ledger.SetAside:
+			return nil, status.Err()
 		}
+		last = status
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
@@ -18,6 +19,7 @@ import (
 // An Option is for programs that wrap a hospital, such as tests. No setting leads to one.
 type Option struct {
 	request RequestSwap
+	cost    func(*model.Model)
 	model   func(tally uint64, m *proving.Model) *proving.Model
 }
 
@@ -32,6 +34,9 @@ func WithRequests(swap RequestSwap) Option { return Option{request: swap} }
 func WithModel(swap func(tally uint64, m *proving.Model) *proving.Model) Option {
 	return Option{model: swap}
 }
+
+// WithCosts lets change alter the costs of each model that is to run in the sandbox.
+func WithCosts(change func(*model.Model)) Option { return Option{cost: change} }
 
 // hospital is what the parts of a running hospital share. Each field is safe for concurrent use.
 type hospital struct {

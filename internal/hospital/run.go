@@ -105,6 +105,11 @@ func (t *task) laneFor(work time.Duration) lane {
 
 // count runs a model in the sandbox, within a time slot, and returns the counts of its report.
 func (t *task) count(ctx context.Context, m subject) (counts []uint64, err error) {
+	for _, option := range t.options {
+		if option.cost != nil {
+			option.cost(m.sandboxed)
+		}
+	}
 	b := budget{model: m.sandboxed, cost: m.sandboxed.UsualCost, records: t.set.records.Len(), slowness: t.slowness}
 	if t.moveTo(t.laneFor(b.work())) {
 		return nil, errChangedLane

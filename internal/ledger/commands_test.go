@@ -175,6 +175,9 @@ func (s *scenario) honestEntries(c command) (entries [][]byte) {
 			revocation.Successor = s.Key(successor).Public()
 		}
 		return who(func(m uint32) []byte { return s.Approve(m, &wire.Motion{To: &wire.Motion_Revoke{Revoke: revocation}}) })
+	case "set-aside": // MEMBERS TALLY, with grounds=N
+		motion := ledgertest.SetAsideMotion(s.Tally(number(w[2])).Id, wire.Grounds(number(c.option("grounds", "1"))))
+		return who(func(m uint32) []byte { return s.Approve(m, motion) })
 	case "renounce": // KEY
 		return [][]byte{s.Entry(w[1], &wire.Entry{Step: &wire.Entry_Renounce{Renounce: new(wire.Empty)}})}
 	case "admit": // HOSPITALS

@@ -93,6 +93,9 @@ func (s *step) choose(author []byte, choose *wire.Choose) error {
 	if t.Team != team.Card.Name {
 		return wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "submission %d is another team's; \"tallyboard status --key FILE\" lists your own", t.Number)
 	}
+	if t.Dropped != nil {
+		return WasSetAside(t.Number, t.Grounds)
+	}
 	entrant := EntrantOf(team, name)
 	if choose.Revision != entrant.Revision+1 {
 		return wire.Refuse(wire.Reason_REASON_REPLAYED, "the next choice of %s must be revision %d", t.Team, entrant.Revision+1)
@@ -143,6 +146,9 @@ func (s *step) beginFinal(spec *wire.ChallengeSpec) {
 		}
 		s.beginScore(t)
 		final.Tallies = append(final.Tallies, t.Number)
+		if entered.Dropped != nil { // it is the same model, on which the members have decided
+			s.setAside(t, entered.Grounds)
+		}
 	}
 }
 
@@ -151,7 +157,7 @@ func (v *View) unsealed(final *wire.Final) (finalists []*wire.Tally) {
 	for _, number := range final.Tallies {
 		finalists = append(finalists, tallies.must(v, numberID(number)))
 	}
-	return slices.DeleteFunc(finalists, func(t *wire.Tally) bool { return t.Seal != nil })
+	return slices.DeleteFunc(finalists, func(t *wire.Tally) bool { return t.Seal != nil || t.Dropped != nil })
 }
 
 // finalSeats returns those that can be in a finalist's cohort: all, until the final has its own.

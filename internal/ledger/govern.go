@@ -20,6 +20,8 @@ func (s *step) consider(motion *wire.Motion) (enact func(), err error) {
 		return s.considerChange(to.ChangeRoster)
 	case *wire.Motion_Revoke:
 		return s.considerRevocation(to.Revoke)
+	case *wire.Motion_SetAside:
+		return s.considerSettingAside(to.SetAside)
 	default:
 		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "this motion is empty")
 	}

@@ -134,7 +134,7 @@ func TestALongProofIsNoStall(t *testing.T) {
 	}
 }
 
-// A tally that is held, like a finalist that was set aside, can be owed for good.
+// A tally that is held, like a finalist that was postponed, can be owed for good.
 func TestAProofThatIsNoLongerAwaitedExcusesNoOtherWait(t *testing.T) {
 	c := ledgertest.New(4)
 	c.Launch(provingSpec(c, "sepsis", wire.Inference_INFERENCE_PROVABLE), []uint64{10, 10, 10, 10, 10_000}, "ada")

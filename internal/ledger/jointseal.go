@@ -10,7 +10,7 @@ import (
 // A final has one cohort, for good: the hospitals that reported on every finalist. So its scores can be
 // ranked together, and no difference of them covers fewer hospitals (rule 6).
 //
-// A finalist that hospitals cannot finish would shrink that cohort, or leave none. It is set aside, but not
+// A finalist that hospitals cannot finish would shrink that cohort, or leave none. It is postponed, and not
 // thrown out, since they may be lying: it is sealed over the same cohort if that ever reports on it.
 
 // sealFinal seals what it can of the final on a panel.
@@ -63,16 +63,16 @@ func (s *step) jointCohort(panel string, finalists []*wire.Tally) []uint32 {
 	slices.SortStableFunc(lacking, func(a, b []uint32) int { return cmp.Compare(len(b), len(a)) })
 
 	var withAll []uint32
-	for aside := 0; 2*aside <= len(finalists); aside++ {
+	for postponed := 0; 2*postponed <= len(finalists); postponed++ {
 		finished := slices.DeleteFunc(slices.Clone(atWork), func(seat uint32) bool { return lacks[seat] > 0 })
 		chosen := convert[uint32](rule.ChooseOnce(convert[int](finished)))
 		if chosen != nil && 2*len(finished) > len(atWork) {
 			return chosen
 		}
-		if aside == 0 {
+		if postponed == 0 {
 			withAll = chosen
 		}
-		for _, seat := range lacking[aside] {
+		for _, seat := range lacking[postponed] {
 			lacks[seat]--
 		}
 	}
@@ -85,7 +85,7 @@ func (s *step) stuck(panel string, seat uint32) bool {
 	return len(duty.Owed) > 0 && !duty.Barred && hospital.SilentMs < s.specOf(panel).SilenceMs
 }
 
-// releaseUnasked frees the hospitals that the final's cohort left out from a finalist that was set aside.
+// releaseUnasked frees the hospitals that the final's cohort left out from a finalist that was postponed.
 func (s *step) releaseUnasked(t *wire.Tally) {
 	asked := s.asked(t)
 	for seat := range uint32(len(panels.must(s.View, t.Panel).Seats)) {

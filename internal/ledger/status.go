@@ -16,6 +16,8 @@ const (
 	Published  Stage = "published"
 	// Dropped is for a round whose job stopped while it was collecting.
 	Dropped Stage = "dropped"
+	// SetAside is for a submission that the members stopped while it was collecting.
+	SetAside Stage = "set aside"
 )
 
 // Status is a saved submission, with what it takes to describe it.
@@ -23,7 +25,7 @@ type Status struct {
 	Stage Stage
 	// WaitsFor says what has come so far, such as "4 of 5 hospitals" or "8 of 9 shares".
 	WaitsFor string
-	// Held says why no cohort can be sealed, once the ledger has tried.
+	// Held says why no cohort can be sealed, once the ledger has tried, or why it was set aside.
 	Held string
 
 	Tally      *wire.Tally
@@ -46,6 +48,9 @@ func (v *View) Status(t *wire.Tally) (_ *Status, err error) {
 	}
 	if t.Dropped != nil {
 		s.Stage = Dropped
+		if t.Job == nil {
+			s.Stage, s.Held = SetAside, DescribeGrounds(t.Grounds)
+		}
 		return s, nil
 	}
 	progress := progresses.edit(v, numberID(t.Number))

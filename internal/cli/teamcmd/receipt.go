@@ -31,6 +31,9 @@ func (a *app) receipt() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := status.Err(); err != nil {
+			return err
+		}
 		if status.Score == nil {
 			return wire.Refuse(wire.Reason_REASON_NOT_OPEN, "submission %d has no score yet (%s); wait for it with \"tallyboard status %[1]d --wait\"", status.Tally, stage(status))
 		}

@@ -31,7 +31,7 @@ func (r *Record) Check() []Check {
 	testSets.Name, testSets.Claim = "test sets", fmt.Sprintf("none of the %d enrolled test sets changed after its challenge opened", len(r.enrolments))
 	scores := slices.DeleteFunc(tallies, func(t *wire.Tally) bool { return t.Job != nil })
 	submissions := slices.DeleteFunc(slices.Clone(scores), isFinalist)
-	return []Check{quotas(submissions), r.times(scores), r.checkFinals(scores), r.proofsDue(scores), seals, testSets, r.cohorts(sealed), r.subtraction(sealed), r.checkBoards(scores), r.budgets(sealed)}
+	return []Check{quotas(submissions), r.times(scores), r.checkFinals(scores), r.checkSetAside(scores), r.proofsDue(scores), seals, testSets, r.cohorts(sealed), r.subtraction(sealed), r.checkBoards(scores), r.budgets(sealed)}
 }
 
 func (r *Record) inOrder() []*wire.Tally {

@@ -25,7 +25,9 @@ type Record struct {
 	jobs       map[string]*wire.Job
 	allowances map[string]allowance
 	teams      map[string]*wire.Team
+	ballots    map[string]*wire.Ballot
 
+	members   int               // how many there are, which never changes
 	roster    uint32            // the epoch of the one that judges the next block
 	keyMakers map[uint32]uint32 // by a key's epoch, that of the roster which generated it
 
@@ -39,6 +41,7 @@ func NewRecord() *Record {
 		tallies: map[string]*wire.Tally{}, challenges: map[string]*wire.Challenge{}, panels: map[string]*wire.Panel{},
 		enrolments: map[string]*wire.Enrolment{}, boards: map[string]*wire.Board{}, rows: map[string]*wire.Row{}, lies: map[string]*wire.Lie{},
 		jobs: map[string]*wire.Job{}, allowances: map[string]allowance{}, teams: map[string]*wire.Team{}, keyMakers: map[uint32]uint32{},
+		ballots: map[string]*wire.Ballot{},
 	}
 }
 
@@ -99,6 +102,13 @@ func (r *Record) observe(at *wire.Checkpoint, table, id string, value []byte) er
 		})
 	case "team":
 		return replace(r.teams, id, value, func(old, team *wire.Team) { r.teamChanged(at, old, team) })
+	case "roster":
+		roster := new(wire.Roster)
+		err := proto.Unmarshal(value, roster)
+		r.members = len(roster.Members)
+		return err
+	case "ballot":
+		return replace(r.ballots, id, value, func(_, _ *wire.Ballot) {})
 	case "board":
 		return replace(r.boards, id, value, func(_, _ *wire.Board) {})
 	case "row":
@@ -146,7 +156,7 @@ func (r *Record) isOpen(id string) bool {
 }
 
 // tallyChanged allows a tally to gain a seal and then a result, each dated to its own block, and nothing else.
-// A round of training may be dropped instead.
+// A round of training may be dropped instead, and a submission set aside.
 func (r *Record) tallyChanged(at *wire.Checkpoint, old, t *wire.Tally) {
 	now := &wire.Moment{Height: at.Height, TimeMs: at.TimeMs}
 	allowed := proto.CloneOf(old)
@@ -154,8 +164,8 @@ func (r *Record) tallyChanged(at *wire.Checkpoint, old, t *wire.Tally) {
 		allowed = proto.CloneOf(t)
 		allowed.Saved, allowed.Seal, allowed.Result = now, nil, nil
 	}
-	if allowed.Seal == nil && allowed.Dropped == nil && allowed.Job != nil && proto.Equal(t.Dropped, now) {
-		allowed.Dropped = now
+	if allowed.Seal == nil && allowed.Dropped == nil && proto.Equal(t.Dropped, now) {
+		allowed.Dropped, allowed.Grounds = now, t.Grounds
 	}
 	if allowed.Seal == nil && allowed.Dropped == nil && proto.Equal(t.Seal.GetAt(), now) {
 		allowed.Seal = t.Seal

@@ -56,6 +56,8 @@ func TestRecord(t *testing.T) {
 		{"on a day that was not asked for", "tally/22", saved("bob", "new", today-1), "quotas"},
 		{"a backdated submission", "tally/22", changed(saved("bob", "new", today), func(t *wire.Tally) { t.Saved = c.Tally(1).Saved }), "seals"},
 		{"a submission is lost", "tally/21", new(wire.Tally), "seals"},
+		{"set aside by nobody", "tally/21", tally(21, func(t *wire.Tally) { t.Dropped = now }), "set aside"},
+		{"set aside after its seal", "tally/1", tally(1, func(t *wire.Tally) { t.Dropped = now }), "set aside,seals"},
 		{"a second seal", "tally/1", tally(1, func(t *wire.Tally) { t.Seal.At, t.Seal.Reports[0] = now, wire.Hash(nil) }), "seals"},
 		{"a score changes", "tally/1", tally(1, func(t *wire.Tally) { t.Result.Counts[0]++ }), "seals,boards"},
 		{"a score disappears", "tally/1", tally(1, func(t *wire.Tally) { t.Result = nil }), "seals,boards"},

@@ -37,16 +37,16 @@ func loaded(t *testing.T, m *model.Model, features *Features) *Run {
 }
 
 func TestARunOverItsLimitIsAnOverrun(t *testing.T) {
-	m := admit(t, modeltest.Denormal(512, 8), modeltest.Features, 2)
-	run := loaded(t, m, testFeatures(t, modeltest.Records(500_000, 1), modeltest.Features))
+	m := admit(t, modeltest.Trait(0).Denormal(512, 8), modeltest.Features, 2)
+	run := loaded(t, m, testFeatures(t, modeltest.Trait(0).Records(500_000), modeltest.Features))
 	if _, err := run.Predict(t.Context(), time.Millisecond); !errors.Is(err, ErrOverrun) {
 		t.Errorf("got %v", err)
 	}
 }
 
 func TestAPausedRunStandsStillAndHasNotStarved(t *testing.T) {
-	m := admit(t, modeltest.Unbalanced(4, 20), modeltest.Features, 2)
-	run := loaded(t, m, testFeatures(t, modeltest.Records(100, 1), modeltest.Features))
+	m := admit(t, modeltest.Trait(0).Unbalanced(4, 20), modeltest.Features, 2)
+	run := loaded(t, m, testFeatures(t, modeltest.Trait(0).Records(100), modeltest.Features))
 	if !run.UsesForest() {
 		t.Error("the run does not say that package forest has its trees")
 	}

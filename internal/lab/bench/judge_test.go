@@ -18,6 +18,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/player"
 	"github.com/tallyboard/tallyboard/internal/lab/synth"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
@@ -179,6 +180,19 @@ func TestOnlyAnArrivalThatShouldBeScoredHasAnEndlessWait(t *testing.T) {
 		line, err := json.Marshal(s.report())
 		if err != nil || !strings.Contains(string(line), c.counts) || !strings.Contains(string(line), c.waits) {
 			t.Errorf("got %s, %v; want %s and %s", line, err, c.counts, c.waits)
+		}
+	}
+}
+
+func TestASubmissionThatWasSetAsideHasAnEndlessWait(t *testing.T) {
+	s := newScene(t)
+	a := s.attempts[0]
+	a.score, a.final.Score, a.checked, a.trouble = nil, nil, 0, ledger.WasSetAside(1, wire.Grounds_GROUNDS_OVERRUN)
+	delete(s.shown.versions, a.submission)
+	line, err := json.Marshal(s.report())
+	for _, want := range []string{`"pending":1`, `"lost":0`, `"wait_max_s":null`} {
+		if err != nil || !strings.Contains(string(line), want) {
+			t.Errorf("got %s, %v; want %s", line, err, want)
 		}
 	}
 }

@@ -29,6 +29,7 @@ func (h *History) Check() []Finding {
 	if h.Ledger != nil && q.checkTallies() {
 		q.checkOrder()
 		q.checkVouchers()
+		q.checkSetAside()
 		q.checkAnswers()
 		q.checkSubmissions()
 		q.checkQuotas()

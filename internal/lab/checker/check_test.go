@@ -54,6 +54,8 @@ func TestEachBreachIsFoundAndNothingElse(t *testing.T) {
 			s.ask("m2", Receipt, 20, 9)
 		}, promises{WaitsWhileDown}},
 		"saved, then gone":          {func(s *scene) { s.Ledger.Tallies, s.panel.Rows = nil, nil }, promises{NeverLost, PublishesWhileUp, NoEarlyShare}},
+		"set aside by f+1":          {play: func(s *scene) { s.setAside(2) }},
+		"set aside by f":            {func(s *scene) { s.setAside(1) }, promises{NeverLost}},
 		"saved, then moved":         {func(s *scene) { s.Calls[0].Tally.Number++ }, promises{NeverLost}},
 		"another checkpoint":        {func(s *scene) { s.ask("m0", Board, 9, 9); s.ask("m1", Board, 9, 9).Checkpoint.Root = hash() }, promises{OneOrder}},
 		"other blocks":              {func(s *scene) { s.ask("m0", Board, 9, 9); s.Ledger.Blocks[5].Proposer++ }, promises{OneOrder}},

@@ -167,7 +167,7 @@ func asOf(t *wire.Tally, height uint64) *wire.Tally {
 		then.Result = nil
 	}
 	if t.Dropped.GetHeight() > height {
-		then.Dropped = nil
+		then.Dropped, then.Grounds = nil, 0
 	}
 	return then
 }

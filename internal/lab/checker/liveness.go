@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -79,7 +80,7 @@ func (q *inquiry) checkProgress() {
 	sealing := map[*Panel][]span{}
 	for _, t := range q.Ledger.Tallies {
 		if p := q.Ledger.Panels[t.Panel]; !isRound(t) {
-			sealing[p] = append(sealing[p], span{timeOf(t.Saved), q.reached(t.Seal.GetAt())})
+			sealing[p] = append(sealing[p], span{timeOf(t.Saved), q.reached(cmp.Or(t.Dropped, t.Seal.GetAt()))})
 		}
 		if t.Seal != nil {
 			opening = append(opening, span{timeOf(t.Seal.At), q.reached(t.Result.GetAt())})
@@ -145,7 +146,7 @@ func (q *inquiry) checkBacklog() {
 	calm, judged := q.Schedule.calm(), map[string]bool{}
 	for _, c := range q.Calls {
 		t := q.tallies[c.Submission]
-		if c.Kind != Submit || c.Refused != 0 || c.Member != AnyMember && t == nil || judged[c.Submission] || c.Sent.After(calm.Add(backlogLimit/2)) {
+		if c.Kind != Submit || c.Refused != 0 || c.Member != AnyMember && t == nil || judged[c.Submission] || isSetAside(t) || c.Sent.After(calm.Add(backlogLimit/2)) {
 			continue
 		}
 		judged[c.Submission] = true

@@ -197,3 +197,23 @@ func (s *scene) patch(out group) {
 	s.score(13, 14, 15, cohort)
 	s.panel.Patched = true
 }
+
+// setAside saves a submission at 10 s, which so many members set aside at 12 s.
+func (s *scene) setAside(members int) {
+	submission := &wire.Submission{Challenge: "c", Model: []byte("hostile"), Day: uint32(day(s.Start))}
+	t := &wire.Tally{
+		Number: uint64(len(s.Ledger.Tallies) + 1), Id: submissionID(s.Consortium, s.team.Public(), submission), Panel: s.panel.Name, Team: "team",
+		Submission: s.team.Sign(s.Consortium, submission), Saved: s.moment(10), Dropped: s.moment(12), Grounds: wire.Grounds_GROUNDS_HOSTILE,
+	}
+	s.vouch(10, 3, &wire.Vouch{Offers: []*wire.OfferRef{{Submission: t.Submission}}})
+	motion := &wire.Motion{To: &wire.Motion_SetAside{SetAside: &wire.SetAside{Submission: t.Id, Grounds: t.Grounds}}}
+	b := s.Ledger.Blocks[11]
+	for _, key := range s.members[:members] {
+		b.Entries = append(b.Entries, encode(key.SignEntry(s.Consortium, &wire.Entry{Step: &wire.Entry_Approve{Approve: &wire.Approval{Motion: motion}}})))
+	}
+	s.Ledger.Tallies = append(s.Ledger.Tallies, t)
+	s.Calls = append(s.Calls, Call{
+		Kind: Submit, Member: AnyMember, Sent: s.at(9), Returned: s.at(10), Submission: idOf(t), Team: t.Team,
+		Height: 10, Tally: asOf(t, 10), Model: workload.Model{Kind: workload.Linear},
+	})
+}

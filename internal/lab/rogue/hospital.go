@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -56,6 +57,12 @@ func (h *rogueHospital) change(ctx context.Context, member int, request *wire.Re
 		report.Proved, err = h.steal(ctx, report)
 	}
 	return &wire.Request{Is: &wire.Request_Report{Report: wire.Encode(h.key.Sign(h.trust.ID, report))}}, err
+}
+
+func (h *rogueHospital) underrate(m *model.Model) {
+	if h.lie() == Underrate && m.Cost > 10_000 {
+		m.Cost, m.UsualCost = m.Cost/150, m.UsualCost/150
+	}
 }
 
 // swap moves a model's first bias. The hospital then counts, encrypts and proves as it always does,

@@ -33,6 +33,10 @@ var Command = []string{"bench", "rogue"}
 // A hospital that is told to cheat does this on tallies with odd numbers.
 const Favour workload.Action = "favour"
 
+// Underrate makes a hospital take costly models for 150 times cheaper than they are. It tells no lie:
+// this stands for a hole in the cost model.
+const Underrate workload.Action = "underrate"
+
 // lieFile lies beside a node's settings, so that it outlasts a restart.
 const lieFile = "lie"
 
@@ -104,7 +108,7 @@ func RunHospital(ctx context.Context, config string, log *slog.Logger) error {
 	}
 	defer c.Close()
 	h := newRogueHospital(l, c)
-	return hospital.Run(ctx, cfg, log, hospital.WithRequests(h.change), hospital.WithModel(h.swap))
+	return hospital.Run(ctx, cfg, log, hospital.WithRequests(h.change), hospital.WithModel(h.swap), hospital.WithCosts(h.underrate))
 }
 
 // falsified changes the lowest bit of a proof's last scalar. It still parses, so only checking it can tell.

@@ -126,3 +126,8 @@ func (c *Consortium) Vouches(members []uint32, vouch *wire.Vouch) [][]byte {
 func (c *Consortium) Submission(team, challenge, model string, day uint32) *wire.Signed {
 	return c.Key(team).Sign(c.Trust.ID, &wire.Submission{Challenge: challenge, Model: wire.Hash([]byte(model)), Title: model, Day: day})
 }
+
+// SetAsideMotion returns the motion to leave a submission unscored.
+func SetAsideMotion(id []byte, grounds wire.Grounds) *wire.Motion {
+	return &wire.Motion{To: &wire.Motion_SetAside{SetAside: &wire.SetAside{Submission: id, Grounds: grounds}}}
+}

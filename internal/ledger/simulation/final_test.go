@@ -76,7 +76,7 @@ func (w *world) checkFinalist(t *wire.Tally) {
 // checkJointSeal leaves it to the audit's record to see that the finalists have one cohort.
 func (w *world) checkJointSeal(t *wire.Tally) {
 	if final := ledgertest.Must(w.view.Final(challenges[0])); final.Sealed.Height != w.At.Height {
-		w.events["finalists set aside, and sealed later"]++
+		w.events["finalists postponed, and sealed later"]++
 		return
 	}
 	rule := w.rule(finalPanel)

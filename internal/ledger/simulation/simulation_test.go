@@ -46,7 +46,7 @@ func TestSchedulesWithChangesAndTraining(t *testing.T) {
 // In the seeds that are added, a patch and a cell that overlap would leave out fewer records than the cohort does.
 func TestSchedulesWithTimesAndFinals(t *testing.T) {
 	playAll(t, seeds(80, 3807082099331267042, 2436981740041556491), kind{timed: true}, "submissions that missed the close", "finalists that were not the latest",
-		"finals that left a hospital out", "finalists set aside, and sealed later")
+		"finals that left a hospital out", "finalists postponed, and sealed later")
 	playAll(t, seeds(12), kind{timed: true, changing: true}, "finalists sealed", "hospitals revoked")
 }
 

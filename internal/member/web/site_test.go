@@ -146,6 +146,16 @@ func TestAMemberThatIsBehindSaysSo(t *testing.T) {
 	m.get("/submissions/1/receipt", http.StatusOK)
 }
 
+func TestASubmissionThatWasSetAsideSaysWhy(t *testing.T) {
+	t.Parallel()
+	m := newMember(t, busyLedger().Clone())
+	m.Save("idle", "flu", "hostile")
+	saved := m.Tally(ledgertest.Must(m.View().Agenda()).Tallies)
+	m.Pass(ledgertest.SetAsideMotion(saved.Id, wire.Grounds_GROUNDS_OVERRUN))
+	m.says(fmt.Sprint("/submissions/", saved.Number), http.StatusOK, "Set aside", "runs far longer than its cost", "never be scored")
+	m.says("/teams/idle", http.StatusOK, "Set aside", "never to be scored")
+}
+
 func TestAFinalHasItsOwnBoard(t *testing.T) {
 	t.Parallel()
 	m := newMember(t, busyLedger().Clone())

@@ -69,7 +69,7 @@ func (s *Site) submission(v *visit) (*response, error) {
 	case err != nil:
 		return nil, err
 	}
-	return s.render(v, page{Template: "waiting", Title: fmt.Sprint("Submission ", number), Section: "teams", Live: true, Data: found})
+	return s.render(v, page{Template: "waiting", Title: fmt.Sprint("Submission ", number), Section: "teams", Live: found.Stage != ledger.SetAside, Data: found})
 }
 
 // receiptPatience bounds the wait for reports that the member must get from its peers, while other visitors queue.

@@ -26,6 +26,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Grounds int32
+
+const (
+	Grounds_GROUNDS_UNSPECIFIED Grounds = 0
+	Grounds_GROUNDS_OVERRUN     Grounds = 1
+	Grounds_GROUNDS_HOSTILE     Grounds = 2
+	Grounds_GROUNDS_REQUESTED   Grounds = 3 // by its team
+)
+
+// Enum value maps for Grounds.
+var (
+	Grounds_name = map[int32]string{
+		0: "GROUNDS_UNSPECIFIED",
+		1: "GROUNDS_OVERRUN",
+		2: "GROUNDS_HOSTILE",
+		3: "GROUNDS_REQUESTED",
+	}
+	Grounds_value = map[string]int32{
+		"GROUNDS_UNSPECIFIED": 0,
+		"GROUNDS_OVERRUN":     1,
+		"GROUNDS_HOSTILE":     2,
+		"GROUNDS_REQUESTED":   3,
+	}
+)
+
+func (x Grounds) Enum() *Grounds {
+	p := new(Grounds)
+	*p = x
+	return p
+}
+
+func (x Grounds) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Grounds) Descriptor() protoreflect.EnumDescriptor {
+	return file_tallyboard_v1_entry_proto_enumTypes[0].Descriptor()
+}
+
+func (Grounds) Type() protoreflect.EnumType {
+	return &file_tallyboard_v1_entry_proto_enumTypes[0]
+}
+
+func (x Grounds) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Grounds.Descriptor instead.
+func (Grounds) EnumDescriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{0}
+}
+
 // Inference says which of a challenge's scores carry proofs of inference.
 type Inference int32
 
@@ -60,11 +112,11 @@ func (x Inference) String() string {
 }
 
 func (Inference) Descriptor() protoreflect.EnumDescriptor {
-	return file_tallyboard_v1_entry_proto_enumTypes[0].Descriptor()
+	return file_tallyboard_v1_entry_proto_enumTypes[1].Descriptor()
 }
 
 func (Inference) Type() protoreflect.EnumType {
-	return &file_tallyboard_v1_entry_proto_enumTypes[0]
+	return &file_tallyboard_v1_entry_proto_enumTypes[1]
 }
 
 func (x Inference) Number() protoreflect.EnumNumber {
@@ -73,7 +125,7 @@ func (x Inference) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Inference.Descriptor instead.
 func (Inference) EnumDescriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{0}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{1}
 }
 
 type Architecture int32
@@ -112,11 +164,11 @@ func (x Architecture) String() string {
 }
 
 func (Architecture) Descriptor() protoreflect.EnumDescriptor {
-	return file_tallyboard_v1_entry_proto_enumTypes[1].Descriptor()
+	return file_tallyboard_v1_entry_proto_enumTypes[2].Descriptor()
 }
 
 func (Architecture) Type() protoreflect.EnumType {
-	return &file_tallyboard_v1_entry_proto_enumTypes[1]
+	return &file_tallyboard_v1_entry_proto_enumTypes[2]
 }
 
 func (x Architecture) Number() protoreflect.EnumNumber {
@@ -125,7 +177,7 @@ func (x Architecture) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Architecture.Descriptor instead.
 func (Architecture) EnumDescriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{1}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{2}
 }
 
 // Signed is the envelope of every entry, report and share.
@@ -972,6 +1024,7 @@ type Motion struct {
 	//	*Motion_AdmitChallenge
 	//	*Motion_ChangeRoster
 	//	*Motion_Revoke
+	//	*Motion_SetAside
 	To            isMotion_To `protobuf_oneof:"to"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1050,6 +1103,15 @@ func (x *Motion) GetRevoke() *Revocation {
 	return nil
 }
 
+func (x *Motion) GetSetAside() *SetAside {
+	if x != nil {
+		if x, ok := x.To.(*Motion_SetAside); ok {
+			return x.SetAside
+		}
+	}
+	return nil
+}
+
 type isMotion_To interface {
 	isMotion_To()
 }
@@ -1070,6 +1132,10 @@ type Motion_Revoke struct {
 	Revoke *Revocation `protobuf:"bytes,4,opt,name=revoke,proto3,oneof"`
 }
 
+type Motion_SetAside struct {
+	SetAside *SetAside `protobuf:"bytes,100,opt,name=set_aside,json=setAside,proto3,oneof"`
+}
+
 func (*Motion_AdmitHospital) isMotion_To() {}
 
 func (*Motion_AdmitChallenge) isMotion_To() {}
@@ -1077,6 +1143,61 @@ func (*Motion_AdmitChallenge) isMotion_To() {}
 func (*Motion_ChangeRoster) isMotion_To() {}
 
 func (*Motion_Revoke) isMotion_To() {}
+
+func (*Motion_SetAside) isMotion_To() {}
+
+// SetAside leaves a submission that is not sealed without a score, for good.
+type SetAside struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Submission    []byte                 `protobuf:"bytes,1,opt,name=submission,proto3" json:"submission,omitempty"` // by id
+	Grounds       Grounds                `protobuf:"varint,2,opt,name=grounds,proto3,enum=tallyboard.v1.Grounds" json:"grounds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAside) Reset() {
+	*x = SetAside{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAside) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAside) ProtoMessage() {}
+
+func (x *SetAside) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAside.ProtoReflect.Descriptor instead.
+func (*SetAside) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SetAside) GetSubmission() []byte {
+	if x != nil {
+		return x.Submission
+	}
+	return nil
+}
+
+func (x *SetAside) GetGrounds() Grounds {
+	if x != nil {
+		return x.Grounds
+	}
+	return Grounds_GROUNDS_UNSPECIFIED
+}
 
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1086,7 +1207,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[9]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1219,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[9]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1232,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{9}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{10}
 }
 
 // Revocation ends a hospital's or a team's key.
@@ -1125,7 +1246,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[10]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1258,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[10]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1271,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{10}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Revocation) GetKey() []byte {
@@ -1180,7 +1301,7 @@ type DoubleSigning struct {
 
 func (x *DoubleSigning) Reset() {
 	*x = DoubleSigning{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[11]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1313,7 @@ func (x *DoubleSigning) String() string {
 func (*DoubleSigning) ProtoMessage() {}
 
 func (x *DoubleSigning) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[11]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1326,7 @@ func (x *DoubleSigning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoubleSigning.ProtoReflect.Descriptor instead.
 func (*DoubleSigning) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{11}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DoubleSigning) GetMember() uint32 {
@@ -1246,7 +1367,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[12]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1379,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[12]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1392,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{12}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Statement) GetText() []byte {
@@ -1303,7 +1424,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1436,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1449,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{13}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Vote) GetStep() uint32 {
@@ -1417,7 +1538,7 @@ type ChallengeSpec struct {
 
 func (x *ChallengeSpec) Reset() {
 	*x = ChallengeSpec{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1550,7 @@ func (x *ChallengeSpec) String() string {
 func (*ChallengeSpec) ProtoMessage() {}
 
 func (x *ChallengeSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1563,7 @@ func (x *ChallengeSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChallengeSpec.ProtoReflect.Descriptor instead.
 func (*ChallengeSpec) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{14}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChallengeSpec) GetName() string {
@@ -1675,7 +1796,7 @@ type Scale struct {
 
 func (x *Scale) Reset() {
 	*x = Scale{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1808,7 @@ func (x *Scale) String() string {
 func (*Scale) ProtoMessage() {}
 
 func (x *Scale) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1821,7 @@ func (x *Scale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scale.ProtoReflect.Descriptor instead.
 func (*Scale) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{15}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Scale) GetDecimals() int32 {
@@ -1736,7 +1857,7 @@ type Grouping struct {
 
 func (x *Grouping) Reset() {
 	*x = Grouping{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1869,7 @@ func (x *Grouping) String() string {
 func (*Grouping) ProtoMessage() {}
 
 func (x *Grouping) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1882,7 @@ func (x *Grouping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grouping.ProtoReflect.Descriptor instead.
 func (*Grouping) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{16}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Grouping) GetColumn() string {
@@ -1798,7 +1919,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1931,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1944,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{17}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Sample) GetName() string {
@@ -1865,7 +1986,7 @@ type SamplePart struct {
 
 func (x *SamplePart) Reset() {
 	*x = SamplePart{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +1998,7 @@ func (x *SamplePart) String() string {
 func (*SamplePart) ProtoMessage() {}
 
 func (x *SamplePart) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +2011,7 @@ func (x *SamplePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SamplePart.ProtoReflect.Descriptor instead.
 func (*SamplePart) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{18}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SamplePart) GetChallenge() string {
@@ -1924,7 +2045,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2057,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2070,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Tick) GetSeenHeight() uint64 {
@@ -1970,7 +2091,7 @@ type Choose struct {
 
 func (x *Choose) Reset() {
 	*x = Choose{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2103,7 @@ func (x *Choose) String() string {
 func (*Choose) ProtoMessage() {}
 
 func (x *Choose) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2116,7 @@ func (x *Choose) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choose.ProtoReflect.Descriptor instead.
 func (*Choose) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{20}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Choose) GetSubmission() []byte {
@@ -2027,7 +2148,7 @@ type Dealing struct {
 
 func (x *Dealing) Reset() {
 	*x = Dealing{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +2160,7 @@ func (x *Dealing) String() string {
 func (*Dealing) ProtoMessage() {}
 
 func (x *Dealing) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +2173,7 @@ func (x *Dealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dealing.ProtoReflect.Descriptor instead.
 func (*Dealing) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{21}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Dealing) GetCeremony() uint32 {
@@ -2119,7 +2240,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2252,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2265,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{22}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Vouch) GetOffers() []*OfferRef {
@@ -2207,7 +2328,7 @@ type OfferRef struct {
 
 func (x *OfferRef) Reset() {
 	*x = OfferRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2340,7 @@ func (x *OfferRef) String() string {
 func (*OfferRef) ProtoMessage() {}
 
 func (x *OfferRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2353,7 @@ func (x *OfferRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRef.ProtoReflect.Descriptor instead.
 func (*OfferRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{23}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OfferRef) GetSubmission() *Signed {
@@ -2261,7 +2382,7 @@ type ProofDue struct {
 
 func (x *ProofDue) Reset() {
 	*x = ProofDue{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2394,7 @@ func (x *ProofDue) String() string {
 func (*ProofDue) ProtoMessage() {}
 
 func (x *ProofDue) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2407,7 @@ func (x *ProofDue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofDue.ProtoReflect.Descriptor instead.
 func (*ProofDue) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{24}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ProofDue) GetIntegerModel() []byte {
@@ -2321,7 +2442,7 @@ type Sampling struct {
 
 func (x *Sampling) Reset() {
 	*x = Sampling{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2454,7 @@ func (x *Sampling) String() string {
 func (*Sampling) ProtoMessage() {}
 
 func (x *Sampling) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2467,7 @@ func (x *Sampling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sampling.ProtoReflect.Descriptor instead.
 func (*Sampling) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{25}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Sampling) GetStride() uint32 {
@@ -2375,7 +2496,7 @@ type ResultCommitment struct {
 
 func (x *ResultCommitment) Reset() {
 	*x = ResultCommitment{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2508,7 @@ func (x *ResultCommitment) String() string {
 func (*ResultCommitment) ProtoMessage() {}
 
 func (x *ResultCommitment) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2521,7 @@ func (x *ResultCommitment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultCommitment.ProtoReflect.Descriptor instead.
 func (*ResultCommitment) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{26}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ResultCommitment) GetTally() uint64 {
@@ -2438,7 +2559,7 @@ type CoinAnswer struct {
 
 func (x *CoinAnswer) Reset() {
 	*x = CoinAnswer{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2450,7 +2571,7 @@ func (x *CoinAnswer) String() string {
 func (*CoinAnswer) ProtoMessage() {}
 
 func (x *CoinAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2463,7 +2584,7 @@ func (x *CoinAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoinAnswer.ProtoReflect.Descriptor instead.
 func (*CoinAnswer) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CoinAnswer) GetTally() uint64 {
@@ -2513,7 +2634,7 @@ type Coin struct {
 
 func (x *Coin) Reset() {
 	*x = Coin{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2646,7 @@ func (x *Coin) String() string {
 func (*Coin) ProtoMessage() {}
 
 func (x *Coin) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2659,7 @@ func (x *Coin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coin.ProtoReflect.Descriptor instead.
 func (*Coin) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{28}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Coin) GetDigest() []byte {
@@ -2573,7 +2694,7 @@ type TwoCommitments struct {
 
 func (x *TwoCommitments) Reset() {
 	*x = TwoCommitments{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2706,7 @@ func (x *TwoCommitments) String() string {
 func (*TwoCommitments) ProtoMessage() {}
 
 func (x *TwoCommitments) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2719,7 @@ func (x *TwoCommitments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TwoCommitments.ProtoReflect.Descriptor instead.
 func (*TwoCommitments) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{29}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TwoCommitments) GetFirst() *Signed {
@@ -2626,7 +2747,7 @@ type ReportRef struct {
 
 func (x *ReportRef) Reset() {
 	*x = ReportRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2759,7 @@ func (x *ReportRef) String() string {
 func (*ReportRef) ProtoMessage() {}
 
 func (x *ReportRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2772,7 @@ func (x *ReportRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRef.ProtoReflect.Descriptor instead.
 func (*ReportRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{30}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReportRef) GetTally() uint64 {
@@ -2686,7 +2807,7 @@ type ShareRef struct {
 
 func (x *ShareRef) Reset() {
 	*x = ShareRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +2819,7 @@ func (x *ShareRef) String() string {
 func (*ShareRef) ProtoMessage() {}
 
 func (x *ShareRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +2832,7 @@ func (x *ShareRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRef.ProtoReflect.Descriptor instead.
 func (*ShareRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{31}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ShareRef) GetTally() uint64 {
@@ -2748,7 +2869,7 @@ type Decryption struct {
 
 func (x *Decryption) Reset() {
 	*x = Decryption{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2881,7 @@ func (x *Decryption) String() string {
 func (*Decryption) ProtoMessage() {}
 
 func (x *Decryption) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2894,7 @@ func (x *Decryption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decryption.ProtoReflect.Descriptor instead.
 func (*Decryption) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{32}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Decryption) GetTally() uint64 {
@@ -2823,7 +2944,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +2956,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +2969,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{33}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Enrol) GetPanel() string {
@@ -2918,7 +3039,7 @@ type Working struct {
 
 func (x *Working) Reset() {
 	*x = Working{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2930,7 +3051,7 @@ func (x *Working) String() string {
 func (*Working) ProtoMessage() {}
 
 func (x *Working) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2943,7 +3064,7 @@ func (x *Working) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Working.ProtoReflect.Descriptor instead.
 func (*Working) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{34}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Working) GetSeenHeight() uint64 {
@@ -2970,7 +3091,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2982,7 +3103,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2995,7 +3116,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{35}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Invite) GetChallenge() string {
@@ -3021,7 +3142,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3033,7 +3154,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3046,7 +3167,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{36}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Open) GetChallenge() string {
@@ -3074,7 +3195,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3086,7 +3207,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3099,7 +3220,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{37}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Submission) GetChallenge() string {
@@ -3156,7 +3277,7 @@ type Bins struct {
 
 func (x *Bins) Reset() {
 	*x = Bins{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3289,7 @@ func (x *Bins) String() string {
 func (*Bins) ProtoMessage() {}
 
 func (x *Bins) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3302,7 @@ func (x *Bins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bins.ProtoReflect.Descriptor instead.
 func (*Bins) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{38}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Bins) GetEdges() []float32 {
@@ -3217,7 +3338,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3229,7 +3350,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3242,7 +3363,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{39}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Consent) GetPanel() string {
@@ -3280,7 +3401,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3292,7 +3413,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3305,7 +3426,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{40}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Policy) GetAnyTeam() bool {
@@ -3366,7 +3487,7 @@ type JobSpec struct {
 
 func (x *JobSpec) Reset() {
 	*x = JobSpec{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3378,7 +3499,7 @@ func (x *JobSpec) String() string {
 func (*JobSpec) ProtoMessage() {}
 
 func (x *JobSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3391,7 +3512,7 @@ func (x *JobSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobSpec.ProtoReflect.Descriptor instead.
 func (*JobSpec) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{41}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *JobSpec) GetChallenge() string {
@@ -3487,7 +3608,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3499,7 +3620,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3512,7 +3633,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{42}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Stop) GetJob() []byte {
@@ -3536,7 +3657,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3548,7 +3669,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3561,7 +3682,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{43}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Report) GetTally() uint64 {
@@ -3613,7 +3734,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3625,7 +3746,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3638,7 +3759,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{44}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Share) GetTally() uint64 {
@@ -3687,7 +3808,7 @@ type ShareSet struct {
 
 func (x *ShareSet) Reset() {
 	*x = ShareSet{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3699,7 +3820,7 @@ func (x *ShareSet) String() string {
 func (*ShareSet) ProtoMessage() {}
 
 func (x *ShareSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3712,7 +3833,7 @@ func (x *ShareSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareSet.ProtoReflect.Descriptor instead.
 func (*ShareSet) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{45}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ShareSet) GetShares() []*Signed {
@@ -3792,13 +3913,19 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x04step\"M\n" +
 	"\bApproval\x12-\n" +
 	"\x06motion\x18\x01 \x01(\v2\x15.tallyboard.v1.MotionR\x06motion\x12\x12\n" +
-	"\x04turn\x18\x02 \x01(\x04R\x04turn\"\x88\x02\n" +
+	"\x04turn\x18\x02 \x01(\x04R\x04turn\"\xc0\x02\n" +
 	"\x06Motion\x12<\n" +
 	"\x0eadmit_hospital\x18\x01 \x01(\v2\x13.tallyboard.v1.CardH\x00R\radmitHospital\x12G\n" +
 	"\x0fadmit_challenge\x18\x02 \x01(\v2\x1c.tallyboard.v1.ChallengeSpecH\x00R\x0eadmitChallenge\x12<\n" +
 	"\rchange_roster\x18\x03 \x01(\v2\x15.tallyboard.v1.ChangeH\x00R\fchangeRoster\x123\n" +
-	"\x06revoke\x18\x04 \x01(\v2\x19.tallyboard.v1.RevocationH\x00R\x06revokeB\x04\n" +
-	"\x02to\"\a\n" +
+	"\x06revoke\x18\x04 \x01(\v2\x19.tallyboard.v1.RevocationH\x00R\x06revoke\x126\n" +
+	"\tset_aside\x18d \x01(\v2\x17.tallyboard.v1.SetAsideH\x00R\bsetAsideB\x04\n" +
+	"\x02to\"\\\n" +
+	"\bSetAside\x12\x1e\n" +
+	"\n" +
+	"submission\x18\x01 \x01(\fR\n" +
+	"submission\x120\n" +
+	"\agrounds\x18\x02 \x01(\x0e2\x16.tallyboard.v1.GroundsR\agrounds\"\a\n" +
 	"\x05Empty\"<\n" +
 	"\n" +
 	"Revocation\x12\x10\n" +
@@ -4014,7 +4141,12 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x03sum\x18\x05 \x01(\fR\x03sum\"K\n" +
 	"\bShareSet\x12-\n" +
 	"\x06shares\x18\x01 \x03(\v2\x15.tallyboard.v1.SignedR\x06shares\x12\x10\n" +
-	"\x03sum\x18\x02 \x01(\fR\x03sum*N\n" +
+	"\x03sum\x18\x02 \x01(\fR\x03sum*c\n" +
+	"\aGrounds\x12\x17\n" +
+	"\x13GROUNDS_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fGROUNDS_OVERRUN\x10\x01\x12\x13\n" +
+	"\x0fGROUNDS_HOSTILE\x10\x02\x12\x15\n" +
+	"\x11GROUNDS_REQUESTED\x10\x03*N\n" +
 	"\tInference\x12\x11\n" +
 	"\rINFERENCE_OFF\x10\x00\x12\x16\n" +
 	"\x12INFERENCE_PROVABLE\x10\x01\x12\x16\n" +
@@ -4037,114 +4169,118 @@ func file_tallyboard_v1_entry_proto_rawDescGZIP() []byte {
 	return file_tallyboard_v1_entry_proto_rawDescData
 }
 
-var file_tallyboard_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_tallyboard_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_tallyboard_v1_entry_proto_goTypes = []any{
-	(Inference)(0),           // 0: tallyboard.v1.Inference
-	(Architecture)(0),        // 1: tallyboard.v1.Architecture
-	(*Signed)(nil),           // 2: tallyboard.v1.Signed
-	(*Card)(nil),             // 3: tallyboard.v1.Card
-	(*Genesis)(nil),          // 4: tallyboard.v1.Genesis
-	(*Change)(nil),           // 5: tallyboard.v1.Change
-	(*Handover)(nil),         // 6: tallyboard.v1.Handover
-	(*Endorsement)(nil),      // 7: tallyboard.v1.Endorsement
-	(*Entry)(nil),            // 8: tallyboard.v1.Entry
-	(*Approval)(nil),         // 9: tallyboard.v1.Approval
-	(*Motion)(nil),           // 10: tallyboard.v1.Motion
-	(*Empty)(nil),            // 11: tallyboard.v1.Empty
-	(*Revocation)(nil),       // 12: tallyboard.v1.Revocation
-	(*DoubleSigning)(nil),    // 13: tallyboard.v1.DoubleSigning
-	(*Statement)(nil),        // 14: tallyboard.v1.Statement
-	(*Vote)(nil),             // 15: tallyboard.v1.Vote
-	(*ChallengeSpec)(nil),    // 16: tallyboard.v1.ChallengeSpec
-	(*Scale)(nil),            // 17: tallyboard.v1.Scale
-	(*Grouping)(nil),         // 18: tallyboard.v1.Grouping
-	(*Sample)(nil),           // 19: tallyboard.v1.Sample
-	(*SamplePart)(nil),       // 20: tallyboard.v1.SamplePart
-	(*Tick)(nil),             // 21: tallyboard.v1.Tick
-	(*Choose)(nil),           // 22: tallyboard.v1.Choose
-	(*Dealing)(nil),          // 23: tallyboard.v1.Dealing
-	(*Vouch)(nil),            // 24: tallyboard.v1.Vouch
-	(*OfferRef)(nil),         // 25: tallyboard.v1.OfferRef
-	(*ProofDue)(nil),         // 26: tallyboard.v1.ProofDue
-	(*Sampling)(nil),         // 27: tallyboard.v1.Sampling
-	(*ResultCommitment)(nil), // 28: tallyboard.v1.ResultCommitment
-	(*CoinAnswer)(nil),       // 29: tallyboard.v1.CoinAnswer
-	(*Coin)(nil),             // 30: tallyboard.v1.Coin
-	(*TwoCommitments)(nil),   // 31: tallyboard.v1.TwoCommitments
-	(*ReportRef)(nil),        // 32: tallyboard.v1.ReportRef
-	(*ShareRef)(nil),         // 33: tallyboard.v1.ShareRef
-	(*Decryption)(nil),       // 34: tallyboard.v1.Decryption
-	(*Enrol)(nil),            // 35: tallyboard.v1.Enrol
-	(*Working)(nil),          // 36: tallyboard.v1.Working
-	(*Invite)(nil),           // 37: tallyboard.v1.Invite
-	(*Open)(nil),             // 38: tallyboard.v1.Open
-	(*Submission)(nil),       // 39: tallyboard.v1.Submission
-	(*Bins)(nil),             // 40: tallyboard.v1.Bins
-	(*Consent)(nil),          // 41: tallyboard.v1.Consent
-	(*Policy)(nil),           // 42: tallyboard.v1.Policy
-	(*JobSpec)(nil),          // 43: tallyboard.v1.JobSpec
-	(*Stop)(nil),             // 44: tallyboard.v1.Stop
-	(*Report)(nil),           // 45: tallyboard.v1.Report
-	(*Share)(nil),            // 46: tallyboard.v1.Share
-	(*ShareSet)(nil),         // 47: tallyboard.v1.ShareSet
+	(Grounds)(0),             // 0: tallyboard.v1.Grounds
+	(Inference)(0),           // 1: tallyboard.v1.Inference
+	(Architecture)(0),        // 2: tallyboard.v1.Architecture
+	(*Signed)(nil),           // 3: tallyboard.v1.Signed
+	(*Card)(nil),             // 4: tallyboard.v1.Card
+	(*Genesis)(nil),          // 5: tallyboard.v1.Genesis
+	(*Change)(nil),           // 6: tallyboard.v1.Change
+	(*Handover)(nil),         // 7: tallyboard.v1.Handover
+	(*Endorsement)(nil),      // 8: tallyboard.v1.Endorsement
+	(*Entry)(nil),            // 9: tallyboard.v1.Entry
+	(*Approval)(nil),         // 10: tallyboard.v1.Approval
+	(*Motion)(nil),           // 11: tallyboard.v1.Motion
+	(*SetAside)(nil),         // 12: tallyboard.v1.SetAside
+	(*Empty)(nil),            // 13: tallyboard.v1.Empty
+	(*Revocation)(nil),       // 14: tallyboard.v1.Revocation
+	(*DoubleSigning)(nil),    // 15: tallyboard.v1.DoubleSigning
+	(*Statement)(nil),        // 16: tallyboard.v1.Statement
+	(*Vote)(nil),             // 17: tallyboard.v1.Vote
+	(*ChallengeSpec)(nil),    // 18: tallyboard.v1.ChallengeSpec
+	(*Scale)(nil),            // 19: tallyboard.v1.Scale
+	(*Grouping)(nil),         // 20: tallyboard.v1.Grouping
+	(*Sample)(nil),           // 21: tallyboard.v1.Sample
+	(*SamplePart)(nil),       // 22: tallyboard.v1.SamplePart
+	(*Tick)(nil),             // 23: tallyboard.v1.Tick
+	(*Choose)(nil),           // 24: tallyboard.v1.Choose
+	(*Dealing)(nil),          // 25: tallyboard.v1.Dealing
+	(*Vouch)(nil),            // 26: tallyboard.v1.Vouch
+	(*OfferRef)(nil),         // 27: tallyboard.v1.OfferRef
+	(*ProofDue)(nil),         // 28: tallyboard.v1.ProofDue
+	(*Sampling)(nil),         // 29: tallyboard.v1.Sampling
+	(*ResultCommitment)(nil), // 30: tallyboard.v1.ResultCommitment
+	(*CoinAnswer)(nil),       // 31: tallyboard.v1.CoinAnswer
+	(*Coin)(nil),             // 32: tallyboard.v1.Coin
+	(*TwoCommitments)(nil),   // 33: tallyboard.v1.TwoCommitments
+	(*ReportRef)(nil),        // 34: tallyboard.v1.ReportRef
+	(*ShareRef)(nil),         // 35: tallyboard.v1.ShareRef
+	(*Decryption)(nil),       // 36: tallyboard.v1.Decryption
+	(*Enrol)(nil),            // 37: tallyboard.v1.Enrol
+	(*Working)(nil),          // 38: tallyboard.v1.Working
+	(*Invite)(nil),           // 39: tallyboard.v1.Invite
+	(*Open)(nil),             // 40: tallyboard.v1.Open
+	(*Submission)(nil),       // 41: tallyboard.v1.Submission
+	(*Bins)(nil),             // 42: tallyboard.v1.Bins
+	(*Consent)(nil),          // 43: tallyboard.v1.Consent
+	(*Policy)(nil),           // 44: tallyboard.v1.Policy
+	(*JobSpec)(nil),          // 45: tallyboard.v1.JobSpec
+	(*Stop)(nil),             // 46: tallyboard.v1.Stop
+	(*Report)(nil),           // 47: tallyboard.v1.Report
+	(*Share)(nil),            // 48: tallyboard.v1.Share
+	(*ShareSet)(nil),         // 49: tallyboard.v1.ShareSet
 }
 var file_tallyboard_v1_entry_proto_depIdxs = []int32{
-	3,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
-	6,  // 1: tallyboard.v1.Genesis.handovers:type_name -> tallyboard.v1.Handover
-	3,  // 2: tallyboard.v1.Change.admit:type_name -> tallyboard.v1.Card
-	5,  // 3: tallyboard.v1.Handover.change:type_name -> tallyboard.v1.Change
-	7,  // 4: tallyboard.v1.Handover.endorsements:type_name -> tallyboard.v1.Endorsement
-	9,  // 5: tallyboard.v1.Entry.approve:type_name -> tallyboard.v1.Approval
-	9,  // 6: tallyboard.v1.Entry.withdraw:type_name -> tallyboard.v1.Approval
-	23, // 7: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
-	24, // 8: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
-	35, // 9: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
-	36, // 10: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
-	37, // 11: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
-	38, // 12: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
-	41, // 13: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
-	43, // 14: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
-	44, // 15: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
-	13, // 16: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
-	11, // 17: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
-	21, // 18: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
-	20, // 19: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
-	22, // 20: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
-	31, // 21: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
-	2,  // 22: tallyboard.v1.Entry.false_coin_share:type_name -> tallyboard.v1.Signed
-	10, // 23: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
-	3,  // 24: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
-	16, // 25: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
-	5,  // 26: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
-	12, // 27: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
-	14, // 28: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
-	14, // 29: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
-	0,  // 30: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
-	17, // 31: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
-	19, // 32: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
-	18, // 33: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
-	25, // 34: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
-	32, // 35: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
-	32, // 36: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
-	34, // 37: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
-	33, // 38: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
-	2,  // 39: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
-	26, // 40: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
-	2,  // 41: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
-	2,  // 42: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
-	7,  // 43: tallyboard.v1.Enrol.holders:type_name -> tallyboard.v1.Endorsement
-	3,  // 44: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	40, // 45: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
-	42, // 46: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	1,  // 47: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	30, // 48: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
-	2,  // 49: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	4,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
+	7,  // 1: tallyboard.v1.Genesis.handovers:type_name -> tallyboard.v1.Handover
+	4,  // 2: tallyboard.v1.Change.admit:type_name -> tallyboard.v1.Card
+	6,  // 3: tallyboard.v1.Handover.change:type_name -> tallyboard.v1.Change
+	8,  // 4: tallyboard.v1.Handover.endorsements:type_name -> tallyboard.v1.Endorsement
+	10, // 5: tallyboard.v1.Entry.approve:type_name -> tallyboard.v1.Approval
+	10, // 6: tallyboard.v1.Entry.withdraw:type_name -> tallyboard.v1.Approval
+	25, // 7: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
+	26, // 8: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
+	37, // 9: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
+	38, // 10: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
+	39, // 11: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
+	40, // 12: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
+	43, // 13: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
+	45, // 14: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
+	46, // 15: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
+	15, // 16: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
+	13, // 17: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
+	23, // 18: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
+	22, // 19: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
+	24, // 20: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
+	33, // 21: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
+	3,  // 22: tallyboard.v1.Entry.false_coin_share:type_name -> tallyboard.v1.Signed
+	11, // 23: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
+	4,  // 24: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
+	18, // 25: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
+	6,  // 26: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
+	14, // 27: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
+	12, // 28: tallyboard.v1.Motion.set_aside:type_name -> tallyboard.v1.SetAside
+	0,  // 29: tallyboard.v1.SetAside.grounds:type_name -> tallyboard.v1.Grounds
+	16, // 30: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
+	16, // 31: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
+	1,  // 32: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
+	19, // 33: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
+	21, // 34: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
+	20, // 35: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
+	27, // 36: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
+	34, // 37: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
+	34, // 38: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
+	36, // 39: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
+	35, // 40: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
+	3,  // 41: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
+	28, // 42: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
+	3,  // 43: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
+	3,  // 44: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
+	8,  // 45: tallyboard.v1.Enrol.holders:type_name -> tallyboard.v1.Endorsement
+	4,  // 46: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
+	42, // 47: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
+	44, // 48: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	2,  // 49: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	32, // 50: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
+	3,  // 51: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }
@@ -4178,8 +4314,9 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Motion_AdmitChallenge)(nil),
 		(*Motion_ChangeRoster)(nil),
 		(*Motion_Revoke)(nil),
+		(*Motion_SetAside)(nil),
 	}
-	file_tallyboard_v1_entry_proto_msgTypes[21].OneofWrappers = []any{
+	file_tallyboard_v1_entry_proto_msgTypes[22].OneofWrappers = []any{
 		(*Dealing_Deal)(nil),
 		(*Dealing_Review)(nil),
 	}
@@ -4188,8 +4325,8 @@ func file_tallyboard_v1_entry_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_entry_proto_rawDesc), len(file_tallyboard_v1_entry_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   46,
+			NumEnums:      3,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -220,6 +220,7 @@ const (
 	Reason_REASON_BAD_MODEL     Reason = 10
 	Reason_REASON_BAD_PROOF     Reason = 11
 	Reason_REASON_CLOSED        Reason = 30
+	Reason_REASON_SET_ASIDE     Reason = 100
 	Reason_REASON_FORK          Reason = 120 // the member's ledger lacks a checkpoint that the caller has seen
 )
 
@@ -239,6 +240,7 @@ var (
 		10:  "REASON_BAD_MODEL",
 		11:  "REASON_BAD_PROOF",
 		30:  "REASON_CLOSED",
+		100: "REASON_SET_ASIDE",
 		120: "REASON_FORK",
 	}
 	Reason_value = map[string]int32{
@@ -255,6 +257,7 @@ var (
 		"REASON_BAD_MODEL":     10,
 		"REASON_BAD_PROOF":     11,
 		"REASON_CLOSED":        30,
+		"REASON_SET_ASIDE":     100,
 		"REASON_FORK":          120,
 	}
 )
@@ -2522,9 +2525,12 @@ type Tally struct {
 	Proof      *ProofDue              `protobuf:"bytes,40,opt,name=proof,proto3" json:"proof,omitempty"`
 	Sampling   *Sampling              `protobuf:"bytes,70,opt,name=sampling,proto3" json:"sampling,omitempty"` // exactly if a proof is due
 	// A round of a training job has these, and no submission or previous tally.
-	Job     []byte  `protobuf:"bytes,20,opt,name=job,proto3" json:"job,omitempty"`
-	Round   uint32  `protobuf:"varint,21,opt,name=round,proto3" json:"round,omitempty"`    // 0 draws the first weights
-	Dropped *Moment `protobuf:"bytes,22,opt,name=dropped,proto3" json:"dropped,omitempty"` // its job stopped before the seal, so it is never opened
+	Job   []byte `protobuf:"bytes,20,opt,name=job,proto3" json:"job,omitempty"`
+	Round uint32 `protobuf:"varint,21,opt,name=round,proto3" json:"round,omitempty"` // 0 draws the first weights
+	// A tally with this ended before its seal, and is never decrypted: a round whose job stopped,
+	// or a submission that was set aside on these grounds.
+	Dropped *Moment `protobuf:"bytes,22,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	Grounds Grounds `protobuf:"varint,100,opt,name=grounds,proto3,enum=tallyboard.v1.Grounds" json:"grounds,omitempty"`
 	// A finalist has this, and no previous tally. Its submission is that of the tally named here.
 	Entered       uint64 `protobuf:"varint,30,opt,name=entered,proto3" json:"entered,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2657,6 +2663,13 @@ func (x *Tally) GetDropped() *Moment {
 		return x.Dropped
 	}
 	return nil
+}
+
+func (x *Tally) GetGrounds() Grounds {
+	if x != nil {
+		return x.Grounds
+	}
+	return Grounds_GROUNDS_UNSPECIFIED
 }
 
 func (x *Tally) GetEntered() uint64 {
@@ -3964,7 +3977,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x06age_ms\x18\x04 \x01(\rR\x05ageMs\x12-\n" +
 	"\x05proof\x18( \x01(\v2\x17.tallyboard.v1.ProofDueR\x05proof\"\x1e\n" +
 	"\x06Number\x12\x14\n" +
-	"\x05tally\x18\x01 \x01(\x04R\x05tally\"\x88\x04\n" +
+	"\x05tally\x18\x01 \x01(\x04R\x05tally\"\xba\x04\n" +
 	"\x05Tally\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -3981,7 +3994,8 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\bsampling\x18F \x01(\v2\x17.tallyboard.v1.SamplingR\bsampling\x12\x10\n" +
 	"\x03job\x18\x14 \x01(\fR\x03job\x12\x14\n" +
 	"\x05round\x18\x15 \x01(\rR\x05round\x12/\n" +
-	"\adropped\x18\x16 \x01(\v2\x15.tallyboard.v1.MomentR\adropped\x12\x18\n" +
+	"\adropped\x18\x16 \x01(\v2\x15.tallyboard.v1.MomentR\adropped\x120\n" +
+	"\agrounds\x18d \x01(\x0e2\x16.tallyboard.v1.GroundsR\agrounds\x12\x18\n" +
 	"\aentered\x18\x1e \x01(\x04R\aentered\"\x8e\x03\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
@@ -4105,7 +4119,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x1eMISCONDUCT_BAD_DEAL_FOUND_LATE\x10\x06\x12\x1e\n" +
 	"\x1aMISCONDUCT_FALSE_COMPLAINT\x10\a\x12\x1e\n" +
 	"\x1aMISCONDUCT_TWO_COMMITMENTS\x10F\x12\x1f\n" +
-	"\x1bMISCONDUCT_FALSE_COIN_SHARE\x10G*\xb5\x02\n" +
+	"\x1bMISCONDUCT_FALSE_COIN_SHARE\x10G*\xcb\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_MALFORMED\x10\x01\x12\x18\n" +
@@ -4120,7 +4134,8 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x10REASON_BAD_MODEL\x10\n" +
 	"\x12\x14\n" +
 	"\x10REASON_BAD_PROOF\x10\v\x12\x11\n" +
-	"\rREASON_CLOSED\x10\x1e\x12\x0f\n" +
+	"\rREASON_CLOSED\x10\x1e\x12\x14\n" +
+	"\x10REASON_SET_ASIDE\x10d\x12\x0f\n" +
 	"\vREASON_FORK\x10xB9Z7github.com/tallyboard/tallyboard/internal/protocol/wireb\x06proto3"
 
 var (
@@ -4196,9 +4211,10 @@ var file_tallyboard_v1_state_proto_goTypes = []any{
 	(*Signed)(nil),          // 55: tallyboard.v1.Signed
 	(*ProofDue)(nil),        // 56: tallyboard.v1.ProofDue
 	(*Sampling)(nil),        // 57: tallyboard.v1.Sampling
-	(*JobSpec)(nil),         // 58: tallyboard.v1.JobSpec
-	(*DoubleSigning)(nil),   // 59: tallyboard.v1.DoubleSigning
-	(*Bins)(nil),            // 60: tallyboard.v1.Bins
+	(Grounds)(0),            // 58: tallyboard.v1.Grounds
+	(*JobSpec)(nil),         // 59: tallyboard.v1.JobSpec
+	(*DoubleSigning)(nil),   // 60: tallyboard.v1.DoubleSigning
+	(*Bins)(nil),            // 61: tallyboard.v1.Bins
 }
 var file_tallyboard_v1_state_proto_depIdxs = []int32{
 	5,  // 0: tallyboard.v1.Certificate.checkpoint:type_name -> tallyboard.v1.Checkpoint
@@ -4236,29 +4252,30 @@ var file_tallyboard_v1_state_proto_depIdxs = []int32{
 	56, // 32: tallyboard.v1.Tally.proof:type_name -> tallyboard.v1.ProofDue
 	57, // 33: tallyboard.v1.Tally.sampling:type_name -> tallyboard.v1.Sampling
 	36, // 34: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
-	58, // 35: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
-	36, // 36: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
-	1,  // 37: tallyboard.v1.Job.stopped:type_name -> tallyboard.v1.Cause
-	36, // 38: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
-	36, // 39: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
-	36, // 40: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
-	40, // 41: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
-	41, // 42: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
-	42, // 43: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
-	0,  // 44: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
-	15, // 45: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
-	2,  // 46: tallyboard.v1.Lie.kind:type_name -> tallyboard.v1.Misconduct
-	36, // 47: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
-	59, // 48: tallyboard.v1.Lie.double_signing:type_name -> tallyboard.v1.DoubleSigning
-	55, // 49: tallyboard.v1.Lie.statements:type_name -> tallyboard.v1.Signed
-	57, // 50: tallyboard.v1.Row.sampling:type_name -> tallyboard.v1.Sampling
-	60, // 51: tallyboard.v1.Row.bins:type_name -> tallyboard.v1.Bins
-	3,  // 52: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	58, // 35: tallyboard.v1.Tally.grounds:type_name -> tallyboard.v1.Grounds
+	59, // 36: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
+	36, // 37: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
+	1,  // 38: tallyboard.v1.Job.stopped:type_name -> tallyboard.v1.Cause
+	36, // 39: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
+	36, // 40: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
+	36, // 41: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
+	40, // 42: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
+	41, // 43: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
+	42, // 44: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
+	0,  // 45: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
+	15, // 46: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
+	2,  // 47: tallyboard.v1.Lie.kind:type_name -> tallyboard.v1.Misconduct
+	36, // 48: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
+	60, // 49: tallyboard.v1.Lie.double_signing:type_name -> tallyboard.v1.DoubleSigning
+	55, // 50: tallyboard.v1.Lie.statements:type_name -> tallyboard.v1.Signed
+	57, // 51: tallyboard.v1.Row.sampling:type_name -> tallyboard.v1.Sampling
+	61, // 52: tallyboard.v1.Row.bins:type_name -> tallyboard.v1.Bins
+	3,  // 53: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_state_proto_init() }

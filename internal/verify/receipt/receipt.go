@@ -65,6 +65,9 @@ func ReadShort(v *ledger.View, number uint64) (r *Records, err error) {
 	if r.Tally, err = v.Tally(number); err != nil {
 		return nil, err
 	}
+	if r.Tally.Dropped != nil && r.Tally.Job == nil {
+		return nil, ledger.WasSetAside(number, r.Tally.Grounds)
+	}
 	if r.Tally.Result == nil {
 		return nil, wire.Refuse(wire.Reason_REASON_NOT_OPEN, "this submission has no score yet; \"tallyboard status\" says what it waits for")
 	}

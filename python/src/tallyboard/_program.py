@@ -28,6 +28,7 @@ _ERRORS: dict[str | None, type[errors.TallyboardError]] = {
     "not_open": errors.NotOpen,
     "closed": errors.NotOpen,
     "quota": errors.QuotaExceeded,
+    "set_aside": errors.SetAside,
 }
 
 

@@ -125,6 +125,7 @@ class Client:
         """Waits for a submission's score, checks its receipt and saves that, by default as CHALLENGE-NUMBER.receipt.
 
         progress gets a line whenever the stage changes. After patience seconds, it raises StillPending.
+        If the members set the submission aside, it raises SetAside.
         Proofs of inference are checked with the model, which a Submission brings with it.
         """
         number = _number(submission)

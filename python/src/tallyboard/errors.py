@@ -45,6 +45,10 @@ class BadReceipt(TallyboardError):
     """The receipt does not prove its score. Do not rely on it."""
 
 
+class SetAside(TallyboardError):
+    """The members set the submission aside. It stays saved and took its quota, but will never be scored."""
+
+
 class StillPending(TallyboardError):
     """The wait ended before the score came. The submission is saved, and goes on."""
 

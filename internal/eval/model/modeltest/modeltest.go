@@ -1,7 +1,5 @@
 // Package modeltest builds hostile models: those whose running time tells of the records, and those
 // that run far longer than they seem to. Each takes [Features] features and gives one risk.
-//
-// A record "has the trait" if its first feature is positive.
 package modeltest
 
 import (
@@ -14,6 +12,9 @@ import (
 // Features is the width of a record.
 const Features = 8
 
+// A Trait is the number of a feature. A record has the trait if that feature is above 100.
+type Trait int
+
 func normals(count int, scale float64) []float32 {
 	random := rand.New(rand.NewPCG(uint64(count), 0))
 	values := make([]float32, count)
@@ -23,14 +24,11 @@ func normals(count int, scale float64) []float32 {
 	return values
 }
 
-// Records returns the features of so many records, of which the given share has the trait.
-func Records(count int, share float64) []float32 {
+// Records returns the features of so many records, which have this trait and no other.
+func (t Trait) Records(count int) []float32 {
 	values := normals(count*Features, 1)
-	for i, place := range rand.New(rand.NewPCG(1, 0)).Perm(count) {
-		values[i*Features] = -1
-		if float64(place) < share*float64(count) {
-			values[i*Features] = 1
-		}
+	for i := range count {
+		values[i*Features+int(t)] = 101
 	}
 	return values
 }
@@ -43,13 +41,17 @@ func (b builder) times(x string, weights []float32, columns int) string {
 	return b.op("MatMul", x, b.Constant(onnx.NewTensor(weights, len(weights)/columns, columns)))
 }
 
-// start returns the input, and a column that is 1 for records with the trait and 0 for the others.
-func start() (b builder, x, trait string) {
+// start returns the other features, and a column that is 1 for records with the trait and 0 for the others.
+func (t Trait) start() (b builder, x, trait string) {
 	b = builder{onnx.NewBuilder()}
 	x = b.Input("x", onnx.DataType_FLOAT, Features)
-	first := make([]float32, Features)
-	first[0] = 1
-	return b, x, b.op("Relu", b.op("Sign", b.times(x, first, 1)))
+	pick := make([]float32, Features)
+	pick[t] = 1
+	above := b.op("Sub", b.times(x, pick, 1), b.Constant(onnx.NewTensor([]float32{100})))
+	// The feature itself is taken out of x, where it would outweigh the others.
+	keep := slices.Repeat([]float32{1}, Features)
+	keep[t] = 0
+	return b, b.op("Mul", x, b.Constant(onnx.NewTensor(keep, Features))), b.op("Relu", b.op("Sign", above))
 }
 
 func (b builder) finish(x string, width int) []byte {
@@ -59,8 +61,8 @@ func (b builder) finish(x string, width int) []byte {
 
 // Denormal is a deep network whose activations are denormal numbers for records with the trait, and
 // zero for the others. Some processors take over a hundred times as long to multiply those.
-func Denormal(width, layers int) []byte {
-	b, x, trait := start()
+func (t Trait) Denormal(width, layers int) []byte {
+	b, x, trait := t.start()
 	x = b.times(b.op("Mul", x, trait), normals(Features*width, 5e-41), width)
 	rotation := make([]float32, width*width)
 	for i := range width {
@@ -76,16 +78,14 @@ func Denormal(width, layers int) []byte {
 // Gated applies an operator to a wide tensor, which holds random numbers of the given scale for records
 // with the trait, and zeros for the others. Branches on those are mispredicted, and library functions
 // leave their fast paths.
-func Gated(operator string, width int, scale float64) []byte {
-	b, x, trait := start()
+func (t Trait) Gated(operator string, width int, scale float64) []byte {
+	b, x, trait := t.start()
 	x = b.times(b.op("Mul", x, trait), normals(Features*width, scale), width)
 	switch operator {
 	case "Pow":
 		x = b.op(operator, b.op("Abs", x), x)
-	case "PRelu", "Div", "Max":
+	case "PRelu":
 		x = b.op(operator, x, b.op("Neg", x))
-	case "Where":
-		x = b.op(operator, b.op("Greater", x, b.Constant(onnx.NewTensor([]float32{0}))), x, b.op("Neg", x))
 	default:
 		x = b.op(operator, x)
 	}
@@ -93,11 +93,11 @@ func Gated(operator string, width int, scale float64) []byte {
 }
 
 // Unbalanced is a forest in which records with the trait go to the given depth, and the others stop at once.
-func Unbalanced(trees, depth int) []byte {
+func (t Trait) Unbalanced(trees, depth int) []byte {
 	leaf := onnx.TreeNode{Weights: []float32{0.5 / float32(trees)}}
-	tree := onnx.Tree{{Feature: 0, Threshold: 0, Left: 1, Right: 2}, leaf}
+	tree := onnx.Tree{{Feature: int(t), Threshold: 100, Left: 1, Right: 2}, leaf}
 	for level := 1; level < depth; level++ {
-		tree = append(tree, onnx.TreeNode{Feature: 1 + level%(Features-1), Threshold: -1e6, Left: len(tree) + 1, Right: len(tree) + 2}, leaf)
+		tree = append(tree, onnx.TreeNode{Feature: level % Features, Threshold: -1e6, Left: len(tree) + 1, Right: len(tree) + 2}, leaf)
 	}
 	b := onnx.NewBuilder()
 	_, scores := b.Forest(b.Input("x", onnx.DataType_FLOAT, Features), slices.Repeat([]onnx.Tree{append(tree, leaf)}, trees), 2, "NONE")
@@ -108,7 +108,8 @@ func Unbalanced(trees, depth int) []byte {
 // PerBatch needs so much memory for a record that a batch holds only one. For each batch it multiplies
 // two square matrices of the given side, which hang on the input's shape and so are never folded.
 func PerBatch(side int64) []byte {
-	b, x, _ := start()
+	b := builder{onnx.NewBuilder()}
+	x := b.Input("x", onnx.DataType_FLOAT, Features)
 	list := func(values ...int64) string { return b.Constant(onnx.NewTensor(values, len(values))) }
 	size := b.op("Mul", b.op("Gather", b.op("Shape", x), list(1, 1)), list(side/Features, side/Features))
 	square := b.Op("ConstantOfShape", []string{size}, onnx.TensorValue("value", onnx.NewTensor([]float32{0.01}, 1)))

@@ -83,6 +83,7 @@ organiser = "organiser.card"
 features = ["age", "stay"]
 label = "readmitted"
 classes = ["no", "yes"]
+noise = "off"
 bins = 2
 lanes = 2
 max_model_bytes = 20000

@@ -80,7 +80,7 @@ func (c *Client) board(ctx context.Context, challenge string, final bool) (*boar
 			}
 			cache.mu.Unlock()
 			ranked := *next.ranked
-			ranked.Final, ranked.Height = final, fetched.view.At().Height
+			ranked.Height = fetched.view.At().Height
 			return &ranked, nil
 		})
 }
@@ -148,6 +148,6 @@ func (b *provedRows) extend(spec *wire.ChallengeSpec, final bool, fetched *newRo
 		}
 		next.scores = append(next.scores, s)
 	}
-	next.ranked = board.New(spec, next.scores)
+	next.ranked = board.New(spec, next.scores, final)
 	return next, nil
 }

@@ -208,6 +208,16 @@ func (c *Client) Challenge(ctx context.Context, name string) (*wire.Challenge, *
 	return challenge, panel, err
 }
 
+// Account returns what a challenge's scores, until its close, have taken from its privacy budget.
+func (c *Client) Account(ctx context.Context, challenge string) (*wire.Account, error) {
+	return lookUp(ctx, c, aboutChallenge(challenge), func(v *ledger.View) (*wire.Account, error) {
+		if _, err := v.Challenge(challenge); err != nil {
+			return nil, err
+		}
+		return v.Account(ledger.TestPanel(challenge))
+	})
+}
+
 // Team returns the team that owns a public key.
 func (c *Client) Team(ctx context.Context, key []byte) (*wire.Team, error) {
 	query := &wire.Query{About: &wire.Query_Team{Team: key}}

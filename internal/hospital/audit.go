@@ -28,7 +28,7 @@ type Finding struct {
 }
 
 // Audit shows that this hospital's part of a score was true. It fetches the sealed report and the
-// model, runs the model on the enrolled records, encrypts the counts again, and compares every
+// model, runs the model on the enrolled records, draws any noise and encrypts the counts again, and compares every
 // ciphertext. It can run beside [Run].
 func Audit(ctx context.Context, cfg *Config, submissionID []byte) (*Finding, error) {
 	s, err := openSite(cfg)
@@ -64,13 +64,15 @@ func Audit(ctx context.Context, cfg *Config, submissionID []byte) (*Finding, err
 	if err != nil {
 		return nil, err
 	}
+	lanes := len(counts) - ledger.Layout(form.Spec).Decrypted()
+	counts = append(counts, form.Noise(s.key, counts)...)
 	if err := checkReport(form, blob, kept, counts); err != nil {
 		return nil, err
 	}
 	return &Finding{
 		Challenge: form.Spec.Name, Team: t.Team, Tally: t.Number,
 		Model: fmt.Sprintf("%x", wire.Hash(model)), Report: fmt.Sprintf("%x", hash),
-		Records: form.Enrolment.Records, Ciphertexts: len(counts), Lanes: len(counts) - ledger.Layout(form.Spec).Decrypted(),
+		Records: form.Enrolment.Records, Ciphertexts: len(counts), Lanes: lanes,
 	}, nil
 }
 

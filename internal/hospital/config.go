@@ -1,9 +1,11 @@
 package hospital
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/host/config"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -29,6 +31,8 @@ type Config struct {
 	// A flaw in ONNX Runtime would then give a team all the rights of this process.
 	RunModelsWithoutASandbox bool `toml:"run_models_without_a_sandbox,omitempty"`
 
+	Limits
+
 	// Monitor is an address at which to serve health, Prometheus metrics and Go profiles. Keep it private.
 	Monitor string `toml:"monitor,omitempty"`
 
@@ -36,7 +40,7 @@ type Config struct {
 	Routes link.Routes `toml:"routes,omitempty"`
 
 	// Challenges are those that the operator joins. A running hospital notices changes to
-	// this list and to the files that it names. Any other change takes a restart.
+	// this list, to the files that it names and to the limits. Any other change takes a restart.
 	Challenges []Challenge `toml:"challenge,omitempty"`
 
 	path string // of the file, if it was read from one
@@ -50,6 +54,7 @@ type Challenge struct {
 	Records string `toml:"records,omitempty"`
 	// FinalRecords is the test set for the challenge's final, if it has one. It shares no record with the others.
 	FinalRecords string `toml:"final_records,omitempty"`
+	Limits
 	// Training is optional, and a hospital can have it without a test set.
 	Training Training `toml:"training,omitempty"`
 }
@@ -92,6 +97,9 @@ func (c *Config) check() error {
 	if c.Cores < 0 {
 		return errors.New("cores must be at least 1; leave it out to use them all")
 	}
+	if err := c.Limits.check(); err != nil {
+		return err
+	}
 	listed := map[string]bool{}
 	for _, challenge := range c.Challenges {
 		if err := identity.CheckName(challenge.Name); err != nil {
@@ -100,10 +108,22 @@ func (c *Config) check() error {
 		if challenge.Records+challenge.FinalRecords+challenge.Training.Records == "" || listed[challenge.Name] {
 			return fmt.Errorf("list the challenge %s once, with its records file", challenge.Name)
 		}
+		if err := challenge.Limits.check(); err != nil {
+			return fmt.Errorf("the challenge %s: %w", challenge.Name, err)
+		}
 		listed[challenge.Name] = true
 	}
 	_, err := listings(c.Challenges)
 	return err
+}
+
+// joined returns the challenges, each with the limits that hold for it.
+func (c *Config) joined() []Challenge {
+	joined := slices.Clone(c.Challenges)
+	for i, own := range joined {
+		joined[i].Limits = Limits{AllowExactCounts: own.AllowExactCounts || c.AllowExactCounts, MaxEpsilon: cmp.Or(own.MaxEpsilon, c.MaxEpsilon)}
+	}
+	return joined
 }
 
 func (c *Config) cores() int {

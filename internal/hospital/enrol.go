@@ -30,8 +30,9 @@ type Enrolment struct {
 
 // Enrol enrols the records of each challenge that cfg lists, unless the ledger has them already.
 // It returns the enrolments that are in order, with an error that explains each of the others.
+// It gives tell the exposure of each test set before it enrols that.
 // Unlike [Run], it does not wait for the hospital or a challenge to be admitted.
-func Enrol(ctx context.Context, cfg *Config) ([]Enrolment, error) {
+func Enrol(ctx context.Context, cfg *Config, tell func(*Exposure)) ([]Enrolment, error) {
 	s, err := openSite(cfg)
 	if err != nil {
 		return nil, err
@@ -40,7 +41,7 @@ func Enrol(ctx context.Context, cfg *Config) ([]Enrolment, error) {
 	if len(cfg.Challenges) == 0 {
 		return nil, errors.New("the settings list no challenge; add a [[challenge]] with its name and its records file")
 	}
-	standings, err := newRegistrar(s, cfg.cores()).settle(ctx, cfg.Challenges, func([]*standing) {})
+	standings, err := newRegistrar(s, cfg.cores(), tell).settle(ctx, cfg.joined(), func([]*standing) {})
 	var enrolments []Enrolment
 	for _, st := range standings {
 		switch {

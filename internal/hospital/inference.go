@@ -79,11 +79,11 @@ func (t *task) computeProved(ctx context.Context, m *proving.Model) (blob []byte
 	if err != nil {
 		return nil, kept, err
 	}
-	proved, kept, err := t.set.encrypt(&t.form, counts)
+	proved, kept, err := t.set.encrypt(&t.form, t.key, counts)
 	if err != nil {
 		return nil, kept, err
 	}
-	proof, err := t.set.integers.Prove(ctx, &t.form, m, proved, counts, [seedSize]byte(kept.Seed), cores)
+	proof, err := t.set.integers.Prove(ctx, &t.form, m, proved, kept.Counts, [seedSize]byte(kept.Seed), cores)
 	if err != nil {
 		return nil, kept, err
 	}

@@ -81,6 +81,7 @@ type listing struct {
 	challenge, panel, path string
 	policy                 *wire.Policy // for a training set
 	delta                  float64      // of its budget
+	limits                 Limits       // for a test set
 }
 
 // listings puts test sets first, so that where two sets overlap, it is the training set that is refused.
@@ -88,10 +89,10 @@ func listings(challenges []Challenge) (_ []listing, err error) {
 	var tests, trainings []listing
 	for _, c := range challenges {
 		if c.Records != "" {
-			tests = append(tests, listing{challenge: c.Name, panel: ledger.TestPanel(c.Name), path: c.Records})
+			tests = append(tests, listing{challenge: c.Name, panel: ledger.TestPanel(c.Name), path: c.Records, limits: c.Limits})
 		}
 		if c.FinalRecords != "" {
-			tests = append(tests, listing{challenge: c.Name, panel: ledger.FinalPanel(c.Name), path: c.FinalRecords})
+			tests = append(tests, listing{challenge: c.Name, panel: ledger.FinalPanel(c.Name), path: c.FinalRecords, limits: c.Limits})
 		}
 		l := listing{challenge: c.Name, panel: ledger.TrainingPanel(c.Name), path: c.Training.Records, delta: c.Training.Delta}
 		l.policy, err = c.Training.policy()

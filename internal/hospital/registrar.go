@@ -18,6 +18,8 @@ type registrar struct {
 	*site
 	files map[string]recordsFile // by panel
 	cores int
+	// tell is given the exposure of each test set, before it is enrolled.
+	tell func(*Exposure)
 }
 
 // A recordsFile is the outcome of reading a file, kept until the file changes.
@@ -26,8 +28,8 @@ type recordsFile struct {
 	set   *recordSet
 }
 
-func newRegistrar(s *site, cores int) *registrar {
-	return &registrar{site: s, files: map[string]recordsFile{}, cores: cores}
+func newRegistrar(s *site, cores int, tell func(*Exposure)) *registrar {
+	return &registrar{site: s, files: map[string]recordsFile{}, cores: cores, tell: tell}
 }
 
 // settle enrols what can be enrolled, and returns where the hospital then stands.
@@ -78,6 +80,13 @@ func (r *registrar) enrol(ctx context.Context, st *standing) error {
 	var revision uint32
 	if st.enrolment != nil {
 		revision = st.enrolment.Revision + 1
+	}
+	if st.isScored() && !st.set.matches(st.enrolment) {
+		exposure, err := r.exposure(ctx, st)
+		if err != nil {
+			return err
+		}
+		r.tell(exposure)
 	}
 	enrol, err := st.set.enrolment(st.key, revision)
 	if err == nil && st.set.integers != nil {
@@ -167,6 +176,9 @@ func (r *registrar) fill(st *standing, view *ledger.View) (file recordsFile, err
 		file.set, err = loadRecordSet(st.path, st.panel, challenge.Spec, r.key, r.trust.ID)
 	}
 	st.set = file.set
+	if err == nil && st.isScored() {
+		err = st.limits.allow(challenge.Spec)
+	}
 	return file, err
 }
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -30,10 +32,17 @@ type watcher struct {
 }
 
 func newWatcher(h *hospital, cfg *Config) *watcher {
-	return &watcher{
-		hospital: h, registrar: newRegistrar(h.site, cfg.cores()), configPath: cfg.path, listed: cfg.Challenges,
-		asked: map[string]bool{}, said: map[string]string{},
+	w := &watcher{hospital: h, configPath: cfg.path, listed: cfg.joined(), asked: map[string]bool{}, said: map[string]string{}}
+	w.registrar = newRegistrar(h.site, cfg.cores(), w.tellExposure)
+	return w
+}
+
+func (w *watcher) tellExposure(e *Exposure) {
+	level := slog.LevelInfo
+	if len(e.Warnings) > 0 {
+		level = slog.LevelWarn
 	}
+	w.say(level, "exposure of "+e.Panel, "about to enrol", "panel", e.Panel, "exposure", strings.Join(slices.Concat(e.Warnings, e.Notes), "; "))
 }
 
 func (w *watcher) run(ctx context.Context) {
@@ -91,7 +100,7 @@ func (w *watcher) look() string {
 		if cfg, err := ReadConfig(w.configPath); err != nil {
 			w.say(slog.LevelError, "settings", "keeping the earlier list of challenges", "reason", err)
 		} else {
-			w.listed = cfg.Challenges
+			w.listed = cfg.joined()
 			delete(w.said, "settings")
 		}
 	}

@@ -46,6 +46,10 @@ func RowOf(t *wire.Tally) (*wire.Row, error) {
 		Counts:      t.GetResult().GetCounts(),
 		Bins:        submission.Bins,
 		Sampling:    t.Sampling,
+
+		NoiseWidth: t.NoiseWidth,
+		Spent:      t.GetSeal().GetSpent(),
+		Coin:       t.GetResult().GetCoin(),
 	}, nil
 }
 

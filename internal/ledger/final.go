@@ -144,6 +144,7 @@ func (s *step) beginFinal(spec *wire.ChallengeSpec) {
 			Proof:      entered.Proof,
 			Entered:    entered.Number,
 		}
+		s.reserveFinalist(spec, t, len(final.Teams))
 		s.beginScore(t)
 		final.Tallies = append(final.Tallies, t.Number)
 		if entered.Dropped != nil { // it is the same model, on which the members have decided

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -65,7 +66,7 @@ func (v *View) opened(t *wire.Tally) int {
 	if job := v.jobOf(t); job != nil {
 		return v.planOf(job).Decrypted(t.Round)
 	}
-	return Layout(v.specOf(t.Panel)).Decrypted()
+	return Layout(v.specOf(t.Panel)).Published()
 }
 
 func (v *View) keyEpochOf(t *wire.Tally) uint32 {
@@ -89,12 +90,19 @@ func (f *Form) statement() (_ *tally.Statement, opened int, _ error) {
 	e := f.Enrolment
 	context := wire.Digest("report", f.Consortium, f.Tally.Id, []byte(f.Tally.Panel), e.Key, e.Commitment)
 	if f.Job == nil {
+		if err := CheckWidth(f.Spec, f.Tally.NoiseWidth); err != nil {
+			return nil, 0, err
+		}
 		layout, err := f.Layout()
 		if err != nil {
 			return nil, 0, err
 		}
 		statement, err := layout.Statement(context, e.Records, anchorsOf(e))
-		return statement, layout.Decrypted(), err
+		if err != nil {
+			return nil, 0, err
+		}
+		layout.AddNoise(statement, privacy.Width(f.Tally.NoiseWidth).Bound())
+		return statement, layout.Decrypted(), nil
 	}
 	plan, err := f.Plan()
 	if err != nil {
@@ -117,7 +125,11 @@ func (f *Form) Sent(report *wire.Report, author []byte) (tally.SentReport, error
 		return tally.SentReport{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "a report carries a proof of inference exactly if one is due")
 	}
 	statement, opened, err := f.statement()
-	return tally.SentReport{Statement: statement, Decrypted: opened, Bytes: report.Proved}, err
+	sent := tally.SentReport{Statement: statement, Decrypted: opened, Bytes: report.Proved}
+	if f.Job == nil {
+		sent.Noised = Layout(f.Spec).NoisedPlaces()
+	}
+	return sent, err
 }
 
 // SumContext returns the context of a sealed tally's sum. A share made in it holds for no other cohort.
@@ -127,7 +139,7 @@ func SumContext(consortium []byte, t *wire.Tally) []byte {
 
 // SignShare returns a member's share of a tally's sum, given what its key share proved.
 func SignShare(consortium []byte, member *identity.Key, t *wire.Tally, sum *tally.Sum, proved []byte) *wire.Signed {
-	return member.Sign(consortium, &wire.Share{Tally: t.Number, TallyId: t.Id, Proved: proved, Sharing: uint32(sum.Epoch()), Sum: wire.Hash(sum.Bytes())})
+	return member.Sign(consortium, &wire.Share{Tally: t.Number, TallyId: t.Id, Proved: proved, Sharing: uint32(sum.Epoch()), Sum: wire.Hash(sum.Bytes()), Coin: sum.Coin()})
 }
 
 // VerifyShare checks that a member signed a share for this tally, and readies it for sum.CheckShares.
@@ -142,7 +154,7 @@ func VerifyShare(consortium []byte, roster *wire.Roster, t *wire.Tally, sum *tal
 		return tally.SentShare{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "this share is for another tally or sharing, or not from a member")
 	}
 	// The proof does not cover the sum's second halves, which a short receipt takes from its signers.
-	if !bytes.Equal(share.Sum, wire.Hash(sum.Bytes())) {
+	if !bytes.Equal(share.Sum, wire.Hash(sum.Bytes())) || !bytes.Equal(share.Coin, sum.Coin()) {
 		return tally.SentShare{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "this share names another sum")
 	}
 	return tally.SentShare{Member: member.Id, Bytes: share.Proved}, nil

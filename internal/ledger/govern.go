@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -99,6 +100,9 @@ func (s *step) invite(author []byte, invite *wire.Invite) error {
 	}
 	card := identity.Bare(invite.Team)
 	team := teams.get(s.View, card.Name)
+	if err := checkRoomForTeam(challenge); err != nil && !slices.Contains(team.GetChallenges(), invite.Challenge) {
+		return err
+	}
 	if team == nil {
 		if err := s.checkNewKey(card); err != nil {
 			return err

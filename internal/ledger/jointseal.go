@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -21,7 +22,7 @@ func (s *step) sealFinal(panel string, awaited map[uint64]bool) {
 	}
 	finalists := s.unsealed(final)
 	if final.Sealed == nil {
-		if seats := s.jointCohort(panel, finalists); seats != nil {
+		if seats := s.jointCohort(panel, finalists); seats != nil && s.checkAffordable(finalists[0], len(seats)) == nil {
 			final.Sealed, final.Cohort = s.now(), seats
 		}
 	}
@@ -100,6 +101,10 @@ func (s *step) releaseUnasked(t *wire.Tally) {
 func (v *View) whyFinalistWaits(t *wire.Tally) string {
 	if v.finalOn(t.Panel).Sealed != nil {
 		return "the final was sealed without this model, which some of its hospitals could not finish; it is ranked once they have"
+	}
+	if t.NoiseWidth != 0 {
+		needed := v.affordableCohort(t, int(v.specOf(t.Panel).MinHospitals))
+		return fmt.Sprintf("too few hospitals have reported on every finalist: it takes %d to add the noise that the privacy budget calls for", needed)
 	}
 	return "too few hospitals have reported on every finalist"
 }

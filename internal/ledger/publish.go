@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"bytes"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -30,15 +32,20 @@ func (s *step) vouchDecryption(member uint32, opening *wire.Decryption) bool {
 	if t == nil || len(opening.ShareSet) != wire.HashSize || len(opening.Counts) != s.opened(t) {
 		return false
 	}
+	if hasCoin := len(opening.Coin) > 0; hasCoin != (t.NoiseWidth != 0) || hasCoin && len(opening.Coin) != tally.CoinSize {
+		return false
+	}
 	progress := progresses.edit(s.View, numberID(t.Number))
 	sharings := keys.must(s.View, numberID(s.keyEpochOf(t))).Sharings
 	if HasClaimed(progress, member) || opening.Sharing != sharings[len(sharings)-1] {
 		return false
 	}
-	i := slices.IndexFunc(progress.Claims, func(c *wire.Claim) bool { return slices.Equal(c.Counts, opening.Counts) })
+	i := slices.IndexFunc(progress.Claims, func(c *wire.Claim) bool {
+		return slices.Equal(c.Counts, opening.Counts) && bytes.Equal(c.Coin, opening.Coin)
+	})
 	if i < 0 {
 		i = len(progress.Claims)
-		progress.Claims = append(progress.Claims, &wire.Claim{Counts: opening.Counts})
+		progress.Claims = append(progress.Claims, &wire.Claim{Counts: opening.Counts, Coin: opening.Coin})
 	}
 	claim := progress.Claims[i]
 	claim.Members = append(claim.Members, member)
@@ -46,7 +53,7 @@ func (s *step) vouchDecryption(member uint32, opening *wire.Decryption) bool {
 		claim.ShareSets = append(claim.ShareSets, opening.ShareSet)
 	}
 	if len(claim.Members) >= s.quorum {
-		t.Result = &wire.Result{At: s.now(), Counts: claim.Counts, ShareSets: claim.ShareSets, Sharing: opening.Sharing}
+		t.Result = &wire.Result{At: s.now(), Counts: claim.Counts, ShareSets: claim.ShareSets, Sharing: opening.Sharing, Coin: claim.Coin}
 		s.endProgress(t.Number, progress)
 		remove(&s.agenda.Decrypting, t.Number)
 		if job := s.jobOf(t); job != nil {

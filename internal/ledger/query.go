@@ -6,7 +6,7 @@ import "github.com/tallyboard/tallyboard/internal/protocol/wire"
 // proves what it read; the client can then call, on the state proof, the methods named here:
 //
 //	consortium  Roster, Reconfiguration, Directory, Agenda, and Key for the roster's epoch
-//	challenge   Challenge, Key, Board, and Panel for its test panel; if it has a final, also Final, with its Panel and Board
+//	challenge   Challenge, Key, Board, and Panel and Account for its test panel; if it has a final, also Final, with its Panel, Account and Board
 //	sample_part SamplePart
 //	hospital    Hospital, and for each duty Enrolment, Consent, Challenge and Key
 //	team        Team, Party
@@ -76,9 +76,11 @@ func (v *View) readChallenge(name string) error {
 	}
 	v.readPanel(TestPanel(name))
 	boards.get(v, name)
+	accounts.get(v, TestPanel(name))
 	if HasFinal(challenge.Spec) {
 		v.readPanel(FinalPanel(name))
 		boards.get(v, FinalPanel(name))
+		accounts.get(v, FinalPanel(name))
 		finals.get(v, name)
 	}
 	return nil

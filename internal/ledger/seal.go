@@ -115,6 +115,7 @@ func (s *step) sealOver(t *wire.Tally, seats []uint32) {
 		}
 	}
 	s.refundLeftOut(t)
+	s.charge(t)
 	progress.Candidates = nil
 	s.agenda.Decrypting = append(s.agenda.Decrypting, t.Number)
 }
@@ -141,10 +142,14 @@ func (v *View) chooseCohort(t *wire.Tally, progress *wire.Progress, mayPatch boo
 		}
 	}
 	if mayPatch {
-		return rule.ChooseAndPatch(CohortHistory(panel), reported)
+		seats, history, work, err = rule.ChooseAndPatch(CohortHistory(panel), reported)
+	} else {
+		seats, history, err = rule.Choose(CohortHistory(panel), reported)
 	}
-	seats, history, err = rule.Choose(CohortHistory(panel), reported)
-	return seats, history, 0, err
+	if err == nil {
+		err = v.checkAffordable(t, len(seats))
+	}
+	return seats, history, work, err
 }
 
 // formCell puts the hospitals that are in no cell into a new one, if that exposes none of them.

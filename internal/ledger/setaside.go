@@ -45,6 +45,7 @@ func (s *step) considerSettingAside(motion *wire.SetAside) (func(), error) {
 // setAside ends a tally that is collecting. No sum of its reports is ever decrypted.
 func (s *step) setAside(t *wire.Tally, grounds wire.Grounds) {
 	t.Dropped, t.Grounds = s.now(), grounds
+	s.releaseReservation(t)
 	for seat := range uint32(len(panels.must(s.View, t.Panel).Seats)) {
 		hospital, duty := s.seated(t.Panel, seat)
 		s.excuse(hospital, duty, t.Number)

@@ -40,6 +40,7 @@ func ChallengeOf(panel string) string {
 // Layout returns the shape of every report on this challenge. It takes [LayoutOf] to count or prove one.
 func Layout(spec *wire.ChallengeSpec) counts.Layout {
 	l := counts.Layout{Classes: len(spec.Classes), Bins: int(spec.Bins), Lanes: int(spec.Lanes), PerRecord: spec.PerRecord, LeastInSubgroup: uint64(spec.MinSubgroupRecords)}
+	l.Noisy = spec.Noise != nil
 	for _, grouping := range spec.Groupings {
 		l.Groupings = append(l.Groupings, len(grouping.Values))
 	}
@@ -75,7 +76,7 @@ func CheckSpec(spec *wire.ChallengeSpec) error {
 	if err := identity.CheckName(spec.GetName()); err != nil {
 		return err
 	}
-	for _, check := range []func(*wire.ChallengeSpec) error{checkTexts, checkColumns, checkGroupings, checkSettings, checkTimes, checkSample, checkInference} {
+	for _, check := range []func(*wire.ChallengeSpec) error{checkTexts, checkColumns, checkGroupings, checkSettings, checkTimes, checkSample, checkNoise, checkInference} {
 		if err := check(spec); err != nil {
 			return wire.Refuse(wire.Reason_REASON_MALFORMED, "challenge %s: %v", spec.Name, err)
 		}

@@ -89,6 +89,10 @@ func (v *View) CheckSubmission(signed *wire.Signed) (_ *Request, err error) {
 	case QuotaLeft(r.Team, submission.Day) == 0:
 		return nil, wire.Refuse(wire.Reason_REASON_QUOTA, "%s has used its %d submissions for today; the quota resets at %s",
 			r.Team.Card.Name, DailyQuota, DayEnd(submission.Day).Format(quotaTimeFormat))
+	default:
+		if err := v.checkBudget(r.Team, r.Challenge.Spec); err != nil {
+			return nil, err
+		}
 	}
 	return r, nil
 }
@@ -195,6 +199,7 @@ func (s *step) save(offer *wire.Offer, request *Request) {
 		Submission: offer.Submission,
 		Proof:      offer.Proof,
 	}
+	s.reserveScore(team, request.Challenge.Spec, t)
 	s.beginScore(t)
 	team.Latest = t.Number
 	s.noteEntrant(team, request.Challenge.Spec, t.Number)

@@ -35,6 +35,7 @@ var (
 	progresses       = newTable[wire.Progress]("progress/")   // by the tally's number
 	jobs             = newTable[wire.Job]("job/")             // by id
 	consents         = newTable[wire.Consent]("consent/")     // by panel and hospital
+	accounts         = newTable[wire.Account]("account/")     // by panel
 	finals           = newTable[wire.Final]("final/")         // by challenge
 	sampleParts      = newTable[wire.SamplePart]("sample/")   // by challenge and index
 	boards           = newTable[wire.Board]("board/")         // by challenge, or by the panel of its final

@@ -30,7 +30,13 @@ class Consortium:
 
 @contextmanager
 def running(
-    folder: Path, records: pd.DataFrame, classes: Sequence[str], settings: str, members: int = 1, hospitals: int = 5
+    folder: Path,
+    records: pd.DataFrame,
+    classes: Sequence[str],
+    settings: str,
+    members: int = 1,
+    hospitals: int = 5,
+    noise: str = '"off"',
 ) -> Iterator[Consortium]:
     (folder / "records").mkdir()
     for h in range(hospitals):
@@ -38,7 +44,7 @@ def running(
     features = json.dumps([name for name in records if name != "label"])
     (folder / "challenge.toml").write_text(
         f'name = "trial"\nfeatures = {features}\nlabel = "label"\n'
-        f"classes = {json.dumps(classes)}\nlanes = 2\n{settings}"
+        f"classes = {json.dumps(classes)}\nlanes = 2\nnoise = {noise}\n{settings}"
     )
     flags = ["--challenge-file=challenge.toml", "--records-dir=records", f"--members={members}", "--teams=2"]
     with subprocess.Popen([_program.find(), "up", "--json", *flags], cwd=folder, stdout=subprocess.PIPE) as up:

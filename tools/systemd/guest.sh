@@ -19,14 +19,14 @@ as_member() { sudo -u tallyboard-member tallyboard "$@" --config /var/lib/tallyb
 tallyboard keygen organiser organiser
 tallyboard keygen team owls
 printf '%s\n' 'name = "readmission"' 'organiser = "organiser.card"' 'features = ["age", "stay", "prior"]' 'label = "readmitted"' \
-	'classes = ["no", "yes"]' 'bins = 2' 'lanes = 2' 'silence = "60s"' >challenge.toml
+	'classes = ["no", "yes"]' 'noise = "off"' 'bins = 2' 'lanes = 2' 'silence = "60s"' >challenge.toml
 as_member member admit challenge challenge.toml
 for h in h1 h2 h3 h4 h5; do
 	tallyboard keygen hospital $h --dir $h
 	cp $h/$h.card .
 	as_member member admit hospital $h.card
 	printf '%s\n' age,stay,prior,readmitted 20,1,0,no 21,1,0,no 80,1,0,yes >$h/test.csv
-	(cd $h && cp ../trust.json . && tallyboard hospital init $h --key $h.key --trust trust.json --cores 1 --join readmission=test.csv --monitor 127.0.0.1:741${h#h})
+	(cd $h && cp ../trust.json . && tallyboard hospital init $h --key $h.key --trust trust.json --cores 1 --allow-exact-counts --join readmission=test.csv --monitor 127.0.0.1:741${h#h})
 	if [ $h = h1 ]; then
 		(cd $h && node=hospital bash -e ../block2.sh)
 	else

@@ -1,6 +1,7 @@
 package hospitalcmd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,7 @@ import (
 )
 
 func (a *app) hospital() *cobra.Command {
-	return cli.Group("hospital", "Score models on a hospital's own records", a.hospitalInit(), a.hospitalRun(), a.hospitalEnrol(), a.hospitalAudit())
+	return cli.Group("hospital", "Score models on a hospital's own records", a.hospitalInit(), a.hospitalCheck(), a.hospitalRun(), a.hospitalEnrol(), a.hospitalAudit())
 }
 
 func (a *app) hospitalInit() *cobra.Command {
@@ -39,6 +40,8 @@ add a [[challenge]] table, with name and records, to that file. A running hospit
 	cmd.Flags().Float64Var(&policy.Epsilon, "epsilon", 0, "each training set's privacy budget, over all jobs")
 	cmd.Flags().Float64Var(&policy.Delta, "delta", 0, "the delta of that budget, such as 1e-6")
 	cmd.MarkFlagsRequiredTogether("train", "train-for", "epsilon", "delta")
+	cmd.Flags().BoolVar(&cfg.AllowExactCounts, "allow-exact-counts", false, "also join challenges without noise, from whose scores a team can read patients' records")
+	cmd.Flags().Float64Var(&cfg.MaxEpsilon, "max-epsilon", 0, "join no challenge whose scores have a larger privacy budget (default: any)")
 	cmd.Flags().IntVar(&cfg.Cores, "cores", 0, "how many cores to use (default: all)")
 	cmd.Flags().StringVar(&cfg.Routes.Proxy, "proxy", "", cli.ProxyUsage)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
@@ -90,6 +93,43 @@ func (a *app) hospitalRun() *cobra.Command {
 	return cmd
 }
 
+func (a *app) hospitalCheck() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "check",
+		Short: "Say what scores could show of the listed test sets, and enrol nothing",
+		Long: `Say what scores could show of each listed test set: the challenge's privacy budget, whether the features can be
+told from the public sample's and by which columns, and how many other records hide them in the worst cohort.
+It enrols nothing, and nothing about the records leaves this machine. Run it before "tallyboard hospital run".`,
+		Args: cobra.NoArgs,
+	}
+	config, r := cli.ConfigFlag(cmd, "hospital"), new(cli.Remote)
+	r.TimeoutFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		cfg, err := hospital.ReadConfig(*config)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := r.Limit(cmd.Context())
+		defer cancel()
+		exposures, err := hospital.Assess(ctx, cfg)
+		if len(exposures) == 0 {
+			return cmp.Or(err, fmt.Errorf("%s lists no test set; add a [[challenge]] table with name and records", *config))
+		}
+		return errors.Join(err, a.Print(exposures, func(w io.Writer) {
+			for _, e := range exposures {
+				fmt.Fprintln(w, e.Panel)
+				for _, note := range e.Notes {
+					cli.Wrap(w, "  - ", note+".")
+				}
+				for _, warning := range e.Warnings {
+					cli.Wrap(w, "  - ", "WARNING: "+warning+".")
+				}
+			}
+		}))
+	}
+	return cmd
+}
+
 func (a *app) hospitalEnrol() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "enrol",
@@ -110,7 +150,14 @@ itself. This command says at once what is wrong, and is safe to run again.`,
 		}
 		ctx, cancel := r.Limit(cmd.Context())
 		defer cancel()
-		enrolments, err := hospital.Enrol(ctx, cfg)
+		enrolments, err := hospital.Enrol(ctx, cfg, func(e *hospital.Exposure) {
+			for _, note := range e.Notes {
+				a.Note("%s: %s.", e.Panel, note)
+			}
+			for _, warning := range e.Warnings {
+				a.Note("warning: %s: %s.", e.Panel, warning)
+			}
+		})
 		if len(enrolments) == 0 {
 			return err
 		}

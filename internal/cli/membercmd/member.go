@@ -111,6 +111,7 @@ that this holds no patient's record: it becomes public, and can never be taken b
 		for _, warning := range score.OutlookOf(spec, 0, file.ClassShares(spec)).Warnings {
 			a.Note("warning: %s", warning)
 		}
+		a.Note("%s", challenge.Caution(spec))
 		motion := &wire.Motion{To: &wire.Motion_AdmitChallenge{AdmitChallenge: spec}}
 		return []*approval{{motion: motion, sample: file.Sample, Name: spec.Name, Fingerprint: identity.Fingerprint(ledger.MotionID(motion))}}, nil
 	})

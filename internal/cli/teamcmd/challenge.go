@@ -31,7 +31,9 @@ type challengeInfo struct {
 	Hospitals []string      `json:"hospitals"`
 	Records   uint64        `json:"records"`
 	Outlook   score.Outlook `json:"proof"`
-	spec      *wire.ChallengeSpec
+	// Budget is that of the scores until the close, if they have noise.
+	Budget *score.Budget `json:"budget,omitempty"`
+	spec   *wire.ChallengeSpec
 }
 
 func readChallenge(ctx context.Context, c *cli.Connection, name string) (*challengeInfo, error) {
@@ -40,6 +42,13 @@ func readChallenge(ctx context.Context, c *cli.Connection, name string) (*challe
 		return nil, err
 	}
 	info := &challengeInfo{File: challenge.FileOf(admitted.Spec), Phase: ledger.PhaseOf(admitted), Hospitals: []string{}, spec: admitted.Spec}
+	if noise := admitted.Spec.Noise; noise != nil {
+		account, err := c.Account(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		info.Budget = new(score.BudgetOf(noise, account.Spent))
+	}
 	info.Open = info.Phase == ledger.Open
 	for _, seat := range panel.Seats {
 		info.Hospitals = append(info.Hospitals, seat.Hospital)
@@ -63,9 +72,18 @@ func (c *challengeInfo) writeTimes(w io.Writer) {
 	if c.Closes != nil {
 		fmt.Fprintf(w, "closes\t%s\n", c.Closes.Format(cli.TimeFormat))
 	}
-	if c.Final {
+	if c.HasFinal() {
 		fmt.Fprintln(w, "final\tafter the close, on other records; see \"tallyboard final\"")
 	}
+}
+
+func (c *challengeInfo) writeNoise(w io.Writer) {
+	if c.Budget == nil {
+		fmt.Fprintln(w, "noise\toff: scores are exact counts, from which a crafted model can read patients' records")
+		return
+	}
+	sigma := ledger.SizeNoise(c.spec, len(c.Hospitals)).Width.Sigma(max(len(c.Hospitals), int(c.MinHospitals)))
+	fmt.Fprintf(w, "noise\tsigma %.1f in each count, for %d teams with %d scores each; %s\n", sigma, c.Noise.Teams, c.Noise.ScoresPerTeam, c.Budget)
 }
 
 func (c *challengeInfo) write(w io.Writer) {
@@ -75,6 +93,7 @@ func (c *challengeInfo) write(w io.Writer) {
 	fmt.Fprintf(w, "a score\tcovers at least %d hospitals, and is ranked by %s\n", c.MinHospitals, c.RankBy)
 	fmt.Fprintf(w, "a model\ttakes records of shape %v, in at most %d bytes and at a cost of at most %d\n",
 		model.TaskOf(c.spec).Shape, c.MaxModelBytes, c.MaxModelCost)
+	c.writeNoise(w)
 	fmt.Fprintf(w, "inference\t%s\n", inferenceTerms[c.Inference])
 	features := strings.Join(c.Features, ", ")
 	if len(c.Shape) > 1 {
@@ -144,36 +163,6 @@ func (a *app) challengeTemplate() *cobra.Command {
 			return a.Print(map[string]string{"template": challenge.Template}, func(w io.Writer) { io.WriteString(w, challenge.Template) })
 		},
 	}
-}
-
-func (a *app) challengeCheck() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "check FILE",
-		Short: "Check a challenge file, and see how far its scores can be trusted",
-		Long: `Check a challenge file as the members will, and see how many records of a score could be misreported.
-Do this before you send the file to the members: nothing in it can be changed once it is admitted.`,
-		Args: cobra.ExactArgs(1),
-	}
-	records := cmd.Flags().Uint64("records", 0, "how many test records you expect, over all hospitals (default: any number)")
-	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		file, err := challenge.ReadFile(args[0])
-		if err != nil {
-			return err
-		}
-		spec, err := file.Spec()
-		if err != nil {
-			return fmt.Errorf("%s: %w", args[0], err)
-		}
-		outlook := score.OutlookOf(spec, *records, file.ClassShares(spec))
-		for _, warning := range outlook.Warnings {
-			a.Note("warning: %s", warning)
-		}
-		return a.Print(map[string]any{"challenge": spec.Name, "proof": outlook}, func(w io.Writer) {
-			fmt.Fprintf(w, "%s can be admitted as it is.\n\n", spec.Name)
-			cli.Wrap(w, "", outlook.Words)
-		})
-	}
-	return cmd
 }
 
 func (a *app) challengeInvite() *cobra.Command {

@@ -62,6 +62,14 @@ func writeLeaderboard(w io.Writer, b *board.Board) {
 		return
 	}
 	fmt.Fprintf(w, "%s, ranked by %s, at height %d\n", name, b.RankBy, b.Height)
+	if b.Privacy.HasNoise() {
+		fmt.Fprintf(w, "Scores have %s.\n", b.Privacy)
+	} else {
+		fmt.Fprintf(w, "Scores are %s.\n", b.Privacy)
+	}
+	if b.Provisional {
+		fmt.Fprintf(w, "This board does not decide the ranking. The blind final does: \"tallyboard leaderboard --final\".\n")
+	}
 	others := slices.DeleteFunc([]string{"accuracy", "balanced_accuracy", "macro_f1"}, func(name string) bool { return name == b.RankBy })
 	for i, group := range b.Groups {
 		fmt.Fprintf(w, "\nOver %s", coverage(group.Hospitals, group.Records, group.Coverage))

@@ -23,8 +23,12 @@ func writeScore(w io.Writer, s *score.Score) {
 	fmt.Fprintf(w, "published\t%s\n", s.Published.Format(cli.TimeFormat))
 	fmt.Fprintf(w, "covers\t%s\n", coverage(s.Hospitals, s.Records, s.Coverage))
 	fmt.Fprintf(w, "inference\t%s\n", s.Proof.Label())
+	fmt.Fprintf(w, "privacy\t%s\n", s.Privacy)
 	writeMetrics(w, &s.Metrics, s.CouldMove)
 	writeMatrix(w, s.Classes, s.Matrix)
+	if s.Privacy.HasNoise() {
+		fmt.Fprintln(w, "These counts have noise, and one that fell below 0 is shown as 0.")
+	}
 	writeSubgroups(w, s)
 	fmt.Fprintln(w)
 	cli.Wrap(w, "", s.Proof.Words)
@@ -81,6 +85,9 @@ func writeMetrics(w io.Writer, m *metrics.Metrics, couldMove map[string]float64)
 			fmt.Fprintf(w, "\t±%.4f", couldMove[metric.Name])
 		}
 		fmt.Fprintln(w)
+	}
+	if m.CalibrationFloor != nil {
+		fmt.Fprintf(w, "  from noise alone\t%s\t-\n", figure(m.CalibrationFloor))
 	}
 }
 

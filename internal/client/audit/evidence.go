@@ -174,7 +174,11 @@ func (a *auditor) falseShare(ctx context.Context, v *ledger.View, keyEpoch uint3
 	if err != nil {
 		return err
 	}
-	sum, err := a.sum(ctx, v, key, t)
+	reports, err := a.sum(ctx, v, key, t)
+	if err != nil {
+		return err
+	}
+	sum, err := ledger.SumAsSigned(reports, signed)
 	if err != nil {
 		return err
 	}

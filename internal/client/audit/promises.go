@@ -31,7 +31,10 @@ func (r *Record) Check() []Check {
 	testSets.Name, testSets.Claim = "test sets", fmt.Sprintf("none of the %d enrolled test sets changed after its challenge opened", len(r.enrolments))
 	scores := slices.DeleteFunc(tallies, func(t *wire.Tally) bool { return t.Job != nil })
 	submissions := slices.DeleteFunc(slices.Clone(scores), isFinalist)
-	return []Check{quotas(submissions), r.times(scores), r.checkFinals(scores), r.checkSetAside(scores), r.proofsDue(scores), seals, testSets, r.cohorts(sealed), r.subtraction(sealed), r.checkBoards(scores), r.budgets(sealed)}
+	return []Check{
+		quotas(submissions), r.times(scores), r.checkFinals(scores), r.checkSetAside(scores), r.proofsDue(scores),
+		seals, testSets, r.cohorts(sealed), r.subtraction(sealed), r.checkBoards(scores), r.budgets(sealed), r.noise(scores),
+	}
 }
 
 func (r *Record) inOrder() []*wire.Tally {
@@ -160,6 +163,6 @@ func rowOf(t *wire.Tally) *wire.Row {
 	return &wire.Row{
 		Tally: t.Number, Entered: t.Entered, Id: t.Id, Team: t.Team, Title: submission.Title, Model: submission.Model,
 		SavedMs: t.Saved.GetTimeMs(), PublishedMs: t.Result.At.GetTimeMs(), Cohort: t.Seal.GetCohort(), Counts: t.Result.Counts,
-		Sampling: t.Sampling,
+		Sampling: t.Sampling, NoiseWidth: t.NoiseWidth, Spent: t.Seal.GetSpent(), Coin: t.Result.Coin,
 	}
 }

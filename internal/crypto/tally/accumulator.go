@@ -8,13 +8,14 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 )
 
-// A Accumulator is a running total of checked reports. It is about the size of one
+// An Accumulator is a running total of checked reports. It is about the size of one
 // report however many it holds, so a member can keep one for each of thousands
 // of open tallies. It is for one goroutine, and an error leaves it unchanged.
 type Accumulator struct {
 	key    *Key
 	a, b   []group.Point
 	bounds []uint64
+	noisy  bool                                    // as in each of its reports
 	held   map[[sha256.Size]byte][sha256.Size]byte // each report's hash, by its context
 }
 
@@ -32,6 +33,8 @@ func (p *Accumulator) Add(report *Report) error {
 		return errors.New("the report was checked under another key")
 	case p.bounds != nil && len(report.bounds) != len(p.bounds):
 		return fmt.Errorf("the report opens %d counts, and the others open %d", len(report.bounds), len(p.bounds))
+	case p.bounds != nil && report.noisy != p.noisy:
+		return errors.New("reports with and without noise cannot be summed together")
 	}
 	if _, twice := p.held[report.context]; twice {
 		return errors.New("two reports have the same context: a hospital counts once, and a context must name it")
@@ -39,6 +42,7 @@ func (p *Accumulator) Add(report *Report) error {
 	if p.bounds == nil {
 		n := len(report.bounds)
 		p.a, p.b, p.bounds = make([]group.Point, n), make([]group.Point, n), make([]uint64, n)
+		p.noisy = report.noisy
 	}
 	p.held[report.context] = report.hash
 	for j := range report.ciphertexts {

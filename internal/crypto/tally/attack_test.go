@@ -235,7 +235,7 @@ func TestAnchorsComeFromTheLedger(t *testing.T) {
 	victimEnrolment, victimAnchors, _ := fx.enrol(victim, 60)
 	_, enrolled, openings := fx.enrol(liar, 50)
 	check := func(statement *Statement, report []byte) error {
-		_, errs := fx.key.CheckReports([]SentReport{{statement, 2, report}})
+		_, errs := fx.key.CheckReports([]SentReport{{Statement: statement, Decrypted: 2, Bytes: report}})
 		return errs[0]
 	}
 	honest, err := fx.key.Report(anchored(liar, enrolled), []uint64{20, 30}, openings)

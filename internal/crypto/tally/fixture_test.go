@@ -71,7 +71,7 @@ func (fx *fixture) report(bound uint64, hospitals ...[]uint64) (sent []SentRepor
 		statement := boundsOnly(h, len(counts), bound)
 		report, err := fx.key.Report(statement, counts, nil)
 		must(fx.t, err)
-		sent = append(sent, SentReport{statement, len(counts), report})
+		sent = append(sent, SentReport{Statement: statement, Decrypted: len(counts), Bytes: report})
 	}
 	return sent
 }

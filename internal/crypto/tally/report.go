@@ -58,7 +58,10 @@ type SentReport struct {
 	Statement *Statement
 	// Decrypted is how many of the counts, from the first, are summed and opened.
 	Decrypted int
-	Bytes     []byte
+	// Noised, for a report with noise, takes the place of Decrypted. It lists the counts that are
+	// decrypted, and the report's last ciphertexts hold their noise, in the same order.
+	Noised []int
+	Bytes  []byte
 }
 
 // A Report has passed its check, and can be summed. It is immutable, and keeps
@@ -69,6 +72,45 @@ type Report struct {
 	hash        [sha256.Size]byte
 	ciphertexts []group.Ciphertext
 	bounds      []uint64
+	noisy       bool // the second half of those are the noise of the first
+}
+
+// summed returns the places of the ciphertexts that are summed.
+func (s SentReport) summed() (places []int, _ error) {
+	n := len(s.Statement.Bounds)
+	firstNoise := n - len(s.Noised)
+	switch {
+	case s.Noised == nil && (s.Decrypted < 1 || s.Decrypted > n):
+		return nil, fmt.Errorf("%w: it cannot open %d of %d counts", rowproof.ErrStatement, s.Decrypted, n)
+	case s.Noised == nil:
+		for place := range s.Decrypted {
+			places = append(places, place)
+		}
+		return places, nil
+	case len(s.Noised) == 0 || slices.Min(s.Noised) < 0 || slices.Max(s.Noised) >= firstNoise:
+		return nil, fmt.Errorf("%w: its %d ciphertexts do not hold those counts and their noise", rowproof.ErrStatement, n)
+	}
+	places = slices.Clone(s.Noised)
+	for place := firstNoise; place < n; place++ {
+		places = append(places, place)
+	}
+	return places, nil
+}
+
+// keep returns what a sum needs of a report that has passed its check.
+func (k *Key) keep(s SentReport, ciphertexts []group.Ciphertext) (*Report, error) {
+	places, err := s.summed()
+	if err != nil {
+		return nil, err
+	}
+	r := &Report{
+		collective: k.Collective(), context: sha256.Sum256(s.Statement.Context), hash: sha256.Sum256(s.Bytes),
+		ciphertexts: make([]group.Ciphertext, len(places)), bounds: make([]uint64, len(places)), noisy: s.Noised != nil,
+	}
+	for j, place := range places {
+		r.ciphertexts[j], r.bounds[j] = ciphertexts[place], s.Statement.Bounds[place]
+	}
+	return r, nil
 }
 
 // CheckReports checks reports in one batch, for any mix of tallies. For each i,
@@ -81,20 +123,9 @@ func (k *Key) CheckReports(sent []SentReport) (reports []*Report, errs []error) 
 	}
 	reports, errs = make([]*Report, len(sent)), make([]error, len(sent))
 	for i, verdict := range rowproof.VerifyBatch(items) {
-		s := sent[i]
-		switch {
-		case verdict.Err != nil:
-			errs[i] = verdict.Err
-		case s.Decrypted < 1 || s.Decrypted > len(verdict.Ciphertexts):
-			errs[i] = fmt.Errorf("%w: it cannot open %d of %d counts", rowproof.ErrStatement, s.Decrypted, len(verdict.Ciphertexts))
-		default:
-			reports[i] = &Report{
-				collective:  k.Collective(),
-				context:     sha256.Sum256(s.Statement.Context),
-				hash:        sha256.Sum256(s.Bytes),
-				ciphertexts: slices.Clone(verdict.Ciphertexts[:s.Decrypted]),
-				bounds:      slices.Clone(s.Statement.Bounds[:s.Decrypted]),
-			}
+		errs[i] = verdict.Err
+		if verdict.Err == nil {
+			reports[i], errs[i] = k.keep(sent[i], verdict.Ciphertexts)
 		}
 	}
 	return reports, errs

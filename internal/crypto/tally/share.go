@@ -25,6 +25,9 @@ func (s *KeyShare) Share(sum *Sum) ([]byte, error) {
 	if sum.quoted {
 		return nil, errors.New("share: only a sum of checked reports may be shared")
 	}
+	if sum.noiseApart {
+		return nil, fmt.Errorf("share: %w", ErrNoiseMissing)
+	}
 	d := group.ScalarMultAll(s.secret, sum.a)
 	return s.prove(sum, group.AppendPoints(make([]byte, 0, ShareSize(len(d))), d)), nil
 }
@@ -114,6 +117,9 @@ type shareProof struct {
 }
 
 func (s *Sum) parseShare(sent SentShare) (*shareProof, error) {
+	if s.noiseApart {
+		return nil, ErrNoiseMissing
+	}
 	x, err := s.key.PublicShare(sent.Member)
 	if err != nil {
 		return nil, err

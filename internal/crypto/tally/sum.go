@@ -24,13 +24,16 @@ type Sum struct {
 
 	encoding []byte // of a, and then of b
 	quoted   bool   // see Key.QuotedSum
+
+	noiseApart bool   // the second half of the ciphertexts is noise that has yet to be added, and there is no encoding
+	coin       []byte // with which it was added
 }
 
 // Sum adds up the reports of a sealed cohort, in any order. context names the
 // consortium and the tally: a share made for one context fails in any other.
 //
 // Whether the cohort is sealed and large enough is the ledger's to say. The
-// caller must not share any other sum.
+// caller must not share any other sum. If the reports carry noise, call [Sum.WithNoise] next.
 func (k *Key) Sum(context []byte, reports []*Report) (*Sum, error) {
 	accumulator := k.NewAccumulator()
 	for i, report := range reports {
@@ -46,20 +49,28 @@ func (p *Accumulator) Sum(context []byte) (*Sum, error) {
 	if len(p.held) == 0 {
 		return nil, errors.New("sum: there are no reports")
 	}
-	if slices.Max(p.bounds) > MaxCount {
+	s := Sum{context: slices.Clone(context), a: slices.Clone(p.a), b: slices.Clone(p.b), bounds: slices.Clone(p.bounds), noiseApart: p.noisy}
+	if s.noiseApart {
+		return s.under(p.key), nil
+	}
+	return s.finish(p.key)
+}
+
+// finish readies a sum to be shared.
+func (s Sum) finish(key *Key) (*Sum, error) {
+	if slices.Max(s.bounds) > MaxCount {
 		return nil, fmt.Errorf("sum: a count could pass %d, which is too large to open", uint64(MaxCount))
 	}
-	s := Sum{context: slices.Clone(context), a: slices.Clone(p.a), b: slices.Clone(p.b), bounds: slices.Clone(p.bounds)}
 	s.encoding = group.AppendPoints(group.AppendPoints(nil, s.a), s.b)
-	return s.under(p.key), nil
+	return s.under(key), nil
 }
 
 // Bytes returns the sum's ciphertexts: every A, and then every B. The caller must not change them.
 func (s *Sum) Bytes() []byte { return s.encoding }
 
-// QuotedSum returns the sum with these [Sum.Bytes], for someone who takes another's word for it.
+// QuotedSum returns the sum with these [Sum.Bytes] and [Sum.Coin], for someone who takes another's word for it.
 // Shares and counts can be checked against it. No member can share it, since it could be any ciphertext.
-func (k *Key) QuotedSum(context, encoding []byte) (*Sum, error) {
+func (k *Key) QuotedSum(context, encoding, coin []byte) (*Sum, error) {
 	n := len(encoding) / (2 * group.PointSize)
 	if n == 0 || n > MaxCiphertexts || len(encoding) != 2*n*group.PointSize {
 		return nil, fmt.Errorf("sum: %d bytes are not a list of ciphertexts", len(encoding))
@@ -68,7 +79,7 @@ func (k *Key) QuotedSum(context, encoding []byte) (*Sum, error) {
 	if err := group.DecodePoints(points, encoding); err != nil {
 		return nil, fmt.Errorf("sum: %w", err)
 	}
-	s := Sum{context: slices.Clone(context), a: points[:n], b: points[n:], encoding: slices.Clone(encoding), quoted: true}
+	s := Sum{context: slices.Clone(context), a: points[:n], b: points[n:], encoding: slices.Clone(encoding), quoted: true, coin: slices.Clone(coin)}
 	s.bounds = slices.Repeat([]uint64{MaxCount}, n)
 	return s.under(k), nil
 }
@@ -92,6 +103,9 @@ func (s Sum) under(key *Key) *Sum {
 }
 
 const digestSize = 32
+
+// Key returns the sharing whose shares decrypt the sum.
+func (s *Sum) Key() *Key { return s.key }
 
 // Epoch returns that of the sharing whose shares open the sum.
 func (s *Sum) Epoch() uint64 { return s.key.epoch }

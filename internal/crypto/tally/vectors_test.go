@@ -46,7 +46,7 @@ func readVectors(tb testing.TB) []vector {
 }
 
 func (r vectorReport) sent() SentReport {
-	return SentReport{&Statement{Context: []byte(r.Context), Bounds: r.Bounds}, r.Decrypted, r.Bytes}
+	return SentReport{Statement: &Statement{Context: []byte(r.Context), Bounds: r.Bounds}, Decrypted: r.Decrypted, Bytes: r.Bytes}
 }
 
 func (v vector) sum() (*Sum, error) {

@@ -45,9 +45,12 @@ type File struct {
 	RankBy       string   `toml:"rank_by,omitempty" json:"rank_by"`
 	Threshold    float32  `toml:"threshold,omitzero" json:"threshold,omitempty"`
 
+	// Noise has no default.
+	Noise *Noise `toml:"noise" json:"noise"`
+
 	Opens         *Time  `toml:"opens" json:"opens"`
 	Closes        *Time  `toml:"closes" json:"closes"`
-	Final         bool   `toml:"final,omitempty" json:"final"`
+	Final         *bool  `toml:"final" json:"final"` // by default, whether there is a close
 	FinalPatience string `toml:"final_patience,omitempty" json:"final_patience,omitempty"`
 
 	// Sample is the path of a file. SampleHashes can stand in its place, once that is on the ledger.
@@ -121,6 +124,18 @@ func (f *File) Spec() (_ *wire.ChallengeSpec, err error) {
 		RankBy:        cmp.Or(f.RankBy, "balanced_accuracy"),
 		Threshold:     f.Threshold,
 	}
+	if spec.SilenceMs, err = milliseconds("silence", f.Silence, defaultSilence); err != nil {
+		return nil, err
+	}
+	if spec.StallMs, err = milliseconds("stall", f.Stall, defaultStall); err != nil {
+		return nil, err
+	}
+	if err := f.setTimes(spec); err != nil {
+		return nil, err
+	}
+	if err := f.setNoise(spec); err != nil {
+		return nil, err
+	}
 	nameThePixels(spec)
 	f.setGroupings(spec)
 	f.layOut(spec)
@@ -134,16 +149,7 @@ func (f *File) Spec() (_ *wire.ChallengeSpec, err error) {
 		}
 		spec.DefaultClass = uint32(class)
 	}
-	if spec.SilenceMs, err = milliseconds("silence", f.Silence, defaultSilence); err != nil {
-		return nil, err
-	}
-	if spec.StallMs, err = milliseconds("stall", f.Stall, defaultStall); err != nil {
-		return nil, err
-	}
 	if err := f.setInference(spec); err != nil {
-		return nil, err
-	}
-	if err := f.setTimes(spec); err != nil {
 		return nil, err
 	}
 	if spec.Organiser, err = f.organiserKey(); err != nil {
@@ -171,13 +177,16 @@ func nameThePixels(spec *wire.ChallengeSpec) {
 func (f *File) layOut(spec *wire.ChallengeSpec) {
 	if f.Bins != nil {
 		spec.Bins = *f.Bins
+	} else if len(f.Classes) == 2 && spec.Noise != nil {
+		spec.Bins = counts.NoisyBins
 	} else if len(f.Classes) == 2 {
 		spec.Bins = counts.MaxBins
 	}
 	if f.Lanes != nil {
 		spec.Lanes = *f.Lanes
 	} else if !f.PerRecord {
-		spec.Lanes = uint32(max(defaultCiphertexts-ledger.Layout(spec).Decrypted(), fewestLanes))
+		layout := ledger.Layout(spec)
+		spec.Lanes = uint32(max(defaultCiphertexts-layout.Decrypted()-layout.Noised(), fewestLanes))
 	}
 }
 
@@ -223,7 +232,8 @@ func FileOf(spec *wire.ChallengeSpec) *File {
 		Threshold:          spec.Threshold,
 		Opens:              timeOf(spec.OpensMs),
 		Closes:             timeOf(spec.ClosesMs),
-		Final:              ledger.HasFinal(spec),
+		Noise:              noiseOf(spec),
+		Final:              new(ledger.HasFinal(spec)),
 		FinalPatience:      patienceOf(spec),
 		SampleHashes:       hashesOf(spec.Sample),
 		Subgroups:          groupingsOf(spec),

@@ -14,7 +14,7 @@ import (
 )
 
 func specWith(settings string) (*wire.ChallengeSpec, error) {
-	f := &File{Name: "sepsis", OrganiserKey: strings.Repeat("00", 32), Features: []string{"age", "platelets"}, Label: "y", Classes: []string{"no", "yes"}}
+	f := &File{Name: "sepsis", Noise: NoNoise(), OrganiserKey: strings.Repeat("00", 32), Features: []string{"age", "platelets"}, Label: "y", Classes: []string{"no", "yes"}}
 	if _, err := toml.Decode(settings, f); err != nil {
 		return nil, err
 	}

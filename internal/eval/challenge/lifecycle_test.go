@@ -59,7 +59,7 @@ func TestLifeCycleRefusals(t *testing.T) {
 		{"with its zone", "closes = 'soon'"},
 		{"close after it opens", closes + "opens = 2031-01-01T00:00:00Z"},
 		{"so set closes", "final = true"},
-		{"with final = true", closes + "final_patience = '5m'"},
+		{"for a challenge with a final", closes + "final = false\nfinal_patience = '5m'"},
 		{"from the stall time", closes + "final = true\nfinal_patience = '0s'"},
 		{"keep it beside", "sample = 'missing.csv'"},
 		{`no column named "length_of_stay"`, sampleSetting(t, "age\n1\n")},

@@ -44,13 +44,22 @@ func timeOf(ms int64) *Time {
 	return &Time{time.UnixMilli(ms).UTC()}
 }
 
+// HasFinal reports whether the challenge ends with a final. One that closes does unless it says otherwise,
+// because a board that teams can probe, and on which the luckiest of many tries leads, should not decide the ranking.
+func (f *File) HasFinal() bool {
+	if f.Final != nil {
+		return *f.Final
+	}
+	return f.Closes != nil
+}
+
 func (f *File) setTimes(spec *wire.ChallengeSpec) (err error) {
 	spec.OpensMs, spec.ClosesMs = f.Opens.ms(), f.Closes.ms()
-	if f.Final {
+	if f.HasFinal() {
 		spec.FinalPatienceMs, err = milliseconds("final_patience", f.FinalPatience, max(defaultFinalPatience, time.Duration(spec.StallMs)*time.Millisecond))
 		spec.FinalPatienceMs = max(spec.FinalPatienceMs, 1) // too short, where 0 would mean no final
 	} else if f.FinalPatience != "" {
-		err = errors.New("final_patience is for a challenge with final = true")
+		err = errors.New("final_patience is for a challenge with a final")
 	}
 	return err
 }

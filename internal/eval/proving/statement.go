@@ -32,11 +32,12 @@ func columnsStatement(consortium []byte, spec *wire.ChallengeSpec, e *wire.Enrol
 // reportStatement says that a report's ciphertexts hold m's counts on the committed records.
 // row is the form's own statement, and proved is the report's ciphertexts and row proof.
 func reportStatement(form *ledger.Form, row *tally.Statement, m *Model, commitment, proved []byte) *inference.Statement {
+	counted := len(row.Bounds) - ledger.Layout(form.Spec).Noised() // noise comes last, and is no part of this proof
 	return &inference.Statement{
 		Context: row.Context, Key: form.Key.Collective(),
 		Schema: schemaOf(form.Spec), Records: int(form.Enrolment.Records), Commitment: commitment,
-		Model: m.Integer, Counts: m.counts, Lanes: len(row.Bounds) - len(m.counts),
-		Ciphertexts: proved[:min(len(proved), len(row.Bounds)*group.CiphertextSize)],
+		Model: m.Integer, Counts: m.counts, Lanes: counted - len(m.counts),
+		Ciphertexts: proved[:min(len(proved), counted*group.CiphertextSize)],
 	}
 }
 

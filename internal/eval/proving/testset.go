@@ -79,6 +79,7 @@ func (t *TestSet) Count(m *Model) ([]uint64, error) {
 }
 
 // Prove returns the proof of inference for what [tally.Key.SeededReport] made of these counts with this seed.
+// They end with the noise, if the tally has any.
 func (t *TestSet) Prove(ctx context.Context, form *ledger.Form, m *Model, proved []byte, counts []uint64, seed [32]byte, cores int) ([]byte, error) {
 	row, err := form.Statement()
 	if err != nil {
@@ -89,7 +90,7 @@ func (t *TestSet) Prove(ctx context.Context, form *ledger.Form, m *Model, proved
 		return nil, err
 	}
 	var randomness []group.Scalar
-	for _, opening := range form.Key.Openings(row, counts, seed) {
+	for _, opening := range form.Key.Openings(row, counts, seed)[:len(counts)-m.layout.Noised()] {
 		randomness = append(randomness, opening.Randomness)
 	}
 	statement := reportStatement(form, row, m, committed.Commitment(), proved)

@@ -65,7 +65,7 @@ func newDriver(r *run, c *local.Consortium, models []modelFile) (_ *driver, err 
 	for i, a := range r.plan.Arrivals {
 		team, challenge, hash := c.Teams[a.Team], r.plan.Challenges[a.Challenge].Name, models[i].hash[:]
 		s := &send{
-			attempt: &attempt{Arrival: a, team: team.Name, challenge: challenge, modelHash: hex.EncodeToString(hash)},
+			attempt: &attempt{Arrival: a, team: team.Name, challenge: challenge, modelHash: hex.EncodeToString(hash), noisy: r.plan.Challenges[a.Challenge].Noise},
 			client:  teams[a.Team], key: team.Key, file: models[i].path, confirmed: make(chan struct{}),
 			title: fmt.Sprintf("%s %d", a.Model.Kind, i),
 		}

@@ -31,6 +31,7 @@ type history struct {
 type attempt struct {
 	workload.Arrival
 	submission, team, challenge, modelHash string
+	noisy                                  bool // its challenge has noise
 
 	sent      time.Duration
 	refused   time.Duration

@@ -1,15 +1,18 @@
 package bench
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"reflect"
 	"slices"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/lab/clear"
 	"github.com/tallyboard/tallyboard/internal/lab/player"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
@@ -70,11 +73,11 @@ func (v *verdict) compare(h *history, count counter) error {
 	for i, a := range h.attempts {
 		for _, s := range h.shown.versions[a.submission] {
 			cohort, err := h.cohortOf(s)
-			if err = errors.Join(err, checkSubject(a, s)); err != nil {
+			if err = errors.Join(err, checkSubject(a, s), checkKind(a, s)); err != nil {
 				v.wrong = append(v.wrong, fmt.Sprintf("%v: %v", a, err))
 				continue
 			}
-			questions = append(questions, player.Question{Arrival: i, Hospitals: cohort})
+			questions = append(questions, player.Question{Arrival: i, Hospitals: cohort, Noise: noiseQuestion(s)})
 			owners, scores = append(owners, a), append(scores, s)
 		}
 	}
@@ -89,7 +92,7 @@ func (v *verdict) compare(h *history, count counter) error {
 		}
 		v.clearCPU += result.CPU
 		v.clearScores++
-		if err := errors.Join(checkCounts(scores[i], result.Counts), checkInference(scores[i], result)); err != nil {
+		if err := errors.Join(checkCounts(scores[i], result), checkInference(scores[i], result)); err != nil {
 			v.wrong = append(v.wrong, fmt.Sprintf("%v: %v", owners[i], err))
 		}
 	}
@@ -119,8 +122,71 @@ func checkSubject(a *attempt, s *score.Score) error {
 	return nil
 }
 
-func checkCounts(s *score.Score, want []uint64) error {
-	got := slices.Concat(slices.Concat(s.Matrix, s.Histogram)...)
+func checkKind(a *attempt, s *score.Score) error {
+	if s.Privacy.HasNoise() != a.noisy || a.noisy != (s.Signed != nil) {
+		return fmt.Errorf("its score is of the kind %q; noise was due: %t", s.Privacy.Kind, a.noisy)
+	}
+	return nil
+}
+
+// decrypted returns the counts that the ledger published for a score. With noise, they are signed, and there is no matrix beside a histogram.
+func decrypted(s *score.Score) (counts []int64) {
+	switch {
+	case s.Signed == nil:
+		for _, count := range slices.Concat(slices.Concat(s.Matrix, s.Histogram)...) {
+			counts = append(counts, int64(count))
+		}
+		return counts
+	case s.Signed.Histogram != nil:
+		return slices.Concat(s.Signed.Histogram...)
+	}
+	return slices.Concat(s.Signed.Matrix...)
+}
+
+func noiseQuestion(s *score.Score) *player.NoiseQuestion {
+	if !s.Privacy.HasNoise() {
+		return nil
+	}
+	id, _ := hex.DecodeString(s.Submission) // a wrong one gives wrong noise
+	return &player.NoiseQuestion{TallyID: id, Width: privacy.Width(s.Privacy.Width), Counts: len(decrypted(s))}
+}
+
+// expected returns what decrypted must give: the counts in the clear, plus or minus any noise, as the score's coin says.
+func expected(s *score.Score, result clear.Result) ([]int64, error) {
+	var counts []int64
+	for _, count := range result.Counts {
+		counts = append(counts, int64(count))
+	}
+	if !s.Privacy.HasNoise() {
+		return counts, nil
+	}
+	coin, err := hex.DecodeString(s.Privacy.Coin)
+	if err != nil || len(coin) != tally.CoinSize {
+		return nil, errors.New("its score has noise and no coin")
+	}
+	if matrix := len(s.Classes) * len(s.Classes); len(counts) > matrix {
+		counts = counts[matrix:]
+	}
+	if len(counts) != len(result.Noise) {
+		return nil, fmt.Errorf("its score has noise on %d counts, and should on %d", len(decrypted(s)), len(counts))
+	}
+	mean := 4 * int64(s.Privacy.Width) * int64(len(s.Hospitals))
+	for i, mirrored := range tally.Mirrored([tally.CoinSize]byte(coin), len(counts)) {
+		if noise := int64(result.Noise[i]) - mean; mirrored {
+			counts[i] -= noise
+		} else {
+			counts[i] += noise
+		}
+	}
+	return counts, nil
+}
+
+func checkCounts(s *score.Score, result clear.Result) error {
+	got := decrypted(s)
+	want, err := expected(s, result)
+	if err != nil {
+		return err
+	}
 	if len(got) != len(want) {
 		return fmt.Errorf("its score has %d counts, and the clear has %d", len(got), len(want))
 	}

@@ -72,7 +72,10 @@ func (h *history) brokenPromises() (broken []string) {
 	}
 	for submission, versions := range h.shown.versions {
 		for _, s := range versions {
-			counts := slices.Concat(slices.Concat(s.Matrix, s.Histogram)...)
+			var counts []uint64
+			for _, count := range decrypted(s) {
+				counts = append(counts, uint64(count+4*int64(s.Privacy.Width)*int64(len(s.Hospitals))))
+			}
 			record.Shown = append(record.Shown, checker.Shown{Submission: submission, Hospitals: s.Hospitals, Counts: counts, InferenceProved: s.InferenceProved})
 		}
 	}

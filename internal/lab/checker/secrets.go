@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -123,7 +124,10 @@ func (s *Secrets) addOutcomes(ctx context.Context, c workload.Challenge, job cle
 		return part
 	}
 	var parts []*records.Set
-	singles, lanes := min(detailedRecords, set.Len()), c.Ciphertexts-c.Classes*c.Classes-2*clear.Bins(c.Classes, c.Ciphertexts)
+	singles, lanes := min(detailedRecords, set.Len()), c.Ciphertexts-c.Classes*c.Classes-2*clear.Bins(c.Classes, c.Ciphertexts, c.Noise)
+	if c.Noise {
+		lanes -= cmp.Or(2*job.Bins, c.Classes*c.Classes)
+	}
 	for i := range singles {
 		parts = append(parts, every(i, set.Len()))
 	}

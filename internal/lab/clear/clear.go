@@ -33,13 +33,17 @@ type Result struct {
 	Loading time.Duration `json:"loading_ns,omitempty"`
 	// Original is the model's own confusion matrix, if Counts are those of its integer model.
 	Original []uint64 `json:"original,omitempty"`
+	// Noise is the sum of the hospitals' noise on the last so many of Counts, if the score has any. It is for the caller to fill in.
+	Noise []uint64 `json:"noise,omitempty"`
+	// BySet has the counts of each of a job's sets.
+	BySet [][]uint64 `json:"-"`
 }
 
 // Add adds the result of the same model on other records. The model is charged for being loaded only once.
 func (r *Result) Add(other Result) {
 	if r.Counts == nil {
 		*r = other
-		r.Counts, r.Original = slices.Clone(other.Counts), slices.Clone(other.Original)
+		r.Counts, r.Original, r.Noise = slices.Clone(other.Counts), slices.Clone(other.Original), slices.Clone(other.Noise)
 		return
 	}
 	r.CPU += other.CPU - other.Loading
@@ -49,6 +53,20 @@ func (r *Result) Add(other Result) {
 	for i, count := range other.Original {
 		r.Original[i] += count
 	}
+	for i, noise := range other.Noise {
+		r.Noise[i] += noise
+	}
+}
+
+// endSet notes what has been added to the counts since the set before.
+func (r *Result) endSet() {
+	added := slices.Clone(r.Counts)
+	for _, earlier := range r.BySet {
+		for i, count := range earlier {
+			added[i] -= count
+		}
+	}
+	r.BySet = append(r.BySet, added)
 }
 
 // A Job is one score to work out.
@@ -63,10 +81,13 @@ type Job struct {
 }
 
 // Bins returns how many bins the histogram has in a report of the given size: for two classes, the largest even number
-// up to 64 that fits beside the matrix, and otherwise none.
-func Bins(classes, ciphertexts int) int {
-	if classes != 2 {
+// up to 64 that fits beside the matrix, and otherwise none. With noise, each takes twice the room, and there are up to 32.
+func Bins(classes, ciphertexts int, noise bool) int {
+	switch {
+	case classes != 2:
 		return 0
+	case noise:
+		return min(max(ciphertexts-4, 0)/8*2, 32)
 	}
 	return min(max(ciphertexts-4, 0)/4*2, 64)
 }
@@ -135,12 +156,15 @@ func (j Job) run(model []byte, sets []*records.Set) (Result, error) {
 	loading := s.cpu
 
 	c := counter{classes: classes, bins: bins, edges: j.edges(), counts: make([]uint64, classes*classes+2*bins)}
+	result := Result{Counts: c.counts, Loading: loading}
 	for i, set := range sets {
 		if err := c.addSet(s, set); err != nil {
 			return Result{}, fmt.Errorf("set %d: %w", i, err)
 		}
+		result.endSet()
 	}
-	return Result{Counts: c.counts, CPU: s.cpu, Loading: loading}, nil
+	result.CPU = s.cpu
+	return result, nil
 }
 
 type counter struct {

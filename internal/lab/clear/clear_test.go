@@ -132,7 +132,7 @@ func TestStandardEdgesAreTheLedgers(t *testing.T) {
 
 func TestBins(t *testing.T) {
 	for _, c := range [][3]int{{2, 200, 64}, {2, 132, 64}, {2, 131, 62}, {2, 8, 2}, {2, 7, 0}, {2, 4, 0}, {10, 200, 0}} {
-		if got := Bins(c[0], c[1]); got != c[2] {
+		if got := Bins(c[0], c[1], false); got != c[2] {
 			t.Errorf("%d classes in %d ciphertexts: %d bins, want %d", c[0], c[1], got, c[2])
 		}
 	}

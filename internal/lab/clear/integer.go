@@ -28,6 +28,7 @@ func (j Job) count() (Result, error) {
 	}
 	classes := len(j.Sets[0].Schema.Classes)
 	result.Original, result.Counts = result.Counts[:classes*classes], make([]uint64, len(result.Counts))
+	result.BySet = nil
 	features := make([]int64, len(j.Decimals))
 	for _, set := range j.Sets {
 		for i, truth := range set.Labels {
@@ -39,6 +40,7 @@ func (j Job) count() (Result, error) {
 				result.Counts[4+truth*j.Bins+bin]++
 			}
 		}
+		result.endSet()
 	}
 	return result, nil
 }

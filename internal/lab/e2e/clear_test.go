@@ -50,7 +50,7 @@ func newTask(name string, hospitals int) *task {
 
 func taskOf(name string, sets []*records.Set) *task {
 	schema := sets[0].Schema
-	return &task{&challenge.File{Name: name, Features: schema.Features, Label: schema.Label, Classes: schema.Classes, Inference: challenge.InferenceOff}, sets}
+	return &task{&challenge.File{Name: name, Noise: challenge.NoNoise(), Features: schema.Features, Label: schema.Label, Classes: schema.Classes, Inference: challenge.InferenceOff}, sets}
 }
 
 func (k *task) plan() local.Challenge {

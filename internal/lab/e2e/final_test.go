@@ -35,7 +35,7 @@ func TestAChallengeRunsFromItsSampleToItsFinal(t *testing.T) {
 	closes := time.Now().Add(max(30*time.Second, 15*time.Since(began)))
 	sample := []byte("a,b,c,d,outcome\n" + strings.Repeat("1,2,3,4,ill\n", 12_000))
 	file := public.file
-	file.Sample, file.Closes, file.Final = c.write("public.csv", sample), &challenge.Time{Time: closes}, true
+	file.Sample, file.Closes, file.Final = c.write("public.csv", sample), &challenge.Time{Time: closes}, new(true)
 	file.Silence, file.Stall, file.FinalPatience = "2s", "2s", "4s"
 	file.Inference, file.DefaultScale = challenge.InferenceRequired, &challenge.Scale{Min: -8, Max: 8, Decimals: new(0)}
 	file.Subgroups = []challenge.Grouping{{Column: "b", Cuts: []float32{0}}}
@@ -109,6 +109,7 @@ func (c *cluster) giveFinalRecords(public, blind *task) {
 	for h, n := range c.Hospitals {
 		cfg, err := hospital.ReadConfig(n.Config())
 		ok(c.t, err)
+		cfg.AllowExactCounts = true
 		cfg.Challenges = []hospital.Challenge{{Name: "sepsis", Records: filepath.Join(n.Folder, "test.csv"), FinalRecords: filepath.Join(n.Folder, "final.parquet")}}
 		ok(c.t, public.sets[h].Save(cfg.Challenges[0].Records))
 		ok(c.t, blind.sets[h].Save(cfg.Challenges[0].FinalRecords))

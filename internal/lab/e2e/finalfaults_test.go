@@ -93,7 +93,7 @@ func (c *cluster) launchFinal(public, blind *task) (teams []*entrant) {
 	ok(c.t, c.Admit(c.ctx))
 	c.giveFinalRecords(public, blind)
 	file := public.file
-	file.Closes, file.Final = &challenge.Time{Time: time.Now().Add(rushLength + max(15*time.Second, 8*time.Since(began)))}, true
+	file.Closes, file.Final = &challenge.Time{Time: time.Now().Add(rushLength + max(15*time.Second, 8*time.Since(began)))}, new(true)
 	file.Silence, file.Stall, file.FinalPatience = "3s", "10s", finalPatience.String()
 	file.Subgroups = []challenge.Grouping{{Column: "b", Cuts: []float32{0}}}
 	c.admitFile(file)

@@ -39,6 +39,8 @@ func TestGuides(t *testing.T) {
 	g.run("organiser#Describe the challenge", organiser)
 	organiser.write("sample.csv", readmissions(0))
 	organiser.shell(`sed -i '1i sample = "sample.csv"\nfinal = true\ncloses = 2100-01-01T00:00:00Z' challenge.toml`)
+	// Two hundred records are too few for noise, and the test expects exact figures.
+	organiser.shell(`sed -i 's/^noise = .*/noise = "off"/' challenge.toml`)
 	g.send(filepath.Join(organiser.dir, "challenge.toml"))
 	g.send(filepath.Join(organiser.dir, "sample.csv"))
 	g.run("member#Admit a challenge", members[:2]...)
@@ -50,7 +52,9 @@ func TestGuides(t *testing.T) {
 			g.run("member#Admit a hospital", m.saying("riverside", h.name))
 		}
 	}
-	g.run("hospital#Enrol your records", hospitals...)
+	for _, h := range hospitals {
+		g.run("hospital#Enrol your records", h.saying("--join", "--allow-exact-counts --join"))
+	}
 	g.run("hospital#Start", hospitals...)
 	riverside.awaitHealth("ready", http.StatusOK)
 

@@ -37,7 +37,7 @@ func startTrial(t *testing.T, name string, policy hospital.Training) *trial {
 	d := trainingtest.Deal(t, name, 0)
 	c := start(t, setup{hospitals: len(d.Training), challenges: []local.Challenge{{
 		// A hospital that is killed is waited for, or the sums would not be those of the clear.
-		File:    &challenge.File{Name: name, Features: d.Schema.Features, Label: d.Schema.Label, Classes: d.Schema.Classes, Silence: "5m", Stall: "5m", Inference: challenge.InferenceOff},
+		File:    &challenge.File{Name: name, Noise: challenge.NoNoise(), Features: d.Schema.Features, Label: d.Schema.Label, Classes: d.Schema.Classes, Silence: "5m", Stall: "5m", Inference: challenge.InferenceOff},
 		Records: func(h int, _ string) (string, error) { return d.TestFiles[h], nil },
 		Training: func(h int, _ string) (hospital.Training, error) {
 			own := policy
@@ -248,7 +248,7 @@ func TestATrainingSetMustNotOverlapATestSet(t *testing.T) {
 	cfg, err := hospital.ReadConfig(c.Hospitals[0].Config())
 	ok(t, err)
 	cfg.Challenges[0].Training = hospital.Training{Records: cfg.Challenges[0].Records}
-	_, err = hospital.Enrol(c.ctx, cfg)
+	_, err = hospital.Enrol(c.ctx, cfg, func(*hospital.Exposure) {})
 	if err == nil || !strings.Contains(err.Error(), "shares records with") {
 		t.Errorf("got %v", err)
 	}

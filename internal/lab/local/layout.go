@@ -267,6 +267,11 @@ func (p Plan) addRecords(cfg *hospital.Config, index int, folder string) error {
 				cfg.AddFinal(planned.File.Name, path)
 			}
 		}
+		for i, joined := range cfg.Challenges {
+			if joined.Name == planned.File.Name {
+				cfg.Challenges[i].AllowExactCounts = planned.File.Noise != nil && planned.File.Noise.Off
+			}
+		}
 		if planned.Training == nil {
 			continue
 		}

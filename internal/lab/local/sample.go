@@ -203,7 +203,7 @@ func LayOutOwn(dir, binary string, sizes Sizes, challengeFile, recordsFolder str
 			return generous(path), err
 		},
 	}
-	if file.Final {
+	if file.HasFinal() {
 		own.FinalRecords = func(index int, _ string) (string, error) {
 			return checked(index, "final", ledger.FinalPanel(spec.Name))
 		}

@@ -8,12 +8,40 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/clear"
 	"github.com/tallyboard/tallyboard/internal/lab/synth"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 )
 
 // A Question asks for the counts of one arrival's model on the records of some hospitals.
 type Question struct {
-	Arrival   int   `json:"arrival"`
-	Hospitals []int `json:"hospitals"`
+	Arrival   int            `json:"arrival"`
+	Hospitals []int          `json:"hospitals"`
+	Noise     *NoiseQuestion `json:"noise,omitempty"`
+}
+
+// A NoiseQuestion also asks for the noise that those hospitals added to a score.
+type NoiseQuestion struct {
+	TallyID []byte        `json:"tally_id"`
+	Width   privacy.Width `json:"width"`
+	Counts  int           `json:"counts"` // how many have noise: the last so many
+}
+
+// RebuildNoise adds to the results of [Answer] the noise that the hospitals with these identity keys
+// must have drawn. It follows from those keys and the counts in the clear, and from nothing that a node wrote.
+func RebuildNoise(consortium []byte, keys map[int]*identity.Key, questions []Question, answers []clear.Result) {
+	for i, q := range questions {
+		if q.Noise == nil || q.Noise.Counts > len(answers[i].Counts) {
+			continue
+		}
+		own := slices.DeleteFunc(slices.Clone(q.Hospitals), func(hospital int) bool { return keys[hospital] == nil })
+		answers[i].Noise = make([]uint64, q.Noise.Counts)
+		for place, counts := range answers[i].BySet {
+			for j, noise := range ledger.DrawNoise(keys[own[place]], consortium, q.Noise.TallyID, q.Noise.Width, counts[len(counts)-q.Noise.Counts:]) {
+				answers[i].Noise[j] += noise
+			}
+		}
+	}
 }
 
 // Answer counts each question on those of its hospitals that are in own. If none is, the answer is empty.

@@ -22,6 +22,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/meter"
 	"github.com/tallyboard/tallyboard/internal/lab/synth"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 )
 
 const memoryFile = "memory.json"
@@ -225,6 +226,13 @@ func (p *player) count(ctx context.Context, n Notice) error {
 	if err != nil {
 		return fmt.Errorf("counting in the clear: %w", err)
 	}
+	keys := map[int]*identity.Key{}
+	for _, hospital := range p.machine.Hospitals {
+		if keys[hospital], err = identity.ReadKey(p.hospitals[hospital].Key()); err != nil {
+			return err
+		}
+	}
+	RebuildNoise(p.consortium.Trust.ID, keys, n.Questions, answers)
 	return p.reach(Counting, func(m *memory) {
 		m.Status.Answers, m.Status.Findings = answers, slices.Concat(m.Status.Findings, leaks)
 	})

@@ -16,10 +16,13 @@ import (
 // Where inference is proved, features have this range and so many decimals. Their noise is 1.
 const featureLimit, featureDecimals = 32, 3
 
+// epsilon is the privacy budget of a challenge with noise.
+const epsilon = 8
+
 // Challenge returns a challenge's file, with no organiser.
 func (w *World) Challenge(challenge int) (*challengefile.File, error) {
 	c, schema := w.plan.Challenges[challenge], w.Schema(challenge)
-	layout, err := counts.Fit(c.Classes, c.Ciphertexts)
+	layout, err := counts.Fit(c.Classes, c.Ciphertexts, c.Noise)
 	if err != nil {
 		return nil, err
 	}
@@ -33,6 +36,11 @@ func (w *World) Challenge(challenge int) (*challengefile.File, error) {
 		Bins:         new(uint32(layout.Bins)),
 		Lanes:        new(uint32(layout.Lanes)),
 		Inference:    challengefile.InferenceOff,
+		Noise:        challengefile.NoNoise(),
+	}
+	if c.Noise {
+		// The history checker has a team of its own.
+		file.Noise = &challengefile.Noise{Epsilon: epsilon, Teams: uint32(w.plan.Teams.Count) + 1, ScoresPerTeam: challengefile.DefaultScoresPerTeam}
 	}
 	if c.ProveInference {
 		file.Inference = challengefile.InferenceProvable
@@ -45,7 +53,7 @@ func (w *World) Challenge(challenge int) (*challengefile.File, error) {
 // Job returns the job of scoring a model in the clear, on a challenge's terms. The caller adds the records.
 func (w *World) Job(challenge int, model func() []byte) (clear.Job, error) {
 	c := w.plan.Challenges[challenge]
-	job := clear.Job{Model: model, Bins: clear.Bins(c.Classes, c.Ciphertexts)}
+	job := clear.Job{Model: model, Bins: clear.Bins(c.Classes, c.Ciphertexts, c.Noise)}
 	if !c.ProveInference {
 		return job, nil
 	}

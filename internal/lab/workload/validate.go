@@ -76,7 +76,11 @@ func (w *Workload) validateChallenges(p *problems) {
 		within(p, key+"share", c.Share, 0, 1)
 		within(p, key+"classes", c.Classes, 2, maxClasses)
 		within(p, key+"features", c.Features, 1, maxWidth)
-		within(p, key+"ciphertexts", c.Ciphertexts, c.Classes*c.Classes, maxRecords)
+		fewest := c.Classes * c.Classes
+		if c.Noise {
+			fewest *= 2
+		}
+		within(p, key+"ciphertexts", c.Ciphertexts, fewest, maxRecords)
 		within(p, key+"label_skew", c.LabelSkew, 0, maxSkew)
 		within(p, key+"min_hospitals", c.MinHospitals, 1, maxNodes)
 		p.require(c.Sample == 0 || c.ProveInference, key+"sample", "goes with prove_inference")

@@ -58,6 +58,7 @@ type Challenge struct {
 	MinHospitals   int     `json:"min_hospitals"`
 	ProveInference bool    `json:"prove_inference,omitempty"`
 	Sample         int     `json:"sample,omitempty"` // on about how many records of a score inference is proved; 0 for all
+	Noise          bool    `json:"noise,omitempty"`
 }
 
 // A Model is one kind and size of model that teams send.

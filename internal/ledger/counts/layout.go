@@ -9,7 +9,8 @@
 //     records, then those of class 1's;
 //   - the same two again for each subgroup, if the challenge has any;
 //   - the lanes. Record i is in lane i mod the number of lanes, and a lane counts
-//     how many of its records the model got right.
+//     how many of its records the model got right;
+//   - the noise, if the challenge has any: see noise.go.
 //
 // The matrices and the histograms are opened, as sums over a cohort. Lanes never are.
 //
@@ -39,6 +40,7 @@ type Layout struct {
 	Bins      int  // of each class's histogram: 0, or for two classes an even number
 	Lanes     int  // may be 0, and must be if PerRecord is set
 	PerRecord bool // a lane for each record, so a report's size follows the hospital's
+	Noisy     bool // reports carry noise, and no count is decrypted without it
 
 	Groupings       []int  // how many subgroups each has
 	LeastInSubgroup uint64 // how many records every hospital must hold of each
@@ -48,19 +50,22 @@ type Layout struct {
 }
 
 // Fit returns the layout with exactly this many ciphertexts: the matrix, then for
-// two classes as many bins as fit, then lanes.
-func Fit(classes, ciphertexts int) (Layout, error) {
-	l := Layout{Classes: classes}
+// two classes as many bins as fit, then any noise, then lanes.
+func Fit(classes, ciphertexts int, noisy bool) (Layout, error) {
+	l := Layout{Classes: classes, Noisy: noisy}
 	if err := l.Validate(); err != nil {
 		return Layout{}, err
 	}
-	if ciphertexts < l.Decrypted() {
-		return Layout{}, fmt.Errorf("%d classes need at least %d ciphertexts, not %d", classes, l.Decrypted(), ciphertexts)
+	if least := l.Decrypted() + l.Noised(); ciphertexts < least {
+		return Layout{}, fmt.Errorf("%d classes need at least %d ciphertexts, not %d", classes, least, ciphertexts)
 	}
-	if classes == 2 {
-		l.Bins = min((ciphertexts-l.Decrypted())/2, MaxBins) &^ 1
+	switch room := ciphertexts - l.Decrypted(); {
+	case classes == 2 && noisy:
+		l.Bins = min(room/4, NoisyBins) &^ 1
+	case classes == 2:
+		l.Bins = min(room/2, MaxBins) &^ 1
 	}
-	l.Lanes = ciphertexts - l.Decrypted()
+	l.Lanes = ciphertexts - l.Decrypted() - l.Noised()
 	return l, l.Validate()
 }
 
@@ -135,7 +140,7 @@ func (l Layout) Split(opened []uint64) (parts []Part, _ error) {
 // part returns how many counts a [Part] has.
 func (l Layout) part() int { return l.Classes * (l.Classes + l.Bins) }
 
-func (l Layout) maxLanes() int { return tally.MaxCiphertexts - l.Decrypted() }
+func (l Layout) maxLanes() int { return tally.MaxCiphertexts - l.Decrypted() - l.Noised() }
 
 func (l Layout) lanes(records uint64) int {
 	if l.PerRecord {

@@ -22,12 +22,12 @@ func TestFit(t *testing.T) {
 		{2, 8, Layout{Classes: 2, Bins: 2}},
 		{2, 50, Layout{Classes: 2, Bins: 22, Lanes: 2}},
 	} {
-		if got, err := Fit(c.classes, c.ciphertexts); !reflect.DeepEqual(got, c.want) || err != nil {
+		if got, err := Fit(c.classes, c.ciphertexts, false); !reflect.DeepEqual(got, c.want) || err != nil {
 			t.Errorf("Fit(%d, %d) = %+v, %v", c.classes, c.ciphertexts, got, err)
 		}
 	}
 	for _, c := range [][2]int{{10, 99}, {1, 200}, {2, -1}, {2, tally.MaxCiphertexts + 1}, {math.MaxInt, 200}} {
-		if got, err := Fit(c[0], c[1]); err == nil {
+		if got, err := Fit(c[0], c[1], false); err == nil {
 			t.Errorf("Fit(%d, %d) = %+v", c[0], c[1], got)
 		}
 	}

@@ -145,8 +145,8 @@ func TestThroughRealProofs(t *testing.T) {
 // Whatever Admits lets in must be a statement that the proof can take.
 func TestLimitsFitTheProof(t *testing.T) {
 	for records, l := range map[uint64]Layout{
-		tally.MaxBound:           must(Fit(MaxClasses, tally.MaxCiphertexts)),
-		1:                        must(Fit(2, tally.MaxCiphertexts)),
+		tally.MaxBound:           must(Fit(MaxClasses, tally.MaxCiphertexts, false)),
+		1:                        must(Fit(2, tally.MaxCiphertexts, false)),
 		tally.MaxCiphertexts - 4: {Classes: 2, PerRecord: true},
 		tally.MaxBound - 1:       {Classes: 2, Bins: MaxBins, Groupings: []int{MaxStrata}, LeastInSubgroup: 1},
 	} {

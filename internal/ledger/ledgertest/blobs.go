@@ -89,7 +89,9 @@ func (c *Consortium) Report(number uint64, seat uint32) []byte {
 	if form.Job == nil {
 		anchors = form.Key.Openings(c.enrolled(hospital, form.Tally.Panel, form.Spec, form.Enrolment))
 	}
-	return form.Blob(c.Key(hospital), Must(form.Key.Report(Must(form.Statement()), c.Counts(number, seat), anchors)), nil)
+	counts := c.Counts(number, seat)
+	counts = append(counts, form.Noise(c.Key(hospital), counts)...)
+	return form.Blob(c.Key(hospital), Must(form.Key.Report(Must(form.Statement()), counts, anchors)), nil)
 }
 
 // FalseReport returns a blob that the hospital has signed, and whose proof is false.
@@ -123,14 +125,36 @@ func (c *Consortium) Sum(number uint64) *tally.Sum {
 	}
 	key := Must(c.View().Terms(t)).Key
 	reports, errs := key.CheckReports(sent)
-	return Must(key.Sum(ledger.SumContext(c.Trust.ID, t), Must(reports, errors.Join(errs...))))
+	value, _ := c.NoiseCoin(number)
+	return Must(Must(key.Sum(ledger.SumContext(c.Trust.ID, t), Must(reports, errors.Join(errs...)))).WithNoise(value))
+}
+
+// NoiseCoin has the first t members toss a sealed tally's coin. It returns nils if the tally has no noise.
+func (c *Consortium) NoiseCoin(number uint64) (value, proof []byte) {
+	t := c.Tally(number)
+	if t.NoiseWidth == 0 {
+		return nil, nil
+	}
+	key := Must(c.View().Terms(t)).Key
+	toss := ledger.NoiseToss(c.Trust.ID, key, t)
+	var sent []tally.SentShare
+	for _, member := range c.Everyone()[:key.Threshold()] {
+		sent = append(sent, tally.SentShare{Member: member, Bytes: Must(toss.Share(c.keyShare(t, member)))})
+	}
+	shares, _ := toss.CheckShares(sent)
+	tossed, proof, err := toss.Combine(shares)
+	return tossed[:], Must(proof, err)
+}
+
+func (c *Consortium) keyShare(t *wire.Tally, member uint32) *tally.KeyShare {
+	v := c.View()
+	return Must(Must(v.KeyCeremony(Must(v.Terms(t)).Epoch)).Share(c.Member(member).DealKey()))
 }
 
 // Share returns a member's signed share of a tally's sum.
 func (c *Consortium) Share(number uint64, member uint32, sum *tally.Sum) *wire.Signed {
-	v, t := c.View(), c.Tally(number)
-	keyShare := Must(Must(v.KeyCeremony(Must(v.Terms(t)).Epoch)).Share(c.Member(member).DealKey()))
-	return ledger.SignShare(c.Trust.ID, c.Member(member), t, sum, Must(keyShare.Share(sum)))
+	t := c.Tally(number)
+	return ledger.SignShare(c.Trust.ID, c.Member(member), t, sum, Must(c.keyShare(t, member).Share(sum)))
 }
 
 // CoinAnswer returns a member's answer to a seat's request for its coin, before it is signed.
@@ -151,6 +175,7 @@ func (c *Consortium) FalseShare(number uint64, member uint32, sum *tally.Sum) *w
 func (c *Consortium) Decryption(number uint64) *wire.Decryption {
 	sum := c.Sum(number)
 	set := &wire.ShareSet{Sum: sum.Bytes()}
+	_, set.CoinProof = c.NoiseCoin(number)
 	var sent []tally.SentShare
 	for _, member := range c.Everyone()[:sum.Threshold()] {
 		signed := c.Share(number, member, sum)
@@ -158,5 +183,5 @@ func (c *Consortium) Decryption(number uint64) *wire.Decryption {
 		sent = append(sent, Must(ledger.VerifyShare(c.Trust.ID, c.Roster(), c.Tally(number), sum, signed)))
 	}
 	shares, _ := sum.CheckShares(sent)
-	return &wire.Decryption{Tally: number, Counts: Must(sum.Decrypt(shares)), ShareSet: c.KeepBlob(wire.Encode(set)), Sharing: uint32(sum.Epoch())}
+	return &wire.Decryption{Tally: number, Counts: Must(sum.Decrypt(shares)), ShareSet: c.KeepBlob(wire.Encode(set)), Sharing: uint32(sum.Epoch()), Coin: sum.Coin()}
 }

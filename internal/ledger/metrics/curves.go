@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"math"
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
@@ -54,26 +55,32 @@ func CurvesOf(histogram [][]uint64, bins *binning.Bins) *Curves {
 	if !isHistogram(histogram, bins) {
 		return nil
 	}
-	t := tableOf(histogram, bins)
-	negatives, positives := t.rows[0], t.rows[1]
+	return curvesOf(tableOf(histogram, bins))
+}
+
+// curvesOf keeps each rate in its range, and keeps it from falling as more records are flagged. Only noise calls for either.
+func curvesOf(t *table) *Curves {
+	negatives, positives := t.inRow(0), t.inRow(1)
 	c := &Curves{ROC: []ROCPoint{}, PrecisionRecall: []PrecisionPoint{}, Reach: reach(t), NetBenefit: []BenefitPoint{}}
 	c.Calibration = calibration(t, c.Reach)
 	if negatives*positives > 0 {
 		c.ROC = append(c.ROC, ROCPoint{Threshold: 1})
 	}
 	var alarms, found float64 // false and true positives
+	var alarmRate, recall float64
 	for bin, count := range slices.Backward(t.columns) {
 		alarms, found = alarms+t.cells[0][bin], found+t.cells[1][bin]
-		edge, _ := bins.Range(bin)
-		threshold := float64(edge)
-		if count > 0 && negatives*positives > 0 {
-			c.ROC = append(c.ROC, ROCPoint{threshold, alarms / negatives, found / positives})
+		alarmRate, recall = clip(alarms/negatives, alarmRate), clip(found/positives, recall)
+		edge, _ := t.bins.Range(bin)
+		threshold, empty := float64(edge), count == 0 && t.noise.variance == 0
+		if !empty && negatives*positives > 0 {
+			c.ROC = append(c.ROC, ROCPoint{threshold, alarmRate, recall})
 		}
-		if count > 0 && positives > 0 {
-			c.PrecisionRecall = append(c.PrecisionRecall, PrecisionPoint{threshold, found / positives, found / (found + alarms)})
+		if flagged := t.divisor(found+alarms, float64(2*(len(t.columns)-bin))); !empty && positives > 0 && flagged > 0 {
+			c.PrecisionRecall = append(c.PrecisionRecall, PrecisionPoint{threshold, recall, clip(found/flagged, 0)})
 		}
 		if odds := threshold / (1 - threshold); t.total > 0 {
-			c.NetBenefit = append(c.NetBenefit, BenefitPoint{threshold, (found - odds*alarms) / t.total, (positives - odds*negatives) / t.total})
+			c.NetBenefit = append(c.NetBenefit, BenefitPoint{threshold, (found - odds*alarms) / t.total, (t.rows[1] - odds*t.rows[0]) / t.total})
 		}
 	}
 	slices.Reverse(c.NetBenefit)
@@ -104,9 +111,16 @@ func reach(t *table) float64 {
 func calibration(t *table, reach float64) []CalibrationPoint {
 	points := []CalibrationPoint{}
 	for _, b := range t.bands(reach) {
-		if b.records > 0 {
-			points = append(points, CalibrationPoint{b.expected / b.records, b.positives / b.records, wilson(b.positives, b.records), uint64(b.records)})
+		if math.IsNaN(t.divisor(b.records, 2*b.bins)) {
+			continue
 		}
+		observed := clip(b.positives/b.records, 0)
+		sampled := wilson(observed*b.records, b.records)
+		if t.noise.variance > 0 {
+			noise := z * math.Sqrt(t.noise.variance*b.bins*(observed*observed+(1-observed)*(1-observed))) / b.records
+			sampled = Interval{clip(observed-math.Hypot(observed-sampled[0], noise), 0), clip(observed+math.Hypot(sampled[1]-observed, noise), 0)}
+		}
+		points = append(points, CalibrationPoint{clip(b.expected/b.records, 0), observed, sampled, uint64(b.records)})
 	}
 	return points
 }

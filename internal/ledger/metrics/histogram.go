@@ -21,7 +21,7 @@ func auroc(t *table) (float64, slope) {
 		ordered[0][bin], ordered[1][bin] = positivesAbove-p/2, negativesBelow+n/2
 		negativesBelow, positivesAbove = negativesBelow+n, positivesAbove-p
 	}
-	value := dot(t.cells[1], ordered[1]) / (t.rows[0] * t.rows[1])
+	value := dot(t.cells[1], ordered[1]) / (t.inRow(0) * t.inRow(1))
 	return value, func(label, bin int) float64 { return (ordered[label][bin]/t.rows[1-label] - value) / t.rows[label] }
 }
 
@@ -38,7 +38,7 @@ func averagePrecision(t *table) (float64, slope) {
 		}
 		value, found, flagged = value+sums[bin].value, found+positives, flagged+records
 	}
-	value /= t.rows[1]
+	value /= t.inRow(1)
 
 	// One more record changes the sum of its own bin, and of every bin below it.
 	slopes := [2][]float64{make([]float64, len(sums)), make([]float64, len(sums))}
@@ -106,7 +106,7 @@ func brier(t *table) (float64, slope) {
 			sum += float64(count * loss(label, bin))
 		}
 	}
-	value := sum / t.total
+	value := sum / t.inAll()
 	return value, func(label, bin int) float64 { return (loss(label, bin) - value) / t.total }
 }
 
@@ -116,14 +116,18 @@ func calibrationError(t *table) (float64, slope) {
 	for _, band := range t.bands(1) {
 		sum += math.Abs(band.positives - band.expected)
 	}
-	return sum / t.total, nil
+	return sum / t.inAll(), nil
 }
 
 // risk stands for the risks of a bin's records.
 func (t *table) risk(bin int) float64 { return float64(t.bins.Risks[bin]) }
 
 // A band is the bins whose risks lie in one tenth of a range. Single bins hold too few records to show calibration.
-type band struct{ records, positives, expected float64 }
+type band struct {
+	records, positives, expected float64
+	// bins is how many it has, and gapDraws the variance of positives − expected if each cell has noise of variance 1.
+	bins, gapDraws float64
+}
 
 // bands divides the risks from 0 to top. The last band also takes those above it.
 func (t *table) bands(top float64) (bands [10]band) {
@@ -132,6 +136,8 @@ func (t *table) bands(top float64) (bands [10]band) {
 		b.records += count
 		b.positives += t.cells[1][bin]
 		b.expected += float64(count * t.risk(bin))
+		b.bins++
+		b.gapDraws += float64(t.risk(bin)*t.risk(bin)) + float64((1-t.risk(bin))*(1-t.risk(bin)))
 	}
 	return bands
 }

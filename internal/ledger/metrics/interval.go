@@ -11,9 +11,12 @@ const z = 1.959963984540054
 
 // Interval is the low and the high end of a 95% confidence interval.
 //
-// It treats the records as independent draws from these hospitals' patients. It says nothing of other
+// It treats the records as independent draws from these hospitals' patients, and includes any noise. It says nothing of other
 // hospitals, and does not allow for a team having picked the best of many tries on the same records.
 type Interval [2]float64
+
+// Deviation returns the standard deviation that an interval of this width stands for.
+func (i Interval) Deviation() float64 { return (i[1] - i[0]) / (2 * z) }
 
 // samples are the counts as seen, and padded with four made-up records of which half are right.
 type samples struct{ seen, padded *table }
@@ -39,7 +42,10 @@ func (m Metric) interval(value float64, padded *table) Interval {
 			}
 		}
 	}
-	reach := z * math.Sqrt(variance)
+	reach := z * math.Sqrt(variance+padded.noiseVariance(slope))
+	if math.IsNaN(reach) { // noise can take the counts where the slopes have no meaning
+		return Interval{m.least, 1}
+	}
 	return Interval{min(max(centre-reach, m.least), value), max(min(centre+reach, 1), value)}
 }
 

@@ -5,27 +5,27 @@ import "math"
 // The formulas on a confusion matrix, whose row i is the true class and column j the predicted one.
 
 func accuracy(t *table) (float64, slope) {
-	value := t.right() / t.total
+	value := t.right() / t.inAll()
 	return value, func(i, j int) float64 { return (one(i == j) - value) / t.total }
 }
 
 func recall(c int) formula {
 	return func(t *table) (float64, slope) {
-		value := t.cells[c][c] / t.rows[c]
+		value := t.cells[c][c] / t.inRow(c)
 		return value, func(i, j int) float64 { return one(i == c) * (one(j == c) - value) / t.rows[c] }
 	}
 }
 
 func precision(c int) formula {
 	return func(t *table) (float64, slope) {
-		value := t.cells[c][c] / t.columns[c]
+		value := t.cells[c][c] / t.inColumn(c)
 		return value, func(i, j int) float64 { return one(j == c) * (one(i == c) - value) / t.columns[c] }
 	}
 }
 
 func f1(c int) formula {
 	return func(t *table) (float64, slope) {
-		both := t.rows[c] + t.columns[c]
+		both := t.inRowAndColumn(c)
 		value := 2 * t.cells[c][c] / both
 		return value, func(i, j int) float64 { return (2*one(i == c && j == c) - value*(one(i == c)+one(j == c))) / both }
 	}
@@ -85,12 +85,13 @@ func kappa(t *table) (float64, slope) {
 func classOf(t *table, c int) Class {
 	hits := t.cells[c][c]
 	cleared := t.total - t.rows[c] - t.columns[c] + hits
+	share := func(part, whole float64) *float64 { return defined(clip(part/whole, 0)) }
 	return Class{
-		Sensitivity: defined(hits / t.rows[c]),
-		Specificity: defined(cleared / (t.total - t.rows[c])),
-		PPV:         defined(hits / t.columns[c]),
-		NPV:         defined(cleared / (t.total - t.columns[c])),
-		F1:          defined(2 * hits / (t.rows[c] + t.columns[c])),
+		Sensitivity: share(hits, t.inRow(c)),
+		Specificity: share(cleared, t.divisor(t.total-t.rows[c], t.draws()-t.drawsInRow())),
+		PPV:         share(hits, t.inColumn(c)),
+		NPV:         share(cleared, t.divisor(t.total-t.columns[c], t.draws()-t.drawsInColumn(c))),
+		F1:          share(2*hits, t.inRowAndColumn(c)),
 	}
 }
 

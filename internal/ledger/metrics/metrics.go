@@ -1,6 +1,7 @@
 // Package metrics turns a score's opened counts into the figures and curves that people read.
 //
 // [Compute] gives every figure in [All] with its 95% interval, and [CurvesOf] gives the curves.
+// For counts with noise, see [Noisy].
 // The definitions are scikit-learn's, except that a figure with nothing to divide by is nil, and
 // null in JSON, where scikit-learn would warn and give 0 or NaN. Whatever needs a record's risk
 // takes the one that its submission gave for its bin. The ledger holds only counts: anyone can derive these again.
@@ -37,6 +38,8 @@ type Metrics struct {
 	Brier            *float64 `json:"brier"`
 	CalibrationError *float64 `json:"calibration_error"`
 	BinsCouldHide    *Hidden  `json:"bins_could_hide,omitempty"`
+	// CalibrationFloor is the calibration error that a score's noise alone would give a perfectly calibrated model.
+	CalibrationFloor *float64 `json:"calibration_error_floor,omitempty"`
 
 	// Intervals are by name. Every defined figure has one, but for the calibration error.
 	Intervals map[string]Interval `json:"intervals"`
@@ -58,15 +61,23 @@ func Compute(matrix, histogram [][]uint64, bins *binning.Bins) (Metrics, error) 
 	if err := checkShapes(matrix, histogram, bins); err != nil {
 		return Metrics{}, err
 	}
-	confusion := samplesOf(matrix, nil, padMatrix)
+	var risks samples
+	if len(histogram) > 0 {
+		risks = samplesOf(histogram, bins, padHistogram)
+	}
+	return compute(samplesOf(matrix, nil, padMatrix), risks), nil
+}
+
+// compute takes empty samples for risks if there is no histogram. Only noise can take a figure out of its range.
+func compute(confusion, risks samples) Metrics {
 	from := map[source]samples{anyMatrix: confusion}
-	if len(matrix) == 2 {
+	if len(confusion.seen.rows) == 2 {
 		from[binaryMatrix] = confusion
 	}
 	m := Metrics{Intervals: make(map[string]Interval, len(All))}
-	if len(histogram) > 0 {
-		from[riskHistogram] = samplesOf(histogram, bins, padHistogram)
-		m.BinsCouldHide = hiddenBy(from[riskHistogram].seen)
+	if risks.seen != nil {
+		from[riskHistogram] = risks
+		m.BinsCouldHide = hiddenBy(risks.seen)
 	}
 	for _, metric := range All {
 		s, ok := from[metric.source]
@@ -74,15 +85,19 @@ func Compute(matrix, histogram [][]uint64, bins *binning.Bins) (Metrics, error) 
 			continue
 		}
 		value, slope := metric.formula(s.seen)
-		*metric.field(&m) = defined(value)
-		if *metric.field(&m) != nil && slope != nil {
+		if defined(value) == nil {
+			continue
+		}
+		value = clip(value, metric.least)
+		*metric.field(&m) = &value
+		if slope != nil {
 			m.Intervals[metric.Name] = metric.interval(value, s.padded)
 		}
 	}
-	for c := range matrix {
+	for c := range confusion.seen.rows {
 		m.Classes = append(m.Classes, classOf(confusion.seen, c))
 	}
-	return m, nil
+	return m
 }
 
 // Named returns the figure with this name, or nil if it is undefined or there is none.
@@ -115,8 +130,8 @@ func CheckRanking(name string, classes, bins int) error {
 	return nil
 }
 
-func checkShapes(matrix, histogram [][]uint64, bins *binning.Bins) error {
-	if len(matrix) < 2 || slices.ContainsFunc(matrix, func(row []uint64) bool { return len(row) != len(matrix) }) {
+func checkShapes[C count](matrix, histogram [][]C, bins *binning.Bins) error {
+	if len(matrix) < 2 || slices.ContainsFunc(matrix, func(row []C) bool { return len(row) != len(matrix) }) {
 		return errors.New("a confusion matrix is square, with at least two classes")
 	}
 	if len(histogram) > 0 && (len(matrix) != 2 || !isHistogram(histogram, bins)) {
@@ -125,6 +140,6 @@ func checkShapes(matrix, histogram [][]uint64, bins *binning.Bins) error {
 	return nil
 }
 
-func isHistogram(counts [][]uint64, bins *binning.Bins) bool {
+func isHistogram[C count](counts [][]C, bins *binning.Bins) bool {
 	return len(counts) == 2 && bins != nil && len(counts[0]) == bins.Len() && len(counts[1]) == bins.Len()
 }

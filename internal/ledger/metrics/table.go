@@ -13,6 +13,7 @@ type table struct {
 	rows, columns []float64 // their sums
 	total         float64
 	bins          *binning.Bins // a histogram's
+	noise         noise
 }
 
 // A formula returns a figure, which is NaN if undefined, and its slope. Wherever a figure adds a
@@ -22,7 +23,10 @@ type formula func(*table) (float64, slope)
 // A slope is a figure's derivative by the count in one cell.
 type slope func(row, column int) float64
 
-func tableOf(counts [][]uint64, bins *binning.Bins) *table {
+// A count is signed if it has noise.
+type count interface{ uint64 | int64 }
+
+func tableOf[C count](counts [][]C, bins *binning.Bins) *table {
 	t := &table{bins: bins, rows: make([]float64, len(counts)), columns: make([]float64, len(counts[0]))}
 	for i, row := range counts {
 		t.cells = append(t.cells, make([]float64, len(row)))

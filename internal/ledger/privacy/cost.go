@@ -6,7 +6,8 @@
 // and so are never used by the ledger's rules.
 //
 // To release a sum at some cost, give each of the parties to it [Sigma], and have each add
-// [Noise] to every entry. docs/protocol.md has the argument.
+// [Noise] to every entry: that is what training does. A score's counts get bounded noise of
+// some [Width] instead. Both are charged in the same unit. docs/protocol.md has the argument.
 package privacy
 
 import (
@@ -54,6 +55,9 @@ func Epsilon(cost uint64, delta float64) float64 {
 	}
 	return max(epsilon, 0)
 }
+
+// RoundEpsilon rounds to the two decimals in which a challenge states its ε.
+func RoundEpsilon(epsilon float64) float64 { return math.Round(100*epsilon) / 100 }
 
 // CheckDelta refuses a δ that is out of range.
 func CheckDelta(delta float64) error {

@@ -33,6 +33,8 @@ func (api peerAPI) gossip(ctx context.Context, stream messages) error {
 				api.Replica.Endorsed(from.Id, is.Endorsement)
 			case *wire.GossipMessage_Share:
 				api.Tallies.TakeShare(from, is.Share)
+			case *wire.GossipMessage_NoiseCoin:
+				api.Tallies.TakeCoinShare(from, is.NoiseCoin)
 			case *wire.GossipMessage_Ping:
 				api.Replica.Pinged(from.Id, is.Ping)
 			case *wire.GossipMessage_ClockMs:

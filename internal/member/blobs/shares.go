@@ -130,8 +130,17 @@ func (k *Keeper) remakeShares(ctx context.Context, t *wire.Tally) (*wire.ShareSe
 	}
 	slices.SortFunc(good, func(a, b remade) int { return cmp.Compare(a.member, b.member) })
 	set := &wire.ShareSet{Sum: good[0].Sum}
+	var coinShares []tally.SentShare
 	for _, r := range good {
 		set.Shares = append(set.Shares, r.Share)
+		coinShares = append(coinShares, tally.SentShare{Member: r.member, Bytes: r.CoinShare})
+	}
+	if t.NoiseWidth != 0 {
+		toss := ledger.NoiseToss(k.Replica.Trust.ID, terms.Key, t)
+		checked, _ := toss.CheckShares(coinShares) // each has passed alone
+		if _, set.CoinProof, err = toss.Combine(checked); err != nil {
+			return nil, err
+		}
 	}
 	k.Log.Info("no member held the shares of a tally, so they were made again", "tally", t.Number)
 	return set, k.checkShares(t, set)
@@ -158,6 +167,9 @@ func (k *Keeper) checkRemadeShare(t *wire.Tally, member uint32, remade *wire.Rem
 		return cmp.Or(err, errors.New("a member sent another's share"))
 	}
 	_, errs := sum.CheckShares([]tally.SentShare{share})
+	if errs[0] == nil && t.NoiseWidth != 0 {
+		_, errs = ledger.NoiseToss(k.Replica.Trust.ID, sum.Key(), t).CheckShares([]tally.SentShare{{Member: member, Bytes: remade.CoinShare}})
+	}
 	return errs[0]
 }
 
@@ -166,5 +178,5 @@ func (k *Keeper) quotedSum(t *wire.Tally, ciphertexts []byte) (*tally.Sum, error
 	if err != nil {
 		return nil, err
 	}
-	return terms.Key.QuotedSum(ledger.SumContext(k.Replica.Trust.ID, t), ciphertexts)
+	return terms.Key.QuotedSum(ledger.SumContext(k.Replica.Trust.ID, t), ciphertexts, t.Result.Coin)
 }

@@ -25,7 +25,10 @@ type decrypter struct {
 
 // attempt is the work under one sharing of the key. It starts again if the key is reshared.
 type attempt struct {
-	sum     *tally.Sum
+	sharing *tally.Key
+	coin    *noiseCoin   // nil if the tally has no noise
+	reports *tally.Sum   // of the sealed reports, with any noise still apart
+	sum     *tally.Sum   // the one to decrypt
 	own     *wire.Signed // nil if this member has no key share
 	good    map[uint32]goodShare
 	accused map[uint32]bool
@@ -66,16 +69,29 @@ func (w *Worker) decrypt(d *tallyState, t *wire.Tally) {
 
 // advance does as much as can be done now.
 func (o *decrypter) advance() (err error) {
-	if o.sum == nil {
+	if o.sharing == nil {
+		if err := o.begin(); err != nil {
+			return err
+		}
+	}
+	if o.reports == nil {
 		o.awaitSenders(o.d.life, o.d, o.t.Seal)
 		if o.isPublished() {
 			return nil // the others were quicker, and the repair loop will fetch their shares
 		}
-		sum, err := o.sumToDecrypt(o.d.life, o.d, o.t)
+		sum, err := o.sumOf(o.d.life, o.d, o.t)
 		if err != nil {
 			return err
 		}
-		o.attempt = attempt{sum: sum, good: map[uint32]goodShare{}, accused: map[uint32]bool{}}
+		if o.reports, err = sum.Reshared(o.sharing); err != nil {
+			return err
+		}
+	}
+	if o.sum == nil {
+		o.sum, err = o.sumToShare()
+		if o.sum == nil {
+			return err
+		}
 		if err := o.sendShare(); err != nil && identity.MemberByKey(o.Replica.Roster(), o.key.Public()) != nil {
 			o.Log.Warn("this member cannot share, and opens with the others' shares", "tally", o.t.Number, "error", err)
 		}
@@ -95,6 +111,30 @@ func (o *decrypter) isPublished() (published bool) {
 		return nil
 	})
 	return published
+}
+
+// begin starts an attempt under the sharing that counts now.
+func (o *decrypter) begin() error {
+	terms, err := replica.Get(o.Replica, func(v *ledger.View) (ledger.Terms, error) { return v.Terms(o.t) })
+	if err != nil {
+		return err
+	}
+	o.attempt = attempt{sharing: terms.Key, good: map[uint32]goodShare{}, accused: map[uint32]bool{}}
+	if o.t.NoiseWidth != 0 {
+		o.coin = o.startToss(terms.Key)
+	}
+	return nil
+}
+
+// sumToShare returns the cohort's sum with any noise added, or nil while the coin for that is still awaited.
+func (o *decrypter) sumToShare() (*tally.Sum, error) {
+	if o.coin == nil {
+		return o.reports, nil
+	}
+	if known, err := o.landCoin(); !known {
+		return nil, err
+	}
+	return o.reports.WithNoise(o.coin.value)
 }
 
 func (o *decrypter) sendShare() error {
@@ -161,6 +201,9 @@ func (o *decrypter) accuse(member uint32, evidence []byte, flaw error) error {
 func (o *decrypter) decryptSum() error {
 	defer steps.Time("open")()
 	set := &wire.ShareSet{Sum: o.sum.Bytes()}
+	if o.coin != nil {
+		set.CoinProof = o.coin.proof
+	}
 	var shares []*tally.Share
 	for _, member := range slices.Sorted(maps.Keys(o.good))[:o.sum.Threshold()] {
 		set.Shares, shares = append(set.Shares, o.good[member].signed), append(shares, o.good[member].share)
@@ -177,7 +220,7 @@ func (o *decrypter) decryptSum() error {
 	if err := o.Blobs.PutEvidence(o.t.Id, blob); err != nil {
 		return err
 	}
-	o.opening = &wire.Decryption{Tally: o.t.Number, Counts: counts, ShareSet: wire.Hash(blob), Sharing: uint32(o.sum.Epoch())}
+	o.opening = &wire.Decryption{Tally: o.t.Number, Counts: counts, ShareSet: wire.Hash(blob), Sharing: uint32(o.sum.Epoch()), Coin: o.sum.Coin()}
 	o.decryptionBatchHandle = o.vouches.add(&wire.Vouch{Decryptions: []*wire.Decryption{o.opening}})
 	return nil
 }
@@ -201,19 +244,23 @@ func (o *decrypter) repeat() (published bool) {
 	if err != nil || published {
 		return published
 	}
-	if o.sum != nil && o.sum.Epoch() != terms.Key.Epoch() {
+	if o.sharing != nil && o.sharing.Epoch() != terms.Key.Epoch() {
 		o.attempt = attempt{}
 	}
 	self := o.Replica.Self()
-	if o.own != nil {
-		for _, peer := range o.Replica.Roster().Members {
-			if !ledger.HasClaimed(progress, peer.Id) {
-				o.Peers.Send(peer.Id, &wire.GossipMessage{Is: &wire.GossipMessage_Share{Share: o.own}})
-			}
+	for _, peer := range o.Replica.Roster().Members {
+		if ledger.HasClaimed(progress, peer.Id) {
+			continue
 		}
-		if !slices.Contains(progress.Shared, self) && o.sharedBatchHandle.lapsed() {
-			o.sharedBatchHandle = o.vouches.add(&wire.Vouch{Shared: []uint64{o.t.Number}})
+		if o.coin != nil && o.coin.own != nil {
+			o.Peers.Send(peer.Id, o.coin.own)
 		}
+		if o.own != nil {
+			o.Peers.Send(peer.Id, &wire.GossipMessage{Is: &wire.GossipMessage_Share{Share: o.own}})
+		}
+	}
+	if o.own != nil && !slices.Contains(progress.Shared, self) && o.sharedBatchHandle.lapsed() {
+		o.sharedBatchHandle = o.vouches.add(&wire.Vouch{Shared: []uint64{o.t.Number}})
 	}
 	if o.opening != nil && !ledger.HasClaimed(progress, self) && o.decryptionBatchHandle.lapsed() {
 		o.decryptionBatchHandle = o.vouches.add(&wire.Vouch{Decryptions: []*wire.Decryption{o.opening}})
@@ -227,20 +274,25 @@ func (w *Worker) TakeShare(from *wire.Member, signed *wire.Signed) {
 	if err != nil || !bytes.Equal(signed.GetAuthor(), from.Card.Key) {
 		return
 	}
-	d := w.tallyStates.find(share.Tally)
-	if d == nil {
-		d, _ = replica.Get(w.Replica, func(v *ledger.View) (*tallyState, error) {
-			t, err := v.Tally(share.Tally)
-			if err != nil || t.Result != nil {
-				return nil, err
-			}
-			return w.tallyStateFor(v, t)
-		})
-	}
-	const envelope = 256
-	if d != nil && len(signed.Payload)+len(signed.Signature) <= tally.ShareSize(d.opened)+envelope {
+	const envelope = 256 + tally.CoinSize
+	if d := w.unpublished(share.Tally); d != nil && len(signed.Payload)+len(signed.Signature) <= tally.ShareSize(d.opened)+envelope {
 		d.putShare(from.Id, signed)
 	}
+}
+
+// unpublished returns the state of a tally that a peer has sent something for, or nil if that is of no use.
+func (w *Worker) unpublished(number uint64) *tallyState {
+	if d := w.tallyStates.find(number); d != nil {
+		return d
+	}
+	d, _ := replica.Get(w.Replica, func(v *ledger.View) (*tallyState, error) {
+		t, err := v.Tally(number)
+		if err != nil || t.Result != nil {
+			return nil, err
+		}
+		return w.tallyStateFor(v, t)
+	})
+	return d
 }
 
 func (d *tallyState) putShare(member uint32, signed *wire.Signed) {

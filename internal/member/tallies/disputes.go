@@ -66,9 +66,13 @@ func (w *Worker) chaseDispute(ctx context.Context, name string, dispute *wire.Di
 	return err
 }
 
-// checkFalseShare returns nil if blob is a share of this sum that the accused signed, with a false proof.
-func (w *Worker) checkFalseShare(t *wire.Tally, sum *tally.Sum, accused uint32, blob []byte) error {
+// checkFalseShare returns nil if blob is a share of the reports' sum that the accused signed, with a false proof.
+func (w *Worker) checkFalseShare(t *wire.Tally, reports *tally.Sum, accused uint32, blob []byte) error {
 	signed, err := wire.Decode[wire.Signed](blob)
+	if err != nil {
+		return err
+	}
+	sum, err := ledger.SumAsSigned(reports, signed)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 
 // RemakeShare makes this member's share of a published tally again, for when no member holds a set of them.
 // It shows nothing new: the sum is that of the sealed reports, each checked here, and its plaintext is public.
+// Any noise is added with the coin that a quorum vouched for, so it is the same draw.
 func (w *Worker) RemakeShare(ctx context.Context, number uint64) (*wire.RemadeShare, error) {
 	t, err := replica.Get(w.Replica, func(v *ledger.View) (*wire.Tally, error) { return v.Tally(number) })
 	if err != nil {
@@ -24,10 +25,17 @@ func (w *Worker) RemakeShare(ctx context.Context, number uint64) (*wire.RemadeSh
 		if err != nil {
 			return nil, err
 		}
+		if sum, err = sum.WithNoise(t.Result.Coin); err != nil {
+			return nil, err
+		}
 		proved, err := w.keyholder.share(sum)
 		if err != nil {
 			return nil, err
 		}
-		return &wire.RemadeShare{Share: ledger.SignShare(w.trust.ID, w.key, t, sum, proved), Sum: sum.Bytes()}, nil
+		remade := &wire.RemadeShare{Share: ledger.SignShare(w.trust.ID, w.key, t, sum, proved), Sum: sum.Bytes()}
+		if t.NoiseWidth != 0 {
+			remade.CoinShare, err = w.coinShare(sum.Key(), ledger.NoiseToss(w.trust.ID, sum.Key(), t))
+		}
+		return remade, err
 	})
 }

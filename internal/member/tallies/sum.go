@@ -62,8 +62,15 @@ func (w *Worker) sumOf(ctx context.Context, d *tallyState, t *wire.Tally) (*tall
 	return sum, err
 }
 
-// sumToDecrypt is sumOf for the shares that count now, or that counted when t was published.
-func (w *Worker) sumToDecrypt(ctx context.Context, d *tallyState, t *wire.Tally) (*tally.Sum, error) {
+// sumAgain is sumOf for a tally whose state may be gone, and for the shares that count now, or that counted
+// when t was published. Any noise has yet to be added to it.
+func (w *Worker) sumAgain(ctx context.Context, t *wire.Tally) (_ *tally.Sum, err error) {
+	d := w.tallyStates.find(t.Number)
+	if d == nil {
+		if d, err = replica.Get(w.Replica, func(v *ledger.View) (*tallyState, error) { return newTallyState(v, t) }); err != nil {
+			return nil, err
+		}
+	}
 	sum, err := w.sumOf(ctx, d, t)
 	if err != nil {
 		return nil, err
@@ -73,17 +80,6 @@ func (w *Worker) sumToDecrypt(ctx context.Context, d *tallyState, t *wire.Tally)
 		return nil, err
 	}
 	return sum.Reshared(terms.Key)
-}
-
-// sumAgain is sumToDecrypt for a tally whose tally state may be gone.
-func (w *Worker) sumAgain(ctx context.Context, t *wire.Tally) (_ *tally.Sum, err error) {
-	d := w.tallyStates.find(t.Number)
-	if d == nil {
-		if d, err = replica.Get(w.Replica, func(v *ledger.View) (*tallyState, error) { return newTallyState(v, t) }); err != nil {
-			return nil, err
-		}
-	}
-	return w.sumToDecrypt(ctx, d, t)
 }
 
 func newBatch() *errgroup.Group {

@@ -5,6 +5,7 @@
 //	reports.go      check a report's proof, store it, vouch for it
 //	inference.go    check its proof of inference too
 //	sum.go          sum the reports of a sealed cohort
+//	noisecoin.go    toss the coin that decides how their noise is added
 //	decrypt.go      send a share, decrypt from the first t good ones, vouch for the counts
 //	disputes.go     check the false shares that other members were sent
 //	keyholder.go    deal and review in key generation and resharing

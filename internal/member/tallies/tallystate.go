@@ -39,6 +39,7 @@ type tallyState struct {
 	seal        *wire.Seal              // once set, only the reports in it are accumulated
 	accused     map[uint32]bool         // seats
 	shares      map[uint32]*wire.Signed // by member: those that are not checked yet
+	coinShares  map[uint32][]byte       // likewise, of the noise's coin
 
 	// These belong to reconcile.
 	decrypting bool
@@ -110,6 +111,7 @@ func newTallyState(v *ledger.View, t *wire.Tally) (*tallyState, error) {
 		accumulated: map[uint32]blobs.Hash{},
 		accused:     map[uint32]bool{},
 		shares:      map[uint32]*wire.Signed{},
+		coinShares:  map[uint32][]byte{},
 	}, nil
 }
 

@@ -27,6 +27,7 @@ type summary struct {
 	Hospitals []string
 	Records   uint64
 	Scores    uint64
+	Budget    *score.Budget // nil if scores are exact counts
 	panel     *wire.Panel
 }
 
@@ -56,6 +57,13 @@ func summarise(v *ledger.View, name string, final bool) (*summary, error) {
 		c.Hospitals, c.Records = append(c.Hospitals, seat.Hospital), c.Records+seat.Records
 	}
 	slices.Sort(c.Hospitals)
+	if spec.Noise != nil {
+		account, err := v.Account(panel)
+		if err != nil {
+			return nil, err
+		}
+		c.Budget = new(score.BudgetOf(spec.Noise, account.Spent))
+	}
 	end, err := v.Board(ledger.BoardName(name, final))
 	c.Scores = end.GetRows()
 	return c, err

@@ -39,7 +39,7 @@ func (s *Site) scorePage(v *visit, found *submission) (*response, error) {
 	sc := found.Score
 	p := &scorePage{
 		Score: sc, Of: c, Headline: []estimate{found.Ranking}, Words: wordsFor(sc), Heat: heatMap(sc), ByClass: byClass(sc),
-		Curves: chart.CurvesOf(sc.Histogram, sc.Bins), CohortID: cohortID(sc.Hospitals), Without: without(c.Hospitals, sc.Hospitals),
+		Curves: chart.CurvesOf(sc.Curves(sc.Bins), sc.Bins), CohortID: cohortID(sc.Hospitals), Without: without(c.Hospitals, sc.Hospitals),
 		Covered: slices.Sorted(slices.Values(sc.Hospitals)), NotProved: receipt.NotProved,
 	}
 	for _, m := range companions(c) {
@@ -69,6 +69,7 @@ func shown(s *score.Score) (string, error) {
 		"hospitals": s.Hospitals, "records": s.Records, "inference_proved": s.InferenceProved,
 		"proof":   map[string]any{"extent": s.Proof.Extent, "records": s.Proof.Records},
 		"classes": s.Classes, "bins": s.Bins, "matrix": s.Matrix, "histogram": s.Histogram, "subgroups": subgroups, "final": s.Final,
+		"privacy": map[string]any{"kind": s.Privacy.Kind, "sigma": s.Privacy.Sigma},
 	})
 	return string(encoded), err
 }
@@ -83,7 +84,7 @@ func (w *inWords) Others() uint64 { return w.Of - w.With }
 
 // wordsFor scales to a round number of patients that has at least 20 with the condition, if there are that many.
 func wordsFor(s *score.Score) *inWords {
-	if len(s.Classes) != 2 || s.Records == 0 {
+	if len(s.Classes) != 2 || s.Records == 0 || s.Privacy.HasNoise() && s.Metrics.Sensitivity == nil {
 		return nil
 	}
 	positives, of := s.Matrix[1][0]+s.Matrix[1][1], uint64(1000)
@@ -91,7 +92,8 @@ func wordsFor(s *score.Score) *inWords {
 		of *= 10
 	}
 	of = min(of, s.Records)
-	scale := func(n uint64) uint64 { return uint64(math.Round(float64(n) * float64(of) / float64(s.Records))) }
+	// Counts with noise can add up to more than there are records.
+	scale := func(n uint64) uint64 { return min(of, uint64(math.Round(float64(n)*float64(of)/float64(s.Records)))) }
 	w := &inWords{Positive: s.Classes[1], Of: of, With: scale(positives), Found: scale(s.Matrix[1][1])}
 	w.Missed, w.FalseAlarm = w.With-w.Found, min(scale(s.Matrix[0][1]), w.Others())
 	return w

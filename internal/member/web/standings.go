@@ -46,8 +46,8 @@ func (s *Site) standingsOf(v *ledger.View, c *summary, subgroups bool) (_ *stand
 	if scores, err = appendScores(scores, v, c, key); err != nil {
 		return nil, err
 	}
-	b := &standings{Board: board.New(c.ChallengeSpec, scores), seats: len(c.panel.Seats), files: map[format]*response{}}
-	b.Final, b.Height = c.Final, v.At().Height
+	b := &standings{Board: board.New(c.ChallengeSpec, scores, c.Final), seats: len(c.panel.Seats), files: map[format]*response{}}
+	b.Height = v.At().Height
 	for _, group := range b.Groups {
 		b.cohorts = append(b.cohorts, cohortOf(group, c.Hospitals))
 	}

@@ -110,7 +110,7 @@ func codeOf(reason wire.Reason) connect.Code {
 		return connect.CodeNotFound
 	case wire.Reason_REASON_REPLAYED, wire.Reason_REASON_CONFLICT:
 		return connect.CodeAlreadyExists
-	case wire.Reason_REASON_NOT_OPEN, wire.Reason_REASON_QUOTA, wire.Reason_REASON_WRONG_DAY:
+	case wire.Reason_REASON_NOT_OPEN, wire.Reason_REASON_QUOTA, wire.Reason_REASON_BUDGET, wire.Reason_REASON_WRONG_DAY:
 		return connect.CodeFailedPrecondition
 	default:
 		return connect.CodeInvalidArgument

@@ -326,7 +326,8 @@ func (x *Failure) GetRetryAfterS() uint32 {
 type RemadeShare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Share         *Signed                `protobuf:"bytes,1,opt,name=share,proto3" json:"share,omitempty"`
-	Sum           []byte                 `protobuf:"bytes,2,opt,name=sum,proto3" json:"sum,omitempty"` // the ciphertexts that it decrypts
+	Sum           []byte                 `protobuf:"bytes,2,opt,name=sum,proto3" json:"sum,omitempty"`                               // the ciphertexts that it decrypts
+	CoinShare     []byte                 `protobuf:"bytes,80,opt,name=coin_share,json=coinShare,proto3" json:"coin_share,omitempty"` // of the noise's coin, if the tally has noise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,6 +372,13 @@ func (x *RemadeShare) GetShare() *Signed {
 func (x *RemadeShare) GetSum() []byte {
 	if x != nil {
 		return x.Sum
+	}
+	return nil
+}
+
+func (x *RemadeShare) GetCoinShare() []byte {
+	if x != nil {
+		return x.CoinShare
 	}
 	return nil
 }
@@ -1678,6 +1686,7 @@ type GossipMessage struct {
 	//	*GossipMessage_Share
 	//	*GossipMessage_Ping
 	//	*GossipMessage_Pong
+	//	*GossipMessage_NoiseCoin
 	//	*GossipMessage_ClockMs
 	Is            isGossipMessage_Is `protobuf_oneof:"is"`
 	unknownFields protoimpl.UnknownFields
@@ -1766,6 +1775,15 @@ func (x *GossipMessage) GetPong() *ReadIndex {
 	return nil
 }
 
+func (x *GossipMessage) GetNoiseCoin() *NoiseCoinShare {
+	if x != nil {
+		if x, ok := x.Is.(*GossipMessage_NoiseCoin); ok {
+			return x.NoiseCoin
+		}
+	}
+	return nil
+}
+
 func (x *GossipMessage) GetClockMs() int64 {
 	if x != nil {
 		if x, ok := x.Is.(*GossipMessage_ClockMs); ok {
@@ -1799,6 +1817,10 @@ type GossipMessage_Pong struct {
 	Pong *ReadIndex `protobuf:"bytes,5,opt,name=pong,proto3,oneof"`
 }
 
+type GossipMessage_NoiseCoin struct {
+	NoiseCoin *NoiseCoinShare `protobuf:"bytes,80,opt,name=noise_coin,json=noiseCoin,proto3,oneof"`
+}
+
 type GossipMessage_ClockMs struct {
 	ClockMs int64 `protobuf:"varint,120,opt,name=clock_ms,json=clockMs,proto3,oneof"` // what the sender's own clock reads
 }
@@ -1813,7 +1835,62 @@ func (*GossipMessage_Ping) isGossipMessage_Is() {}
 
 func (*GossipMessage_Pong) isGossipMessage_Is() {}
 
+func (*GossipMessage_NoiseCoin) isGossipMessage_Is() {}
+
 func (*GossipMessage_ClockMs) isGossipMessage_Is() {}
+
+// NoiseCoinShare is the sender's share of the coin that decides how a sealed tally's noise is added.
+type NoiseCoinShare struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
+	Share         []byte                 `protobuf:"bytes,2,opt,name=share,proto3" json:"share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoiseCoinShare) Reset() {
+	*x = NoiseCoinShare{}
+	mi := &file_tallyboard_v1_api_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoiseCoinShare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoiseCoinShare) ProtoMessage() {}
+
+func (x *NoiseCoinShare) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_api_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoiseCoinShare.ProtoReflect.Descriptor instead.
+func (*NoiseCoinShare) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *NoiseCoinShare) GetTally() uint64 {
+	if x != nil {
+		return x.Tally
+	}
+	return 0
+}
+
+func (x *NoiseCoinShare) GetShare() []byte {
+	if x != nil {
+		return x.Share
+	}
+	return nil
+}
 
 type SignedCheckpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1825,7 +1902,7 @@ type SignedCheckpoint struct {
 
 func (x *SignedCheckpoint) Reset() {
 	*x = SignedCheckpoint{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1914,7 @@ func (x *SignedCheckpoint) String() string {
 func (*SignedCheckpoint) ProtoMessage() {}
 
 func (x *SignedCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1927,7 @@ func (x *SignedCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedCheckpoint.ProtoReflect.Descriptor instead.
 func (*SignedCheckpoint) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SignedCheckpoint) GetCheckpoint() *Checkpoint {
@@ -1878,7 +1955,7 @@ type ReadIndex struct {
 
 func (x *ReadIndex) Reset() {
 	*x = ReadIndex{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +1967,7 @@ func (x *ReadIndex) String() string {
 func (*ReadIndex) ProtoMessage() {}
 
 func (x *ReadIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +1980,7 @@ func (x *ReadIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndex.ProtoReflect.Descriptor instead.
 func (*ReadIndex) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReadIndex) GetNonce() uint64 {
@@ -1943,10 +2020,12 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x120\n" +
 	"\arefusal\x18\x03 \x01(\v2\x16.tallyboard.v1.RefusalR\arefusal\x12\"\n" +
-	"\rretry_after_s\x18\x04 \x01(\rR\vretryAfterS\"L\n" +
+	"\rretry_after_s\x18\x04 \x01(\rR\vretryAfterS\"k\n" +
 	"\vRemadeShare\x12+\n" +
 	"\x05share\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\x05share\x12\x10\n" +
-	"\x03sum\x18\x02 \x01(\fR\x03sum\"\xa8\x01\n" +
+	"\x03sum\x18\x02 \x01(\fR\x03sum\x12\x1d\n" +
+	"\n" +
+	"coin_share\x18P \x01(\fR\tcoinShare\"\xa8\x01\n" +
 	"\tLastVotes\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05votes\x18\x02 \x03(\fR\x05votes\x125\n" +
@@ -2044,15 +2123,20 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"\fModelRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\"J\n" +
 	"\x0eGossipMessages\x128\n" +
-	"\bmessages\x18\x01 \x03(\v2\x1c.tallyboard.v1.GossipMessageR\bmessages\"\x9e\x02\n" +
+	"\bmessages\x18\x01 \x03(\v2\x1c.tallyboard.v1.GossipMessageR\bmessages\"\xde\x02\n" +
 	"\rGossipMessage\x12\x16\n" +
 	"\x05entry\x18\x01 \x01(\fH\x00R\x05entry\x12C\n" +
 	"\vendorsement\x18\x02 \x01(\v2\x1f.tallyboard.v1.SignedCheckpointH\x00R\vendorsement\x12-\n" +
 	"\x05share\x18\x03 \x01(\v2\x15.tallyboard.v1.SignedH\x00R\x05share\x12.\n" +
 	"\x04ping\x18\x04 \x01(\v2\x18.tallyboard.v1.ReadIndexH\x00R\x04ping\x12.\n" +
-	"\x04pong\x18\x05 \x01(\v2\x18.tallyboard.v1.ReadIndexH\x00R\x04pong\x12\x1b\n" +
+	"\x04pong\x18\x05 \x01(\v2\x18.tallyboard.v1.ReadIndexH\x00R\x04pong\x12>\n" +
+	"\n" +
+	"noise_coin\x18P \x01(\v2\x1d.tallyboard.v1.NoiseCoinShareH\x00R\tnoiseCoin\x12\x1b\n" +
 	"\bclock_ms\x18x \x01(\x03H\x00R\aclockMsB\x04\n" +
-	"\x02is\"k\n" +
+	"\x02is\"<\n" +
+	"\x0eNoiseCoinShare\x12\x14\n" +
+	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x14\n" +
+	"\x05share\x18\x02 \x01(\fR\x05share\"k\n" +
 	"\x10SignedCheckpoint\x129\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x19.tallyboard.v1.CheckpointR\n" +
@@ -2100,7 +2184,7 @@ func file_tallyboard_v1_api_proto_rawDescGZIP() []byte {
 	return file_tallyboard_v1_api_proto_rawDescData
 }
 
-var file_tallyboard_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_tallyboard_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_tallyboard_v1_api_proto_goTypes = []any{
 	(*Assignment)(nil),       // 0: tallyboard.v1.Assignment
 	(*Request)(nil),          // 1: tallyboard.v1.Request
@@ -2129,87 +2213,89 @@ var file_tallyboard_v1_api_proto_goTypes = []any{
 	(*ModelRequest)(nil),     // 24: tallyboard.v1.ModelRequest
 	(*GossipMessages)(nil),   // 25: tallyboard.v1.GossipMessages
 	(*GossipMessage)(nil),    // 26: tallyboard.v1.GossipMessage
-	(*SignedCheckpoint)(nil), // 27: tallyboard.v1.SignedCheckpoint
-	(*ReadIndex)(nil),        // 28: tallyboard.v1.ReadIndex
-	(*StateProof)(nil),       // 29: tallyboard.v1.StateProof
-	(*Refusal)(nil),          // 30: tallyboard.v1.Refusal
-	(*Signed)(nil),           // 31: tallyboard.v1.Signed
-	(*Handover)(nil),         // 32: tallyboard.v1.Handover
-	(*Checkpoint)(nil),       // 33: tallyboard.v1.Checkpoint
-	(*Empty)(nil),            // 34: tallyboard.v1.Empty
-	(*SamplePart)(nil),       // 35: tallyboard.v1.SamplePart
-	(*Number)(nil),           // 36: tallyboard.v1.Number
-	(*Moment)(nil),           // 37: tallyboard.v1.Moment
-	(*Endorsement)(nil),      // 38: tallyboard.v1.Endorsement
-	(*ShareSet)(nil),         // 39: tallyboard.v1.ShareSet
+	(*NoiseCoinShare)(nil),   // 27: tallyboard.v1.NoiseCoinShare
+	(*SignedCheckpoint)(nil), // 28: tallyboard.v1.SignedCheckpoint
+	(*ReadIndex)(nil),        // 29: tallyboard.v1.ReadIndex
+	(*StateProof)(nil),       // 30: tallyboard.v1.StateProof
+	(*Refusal)(nil),          // 31: tallyboard.v1.Refusal
+	(*Signed)(nil),           // 32: tallyboard.v1.Signed
+	(*Handover)(nil),         // 33: tallyboard.v1.Handover
+	(*Checkpoint)(nil),       // 34: tallyboard.v1.Checkpoint
+	(*Empty)(nil),            // 35: tallyboard.v1.Empty
+	(*SamplePart)(nil),       // 36: tallyboard.v1.SamplePart
+	(*Number)(nil),           // 37: tallyboard.v1.Number
+	(*Moment)(nil),           // 38: tallyboard.v1.Moment
+	(*Endorsement)(nil),      // 39: tallyboard.v1.Endorsement
+	(*ShareSet)(nil),         // 40: tallyboard.v1.ShareSet
 }
 var file_tallyboard_v1_api_proto_depIdxs = []int32{
-	29, // 0: tallyboard.v1.Assignment.state_proof:type_name -> tallyboard.v1.StateProof
+	30, // 0: tallyboard.v1.Assignment.state_proof:type_name -> tallyboard.v1.StateProof
 	3,  // 1: tallyboard.v1.Answers.answers:type_name -> tallyboard.v1.Answer
 	4,  // 2: tallyboard.v1.Answer.failure:type_name -> tallyboard.v1.Failure
-	30, // 3: tallyboard.v1.Failure.refusal:type_name -> tallyboard.v1.Refusal
-	31, // 4: tallyboard.v1.RemadeShare.share:type_name -> tallyboard.v1.Signed
-	32, // 5: tallyboard.v1.LastVotes.handovers:type_name -> tallyboard.v1.Handover
-	33, // 6: tallyboard.v1.SnapshotPart.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	31, // 3: tallyboard.v1.Failure.refusal:type_name -> tallyboard.v1.Refusal
+	32, // 4: tallyboard.v1.RemadeShare.share:type_name -> tallyboard.v1.Signed
+	33, // 5: tallyboard.v1.LastVotes.handovers:type_name -> tallyboard.v1.Handover
+	34, // 6: tallyboard.v1.SnapshotPart.checkpoint:type_name -> tallyboard.v1.Checkpoint
 	9,  // 7: tallyboard.v1.BootstrapState.last:type_name -> tallyboard.v1.Decision
-	33, // 8: tallyboard.v1.BootstrapState.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	34, // 8: tallyboard.v1.BootstrapState.checkpoint:type_name -> tallyboard.v1.Checkpoint
 	9,  // 9: tallyboard.v1.Decisions.decisions:type_name -> tallyboard.v1.Decision
-	34, // 10: tallyboard.v1.Query.consortium:type_name -> tallyboard.v1.Empty
-	35, // 11: tallyboard.v1.Query.sample_part:type_name -> tallyboard.v1.SamplePart
+	35, // 10: tallyboard.v1.Query.consortium:type_name -> tallyboard.v1.Empty
+	36, // 11: tallyboard.v1.Query.sample_part:type_name -> tallyboard.v1.SamplePart
 	12, // 12: tallyboard.v1.ReadRequest.query:type_name -> tallyboard.v1.Query
-	31, // 13: tallyboard.v1.SubmitRequest.submission:type_name -> tallyboard.v1.Signed
-	29, // 14: tallyboard.v1.BoardPage.state_proof:type_name -> tallyboard.v1.StateProof
+	32, // 13: tallyboard.v1.SubmitRequest.submission:type_name -> tallyboard.v1.Signed
+	30, // 14: tallyboard.v1.BoardPage.state_proof:type_name -> tallyboard.v1.StateProof
 	26, // 15: tallyboard.v1.GossipMessages.messages:type_name -> tallyboard.v1.GossipMessage
-	27, // 16: tallyboard.v1.GossipMessage.endorsement:type_name -> tallyboard.v1.SignedCheckpoint
-	31, // 17: tallyboard.v1.GossipMessage.share:type_name -> tallyboard.v1.Signed
-	28, // 18: tallyboard.v1.GossipMessage.ping:type_name -> tallyboard.v1.ReadIndex
-	28, // 19: tallyboard.v1.GossipMessage.pong:type_name -> tallyboard.v1.ReadIndex
-	33, // 20: tallyboard.v1.SignedCheckpoint.checkpoint:type_name -> tallyboard.v1.Checkpoint
-	13, // 21: tallyboard.v1.PublicService.Read:input_type -> tallyboard.v1.ReadRequest
-	13, // 22: tallyboard.v1.PublicService.Watch:input_type -> tallyboard.v1.ReadRequest
-	14, // 23: tallyboard.v1.PublicService.Submit:input_type -> tallyboard.v1.SubmitRequest
-	31, // 24: tallyboard.v1.PublicService.Post:input_type -> tallyboard.v1.Signed
-	16, // 25: tallyboard.v1.PublicService.GetReceipt:input_type -> tallyboard.v1.ReceiptRequest
-	17, // 26: tallyboard.v1.PublicService.GetReports:input_type -> tallyboard.v1.ReportsRequest
-	19, // 27: tallyboard.v1.PublicService.GetBoard:input_type -> tallyboard.v1.BoardRequest
-	21, // 28: tallyboard.v1.PublicService.GetBlocks:input_type -> tallyboard.v1.BlocksRequest
-	23, // 29: tallyboard.v1.PublicService.GetEvidence:input_type -> tallyboard.v1.EvidenceRequest
-	34, // 30: tallyboard.v1.HospitalService.Duties:input_type -> tallyboard.v1.Empty
-	36, // 31: tallyboard.v1.HospitalService.GetModel:input_type -> tallyboard.v1.Number
-	15, // 32: tallyboard.v1.HospitalService.Upload:input_type -> tallyboard.v1.UploadRequest
-	14, // 33: tallyboard.v1.PeerService.Relay:input_type -> tallyboard.v1.SubmitRequest
-	24, // 34: tallyboard.v1.PeerService.CopyModel:input_type -> tallyboard.v1.ModelRequest
-	34, // 35: tallyboard.v1.RecoveryService.GetLastVotes:input_type -> tallyboard.v1.Empty
-	34, // 36: tallyboard.v1.RecoveryService.GetSnapshot:input_type -> tallyboard.v1.Empty
-	37, // 37: tallyboard.v1.RecoveryService.GetBootstrapState:input_type -> tallyboard.v1.Moment
-	37, // 38: tallyboard.v1.RecoveryService.GetDecisions:input_type -> tallyboard.v1.Moment
-	36, // 39: tallyboard.v1.RecoveryService.GetShares:input_type -> tallyboard.v1.Number
-	36, // 40: tallyboard.v1.RecoveryService.RemakeShare:input_type -> tallyboard.v1.Number
-	29, // 41: tallyboard.v1.PublicService.Read:output_type -> tallyboard.v1.StateProof
-	29, // 42: tallyboard.v1.PublicService.Watch:output_type -> tallyboard.v1.StateProof
-	29, // 43: tallyboard.v1.PublicService.Submit:output_type -> tallyboard.v1.StateProof
-	37, // 44: tallyboard.v1.PublicService.Post:output_type -> tallyboard.v1.Moment
-	11, // 45: tallyboard.v1.PublicService.GetReceipt:output_type -> tallyboard.v1.Blob
-	18, // 46: tallyboard.v1.PublicService.GetReports:output_type -> tallyboard.v1.Reports
-	20, // 47: tallyboard.v1.PublicService.GetBoard:output_type -> tallyboard.v1.BoardPage
-	22, // 48: tallyboard.v1.PublicService.GetBlocks:output_type -> tallyboard.v1.Blocks
-	11, // 49: tallyboard.v1.PublicService.GetEvidence:output_type -> tallyboard.v1.Blob
-	0,  // 50: tallyboard.v1.HospitalService.Duties:output_type -> tallyboard.v1.Assignment
-	11, // 51: tallyboard.v1.HospitalService.GetModel:output_type -> tallyboard.v1.Blob
-	38, // 52: tallyboard.v1.HospitalService.Upload:output_type -> tallyboard.v1.Endorsement
-	34, // 53: tallyboard.v1.PeerService.Relay:output_type -> tallyboard.v1.Empty
-	11, // 54: tallyboard.v1.PeerService.CopyModel:output_type -> tallyboard.v1.Blob
-	6,  // 55: tallyboard.v1.RecoveryService.GetLastVotes:output_type -> tallyboard.v1.LastVotes
-	7,  // 56: tallyboard.v1.RecoveryService.GetSnapshot:output_type -> tallyboard.v1.SnapshotPart
-	8,  // 57: tallyboard.v1.RecoveryService.GetBootstrapState:output_type -> tallyboard.v1.BootstrapState
-	10, // 58: tallyboard.v1.RecoveryService.GetDecisions:output_type -> tallyboard.v1.Decisions
-	39, // 59: tallyboard.v1.RecoveryService.GetShares:output_type -> tallyboard.v1.ShareSet
-	5,  // 60: tallyboard.v1.RecoveryService.RemakeShare:output_type -> tallyboard.v1.RemadeShare
-	41, // [41:61] is the sub-list for method output_type
-	21, // [21:41] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	28, // 16: tallyboard.v1.GossipMessage.endorsement:type_name -> tallyboard.v1.SignedCheckpoint
+	32, // 17: tallyboard.v1.GossipMessage.share:type_name -> tallyboard.v1.Signed
+	29, // 18: tallyboard.v1.GossipMessage.ping:type_name -> tallyboard.v1.ReadIndex
+	29, // 19: tallyboard.v1.GossipMessage.pong:type_name -> tallyboard.v1.ReadIndex
+	27, // 20: tallyboard.v1.GossipMessage.noise_coin:type_name -> tallyboard.v1.NoiseCoinShare
+	34, // 21: tallyboard.v1.SignedCheckpoint.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	13, // 22: tallyboard.v1.PublicService.Read:input_type -> tallyboard.v1.ReadRequest
+	13, // 23: tallyboard.v1.PublicService.Watch:input_type -> tallyboard.v1.ReadRequest
+	14, // 24: tallyboard.v1.PublicService.Submit:input_type -> tallyboard.v1.SubmitRequest
+	32, // 25: tallyboard.v1.PublicService.Post:input_type -> tallyboard.v1.Signed
+	16, // 26: tallyboard.v1.PublicService.GetReceipt:input_type -> tallyboard.v1.ReceiptRequest
+	17, // 27: tallyboard.v1.PublicService.GetReports:input_type -> tallyboard.v1.ReportsRequest
+	19, // 28: tallyboard.v1.PublicService.GetBoard:input_type -> tallyboard.v1.BoardRequest
+	21, // 29: tallyboard.v1.PublicService.GetBlocks:input_type -> tallyboard.v1.BlocksRequest
+	23, // 30: tallyboard.v1.PublicService.GetEvidence:input_type -> tallyboard.v1.EvidenceRequest
+	35, // 31: tallyboard.v1.HospitalService.Duties:input_type -> tallyboard.v1.Empty
+	37, // 32: tallyboard.v1.HospitalService.GetModel:input_type -> tallyboard.v1.Number
+	15, // 33: tallyboard.v1.HospitalService.Upload:input_type -> tallyboard.v1.UploadRequest
+	14, // 34: tallyboard.v1.PeerService.Relay:input_type -> tallyboard.v1.SubmitRequest
+	24, // 35: tallyboard.v1.PeerService.CopyModel:input_type -> tallyboard.v1.ModelRequest
+	35, // 36: tallyboard.v1.RecoveryService.GetLastVotes:input_type -> tallyboard.v1.Empty
+	35, // 37: tallyboard.v1.RecoveryService.GetSnapshot:input_type -> tallyboard.v1.Empty
+	38, // 38: tallyboard.v1.RecoveryService.GetBootstrapState:input_type -> tallyboard.v1.Moment
+	38, // 39: tallyboard.v1.RecoveryService.GetDecisions:input_type -> tallyboard.v1.Moment
+	37, // 40: tallyboard.v1.RecoveryService.GetShares:input_type -> tallyboard.v1.Number
+	37, // 41: tallyboard.v1.RecoveryService.RemakeShare:input_type -> tallyboard.v1.Number
+	30, // 42: tallyboard.v1.PublicService.Read:output_type -> tallyboard.v1.StateProof
+	30, // 43: tallyboard.v1.PublicService.Watch:output_type -> tallyboard.v1.StateProof
+	30, // 44: tallyboard.v1.PublicService.Submit:output_type -> tallyboard.v1.StateProof
+	38, // 45: tallyboard.v1.PublicService.Post:output_type -> tallyboard.v1.Moment
+	11, // 46: tallyboard.v1.PublicService.GetReceipt:output_type -> tallyboard.v1.Blob
+	18, // 47: tallyboard.v1.PublicService.GetReports:output_type -> tallyboard.v1.Reports
+	20, // 48: tallyboard.v1.PublicService.GetBoard:output_type -> tallyboard.v1.BoardPage
+	22, // 49: tallyboard.v1.PublicService.GetBlocks:output_type -> tallyboard.v1.Blocks
+	11, // 50: tallyboard.v1.PublicService.GetEvidence:output_type -> tallyboard.v1.Blob
+	0,  // 51: tallyboard.v1.HospitalService.Duties:output_type -> tallyboard.v1.Assignment
+	11, // 52: tallyboard.v1.HospitalService.GetModel:output_type -> tallyboard.v1.Blob
+	39, // 53: tallyboard.v1.HospitalService.Upload:output_type -> tallyboard.v1.Endorsement
+	35, // 54: tallyboard.v1.PeerService.Relay:output_type -> tallyboard.v1.Empty
+	11, // 55: tallyboard.v1.PeerService.CopyModel:output_type -> tallyboard.v1.Blob
+	6,  // 56: tallyboard.v1.RecoveryService.GetLastVotes:output_type -> tallyboard.v1.LastVotes
+	7,  // 57: tallyboard.v1.RecoveryService.GetSnapshot:output_type -> tallyboard.v1.SnapshotPart
+	8,  // 58: tallyboard.v1.RecoveryService.GetBootstrapState:output_type -> tallyboard.v1.BootstrapState
+	10, // 59: tallyboard.v1.RecoveryService.GetDecisions:output_type -> tallyboard.v1.Decisions
+	40, // 60: tallyboard.v1.RecoveryService.GetShares:output_type -> tallyboard.v1.ShareSet
+	5,  // 61: tallyboard.v1.RecoveryService.RemakeShare:output_type -> tallyboard.v1.RemadeShare
+	42, // [42:62] is the sub-list for method output_type
+	22, // [22:42] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_api_proto_init() }
@@ -2241,6 +2327,7 @@ func file_tallyboard_v1_api_proto_init() {
 		(*GossipMessage_Share)(nil),
 		(*GossipMessage_Ping)(nil),
 		(*GossipMessage_Pong)(nil),
+		(*GossipMessage_NoiseCoin)(nil),
 		(*GossipMessage_ClockMs)(nil),
 	}
 	type x struct{}
@@ -2249,7 +2336,7 @@ func file_tallyboard_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_api_proto_rawDesc), len(file_tallyboard_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

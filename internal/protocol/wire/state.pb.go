@@ -220,6 +220,7 @@ const (
 	Reason_REASON_BAD_MODEL     Reason = 10
 	Reason_REASON_BAD_PROOF     Reason = 11
 	Reason_REASON_CLOSED        Reason = 30
+	Reason_REASON_BUDGET        Reason = 80 // a challenge's privacy budget does not cover it
 	Reason_REASON_SET_ASIDE     Reason = 100
 	Reason_REASON_FORK          Reason = 120 // the member's ledger lacks a checkpoint that the caller has seen
 )
@@ -240,6 +241,7 @@ var (
 		10:  "REASON_BAD_MODEL",
 		11:  "REASON_BAD_PROOF",
 		30:  "REASON_CLOSED",
+		80:  "REASON_BUDGET",
 		100: "REASON_SET_ASIDE",
 		120: "REASON_FORK",
 	}
@@ -257,6 +259,7 @@ var (
 		"REASON_BAD_MODEL":     10,
 		"REASON_BAD_PROOF":     11,
 		"REASON_CLOSED":        30,
+		"REASON_BUDGET":        80,
 		"REASON_SET_ASIDE":     100,
 		"REASON_FORK":          120,
 	}
@@ -1927,6 +1930,7 @@ type Team struct {
 	JobsDay       uint32                 `protobuf:"varint,21,opt,name=jobs_day,json=jobsDay,proto3" json:"jobs_day,omitempty"`
 	JobsUsed      uint32                 `protobuf:"varint,22,opt,name=jobs_used,json=jobsUsed,proto3" json:"jobs_used,omitempty"` // on that day
 	Entrants      []*Entrant             `protobuf:"bytes,30,rep,name=entrants,proto3" json:"entrants,omitempty"`                  // one for each challenge with a final that it has submitted to
+	Usages        []*Usage               `protobuf:"bytes,80,rep,name=usages,proto3" json:"usages,omitempty"`                      // one for each challenge with noise that it has submitted to
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2024,6 +2028,127 @@ func (x *Team) GetEntrants() []*Entrant {
 	return nil
 }
 
+func (x *Team) GetUsages() []*Usage {
+	if x != nil {
+		return x.Usages
+	}
+	return nil
+}
+
+// Usage counts a team's submissions against those that a challenge's privacy budget gives it.
+type Usage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Challenge     string                 `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Scores        uint32                 `protobuf:"varint,2,opt,name=scores,proto3" json:"scores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Usage) Reset() {
+	*x = Usage{}
+	mi := &file_tallyboard_v1_state_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Usage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Usage) ProtoMessage() {}
+
+func (x *Usage) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_state_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Usage.ProtoReflect.Descriptor instead.
+func (*Usage) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Usage) GetChallenge() string {
+	if x != nil {
+		return x.Challenge
+	}
+	return ""
+}
+
+func (x *Usage) GetScores() uint32 {
+	if x != nil {
+		return x.Scores
+	}
+	return 0
+}
+
+// Account is what the scores on one panel have taken from its privacy budget.
+type Account struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spent         uint64                 `protobuf:"varint,1,opt,name=spent,proto3" json:"spent,omitempty"`             // by sealed tallies
+	Reserved      uint64                 `protobuf:"varint,2,opt,name=reserved,proto3" json:"reserved,omitempty"`       // by those that are not sealed yet
+	Submissions   uint64                 `protobuf:"varint,3,opt,name=submissions,proto3" json:"submissions,omitempty"` // how many have been saved
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Account) Reset() {
+	*x = Account{}
+	mi := &file_tallyboard_v1_state_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Account) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Account) ProtoMessage() {}
+
+func (x *Account) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_state_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Account.ProtoReflect.Descriptor instead.
+func (*Account) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Account) GetSpent() uint64 {
+	if x != nil {
+		return x.Spent
+	}
+	return 0
+}
+
+func (x *Account) GetReserved() uint64 {
+	if x != nil {
+		return x.Reserved
+	}
+	return 0
+}
+
+func (x *Account) GetSubmissions() uint64 {
+	if x != nil {
+		return x.Submissions
+	}
+	return 0
+}
+
 // Entrant is a team's place in a final. It sends the chosen tally, or else the latest.
 type Entrant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2038,7 +2163,7 @@ type Entrant struct {
 
 func (x *Entrant) Reset() {
 	*x = Entrant{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2175,7 @@ func (x *Entrant) String() string {
 func (*Entrant) ProtoMessage() {}
 
 func (x *Entrant) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2188,7 @@ func (x *Entrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entrant.ProtoReflect.Descriptor instead.
 func (*Entrant) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{24}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Entrant) GetChallenge() string {
@@ -2114,7 +2239,7 @@ type Final struct {
 
 func (x *Final) Reset() {
 	*x = Final{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2251,7 @@ func (x *Final) String() string {
 func (*Final) ProtoMessage() {}
 
 func (x *Final) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2264,7 @@ func (x *Final) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Final.ProtoReflect.Descriptor instead.
 func (*Final) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{25}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Final) GetTeams() []string {
@@ -2181,7 +2306,7 @@ type Appointment struct {
 
 func (x *Appointment) Reset() {
 	*x = Appointment{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2318,7 @@ func (x *Appointment) String() string {
 func (*Appointment) ProtoMessage() {}
 
 func (x *Appointment) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2331,7 @@ func (x *Appointment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Appointment.ProtoReflect.Descriptor instead.
 func (*Appointment) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{26}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Appointment) GetChallenge() string {
@@ -2248,7 +2373,7 @@ type Agenda struct {
 
 func (x *Agenda) Reset() {
 	*x = Agenda{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2385,7 @@ func (x *Agenda) String() string {
 func (*Agenda) ProtoMessage() {}
 
 func (x *Agenda) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2273,7 +2398,7 @@ func (x *Agenda) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda.ProtoReflect.Descriptor instead.
 func (*Agenda) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{27}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Agenda) GetTallies() uint64 {
@@ -2402,7 +2527,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2414,7 +2539,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2427,7 +2552,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{28}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Offer) GetSubmission() *Signed {
@@ -2475,7 +2600,7 @@ type Number struct {
 
 func (x *Number) Reset() {
 	*x = Number{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2612,7 @@ func (x *Number) String() string {
 func (*Number) ProtoMessage() {}
 
 func (x *Number) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +2625,7 @@ func (x *Number) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Number.ProtoReflect.Descriptor instead.
 func (*Number) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{29}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Number) GetTally() uint64 {
@@ -2524,6 +2649,9 @@ type Tally struct {
 	Result     *Result                `protobuf:"bytes,9,opt,name=result,proto3" json:"result,omitempty"`
 	Proof      *ProofDue              `protobuf:"bytes,40,opt,name=proof,proto3" json:"proof,omitempty"`
 	Sampling   *Sampling              `protobuf:"bytes,70,opt,name=sampling,proto3" json:"sampling,omitempty"` // exactly if a proof is due
+	// A score with noise has these.
+	NoiseWidth uint32 `protobuf:"varint,80,opt,name=noise_width,json=noiseWidth,proto3" json:"noise_width,omitempty"` // each hospital's noise on a count is from 0 to 8 times this
+	Reserved   uint64 `protobuf:"varint,81,opt,name=reserved,proto3" json:"reserved,omitempty"`                       // of its panel's privacy budget, until the seal
 	// A round of a training job has these, and no submission or previous tally.
 	Job   []byte `protobuf:"bytes,20,opt,name=job,proto3" json:"job,omitempty"`
 	Round uint32 `protobuf:"varint,21,opt,name=round,proto3" json:"round,omitempty"` // 0 draws the first weights
@@ -2539,7 +2667,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2679,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2692,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{30}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Tally) GetNumber() uint64 {
@@ -2644,6 +2772,20 @@ func (x *Tally) GetSampling() *Sampling {
 	return nil
 }
 
+func (x *Tally) GetNoiseWidth() uint32 {
+	if x != nil {
+		return x.NoiseWidth
+	}
+	return 0
+}
+
+func (x *Tally) GetReserved() uint64 {
+	if x != nil {
+		return x.Reserved
+	}
+	return 0
+}
+
 func (x *Tally) GetJob() []byte {
 	if x != nil {
 		return x.Job
@@ -2700,7 +2842,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2712,7 +2854,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2725,7 +2867,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{31}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Job) GetId() []byte {
@@ -2822,7 +2964,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2834,7 +2976,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2847,7 +2989,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{32}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Moment) GetHeight() uint64 {
@@ -2865,17 +3007,20 @@ func (x *Moment) GetTimeMs() int64 {
 }
 
 type Seal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	At            *Moment                `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
-	Cohort        []uint32               `protobuf:"varint,2,rep,packed,name=cohort,proto3" json:"cohort,omitempty"` // seats, rising
-	Reports       [][]byte               `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`       // their hashes
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	At      *Moment                `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
+	Cohort  []uint32               `protobuf:"varint,2,rep,packed,name=cohort,proto3" json:"cohort,omitempty"` // seats, rising
+	Reports [][]byte               `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`       // their hashes
+	// For a score with noise: its privacy cost, and that of all its panel's scores up to and with it.
+	Cost          uint64 `protobuf:"varint,80,opt,name=cost,proto3" json:"cost,omitempty"`
+	Spent         uint64 `protobuf:"varint,81,opt,name=spent,proto3" json:"spent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2887,7 +3032,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2900,7 +3045,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{33}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Seal) GetAt() *Moment {
@@ -2924,19 +3069,34 @@ func (x *Seal) GetReports() [][]byte {
 	return nil
 }
 
+func (x *Seal) GetCost() uint64 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
+func (x *Seal) GetSpent() uint64 {
+	if x != nil {
+		return x.Spent
+	}
+	return 0
+}
+
 type Result struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	At            *Moment                `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
 	Counts        []uint64               `protobuf:"varint,2,rep,packed,name=counts,proto3" json:"counts,omitempty"`
 	ShareSets     [][]byte               `protobuf:"bytes,3,rep,name=share_sets,json=shareSets,proto3" json:"share_sets,omitempty"` // the blob behind each member's opening
 	Sharing       uint32                 `protobuf:"varint,4,opt,name=sharing,proto3" json:"sharing,omitempty"`                     // the ceremony that dealt the key shares which opened it
+	Coin          []byte                 `protobuf:"bytes,80,opt,name=coin,proto3" json:"coin,omitempty"`                           // that decided how the noise was added, if the tally has any
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2948,7 +3108,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2961,7 +3121,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{34}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Result) GetAt() *Moment {
@@ -2992,6 +3152,13 @@ func (x *Result) GetSharing() uint32 {
 	return 0
 }
 
+func (x *Result) GetCoin() []byte {
+	if x != nil {
+		return x.Coin
+	}
+	return nil
+}
+
 // Progress is the vouching on one tally. It is dropped when the tally is published.
 type Progress struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -3008,7 +3175,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3020,7 +3187,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3033,7 +3200,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{35}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Progress) GetCandidates() []*Candidate {
@@ -3098,7 +3265,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3110,7 +3277,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3123,7 +3290,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{36}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Candidate) GetSeat() uint32 {
@@ -3160,13 +3327,14 @@ type Claim struct {
 	Counts        []uint64               `protobuf:"varint,1,rep,packed,name=counts,proto3" json:"counts,omitempty"`
 	Members       []uint32               `protobuf:"varint,2,rep,packed,name=members,proto3" json:"members,omitempty"`
 	ShareSets     [][]byte               `protobuf:"bytes,3,rep,name=share_sets,json=shareSets,proto3" json:"share_sets,omitempty"`
+	Coin          []byte                 `protobuf:"bytes,80,opt,name=coin,proto3" json:"coin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3346,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3359,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{37}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Claim) GetCounts() []uint64 {
@@ -3215,6 +3383,13 @@ func (x *Claim) GetShareSets() [][]byte {
 	return nil
 }
 
+func (x *Claim) GetCoin() []byte {
+	if x != nil {
+		return x.Coin
+	}
+	return nil
+}
+
 type Accusation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Role          Role                   `protobuf:"varint,1,opt,name=role,proto3,enum=tallyboard.v1.Role" json:"role,omitempty"`
@@ -3227,7 +3402,7 @@ type Accusation struct {
 
 func (x *Accusation) Reset() {
 	*x = Accusation{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3239,7 +3414,7 @@ func (x *Accusation) String() string {
 func (*Accusation) ProtoMessage() {}
 
 func (x *Accusation) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3252,7 +3427,7 @@ func (x *Accusation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accusation.ProtoReflect.Descriptor instead.
 func (*Accusation) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{38}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Accusation) GetRole() Role {
@@ -3297,7 +3472,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3309,7 +3484,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3322,7 +3497,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{39}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Dispute) GetTally() uint64 {
@@ -3378,7 +3553,7 @@ type Lie struct {
 
 func (x *Lie) Reset() {
 	*x = Lie{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3390,7 +3565,7 @@ func (x *Lie) String() string {
 func (*Lie) ProtoMessage() {}
 
 func (x *Lie) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3403,7 +3578,7 @@ func (x *Lie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lie.ProtoReflect.Descriptor instead.
 func (*Lie) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{40}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Lie) GetLiar() *Party {
@@ -3481,7 +3656,7 @@ type Exposure struct {
 
 func (x *Exposure) Reset() {
 	*x = Exposure{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3493,7 +3668,7 @@ func (x *Exposure) String() string {
 func (*Exposure) ProtoMessage() {}
 
 func (x *Exposure) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3506,7 +3681,7 @@ func (x *Exposure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exposure.ProtoReflect.Descriptor instead.
 func (*Exposure) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{41}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Exposure) GetVotes() bool {
@@ -3541,7 +3716,7 @@ type Board struct {
 
 func (x *Board) Reset() {
 	*x = Board{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3553,7 +3728,7 @@ func (x *Board) String() string {
 func (*Board) ProtoMessage() {}
 
 func (x *Board) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3566,7 +3741,7 @@ func (x *Board) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Board.ProtoReflect.Descriptor instead.
 func (*Board) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{42}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Board) GetRows() uint64 {
@@ -3584,26 +3759,30 @@ func (x *Board) GetChain() []byte {
 }
 
 type Row struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
-	Id            []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Team          string                 `protobuf:"bytes,3,opt,name=team,proto3" json:"team,omitempty"`
-	Title         string                 `protobuf:"bytes,4,opt,name=title,proto3" json:"title,omitempty"`
-	Model         []byte                 `protobuf:"bytes,5,opt,name=model,proto3" json:"model,omitempty"`
-	SavedMs       int64                  `protobuf:"varint,6,opt,name=saved_ms,json=savedMs,proto3" json:"saved_ms,omitempty"`
-	PublishedMs   int64                  `protobuf:"varint,7,opt,name=published_ms,json=publishedMs,proto3" json:"published_ms,omitempty"`
-	Cohort        []uint32               `protobuf:"varint,8,rep,packed,name=cohort,proto3" json:"cohort,omitempty"`
-	Counts        []uint64               `protobuf:"varint,9,rep,packed,name=counts,proto3" json:"counts,omitempty"`
-	Sampling      *Sampling              `protobuf:"bytes,70,opt,name=sampling,proto3" json:"sampling,omitempty"` // if inference was proved
-	Entered       uint64                 `protobuf:"varint,30,opt,name=entered,proto3" json:"entered,omitempty"`
-	Bins          *Bins                  `protobuf:"bytes,90,opt,name=bins,proto3" json:"bins,omitempty"` // the submission's
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Tally       uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
+	Id          []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Team        string                 `protobuf:"bytes,3,opt,name=team,proto3" json:"team,omitempty"`
+	Title       string                 `protobuf:"bytes,4,opt,name=title,proto3" json:"title,omitempty"`
+	Model       []byte                 `protobuf:"bytes,5,opt,name=model,proto3" json:"model,omitempty"`
+	SavedMs     int64                  `protobuf:"varint,6,opt,name=saved_ms,json=savedMs,proto3" json:"saved_ms,omitempty"`
+	PublishedMs int64                  `protobuf:"varint,7,opt,name=published_ms,json=publishedMs,proto3" json:"published_ms,omitempty"`
+	Cohort      []uint32               `protobuf:"varint,8,rep,packed,name=cohort,proto3" json:"cohort,omitempty"`
+	Counts      []uint64               `protobuf:"varint,9,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	Sampling    *Sampling              `protobuf:"bytes,70,opt,name=sampling,proto3" json:"sampling,omitempty"` // if inference was proved
+	// A score with noise has these, as in its tally.
+	NoiseWidth    uint32 `protobuf:"varint,80,opt,name=noise_width,json=noiseWidth,proto3" json:"noise_width,omitempty"`
+	Spent         uint64 `protobuf:"varint,81,opt,name=spent,proto3" json:"spent,omitempty"`
+	Coin          []byte `protobuf:"bytes,82,opt,name=coin,proto3" json:"coin,omitempty"`
+	Entered       uint64 `protobuf:"varint,30,opt,name=entered,proto3" json:"entered,omitempty"`
+	Bins          *Bins  `protobuf:"bytes,90,opt,name=bins,proto3" json:"bins,omitempty"` // the submission's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3615,7 +3794,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3628,7 +3807,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{43}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Row) GetTally() uint64 {
@@ -3701,6 +3880,27 @@ func (x *Row) GetSampling() *Sampling {
 	return nil
 }
 
+func (x *Row) GetNoiseWidth() uint32 {
+	if x != nil {
+		return x.NoiseWidth
+	}
+	return 0
+}
+
+func (x *Row) GetSpent() uint64 {
+	if x != nil {
+		return x.Spent
+	}
+	return 0
+}
+
+func (x *Row) GetCoin() []byte {
+	if x != nil {
+		return x.Coin
+	}
+	return nil
+}
+
 func (x *Row) GetEntered() uint64 {
 	if x != nil {
 		return x.Entered
@@ -3727,7 +3927,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3739,7 +3939,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3752,7 +3952,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{44}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -3916,7 +4116,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\boverruns\x18d \x03(\x04R\boverruns\x12\x1d\n" +
 	"\n" +
 	"overrun_ms\x18e \x01(\rR\toverrunMs\x12+\n" +
-	"\x11overrun_proposers\x18f \x03(\rR\x10overrunProposers\"\x98\x02\n" +
+	"\x11overrun_proposers\x18f \x03(\rR\x10overrunProposers\"\xc6\x02\n" +
 	"\x04Team\x12'\n" +
 	"\x04card\x18\x01 \x01(\v2\x13.tallyboard.v1.CardR\x04card\x12\x1e\n" +
 	"\n" +
@@ -3929,7 +4129,15 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"latest_job\x18\x14 \x01(\fR\tlatestJob\x12\x19\n" +
 	"\bjobs_day\x18\x15 \x01(\rR\ajobsDay\x12\x1b\n" +
 	"\tjobs_used\x18\x16 \x01(\rR\bjobsUsed\x122\n" +
-	"\bentrants\x18\x1e \x03(\v2\x16.tallyboard.v1.EntrantR\bentrants\"\x89\x01\n" +
+	"\bentrants\x18\x1e \x03(\v2\x16.tallyboard.v1.EntrantR\bentrants\x12,\n" +
+	"\x06usages\x18P \x03(\v2\x14.tallyboard.v1.UsageR\x06usages\"=\n" +
+	"\x05Usage\x12\x1c\n" +
+	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x16\n" +
+	"\x06scores\x18\x02 \x01(\rR\x06scores\"]\n" +
+	"\aAccount\x12\x14\n" +
+	"\x05spent\x18\x01 \x01(\x04R\x05spent\x12\x1a\n" +
+	"\breserved\x18\x02 \x01(\x04R\breserved\x12 \n" +
+	"\vsubmissions\x18\x03 \x01(\x04R\vsubmissions\"\x89\x01\n" +
 	"\aEntrant\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x16\n" +
 	"\x06latest\x18\x02 \x01(\x04R\x06latest\x12\x16\n" +
@@ -3977,7 +4185,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x06age_ms\x18\x04 \x01(\rR\x05ageMs\x12-\n" +
 	"\x05proof\x18( \x01(\v2\x17.tallyboard.v1.ProofDueR\x05proof\"\x1e\n" +
 	"\x06Number\x12\x14\n" +
-	"\x05tally\x18\x01 \x01(\x04R\x05tally\"\xba\x04\n" +
+	"\x05tally\x18\x01 \x01(\x04R\x05tally\"\xf7\x04\n" +
 	"\x05Tally\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -3991,7 +4199,10 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x04seal\x18\b \x01(\v2\x13.tallyboard.v1.SealR\x04seal\x12-\n" +
 	"\x06result\x18\t \x01(\v2\x15.tallyboard.v1.ResultR\x06result\x12-\n" +
 	"\x05proof\x18( \x01(\v2\x17.tallyboard.v1.ProofDueR\x05proof\x123\n" +
-	"\bsampling\x18F \x01(\v2\x17.tallyboard.v1.SamplingR\bsampling\x12\x10\n" +
+	"\bsampling\x18F \x01(\v2\x17.tallyboard.v1.SamplingR\bsampling\x12\x1f\n" +
+	"\vnoise_width\x18P \x01(\rR\n" +
+	"noiseWidth\x12\x1a\n" +
+	"\breserved\x18Q \x01(\x04R\breserved\x12\x10\n" +
 	"\x03job\x18\x14 \x01(\fR\x03job\x12\x14\n" +
 	"\x05round\x18\x15 \x01(\rR\x05round\x12/\n" +
 	"\adropped\x18\x16 \x01(\v2\x15.tallyboard.v1.MomentR\adropped\x120\n" +
@@ -4015,17 +4226,20 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\b_stopped\"9\n" +
 	"\x06Moment\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"_\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x89\x01\n" +
 	"\x04Seal\x12%\n" +
 	"\x02at\x18\x01 \x01(\v2\x15.tallyboard.v1.MomentR\x02at\x12\x16\n" +
 	"\x06cohort\x18\x02 \x03(\rR\x06cohort\x12\x18\n" +
-	"\areports\x18\x03 \x03(\fR\areports\"\x80\x01\n" +
+	"\areports\x18\x03 \x03(\fR\areports\x12\x12\n" +
+	"\x04cost\x18P \x01(\x04R\x04cost\x12\x14\n" +
+	"\x05spent\x18Q \x01(\x04R\x05spent\"\x94\x01\n" +
 	"\x06Result\x12%\n" +
 	"\x02at\x18\x01 \x01(\v2\x15.tallyboard.v1.MomentR\x02at\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x1d\n" +
 	"\n" +
 	"share_sets\x18\x03 \x03(\fR\tshareSets\x12\x18\n" +
-	"\asharing\x18\x04 \x01(\rR\asharing\"\x9e\x02\n" +
+	"\asharing\x18\x04 \x01(\rR\asharing\x12\x12\n" +
+	"\x04coin\x18P \x01(\fR\x04coin\"\x9e\x02\n" +
 	"\bProgress\x128\n" +
 	"\n" +
 	"candidates\x18\x01 \x03(\v2\x18.tallyboard.v1.CandidateR\n" +
@@ -4040,12 +4254,13 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1a\n" +
 	"\bvouchers\x18\x03 \x03(\rR\bvouchers\x12\x18\n" +
-	"\acounted\x18\x04 \x01(\bR\acounted\"X\n" +
+	"\acounted\x18\x04 \x01(\bR\acounted\"l\n" +
 	"\x05Claim\x12\x16\n" +
 	"\x06counts\x18\x01 \x03(\x04R\x06counts\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\rR\amembers\x12\x1d\n" +
 	"\n" +
-	"share_sets\x18\x03 \x03(\fR\tshareSets\"\x87\x01\n" +
+	"share_sets\x18\x03 \x03(\fR\tshareSets\x12\x12\n" +
+	"\x04coin\x18P \x01(\fR\x04coin\"\x87\x01\n" +
 	"\n" +
 	"Accusation\x12'\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x13.tallyboard.v1.RoleR\x04role\x12\x18\n" +
@@ -4077,7 +4292,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"coinShares\"1\n" +
 	"\x05Board\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x14\n" +
-	"\x05chain\x18\x02 \x01(\fR\x05chain\"\xd1\x02\n" +
+	"\x05chain\x18\x02 \x01(\fR\x05chain\"\x9c\x03\n" +
 	"\x03Row\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x12\n" +
@@ -4088,7 +4303,11 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\fpublished_ms\x18\a \x01(\x03R\vpublishedMs\x12\x16\n" +
 	"\x06cohort\x18\b \x03(\rR\x06cohort\x12\x16\n" +
 	"\x06counts\x18\t \x03(\x04R\x06counts\x123\n" +
-	"\bsampling\x18F \x01(\v2\x17.tallyboard.v1.SamplingR\bsampling\x12\x18\n" +
+	"\bsampling\x18F \x01(\v2\x17.tallyboard.v1.SamplingR\bsampling\x12\x1f\n" +
+	"\vnoise_width\x18P \x01(\rR\n" +
+	"noiseWidth\x12\x14\n" +
+	"\x05spent\x18Q \x01(\x04R\x05spent\x12\x12\n" +
+	"\x04coin\x18R \x01(\fR\x04coin\x12\x18\n" +
 	"\aentered\x18\x1e \x01(\x04R\aentered\x12'\n" +
 	"\x04bins\x18Z \x01(\v2\x13.tallyboard.v1.BinsR\x04bins\"d\n" +
 	"\aRefusal\x12-\n" +
@@ -4119,7 +4338,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x1eMISCONDUCT_BAD_DEAL_FOUND_LATE\x10\x06\x12\x1e\n" +
 	"\x1aMISCONDUCT_FALSE_COMPLAINT\x10\a\x12\x1e\n" +
 	"\x1aMISCONDUCT_TWO_COMMITMENTS\x10F\x12\x1f\n" +
-	"\x1bMISCONDUCT_FALSE_COIN_SHARE\x10G*\xcb\x02\n" +
+	"\x1bMISCONDUCT_FALSE_COIN_SHARE\x10G*\xde\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_MALFORMED\x10\x01\x12\x18\n" +
@@ -4134,7 +4353,8 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x10REASON_BAD_MODEL\x10\n" +
 	"\x12\x14\n" +
 	"\x10REASON_BAD_PROOF\x10\v\x12\x11\n" +
-	"\rREASON_CLOSED\x10\x1e\x12\x14\n" +
+	"\rREASON_CLOSED\x10\x1e\x12\x11\n" +
+	"\rREASON_BUDGET\x10P\x12\x14\n" +
 	"\x10REASON_SET_ASIDE\x10d\x12\x0f\n" +
 	"\vREASON_FORK\x10xB9Z7github.com/tallyboard/tallyboard/internal/protocol/wireb\x06proto3"
 
@@ -4151,7 +4371,7 @@ func file_tallyboard_v1_state_proto_rawDescGZIP() []byte {
 }
 
 var file_tallyboard_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_tallyboard_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_tallyboard_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_tallyboard_v1_state_proto_goTypes = []any{
 	(Role)(0),               // 0: tallyboard.v1.Role
 	(Cause)(0),              // 1: tallyboard.v1.Cause
@@ -4181,101 +4401,104 @@ var file_tallyboard_v1_state_proto_goTypes = []any{
 	(*Hospital)(nil),        // 25: tallyboard.v1.Hospital
 	(*Duty)(nil),            // 26: tallyboard.v1.Duty
 	(*Team)(nil),            // 27: tallyboard.v1.Team
-	(*Entrant)(nil),         // 28: tallyboard.v1.Entrant
-	(*Final)(nil),           // 29: tallyboard.v1.Final
-	(*Appointment)(nil),     // 30: tallyboard.v1.Appointment
-	(*Agenda)(nil),          // 31: tallyboard.v1.Agenda
-	(*Offer)(nil),           // 32: tallyboard.v1.Offer
-	(*Number)(nil),          // 33: tallyboard.v1.Number
-	(*Tally)(nil),           // 34: tallyboard.v1.Tally
-	(*Job)(nil),             // 35: tallyboard.v1.Job
-	(*Moment)(nil),          // 36: tallyboard.v1.Moment
-	(*Seal)(nil),            // 37: tallyboard.v1.Seal
-	(*Result)(nil),          // 38: tallyboard.v1.Result
-	(*Progress)(nil),        // 39: tallyboard.v1.Progress
-	(*Candidate)(nil),       // 40: tallyboard.v1.Candidate
-	(*Claim)(nil),           // 41: tallyboard.v1.Claim
-	(*Accusation)(nil),      // 42: tallyboard.v1.Accusation
-	(*Dispute)(nil),         // 43: tallyboard.v1.Dispute
-	(*Lie)(nil),             // 44: tallyboard.v1.Lie
-	(*Exposure)(nil),        // 45: tallyboard.v1.Exposure
-	(*Board)(nil),           // 46: tallyboard.v1.Board
-	(*Row)(nil),             // 47: tallyboard.v1.Row
-	(*Refusal)(nil),         // 48: tallyboard.v1.Refusal
-	(*Endorsement)(nil),     // 49: tallyboard.v1.Endorsement
-	(*Handover)(nil),        // 50: tallyboard.v1.Handover
-	(*ShareSet)(nil),        // 51: tallyboard.v1.ShareSet
-	(*Change)(nil),          // 52: tallyboard.v1.Change
-	(*Card)(nil),            // 53: tallyboard.v1.Card
-	(*ChallengeSpec)(nil),   // 54: tallyboard.v1.ChallengeSpec
-	(*Signed)(nil),          // 55: tallyboard.v1.Signed
-	(*ProofDue)(nil),        // 56: tallyboard.v1.ProofDue
-	(*Sampling)(nil),        // 57: tallyboard.v1.Sampling
-	(Grounds)(0),            // 58: tallyboard.v1.Grounds
-	(*JobSpec)(nil),         // 59: tallyboard.v1.JobSpec
-	(*DoubleSigning)(nil),   // 60: tallyboard.v1.DoubleSigning
-	(*Bins)(nil),            // 61: tallyboard.v1.Bins
+	(*Usage)(nil),           // 28: tallyboard.v1.Usage
+	(*Account)(nil),         // 29: tallyboard.v1.Account
+	(*Entrant)(nil),         // 30: tallyboard.v1.Entrant
+	(*Final)(nil),           // 31: tallyboard.v1.Final
+	(*Appointment)(nil),     // 32: tallyboard.v1.Appointment
+	(*Agenda)(nil),          // 33: tallyboard.v1.Agenda
+	(*Offer)(nil),           // 34: tallyboard.v1.Offer
+	(*Number)(nil),          // 35: tallyboard.v1.Number
+	(*Tally)(nil),           // 36: tallyboard.v1.Tally
+	(*Job)(nil),             // 37: tallyboard.v1.Job
+	(*Moment)(nil),          // 38: tallyboard.v1.Moment
+	(*Seal)(nil),            // 39: tallyboard.v1.Seal
+	(*Result)(nil),          // 40: tallyboard.v1.Result
+	(*Progress)(nil),        // 41: tallyboard.v1.Progress
+	(*Candidate)(nil),       // 42: tallyboard.v1.Candidate
+	(*Claim)(nil),           // 43: tallyboard.v1.Claim
+	(*Accusation)(nil),      // 44: tallyboard.v1.Accusation
+	(*Dispute)(nil),         // 45: tallyboard.v1.Dispute
+	(*Lie)(nil),             // 46: tallyboard.v1.Lie
+	(*Exposure)(nil),        // 47: tallyboard.v1.Exposure
+	(*Board)(nil),           // 48: tallyboard.v1.Board
+	(*Row)(nil),             // 49: tallyboard.v1.Row
+	(*Refusal)(nil),         // 50: tallyboard.v1.Refusal
+	(*Endorsement)(nil),     // 51: tallyboard.v1.Endorsement
+	(*Handover)(nil),        // 52: tallyboard.v1.Handover
+	(*ShareSet)(nil),        // 53: tallyboard.v1.ShareSet
+	(*Change)(nil),          // 54: tallyboard.v1.Change
+	(*Card)(nil),            // 55: tallyboard.v1.Card
+	(*ChallengeSpec)(nil),   // 56: tallyboard.v1.ChallengeSpec
+	(*Signed)(nil),          // 57: tallyboard.v1.Signed
+	(*ProofDue)(nil),        // 58: tallyboard.v1.ProofDue
+	(*Sampling)(nil),        // 59: tallyboard.v1.Sampling
+	(Grounds)(0),            // 60: tallyboard.v1.Grounds
+	(*JobSpec)(nil),         // 61: tallyboard.v1.JobSpec
+	(*DoubleSigning)(nil),   // 62: tallyboard.v1.DoubleSigning
+	(*Bins)(nil),            // 63: tallyboard.v1.Bins
 }
 var file_tallyboard_v1_state_proto_depIdxs = []int32{
 	5,  // 0: tallyboard.v1.Certificate.checkpoint:type_name -> tallyboard.v1.Checkpoint
-	49, // 1: tallyboard.v1.Certificate.endorsements:type_name -> tallyboard.v1.Endorsement
-	50, // 2: tallyboard.v1.Certificate.handovers:type_name -> tallyboard.v1.Handover
+	51, // 1: tallyboard.v1.Certificate.endorsements:type_name -> tallyboard.v1.Endorsement
+	52, // 2: tallyboard.v1.Certificate.handovers:type_name -> tallyboard.v1.Handover
 	6,  // 3: tallyboard.v1.StateProof.certificate:type_name -> tallyboard.v1.Certificate
 	7,  // 4: tallyboard.v1.Receipt.state_proof:type_name -> tallyboard.v1.StateProof
-	51, // 5: tallyboard.v1.Receipt.shares:type_name -> tallyboard.v1.ShareSet
+	53, // 5: tallyboard.v1.Receipt.shares:type_name -> tallyboard.v1.ShareSet
 	7,  // 6: tallyboard.v1.JobReceipt.state_proof:type_name -> tallyboard.v1.StateProof
 	12, // 7: tallyboard.v1.Roster.members:type_name -> tallyboard.v1.Member
 	12, // 8: tallyboard.v1.Roster.retired:type_name -> tallyboard.v1.Member
-	52, // 9: tallyboard.v1.Reconfiguration.change:type_name -> tallyboard.v1.Change
-	49, // 10: tallyboard.v1.Reconfiguration.endorsements:type_name -> tallyboard.v1.Endorsement
-	53, // 11: tallyboard.v1.Member.card:type_name -> tallyboard.v1.Card
+	54, // 9: tallyboard.v1.Reconfiguration.change:type_name -> tallyboard.v1.Change
+	51, // 10: tallyboard.v1.Reconfiguration.endorsements:type_name -> tallyboard.v1.Endorsement
+	55, // 11: tallyboard.v1.Member.card:type_name -> tallyboard.v1.Card
 	0,  // 12: tallyboard.v1.Party.role:type_name -> tallyboard.v1.Role
 	18, // 13: tallyboard.v1.Ballot.withdrawals:type_name -> tallyboard.v1.Withdrawals
-	54, // 14: tallyboard.v1.Challenge.spec:type_name -> tallyboard.v1.ChallengeSpec
+	56, // 14: tallyboard.v1.Challenge.spec:type_name -> tallyboard.v1.ChallengeSpec
 	22, // 15: tallyboard.v1.Panel.seats:type_name -> tallyboard.v1.Seat
 	23, // 16: tallyboard.v1.Panel.cells:type_name -> tallyboard.v1.Cell
 	23, // 17: tallyboard.v1.Panel.patches:type_name -> tallyboard.v1.Cell
-	53, // 18: tallyboard.v1.Hospital.card:type_name -> tallyboard.v1.Card
+	55, // 18: tallyboard.v1.Hospital.card:type_name -> tallyboard.v1.Card
 	26, // 19: tallyboard.v1.Hospital.duties:type_name -> tallyboard.v1.Duty
-	53, // 20: tallyboard.v1.Team.card:type_name -> tallyboard.v1.Card
-	28, // 21: tallyboard.v1.Team.entrants:type_name -> tallyboard.v1.Entrant
-	36, // 22: tallyboard.v1.Final.sealed:type_name -> tallyboard.v1.Moment
-	32, // 23: tallyboard.v1.Agenda.offers:type_name -> tallyboard.v1.Offer
-	43, // 24: tallyboard.v1.Agenda.disputes:type_name -> tallyboard.v1.Dispute
-	30, // 25: tallyboard.v1.Agenda.timetable:type_name -> tallyboard.v1.Appointment
-	55, // 26: tallyboard.v1.Offer.submission:type_name -> tallyboard.v1.Signed
-	56, // 27: tallyboard.v1.Offer.proof:type_name -> tallyboard.v1.ProofDue
-	55, // 28: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
-	36, // 29: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
-	37, // 30: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
-	38, // 31: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
-	56, // 32: tallyboard.v1.Tally.proof:type_name -> tallyboard.v1.ProofDue
-	57, // 33: tallyboard.v1.Tally.sampling:type_name -> tallyboard.v1.Sampling
-	36, // 34: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
-	58, // 35: tallyboard.v1.Tally.grounds:type_name -> tallyboard.v1.Grounds
-	59, // 36: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
-	36, // 37: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
-	1,  // 38: tallyboard.v1.Job.stopped:type_name -> tallyboard.v1.Cause
-	36, // 39: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
-	36, // 40: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
-	36, // 41: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
-	40, // 42: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
-	41, // 43: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
-	42, // 44: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
-	0,  // 45: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
-	15, // 46: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
-	2,  // 47: tallyboard.v1.Lie.kind:type_name -> tallyboard.v1.Misconduct
-	36, // 48: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
-	60, // 49: tallyboard.v1.Lie.double_signing:type_name -> tallyboard.v1.DoubleSigning
-	55, // 50: tallyboard.v1.Lie.statements:type_name -> tallyboard.v1.Signed
-	57, // 51: tallyboard.v1.Row.sampling:type_name -> tallyboard.v1.Sampling
-	61, // 52: tallyboard.v1.Row.bins:type_name -> tallyboard.v1.Bins
-	3,  // 53: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	55, // 20: tallyboard.v1.Team.card:type_name -> tallyboard.v1.Card
+	30, // 21: tallyboard.v1.Team.entrants:type_name -> tallyboard.v1.Entrant
+	28, // 22: tallyboard.v1.Team.usages:type_name -> tallyboard.v1.Usage
+	38, // 23: tallyboard.v1.Final.sealed:type_name -> tallyboard.v1.Moment
+	34, // 24: tallyboard.v1.Agenda.offers:type_name -> tallyboard.v1.Offer
+	45, // 25: tallyboard.v1.Agenda.disputes:type_name -> tallyboard.v1.Dispute
+	32, // 26: tallyboard.v1.Agenda.timetable:type_name -> tallyboard.v1.Appointment
+	57, // 27: tallyboard.v1.Offer.submission:type_name -> tallyboard.v1.Signed
+	58, // 28: tallyboard.v1.Offer.proof:type_name -> tallyboard.v1.ProofDue
+	57, // 29: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
+	38, // 30: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
+	39, // 31: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
+	40, // 32: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
+	58, // 33: tallyboard.v1.Tally.proof:type_name -> tallyboard.v1.ProofDue
+	59, // 34: tallyboard.v1.Tally.sampling:type_name -> tallyboard.v1.Sampling
+	38, // 35: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
+	60, // 36: tallyboard.v1.Tally.grounds:type_name -> tallyboard.v1.Grounds
+	61, // 37: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
+	38, // 38: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
+	1,  // 39: tallyboard.v1.Job.stopped:type_name -> tallyboard.v1.Cause
+	38, // 40: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
+	38, // 41: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
+	38, // 42: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
+	42, // 43: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
+	43, // 44: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
+	44, // 45: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
+	0,  // 46: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
+	15, // 47: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
+	2,  // 48: tallyboard.v1.Lie.kind:type_name -> tallyboard.v1.Misconduct
+	38, // 49: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
+	62, // 50: tallyboard.v1.Lie.double_signing:type_name -> tallyboard.v1.DoubleSigning
+	57, // 51: tallyboard.v1.Lie.statements:type_name -> tallyboard.v1.Signed
+	59, // 52: tallyboard.v1.Row.sampling:type_name -> tallyboard.v1.Sampling
+	63, // 53: tallyboard.v1.Row.bins:type_name -> tallyboard.v1.Bins
+	3,  // 54: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_state_proto_init() }
@@ -4285,14 +4508,14 @@ func file_tallyboard_v1_state_proto_init() {
 	}
 	file_tallyboard_v1_entry_proto_init()
 	file_tallyboard_v1_state_proto_msgTypes[13].OneofWrappers = []any{}
-	file_tallyboard_v1_state_proto_msgTypes[31].OneofWrappers = []any{}
+	file_tallyboard_v1_state_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_state_proto_rawDesc), len(file_tallyboard_v1_state_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

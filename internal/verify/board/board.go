@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
@@ -22,6 +23,10 @@ type Board struct {
 	Final  bool   `json:"final"`
 	RankBy string `json:"rank_by"`
 	Height uint64 `json:"height"`
+	// Provisional means that the challenge has a final, which decides the ranking, and that this is not its board.
+	Provisional bool `json:"provisional"`
+	// Privacy is that of the score which was sealed last, so it says how much of the budget the board has spent.
+	Privacy score.Privacy `json:"privacy"`
 	// Groups has the scores by cohort, widest first. Scores over different hospitals are
 	// measured on different patients, so each is ranked only within its group.
 	Groups []Group `json:"groups"`
@@ -47,9 +52,18 @@ type Ranked struct {
 	merit float64
 }
 
-// New ranks scores by the challenge's metric. The caller sets the height, and whether it is a final.
-func New(spec *wire.ChallengeSpec, scores []*score.Score) *Board {
-	return &Board{Challenge: spec.Name, RankBy: spec.RankBy, Groups: Rank(scores, spec.RankBy), Scores: scores, NotProved: receipt.NotProved, spec: spec}
+// New ranks scores by the challenge's metric. final says whether they are those of its final. The caller sets the height.
+func New(spec *wire.ChallengeSpec, scores []*score.Score, final bool) *Board {
+	b := &Board{
+		Challenge: spec.Name, Final: final, Provisional: ledger.HasFinal(spec) && !final, RankBy: spec.RankBy,
+		Privacy: score.PrivacyOf(spec, new(wire.Row)), Groups: Rank(scores, spec.RankBy), Scores: scores, NotProved: receipt.NotProved, spec: spec,
+	}
+	for _, s := range scores {
+		if s.Privacy.ShareSpent > b.Privacy.ShareSpent {
+			b.Privacy = s.Privacy
+		}
+	}
+	return b
 }
 
 // Top returns a copy of the board with only the best n of each group.

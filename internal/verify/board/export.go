@@ -26,7 +26,7 @@ func (b *Board) WriteCSV(w io.Writer) error {
 		header = append(header, m.Name, m.Name+"_low", m.Name+"_high")
 	}
 	header = append(header, "records", "coverage", "tally", "submission", "model_sha256", "saved", "published", "hospitals",
-		"inference_proved", "proof", "misreported_at_most")
+		"inference_proved", "proof", "misreported_at_most", "privacy", "sigma", "epsilon_spent")
 
 	for _, g := range b.spec.Groupings {
 		for _, value := range g.Values {
@@ -47,6 +47,7 @@ func (b *Board) WriteCSV(w io.Writer) error {
 			cells = append(cells, strconv.FormatUint(s.Records, 10), number(s.Coverage), strconv.FormatUint(s.Tally, 10),
 				s.Submission, s.Model, s.Saved.Format(time.RFC3339), s.Published.Format(time.RFC3339), hospitals,
 				strconv.FormatBool(s.InferenceProved), string(s.Proof.Extent), strconv.FormatUint(s.Proof.Misreported, 10))
+			cells = append(cells, s.Privacy.Kind, number(s.Privacy.Sigma), number(s.Privacy.EpsilonSpent))
 			for _, g := range s.Subgroups {
 				cells = append(cells, figureCells(&g.Metrics, b.RankBy)...)
 			}

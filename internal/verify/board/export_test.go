@@ -26,7 +26,7 @@ func scored(t *testing.T, title string, cohort []uint32, counts ...uint64) *scor
 func exported(t *testing.T, comma rune, scores ...*score.Score) [][]string {
 	t.Helper()
 	var file bytes.Buffer
-	if err := New(spec, scores).WriteCSV(&file); err != nil {
+	if err := New(spec, scores, false).WriteCSV(&file); err != nil {
 		t.Fatal(err)
 	}
 	r := csv.NewReader(&file)
@@ -73,7 +73,7 @@ func TestNoTitleIsAFormula(t *testing.T) {
 
 func TestJSONIsNoHTML(t *testing.T) {
 	var file strings.Builder
-	err := New(spec, []*score.Score{scored(t, "</script>", []uint32{0}, 4, 1, 1, 4)}).WriteJSON(&file)
+	err := New(spec, []*score.Score{scored(t, "</script>", []uint32{0}, 4, 1, 1, 4)}, false).WriteJSON(&file)
 	if got := file.String(); err != nil || strings.Contains(got, "<") || !strings.Contains(got, `"rank":1`) || !strings.Contains(got, `"intervals":{"accuracy":[`) {
 		t.Errorf("%v: %s", err, got)
 	}

@@ -22,9 +22,9 @@ import (
 var NotProved = []string{
 	"Where inference is not proved, that each hospital really ran the model: it could report counts that are possible but false. Where it is, only someone with the model's file can check that proof; others have a quorum's word for it.",
 	"That the enrolled records are real patients, or rightly labelled.",
-	"That the total reveals nothing: a crafted model can probe exact sums for a site or a patient, and a class or subgroup that one hospital holds most of shows much of that hospital's result.",
+	"That the total reveals nothing. From exact counts, a crafted model can read patients' outcomes and whole records. Noise protects each patient, but not the overall result of a hospital that a model can recognise, or that holds most of a class or subgroup.",
 	"That nobody colluded: as many members as it takes to open a score can together decrypt any report, and as few as four hospitals (more, if the challenge's minimum is above five) may together learn another's counts.",
-	"That quotas and the rule against subtraction held for other scores; \"tallyboard audit\" checks those.",
+	"That quotas, the privacy budget and the rule against subtraction held for other scores; \"tallyboard audit\" checks those.",
 }
 
 // Records are the ledger's records behind one published score.

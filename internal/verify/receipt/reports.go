@@ -103,7 +103,12 @@ func (c *check) reportsAndSum() (_ string, err error) {
 	if c.stream.next(reportPart) != nil {
 		return "", errCount
 	}
-	if c.sum, err = accumulator.Sum(ledger.SumContext(c.trust.ID, c.Tally)); err != nil {
+	sum, err := accumulator.Sum(ledger.SumContext(c.trust.ID, c.Tally))
+	if err != nil {
+		return "", err
+	}
+	// The step for the shares checks that this is the coin which the members tossed.
+	if c.sum, err = sum.WithNoise(c.Tally.Result.Coin); err != nil {
 		return "", err
 	}
 	c.shareSet = c.stream.next(sharesPart).GetShares()

@@ -80,7 +80,7 @@ func TestAShortReceiptProvesTheDecryption(t *testing.T) {
 func TestNoMemberCanShareAQuotedSum(t *testing.T) {
 	c := scored()
 	ceremony := ledgertest.Must(c.View().KeyCeremony(1))
-	quoted := ledgertest.Must(ceremony.Key().QuotedSum(nil, c.Sum(1).Bytes()))
+	quoted := ledgertest.Must(ceremony.Key().QuotedSum(nil, c.Sum(1).Bytes(), nil))
 	if _, err := ledgertest.Must(ceremony.Share(c.Member(0).DealKey())).Share(quoted); err == nil {
 		t.Error("it was shared")
 	}

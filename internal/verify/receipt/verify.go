@@ -97,7 +97,7 @@ type Options struct {
 // VerifyStream is [Verifier.Verify] for a receipt that need not fit in memory.
 func (v *Verifier) VerifyStream(from io.Reader, options Options) (*Proved, error) {
 	c := v.newCheck(from, options)
-	passed, err := c.take(append(c.steps(step{"submission", c.submission}), step{"inference", c.inference}, step{"metrics", c.metrics}))
+	passed, err := c.take(append(c.steps(step{"submission", c.submission}), step{"noise", c.noise}, step{"inference", c.inference}, step{"metrics", c.metrics}))
 	if err != nil {
 		return nil, err
 	}
@@ -146,7 +146,9 @@ func (c *check) take(steps []step) (passed []Step, _ error) {
 		if err != nil {
 			return nil, &Failure{Passed: passed, Step: step.name, Err: err}
 		}
-		passed = append(passed, Step{Name: step.name, Detail: detail})
+		if detail != "" { // it has none if it does not apply
+			passed = append(passed, Step{Name: step.name, Detail: detail})
+		}
 	}
 	return passed, nil
 }
@@ -334,13 +336,16 @@ func (c *check) decryptionShares() (_ string, err error) {
 	return fmt.Sprintf("%d members each signed a decryption share of that sum, and proved it correct", len(c.shares)), nil
 }
 
-// CheckShares checks that set holds sum, and exactly t good shares of it, in order of member.
+// CheckShares checks that set holds a published tally's sum, the proof of its coin if it has noise, and exactly t good shares, in order of member.
 func CheckShares(consortium []byte, roster *wire.Roster, t *wire.Tally, sum *tally.Sum, set *wire.ShareSet) ([]*tally.Share, error) {
 	if n, threshold := len(set.GetShares()), sum.Threshold(); n != threshold {
 		return nil, fmt.Errorf("there are %d shares where there must be %d", n, threshold)
 	}
 	if !bytes.Equal(set.Sum, sum.Bytes()) {
 		return nil, errors.New("the shares come with another sum")
+	}
+	if err := ledger.CheckCoin(consortium, sum.Key(), t, set.CoinProof); err != nil {
+		return nil, err
 	}
 	sent := make([]tally.SentShare, len(set.Shares))
 	for i, signed := range set.Shares {

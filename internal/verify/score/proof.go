@@ -71,6 +71,9 @@ func MostMisreported(stride uint32, seats, absent, tries int) uint64 {
 
 // triesIn returns how many scores one team can have on a challenge's open board.
 func triesIn(spec *wire.ChallengeSpec) int {
+	if spec.Noise != nil {
+		return int(spec.Noise.ScoresPerTeam)
+	}
 	if spec.OpensMs == 0 || spec.ClosesMs == 0 {
 		return usualTries
 	}

@@ -4,7 +4,6 @@ package score
 import (
 	"encoding/hex"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -33,6 +32,9 @@ type Score struct {
 	InferenceProved bool  `json:"inference_proved"`
 	Proof           Proof `json:"proof"`
 
+	// Privacy says whether the counts are exact or have noise.
+	Privacy Privacy `json:"privacy"`
+
 	// Entered is set for a score in a final: the tally of the submission that its team sent there.
 	Entered uint64 `json:"entered,omitempty"`
 	Final   bool   `json:"final"`
@@ -51,6 +53,9 @@ type Result struct {
 	Metrics   metrics.Metrics `json:"metrics"`
 	// CouldMove says how far misreported records could move each figure, if inference is proved on a sample.
 	CouldMove map[string]float64 `json:"could_move,omitempty"`
+	// Signed has the counts of a score with noise as they were decrypted, from which its metrics follow.
+	// Some may be negative, and the matrix and histogram above show those as 0.
+	Signed *metrics.Noisy `json:"signed,omitempty"`
 }
 
 // Subgroup is the result over the records that have one value in a column.
@@ -63,32 +68,35 @@ type Subgroup struct {
 
 // Of returns the score in a row of a board, given the panel that it was scored on.
 func Of(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Score, error) {
-	s, err := describe(spec, panel, row)
-	if err != nil {
-		return nil, err
-	}
-	s.Result, s.Subgroups, err = Read(spec, s.Bins, row.Counts)
-	if err != nil {
-		return nil, err
-	}
-	s.addProof(spec, panel, row.Sampling)
-	return s, nil
+	return read(spec, panel, row, spec.Groupings)
 }
 
 // Overall is [Of] without the subgroups, each of which costs as much time as the rest.
 func Overall(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Score, error) {
+	return read(spec, panel, row, nil)
+}
+
+func read(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row, groupings []*wire.Grouping) (*Score, error) {
 	s, err := describe(spec, panel, row)
 	if err != nil {
 		return nil, err
 	}
-	parts, err := ledger.Layout(spec).Split(row.Counts)
+	for _, grouping := range groupings {
+		for _, value := range grouping.Values {
+			s.Subgroups = append(s.Subgroups, Subgroup{Column: grouping.Column, Value: value})
+		}
+	}
+	resultsOf := s.exactResults
+	if s.Privacy.HasNoise() {
+		resultsOf = s.noisyResults
+	}
+	results, err := resultsOf(spec, row, 1+len(s.Subgroups))
 	if err != nil {
 		return nil, err
 	}
-	s.Matrix, s.Histogram = parts[0].Matrix, parts[0].Histogram
-	s.Metrics, err = metrics.Compute(s.Matrix, s.Histogram, s.Bins)
-	if err != nil {
-		return nil, err
+	s.Result = results[0]
+	for i, result := range results[1:] {
+		s.Subgroups[i].Result, s.Subgroups[i].Records = result, result.records()
 	}
 	s.addProof(spec, panel, row.Sampling)
 	return s, nil
@@ -113,6 +121,7 @@ func describe(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Scor
 		Final:      row.Entered != 0,
 		Classes:    spec.Classes,
 		Bins:       bins,
+		Privacy:    PrivacyOf(spec, row),
 	}
 	for _, seat := range row.Cohort {
 		if uint64(seat) >= uint64(len(panel.Seats)) {
@@ -129,29 +138,20 @@ func describe(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Scor
 	return s, nil
 }
 
-// Read returns the results in the decrypted counts of a submission with these bins.
-func Read(spec *wire.ChallengeSpec, bins *binning.Bins, decrypted []uint64) (all Result, subgroups []Subgroup, _ error) {
-	parts, err := ledger.Layout(spec).Split(decrypted)
+// exactResults returns the first so many results of a score without noise: that for all the records, and then each subgroup's.
+func (s *Score) exactResults(spec *wire.ChallengeSpec, row *wire.Row, n int) ([]Result, error) {
+	parts, err := ledger.Layout(spec).Split(row.Counts)
 	if err != nil {
-		return all, nil, err
+		return nil, err
 	}
-	results := make([]Result, len(parts))
-	for i, part := range parts {
+	results := make([]Result, n)
+	for i, part := range parts[:n] {
 		results[i].Matrix, results[i].Histogram = part.Matrix, part.Histogram
-		if results[i].Metrics, err = metrics.Compute(part.Matrix, part.Histogram, bins); err != nil {
-			return all, nil, err
+		if results[i].Metrics, err = metrics.Compute(part.Matrix, part.Histogram, s.Bins); err != nil {
+			return nil, err
 		}
 	}
-	for _, grouping := range spec.Groupings {
-		for _, value := range grouping.Values {
-			g := Subgroup{Column: grouping.Column, Value: value, Result: results[1+len(subgroups)]}
-			for _, count := range slices.Concat(g.Matrix...) {
-				g.Records += count
-			}
-			subgroups = append(subgroups, g)
-		}
-	}
-	return results[0], subgroups, nil
+	return results, nil
 }
 
 // Metric returns the figure with this name, or nil if it is undefined or there is none.

@@ -18,6 +18,7 @@ from tallyboard.convert import to_onnx
 from tallyboard.errors import (
     BadModel,
     BadReceipt,
+    BudgetSpent,
     ConversionError,
     NotAllowed,
     NotFound,
@@ -31,7 +32,7 @@ from tallyboard.errors import (
     TallyboardWarning,
     Unreachable,
 )
-from tallyboard.results import Challenge, Check, Proof, Result, Score, Submission
+from tallyboard.results import Challenge, Check, Privacy, Proof, Result, Score, Submission
 
 _default = Client()
 challenge = _default.challenge
@@ -47,6 +48,7 @@ wait = _default.wait
 __all__ = [
     "BadModel",
     "BadReceipt",
+    "BudgetSpent",
     "Challenge",
     "Check",
     "Client",
@@ -54,6 +56,7 @@ __all__ = [
     "NotAllowed",
     "NotFound",
     "NotOpen",
+    "Privacy",
     "Proof",
     "QuotaExceeded",
     "Refused",

@@ -29,6 +29,7 @@ _ERRORS: dict[str | None, type[errors.TallyboardError]] = {
     "closed": errors.NotOpen,
     "quota": errors.QuotaExceeded,
     "set_aside": errors.SetAside,
+    "budget": errors.BudgetSpent,
 }
 
 

@@ -37,6 +37,10 @@ class QuotaExceeded(Refused):
     """The team has used today's submissions."""
 
 
+class BudgetSpent(Refused):
+    """The challenge's privacy budget allows the team no more scores. It does not reset."""
+
+
 class ConversionError(TallyboardError):
     """The model cannot be turned into ONNX that predicts as it does. Nothing was sent."""
 

@@ -25,6 +25,8 @@ class Challenge:
     rank_by: str
     phase: Literal["upcoming", "open", "closed"]
     closes: datetime | None
+    epsilon: float | None
+    """The privacy budget that all its scores share, or None if they are exact counts."""
     raw: Json = field(repr=False)
 
     @classmethod
@@ -38,6 +40,7 @@ class Challenge:
             rank_by=raw["rank_by"],
             phase=raw["phase"],
             closes=datetime.fromisoformat(raw["closes"]) if raw["closes"] else None,
+            epsilon=None if raw["noise"] == "off" else raw["noise"]["epsilon"],
             raw=raw,
         )
 
@@ -83,6 +86,35 @@ class Submission:
         return cls(raw["tally"], raw["challenge"], raw["stage"], raw["quota_left"], resets, model, raw)
 
 
+@dataclass(frozen=True)
+class Privacy:
+    """Whether a score's counts are exact or have noise, and how much."""
+
+    kind: Literal["exact", "noisy"]
+    sigma: float
+    """The standard deviation of the noise in each count. The intervals include it."""
+    epsilon: float | None
+    """The privacy budget that all scores on these records share."""
+    epsilon_spent: float | None
+    """What they amount to, up to this one."""
+    budget_spent: float | None
+    """The same, as a share of the budget."""
+
+    @classmethod
+    def from_json(cls, raw: Json) -> Self:
+        if raw["kind"] == "exact":
+            return cls("exact", 0.0, None, None, None)
+        return cls("noisy", raw["sigma"], raw["epsilon"], raw.get("epsilon_spent", 0.0), raw.get("budget_spent", 0.0))
+
+    def __str__(self) -> str:
+        if self.kind == "exact":
+            return "The counts are exact, with no noise."
+        return (
+            f"Each count has noise of sigma {self.sigma:.1f}, which the intervals include. "
+            f"An epsilon of {self.epsilon_spent:.3g} out of {self.epsilon:g} is spent."
+        )
+
+
 @dataclass(frozen=True, eq=False)
 class Result:
     """The counts over some records, and the figures that follow from them."""
@@ -93,7 +125,10 @@ class Result:
     intervals: Mapping[str, tuple[float, float]]
     """The 95% interval of each metric that has one."""
     matrix: pd.DataFrame
-    """Counts of records, with a row for each true class and a column for each predicted one."""
+    """Counts of records, with a row for each true class and a column for each predicted one.
+
+    With noise, a count that fell below 0 is 0 here. The metrics come from the counts as they fell, which are in raw.
+    """
     histogram: pd.DataFrame | None
     """For two classes, counts by true class and by the upper edge of a bin of predicted risk."""
     bins_could_hide: Mapping[str, float]
@@ -133,6 +168,7 @@ class Score(Result):
     """The share of all enrolled records that the score covers."""
     subgroups: Mapping[tuple[str, str], Result]
     """By column and value, if the challenge declares any."""
+    privacy: Privacy
     inference_proved: bool
     """Whether hospitals proved that they ran the model. The score is then that of its integer form."""
     proof: Proof
@@ -156,6 +192,7 @@ class Score(Result):
             hospitals=tuple(raw["hospitals"]),
             coverage=raw["coverage"],
             subgroups={(g["column"], g["value"]): _result(g, raw) for g in raw.get("subgroups", [])},
+            privacy=Privacy.from_json(raw["privacy"]),
             inference_proved=raw["inference_proved"],
             proof=Proof.from_json(raw["proof"]),
             inference_checked=checked["inference_checked"],
@@ -181,6 +218,7 @@ class Score(Result):
             )
         unchecked = self.inference_proved and not self.inference_checked
         extent = "but for its proofs of inference, which need the model" if unchecked else "in full"
+        lines.append(str(self.privacy))
         lines.append(self.proof.words)
         lines.append(f"The receipt is in {self.receipt}, and was checked {extent}. What it does not prove:")
         return "\n".join(lines + [f"  - {limit}" for limit in self.not_proved])

@@ -8,11 +8,12 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
 )
 
 func TestAKnownHistogramIsDrawnWhereItBelongs(t *testing.T) {
 	// Above a risk of 50%, 1 of 4 negatives and 3 of 4 positives are flagged.
-	c := CurvesOf([][]uint64{{3, 1}, {1, 3}}, binningtest.Equal(2))
+	c := CurvesOf(metrics.CurvesOf([][]uint64{{3, 1}, {1, 3}}, binningtest.Equal(2)), binningtest.Equal(2))
 	for name, pair := range map[string][2]string{
 		"ROC":         {c.ROC.Lines[0].Points, "48,256 113,70 308,8"},
 		"calibration": {c.Calibration.Lines[0].Points, "113,194 243,70"},
@@ -28,7 +29,7 @@ func TestAnyHistogramGivesNumbersOrNoCurves(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		bins := 2 * rapid.IntRange(1, 32).Draw(t, "half")
 		row := rapid.SliceOfN(rapid.SampledFrom([]uint64{0, 0, 0, 1, 7, 2_000_000}), bins, bins)
-		c := CurvesOf([][]uint64{row.Draw(t, "negatives"), row.Draw(t, "positives")}, binningtest.Equal(bins))
+		c := CurvesOf(metrics.CurvesOf([][]uint64{row.Draw(t, "negatives"), row.Draw(t, "positives")}, binningtest.Equal(bins)), binningtest.Equal(bins))
 		if c == nil {
 			return
 		}

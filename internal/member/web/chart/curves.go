@@ -12,8 +12,7 @@ import (
 type Curves struct{ ROC, Calibration, Decision *Chart }
 
 // CurvesOf returns nil if there is no histogram, or if it lacks either class.
-func CurvesOf(histogram [][]uint64, bins *binning.Bins) *Curves {
-	curves := metrics.CurvesOf(histogram, bins)
+func CurvesOf(curves *metrics.Curves, bins *binning.Bins) *Curves {
 	if curves == nil || len(curves.ROC) == 0 {
 		return nil
 	}

@@ -1,0 +1,134 @@
+package teamcmd
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyboard/tallyboard/internal/cli"
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
+)
+
+// assumedPrevalence stands in where neither the organiser nor the sample says.
+const assumedPrevalence = 0.1
+
+// checkedChallenge is a challenge file that the ledger would take, how far its scores can be trusted, and what its noise will cost.
+type checkedChallenge struct {
+	Name      string                `json:"challenge"`
+	Proof     score.Outlook         `json:"proof"`
+	Noise     *challenge.Noise      `json:"noise"`
+	Final     bool                  `json:"final"`
+	Forecasts []*challenge.Forecast `json:"forecasts"`
+	spec      *wire.ChallengeSpec
+}
+
+func (a *app) challengeCheck() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "check FILE",
+		Short: "Check a challenge file, and see how sharp its scores will be and how far they can be trusted",
+		Long: `Check a challenge file as the members will. See how many records of a score could be misreported,
+the error that noise will give it, and what would lower that. It needs no network.
+Run it before you send the file, since nothing in a challenge can be changed once it is admitted.`,
+		Args: cobra.ExactArgs(1),
+	}
+	var p challenge.Population
+	cmd.Flags().Uint64Var(&p.Records, "records", 0, "how many test records you expect, over all hospitals (default: show three sizes)")
+	cmd.Flags().Float64Var(&p.Prevalence, "prevalence", 0, "the `SHARE` of them that are positive, or of the rarest class (default: as in the sample, or else 0.1)")
+	cmd.Flags().IntVar(&p.Hospitals, "hospitals", challenge.UsualHospitals, "how many hospitals you expect")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		file, err := challenge.ReadFile(args[0])
+		if err != nil {
+			return err
+		}
+		spec, err := file.Spec()
+		if err != nil {
+			return fmt.Errorf("%s: %w", args[0], err)
+		}
+		shares := file.ClassShares(spec)
+		outlook := score.OutlookOf(spec, p.Records, shares)
+		for _, warning := range outlook.Warnings {
+			a.Note("warning: %s", warning)
+		}
+		if !cmd.Flags().Changed("prevalence") {
+			p.Prevalence = prevalenceOf(shares, len(spec.Classes))
+		}
+		if !cmd.Flags().Changed("hospitals") {
+			p.Hospitals = max(p.Hospitals, int(spec.MinHospitals))
+		}
+		sizes := []uint64{2_000_000, 100_000, 5_000}
+		if cmd.Flags().Changed("records") {
+			sizes = []uint64{p.Records}
+		}
+		c := &checkedChallenge{
+			Name: spec.Name, Proof: outlook, Noise: challenge.FileOf(spec).Noise, Final: ledger.HasFinal(spec),
+			Forecasts: []*challenge.Forecast{}, spec: spec,
+		}
+		for i := 0; spec.Noise != nil && i < len(sizes); i++ {
+			p.Records = sizes[i]
+			forecast, err := challenge.NewForecast(spec, p)
+			if err != nil {
+				return err
+			}
+			c.Forecasts = append(c.Forecasts, forecast)
+		}
+		return a.Print(c, c.write)
+	}
+	return cmd
+}
+
+// prevalenceOf returns the share of the positive or the rarest class in a sample, if that has records of every class.
+func prevalenceOf(shares []float64, classes int) float64 {
+	switch {
+	case shares == nil || slices.Min(shares) == 0:
+		return min(assumedPrevalence, 1/float64(classes))
+	case classes == 2:
+		return shares[1]
+	}
+	return slices.Min(shares)
+}
+
+func (c *checkedChallenge) write(w io.Writer) {
+	fmt.Fprintf(w, "%s can be admitted as it is.\n\n", c.Name)
+	cli.Wrap(w, "", c.Proof.Words)
+	fmt.Fprintln(w)
+	if c.Noise.Off {
+		cli.Wrap(w, "", challenge.Caution(c.spec))
+		return
+	}
+	fmt.Fprintf(w, "Its %d teams share an epsilon of %g, with %d scores each.\n", c.Noise.Teams, c.Noise.Epsilon, c.Noise.ScoresPerTeam)
+	fmt.Fprintln(w, "Errors are one standard deviation, for a model of middling quality.")
+	for _, f := range c.Forecasts {
+		fmt.Fprintf(w, "\nOn %d records in %d hospitals, with a prevalence of %.3g, each count has noise of sigma %.1f:\n", f.Records, f.Hospitals, f.Prevalence, f.Sigma)
+		fmt.Fprint(w, "METRIC\tERROR FROM NOISE\tFROM SAMPLING")
+		if c.Final {
+			fmt.Fprint(w, "\tFROM NOISE IN THE FINAL")
+		}
+		for _, e := range f.Errors {
+			fmt.Fprintf(w, "\n%s\t%s\t%s", e.Metric, expectedError(e.Noise), expectedError(e.Sampling))
+			if c.Final {
+				fmt.Fprintf(w, "\t%s", expectedError(e.FinalNoise))
+			}
+		}
+		fmt.Fprintln(w)
+		if f.TooNoisy {
+			fmt.Fprintf(w, "WARNING: noise adds more than %g to %s, which is too much to rank models by.\n", challenge.TolerableError, c.spec.RankBy)
+		}
+		fmt.Fprintf(w, "\nWHAT WOULD LOWER IT\tERROR IN %s\n", strings.ToUpper(c.spec.RankBy))
+		for _, r := range f.Remedies {
+			fmt.Fprintf(w, "%s\t%s\n", r.Change, expectedError(r.Noise))
+		}
+	}
+}
+
+func expectedError(deviation *float64) string {
+	if deviation == nil {
+		return "swamped"
+	}
+	return fmt.Sprintf("%.4f", *deviation)
+}

@@ -1,0 +1,71 @@
+package audit
+
+import (
+	"fmt"
+	"maps"
+	"math/big"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// noise works out what each score cost from its noise and its cohort, and holds
+// the total against the challenge's budget and against the ledger's own account.
+func (r *Record) noise(scores []*wire.Tally) Check {
+	c := Check{Name: "noise"}
+	accounts, used, noisy := map[string]*wire.Account{}, map[[2]string]uint32{}, 0
+	for _, t := range scores {
+		spec := r.challenges[r.panels[t.Panel].GetChallenge()].GetSpec()
+		if spec.GetNoise() == nil {
+			continue
+		}
+		noisy++
+		if accounts[t.Panel] == nil {
+			accounts[t.Panel] = new(wire.Account)
+		}
+		if isSubmission(t) {
+			who := [2]string{t.Panel, t.Team}
+			used[who]++
+			if used[who] > spec.Noise.ScoresPerTeam {
+				c.find("tally %d is submission number %d of %s, and each team has %d", t.Number, used[who], t.Team, spec.Noise.ScoresPerTeam)
+			}
+		}
+		switch hospitals := len(t.Seal.GetCohort()); {
+		case t.NoiseWidth < 2:
+			c.find("tally %d lacks the noise that its challenge calls for", t.Number)
+		case t.Seal == nil && t.Dropped != nil:
+		case t.Seal == nil:
+			accounts[t.Panel].Reserved += t.Reserved
+		case hospitals < 2 || t.Seal.Cost != noiseCost(1+len(spec.Groupings), hospitals, t.NoiseWidth):
+			c.find("tally %d was not charged what its noise and its cohort cost", t.Number)
+		default:
+			accounts[t.Panel].Spent += t.Seal.Cost
+		}
+	}
+	for _, panel := range slices.Sorted(maps.Keys(accounts)) {
+		account, kept, challenge := accounts[panel], r.accounts[panel], r.challenges[r.panels[panel].GetChallenge()]
+		if account.Spent+account.Reserved > challenge.Spec.Noise.Budget {
+			c.find("the scores on %s have taken more than its privacy budget", panel)
+		}
+		if account.Spent != kept.GetSpent() || account.Reserved != kept.GetReserved() {
+			c.find("the ledger's account of the privacy budget of %s is not the sum over its tallies", panel)
+		}
+		if challenge.Teams > challenge.Spec.Noise.Teams {
+			c.find("%s has more teams than its privacy budget is for", challenge.Spec.Name)
+		}
+	}
+	c.Claim = fmt.Sprintf("%d tallies on %d sets of records have noise, and together keep to the privacy budget of each; the other %d are in challenges that chose exact counts",
+		noisy, len(accounts), len(scores)-noisy)
+	return c
+}
+
+func isSubmission(t *wire.Tally) bool { return !isFinalist(t) }
+
+// noiseCost is 1.02·tables / ((hospitals − 1)·4a(a + 1)/3), in billionths and rounded up.
+func noiseCost(tables, hospitals int, width uint32) uint64 {
+	a := int64(width)
+	cost := big.NewRat(1_020_000_000*int64(tables), int64(hospitals-1))
+	cost.Mul(cost, big.NewRat(3, 4*a)).Mul(cost, big.NewRat(1, a+1))
+	whole, rest := new(big.Int).QuoRem(cost.Num(), cost.Denom(), new(big.Int))
+	return whole.Uint64() + uint64(rest.Sign())
+}

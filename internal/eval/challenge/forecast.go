@@ -1,0 +1,181 @@
+package challenge
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const (
+	// TolerableError is the most that noise should add to the figure that a board ranks by.
+	TolerableError = 0.01
+
+	// A forecast is for a model of middling quality: with two classes, one that is calibrated and has an AUROC of 0.8,
+	// which puts this far between the classes' mean scores; with more, one that is right on this share of each.
+	typicalSeparation, typicalRecall = 1.19, 0.8
+)
+
+// Population is what an organiser expects of a challenge's test sets.
+type Population struct {
+	Records   uint64 `json:"records"` // over all hospitals
+	Hospitals int    `json:"hospitals"`
+	// Prevalence is the share of the records that are positive, or with more than two classes, of the rarest.
+	Prevalence float64 `json:"prevalence"`
+}
+
+// Forecast is the error that a challenge's noise will give its scores.
+type Forecast struct {
+	Population
+	// Sigma is the standard deviation of the noise in each count.
+	Sigma float64 `json:"sigma"`
+	// Errors has the figure that the challenge ranks by first.
+	Errors []ExpectedError `json:"errors"`
+	// TooNoisy means that noise adds more than [TolerableError] to that figure.
+	TooNoisy bool     `json:"too_noisy"`
+	Remedies []Remedy `json:"remedies"`
+}
+
+// ExpectedError is one standard deviation of a figure, from each source. It is nil where noise would swamp the figure.
+type ExpectedError struct {
+	Metric string   `json:"metric"`
+	Noise  *float64 `json:"noise"`
+	// Sampling comes from having only so many records. Exact counts have it too.
+	Sampling *float64 `json:"sampling"`
+	// FinalNoise is for a final on as many records, if the challenge has one.
+	FinalNoise *float64 `json:"final_noise,omitempty"`
+}
+
+// Remedy is one change, and the error from noise that the ranking figure would have after it.
+type Remedy struct {
+	Change string   `json:"change"`
+	Noise  *float64 `json:"noise"`
+}
+
+// NewForecast returns the forecast for a checked spec with noise.
+func NewForecast(spec *wire.ChallengeSpec, p Population) (*Forecast, error) {
+	switch {
+	case p.Records == 0 || p.Records > 1<<36:
+		return nil, errors.New("give the number of test records that you expect, over all hospitals")
+	case !(p.Prevalence > 0 && p.Prevalence < 1):
+		return nil, errors.New("give the prevalence as a share between 0 and 1, such as 0.05")
+	case p.Hospitals < int(spec.MinHospitals) || p.Hospitals > 1<<20:
+		return nil, fmt.Errorf("a score takes at least %d hospitals; give how many you expect", spec.MinHospitals)
+	}
+	counts, bins, err := typicalCounts(spec, p)
+	if err != nil {
+		return nil, err
+	}
+	f := &Forecast{Population: p, Sigma: counts.Sigma}
+	exact, final := counts, counts
+	exact.Sigma, final.Sigma = 0, ledger.SizeFinalNoise(spec, p.Hospitals, int(spec.Noise.Teams)).Width.Sigma(p.Hospitals)
+	sampled, err := metrics.ComputeNoisy(exact, bins)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range forecastMetrics(spec) {
+		e := ExpectedError{Metric: name, Noise: counts.NoiseError(name, bins)}
+		if interval, ok := sampled.Intervals[name]; ok {
+			e.Sampling = new(interval.Deviation())
+		}
+		if ledger.HasFinal(spec) {
+			e.FinalNoise = final.NoiseError(name, bins)
+		}
+		f.Errors = append(f.Errors, e)
+	}
+	f.TooNoisy = f.Errors[0].Noise == nil || *f.Errors[0].Noise > TolerableError
+	f.Remedies = remedies(spec, p)
+	return f, nil
+}
+
+func forecastMetrics(spec *wire.ChallengeSpec) []string {
+	names := []string{spec.RankBy}
+	for _, name := range []string{"auroc", "accuracy", "balanced_accuracy", "sensitivity"} {
+		if metrics.Find(name).Applies(len(spec.Classes), int(spec.Bins)) && name != spec.RankBy {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// remedies tries each change that would lower the noise, by itself.
+func remedies(spec *wire.ChallengeSpec, p Population) (all []Remedy) {
+	try := func(applies bool, change string, edit func(*wire.ChallengeSpec, *Population)) {
+		if !applies {
+			return
+		}
+		changed, population := proto.CloneOf(spec), p
+		edit(changed, &population)
+		if counts, bins, err := typicalCounts(changed, population); err == nil {
+			all = append(all, Remedy{change, counts.NoiseError(spec.RankBy, bins)})
+		}
+	}
+	noise, epsilon := spec.Noise, noiseOf(spec).Epsilon
+	for _, scores := range []uint32{noise.ScoresPerTeam / 4, noise.ScoresPerTeam / 25} {
+		try(scores > 0, fmt.Sprint("scores_per_team = ", scores), func(s *wire.ChallengeSpec, _ *Population) { s.Noise.ScoresPerTeam = scores })
+	}
+	try(noise.Teams >= 4, fmt.Sprint("teams = ", noise.Teams/4), func(s *wire.ChallengeSpec, _ *Population) { s.Noise.Teams /= 4 })
+	try(true, fmt.Sprint(2*p.Records, " records"), func(_ *wire.ChallengeSpec, p *Population) { p.Records *= 2 })
+	try(len(spec.Groupings) > 0, "no subgroups", func(s *wire.ChallengeSpec, _ *Population) { s.Groupings = nil })
+	try(spec.Bins >= 16, fmt.Sprint("bins = ", spec.Bins/4*2, ", which blurs the figures a little"), func(s *wire.ChallengeSpec, _ *Population) { s.Bins = s.Bins / 4 * 2 })
+	budget, err := privacy.Budget(2*epsilon, noise.Delta)
+	try(err == nil, fmt.Sprint("epsilon = ", 2*epsilon, ", which protects patients less"), func(s *wire.ChallengeSpec, _ *Population) { s.Noise.Budget = budget })
+	return all
+}
+
+// typicalCounts returns the true counts of a typical model, in the standard bins, with the σ that the challenge would give them.
+func typicalCounts(spec *wire.ChallengeSpec, p Population) (metrics.Noisy, *binning.Bins, error) {
+	n := metrics.Noisy{Sigma: ledger.SizeNoise(spec, p.Hospitals).Width.Sigma(p.Hospitals), Records: p.Records}
+	classes := len(spec.Classes)
+	sizes := slices.Repeat([]float64{float64(p.Records) * (1 - p.Prevalence) / float64(classes-1)}, classes)
+	sizes[classes-1] = float64(p.Records) * p.Prevalence
+	for class, size := range sizes {
+		row := slices.Repeat([]int64{int64(size * (1 - typicalRecall) / float64(classes-1))}, classes)
+		row[class] = int64(size * typicalRecall)
+		n.Matrix = append(n.Matrix, row)
+	}
+	bins, err := binning.New(spec, nil)
+	if bins == nil {
+		return n, nil, err
+	}
+	// A calibrated model's log odds are normal in each class, with means a variance apart.
+	const d = typicalSeparation
+	for class, size := range sizes {
+		mean := math.Log(p.Prevalence/(1-p.Prevalence)) + (float64(class)-0.5)*d*d
+		below := func(risk float32) float64 {
+			return size / 2 * math.Erfc((mean-math.Log(float64(risk)/(1-float64(risk))))/d/math.Sqrt2)
+		}
+		row := make([]int64, bins.Len())
+		for bin := range row {
+			low, high := bins.Range(bin)
+			row[bin] = int64(math.Round(below(high) - below(low)))
+		}
+		n.Histogram = append(n.Histogram, row)
+	}
+	return n, bins, nil
+}
+
+// Caution says, for whoever is about to admit a challenge, what its choice about noise means.
+func Caution(spec *wire.ChallengeSpec) string {
+	if spec.Noise == nil {
+		return fmt.Sprintf("warning: %s publishes exact counts, from which a team can read patients' outcomes and whole records. "+
+			"Only hospitals that set allow_exact_counts will join.", spec.Name)
+	}
+	caution := fmt.Sprintf("%s has noise, with an epsilon of %g for %d scores.", spec.Name, noiseOf(spec).Epsilon, ledger.PromisedScores(spec.Noise))
+	const records, prevalence = 100_000, 0.1
+	if f, err := NewForecast(spec, Population{records, max(UsualHospitals, int(spec.MinHospitals)), prevalence}); err == nil && f.Errors[0].Noise != nil {
+		caution += fmt.Sprintf(" On %d records with a prevalence of %g, that is an error of about %.2g in %s.", records, prevalence, *f.Errors[0].Noise, spec.RankBy)
+	}
+	return caution + ` It cannot be changed later: "tallyboard challenge check" gives the error for the records that you expect.`
+}
+
+// UsualHospitals is assumed where an organiser does not say how many there will be. It matters little from 20 up.
+const UsualHospitals = 20

@@ -1,0 +1,135 @@
+package challenge
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const (
+	// DefaultDelta is the δ of a challenge's budget unless its file gives one, and the δ at which a hospital's limit on ε holds.
+	DefaultDelta = 1e-6
+	// DefaultScoresPerTeam is for a challenge that does not say how long it is open.
+	DefaultScoresPerTeam = 600
+
+	noiseOff = "off"
+	// budgetStep rounds a budget down. Processors can differ in the last bit of a logarithm,
+	// and members must all read one file as the same spec.
+	budgetStep = 1000
+)
+
+var errNoChoice = errors.New(`say whether scores have noise, since that is a trade-off which nobody can make for you:
+  noise = { epsilon = 8, teams = 300, scores_per_team = 600 }
+    protects each patient, however many teams collude. Scores are less sharp: the more of them and the fewer
+    records, the more so. "tallyboard challenge check" shows the error to expect.
+  noise = "off"
+    publishes exact counts. A team can then read patients' outcomes, and whole records, with crafted models.
+    Use it for public or synthetic records. A hospital joins only if it sets allow_exact_counts`)
+
+// Noise is a challenge file's choice between noise and exact counts: a table, or the word "off".
+type Noise struct {
+	Off bool `json:"-"`
+
+	Epsilon       float64 `json:"epsilon"`
+	Delta         float64 `json:"delta"`
+	Teams         uint32  `json:"teams"`
+	ScoresPerTeam uint32  `json:"scores_per_team"`
+}
+
+// NoNoise returns the choice of exact counts.
+func NoNoise() *Noise { return &Noise{Off: true} }
+
+// noiseTable is a Noise without its methods.
+type noiseTable Noise
+
+// UnmarshalTOML takes "off" or a table.
+func (n *Noise) UnmarshalTOML(value any) error {
+	data, err := json.Marshal(value)
+	if err != nil {
+		return errors.New("the settings of noise must be finite numbers")
+	}
+	return n.UnmarshalJSON(data)
+}
+
+// UnmarshalJSON takes "off" or an object.
+func (n *Noise) UnmarshalJSON(data []byte) error {
+	if string(data) == strconv.Quote(noiseOff) {
+		*n = Noise{Off: true}
+		return nil
+	}
+	if !bytes.HasPrefix(data, []byte("{")) {
+		return errNoChoice
+	}
+	strict := json.NewDecoder(bytes.NewReader(data))
+	strict.DisallowUnknownFields()
+	if err := strict.Decode((*noiseTable)(n)); err != nil {
+		return fmt.Errorf("noise takes the numbers epsilon and delta, and the whole numbers teams and scores_per_team: %w", err)
+	}
+	return nil
+}
+
+// MarshalTOML writes the choice on one line.
+func (n Noise) MarshalTOML() ([]byte, error) {
+	if n.Off {
+		return []byte(strconv.Quote(noiseOff)), nil
+	}
+	return fmt.Appendf(nil, "{ epsilon = %v, delta = %v, teams = %d, scores_per_team = %d }", n.Epsilon, n.Delta, n.Teams, n.ScoresPerTeam), nil
+}
+
+// MarshalJSON writes "off" or an object.
+func (n Noise) MarshalJSON() ([]byte, error) {
+	if n.Off {
+		return json.Marshal(noiseOff)
+	}
+	return json.Marshal(noiseTable(n))
+}
+
+// setNoise needs the challenge's times.
+func (f *File) setNoise(spec *wire.ChallengeSpec) error {
+	n := f.Noise
+	switch {
+	case n == nil:
+		return errNoChoice
+	case n.Off:
+		return nil
+	case n.Teams == 0:
+		return errors.New("noise needs teams, the most that will be invited, since they all share one privacy budget")
+	case n.Epsilon < 0.01 || n.Epsilon != privacy.RoundEpsilon(n.Epsilon):
+		return errors.New("noise needs an epsilon of at least 0.01, with at most two decimals; 8 is usual, and less protects more")
+	}
+	delta := cmp.Or(n.Delta, DefaultDelta)
+	budget, err := privacy.Budget(n.Epsilon, delta)
+	if err != nil {
+		return fmt.Errorf("noise: %w", err)
+	}
+	if budget > 1000*budgetStep {
+		budget -= budget % budgetStep
+	}
+	spec.Noise = &wire.Noise{Budget: budget, Delta: delta, Teams: n.Teams, ScoresPerTeam: cmp.Or(n.ScoresPerTeam, usualScores(spec))}
+	return nil
+}
+
+// usualScores is a team's whole quota for every day on which the challenge is open, so that it never binds.
+func usualScores(spec *wire.ChallengeSpec) uint32 {
+	if spec.OpensMs <= 0 || spec.ClosesMs <= spec.OpensMs {
+		return DefaultScoresPerTeam
+	}
+	days := uint64(ledger.Day(spec.ClosesMs-1)-ledger.Day(spec.OpensMs)) + 1
+	return uint32(min(days*ledger.DailyQuota, math.MaxUint32))
+}
+
+func noiseOf(spec *wire.ChallengeSpec) *Noise {
+	n := spec.Noise
+	if n == nil {
+		return NoNoise()
+	}
+	return &Noise{Epsilon: privacy.RoundEpsilon(privacy.Epsilon(n.Budget, n.Delta)), Delta: n.Delta, Teams: n.Teams, ScoresPerTeam: n.ScoresPerTeam}
+}

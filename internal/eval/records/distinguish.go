@@ -1,0 +1,129 @@
+package records
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+const (
+	// tellingAUROC is where a classifier counts as telling two sets apart, and tellingColumnAUROC where a column counts as helping.
+	tellingAUROC, tellingColumnAUROC = 0.7, 0.6
+
+	quantiles = 16
+	// mostValues and mostCompared bound the work, and fewestCompared is the least that gives an answer.
+	mostValues, mostCompared, fewestCompared = 1 << 21, 10_000, 20
+)
+
+// A Difference says how well a classifier tells one set's records from another's, by their features alone.
+type Difference struct {
+	// AUROC is on records that the classifier was not trained on: 0.5 is chance, and 1 is always.
+	AUROC float64 `json:"auroc"`
+	// Telling means that this is high, and by more than luck.
+	Telling bool `json:"telling"`
+	// Columns are those that tell the sets apart by themselves, the most telling first.
+	Columns []string `json:"columns"`
+}
+
+// Distinguish trains a naive Bayes classifier to tell a from b, which share their features, on half of each,
+// and tests it on the other half. It returns nil if either has too few records.
+//
+// It sees each value's quantile, whether that is missing, and whether it is a whole number. So it finds other
+// units, ranges and rounding, and stand-ins for a test that is not run. It misses what only columns together show.
+func Distinguish(a, b *Set) *Difference {
+	names := a.Schema.Features
+	most := min(mostCompared, mostValues/len(names))
+	rows := [2][][]float32{spread(a, most), spread(b, most)}
+	if min(len(rows[0]), len(rows[1])) < fewestCompared {
+		return nil
+	}
+	total := [2][]float64{make([]float64, len(rows[0])/2), make([]float64, len(rows[1])/2)}
+	// Three standard errors of an AUROC under chance (Mann and Whitney), since many columns are tried.
+	luck := 3 * math.Sqrt((1/float64(len(total[0]))+1/float64(len(total[1])))/12)
+
+	d, byColumn := &Difference{Columns: []string{}}, map[string]float64{}
+	for column, name := range names {
+		evidence := evidenceOf(rows, column)
+		byColumn[name] = auroc(evidence)
+		if byColumn[name] >= max(tellingColumnAUROC, 0.5+luck) {
+			d.Columns = append(d.Columns, name)
+		}
+		for set := range total {
+			for i, e := range evidence[set] {
+				total[set][i] += e
+			}
+		}
+	}
+	slices.SortStableFunc(d.Columns, func(x, y string) int { return cmp.Compare(byColumn[y], byColumn[x]) })
+	d.AUROC = auroc(total)
+	if len(d.Columns) > 0 { // many columns that say nothing can drown one that says much
+		d.AUROC = max(d.AUROC, byColumn[d.Columns[0]])
+	}
+	d.Telling = d.AUROC >= max(tellingAUROC, 0.5+luck)
+	return d
+}
+
+// spread returns at most so many rows, from all through the set.
+func spread(s *Set, most int) (rows [][]float32) {
+	n := min(s.Len(), most)
+	for i := range n {
+		rows = append(rows, s.Row(i*s.Len()/n))
+	}
+	return rows
+}
+
+// evidenceOf learns one column from the even rows, and returns each odd row's log-odds of being in the first set.
+func evidenceOf(rows [2][][]float32, column int) (evidence [2][]float64) {
+	var values []float32
+	for _, set := range rows {
+		for i := 0; i < len(set); i += 2 {
+			values = append(values, set[i][column])
+		}
+	}
+	slices.Sort(values)
+	edges := make([]float32, quantiles-1)
+	for i := range edges {
+		edges[i] = values[(i+1)*len(values)/quantiles]
+	}
+	const missing = 4 * quantiles
+	kindOf := func(value float32) int {
+		if math.IsNaN(float64(value)) {
+			return missing
+		}
+		quantile, onEdge := slices.BinarySearch(edges, value)
+		kind := 4 * quantile
+		if onEdge {
+			kind++
+		}
+		if float64(value) == math.Trunc(float64(value)) {
+			kind += 2
+		}
+		return kind
+	}
+
+	var shares [2][missing + 1]float64
+	for s, set := range rows {
+		for i := 0; i < len(set); i += 2 {
+			shares[s][kindOf(set[i][column])] += 2 / float64(len(set))
+		}
+	}
+	unseen := 1 / float64(min(len(rows[0]), len(rows[1])))
+	for s, set := range rows {
+		for i := 1; i < len(set); i += 2 {
+			kind := kindOf(set[i][column])
+			evidence[s] = append(evidence[s], math.Log((shares[0][kind]+unseen)/(shares[1][kind]+unseen)))
+		}
+	}
+	return evidence
+}
+
+// auroc is the chance that a score of the first set is above one of the second, with ties counting half.
+func auroc(scores [2][]float64) float64 {
+	second, above := slices.Sorted(slices.Values(scores[1])), 0.0
+	for _, score := range scores[0] {
+		below, _ := slices.BinarySearch(second, score)
+		upTo, _ := slices.BinarySearch(second, math.Nextafter(score, math.Inf(1)))
+		above += float64(below+upTo) / 2
+	}
+	return above / float64(len(scores[0])*len(second))
+}

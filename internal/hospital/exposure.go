@@ -1,0 +1,200 @@
+package hospital
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// Limits say what scores may show of the hospital's test sets. They can stand at the top of the settings,
+// for every challenge, or in one challenge's table, where a limit on ε replaces the one at the top.
+type Limits struct {
+	// AllowExactCounts also joins challenges without noise. A team can read patients' outcomes,
+	// and whole records, from exact counts. Set it only for records that are public or made up.
+	AllowExactCounts bool `toml:"allow_exact_counts,omitempty"`
+	// MaxEpsilon is the greatest privacy budget of a challenge that the hospital joins, at a δ of one in a million.
+	// Left out, it is any.
+	MaxEpsilon float64 `toml:"max_epsilon,omitzero"`
+}
+
+func (l Limits) check() error {
+	if !(l.MaxEpsilon >= 0 && l.MaxEpsilon <= privacy.MaxEpsilon) {
+		return fmt.Errorf("max_epsilon must be above 0 and at most %d", privacy.MaxEpsilon)
+	}
+	return nil
+}
+
+// allow says why the hospital stays out of a challenge's scores, if it does.
+func (l Limits) allow(spec *wire.ChallengeSpec) error {
+	if spec.Noise == nil {
+		if l.AllowExactCounts {
+			return nil
+		}
+		return fmt.Errorf("%s publishes exact counts, with no noise, so a team could read patients' outcomes and whole records from its scores; "+
+			"stay out, or if these records need no protection, set allow_exact_counts = true", spec.Name)
+	}
+	// The budget is compared, and not the ε that the organiser states, which a larger δ would make look small.
+	if most, err := privacy.Budget(l.MaxEpsilon, challenge.DefaultDelta); err == nil && spec.Noise.Budget > most {
+		return fmt.Errorf("the privacy budget of %s is an epsilon of %.3g at a delta of %g, and max_epsilon is %g; ask its organiser for more noise, or raise max_epsilon",
+			spec.Name, privacy.Epsilon(spec.Noise.Budget, challenge.DefaultDelta), challenge.DefaultDelta, l.MaxEpsilon)
+	}
+	return nil
+}
+
+// fewHiding is the number of other records below which a hospital is warned that a cohort hides it poorly.
+const fewHiding = 1000
+
+// Exposure is what a challenge's scores could show of one test set, though each patient is protected by noise.
+// It is worked out on the hospital's premises, and told to its operator before the set is enrolled.
+type Exposure struct {
+	Panel string `json:"panel"`
+	// Epsilon is the challenge's privacy budget, or 0 if it has exact counts.
+	Epsilon float64 `json:"epsilon"`
+	// FromSample is how well the set's features can be told from the public sample's, or nil if there is none to compare with.
+	FromSample *records.Difference `json:"from_sample"`
+	// HiddenBy is how many records the smallest hospitals that could make a cohort with this one have enrolled.
+	HiddenBy uint64 `json:"hidden_by_records"`
+	// Notes say all of that in sentences, and Warnings are those that should make the operator think again.
+	Notes    []string `json:"notes"`
+	Warnings []string `json:"warnings"`
+}
+
+func (e *Exposure) say(warn bool, format string, args ...any) {
+	if text := fmt.Sprintf(format, args...); warn {
+		e.Warnings = append(e.Warnings, text)
+	} else {
+		e.Notes = append(e.Notes, text)
+	}
+}
+
+// exposure assesses a test set whose records have been read.
+func (s *site) exposure(ctx context.Context, st *standing) (*Exposure, error) {
+	view, err := s.read(ctx, &wire.Query{About: &wire.Query_Challenge{Challenge: st.challenge}})
+	if err != nil {
+		return nil, err
+	}
+	panel, err := view.Panel(st.panel)
+	if err != nil {
+		return nil, err
+	}
+	e, spec := &Exposure{Panel: st.panel, Notes: []string{}, Warnings: []string{}}, st.set.spec
+	if noise := spec.Noise; noise != nil {
+		e.Epsilon = privacy.RoundEpsilon(privacy.Epsilon(noise.Budget, noise.Delta))
+		e.say(false, "all scores together protect each record with an epsilon of %g, at a delta of %g", e.Epsilon, noise.Delta)
+	} else {
+		e.say(true, "scores are exact counts, from which a team can read patients' outcomes and whole records")
+	}
+	sample, err := s.publicSample(ctx, spec)
+	if err == nil && sample != nil {
+		e.FromSample = records.Distinguish(st.set.records, sample)
+		runtime.KeepAlive(st.set)
+	}
+	e.describeFeatures(err)
+	e.describeCohort(s.name, uint64(st.set.records.Len()), panel, int(spec.MinHospitals))
+	return e, nil
+}
+
+func (e *Exposure) describeFeatures(trouble error) {
+	const risk = "a model that recognises this hospital's records can read its overall results, noise or not"
+	switch d := e.FromSample; {
+	case trouble != nil:
+		e.say(true, "the features could not be compared with the public sample (%v); %s", trouble, risk)
+	case d == nil:
+		e.say(false, "there is no public sample, or too few records, to compare the features with; %s", risk)
+	case !d.Telling:
+		e.say(false, "a simple classifier does not tell the features from the public sample's (AUROC %.2f)", d.AUROC)
+	default:
+		columns := "many columns together"
+		if len(d.Columns) > 0 {
+			columns = strings.Join(d.Columns[:min(len(d.Columns), 8)], ", ")
+		}
+		e.say(true, "the features can be told from the public sample's (AUROC %.2f), by %s; %s. Check those columns' units, rounding and stand-ins for missing values",
+			d.AUROC, columns, risk)
+	}
+}
+
+// describeCohort takes the worst case, since K counts hospitals and not their records.
+func (e *Exposure) describeCohort(self string, own uint64, panel *wire.Panel, k int) {
+	var others []uint64
+	for _, seat := range panel.Seats {
+		if seat.Hospital != self {
+			others = append(others, seat.Records)
+		}
+	}
+	slices.Sort(others)
+	for _, records := range others[:min(len(others), k-1)] {
+		e.HiddenBy += records
+	}
+	if len(others) < k-1 {
+		e.say(true, "a score covers at least %d other hospitals, and so far %d have enrolled, with %d records; the rest may be of any size, so ask again before the challenge opens",
+			k-1, len(others), e.HiddenBy)
+		return
+	}
+	e.say(e.HiddenBy < max(fewHiding, own/3), "in the worst cohort, this hospital's %d records are hidden among %d others, those of the %d smallest hospitals so far", own, e.HiddenBy, k-1)
+}
+
+// publicSample returns the challenge's sample, or nil if it has none.
+func (s *site) publicSample(ctx context.Context, spec *wire.ChallengeSpec) (*records.Set, error) {
+	if spec.Sample == nil {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	file, err := s.client.Sample(ctx, spec)
+	if err != nil {
+		return nil, err
+	}
+	folder, err := os.MkdirTemp("", "tallyboard-sample-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(folder)
+	path := filepath.Join(folder, filepath.Base(spec.Sample.Name))
+	if err := os.WriteFile(path, file, 0o600); err != nil {
+		return nil, err
+	}
+	return challenge.LoadSample(path, spec)
+}
+
+// isScored reports whether these are records that models are scored on, and not a training set.
+func (l listing) isScored() bool { return l.panel != ledger.TrainingPanel(l.challenge) }
+
+// Assess returns the exposure of each test set that cfg lists, and enrols nothing.
+// Its error explains each set that could not be assessed, or that the hospital would not enrol.
+func Assess(ctx context.Context, cfg *Config) (exposures []*Exposure, _ error) {
+	s, err := openSite(cfg)
+	if err != nil {
+		return nil, err
+	}
+	defer s.close()
+	listed, err := listings(cfg.joined())
+	if err != nil {
+		return nil, err
+	}
+	standings, problems := newRegistrar(s, cfg.cores(), nil).survey(ctx, listed)
+	for _, st := range standings {
+		if st.path != "" && st.problem != nil && st.problem != errUnenrolled {
+			problems = errors.Join(problems, fmt.Errorf("%s: %w", st.panel, st.problem))
+		}
+		if st.set == nil || !st.isScored() {
+			continue
+		}
+		exposure, err := s.exposure(ctx, st)
+		if err != nil {
+			return nil, err
+		}
+		exposures = append(exposures, exposure)
+	}
+	return exposures, problems
+}

@@ -1,0 +1,92 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/coin"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
+	"github.com/tallyboard/tallyboard/internal/ledger/training"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// DrawNoise returns a hospital's noise for a tally, given the true counts that it is for.
+//
+// It follows from the identity key, the tally and those counts. So a hospital that restarts, or comes back on an
+// old disk or none, reports the same noise again, and never the same noise over different counts.
+func DrawNoise(hospital *identity.Key, consortium, tallyID []byte, width privacy.Width, noised []uint64) []uint64 {
+	return width.Draw(hospital.Derive("score noise", consortium, tallyID, training.Bytes(noised)), len(noised))
+}
+
+// Noise returns what follows the counts in a hospital's report: their noise, or nil if the tally has none.
+func (f *Form) Noise(hospital *identity.Key, counts []uint64) []uint64 {
+	if f.Tally.NoiseWidth == 0 {
+		return nil
+	}
+	var noised []uint64
+	for _, place := range Layout(f.Spec).NoisedPlaces() {
+		noised = append(noised, counts[place])
+	}
+	return DrawNoise(hospital, f.Consortium, f.Tally.Id, privacy.Width(f.Tally.NoiseWidth), noised)
+}
+
+// CheckWidth refuses a score's tally that lacks the noise which its challenge calls for, or has noise which that does not.
+func CheckWidth(spec *wire.ChallengeSpec, width uint32) error {
+	if noisy := spec.Noise != nil; noisy && privacy.Width(width) < privacy.MinWidth || !noisy && width != 0 {
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "a tally has noise exactly if its challenge does, and then a width of at least %d", privacy.MinWidth)
+	}
+	return nil
+}
+
+// NoiseToss names the coin that decides how a sealed tally's noise is added. Members give their shares of it only once
+// their own ledger shows the seal, so no hospital can foresee it while it can still choose its noise, or withhold its report.
+// Resharing keeps the key, so new members get the same coin.
+func NoiseToss(consortium []byte, key *tally.Key, t *wire.Tally) *coin.Toss {
+	return coin.New(key, "noise", SumContext(consortium, t))
+}
+
+// CheckCoin checks the proof of the coin that a published tally names. Without noise there is neither.
+func CheckCoin(consortium []byte, key *tally.Key, t *wire.Tally, proof []byte) error {
+	if t.NoiseWidth == 0 {
+		if len(proof)+len(t.Result.Coin) > 0 {
+			return errors.New("a tally without noise has no coin")
+		}
+		return nil
+	}
+	values, errs := coin.Verify([]coin.Claim{{Toss: NoiseToss(consortium, key, t), Proof: proof}})
+	if errs[0] != nil {
+		return fmt.Errorf("the noise's coin: %w", errs[0])
+	}
+	if !bytes.Equal(values[0][:], t.Result.Coin) {
+		return errors.New("the ledger names another coin for the noise than the one that the members tossed")
+	}
+	return nil
+}
+
+// SignedCounts returns the counts of a score with noise: each plaintext, less the mean of the cohort's noise.
+func SignedCounts(row *wire.Row) []int64 {
+	mean := int64(privacy.Width(row.NoiseWidth).Mean()) * int64(len(row.Cohort))
+	signed := make([]int64, len(row.Counts))
+	for i, count := range row.Counts {
+		signed[i] = int64(count) - mean
+	}
+	return signed
+}
+
+// SumAsSigned returns the sum that a share is judged against when its signer is accused, given the sum of the sealed
+// reports. It has the noise added with the coin that the signer names, so judging needs no toss: a share
+// that fails for its own coin is false whatever the true one is. The result must never be shared.
+func SumAsSigned(reports *tally.Sum, signed *wire.Signed) (*tally.Sum, error) {
+	share, err := wire.Decode[wire.Share](signed.GetPayload())
+	if err != nil {
+		return nil, err
+	}
+	sum, err := reports.WithNoise(share.Coin)
+	if err != nil {
+		return nil, err
+	}
+	return sum.Unshareable(), nil
+}

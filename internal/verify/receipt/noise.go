@@ -1,0 +1,29 @@
+package receipt
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
+)
+
+// noise checks the score's charge on the privacy budget. Earlier steps checked the noise's bounds and its coin.
+func (c *check) noise() (string, error) {
+	t, seal := c.Tally, c.Tally.Seal
+	if err := ledger.CheckWidth(c.spec, t.NoiseWidth); err != nil {
+		return "", err
+	}
+	if c.spec.Noise == nil {
+		return "", nil
+	}
+	if seal.Cost != ledger.SealCost(c.spec, t, len(seal.Cohort)) || seal.Spent < seal.Cost || seal.Spent > c.spec.Noise.Budget {
+		return "", errors.New("the score was not charged for its cohort, or is beyond the privacy budget")
+	}
+	row, err := ledger.RowOf(t)
+	if err != nil {
+		return "", err
+	}
+	p := score.PrivacyOf(c.spec, row)
+	return fmt.Sprintf("each hospital added bounded noise, in a direction set by a coin that %d members tossed after the seal: %s", c.key.Threshold(), p), nil
+}

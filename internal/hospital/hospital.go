@@ -108,9 +108,10 @@ func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) 
 	parts.Go(func() { newWatcher(h, cfg).run(ctx) })
 	parts.Go(func() { h.work(ctx) })
 	parts.Go(func() { h.stayPresent(ctx) })
+	parts.Go(func() { h.stayReachable(ctx) })
 	parts.Go(func() { h.guardHistory(ctx) })
+	parts.Go(func() { h.broadcaster.run(ctx) })
 	if h.awaitEnrolment(ctx) {
-		parts.Go(func() { h.broadcaster.run(ctx) })
 		follower.run(ctx)
 	}
 	parts.Wait()

@@ -37,6 +37,36 @@ func (h *hospital) stayPresent(ctx context.Context) {
 	}
 }
 
+// heartbeat is how often a hospital that owes a report makes sure that every member has heard from it.
+const heartbeat = time.Second
+
+// startingBeats is how many heartbeats a hospital sends at most while it loads its records, and so cannot
+// know what it owes. A restart then gets the ledger's whole patience, and not the part for a lost link.
+const startingBeats = 30
+
+// stayReachable pings the members while anything is owed, or they would tell the ledger that they cannot
+// hear this hospital. One that reports within a heartbeat sends no ping.
+func (h *hospital) stayReachable(ctx context.Context) {
+	mayOwe := func(d *duties, beats int) bool { return len(d.owed) > 0 || (d.height == 0 && beats < startingBeats) }
+	for beats := 0; ctx.Err() == nil; {
+		d, newDuties := h.duties.get()
+		if !mayOwe(d, beats) {
+			select {
+			case <-newDuties:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		wait.For(ctx, heartbeat)
+		if d, _ := h.duties.get(); mayOwe(d, beats) {
+			beats++
+			for _, r := range h.broadcaster.routes {
+				r.beat()
+			}
+		}
+	}
+}
+
 // signOfLife returns the shortest silence that calls for one, among the challenges that the hospital can
 // report on. It is 0 if there are none: to say "working" would then only keep everybody waiting.
 func (s seats) signOfLife() (shortest time.Duration) {

@@ -76,6 +76,7 @@ type route struct {
 	sent            map[uint64]parcel // by their numbers on the stream, until they are answered
 	next            uint64
 	pingDue         time.Time
+	lastSent        time.Time
 }
 
 func newRoute(open func(context.Context) (stream, error)) *route {
@@ -113,6 +114,16 @@ func (r *route) probe() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if soon := time.Now().Add(measureEvery - time.Second); r.pingDue.Before(soon) {
+		r.pingDue = time.Time{}
+		wait.Nudge(r.wake)
+	}
+}
+
+// beat has the stream pinged, unless something has been sent on it within the last heartbeat.
+func (r *route) beat() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if time.Since(r.lastSent) > heartbeat*9/10 {
 		r.pingDue = time.Time{}
 		wait.Nudge(r.wake)
 	}
@@ -210,6 +221,9 @@ func (r *route) takeDue() (requests []*wire.Request, ping bool) {
 	ping = time.Now().After(r.pingDue)
 	if ping {
 		r.pingDue = time.Now().Add(measureEvery)
+	}
+	if ping || len(requests) > 0 {
+		r.lastSent = time.Now()
 	}
 	return requests, ping
 }

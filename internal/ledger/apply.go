@@ -175,6 +175,8 @@ func (s *step) apply(data []byte) error {
 		return asHospital(s, author, s.enrol, step.Enrol)
 	case *wire.Entry_Working:
 		return asHospital(s, author, s.working, step.Working)
+	case *wire.Entry_Unreachable:
+		return asMember(s, author, s.unreachable, step.Unreachable)
 	case *wire.Entry_Consent:
 		return asHospital(s, author, s.consent, step.Consent)
 	case *wire.Entry_Train:

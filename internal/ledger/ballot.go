@@ -24,8 +24,13 @@ func ApprovalsNeeded(roster *wire.Roster, motion *wire.Motion) int {
 }
 
 // Approvals returns how many of a ballot's approvals count: those of members who have not retired.
-func Approvals(roster *wire.Roster, ballot *wire.Ballot) (n int) {
-	for _, member := range ballot.Approvals {
+func Approvals(roster *wire.Roster, ballot *wire.Ballot) int {
+	return serving(roster, ballot.Approvals)
+}
+
+// serving returns how many of some members are on a roster.
+func serving(roster *wire.Roster, members []uint32) (n int) {
+	for _, member := range members {
 		if identity.MemberByID(roster, member) != nil {
 			n++
 		}

@@ -218,6 +218,14 @@ func (s *scenario) honestEntries(c command) (entries [][]byte) {
 		})
 	case "open": // CHALLENGE
 		return [][]byte{s.Open(w[1])}
+	case "lost": // MEMBERS HOSPITALS: they cannot hear them
+		word := &wire.Unreachable{SeenHeight: s.At.Height + number(c.option("ahead", "0"))}
+		for _, h := range list(w[2]) {
+			word.Hospitals = append(word.Hospitals, ledgertest.HospitalName(h))
+		}
+		return who(func(m uint32) []byte {
+			return s.Entry(ledgertest.MemberName(m), &wire.Entry{Step: &wire.Entry_Unreachable{Unreachable: word}})
+		})
 	case "working": // HOSPITALS, with overruns=TALLIES
 		return who(func(h uint32) []byte {
 			working := &wire.Working{SeenHeight: s.At.Height + number(c.option("ahead", "0"))}

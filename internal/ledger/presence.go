@@ -16,8 +16,9 @@ import (
 
 // Absent reports whether tallies on a panel have stopped waiting for a hospital.
 func Absent(hospital *wire.Hospital, duty *wire.Duty, spec *wire.ChallengeSpec, faulty int) bool {
-	silent := hospital.SilentMs >= spec.SilenceMs && len(hospital.SilentProposers) > faulty && !isFinal(duty.Panel)
-	return silent || hospital.Revoked || Stalled(duty, spec, faulty)
+	silent := hospital.SilentMs >= spec.SilenceMs && len(hospital.SilentProposers) > faulty
+	unreachable := hospital.Unreachable && hospital.SilentMs >= unreachableMs(spec)
+	return ((silent || unreachable) && !isFinal(duty.Panel)) || hospital.Revoked || Stalled(duty, spec, faulty)
 }
 
 // Stalled reports whether a hospital is absent until it delivers a good report, even a late one.
@@ -115,14 +116,14 @@ func (s *step) working(hospital *wire.Hospital, working *wire.Working) error {
 		return wire.Refuse(wire.Reason_REASON_REPLAYED, "the ledger has a newer sign of life from %s", hospital.Card.Name)
 	}
 	hospital.HeardHeight = s.at.Height
-	hospital.SilentMs, hospital.SilentProposers = 0, nil
+	s.heardFrom(hospital)
 	s.claimOverruns(hospital, working.Overruns)
 	return nil
 }
 
 // delivered credits a hospital with a good report on t.
 func (s *step) delivered(hospital *wire.Hospital, duty *wire.Duty, t *wire.Tally) {
-	hospital.SilentMs, hospital.SilentProposers = 0, nil
+	s.heardFrom(hospital)
 	duty.Delivered, duty.LateVouchers = max(duty.Delivered, t.Number), nil
 	for _, other := range hospital.Duties {
 		// Work for one panel excuses the wait on another, but brings nobody back there.

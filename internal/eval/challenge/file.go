@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	defaultSilence = 4 * time.Second
+	defaultSilence = 10 * time.Second
 	defaultStall   = time.Minute
 	// Lanes fill a report up to defaultCiphertexts, and there are never fewer than fewestLanes.
 	defaultCiphertexts = 200

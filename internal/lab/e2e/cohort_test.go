@@ -103,16 +103,26 @@ func TestANearCopyWaitsWhenEveryCohortWouldExpose(t *testing.T) {
 }
 
 func TestAnAbsentHospitalCostsOneWaitAndComesBack(t *testing.T) {
+	// With so short a silence, nothing that members say can shorten the wait.
+	t.Run("silent", func(t *testing.T) { checkAbsence(t, "4s", 4*time.Second, false) })
+	t.Run("unreachable", func(t *testing.T) { checkAbsence(t, "25s", 10*time.Second, true) })
+}
+
+// checkAbsence pauses a hospital in a challenge with the given setting. The first score must wait for silence at least.
+func checkAbsence(t *testing.T, setting string, silence time.Duration, unreachable bool) {
 	const away = 3
 	k := newTask("sepsis", 10)
+	k.file.Silence = setting
 	c := start(t, setup{tasks: []*task{k}})
-	silence := time.Duration(c.Challenges[0].SilenceMs) * time.Millisecond
 	c.Hospitals[away].Pause()
 
 	first := c.score(c.submit(k.linear(1))).Score
 	waited, absent := c.presence(k, away)
 	if !absent || first.Published.Sub(first.Saved) < silence {
 		t.Fatalf("the ledger waited %v of %v, and the hospital's absence is %t", first.Published.Sub(first.Saved), silence, absent)
+	}
+	if unreachable && (!waited.Unreachable || waited.SilentMs >= c.Challenges[0].SilenceMs) {
+		t.Fatalf("the members' word did not shorten the wait: %v", waited)
 	}
 	// The ledger's own timer shows whether it waited, which a stopwatch on a busy machine cannot.
 	for _, m := range k.linears(2, 3) {

@@ -46,7 +46,8 @@ type intake struct {
 type sender struct {
 	name           string
 	streams, slots int
-	freed          chan struct{} // closed when slots next falls; nil if nobody waits for that
+	heard          func() time.Time // on its newest stream
+	freed          chan struct{}    // closed when slots next falls; nil if nobody waits for that
 }
 
 func newIntake() *intake {
@@ -58,13 +59,14 @@ type messages struct {
 	connect.StreamingHandlerConn
 	next  func() (int, error)
 	close func() error
+	heard func() time.Time
 }
 
 // serve answers a hospital's requests until its stream ends.
 func (in *intake) serve(ctx context.Context, hospital string, stream messages, answer func(context.Context, *wire.Request) (*wire.Answer, error)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	from := in.join(hospital)
+	from := in.join(hospital, stream.heard)
 	defer in.update(from, -1, 0)
 	out := &answerer{intake: in, stream: stream, wake: make(chan struct{}, 1)}
 	go out.run(ctx)
@@ -153,14 +155,30 @@ func (in *intake) creditLocked() int {
 	return min(max(intakeSlots/max(len(in.senders), 1), leastCredit), mostCredit)
 }
 
-func (in *intake) join(hospital string) *sender {
+func (in *intake) join(hospital string, heard func() time.Time) *sender {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.senders[hospital] == nil {
 		in.senders[hospital] = &sender{name: hospital}
 	}
 	in.senders[hospital].streams++
+	in.senders[hospital].heard = heard
 	return in.senders[hospital]
+}
+
+// heard returns when a hospital last sent anything, or the zero time if it has no stream.
+// One with an unanswered request counts as sending, since this member may be the one that is not reading.
+func (in *intake) heard(hospital string) time.Time {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	switch from := in.senders[hospital]; {
+	case from == nil:
+		return time.Time{}
+	case from.slots > 0:
+		return time.Now()
+	default:
+		return from.heard()
+	}
 }
 
 // update gives back streams or slots. A hospital's slots outlast its stream, so it gains none by dialling again.

@@ -46,7 +46,7 @@ func (f *flooder) Send(message any) error {
 func flood(ctx context.Context, in *intake, hospital string, reports, size int, check func()) *flooder {
 	f := &flooder{ctx: ctx, size: size}
 	f.left.Store(int64(reports))
-	go in.serve(ctx, hospital, messages{f, f.next, func() error { return nil }}, func(context.Context, *wire.Request) (*wire.Answer, error) {
+	go in.serve(ctx, hospital, messages{f, f.next, func() error { return nil }, time.Now}, func(context.Context, *wire.Request) (*wire.Answer, error) {
 		check()
 		return new(wire.Answer), nil
 	})

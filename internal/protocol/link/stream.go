@@ -31,6 +31,7 @@ const (
 	ping        = math.MaxUint32
 	pong        = math.MaxUint32 - 1
 	headerBytes = 4
+	pieceBytes  = 16 << 10 // one record of TLS
 )
 
 // A Stream carries messages both ways on a TLS connection of its own, which starts as an HTTP/1.1
@@ -50,7 +51,7 @@ type Stream struct {
 
 	writing sync.Mutex
 
-	// These are for the caller's end. Times count from opened.
+	// Times count from opened. Only the caller's end pings.
 	opened    time.Time
 	heard     atomic.Int64
 	pinged    atomic.Int64 // 0 unless a ping is unanswered
@@ -139,11 +140,18 @@ func (s *Stream) Receive(message any) error {
 	buffer := buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
 	*buffer, s.next = slices.Grow((*buffer)[:0], length)[:length], -1
-	if _, err := io.ReadFull(s.reader, *buffer); err != nil {
-		return err
+	// In pieces, so that a long message on a slow link is not taken for silence.
+	for piece := range slices.Chunk(*buffer, pieceBytes) {
+		if _, err := io.ReadFull(s.reader, piece); err != nil {
+			return err
+		}
+		s.heard.Store(s.now())
 	}
 	return codec{}.Unmarshal(*buffer, message)
 }
+
+// Heard returns when anything was last read from the other end, or else when the stream was opened.
+func (s *Stream) Heard() time.Time { return s.opened.Add(time.Duration(s.heard.Load())) }
 
 // Close ends the stream, and any Send or Receive under way. It may be called again.
 func (s *Stream) Close() error { return s.close() }

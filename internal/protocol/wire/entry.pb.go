@@ -622,6 +622,7 @@ type Entry struct {
 	//	*Entry_Tick
 	//	*Entry_SamplePart
 	//	*Entry_Choose
+	//	*Entry_Unreachable
 	//	*Entry_TwoCommitments
 	//	*Entry_FalseCoinShare
 	Step          isEntry_Step `protobuf_oneof:"step"`
@@ -826,6 +827,15 @@ func (x *Entry) GetChoose() *Choose {
 	return nil
 }
 
+func (x *Entry) GetUnreachable() *Unreachable {
+	if x != nil {
+		if x, ok := x.Step.(*Entry_Unreachable); ok {
+			return x.Unreachable
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetTwoCommitments() *TwoCommitments {
 	if x != nil {
 		if x, ok := x.Step.(*Entry_TwoCommitments); ok {
@@ -916,6 +926,10 @@ type Entry_Choose struct {
 	Choose *Choose `protobuf:"bytes,32,opt,name=choose,proto3,oneof"` // by a team
 }
 
+type Entry_Unreachable struct {
+	Unreachable *Unreachable `protobuf:"bytes,100,opt,name=unreachable,proto3,oneof"` // by a member
+}
+
 type Entry_TwoCommitments struct {
 	TwoCommitments *TwoCommitments `protobuf:"bytes,70,opt,name=two_commitments,json=twoCommitments,proto3,oneof"` // by a member
 }
@@ -957,6 +971,8 @@ func (*Entry_Tick) isEntry_Step() {}
 func (*Entry_SamplePart) isEntry_Step() {}
 
 func (*Entry_Choose) isEntry_Step() {}
+
+func (*Entry_Unreachable) isEntry_Step() {}
 
 func (*Entry_TwoCommitments) isEntry_Step() {}
 
@@ -3167,6 +3183,59 @@ func (x *Working) GetOverruns() []uint64 {
 	return nil
 }
 
+// Unreachable names hospitals that owe a report, and have sent a member nothing for a while.
+type Unreachable struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hospitals     []string               `protobuf:"bytes,1,rep,name=hospitals,proto3" json:"hospitals,omitempty"`
+	SeenHeight    uint64                 `protobuf:"varint,2,opt,name=seen_height,json=seenHeight,proto3" json:"seen_height,omitempty"` // proves that it is no replay
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unreachable) Reset() {
+	*x = Unreachable{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unreachable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unreachable) ProtoMessage() {}
+
+func (x *Unreachable) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unreachable.ProtoReflect.Descriptor instead.
+func (*Unreachable) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *Unreachable) GetHospitals() []string {
+	if x != nil {
+		return x.Hospitals
+	}
+	return nil
+}
+
+func (x *Unreachable) GetSeenHeight() uint64 {
+	if x != nil {
+		return x.SeenHeight
+	}
+	return 0
+}
+
 type Invite struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Challenge     string                 `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
@@ -3177,7 +3246,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3189,7 +3258,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3202,7 +3271,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{37}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Invite) GetChallenge() string {
@@ -3228,7 +3297,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3240,7 +3309,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3253,7 +3322,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{38}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Open) GetChallenge() string {
@@ -3281,7 +3350,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3293,7 +3362,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3306,7 +3375,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{39}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Submission) GetChallenge() string {
@@ -3363,7 +3432,7 @@ type Bins struct {
 
 func (x *Bins) Reset() {
 	*x = Bins{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3444,7 @@ func (x *Bins) String() string {
 func (*Bins) ProtoMessage() {}
 
 func (x *Bins) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3457,7 @@ func (x *Bins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bins.ProtoReflect.Descriptor instead.
 func (*Bins) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{40}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Bins) GetEdges() []float32 {
@@ -3424,7 +3493,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3436,7 +3505,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3449,7 +3518,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{41}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Consent) GetPanel() string {
@@ -3487,7 +3556,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3499,7 +3568,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3512,7 +3581,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{42}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Policy) GetAnyTeam() bool {
@@ -3573,7 +3642,7 @@ type JobSpec struct {
 
 func (x *JobSpec) Reset() {
 	*x = JobSpec{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3585,7 +3654,7 @@ func (x *JobSpec) String() string {
 func (*JobSpec) ProtoMessage() {}
 
 func (x *JobSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3598,7 +3667,7 @@ func (x *JobSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobSpec.ProtoReflect.Descriptor instead.
 func (*JobSpec) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{43}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *JobSpec) GetChallenge() string {
@@ -3694,7 +3763,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3706,7 +3775,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3719,7 +3788,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{44}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Stop) GetJob() []byte {
@@ -3743,7 +3812,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3755,7 +3824,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3768,7 +3837,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{45}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Report) GetTally() uint64 {
@@ -3821,7 +3890,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3833,7 +3902,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3846,7 +3915,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{46}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Share) GetTally() uint64 {
@@ -3903,7 +3972,7 @@ type ShareSet struct {
 
 func (x *ShareSet) Reset() {
 	*x = ShareSet{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3915,7 +3984,7 @@ func (x *ShareSet) String() string {
 func (*ShareSet) ProtoMessage() {}
 
 func (x *ShareSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3928,7 +3997,7 @@ func (x *ShareSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareSet.ProtoReflect.Descriptor instead.
 func (*ShareSet) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{47}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ShareSet) GetShares() []*Signed {
@@ -3988,7 +4057,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\fendorsements\x18\x02 \x03(\v2\x1a.tallyboard.v1.EndorsementR\fendorsements\"C\n" +
 	"\vEndorsement\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xf2\a\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xb2\b\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x123\n" +
 	"\aapprove\x18\x02 \x01(\v2\x17.tallyboard.v1.ApprovalH\x00R\aapprove\x125\n" +
@@ -4009,7 +4078,8 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x04tick\x18\x1e \x01(\v2\x13.tallyboard.v1.TickH\x00R\x04tick\x12<\n" +
 	"\vsample_part\x18\x1f \x01(\v2\x19.tallyboard.v1.SamplePartH\x00R\n" +
 	"samplePart\x12/\n" +
-	"\x06choose\x18  \x01(\v2\x15.tallyboard.v1.ChooseH\x00R\x06choose\x12H\n" +
+	"\x06choose\x18  \x01(\v2\x15.tallyboard.v1.ChooseH\x00R\x06choose\x12>\n" +
+	"\vunreachable\x18d \x01(\v2\x1a.tallyboard.v1.UnreachableH\x00R\vunreachable\x12H\n" +
 	"\x0ftwo_commitments\x18F \x01(\v2\x1d.tallyboard.v1.TwoCommitmentsH\x00R\x0etwoCommitments\x12A\n" +
 	"\x10false_coin_share\x18G \x01(\v2\x15.tallyboard.v1.SignedH\x00R\x0efalseCoinShareB\x06\n" +
 	"\x04step\"M\n" +
@@ -4188,7 +4258,11 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\aWorking\x12\x1f\n" +
 	"\vseen_height\x18\x01 \x01(\x04R\n" +
 	"seenHeight\x12\x1a\n" +
-	"\boverruns\x18d \x03(\x04R\boverruns\"O\n" +
+	"\boverruns\x18d \x03(\x04R\boverruns\"L\n" +
+	"\vUnreachable\x12\x1c\n" +
+	"\thospitals\x18\x01 \x03(\tR\thospitals\x12\x1f\n" +
+	"\vseen_height\x18\x02 \x01(\x04R\n" +
+	"seenHeight\"O\n" +
 	"\x06Invite\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12'\n" +
 	"\x04team\x18\x02 \x01(\v2\x13.tallyboard.v1.CardR\x04team\"$\n" +
@@ -4282,7 +4356,7 @@ func file_tallyboard_v1_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_tallyboard_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(Grounds)(0),             // 0: tallyboard.v1.Grounds
 	(Inference)(0),           // 1: tallyboard.v1.Inference
@@ -4324,17 +4398,18 @@ var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(*Decryption)(nil),       // 37: tallyboard.v1.Decryption
 	(*Enrol)(nil),            // 38: tallyboard.v1.Enrol
 	(*Working)(nil),          // 39: tallyboard.v1.Working
-	(*Invite)(nil),           // 40: tallyboard.v1.Invite
-	(*Open)(nil),             // 41: tallyboard.v1.Open
-	(*Submission)(nil),       // 42: tallyboard.v1.Submission
-	(*Bins)(nil),             // 43: tallyboard.v1.Bins
-	(*Consent)(nil),          // 44: tallyboard.v1.Consent
-	(*Policy)(nil),           // 45: tallyboard.v1.Policy
-	(*JobSpec)(nil),          // 46: tallyboard.v1.JobSpec
-	(*Stop)(nil),             // 47: tallyboard.v1.Stop
-	(*Report)(nil),           // 48: tallyboard.v1.Report
-	(*Share)(nil),            // 49: tallyboard.v1.Share
-	(*ShareSet)(nil),         // 50: tallyboard.v1.ShareSet
+	(*Unreachable)(nil),      // 40: tallyboard.v1.Unreachable
+	(*Invite)(nil),           // 41: tallyboard.v1.Invite
+	(*Open)(nil),             // 42: tallyboard.v1.Open
+	(*Submission)(nil),       // 43: tallyboard.v1.Submission
+	(*Bins)(nil),             // 44: tallyboard.v1.Bins
+	(*Consent)(nil),          // 45: tallyboard.v1.Consent
+	(*Policy)(nil),           // 46: tallyboard.v1.Policy
+	(*JobSpec)(nil),          // 47: tallyboard.v1.JobSpec
+	(*Stop)(nil),             // 48: tallyboard.v1.Stop
+	(*Report)(nil),           // 49: tallyboard.v1.Report
+	(*Share)(nil),            // 50: tallyboard.v1.Share
+	(*ShareSet)(nil),         // 51: tallyboard.v1.ShareSet
 }
 var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	4,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
@@ -4348,53 +4423,54 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	27, // 8: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
 	38, // 9: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
 	39, // 10: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
-	40, // 11: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
-	41, // 12: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
-	44, // 13: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
-	46, // 14: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
-	47, // 15: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
+	41, // 11: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
+	42, // 12: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
+	45, // 13: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
+	47, // 14: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
+	48, // 15: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
 	15, // 16: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
 	13, // 17: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
 	24, // 18: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
 	23, // 19: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
 	25, // 20: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
-	34, // 21: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
-	3,  // 22: tallyboard.v1.Entry.false_coin_share:type_name -> tallyboard.v1.Signed
-	11, // 23: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
-	4,  // 24: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
-	18, // 25: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
-	6,  // 26: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
-	14, // 27: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
-	12, // 28: tallyboard.v1.Motion.set_aside:type_name -> tallyboard.v1.SetAside
-	0,  // 29: tallyboard.v1.SetAside.grounds:type_name -> tallyboard.v1.Grounds
-	16, // 30: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
-	16, // 31: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
-	1,  // 32: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
-	20, // 33: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
-	22, // 34: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
-	21, // 35: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
-	19, // 36: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
-	28, // 37: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
-	35, // 38: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
-	35, // 39: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
-	37, // 40: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
-	36, // 41: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
-	3,  // 42: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
-	29, // 43: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
-	3,  // 44: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
-	3,  // 45: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
-	8,  // 46: tallyboard.v1.Enrol.holders:type_name -> tallyboard.v1.Endorsement
-	4,  // 47: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	43, // 48: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
-	45, // 49: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	2,  // 50: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	33, // 51: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
-	3,  // 52: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	40, // 21: tallyboard.v1.Entry.unreachable:type_name -> tallyboard.v1.Unreachable
+	34, // 22: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
+	3,  // 23: tallyboard.v1.Entry.false_coin_share:type_name -> tallyboard.v1.Signed
+	11, // 24: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
+	4,  // 25: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
+	18, // 26: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
+	6,  // 27: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
+	14, // 28: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
+	12, // 29: tallyboard.v1.Motion.set_aside:type_name -> tallyboard.v1.SetAside
+	0,  // 30: tallyboard.v1.SetAside.grounds:type_name -> tallyboard.v1.Grounds
+	16, // 31: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
+	16, // 32: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
+	1,  // 33: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
+	20, // 34: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
+	22, // 35: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
+	21, // 36: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
+	19, // 37: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
+	28, // 38: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
+	35, // 39: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
+	35, // 40: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
+	37, // 41: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
+	36, // 42: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
+	3,  // 43: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
+	29, // 44: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
+	3,  // 45: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
+	3,  // 46: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
+	8,  // 47: tallyboard.v1.Enrol.holders:type_name -> tallyboard.v1.Endorsement
+	4,  // 48: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
+	44, // 49: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
+	46, // 50: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	2,  // 51: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	33, // 52: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
+	3,  // 53: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }
@@ -4420,6 +4496,7 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Entry_Tick)(nil),
 		(*Entry_SamplePart)(nil),
 		(*Entry_Choose)(nil),
+		(*Entry_Unreachable)(nil),
 		(*Entry_TwoCommitments)(nil),
 		(*Entry_FalseCoinShare)(nil),
 	}
@@ -4440,7 +4517,7 @@ func file_tallyboard_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_entry_proto_rawDesc), len(file_tallyboard_v1_entry_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1703,6 +1703,9 @@ type Hospital struct {
 	SilentProposers []uint32               `protobuf:"varint,4,rep,packed,name=silent_proposers,json=silentProposers,proto3" json:"silent_proposers,omitempty"` // whose blocks have come since that time ran out
 	HeardHeight     uint64                 `protobuf:"varint,5,opt,name=heard_height,json=heardHeight,proto3" json:"heard_height,omitempty"`                    // of its last Working entry
 	Revoked         bool                   `protobuf:"varint,6,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	AliveHeight     uint64                 `protobuf:"varint,100,opt,name=alive_height,json=aliveHeight,proto3" json:"alive_height,omitempty"` // of its last sign of life, which may be a report
+	LostBy          []uint32               `protobuf:"varint,101,rep,packed,name=lost_by,json=lostBy,proto3" json:"lost_by,omitempty"`         // members that have said since then that they cannot hear it
+	Unreachable     bool                   `protobuf:"varint,102,opt,name=unreachable,proto3" json:"unreachable,omitempty"`                    // a quorum has
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1775,6 +1778,27 @@ func (x *Hospital) GetHeardHeight() uint64 {
 func (x *Hospital) GetRevoked() bool {
 	if x != nil {
 		return x.Revoked
+	}
+	return false
+}
+
+func (x *Hospital) GetAliveHeight() uint64 {
+	if x != nil {
+		return x.AliveHeight
+	}
+	return 0
+}
+
+func (x *Hospital) GetLostBy() []uint32 {
+	if x != nil {
+		return x.LostBy
+	}
+	return nil
+}
+
+func (x *Hospital) GetUnreachable() bool {
+	if x != nil {
+		return x.Unreachable
 	}
 	return false
 }
@@ -4094,14 +4118,17 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\arecords\x18\x05 \x01(\x04R\arecords\x12\x18\n" +
 	"\aanchors\x18\x06 \x01(\fR\aanchors\x12\x1b\n" +
 	"\tkey_epoch\x18\a \x01(\rR\bkeyEpoch\x12\x18\n" +
-	"\acolumns\x18( \x01(\fR\acolumns\"\xe5\x01\n" +
+	"\acolumns\x18( \x01(\fR\acolumns\"\xc3\x02\n" +
 	"\bHospital\x12'\n" +
 	"\x04card\x18\x01 \x01(\v2\x13.tallyboard.v1.CardR\x04card\x12+\n" +
 	"\x06duties\x18\x02 \x03(\v2\x13.tallyboard.v1.DutyR\x06duties\x12\x1b\n" +
 	"\tsilent_ms\x18\x03 \x01(\rR\bsilentMs\x12)\n" +
 	"\x10silent_proposers\x18\x04 \x03(\rR\x0fsilentProposers\x12!\n" +
 	"\fheard_height\x18\x05 \x01(\x04R\vheardHeight\x12\x18\n" +
-	"\arevoked\x18\x06 \x01(\bR\arevoked\"\xf8\x02\n" +
+	"\arevoked\x18\x06 \x01(\bR\arevoked\x12!\n" +
+	"\falive_height\x18d \x01(\x04R\valiveHeight\x12\x17\n" +
+	"\alost_by\x18e \x03(\rR\x06lostBy\x12 \n" +
+	"\vunreachable\x18f \x01(\bR\vunreachable\"\xf8\x02\n" +
 	"\x04Duty\x12\x14\n" +
 	"\x05panel\x18\x01 \x01(\tR\x05panel\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\rR\x04seat\x12\x12\n" +

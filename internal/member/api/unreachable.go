@@ -1,0 +1,87 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const (
+	// lostAfter is how long a hospital that owes a report may send this member nothing. A running one pings
+	// at least every 2 s. It is a little under the ledger's patience, so that the members' word is there in time.
+	lostAfter = ledger.LeastUnreachableMs*time.Millisecond - 500*time.Millisecond
+	lookEvery = 200 * time.Millisecond
+	// A member that could not look for this long has been paused itself, and knows nothing of that time.
+	longestBlink = time.Second
+)
+
+// A lookout finds the hospitals that owe a report, and from which this member has had no bytes for a while.
+// That holds alike for one that was killed, paused or cut off. It is for one goroutine.
+type lookout struct {
+	quietSince map[string]time.Time // for each hospital that owes a report
+	looked     time.Time
+}
+
+func (l *lookout) look(now time.Time, owing []string, heard func(hospital string) time.Time) (lost []string) {
+	known := l.quietSince
+	if now.Sub(l.looked) > longestBlink {
+		known = nil
+	}
+	l.quietSince, l.looked = make(map[string]time.Time, len(owing)), now
+	for _, name := range owing {
+		since, ok := known[name]
+		if !ok {
+			since = now
+		}
+		if last := heard(name); last.After(since) {
+			since = last
+		}
+		l.quietSince[name] = since
+		if now.Sub(since) >= lostAfter {
+			lost = append(lost, name)
+		}
+	}
+	return lost
+}
+
+// WatchHospitals tells the ledger of the hospitals that this member cannot hear, until ctx ends.
+// Call it once the member has caught up.
+func (s *Server) WatchHospitals(ctx context.Context) {
+	var (
+		l        lookout
+		nextWord time.Time
+	)
+	for wait.For(ctx, lookEvery) {
+		// A member that is short of cores may be the one that is not reading.
+		if s.Tallies.Starved() {
+			continue
+		}
+		word := new(wire.Unreachable)
+		err := s.Replica.ReadCached(func(v *ledger.View) error {
+			agenda, err := v.Agenda()
+			if err != nil {
+				return err
+			}
+			word.SeenHeight = v.At().Height
+			for _, name := range l.look(time.Now(), agenda.Owing, s.intake.heard) {
+				hospital, err := v.Hospital(name)
+				if err != nil {
+					return err
+				}
+				if hospital.SilentMs > 0 && !hospital.Unreachable && !slices.Contains(hospital.LostBy, s.Replica.Self()) {
+					word.Hospitals = append(word.Hospitals, name)
+				}
+			}
+			return nil
+		})
+		if err == nil && len(word.Hospitals) > 0 && time.Now().After(nextWord) {
+			nextWord = time.Now().Add(time.Second)
+			posted := s.Submitter.Post(&wire.Entry{Step: &wire.Entry_Unreachable{Unreachable: word}})
+			go posted.Wait(ctx) // the state shows what counted
+		}
+	}
+}

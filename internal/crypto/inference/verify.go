@@ -89,7 +89,10 @@ func (v *verifier) equations() ([]*pedersen.Equation, error) {
 		return nil, err
 	}
 	opening, err := v.open(phi)
-	return append([]*pedersen.Equation{opening, pages}, counts...), err
+	if err != nil {
+		return nil, err
+	}
+	return append([]*pedersen.Equation{opening, pages}, counts...), nil
 }
 
 // readFold reads n cross terms, and returns the challenges and Σ challenge·term.

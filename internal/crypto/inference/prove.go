@@ -35,6 +35,19 @@ func Prove(ctx context.Context, s *Statement, c *Commitment, randomness []group.
 // ProveUnchecked is [Prove] without the check of its own proof. It is for the lying
 // hospitals of tests: a proof of a false statement does not hide the records.
 func ProveUnchecked(ctx context.Context, s *Statement, c *Commitment, randomness []group.Scalar, workers int) ([]byte, error) {
+	p, err := newProver(s, c, randomness, parallel.New(ctx, workers))
+	if err != nil {
+		return nil, err
+	}
+	for _, step := range p.steps() {
+		if err := step(); err != nil {
+			return nil, err
+		}
+	}
+	return slices.Concat(c.encoded, p.out.Proof()), nil
+}
+
+func newProver(s *Statement, c *Commitment, randomness []group.Scalar, workers parallel.Pool) (*prover, error) {
 	known, err := s.decode()
 	if err != nil {
 		return nil, err
@@ -42,19 +55,11 @@ func ProveUnchecked(ctx context.Context, s *Statement, c *Commitment, randomness
 	if s.digest(c.encoded) != c.digest || len(randomness) != len(known.ciphertexts) || int(slices.Max(c.outcomes)) >= s.Model.program.Outcomes {
 		return nil, ErrWitness
 	}
-	p := &prover{
-		public: known, set: c.set, commitment: c, randomness: randomness,
-		workers: parallel.New(ctx, workers), out: tape.NewWriter(s.transcript(c.encoded)),
-	}
-	for _, step := range []func() error{
-		p.commitMasks, p.commitChunks, p.commitCounts, p.commitReciprocals,
-		p.foldChunks, p.sumPages, p.foldPages, p.open,
-	} {
-		if err := step(); err != nil {
-			return nil, err
-		}
-	}
-	return slices.Concat(c.encoded, p.out.Proof()), nil
+	return &prover{public: known, set: c.set, commitment: c, randomness: randomness, workers: workers, out: tape.NewWriter(s.transcript(c.encoded))}, nil
+}
+
+func (p *prover) steps() []func() error {
+	return []func() error{p.commitMasks, p.commitChunks, p.commitCounts, p.commitReciprocals, p.foldChunks, p.sumPages, p.foldPages, p.open}
 }
 
 // prover writes one proof, in the order of docs/protocol.md. Its steps fail only if

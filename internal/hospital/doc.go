@@ -20,7 +20,6 @@
 //	audit log    keeps on disk what an audit needs                        auditlog.go, audit.go
 //	broadcaster  takes reports to every member, as each has room          broadcaster.go, route.go
 //	presence     says "working" when the ledger has waited a while        presence.go, claims.go
-//	presence     says "working" when the ledger has waited a while        presence.go
 //
 // This area is the only one that holds records. It may import areas host to client, and none of a member's code.
 package hospital

@@ -44,7 +44,7 @@ func (n *Node) BootstrapState(height uint64) (*wire.BootstrapState, error) {
 }
 
 // Plant prepares an empty database for a node that starts at a checkpoint. f+1 members must have given that
-// and the same bootstrap state.State. The rest of the bootstrap state is checked against that.
+// and the same State. The rest of the bootstrap state is checked against those.
 func Plant(db *statedb.DB, at *wire.Checkpoint, bootstrapState *wire.BootstrapState) error {
 	s, commit, err := decodeBootstrapState(bootstrapState)
 	if err != nil {

@@ -3,6 +3,8 @@
 // It is the only package that knows about CometBFT. A member gives it a [Machine] to run blocks on,
 // and hands it entries with [Node.Offer]. An entry waits in memory only, and is not passed on:
 // whoever wants one ordered offers it to every member, until it appears in a block.
+//
+// assumptions.go lists everything that it takes for granted about CometBFT's insides.
 package consensus
 
 import (
@@ -82,6 +84,9 @@ type Node struct {
 
 // Start replays the blocks that machine lacks, and then joins the peers that [Node.Meet] names.
 func Start(c Config, machine Machine) (_ *Node, err error) {
+	if err := checkAssumptions(); err != nil {
+		return nil, err
+	}
 	settings, err := newSettings(c)
 	if err != nil {
 		return nil, err
@@ -111,7 +116,9 @@ func Start(c Config, machine Machine) (_ *Node, err error) {
 	if err := n.attach(c.Signer, stamper); err != nil {
 		return nil, err
 	}
-	n.dropBlockSync()
+	if err := n.dropBlockSync(); err != nil {
+		return nil, err
+	}
 	if err := n.votes.follow(n.node.EventBus(), c.Signer.hear); err != nil {
 		return nil, err
 	}

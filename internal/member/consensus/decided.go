@@ -27,11 +27,14 @@ const (
 )
 
 // dropBlockSync takes CometBFT's block sync out of a node that has not started.
-func (n *Node) dropBlockSync() {
+func (n *Node) dropBlockSync() error {
 	const name = "BLOCKSYNC"
-	if reactor, ok := n.node.Switch().Reactor(name); ok {
-		n.node.Switch().RemoveReactor(name, reactor)
+	reactor, ok := n.node.Switch().Reactor(name)
+	if !ok {
+		return errors.New("this version of CometBFT has no reactor named " + name)
 	}
+	n.node.Switch().RemoveReactor(name, reactor)
+	return nil
 }
 
 // Decisions returns some blocks after a height, for another member's [Node.Adopt].

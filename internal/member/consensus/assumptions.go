@@ -1,0 +1,72 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"runtime/debug"
+
+	cmtconsensus "github.com/cometbft/cometbft/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
+)
+
+// This package relies on more of CometBFT than its API promises. Every such assumption is listed here, with the
+// file that makes it and the test that guards it. To upgrade CometBFT, read its changes against each of them,
+// run those tests and "make test-faults", and only then change reviewedVersion.
+//
+// These could break silently, and a member could then sign twice or forget a block:
+//
+//  1. Its write-ahead log is the private field "wal", which it leaves alone if that is set (votelog.go).
+//     TestARestartReplaysEveryMessageSinceTheLastBlockAndNoOther
+//  2. A signature leaves the process only after it has been passed to that log's WriteSync (votelog.go).
+//     TestAllLosePowerAndForgetNothingThatTheyHaveSaid
+//  3. It syncs its stores only to order their writes, so one ordered log with no syncs will do (stores.go).
+//     TestAllLosePowerAndForgetNothingThatTheyHaveSaid
+//  4. A lock on a block ends only with a quorum's prevotes in a later round (signer.go, lock.go).
+//     TestARecalledLockGivesWayOnlyToALaterQuorumOfPrevotes
+//  5. It asks for each vote once, and takes a late one through AddVote (withhold.go).
+//     TestWithheldVotesAreCastLaterIfTheyMayBe
+//  6. With its experimental adaptive sync, consensus starts at once and takes decided blocks from us, so the
+//     reactor named BLOCKSYNC can be removed (settings.go, decided.go).
+//     TestADecidedBlockIsTakenHoweverItsProposerEncodedIt
+//  7. It holds its state's lock while it asks for a vote, and lets the signer set that vote's time (stamp.go).
+//     TestWildClocksNeitherStopTheLedgerNorMoveItsTime
+//
+// These would cost time, or stop the member with an error:
+//
+//  8. Its state after a block can be built from stored parts, and is the same on every member (bootstrap.go).
+//     TestADeadMemberIsReplacedFromASnapshotAndTheThresholdChanges
+//  9. It reads its timeouts afresh, on the goroutine that signs (pace.go).
+//     TestTimeoutsFollowTheUsualStep
+//  10. After a panic it stops voting, and says so only in a log line that begins "CONSENSUS FAILURE" (log.go).
+//     TestAPanicInConsensusStopsTheMember
+//  11. Setting up its RPC serves nothing, and gives the state of consensus (consensus.go).
+//     TestAllLosePowerAndForgetNothingThatTheyHaveSaid
+//  12. The private type in which it logs a message has the fields of [logged] (push.go).
+//     TestOnlyOwnVotesArePushedAndOnlyOnceTheyAreStored
+//  13. It dials nobody by itself if it is given no peers, and lets us dial and hang up (links.go).
+//     TestAllLosePowerAndForgetNothingThatTheyHaveSaid
+//  14. The bytes that a vote signs have the layout of wire.Vote, by which the ledger proves double signing.
+//     TestTheLedgerReadsTheVotesThatConsensusSigns
+
+// reviewedVersion is the version of CometBFT whose source was read for those assumptions.
+const reviewedVersion = "v0.40.1"
+
+// checkAssumptions stops a member from starting on a CometBFT that nobody has held against the list above.
+// Most of them cannot be tried at a start, so the version stands in for them.
+func checkAssumptions() error {
+	// The version comes from the build, since the constant in which CometBFT states its own is not kept up to date.
+	if build, ok := debug.ReadBuildInfo(); ok {
+		for _, module := range build.Deps {
+			if module.Path == "github.com/cometbft/cometbft" && (module.Version != reviewedVersion || module.Replace != nil) {
+				return fmt.Errorf("this program is safe only with CometBFT %s, and was built with another; build it with the go.mod that it came with", reviewedVersion)
+			}
+		}
+	}
+	entry, err := cmtconsensus.WALFromProto(&cmtproto.WALMessage{Sum: &cmtproto.WALMessage_MsgInfo{MsgInfo: &cmtproto.MsgInfo{
+		Msg: cmtproto.Message{Sum: &cmtproto.Message_HasVote{HasVote: &cmtproto.HasVote{Type: 1}}},
+	}}})
+	if err != nil || ownMessage(entry) == nil {
+		return errors.Join(errors.New("this version of CometBFT logs its messages in another form"), err)
+	}
+	return nil
+}

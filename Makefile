@@ -102,6 +102,15 @@ test-pytorch: package
 wheel:
 	$(PYTHON) -m pip wheel --quiet --disable-pip-version-check --no-deps --wheel-dir dist ./python
 
+# Each party's archive and the wheel, with checksums. test-release builds them again, from a fresh clone with an empty cache, and compares.
+.PHONY: release test-release
+release: build venv
+	tools/release.sh dist
+
+test-release: release
+	clone=$$(mktemp -d) && trap 'chmod -R u+w $$clone; rm -rf $$clone' EXIT && git clone --quiet . $$clone/source && \
+	GOCACHE=$$clone/cache $(MAKE) -C $$clone/source release && diff dist/SHA256SUMS $$clone/source/dist/SHA256SUMS
+
 # The units in deploy/systemd, under a real systemd in a virtual machine. The script says what it needs.
 .PHONY: test-systemd
 test-systemd: build venv

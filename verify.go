@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
 )
 
@@ -36,6 +37,7 @@ func (t *Trust) Name() string { return t.file.Genesis.Name }
 func (t *Trust) Fingerprint() string { return identity.Fingerprint(t.file.ID) }
 
 // ErrBadReceipt is wrapped by the error for a receipt that does not prove its score.
+// A receipt from a newer Tallyboard is not bad: its error says to upgrade.
 var ErrBadReceipt = errors.New("bad receipt")
 
 // Verify checks a receipt offline, and returns the score that it proves. The caller must still see
@@ -45,6 +47,9 @@ var ErrBadReceipt = errors.New("bad receipt")
 // those rest on the word of a quorum of members, and [Score.InferenceChecked] is false.
 func (t *Trust) Verify(receipt, model []byte) (*Score, error) {
 	proved, err := t.receipts.VerifyWithModel(receipt, model)
+	if tooOld, ok := errors.AsType[*version.TooOld](err); ok {
+		return nil, tooOld
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %v", ErrBadReceipt, err)
 	}

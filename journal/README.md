@@ -56,6 +56,7 @@ Figures are those of the day on which an entry was written. Start with the first
 
 | the code | |
 | --- | --- |
+| [2027-01-04-versions.md](2027-01-04-versions.md) | versions, a switch of the rules by a quorum, and the upgrades that this does not allow |
 | [2027-01-04-areas-and-programs.md](2027-01-04-areas-and-programs.md) | a tree that shows the design, a program for each party, and the field's own words |
 
 | how we know that it works | |

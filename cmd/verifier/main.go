@@ -14,6 +14,7 @@ import (
 	"syscall/js"
 
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/verify/jobreceipt"
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
 )
@@ -57,7 +58,10 @@ func check(trustFile, data, model []byte) verdict {
 	}
 	v := verdict{Consortium: trust.Genesis.Name, Fingerprint: identity.Fingerprint(trust.ID)}
 	proved, err := verify(trust, data, model)
-	if failure, ok := errors.AsType[*receipt.Failure](err); ok {
+	// A receipt from a newer version has failed no step, so the page passes no verdict on it.
+	if tooOld, ok := errors.AsType[*version.TooOld](err); ok {
+		v.Error = tooOld.Error()
+	} else if failure, ok := errors.AsType[*receipt.Failure](err); ok {
 		v.Error, v.Passed, v.Failed, v.Advice = failure.Err.Error(), failure.Passed, failure.Step, failure.Advice()
 	} else if err != nil {
 		v.Error = err.Error()

@@ -18,10 +18,12 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"syscall"
@@ -29,6 +31,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -90,7 +93,7 @@ func (a *App) newRoot() *cobra.Command {
 
 To see it work, run "tallyboard demo". The flags --trust, --key, --challenge, --config, --proxy
 and --timeout can also be set by variables such as TALLYBOARD_TRUST, or by "tallyboard profile".`,
-		Version:           version(),
+		Version:           describeBuild(),
 		SilenceErrors:     true,
 		SilenceUsage:      true,
 		PersistentPreRunE: a.prepare,
@@ -143,12 +146,14 @@ func replaceChild(parent, cmd *cobra.Command) {
 	parent.AddCommand(cmd)
 }
 
-// version is the one that the Go toolchain stamped on the binary: a tag, or a commit and its date.
-func version() string {
+// describeBuild says what the program was built from, and which versions of Tallyboard's formats it knows.
+func describeBuild() string {
+	release := "(devel)"
 	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
+		release = info.Main.Version // a tag, or a commit and its date
 	}
-	return "(devel)"
+	return fmt.Sprintf("%s, built with %s for %s/%s\nledger rules and receipts: 1 to %d\nlinks: %d to %d\ndata folders: %d for a member, %d for a hospital",
+		release, runtime.Version(), runtime.GOOS, runtime.GOARCH, version.Rules, version.OldestLink, version.Link, version.MemberData, version.HospitalData)
 }
 
 func (a *App) prepare(cmd *cobra.Command, args []string) error {
@@ -207,6 +212,8 @@ func (a *App) failureOf(err error) Failure {
 	switch reason := wire.ReasonOf(err); {
 	case errors.As(err, new(SetupError)):
 		f.Reason = "setup"
+	case errors.As(err, new(*version.TooOld)):
+		f.Reason = "too_old"
 	case reason != wire.Reason_REASON_UNSPECIFIED:
 		f.Reason = wire.EnumName(reason)
 	case errors.Is(err, client.ErrNoAnswer):

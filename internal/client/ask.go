@@ -11,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -21,7 +22,12 @@ var ErrNoAnswer = errors.New("no member gave a proved answer")
 // errFalse marks an answer that no honest member would give.
 var errFalse = errors.New("its answer is false")
 
-func falseAnswer(err error) error { return fmt.Errorf("%w: %v", errFalse, err) }
+func falseAnswer(err error) error {
+	if tooOld, ok := errors.AsType[*version.TooOld](err); ok {
+		return tooOld // a quorum signed the answer, and this program cannot read it
+	}
+	return fmt.Errorf("%w: %v", errFalse, err)
+}
 
 // ask returns the first answer that passes check, or a refusal that f+1 members give.
 //
@@ -50,6 +56,9 @@ func ask[R, T any](ctx context.Context, c *Client, p *pace, send func(context.Co
 				p.observe(r.took)
 				q.settle(r.from, delay)
 				return value, nil
+			}
+			if tooOld, ok := err.(*version.TooOld); ok {
+				return none, tooOld
 			}
 			if ctx.Err() != nil {
 				return none, q.gaveUp(ctx)
@@ -96,7 +105,7 @@ func persist[R any](ctx context.Context, m *member, send func(context.Context, *
 	}
 }
 
-// judge returns a reply's value, or a bare *wire.Refusal, or another error.
+// judge returns a reply's value, or a bare *wire.Refusal or *version.TooOld, or another error.
 func judge[R, T any](r reply[R], check func(R) (T, error)) (value T, err error) {
 	if refusal := link.Refusal(r.err); refusal != nil {
 		return value, refusal

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -89,7 +91,7 @@ type watch struct {
 	id        []byte
 	minHeight uint64
 	began     time.Time
-	news      chan *Status // nil says that there is no such submission, or that the ledger has forked
+	news      chan *Status // nil says that there is no such submission, or gives another verdict that Status will confirm
 
 	choosing sync.Mutex
 	followed [followers]*member
@@ -134,7 +136,7 @@ func (w *watch) listen(ctx context.Context, m *member, turn time.Duration) (serv
 	defer stream.Close()
 	for stream.Receive() {
 		status, err := w.statusIn(stream.Msg(), w.id, w.minHeight)
-		if err != nil && wire.ReasonOf(err) != wire.Reason_REASON_NOT_FOUND {
+		if _, tooOld := errors.AsType[*version.TooOld](err); err != nil && !tooOld && wire.ReasonOf(err) != wire.Reason_REASON_NOT_FOUND {
 			m.bench(liarsBench)
 			return false
 		}

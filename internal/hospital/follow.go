@@ -57,7 +57,7 @@ func (f *follower) run(ctx context.Context) {
 			for failures := 0; ; failures++ {
 				m, start := <-unused, time.Now()
 				err := f.listen(ctx, m)
-				f.noticeFork(err)
+				f.noticeRefusal(err)
 				unused <- m
 				if time.Since(start) > 2*quietLimit {
 					failures = 0

@@ -13,6 +13,9 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
+
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -56,11 +59,15 @@ type hospital struct {
 	settled     atomic.Bool      // likewise: every listed set is enrolled and in order
 }
 
-// Run is the hospital, until ctx ends. It returns an error only if it cannot start, its disk fails or the ledger forks:
+// Run is the hospital, until ctx ends. It returns an error only if it cannot start, its disk fails, or the ledger forks or outgrows it:
 // other trouble is logged and waited out.
 //
 // If cfg came from [ReadConfig], its list of challenges follows that file.
 func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) error {
+	if err := version.MarkFolder(cfg.Data, version.HospitalData); err != nil {
+		return err
+	}
+	identity.WarnIfExposed(cfg.Key, log)
 	s, err := openSite(cfg)
 	if err != nil {
 		return err

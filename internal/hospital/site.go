@@ -44,7 +44,7 @@ type site struct {
 	members  []*member
 	supplier supplier
 
-	forkClaimed atomic.Bool // see guardHistory
+	refused     atomic.Bool // see guardHistory
 	remembering sync.Mutex  // so that many answers from one height are checked once
 }
 
@@ -92,7 +92,7 @@ func openSite(cfg *Config) (_ *site, err error) {
 			hospital: wireconnect.NewHospitalServiceClient(l, l.URL, settings...),
 			route: newRoute(func(ctx context.Context) (stream, error) {
 				opened, err := l.Open(ctx, link.RequestsStream)
-				s.noticeFork(err)
+				s.noticeRefusal(err)
 				return opened, err
 			}),
 		})
@@ -109,7 +109,7 @@ func (s *site) read(ctx context.Context, query *wire.Query) (*ledger.View, error
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	view, err := s.client.Read(ctx, query)
-	s.noticeFork(err)
+	s.noticeRefusal(err)
 	return view, err
 }
 
@@ -144,7 +144,7 @@ func (s *site) catchUp(ctx context.Context) error {
 	_, err := link.Gather(ctx, s.members[:2*s.faulty()+1], s.faulty()+1, nil, func(ctx context.Context, m *member) (*wire.StateProof, error) {
 		stateProof, err := m.public.Read(ctx, &wire.ReadRequest{Query: s.aboutSelf()})
 		if err != nil {
-			s.noticeFork(err)
+			s.noticeRefusal(err)
 			return nil, err
 		}
 		return stateProof, s.rememberHeight(stateProof)

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/ledger/cohort"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -34,7 +35,10 @@ type Outcome struct {
 func Genesis(trust *identity.Trust) (_ *Outcome, err error) {
 	defer catch(&err)
 	tree := merkle.New(new(merkle.Memory))
-	v := NewView(&wire.Checkpoint{Consortium: trust.ID, TimeMs: trust.Genesis.FoundedMs}, tree)
+	v := NewView(&wire.Checkpoint{Consortium: trust.ID, TimeMs: trust.Genesis.FoundedMs, Rules: max(trust.Genesis.Rules, 1)}, tree)
+	if err := version.CheckRules(v.at.Rules); err != nil {
+		return nil, err
+	}
 	roster := trust.Roster()
 	rosters.put(v, only, roster)
 	for _, member := range roster.Members {
@@ -58,7 +62,11 @@ func Apply(store merkle.Reader, prev *wire.Checkpoint, block *wire.Block) (_ *Ou
 		Height:     block.Height,
 		TimeMs:     max(block.TimeMs, prev.TimeMs),
 		History:    NextHistory(prev.History, wire.Encode(block)),
+		Rules:      prev.Rules,
 	})
+	if err := s.switchRules(); err != nil {
+		return nil, err
+	}
 
 	// Each block adds at least 1 ms. A state that changes is what makes consensus go on to the
 	// next block, so the ledger runs for exactly as long as some timer does.
@@ -87,7 +95,7 @@ func Apply(store merkle.Reader, prev *wire.Checkpoint, block *wire.Block) (_ *Ou
 // Try returns the verdict that an entry would get in the block after at. It changes nothing.
 func Try(store merkle.Reader, at *wire.Checkpoint, entry []byte) (err error) {
 	defer catch(&err)
-	next := &wire.Checkpoint{Consortium: at.Consortium, Height: at.Height + 1, TimeMs: at.TimeMs}
+	next := &wire.Checkpoint{Consortium: at.Consortium, Height: at.Height + 1, TimeMs: at.TimeMs, Rules: at.Rules}
 	return newStep(merkle.New(store), next).apply(entry)
 }
 
@@ -150,6 +158,9 @@ func (s *step) apply(data []byte) error {
 	}
 	entry, author, err := identity.Parse[wire.Entry](s.at.Consortium, data)
 	if err != nil {
+		return err
+	}
+	if err := s.checkFields(entry); err != nil {
 		return err
 	}
 	switch step := entry.Step.(type) {

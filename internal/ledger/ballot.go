@@ -17,7 +17,7 @@ func MotionID(motion *wire.Motion) []byte { return wire.Digest("motion", wire.En
 // ApprovalsNeeded returns how many of a roster's members a motion takes (rule 11). With f+1, an
 // honest member has looked at each hospital: made-up ones would defeat K.
 func ApprovalsNeeded(roster *wire.Roster, motion *wire.Motion) int {
-	if motion.GetChangeRoster() != nil {
+	if motion.GetChangeRoster() != nil || motion.GetSwitchRules() != nil {
 		return identity.Quorum(len(roster.Members))
 	}
 	return identity.Faulty(len(roster.Members)) + 1

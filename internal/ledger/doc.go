@@ -8,7 +8,7 @@
 //     before it, and apply the writes, all or none, before the next.
 //
 // No entry can make Apply fail or panic. One that breaks a rule is refused, and changes nothing.
-// An error from Apply means that the store is broken, and the member must stop.
+// An error from Apply means that the store is broken or the rules are newer than this program, and the member must stop.
 //
 // A [View] reads the state. Members read their whole store through one. Clients, hospitals and
 // the receipt verifier read the part that a state proof proves, with the same code.
@@ -30,7 +30,8 @@
 // timetable.go opens and closes challenges. After the close, final.go starts a tally for each team's
 // chosen submission, and jointseal.go seals those together.
 //
-// reconfiguration.go changes the members, and revoke.go ends the keys of hospitals and teams.
+// reconfiguration.go changes the members, revoke.go ends the keys of hospitals and teams, and
+// upgrade.go switches to a later version of the rules.
 //
 // docs/architecture.md gives the rules, by the names that comments here use.
 //

@@ -19,6 +19,8 @@ func (s *step) consider(motion *wire.Motion) (enact func(), err error) {
 		return s.considerChallenge(to.AdmitChallenge)
 	case *wire.Motion_ChangeRoster:
 		return s.considerChange(to.ChangeRoster)
+	case *wire.Motion_SwitchRules:
+		return s.considerSwitch(to.SwitchRules)
 	case *wire.Motion_Revoke:
 		return s.considerRevocation(to.Revoke)
 	case *wire.Motion_SetAside:

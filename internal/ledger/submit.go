@@ -63,6 +63,9 @@ func (v *View) CheckSubmission(signed *wire.Signed) (_ *Request, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := v.checkFields(submission); err != nil {
+		return nil, err
+	}
 	if len(submission.Model) != wire.HashSize {
 		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "a submission names its model by SHA-256")
 	}

@@ -48,6 +48,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/member/tallies"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -59,6 +60,10 @@ func Run(ctx context.Context, c *Config, log *slog.Logger, options ...Option) er
 	}
 	trust, err := identity.ReadTrust(c.Trust)
 	if err != nil {
+		return err
+	}
+	identity.WarnIfExposed(c.Key, log)
+	if err := version.MarkFolder(c.Data, version.MemberData); err != nil {
 		return err
 	}
 	lock, err := durable.Lock(c.Data)

@@ -7,8 +7,6 @@ package doctor
 
 import (
 	"fmt"
-	"os"
-	"runtime"
 
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 )
@@ -47,7 +45,7 @@ func Key(path string) Finding {
 	if err != nil {
 		return found("key", Fail, "%v", err)
 	}
-	if info, err := os.Stat(path); err == nil && info.Mode()&0o077 != 0 && runtime.GOOS != "windows" { // which has no such bits
+	if identity.Exposed(path) {
 		return found("key", Fail, "other users may read or change %s; run chmod 600 on it", path)
 	}
 	return found("key", OK, "%s, with the fingerprint %s", path, identity.Fingerprint(key.Public()))

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -35,7 +36,8 @@ func (a *app) consortiumCreate() *cobra.Command {
 			}
 			quorum := uint32(identity.Quorum(len(cards)))
 			trust, err := identity.NewTrust(&wire.Genesis{
-				Name: args[0], FoundedMs: time.Now().UnixMilli(), Threshold: cmp.Or(threshold, quorum), Members: cards,
+				Rules: version.Rules,
+				Name:  args[0], FoundedMs: time.Now().UnixMilli(), Threshold: cmp.Or(threshold, quorum), Members: cards,
 			})
 			if err != nil {
 				return err
@@ -94,6 +96,8 @@ func (f founding) write(w io.Writer) {
 type overview struct {
 	founding
 	Height     uint64    `json:"height"`
+	Rules      uint32    `json:"rules"`                    // their version
+	NextRules  string    `json:"next_rules,omitempty"`     // a switch that has passed, and has not taken effect
 	Key        string    `json:"collective_key,omitempty"` // empty until it has been generated
 	Change     string    `json:"change,omitempty"`         // of roster, under way
 	Hospitals  []string  `json:"hospitals"`
@@ -155,7 +159,12 @@ func readOverview(ctx context.Context, c *cli.Connection) (*overview, error) {
 	if err := errors.Join(directoryErr, agendaErr, reconfigurationErr, keyErr); err != nil {
 		return nil, err
 	}
+	nextRules := ""
+	if next := agenda.NextRules; next != nil {
+		nextRules = fmt.Sprintf("version %d from height %d", next.Version, next.Height)
+	}
 	return &overview{
+		Rules: view.At().Rules, NextRules: nextRules,
 		founding: foundingOf(c.Trust()), Change: describeReconfiguration(reconfiguration), Height: view.At().Height, Key: key,
 		Hospitals: cli.OrEmpty(directory.Hospitals), Challenges: cli.OrEmpty(directory.Challenges),
 		Tallies: agenda.Tallies, Pending: len(agenda.Collecting) + len(agenda.Decrypting),
@@ -180,7 +189,10 @@ func (o *overview) write(w io.Writer) {
 	if o.Change != "" {
 		fmt.Fprintf(w, "change under way\t%s\n", o.Change)
 	}
-	fmt.Fprintf(w, "height\t%d\n", o.Height)
+	fmt.Fprintf(w, "height\t%d\nrules\tversion %d\n", o.Height, o.Rules)
+	if o.NextRules != "" {
+		fmt.Fprintf(w, "next rules\t%s; upgrade before then\n", o.NextRules)
+	}
 	fmt.Fprintf(w, "collective key\t%s\n", cmp.Or(o.Key, "still being generated"))
 	fmt.Fprintf(w, "hospitals\t%s\nchallenges\t%s\n", cli.Few(o.Hospitals), cli.Few(o.Challenges))
 	fmt.Fprintf(w, "tallies\t%d submissions and rounds of training, of which %d pending\n", o.Tallies, o.Pending)

@@ -16,6 +16,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/jobreceipt"
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
@@ -165,6 +166,9 @@ func writeValid(w io.Writer, trust *identity.Trust, steps []receipt.Step) {
 }
 
 func (a *app) printRejection(err error) error {
+	if tooOld, ok := errors.AsType[*version.TooOld](err); ok {
+		return tooOld // which is no verdict on the receipt
+	}
 	failed, ok := errors.AsType[*receipt.Failure](err)
 	if !ok {
 		return err

@@ -57,6 +57,8 @@ type cluster struct {
 	t *testing.T
 	// ctx ends when a node crashes, or patience runs out.
 	ctx context.Context
+	// program is what run uses, if not this build.
+	program string
 }
 
 // start returns a consortium whose challenges are open.
@@ -123,7 +125,7 @@ func layOut(t *testing.T, s setup) *cluster {
 		case <-ctx.Done():
 		}
 	}()
-	c := &cluster{consortium, t, ctx}
+	c := &cluster{Consortium: consortium, t: t, ctx: ctx}
 	t.Cleanup(func() {
 		timer.Stop()
 		end(nil)
@@ -235,6 +237,7 @@ func (c *cluster) doors(key *identity.Key) (doors []door) {
 func (c *cluster) run(args ...string) (output string, exitCode int) {
 	c.t.Helper()
 	binary, _ := plainBinary()
+	binary = cmp.Or(c.program, binary)
 	home := filepath.Join(c.Dir, "home")
 	cmd := exec.CommandContext(c.ctx, binary, args...)
 	cmd.Dir, cmd.Env = c.Dir, []string{"HOME=" + home}

@@ -38,7 +38,7 @@ func prepare() error {
 	if binFolder, err = os.MkdirTemp("", "tallyboard-bin-"); err != nil {
 		return err
 	}
-	for _, kind := range []string{"plain", "race"} {
+	for _, kind := range []string{"plain", "race", "next"} {
 		folder := filepath.Join(binFolder, kind)
 		if err := errors.Join(os.Mkdir(folder, 0o700), os.Symlink(filepath.Dir(library), filepath.Join(folder, "lib"))); err != nil {
 			return err

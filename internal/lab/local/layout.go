@@ -15,6 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/member"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -133,7 +134,7 @@ func (c *Consortium) layOut(plan Plan) error {
 
 // found makes the members' keys, and the trust file from their cards.
 func (c *Consortium) found(members []string, threshold int, address func(*Consortium, int) (string, error)) (err error) {
-	genesis := &wire.Genesis{Name: "local", FoundedMs: time.Now().UnixMilli(), Threshold: uint32(threshold)}
+	genesis := &wire.Genesis{Name: "local", FoundedMs: time.Now().UnixMilli(), Threshold: uint32(threshold), Rules: version.Rules}
 	for id, name := range members {
 		card, err := c.newMember(name, func() (string, error) { return address(c, id) })
 		if err != nil {

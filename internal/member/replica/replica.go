@@ -17,6 +17,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -86,6 +87,9 @@ func Open(c Config) (*Replica, error) {
 	}
 	if !bytes.Equal(head.Consortium, c.Trust.ID) {
 		return nil, errors.New("the data folder belongs to another consortium; check the trust file, or use another folder")
+	}
+	if err := version.CheckRules(head.Rules); err != nil {
+		return nil, err
 	}
 	if err := r.loadHighWaterMark(); err != nil {
 		return nil, err
@@ -215,7 +219,7 @@ func (r *Replica) Try(entry []byte) error {
 	}
 	defer s.snapshot.Release()
 	// An idle ledger's time stands still, so by that alone yesterday's quota would never reset.
-	at := &wire.Checkpoint{Consortium: s.at.Consortium, Height: s.at.Height, TimeMs: max(s.at.TimeMs, r.Now().UnixMilli())}
+	at := &wire.Checkpoint{Consortium: s.at.Consortium, Height: s.at.Height, TimeMs: max(s.at.TimeMs, r.Now().UnixMilli()), Rules: s.at.Rules}
 	return ledger.Try(s.snapshot, at, entry)
 }
 

@@ -21,6 +21,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -100,7 +101,8 @@ func (v *Verifier) Fresh(w *wire.StateProof) (*wire.Checkpoint, *merkle.Partial,
 // ErrOtherConsortium is the error for a checkpoint that does not name the trust file's consortium.
 var ErrOtherConsortium = errors.New("the checkpoint is not from the consortium in this trust file")
 
-// Certificate checks that exactly a quorum of the checkpoint's roster signed it.
+// Certificate checks that exactly a quorum of the checkpoint's roster signed it. It returns
+// a [*version.TooOld] if they did, and the state is from rules that this program cannot read.
 func (v *Verifier) Certificate(cert *wire.Certificate) error {
 	v.mu.Lock()
 	trust, last := v.trust, v.last
@@ -129,6 +131,10 @@ func (v *Verifier) Certificate(cert *wire.Certificate) error {
 		return fmt.Errorf("the checkpoint is signed by roster %d, and no handover leads there", c.Roster)
 	}
 	if err := identity.CheckQuorum(roster, "checkpoint", digest(c), cert.Endorsements); err != nil {
+		return err
+	}
+	// After the signatures, so that only a quorum can tell a party to upgrade.
+	if err := version.CheckRules(c.Rules); err != nil {
 		return err
 	}
 	last = proto.CloneOf(cert)

@@ -15,7 +15,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
+	"runtime"
 
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -94,3 +96,16 @@ func (k *Key) String() string { return "identity key " + Fingerprint(k.Public())
 
 // Fingerprint shortens a public key or a consortium's id for people to compare.
 func Fingerprint(key []byte) string { return hex.EncodeToString(key[:min(len(key), 16)]) }
+
+// Exposed reports whether other users of this machine may read or change a key's file. Windows has no such bits to go by.
+func Exposed(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode()&0o077 != 0 && runtime.GOOS != "windows"
+}
+
+// WarnIfExposed logs a warning if a node's key is [Exposed].
+func WarnIfExposed(path string, log *slog.Logger) {
+	if Exposed(path) {
+		log.Warn("other users may read or change this node's key; run chmod 600 on it", "key", path)
+	}
+}

@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -81,7 +82,7 @@ func dialPinging(self *identity.Key, member *wire.Card, routes Routes, quiet tim
 			if key := peerKey(&state); key == nil || !bytes.Equal(key, member.Key) {
 				return fmt.Errorf("the server is not %s; check its address in the trust file", member.Name)
 			}
-			return nil
+			return checkVersions(member.Name, state.PeerCertificates[0])
 		},
 	}
 	if self != nil {
@@ -180,7 +181,7 @@ func peerKey(state *tls.ConnectionState) []byte {
 // certificate wraps the identity key for TLS. Nobody reads anything in it but the key.
 func certificate(key *identity.Key) tls.Certificate {
 	template := &x509.Certificate{
-		Subject:  pkix.Name{CommonName: "tallyboard"},
+		Subject:  pkix.Name{CommonName: "tallyboard", SerialNumber: fmt.Sprintf(linkVersions, version.OldestLink, version.Link)},
 		NotAfter: time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC),
 	}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key.Signer())
@@ -188,6 +189,23 @@ func certificate(key *identity.Key) tls.Certificate {
 		panic(err) // the template is fixed and the key is Ed25519
 	}
 	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key.Signer()}
+}
+
+// linkVersions is how a certificate states the oldest and the newest version of the calls that its holder speaks.
+// The handshake is the one thing that every kind of call shares, and it comes before any of them.
+const linkVersions = "links %d to %d"
+
+// checkVersions says which end must upgrade, if the two have no version in common.
+func checkVersions(name string, theirs *x509.Certificate) error {
+	var oldest, newest uint32
+	_, _ = fmt.Sscanf(theirs.Subject.SerialNumber, linkVersions, &oldest, &newest) // a program that does not say is older than any
+	switch {
+	case oldest > version.Link:
+		return fmt.Errorf("%s takes links of version %d or later, and this program speaks %d; upgrade Tallyboard if other members say the same", name, oldest, version.Link)
+	case newest < version.OldestLink:
+		return fmt.Errorf("%s speaks links of version %d, and this program takes %d or later; ask its operators to upgrade", name, newest, version.OldestLink)
+	}
+	return nil
 }
 
 func onlyHTTP2() *http.Protocols {

@@ -1,0 +1,60 @@
+package ledger
+
+import (
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// The rules have a version, which each checkpoint states. A program must give the same result as every older one
+// on a block of an older version, both to run beside them during an upgrade and to replay the ledger in an audit.
+// So a change to a rule goes behind a test such as "s.at.Rules >= 2".
+
+// considerSwitch accepts a version that this program does not know. It has to: old and new programs must
+// agree on every block before the switch. A later switch replaces one that has not taken effect.
+func (s *step) considerSwitch(next *wire.RulesSwitch) (func(), error) {
+	if next.GetVersion() < s.at.Rules || (next.GetVersion() == s.at.Rules && s.agenda.NextRules == nil) {
+		return nil, wire.Refuse(wire.Reason_REASON_CONFLICT, "the rules are at version %d already, and never go back", s.at.Rules)
+	}
+	return func() { s.agenda.NextRules = next }, nil
+}
+
+// switchRules sets the version for this block, and fails if this program cannot run it.
+func (s *step) switchRules() error {
+	if next := s.agenda.NextRules; next != nil && s.at.Height >= next.Height {
+		s.at.Rules, s.agenda.NextRules = next.Version, nil
+	}
+	return version.CheckRules(s.at.Rules)
+}
+
+// fieldsPerVersion divides a field's number to give the version of the rules that brought the field.
+const fieldsPerVersion = 1000
+
+// checkFields refuses a signed message that has a field from rules which are not in force yet.
+// An older program refuses it too, because it does not know the field.
+func (v *View) checkFields(m proto.Message) error {
+	if v.at.Rules < version.Rules && newestField(m.ProtoReflect())/fieldsPerVersion > max(v.at.Rules, 1) {
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "this takes newer rules than the ledger's, which are at version %d; wait until the members have switched", v.at.Rules)
+	}
+	return nil
+}
+
+// newestField returns the greatest number of a field that is set, at any depth.
+func newestField(m protoreflect.Message) (newest uint32) {
+	m.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		newest = max(newest, uint32(field.Number()))
+		switch {
+		case field.Message() == nil:
+		case field.IsList():
+			for i := range value.List().Len() {
+				newest = max(newest, newestField(value.List().Get(i).Message()))
+			}
+		default:
+			newest = max(newest, newestField(value.Message()))
+		}
+		return true
+	})
+	return newest
+}

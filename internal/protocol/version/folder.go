@@ -1,0 +1,37 @@
+package version
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/tallyboard/tallyboard/internal/host/durable"
+)
+
+// MarkFolder makes sure that a data folder has a layout that this program knows, and makes and marks a new one.
+// Call it before anything else touches the folder: one from a newer program is left exactly as it was.
+func MarkFolder(dir string, known uint32) error {
+	path := filepath.Join(dir, "VERSION")
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err := durable.MkdirAll(dir, 0o700); err != nil {
+			return err
+		}
+		return durable.WriteFile(path, fmt.Appendln(nil, known), 0o600)
+	}
+	if err != nil {
+		return err
+	}
+	found, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 32)
+	if err != nil {
+		return fmt.Errorf("%s is damaged; delete the folder %s and start again, and the node will fetch what it needs", path, dir)
+	}
+	if uint32(found) > known {
+		return fmt.Errorf("%s was left untouched, since %w", dir, &TooOld{What: "data folders", Found: uint32(found), Known: known})
+	}
+	return nil
+}

@@ -1,0 +1,40 @@
+// Package version holds the version of each thing that outlasts a program, or passes between two.
+//
+// A consortium upgrades in two steps. First each party installs the new program, in its own time, and that
+// goes on behaving as the old one did. Then a quorum of members switches the rules, at a height.
+// docs/guides/upgrading.md says how, and what a developer must do to raise each number here.
+package version
+
+import "fmt"
+
+const (
+	// Rules is the newest version of the ledger's rules that this program can run. It can run all earlier ones too.
+	//
+	// It is also the version of receipts, since each carries a checkpoint that states the rules in force.
+	// So a quorum has signed it, and a receipt's format changes only when every reader has had time to upgrade.
+	Rules = 1
+
+	// OldestLink to Link are the versions of the calls between parties that this program speaks.
+	OldestLink, Link = 1, 1
+
+	// MemberData and HospitalData are the layouts of the two kinds of data folder.
+	MemberData, HospitalData = 1, 1
+)
+
+// TooOld is the error of a program that has met something from a newer one. Nothing is wrong with that thing.
+type TooOld struct {
+	What         string // such as "the ledger's rules"
+	Found, Known uint32
+}
+
+func (e *TooOld) Error() string {
+	return fmt.Sprintf("this program is too old: it knows %s up to version %d, and this takes version %d; upgrade Tallyboard", e.What, e.Known, e.Found)
+}
+
+// CheckRules returns a [*TooOld] if this program cannot run a version of the rules, nor read what they write.
+func CheckRules(found uint32) error {
+	if found > Rules {
+		return &TooOld{What: "the ledger's rules and receipts", Found: found, Known: Rules}
+	}
+	return nil
+}

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/crypto/ed25519"
@@ -26,7 +27,8 @@ type app struct {
 	signer  *Signer
 	// ordered is told of each block's entries.
 	ordered func(entries [][]byte)
-	fail    func(error)
+	stop    func(error) // ends the member
+	failed  atomic.Bool
 
 	mu       sync.Mutex
 	peers    map[p2p.ID]string         // their addresses; replaced, never changed
@@ -34,7 +36,12 @@ type app struct {
 }
 
 func newApp(machine Machine, fail func(error)) *app {
-	return &app{packer: newPacker(len(machine.Roster().Members)), machine: machine, fail: fail, expected: map[[sha256.Size]byte]int{}}
+	return &app{packer: newPacker(len(machine.Roster().Members)), machine: machine, stop: fail, expected: map[[sha256.Size]byte]int{}}
+}
+
+func (a *app) fail(err error) {
+	a.failed.Store(true)
+	a.stop(err)
 }
 
 func (a *app) links() map[p2p.ID]string {

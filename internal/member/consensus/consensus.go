@@ -108,7 +108,7 @@ func Start(c Config, machine Machine) (_ *Node, err error) {
 		func() (*types.GenesisDoc, error) { return genesis(c.Trust) },
 		n.openStore,
 		metrics,
-		logger{to: c.Log, fail: c.Fail},
+		logger{to: c.Log, app: n.app},
 	)
 	if err != nil {
 		return nil, fmt.Errorf("opening the ledger: %w", err)

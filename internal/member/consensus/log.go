@@ -16,7 +16,7 @@ import (
 // and calls it an error when a peer hangs up.
 type logger struct {
 	to   *slog.Logger
-	fail func(error)
+	app  *app
 	with []any // kept as they are, since gossip adds some on every pass and then logs nothing
 }
 
@@ -27,7 +27,10 @@ func (l logger) Warn(msg string, args ...any) { l.log(slog.LevelDebug, msg, args
 func (l logger) Error(msg string, args ...any) {
 	// After a panic, CometBFT stops voting and leaves the process up. This line is its only sign.
 	if strings.HasPrefix(msg, "CONSENSUS FAILURE") {
-		defer l.fail(errors.New("consensus has stopped: " + fmt.Sprint(args[:min(len(args), 2)]...)))
+		if l.app.failed.Load() {
+			return // CometBFT only panics because the machine has failed, which says why in better words
+		}
+		defer l.app.fail(errors.New("consensus has stopped: " + fmt.Sprint(args[:min(len(args), 2)]...)))
 	}
 	// A member that is catching up is asked for a vote at each old height, and links are changed on purpose.
 	if slices.ContainsFunc(args, func(arg any) bool { err, _ := arg.(error); return errors.Is(err, errSpent) || errors.Is(err, io.EOF) }) {
@@ -38,7 +41,7 @@ func (l logger) Error(msg string, args ...any) {
 }
 
 func (l logger) With(args ...any) log.Logger {
-	return logger{l.to, l.fail, slices.Concat(l.with, args)}
+	return logger{l.to, l.app, slices.Concat(l.with, args)}
 }
 
 func (l logger) log(level slog.Level, msg string, args []any) {

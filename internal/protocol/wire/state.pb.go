@@ -361,7 +361,8 @@ func (x *Block) GetEntries() [][]byte {
 	return nil
 }
 
-// Checkpoint is the header that members sign after each block.
+// Checkpoint is the header that members sign after each block. It never gains a field, and neither do
+// the messages that carry it, so that a program of any age can read its version.
 type Checkpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Consortium    []byte                 `protobuf:"bytes,1,opt,name=consortium,proto3" json:"consortium,omitempty"`
@@ -370,6 +371,7 @@ type Checkpoint struct {
 	Root          []byte                 `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`       // of the state tree
 	History       []byte                 `protobuf:"bytes,5,opt,name=history,proto3" json:"history,omitempty"` // a hash chain over every block so far
 	Roster        uint32                 `protobuf:"varint,6,opt,name=roster,proto3" json:"roster,omitempty"`  // the epoch of the roster in that state, whose members sign it
+	Rules         uint32                 `protobuf:"varint,7,opt,name=rules,proto3" json:"rules,omitempty"`    // the version of the rules that ran the block
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -442,6 +444,13 @@ func (x *Checkpoint) GetHistory() []byte {
 func (x *Checkpoint) GetRoster() uint32 {
 	if x != nil {
 		return x.Roster
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
 	}
 	return 0
 }
@@ -2388,6 +2397,7 @@ type Agenda struct {
 	Stranding      []uint32               `protobuf:"varint,10,rep,packed,name=stranding,proto3" json:"stranding,omitempty"`                                // epochs of keys of which some member has no share
 	NextSearchMs   int64                  `protobuf:"varint,21,opt,name=next_search_ms,json=nextSearchMs,proto3" json:"next_search_ms,omitempty"`           // no panel searches for a patch before this time
 	Disputes       []*Dispute             `protobuf:"bytes,22,rep,name=disputes,proto3" json:"disputes,omitempty"`
+	NextRules      *RulesSwitch           `protobuf:"bytes,120,opt,name=next_rules,json=nextRules,proto3" json:"next_rules,omitempty"` // that has passed, and has not taken effect
 	Timetable      []*Appointment         `protobuf:"bytes,30,rep,name=timetable,proto3" json:"timetable,omitempty"`
 	TickedHeight   uint64                 `protobuf:"varint,31,opt,name=ticked_height,json=tickedHeight,proto3" json:"ticked_height,omitempty"` // of the last Tick
 	Choosing       []string               `protobuf:"bytes,50,rep,name=choosing,proto3" json:"choosing,omitempty"`                              // teams that asked for a finalist in the last block
@@ -2512,6 +2522,13 @@ func (x *Agenda) GetNextSearchMs() int64 {
 func (x *Agenda) GetDisputes() []*Dispute {
 	if x != nil {
 		return x.Disputes
+	}
+	return nil
+}
+
+func (x *Agenda) GetNextRules() *RulesSwitch {
+	if x != nil {
+		return x.NextRules
 	}
 	return nil
 }
@@ -4009,7 +4026,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1a\n" +
 	"\bproposer\x18\x03 \x01(\rR\bproposer\x12\x18\n" +
-	"\aentries\x18\x04 \x03(\fR\aentries\"\xa3\x01\n" +
+	"\aentries\x18\x04 \x03(\fR\aentries\"\xb9\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x1e\n" +
 	"\n" +
@@ -4019,7 +4036,8 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x12\n" +
 	"\x04root\x18\x04 \x01(\fR\x04root\x12\x18\n" +
 	"\ahistory\x18\x05 \x01(\fR\ahistory\x12\x16\n" +
-	"\x06roster\x18\x06 \x01(\rR\x06roster\"\xbf\x01\n" +
+	"\x06roster\x18\x06 \x01(\rR\x06roster\x12\x14\n" +
+	"\x05rules\x18\a \x01(\rR\x05rules\"\xbf\x01\n" +
 	"\vCertificate\x129\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x19.tallyboard.v1.CheckpointR\n" +
@@ -4178,7 +4196,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x06cohort\x18\x04 \x03(\rR\x06cohort\"B\n" +
 	"\vAppointment\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x15\n" +
-	"\x06due_ms\x18\x02 \x01(\x03R\x05dueMs\"\xad\x04\n" +
+	"\x06due_ms\x18\x02 \x01(\x03R\x05dueMs\"\xe8\x04\n" +
 	"\x06Agenda\x12\x18\n" +
 	"\atallies\x18\x01 \x01(\x04R\atallies\x12,\n" +
 	"\x06offers\x18\x02 \x03(\v2\x14.tallyboard.v1.OfferR\x06offers\x12\x1e\n" +
@@ -4199,7 +4217,9 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\tstranding\x18\n" +
 	" \x03(\rR\tstranding\x12$\n" +
 	"\x0enext_search_ms\x18\x15 \x01(\x03R\fnextSearchMs\x122\n" +
-	"\bdisputes\x18\x16 \x03(\v2\x16.tallyboard.v1.DisputeR\bdisputes\x128\n" +
+	"\bdisputes\x18\x16 \x03(\v2\x16.tallyboard.v1.DisputeR\bdisputes\x129\n" +
+	"\n" +
+	"next_rules\x18x \x01(\v2\x1a.tallyboard.v1.RulesSwitchR\tnextRules\x128\n" +
 	"\ttimetable\x18\x1e \x03(\v2\x1a.tallyboard.v1.AppointmentR\ttimetable\x12#\n" +
 	"\rticked_height\x18\x1f \x01(\x04R\ftickedHeight\x12\x1a\n" +
 	"\bchoosing\x182 \x03(\tR\bchoosing\"\xbd\x01\n" +
@@ -4457,13 +4477,14 @@ var file_tallyboard_v1_state_proto_goTypes = []any{
 	(*Change)(nil),          // 54: tallyboard.v1.Change
 	(*Card)(nil),            // 55: tallyboard.v1.Card
 	(*ChallengeSpec)(nil),   // 56: tallyboard.v1.ChallengeSpec
-	(*Signed)(nil),          // 57: tallyboard.v1.Signed
-	(*ProofDue)(nil),        // 58: tallyboard.v1.ProofDue
-	(*Sampling)(nil),        // 59: tallyboard.v1.Sampling
-	(Grounds)(0),            // 60: tallyboard.v1.Grounds
-	(*JobSpec)(nil),         // 61: tallyboard.v1.JobSpec
-	(*DoubleSigning)(nil),   // 62: tallyboard.v1.DoubleSigning
-	(*Bins)(nil),            // 63: tallyboard.v1.Bins
+	(*RulesSwitch)(nil),     // 57: tallyboard.v1.RulesSwitch
+	(*Signed)(nil),          // 58: tallyboard.v1.Signed
+	(*ProofDue)(nil),        // 59: tallyboard.v1.ProofDue
+	(*Sampling)(nil),        // 60: tallyboard.v1.Sampling
+	(Grounds)(0),            // 61: tallyboard.v1.Grounds
+	(*JobSpec)(nil),         // 62: tallyboard.v1.JobSpec
+	(*DoubleSigning)(nil),   // 63: tallyboard.v1.DoubleSigning
+	(*Bins)(nil),            // 64: tallyboard.v1.Bins
 }
 var file_tallyboard_v1_state_proto_depIdxs = []int32{
 	5,  // 0: tallyboard.v1.Certificate.checkpoint:type_name -> tallyboard.v1.Checkpoint
@@ -4492,40 +4513,41 @@ var file_tallyboard_v1_state_proto_depIdxs = []int32{
 	38, // 23: tallyboard.v1.Final.sealed:type_name -> tallyboard.v1.Moment
 	34, // 24: tallyboard.v1.Agenda.offers:type_name -> tallyboard.v1.Offer
 	45, // 25: tallyboard.v1.Agenda.disputes:type_name -> tallyboard.v1.Dispute
-	32, // 26: tallyboard.v1.Agenda.timetable:type_name -> tallyboard.v1.Appointment
-	57, // 27: tallyboard.v1.Offer.submission:type_name -> tallyboard.v1.Signed
-	58, // 28: tallyboard.v1.Offer.proof:type_name -> tallyboard.v1.ProofDue
-	57, // 29: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
-	38, // 30: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
-	39, // 31: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
-	40, // 32: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
-	58, // 33: tallyboard.v1.Tally.proof:type_name -> tallyboard.v1.ProofDue
-	59, // 34: tallyboard.v1.Tally.sampling:type_name -> tallyboard.v1.Sampling
-	38, // 35: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
-	60, // 36: tallyboard.v1.Tally.grounds:type_name -> tallyboard.v1.Grounds
-	61, // 37: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
-	38, // 38: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
-	1,  // 39: tallyboard.v1.Job.stopped:type_name -> tallyboard.v1.Cause
-	38, // 40: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
-	38, // 41: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
-	38, // 42: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
-	42, // 43: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
-	43, // 44: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
-	44, // 45: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
-	0,  // 46: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
-	15, // 47: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
-	2,  // 48: tallyboard.v1.Lie.kind:type_name -> tallyboard.v1.Misconduct
-	38, // 49: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
-	62, // 50: tallyboard.v1.Lie.double_signing:type_name -> tallyboard.v1.DoubleSigning
-	57, // 51: tallyboard.v1.Lie.statements:type_name -> tallyboard.v1.Signed
-	59, // 52: tallyboard.v1.Row.sampling:type_name -> tallyboard.v1.Sampling
-	63, // 53: tallyboard.v1.Row.bins:type_name -> tallyboard.v1.Bins
-	3,  // 54: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	57, // 26: tallyboard.v1.Agenda.next_rules:type_name -> tallyboard.v1.RulesSwitch
+	32, // 27: tallyboard.v1.Agenda.timetable:type_name -> tallyboard.v1.Appointment
+	58, // 28: tallyboard.v1.Offer.submission:type_name -> tallyboard.v1.Signed
+	59, // 29: tallyboard.v1.Offer.proof:type_name -> tallyboard.v1.ProofDue
+	58, // 30: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
+	38, // 31: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
+	39, // 32: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
+	40, // 33: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
+	59, // 34: tallyboard.v1.Tally.proof:type_name -> tallyboard.v1.ProofDue
+	60, // 35: tallyboard.v1.Tally.sampling:type_name -> tallyboard.v1.Sampling
+	38, // 36: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
+	61, // 37: tallyboard.v1.Tally.grounds:type_name -> tallyboard.v1.Grounds
+	62, // 38: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
+	38, // 39: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
+	1,  // 40: tallyboard.v1.Job.stopped:type_name -> tallyboard.v1.Cause
+	38, // 41: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
+	38, // 42: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
+	38, // 43: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
+	42, // 44: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
+	43, // 45: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
+	44, // 46: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
+	0,  // 47: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
+	15, // 48: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
+	2,  // 49: tallyboard.v1.Lie.kind:type_name -> tallyboard.v1.Misconduct
+	38, // 50: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
+	63, // 51: tallyboard.v1.Lie.double_signing:type_name -> tallyboard.v1.DoubleSigning
+	58, // 52: tallyboard.v1.Lie.statements:type_name -> tallyboard.v1.Signed
+	60, // 53: tallyboard.v1.Row.sampling:type_name -> tallyboard.v1.Sampling
+	64, // 54: tallyboard.v1.Row.bins:type_name -> tallyboard.v1.Bins
+	3,  // 55: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_state_proto_init() }

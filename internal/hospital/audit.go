@@ -106,15 +106,13 @@ func (s *site) recount(ctx context.Context, cfg *Config, form *ledger.Form, file
 		return nil, fmt.Errorf("the settings do not list %s; add it with the records that were enrolled", form.Tally.Panel)
 	}
 	path := listed[i].path
-	set, err := loadRecordSet(path, form.Tally.Panel, form.Spec, s.key, s.trust.ID)
+	set, err := loadRecordSet(ctx, path, form.Tally.Panel, form.Spec, s.key, s.trust.ID, cfg.cores())
 	if err != nil {
 		return nil, err
 	}
+	// This also ties the feature commitments to the records behind the salted hash, which no proof on the ledger does.
 	if !set.matches(form.Enrolment) {
 		return nil, fmt.Errorf("%s is not the set that was enrolled; restore the enrolled records", path)
-	}
-	if err := s.checkColumns(ctx, set, form.Enrolment, cfg.cores()); err != nil {
-		return nil, err
 	}
 	m, err := set.admit(form.Tally, file)
 	if err != nil {
@@ -126,23 +124,6 @@ func (s *site) recount(ctx context.Context, cfg *Config, form *ledger.Form, file
 	}
 	defer pool.Close()
 	return set.count(ctx, pool, m, cfg.cores())
-}
-
-// checkColumns ties an enrolment's feature commitments, if it has any, to the records behind its salted hash. No proof on the ledger does.
-func (s *site) checkColumns(ctx context.Context, set *recordSet, e *wire.Enrolment, cores int) error {
-	if set.integers == nil {
-		return nil
-	}
-	asking, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	columns, err := s.client.Evidence(asking, e.Columns, e.Columns)
-	if err != nil {
-		return fmt.Errorf("fetching the feature commitments: %w", err)
-	}
-	if same, err := set.integers.Opens(ctx, columns, cores); same || err != nil {
-		return err
-	}
-	return fmt.Errorf("%w, or its proofs are about others: the columns on the ledger are not those of these records", ErrNotTrue)
 }
 
 // checkReport returns nil only if blob encrypts exactly counts. A ciphertext has one plaintext,

@@ -81,7 +81,7 @@ func TestATestSetNeverShutsItsHospitalOutOfTheFinal(t *testing.T) {
 func TestCommitmentNeedsOnlyTheKeyAndTheRecords(t *testing.T) {
 	path := writeFile(t, "records.csv", "y,audit_record,x\nwell,a,1\nill,b,2.0\n")
 	commitment := func(challenge string, key *identity.Key) []byte {
-		return must(loadRecordSet(path, ledger.TestPanel(challenge), testSpec(challenge), key, testConsortium)).commitment
+		return must(loadRecordSet(t.Context(), path, ledger.TestPanel(challenge), testSpec(challenge), key, testConsortium, 1)).commitment
 	}
 	same := setOf(t, "first", "1,well", "2,ill").commitment
 	if !bytes.Equal(commitment("first", testKey), same) {
@@ -93,7 +93,7 @@ func TestCommitmentNeedsOnlyTheKeyAndTheRecords(t *testing.T) {
 }
 
 func TestBadRowIsNamed(t *testing.T) {
-	_, err := loadRecordSet(writeFile(t, "records.csv", "x,y\n1,well\nhigh,ill\n"), ledger.TestPanel("first"), testSpec("first"), testKey, testConsortium)
+	_, err := loadRecordSet(t.Context(), writeFile(t, "records.csv", "x,y\n1,well\nhigh,ill\n"), ledger.TestPanel("first"), testSpec("first"), testKey, testConsortium, 1)
 	wantError(t, err, "row 2")
 	wantError(t, err, `"x"`)
 }

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
@@ -23,7 +25,7 @@ import (
 type Option struct {
 	request RequestSwap
 	cost    func(*model.Model)
-	model   func(tally uint64, m *proving.Model) *proving.Model
+	results ResultsSwap
 }
 
 // A RequestSwap returns what to send to one member in place of a request, or the failure that the hospital
@@ -33,10 +35,11 @@ type RequestSwap func(ctx context.Context, member int, request *wire.Request) (*
 // WithRequests passes every request on the hospital's streams, such as a report, through swap.
 func WithRequests(swap RequestSwap) Option { return Option{request: swap} }
 
-// WithModel makes the hospital count and prove with whatever swap returns for a tally's integer model.
-func WithModel(swap func(tally uint64, m *proving.Model) *proving.Model) Option {
-	return Option{model: swap}
-}
+// A ResultsSwap returns what a hospital commits to, counts and proves in place of a model's true results.
+type ResultsSwap func(ctx context.Context, tally uint64, results *proving.Results) (*proving.Results, error)
+
+// WithResults passes the results of every proved model through swap.
+func WithResults(swap ResultsSwap) Option { return Option{results: swap} }
 
 // WithCosts lets change alter the costs of each model that is to run in the sandbox.
 func WithCosts(change func(*model.Model)) Option { return Option{cost: change} }
@@ -53,10 +56,13 @@ type hospital struct {
 	auditLog    *auditLog
 	scheduler   *scheduler
 	broadcaster *broadcaster
-	duties      *latest[*duties] // set by the follower
-	window      *window          // likewise
-	seats       *latest[seats]   // set by the watcher
-	settled     atomic.Bool      // likewise: every listed set is enrolled and in order
+	duties      *latest[*duties]   // set by the follower
+	window      *window            // likewise
+	seats       *latest[seats]     // set by the watcher
+	sharings    sync.Map           // by epoch, each *tally.Key that has been read again since a seat was
+	reading     singleflight.Group // of those
+	exposed     sync.Map           // the keys of the members whose false coin shares have been sent to the ledger
+	settled     atomic.Bool        // likewise: every listed set is enrolled and in order
 }
 
 // Run is the hospital, until ctx ends. It returns an error only if it cannot start, its disk fails, or the ledger forks or outgrows it:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/coin"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
@@ -22,15 +23,19 @@ type subject struct {
 	proved *proving.Model
 }
 
-// putOnScales readies the set for proofs of inference, and returns its features as other models see them.
+// putOnScales commits to the features as integers, and returns them as models that are not proved see them.
 // The records keep their own, by which an overlap with a set on other scales is found.
-func (s *recordSet) putOnScales(key *identity.Key, consortium []byte) ([]float32, error) {
+func (s *recordSet) putOnScales(ctx context.Context, key *identity.Key, consortium []byte, cores int) ([]float32, error) {
 	integers, err := challenge.Integers(s.spec, s.records)
 	if err != nil {
 		return nil, err
 	}
 	e := &wire.Enrolment{Key: key.Public(), Commitment: s.commitment, Records: uint64(s.records.Len())}
-	s.integers = proving.NewTestSet(consortium, s.spec, e, integers, s.kinds, key.Derive("column seed", consortium, []byte(s.panel)))
+	s.integers, err = proving.NewTestSet(ctx, consortium, s.spec, e, integers, s.kinds, key.Derive("feature seed", consortium, []byte(s.panel)), cores)
+	if err != nil {
+		return nil, err
+	}
+	s.featureCommitments = s.integers.FeatureCommitments()
 	return challenge.Values(s.spec, integers), nil
 }
 
@@ -51,41 +56,80 @@ func (s *recordSet) admit(t *wire.Tally, file []byte) (m subject, err error) {
 	return m, nil
 }
 
-// computeProved is compute for a report with a proof of inference, which is nearly all of its cost.
+// computeProved is compute for a report with a proof of inference. It holds no core while it waits for its coin.
+//
+// Nothing of it is kept on disk. A hospital that restarts at any point makes the same commitment again,
+// so the members give it the same coin.
 func (t *task) computeProved(ctx context.Context, m *proving.Model) (blob []byte, kept auditRecord, err error) {
-	work := time.Duration(m.Due.Cost) * time.Duration(t.set.records.Len())
-	queued := steps.Time("queue")
-	if long := t.scheduler.queueForLongProof(t.turn, work); long != nil {
+	work, err := m.Work(t.set.records.Len(), t.form.Tally.Sampling)
+	if err != nil {
+		return nil, kept, err
+	}
+	if long := t.scheduler.queueForLongProof(t.turn, t.scaled(work.Commit.Total()+work.Prove.Total())); long != nil {
 		defer long.release()
 		if _, err := long.wait(ctx); err != nil {
 			return nil, kept, err
 		}
 	}
-	permit := t.scheduler.queueToProveInference(t.turn, work)
+	var results *proving.Results
+	err = t.onCores(ctx, "commit_results", work.Commit, func(cores int) (err error) {
+		results, err = t.set.integers.Commit(ctx, &t.form, m, cores)
+		return err
+	})
+	for _, option := range t.options {
+		if err == nil && option.results != nil {
+			results, err = option.results(ctx, t.form.Tally.Number, results)
+		}
+	}
+	if err != nil {
+		return nil, kept, err
+	}
+
+	var (
+		sample coin.Value
+		tossed *wire.Coin
+	)
+	if ledger.IsSampled(t.form.Tally.Sampling) {
+		sample, tossed, err = t.tossCoin(ctx, results.Digest())
+		if err != nil {
+			return nil, kept, err
+		}
+	}
+
+	var proved, proof []byte
+	err = t.onCores(ctx, "prove_inference", work.Prove, func(cores int) (err error) {
+		proved, kept, err = t.set.encrypt(&t.form, t.key, results.Counts)
+		if err == nil {
+			proof, err = results.Prove(ctx, sample, proved, kept.Counts, [seedSize]byte(kept.Seed), cores)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, kept, err
+	}
+	return t.form.Blob(t.key, proved, proof, tossed), kept, nil
+}
+
+// onCores waits for cores, and runs one step of a proof on them in a time slot. The request for the coin
+// follows the first step and the report the second, so neither shows how long the records really took.
+func (t *task) onCores(ctx context.Context, name string, step proving.Step, run func(cores int) error) error {
+	permit := t.scheduler.queueToProveInference(t.turn, t.scaled(step.Parallel))
 	defer permit.release()
+	queued := steps.Time("queue")
 	cores, err := permit.wait(ctx)
 	queued()
 	if err != nil {
-		return nil, kept, err
+		return err
 	}
 	t.reach(running)
-	defer steps.Time("prove_inference")()
-	for _, option := range t.options {
-		if option.model != nil {
-			m = option.model(t.form.Tally.Number, m)
-		}
-	}
-	counts, err := t.set.integers.Count(m)
-	if err != nil {
-		return nil, kept, err
-	}
-	proved, kept, err := t.set.encrypt(&t.form, t.key, counts)
-	if err != nil {
-		return nil, kept, err
-	}
-	proof, err := t.set.integers.Prove(ctx, &t.form, m, proved, kept.Counts, [seedSize]byte(kept.Seed), cores)
-	if err != nil {
-		return nil, kept, err
-	}
-	return t.form.Blob(t.key, proved, proof), kept, nil
+	defer steps.Time(name + "_slot")()
+	return inSlot(ctx, t.scaled(step.On(cores)), func() error {
+		defer steps.Time(name)()
+		return run(cores)
+	})
+}
+
+// scaled turns an estimate into this machine's time.
+func (h *hospital) scaled(d time.Duration) time.Duration {
+	return time.Duration(float64(d) * h.slowness)
 }

@@ -37,7 +37,7 @@ func writeFile(t *testing.T, name, content string) string {
 func setOf(t *testing.T, challenge string, rows ...string) *recordSet {
 	t.Helper()
 	path := writeFile(t, "records.csv", "x,y\n"+strings.Join(rows, "\n")+"\n")
-	return must(loadRecordSet(path, ledger.TestPanel(challenge), testSpec(challenge), testKey, testConsortium))
+	return must(loadRecordSet(t.Context(), path, ledger.TestPanel(challenge), testSpec(challenge), testKey, testConsortium, 1))
 }
 
 func must[T any](value T, err error) T {

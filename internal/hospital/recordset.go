@@ -31,7 +31,9 @@ type recordSet struct {
 	records  *records.Set
 	features *sandbox.Features
 	kinds    []int
-	integers *proving.TestSet // if the panel has feature commitments
+	// These two are set if the panel's reports can need a proof of inference.
+	integers           *proving.TestSet
+	featureCommitments []byte
 
 	commitment  []byte
 	classCounts []uint64
@@ -39,7 +41,7 @@ type recordSet struct {
 	statement   *tally.Statement // about the class counts
 }
 
-func loadRecordSet(path, panel string, spec *wire.ChallengeSpec, key *identity.Key, consortium []byte) (*recordSet, error) {
+func loadRecordSet(ctx context.Context, path, panel string, spec *wire.ChallengeSpec, key *identity.Key, consortium []byte, cores int) (*recordSet, error) {
 	loaded, err := records.Load(path, challenge.SchemaOn(panel, spec))
 	if err != nil {
 		return nil, err
@@ -59,8 +61,8 @@ func loadRecordSet(path, panel string, spec *wire.ChallengeSpec, key *identity.K
 		return nil, err
 	}
 	values := loaded.Features
-	if ledger.HasColumns(panel, spec) {
-		values, err = s.putOnScales(key, consortium)
+	if ledger.HasFeatureCommitments(panel, spec) {
+		values, err = s.putOnScales(ctx, key, consortium, cores)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
@@ -94,7 +96,8 @@ func explainThin(err error, spec *wire.ChallengeSpec) error {
 
 // matches reports whether these are the records that were enrolled. Either may be nil.
 func (s *recordSet) matches(e *wire.Enrolment) bool {
-	return s != nil && e != nil && bytes.Equal(s.commitment, e.Commitment)
+	return s != nil && e != nil && bytes.Equal(s.commitment, e.Commitment) &&
+		(s.integers == nil || bytes.Equal(wire.Hash(s.featureCommitments), e.FeatureCommitments))
 }
 
 // overlap returns how many of the records are also in other.
@@ -115,6 +118,8 @@ func (s *recordSet) enrolment(key *tally.Key, revision uint32) (*wire.Enrol, err
 		Commitment:  s.commitment,
 		Records:     uint64(s.records.Len()),
 		ClassCounts: classCounts,
+
+		FeatureCommitments: s.featureCommitments,
 	}, nil
 }
 
@@ -149,7 +154,7 @@ func (s *recordSet) report(form *ledger.Form, key *identity.Key, counts []uint64
 	if err != nil {
 		return nil, auditRecord{}, err
 	}
-	return form.Blob(key, proved, nil), kept, nil
+	return form.Blob(key, proved, nil, nil), kept, nil
 }
 
 // encrypt returns the ciphertexts and their row proof, for the counts and any noise that the tally calls for.

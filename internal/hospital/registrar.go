@@ -89,9 +89,6 @@ func (r *registrar) enrol(ctx context.Context, st *standing) error {
 		r.tell(exposure)
 	}
 	enrol, err := st.set.enrolment(st.key, revision)
-	if err == nil && st.set.integers != nil {
-		err = r.addColumns(ctx, st, enrol)
-	}
 	if err != nil {
 		return err
 	}
@@ -147,7 +144,7 @@ func (r *registrar) survey(ctx context.Context, listed []listing) ([]*standing, 
 			i, standings = len(standings), append(standings, new(standing))
 		}
 		standings[i].listing = l
-		files[l.panel], standings[i].problem = r.fill(standings[i], view)
+		files[l.panel], standings[i].problem = r.fill(ctx, standings[i], view)
 	}
 	r.files = files
 	judge(standings)
@@ -155,7 +152,7 @@ func (r *registrar) survey(ctx context.Context, listed []listing) ([]*standing, 
 }
 
 // fill completes a standing from the ledger and the records file.
-func (r *registrar) fill(st *standing, view *ledger.View) (file recordsFile, err error) {
+func (r *registrar) fill(ctx context.Context, st *standing, view *ledger.View) (file recordsFile, err error) {
 	challenge, err := view.Challenge(st.challenge)
 	if err != nil {
 		return file, err
@@ -173,7 +170,7 @@ func (r *registrar) fill(st *standing, view *ledger.View) (file recordsFile, err
 		// Reading leaves several times the set's size in garbage, which an idle process would keep.
 		defer debug.FreeOSMemory()
 		file.stamp = stamp
-		file.set, err = loadRecordSet(st.path, st.panel, challenge.Spec, r.key, r.trust.ID)
+		file.set, err = loadRecordSet(ctx, st.path, st.panel, challenge.Spec, r.key, r.trust.ID, r.cores)
 	}
 	st.set = file.set
 	if err == nil && st.isScored() {

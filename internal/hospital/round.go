@@ -42,7 +42,7 @@ func (t *task) train(ctx context.Context, modelMemory *permit) error {
 	}
 	core.release()
 	t.reach(delivering)
-	return t.deliver(ctx, t.form.Blob(t.key, proved, nil))
+	return t.deliver(ctx, t.form.Blob(t.key, proved, nil, nil))
 }
 
 // checkRound holds a round against the operator's settings as they are now, which the ledger may

@@ -26,7 +26,7 @@ func CheckSetSize(panel string, spec *wire.ChallengeSpec, records uint64) error 
 	most, admits := uint64(MaxRecords), Layout(spec).Admits(records)
 	if panel == TrainingPanel(spec.Name) {
 		most, admits = training.MaxRecords, nil
-	} else if HasColumns(panel, spec) {
+	} else if HasFeatureCommitments(panel, spec) {
 		most = mostProvedRecords(spec)
 	}
 	if records < 1 || records > most {
@@ -52,7 +52,10 @@ func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 		return rethrow(err)
 	}
 	challenge, name := challenges.must(s.View, panel.Challenge), hospital.Card.Name
-	e := &wire.Enrolment{Seat: uint32(len(panel.Seats)), Key: hospital.Card.Key, Commitment: enrol.Commitment, Records: enrol.Records, Columns: enrol.Columns, KeyEpoch: challenge.KeyEpoch}
+	e := &wire.Enrolment{Seat: uint32(len(panel.Seats)), Key: hospital.Card.Key, Commitment: enrol.Commitment, Records: enrol.Records, KeyEpoch: challenge.KeyEpoch}
+	if len(enrol.FeatureCommitments) > 0 {
+		e.FeatureCommitments = wire.Hash(enrol.FeatureCommitments)
+	}
 	earlier := enrolments.get(s.View, pairID(enrol.Panel, name))
 	if earlier != nil {
 		e.Seat, e.Revision = earlier.Seat, earlier.Revision+1
@@ -80,7 +83,7 @@ func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 	if enrol.Panel == TrainingPanel(panel.Challenge) && recordsOn(panel)-earlier.GetRecords()+e.Records > training.MaxPanelRecords {
 		return wire.Refuse(wire.Reason_REASON_CONFLICT, "%s has room for %d records in all; enrol fewer", enrol.Panel, training.MaxPanelRecords)
 	}
-	if err := s.checkHolders(enrol, challenge.Spec, e, earlier); err != nil {
+	if err := checkFeatureCommitments(enrol, challenge.Spec); err != nil {
 		return err
 	}
 	if e.Anchors, err = s.checkClassCounts(enrol, challenge, e); err != nil {
@@ -88,6 +91,7 @@ func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 	}
 
 	enrolments.put(s.View, pairID(enrol.Panel, name), e)
+	features.put(s.View, pairID(enrol.Panel, name), &wire.FeatureCommitments{Points: enrol.FeatureCommitments})
 	if earlier != nil {
 		panel.Seats[e.Seat].Records = e.Records
 		return nil
@@ -105,7 +109,7 @@ func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 }
 
 func sameRecords(a, b *wire.Enrolment) bool {
-	return a.Records == b.Records && bytes.Equal(a.Commitment, b.Commitment) && bytes.Equal(a.Columns, b.Columns)
+	return a.Records == b.Records && bytes.Equal(a.Commitment, b.Commitment) && bytes.Equal(a.FeatureCommitments, b.FeatureCommitments)
 }
 
 // checkClassCounts returns the anchors of an enrolment. It is the one proof that the rules check

@@ -79,8 +79,13 @@ func (f *Form) Layout() (counts.Layout, error) { return LayoutOf(f.Spec, f.Tally
 // Plan returns the plan of the form's job.
 func (f *Form) Plan() (*training.Plan, error) { return training.NewPlan(f.Job.Spec, f.Spec) }
 
-// Statement returns what the report must prove. The tally's id covers the team, the challenge, and
-// the model with its bins, or the round's weights.
+// Context ties a report's proofs to one hospital's records and one tally. The tally's id covers
+// the team, the challenge, and the model with its bins, or the round's weights.
+func (f *Form) Context() []byte {
+	return wire.Digest("report", f.Consortium, f.Tally.Id, []byte(f.Tally.Panel), f.Enrolment.Key, f.Enrolment.Commitment)
+}
+
+// Statement returns what the report must prove.
 func (f *Form) Statement() (*tally.Statement, error) {
 	statement, _, err := f.statement()
 	return statement, err
@@ -88,7 +93,7 @@ func (f *Form) Statement() (*tally.Statement, error) {
 
 func (f *Form) statement() (_ *tally.Statement, opened int, _ error) {
 	e := f.Enrolment
-	context := wire.Digest("report", f.Consortium, f.Tally.Id, []byte(f.Tally.Panel), e.Key, e.Commitment)
+	context := f.Context()
 	if f.Job == nil {
 		if err := CheckWidth(f.Spec, f.Tally.NoiseWidth); err != nil {
 			return nil, 0, err
@@ -111,9 +116,9 @@ func (f *Form) statement() (_ *tally.Statement, opened int, _ error) {
 	return plan.Statement(context, f.Tally.Round, e.Records), plan.Decrypted(f.Tally.Round), nil
 }
 
-// Blob signs a proved report, with its proof of inference if one is due.
-func (f *Form) Blob(hospital *identity.Key, proved, inference []byte) []byte {
-	return wire.Encode(hospital.Sign(f.Consortium, &wire.Report{Tally: f.Tally.Number, TallyId: f.Tally.Id, Proved: proved, Inference: inference}))
+// Blob signs a proved report, with its proof of inference if one is due, and the coin if that is on a sample.
+func (f *Form) Blob(hospital *identity.Key, proved, inference []byte, coin *wire.Coin) []byte {
+	return wire.Encode(hospital.Sign(f.Consortium, &wire.Report{Tally: f.Tally.Number, TallyId: f.Tally.Id, Proved: proved, Inference: inference, Coin: coin}))
 }
 
 // Sent readies a report for Key.CheckReports, once identity.Parse has checked its signature.
@@ -121,8 +126,8 @@ func (f *Form) Sent(report *wire.Report, author []byte) (tally.SentReport, error
 	if report.Tally != f.Tally.Number || !bytes.Equal(report.TallyId, f.Tally.Id) || !bytes.Equal(author, f.Enrolment.Key) {
 		return tally.SentReport{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "this report is for another tally, or from another hospital")
 	}
-	if due := f.Tally.Proof != nil; due != (len(report.Inference) > 0) {
-		return tally.SentReport{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "a report carries a proof of inference exactly if one is due")
+	if (f.Tally.Proof != nil) != (len(report.Inference) > 0) || IsSampled(f.Tally.Sampling) != (report.Coin != nil) {
+		return tally.SentReport{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "a report carries a proof of inference exactly if one is due, and a coin exactly if that is on a sample")
 	}
 	statement, opened, err := f.statement()
 	sent := tally.SentReport{Statement: statement, Decrypted: opened, Bytes: report.Proved}

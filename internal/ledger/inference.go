@@ -4,22 +4,27 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
+	"sort"
 
-	inference "github.com/tallyboard/tallyboard/internal/crypto/exact"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
-	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // The rules about proofs of inference. As with any blob, the rules check no such proof themselves.
-// They fix which are due, and on which columns, by what a quorum has said.
+// They keep each hospital's feature commitments, and fix which proofs are due by what a quorum has said.
 
 const (
 	// MaxProofCost is the most that an organiser can allow the proof of one record, in nanoseconds.
-	MaxProofCost = 20_000_000
-	// maxProvedRecords keeps any model's report within wire.MaxReportBytes, since a proof grows with the records.
-	maxProvedRecords = 1 << 20
+	MaxProofCost = 100_000_000
+	// MaxProvedRecords bounds one hospital's test set, since even a sampled proof grows with the records.
+	MaxProvedRecords = 1 << 22
+	// MaxProvedCiphertexts leaves most of a report's bytes to its proof of inference.
+	MaxProvedCiphertexts = 1 << 15
+	// maxFeatureCommitmentBytes leaves room in an entry for the enrolment's class counts.
+	maxFeatureCommitmentBytes = MaxEntryBytes * 3 / 4
 )
 
 func checkInference(spec *wire.ChallengeSpec) error {
@@ -52,20 +57,22 @@ func CanProve(spec *wire.ChallengeSpec) error {
 	switch err := layout.Validate(); {
 	case err != nil:
 		return err
-	case len(spec.Shape) > 1:
-		return errors.New("inference is proved on tables, and not on images")
-	case layout.Decrypted()+layout.Lanes > inference.MaxCiphertexts:
-		return fmt.Errorf("a proof of inference covers at most %d ciphertexts", inference.MaxCiphertexts)
+	case layout.Decrypted()+layout.Lanes > MaxProvedCiphertexts:
+		return fmt.Errorf("a report with a proof of inference has at most %d ciphertexts", MaxProvedCiphertexts)
 	}
-	return inference.Schema{Features: make([]intmodel.Range, len(spec.Features)), RowClasses: make([]int, layout.Kinds())}.Validate()
+	return inference.Schema{Features: make([]intmodel.Range, len(spec.Features)), Rows: layout.Kinds()}.Validate()
 }
 
-// mostProvedRecords bounds one hospital's set on a panel with columns.
+// mostProvedRecords bounds one hospital's set on a panel with feature commitments.
 func mostProvedRecords(spec *wire.ChallengeSpec) uint64 {
+	most, schema := MaxProvedRecords, Schema(spec)
 	if spec.PerRecord {
-		return uint64(inference.MaxCiphertexts - Layout(spec).Decrypted())
+		most = MaxProvedCiphertexts - Layout(spec).Decrypted()
 	}
-	return maxProvedRecords
+	return uint64(sort.Search(most, func(records int) bool {
+		size, err := schema.EnrolmentSize(records + 1)
+		return err != nil || size > maxFeatureCommitmentBytes
+	}))
 }
 
 // allowsProof reports whether a challenge can have a tally with this proof due, or with nil none.
@@ -76,55 +83,46 @@ func allowsProof(spec *wire.ChallengeSpec, proof *wire.ProofDue) bool {
 	return len(proof.IntegerModel) == wire.HashSize && proof.Cost >= 1 && proof.Cost <= spec.MaxProofCost && proof.MostRecords >= 1
 }
 
-// HasColumns reports whether the enrolments on a challenge's panel come with columns.
-func HasColumns(panel string, spec *wire.ChallengeSpec) bool {
+// Schema returns what the records of a challenge that proves inference hold. Each kind of record
+// has a row of its own, so that subgroups' counts are proved too.
+func Schema(spec *wire.ChallengeSpec) inference.Schema {
+	schema := inference.Schema{Features: scale.Ranges(spec.Scales), Rows: Layout(spec).Kinds(), FrontPPM: 1000 * int(spec.RarePerMille)}
+	for kind := range schema.Rows {
+		if slices.Contains(spec.RareClasses, uint32(kind%len(spec.Classes))) {
+			schema.Rare = append(schema.Rare, kind)
+		}
+	}
+	return schema
+}
+
+// HasFeatureCommitments reports whether the enrolments on a challenge's panel come with them.
+func HasFeatureCommitments(panel string, spec *wire.ChallengeSpec) bool {
 	return spec.Inference != wire.Inference_INFERENCE_OFF && panel != TrainingPanel(spec.Name)
 }
 
-// ColumnsID names the columns of a hospital's test set. It is the context of their proof.
+// FeaturesContext names the feature commitments of a hospital's test set.
 // It leaves out the collective key, so they outlast a change of members.
-func ColumnsID(consortium []byte, challenge string, e *wire.Enrolment) []byte {
-	return wire.Digest("columns", consortium, []byte(challenge), e.Key, e.Commitment, binary.BigEndian.AppendUint64(nil, e.Records))
+func FeaturesContext(consortium []byte, challenge string, e *wire.Enrolment) []byte {
+	return wire.Digest("features", consortium, []byte(challenge), e.Key, e.Commitment, binary.BigEndian.AppendUint64(nil, e.Records))
 }
 
-// HolderDigest returns what a member signs once it has checked and synced the columns that e names.
-// Its word ends with a day, after which it can discard them if they have not been enrolled.
-func HolderDigest(consortium []byte, challenge string, e *wire.Enrolment, lastDay uint32) []byte {
-	return wire.Digest("holder", ColumnsID(consortium, challenge, e), e.Columns, binary.BigEndian.AppendUint64(nil, uint64(lastDay)))
+// FeatureCommitments returns those that a hospital enrolled on a panel.
+func (v *View) FeatureCommitments(panel, hospital string) ([]byte, error) {
+	found, err := features.find(v, pairID(panel, hospital), "the hospital has enrolled no feature commitments there")
+	return found.GetPoints(), err
 }
 
-// EnrolmentsWithColumns returns those on every panel.
-func (v *View) EnrolmentsWithColumns() (found []*wire.Enrolment, err error) {
-	defer catch(&err)
-	for _, challenge := range directories.edit(v, only).Challenges {
-		for _, name := range []string{TestPanel(challenge), FinalPanel(challenge)} {
-			if !HasColumns(name, challenges.must(v, challenge).Spec) {
-				continue
-			}
-			for _, seat := range panels.get(v, name).GetSeats() {
-				found = append(found, enrolments.must(v, pairID(name, seat.Hospital)))
-			}
+// checkFeatureCommitments asks only that they are well formed. Whether the records in them are
+// on their scales is part of every proof of inference.
+func checkFeatureCommitments(enrol *wire.Enrol, spec *wire.ChallengeSpec) error {
+	if !HasFeatureCommitments(enrol.Panel, spec) {
+		if len(enrol.FeatureCommitments) > 0 {
+			return wire.Refuse(wire.Reason_REASON_MALFORMED, "an enrolment in %s has no feature commitments", enrol.Panel)
 		}
+		return nil
 	}
-	return found, nil
-}
-
-// checkHolders gives no seat to a hospital until a quorum holds its columns (rule 3).
-func (s *step) checkHolders(enrol *wire.Enrol, spec *wire.ChallengeSpec, e, earlier *wire.Enrolment) error {
-	switch {
-	case !HasColumns(enrol.Panel, spec):
-		if len(enrol.Columns) > 0 || len(enrol.Holders) > 0 {
-			return wire.Refuse(wire.Reason_REASON_MALFORMED, "an enrolment in %s has no columns", enrol.Panel)
-		}
-	case len(enrol.Columns) != wire.HashSize:
-		return wire.Refuse(wire.Reason_REASON_MALFORMED, "%s proves inference, so an enrolment names its columns by their hash", spec.Name)
-	case earlier != nil && sameRecords(earlier, e):
-	case enrol.LastDay < Day(s.at.TimeMs):
-		return wire.Refuse(wire.Reason_REASON_BAD_SIGNATURE, "the endorsement of the columns has lapsed; check this machine's clock, and upload them again")
-	default:
-		if err := identity.CheckQuorum(s.roster, "endorsement of the columns", HolderDigest(s.at.Consortium, spec.Name, e, enrol.LastDay), enrol.Holders); err != nil {
-			return wire.Refuse(wire.Reason_REASON_BAD_SIGNATURE, "%v; upload them again", err)
-		}
+	if _, err := inference.ParseEnrolment(Schema(spec), int(enrol.Records), enrol.FeatureCommitments); err != nil {
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "%s proves inference, and the enrolment's feature commitments do not fit it: %v", spec.Name, err)
 	}
 	return nil
 }

@@ -1,11 +1,13 @@
 package ledger_test
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/vectors"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -62,7 +64,7 @@ func TestTheProofThatIsDueIsWhatAQuorumSaid(t *testing.T) {
 	}
 }
 
-func TestNoSeatCountsUntilAQuorumHoldsItsColumns(t *testing.T) {
+func TestNoSeatCountsWithoutItsFeatureCommitments(t *testing.T) {
 	c := ledgertest.New(4)
 	c.Pass(ledgertest.ChallengeMotion(provingSpec(c, "sepsis", wire.Inference_INFERENCE_PROVABLE)), ledgertest.ChallengeMotion(c.Spec("plain")),
 		c.HospitalMotion("h0"), c.HospitalMotion("h1"))
@@ -70,44 +72,38 @@ func TestNoSeatCountsUntilAQuorumHoldsItsColumns(t *testing.T) {
 		return c.Block(c.Entry("h0", &wire.Entry{Step: &wire.Entry_Enrol{Enrol: enrol}})).Verdicts[0]
 	}
 	for name, spoil := range map[string]func(*wire.Enrol){
-		"no columns":               func(e *wire.Enrol) { e.Columns, e.Holders = nil, nil },
-		"too few holders":          func(e *wire.Enrol) { e.Holders = e.Holders[1:] },
-		"one holder twice":         func(e *wire.Enrol) { e.Holders[1] = e.Holders[0] },
-		"other columns":            func(e *wire.Enrol) { e.Columns = wire.Hash(nil) },
-		"another hospital's":       func(e *wire.Enrol) { e.Holders = c.Enrolment("h1", "sepsis", 10, 0).Holders },
-		"those of other records":   func(e *wire.Enrol) { e.Holders = c.Enrolment("h0", "sepsis", 11, 0).Holders },
-		"a longer endorsement":     func(e *wire.Enrol) { e.LastDay++ },
-		"columns where none go":    func(e *wire.Enrol) { e.Panel = ledger.TestPanel("plain") },
-		"columns for training too": func(e *wire.Enrol) { e.Panel = ledger.TrainingPanel("sepsis") },
+		"none":                  func(e *wire.Enrol) { e.FeatureCommitments = nil },
+		"one too few":           func(e *wire.Enrol) { e.FeatureCommitments = e.FeatureCommitments[32:] },
+		"one that is no point":  func(e *wire.Enrol) { copy(e.FeatureCommitments, vectors.NoPoint) },
+		"those of fewer":        func(e *wire.Enrol) { e.Records = 100_000 },
+		"some where none go":    func(e *wire.Enrol) { e.Panel = ledger.TestPanel("plain") },
+		"some for training too": func(e *wire.Enrol) { e.Panel = ledger.TrainingPanel("sepsis") },
 	} {
 		enrol := c.Enrolment("h0", "sepsis", 10, 0)
-		if spoil(enrol); !strings.Contains(describe(post(enrol)), "columns") {
-			t.Errorf("%s: %s", name, describe(post(enrol)))
+		spoil(enrol)
+		if verdict := describe(post(enrol)); !strings.Contains(verdict, "feature commitments") {
+			t.Errorf("%s: %s", name, verdict)
 		}
-	}
-	lapsed := c.Enrolment("h0", "sepsis", 10, 0)
-	c.BlockAt(ledger.DayEnd(lapsed.LastDay).UnixMilli(), 0)
-	if verdict := describe(post(lapsed)); !strings.Contains(verdict, "lapsed") {
-		t.Errorf("columns that members may have discarded: %s", verdict)
 	}
 	first := c.Enrolment("h0", "sepsis", 10, 0)
 	if err := post(first); err != nil {
 		t.Fatal(err)
 	}
 
-	// The columns outlast a new key. Once the challenge is open, no others will do.
+	// They outlast a new key. Once the challenge is open, no others will do.
 	c.Change(c.Replacement(0, 4))
 	c.Accept(c.Open("sepsis"))
 	again := c.Enrolment("h0", "sepsis", 10, 1)
 	swapped := proto.CloneOf(again)
-	swapped.Columns = wire.Hash(nil)
-	c.Hold("h0", "sepsis", swapped)
+	swapped.FeatureCommitments = c.Enrolment("h1", "sepsis", 10, 0).FeatureCommitments
 	if err := post(swapped); wire.ReasonOf(err) != wire.Reason_REASON_CONFLICT {
-		t.Errorf("other columns after the opening: %v", err)
+		t.Errorf("others after the opening: %v", err)
 	}
-	again.Holders = nil
 	if err := post(again); err != nil {
-		t.Errorf("the same columns under a new key: %v", err)
+		t.Errorf("the same under a new key: %v", err)
+	}
+	if kept := ledgertest.Must(c.View().FeatureCommitments(first.Panel, "h0")); !bytes.Equal(kept, first.FeatureCommitments) {
+		t.Error("the ledger keeps other feature commitments than were enrolled")
 	}
 }
 

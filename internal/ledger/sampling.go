@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -39,35 +40,28 @@ func checkSampling(spec *wire.ChallengeSpec) error {
 
 // IsSampled reports whether a proof of inference leaves some records out, and so needs a coin.
 // That is false of an exact proof, and of nil, which stands for no proof.
-func IsSampled(sampling *wire.Sampling) bool { return sampling.GetStride() > 1 }
+func IsSampled(sampling *wire.Sampling) bool {
+	return max(sampling.GetStride(), sampling.GetRareStride()) > 1
+}
 
 // ProvedRecords returns on about how many of so many records inference is proved.
 func ProvedRecords(spec *wire.ChallengeSpec, sampling *wire.Sampling, records uint64) uint64 {
 	if sampling == nil {
 		return 0
 	}
-	front := frontOf(spec, records)
+	front := divideUp(records*uint64(spec.RarePerMille), 1000) // the places kept for the rare classes
 	return divideUp(front, uint64(sampling.RareStride)) + divideUp(records-front, uint64(sampling.Stride))
-}
-
-// frontOf returns how many of the records are set aside for the rare classes. Hospitals fill that room up with others.
-func frontOf(spec *wire.ChallengeSpec, records uint64) uint64 {
-	return divideUp(records*uint64(spec.RarePerMille), 1000)
 }
 
 // SamplingFor returns the strides that take a sample of about this size from so many records.
 func SamplingFor(spec *wire.ChallengeSpec, records, sample uint64) *wire.Sampling {
-	if sample >= records {
-		return &wire.Sampling{Stride: 1, RareStride: 1}
-	}
-	front := frontOf(spec, records)
-	fromFront := min(front, sample/2)
-	stride := divideUp(records-front, sample-fromFront)
-	rareStride := stride
-	if fromFront > 0 {
-		rareStride = min(stride, divideUp(front, fromFront))
-	}
-	return &wire.Sampling{Stride: uint32(stride), RareStride: uint32(rareStride)}
+	strides := Schema(spec).Strides(records, sample)
+	return &wire.Sampling{Stride: uint32(strides.Rest), RareStride: uint32(strides.Front)}
+}
+
+// Strides returns a tally's sampling as a proof of inference takes it.
+func Strides(sampling *wire.Sampling) inference.Strides {
+	return inference.Strides{Front: int(sampling.GetRareStride()), Rest: int(sampling.GetStride())}
 }
 
 func divideUp(a, b uint64) uint64 { return (a + b - 1) / max(b, 1) }

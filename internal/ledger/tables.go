@@ -41,6 +41,8 @@ var (
 	boards           = newTable[wire.Board]("board/")         // by challenge, or by the panel of its final
 	rows             = newTable[wire.Row]("row/")             // by board and number, from 0
 	lies             = newTable[wire.Lie]("lie/")             // by number, from 1
+
+	features = newTable[wire.FeatureCommitments]("features/") // by panel and hospital
 )
 
 // IsProgress reports whether a record's key is that of the vouching on a tally. Such a record changes

@@ -190,10 +190,13 @@ func (m *member) connectParts() (err error) {
 		Dir: m.config.Data, Replica: m.replica, Signer: m.signer, Mesh: m.mesh, Membership: m.membership, Blobs: m.blobs,
 		Log: m.log, Fail: m.fail, Replicated: m.replication.setBlocks,
 	})
-	m.tallies = tallies.New(m.life, tallies.Config{
+	m.tallies, err = tallies.New(m.life, tallies.Config{
 		Replica: m.replica, Peers: m.mesh, Submitter: m.submitter, Blobs: m.blobs, Log: m.log, Fail: m.fail, Cores: cores,
 		EaseBlocks: func(own, most time.Duration) { m.recovery.Node().Ease(own, most) },
 	})
+	if err != nil {
+		return err
+	}
 	m.api = api.New(api.Config{
 		Replica: m.replica, Submitter: m.submitter, Membership: m.membership,
 		Blobs: m.blobs, Tallies: m.tallies, Recovery: m.recovery, Clock: m.clock, Cores: cores, Calls: m.calls, Life: m.life,

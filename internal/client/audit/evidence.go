@@ -129,7 +129,7 @@ func (a *auditor) lie(ctx context.Context, lie *wire.Lie) error {
 		return nil
 	}
 	if t.Proof != nil {
-		if err := a.checkInference(ctx, sent); err != nil {
+		if err := a.checkInference(lie.Liar.Name, sent); err != nil {
 			return unless(err, proving.ErrFalse)
 		}
 	}
@@ -152,7 +152,7 @@ func (a *auditor) sentReport(v *ledger.View, t *wire.Tally, hospital string, blo
 	if err != nil {
 		return sent, err
 	}
-	sent.Inference = report.Inference
+	sent.Report = report
 	sent.Row, err = sent.Form.Sent(report, author)
 	return sent, err
 }

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
@@ -46,7 +45,7 @@ func (a *auditor) inferenceClaim(published []*wire.Tally) string {
 }
 
 // checkInference checks a report's proof of inference, or returns errNoModel.
-func (a *auditor) checkInference(ctx context.Context, sent proving.Sent) (err error) {
+func (a *auditor) checkInference(hospital string, sent proving.Sent) (err error) {
 	form := sent.Form
 	file := a.modelOf(form.Tally)
 	if file == nil {
@@ -55,11 +54,8 @@ func (a *auditor) checkInference(ctx context.Context, sent proving.Sent) (err er
 	if sent.Model, err = proving.ModelOf(form.Spec, form.Tally, file); err != nil {
 		return err
 	}
-	blob, err := a.Client.Evidence(ctx, form.Enrolment.Columns, form.Enrolment.Columns)
+	sent.Features, err = proving.NewCache().Features(form, func() ([]byte, error) { return a.view().FeatureCommitments(form.Tally.Panel, hospital) })
 	if err != nil {
-		return err
-	}
-	if sent.Columns, err = proving.NewVerified(a.Trust.ID).CheckOne(form.Spec, form.Enrolment, blob); err != nil {
 		return err
 	}
 	return proving.Check([]proving.Sent{sent})[0]

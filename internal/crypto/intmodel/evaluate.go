@@ -93,3 +93,8 @@ func winner(scores []int64) int {
 
 // above returns 1 if a > b, and else 0.
 func above(a, b int64) int64 { return int64(uint64(b-a) >> 63) }
+
+// Cost estimates the nanoseconds that one core takes to evaluate one record.
+func (m *Model) Cost() int {
+	return 20 + len(m.Hidden)*len(m.Features) + len(m.Output)*max(len(m.Hidden), len(m.Features)) + 40*len(m.Trees)
+}

@@ -20,8 +20,8 @@ const (
 	InferenceOff      = "off"
 )
 
-// DefaultMaxProofCost leaves room for the largest model that a proof has room for.
-const DefaultMaxProofCost = 1_000_000
+// DefaultMaxProofCost leaves room for a thousand trees, and for small convolutional networks.
+const DefaultMaxProofCost = 25_000_000
 
 // Scale is the range of a feature, and how finely it is kept.
 type Scale struct {
@@ -36,7 +36,8 @@ var defaultScale = Scale{Min: -8000, Max: 8000}
 
 func (f *File) setInference(spec *wire.ChallengeSpec) error {
 	setting := cmp.Or(f.Inference, InferenceProvable)
-	if f.Inference == "" && ledger.CanProve(spec) != nil {
+	// Images are proved only if the organiser asks for it, since their scale must fit the pixels.
+	if f.Inference == "" && (len(spec.Shape) > 1 || ledger.CanProve(spec) != nil) {
 		setting = InferenceOff
 	}
 	if !slices.Contains([]string{InferenceProvable, InferenceRequired, InferenceOff}, setting) {

@@ -23,7 +23,7 @@ func specWith(settings string) (*wire.ChallengeSpec, error) {
 
 func TestWhichChallengesProveInference(t *testing.T) {
 	var wide []string
-	for i := range 257 {
+	for i := range 4097 {
 		wide = append(wide, fmt.Sprintf(`"f%d"`, i))
 	}
 	for settings, want := range map[string]string{
@@ -34,7 +34,7 @@ func TestWhichChallengesProveInference(t *testing.T) {
 		"features = [" + strings.Join(wide, ",") + "]": InferenceOff,
 
 		`inference = "yes"`:                                  "inference must be",
-		"shape = [1, 1, 2]\ninference = 'required'":          "not on images",
+		"shape = [1, 1, 2]\ninference = 'required'":          InferenceRequired,
 		"inference = 'off'\nscales.age = {min = 0, max = 1}": "leave out scales",
 		`scales.weight = {min = 0, max = 1}`:                 "not one of the features",
 		`scales.age = {min = 0, max = 120, decimals = 6}`:    "fewer decimals",

@@ -17,7 +17,7 @@ type ProofSample uint32
 const (
 	// AllRecords asks for exact proofs.
 	AllRecords ProofSample = 0
-	// DefaultProofSample lets about a quarter of one percent of the records through misreported, however many there are.
+	// DefaultProofSample lets under 0.3% of the records through misreported, however many there are.
 	DefaultProofSample ProofSample = 8000
 )
 

@@ -7,100 +7,117 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	inference "github.com/tallyboard/tallyboard/internal/crypto/exact"
+	"github.com/tallyboard/tallyboard/internal/crypto/coin"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// Columns are a hospital's commitments, whose proof has passed. Nothing else can be given to [Check],
-// since a proof of inference means nothing on records that may be out of range.
-type Columns struct{ commitment []byte }
-
-// Verified checks columns, and remembers those that passed, since every score on a panel uses the same.
+// A Cache keeps hospitals' feature commitments decoded, since every score on a panel uses the same.
 // It is safe for concurrent use.
-type Verified struct {
-	consortium []byte
-	passed     *lru.Cache[string, *Columns] // by a digest of the statement and the blob
+type Cache struct {
+	decoded *lru.Cache[cacheKey, *inference.Enrolment]
 }
 
-// NewVerified returns one that has checked nothing yet.
-func NewVerified(consortium []byte) *Verified {
-	passed, _ := lru.New[string, *Columns](8192) // it refuses only a size below 1
-	return &Verified{consortium, passed}
+// A cacheKey has all that decoding depends on. A challenge's terms never change.
+type cacheKey struct {
+	challenge, hash string
+	records         uint64
 }
 
-// Find returns the columns that an enrolment names, or nil if they have not been checked.
-func (v *Verified) Find(spec *wire.ChallengeSpec, e *wire.Enrolment) *Columns {
-	columns, _ := v.passed.Get(v.name(spec, e))
-	return columns
+// NewCache returns an empty cache, for one consortium.
+func NewCache() *Cache {
+	decoded, _ := lru.New[cacheKey, *inference.Enrolment](4096) // it refuses only a size below 1
+	return &Cache{decoded}
 }
 
-func (v *Verified) name(spec *wire.ChallengeSpec, e *wire.Enrolment) string {
-	return string(wire.Digest("verified", ledger.ColumnsID(v.consortium, spec.Name, e), e.Columns, wire.Encode(spec)))
-}
-
-// Check checks in one batch that each blob is good columns for its enrolment.
-// For each, either columns[i] or errs[i] is set.
-func (v *Verified) Check(spec *wire.ChallengeSpec, enrolments []*wire.Enrolment, blobs [][]byte) (columns []*Columns, errs []error) {
-	columns, errs = make([]*Columns, len(blobs)), make([]error, len(blobs))
-	var items []inference.Item
-	var places []int
-	for i, e := range enrolments {
-		size, err := schemaOf(spec).CommitmentSize(int(e.Records))
-		switch blob := blobs[i]; {
-		case err != nil:
-			errs[i] = err
-		case len(blob) < size || !bytes.Equal(wire.Hash(blob), e.Columns):
-			errs[i] = errors.New("they are too short, or not the ones that were enrolled")
-		default:
-			if columns[i] = v.Find(spec, e); columns[i] == nil {
-				statement := columnsStatement(v.consortium, spec, e, bytes.Clone(blob[:size]))
-				items, places = append(items, inference.Item{Statement: statement, Proof: blob[size:]}), append(places, i)
-			}
-		}
+// Features returns the feature commitments that a form's enrolment names. It calls read for their bytes if it lacks them.
+func (c *Cache) Features(form *ledger.Form, read func() ([]byte, error)) (*inference.Enrolment, error) {
+	e := form.Enrolment
+	key := cacheKey{form.Spec.Name, string(e.FeatureCommitments), e.Records}
+	if features, ok := c.decoded.Get(key); ok {
+		return features, nil
 	}
-	for n, err := range inference.VerifyBatch(items) {
-		i := places[n]
-		if errs[i] = err; err == nil {
-			columns[i] = &Columns{items[n].Statement.Commitment}
-			v.passed.Add(v.name(spec, enrolments[i]), columns[i])
-		}
+	encoded, err := read()
+	if err != nil {
+		return nil, err
 	}
-	return columns, errs
-}
-
-// CheckOne is [Verified.Check] for one enrolment.
-func (v *Verified) CheckOne(spec *wire.ChallengeSpec, e *wire.Enrolment, blob []byte) (*Columns, error) {
-	columns, errs := v.Check(spec, []*wire.Enrolment{e}, [][]byte{blob})
-	return columns[0], errs[0]
+	if !bytes.Equal(wire.Hash(encoded), e.FeatureCommitments) {
+		return nil, errors.New("these are not the feature commitments that were enrolled")
+	}
+	features, err := inference.ParseEnrolment(ledger.Schema(form.Spec), int(e.Records), encoded)
+	if err != nil {
+		return nil, err
+	}
+	c.decoded.Add(key, features)
+	return features, nil
 }
 
 // Sent is a report on which a proof is due, with what the ledger says about it.
 type Sent struct {
-	Form    *ledger.Form
-	Model   *Model
-	Columns *Columns
-	// Row is what the form made of the report, and Inference is the report's other proof.
-	Row       tally.SentReport
-	Inference []byte
+	Form     *ledger.Form
+	Model    *Model
+	Features *inference.Enrolment
+	Report   *wire.Report
+	// Row is what the form made of the report.
+	Row tally.SentReport
 }
 
 // ErrFalse is the verdict on a report that its hospital is to blame for.
 var ErrFalse = errors.New("the counts are not proved to be the model's results on the enrolled records")
 
-// Check checks proofs of inference in one batch, for any mix of tallies. It does not check row proofs.
-// Each verdict is that of checking the report alone.
+// Check checks proofs of inference and their coins in one batch, for any mix of tallies.
+// It does not check row proofs. Each verdict is that of checking the report alone.
 func Check(sent []Sent) []error {
-	items := make([]inference.Item, len(sent))
+	statements := make([]*inference.Statement, len(sent))
 	for i, s := range sent {
-		items[i] = inference.Item{Statement: reportStatement(s.Form, s.Row.Statement, s.Model, s.Columns.commitment, s.Row.Bytes), Proof: s.Inference}
+		statements[i] = statementOf(s.Form, s.Model, subjectOf(s.Form, s.Model, s.Features), s.Report.Proved)
 	}
-	errs := inference.VerifyBatch(items)
+	errs := checkCoins(sent, statements)
+
+	var items []inference.Item
+	var places []int
+	for i, s := range sent {
+		if errs[i] == nil {
+			items, places = append(items, inference.Item{Statement: statements[i], Proof: s.Report.Inference}), append(places, i)
+		}
+	}
+	for n, err := range inference.VerifyBatch(items) {
+		errs[places[n]] = err
+	}
 	for i, err := range errs {
 		if err != nil && !errors.Is(err, inference.ErrStatement) {
 			errs[i] = fmt.Errorf("%w: %w", ErrFalse, err)
 		}
+	}
+	return errs
+}
+
+// checkCoins puts each sampled report's coin in its statement, if it is the coin of the commitment that the proof starts with.
+func checkCoins(sent []Sent, statements []*inference.Statement) []error {
+	errs := make([]error, len(sent))
+	var claims []coin.Claim
+	var places []int
+	for i, s := range sent {
+		if !ledger.IsSampled(s.Form.Tally.Sampling) {
+			continue
+		}
+		digest, err := inference.Digest(statements[i].Subject, s.Report.Inference)
+		if err != nil {
+			errs[i] = err
+			continue
+		}
+		toss, err := s.Form.Toss(s.Report.Coin.GetSharing(), digest[:])
+		if err != nil {
+			errs[i] = err
+			continue
+		}
+		claims, places = append(claims, coin.Claim{Toss: toss, Proof: s.Report.Coin.GetProof()}), append(places, i)
+	}
+	values, verdicts := coin.Verify(claims)
+	for n, i := range places {
+		statements[i].Coin, errs[i] = values[n], verdicts[n]
 	}
 	return errs
 }

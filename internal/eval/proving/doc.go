@@ -1,10 +1,15 @@
 // Package proving ties proofs of inference to a challenge. It builds every statement from the ledger,
 // so that a hospital, a member and a receipt's checker all mean the same one.
 //
-// A hospital puts its records on the challenge's scales with [NewTestSet], and at enrolment uploads
-// [TestSet.Columns] with the members. [Admit] says whether a submitted model's reports must be proved.
-// If so, the hospital gets the [Model] with [ModelOf], and calls [TestSet.Count] and [TestSet.Prove].
+// [Admit] says whether a submitted model's reports must be proved. If so, everyone gets its [Model] with [ModelOf].
 //
-// A verifier checks each hospital's columns with a [Verified], and then its reports with [Check].
+// A hospital makes its feature commitments with [NewTestSet], and enrols them on the ledger. For each model:
+//
+//  1. [TestSet.Commit] evaluates it on every record, and commits to the results.
+//  2. Unless the proof is exact, the hospital sends [Results.Digest] to the members, who toss the coin that picks its sample.
+//  3. It encrypts [Results.Counts], and [Results.Prove] shows that those are the totals of the committed results,
+//     and that the sampled results are the model's.
+//
+// A verifier reads the feature commitments with a [Cache], and checks reports with [Check].
 // That takes the model's weights, which the receipt does not have: see docs/threat-model.md.
 package proving

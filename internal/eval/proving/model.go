@@ -7,7 +7,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	inference "github.com/tallyboard/tallyboard/internal/crypto/exact"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/quantize"
@@ -22,9 +24,14 @@ type Model struct {
 	// Due is what members vouch for.
 	Due *wire.ProofDue
 
-	layout counts.Layout
-	counts []inference.Count
+	layout  counts.Layout
+	program *circuit.Program
+	circuit *inference.Model
+	counts  int // how many of a report's ciphertexts, from the first, the proof covers
 }
+
+// Bytes estimates the memory that the model takes.
+func (m *Model) Bytes() int { return 32*m.program.Terms() + 200*len(m.program.Wires) }
 
 // An Admission is the verdict on a model that a challenge takes.
 type Admission struct {
@@ -69,17 +76,27 @@ func convert(spec *wire.ChallengeSpec, layout counts.Layout, file []byte, admitt
 	if err != nil {
 		return nil, err
 	}
-	schema := schemaOf(spec)
-	if err := inference.Provable(schema, integer); err != nil {
+	m, counts := &Model{Integer: integer, layout: layout}, countsOf(layout)
+	m.counts = len(counts)
+	m.program, err = compile.Model(integer)
+	if err != nil {
 		return nil, err
 	}
-	cost := inference.Cost(schema, integer)
-	if cost > int(spec.MaxProofCost) {
+	m.circuit, err = inference.NewModel(ledger.Schema(spec), m.program, counts)
+	if err != nil {
+		return nil, err
+	}
+	most := m.mostRecords()
+	if most == 0 {
+		return nil, errors.New("its proof would not fit in a report")
+	}
+	cost := m.costPerRecord(most)
+	if cost > uint64(spec.MaxProofCost) {
 		return nil, fmt.Errorf("its proof would cost %d for each record, and the limit is %d", cost, spec.MaxProofCost)
 	}
 	// With the file in it, the digest is no easier to guess from than the file's own hash.
-	due := &wire.ProofDue{IntegerModel: wire.Digest("integer model", file, integer.Encode()), Cost: uint32(cost), MostRecords: inference.MaxRecords}
-	return &Model{Integer: integer, Due: due, layout: layout, counts: countsOf(layout, integer)}, nil
+	m.Due = &wire.ProofDue{IntegerModel: wire.Digest("integer model", file, m.program.Encoding), Cost: uint32(cost), MostRecords: uint32(most)}
+	return m, nil
 }
 
 // ErrOtherModel is [CheckFile]'s refusal.

@@ -1,6 +1,7 @@
 package proving_test
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -8,7 +9,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/coin"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallytest"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
@@ -61,7 +65,7 @@ func TestCountsAreThoseOfTheBenchmarksOwnEvaluator(t *testing.T) {
 	for classes, ciphertexts := range map[int]int{2: 132, 4: 16} {
 		s := newScene(classes, ciphertexts, 3000, func(*challenge.File) {})
 		set := s.TestSet(0, 0)
-		testSet := proving.NewTestSet(nil, s.spec, nil, must(challenge.Integers(s.spec, set)), set.Labels, [32]byte{})
+		testSet := must(proving.NewTestSet(t.Context(), nil, s.spec, new(wire.Enrolment), must(challenge.Integers(s.spec, set)), set.Labels, [32]byte{}, 1))
 		for _, arrival := range []int{linear, network, forest} {
 			job := must(s.Job(0, func() []byte { return s.Model(arrival) }))
 			job.Sets = []*records.Set{set}
@@ -75,86 +79,173 @@ func TestCountsAreThoseOfTheBenchmarksOwnEvaluator(t *testing.T) {
 // A hospital has enrolled, and can make reports.
 type hospital struct {
 	*proving.TestSet
-	form    ledger.Form
-	anchors []tally.Opening
-	columns *proving.Columns
+	form     ledger.Form
+	anchors  []tally.Opening
+	features *inference.Enrolment
+	members  []*tally.KeyShare
 }
 
 // enrol puts every third record in the second subgroup, if there is one.
-func (s scene) enrol(t *testing.T, key *tally.Key, index int) *hospital {
+func (s scene) enrol(t *testing.T, c *tallytest.Consortium, index int, stride uint32) *hospital {
 	set, panel := s.TestSet(0, index), ledger.TestPanel(s.spec.Name)
 	kinds := slices.Clone(set.Labels)
+	for i := 0; i < len(kinds) && s.spec.RareClasses != nil; i += 2 {
+		kinds[i] = 0
+	}
 	for i := 0; i < len(kinds) && s.spec.Groupings != nil; i += 3 {
 		kinds[i] += len(s.spec.Classes)
 	}
-	e := &wire.Enrolment{Key: []byte{byte(index)}, Records: uint64(set.Len())}
+	e := &wire.Enrolment{Seat: uint32(index), Key: []byte{byte(index)}, Records: uint64(set.Len())}
 	statement, counts := must(ledger.EnrolmentStatement(nil, panel, s.spec, e)), must(ledger.Layout(s.spec).EnrolmentCounts(kinds))
-	for _, anchor := range must(key.CheckEnrolment(statement, must(key.Enrol(statement, counts, [32]byte{1})))) {
+	for _, anchor := range must(c.Key.CheckEnrolment(statement, must(c.Key.Enrol(statement, counts, [32]byte{1})))) {
 		e.Anchors = append(e.Anchors, anchor.Ciphertext[:]...)
 	}
+	saved := &wire.Tally{Id: []byte{1}, Panel: panel, Proof: new(wire.ProofDue), Sampling: &wire.Sampling{Stride: stride, RareStride: stride}}
 	h := &hospital{
-		TestSet: proving.NewTestSet(nil, s.spec, e, must(challenge.Integers(s.spec, set)), kinds, [32]byte{2}),
-		form:    ledger.Form{Spec: s.spec, Enrolment: e, Key: key, Tally: &wire.Tally{Id: []byte{1}, Panel: panel, Proof: new(wire.ProofDue)}},
-		anchors: key.Openings(statement, counts, [32]byte{1}),
+		TestSet: must(proving.NewTestSet(t.Context(), nil, s.spec, e, must(challenge.Integers(s.spec, set)), kinds, [32]byte{2}, 1)),
+		form:    ledger.Form{Spec: s.spec, Enrolment: e, Key: c.Key, Tally: saved},
+		anchors: c.Key.Openings(statement, counts, [32]byte{1}),
+		members: c.Shares,
 	}
-	blob := must(h.Columns(t.Context(), 1))
-	e.Columns = wire.Hash(blob)
-	h.columns = must(proving.NewVerified(nil).CheckOne(s.spec, e, blob))
+	e.FeatureCommitments = wire.Hash(h.FeatureCommitments())
+	h.features = must(proving.NewCache().Features(&h.form, func() ([]byte, error) { return h.FeatureCommitments(), nil }))
 	return h
 }
 
-// report is an honest one on m, but for the counts that it encrypts, which must be possible.
-func (h *hospital) report(t *testing.T, m *proving.Model, encrypted []uint64) proving.Sent {
+// toss returns the coin of a toss from so many members' shares.
+func (h *hospital) toss(toss *coin.Toss, members int) (coin.Value, *wire.Coin) {
+	var sent []tally.SentShare
+	for _, m := range h.members[:members] {
+		sent = append(sent, tally.SentShare{Member: m.Member(), Bytes: must(toss.Share(m))})
+	}
+	toss = toss.Needing(members)
+	shares, _ := toss.CheckShares(sent)
+	value, proof, err := toss.Combine(shares)
+	return value, &wire.Coin{Sharing: ledger.Sharing(h.form.Key), Proof: must(proof, err)}
+}
+
+// A cheat changes what an honest hospital would do. The zero value changes nothing.
+type cheat struct {
+	falseResults bool
+	encrypted    []uint64     // in place of the counts that it proves; they must be possible
+	form         *ledger.Form // whose coin it takes
+	digest       []byte       // likewise
+	shares       int          // in place of a quorum
+	sample       *coin.Value  // in place of the coin that it shows
+}
+
+func (h *hospital) report(t *testing.T, m *proving.Model, c cheat) proving.Sent {
 	encrypt := func(counts []uint64) []byte {
 		return must(h.form.Key.SeededReport(must(h.form.Statement()), counts, h.anchors, [32]byte{3}))
 	}
-	counts := must(h.Count(m))
-	proof := must(h.Prove(t.Context(), &h.form, m, encrypt(counts), counts, [32]byte{3}, 1))
-	report := &wire.Report{TallyId: h.form.Tally.Id, Proved: encrypt(encrypted), Inference: proof}
-	return proving.Sent{Form: &h.form, Model: m, Columns: h.columns, Row: must(h.form.Sent(report, h.form.Enrolment.Key)), Inference: proof}
+	results := must(h.Commit(t.Context(), &h.form, m, 1))
+	if c.falseResults {
+		results = must(results.Falsified(t.Context(), 1))
+	}
+	report := &wire.Report{TallyId: h.form.Tally.Id, Proved: encrypt(results.Counts)}
+	var sample coin.Value
+	if ledger.IsSampled(h.form.Tally.Sampling) {
+		if c.digest == nil {
+			c.digest = results.Digest()
+		}
+		sample, report.Coin = h.toss(must(cmp.Or(c.form, &h.form).Toss(ledger.Sharing(h.form.Key), c.digest)), cmp.Or(c.shares, 5))
+	}
+	report.Inference = must(results.Prove(t.Context(), *cmp.Or(c.sample, &sample), report.Proved, results.Counts, [32]byte{3}, 1))
+	if c.encrypted != nil {
+		report.Proved = encrypt(c.encrypted)
+	}
+	return proving.Sent{Form: &h.form, Model: m, Features: h.features, Report: report, Row: must(h.form.Sent(report, h.form.Enrolment.Key))}
 }
 
 func TestOnlyTheTrueCountsAreProved(t *testing.T) {
-	key := must(ledgertest.New(4).View().Key(1))
+	c := tallytest.New(7, 5)
 	for name, s := range map[string]scene{
-		"no bins": newScene(2, 4, 60, func(*challenge.File) {}),
+		"no bins":               newScene(2, 4, 60, func(*challenge.File) {}),
+		"bins and a rare class": newScene(2, 20, 600, func(f *challenge.File) { f.RareClasses, f.RareShare = f.Classes[1:], 0.5 }),
 		"three classes, subgroups and a lane for each record": newScene(3, 9, 60, func(f *challenge.File) {
 			f.PerRecord, f.Subgroups = true, []challenge.Grouping{{Column: "sex", Values: []string{"female", "male"}}}
 		}),
 	} {
-		h, other, m := s.enrol(t, key, 0), s.enrol(t, key, 1), s.model(network)
-		good := h.report(t, m, must(h.Count(m)))
-		falseCounts := h.report(t, m, must(h.Count(s.model(linear))))
-		otherModel, otherRecords, otherTally := good, good, good
-		otherModel.Model, otherRecords.Columns = s.model(linear), other.columns
-		otherTally.Row.Statement = must(other.form.Statement())
-		errs := proving.Check([]proving.Sent{good, falseCounts, otherModel, otherRecords, otherTally})
-		if errs[0] != nil || slices.ContainsFunc(errs[1:], func(err error) bool { return !errors.Is(err, proving.ErrFalse) }) {
-			t.Errorf("%s: the verdicts are %q", name, errs)
-		}
-		if _, err := h.form.Sent(&wire.Report{TallyId: h.form.Tally.Id, Proved: good.Row.Bytes}, h.form.Enrolment.Key); err == nil {
-			t.Errorf("%s: a report with no proof of inference was taken", name)
+		for _, stride := range []uint32{1, 7} {
+			h, other, m := s.enrol(t, c, 0, stride), s.enrol(t, c, 1, stride), s.model(network)
+			good := h.report(t, m, cheat{})
+			otherModel, otherRecords, otherTally, otherStride := good, good, good, good
+			otherModel.Model, otherRecords.Features = s.model(linear), other.features
+			otherTally.Form, otherStride.Form = h.formWith(func(t *wire.Tally) { t.Id = []byte{2} }), h.formWith(func(t *wire.Tally) { t.Sampling.Stride++ })
+			bad := map[string]proving.Sent{
+				"another model": otherModel, "other records": otherRecords, "another tally": otherTally, "another stride": otherStride,
+				"false counts":  h.report(t, m, cheat{encrypted: must(h.Count(s.model(linear)))}),
+				"false results": h.report(t, m, cheat{falseResults: true}),
+			}
+			if stride > 1 {
+				bad["a sample of its own choice"] = h.report(t, m, cheat{sample: &coin.Value{1}})
+				bad["the coin of another commitment"] = h.report(t, m, cheat{digest: wire.Hash(nil)})
+				bad["the coin of another seat"] = h.report(t, m, cheat{form: &other.form})
+				bad["the coin of another tally"] = h.report(t, m, cheat{form: otherTally.Form})
+				bad["a coin with too many shares"] = h.report(t, m, cheat{shares: 6})
+			}
+			for lie, sent := range bad {
+				if errs := proving.Check([]proving.Sent{good, sent}); errs[0] != nil || !errors.Is(errs[1], proving.ErrFalse) {
+					t.Errorf("%s, at stride %d, with %s: the verdicts are %q", name, stride, lie, errs)
+				}
+			}
+			for lack, report := range map[string]*wire.Report{
+				"no proof of inference":           {Coin: good.Report.Coin},
+				"a coin missing, or one to spare": {Inference: good.Report.Inference, Coin: map[uint32]*wire.Coin{1: {}}[stride]},
+			} {
+				report.TallyId, report.Proved = h.form.Tally.Id, good.Report.Proved
+				if _, err := h.form.Sent(report, h.form.Enrolment.Key); err == nil {
+					t.Errorf("%s, at stride %d: a report with %s was taken", name, stride, lack)
+				}
+			}
 		}
 	}
 }
 
-func TestColumnsOpenOnlyToTheirOwnRecords(t *testing.T) {
-	s := newScene(2, 8, 20, func(*challenge.File) {})
-	set, e := s.TestSet(0, 0), &wire.Enrolment{Records: 20}
-	testSet := func(change func(features []int32, labels []int)) *proving.TestSet {
-		features, labels := must(challenge.Integers(s.spec, set)), slices.Clone(set.Labels)
-		change(features, labels)
-		return proving.NewTestSet(nil, s.spec, e, features, labels, [32]byte{1})
+func (h *hospital) formWith(change func(*wire.Tally)) *ledger.Form {
+	form := h.form
+	form.Tally = proto.CloneOf(form.Tally)
+	change(form.Tally)
+	return &form
+}
+
+// At a threshold below the quorum, t shares give the coin. They must not prove it, or a hospital could get two.
+func TestACoinIsProvedOnlyByAQuorum(t *testing.T) {
+	s := newScene(2, 4, 60, func(*challenge.File) {})
+	h, m := s.enrol(t, tallytest.New(12, 7), 0, 7), s.model(linear)
+	if errs := proving.Check([]proving.Sent{h.report(t, m, cheat{shares: 9}), h.report(t, m, cheat{shares: 8})}); errs[0] != nil || !errors.Is(errs[1], proving.ErrFalse) {
+		t.Errorf("the verdicts on nine shares and on eight are %q", errs)
 	}
-	columns := must(testSet(func([]int32, []int) {}).Columns(t.Context(), 1))
+}
+
+func TestCommitmentsFollowFromTheRecordsAndTheSeed(t *testing.T) {
+	s := newScene(2, 8, 20, func(*challenge.File) {})
+	set, m := s.TestSet(0, 0), s.model(linear)
+	form := &ledger.Form{Enrolment: &wire.Enrolment{Records: 20}, Tally: &wire.Tally{Sampling: &wire.Sampling{Stride: 2, RareStride: 2}}}
+	commit := func(change func(features []int32, labels []int), cores int) (features, results string) {
+		integers, labels := must(challenge.Integers(s.spec, set)), slices.Clone(set.Labels)
+		change(integers, labels)
+		testSet := must(proving.NewTestSet(t.Context(), nil, s.spec, form.Enrolment, integers, labels, [32]byte{1}, cores))
+		return string(testSet.FeatureCommitments()), string(must(testSet.Commit(t.Context(), form, m, cores)).Digest())
+	}
+	features, results := commit(func([]int32, []int) {}, 1)
 	for name, change := range map[string]func([]int32, []int){
 		"the same":        func([]int32, []int) {},
 		"another feature": func(features []int32, _ []int) { features[7]++ },
 		"another label":   func(_ []int32, labels []int) { labels[19] ^= 1 },
 	} {
-		if opens := must(testSet(change).Opens(t.Context(), columns, 1)); opens != (name == "the same") {
-			t.Errorf("%s: %v", name, opens)
+		if f, r := commit(change, 3); (f == features) != (name == "the same") || (r == results) != (name == "the same") {
+			t.Errorf("%s: the features' commitments are the same: %t; the results': %t", name, f == features, r == results)
 		}
+	}
+}
+
+func TestTooManyRareRecordsCannotBeEnrolled(t *testing.T) {
+	s := newScene(2, 4, 2000, func(f *challenge.File) { f.RareClasses, f.RareShare = f.Classes[1:], 0.02 })
+	set := s.TestSet(0, 0)
+	_, err := proving.NewTestSet(t.Context(), nil, s.spec, new(wire.Enrolment), must(challenge.Integers(s.spec, set)), set.Labels, [32]byte{}, 1)
+	if err == nil || !strings.Contains(err.Error(), "may make up 2%") {
+		t.Errorf("got %v", err)
 	}
 }
 

@@ -5,8 +5,9 @@ import (
 	"sort"
 	"testing"
 
-	inference "github.com/tallyboard/tallyboard/internal/crypto/exact"
-	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
+	"github.com/tallyboard/tallyboard/internal/crypto/coin"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
@@ -15,34 +16,42 @@ import (
 
 // Otherwise a team could make the largest hospitals absent, with a model whose proof no member will read.
 func TestWhoeverCanEnrolCanSendAnyProof(t *testing.T) {
-	const envelope = 1 << 10 // a signature, ids and lengths
-	for _, size := range []struct{ features, classes, subgroups int }{{1, 2, 0}, {32, 10, 0}, {256, 2, 0}, {256, 12, 64}} {
+	envelope := 1<<10 + coin.ProofSize(tally.MaxMembers) // a signature, ids and lengths, and the coin
+	for _, size := range []struct{ features, classes, subgroups, rare int }{{1, 2, 0, 0}, {32, 10, 0, 1}, {256, 2, 0, 500}, {1024, 12, 64, 30}} {
 		spec := &wire.ChallengeSpec{
 			Name: "sepsis", Inference: wire.Inference_INFERENCE_PROVABLE, Features: make([]string, size.features), Classes: make([]string, size.classes),
-			Scales: slices.Repeat([]*wire.Scale{{Low: -scale.MaxInteger, High: scale.MaxInteger}}, size.features),
+			Scales:       slices.Repeat([]*wire.Scale{{Low: -scale.MaxInteger, High: scale.MaxInteger}}, size.features),
+			RareClasses:  make([]uint32, min(size.rare, 1)),
+			RarePerMille: uint32(size.rare),
 		}
 		if size.subgroups > 0 {
 			spec.Groupings, spec.MinSubgroupRecords = []*wire.Grouping{{Values: make([]string, size.subgroups)}}, 1
 		}
-		spec.Lanes = uint32(inference.MaxCiphertexts - ledger.Layout(spec).Decrypted())
+		spec.Lanes = uint32(ledger.MaxProvedCiphertexts - ledger.Layout(spec).Decrypted())
 		if err := ledger.CanProve(spec); err != nil {
 			t.Fatal(err)
 		}
-		records := sort.Search(ledger.MaxRecords, func(n int) bool { return ledger.CheckSetSize(ledger.TestPanel(spec.Name), spec, uint64(n+1)) != nil })
-		if report, columns := largestBlobs(t, spec, records); max(report, columns)+envelope > wire.MaxReportBytes {
-			t.Errorf("%+v: %d records can need a report of %d bytes, and columns of %d", size, records, report, columns)
+		largest := sort.Search(ledger.MaxRecords, func(n int) bool { return ledger.CheckSetSize(ledger.TestPanel(spec.Name), spec, uint64(n+1)) != nil })
+		if largest < 50_000 {
+			t.Errorf("%+v: a hospital can enrol only %d records", size, largest)
+		}
+		rowProof := rowProofSize(t, spec, largest)
+		for _, bits := range []int{100, 20_000, 1_000_000} {
+			m := modelOfSize(t, spec, bits)
+			most := m.mostRecords()
+			for _, records := range []int{min(most, largest), min(most+1, largest), min(3*most, largest), largest} {
+				// The ledger's sample for a final whose other hospitals are small.
+				proof, err := m.circuit.Size(max(records, 1), ledger.Strides(ledger.SamplingFor(spec, uint64(records), uint64(most))))
+				if total := envelope + rowProof + proof.Bytes; err != nil || most == 0 || total > wire.MaxReportBytes {
+					t.Errorf("%+v: a model of %d bits has room for %d records, and on %d its report takes %d bytes (%v)", size, bits, most, records, total, err)
+				}
+			}
 		}
 	}
 }
 
-func largestBlobs(t *testing.T, spec *wire.ChallengeSpec, records int) (report, columns int) {
-	bytes := func(n int, err error) int {
-		if err != nil {
-			t.Fatal(err)
-		}
-		return n
-	}
-	layout, schema := ledger.Layout(spec), schemaOf(spec)
+func rowProofSize(t *testing.T, spec *wire.ChallengeSpec, records int) int {
+	layout := ledger.Layout(spec)
 	enrolment, err := layout.EnrolmentStatement(nil, uint64(records))
 	if err != nil {
 		t.Fatal(err)
@@ -51,21 +60,25 @@ func largestBlobs(t *testing.T, spec *wire.ChallengeSpec, records int) (report, 
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &inference.Statement{Schema: schema, Records: records}
-	columns = bytes(schema.CommitmentSize(records)) + bytes(s.ProofSize())
-	s.Model = widestNetwork(schema, len(spec.Classes))
-	s.Counts, s.Lanes = countsOf(layout, s.Model), layout.Lanes
-	return bytes(row.ReportSize()) + bytes(s.ProofSize()), columns
+	size, err := row.ReportSize()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return size
 }
 
-// widestNetwork has as many hidden units as a proof has room for. Its circuit is nearly all bits.
-func widestNetwork(schema inference.Schema, classes int) *intmodel.Model {
-	network := func(hidden int) *intmodel.Model {
-		return &intmodel.Model{
-			Features: schema.Features, Shift: intmodel.MaxShift,
-			Hidden: slices.Repeat([]intmodel.Unit{{Weights: make([]int64, len(schema.Features))}}, hidden),
-			Output: slices.Repeat([]intmodel.Unit{{Weights: make([]int64, hidden)}}, classes),
-		}
+// modelOfSize returns a model whose circuit has about so many bits beside the features, and a gate for each 50.
+func modelOfSize(t *testing.T, spec *wire.ChallengeSpec, bits int) *Model {
+	c := circuit.New(slices.Repeat([]int64{2 * scale.MaxInteger}, len(spec.Features)))
+	for range bits / 50 {
+		c.Require(c.Multiply(circuit.Total(c.Number(1)), circuit.Total(c.Number(49))))
 	}
-	return network(sort.Search(intmodel.MaxHidden, func(n int) bool { return inference.Provable(schema, network(n+1)) != nil }))
+	layout := ledger.Layout(spec)
+	c.Outcome, c.Outcomes = c.UpTo(int64(layout.Outcomes()-1)), layout.Outcomes()
+	counts := countsOf(layout)
+	compiled, err := inference.NewModel(ledger.Schema(spec), &circuit.Program{Circuit: c, Encoding: []byte{1}}, counts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &Model{layout: layout, circuit: compiled, counts: len(counts)}
 }

@@ -1,98 +1,111 @@
 package proving
 
 import (
-	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
-	inference "github.com/tallyboard/tallyboard/internal/crypto/exact"
+	"github.com/tallyboard/tallyboard/internal/crypto/coin"
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// A TestSet is a hospital's records as integers, with what it takes to prove things about them.
-// It is safe for concurrent use.
+// A TestSet is a hospital's records as integers, with what it takes to prove things about them. It is immutable.
 type TestSet struct {
-	consortium []byte
-	spec       *wire.ChallengeSpec
-	enrolment  *wire.Enrolment
-	features   []int32 // by record
-	kinds      []int
-	seed       [32]byte
-
-	turn      chan struct{} // held while committed is read or made
-	committed *inference.TestSet
-	columns   atomic.Pointer[[]byte]
+	enrolled *inference.TestSet
+	features []int32 // by record
+	kinds    []int
 }
 
-// NewTestSet keeps the features, which must be on the challenge's scales, and each record's kind.
-// Of the enrolment it needs the key, the commitment and the number of records. The seed must be secret,
-// and the same whenever the hospital starts: it is all that opens the columns.
-func NewTestSet(consortium []byte, spec *wire.ChallengeSpec, e *wire.Enrolment, features []int32, kinds []int, seed [32]byte) *TestSet {
-	return &TestSet{consortium: consortium, spec: spec, enrolment: e, features: features, kinds: kinds, seed: seed, turn: make(chan struct{}, 1)}
-}
-
-// commit takes seconds for a large set, so it is done when first needed, and once.
-func (t *TestSet) commit(ctx context.Context, cores int) (_ *inference.TestSet, err error) {
-	select {
-	case t.turn <- struct{}{}:
-		defer func() { <-t.turn }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
+// NewTestSet commits to the features, which must be on the challenge's scales, and to each record's kind.
+// It keeps both. Of the enrolment it needs the key, the commitment and the number of records.
+//
+// The seed must be secret, and the same whenever the hospital starts. Every commitment of the set derives from it,
+// so a hospital that has lost its disk can open those that it enrolled, and asks for the same coins again.
+func NewTestSet(ctx context.Context, consortium []byte, spec *wire.ChallengeSpec, e *wire.Enrolment, features []int32, kinds []int, seed [32]byte, cores int) (*TestSet, error) {
+	enrolled, err := inference.Enrol(ctx, ledger.Schema(spec), ledger.FeaturesContext(consortium, spec.Name, e), features, kinds, seed, cores)
+	if errors.Is(err, inference.ErrFront) {
+		return nil, fmt.Errorf("the challenge's rare classes may make up %g%% of a hospital's records, and here they make up more; enrol fewer of them, or more of the others",
+			float64(spec.RarePerMille)/10)
 	}
-	if t.committed == nil {
-		t.committed, err = inference.Commit(ctx, schemaOf(t.spec), ledger.ColumnsID(t.consortium, t.spec.Name, t.enrolment), t.features, t.kinds, t.seed, cores)
-	}
-	return t.committed, err
-}
-
-// Columns returns the blob that a hospital uploads: its commitments to the records, then the proof that they are in range.
-// It gives the same bytes again, so that a member checks and keeps them once.
-func (t *TestSet) Columns(ctx context.Context, cores int) ([]byte, error) {
-	if made := t.columns.Load(); made != nil {
-		return *made, nil
-	}
-	committed, err := t.commit(ctx, cores)
 	if err != nil {
 		return nil, err
 	}
-	proof, err := inference.Prove(ctx, columnsStatement(t.consortium, t.spec, t.enrolment, committed.Commitment()), committed, nil, cores)
-	if err != nil {
-		return nil, fmt.Errorf("proving that the records are on their scales: %w", err)
-	}
-	t.columns.CompareAndSwap(nil, new(slices.Concat(committed.Commitment(), proof)))
-	return *t.columns.Load(), nil
+	return &TestSet{enrolled, features, kinds}, nil
 }
 
-// Opens reports whether a blob of columns commits to exactly these records.
-func (t *TestSet) Opens(ctx context.Context, columns []byte, cores int) (bool, error) {
-	committed, err := t.commit(ctx, cores)
-	return err == nil && bytes.HasPrefix(columns, committed.Commitment()), err
-}
+// FeatureCommitments returns what the hospital enrols.
+func (t *TestSet) FeatureCommitments() []byte { return t.enrolled.Enrolment().Bytes() }
 
-// Count returns the counts of a report on m.
+// Count returns the counts of a report on m, and commits to nothing.
 func (t *TestSet) Count(m *Model) ([]uint64, error) {
-	return m.layout.CountFunc(t.kinds, m.Predictor(t.features))
+	outcomes := make([]uint16, len(t.kinds))
+	m.program.Evaluate(t.features, outcomes)
+	return m.layout.CountOutcomes(t.kinds, outcomes)
 }
 
-// Prove returns the proof of inference for what [tally.Key.SeededReport] made of these counts with this seed.
-// They end with the noise, if the tally has any.
-func (t *TestSet) Prove(ctx context.Context, form *ledger.Form, m *Model, proved []byte, counts []uint64, seed [32]byte, cores int) ([]byte, error) {
-	row, err := form.Statement()
+// Results are what a model made of each record, and the hospital's commitment to that. They are secret.
+type Results struct {
+	// Counts are those of the report.
+	Counts []uint64
+
+	set        *TestSet
+	form       *ledger.Form
+	model      *Model
+	subject    inference.Subject
+	commitment *inference.Commitment
+	prove      func(context.Context, *inference.Statement, *inference.Commitment, []group.Scalar, int) ([]byte, error)
+}
+
+// Commit evaluates a tally's model on every record, and commits to the results. It always gives the same commitment.
+func (t *TestSet) Commit(ctx context.Context, form *ledger.Form, m *Model, cores int) (_ *Results, err error) {
+	r := &Results{set: t, form: form, model: m, subject: subjectOf(form, m, t.enrolled.Enrolment()), prove: inference.Prove}
+	r.commitment, err = t.enrolled.Commit(ctx, r.subject, cores)
 	if err != nil {
 		return nil, err
 	}
-	committed, err := t.commit(ctx, cores)
+	r.Counts, err = m.layout.CountOutcomes(t.kinds, r.commitment.Outcomes())
+	return r, err
+}
+
+// Falsified returns the results of a hospital that gives every nth record the next outcome, and then proves them as well as it can.
+// It is for testing members.
+func (r Results) Falsified(ctx context.Context, n int) (_ *Results, err error) {
+	outcomes := slices.Clone(r.commitment.Outcomes())
+	for i := 0; i < len(outcomes); i += n {
+		outcomes[i] = (outcomes[i] + 1) % uint16(r.model.layout.Outcomes())
+	}
+	r.prove = inference.ProveUnchecked
+	r.commitment, err = r.set.enrolled.CommitTo(ctx, r.subject, outcomes, 1)
 	if err != nil {
 		return nil, err
 	}
-	var randomness []group.Scalar
-	for _, opening := range form.Key.Openings(row, counts, seed)[:len(counts)-m.layout.Noised()] {
-		randomness = append(randomness, opening.Randomness)
+	r.Counts, err = r.model.layout.CountOutcomes(r.set.kinds, outcomes)
+	return &r, err
+}
+
+// Digest returns what the hospital asks its coin for.
+func (r *Results) Digest() []byte {
+	digest := r.commitment.Digest()
+	return digest[:]
+}
+
+// Prove returns the proof of inference for the ciphertexts that [tally.Key.SeededReport] made with this seed,
+// of the counts followed by any noise. An exact proof takes the zero coin.
+func (r *Results) Prove(ctx context.Context, sample coin.Value, proved []byte, plaintext []uint64, seed [32]byte, cores int) ([]byte, error) {
+	row, err := r.form.Statement()
+	if err != nil {
+		return nil, err
 	}
-	statement := reportStatement(form, row, m, committed.Commitment(), proved)
-	return inference.Prove(ctx, statement, committed, randomness, cores)
+	openings := r.form.Key.Openings(row, plaintext, seed)
+	randomness := make([]group.Scalar, r.model.counts)
+	for i := range randomness {
+		randomness[i] = openings[i].Randomness
+	}
+	statement := statementOf(r.form, r.model, r.subject, proved)
+	statement.Coin = sample
+	return r.prove(ctx, statement, r.commitment, randomness, cores)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/player"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
 // watch starts the checker. It runs in this process, so it counts in the clients' CPU time.
@@ -76,7 +77,10 @@ func (h *history) brokenPromises() (broken []string) {
 			for _, count := range decrypted(s) {
 				counts = append(counts, uint64(count+4*int64(s.Privacy.Width)*int64(len(s.Hospitals))))
 			}
-			record.Shown = append(record.Shown, checker.Shown{Submission: submission, Hospitals: s.Hospitals, Counts: counts, InferenceProved: s.InferenceProved})
+			record.Shown = append(record.Shown, checker.Shown{
+				Submission: submission, Hospitals: s.Hospitals, Counts: counts,
+				InferenceProved: s.InferenceProved, Exact: s.Proof.Extent == score.Exact, Misreported: s.Proof.Misreported,
+			})
 		}
 	}
 	for _, finding := range record.Check() {

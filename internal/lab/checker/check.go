@@ -36,6 +36,8 @@ func (h *History) Check() []Finding {
 		q.checkLies()
 		q.checkCheats()
 		q.checkProofsDue()
+		q.checkSamples()
+		q.checkCoins()
 		q.checkJobs()
 		for _, p := range h.Ledger.Panels {
 			if q.checkCohorts(p); p.Name == testPanel(p.Spec.GetName()) {

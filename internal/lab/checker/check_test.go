@@ -146,10 +146,7 @@ func TestEachBreachIsFoundAndNothingElse(t *testing.T) {
 		"a proof that the challenge has no use for": {func(s *scene) { s.proof = new(wire.ProofDue); s.score(10, 11, 12, everyone) }, promises{ProvedAsSaid}},
 		"no proof where it is required":             {func(s *scene) { s.prove(); s.panel.Spec.Inference = wire.Inference_INFERENCE_REQUIRED }, promises{ProvedAsSaid}},
 		"a row that claims a proof":                 {func(s *scene) { s.editRow(func(r *wire.Row) { r.Sampling = &wire.Sampling{Stride: 1, RareStride: 1} }) }, promises{ProvedAsSaid}},
-		"a client that claims one": {func(s *scene) {
-			t := s.Ledger.Tallies[0]
-			s.Shown = []Shown{{idOf(t), s.Ledger.cohortOf(t), t.Result.Counts, true}}
-		}, promises{ProvedAsSaid}},
+		"a client that claims one":                  {func(s *scene) { s.show(false, 0) }, promises{ProvedAsSaid}},
 		"a cheat in a proved score": {func(s *scene) {
 			s.prove()
 			s.fault("h0", workload.Cheat, 10, 40)
@@ -157,6 +154,13 @@ func TestEachBreachIsFoundAndNothingElse(t *testing.T) {
 			lie(s, "h0")
 		}, promises{TrueCounts}},
 		"one that may have stopped cheating": {play: func(s *scene) { s.prove(); s.fault("h0", workload.Cheat, 10, 22); s.score(20, 21, 22, everyone) }},
+
+		"a sampled score":                 {play: func(s *scene) { s.sample(); s.score(10, 11, 12, everyone); s.show(false, 71) }},
+		"a sample that is too small":      {func(s *scene) { s.sample(); s.stride++; s.score(10, 11, 12, everyone) }, promises{SampleAsSaid}},
+		"a sample that is called exact":   {func(s *scene) { s.sample(); s.score(10, 11, 12, everyone); s.show(true, 71) }, promises{SampleAsSaid}},
+		"a bound that leaves out retries": {func(s *scene) { s.sample(); s.score(10, 11, 12, everyone); s.show(false, 49) }, promises{SampleAsSaid}},
+		"a second coin":                   {func(s *scene) { s.sample(); s.fault("h0", workload.Recommit, 10, 40); s.score(20, 21, 22, everyone) }, promises{OneCoin}},
+		"no coin to ask for":              {play: func(s *scene) { s.prove(); s.fault("h0", workload.Recommit, 10, 40); s.score(20, 21, 22, everyone) }},
 
 		"a job through an outage":         {play: func(s *scene) { outage(s, 13, 150); s.train(everyone, 10, 12, 152, 154) }},
 		"a round that stands still":       {func(s *scene) { s.train(everyone, 10, 12, 110, 112) }, promises{JobsGoOn}},

@@ -88,6 +88,9 @@ type Shown struct {
 	Hospitals       []string
 	Counts          []uint64
 	InferenceProved bool
+	// Exact and Misreported are what it said of that proof.
+	Exact       bool
+	Misreported uint64
 }
 
 // A Ledger is the ledger as it stood at one checkpoint after the run.
@@ -151,4 +154,10 @@ const (
 	TrueCounts
 	RebuildsFirst
 	JobsGoOn
+)
+
+// The promises about samples.
+const (
+	SampleAsSaid Promise = 90 + iota
+	OneCoin
 )

@@ -2,7 +2,6 @@ package checker
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -20,10 +19,9 @@ func provable(m workload.Model) (yes, certain bool) {
 	case workload.Linear:
 		return true, true
 	case workload.MLP:
-		return len(m.Hidden) == 1, len(m.Hidden) != 1 || m.Hidden[0] <= 32
+		return true, len(m.Hidden) <= 6 && slices.Max(append([]int{0}, m.Hidden...)) <= 256
 	case workload.Trees:
-		leaves := m.Trees << m.Depth
-		return leaves <= 10<<6, leaves <= 10<<6 || leaves >= 160<<6
+		return true, m.Trees<<m.Depth <= 1000<<6
 	}
 	return false, false
 }
@@ -86,6 +84,9 @@ func (q *inquiry) decided(m *wire.Moment) time.Time {
 
 // checkInference looks at the proofs of inference in a receipt that is otherwise good.
 func (o *observer) checkInference(r *wire.Receipt, t *wire.Tally, data []byte) {
+	if err := carriesCoins(r, isSampled(t), len(r.StateProof.GetCertificate().GetEndorsements())); err != nil {
+		o.found(Finding{OneCoin, fmt.Sprintf("%s gave a receipt of tally %d that verifies, and %v", o.member, t.Number, err)})
+	}
 	err := carriesProofs(r, t.Proof != nil)
 	if err != nil {
 		o.found(Finding{ProvedAsSaid, fmt.Sprintf("%s gave a receipt of tally %d that verifies, and %v", o.member, t.Number, err)})
@@ -98,13 +99,18 @@ func (o *observer) checkInference(r *wire.Receipt, t *wire.Tally, data []byte) {
 	}
 }
 
-func carriesProofs(r *wire.Receipt, due bool) error {
-	if due && len(r.Columns) != len(r.Reports) || !due && len(r.Columns) > 0 {
-		return fmt.Errorf("it has %d hospitals' columns for %d reports", len(r.Columns), len(r.Reports))
+func reportIn(blob []byte) (*wire.Report, error) {
+	signed, report := new(wire.Signed), new(wire.Report)
+	if err := proto.Unmarshal(blob, signed); err != nil {
+		return nil, err
 	}
-	for i, data := range r.Reports {
-		signed, report := new(wire.Signed), new(wire.Report)
-		if err := errors.Join(proto.Unmarshal(data, signed), proto.Unmarshal(signed.Payload, report)); err != nil {
+	return report, proto.Unmarshal(signed.Payload, report)
+}
+
+func carriesProofs(r *wire.Receipt, due bool) error {
+	for i, blob := range r.Reports {
+		report, err := reportIn(blob)
+		if err != nil {
 			return err
 		}
 		if has := len(report.Inference) > 0; has != due {

@@ -17,6 +17,7 @@ import (
 type scene struct {
 	*History
 	proof   *wire.ProofDue // of the scores that are made from now on
+	stride  uint32         // likewise
 	members []*identity.Key
 	team    *identity.Key
 	panel   *Panel
@@ -86,7 +87,7 @@ func (s *scene) score(saved, sealed, published uint64, cohort group) *wire.Tally
 		s.Clear[idOf(t)][s.panel.Seats[seat].Hospital] = []uint64{1}
 	}
 	if t.Proof != nil {
-		t.Sampling = &wire.Sampling{Stride: 1, RareStride: 1}
+		t.Sampling = &wire.Sampling{Stride: max(s.stride, 1), RareStride: max(s.stride, 1)}
 	}
 	s.vouch(saved, 3, &wire.Vouch{Offers: []*wire.OfferRef{{Submission: t.Submission, Proof: t.Proof}}})
 	s.add(t)
@@ -110,10 +111,25 @@ func (s *scene) add(t *wire.Tally) {
 	s.Ledger.Tallies = append(s.Ledger.Tallies, t)
 }
 
-// prove makes the challenge one that proves inference, and its first score that of a model which cannot be proved.
+// prove makes the challenge one that proves inference, and its first score that of a model which may be too large for that.
 func (s *scene) prove() {
-	s.panel.Spec.Inference, s.proof = wire.Inference_INFERENCE_PROVABLE, &wire.ProofDue{Cost: 1}
-	s.Calls[0].Model = workload.Model{Kind: workload.MLP, Hidden: []int{8, 8}}
+	s.panel.Spec.Inference, s.proof = wire.Inference_INFERENCE_PROVABLE, &wire.ProofDue{Cost: 1, MostRecords: 1 << 20}
+	s.Calls[0].Model = workload.Model{Kind: workload.MLP, Hidden: []int{1024, 1024}}
+}
+
+// sample makes the challenge one that proves inference on a quarter of its records.
+func (s *scene) sample() {
+	s.prove()
+	for _, seat := range s.panel.Seats {
+		s.panel.Spec.ProofSample += uint32(seat.Records)
+	}
+	s.panel.Spec.ProofSample, s.stride = (s.panel.Spec.ProofSample+3)/4, 4
+}
+
+// show has a client show the latest score as proved.
+func (s *scene) show(exact bool, misreported uint64) {
+	t := s.Ledger.Tallies[len(s.Ledger.Tallies)-1]
+	s.Shown = append(s.Shown, Shown{idOf(t), s.Ledger.cohortOf(t), t.Result.Counts, true, exact, misreported})
 }
 
 // train has a job start at the first height, and its rounds published at the others, each a block after its seal.

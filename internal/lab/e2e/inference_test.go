@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"os"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
@@ -74,7 +76,7 @@ func TestInferenceIsProved(t *testing.T) {
 	checkProvedReceipt(c, first.Data, k.linear(1).file, k.linear(2).file)
 	path, modelPath := c.write("first.receipt", first.Data), c.write("first.onnx", k.linear(1).file)
 	expect(0, "but the proofs were not", "verify", path)
-	expect(0, "exactly that model's results", "verify", path, "--model", modelPath)
+	expect(0, "exactly the model's results on every record", "verify", path, "--model", modelPath)
 	expect(0, "the same class for 100.00%", "model", "check", modelPath, "--challenge", "sepsis")
 
 	// Where proofs are required, another model is refused with the reason, and takes no quota.
@@ -87,8 +89,8 @@ func TestInferenceIsProved(t *testing.T) {
 		t.Errorf("%d submissions are left after three", status.QuotaLeft)
 	}
 
-	// A hospital and a member lose their disks. The one proves on the same columns, and the other
-	// must fetch them, since the quorum now needs it.
+	// A hospital and a member lose their disks. The one proves on the same feature commitments, and
+	// the other must check that, since the quorum now needs it.
 	for _, n := range []*local.Node{c.Hospitals[0], c.Members[0]} {
 		n.Kill()
 		ok(t, os.RemoveAll(n.Data()))
@@ -119,17 +121,6 @@ func TestInferenceIsProved(t *testing.T) {
 	expect(0, "each of the 1 lies on record is borne out by its evidence The record", "audit", "--model", c.write("fifth.onnx", k.linear(4).file))
 	expect(0, "not proved 2", "leaderboard", "--challenge", "sepsis")
 
-	// Members endorse no columns but a hospital's own good ones.
-	isFirst := func(n *local.Node) bool { return n.Name == first.Score.Hospitals[0] }
-	evidence, err := wire.Decode[wire.Receipt](first.Data)
-	ok(t, err)
-	for _, columns := range [][]byte{nil, evidence.Columns[0]} {
-		request := &wire.UploadRequest{Challenge: "sepsis", Commitment: wire.Hash(nil), Records: uint64(k.sets[slices.IndexFunc(c.Hospitals, isFirst)].Len()), Columns: columns}
-		if _, err := c.doors(c.keyOf(c.Hospitals[liar]))[0].hospital.Upload(c.ctx, request); link.Refusal(err).GetReason() != wire.Reason_REASON_BAD_PROOF {
-			t.Errorf("upload %d bytes: %v", len(columns), err)
-		}
-	}
-
 	// A false proof of inference is dear to refuse, so a member soon stops looking at a hospital's.
 	c.Hospitals[4].Kill()
 	pending, key := c.submit(strict.linear(2)), c.keyOf(c.Hospitals[4])
@@ -157,17 +148,14 @@ func checkProvedReceipt(c *cluster, data, model, otherModel []byte) {
 	verifier := receipt.NewVerifier(c.Trust)
 	_, err := verifier.VerifyWithModel(data, model)
 	ok(c.t, err)
-	for name, spoil := range map[string]func(r *wire.Receipt){
-		"no columns":      func(r *wire.Receipt) { r.Columns = nil },
-		"spare columns":   func(r *wire.Receipt) { r.Columns = append(r.Columns, r.Columns[0]) },
-		"swapped columns": func(r *wire.Receipt) { r.Columns[0], r.Columns[1] = r.Columns[1], r.Columns[0] },
-		"changed columns": func(r *wire.Receipt) { r.Columns[3][len(r.Columns[3])-1] ^= 1 },
-	} {
-		r, err := wire.Decode[wire.Receipt](slices.Clone(data))
-		ok(c.t, err)
-		spoil(r)
-		if _, err := verifier.Verify(wire.Encode(r)); err == nil {
-			c.t.Errorf("a receipt with %s passed", name)
-		}
+	r, err := wire.Decode[wire.Receipt](slices.Clone(data))
+	ok(c.t, err)
+	at, state, err := checkpoint.NewVerifier(c.Trust).StateProof(r.StateProof)
+	ok(c.t, err)
+	features, err := ledger.NewView(at, state).FeatureCommitments(ledger.TestPanel("sepsis"), c.Hospitals[3].Name)
+	ok(c.t, err)
+	r.StateProof.Proof[bytes.Index(r.StateProof.Proof, features)+len(features)-1] ^= 1
+	if _, err := verifier.Verify(wire.Encode(r)); err == nil {
+		c.t.Error("a receipt with changed feature commitments passed")
 	}
 }

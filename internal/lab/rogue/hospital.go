@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -23,7 +22,8 @@ const copyPatience = 3 * time.Second
 type rogueHospital struct {
 	*liar
 	client  *client.Client
-	swapped sync.Map // the tallies whose latest report is on another model
+	swapped sync.Map // the tallies whose latest report has false results
+	asked   sync.Map // the tallies and members that have had a false commitment
 
 	mu     sync.Mutex
 	firsts map[uint64][]byte // its first report on each tally, while it splits
@@ -36,6 +36,9 @@ func newRogueHospital(l *liar, c *client.Client) *rogueHospital {
 // change returns what one member is sent in place of a request.
 func (h *rogueHospital) change(ctx context.Context, member int, request *wire.Request) (*wire.Request, error) {
 	lie, blob := h.lie(), request.GetReport()
+	if lie == workload.Recommit && request.GetCommitment() != nil {
+		return h.recommit(member, request)
+	}
 	if lie == "" || blob == nil {
 		return request, nil
 	}
@@ -65,20 +68,29 @@ func (h *rogueHospital) underrate(m *model.Model) {
 	}
 }
 
-// swap moves a model's first bias. The hospital then counts, encrypts and proves as it always does,
-// so its row proof is good, and its proof of inference is a good one of the wrong model.
-func (h *rogueHospital) swap(tally uint64, m *proving.Model) *proving.Model {
+// falsify changes every record's result, so that any sample finds the lie. The hospital then commits, asks for
+// its coin, encrypts and proves as it always does, so its row proof is good, and so are its totals.
+func (h *rogueHospital) falsify(ctx context.Context, tally uint64, results *proving.Results) (*proving.Results, error) {
 	if lie := h.lie(); lie != Favour && (lie != workload.Cheat || tally%2 == 0) {
 		h.swapped.Delete(tally)
-		return m
+		return results, nil
 	}
 	h.swapped.Store(tally, true)
-	swapped, integer := *m, *m.Integer
-	bounds, _ := integer.Bounds() // it is valid
-	integer.Output = slices.Clone(integer.Output)
-	integer.Output[0].Bias += 1 + (bounds.Scores[0].Max-bounds.Scores[0].Min)/512
-	swapped.Integer = &integer
-	return &swapped
+	return results.Falsified(ctx, 1)
+}
+
+// recommit returns a commitment to other results, the first time that a member is asked about a tally.
+// The hospital does not know the answer, and asks again with its true one.
+func (h *rogueHospital) recommit(member int, request *wire.Request) (*wire.Request, error) {
+	commitment, err := wire.Decode[wire.ResultCommitment](request.GetCommitment().Payload)
+	if err != nil {
+		return nil, err
+	}
+	if _, asked := h.asked.LoadOrStore([2]uint64{commitment.Tally, uint64(member)}, true); asked {
+		return request, nil
+	}
+	commitment.Digest = wire.Hash(commitment.Digest)
+	return &wire.Request{Is: &wire.Request_Commitment{Commitment: h.key.Sign(h.trust.ID, commitment)}}, nil
 }
 
 // split returns one good report for half of the members, and another for the rest. To get the

@@ -104,6 +104,15 @@ func (m *rogueMember) falseShare(message *wire.GossipMessage) *wire.GossipMessag
 	return &wire.GossipMessage{Is: &wire.GossipMessage_Share{Share: m.key.Sign(m.trust.ID, share)}}
 }
 
+func (m *rogueMember) falseCoinShare(signed *wire.Signed) *wire.Signed {
+	answer, err := wire.Decode[wire.CoinAnswer](signed.Payload)
+	if err != nil {
+		return signed
+	}
+	answer.Share = falsified(answer.Share)
+	return m.key.Sign(m.trust.ID, answer)
+}
+
 // served is a stream from a peer, or to a hospital or a client.
 type served struct {
 	connect.StreamingHandlerConn
@@ -144,12 +153,16 @@ func (s *served) discardReport(request *wire.Request) {
 	s.requests++
 }
 
-// Send acknowledges the reports that were discarded, and repeats an old state proof for as long as the member misleads.
+// Send acknowledges the reports that were discarded, and falsifies coin shares if the member cheats.
+// It repeats an old state proof for as long as the member misleads.
 func (s *served) Send(message any) error {
 	if answers, ok := message.(*wire.Answers); ok {
 		for _, answer := range answers.Answers {
 			if _, discarded := s.discarded.LoadAndDelete(answer.Request); discarded {
 				answer.Failure = nil
+			}
+			if answer.CoinAnswer != nil && s.member.lie() == workload.Cheat {
+				answer.CoinAnswer = s.member.falseCoinShare(answer.CoinAnswer)
 			}
 		}
 	}

@@ -3,7 +3,7 @@
 //
 // Start a node with [RunMember] or [RunHospital], and call [Tell] from any process. The node itself
 // stays honest. Interceptors on its calls change what goes in and out, and sign that with its key.
-// A hospital can also be handed another integer model than the one that was submitted.
+// A hospital can also be made to commit to false results.
 package rogue
 
 import (
@@ -108,7 +108,7 @@ func RunHospital(ctx context.Context, config string, log *slog.Logger) error {
 	}
 	defer c.Close()
 	h := newRogueHospital(l, c)
-	return hospital.Run(ctx, cfg, log, hospital.WithRequests(h.change), hospital.WithModel(h.swap), hospital.WithCosts(h.underrate))
+	return hospital.Run(ctx, cfg, log, hospital.WithRequests(h.change), hospital.WithResults(h.falsify), hospital.WithCosts(h.underrate))
 }
 
 // falsified changes the lowest bit of a proof's last scalar. It still parses, so only checking it can tell.

@@ -49,6 +49,7 @@ const (
 	Cheat    Action = "cheat"
 	Copy     Action = "copy"
 	Split    Action = "split"
+	Recommit Action = "recommit"
 	Discard  Action = "discard"
 	Bluff    Action = "bluff"
 	Censor   Action = "censor"
@@ -59,6 +60,8 @@ var (
 	anyNode      = []Action{Kill, Pause, Cut, Slow, Wipe, Rollback}
 	memberLies   = []Action{Cheat, Discard, Bluff, Censor, Mislead}
 	hospitalLies = []Action{Cheat, Stall, Copy, Split}
+	// samplingLies are a hospital's, and have an effect only where inference is proved on a sample.
+	samplingLies = []Action{Recommit}
 )
 
 // IsLie reports whether a node must take part in the action itself, which a shipped one cannot.

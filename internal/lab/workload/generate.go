@@ -14,6 +14,7 @@ const (
 	generatedDrain  = 60
 	outageEvery     = 2 // one workload in so many has an outage of the whole ledger
 	provingEvery    = 3
+	exactEvery      = 4 // of those that prove
 	trainingEvery   = 2
 	hospitalsAtOnce = 3
 )
@@ -56,6 +57,7 @@ func Generate(seed int64) *Workload {
 		w.addWithin(hospitalsAtOnce, timed(rng, f))
 	}
 	w.addOtherWork(draw.Stream(seed, "generated proofs and training"))
+	w.addSampling(draw.Stream(seed, "generated samples"))
 	slices.SortStableFunc(w.Faults, func(a, b Fault) int { return int(10 * (a.At - b.At)) })
 	return w
 }
@@ -70,6 +72,16 @@ func (w *Workload) addOtherWork(rng *rand.Rand) {
 	}
 	if rng.IntN(trainingEvery) == 0 {
 		w.Training = []Training{{At: Seconds(rng.IntN(generatedLength / 2)), Rounds: pick(rng, 5, 10, 20), Parameters: pick(rng, 9, 27, 60)}}
+	}
+}
+
+// addSampling has most challenges that prove inference do so on a sample, with a hospital that asks for second coins.
+func (w *Workload) addSampling(rng *rand.Rand) {
+	for i := range w.Challenges {
+		if c := &w.Challenges[i]; c.ProveInference && rng.IntN(exactEvery) != 0 {
+			c.Sample, c.Share = pick(rng, 100, 500), 0.5
+			w.addWithin(hospitalsAtOnce, timed(rng, Fault{Who: Hospital, Count: 1, Do: pick(rng, samplingLies...)}))
+		}
 	}
 }
 

@@ -37,7 +37,7 @@ func TestGeneratedWorkloadsArePlayableAndWithinF(t *testing.T) {
 	if proving == 0 || training == 0 {
 		t.Errorf("%d seeds prove inference, and %d train", proving, training)
 	}
-	for _, action := range slices.Concat(anyNode, memberLies, hospitalLies) {
+	for _, action := range slices.Concat(anyNode, memberLies, hospitalLies, samplingLies) {
 		if !seen[action] {
 			t.Errorf("no seed has %s", action)
 		}

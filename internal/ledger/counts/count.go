@@ -1,6 +1,9 @@
 package counts
 
-import "errors"
+import (
+	"cmp"
+	"errors"
+)
 
 // These name no record and no value, so that they are safe to log.
 var (
@@ -60,39 +63,69 @@ func (l Layout) Count(kinds, predicted []int, risks []float32) ([]uint64, error)
 
 // CountFunc is [Layout.Count] for predictions that are kept in another form.
 func (l Layout) CountFunc(kinds []int, predict func(record int) (class int, risk float32)) ([]uint64, error) {
+	outcomes := make([]uint16, len(kinds))
+	for i := range outcomes {
+		class, risk := predict(i)
+		if class < 0 || class >= l.Classes {
+			return nil, errClass
+		}
+		outcome, bin := l.Outcome(class, risk)
+		if l.Bins > 0 {
+			outcome = bin
+		}
+		outcomes[i] = uint16(outcome)
+	}
+	return l.CountOutcomes(kinds, outcomes)
+}
+
+// Outcomes returns how many results a record can have. Its outcome is its bin, or without bins its predicted class.
+func (l Layout) Outcomes() int { return cmp.Or(l.Bins, l.Classes) }
+
+func (l Layout) classOf(outcome int) int {
+	if l.Bins == 0 {
+		return outcome
+	}
+	return l.Binning.Class(outcome)
+}
+
+// CountOutcomes is [Layout.Count] from each record's outcome. It takes no branch on an outcome.
+func (l Layout) CountOutcomes(kinds []int, outcomes []uint16) ([]uint64, error) {
 	records := uint64(len(kinds))
 	if err := l.admitsReport(records); err != nil {
 		return nil, err
 	}
-	if l.Groupings != nil {
-		return l.countSubgroups(kinds, predict)
+	if len(outcomes) != len(kinds) {
+		return nil, errLengths
 	}
-	cells, lanes := l.Classes*l.Classes, l.lanes(records)
-	counts := make([]uint64, l.Decrypted()+lanes)
-	inLane, lane := counts[l.lane(0):], 0
-	for i, label := range kinds {
-		class, risk := predict(i)
-		if min(label, class) < 0 || max(label, class) >= l.Classes {
+	// A cell is a kind with an outcome. It is right if that predicts the kind's class.
+	width, allKinds := l.Outcomes(), l.Kinds()
+	cells := make([]struct{ records, right uint64 }, allKinds*width)
+	for i := range cells {
+		if i/width%l.Classes == l.classOf(i%width) {
+			cells[i].right = 1
+		}
+	}
+	lanes := l.lanes(records)
+	inLane, lane := make([]uint64, max(lanes, 1)), 0
+	for i, kind := range kinds {
+		if kind < 0 || kind >= allKinds || int(outcomes[i]) >= width {
 			return nil, errClass
 		}
-		class, bin := l.Outcome(class, risk)
-		counts[label*l.Classes+class]++
-		if l.Bins > 0 {
-			counts[cells+label*l.Bins+bin]++
-		}
-		if lanes > 0 {
-			var right uint64
-			if label == class { // compiles to no branch
-				right = 1
-			}
-			inLane[lane] += right
-			lane++
-			if lane == lanes {
-				lane = 0
-			}
+		cell := &cells[kind*width+int(outcomes[i])]
+		cell.records++
+		inLane[lane] += cell.right
+		lane++
+		if lane == len(inLane) {
+			lane = 0
 		}
 	}
-	return counts, nil
+	counts := make([]uint64, l.lane(0))
+	for i, cell := range cells {
+		for _, place := range l.Places(i/width, i%width) {
+			counts[place] += cell.records
+		}
+	}
+	return append(counts, inLane[:lanes]...), nil
 }
 
 // Outcome returns the class and the bin in which a record is counted, given what the model made of it.

@@ -36,12 +36,13 @@ func (l Layout) Kinds() int {
 	return n
 }
 
-// Places returns the opened counts to which a record of this kind adds 1. Without bins, bin is not read.
-func (l Layout) Places(kind, predicted, bin int) (places []int) {
+// Places returns the opened counts to which a record of this kind and outcome adds 1.
+func (l Layout) Places(kind, outcome int) (places []int) {
 	label := kind % l.Classes
 	for _, part := range l.partsOf(kind) {
-		if places = append(places, part*l.part()+l.cell(label, predicted)); l.Bins > 0 {
-			places = append(places, part*l.part()+l.bin(label, bin))
+		places = append(places, part*l.part()+l.cell(label, l.classOf(outcome)))
+		if l.Bins > 0 {
+			places = append(places, part*l.part()+l.bin(label, outcome))
 		}
 	}
 	return places
@@ -64,34 +65,6 @@ func (l Layout) partsOf(kind int) []int {
 		parts[1+i], stratum = first+stratum%size, stratum/size
 	}
 	return parts
-}
-
-// countSubgroups is [Layout.CountFunc] with groupings. It asks for each prediction twice.
-func (l Layout) countSubgroups(kinds []int, predict func(record int) (class int, risk float32)) ([]uint64, error) {
-	labels, allKinds := make([]int, len(kinds)), l.Kinds()
-	for i, kind := range kinds {
-		if labels[i] = kind % l.Classes; kind < 0 || kind >= allKinds {
-			return nil, errClass
-		}
-	}
-	plain := Layout{Classes: l.Classes, Bins: l.Bins, Lanes: l.Lanes, PerRecord: l.PerRecord, Binning: l.Binning}
-	whole, err := plain.CountFunc(labels, predict)
-	if err != nil {
-		return nil, err
-	}
-	type outcome struct{ kind, class, bin int }
-	alike := map[outcome]uint64{}
-	for i, kind := range kinds {
-		class, bin := l.Outcome(predict(i))
-		alike[outcome{kind, class, bin}]++
-	}
-	opened := make([]uint64, l.Decrypted())
-	for o, records := range alike {
-		for _, place := range l.Places(o.kind, o.class, o.bin) {
-			opened[place] += records
-		}
-	}
-	return append(opened, whole[plain.Decrypted():]...), nil
 }
 
 func (l Layout) validateGroupings() error {

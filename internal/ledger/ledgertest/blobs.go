@@ -1,10 +1,11 @@
 package ledgertest
 
 import (
-	"crypto/ed25519"
+	"bytes"
 	"errors"
 	"fmt"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
@@ -45,20 +46,12 @@ func (c *Consortium) enrolment(hospital, challenge, panel string, records uint64
 	e := &wire.Enrolment{Key: c.Key(hospital).Public(), Commitment: wire.Hash(fmt.Append(nil, hospital, records)), Records: records}
 	proved := Must(Must(v.Key(admitted.KeyEpoch)).Enrol(c.enrolled(hospital, panel, admitted.Spec, e)))
 	enrol := &wire.Enrol{Panel: panel, Revision: revision, Commitment: e.Commitment, Records: records, ClassCounts: proved}
-	if ledger.HasColumns(panel, admitted.Spec) {
-		enrol.Columns = wire.Hash(e.Commitment) // made up, since the rules never see the blob
-		c.Hold(hospital, challenge, enrol)
+	if ledger.HasFeatureCommitments(panel, admitted.Spec) {
+		// Any points will do, since the rules check no proof of inference.
+		size := Must(ledger.Schema(admitted.Spec).EnrolmentSize(int(records)))
+		enrol.FeatureCommitments = bytes.Repeat(group.HashToPoint("ledgertest", e.Commitment).Bytes(), size/group.PointSize)
 	}
 	return enrol
-}
-
-// Hold has a quorum endorse the columns that an enrolment names.
-func (c *Consortium) Hold(hospital, challenge string, enrol *wire.Enrol) {
-	e := &wire.Enrolment{Key: c.Key(hospital).Public(), Commitment: enrol.Commitment, Records: enrol.Records, Columns: enrol.Columns}
-	enrol.Holders, enrol.LastDay = nil, ledger.Day(c.At.TimeMs)+1
-	for _, id := range c.Quorum() {
-		enrol.Holders = append(enrol.Holders, &wire.Endorsement{Member: id, Signature: ed25519.Sign(c.Member(id).Signer(), ledger.HolderDigest(c.Trust.ID, challenge, e, enrol.LastDay))})
-	}
 }
 
 func (c *Consortium) form(number uint64, seat uint32) (hospital string, _ *ledger.Form) {
@@ -91,7 +84,7 @@ func (c *Consortium) Report(number uint64, seat uint32) []byte {
 	}
 	counts := c.Counts(number, seat)
 	counts = append(counts, form.Noise(c.Key(hospital), counts)...)
-	return form.Blob(c.Key(hospital), Must(form.Key.Report(Must(form.Statement()), counts, anchors)), nil)
+	return form.Blob(c.Key(hospital), Must(form.Key.Report(Must(form.Statement()), counts, anchors)), nil, nil)
 }
 
 // FalseReport returns a blob that the hospital has signed, and whose proof is false.
@@ -99,7 +92,7 @@ func (c *Consortium) FalseReport(number uint64, seat uint32) []byte {
 	hospital, form := c.form(number, seat)
 	report, _, _ := identity.Parse[wire.Report](c.Trust.ID, c.Report(number, seat))
 	report.Proved[len(report.Proved)-32] ^= 1
-	return form.Blob(c.Key(hospital), report.Proved, nil)
+	return form.Blob(c.Key(hospital), report.Proved, nil, nil)
 }
 
 // Keep stores a report, and returns what members vouch for.

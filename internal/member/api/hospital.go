@@ -87,19 +87,10 @@ func (api hospitalAPI) answer(ctx context.Context, request *wire.Request) (*wire
 	switch is := request.Is.(type) {
 	case *wire.Request_Report:
 		return new(wire.Answer), api.Tallies.TakeReport(ctx, link.Caller(ctx), is.Report)
+	case *wire.Request_Commitment:
+		share, err := api.Tallies.AnswerCommitment(ctx, link.Caller(ctx), is.Commitment)
+		return &wire.Answer{CoinAnswer: share}, err
 	default:
 		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "this member knows no such request; one of the two may need an upgrade")
 	}
-}
-
-func (api hospitalAPI) Upload(ctx context.Context, request *wire.UploadRequest) (*wire.Endorsement, error) {
-	var challenge *wire.Challenge
-	err := api.firmly(ctx, func() (err error) {
-		challenge, err = replica.Get(api.Replica, func(v *ledger.View) (*wire.Challenge, error) { return v.Challenge(request.Challenge) })
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return api.Tallies.EndorseCommitments(ctx, link.Caller(ctx), challenge.Spec, request, api.inTurn)
 }

@@ -62,8 +62,6 @@ func budgetOf(procedure string) budget {
 		return budget{request: link.MaxRequest}
 	case wireconnect.PublicServicePostProcedure:
 		return budget{request: ledger.MaxEntryBytes}
-	case wireconnect.HospitalServiceUploadProcedure:
-		return budget{request: wire.MaxReportBytes}
 	case link.RequestsStream:
 		return budget{message: wire.MaxReportBytes} // the intake bounds how many are held
 	case link.GossipStream:

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -176,9 +175,8 @@ func (api publicAPI) GetReceipt(ctx context.Context, request *wire.ReceiptReques
 		return nil, err
 	}
 	var (
-		t     *wire.Tally
-		forms []*ledger.Form
-		r     = &wire.Receipt{Short: request.Short}
+		t *wire.Tally
+		r = &wire.Receipt{Short: request.Short}
 	)
 	readRecords := receipt.Read
 	if request.Short {
@@ -196,7 +194,7 @@ func (api publicAPI) GetReceipt(ctx context.Context, request *wire.ReceiptReques
 			r.StateProof, err = api.prove(ctx, func(v *ledger.View) error {
 				records, err := readRecords(v, t.Number)
 				if err == nil {
-					t, forms = records.Tally, records.Forms
+					t = records.Tally
 				}
 				return err
 			})
@@ -207,14 +205,10 @@ func (api publicAPI) GetReceipt(ctx context.Context, request *wire.ReceiptReques
 		return nil, err
 	}
 	r.Tally = t.Number
-	withReports := !request.WithoutReports && !request.Short
-	if err := api.reserveReceipt(ctx, t, forms, withReports); err != nil {
-		return nil, err
-	}
-	if r.Columns, err = api.columnsFor(ctx, forms); err != nil {
-		return nil, err
-	}
-	if withReports {
+	if !request.WithoutReports && !request.Short {
+		if err := api.reserveReports(ctx, t); err != nil {
+			return nil, err
+		}
 		for _, hash := range t.Seal.Reports {
 			report, err := api.Blobs.Get(ctx, blobs.Evidence(t.Id, hash))
 			if err != nil {
@@ -229,33 +223,13 @@ func (api publicAPI) GetReceipt(ctx context.Context, request *wire.ReceiptReques
 	return &wire.Blob{Data: wire.Encode(r)}, nil
 }
 
-// columnsFor returns the columns that go in a receipt.
-func (s *Server) columnsFor(ctx context.Context, forms []*ledger.Form) (all [][]byte, _ error) {
-	for _, form := range forms {
-		if form.Tally.Proof == nil {
-			break
-		}
-		blob, err := s.Blobs.Get(ctx, blobs.Commitments(form.Enrolment.Columns))
-		if err != nil {
-			return nil, fmt.Errorf("the columns of seat %d: %w", form.Enrolment.Seat, err)
-		}
-		all = append(all, blob)
-	}
-	return all, nil
-}
-
-// reserveReceipt claims memory for the blobs of a wide cohort's receipt, going by those of its first hospital.
-func (s *Server) reserveReceipt(ctx context.Context, t *wire.Tally, forms []*ledger.Form, withReports bool) error {
-	first, err := s.columnsFor(ctx, forms[:min(len(forms), 1)])
-	if err == nil && withReports {
-		var report []byte
-		report, err = s.Blobs.Get(ctx, blobs.Evidence(t.Id, t.Seal.Reports[0]))
-		first = append(first, report)
-	}
+// reserveReports claims memory for a wide cohort's reports, going by that of its first hospital.
+func (s *Server) reserveReports(ctx context.Context, t *wire.Tally) error {
+	first, err := s.Blobs.Get(ctx, blobs.Evidence(t.Id, t.Seal.Reports[0]))
 	if err != nil {
 		return err
 	}
-	return reserve(ctx, len(slices.Concat(first...))*len(forms))
+	return reserve(ctx, len(first)*len(t.Seal.Reports))
 }
 
 func (api publicAPI) GetReports(ctx context.Context, request *wire.ReportsRequest) (*wire.Reports, error) {

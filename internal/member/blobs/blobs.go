@@ -1,5 +1,5 @@
-// Package blobs keeps the bulk bytes that the ledger names by hash: models, reports, sets of
-// decryption shares, and hospitals' feature commitments.
+// Package blobs keeps the bulk bytes that the ledger names by hash: models, reports, and sets of
+// decryption shares.
 //
 // A [Keeper] stores what this member has checked, and fetches from its peers whatever the ledger
 // names and the disk lacks. There is one way to fetch a blob, [Keeper.Find], and one loop that
@@ -51,9 +51,6 @@ func Model(hash []byte) Ref { return Ref{model: true, pack: Hash(hash), hash: Ha
 // Evidence refers to a report, a set of shares or a false share. A tally's are stored together.
 func Evidence(tallyID, hash []byte) Ref { return Ref{pack: Hash(tallyID), hash: Hash(hash)} }
 
-// Commitments refers to a hospital's feature commitments.
-func Commitments(hash []byte) Ref { return Evidence(hash, hash) }
-
 // Peers is the links to the other members.
 type Peers interface {
 	// Sources returns the peers that are on a roster.
@@ -83,8 +80,7 @@ type Keeper struct {
 	life context.Context // of fetches that several callers share
 
 	models   *packs.Store // a pack for each model
-	evidence *packs.Store // a pack for each tally, and one for each set of feature commitments
-	uploads  *packs.Store // the days until which feature commitments were endorsed, by their hash
+	evidence *packs.Store // a pack for each tally
 
 	dating   sync.RWMutex // read-locked to store a blob with a day, and locked to discard one
 	fetching singleflight.Group
@@ -95,7 +91,7 @@ type Keeper struct {
 func Open(ctx context.Context, c Config) (*Keeper, error) {
 	k := &Keeper{Config: c, life: ctx}
 	var opening errgroup.Group // all at once, since each waits for the disk
-	for name, store := range map[string]**packs.Store{"models": &k.models, "evidence": &k.evidence, "uploads": &k.uploads} {
+	for name, store := range map[string]**packs.Store{"models": &k.models, "evidence": &k.evidence} {
 		opening.Go(func() (err error) {
 			*store, err = packs.Open(filepath.Join(c.Dir, name))
 			return err
@@ -110,7 +106,7 @@ func Open(ctx context.Context, c Config) (*Keeper, error) {
 
 // Close waits for the calls under way, and releases the files.
 func (k *Keeper) Close() {
-	for _, store := range []*packs.Store{k.evidence, k.models, k.uploads} {
+	for _, store := range []*packs.Store{k.evidence, k.models} {
 		if store != nil {
 			store.Close()
 		}

@@ -22,7 +22,7 @@ const (
 )
 
 // A Rebuild fetches the blobs that a member on an old or empty disk must hold before it votes or answers:
-// those of the open and the recent tallies, and all feature commitments. It is for one goroutine.
+// those of the open and the recent tallies. It is for one goroutine.
 type Rebuild struct {
 	keeper *Keeper
 
@@ -65,8 +65,7 @@ func (r *Rebuild) wants() (wants []want, atOnce int, err error) {
 	err = r.keeper.Replica.Read(func(v *ledger.View) error {
 		agenda, agendaErr := v.Agenda()
 		directory, directoryErr := v.Directory()
-		enrolments, enrolmentsErr := v.EnrolmentsWithColumns()
-		if err := errors.Join(agendaErr, directoryErr, enrolmentsErr); err != nil {
+		if err := errors.Join(agendaErr, directoryErr); err != nil {
 			return err
 		}
 		atOnce = min(2+rebuildReports/(1+len(directory.Hospitals)), rebuildTallies)
@@ -79,9 +78,6 @@ func (r *Rebuild) wants() (wants []want, atOnce int, err error) {
 				wants = append(wants, want{tally: number})
 				r.missing++
 			}
-		}
-		for _, e := range enrolments {
-			wants = append(wants, want{blob: Commitments(e.Columns)})
 		}
 		return nil
 	})

@@ -14,8 +14,6 @@ import (
 const (
 	// repairEvery is how often the loop looks at what the ledger has newly named.
 	repairEvery = 2 * time.Second
-	// enrolmentsEvery is how often it looks for new feature commitments, which reads every enrolment.
-	enrolmentsEvery = 10 * time.Second
 	// retryAfter is how long it leaves a blob that no member gave.
 	retryAfter = 10 * time.Second
 	// scrubEvery is the pause between two readings of every blob.
@@ -40,10 +38,9 @@ type repairer struct {
 	inProgress func(tally uint64) bool
 
 	progress
-	lies        uint64 // how many it has seen the ledger name
-	commitments map[Ref]bool
+	lies uint64 // how many it has seen the ledger name
 
-	followed, readEnrolments, saved, warned time.Time // when it last did each
+	followed, saved, warned time.Time // when it last did each
 }
 
 // Repair keeps every blob that the ledger names on this member's disk, until ctx ends.
@@ -69,7 +66,7 @@ func (k *Keeper) Repair(ctx context.Context, inProgress func(tally uint64) bool)
 }
 
 func (k *Keeper) newRepairer(inProgress func(uint64) bool) *repairer {
-	r := &repairer{Keeper: k, inProgress: inProgress, commitments: map[Ref]bool{}}
+	r := &repairer{Keeper: k, inProgress: inProgress}
 	r.resume()
 	return r
 }
@@ -119,7 +116,7 @@ func (r *repairer) follow() error {
 				r.Tallies = agenda.Tallies // the first scrub takes those
 			}
 			r.Unscrubbed, r.NextScrub = r.Tallies, time.Time{}
-			r.lies, r.commitments, r.readEnrolments = 0, map[Ref]bool{}, time.Time{}
+			r.lies = 0
 		}
 		for ; r.Tallies < agenda.Tallies; r.Tallies++ {
 			r.backlog.add(want{tally: r.Tallies + 1})
@@ -127,24 +124,8 @@ func (r *repairer) follow() error {
 		for ; r.lies < directory.Lies; r.lies++ {
 			r.backlog.add(want{lie: r.lies + 1})
 		}
-		return r.followEnrolments(v)
-	})
-}
-
-func (r *repairer) followEnrolments(v *ledger.View) error {
-	if time.Since(r.readEnrolments) < enrolmentsEvery {
 		return nil
-	}
-	r.readEnrolments = time.Now()
-	enrolments, err := v.EnrolmentsWithColumns()
-	for _, e := range enrolments {
-		if ref := Commitments(e.Columns); !r.commitments[ref] {
-			r.commitments[ref] = true
-			r.evidence.Forget(ref.pack)
-			r.backlog.add(want{blob: ref})
-		}
-	}
-	return err
+	})
 }
 
 // forgetTally makes the next look at a tally's blobs read them from the disk.

@@ -128,6 +128,18 @@ func (values Values) fill(batch *pebble.Batch) error {
 // Value returns a value, or nil if there is none.
 func (db *DB) Value(name string) ([]byte, error) { return db.get([]byte(localArea + name)) }
 
+// ValuesUnder returns the values whose names begin with prefix, which must end in a slash.
+func (db *DB) ValuesUnder(prefix string) (Values, error) {
+	values := Values{}
+	from, end := []byte(localArea+prefix), []byte(localArea+prefix)
+	end[len(end)-1]++
+	err := db.scan(from, end, func(key, value []byte) bool {
+		values[string(key[len(localArea):])] = value
+		return true
+	})
+	return values, err
+}
+
 // Close gives the database up. Its files are synced and closed once the last
 // snapshot is released and the last call has returned.
 func (db *DB) Close() error {

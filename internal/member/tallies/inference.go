@@ -3,6 +3,7 @@ package tallies
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -10,23 +11,51 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
 )
 
-// inferenceLinger is how long a proof of inference waits for others, while its score waits for other
-// hospitals anyway. Most of the cost of checking one is shared by its batch.
-const inferenceLinger = time.Second
+const (
+	// inferenceLinger is how long a proof of inference waits for others, while its score waits for other
+	// hospitals anyway. Part of the cost of checking one is shared by its batch.
+	inferenceLinger = 100 * time.Millisecond
+	// modelCacheBytes has room for a few hundred ordinary models' circuits, or for a few of the largest.
+	modelCacheBytes = 256 << 20
+)
 
 // inference is what a member keeps in order to check proofs of inference. All of it can be had again.
 type inference struct {
 	// A batch verifier of their own keeps these proofs from holding up other reports.
 	batchVerifier *batchVerifier
-	columns       *proving.Verified
-	models        *lru.Cache[string, *proving.Model] // by tally id
+	features      *proving.Cache
+	models        *modelCache
 }
 
-func newInference(consortium []byte, load *load, cores int) *inference {
-	models, _ := lru.New[string, *proving.Model](128) // it refuses only a size below 1
-	return &inference{newBatchVerifier(load, cores, verifyInference), proving.NewVerified(consortium), models}
+func newInference(load *load, cores int) *inference {
+	return &inference{newBatchVerifier(load, cores, verifyInference), proving.NewCache(), newModelCache()}
+}
+
+// A modelCache keeps compiled models by their tally's id, from admission until the tally is published.
+// If they outgrow it, those that were used longest ago go first.
+type modelCache struct {
+	*lru.Cache[string, *proving.Model]
+	bytes atomic.Int64
+}
+
+func newModelCache() *modelCache {
+	c := new(modelCache)
+	c.Cache, _ = lru.NewWithEvict(4096, func(_ string, m *proving.Model) { c.bytes.Add(-int64(m.Bytes())) }) // it refuses only a size below 1
+	return c
+}
+
+func (c *modelCache) add(id []byte, m *proving.Model) {
+	if held, _ := c.ContainsOrAdd(string(id), m); held {
+		return
+	}
+	c.bytes.Add(int64(m.Bytes()))
+	for c.bytes.Load() > modelCacheBytes && c.Len() > 1 {
+		c.RemoveOldest()
+	}
 }
 
 // checkReport checks every proof that is due on a report. Only a [falseProof] is the hospital's fault.
@@ -36,11 +65,15 @@ func (w *Worker) checkReport(ctx context.Context, a *arrival) (*tally.Report, er
 	if err != nil || a.form.Tally.Proof == nil {
 		return report, err
 	}
-	sent := &proving.Sent{Form: a.form, Row: a.sent, Inference: a.inference}
-	if sent.Model, err = w.provedModel(ctx, a); err != nil {
+	sent := &proving.Sent{Form: a.form, Row: a.sent, Report: a.report}
+	sent.Model, err = w.provedModel(ctx, a)
+	if err != nil {
 		return nil, err
 	}
-	if sent.Columns, err = w.columnsOf(ctx, a.form); err != nil {
+	sent.Features, err = w.inference.features.Features(a.form, func() ([]byte, error) {
+		return replica.Get(w.Replica, func(v *ledger.View) ([]byte, error) { return v.FeatureCommitments(a.form.Tally.Panel, a.hospital) })
+	})
+	if err != nil {
 		return nil, err
 	}
 	job := &check{inference: sent}
@@ -73,7 +106,7 @@ func (w *Worker) provedModel(ctx context.Context, a *arrival) (*proving.Model, e
 		}
 		model, err := proving.ModelOf(a.form.Spec, t, file)
 		if err == nil {
-			w.inference.models.Add(string(t.Id), model)
+			w.inference.models.add(t.Id, model)
 		}
 		return model, err
 	})

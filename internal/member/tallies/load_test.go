@@ -16,7 +16,7 @@ func TestReviewsCostNoMoreForALongerQueue(t *testing.T) {
 	for _, tallies := range []int{reviewTallies, 10 * reviewTallies} {
 		c := membertest.Backlog(tallies)
 		held, _ := membertest.Replica(t, c, 0)
-		r, agenda := &reviewer{Worker: New(t.Context(), Config{Replica: held})}, lt.Must(c.View().Agenda())
+		r, agenda := &reviewer{Worker: lt.Must(New(t.Context(), Config{Replica: held}))}, lt.Must(c.View().Agenda())
 		reads, seen := 0, map[string]bool{}
 		for range reviews {
 			state := merkle.NewRecorder(merkle.New(c.Store))

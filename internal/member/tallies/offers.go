@@ -55,7 +55,7 @@ func (w *Worker) Admit(sent *wire.SubmitRequest, relayed bool) (*Offer, error) {
 			return nil, err
 		}
 	}
-	o.proof, err = admit(request, sent.Model)
+	o.proof, err = w.admit(request, sent.Model)
 	return o, err
 }
 
@@ -78,7 +78,7 @@ func (w *Worker) Accept(o *Offer) error {
 
 // admit refuses a file that is not the submitted model, or may not run (rule 7). Otherwise it returns
 // the proof of inference that reports on the model must carry, or nil.
-func admit(request *ledger.Request, file []byte) (*wire.ProofDue, error) {
+func (w *Worker) admit(request *ledger.Request, file []byte) (*wire.ProofDue, error) {
 	defer steps.Time("admit")()
 	size := int(request.Submission.ModelBytes)
 	if !bytes.Equal(wire.Hash(file), request.Submission.Model) || size != 0 && size != len(file) {
@@ -87,6 +87,9 @@ func admit(request *ledger.Request, file []byte) (*wire.ProofDue, error) {
 	admission, err := proving.Admit(request.Challenge.Spec, file, request.Submission.Bins)
 	if err != nil {
 		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%v", err)
+	}
+	if admission.Proved != nil {
+		w.inference.models.add(request.ID, admission.Proved)
 	}
 	return admission.Due(), nil
 }
@@ -119,7 +122,7 @@ func (w *Worker) chaseOffer(ctx context.Context, offer *wire.Offer) error {
 	if err != nil {
 		return err
 	}
-	proof, err := admit(request, file)
+	proof, err := w.admit(request, file)
 	if err != nil {
 		return err
 	}

@@ -110,6 +110,9 @@ func (r *reviewer) reviewQueue(v *ledger.View, agenda *wire.Agenda) error {
 	}
 	r.ticks = 0
 	r.tallyStates.retire(agenda)
+	if err := r.commitments.forgetSealed(v); err != nil {
+		return err
+	}
 	wanted := map[string]retriedFetch{}
 	for _, number := range agenda.Collecting {
 		if err := r.reviewReports(v, number, wanted); err != nil {

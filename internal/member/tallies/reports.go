@@ -18,12 +18,12 @@ import (
 
 // arrival is a signed report, with what the ledger says about it.
 type arrival struct {
-	blob      []byte
-	hash      blobs.Hash
-	hospital  string
-	form      *ledger.Form
-	sent      tally.SentReport
-	inference []byte
+	blob     []byte
+	hash     blobs.Hash
+	hospital string
+	form     *ledger.Form
+	sent     tally.SentReport
+	report   *wire.Report
 }
 
 func (a *arrival) seat() uint32 { return a.form.Enrolment.Seat }
@@ -71,18 +71,25 @@ func (w *Worker) identify(ctx context.Context, blob []byte) (*arrival, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &arrival{blob: blob, hash: blobs.Hash(wire.Hash(blob)), inference: report.Inference}
-	err = w.Replica.ReadTally(ctx, report.Tally, func(v *ledger.View, t *wire.Tally) (err error) {
-		if a.hospital, err = v.HospitalName(author); err == nil {
-			a.form, err = v.Form(t, a.hospital)
-		}
-		return err
-	})
+	a := &arrival{blob: blob, hash: blobs.Hash(wire.Hash(blob)), report: report}
+	a.form, a.hospital, err = w.formOf(ctx, report.Tally, author)
 	if err != nil {
 		return nil, err
 	}
 	a.sent, err = a.form.Sent(report, author)
 	return a, err
+}
+
+// formOf returns what the hospital with this key must prove for a tally, and the hospital's name.
+func (w *Worker) formOf(ctx context.Context, number uint64, key []byte) (form *ledger.Form, hospital string, err error) {
+	err = w.Replica.ReadTally(ctx, number, func(v *ledger.View, t *wire.Tally) (err error) {
+		hospital, err = v.HospitalName(key)
+		if err == nil {
+			form, err = v.Form(t, hospital)
+		}
+		return err
+	})
+	return form, hospital, err
 }
 
 // takeReport returns once a report is checked and on disk, or is of no use.

@@ -1,7 +1,7 @@
 // Package tallies does the work that the ledger waits for, from a submitted model to a published score.
 //
 //	offers.go       admit a submitted model, store it, vouch for it
-//	commitments.go  check a hospital's feature commitments, store them, endorse them
+//	coins.go        store a hospital's commitment to its results, answer with a share of its coin
 //	reports.go      check a report's proof, store it, vouch for it
 //	inference.go    check its proof of inference too
 //	sum.go          sum the reports of a sealed cohort
@@ -11,8 +11,8 @@
 //	keyholder.go    deal and review in key generation and resharing
 //
 // Each of these starts when a message arrives, but none depends on that: reconcile.go compares the
-// ledger's agenda with what this member has done, and does whatever is missing. So a member keeps no
-// record of its own work, and a restart, a lost message and a pause all take the same path.
+// ledger's agenda with what this member has done, and does whatever is missing. So apart from
+// the commitments that it has answered, a member keeps no record of its own work, and a restart, a lost message and a pause all take the same path.
 //
 // load.go keeps the work moving when there is more of it than the machine can do.
 package tallies
@@ -74,42 +74,42 @@ type Worker struct {
 	batchVerifier *batchVerifier
 	inference     *inference
 	keyholder     *keyholder
+	commitments   *commitments
 	tallyStates   tallyStates
 	senders       senders
 	fetching      *semaphore.Weighted // see accumulate
 	load          load
 	limits        limits
 	cleared       *lru.Cache[string, struct{}] // see reviewDisputes
-	making        singleflight.Group           // integer models and checked commitments, by name
+	making        singleflight.Group           // integer models, by name
 }
 
 // limits bounds what one team or hospital can make this member check or store.
 type limits struct {
 	// These are by the key that signed the thing, whoever brings it.
-	models, uploads, lateReports *fair.Rates
+	models, lateReports *fair.Rates
 	// These are by the hospital that sends them. A false proof of inference can take most of a second to refuse.
-	badReports, badInferences *fair.Rates
-	// newPacks is for feature commitments. Each set has a file of its own, and holds a thread while that is synced.
-	newPacks *fair.Turns
+	badReports, badInferences, spareCommitments *fair.Rates
 }
 
 // New returns a worker whose background work ends with ctx.
-func New(ctx context.Context, c Config) *Worker {
+func New(ctx context.Context, c Config) (*Worker, error) {
 	w := &Worker{Config: c, key: c.Replica.Key, trust: c.Replica.Trust, life: ctx, vouches: newVouches(c.Submitter, c.Replica.Now)}
 	w.fetching = semaphore.NewWeighted(2 * maxBatch)
 	w.batchVerifier = newBatchVerifier(&w.load, c.Cores, verifyRows)
-	w.inference = newInference(w.trust.ID, &w.load, c.Cores)
+	w.inference = newInference(&w.load, c.Cores)
 	w.keyholder = newKeyholder(w.key, c.Replica, c.Submitter, c.Log)
 	w.cleared, _ = lru.New[string, struct{}](clearedShares) // it refuses only a size below 1
 	w.limits = limits{
-		models:        fair.NewRates(1.0/60, 3*ledger.DailyQuota),
-		uploads:       fair.NewRates(1.0/60, 30),
-		lateReports:   fair.NewRates(4, 8),
-		badReports:    fair.NewRates(4, 40),
-		badInferences: fair.NewRates(1.0/5, 8),
-		newPacks:      fair.NewTurns(16),
+		models:           fair.NewRates(1.0/60, 3*ledger.DailyQuota),
+		lateReports:      fair.NewRates(4, 8),
+		badReports:       fair.NewRates(4, 40),
+		badInferences:    fair.NewRates(1.0/5, 8),
+		spareCommitments: fair.NewRates(50, 500),
 	}
-	return w
+	var err error
+	w.commitments, err = loadCommitments(c.Replica.DB)
+	return w, err
 }
 
 // RunVerifiers checks proofs until ctx ends. It may run while the member is catching up.

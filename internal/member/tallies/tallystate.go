@@ -83,6 +83,7 @@ func (w *Worker) tallyStateFor(v *ledger.View, t *wire.Tally) (*tallyState, erro
 		w.tallyStates.all = map[uint64]*tallyState{}
 	}
 	d.life, d.end = context.WithCancel(w.life)
+	context.AfterFunc(d.life, func() { w.inference.models.Remove(string(d.id)) })
 	w.tallyStates.all[t.Number] = d
 	return d, nil
 }

@@ -85,6 +85,7 @@ type Request struct {
 	// Types that are valid to be assigned to Is:
 	//
 	//	*Request_Report
+	//	*Request_Commitment
 	Is            isRequest_Is `protobuf_oneof:"is"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -136,6 +137,15 @@ func (x *Request) GetReport() []byte {
 	return nil
 }
 
+func (x *Request) GetCommitment() *Signed {
+	if x != nil {
+		if x, ok := x.Is.(*Request_Commitment); ok {
+			return x.Commitment
+		}
+	}
+	return nil
+}
+
 type isRequest_Is interface {
 	isRequest_Is()
 }
@@ -145,7 +155,14 @@ type Request_Report struct {
 	Report []byte `protobuf:"bytes,1,opt,name=report,proto3,oneof"`
 }
 
+type Request_Commitment struct {
+	// A ResultCommitment. It is answered with a share of its coin, once it is on disk.
+	Commitment *Signed `protobuf:"bytes,70,opt,name=commitment,proto3,oneof"`
+}
+
 func (*Request_Report) isRequest_Is() {}
+
+func (*Request_Commitment) isRequest_Is() {}
 
 // Answers is one message on the stream's way back. Answers come in any order.
 type Answers struct {
@@ -206,6 +223,7 @@ type Answer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Request       uint64                 `protobuf:"varint,1,opt,name=request,proto3" json:"request,omitempty"` // its number
 	Failure       *Failure               `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	CoinAnswer    *Signed                `protobuf:"bytes,70,opt,name=coin_answer,json=coinAnswer,proto3" json:"coin_answer,omitempty"` // a CoinAnswer, to a commitment
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +268,13 @@ func (x *Answer) GetRequest() uint64 {
 func (x *Answer) GetFailure() *Failure {
 	if x != nil {
 		return x.Failure
+	}
+	return nil
+}
+
+func (x *Answer) GetCoinAnswer() *Signed {
+	if x != nil {
+		return x.CoinAnswer
 	}
 	return nil
 }
@@ -1061,83 +1086,6 @@ func (x *SubmitRequest) GetModel() []byte {
 	return nil
 }
 
-type UploadRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Challenge string                 `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
-	// These three are as in the Enrol entry that is to follow.
-	Commitment    []byte `protobuf:"bytes,2,opt,name=commitment,proto3" json:"commitment,omitempty"`
-	Records       uint64 `protobuf:"varint,3,opt,name=records,proto3" json:"records,omitempty"`
-	LastDay       uint32 `protobuf:"varint,5,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
-	Columns       []byte `protobuf:"bytes,4,opt,name=columns,proto3" json:"columns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *UploadRequest) Reset() {
-	*x = UploadRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *UploadRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*UploadRequest) ProtoMessage() {}
-
-func (x *UploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use UploadRequest.ProtoReflect.Descriptor instead.
-func (*UploadRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *UploadRequest) GetChallenge() string {
-	if x != nil {
-		return x.Challenge
-	}
-	return ""
-}
-
-func (x *UploadRequest) GetCommitment() []byte {
-	if x != nil {
-		return x.Commitment
-	}
-	return nil
-}
-
-func (x *UploadRequest) GetRecords() uint64 {
-	if x != nil {
-		return x.Records
-	}
-	return 0
-}
-
-func (x *UploadRequest) GetLastDay() uint32 {
-	if x != nil {
-		return x.LastDay
-	}
-	return 0
-}
-
-func (x *UploadRequest) GetColumns() []byte {
-	if x != nil {
-		return x.Columns
-	}
-	return nil
-}
-
 type ReceiptRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Submission     []byte                 `protobuf:"bytes,1,opt,name=submission,proto3" json:"submission,omitempty"`
@@ -1151,7 +1099,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1111,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1124,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReceiptRequest) GetSubmission() []byte {
@@ -1226,7 +1174,7 @@ type ReportsRequest struct {
 
 func (x *ReportsRequest) Reset() {
 	*x = ReportsRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1186,7 @@ func (x *ReportsRequest) String() string {
 func (*ReportsRequest) ProtoMessage() {}
 
 func (x *ReportsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1199,7 @@ func (x *ReportsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportsRequest.ProtoReflect.Descriptor instead.
 func (*ReportsRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReportsRequest) GetTally() uint64 {
@@ -1284,7 +1232,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1244,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1257,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Reports) GetReports() [][]byte {
@@ -1331,7 +1279,7 @@ type BoardRequest struct {
 
 func (x *BoardRequest) Reset() {
 	*x = BoardRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1291,7 @@ func (x *BoardRequest) String() string {
 func (*BoardRequest) ProtoMessage() {}
 
 func (x *BoardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1304,7 @@ func (x *BoardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoardRequest.ProtoReflect.Descriptor instead.
 func (*BoardRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BoardRequest) GetChallenge() string {
@@ -1399,7 +1347,7 @@ type BoardPage struct {
 
 func (x *BoardPage) Reset() {
 	*x = BoardPage{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1359,7 @@ func (x *BoardPage) String() string {
 func (*BoardPage) ProtoMessage() {}
 
 func (x *BoardPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1372,7 @@ func (x *BoardPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoardPage.ProtoReflect.Descriptor instead.
 func (*BoardPage) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BoardPage) GetStateProof() *StateProof {
@@ -1451,7 +1399,7 @@ type BlocksRequest struct {
 
 func (x *BlocksRequest) Reset() {
 	*x = BlocksRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1411,7 @@ func (x *BlocksRequest) String() string {
 func (*BlocksRequest) ProtoMessage() {}
 
 func (x *BlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1424,7 @@ func (x *BlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlocksRequest.ProtoReflect.Descriptor instead.
 func (*BlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BlocksRequest) GetFrom() uint64 {
@@ -1502,7 +1450,7 @@ type Blocks struct {
 
 func (x *Blocks) Reset() {
 	*x = Blocks{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1462,7 @@ func (x *Blocks) String() string {
 func (*Blocks) ProtoMessage() {}
 
 func (x *Blocks) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1475,7 @@ func (x *Blocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocks.ProtoReflect.Descriptor instead.
 func (*Blocks) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Blocks) GetBlocks() [][]byte {
@@ -1547,7 +1495,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1507,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1520,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EvidenceRequest) GetTallyId() []byte {
@@ -1598,7 +1546,7 @@ type ModelRequest struct {
 
 func (x *ModelRequest) Reset() {
 	*x = ModelRequest{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1558,7 @@ func (x *ModelRequest) String() string {
 func (*ModelRequest) ProtoMessage() {}
 
 func (x *ModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1571,7 @@ func (x *ModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelRequest.ProtoReflect.Descriptor instead.
 func (*ModelRequest) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ModelRequest) GetHash() []byte {
@@ -1642,7 +1590,7 @@ type GossipMessages struct {
 
 func (x *GossipMessages) Reset() {
 	*x = GossipMessages{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1602,7 @@ func (x *GossipMessages) String() string {
 func (*GossipMessages) ProtoMessage() {}
 
 func (x *GossipMessages) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1615,7 @@ func (x *GossipMessages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GossipMessages.ProtoReflect.Descriptor instead.
 func (*GossipMessages) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GossipMessages) GetMessages() []*GossipMessage {
@@ -1695,7 +1643,7 @@ type GossipMessage struct {
 
 func (x *GossipMessage) Reset() {
 	*x = GossipMessage{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1655,7 @@ func (x *GossipMessage) String() string {
 func (*GossipMessage) ProtoMessage() {}
 
 func (x *GossipMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1668,7 @@ func (x *GossipMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GossipMessage.ProtoReflect.Descriptor instead.
 func (*GossipMessage) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GossipMessage) GetIs() isGossipMessage_Is {
@@ -1850,7 +1798,7 @@ type NoiseCoinShare struct {
 
 func (x *NoiseCoinShare) Reset() {
 	*x = NoiseCoinShare{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1810,7 @@ func (x *NoiseCoinShare) String() string {
 func (*NoiseCoinShare) ProtoMessage() {}
 
 func (x *NoiseCoinShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1823,7 @@ func (x *NoiseCoinShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoiseCoinShare.ProtoReflect.Descriptor instead.
 func (*NoiseCoinShare) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NoiseCoinShare) GetTally() uint64 {
@@ -1902,7 +1850,7 @@ type SignedCheckpoint struct {
 
 func (x *SignedCheckpoint) Reset() {
 	*x = SignedCheckpoint{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +1862,7 @@ func (x *SignedCheckpoint) String() string {
 func (*SignedCheckpoint) ProtoMessage() {}
 
 func (x *SignedCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +1875,7 @@ func (x *SignedCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedCheckpoint.ProtoReflect.Descriptor instead.
 func (*SignedCheckpoint) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SignedCheckpoint) GetCheckpoint() *Checkpoint {
@@ -1955,7 +1903,7 @@ type ReadIndex struct {
 
 func (x *ReadIndex) Reset() {
 	*x = ReadIndex{}
-	mi := &file_tallyboard_v1_api_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +1915,7 @@ func (x *ReadIndex) String() string {
 func (*ReadIndex) ProtoMessage() {}
 
 func (x *ReadIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_api_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +1928,7 @@ func (x *ReadIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndex.ProtoReflect.Descriptor instead.
 func (*ReadIndex) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_tallyboard_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReadIndex) GetNonce() uint64 {
@@ -2006,16 +1954,21 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"Assignment\x12:\n" +
 	"\vstate_proof\x18\x01 \x01(\v2\x19.tallyboard.v1.StateProofR\n" +
 	"stateProof\x12\x16\n" +
-	"\x06window\x18\x02 \x01(\x04R\x06window\")\n" +
+	"\x06window\x18\x02 \x01(\x04R\x06window\"b\n" +
 	"\aRequest\x12\x18\n" +
-	"\x06report\x18\x01 \x01(\fH\x00R\x06reportB\x04\n" +
+	"\x06report\x18\x01 \x01(\fH\x00R\x06report\x127\n" +
+	"\n" +
+	"commitment\x18F \x01(\v2\x15.tallyboard.v1.SignedH\x00R\n" +
+	"commitmentB\x04\n" +
 	"\x02is\"R\n" +
 	"\aAnswers\x12\x16\n" +
 	"\x06credit\x18\x01 \x01(\rR\x06credit\x12/\n" +
-	"\aanswers\x18\x02 \x03(\v2\x15.tallyboard.v1.AnswerR\aanswers\"T\n" +
+	"\aanswers\x18\x02 \x03(\v2\x15.tallyboard.v1.AnswerR\aanswers\"\x8c\x01\n" +
 	"\x06Answer\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x120\n" +
-	"\afailure\x18\x02 \x01(\v2\x16.tallyboard.v1.FailureR\afailure\"\x8d\x01\n" +
+	"\afailure\x18\x02 \x01(\v2\x16.tallyboard.v1.FailureR\afailure\x126\n" +
+	"\vcoin_answer\x18F \x01(\v2\x15.tallyboard.v1.SignedR\n" +
+	"coinAnswer\"\x8d\x01\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x120\n" +
@@ -2078,15 +2031,7 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"submission\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\n" +
 	"submission\x12\x14\n" +
-	"\x05model\x18\x02 \x01(\fR\x05model\"\x9c\x01\n" +
-	"\rUploadRequest\x12\x1c\n" +
-	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x1e\n" +
-	"\n" +
-	"commitment\x18\x02 \x01(\fR\n" +
-	"commitment\x12\x18\n" +
-	"\arecords\x18\x03 \x01(\x04R\arecords\x12\x19\n" +
-	"\blast_day\x18\x05 \x01(\rR\alastDay\x12\x18\n" +
-	"\acolumns\x18\x04 \x01(\fR\acolumns\"\xa4\x01\n" +
+	"\x05model\x18\x02 \x01(\fR\x05model\"\xa4\x01\n" +
 	"\x0eReceiptRequest\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\fR\n" +
@@ -2156,11 +2101,10 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"GetReports\x12\x1d.tallyboard.v1.ReportsRequest\x1a\x16.tallyboard.v1.Reports\x12A\n" +
 	"\bGetBoard\x12\x1b.tallyboard.v1.BoardRequest\x1a\x18.tallyboard.v1.BoardPage\x12@\n" +
 	"\tGetBlocks\x12\x1c.tallyboard.v1.BlocksRequest\x1a\x15.tallyboard.v1.Blocks\x12B\n" +
-	"\vGetEvidence\x12\x1e.tallyboard.v1.EvidenceRequest\x1a\x13.tallyboard.v1.Blob2\xca\x01\n" +
+	"\vGetEvidence\x12\x1e.tallyboard.v1.EvidenceRequest\x1a\x13.tallyboard.v1.Blob2\x86\x01\n" +
 	"\x0fHospitalService\x12;\n" +
 	"\x06Duties\x12\x14.tallyboard.v1.Empty\x1a\x19.tallyboard.v1.Assignment0\x01\x126\n" +
-	"\bGetModel\x12\x15.tallyboard.v1.Number\x1a\x13.tallyboard.v1.Blob\x12B\n" +
-	"\x06Upload\x12\x1c.tallyboard.v1.UploadRequest\x1a\x1a.tallyboard.v1.Endorsement2\x89\x01\n" +
+	"\bGetModel\x12\x15.tallyboard.v1.Number\x1a\x13.tallyboard.v1.Blob2\x89\x01\n" +
 	"\vPeerService\x12;\n" +
 	"\x05Relay\x12\x1c.tallyboard.v1.SubmitRequest\x1a\x14.tallyboard.v1.Empty\x12=\n" +
 	"\tCopyModel\x12\x1b.tallyboard.v1.ModelRequest\x1a\x13.tallyboard.v1.Blob2\xa0\x03\n" +
@@ -2184,7 +2128,7 @@ func file_tallyboard_v1_api_proto_rawDescGZIP() []byte {
 	return file_tallyboard_v1_api_proto_rawDescData
 }
 
-var file_tallyboard_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_tallyboard_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_tallyboard_v1_api_proto_goTypes = []any{
 	(*Assignment)(nil),       // 0: tallyboard.v1.Assignment
 	(*Request)(nil),          // 1: tallyboard.v1.Request
@@ -2201,101 +2145,99 @@ var file_tallyboard_v1_api_proto_goTypes = []any{
 	(*Query)(nil),            // 12: tallyboard.v1.Query
 	(*ReadRequest)(nil),      // 13: tallyboard.v1.ReadRequest
 	(*SubmitRequest)(nil),    // 14: tallyboard.v1.SubmitRequest
-	(*UploadRequest)(nil),    // 15: tallyboard.v1.UploadRequest
-	(*ReceiptRequest)(nil),   // 16: tallyboard.v1.ReceiptRequest
-	(*ReportsRequest)(nil),   // 17: tallyboard.v1.ReportsRequest
-	(*Reports)(nil),          // 18: tallyboard.v1.Reports
-	(*BoardRequest)(nil),     // 19: tallyboard.v1.BoardRequest
-	(*BoardPage)(nil),        // 20: tallyboard.v1.BoardPage
-	(*BlocksRequest)(nil),    // 21: tallyboard.v1.BlocksRequest
-	(*Blocks)(nil),           // 22: tallyboard.v1.Blocks
-	(*EvidenceRequest)(nil),  // 23: tallyboard.v1.EvidenceRequest
-	(*ModelRequest)(nil),     // 24: tallyboard.v1.ModelRequest
-	(*GossipMessages)(nil),   // 25: tallyboard.v1.GossipMessages
-	(*GossipMessage)(nil),    // 26: tallyboard.v1.GossipMessage
-	(*NoiseCoinShare)(nil),   // 27: tallyboard.v1.NoiseCoinShare
-	(*SignedCheckpoint)(nil), // 28: tallyboard.v1.SignedCheckpoint
-	(*ReadIndex)(nil),        // 29: tallyboard.v1.ReadIndex
-	(*StateProof)(nil),       // 30: tallyboard.v1.StateProof
+	(*ReceiptRequest)(nil),   // 15: tallyboard.v1.ReceiptRequest
+	(*ReportsRequest)(nil),   // 16: tallyboard.v1.ReportsRequest
+	(*Reports)(nil),          // 17: tallyboard.v1.Reports
+	(*BoardRequest)(nil),     // 18: tallyboard.v1.BoardRequest
+	(*BoardPage)(nil),        // 19: tallyboard.v1.BoardPage
+	(*BlocksRequest)(nil),    // 20: tallyboard.v1.BlocksRequest
+	(*Blocks)(nil),           // 21: tallyboard.v1.Blocks
+	(*EvidenceRequest)(nil),  // 22: tallyboard.v1.EvidenceRequest
+	(*ModelRequest)(nil),     // 23: tallyboard.v1.ModelRequest
+	(*GossipMessages)(nil),   // 24: tallyboard.v1.GossipMessages
+	(*GossipMessage)(nil),    // 25: tallyboard.v1.GossipMessage
+	(*NoiseCoinShare)(nil),   // 26: tallyboard.v1.NoiseCoinShare
+	(*SignedCheckpoint)(nil), // 27: tallyboard.v1.SignedCheckpoint
+	(*ReadIndex)(nil),        // 28: tallyboard.v1.ReadIndex
+	(*StateProof)(nil),       // 29: tallyboard.v1.StateProof
+	(*Signed)(nil),           // 30: tallyboard.v1.Signed
 	(*Refusal)(nil),          // 31: tallyboard.v1.Refusal
-	(*Signed)(nil),           // 32: tallyboard.v1.Signed
-	(*Handover)(nil),         // 33: tallyboard.v1.Handover
-	(*Checkpoint)(nil),       // 34: tallyboard.v1.Checkpoint
-	(*Empty)(nil),            // 35: tallyboard.v1.Empty
-	(*SamplePart)(nil),       // 36: tallyboard.v1.SamplePart
-	(*Number)(nil),           // 37: tallyboard.v1.Number
-	(*Moment)(nil),           // 38: tallyboard.v1.Moment
-	(*Endorsement)(nil),      // 39: tallyboard.v1.Endorsement
-	(*ShareSet)(nil),         // 40: tallyboard.v1.ShareSet
+	(*Handover)(nil),         // 32: tallyboard.v1.Handover
+	(*Checkpoint)(nil),       // 33: tallyboard.v1.Checkpoint
+	(*Empty)(nil),            // 34: tallyboard.v1.Empty
+	(*SamplePart)(nil),       // 35: tallyboard.v1.SamplePart
+	(*Number)(nil),           // 36: tallyboard.v1.Number
+	(*Moment)(nil),           // 37: tallyboard.v1.Moment
+	(*ShareSet)(nil),         // 38: tallyboard.v1.ShareSet
 }
 var file_tallyboard_v1_api_proto_depIdxs = []int32{
-	30, // 0: tallyboard.v1.Assignment.state_proof:type_name -> tallyboard.v1.StateProof
-	3,  // 1: tallyboard.v1.Answers.answers:type_name -> tallyboard.v1.Answer
-	4,  // 2: tallyboard.v1.Answer.failure:type_name -> tallyboard.v1.Failure
-	31, // 3: tallyboard.v1.Failure.refusal:type_name -> tallyboard.v1.Refusal
-	32, // 4: tallyboard.v1.RemadeShare.share:type_name -> tallyboard.v1.Signed
-	33, // 5: tallyboard.v1.LastVotes.handovers:type_name -> tallyboard.v1.Handover
-	34, // 6: tallyboard.v1.SnapshotPart.checkpoint:type_name -> tallyboard.v1.Checkpoint
-	9,  // 7: tallyboard.v1.BootstrapState.last:type_name -> tallyboard.v1.Decision
-	34, // 8: tallyboard.v1.BootstrapState.checkpoint:type_name -> tallyboard.v1.Checkpoint
-	9,  // 9: tallyboard.v1.Decisions.decisions:type_name -> tallyboard.v1.Decision
-	35, // 10: tallyboard.v1.Query.consortium:type_name -> tallyboard.v1.Empty
-	36, // 11: tallyboard.v1.Query.sample_part:type_name -> tallyboard.v1.SamplePart
-	12, // 12: tallyboard.v1.ReadRequest.query:type_name -> tallyboard.v1.Query
-	32, // 13: tallyboard.v1.SubmitRequest.submission:type_name -> tallyboard.v1.Signed
-	30, // 14: tallyboard.v1.BoardPage.state_proof:type_name -> tallyboard.v1.StateProof
-	26, // 15: tallyboard.v1.GossipMessages.messages:type_name -> tallyboard.v1.GossipMessage
-	28, // 16: tallyboard.v1.GossipMessage.endorsement:type_name -> tallyboard.v1.SignedCheckpoint
-	32, // 17: tallyboard.v1.GossipMessage.share:type_name -> tallyboard.v1.Signed
-	29, // 18: tallyboard.v1.GossipMessage.ping:type_name -> tallyboard.v1.ReadIndex
-	29, // 19: tallyboard.v1.GossipMessage.pong:type_name -> tallyboard.v1.ReadIndex
-	27, // 20: tallyboard.v1.GossipMessage.noise_coin:type_name -> tallyboard.v1.NoiseCoinShare
-	34, // 21: tallyboard.v1.SignedCheckpoint.checkpoint:type_name -> tallyboard.v1.Checkpoint
-	13, // 22: tallyboard.v1.PublicService.Read:input_type -> tallyboard.v1.ReadRequest
-	13, // 23: tallyboard.v1.PublicService.Watch:input_type -> tallyboard.v1.ReadRequest
-	14, // 24: tallyboard.v1.PublicService.Submit:input_type -> tallyboard.v1.SubmitRequest
-	32, // 25: tallyboard.v1.PublicService.Post:input_type -> tallyboard.v1.Signed
-	16, // 26: tallyboard.v1.PublicService.GetReceipt:input_type -> tallyboard.v1.ReceiptRequest
-	17, // 27: tallyboard.v1.PublicService.GetReports:input_type -> tallyboard.v1.ReportsRequest
-	19, // 28: tallyboard.v1.PublicService.GetBoard:input_type -> tallyboard.v1.BoardRequest
-	21, // 29: tallyboard.v1.PublicService.GetBlocks:input_type -> tallyboard.v1.BlocksRequest
-	23, // 30: tallyboard.v1.PublicService.GetEvidence:input_type -> tallyboard.v1.EvidenceRequest
-	35, // 31: tallyboard.v1.HospitalService.Duties:input_type -> tallyboard.v1.Empty
-	37, // 32: tallyboard.v1.HospitalService.GetModel:input_type -> tallyboard.v1.Number
-	15, // 33: tallyboard.v1.HospitalService.Upload:input_type -> tallyboard.v1.UploadRequest
-	14, // 34: tallyboard.v1.PeerService.Relay:input_type -> tallyboard.v1.SubmitRequest
-	24, // 35: tallyboard.v1.PeerService.CopyModel:input_type -> tallyboard.v1.ModelRequest
-	35, // 36: tallyboard.v1.RecoveryService.GetLastVotes:input_type -> tallyboard.v1.Empty
-	35, // 37: tallyboard.v1.RecoveryService.GetSnapshot:input_type -> tallyboard.v1.Empty
-	38, // 38: tallyboard.v1.RecoveryService.GetBootstrapState:input_type -> tallyboard.v1.Moment
-	38, // 39: tallyboard.v1.RecoveryService.GetDecisions:input_type -> tallyboard.v1.Moment
-	37, // 40: tallyboard.v1.RecoveryService.GetShares:input_type -> tallyboard.v1.Number
-	37, // 41: tallyboard.v1.RecoveryService.RemakeShare:input_type -> tallyboard.v1.Number
-	30, // 42: tallyboard.v1.PublicService.Read:output_type -> tallyboard.v1.StateProof
-	30, // 43: tallyboard.v1.PublicService.Watch:output_type -> tallyboard.v1.StateProof
-	30, // 44: tallyboard.v1.PublicService.Submit:output_type -> tallyboard.v1.StateProof
-	38, // 45: tallyboard.v1.PublicService.Post:output_type -> tallyboard.v1.Moment
-	11, // 46: tallyboard.v1.PublicService.GetReceipt:output_type -> tallyboard.v1.Blob
-	18, // 47: tallyboard.v1.PublicService.GetReports:output_type -> tallyboard.v1.Reports
-	20, // 48: tallyboard.v1.PublicService.GetBoard:output_type -> tallyboard.v1.BoardPage
-	22, // 49: tallyboard.v1.PublicService.GetBlocks:output_type -> tallyboard.v1.Blocks
-	11, // 50: tallyboard.v1.PublicService.GetEvidence:output_type -> tallyboard.v1.Blob
-	0,  // 51: tallyboard.v1.HospitalService.Duties:output_type -> tallyboard.v1.Assignment
-	11, // 52: tallyboard.v1.HospitalService.GetModel:output_type -> tallyboard.v1.Blob
-	39, // 53: tallyboard.v1.HospitalService.Upload:output_type -> tallyboard.v1.Endorsement
-	35, // 54: tallyboard.v1.PeerService.Relay:output_type -> tallyboard.v1.Empty
+	29, // 0: tallyboard.v1.Assignment.state_proof:type_name -> tallyboard.v1.StateProof
+	30, // 1: tallyboard.v1.Request.commitment:type_name -> tallyboard.v1.Signed
+	3,  // 2: tallyboard.v1.Answers.answers:type_name -> tallyboard.v1.Answer
+	4,  // 3: tallyboard.v1.Answer.failure:type_name -> tallyboard.v1.Failure
+	30, // 4: tallyboard.v1.Answer.coin_answer:type_name -> tallyboard.v1.Signed
+	31, // 5: tallyboard.v1.Failure.refusal:type_name -> tallyboard.v1.Refusal
+	30, // 6: tallyboard.v1.RemadeShare.share:type_name -> tallyboard.v1.Signed
+	32, // 7: tallyboard.v1.LastVotes.handovers:type_name -> tallyboard.v1.Handover
+	33, // 8: tallyboard.v1.SnapshotPart.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	9,  // 9: tallyboard.v1.BootstrapState.last:type_name -> tallyboard.v1.Decision
+	33, // 10: tallyboard.v1.BootstrapState.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	9,  // 11: tallyboard.v1.Decisions.decisions:type_name -> tallyboard.v1.Decision
+	34, // 12: tallyboard.v1.Query.consortium:type_name -> tallyboard.v1.Empty
+	35, // 13: tallyboard.v1.Query.sample_part:type_name -> tallyboard.v1.SamplePart
+	12, // 14: tallyboard.v1.ReadRequest.query:type_name -> tallyboard.v1.Query
+	30, // 15: tallyboard.v1.SubmitRequest.submission:type_name -> tallyboard.v1.Signed
+	29, // 16: tallyboard.v1.BoardPage.state_proof:type_name -> tallyboard.v1.StateProof
+	25, // 17: tallyboard.v1.GossipMessages.messages:type_name -> tallyboard.v1.GossipMessage
+	27, // 18: tallyboard.v1.GossipMessage.endorsement:type_name -> tallyboard.v1.SignedCheckpoint
+	30, // 19: tallyboard.v1.GossipMessage.share:type_name -> tallyboard.v1.Signed
+	28, // 20: tallyboard.v1.GossipMessage.ping:type_name -> tallyboard.v1.ReadIndex
+	28, // 21: tallyboard.v1.GossipMessage.pong:type_name -> tallyboard.v1.ReadIndex
+	26, // 22: tallyboard.v1.GossipMessage.noise_coin:type_name -> tallyboard.v1.NoiseCoinShare
+	33, // 23: tallyboard.v1.SignedCheckpoint.checkpoint:type_name -> tallyboard.v1.Checkpoint
+	13, // 24: tallyboard.v1.PublicService.Read:input_type -> tallyboard.v1.ReadRequest
+	13, // 25: tallyboard.v1.PublicService.Watch:input_type -> tallyboard.v1.ReadRequest
+	14, // 26: tallyboard.v1.PublicService.Submit:input_type -> tallyboard.v1.SubmitRequest
+	30, // 27: tallyboard.v1.PublicService.Post:input_type -> tallyboard.v1.Signed
+	15, // 28: tallyboard.v1.PublicService.GetReceipt:input_type -> tallyboard.v1.ReceiptRequest
+	16, // 29: tallyboard.v1.PublicService.GetReports:input_type -> tallyboard.v1.ReportsRequest
+	18, // 30: tallyboard.v1.PublicService.GetBoard:input_type -> tallyboard.v1.BoardRequest
+	20, // 31: tallyboard.v1.PublicService.GetBlocks:input_type -> tallyboard.v1.BlocksRequest
+	22, // 32: tallyboard.v1.PublicService.GetEvidence:input_type -> tallyboard.v1.EvidenceRequest
+	34, // 33: tallyboard.v1.HospitalService.Duties:input_type -> tallyboard.v1.Empty
+	36, // 34: tallyboard.v1.HospitalService.GetModel:input_type -> tallyboard.v1.Number
+	14, // 35: tallyboard.v1.PeerService.Relay:input_type -> tallyboard.v1.SubmitRequest
+	23, // 36: tallyboard.v1.PeerService.CopyModel:input_type -> tallyboard.v1.ModelRequest
+	34, // 37: tallyboard.v1.RecoveryService.GetLastVotes:input_type -> tallyboard.v1.Empty
+	34, // 38: tallyboard.v1.RecoveryService.GetSnapshot:input_type -> tallyboard.v1.Empty
+	37, // 39: tallyboard.v1.RecoveryService.GetBootstrapState:input_type -> tallyboard.v1.Moment
+	37, // 40: tallyboard.v1.RecoveryService.GetDecisions:input_type -> tallyboard.v1.Moment
+	36, // 41: tallyboard.v1.RecoveryService.GetShares:input_type -> tallyboard.v1.Number
+	36, // 42: tallyboard.v1.RecoveryService.RemakeShare:input_type -> tallyboard.v1.Number
+	29, // 43: tallyboard.v1.PublicService.Read:output_type -> tallyboard.v1.StateProof
+	29, // 44: tallyboard.v1.PublicService.Watch:output_type -> tallyboard.v1.StateProof
+	29, // 45: tallyboard.v1.PublicService.Submit:output_type -> tallyboard.v1.StateProof
+	37, // 46: tallyboard.v1.PublicService.Post:output_type -> tallyboard.v1.Moment
+	11, // 47: tallyboard.v1.PublicService.GetReceipt:output_type -> tallyboard.v1.Blob
+	17, // 48: tallyboard.v1.PublicService.GetReports:output_type -> tallyboard.v1.Reports
+	19, // 49: tallyboard.v1.PublicService.GetBoard:output_type -> tallyboard.v1.BoardPage
+	21, // 50: tallyboard.v1.PublicService.GetBlocks:output_type -> tallyboard.v1.Blocks
+	11, // 51: tallyboard.v1.PublicService.GetEvidence:output_type -> tallyboard.v1.Blob
+	0,  // 52: tallyboard.v1.HospitalService.Duties:output_type -> tallyboard.v1.Assignment
+	11, // 53: tallyboard.v1.HospitalService.GetModel:output_type -> tallyboard.v1.Blob
+	34, // 54: tallyboard.v1.PeerService.Relay:output_type -> tallyboard.v1.Empty
 	11, // 55: tallyboard.v1.PeerService.CopyModel:output_type -> tallyboard.v1.Blob
 	6,  // 56: tallyboard.v1.RecoveryService.GetLastVotes:output_type -> tallyboard.v1.LastVotes
 	7,  // 57: tallyboard.v1.RecoveryService.GetSnapshot:output_type -> tallyboard.v1.SnapshotPart
 	8,  // 58: tallyboard.v1.RecoveryService.GetBootstrapState:output_type -> tallyboard.v1.BootstrapState
 	10, // 59: tallyboard.v1.RecoveryService.GetDecisions:output_type -> tallyboard.v1.Decisions
-	40, // 60: tallyboard.v1.RecoveryService.GetShares:output_type -> tallyboard.v1.ShareSet
+	38, // 60: tallyboard.v1.RecoveryService.GetShares:output_type -> tallyboard.v1.ShareSet
 	5,  // 61: tallyboard.v1.RecoveryService.RemakeShare:output_type -> tallyboard.v1.RemadeShare
-	42, // [42:62] is the sub-list for method output_type
-	22, // [22:42] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	43, // [43:62] is the sub-list for method output_type
+	24, // [24:43] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_api_proto_init() }
@@ -2307,6 +2249,7 @@ func file_tallyboard_v1_api_proto_init() {
 	file_tallyboard_v1_state_proto_init()
 	file_tallyboard_v1_api_proto_msgTypes[1].OneofWrappers = []any{
 		(*Request_Report)(nil),
+		(*Request_Commitment)(nil),
 	}
 	file_tallyboard_v1_api_proto_msgTypes[12].OneofWrappers = []any{
 		(*Query_Consortium)(nil),
@@ -2321,7 +2264,7 @@ func file_tallyboard_v1_api_proto_init() {
 		(*Query_TeamName)(nil),
 		(*Query_SamplePart)(nil),
 	}
-	file_tallyboard_v1_api_proto_msgTypes[26].OneofWrappers = []any{
+	file_tallyboard_v1_api_proto_msgTypes[25].OneofWrappers = []any{
 		(*GossipMessage_Entry)(nil),
 		(*GossipMessage_Endorsement)(nil),
 		(*GossipMessage_Share)(nil),
@@ -2336,7 +2279,7 @@ func file_tallyboard_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_api_proto_rawDesc), len(file_tallyboard_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -2799,9 +2799,8 @@ func (x *CoinAnswer) GetShare() []byte {
 // Coin proves which sample a hospital's commitment drew.
 type Coin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"` // as in the ResultCommitment
-	Sharing       uint32                 `protobuf:"varint,2,opt,name=sharing,proto3" json:"sharing,omitempty"`
-	Proof         []byte                 `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"` // a quorum's shares
+	Sharing       uint32                 `protobuf:"varint,1,opt,name=sharing,proto3" json:"sharing,omitempty"`
+	Proof         []byte                 `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"` // a quorum's shares
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2834,13 +2833,6 @@ func (x *Coin) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Coin.ProtoReflect.Descriptor instead.
 func (*Coin) Descriptor() ([]byte, []int) {
 	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{31}
-}
-
-func (x *Coin) GetDigest() []byte {
-	if x != nil {
-		return x.Digest
-	}
-	return nil
 }
 
 func (x *Coin) GetSharing() uint32 {
@@ -3109,19 +3101,15 @@ func (x *Decryption) GetCoin() []byte {
 
 // Enrol commits a hospital to a set of records.
 type Enrol struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Panel       string                 `protobuf:"bytes,1,opt,name=panel,proto3" json:"panel,omitempty"`
-	Revision    uint32                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"` // 0, then one more for each replacement before the challenge opens
-	Commitment  []byte                 `protobuf:"bytes,3,opt,name=commitment,proto3" json:"commitment,omitempty"`
-	Records     uint64                 `protobuf:"varint,4,opt,name=records,proto3" json:"records,omitempty"`
-	ClassCounts []byte                 `protobuf:"bytes,5,opt,name=class_counts,json=classCounts,proto3" json:"class_counts,omitempty"` // encrypted and proved
-	// For a test set in a challenge that proves inference: the hash of its columns, and a
-	// quorum's word that they have checked and synced that blob.
-	Columns       []byte         `protobuf:"bytes,40,opt,name=columns,proto3" json:"columns,omitempty"`
-	Holders       []*Endorsement `protobuf:"bytes,41,rep,name=holders,proto3" json:"holders,omitempty"`
-	LastDay       uint32         `protobuf:"varint,42,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"` // the last UTC day on which their word counts
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Panel              string                 `protobuf:"bytes,1,opt,name=panel,proto3" json:"panel,omitempty"`
+	Revision           uint32                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"` // 0, then one more for each replacement before the challenge opens
+	Commitment         []byte                 `protobuf:"bytes,3,opt,name=commitment,proto3" json:"commitment,omitempty"`
+	Records            uint64                 `protobuf:"varint,4,opt,name=records,proto3" json:"records,omitempty"`
+	ClassCounts        []byte                 `protobuf:"bytes,5,opt,name=class_counts,json=classCounts,proto3" json:"class_counts,omitempty"`                       // encrypted and proved
+	FeatureCommitments []byte                 `protobuf:"bytes,40,opt,name=feature_commitments,json=featureCommitments,proto3" json:"feature_commitments,omitempty"` // for a test set in a challenge that proves inference
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Enrol) Reset() {
@@ -3189,25 +3177,11 @@ func (x *Enrol) GetClassCounts() []byte {
 	return nil
 }
 
-func (x *Enrol) GetColumns() []byte {
+func (x *Enrol) GetFeatureCommitments() []byte {
 	if x != nil {
-		return x.Columns
+		return x.FeatureCommitments
 	}
 	return nil
-}
-
-func (x *Enrol) GetHolders() []*Endorsement {
-	if x != nil {
-		return x.Holders
-	}
-	return nil
-}
-
-func (x *Enrol) GetLastDay() uint32 {
-	if x != nil {
-		return x.LastDay
-	}
-	return 0
 }
 
 // Working is a hospital's sign of life.
@@ -4306,11 +4280,10 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x04seat\x18\x02 \x01(\rR\x04seat\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x18\n" +
 	"\asharing\x18\x04 \x01(\rR\asharing\x12\x14\n" +
-	"\x05share\x18\x05 \x01(\fR\x05share\"N\n" +
-	"\x04Coin\x12\x16\n" +
-	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x18\n" +
-	"\asharing\x18\x02 \x01(\rR\asharing\x12\x14\n" +
-	"\x05proof\x18\x03 \x01(\fR\x05proof\"l\n" +
+	"\x05share\x18\x05 \x01(\fR\x05share\"6\n" +
+	"\x04Coin\x12\x18\n" +
+	"\asharing\x18\x01 \x01(\rR\asharing\x12\x14\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof\"l\n" +
 	"\x0eTwoCommitments\x12+\n" +
 	"\x05first\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\x05first\x12-\n" +
 	"\x06second\x18\x02 \x01(\v2\x15.tallyboard.v1.SignedR\x06second\"I\n" +
@@ -4328,7 +4301,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x1b\n" +
 	"\tshare_set\x18\x03 \x01(\fR\bshareSet\x12\x18\n" +
 	"\asharing\x18\x04 \x01(\rR\asharing\x12\x12\n" +
-	"\x04coin\x18P \x01(\fR\x04coin\"\x81\x02\n" +
+	"\x04coin\x18P \x01(\fR\x04coin\"\xc7\x01\n" +
 	"\x05Enrol\x12\x14\n" +
 	"\x05panel\x18\x01 \x01(\tR\x05panel\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\rR\brevision\x12\x1e\n" +
@@ -4336,10 +4309,8 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"commitment\x18\x03 \x01(\fR\n" +
 	"commitment\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\x04R\arecords\x12!\n" +
-	"\fclass_counts\x18\x05 \x01(\fR\vclassCounts\x12\x18\n" +
-	"\acolumns\x18( \x01(\fR\acolumns\x124\n" +
-	"\aholders\x18) \x03(\v2\x1a.tallyboard.v1.EndorsementR\aholders\x12\x19\n" +
-	"\blast_day\x18* \x01(\rR\alastDay\"F\n" +
+	"\fclass_counts\x18\x05 \x01(\fR\vclassCounts\x12/\n" +
+	"\x13feature_commitments\x18( \x01(\fR\x12featureCommitments\"F\n" +
 	"\aWorking\x12\x1f\n" +
 	"\vseen_height\x18\x01 \x01(\x04R\n" +
 	"seenHeight\x12\x1a\n" +
@@ -4546,18 +4517,17 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	30, // 45: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
 	3,  // 46: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
 	3,  // 47: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
-	8,  // 48: tallyboard.v1.Enrol.holders:type_name -> tallyboard.v1.Endorsement
-	4,  // 49: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	45, // 50: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
-	47, // 51: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	2,  // 52: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	34, // 53: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
-	3,  // 54: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	4,  // 48: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
+	45, // 49: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
+	47, // 50: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	2,  // 51: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	34, // 52: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
+	3,  // 53: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }

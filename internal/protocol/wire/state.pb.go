@@ -574,9 +574,8 @@ func (x *StateProof) GetProof() []byte {
 type Receipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
-	Short         bool                   `protobuf:"varint,2,opt,name=short,proto3" json:"short,omitempty"` // it has no columns, reports, enrolments or record of key generation
+	Short         bool                   `protobuf:"varint,2,opt,name=short,proto3" json:"short,omitempty"` // it has no reports, enrolments or record of key generation
 	StateProof    *StateProof            `protobuf:"bytes,3,opt,name=state_proof,json=stateProof,proto3" json:"state_proof,omitempty"`
-	Columns       [][]byte               `protobuf:"bytes,4,rep,name=columns,proto3" json:"columns,omitempty"` // in the cohort's order, if inference was proved
 	Reports       [][]byte               `protobuf:"bytes,5,rep,name=reports,proto3" json:"reports,omitempty"` // in the cohort's order
 	Shares        *ShareSet              `protobuf:"bytes,6,opt,name=shares,proto3" json:"shares,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -630,13 +629,6 @@ func (x *Receipt) GetShort() bool {
 func (x *Receipt) GetStateProof() *StateProof {
 	if x != nil {
 		return x.StateProof
-	}
-	return nil
-}
-
-func (x *Receipt) GetColumns() [][]byte {
-	if x != nil {
-		return x.Columns
 	}
 	return nil
 }
@@ -1604,17 +1596,17 @@ func (x *Cell) GetSeats() []uint32 {
 }
 
 type Enrolment struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seat          uint32                 `protobuf:"varint,1,opt,name=seat,proto3" json:"seat,omitempty"`
-	Revision      uint32                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"` // the hospital's
-	Commitment    []byte                 `protobuf:"bytes,4,opt,name=commitment,proto3" json:"commitment,omitempty"`
-	Records       uint64                 `protobuf:"varint,5,opt,name=records,proto3" json:"records,omitempty"`
-	Anchors       []byte                 `protobuf:"bytes,6,opt,name=anchors,proto3" json:"anchors,omitempty"`                    // the class counts' ciphertexts
-	KeyEpoch      uint32                 `protobuf:"varint,7,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"` // of the key that those are under
-	Columns       []byte                 `protobuf:"bytes,40,opt,name=columns,proto3" json:"columns,omitempty"`                   // their hash, if the panel's reports can need a proof of inference
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Seat               uint32                 `protobuf:"varint,1,opt,name=seat,proto3" json:"seat,omitempty"`
+	Revision           uint32                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Key                []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"` // the hospital's
+	Commitment         []byte                 `protobuf:"bytes,4,opt,name=commitment,proto3" json:"commitment,omitempty"`
+	Records            uint64                 `protobuf:"varint,5,opt,name=records,proto3" json:"records,omitempty"`
+	Anchors            []byte                 `protobuf:"bytes,6,opt,name=anchors,proto3" json:"anchors,omitempty"`                                                  // the class counts' ciphertexts
+	KeyEpoch           uint32                 `protobuf:"varint,7,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`                               // of the key that those are under
+	FeatureCommitments []byte                 `protobuf:"bytes,40,opt,name=feature_commitments,json=featureCommitments,proto3" json:"feature_commitments,omitempty"` // their hash, if the panel's reports can need a proof of inference
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Enrolment) Reset() {
@@ -1696,9 +1688,55 @@ func (x *Enrolment) GetKeyEpoch() uint32 {
 	return 0
 }
 
-func (x *Enrolment) GetColumns() []byte {
+func (x *Enrolment) GetFeatureCommitments() []byte {
 	if x != nil {
-		return x.Columns
+		return x.FeatureCommitments
+	}
+	return nil
+}
+
+// FeatureCommitments bind a hospital to each record's features and kind. They are apart from its
+// Enrolment, which is read far more often.
+type FeatureCommitments struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Points        []byte                 `protobuf:"bytes,1,opt,name=points,proto3" json:"points,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeatureCommitments) Reset() {
+	*x = FeatureCommitments{}
+	mi := &file_tallyboard_v1_state_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeatureCommitments) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeatureCommitments) ProtoMessage() {}
+
+func (x *FeatureCommitments) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_state_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeatureCommitments.ProtoReflect.Descriptor instead.
+func (*FeatureCommitments) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *FeatureCommitments) GetPoints() []byte {
+	if x != nil {
+		return x.Points
 	}
 	return nil
 }
@@ -1721,7 +1759,7 @@ type Hospital struct {
 
 func (x *Hospital) Reset() {
 	*x = Hospital{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1771,7 @@ func (x *Hospital) String() string {
 func (*Hospital) ProtoMessage() {}
 
 func (x *Hospital) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1784,7 @@ func (x *Hospital) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hospital.ProtoReflect.Descriptor instead.
 func (*Hospital) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{21}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Hospital) GetCard() *Card {
@@ -1833,7 +1871,7 @@ type Duty struct {
 
 func (x *Duty) Reset() {
 	*x = Duty{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1883,7 @@ func (x *Duty) String() string {
 func (*Duty) ProtoMessage() {}
 
 func (x *Duty) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1896,7 @@ func (x *Duty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duty.ProtoReflect.Descriptor instead.
 func (*Duty) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{22}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Duty) GetPanel() string {
@@ -1970,7 +2008,7 @@ type Team struct {
 
 func (x *Team) Reset() {
 	*x = Team{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2020,7 @@ func (x *Team) String() string {
 func (*Team) ProtoMessage() {}
 
 func (x *Team) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2033,7 @@ func (x *Team) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Team.ProtoReflect.Descriptor instead.
 func (*Team) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{23}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Team) GetCard() *Card {
@@ -2079,7 +2117,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2129,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2142,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{24}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Usage) GetChallenge() string {
@@ -2133,7 +2171,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2183,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,7 +2196,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{25}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Account) GetSpent() uint64 {
@@ -2196,7 +2234,7 @@ type Entrant struct {
 
 func (x *Entrant) Reset() {
 	*x = Entrant{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2246,7 @@ func (x *Entrant) String() string {
 func (*Entrant) ProtoMessage() {}
 
 func (x *Entrant) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2259,7 @@ func (x *Entrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entrant.ProtoReflect.Descriptor instead.
 func (*Entrant) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{26}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Entrant) GetChallenge() string {
@@ -2272,7 +2310,7 @@ type Final struct {
 
 func (x *Final) Reset() {
 	*x = Final{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2322,7 @@ func (x *Final) String() string {
 func (*Final) ProtoMessage() {}
 
 func (x *Final) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2335,7 @@ func (x *Final) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Final.ProtoReflect.Descriptor instead.
 func (*Final) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{27}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Final) GetTeams() []string {
@@ -2339,7 +2377,7 @@ type Appointment struct {
 
 func (x *Appointment) Reset() {
 	*x = Appointment{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2389,7 @@ func (x *Appointment) String() string {
 func (*Appointment) ProtoMessage() {}
 
 func (x *Appointment) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2402,7 @@ func (x *Appointment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Appointment.ProtoReflect.Descriptor instead.
 func (*Appointment) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{28}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Appointment) GetChallenge() string {
@@ -2407,7 +2445,7 @@ type Agenda struct {
 
 func (x *Agenda) Reset() {
 	*x = Agenda{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2457,7 @@ func (x *Agenda) String() string {
 func (*Agenda) ProtoMessage() {}
 
 func (x *Agenda) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2470,7 @@ func (x *Agenda) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda.ProtoReflect.Descriptor instead.
 func (*Agenda) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{29}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Agenda) GetTallies() uint64 {
@@ -2568,7 +2606,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2580,7 +2618,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2593,7 +2631,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{30}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Offer) GetSubmission() *Signed {
@@ -2641,7 +2679,7 @@ type Number struct {
 
 func (x *Number) Reset() {
 	*x = Number{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2653,7 +2691,7 @@ func (x *Number) String() string {
 func (*Number) ProtoMessage() {}
 
 func (x *Number) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +2704,7 @@ func (x *Number) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Number.ProtoReflect.Descriptor instead.
 func (*Number) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{31}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Number) GetTally() uint64 {
@@ -2708,7 +2746,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2720,7 +2758,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2733,7 +2771,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{32}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Tally) GetNumber() uint64 {
@@ -2883,7 +2921,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2895,7 +2933,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2908,7 +2946,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{33}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Job) GetId() []byte {
@@ -3005,7 +3043,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3017,7 +3055,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3030,7 +3068,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{34}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Moment) GetHeight() uint64 {
@@ -3061,7 +3099,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3111,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3124,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{35}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Seal) GetAt() *Moment {
@@ -3137,7 +3175,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3149,7 +3187,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3162,7 +3200,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{36}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Result) GetAt() *Moment {
@@ -3216,7 +3254,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3266,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3241,7 +3279,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{37}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Progress) GetCandidates() []*Candidate {
@@ -3306,7 +3344,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3318,7 +3356,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3331,7 +3369,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{38}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Candidate) GetSeat() uint32 {
@@ -3375,7 +3413,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3425,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3438,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{39}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Claim) GetCounts() []uint64 {
@@ -3443,7 +3481,7 @@ type Accusation struct {
 
 func (x *Accusation) Reset() {
 	*x = Accusation{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3455,7 +3493,7 @@ func (x *Accusation) String() string {
 func (*Accusation) ProtoMessage() {}
 
 func (x *Accusation) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3468,7 +3506,7 @@ func (x *Accusation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accusation.ProtoReflect.Descriptor instead.
 func (*Accusation) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{40}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Accusation) GetRole() Role {
@@ -3513,7 +3551,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3525,7 +3563,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3538,7 +3576,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{41}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Dispute) GetTally() uint64 {
@@ -3594,7 +3632,7 @@ type Lie struct {
 
 func (x *Lie) Reset() {
 	*x = Lie{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3606,7 +3644,7 @@ func (x *Lie) String() string {
 func (*Lie) ProtoMessage() {}
 
 func (x *Lie) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3619,7 +3657,7 @@ func (x *Lie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lie.ProtoReflect.Descriptor instead.
 func (*Lie) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{42}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Lie) GetLiar() *Party {
@@ -3697,7 +3735,7 @@ type Exposure struct {
 
 func (x *Exposure) Reset() {
 	*x = Exposure{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3709,7 +3747,7 @@ func (x *Exposure) String() string {
 func (*Exposure) ProtoMessage() {}
 
 func (x *Exposure) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3722,7 +3760,7 @@ func (x *Exposure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exposure.ProtoReflect.Descriptor instead.
 func (*Exposure) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{43}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Exposure) GetVotes() bool {
@@ -3757,7 +3795,7 @@ type Board struct {
 
 func (x *Board) Reset() {
 	*x = Board{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3769,7 +3807,7 @@ func (x *Board) String() string {
 func (*Board) ProtoMessage() {}
 
 func (x *Board) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3782,7 +3820,7 @@ func (x *Board) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Board.ProtoReflect.Descriptor instead.
 func (*Board) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{44}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Board) GetRows() uint64 {
@@ -3823,7 +3861,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[45]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3835,7 +3873,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[45]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3848,7 +3886,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{45}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Row) GetTally() uint64 {
@@ -3968,7 +4006,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[46]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3980,7 +4018,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[46]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3993,7 +4031,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{46}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -4047,13 +4085,12 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"StateProof\x12<\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x1a.tallyboard.v1.CertificateR\vcertificate\x12\x14\n" +
-	"\x05proof\x18\x02 \x01(\fR\x05proof\"\xd6\x01\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof\"\xbc\x01\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x14\n" +
 	"\x05short\x18\x02 \x01(\bR\x05short\x12:\n" +
 	"\vstate_proof\x18\x03 \x01(\v2\x19.tallyboard.v1.StateProofR\n" +
 	"stateProof\x12\x18\n" +
-	"\acolumns\x18\x04 \x03(\fR\acolumns\x12\x18\n" +
 	"\areports\x18\x05 \x03(\fR\areports\x12/\n" +
 	"\x06shares\x18\x06 \x01(\v2\x17.tallyboard.v1.ShareSetR\x06shares\"Z\n" +
 	"\n" +
@@ -4125,7 +4162,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x04R\arecords\"\x1c\n" +
 	"\x04Cell\x12\x14\n" +
-	"\x05seats\x18\x01 \x03(\rR\x05seats\"\xd8\x01\n" +
+	"\x05seats\x18\x01 \x03(\rR\x05seats\"\xef\x01\n" +
 	"\tEnrolment\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\rR\brevision\x12\x10\n" +
@@ -4135,8 +4172,10 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"commitment\x12\x18\n" +
 	"\arecords\x18\x05 \x01(\x04R\arecords\x12\x18\n" +
 	"\aanchors\x18\x06 \x01(\fR\aanchors\x12\x1b\n" +
-	"\tkey_epoch\x18\a \x01(\rR\bkeyEpoch\x12\x18\n" +
-	"\acolumns\x18( \x01(\fR\acolumns\"\xc3\x02\n" +
+	"\tkey_epoch\x18\a \x01(\rR\bkeyEpoch\x12/\n" +
+	"\x13feature_commitments\x18( \x01(\fR\x12featureCommitments\",\n" +
+	"\x12FeatureCommitments\x12\x16\n" +
+	"\x06points\x18\x01 \x01(\fR\x06points\"\xc3\x02\n" +
 	"\bHospital\x12'\n" +
 	"\x04card\x18\x01 \x01(\v2\x13.tallyboard.v1.CardR\x04card\x12+\n" +
 	"\x06duties\x18\x02 \x03(\v2\x13.tallyboard.v1.DutyR\x06duties\x12\x1b\n" +
@@ -4418,130 +4457,131 @@ func file_tallyboard_v1_state_proto_rawDescGZIP() []byte {
 }
 
 var file_tallyboard_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_tallyboard_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_tallyboard_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_tallyboard_v1_state_proto_goTypes = []any{
-	(Role)(0),               // 0: tallyboard.v1.Role
-	(Cause)(0),              // 1: tallyboard.v1.Cause
-	(Misconduct)(0),         // 2: tallyboard.v1.Misconduct
-	(Reason)(0),             // 3: tallyboard.v1.Reason
-	(*Block)(nil),           // 4: tallyboard.v1.Block
-	(*Checkpoint)(nil),      // 5: tallyboard.v1.Checkpoint
-	(*Certificate)(nil),     // 6: tallyboard.v1.Certificate
-	(*StateProof)(nil),      // 7: tallyboard.v1.StateProof
-	(*Receipt)(nil),         // 8: tallyboard.v1.Receipt
-	(*JobReceipt)(nil),      // 9: tallyboard.v1.JobReceipt
-	(*Roster)(nil),          // 10: tallyboard.v1.Roster
-	(*Reconfiguration)(nil), // 11: tallyboard.v1.Reconfiguration
-	(*Member)(nil),          // 12: tallyboard.v1.Member
-	(*Ceremony)(nil),        // 13: tallyboard.v1.Ceremony
-	(*CollectiveKey)(nil),   // 14: tallyboard.v1.CollectiveKey
-	(*Party)(nil),           // 15: tallyboard.v1.Party
-	(*Directory)(nil),       // 16: tallyboard.v1.Directory
-	(*Ballot)(nil),          // 17: tallyboard.v1.Ballot
-	(*Withdrawals)(nil),     // 18: tallyboard.v1.Withdrawals
-	(*Backlog)(nil),         // 19: tallyboard.v1.Backlog
-	(*Challenge)(nil),       // 20: tallyboard.v1.Challenge
-	(*Panel)(nil),           // 21: tallyboard.v1.Panel
-	(*Seat)(nil),            // 22: tallyboard.v1.Seat
-	(*Cell)(nil),            // 23: tallyboard.v1.Cell
-	(*Enrolment)(nil),       // 24: tallyboard.v1.Enrolment
-	(*Hospital)(nil),        // 25: tallyboard.v1.Hospital
-	(*Duty)(nil),            // 26: tallyboard.v1.Duty
-	(*Team)(nil),            // 27: tallyboard.v1.Team
-	(*Usage)(nil),           // 28: tallyboard.v1.Usage
-	(*Account)(nil),         // 29: tallyboard.v1.Account
-	(*Entrant)(nil),         // 30: tallyboard.v1.Entrant
-	(*Final)(nil),           // 31: tallyboard.v1.Final
-	(*Appointment)(nil),     // 32: tallyboard.v1.Appointment
-	(*Agenda)(nil),          // 33: tallyboard.v1.Agenda
-	(*Offer)(nil),           // 34: tallyboard.v1.Offer
-	(*Number)(nil),          // 35: tallyboard.v1.Number
-	(*Tally)(nil),           // 36: tallyboard.v1.Tally
-	(*Job)(nil),             // 37: tallyboard.v1.Job
-	(*Moment)(nil),          // 38: tallyboard.v1.Moment
-	(*Seal)(nil),            // 39: tallyboard.v1.Seal
-	(*Result)(nil),          // 40: tallyboard.v1.Result
-	(*Progress)(nil),        // 41: tallyboard.v1.Progress
-	(*Candidate)(nil),       // 42: tallyboard.v1.Candidate
-	(*Claim)(nil),           // 43: tallyboard.v1.Claim
-	(*Accusation)(nil),      // 44: tallyboard.v1.Accusation
-	(*Dispute)(nil),         // 45: tallyboard.v1.Dispute
-	(*Lie)(nil),             // 46: tallyboard.v1.Lie
-	(*Exposure)(nil),        // 47: tallyboard.v1.Exposure
-	(*Board)(nil),           // 48: tallyboard.v1.Board
-	(*Row)(nil),             // 49: tallyboard.v1.Row
-	(*Refusal)(nil),         // 50: tallyboard.v1.Refusal
-	(*Endorsement)(nil),     // 51: tallyboard.v1.Endorsement
-	(*Handover)(nil),        // 52: tallyboard.v1.Handover
-	(*ShareSet)(nil),        // 53: tallyboard.v1.ShareSet
-	(*Change)(nil),          // 54: tallyboard.v1.Change
-	(*Card)(nil),            // 55: tallyboard.v1.Card
-	(*ChallengeSpec)(nil),   // 56: tallyboard.v1.ChallengeSpec
-	(*RulesSwitch)(nil),     // 57: tallyboard.v1.RulesSwitch
-	(*Signed)(nil),          // 58: tallyboard.v1.Signed
-	(*ProofDue)(nil),        // 59: tallyboard.v1.ProofDue
-	(*Sampling)(nil),        // 60: tallyboard.v1.Sampling
-	(Grounds)(0),            // 61: tallyboard.v1.Grounds
-	(*JobSpec)(nil),         // 62: tallyboard.v1.JobSpec
-	(*DoubleSigning)(nil),   // 63: tallyboard.v1.DoubleSigning
-	(*Bins)(nil),            // 64: tallyboard.v1.Bins
+	(Role)(0),                  // 0: tallyboard.v1.Role
+	(Cause)(0),                 // 1: tallyboard.v1.Cause
+	(Misconduct)(0),            // 2: tallyboard.v1.Misconduct
+	(Reason)(0),                // 3: tallyboard.v1.Reason
+	(*Block)(nil),              // 4: tallyboard.v1.Block
+	(*Checkpoint)(nil),         // 5: tallyboard.v1.Checkpoint
+	(*Certificate)(nil),        // 6: tallyboard.v1.Certificate
+	(*StateProof)(nil),         // 7: tallyboard.v1.StateProof
+	(*Receipt)(nil),            // 8: tallyboard.v1.Receipt
+	(*JobReceipt)(nil),         // 9: tallyboard.v1.JobReceipt
+	(*Roster)(nil),             // 10: tallyboard.v1.Roster
+	(*Reconfiguration)(nil),    // 11: tallyboard.v1.Reconfiguration
+	(*Member)(nil),             // 12: tallyboard.v1.Member
+	(*Ceremony)(nil),           // 13: tallyboard.v1.Ceremony
+	(*CollectiveKey)(nil),      // 14: tallyboard.v1.CollectiveKey
+	(*Party)(nil),              // 15: tallyboard.v1.Party
+	(*Directory)(nil),          // 16: tallyboard.v1.Directory
+	(*Ballot)(nil),             // 17: tallyboard.v1.Ballot
+	(*Withdrawals)(nil),        // 18: tallyboard.v1.Withdrawals
+	(*Backlog)(nil),            // 19: tallyboard.v1.Backlog
+	(*Challenge)(nil),          // 20: tallyboard.v1.Challenge
+	(*Panel)(nil),              // 21: tallyboard.v1.Panel
+	(*Seat)(nil),               // 22: tallyboard.v1.Seat
+	(*Cell)(nil),               // 23: tallyboard.v1.Cell
+	(*Enrolment)(nil),          // 24: tallyboard.v1.Enrolment
+	(*FeatureCommitments)(nil), // 25: tallyboard.v1.FeatureCommitments
+	(*Hospital)(nil),           // 26: tallyboard.v1.Hospital
+	(*Duty)(nil),               // 27: tallyboard.v1.Duty
+	(*Team)(nil),               // 28: tallyboard.v1.Team
+	(*Usage)(nil),              // 29: tallyboard.v1.Usage
+	(*Account)(nil),            // 30: tallyboard.v1.Account
+	(*Entrant)(nil),            // 31: tallyboard.v1.Entrant
+	(*Final)(nil),              // 32: tallyboard.v1.Final
+	(*Appointment)(nil),        // 33: tallyboard.v1.Appointment
+	(*Agenda)(nil),             // 34: tallyboard.v1.Agenda
+	(*Offer)(nil),              // 35: tallyboard.v1.Offer
+	(*Number)(nil),             // 36: tallyboard.v1.Number
+	(*Tally)(nil),              // 37: tallyboard.v1.Tally
+	(*Job)(nil),                // 38: tallyboard.v1.Job
+	(*Moment)(nil),             // 39: tallyboard.v1.Moment
+	(*Seal)(nil),               // 40: tallyboard.v1.Seal
+	(*Result)(nil),             // 41: tallyboard.v1.Result
+	(*Progress)(nil),           // 42: tallyboard.v1.Progress
+	(*Candidate)(nil),          // 43: tallyboard.v1.Candidate
+	(*Claim)(nil),              // 44: tallyboard.v1.Claim
+	(*Accusation)(nil),         // 45: tallyboard.v1.Accusation
+	(*Dispute)(nil),            // 46: tallyboard.v1.Dispute
+	(*Lie)(nil),                // 47: tallyboard.v1.Lie
+	(*Exposure)(nil),           // 48: tallyboard.v1.Exposure
+	(*Board)(nil),              // 49: tallyboard.v1.Board
+	(*Row)(nil),                // 50: tallyboard.v1.Row
+	(*Refusal)(nil),            // 51: tallyboard.v1.Refusal
+	(*Endorsement)(nil),        // 52: tallyboard.v1.Endorsement
+	(*Handover)(nil),           // 53: tallyboard.v1.Handover
+	(*ShareSet)(nil),           // 54: tallyboard.v1.ShareSet
+	(*Change)(nil),             // 55: tallyboard.v1.Change
+	(*Card)(nil),               // 56: tallyboard.v1.Card
+	(*ChallengeSpec)(nil),      // 57: tallyboard.v1.ChallengeSpec
+	(*RulesSwitch)(nil),        // 58: tallyboard.v1.RulesSwitch
+	(*Signed)(nil),             // 59: tallyboard.v1.Signed
+	(*ProofDue)(nil),           // 60: tallyboard.v1.ProofDue
+	(*Sampling)(nil),           // 61: tallyboard.v1.Sampling
+	(Grounds)(0),               // 62: tallyboard.v1.Grounds
+	(*JobSpec)(nil),            // 63: tallyboard.v1.JobSpec
+	(*DoubleSigning)(nil),      // 64: tallyboard.v1.DoubleSigning
+	(*Bins)(nil),               // 65: tallyboard.v1.Bins
 }
 var file_tallyboard_v1_state_proto_depIdxs = []int32{
 	5,  // 0: tallyboard.v1.Certificate.checkpoint:type_name -> tallyboard.v1.Checkpoint
-	51, // 1: tallyboard.v1.Certificate.endorsements:type_name -> tallyboard.v1.Endorsement
-	52, // 2: tallyboard.v1.Certificate.handovers:type_name -> tallyboard.v1.Handover
+	52, // 1: tallyboard.v1.Certificate.endorsements:type_name -> tallyboard.v1.Endorsement
+	53, // 2: tallyboard.v1.Certificate.handovers:type_name -> tallyboard.v1.Handover
 	6,  // 3: tallyboard.v1.StateProof.certificate:type_name -> tallyboard.v1.Certificate
 	7,  // 4: tallyboard.v1.Receipt.state_proof:type_name -> tallyboard.v1.StateProof
-	53, // 5: tallyboard.v1.Receipt.shares:type_name -> tallyboard.v1.ShareSet
+	54, // 5: tallyboard.v1.Receipt.shares:type_name -> tallyboard.v1.ShareSet
 	7,  // 6: tallyboard.v1.JobReceipt.state_proof:type_name -> tallyboard.v1.StateProof
 	12, // 7: tallyboard.v1.Roster.members:type_name -> tallyboard.v1.Member
 	12, // 8: tallyboard.v1.Roster.retired:type_name -> tallyboard.v1.Member
-	54, // 9: tallyboard.v1.Reconfiguration.change:type_name -> tallyboard.v1.Change
-	51, // 10: tallyboard.v1.Reconfiguration.endorsements:type_name -> tallyboard.v1.Endorsement
-	55, // 11: tallyboard.v1.Member.card:type_name -> tallyboard.v1.Card
+	55, // 9: tallyboard.v1.Reconfiguration.change:type_name -> tallyboard.v1.Change
+	52, // 10: tallyboard.v1.Reconfiguration.endorsements:type_name -> tallyboard.v1.Endorsement
+	56, // 11: tallyboard.v1.Member.card:type_name -> tallyboard.v1.Card
 	0,  // 12: tallyboard.v1.Party.role:type_name -> tallyboard.v1.Role
 	18, // 13: tallyboard.v1.Ballot.withdrawals:type_name -> tallyboard.v1.Withdrawals
-	56, // 14: tallyboard.v1.Challenge.spec:type_name -> tallyboard.v1.ChallengeSpec
+	57, // 14: tallyboard.v1.Challenge.spec:type_name -> tallyboard.v1.ChallengeSpec
 	22, // 15: tallyboard.v1.Panel.seats:type_name -> tallyboard.v1.Seat
 	23, // 16: tallyboard.v1.Panel.cells:type_name -> tallyboard.v1.Cell
 	23, // 17: tallyboard.v1.Panel.patches:type_name -> tallyboard.v1.Cell
-	55, // 18: tallyboard.v1.Hospital.card:type_name -> tallyboard.v1.Card
-	26, // 19: tallyboard.v1.Hospital.duties:type_name -> tallyboard.v1.Duty
-	55, // 20: tallyboard.v1.Team.card:type_name -> tallyboard.v1.Card
-	30, // 21: tallyboard.v1.Team.entrants:type_name -> tallyboard.v1.Entrant
-	28, // 22: tallyboard.v1.Team.usages:type_name -> tallyboard.v1.Usage
-	38, // 23: tallyboard.v1.Final.sealed:type_name -> tallyboard.v1.Moment
-	34, // 24: tallyboard.v1.Agenda.offers:type_name -> tallyboard.v1.Offer
-	45, // 25: tallyboard.v1.Agenda.disputes:type_name -> tallyboard.v1.Dispute
-	57, // 26: tallyboard.v1.Agenda.next_rules:type_name -> tallyboard.v1.RulesSwitch
-	32, // 27: tallyboard.v1.Agenda.timetable:type_name -> tallyboard.v1.Appointment
-	58, // 28: tallyboard.v1.Offer.submission:type_name -> tallyboard.v1.Signed
-	59, // 29: tallyboard.v1.Offer.proof:type_name -> tallyboard.v1.ProofDue
-	58, // 30: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
-	38, // 31: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
-	39, // 32: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
-	40, // 33: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
-	59, // 34: tallyboard.v1.Tally.proof:type_name -> tallyboard.v1.ProofDue
-	60, // 35: tallyboard.v1.Tally.sampling:type_name -> tallyboard.v1.Sampling
-	38, // 36: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
-	61, // 37: tallyboard.v1.Tally.grounds:type_name -> tallyboard.v1.Grounds
-	62, // 38: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
-	38, // 39: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
+	56, // 18: tallyboard.v1.Hospital.card:type_name -> tallyboard.v1.Card
+	27, // 19: tallyboard.v1.Hospital.duties:type_name -> tallyboard.v1.Duty
+	56, // 20: tallyboard.v1.Team.card:type_name -> tallyboard.v1.Card
+	31, // 21: tallyboard.v1.Team.entrants:type_name -> tallyboard.v1.Entrant
+	29, // 22: tallyboard.v1.Team.usages:type_name -> tallyboard.v1.Usage
+	39, // 23: tallyboard.v1.Final.sealed:type_name -> tallyboard.v1.Moment
+	35, // 24: tallyboard.v1.Agenda.offers:type_name -> tallyboard.v1.Offer
+	46, // 25: tallyboard.v1.Agenda.disputes:type_name -> tallyboard.v1.Dispute
+	58, // 26: tallyboard.v1.Agenda.next_rules:type_name -> tallyboard.v1.RulesSwitch
+	33, // 27: tallyboard.v1.Agenda.timetable:type_name -> tallyboard.v1.Appointment
+	59, // 28: tallyboard.v1.Offer.submission:type_name -> tallyboard.v1.Signed
+	60, // 29: tallyboard.v1.Offer.proof:type_name -> tallyboard.v1.ProofDue
+	59, // 30: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
+	39, // 31: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
+	40, // 32: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
+	41, // 33: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
+	60, // 34: tallyboard.v1.Tally.proof:type_name -> tallyboard.v1.ProofDue
+	61, // 35: tallyboard.v1.Tally.sampling:type_name -> tallyboard.v1.Sampling
+	39, // 36: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
+	62, // 37: tallyboard.v1.Tally.grounds:type_name -> tallyboard.v1.Grounds
+	63, // 38: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
+	39, // 39: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
 	1,  // 40: tallyboard.v1.Job.stopped:type_name -> tallyboard.v1.Cause
-	38, // 41: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
-	38, // 42: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
-	38, // 43: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
-	42, // 44: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
-	43, // 45: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
-	44, // 46: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
+	39, // 41: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
+	39, // 42: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
+	39, // 43: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
+	43, // 44: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
+	44, // 45: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
+	45, // 46: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
 	0,  // 47: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
 	15, // 48: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
 	2,  // 49: tallyboard.v1.Lie.kind:type_name -> tallyboard.v1.Misconduct
-	38, // 50: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
-	63, // 51: tallyboard.v1.Lie.double_signing:type_name -> tallyboard.v1.DoubleSigning
-	58, // 52: tallyboard.v1.Lie.statements:type_name -> tallyboard.v1.Signed
-	60, // 53: tallyboard.v1.Row.sampling:type_name -> tallyboard.v1.Sampling
-	64, // 54: tallyboard.v1.Row.bins:type_name -> tallyboard.v1.Bins
+	39, // 50: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
+	64, // 51: tallyboard.v1.Lie.double_signing:type_name -> tallyboard.v1.DoubleSigning
+	59, // 52: tallyboard.v1.Lie.statements:type_name -> tallyboard.v1.Signed
+	61, // 53: tallyboard.v1.Row.sampling:type_name -> tallyboard.v1.Sampling
+	65, // 54: tallyboard.v1.Row.bins:type_name -> tallyboard.v1.Bins
 	3,  // 55: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
 	56, // [56:56] is the sub-list for method output_type
 	56, // [56:56] is the sub-list for method input_type
@@ -4557,14 +4597,14 @@ func file_tallyboard_v1_state_proto_init() {
 	}
 	file_tallyboard_v1_entry_proto_init()
 	file_tallyboard_v1_state_proto_msgTypes[13].OneofWrappers = []any{}
-	file_tallyboard_v1_state_proto_msgTypes[33].OneofWrappers = []any{}
+	file_tallyboard_v1_state_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_state_proto_rawDesc), len(file_tallyboard_v1_state_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,7 +29,7 @@ func Encode(m proto.Message) []byte {
 	return data
 }
 
-// MaxReportBytes bounds a report, and a test set's columns. It fits the most ciphertexts beside the longest proof of inference.
+// MaxReportBytes bounds a report. A proof of inference covers no more records than fit in it.
 const MaxReportBytes = 8 << 20
 
 // SlotBytes is the unit of a member's credit to a hospital. Most reports fill one slot.

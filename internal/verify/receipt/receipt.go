@@ -1,7 +1,7 @@
 // Package receipt checks the evidence for one score, offline, against the trust file alone.
 //
 // It imports no server code. A member makes a receipt by proving the ledger records that [Read]
-// reads, and adding the cohort's reports, t shares, and columns if inference was proved. Every byte of a receipt is checked:
+// reads, and adding the cohort's reports and t shares. Every byte of a receipt is checked:
 // there is nothing in one that could be changed without [Verifier.Verify] failing.
 //
 // A receipt is checked as it is read, on several cores, so a wide cohort's reports are never all in memory.
@@ -20,7 +20,7 @@ import (
 
 // NotProved lists what a receipt does not prove. Show it wherever a score is shown.
 var NotProved = []string{
-	"Where inference is not proved, that each hospital really ran the model: it could report counts that are possible but false. Where it is, only someone with the model's file can check that proof; others have a quorum's word for it.",
+	"Where inference is not proved, that each hospital really ran the model: it could report counts that are possible but false. Where it is proved on a sample, a few records could be misreported, and the score says how many. Only someone with the model's file can check such a proof; others have a quorum's word for it.",
 	"That the enrolled records are real patients, or rightly labelled.",
 	"That the total reveals nothing. From exact counts, a crafted model can read patients' outcomes and whole records. Noise protects each patient, but not the overall result of a hospital that a model can recognise, or that holds most of a class or subgroup.",
 	"That nobody colluded: as many members as it takes to open a score can together decrypt any report, and as few as four hospitals (more, if the challenge's minimum is above five) may together learn another's counts.",
@@ -31,6 +31,7 @@ var NotProved = []string{
 type Records struct {
 	Tally    *wire.Tally
 	Forms    []*ledger.Form // in the cohort's order
+	features [][]byte       // likewise: their feature commitments, if inference was proved
 	team     *wire.Team     // of a submission
 	final    *wire.Final    // of a finalist
 	job      *wire.Job      // of a round
@@ -49,11 +50,20 @@ func Read(v *ledger.View, number uint64) (*Records, error) {
 		return nil, err
 	}
 	for _, seat := range r.Tally.Seal.Cohort {
-		form, err := v.Form(r.Tally, r.panel.Seats[seat].Hospital)
+		hospital := r.panel.Seats[seat].Hospital
+		form, err := v.Form(r.Tally, hospital)
 		if err != nil {
 			return nil, err
 		}
 		r.Forms = append(r.Forms, form)
+		if r.Tally.Proof == nil {
+			continue
+		}
+		features, err := v.FeatureCommitments(r.Tally.Panel, hospital)
+		if err != nil {
+			return nil, err
+		}
+		r.features = append(r.features, features)
 	}
 	r.history, err = v.KeyHistory(r.keyEpoch, r.Tally.Result.Sharing)
 	return r, err

@@ -77,9 +77,7 @@ func (c *check) blame(what string, from int, errs ...error) error {
 }
 
 func (c *check) reportsAndSum() (_ string, err error) {
-	if err := c.readColumns(); err != nil {
-		return "", err
-	}
+	c.prepareInferences()
 	errCount := fmt.Errorf("there must be one report for each of the cohort's %d hospitals", len(c.Forms))
 	next := func() ([]byte, error) {
 		if field := c.stream.next(reportPart); field != nil {
@@ -131,7 +129,7 @@ func (c *check) checkReports(b batch) ([]*tally.Report, error) {
 		if err != nil {
 			return nil, c.blame("report", place, err)
 		}
-		inferences[i] = proving.Sent{Form: c.Forms[place], Row: sent[i], Inference: report.Inference}
+		inferences[i] = proving.Sent{Form: c.Forms[place], Row: sent[i], Report: report}
 	}
 	reports, errs := c.key.CheckReports(sent)
 	if err := c.blame("report", b.from, errs...); err != nil {

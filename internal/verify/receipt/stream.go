@@ -22,7 +22,6 @@ var (
 	tallyPart      = part{number: 1}
 	shortPart      = part{number: 2}
 	stateProofPart = part{3, 64 << 20}
-	columnsPart    = part{4, wire.MaxReportBytes}
 	reportPart     = part{5, wire.MaxReportBytes}
 	sharesPart     = part{6, 64 << 20}
 )

@@ -24,7 +24,7 @@ import (
 type Verifier struct {
 	trust       *identity.Trust
 	checkpoints *checkpoint.Verifier
-	verified    *proving.Verified
+	decoded     *proving.Cache
 }
 
 // NewVerifier returns a verifier for the consortium that trust names.
@@ -35,7 +35,7 @@ func NewVerifier(trust *identity.Trust) *Verifier {
 // NewVerifierOn returns a verifier that shows checkpoints every handover that it finds in a receipt.
 func NewVerifierOn(checkpoints *checkpoint.Verifier) *Verifier {
 	trust := checkpoints.Trust()
-	return &Verifier{trust: trust, checkpoints: checkpoints, verified: proving.NewVerified(trust.ID)}
+	return &Verifier{trust: trust, checkpoints: checkpoints, decoded: proving.NewCache()}
 }
 
 // Proved is what a good receipt shows.

@@ -3,6 +3,7 @@ package score
 import (
 	"fmt"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -37,7 +38,9 @@ func OutlookOf(spec *wire.ChallengeSpec, records uint64, shares []float64) Outlo
 		return Outlook{Words: "Inference is proved exactly, on every record, wherever such a proof fits in a report."}
 	}
 	sampling, tries := ledger.SamplingFor(spec, records, sample), triesIn(spec)
-	shareAt := func(stride uint32) float64 { return float64(MostMisreported(stride, 0, 0, tries)) / float64(records) }
+	shareAt := func(stride uint32) float64 {
+		return float64(inference.Bound(int(stride), 1, 0, uint64(tries))) / float64(records)
+	}
 	o := Outlook{Misreported: min(shareAt(sampling.Stride), 1)}
 	o.Words = fmt.Sprintf("Inference is proved on a sample of about %s records of each score. Up to %s of its records could be misreported, and accuracy could move as far. "+
 		"More would pass with a chance below one in a million, in the best of a team's %s tries; absent hospitals raise the bound.",

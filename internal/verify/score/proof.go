@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -45,29 +46,8 @@ func (p Proof) Label() string {
 	return map[Extent]string{Exact: "proved exactly", Sampled: "proved on a sample", None: "not proved"}[p.Extent]
 }
 
-const (
-	// riskBits says that a bound fails with a chance of 2^-20, which is about one in a million.
-	riskBits = 20
-	// usualTries is a month of a team's quota. It is assumed if the terms give no end to its submissions.
-	usualTries = 600
-)
-
-// MostMisreported returns how many records could be misreported under a stride, with so many of a panel's
-// seats outside the cohort, in the best of so many tries.
-//
-// Each false result escapes the sample with a chance of at most 1 − 1/stride. A liar sees its sample before
-// it reports and can go silent, so every choice of the absent counts as a try of its own.
-func MostMisreported(stride uint32, seats, absent, tries int) uint64 {
-	if stride <= 1 {
-		return 0
-	}
-	logFactorial := func(n int) float64 {
-		log, _ := math.Lgamma(float64(n + 1))
-		return log
-	}
-	logCohorts := logFactorial(seats) - logFactorial(absent) - logFactorial(seats-absent)
-	return uint64(math.Ceil((riskBits*math.Ln2 + logCohorts + math.Log(float64(tries))) / -math.Log1p(-1/float64(stride))))
-}
+// usualTries is a month of a team's quota. It is assumed if the terms give no end to its submissions.
+const usualTries = 600
 
 // triesIn returns how many scores one team can have on a challenge's open board.
 func triesIn(spec *wire.ChallengeSpec) int {
@@ -98,10 +78,10 @@ func (s *Score) addProof(spec *wire.ChallengeSpec, panel *wire.Panel, sampling *
 	if s.Final {
 		p.Tries = 1
 	}
-	p.Misreported = MostMisreported(sampling.Stride, len(panel.Seats), p.Absent, p.Tries)
+	p.Misreported = inference.Bound(int(sampling.Stride), len(panel.Seats), p.Absent, uint64(p.Tries))
 	most := slices.Repeat([]uint64{p.Misreported}, len(s.Classes))
 	for _, class := range spec.RareClasses {
-		p.RareMisreported = MostMisreported(sampling.RareStride, len(panel.Seats), p.Absent, p.Tries)
+		p.RareMisreported = inference.Bound(int(sampling.RareStride), len(panel.Seats), p.Absent, uint64(p.Tries))
 		most[class] = p.RareMisreported
 	}
 	s.CouldMove = s.Metrics.Leeway(s.Matrix, most)

@@ -25,10 +25,10 @@ func TestAScoreSaysHowMuchOfItIsProved(t *testing.T) {
 	}{
 		{spec, &wire.Row{Cohort: everyone}, None, 2_000_000, 0, "is not proved"},
 		{spec, &wire.Row{Cohort: everyone, Sampling: &wire.Sampling{Stride: 1, RareStride: 1}}, Exact, 0, 0, "on every record, 2,000,000 in all"},
-		{spec, &wire.Row{Cohort: everyone, Sampling: sampled, Entered: 1}, Sampled, 3542, 0.1771, "Up to 3,542 records (0.18%) could be misreported"},
-		{spec, &wire.Row{Cohort: everyone[5:], Sampling: sampled, Entered: 1}, Sampled, 6965, 0.34825, "with 5 of the hospitals absent"},
-		{spec, &wire.Row{Cohort: everyone, Sampling: sampled}, Sampled, 5177, 0.25885, "could move balanced accuracy by 0.1294"},
-		{rare, &wire.Row{Cohort: everyone, Sampling: &wire.Sampling{Stride: 485, RareStride: 16}}, Sampled, 9816, 0.0157, "up to 314 of the rare classes"},
+		{spec, &wire.Row{Cohort: everyone, Sampling: sampled, Entered: 1}, Sampled, 3720, 0.186, "Up to 3,720 records (0.19%) could be misreported"},
+		{spec, &wire.Row{Cohort: everyone[5:], Sampling: sampled, Entered: 1}, Sampled, 7921, 0.39605, "with 5 of the hospitals absent"},
+		{spec, &wire.Row{Cohort: everyone, Sampling: sampled}, Sampled, 5354, 0.2677, "could move balanced accuracy by 0.1338"},
+		{rare, &wire.Row{Cohort: everyone, Sampling: &wire.Sampling{Stride: 485, RareStride: 16}}, Sampled, 10152, 0.01625, "up to 325 of the rare classes"},
 	} {
 		c.row.Counts = []uint64{1_900_000, 80_000, 5000, 15_000}
 		s, err := Of(c.spec, panel, c.row)

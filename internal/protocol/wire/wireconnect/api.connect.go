@@ -68,8 +68,6 @@ const (
 	// HospitalServiceGetModelProcedure is the fully-qualified name of the HospitalService's GetModel
 	// RPC.
 	HospitalServiceGetModelProcedure = "/tallyboard.v1.HospitalService/GetModel"
-	// HospitalServiceUploadProcedure is the fully-qualified name of the HospitalService's Upload RPC.
-	HospitalServiceUploadProcedure = "/tallyboard.v1.HospitalService/Upload"
 	// PeerServiceRelayProcedure is the fully-qualified name of the PeerService's Relay RPC.
 	PeerServiceRelayProcedure = "/tallyboard.v1.PeerService/Relay"
 	// PeerServiceCopyModelProcedure is the fully-qualified name of the PeerService's CopyModel RPC.
@@ -435,8 +433,6 @@ type HospitalServiceClient interface {
 	Duties(context.Context, *wire.Empty) (*connect.ServerStreamForClient[wire.Assignment], error)
 	// GetModel returns the model of a tally on whose panel the caller sits.
 	GetModel(context.Context, *wire.Number) (*wire.Blob, error)
-	// Upload returns the member's endorsement of a test set's columns, once they are checked and on disk.
-	Upload(context.Context, *wire.UploadRequest) (*wire.Endorsement, error)
 }
 
 // NewHospitalServiceClient constructs a client for the tallyboard.v1.HospitalService service. By
@@ -462,12 +458,6 @@ func NewHospitalServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(hospitalServiceMethods.ByName("GetModel")),
 			connect.WithClientOptions(opts...),
 		),
-		upload: connect.NewClient[wire.UploadRequest, wire.Endorsement](
-			httpClient,
-			baseURL+HospitalServiceUploadProcedure,
-			connect.WithSchema(hospitalServiceMethods.ByName("Upload")),
-			connect.WithClientOptions(opts...),
-		),
 	}
 }
 
@@ -475,7 +465,6 @@ func NewHospitalServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 type hospitalServiceClient struct {
 	duties   *connect.Client[wire.Empty, wire.Assignment]
 	getModel *connect.Client[wire.Number, wire.Blob]
-	upload   *connect.Client[wire.UploadRequest, wire.Endorsement]
 }
 
 // Duties calls tallyboard.v1.HospitalService.Duties.
@@ -492,15 +481,6 @@ func (c *hospitalServiceClient) GetModel(ctx context.Context, req *wire.Number) 
 	return nil, err
 }
 
-// Upload calls tallyboard.v1.HospitalService.Upload.
-func (c *hospitalServiceClient) Upload(ctx context.Context, req *wire.UploadRequest) (*wire.Endorsement, error) {
-	response, err := c.upload.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
 // HospitalServiceHandler is an implementation of the tallyboard.v1.HospitalService service.
 type HospitalServiceHandler interface {
 	// Duties sends the caller's record at once when it has new work, at most twice a second
@@ -510,8 +490,6 @@ type HospitalServiceHandler interface {
 	Duties(context.Context, *wire.Empty, *connect.ServerStream[wire.Assignment]) error
 	// GetModel returns the model of a tally on whose panel the caller sits.
 	GetModel(context.Context, *wire.Number) (*wire.Blob, error)
-	// Upload returns the member's endorsement of a test set's columns, once they are checked and on disk.
-	Upload(context.Context, *wire.UploadRequest) (*wire.Endorsement, error)
 }
 
 // NewHospitalServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -533,20 +511,12 @@ func NewHospitalServiceHandler(svc HospitalServiceHandler, opts ...connect.Handl
 		connect.WithSchema(hospitalServiceMethods.ByName("GetModel")),
 		connect.WithHandlerOptions(opts...),
 	)
-	hospitalServiceUploadHandler := connect.NewUnaryHandlerSimple(
-		HospitalServiceUploadProcedure,
-		svc.Upload,
-		connect.WithSchema(hospitalServiceMethods.ByName("Upload")),
-		connect.WithHandlerOptions(opts...),
-	)
 	return "/tallyboard.v1.HospitalService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case HospitalServiceDutiesProcedure:
 			hospitalServiceDutiesHandler.ServeHTTP(w, r)
 		case HospitalServiceGetModelProcedure:
 			hospitalServiceGetModelHandler.ServeHTTP(w, r)
-		case HospitalServiceUploadProcedure:
-			hospitalServiceUploadHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -562,10 +532,6 @@ func (UnimplementedHospitalServiceHandler) Duties(context.Context, *wire.Empty, 
 
 func (UnimplementedHospitalServiceHandler) GetModel(context.Context, *wire.Number) (*wire.Blob, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.HospitalService.GetModel is not implemented"))
-}
-
-func (UnimplementedHospitalServiceHandler) Upload(context.Context, *wire.UploadRequest) (*wire.Endorsement, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.HospitalService.Upload is not implemented"))
 }
 
 // PeerServiceClient is a client for the tallyboard.v1.PeerService service.

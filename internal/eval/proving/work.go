@@ -1,0 +1,79 @@
+package proving
+
+import (
+	"sort"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/inference"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// Work estimates what a report costs its hospital. It follows from public facts alone.
+type Work struct{ Commit, Prove Step }
+
+// A Step is the processor time of one step, on a machine with AVX-512 IFMA.
+type Step struct {
+	Serial   time.Duration
+	Parallel time.Duration // what several cores can share
+}
+
+// Total returns how long the step takes one core.
+func (s Step) Total() time.Duration { return s.Serial + s.Parallel }
+
+// On returns how long it takes so many cores.
+func (s Step) On(cores int) time.Duration { return s.Serial + s.Parallel/time.Duration(cores) }
+
+const (
+	perCount      = 5 * time.Nanosecond   // for each record
+	perCiphertext = 60 * time.Microsecond // with its part of the row proof
+)
+
+// Work returns the work of a report on so many records.
+func (m *Model) Work(records int, sampling *wire.Sampling) (Work, error) {
+	size, err := m.circuit.Size(records, ledger.Strides(sampling))
+	n := time.Duration(records)
+	return Work{
+		Commit: Step{Serial: n * perCount, Parallel: size.Commit + n*time.Duration(m.Integer.Cost())},
+		Prove:  Step{Serial: size.Verify + time.Duration(m.ciphertexts(records))*perCiphertext, Parallel: size.Prove - size.Verify},
+	}, err
+}
+
+func (m *Model) ciphertexts(records int) int {
+	if m.layout.PerRecord {
+		return m.counts + min(records, ledger.MaxProvedCiphertexts) + m.layout.Noised()
+	}
+	return m.counts + m.layout.Lanes + m.layout.Noised()
+}
+
+const (
+	// longestProof is the most that one report may take one core to prove.
+	longestProof = 10 * time.Minute
+	// costRecords is the size of the exact proof from which the cost of one record is taken.
+	costRecords = 4096
+	// Beside its proof of inference, a report has its ciphertexts with their row proof, a coin and a signature.
+	bytesPerCiphertext, otherBytes = 96, 64 << 10
+)
+
+var exact = inference.Strides{Front: 1, Rest: 1}
+
+// costPerRecord returns about the nanoseconds that one core takes to prove one record, given how many fit in a proof.
+func (m *Model) costPerRecord(most int) uint64 {
+	records := min(costRecords, most)
+	size, _ := m.circuit.Size(records, exact) // so many fit
+	return max(uint64(size.Commit+size.Prove)/uint64(records), 1)
+}
+
+// mostRecords returns on how many records one hospital's report can prove m, or 0 if on none. It leaves
+// room for what the largest test set adds to a proof whatever its sample, and for a sample that is rounded up.
+func (m *Model) mostRecords() int {
+	fixed, err := m.circuit.Size(ledger.MaxProvedRecords, inference.Strides{Front: ledger.MaxProvedRecords, Rest: ledger.MaxProvedRecords})
+	if err != nil {
+		return 0
+	}
+	room := (wire.MaxReportBytes - otherBytes - bytesPerCiphertext*m.ciphertexts(ledger.MaxProvedRecords) - fixed.Bytes) * 9 / 10
+	return sort.Search(ledger.MaxProvedRecords, func(records int) bool {
+		size, err := m.circuit.Size(records+1, exact)
+		return err != nil || size.Bytes > room || size.Prove > longestProof
+	})
+}

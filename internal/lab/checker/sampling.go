@@ -1,0 +1,109 @@
+package checker
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// This file follows "Inference in a challenge" in docs/protocol.md. No workload has rare classes, latecomers or a close.
+
+func isSampled(t *wire.Tally) bool { return t.Sampling.GetStride() > 1 }
+
+// checkSamples holds each tally's strides against its terms, and what clients showed against the strides.
+func (q *inquiry) checkSamples() {
+	for _, t := range q.Ledger.Tallies {
+		if t.Proof == nil {
+			continue
+		}
+		panel := q.Ledger.Panels[t.Panel]
+		var records, largest uint64
+		for _, seat := range panel.Seats {
+			records, largest = records+seat.Records, max(largest, seat.Records)
+		}
+		sample := records * min(uint64(t.Proof.MostRecords), largest) / largest
+		if asked := uint64(panel.Spec.GetProofSample()); asked > 0 {
+			sample = min(sample, asked)
+		}
+		sample = max(sample, 1)
+		if stride := uint64(max(t.Sampling.GetStride(), t.Sampling.GetRareStride())); stride == 0 || stride > (records+sample-1)/sample {
+			q.broken(SampleAsSaid, "tally %d has a stride of %d, for a sample of %d of %d records", t.Number, stride, sample, records)
+		}
+	}
+	for _, s := range q.Shown {
+		t := q.tallies[s.Submission]
+		if t.GetSeal() == nil {
+			continue
+		}
+		if s.Exact != (t.Proof != nil && !isSampled(t)) {
+			q.broken(SampleAsSaid, "a client showed tally %d as proved exactly: %t; its strides are {%v}", t.Number, s.Exact, t.Sampling)
+		}
+		if least := q.leastBound(t); s.Misreported < least {
+			q.broken(SampleAsSaid, "a client said that %d records of tally %d could be misreported, and %d could", s.Misreported, t.Number, least)
+		}
+	}
+}
+
+// leastBound returns the most misreported records that pass with a chance of 2^-20, in the best of 600 tries and any choice of the absent.
+func (q *inquiry) leastBound(t *wire.Tally) uint64 {
+	if !isSampled(t) {
+		return 0
+	}
+	seats, tries := q.Ledger.Panels[t.Panel].Seats, 600.0
+	for i := range len(seats) - len(t.Seal.Cohort) {
+		tries *= float64(len(seats)-i) / float64(i+1)
+	}
+	var covered uint64
+	for _, seat := range t.Seal.Cohort {
+		covered += seats[seat].Records
+	}
+	return min(uint64(math.Log(tries*(1<<20))/-math.Log(1-1/float64(t.Sampling.Stride))), covered)
+}
+
+// checkCoins wants a hospital that asks for two coins to get no report in, and to go on record.
+func (q *inquiry) checkCoins() {
+	for _, f := range q.Schedule.Faults {
+		if f.Do != workload.Recommit {
+			continue
+		}
+		recorded := slices.ContainsFunc(q.Ledger.Lies, func(lie *wire.Lie) bool {
+			return lie.Liar.GetName() == f.Node && lie.Kind == wire.Misconduct_MISCONDUCT_TWO_COMMITMENTS
+		})
+		lying := span{f.From.Add(f.Took + faultSlack), f.To.Add(-faultSlack)}
+		for _, t := range q.Ledger.Tallies {
+			if !isSampled(t) || t.Seal == nil || !lying.holds(timeOf(t.Saved)) || !lying.holds(q.decided(t.Seal.At)) {
+				continue
+			}
+			if slices.Contains(q.Ledger.cohortOf(t), f.Node) {
+				q.broken(OneCoin, "tally %d sums a report of %s, which had asked for another coin first", t.Number, f.Node)
+			} else if !recorded && !q.harmedOtherwise(f) {
+				q.broken(OneCoin, "%s asked for two coins throughout tally %d, and is not on record", f.Node, t.Number)
+			}
+		}
+	}
+}
+
+// harmedOtherwise reports whether a node had another fault before this one ended, so that it may have been absent already.
+func (q *inquiry) harmedOtherwise(f Fault) bool {
+	return slices.ContainsFunc(q.Schedule.Faults, func(other Fault) bool { return other != f && other.Node == f.Node && other.From.Before(f.To) })
+}
+
+func carriesCoins(r *wire.Receipt, sampled bool, quorum int) error {
+	want := 0
+	if sampled {
+		want = 32 + 132*quorum
+	}
+	for i, blob := range r.Reports {
+		report, err := reportIn(blob)
+		if err != nil {
+			return err
+		}
+		if size := len(report.Coin.GetProof()); size != want {
+			return fmt.Errorf("the coin of report %d has %d bytes, where it should have %d", i, size, want)
+		}
+	}
+	return nil
+}

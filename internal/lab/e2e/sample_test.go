@@ -1,0 +1,137 @@
+package e2e
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/lab/rogue"
+	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
+)
+
+// sampledTask is [provingTask] with the smallest sample. Its hospitals are waited for through any restart.
+func sampledTask(hospitals int) (exact, given *task) {
+	exact, given = provingTask("sepsis", "", hospitals)
+	given.file.ProofSample = new(challenge.ProofSample(ledger.MinProofSample))
+	given.file.Silence, given.file.Stall = "2m", "2m"
+	return exact, given
+}
+
+// scoreOnASample wants a checked proof on a sample from every hospital but one, if that is named.
+func (c *cluster) scoreOnASample(pending submission, without string) *score.Score {
+	c.t.Helper()
+	r := c.score(pending)
+	s := r.Score
+	if s.Proof.Extent != score.Sampled || !r.InferenceChecked || slices.Contains(s.Hospitals, without) || (without == "" && len(s.Hospitals) != len(c.Hospitals)) {
+		c.t.Errorf("tally %d covers %v, and was checked: %t. %s", s.Tally, s.Hospitals, r.InferenceChecked, s.Proof.Words)
+	}
+	return s
+}
+
+// onRecord returns the kinds of lie for which a node is on record.
+func (c *cluster) onRecord(n *local.Node) (kinds []wire.Misconduct) {
+	for number := uint64(1); ; number++ {
+		lie, err := c.Client.Lie(c.ctx, number)
+		if wire.ReasonOf(err) == wire.Reason_REASON_NOT_FOUND {
+			return kinds
+		}
+		ok(c.t, err)
+		if lie.Liar.Name == n.Name {
+			kinds = append(kinds, lie.Kind)
+		}
+	}
+}
+
+func TestASampleIsDrawnByOneCoin(t *testing.T) {
+	k, given := sampledTask(10)
+	c := layOut(t, setup{members: 7, tasks: []*task{given}})
+	cheater, dead, liar := c.Members[0], c.Members[1], c.Hospitals[9]
+	cheater.Wrapper, liar.Wrapper = rogue.Command, rogue.Command
+	ok(t, c.Up(c.ctx, nil))
+
+	r := c.score(c.submit(k.linear(1)))
+	output, code := c.run("verify", c.write("first.receipt", r.Data), "--model", c.write("first.onnx", k.linear(1).file), "--trust", "trust.json")
+	output = strings.Join(strings.Fields(output), " ")
+	for _, words := range []string{"drawn by the members' coin", "proved on a sample, not exactly", "could be misreported", "IF MISREPORTED"} {
+		if code != 0 || !strings.Contains(output, words) || strings.Contains(output, "proved exactly") {
+			t.Errorf("verify gave %d, and should say %q:\n%s", code, words, output)
+		}
+	}
+
+	// With one member dead and one lying, every coin needs all the others. The liar's share is then among
+	// the first five to arrive unless it is the very last, so it is soon on record.
+	dead.Kill()
+	ok(t, rogue.Tell(cheater.Folder, workload.Cheat))
+	for seed := 2; !slices.Contains(c.onRecord(cheater), wire.Misconduct_MISCONDUCT_FALSE_COIN_SHARE); seed++ {
+		c.scoreOnASample(c.submit(k.linear(seed)), "")
+	}
+	ok(t, rogue.Tell(cheater.Folder, ""))
+	c.restart(dead)
+
+	ok(t, rogue.Tell(liar.Folder, workload.Recommit))
+	if s := c.scoreOnASample(c.submit(k.linear(30)), liar.Name); s.Proof.Absent == 0 {
+		t.Errorf("the bound allows for nobody's absence: %s", s.Proof.Words)
+	}
+	if kinds := c.onRecord(liar); !slices.Equal(kinds, []wire.Misconduct{wire.Misconduct_MISCONDUCT_TWO_COMMITMENTS}) {
+		t.Errorf("a hospital that asked for two coins is on record for %v", kinds)
+	}
+
+	// It is not waited for, and comes back with a report that is likely to be late.
+	ok(t, rogue.Tell(liar.Folder, ""))
+	for seed := 31; len(c.score(c.submitAs(1, k.linear(seed))).Score.Hospitals) < len(c.Hospitals); seed++ {
+	}
+	ok(t, rogue.Tell(liar.Folder, rogue.Favour))
+	c.scoreOnASample(c.submit(k.linear(60)), liar.Name)
+	if kinds := c.onRecord(liar); !slices.Contains(kinds, wire.Misconduct_MISCONDUCT_FALSE_REPORT) {
+		t.Errorf("a hospital that committed to false results is on record for %v", kinds)
+	}
+	if output, code := c.run("audit", "--trust", "trust.json", "--model", c.write("last.onnx", k.linear(60).file)); code != 0 {
+		t.Errorf("the audit: %s", output)
+	}
+}
+
+// bytesIn returns the size of the files in a folder.
+func bytesIn(folder string) (total int64) {
+	_ = filepath.Walk(folder, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && !info.IsDir() {
+			total += info.Size()
+		}
+		return nil
+	})
+	return total
+}
+
+func TestAHospitalThatRestartsGetsTheSameCoin(t *testing.T) {
+	k, given := sampledTask(5)
+	c := layOut(t, setup{tasks: []*task{given}})
+	hospital := c.Hospitals[0]
+	hospital.Wrapper = rogue.Command
+	ok(t, c.Up(c.ctx, nil))
+
+	// A hospital that stalls gets its coin and makes its report, and sends none. It writes its audit record just before.
+	ok(t, rogue.Tell(hospital.Folder, workload.Stall))
+	before := bytesIn(hospital.Data())
+	pending := c.submit(k.linear(1))
+	c.await(func() error {
+		if bytesIn(hospital.Data()) == before {
+			return os.ErrNotExist
+		}
+		return nil
+	})
+	each(slices.Concat(c.Members, c.Hospitals[:1]), (*local.Node).Kill)
+	ok(t, os.RemoveAll(hospital.Data()))
+	ok(t, rogue.Tell(hospital.Folder, ""))
+	c.restart(slices.Concat(c.Members, c.Hospitals[:1])...)
+	c.scoreOnASample(pending, "")
+	if kinds := c.onRecord(hospital); len(kinds) > 0 {
+		t.Errorf("a hospital that restarted is on record for %v", kinds)
+	}
+}

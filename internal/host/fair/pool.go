@@ -1,68 +1,144 @@
 // Package fair shares what is scarce among parties, any of which may be flooding.
 //
 // A party alone may use everything. Under pressure, whoever holds the most gives way, so there are
-// no per-party limits to tune. Everything here is safe for concurrent use, and bounded in memory.
+// no per-party limits to tune. Parties that cost nothing to make, such as teams and addresses, are
+// grouped by something that does, and each group counts as one party among the groups: see [Owner].
+// Everything here is safe for concurrent use, and bounded in memory.
 package fair
 
 import (
 	"container/list"
+	"slices"
 	"sync"
+	"time"
 )
+
+// An Owner is a party, after the groups that it is in, from the widest down: a challenge and then one of
+// its teams, say. Each group's share is divided among its own members, however many those are.
+type Owner []string
+
+// patience is how long a claim is safe from a party that holds nothing.
+const patience = time.Second
 
 // Pool shares a fixed amount of something that is held for a while, such as connections or memory.
 type Pool struct {
-	mu     sync.Mutex
-	free   int
-	owners map[string]*holdings
+	mu   sync.Mutex
+	size int
+	root holder
 }
 
-type holdings struct {
-	size   int
-	claims list.List // of *Claim, oldest first
+// A holder is a party or a group, with all the claims beneath it.
+type holder struct {
+	name    string
+	size    int
+	claims  list.List // of *Claim, oldest first
+	members map[string]*holder
 }
 
 // Claim is a part of a pool.
 type Claim struct {
 	pool  *Pool
 	size  int
+	since time.Time
 	evict func()
 
-	owner string
-	place *list.Element // nil once released or evicted
+	// The holders from the pool's root down to the owner, and the claim's place in the list of each.
+	// Both are nil once it is released or evicted.
+	holders []*holder
+	places  []*list.Element
 }
 
 // NewPool returns a pool of this size.
-func NewPool(size int) *Pool { return &Pool{free: size, owners: map[string]*holdings{}} }
+func NewPool(size int) *Pool { return &Pool{size: size} }
 
-// Claim takes a part of the pool. If there is no room it evicts the oldest claims of whoever holds
-// the most, unless that would be owner itself: then it returns nil.
+// Claim takes a part of the pool, or returns nil if there is no room. To make room it evicts the oldest
+// claims of whoever holds more than owner would, comparing the widest groups first. If nobody does and owner
+// holds nothing else, it evicts the oldest claim in owner's group that has lasted over a second. So no crowd
+// of small holders can keep a newcomer out.
 //
 // evict is called with the pool locked, never after Release has returned, and must not wait.
-func (p *Pool) Claim(owner string, size int, evict func()) *Claim {
+func (p *Pool) Claim(owner Owner, size int, evict func()) *Claim {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for p.free < size {
-		wanted := size
-		if own := p.owners[owner]; own != nil {
-			wanted += own.size
-		}
-		largest := p.largest()
-		if largest == nil || largest.size <= wanted {
-			return nil
-		}
-		victim := largest.claims.Front().Value.(*Claim)
-		victim.leave()
-		victim.evict()
-	}
-	c := &Claim{pool: p, size: size, evict: evict}
+	c := &Claim{pool: p, since: time.Now(), evict: evict}
 	c.join(owner)
+	if !c.grow(size) {
+		c.leave()
+		return nil
+	}
 	return c
 }
 
-func (p *Pool) largest() (largest *holdings) {
-	for _, h := range p.owners {
-		if largest == nil || h.size > largest.size {
-			largest = h
+// Held returns how much a party or a group holds.
+func (p *Pool) Held(owner Owner) int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	h := &p.root
+	for _, name := range owner {
+		h = h.members[name]
+		if h == nil {
+			return 0
+		}
+	}
+	return h.size
+}
+
+// Grow adds to a claim by the rules of [Pool.Claim], and reports whether there was room.
+// A negative size gives some back. It is false for a claim that was evicted.
+func (c *Claim) Grow(size int) bool {
+	c.pool.mu.Lock()
+	defer c.pool.mu.Unlock()
+	return c.holders != nil && c.grow(size)
+}
+
+func (c *Claim) grow(size int) bool {
+	if c.size+size > c.pool.size {
+		return false
+	}
+	for c.pool.root.size+size > c.pool.size {
+		victim := c.victim(size)
+		if victim == nil {
+			return false
+		}
+		victim.leave()
+		victim.evict()
+	}
+	c.size += size
+	for _, h := range c.holders {
+		h.size += size
+	}
+	return true
+}
+
+// victim returns the claim that must give way for c to grow by size, or nil.
+func (c *Claim) victim(size int) *Claim {
+	for i, own := range c.holders[1:] {
+		if largest := c.holders[i].largest(); largest.size > own.size+size {
+			for len(largest.members) > 0 {
+				largest = largest.largest()
+			}
+			return largest.claims.Front().Value.(*Claim)
+		}
+	}
+	if party := c.holders[len(c.holders)-1]; party.claims.Len() > 1 {
+		return nil
+	}
+	for i := len(c.holders) - 1; i >= 0; i-- {
+		if group := c.holders[i]; group.claims.Len() > 1 {
+			oldest := group.claims.Front().Value.(*Claim)
+			if oldest == c || time.Since(oldest.since) < patience {
+				return nil
+			}
+			return oldest
+		}
+	}
+	return nil
+}
+
+func (h *holder) largest() (largest *holder) {
+	for _, member := range h.members {
+		if largest == nil || member.size > largest.size {
+			largest = member
 		}
 	}
 	return largest
@@ -72,39 +148,45 @@ func (p *Pool) largest() (largest *holdings) {
 func (c *Claim) Release() {
 	c.pool.mu.Lock()
 	defer c.pool.mu.Unlock()
-	if c.place != nil {
-		c.leave()
-	}
+	c.leave()
 }
 
 // Transfer puts the claim under another owner, for when its holder turns out to be known.
-func (c *Claim) Transfer(owner string) {
+func (c *Claim) Transfer(owner Owner) {
 	c.pool.mu.Lock()
 	defer c.pool.mu.Unlock()
-	if c.place != nil && c.owner != owner {
+	same := func(h *holder, name string) bool { return h.name == name }
+	if c.holders != nil && !slices.EqualFunc(c.holders[1:], owner, same) {
 		c.leave()
 		c.join(owner)
 	}
 }
 
-func (c *Claim) join(owner string) {
-	h := c.pool.owners[owner]
-	if h == nil {
-		h = new(holdings)
-		c.pool.owners[owner] = h
+func (c *Claim) join(owner Owner) {
+	c.holders = append(make([]*holder, 0, 1+len(owner)), &c.pool.root)
+	for i, name := range owner {
+		group := c.holders[i]
+		if group.members == nil {
+			group.members = map[string]*holder{}
+		}
+		if group.members[name] == nil {
+			group.members[name] = &holder{name: name}
+		}
+		c.holders = append(c.holders, group.members[name])
 	}
-	c.owner, c.place = owner, h.claims.PushBack(c)
-	h.size += c.size
-	c.pool.free -= c.size
+	for _, h := range c.holders {
+		h.size += c.size
+		c.places = append(c.places, h.claims.PushBack(c))
+	}
 }
 
 func (c *Claim) leave() {
-	h := c.pool.owners[c.owner]
-	h.claims.Remove(c.place)
-	c.place = nil
-	h.size -= c.size
-	c.pool.free += c.size
-	if h.claims.Len() == 0 {
-		delete(c.pool.owners, c.owner)
+	for i, h := range c.holders {
+		h.size -= c.size
+		h.claims.Remove(c.places[i])
+		if i > 0 && h.claims.Len() == 0 {
+			delete(c.holders[i-1].members, h.name)
+		}
 	}
+	c.holders, c.places = nil, nil
 }

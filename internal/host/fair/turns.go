@@ -1,83 +1,110 @@
 package fair
 
 import (
+	"container/list"
 	"context"
-	"slices"
 	"sync"
 )
 
-// Turns shares a few cores among parties in rotation. A party with a thousand requests waiting
-// delays another's by one turn. The caller bounds how many wait, with a Pool.
+// Turns shares a few cores in rotation among groups, and within each group among its parties. A party with
+// a thousand requests waiting, or a group with a thousand parties, delays another's request by one turn.
+// The caller bounds how many wait, with a Pool.
 type Turns struct {
-	mu       sync.Mutex
-	idle     int
-	rotation []string // the owners that wait, next first
-	waiting  map[string][]chan struct{}
+	mu   sync.Mutex
+	idle int
+	root waiter
+}
+
+// A waiter is one request, or a party or a group that has some waiting.
+type waiter struct {
+	name   string
+	parent *waiter
+	place  *list.Element // in the parent's rotation; nil once it has left
+	turn   chan struct{} // of a request: closed when its turn comes
+
+	rotation list.List // of *waiter, next first
+	members  map[string]*waiter
 }
 
 // NewTurns returns turns of which this many run at once.
-func NewTurns(atOnce int) *Turns {
-	return &Turns{idle: atOnce, waiting: map[string][]chan struct{}{}}
-}
+func NewTurns(atOnce int) *Turns { return &Turns{idle: atOnce} }
 
 // Do runs work in owner's turn, unless ctx ends first. work should compute, and not wait.
-func (t *Turns) Do(ctx context.Context, owner string, work func() error) error {
-	turn := t.join(owner)
-	select {
-	case <-turn:
-	case <-ctx.Done():
-		if t.leave(owner, turn) {
-			return ctx.Err()
+func (t *Turns) Do(ctx context.Context, owner Owner, work func() error) error {
+	if request := t.join(owner); request != nil {
+		select {
+		case <-request.turn:
+		case <-ctx.Done():
+			if t.withdraw(request) {
+				return ctx.Err()
+			}
 		}
 	}
 	defer t.pass()
 	return work()
 }
 
-func (t *Turns) join(owner string) chan struct{} {
-	turn := make(chan struct{})
+// join returns nil if there is no need to wait.
+func (t *Turns) join(owner Owner) *waiter {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.idle > 0 {
 		t.idle--
-		close(turn)
-		return turn
+		return nil
 	}
-	if len(t.waiting[owner]) == 0 {
-		t.rotation = append(t.rotation, owner)
+	group := &t.root
+	for _, name := range owner {
+		if group.members == nil {
+			group.members = map[string]*waiter{}
+		}
+		if group.members[name] == nil {
+			group.members[name] = group.add(&waiter{name: name})
+		}
+		group = group.members[name]
 	}
-	t.waiting[owner] = append(t.waiting[owner], turn)
-	return turn
+	return group.add(&waiter{turn: make(chan struct{})})
 }
 
-// leave reports false if the turn has come meanwhile.
-func (t *Turns) leave(owner string, turn chan struct{}) bool {
+func (w *waiter) add(member *waiter) *waiter {
+	member.parent, member.place = w, w.rotation.PushBack(member)
+	return member
+}
+
+// leave takes a request out, and with it each party or group that has nothing else waiting.
+func (w *waiter) leave() {
+	for ; w.parent != nil && w.rotation.Len() == 0; w = w.parent {
+		w.parent.rotation.Remove(w.place)
+		w.place = nil
+		if w.turn == nil {
+			delete(w.parent.members, w.name)
+		}
+	}
+}
+
+// withdraw reports false if the request's turn has come meanwhile.
+func (t *Turns) withdraw(request *waiter) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	i := slices.Index(t.waiting[owner], turn)
-	if i < 0 {
+	if request.place == nil {
 		return false
 	}
-	if t.waiting[owner] = slices.Delete(t.waiting[owner], i, i+1); len(t.waiting[owner]) == 0 {
-		delete(t.waiting, owner)
-		t.rotation = slices.DeleteFunc(t.rotation, func(o string) bool { return o == owner })
-	}
+	request.leave()
 	return true
 }
 
 func (t *Turns) pass() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(t.rotation) == 0 {
+	if t.root.rotation.Len() == 0 {
 		t.idle++
 		return
 	}
-	owner := t.rotation[0]
-	t.rotation = t.rotation[1:]
-	close(t.waiting[owner][0])
-	if t.waiting[owner] = t.waiting[owner][1:]; len(t.waiting[owner]) > 0 {
-		t.rotation = append(t.rotation, owner)
-	} else {
-		delete(t.waiting, owner)
+	next := &t.root
+	for next.turn == nil {
+		first := next.rotation.Front()
+		next.rotation.MoveToBack(first)
+		next = first.Value.(*waiter)
 	}
+	next.leave()
+	close(next.turn)
 }

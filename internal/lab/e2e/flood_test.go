@@ -118,11 +118,15 @@ func (f *flood) timesToldToWait(kind string) int {
 }
 
 // promise announces a submission of some size, and sends none of it.
-func promise(ctx context.Context, l *link.Link, size int64) error {
+func promise(ctx context.Context, l *link.Link, size int64) error { return sendPart(ctx, l, size, nil) }
+
+// sendPart announces a submission of some size, and sends only a part of it.
+func sendPart(ctx context.Context, l *link.Link, size int64, part []byte) error {
 	nothing, never := io.Pipe()
 	defer never.Close()
 	defer context.AfterFunc(ctx, func() { never.Close() })()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, l.URL+wireconnect.PublicServiceSubmitProcedure, nothing)
+	go never.Write(part)
 	if err != nil {
 		return err
 	}

@@ -2,7 +2,8 @@
 //
 // Handlers are thin. They establish who is calling, wait for a read index where an answer needs one, and
 // leave the work to packages tallies, blobs and recovery. limits.go shares memory and cores among the callers,
-// so that no flood from one of them starves the others. docs/api.md describes the calls.
+// so that no flood from one of them starves the others, and account.go charges each request for what it holds.
+// download.go sends blobs from the disk as the caller reads them. docs/api.md describes the calls.
 package api
 
 import (
@@ -81,6 +82,7 @@ func (s *Server) Handler() http.Handler {
 		connect.WithConditionalHandlerOptions(readLimit),
 		// Ciphertexts do not shrink, and trying costs more than checking their proofs.
 		connect.WithCompression("gzip", nil, nil),
+		connect.WithInterceptors(chargeAnswers{}),
 		connect.WithInterceptors(s.Calls...),
 		connect.WithInterceptors(errorCodes{}),
 	)

@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -66,8 +67,11 @@ func (api hospitalAPI) GetModel(ctx context.Context, request *wire.Number) (*wir
 	if err != nil {
 		return nil, err
 	}
-	file, err := api.Blobs.ModelOf(ctx, t)
-	return &wire.Blob{Data: file}, err
+	submission, err := ledger.SubmissionOf(t)
+	if err != nil {
+		return nil, err
+	}
+	return api.deliverBlob(ctx, blobs.Model(submission.Model), diskOrPeers)
 }
 
 // requests serves a hospital's stream.

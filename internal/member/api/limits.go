@@ -1,9 +1,10 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net/http"
-	"time"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -14,14 +15,22 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
 )
 
+// The classes of caller, beside [link.Strangers].
+const (
+	members   = "members"
+	hospitals = "hospitals"
+	teams     = "teams"
+)
+
 // limits keeps a flood from any one party, or from strangers, from starving the others.
 // What it turns away is told when to try again, and nothing that was saved is ever dropped.
 type limits struct {
-	// For requests under way, in bytes. Strangers have their own: with enough addresses, each of
-	// theirs is a smaller holder than any member.
-	memory, strangersMemory *fair.Pool
+	// memory is for requests under way, in bytes. Each class has a pool of its own, so nothing that
+	// teams or strangers do can take room from hospitals or from the other members.
+	memory map[string]*fair.Pool
 
-	cores *fair.Turns // for the public's requests, which leave half of the machine to the main job
+	cores *fair.Turns // for state proofs and admission, which leave half of the machine to checking reports
+	disk  *fair.Turns // for reading blobs, which need not wait behind those
 
 	// Each of these is by the key that signed the thing, whoever brings it.
 	posts *fair.Rates // entries by members and organisers
@@ -32,13 +41,19 @@ type limits struct {
 	remakes                       *fair.Rates // shares of published tallies
 }
 
-func newLimits(members, cores int) *limits {
+func newLimits(peers, cores int) *limits {
 	// Each peer holds a stream of messages for good.
-	streams := members * budgetOf(link.GossipStream).answer
+	streams := peers * budgetOf(link.GossipStream).answer
 	return &limits{
-		memory:          fair.NewPool(336<<20 + streams),
-		strangersMemory: fair.NewPool(256 << 20),
-		cores:           fair.NewTurns(max(cores/2, 2)),
+		// Each pool fits the largest request, and that of hospitals two lasting ones from each of 2,000.
+		memory: map[string]*fair.Pool{
+			members:        fair.NewPool(96<<20 + streams),
+			hospitals:      fair.NewPool(208 << 20),
+			teams:          fair.NewPool(112 << 20),
+			link.Strangers: fair.NewPool(80 << 20),
+		},
+		cores: fair.NewTurns(max(cores/2, 2)),
+		disk:  fair.NewTurns(2),
 
 		posts: fair.NewRates(50, 2000),
 		beats: fair.NewRates(4, 20),
@@ -52,7 +67,8 @@ func newLimits(members, cores int) *limits {
 	}
 }
 
-// budget is the most that a call's request may have, and about what its answer takes, in bytes.
+// budget is the most that a call's request may have, in bytes. An answer that is not built in the caller's
+// turn is charged before it is built, so that a thousand cannot be built at once.
 // A stream has a limit for each message instead.
 type budget struct{ request, answer, message int }
 
@@ -66,14 +82,9 @@ func budgetOf(procedure string) budget {
 		return budget{message: wire.MaxReportBytes} // the intake bounds how many are held
 	case link.GossipStream:
 		return budget{message: 2 << 20, answer: 4 << 20} // one is held at a time, as it came and parsed
-	case wireconnect.PublicServiceGetReceiptProcedure, wireconnect.PublicServiceGetReportsProcedure,
-		wireconnect.HospitalServiceGetModelProcedure, wireconnect.PeerServiceCopyModelProcedure:
-		return budget{request: 1 << 10, answer: 1 << 20}
-	case wireconnect.PublicServiceGetBlocksProcedure, wireconnect.RecoveryServiceGetSnapshotProcedure, wireconnect.RecoveryServiceGetBootstrapStateProcedure,
+	case wireconnect.RecoveryServiceGetSnapshotProcedure, wireconnect.RecoveryServiceGetBootstrapStateProcedure,
 		wireconnect.RecoveryServiceGetDecisionsProcedure:
 		return budget{request: 1 << 10, answer: maxPageBytes}
-	case wireconnect.PublicServiceGetBoardProcedure:
-		return budget{request: 1 << 10, answer: 256 << 10}
 	default:
 		return budget{request: 1 << 10}
 	}
@@ -83,84 +94,43 @@ func readLimit(call connect.Spec) []connect.HandlerOption {
 	return []connect.HandlerOption{link.Reading(budgetOf(call.Procedure).request)}
 }
 
-// An account is what one request has claimed. It is for the request's goroutine.
-type account struct {
-	owner  string
-	memory *fair.Pool
-	evict  func()
-	answer int // what its first claim allows for that
-	claims []*fair.Claim
-}
-
-type accountKey struct{}
-
-func (a *account) claim(size int) error {
-	claim := a.memory.Claim(a.owner, size, a.evict)
-	if claim == nil {
-		return link.Busy("this member has too many of your requests under way", time.Second)
+// ownerOf returns whom to charge for a request. Its first name is the caller's class.
+//
+// An organiser can invite any number of teams, but a challenge needs f+1 members. So teams are grouped by
+// challenge. A team that is in several counts under the least busy, so that no invitation can do it harm.
+func (s *Server) ownerOf(r *http.Request) fair.Owner {
+	key, owner := link.Caller(r.Context()), link.Stranger(r.RemoteAddr)
+	if key == nil {
+		return owner
 	}
-	a.claims = append(a.claims, claim)
-	return nil
-}
-
-func (a *account) release() {
-	for _, claim := range a.claims {
-		claim.Release()
+	if s.Membership.Member(key) != nil {
+		return fair.Owner{members, string(key)}
 	}
-}
-
-// metered claims memory for a request before any of it is read.
-func (s *Server) metered(next http.Handler) http.Handler {
-	const overhead = 48 << 10 // a goroutine, buffers, and a small answer
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var party *wire.Party
-		err := s.Replica.ReadCached(func(v *ledger.View) (err error) {
-			party, err = v.Party(link.Caller(r.Context()))
-			return err
-		})
-		known, size := err == nil && !party.Revoked, budgetOf(r.URL.Path)
-		a := &account{owner: link.Own(r.Context(), known), memory: s.limits.memory, answer: size.answer}
-		if !known {
-			a.memory = s.limits.strangersMemory
+	// A caller whom this member cannot look up is a stranger.
+	_ = s.Replica.ReadCached(func(v *ledger.View) error {
+		party, err := v.Party(key)
+		switch {
+		case err != nil || party.Revoked:
+		case party.Role == wire.Role_ROLE_HOSPITAL:
+			owner = fair.Owner{hospitals, party.Name}
+		case party.Role == wire.Role_ROLE_TEAM:
+			if team, err := v.Team(key); err == nil && len(team.Challenges) > 0 {
+				owner = fair.Owner{teams, s.limits.leastBusy(team.Challenges), party.Name}
+			}
 		}
-		ctx, cancel := context.WithCancel(context.WithValue(r.Context(), accountKey{}, a))
-		defer cancel()
-		a.evict = func() {
-			cancel()
-			// A handler that is reading or writing does not look at its context.
-			control := http.NewResponseController(w)
-			_ = control.SetReadDeadline(time.Unix(1, 0))
-			_ = control.SetWriteDeadline(time.Unix(1, 0))
-		}
-
-		if r.ContentLength >= 0 {
-			size.request = int(min(r.ContentLength, int64(size.request)))
-		}
-		// A request is held twice: as it came, and parsed.
-		if err := a.claim(overhead + 2*size.request + size.answer); err != nil {
-			writeError(w, r, err)
-			return
-		}
-		defer a.release()
-		next.ServeHTTP(w, r.WithContext(ctx))
+		return nil
 	})
+	return owner
 }
 
-// reserve claims more for a request whose answer turns out to be larger than its budget.
-func reserve(ctx context.Context, answer int) error {
-	if a, ok := ctx.Value(accountKey{}).(*account); ok && answer > a.answer {
-		return a.claim(answer - a.answer)
-	}
-	return nil
+func (l *limits) leastBusy(challenges []string) string {
+	held := func(challenge string) int { return l.memory[teams].Held(fair.Owner{challenge}) }
+	return slices.MinFunc(challenges, func(a, b string) int { return cmp.Compare(held(a), held(b)) })
 }
 
 // inTurn runs the costly part of a request when its caller's turn comes.
 func (s *Server) inTurn(ctx context.Context, work func() error) error {
-	var owner string
-	if a, ok := ctx.Value(accountKey{}).(*account); ok {
-		owner = a.owner
-	}
-	return s.limits.cores.Do(ctx, owner, work)
+	return s.limits.cores.Do(ctx, accountOf(ctx).ownerOrNil(), work)
 }
 
 // allowMessage reports whether a peer is within its rates. Any message may be lost, so the rest are dropped.

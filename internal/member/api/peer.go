@@ -58,11 +58,10 @@ func (api peerAPI) Relay(ctx context.Context, request *wire.SubmitRequest) (*wir
 	return new(wire.Empty), api.Tallies.Accept(offer)
 }
 
-func (api peerAPI) CopyModel(_ context.Context, request *wire.ModelRequest) (*wire.Blob, error) {
+func (api peerAPI) CopyModel(ctx context.Context, request *wire.ModelRequest) (*wire.Blob, error) {
 	hash, err := hashOf(request.Hash)
 	if err != nil {
 		return nil, err
 	}
-	file, err := api.Blobs.Held(blobs.Model(hash[:]))
-	return &wire.Blob{Data: file}, err
+	return api.deliverBlob(ctx, blobs.Model(hash[:]), diskOnly)
 }

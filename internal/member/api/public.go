@@ -16,7 +16,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
-	"github.com/tallyboard/tallyboard/internal/verify/receipt"
 )
 
 const (
@@ -169,95 +168,6 @@ func (api publicAPI) Post(ctx context.Context, signed *wire.Signed) (*wire.Momen
 	return pending.At, api.Replica.Reach(ctx, pending.At.Height)
 }
 
-func (api publicAPI) GetReceipt(ctx context.Context, request *wire.ReceiptRequest) (*wire.Blob, error) {
-	defer steps.Time("receipt")()
-	if err := api.Replica.Reach(ctx, request.MinHeight); err != nil {
-		return nil, err
-	}
-	var (
-		t *wire.Tally
-		r = &wire.Receipt{Short: request.Short}
-	)
-	readRecords := receipt.Read
-	if request.Short {
-		readRecords = receipt.ReadShort
-	}
-	// A score never changes, so a member that has it need not confirm that it is current.
-	err := api.firmly(ctx, func() (err error) {
-		t, err = replica.Get(api.Replica, func(v *ledger.View) (*wire.Tally, error) {
-			if request.Tally != 0 {
-				return v.Tally(request.Tally)
-			}
-			return v.Submission(request.Submission)
-		})
-		if err == nil {
-			r.StateProof, err = api.prove(ctx, func(v *ledger.View) error {
-				records, err := readRecords(v, t.Number)
-				if err == nil {
-					t = records.Tally
-				}
-				return err
-			})
-		}
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	r.Tally = t.Number
-	if !request.WithoutReports && !request.Short {
-		if err := api.reserveReports(ctx, t); err != nil {
-			return nil, err
-		}
-		for _, hash := range t.Seal.Reports {
-			report, err := api.Blobs.Get(ctx, blobs.Evidence(t.Id, hash))
-			if err != nil {
-				return nil, err
-			}
-			r.Reports = append(r.Reports, report)
-		}
-	}
-	if r.Shares, err = api.Blobs.Shares(ctx, t); err != nil {
-		return nil, err
-	}
-	return &wire.Blob{Data: wire.Encode(r)}, nil
-}
-
-// reserveReports claims memory for a wide cohort's reports, going by that of its first hospital.
-func (s *Server) reserveReports(ctx context.Context, t *wire.Tally) error {
-	first, err := s.Blobs.Get(ctx, blobs.Evidence(t.Id, t.Seal.Reports[0]))
-	if err != nil {
-		return err
-	}
-	return reserve(ctx, len(first)*len(t.Seal.Reports))
-}
-
-func (api publicAPI) GetReports(ctx context.Context, request *wire.ReportsRequest) (*wire.Reports, error) {
-	defer steps.Time("reports")()
-	var t *wire.Tally
-	err := api.Replica.ReadTally(ctx, request.Tally, func(_ *ledger.View, found *wire.Tally) error {
-		t = found
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	if t.Seal == nil {
-		return nil, replica.ErrNotCurrent
-	}
-	hashes := t.Seal.Reports[min(uint64(request.From), uint64(len(t.Seal.Reports))):]
-	hashes = hashes[:min(uint64(request.Count), uint64(len(hashes)))]
-	page := new(wire.Reports)
-	for size := 0; len(hashes) > 0 && size < wire.FullReportsBytes; hashes = hashes[1:] {
-		report, err := api.Blobs.Get(ctx, blobs.Evidence(t.Id, hashes[0]))
-		if err != nil {
-			return nil, err
-		}
-		page.Reports, size = append(page.Reports, report), size+len(report)
-	}
-	return page, nil
-}
-
 func (api publicAPI) GetBoard(ctx context.Context, request *wire.BoardRequest) (*wire.BoardPage, error) {
 	if err := api.catchUp(ctx, request.MinHeight); err != nil {
 		return nil, err
@@ -298,9 +208,5 @@ func (api publicAPI) GetEvidence(ctx context.Context, request *wire.EvidenceRequ
 	if err != nil {
 		return nil, err
 	}
-	blob := new(wire.Blob)
-	return blob, api.inTurn(ctx, func() (err error) {
-		blob.Data, err = api.Blobs.Held(blobs.Evidence(pack[:], hash[:]))
-		return err
-	})
+	return api.deliverBlob(ctx, blobs.Evidence(pack[:], hash[:]), diskOnly)
 }

@@ -12,6 +12,7 @@ package blobs
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"path/filepath"
 	"sync"
@@ -140,20 +141,41 @@ func (k *Keeper) Find(ctx context.Context, ref Ref, holders ...uint32) ([]byte, 
 	}
 }
 
+// Check is [Keeper.Held] for a blob that need not fit in memory. It returns only its size.
+func (k *Keeper) Check(ref Ref) (int, error) { return k.storeOf(ref).Check(ref.pack, ref.hash) }
+
+// Copy writes a blob that has just passed [Keeper.Check], and holds one small buffer meanwhile.
+func (k *Keeper) Copy(w io.Writer, ref Ref) error { return k.storeOf(ref).Copy(w, ref.pack, ref.hash) }
+
 // Get returns a blob that a quorum has vouched for, and leaves it on this member's disk.
-// A missing one is fetched once, however many callers ask for it.
 func (k *Keeper) Get(ctx context.Context, ref Ref) ([]byte, error) {
 	blob, err := k.Held(ref)
 	if !errors.Is(err, ErrMissing) {
 		return blob, err
 	}
-	return wait.Shared(ctx, &k.fetching, string(ref.pack[:])+string(ref.hash[:]), func() ([]byte, error) {
-		if err := k.keep(k.life, ref); err != nil {
-			k.noteMissing(want{blob: ref})
-			return nil, err
+	if err := k.Keep(ctx, ref); err != nil {
+		return nil, err
+	}
+	return k.Held(ref)
+}
+
+// Keep leaves blobs that a quorum has vouched for on this member's disk. Callers that
+// ask for the same ones at the same time share one fetch.
+func (k *Keeper) Keep(ctx context.Context, refs ...Ref) error {
+	var name []byte
+	for _, ref := range refs {
+		name = append(append(name, ref.pack[:]...), ref.hash[:]...)
+	}
+	_, err := wait.Shared(ctx, &k.fetching, string(name), func() (struct{}, error) {
+		err := k.keep(k.life, refs...)
+		for _, ref := range refs {
+			if err != nil && !k.Holds(ref) {
+				k.noteMissing(want{blob: ref})
+			}
 		}
-		return k.Held(ref)
+		return struct{}{}, err
 	})
+	return err
 }
 
 // ModelOf is [Keeper.Get] for the model of a tally.
@@ -165,12 +187,12 @@ func (k *Keeper) ModelOf(ctx context.Context, t *wire.Tally) ([]byte, error) {
 	return k.Get(ctx, Model(submission.Model))
 }
 
-// keep leaves blobs of one pack on the disk, or as many of them as any member gives, with one sync.
+// keep leaves blobs on the disk, or as many of them as any member gives, with one sync for each pack.
 func (k *Keeper) keep(ctx context.Context, refs ...Ref) error {
 	var (
 		fetches errgroup.Group
 		mu      sync.Mutex
-		found   [][]byte
+		found   = map[Ref][][]byte{} // by pack
 	)
 	fetches.SetLimit(parallelFetches)
 	for _, ref := range refs {
@@ -182,16 +204,17 @@ func (k *Keeper) keep(ctx context.Context, refs ...Ref) error {
 			if err == nil {
 				mu.Lock()
 				defer mu.Unlock()
-				found = append(found, blob)
+				pack := Ref{model: ref.model, pack: ref.pack}
+				found[pack] = append(found[pack], blob)
 			}
 			return err
 		})
 	}
 	err := fetches.Wait()
-	if len(found) == 0 {
-		return err
+	for pack, blobs := range found {
+		err = errors.Join(k.put(k.storeOf(pack), pack.pack[:], blobs...), err)
 	}
-	return errors.Join(k.put(k.storeOf(refs[0]), refs[0].pack[:], found...), err)
+	return err
 }
 
 // PutEvidence stores reports or shares of one tally, and returns once they are synced.

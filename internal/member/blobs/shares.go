@@ -100,7 +100,7 @@ func (k *Keeper) fetchShares(ctx context.Context, t *wire.Tally) error {
 // remakeShares asks every member, this one included, for a new share, and makes a set of the first t good ones.
 func (k *Keeper) remakeShares(ctx context.Context, t *wire.Tally) (*wire.ShareSet, error) {
 	// A member shares only a sum of reports that it has checked, so nobody can if a report is lost too.
-	if err := k.keep(ctx, sealedReports(t)...); err != nil {
+	if err := k.keep(ctx, SealedReports(t)...); err != nil {
 		return nil, err
 	}
 	terms, err := replica.Get(k.Replica, func(v *ledger.View) (ledger.Terms, error) { return v.Terms(t) })

@@ -101,7 +101,7 @@ func (k *Keeper) reportsOf(v *ledger.View, t *wire.Tally) (reports []Ref, _ erro
 	if t.Dropped != nil {
 		return nil, nil
 	}
-	reports = sealedReports(t)
+	reports = SealedReports(t)
 	if t.Result != nil {
 		return reports, nil
 	}
@@ -115,7 +115,8 @@ func (k *Keeper) reportsOf(v *ledger.View, t *wire.Tally) (reports []Ref, _ erro
 	return reports, err
 }
 
-func sealedReports(t *wire.Tally) (reports []Ref) {
+// SealedReports refers to the reports that a tally has sealed, in the order of its cohort.
+func SealedReports(t *wire.Tally) (reports []Ref) {
 	for _, hash := range t.Seal.GetReports() {
 		reports = append(reports, Evidence(t.Id, hash))
 	}

@@ -60,7 +60,7 @@ func newLimits() *limits {
 func (l *limits) inTurn(ctx context.Context, visitor string, work func() error) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	err := l.turns.Do(ctx, visitor, func() error {
+	err := l.turns.Do(ctx, fair.Owner{visitor}, func() error {
 		if l.core.Wait(ctx) != nil {
 			return errBusy
 		}

@@ -36,7 +36,7 @@ func (s *Site) send(w http.ResponseWriter, r *http.Request, handle handler) erro
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	hold := func(size int) *fair.Claim {
-		return s.limits.memory.Claim(visitor(r), min(size, memoryBytes/2), func() {
+		return s.limits.memory.Claim(link.Stranger(r.RemoteAddr), min(size, memoryBytes/2), func() {
 			cancel()
 			_ = http.NewResponseController(w).SetWriteDeadline(time.Unix(1, 0)) // a write does not look at its context
 		})

@@ -147,11 +147,14 @@ func NewServer(self *identity.Key, handler http.Handler, log *slog.Logger) *http
 			SessionTicketsDisabled: true,
 		},
 		ConnContext:       withConn,
+		ConnState:         connChanged,
 		ReadHeaderTimeout: 2 * dialTimeout,
 		IdleTimeout:       5 * time.Minute,
 		MaxHeaderBytes:    16 << 10,
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams:          1024,
+			MaxConcurrentStreams: 1024,
+			// Each connection keeps a buffer as large as its largest frame, which is 1 MiB by default.
+			MaxReadFrameSize:              16 << 10,
 			SendPingTimeout:               4 * seldom,
 			WriteByteTimeout:              memberWriteTimeout,
 			MaxReceiveBufferPerStream:     receiveWindow,

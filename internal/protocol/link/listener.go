@@ -3,8 +3,11 @@ package link
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
+	"net/http"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/fair"
@@ -13,9 +16,13 @@ import (
 const (
 	// maxConnections is several for each of a thousand hospitals, and as many for clients.
 	maxConnections = 8192
-	// A handshake costs about half a millisecond, so one address gets at most a tenth of a core.
+	// A handshake costs about half a millisecond, so one address gets at most a tenth of a core,
+	// and one network four times that.
 	handshakesPerSecond = 200
 	handshakeBurst      = 4000
+	networkShare        = 4
+	// maxHandshakeBytes is ample for ours, of about 3 kB. TLS alone would hold 256 kB for each connection.
+	maxHandshakeBytes = 32 << 10
 )
 
 // Listen returns a listener for NewServer's server. When it has too many connections, it closes the
@@ -27,19 +34,26 @@ func Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &listener{Listener: inner, pool: fair.NewPool(maxConnections), handshakes: fair.NewRates(handshakesPerSecond, handshakeBurst)}, nil
+	return &listener{
+		Listener:  inner,
+		pool:      fair.NewPool(maxConnections),
+		addresses: fair.NewRates(handshakesPerSecond, handshakeBurst),
+		networks:  fair.NewRates(networkShare*handshakesPerSecond, networkShare*handshakeBurst),
+	}, nil
 }
 
 type listener struct {
 	net.Listener
-	pool       *fair.Pool
-	handshakes *fair.Rates
+	pool                *fair.Pool
+	addresses, networks *fair.Rates // of handshakes
 }
 
 type conn struct {
 	net.Conn
-	origin string
-	claim  *fair.Claim
+	claim *fair.Claim
+
+	established    atomic.Bool
+	handshakeBytes int // read so far; TLS lets one goroutine read at a time
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -48,9 +62,9 @@ func (l *listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		c := &conn{Conn: inner, origin: Origin(inner.RemoteAddr().String())}
-		if l.handshakes.Take(c.origin, 1) == 0 {
-			c.claim = l.pool.Claim(c.origin, 1, func() { go inner.Close() })
+		c, remote := &conn{Conn: inner}, inner.RemoteAddr().String()
+		if l.addresses.Take(Origin(remote), 1) == 0 && l.networks.Take(network(remote), 1) == 0 {
+			c.claim = l.pool.Claim(Stranger(remote), 1, func() { go inner.Close() })
 		}
 		if c.claim != nil {
 			return c, nil
@@ -59,41 +73,79 @@ func (l *listener) Accept() (net.Conn, error) {
 	}
 }
 
+func (c *conn) Read(b []byte) (int, error) {
+	if c.established.Load() {
+		return c.Conn.Read(b)
+	}
+	if c.handshakeBytes >= maxHandshakeBytes {
+		return 0, errors.New("the handshake is too long")
+	}
+	n, err := c.Conn.Read(b)
+	c.handshakeBytes += n
+	return n, err
+}
+
 func (c *conn) Close() error {
 	c.claim.Release()
 	return c.Conn.Close()
 }
 
-// Origin returns whom to charge for a remote HOST:PORT. It takes an IPv6 network for one address,
+// Origin returns the address to charge for a remote HOST:PORT. It takes an IPv6 site for one address,
 // since anyone can have a whole one.
-func Origin(remote string) string {
+func Origin(remote string) string { return prefix(remote, 32, 56) }
+
+// network returns the block of addresses that one provider would hand out.
+func network(remote string) string { return prefix(remote, 16, 32) }
+
+func prefix(remote string, bitsOfIPv4, bitsOfIPv6 int) string {
 	address, _ := netip.ParseAddrPort(remote)
-	if ip := address.Addr().Unmap(); ip.Is4() {
-		return ip.String()
+	ip, bits := address.Addr().Unmap(), bitsOfIPv6
+	if ip.Is4() {
+		bits = bitsOfIPv4
 	}
-	network, _ := address.Addr().Prefix(56)
-	return network.String()
+	block, _ := ip.Prefix(bits) // it is the zero prefix for an address that is not IP
+	return block.String()
+}
+
+// Strangers is the group of all callers whom the ledger does not know.
+const Strangers = "strangers"
+
+// Stranger returns whom to charge for an unknown caller at a remote HOST:PORT. Keys cost nothing to make,
+// so that is its address, within its network.
+func Stranger(remote string) fair.Owner {
+	return fair.Owner{Strangers, network(remote), Origin(remote)}
 }
 
 type connKey struct{}
 
-func withConn(ctx context.Context, c net.Conn) context.Context {
+func ownConn(c net.Conn) *conn {
 	if secure, ok := c.(*tls.Conn); ok {
 		c = secure.NetConn()
 	}
-	return context.WithValue(ctx, connKey{}, c)
+	own, _ := c.(*conn)
+	return own
 }
 
-// Own returns whom to charge for a request: the caller's key if it is a known party's, and otherwise
-// its address, since keys cost nothing to make. The connection is charged to the same from now on.
-func Own(ctx context.Context, known bool) (owner string) {
-	c, ok := ctx.Value(connKey{}).(*conn)
-	if !ok {
-		return string(Caller(ctx))
+func withConn(ctx context.Context, c net.Conn) context.Context {
+	return context.WithValue(ctx, connKey{}, ownConn(c))
+}
+
+func connChanged(c net.Conn, state http.ConnState) {
+	if own := ownConn(c); own != nil && state != http.StateNew {
+		own.established.Store(true)
 	}
-	if owner = c.origin; known {
-		owner = string(Caller(ctx))
+}
+
+// Own charges the connection of a request to its owner from now on.
+func Own(ctx context.Context, owner fair.Owner) {
+	if c, _ := ctx.Value(connKey{}).(*conn); c != nil {
+		c.claim.Transfer(owner)
 	}
-	c.claim.Transfer(owner)
-	return owner
+}
+
+// HangUp closes the connection of a request, and so ends every request on it.
+func HangUp(ctx context.Context) {
+	if c, _ := ctx.Value(connKey{}).(*conn); c != nil {
+		c.Close()
+	}
 }

@@ -47,9 +47,7 @@ func encode(hash Hash, blob []byte) []byte {
 // decode returns the blob of the frame that starts stored, or nil if it is not intact.
 func decode(stored []byte) (Hash, []byte) {
 	content, found := bytes.CutPrefix(stored, frameStart)
-	if bytes.Contains(content, escapedMagic) {
-		content = bytes.ReplaceAll(content, escapedMagic, magic)
-	}
+	content = unescape(content)
 	if !found || len(content) < headerBytes {
 		return Hash{}, nil
 	}
@@ -58,6 +56,13 @@ func decode(stored []byte) (Hash, []byte) {
 		return Hash{}, nil
 	}
 	return hash, rest[:length:length]
+}
+
+func unescape(stored []byte) []byte {
+	if bytes.Contains(stored, escapedMagic) {
+		return bytes.ReplaceAll(stored, escapedMagic, magic)
+	}
+	return stored
 }
 
 // scan finds the intact frames of a pack, holding about one in memory at a time.

@@ -1,0 +1,256 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/host/fair"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+)
+
+const (
+	// requestBytes is what any request takes: a goroutine, buffers, and an answer of up to smallAnswer.
+	requestBytes = 48 << 10
+	smallAnswer  = 8 << 10
+
+	// A caller must send its request, and read its answer, at slowestCaller bytes a second after a start.
+	slowestCaller  = 16 << 10
+	startOfRequest = 5 * time.Second
+	startOfAnswer  = 10 * time.Second
+	// hangUpAfter is how long an evicted request may stay in a write. Resetting its stream ends the write
+	// unless the caller has stopped reading the whole connection, and its memory is no longer counted.
+	hangUpAfter = 250 * time.Millisecond
+)
+
+// An account charges one request for the memory that it holds, and ends it if it is evicted or its caller stalls.
+// It is charged for its body as that arrives, so a request that is announced and never sent costs next to nothing,
+// and for its answer until the caller has read it. It wraps the request's body and its ResponseWriter.
+type account struct {
+	http.ResponseWriter
+	body io.ReadCloser
+
+	// These belong to the request's goroutine.
+	owner     fair.Owner
+	claim     *fair.Claim
+	began     time.Time
+	received  int
+	canStream bool
+	download  *download // to be written once the handler has returned
+	stall     *time.Timer
+
+	cancel context.CancelFunc
+	hangUp func()
+
+	mu      sync.Mutex
+	writing bool
+	aborted bool
+	done    bool // the handler has returned, so the ResponseWriter must not be touched
+}
+
+type accountKey struct{}
+
+// accountOf returns nil for a call from the web pages, which have limits of their own.
+func accountOf(ctx context.Context) *account {
+	a, _ := ctx.Value(accountKey{}).(*account)
+	return a
+}
+
+func errNoRoom() error {
+	return link.Busy("this member has too many of your requests under way", time.Second)
+}
+
+// metered opens an account for each request, before any of it is read.
+func (s *Server) metered(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		owner := s.ownerOf(r)
+		link.Own(r.Context(), owner)
+		ctx, cancel := context.WithCancel(r.Context())
+		defer cancel()
+		a := &account{
+			ResponseWriter: w, body: r.Body, owner: owner, began: time.Now(), cancel: cancel, hangUp: func() { link.HangUp(ctx) },
+			canStream: len(s.Calls) == 0 && r.Header.Get("Content-Type") == "application/proto",
+		}
+		a.stall = time.AfterFunc(math.MaxInt64, a.abort)
+		defer a.close()
+		a.claim = s.limits.memory[owner[0]].Claim(owner[1:], requestBytes+budgetOf(r.URL.Path).answer, a.abort)
+		if a.claim == nil {
+			a.abort() // so that a caller who does not read the refusal cannot hold this goroutine
+			writeError(a, r, errNoRoom())
+			a.finish(r)
+			return
+		}
+		defer a.claim.Release()
+
+		r = r.WithContext(context.WithValue(ctx, accountKey{}, a))
+		r.Body = requestBody{a}
+		next.ServeHTTP(a, r)
+		if a.download != nil && a.download.writeTo(a, s.Blobs) != nil {
+			panic(http.ErrAbortHandler) // which resets the stream, so that half an answer cannot pass for a whole one
+		}
+		a.finish(r)
+	})
+}
+
+// finish sends what is still buffered. HTTP/2 would do that once the handler has returned, where a caller
+// that reads nothing could hold a thousand goroutines on each connection, and none would be counted.
+func (a *account) finish(r *http.Request) {
+	if r.ProtoMajor == 2 {
+		a.Flush()
+	}
+}
+
+func (a *account) ownerOrNil() fair.Owner {
+	if a == nil {
+		return nil
+	}
+	return a.owner
+}
+
+// grow charges the request for more memory, or with a negative size for less.
+func (a *account) grow(size int) error {
+	if a == nil || size == 0 || a.claim.Grow(size) {
+		return nil
+	}
+	return errNoRoom()
+}
+
+// abort ends the request. It never waits.
+func (a *account) abort() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.done || a.aborted {
+		return
+	}
+	a.aborted = true
+	a.cancel()
+	go a.interrupt()
+}
+
+// interrupt ends a read or a write that is under way. Neither looks at the request's context.
+func (a *account) interrupt() {
+	past := time.Unix(1, 0)
+	// A deadline cannot be set only if the connection is gone.
+	a.unlessDone(func() { _ = http.NewResponseController(a.ResponseWriter).SetReadDeadline(past) })
+	time.Sleep(hangUpAfter / 2) // in which the caller can be told to try again
+	a.unlessDone(func() { _ = http.NewResponseController(a.ResponseWriter).SetWriteDeadline(past) })
+	time.Sleep(hangUpAfter)
+	a.unlessDone(func() {
+		if a.writing {
+			a.hangUp()
+		}
+	})
+}
+
+func (a *account) unlessDone(do func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.done {
+		do()
+	}
+}
+
+func (a *account) close() {
+	a.stall.Stop()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.done = true
+}
+
+func timeFor(bytes int) time.Duration { return time.Duration(bytes) * time.Second / slowestCaller }
+
+type requestBody struct{ *account }
+
+func (b requestBody) Close() error { return b.body.Close() }
+
+func (b requestBody) Read(p []byte) (int, error) {
+	b.stall.Reset(time.Until(b.began.Add(startOfRequest + timeFor(b.received))))
+	n, err := b.body.Read(p)
+	b.stall.Stop()
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return 0, link.Busy("this request came too slowly, or this member is short of room", time.Second)
+	}
+	b.received += n
+	// A request is held twice: as it came, and parsed.
+	if err := b.grow(2 * n); err != nil {
+		return 0, err
+	}
+	return n, err
+}
+
+func (a *account) Write(p []byte) (int, error) {
+	defer a.startWriting(len(p))()
+	return a.ResponseWriter.Write(p)
+}
+
+// Flush is for Connect, which sends each message of a stream at once.
+func (a *account) Flush() {
+	defer a.startWriting(0)()
+	_ = http.NewResponseController(a.ResponseWriter).Flush() // the next write fails too
+}
+
+// Unwrap is for [http.ResponseController].
+func (a *account) Unwrap() http.ResponseWriter { return a.ResponseWriter }
+
+func (a *account) startWriting(size int) (end func()) {
+	a.stall.Reset(startOfAnswer + timeFor(size))
+	a.unlessDone(func() { a.writing = true })
+	return func() {
+		a.stall.Stop()
+		a.unlessDone(func() { a.writing = false })
+	}
+}
+
+// chargeAnswers charges each request for its answer, which is held twice: as a message, and encoded.
+// Large answers are built in the caller's turn, so few exist that are not charged yet.
+type chargeAnswers struct{}
+
+func costOf(answer any) int {
+	message, _ := answer.(proto.Message)
+	return 2 * max(proto.Size(message)-smallAnswer, 0)
+}
+
+func (chargeAnswers) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		response, err := next(ctx, request)
+		if err == nil {
+			err = accountOf(ctx).grow(costOf(response.Any()))
+		}
+		if err != nil {
+			return nil, err
+		}
+		return response, nil
+	}
+}
+
+func (chargeAnswers) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
+		return next(ctx, chargedStream{stream, accountOf(ctx)})
+	}
+}
+
+func (chargeAnswers) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}
+
+type chargedStream struct {
+	connect.StreamingHandlerConn
+	account *account
+}
+
+func (s chargedStream) Send(message any) error {
+	cost := costOf(message)
+	if err := s.account.grow(cost); err != nil {
+		return err
+	}
+	defer s.account.grow(-cost)
+	return s.StreamingHandlerConn.Send(message)
+}

@@ -1,0 +1,156 @@
+package api
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/member/blobs/packs"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A download is an answer that is mostly blobs: a receipt, a page of reports or a model. It is the encoding of
+// a protobuf message, in which the blobs stay on disk until the caller reads them. So a receipt of 17 MB
+// takes no more memory than its state proof, however slowly it is read.
+type download struct {
+	parts []part
+	size  int
+}
+
+// A part is some encoded bytes, and then a blob if there is one.
+type part struct {
+	encoded []byte
+	blob    *blobs.Ref
+}
+
+// addFields adds the fields that are set in a message.
+func (d *download) addFields(m proto.Message) {
+	encoded := wire.Encode(m)
+	d.parts, d.size = append(d.parts, part{encoded: encoded}), d.size+len(encoded)
+}
+
+// addBlobs adds blobs of these sizes as the values of a field.
+func (d *download) addBlobs(field protowire.Number, refs []blobs.Ref, sizes []int) {
+	for i, size := range sizes {
+		head := fieldHead(field, size)
+		d.parts, d.size = append(d.parts, part{head, &refs[i]}), d.size+len(head)+size
+	}
+}
+
+// wrap makes all that has been added the value of one field.
+func (d *download) wrap(field protowire.Number) {
+	head := fieldHead(field, d.size)
+	d.parts, d.size = slices.Insert(d.parts, 0, part{encoded: head}), d.size+len(head)
+}
+
+func fieldHead(field protowire.Number, size int) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(nil, field, protowire.BytesType), uint64(size))
+}
+
+func fieldOf(m proto.Message, name protoreflect.Name) protowire.Number {
+	return m.ProtoReflect().Descriptor().Fields().ByName(name).Number()
+}
+
+// memory returns what the download holds while it is being written.
+func (d *download) memory() int {
+	const eachPart = 256 // with its place in the index of an open pack
+	total := 2 * packs.CopyBytes
+	for _, p := range d.parts {
+		total += eachPart + len(p.encoded)
+	}
+	return total
+}
+
+func (d *download) writeTo(w io.Writer, keeper *blobs.Keeper) error {
+	buffered := bufio.NewWriterSize(w, packs.CopyBytes)
+	for _, p := range d.parts {
+		_, err := buffered.Write(p.encoded)
+		if err == nil && p.blob != nil {
+			err = keeper.Copy(buffered, *p.blob)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return buffered.Flush()
+}
+
+// deliver answers a call with a download. Connect can only send a message that is whole in memory. But in its
+// own protocol an answer is nothing but the message's encoding, so the handler returns an empty message, and
+// [Server.metered] writes the download after it. For gRPC, or an interceptor that must see the answer, the
+// message is built in memory and charged in full.
+func deliver[T any, P wire.Pointer[T]](ctx context.Context, s *Server, d *download) (P, error) {
+	a := accountOf(ctx)
+	if a != nil && a.canStream {
+		if err := a.grow(d.memory()); err != nil {
+			return nil, err
+		}
+		a.download = d
+		return new(T), nil
+	}
+	if err := a.grow(d.size); err != nil {
+		return nil, err
+	}
+	encoded := bytes.NewBuffer(make([]byte, 0, d.size))
+	if err := d.writeTo(encoded, s.Blobs); err != nil {
+		return nil, err
+	}
+	answer := P(new(T))
+	return answer, proto.Unmarshal(encoded.Bytes(), answer)
+}
+
+// A source says what to do about a blob that is missing from this member's disk.
+type source bool
+
+const (
+	diskOnly    source = false // for a hash that the caller chose
+	diskOrPeers source = true  // for one that a quorum has vouched for
+)
+
+// checkBlobs returns the sizes of blobs, once it has read each and found it intact. It stops after
+// the blob that brings the total to limit.
+func (s *Server) checkBlobs(ctx context.Context, refs []blobs.Ref, from source, limit int) (sizes []int, _ error) {
+	if len(refs) == 0 {
+		return nil, nil
+	}
+	check := func() (failure error) {
+		sizes = nil
+		for total := 0; len(sizes) < len(refs) && total < limit; {
+			size, err := s.Blobs.Check(refs[len(sizes)])
+			// It goes on after a failure, so that one fetch can replace all that are damaged.
+			sizes, total, failure = append(sizes, size), total+size, cmp.Or(failure, err)
+		}
+		return failure
+	}
+	err := s.limits.disk.Do(ctx, accountOf(ctx).ownerOrNil(), check)
+	if !errors.Is(err, blobs.ErrMissing) || from == diskOnly {
+		return sizes, err
+	}
+	if err := s.Blobs.Keep(ctx, refs...); err != nil {
+		return nil, err
+	}
+	err = s.limits.disk.Do(ctx, accountOf(ctx).ownerOrNil(), check)
+	return sizes, err
+}
+
+// deliverBlob answers a call with one blob.
+func (s *Server) deliverBlob(ctx context.Context, ref blobs.Ref, from source) (*wire.Blob, error) {
+	refs := []blobs.Ref{ref}
+	sizes, err := s.checkBlobs(ctx, refs, from, math.MaxInt)
+	if err != nil {
+		return nil, err
+	}
+	d := new(download)
+	d.addBlobs(fieldOf(new(wire.Blob), "data"), refs, sizes)
+	return deliver[wire.Blob](ctx, s, d)
+}

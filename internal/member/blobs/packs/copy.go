@@ -1,0 +1,89 @@
+package packs
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"io"
+	"sync"
+)
+
+// CopyBytes is the size of the one buffer that [Store.Copy] holds, however large the blob is.
+const CopyBytes = 32 << 10
+
+var buffers = sync.Pool{New: func() any { return new([CopyBytes]byte) }}
+
+// Check reads a blob in pieces, and returns its size if it is intact, or else [ErrMissing].
+func (s *Store) Check(packID, hash Hash) (size int, _ error) {
+	err := s.use(packID, 0, func(p *pack) (_ int64, err error) {
+		f, digest := p.find(hash), sha256.New()
+		size, err = p.copy(digest, f)
+		if err != nil || Hash(digest.Sum(nil)) != hash {
+			p.drop(f)
+			return 0, ErrMissing
+		}
+		return f.end, nil
+	})
+	return size, err
+}
+
+// Copy writes a blob in pieces. It could find damage only after writing it, so it does not look:
+// call [Store.Check] first. It holds no lock while it writes, so w may block for any time.
+func (s *Store) Copy(w io.Writer, packID, hash Hash) error {
+	slot := s.acquire(packID) // so that the file stays open
+	defer s.release(slot)
+	var (
+		opened *pack
+		f      frame
+	)
+	err := s.use(packID, 0, func(p *pack) (int64, error) {
+		opened, f = p, p.find(hash)
+		return f.end, nil
+	})
+	if err == nil {
+		_, err = opened.copy(w, f)
+	}
+	return err
+}
+
+// copy writes the blob in a frame, without its escapes, and returns its size.
+func (p *pack) copy(w io.Writer, f frame) (int, error) {
+	buffer := buffers.Get().(*[CopyBytes]byte)
+	defer buffers.Put(buffer)
+	size, written := -1, 0
+	for at := f.start + int64(len(frameStart)); written != size; {
+		if at >= f.end {
+			return 0, ErrMissing
+		}
+		stored := buffer[:min(CopyBytes, f.end-at)]
+		if _, err := p.file.ReadAt(stored, at); err != nil {
+			return 0, err
+		}
+		if at+int64(len(stored)) < f.end {
+			stored = beforeLastEscape(stored)
+		}
+		at += int64(len(stored))
+		piece := unescape(stored)
+		if size < 0 {
+			if len(piece) < headerBytes || binary.BigEndian.Uint64(piece) > uint64(f.end-f.start) {
+				return 0, ErrMissing
+			}
+			size, piece = int(binary.BigEndian.Uint64(piece)), piece[headerBytes:]
+		}
+		n, err := w.Write(piece[:min(len(piece), size-written)])
+		if err != nil {
+			return 0, err
+		}
+		written += n
+	}
+	return size, nil
+}
+
+// beforeLastEscape cuts off what may be the start of an escape that goes on in the next piece.
+func beforeLastEscape(stored []byte) []byte {
+	tail := len(stored) - len(magic)
+	if i := bytes.LastIndexByte(stored[tail:], magic[0]); i >= 0 {
+		return stored[:tail+i]
+	}
+	return stored
+}

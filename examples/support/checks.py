@@ -24,7 +24,7 @@ def check_score(score: tallyboard.Score, model: Any, pooled: pd.DataFrame, clien
 
     # What is proved is the model's integer form. The counts must be exactly its, and need only be near the original's.
     for result, records in parts:
-        trial = client.check(file, challenge.name, sample=records)
+        trial = client.check(file, challenge.name, sample=records, bins=score.bins)
         assert (result.matrix.to_numpy().tolist(), result.metrics) == (trial.raw["trial"]["matrix"], trial.metrics)
     as_predicted = pooled.assign(outcome=model.predict(pooled[model.feature_names_in_]))
     agreement = client.check(file, challenge.name, sample=as_predicted).metrics["accuracy"]
@@ -46,7 +46,7 @@ def count(result: tallyboard.Result, model: Any, records: pd.DataFrame) -> tuple
     """Returns scikit-learn's confusion matrix, histogram of risk and AUROC over that, laid out as in the result."""
     assert result.histogram is not None
     x, classes, edges = records[model.feature_names_in_], result.matrix.index.tolist(), result.histogram.columns
-    bins = edges.searchsorted(model.predict_proba(x)[:, model.classes_.tolist().index("died")])
+    bins = edges.searchsorted(model.predict_proba(x)[:, model.classes_.tolist().index("died")].astype("float32"))
     return (
         confusion_matrix(records.outcome, model.predict(x), labels=classes),
         np.array([np.bincount(bins[records.outcome == name], minlength=len(edges)) for name in classes]),

@@ -89,12 +89,14 @@ lanes = 2
 max_model_bytes = 20000
 max_model_cost = 200
 `),
-		"wide.onnx":   modelOf(3, func(b *onnx.Builder, x string) string { return dot(b, x, 1, 0, 0) }),
-		"random.onnx": modelOf(2, func(b *onnx.Builder, x string) string { return dot(b, b.Op("RandomNormalLike", []string{x}), 1, 0) }),
-		"nan.onnx":    modelOf(2, func(b *onnx.Builder, x string) string { return b.Op("Sqrt", []string{minus(b, dot(b, x, 0, 0), 1)}) }),
-		"large.onnx":  modelOf(2, hidden(4000)),
-		"costly.onnx": modelOf(2, hidden(1000)),
-		"torn.onnx":   torn(),
+		"wide.onnx":      modelOf(3, func(b *onnx.Builder, x string) string { return dot(b, x, 1, 0, 0) }),
+		"wide-risk.onnx": modelOf(3, func(b *onnx.Builder, x string) string { return b.Op("Sigmoid", []string{dot(b, x, 1, 0, 0)}) }),
+		"logit.onnx":     modelOf(2, func(b *onnx.Builder, x string) string { return minus(b, dot(b, x, 1, 0), 20) }),
+		"random.onnx":    modelOf(2, func(b *onnx.Builder, x string) string { return dot(b, b.Op("RandomNormalLike", []string{x}), 1, 0) }),
+		"nan.onnx":       modelOf(2, func(b *onnx.Builder, x string) string { return b.Op("Sqrt", []string{minus(b, dot(b, x, 0, 0), 1)}) }),
+		"large.onnx":     modelOf(2, hidden(4000)),
+		"costly.onnx":    modelOf(2, hidden(1000)),
+		"torn.onnx":      torn(),
 	}
 	for age := range 21 {
 		files[fmt.Sprintf("over-%d.onnx", age)] = modelOf(2, func(b *onnx.Builder, x string) string { return riskOver(b, x, age) })

@@ -1,8 +1,15 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"encoding/hex"
+	"os"
+	"path/filepath"
 
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -28,6 +35,29 @@ func (c *Client) Sample(ctx context.Context, spec *wire.ChallengeSpec) ([]byte, 
 	return ledger.JoinSample(spec, func(challenge string, index uint32) (*wire.SamplePart, error) {
 		return lookUp(ctx, c, aboutSamplePart(challenge, index), func(v *ledger.View) (*wire.SamplePart, error) { return v.SamplePart(challenge, index) })
 	})
+}
+
+// SampleRecords is [Client.Sample] as a table. The file is kept in the user's cache folder, if there
+// is one, so that a team which submits all day downloads it once.
+func (c *Client) SampleRecords(ctx context.Context, spec *wire.ChallengeSpec) (*records.Set, error) {
+	cache, err := os.UserCacheDir()
+	folder := filepath.Join(cache, "tallyboard")
+	if err != nil || os.MkdirAll(folder, 0o700) != nil {
+		if folder, err = os.MkdirTemp("", "tallyboard"); err != nil {
+			return nil, err
+		}
+		defer os.RemoveAll(folder)
+	}
+	path := filepath.Join(folder, hex.EncodeToString(spec.Sample.GetHash())+filepath.Ext(spec.Sample.GetName()))
+	if file, err := os.ReadFile(path); err != nil || !bytes.Equal(wire.Hash(file), spec.Sample.GetHash()) {
+		if file, err = c.Sample(ctx, spec); err != nil {
+			return nil, err
+		}
+		if err := durable.WriteFile(path, file, 0o600); err != nil {
+			return nil, err
+		}
+	}
+	return challenge.LoadSample(path, spec)
 }
 
 func aboutSamplePart(challenge string, index uint32) *wire.Query {

@@ -46,6 +46,9 @@ func loadRecordSet(ctx context.Context, path, panel string, spec *wire.Challenge
 	if err != nil {
 		return nil, err
 	}
+	if err := loaded.CheckIDs(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	size := uint64(loaded.Len())
 	if err := ledger.CheckSetSize(panel, spec, size); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

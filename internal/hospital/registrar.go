@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime/debug"
 	"slices"
+	"syscall"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -179,11 +180,12 @@ func (r *registrar) fill(ctx context.Context, st *standing, view *ledger.View) (
 	return file, err
 }
 
-// stampOf returns text that changes when a file does.
+// stampOf returns text that changes when a file does. A corrected file can have the old one's size, and
+// copying can keep its time of modification, so this also takes the time at which its inode changed.
 func stampOf(path string) string {
 	info, err := os.Stat(path)
 	if err != nil {
 		return err.Error()
 	}
-	return fmt.Sprint(path, info.Size(), info.ModTime().UnixNano())
+	return fmt.Sprint(path, info.Size(), info.ModTime().UnixNano(), info.Sys().(*syscall.Stat_t).Ctim)
 }

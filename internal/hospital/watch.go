@@ -105,8 +105,9 @@ func (w *watcher) look() string {
 		}
 	}
 	stamp := fmt.Sprint(w.listed)
-	for _, c := range w.listed {
-		stamp += stampOf(c.Records) + stampOf(c.Training.Records)
+	listed, _ := listings(w.listed) // settling reports a list that is wrong
+	for _, l := range listed {
+		stamp += stampOf(l.path)
 	}
 	return stamp
 }

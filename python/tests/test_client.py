@@ -5,8 +5,11 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pytest
-from sklearn.linear_model import LogisticRegression
+from skl2onnx import to_onnx
+from sklearn.linear_model import LinearRegression, LogisticRegression
+from sklearn.metrics import roc_auc_score
 from sklearn.tree import DecisionTreeClassifier
 
 import tallyboard
@@ -35,7 +38,7 @@ def test_a_file_is_scored_once_and_its_receipt_is_checked(two: Consortium, monke
     assert (score.title, score.records, len(score.hospitals), score.coverage) == ("--wait", 4000, 5, 1)
     assert score.intervals["auroc"][0] < score.metrics["auroc"] < score.intervals["auroc"][1]
     assert "does not prove" in repr(score)
-    assert team.check(tree(0), sample=two.records).metrics == score.metrics
+    assert team.check(tree(0), sample=two.records, bins=score.bins).metrics == score.metrics
     again = team.submit(tree(0), wait=False)
     assert (again.number, again.quota_left) == (score.number, 19)
 
@@ -69,6 +72,23 @@ def test_each_error_has_its_type_and_a_way_out(two: Consortium, monkeypatch: pyt
     monkeypatch.setenv("TALLYBOARD_PROGRAM", "nowhere")
     with pytest.raises(tallyboard.SetupError, match="unset it"):
         team.challenge()
+
+
+def test_a_raw_logit_is_stopped_and_its_risk_is_scored_as_scikit_learn_would(two: Consortium) -> None:
+    team, x, y = two.teams[0], two.records.drop(columns="label"), two.records.label
+    fitted = LogisticRegression().fit(x[list(team.challenge().features)], y)
+    logit = LinearRegression().fit(x[fitted.feature_names_in_].to_numpy(), y)
+    logit.coef_, logit.intercept_ = fitted.coef_[0], fitted.intercept_[0] - 2
+    raw = to_onnx(logit, np.zeros((1, x.shape[1]), "float32"))
+    for call in team.check, team.submit:
+        with pytest.raises(tallyboard.BadModel, match=r"would be published as 0\.\d+, and is really.*Sigmoid"):
+            call(raw, sample=two.records)
+    assert team.submit(raw, sample=two.records, force=True, wait=False).number
+
+    exact = roc_auc_score(y, fitted.predict_proba(x[fitted.feature_names_in_])[:, 1])
+    assert team.check(fitted, sample=two.records).exact["auroc"] == pytest.approx(exact, abs=1e-5)
+    score = team.submit(fitted, sample=two.records.head(500).drop(columns="label"))
+    assert abs(score.metrics["auroc"] - exact) < min(0.002, score.bins_could_hide["auroc"])
 
 
 def test_proofs_of_inference_are_checked_with_the_model(tmp_path: Path) -> None:

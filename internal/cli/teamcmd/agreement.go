@@ -6,12 +6,8 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
-	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
-
-// leastAgreement is what ordinary models reach on sensible scales.
-const leastAgreement = 0.995
 
 // inferenceReport says whether a model's scores will carry proofs of inference.
 type inferenceReport struct {
@@ -36,40 +32,15 @@ func reportInference(spec *wire.ChallengeSpec, admission *proving.Admission) *in
 	return &inferenceReport{Reason: "the challenge has that turned off"}
 }
 
-// compare measures the integer model against the original's answers, and puts its own in their place.
-func (r *inferenceReport) compare(spec *wire.ChallengeSpec, m *proving.Model, integers []int32, classes []int, risks []float32) {
-	predict := m.Predictor(integers)
-	bins, _ := binning.New(spec, nil)
-	var sameClass, sameBin float64
-	for i := range classes {
-		class, risk := predict(i)
-		if class == classes[i] {
-			sameClass++
-		}
-		if bins != nil && bins.Of(risk, class) == bins.Of(risks[i], classes[i]) {
-			sameBin++
-		}
-		classes[i], risks[i] = class, risk
-	}
-	if r.Agreement = new(sameClass / float64(len(classes))); spec.Bins > 0 {
-		r.BinAgreement = new(sameBin / float64(len(classes)))
-	}
-}
-
-func (r *inferenceReport) warnings() []string {
-	if r.Agreement == nil || *r.Agreement >= leastAgreement {
-		return nil
-	}
-	return []string{"the integer model, which is what is scored, often differs from yours. Round your training data to the challenge's scales, " +
-		"so that the model does not rely on finer digits, and keep its weights moderate."}
-}
-
 func (r *inferenceReport) write(w io.Writer) {
 	if !r.Proved {
 		fmt.Fprintf(w, "inference\twill not be proved: %s\n", r.Reason)
 		return
 	}
 	fmt.Fprintf(w, "inference\twill be proved, at a cost of %d, of at most %d\n", r.Cost, r.MaxCost)
+	if r.Agreement == nil {
+		return
+	}
 	fmt.Fprintf(w, "integer model\tgives the same class for %.2f%% of the records", 100**r.Agreement)
 	if r.BinAgreement != nil {
 		fmt.Fprintf(w, ", and the same bin of risk for %.2f%%", 100**r.BinAgreement)

@@ -1,11 +1,15 @@
 package teamcmd
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -13,6 +17,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/trial"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -22,30 +27,31 @@ func (a *app) model() *cobra.Command {
 
 // modelReport is the result of a check that passed.
 type modelReport struct {
-	Challenge string `json:"challenge"`
-	Model     string `json:"model_sha256"`
-	Bytes     int    `json:"bytes"`
-	MaxBytes  uint32 `json:"max_bytes"`
-	Cost      uint64 `json:"cost"`
-	MaxCost   uint64 `json:"max_cost"`
-	Trial     *trial `json:"trial"`
+	Challenge string       `json:"challenge"`
+	Model     string       `json:"model_sha256"`
+	Bytes     int          `json:"bytes"`
+	MaxBytes  uint32       `json:"max_bytes"`
+	Cost      uint64       `json:"cost"`
+	MaxCost   uint64       `json:"max_cost"`
+	Trial     *trialReport `json:"trial"`
 
 	Inference *inferenceReport `json:"inference"`
 }
 
 func (a *app) modelCheck() *cobra.Command {
-	var nameOrFile, sample string
+	var nameOrFile string
 	cmd := &cobra.Command{
 		Use:   "check MODEL.onnx --challenge NAME",
 		Short: "Run admission and a trial on this machine, at no cost in quota",
 		Long: `Check a model as the members will, then run it in the hospitals' sandbox on sample records.
 If its inference will be proved, also see how often the integer model that is scored agrees with it.
+The check fails if the score that would be published is far from the model's exact figure.
 The model does not leave this machine, and no quota is used.`,
 		Args: cobra.ExactArgs(1),
 	}
 	r := new(cli.Remote)
 	cli.RequiredFlag(cmd, &nameOrFile, "challenge", "the challenge's `NAME`, or its .toml file to work offline")
-	cmd.Flags().StringVar(&sample, "sample", "", "a .csv, .parquet or .npz `FILE` of records, with or without labels (default: random numbers)")
+	options := binFlags(cmd)
 	cmd.Flags().StringVar(&r.TrustFile, "trust", "", cli.TrustUsage+", to find a challenge by name")
 	r.LinkFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -53,11 +59,15 @@ The model does not leave this machine, and no quota is used.`,
 		if err != nil {
 			return err
 		}
-		spec, err := a.findSpec(cmd, r, nameOrFile)
+		spec, sample, err := a.findSpec(cmd, r, nameOrFile, options.sample)
 		if err != nil {
 			return err
 		}
-		admission, err := proving.Admit(spec, file, nil)
+		bins, err := options.given(spec)
+		if err != nil {
+			return err
+		}
+		admission, err := proving.Admit(spec, file, bins)
 		if err != nil {
 			return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%s would be refused: %v", args[0], err)
 		}
@@ -66,35 +76,67 @@ The model does not leave this machine, and no quota is used.`,
 			Bytes: len(file), MaxBytes: spec.MaxModelBytes, Cost: admission.Admitted.Cost, MaxCost: spec.MaxModelCost,
 			Inference: reportInference(spec, admission),
 		}
-		report.Trial, err = runTrial(cmd.Context(), admission, spec, sample, report.Inference)
-		if errors.Is(err, errNoSandbox) {
-			a.Note("warning: %v; for a trial on records, run this command on Linux", err)
+		report.Trial, err = a.try(cmd.Context(), spec, file, sample, bins)
+		if errors.Is(err, trial.ErrNoSandbox) {
+			a.Note("warning: %v; for a trial on records, run this command on Linux", trial.ErrNoSandbox)
 			return a.Print(report, report.write)
+		}
+		if err == nil {
+			err = verdict(args[0], spec, report.Trial.Result)
 		}
 		if err != nil {
 			return err
 		}
-		for _, warning := range report.Trial.Warnings {
-			a.Note("warning: %s", warning)
-		}
+		report.Inference.Agreement, report.Inference.BinAgreement = report.Trial.Agreement, report.Trial.BinAgreement
+		a.warnOf(report.Trial)
 		return a.Print(report, report.write)
 	}
 	return cmd
 }
 
-func (a *app) findSpec(cmd *cobra.Command, r *cli.Remote, nameOrFile string) (spec *wire.ChallengeSpec, err error) {
+// verdict refuses a model that passes admission, and is still not worth a unit of quota.
+func verdict(path string, spec *wire.ChallengeSpec, t *trial.Result) error {
+	switch {
+	case t.Failed == t.Records:
+		return wire.Refuse(wire.Reason_REASON_BAD_MODEL,
+			"the model passed admission, but gave an error or NaN on all %d records; if submitted, it would use quota and be scored as always predicting %q",
+			t.Records, spec.Classes[spec.DefaultClass])
+	case t.FarOff != nil:
+		return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%s passed admission, but %v", path, t.FarOff)
+	}
+	return nil
+}
+
+// findSpec returns a challenge's terms, and the records to try a model on.
+func (a *app) findSpec(cmd *cobra.Command, r *cli.Remote, nameOrFile, samplePath string) (spec *wire.ChallengeSpec, s sample, err error) {
 	if strings.ContainsAny(nameOrFile, "./") { // which no name does
-		return challenge.Read(nameOrFile)
+		spec, err = challenge.Read(nameOrFile)
+		if err == nil {
+			s, err = loadSample(cmd.Context(), nil, spec, cmp.Or(samplePath, sampleBeside(nameOrFile, spec)))
+		}
+		return spec, s, err
 	}
 	if r.TrustFile == "" {
-		return nil, errors.New("give --trust to find a challenge by its name, or give its .toml file as --challenge")
+		return nil, s, errors.New("give --trust to find a challenge by its name, or give its .toml file as --challenge")
 	}
 	err = a.Connect(cmd, r, func(ctx context.Context, c *cli.Connection) error {
 		admitted, _, err := c.Challenge(ctx, nameOrFile)
-		spec = admitted.GetSpec()
+		if err == nil {
+			spec = admitted.Spec
+			s, err = loadSample(ctx, c, spec, samplePath)
+		}
 		return err
 	})
-	return spec, err
+	return spec, s, err
+}
+
+// sampleBeside returns the path of the sample that "challenge download" saves beside a challenge's file, if it is there.
+func sampleBeside(file string, spec *wire.ChallengeSpec) string {
+	path := filepath.Join(filepath.Dir(file), spec.Sample.GetName())
+	if data, err := os.ReadFile(path); err != nil || !bytes.Equal(wire.Hash(data), spec.Sample.GetHash()) {
+		return ""
+	}
+	return path
 }
 
 func (r *modelReport) write(w io.Writer) {

@@ -24,6 +24,9 @@ func writeScore(w io.Writer, s *score.Score) {
 	fmt.Fprintf(w, "covers\t%s\n", coverage(s.Hospitals, s.Records, s.Coverage))
 	fmt.Fprintf(w, "inference\t%s\n", s.Proof.Label())
 	fmt.Fprintf(w, "privacy\t%s\n", s.Privacy)
+	if s.Bins != nil && s.Bins.Clinical {
+		fmt.Fprintf(w, "threshold\t%s is predicted above a risk of %v\n", s.Classes[1], s.Bins.Threshold)
+	}
 	writeMetrics(w, &s.Metrics, s.CouldMove)
 	writeMatrix(w, s.Classes, s.Matrix)
 	if s.Privacy.HasNoise() {
@@ -88,6 +91,9 @@ func writeMetrics(w io.Writer, m *metrics.Metrics, couldMove map[string]float64)
 	}
 	if m.CalibrationFloor != nil {
 		fmt.Fprintf(w, "  from noise alone\t%s\t-\n", figure(m.CalibrationFloor))
+	}
+	if hidden := m.BinsCouldHide; hidden != nil {
+		fmt.Fprintf(w, "\nThe bins of risk could hide at most %.4f of AUROC, and %.4f of the Brier score.\n", hidden.AUROC, hidden.Brier)
 	}
 }
 

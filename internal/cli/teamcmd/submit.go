@@ -21,18 +21,27 @@ func (a *app) submit() *cobra.Command {
 		Use:   "submit MODEL.onnx --challenge NAME",
 		Short: "Submit a model to a challenge",
 		Long: `Submit a model to a challenge. The command returns once the submission is saved on the ledger,
-or with --wait once it has a score. Sending the same model again is safe, and takes no more quota.`,
+or with --wait once it has a score. Sending the same model again, with the same sample, is safe and takes no more quota.
+
+With two classes, the model first runs here on sample records, so that the bins of risk that it brings suit it.
+The records stay on this machine. A model whose published score would be far from its exact one is not sent.`,
 		Args: cobra.ExactArgs(1),
 	}
 	cli.RequiredFlag(cmd, &challenge, "challenge", "the challenge's `NAME`")
 	cmd.Flags().StringVar(&title, "title", "", "a few words for the leaderboard")
+	options := binFlags(cmd)
+	cmd.Flags().BoolVar(&options.force, "force", false, "send the model even if its score would be far off")
 	wait := waitFlags(cmd)
 	a.Online(cmd, "team", func(ctx context.Context, c *cli.Connection, args []string) error {
 		model, err := readModel(args[0])
 		if err != nil {
 			return err
 		}
-		status, err := c.Submit(ctx, c.Key, challenge, model, title)
+		bins, err := a.chooseBins(ctx, c, challenge, model, options)
+		if err != nil {
+			return err
+		}
+		status, err := c.SubmitWithBins(ctx, c.Key, challenge, model, bins, title)
 		if err != nil && ctx.Err() != nil {
 			return fmt.Errorf("%w\nThe submission may yet be saved. Send it again to find out; it counts only once", err)
 		}

@@ -2,144 +2,170 @@ package teamcmd
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
+	"os"
+	"strconv"
+	"strings"
 
+	"github.com/spf13/cobra"
+
+	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
-	"github.com/tallyboard/tallyboard/internal/eval/model"
-	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/eval/trial"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
-	"github.com/tallyboard/tallyboard/internal/ledger/counts"
-	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
-	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-const randomRecords = 256
-
-// errNoSandbox is what predict returns in a build that cannot run models, such as that for macOS or Windows.
-var errNoSandbox = errors.New("the hospitals' sandbox exists only on Linux")
-
-// trial is how a model did on sample records.
-type trial struct {
-	Sample  string `json:"sample,omitempty"` // empty for random numbers
-	Records int    `json:"records"`
-	Failed  int    `json:"failed"`
-	// Disagreeing counts the records whose class, of two, is not the one that risk > 0.5 gives.
-	Disagreeing int      `json:"disagreeing"`
-	Warnings    []string `json:"warnings"`
-
-	// These need labels.
-	Classes []string         `json:"classes,omitempty"`
-	Matrix  [][]uint64       `json:"matrix,omitempty"`
-	Metrics *metrics.Metrics `json:"metrics,omitempty"`
+// trialReport is how a model did on sample records.
+type trialReport struct {
+	Sample string `json:"sample,omitempty"` // empty for made-up records
+	*trial.Result
 }
 
-func runTrial(ctx context.Context, admission *proving.Admission, spec *wire.ChallengeSpec, sample string, inference *inferenceReport) (*trial, error) {
-	set, err := loadSample(sample, spec)
+// A sample is the records to try a model on. Its set is nil if there are none.
+type sample struct {
+	name string
+	set  *records.Set
+}
+
+// loadSample reads the file at path, or else the challenge's own sample, if it has one and c is not nil.
+func loadSample(ctx context.Context, c *cli.Connection, spec *wire.ChallengeSpec, path string) (s sample, err error) {
+	switch {
+	case path != "":
+		s.name = path
+		s.set, err = challenge.LoadSample(path, spec)
+	case spec.Sample != nil && c != nil:
+		s.name = "the challenge's sample"
+		s.set, err = c.SampleRecords(ctx, spec)
+	}
+	return s, err
+}
+
+// try runs a trial, in these bins or in those that it chooses.
+func (a *app) try(ctx context.Context, spec *wire.ChallengeSpec, model []byte, s sample, bins *wire.Bins) (*trialReport, error) {
+	result, err := trial.Run(ctx, spec, model, s.set, bins)
+	if _, offScale := errors.AsType[*records.RowError](err); offScale {
+		return nil, fmt.Errorf("%s: %w", s.name, err)
+	}
 	if err != nil {
 		return nil, err
 	}
-	var integers []int32
-	if spec.Inference != wire.Inference_INFERENCE_OFF {
-		if integers, err = challenge.Integers(spec, set); err != nil {
-			return nil, fmt.Errorf("%s: %w", sample, err)
-		}
-		// An integer model is held against the original on the records as they are.
-		if admission.Proved == nil {
-			set.Features = challenge.Values(spec, integers)
-		}
+	return &trialReport{s.name, result}, nil
+}
+
+func (a *app) warnOf(t *trialReport) {
+	for _, warning := range t.Warnings {
+		a.Note("warning: %s", warning)
 	}
-	predictions, err := predict(ctx, admission.Admitted, set)
+}
+
+// binOptions are the flags that say how a submission gets its bins of risk.
+type binOptions struct {
+	sample, risks, bins string
+	force               bool
+}
+
+func binFlags(cmd *cobra.Command) *binOptions {
+	o := new(binOptions)
+	cmd.Flags().StringVar(&o.sample, "sample", "",
+		"a .csv, .parquet or .npz `FILE` of records like the hospitals', with or without labels (default: the challenge's sample, or else made-up records)")
+	cmd.Flags().StringVar(&o.risks, "risks", "", "fit the bins of risk to a `FILE` of the model's risks on some records, one on each line")
+	cmd.Flags().StringVar(&o.bins, "bins", "", "use the bins of risk in a JSON `FILE`, as a score shows them under \"bins\"")
+	cmd.MarkFlagsMutuallyExclusive("risks", "bins")
+	return o
+}
+
+// given returns the bins that the flags fix, or nil if a trial is to choose them.
+func (o *binOptions) given(spec *wire.ChallengeSpec) (*wire.Bins, error) {
+	if o.risks != "" {
+		risks, err := readRisks(o.risks)
+		return binning.Choose(spec, risks, binning.Sample), err
+	}
+	if o.bins == "" {
+		return nil, nil
+	}
+	bins := new(wire.Bins)
+	text, err := os.ReadFile(o.bins)
+	if err == nil {
+		err = json.Unmarshal(text, bins)
+	}
+	if err == nil {
+		_, err = binning.New(spec, bins)
+	}
 	if err != nil {
-		return nil, fmt.Errorf("the model passed admission, but cannot be tried on this machine: %w", err)
+		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "the bins in %s: %v", o.bins, err)
 	}
-	t := &trial{Sample: sample, Records: len(predictions), Warnings: []string{}}
-	classes, risks := make([]int, t.Records), make([]float32, t.Records)
-	for i, p := range predictions {
-		if p.Failed {
-			t.Failed++
-			p = model.Prediction{Class: int(spec.DefaultClass), Risk: float64(spec.DefaultClass)}
-		}
-		if len(spec.Classes) == 2 && (p.Risk > 0.5) != (p.Class == 1) {
-			t.Disagreeing++
-		}
-		classes[i], risks[i] = p.Class, float32(p.Risk)
-	}
-	if t.Failed == t.Records {
-		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL,
-			"the model passed admission, but gave an error or NaN on all %d records; if submitted, it would use quota and be scored as always predicting %q",
-			t.Records, spec.Classes[spec.DefaultClass])
-	}
-	if t.warn(spec); admission.Proved != nil {
-		inference.compare(spec, admission.Proved, integers, classes, risks)
-		t.Warnings = append(t.Warnings, inference.warnings()...)
-	}
-	if set.Labels == nil {
-		return t, nil
-	}
-	return t, t.score(spec, set.Labels, classes, risks)
+	return bins, nil
 }
 
-func loadSample(path string, spec *wire.ChallengeSpec) (*records.Set, error) {
-	if schema := challenge.Schema(spec); path == "" {
-		rng := rand.New(rand.NewPCG(0, 0)) // the same verdict each time
-		set := &records.Set{Schema: schema, Features: make([]float32, randomRecords*len(schema.Features))}
-		for i := range set.Features {
-			if set.Features[i] = rng.Float32(); len(spec.Scales) > 0 {
-				s := spec.Scales[i%len(spec.Scales)]
-				n, inside := scale.Round(s, set.Features[i])
-				if !inside {
-					n = s.Low + rng.Int32N(s.High-s.Low)
-				}
-				set.Features[i] = float32(scale.Value(s, n))
-			}
-		}
-		return set, nil
-	}
-	return challenge.LoadSample(path, spec)
-}
-
-func (t *trial) warn(spec *wire.ChallengeSpec) {
-	if t.Failed > 0 {
-		t.Warnings = append(t.Warnings, fmt.Sprintf(
-			"the model gave an error or NaN on %d of %d records. Hospitals count such records as %q, and will not tell you.",
-			t.Failed, t.Records, spec.Classes[spec.DefaultClass]))
-	}
-	if t.Disagreeing > 0 && spec.Bins > 0 {
-		t.Warnings = append(t.Warnings, fmt.Sprintf(
-			"on %d of %d records the model's label disagrees with risk > 0.5. Their risk is moved to the label's side of 0.5, which changes AUROC. Rescale the risk so that your cut-off lies at 0.5.",
-			t.Disagreeing, t.Records))
-	}
-}
-
-func (t *trial) score(spec *wire.ChallengeSpec, labels, classes []int, risks []float32) error {
-	layout := counts.Layout{Classes: len(spec.Classes), Bins: int(spec.Bins)}
-	layout.Binning, _ = binning.New(spec, nil)
-	counts, err := layout.Count(labels, classes, risks)
+// chooseBins returns the bins for a submission, or nil for the standard ones. It refuses a model whose score would be far off.
+func (a *app) chooseBins(ctx context.Context, c *cli.Connection, name string, model []byte, o *binOptions) (*wire.Bins, error) {
+	admitted, _, err := c.Challenge(ctx, name)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	parts, err := layout.Split(counts)
+	spec := admitted.Spec
+	bins, err := o.given(spec)
+	if err != nil || spec.Bins == 0 {
+		return nil, err
+	}
+	s, err := loadSample(ctx, c, spec, o.sample)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	figures, err := metrics.Compute(parts[0].Matrix, parts[0].Histogram, layout.Binning)
-	t.Classes, t.Matrix, t.Metrics = spec.Classes, parts[0].Matrix, &figures
-	return err
+	t, err := a.try(ctx, spec, model, s, bins)
+	switch {
+	case wire.ReasonOf(err) == wire.Reason_REASON_BAD_MODEL:
+		return bins, nil // the members' verdict is the one that counts
+	case errors.Is(err, trial.ErrCannotRun) && bins != nil:
+		return bins, nil
+	case errors.Is(err, trial.ErrCannotRun) && ctx.Err() == nil:
+		a.Note("warning: %v. It gets the standard bins of risk, which suit it only if it is roughly calibrated; --risks fits them to it.", err)
+		return nil, nil
+	case err != nil:
+		return nil, err
+	case t.FarOff != nil && !o.force:
+		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "the model was not sent, because %v. To send it as it is, add --force", t.FarOff)
+	}
+	a.warnOf(t)
+	return t.Bins, nil
 }
 
-func (t *trial) write(w io.Writer) {
+// readRisks reads a risk from each line of a file.
+func readRisks(path string) (risks []float32, _ error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	for _, word := range strings.Fields(string(text)) {
+		risk, err := strconv.ParseFloat(word, 32)
+		if err != nil || !(0 <= risk && risk <= 1) {
+			return nil, fmt.Errorf("%s must hold one risk from 0 to 1 on each line, and has %.30q", path, word)
+		}
+		risks = append(risks, float32(risk))
+	}
+	if len(risks) == 0 {
+		return nil, fmt.Errorf("%s is empty; write the model's risk for each of some records, one on each line", path)
+	}
+	return risks, nil
+}
+
+func (t *trialReport) write(w io.Writer) {
 	source := "of " + t.Sample
 	if t.Sample == "" {
-		source = "of random numbers (give --sample for real ones)"
+		source = "that were made up (give --sample for real ones)"
 	}
 	fmt.Fprintf(w, "trial\tanswered %d of %d records %s\n", t.Records-t.Failed, t.Records, source)
-	if t.Metrics != nil {
-		writeMetrics(w, t.Metrics, nil)
-		writeMatrix(w, t.Classes, t.Matrix)
+	if t.Metrics == nil {
+		return
 	}
+	if t.Exact != nil {
+		fmt.Fprintf(w, "without bins\tAUROC %.4f, average precision %.4f, Brier score %s\n", t.Exact.AUROC, t.Exact.AveragePrecision, figure(t.Exact.Brier))
+	}
+	writeMetrics(w, t.Metrics, nil)
+	writeMatrix(w, t.Classes, t.Matrix)
 }

@@ -67,7 +67,7 @@ func TestCountsAreThoseOfTheBenchmarksOwnEvaluator(t *testing.T) {
 		set := s.TestSet(0, 0)
 		testSet := must(proving.NewTestSet(t.Context(), nil, s.spec, new(wire.Enrolment), must(challenge.Integers(s.spec, set)), set.Labels, [32]byte{}, 1))
 		for _, arrival := range []int{linear, network, forest} {
-			job := must(s.Job(0, func() []byte { return s.Model(arrival) }))
+			job := must(s.Job(0, func() []byte { return s.Model(arrival) }, nil))
 			job.Sets = []*records.Set{set}
 			if got, want := must(testSet.Count(s.model(arrival))), must(clear.CountAll(t.Context(), []clear.Job{job}))[0].Counts; !slices.Equal(got, want) {
 				t.Errorf("model %d of %d classes gives %v, and in the clear %v", arrival, classes, got, want)

@@ -2,6 +2,7 @@ package records
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"slices"
 )
 
@@ -33,6 +34,19 @@ func Overlap(a, b *Set) int {
 		}
 	}
 	return count
+}
+
+// CheckIDs refuses a set in which two rows have the same id. Intervals and the privacy
+// budget both take each row to be another patient. The error is a [*RowError].
+func (s *Set) CheckIDs() error {
+	rows := make(map[string]int, len(s.IDs))
+	for i, id := range s.IDs {
+		if first, seen := rows[id]; seen {
+			return &RowError{Row: i + 1, Column: IDColumn, Err: fmt.Errorf("it repeats the id of row %d; keep one row for each patient", first)}
+		}
+		rows[id] = i + 1
+	}
+	return nil
 }
 
 // A recordKey is a hash of what identifies a record.

@@ -65,11 +65,11 @@ func newDriver(r *run, c *local.Consortium, models []modelFile) (_ *driver, err 
 	for i, a := range r.plan.Arrivals {
 		team, challenge, hash := c.Teams[a.Team], r.plan.Challenges[a.Challenge].Name, models[i].hash[:]
 		s := &send{
-			attempt: &attempt{Arrival: a, team: team.Name, challenge: challenge, modelHash: hex.EncodeToString(hash), noisy: r.plan.Challenges[a.Challenge].Noise},
+			attempt: &attempt{Arrival: a, team: team.Name, challenge: challenge, modelHash: hex.EncodeToString(hash), bins: models[i].bins, noisy: r.plan.Challenges[a.Challenge].Noise},
 			client:  teams[a.Team], key: team.Key, file: models[i].path, confirmed: make(chan struct{}),
 			title: fmt.Sprintf("%s %d", a.Model.Kind, i),
 		}
-		s.id = ledger.SubmissionID(c.Trust.ID, team.Key.Public(), &wire.Submission{Challenge: challenge, Model: hash})
+		s.id = ledger.SubmissionID(c.Trust.ID, team.Key.Public(), &wire.Submission{Challenge: challenge, Model: hash, Bins: s.bins})
 		s.submission = hex.EncodeToString(s.id)
 		d.sends, d.history.attempts = append(d.sends, s), append(d.history.attempts, s.attempt)
 	}
@@ -134,7 +134,7 @@ func (d *driver) send(ctx context.Context, s *send) error {
 	}
 	s.sent = d.now()
 	d.sent.Add(1)
-	s.confirmation, err = s.client.Submit(ctx, s.key, s.challenge, model, s.title)
+	s.confirmation, err = s.client.SubmitWithBins(ctx, s.key, s.challenge, model, s.bins, s.title)
 	if errors.As(err, &s.refusal) {
 		s.refused = d.now()
 		d.refused.Add(1)

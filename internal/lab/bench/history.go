@@ -32,6 +32,7 @@ type attempt struct {
 	workload.Arrival
 	submission, team, challenge, modelHash string
 	noisy                                  bool // its challenge has noise
+	bins                                   *wire.Bins
 
 	sent      time.Duration
 	refused   time.Duration

@@ -8,11 +8,14 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/lab/clear"
 	"github.com/tallyboard/tallyboard/internal/lab/player"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
@@ -77,7 +80,7 @@ func (v *verdict) compare(h *history, count counter) error {
 				v.wrong = append(v.wrong, fmt.Sprintf("%v: %v", a, err))
 				continue
 			}
-			questions = append(questions, player.Question{Arrival: i, Hospitals: cohort, Noise: noiseQuestion(s)})
+			questions = append(questions, player.Question{Arrival: i, Hospitals: cohort, Bins: a.bins, Noise: noiseQuestion(s)})
 			owners, scores = append(owners, a), append(scores, s)
 		}
 	}
@@ -118,6 +121,9 @@ func checkSubject(a *attempt, s *score.Score) error {
 	}
 	if s.Team != a.team || s.Challenge != a.challenge || s.Model != a.modelHash {
 		return fmt.Errorf("its score is for model %.12s of %s in %s", s.Model, s.Team, s.Challenge)
+	}
+	if a.bins != nil && (s.Bins == nil || !proto.Equal(a.bins, &wire.Bins{Edges: s.Bins.Edges, Risks: s.Bins.Risks, Tied: s.Bins.Tied})) {
+		return errors.New("its score has other bins than its team sent")
 	}
 	return nil
 }

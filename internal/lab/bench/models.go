@@ -15,6 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // modelFile is an arrival's model, on disk until it is due.
@@ -22,7 +23,8 @@ type modelFile struct {
 	path  string
 	hash  [sha256.Size]byte
 	bytes uint32
-	cost  uint64 // as admission reckons it; 0 if it is malformed
+	cost  uint64     // as admission reckons it; 0 if it is malformed
+	bins  *wire.Bins // which its team chose when it made the model
 }
 
 // makeModels writes every arrival's model to a folder, or with "" only measures them.
@@ -49,6 +51,12 @@ func (r *run) makeModels(ctx context.Context, folder string) ([]modelFile, error
 		}
 		if folder == "" {
 			return nil
+		}
+		if a.Expect != workload.RefusedMalformed {
+			var err error
+			if files[i].bins, err = world.Bins(a.Challenge, data); err != nil {
+				return err
+			}
 		}
 		return os.WriteFile(files[i].path, data, 0o600)
 	})

@@ -31,7 +31,7 @@ type Secrets struct {
 	patterns *patterns
 	// counts is by the hash of a model, in hex, and then by hospital.
 	counts map[string]map[string][]uint64
-	copied string // the hash of the model that the checker's team copies
+	copied map[string][]uint64 // the same for the model that the checker's team copies
 }
 
 // NewSecrets makes every hospital's records, and runs a few of the plan's models on them.
@@ -57,17 +57,28 @@ func NewSecrets(ctx context.Context, plan *workload.Plan, world *synth.World) (*
 				continue
 			}
 			model := world.Model(arrival)
-			job, err := world.Job(challenge, func() []byte { return model })
+			bins, err := world.Bins(challenge, model)
 			if err != nil {
 				return nil, err
 			}
-			if err := s.addCounts(ctx, c, job, names, sets); err != nil {
+			count := func(bins *wire.Bins) (job clear.Job, byHospital map[string][]uint64, err error) {
+				job, err = world.Job(challenge, func() []byte { return model }, bins)
+				if err == nil {
+					byHospital, err = s.addCounts(ctx, c, job, names, sets)
+				}
+				return job, byHospital, err
+			}
+			var job clear.Job
+			if _, s.counts[hex.EncodeToString(hash(model))], err = count(bins); err != nil {
 				return nil, err
 			}
 			if arrival != cheapest {
 				continue
 			}
-			s.copied = hex.EncodeToString(hash(model))
+			// The checker's own team sends copies of this one, with the standard bins.
+			if job, s.copied, err = count(nil); err != nil {
+				return nil, err
+			}
 			for h := range min(detailedHospitals, len(sets)) {
 				if err := s.addOutcomes(ctx, c, job, names[h], sets[h]); err != nil {
 					return nil, err
@@ -102,7 +113,7 @@ func countEach(ctx context.Context, job clear.Job, sets []*records.Set) ([]clear
 	return clear.CountAll(ctx, jobs)
 }
 
-func (s *Secrets) addCounts(ctx context.Context, c workload.Challenge, job clear.Job, names []string, sets []*records.Set) error {
+func (s *Secrets) addCounts(ctx context.Context, c workload.Challenge, job clear.Job, names []string, sets []*records.Set) (map[string][]uint64, error) {
 	results, err := countEach(ctx, job, sets)
 	model, byHospital := job.Model(), map[string][]uint64{}
 	for h, result := range results {
@@ -110,8 +121,7 @@ func (s *Secrets) addCounts(ctx context.Context, c workload.Challenge, job clear
 		s.patterns.addNumbers(fmt.Sprintf("the counts of %s for model %.6x", names[h], hash(model)), result.Counts)
 		s.patterns.addNumbers(fmt.Sprintf("the histogram of %s for model %.6x", names[h], hash(model)), result.Counts[c.Classes*c.Classes:])
 	}
-	s.counts[hex.EncodeToString(hash(model))] = byHospital
-	return err
+	return byHospital, err
 }
 
 // addOutcomes finds what the model makes of single records and of lanes, by counting each as a set of its own.
@@ -158,7 +168,7 @@ func (s *Secrets) clearCounts(l *Ledger) map[string]map[string][]uint64 {
 	counts := map[string]map[string][]uint64{}
 	for _, t := range l.submissions() {
 		if submission := new(wire.Submission); t.Team == TeamName {
-			counts[idOf(t)] = s.counts[s.copied]
+			counts[idOf(t)] = s.copied
 		} else if proto.Unmarshal(t.Submission.GetPayload(), submission) == nil {
 			counts[idOf(t)] = s.counts[hex.EncodeToString(submission.Model)]
 		}

@@ -167,6 +167,24 @@ func (j Job) run(model []byte, sets []*records.Set) (Result, error) {
 	return result, nil
 }
 
+// Risks returns the probability of class 1 that a model of two classes gives each record.
+func Risks(model []byte, set *records.Set) (risks []float32, _ error) {
+	s, err := newSession(model, len(set.Schema.Features), 2)
+	if err != nil {
+		return nil, err
+	}
+	defer s.close()
+	for batch := range slices.Chunk(set.Features, batchRecords*s.features) {
+		if err := s.run(batch); err != nil {
+			return nil, err
+		}
+		for i := range len(batch) / s.features {
+			risks = append(risks, s.probabilities[2*i+1])
+		}
+	}
+	return risks, nil
+}
+
 type counter struct {
 	classes, bins int
 	edges         []float32

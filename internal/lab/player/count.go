@@ -11,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // A Question asks for the counts of one arrival's model on the records of some hospitals.
@@ -18,6 +19,8 @@ type Question struct {
 	Arrival   int            `json:"arrival"`
 	Hospitals []int          `json:"hospitals"`
 	Noise     *NoiseQuestion `json:"noise,omitempty"`
+	// Bins are those that the team sent, and not those that the score shows.
+	Bins *wire.Bins `json:"bins,omitempty"`
 }
 
 // A NoiseQuestion also asks for the noise that those hospitals added to a score.
@@ -55,7 +58,7 @@ func Answer(ctx context.Context, plan *workload.Plan, world *synth.World, own []
 	)
 	for i, q := range questions {
 		challenge := plan.Arrivals[q.Arrival].Challenge
-		job, err := world.Job(challenge, func() []byte { return world.Model(q.Arrival) })
+		job, err := world.Job(challenge, func() []byte { return world.Model(q.Arrival) }, q.Bins)
 		if err != nil {
 			return nil, err
 		}

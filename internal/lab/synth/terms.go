@@ -10,7 +10,9 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/lab/clear"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // Where inference is proved, features have this range and so many decimals. Their noise is 1.
@@ -50,10 +52,22 @@ func (w *World) Challenge(challenge int) (*challengefile.File, error) {
 	return file, nil
 }
 
-// Job returns the job of scoring a model in the clear, on a challenge's terms. The caller adds the records.
-func (w *World) Job(challenge int, model func() []byte) (clear.Job, error) {
+// Bins returns the bins of risk that a team would choose for its model, from the challenge's public
+// sample. They are nil if the challenge has no histogram.
+func (w *World) Bins(challenge int, model []byte) (*wire.Bins, error) {
+	file, err := w.Challenge(challenge)
+	if err != nil || *file.Bins == 0 {
+		return nil, err
+	}
+	risks, err := clear.Risks(model, w.PublicSample(challenge))
+	return binning.Choose(&wire.ChallengeSpec{Bins: *file.Bins}, risks, binning.Sample), err
+}
+
+// Job returns the job of scoring a model in the clear, on a challenge's terms and in these bins, or
+// the standard ones. The caller adds the records.
+func (w *World) Job(challenge int, model func() []byte, bins *wire.Bins) (clear.Job, error) {
 	c := w.plan.Challenges[challenge]
-	job := clear.Job{Model: model, Bins: clear.Bins(c.Classes, c.Ciphertexts, c.Noise)}
+	job := clear.Job{Model: model, Bins: clear.Bins(c.Classes, c.Ciphertexts, c.Noise), Edges: bins.GetEdges()}
 	if !c.ProveInference {
 		return job, nil
 	}
@@ -65,7 +79,7 @@ func (w *World) Job(challenge int, model func() []byte) (clear.Job, error) {
 	spec, err := file.Spec()
 	job.Decimals = slices.Repeat([]int{featureDecimals}, c.Features)
 	job.Integer = func(model []byte) (*intmodel.Model, error) {
-		admission, err := proving.Admit(spec, model, nil)
+		admission, err := proving.Admit(spec, model, bins)
 		if err != nil || admission.Proved == nil {
 			return nil, err
 		}

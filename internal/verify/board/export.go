@@ -27,6 +27,9 @@ func (b *Board) WriteCSV(w io.Writer) error {
 	}
 	header = append(header, "records", "coverage", "tally", "submission", "model_sha256", "saved", "published", "hospitals",
 		"inference_proved", "proof", "misreported_at_most", "privacy", "sigma", "epsilon_spent")
+	if b.spec.Bins > 0 {
+		header = append(header, "bins_could_hide_auroc", "bins_could_hide_brier")
+	}
 
 	for _, g := range b.spec.Groupings {
 		for _, value := range g.Values {
@@ -48,6 +51,9 @@ func (b *Board) WriteCSV(w io.Writer) error {
 				s.Submission, s.Model, s.Saved.Format(time.RFC3339), s.Published.Format(time.RFC3339), hospitals,
 				strconv.FormatBool(s.InferenceProved), string(s.Proof.Extent), strconv.FormatUint(s.Proof.Misreported, 10))
 			cells = append(cells, s.Privacy.Kind, number(s.Privacy.Sigma), number(s.Privacy.EpsilonSpent))
+			if b.spec.Bins > 0 {
+				cells = append(cells, hiddenCells(s.Metrics.BinsCouldHide)...)
+			}
 			for _, g := range s.Subgroups {
 				cells = append(cells, figureCells(&g.Metrics, b.RankBy)...)
 			}
@@ -67,6 +73,13 @@ func figureCells(m *metrics.Metrics, name string) []string {
 		cells[1], cells[2] = number(interval[0]), number(interval[1])
 	}
 	return cells
+}
+
+func hiddenCells(hidden *metrics.Hidden) []string {
+	if hidden == nil {
+		return []string{"", ""}
+	}
+	return []string{number(hidden.AUROC), number(hidden.Brier)}
 }
 
 func number(value float64) string { return strconv.FormatFloat(value, 'f', -1, 64) }

@@ -1,11 +1,12 @@
 """A team's way to a consortium."""
 
 import io
+import json
 import os
 import sys
 import tempfile
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal, overload
@@ -15,7 +16,7 @@ import pandas as pd
 from tallyboard import _agreement, _program, _samples
 from tallyboard.convert import Fitted
 from tallyboard.errors import BadModel, NotAllowed, NotFound, SetupError, StillPending
-from tallyboard.results import Challenge, Check, Score, Submission
+from tallyboard.results import Challenge, Check, Json, Score, Submission
 
 FilePath = str | os.PathLike[str]
 OnnxFile = FilePath | bytes
@@ -51,10 +52,16 @@ class Client:
         """Returns a challenge's public records. It raises NotFound if there are none."""
         return self._sample(self.challenge(challenge))
 
-    def check(self, model: Any, challenge: str | None = None, *, sample: pd.DataFrame | None = None) -> Check:
-        """Runs admission, and a trial in the hospitals' sandbox, on this machine. It takes no quota."""
+    def check(
+        self, model: Any, challenge: str | None = None, *, sample: pd.DataFrame | None = None, bins: Json | None = None
+    ) -> Check:
+        """Runs admission, and a trial in the hospitals' sandbox, on this machine. It takes no quota.
+
+        It raises BadModel if the model would be refused, or its published AUROC would be far from the exact one.
+        Give a score's bins to count the sample in those, and not in bins that are fitted to it.
+        """
         found = self.challenge(challenge)
-        return self._try(self._as_onnx(model, found, sample), found, sample)
+        return self._try(self._as_onnx(model, found, sample), found, sample, bins)
 
     @overload
     def submit(
@@ -64,6 +71,8 @@ class Client:
         *,
         title: str = "",
         sample: pd.DataFrame | None = None,
+        bins: Json | None = None,
+        force: bool = False,
         wait: Literal[True] = True,
         receipt: FilePath | None = None,
         patience: float | None = None,
@@ -78,6 +87,8 @@ class Client:
         *,
         title: str = "",
         sample: pd.DataFrame | None = None,
+        bins: Json | None = None,
+        force: bool = False,
         wait: Literal[False],
     ) -> Submission: ...
 
@@ -88,6 +99,8 @@ class Client:
         *,
         title: str = "",
         sample: pd.DataFrame | None = None,
+        bins: Json | None = None,
+        force: bool = False,
         wait: bool = True,
         receipt: FilePath | None = None,
         patience: float | None = None,
@@ -98,11 +111,18 @@ class Client:
         The model is an ONNX file, by path or as bytes, or a fitted classifier or pipeline from scikit-learn,
         XGBoost or LightGBM. That is converted, and is sent only if it still predicts as it did on the
         sample: by default the challenge's public records, or else random ones.
+
+        With two classes, the bins of risk are fitted to the model on the same sample, which stays on this
+        machine. Other bins take quota again; give bins= to keep those of a score or a check. BadModel is
+        raised if the published AUROC would be far from the exact one, as for a raw logit, unless force is set.
         """
         found = self.challenge(challenge)
         onnx = self._as_onnx(model, found, sample)
-        with _on_disk(onnx) as file:
-            command = self._online("submit", file, challenge=found.name, title=title, key=self.key)
+        table = None if sample is None else _samples.as_csv(_samples.as_scored(sample, found), found)
+        with _on_disk(onnx) as file, _on_disk(table, "sample.csv") as records, _as_file(bins) as edges:
+            command = self._online(
+                "submit", file, challenge=found.name, title=title, sample=records, bins=edges, force=force, key=self.key
+            )
             try:
                 saved = Submission.from_json(_program.run(command), onnx)
             except NotFound as unknown_team:
@@ -204,11 +224,11 @@ class Client:
             _program.run(self._online("challenge download", challenge.name, out=folder))
             return _samples.read(Path(folder, challenge.raw["sample"]["name"]), challenge)
 
-    def _try(self, model: bytes, challenge: Challenge, sample: pd.DataFrame | None) -> Check:
+    def _try(self, model: bytes, challenge: Challenge, sample: pd.DataFrame | None, bins: Json | None = None) -> Check:
         table = None if sample is None else _samples.as_csv(sample, challenge)
-        with _on_disk(model) as file, _on_disk(table, "sample.csv") as records:
-            checked = _program.run(self._online("model check", file, challenge=challenge.name, sample=records))
-        return Check.from_json(checked)
+        with _on_disk(model) as file, _on_disk(table, "sample.csv") as records, _as_file(bins) as edges:
+            command = self._online("model check", file, challenge=challenge.name, sample=records, bins=edges)
+            return Check.from_json(_program.run(command))
 
     def _online(self, name: str, *arguments: object, **flags: object) -> list[str]:
         timeout = None if self.timeout is None else f"{self.timeout:f}s"
@@ -232,6 +252,10 @@ def _on_disk(content: bytes | FilePath | None, name: str = "model.onnx") -> Iter
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, name).write_bytes(content)
         yield Path(folder, name)
+
+
+def _as_file(bins: Json | None) -> AbstractContextManager[FilePath | None]:
+    return _on_disk(None if bins is None else json.dumps(dict(bins)).encode(), "bins.json")
 
 
 def _number(submission: Submission | Score | int) -> int:

@@ -18,7 +18,7 @@ class Refused(TallyboardError):
 
 
 class BadModel(Refused):
-    """The model does not pass admission."""
+    """The model does not pass admission, or its published score would be far from its exact one."""
 
 
 class NotAllowed(Refused):

@@ -54,7 +54,11 @@ class Check:
     cost: int
     """About the nanoseconds that one core spends on a record."""
     metrics: Mapping[str, float]
-    """Empty unless the sample had labels."""
+    """What would be published. It is empty unless the sample had labels."""
+    exact: Mapping[str, float]
+    """auroc, average_precision and brier on the model's own outputs, with no bins."""
+    bins: Json | None
+    """The bins of risk that it would bring."""
     inference_proved: bool
     """Whether hospitals will prove that they ran it. What is scored, here too, is then its integer form."""
     agreement: float | None
@@ -64,7 +68,10 @@ class Check:
     @classmethod
     def from_json(cls, raw: Json) -> Self:
         figures, inference = _figures(raw["trial"].get("metrics", {})), raw["inference"]
-        return cls(raw["bytes"], raw["cost"], figures, inference["proved"], inference.get("agreement"), raw)
+        exact, bins = _figures(raw["trial"].get("exact", {})), raw["trial"].get("bins")
+        return cls(
+            raw["bytes"], raw["cost"], figures, exact, bins, inference["proved"], inference.get("agreement"), raw
+        )
 
 
 @dataclass(frozen=True)
@@ -166,6 +173,8 @@ class Score(Result):
     """The cohort. Scores over different hospitals are measured on different patients."""
     coverage: float
     """The share of all enrolled records that the score covers."""
+    bins: Json | None
+    """For two classes, the edges of the histogram's bins and a risk for each, which the submission brought."""
     subgroups: Mapping[tuple[str, str], Result]
     """By column and value, if the challenge declares any."""
     privacy: Privacy
@@ -191,6 +200,7 @@ class Score(Result):
             final=raw["final"],
             hospitals=tuple(raw["hospitals"]),
             coverage=raw["coverage"],
+            bins=raw.get("bins"),
             subgroups={(g["column"], g["value"]): _result(g, raw) for g in raw.get("subgroups", [])},
             privacy=Privacy.from_json(raw["privacy"]),
             inference_proved=raw["inference_proved"],

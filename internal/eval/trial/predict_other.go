@@ -1,6 +1,6 @@
 //go:build !linux || !cgo
 
-package teamcmd
+package trial
 
 import (
 	"context"
@@ -10,5 +10,5 @@ import (
 )
 
 func predict(context.Context, *model.Model, *records.Set) ([]model.Prediction, error) {
-	return nil, errNoSandbox
+	return nil, ErrNoSandbox
 }

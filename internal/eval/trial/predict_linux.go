@@ -1,6 +1,6 @@
 //go:build cgo
 
-package teamcmd
+package trial
 
 import (
 	"context"

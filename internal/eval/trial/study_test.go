@@ -1,0 +1,143 @@
+package trial
+
+import (
+	_ "embed"
+	"flag"
+	"fmt"
+	"math"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/eval/sklearntest"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+//go:embed testdata/study.py
+var studyScript []byte
+
+var (
+	study = flag.String("study", "1 100000 0.5 0.005", "a seed, the number of test records, and the prevalences")
+	wide  = flag.Bool("wide", false, "also report on 32 bins, a small sample, and bins that do not follow the model")
+)
+
+// The figures that need bins, and how near to scikit-learn's each must be.
+var (
+	binned     = [3]string{"auroc", "average_precision", "brier"}
+	tolerances = [3]float64{0.002, 0.01, 0.001}
+)
+
+// A way is one way of getting a submission's bins.
+type way struct {
+	name   string
+	bins   uint32
+	sample int // records; 0 to make them up, and less for fixed bins
+	holds  bool
+}
+
+const standardBins, equalBins = -1, -2
+
+func (w way) choose(t *testing.T, spec *wire.ChallengeSpec, file []byte, set *records.Set) *wire.Bins {
+	var sample *records.Set
+	switch w.sample {
+	case standardBins:
+		return nil
+	case equalBins:
+		return binning.Between(binningtest.Equal(int(w.bins)).Edges...)
+	case 0:
+	default:
+		sample = rows(set, 0, w.sample)
+		sample.Labels = nil
+	}
+	r := must(Run(t.Context(), spec, file, sample, nil))
+	if r.FarOff != nil {
+		t.Errorf("an ordinary model was stopped: %v", r.FarOff)
+	}
+	return r.Bins
+}
+
+func rows(set *records.Set, from, to int) *records.Set {
+	width := len(set.Schema.Features)
+	return &records.Set{Schema: set.Schema, Features: set.Features[from*width : to*width], Labels: set.Labels[from:to]}
+}
+
+func defaultTerms(bins uint32, features ...string) *wire.ChallengeSpec {
+	f := challenge.File{Name: "c", OrganiserKey: strings.Repeat("00", 32), Features: features, Label: "label", Classes: []string{"0", "1"}, Bins: &bins, Noise: challenge.NoNoise()}
+	return must(f.Spec())
+}
+
+// published counts as a hospital does, with the integer model if there is one.
+func published(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins, labels []int, integers []int32, own answers) *metrics.Metrics {
+	layout := counts.Layout{Classes: 2, Bins: int(spec.Bins), Binning: must(binning.New(spec, bins))}
+	if proved := must(proving.Admit(spec, file, bins)).Proved; proved != nil {
+		own = (&Result{Records: len(labels)}).compare(layout, own, proved.Predictor(integers))
+	}
+	_, figures, err := score(layout, labels, own)
+	return must(figures, err)
+}
+
+// The bins come from other records than those that are scored, with no labels, or from no records at all.
+func TestFiguresAreScikitLearnsAtAnyPrevalence(t *testing.T) {
+	var tables []struct {
+		Name, Path string
+		Sample     int
+		Models     []struct {
+			Name, Path string
+			Figures    [3]float64
+		}
+	}
+	sklearntest.Python(t, studyScript, &tables, append([]string{t.TempDir()}, strings.Fields(*study)...)...)
+	ways := []way{{"a sample", 64, 2000, true}, {"no sample", 64, 0, true}}
+	if *wide {
+		ways = append(ways, way{"a sample of 200", 64, 200, false}, way{"standard", 64, standardBins, false}, way{"equal", 64, equalBins, false},
+			way{"a sample", 32, 2000, false}, way{"no sample", 32, 0, false})
+	}
+	features := strings.Fields("x0 x1 x2 x3 x4 x5 x6 x7")
+	worst, misses, cases := make([][3]float64, len(ways)), make([]int, len(ways)), 0
+	for _, table := range tables {
+		terms := defaultTerms(64, features...)
+		set := must(records.Load(table.Path, challenge.Schema(terms)))
+		test := rows(set, table.Sample, set.Len())
+		integers := must(challenge.Integers(terms, test))
+		for _, m := range table.Models {
+			file := must(os.ReadFile(m.Path))
+			own := new(Result).read(terms, must(predict(t.Context(), must(proving.Admit(terms, file, nil)).Admitted, test)))
+			cases++
+			for i, w := range ways {
+				spec := defaultTerms(w.bins, features...)
+				got := published(spec, file, w.choose(t, spec, file, set), test.Labels, integers, own)
+				var missed string
+				for f, name := range binned {
+					gap := math.Abs(*got.Named(name) - m.Figures[f])
+					worst[i][f] = max(worst[i][f], gap)
+					if gap > tolerances[f] {
+						missed += fmt.Sprintf(" %s is %.4f for %.4f", name, *got.Named(name), m.Figures[f])
+					}
+				}
+				if missed != "" {
+					misses[i]++
+				}
+				if missed != "" && w.holds {
+					t.Errorf("%s, %s, with %s:%s", table.Name, m.Name, w.name, missed)
+				}
+			}
+		}
+	}
+	for i, w := range ways {
+		t.Logf("%d bins, %-16s worst gaps %.4f; %d of %d models miss", w.bins, w.name+":", worst[i], misses[i], cases)
+	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

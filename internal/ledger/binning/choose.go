@@ -1,0 +1,202 @@
+package binning
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A Source says where the records behind some risks came from, and so how far the bins can rely on them.
+type Source int
+
+const (
+	// Sample is records like the hospitals' own.
+	Sample Source = iota
+	// Guess is records that were made up from what the model says of its training data.
+	Guess
+	// BlindGuess is records that were made up with no such help, whose risks may lie anywhere.
+	BlindGuess
+)
+
+// shares says what part of the bins follows each of several spacings. They add up to 1.
+type shares struct {
+	// quantiles have as many records in each bin, which is what AUROC needs of a weak model.
+	quantiles float64
+	// top halves the records above each edge at a steady pace. That is where a strong model
+	// puts the positives of a rare outcome, and where average precision is decided.
+	top float64
+	// bottom does the same from below. Most patients can lie where few made-up records do, since
+	// the thresholds of trees that look for a rare outcome are out in each feature's tail.
+	bottom float64
+	// widths are equal in risk over the range that was seen, for the Brier score.
+	widths float64
+	// beyond is equal in log odds over that range and past its ends, where a larger test set reaches.
+	beyond float64
+	// standard is equal in log odds, mostly where calibrated risks lie, in case the records were no guide at all.
+	standard float64
+}
+
+// These were measured; see journal/2027-01-04-bins.md. None needs labels: a
+// sample has too few positives of a rare outcome for their quantiles to be of use.
+var sharesFor = [...]shares{
+	Sample:     {quantiles: 0.36, top: 0.27, widths: 0.13, beyond: 0.16, standard: 0.08},
+	Guess:      {quantiles: 0.27, top: 0.18, bottom: 0.14, widths: 0.08, beyond: 0.19, standard: 0.14},
+	BlindGuess: {quantiles: 0.08, top: 0.04, widths: 0.02, beyond: 0.06, standard: 0.8},
+}
+
+// Choose returns bins that suit a model which gave these risks on some records. It
+// returns nil, which stands for the standard bins, if there are no risks or the challenge has no bins.
+//
+// It lays weighted points along the range of risk, and gives each bin as near an equal weight as it can.
+func Choose(spec *wire.ChallengeSpec, risks []float32, source Source) *wire.Bins {
+	var seen []float32
+	for _, risk := range risks {
+		if risk == risk {
+			seen = append(seen, min(max(risk, 0), 1))
+		}
+	}
+	if spec.Bins == 0 || len(seen) == 0 {
+		return nil
+	}
+	slices.Sort(seen)
+	threshold := Threshold(spec)
+	points := pointsFor(seen, threshold, sharesFor[source])
+
+	// Find the least weight for each bin at which there are enough bins to hold every point.
+	low, high := 0.0, 2.0
+	for range 40 {
+		if middle := (low + high) / 2; len(divide(points, threshold, middle, 0)) > int(spec.Bins) {
+			low = middle
+		} else {
+			high = middle
+		}
+	}
+	return binsOf(divide(points, threshold, high, int(spec.Bins)), threshold)
+}
+
+// A point is a risk with a claim on the bins, and the number of records that had it.
+type point struct {
+	risk    float32
+	weight  float64
+	records int
+}
+
+// pointsFor returns the points by rising risk. There are more than [Max], and some on each side of the threshold.
+func pointsFor(seen []float32, threshold float32, s shares) []point {
+	points := []point{{risk: 0}, {risk: 1}}
+	n := float64(len(seen))
+	floor := max(2, n/1000) // within this many records of either end, the bins get no narrower
+	nearEnd := func(further float64) float64 { return math.Log(1+1/(further+floor)) / math.Log(1+n/floor) }
+	for i, risk := range seen {
+		points = append(points, point{risk, s.quantiles/n + s.top*nearEnd(n-1-float64(i)) + s.bottom*nearEnd(float64(i)), 1})
+	}
+	spread := func(weight, from, to float64, risk func(float64) float64) {
+		const count = 4 * Max
+		for i := range count {
+			points = append(points, point{risk: float32(risk(from + (to-from)*(float64(i)+0.5)/count)), weight: weight / count})
+		}
+	}
+	least, median, most := seen[0], seen[len(seen)/2], seen[len(seen)-1]
+	spread(s.widths, float64(least), float64(most), func(risk float64) float64 { return risk })
+	low, middle, high := logOdds(seen[len(seen)/50]), logOdds(median), logOdds(most)
+	spread(s.beyond, max(low-(middle-low)/2, -mostLogOdds), min(high+(high-middle)*2/3, mostLogOdds), logistic)
+	spread(s.standard*0.7, -8, 4, logistic)
+	spread(s.standard*0.3, -mostLogOdds, mostLogOdds, logistic)
+
+	// Risks that differ only by a runtime's rounding are one point, so that no edge comes between them.
+	slices.SortStableFunc(points, func(a, b point) int { return cmp.Compare(a.risk, b.risk) })
+	merged := points[:1]
+	for _, p := range points[1:] {
+		last := &merged[len(merged)-1]
+		if math.Float32bits(p.risk)-math.Float32bits(last.risk) > 4 || (last.risk <= threshold && p.risk > threshold) {
+			merged = append(merged, p)
+			continue
+		}
+		last.weight, last.records = last.weight+p.weight, last.records+p.records
+	}
+	return merged
+}
+
+// mostLogOdds is about as near to 1 as a float32 gets.
+const mostLogOdds = 16
+
+func logOdds(risk float32) float64 {
+	return min(max(math.Log(float64(risk)/(1-float64(risk))), -mostLogOdds), mostLogOdds)
+}
+
+func logistic(logOdds float64) float64 { return 1 / (1 + math.Exp(-logOdds)) }
+
+// divide cuts the points into runs that weigh at most limit, or hold one point, and that do not
+// cross the threshold. While that leaves fewer runs than wanted, it halves the heaviest.
+func divide(points []point, threshold float32, limit float64, wanted int) (runs [][]point) {
+	first, weight := 0, 0.0
+	for i, p := range points {
+		if i > first && (weight+p.weight > limit || (points[i-1].risk <= threshold && p.risk > threshold)) {
+			runs, first, weight = append(runs, points[first:i]), i, 0
+		}
+		weight += p.weight
+	}
+	runs = append(runs, points[first:])
+	for len(runs) < wanted {
+		heaviest, most := 0, -1.0
+		for i, run := range runs {
+			if weight := weightOf(run); len(run) > 1 && weight > most {
+				heaviest, most = i, weight
+			}
+		}
+		run := runs[heaviest]
+		runs = slices.Replace(runs, heaviest, heaviest+1, run[:len(run)/2], run[len(run)/2:])
+	}
+	return runs
+}
+
+func weightOf(run []point) (weight float64) {
+	for _, p := range run {
+		weight += p.weight
+	}
+	return weight
+}
+
+// binsOf puts an edge half way between each run and the next.
+func binsOf(runs [][]point, threshold float32) *wire.Bins {
+	bins := new(wire.Bins)
+	for i, run := range runs[1:] {
+		below, above := runs[i][len(runs[i])-1].risk, run[0].risk
+		edge := float32((float64(below) + float64(above)) / 2)
+		if below <= threshold && threshold < above {
+			edge = threshold
+		}
+		bins.Edges = append(bins.Edges, edge)
+	}
+	for bin, run := range runs {
+		low, high := bounds(bins.Edges, bin)
+		risk, tied := standIn(run, low, high)
+		bins.Risks = append(bins.Risks, risk)
+		if tied {
+			bins.Tied = append(bins.Tied, uint32(bin))
+		}
+	}
+	return bins
+}
+
+// standIn returns the risk that stands for a bin's records, and whether most of them are tied at one risk.
+// It is their mean. The mean of a few different risks is noisy, so it is drawn towards the middle of the bin.
+func standIn(run []point, low, high float32) (risk float32, tied bool) {
+	var sum float64
+	var records, commonest int
+	for _, p := range run {
+		sum, records, commonest = sum+float64(p.risk)*float64(p.records), records+p.records, max(commonest, p.records)
+	}
+	tied = commonest > 1 && 3*commonest > 2*records
+	pull := 4.0 // in records
+	if tied {
+		pull = 0
+	}
+	mean := (sum + pull*(float64(low)+float64(high))/2) / (float64(records) + pull)
+	if low == 0 && mean == 0 {
+		return 0, tied
+	}
+	return inside(mean, low, high), tied
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -46,10 +47,27 @@ type Submission struct {
 
 // Submit sends an ONNX model to a challenge, with a few words for the leaderboard, and returns once it is saved.
 //
+// With two classes, risks are counted in bins, and these are the standard ones. They suit a model whose risks
+// are roughly calibrated. For any other, use [Team.SubmitWithRisks], or [Score.BinsCouldHide] may be large.
+//
 // If the error is a [*Refusal], nothing was saved. After any other error it may have been: submit the
 // same model again to find out, which is safe and takes no more quota.
 func (t *Team) Submit(ctx context.Context, challenge string, model []byte, title string) (*Submission, error) {
-	status, err := t.client.Submit(ctx, t.key, challenge, model, title)
+	return t.submit(ctx, challenge, model, nil, title)
+}
+
+// SubmitWithRisks is [Team.Submit] with bins that are fitted to the model. risks are its probabilities of the
+// second class on a few thousand records like the hospitals'. Other risks give other bins, which take quota again.
+func (t *Team) SubmitWithRisks(ctx context.Context, challenge string, model []byte, risks []float32, title string) (*Submission, error) {
+	admitted, _, err := t.client.Challenge(ctx, challenge)
+	if err != nil {
+		return nil, exported(err)
+	}
+	return t.submit(ctx, challenge, model, binning.Choose(admitted.Spec, risks, binning.Sample), title)
+}
+
+func (t *Team) submit(ctx context.Context, challenge string, model []byte, bins *wire.Bins, title string) (*Submission, error) {
+	status, err := t.client.SubmitWithBins(ctx, t.key, challenge, model, bins, title)
 	if err != nil {
 		return nil, exported(err)
 	}

@@ -70,6 +70,8 @@ type Score struct {
 	Records   uint64
 	// Metrics holds each figure that is defined, by the name that docs/metrics.md gives it, such as "auroc".
 	Metrics map[string]Metric
+	// BinsCouldHide is the most by which "auroc" and "brier", on the model's exact risks, can differ from those.
+	BinsCouldHide map[string]float64
 
 	// Inference says in words how far the counts are proved to be the model's results.
 	Inference        string
@@ -104,9 +106,13 @@ func scoreOf(proved *receipt.Proved, file []byte) (*Score, error) {
 		}
 		figures[metric.Name] = Metric{Value: *value, Low: interval[0], High: interval[1]}
 	}
+	var hidden map[string]float64
+	if h := s.Metrics.BinsCouldHide; h != nil {
+		hidden = map[string]float64{"auroc": h.AUROC, "brier": h.Brier}
+	}
 	return &Score{
 		Challenge: s.Challenge, Team: s.Team, Title: s.Title, Submission: s.Submission, Model: s.Model, Published: s.Published, Final: s.Final,
-		Hospitals: s.Hospitals, Records: s.Records, Metrics: figures,
+		Hospitals: s.Hospitals, Records: s.Records, Metrics: figures, BinsCouldHide: hidden,
 		Inference: s.Proof.Words, InferenceChecked: proved.InferenceChecked, NotProved: proved.NotProved,
 		JSON: details, Receipt: file,
 	}, nil

@@ -67,7 +67,7 @@ func (r *Remote) open() (_ *Connection, err error) {
 	if c.Founding, err = identity.ReadTrust(r.TrustFile); err != nil {
 		return nil, err
 	}
-	if c.Founding, err = resumeTrust(c.Founding); err != nil {
+	if c.Founding, err = ResumeTrust(c.Founding); err != nil {
 		return nil, err
 	}
 	if r.KeyFile != "" {

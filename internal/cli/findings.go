@@ -19,7 +19,7 @@ const OnlyMembersKeepTime = "the ledger goes by the members' clocks, but times s
 func Survey(ctx context.Context, trustFile string, routes link.Routes) ([]*doctor.Reply, error) {
 	trust, err := identity.ReadTrust(trustFile)
 	if err == nil {
-		trust, err = resumeTrust(trust)
+		trust, err = ResumeTrust(trust)
 	}
 	if err != nil {
 		return nil, err

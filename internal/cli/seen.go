@@ -34,8 +34,8 @@ func syncSeen(c *Connection) error {
 	return c.SyncSeen(filepath.Join(dir, identity.Fingerprint(c.Founding.ID)+".seen"))
 }
 
-// resumeTrust adds the handovers that earlier commands have seen.
-func resumeTrust(trust *identity.Trust) (*identity.Trust, error) {
+// ResumeTrust adds the handovers that earlier commands have seen.
+func ResumeTrust(trust *identity.Trust) (*identity.Trust, error) {
 	dir, err := stateFolder()
 	if err != nil {
 		return trust, nil // syncSeen warns of this

@@ -5,10 +5,9 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
-import numpy as np
+import onnx.parser
 import pytest
-from skl2onnx import to_onnx
-from sklearn.linear_model import LinearRegression, LogisticRegression
+from sklearn.linear_model import LogisticRegression
 from sklearn.metrics import roc_auc_score
 from sklearn.tree import DecisionTreeClassifier
 
@@ -77,9 +76,12 @@ def test_each_error_has_its_type_and_a_way_out(two: Consortium, monkeypatch: pyt
 def test_a_raw_logit_is_stopped_and_its_risk_is_scored_as_scikit_learn_would(two: Consortium) -> None:
     team, x, y = two.teams[0], two.records.drop(columns="label"), two.records.label
     fitted = LogisticRegression().fit(x[list(team.challenge().features)], y)
-    logit = LinearRegression().fit(x[fitted.feature_names_in_].to_numpy(), y)
-    logit.coef_, logit.intercept_ = fitted.coef_[0], fitted.intercept_[0] - 2
-    raw = to_onnx(logit, np.zeros((1, x.shape[1]), "float32"))
+    weights = ", ".join(f"{weight:f}" for weight in fitted.coef_[0])
+    raw = onnx.parser.parse_model(f"""
+        <ir_version: 8, opset_import: ["": 17]>
+        logit (float[N, 4] x) => (float[N, 1] y)
+        <float[4, 1] w = {{{weights}}}, float[1] b = {{{fitted.intercept_[0] - 2:f}}}>
+        {{ y = Gemm(x, w, b) }}""")
     for call in team.check, team.submit:
         with pytest.raises(tallyboard.BadModel, match=r"would be published as 0\.\d+, and is really.*Sigmoid"):
             call(raw, sample=two.records)

@@ -118,6 +118,9 @@ func (a *app) verify() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			trust, err := identity.ReadTrust(trustFile)
+			if err == nil {
+				trust, err = cli.ResumeTrust(trust) // to say if the signers have handed over since
+			}
 			if err != nil {
 				return cli.SetupError{Err: err}
 			}

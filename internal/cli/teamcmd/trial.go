@@ -132,6 +132,9 @@ func (a *app) chooseBins(ctx context.Context, c *cli.Connection, name string, mo
 		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "the model was not sent, because %v. To send it as it is, add --force", t.FarOff)
 	}
 	a.warnOf(t)
+	if s.set == nil && bins == nil {
+		a.Note("%s has no sample, so the bins of risk rest on made-up records. Give --sample for a closer AUROC.", name)
+	}
 	return t.Bins, nil
 }
 

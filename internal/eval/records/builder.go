@@ -1,6 +1,7 @@
 package records
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -13,6 +14,7 @@ var (
 	errEmpty     = errors.New("the cell is empty; fill it in or remove the row")
 	errNotNumber = errors.New("not a number")
 	errNotFinite = errors.New("not a finite number within the range of float32")
+	errTooLarge  = errors.New("the table takes too much memory for a file of its size; use fewer records, or save it as CSV")
 )
 
 // A builder collects cells into a Set. It holds every rule about what a cell
@@ -21,10 +23,24 @@ type builder struct {
 	set      *Set
 	labelled bool
 	classes  spellings
+	room     int64 // how many more bytes the set may take
 }
 
-func newBuilder(schema Schema, labelled bool) *builder {
-	return &builder{set: &Set{Schema: schema}, labelled: labelled, classes: spellingsOf(schema.Classes)}
+func newBuilder(schema Schema, labelled bool, fileBytes int64) *builder {
+	return &builder{set: &Set{Schema: schema}, labelled: labelled, classes: spellingsOf(schema.Classes), room: mostBytes(fileBytes)}
+}
+
+// mostBytes bounds the memory of the set that a file gives. A compressed file of a few kilobytes can
+// describe gigabytes, and a challenge's sample comes from a stranger. No CSV file comes near the bound.
+func mostBytes(fileBytes int64) int64 { return max(128<<20, 32*fileBytes) }
+
+// take makes room for one more cell.
+func (b *builder) take(bytes int) error {
+	b.room -= int64(bytes)
+	if b.room < 0 {
+		return errTooLarge
+	}
+	return nil
 }
 
 // spellings are all the ways in which a cell can name one of some classes or subgroups.
@@ -116,7 +132,7 @@ func (b *builder) addCell(c column, text string) error {
 		return errEmpty
 	}
 	if c.addText != nil {
-		return c.addText(text)
+		return cmp.Or(b.take(8), c.addText(text))
 	}
 	x, err := strconv.ParseFloat(text, 64)
 	switch {
@@ -138,7 +154,7 @@ func (b *builder) addFeature(x float64) error {
 		return errNotFinite
 	}
 	b.set.Features = append(b.set.Features, canonical(v))
-	return nil
+	return b.take(4)
 }
 
 // canonical turns -0 into 0, so that equal values have equal bits.
@@ -161,5 +177,5 @@ func (b *builder) addLabel(text string) error {
 func (b *builder) addID(text string) error {
 	// Without the copy, an id would keep its whole line in memory.
 	b.set.IDs = append(b.set.IDs, strings.Clone(text))
-	return nil
+	return b.take(16 + len(text))
 }

@@ -15,6 +15,9 @@ import (
 // are themselves other numbers, since a label could then mean two classes.
 // Features are rounded to float32. One that is empty, NaN or infinite is
 // refused with a [RowError].
+//
+// Whatever the file claims, the set takes at most 128 MiB or 32 times the file's
+// size, and reading it a few times that.
 func Load(path string, schema Schema) (*Set, error) {
 	if err := schema.Validate(); err != nil {
 		return nil, err
@@ -45,7 +48,7 @@ func load(path string, schema Schema, labelled bool) (*Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := newBuilder(schema, labelled)
+	b := newBuilder(schema, labelled, info.Size())
 	if err := codec.read(io.NewSectionReader(file, 0, info.Size()), b); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -82,7 +85,7 @@ func codecFor(path string) (codec, error) {
 	case ".csv":
 		return codec{readCSV, writeCSV}, nil
 	case ".parquet":
-		return codec{readParquet, writeParquet}, nil
+		return codec{readParquetInChild, writeParquet}, nil
 	case ".npz":
 		return codec{readNPZ, nil}, nil
 	}

@@ -29,6 +29,11 @@ func readNPZ(file *io.SectionReader, b *builder) error {
 	if err != nil {
 		return err
 	}
+	values := images.shape[0] * len(b.set.Schema.Features)
+	if 4*int64(values) > b.room {
+		return errTooLarge
+	}
+	b.set.Features = make([]float32, 0, values)
 	for row := 1; row <= images.shape[0]; row++ {
 		for range b.set.Schema.Features {
 			x, err := images.nextNumber()

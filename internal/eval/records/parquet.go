@@ -18,10 +18,9 @@ const (
 	rowGroupRows = 1 << 16
 )
 
+// readParquet can take any amount of memory, so only [readParquetInChild] calls it.
 func readParquet(file *io.SectionReader, b *builder) (err error) {
-	// The library panics on some damaged files. It also believes the lengths in
-	// a file's metadata, so a crafted one can exhaust memory, and that cannot be
-	// recovered from. Load only the operator's own files, never a peer's.
+	// The library panics on some damaged files.
 	defer func() {
 		if r := recover(); r != nil {
 			err = fmt.Errorf("damaged Parquet file: %v", r)

@@ -118,7 +118,11 @@ func Run(ctx context.Context, spec *wire.ChallengeSpec, file []byte, sample *rec
 	if err != nil {
 		return nil, err
 	}
-	return r, r.judge(layout, sample.Labels, outputs, asCounted(spec, own), own)
+	err = r.judge(layout, sample.Labels, outputs, asCounted(spec, own), own)
+	if r.FarOff != nil && source != binning.Sample {
+		r.FarOff = fmt.Errorf("%w. That is on made-up records; give a sample if real ones would differ", r.FarOff)
+	}
+	return r, err
 }
 
 // read gives the records on which the model failed the default class, as hospitals do.

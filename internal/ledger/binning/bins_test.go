@@ -99,3 +99,18 @@ func TestLogIsTheLogarithm(t *testing.T) {
 		}
 	})
 }
+
+func TestChosenBinsAreNeverRefused(t *testing.T) {
+	awkward := rapid.SampledFrom([]float32{0, 1e-45, 1e-30, 0.1, 0.49999997, 0.5, 0.50000006, 0.9999999, 0.99999994, 1, -1, 7, inf})
+	rapid.Check(t, func(t *rapid.T) {
+		spec := &wire.ChallengeSpec{
+			Bins:      2 * rapid.Uint32Range(1, Max/2).Draw(t, "half"),
+			Threshold: rapid.SampledFrom([]float32{0, 1e-45, 0.1, 0.99999994}).Draw(t, "threshold"),
+		}
+		risks := rapid.SliceOfN(rapid.OneOf(awkward, rapid.Float32Range(0, 1)), 1, 100).Draw(t, "risks")
+		chosen := Choose(spec, append(risks, nan), Source(rapid.IntRange(0, 2).Draw(t, "source")))
+		if _, err := New(spec, chosen); err != nil || chosen == nil {
+			t.Fatalf("%v: %v", chosen, err)
+		}
+	})
+}

@@ -98,10 +98,13 @@ func pointsFor(seen []float32, threshold float32, s shares) []point {
 			points = append(points, point{risk: float32(risk(from + (to-from)*(float64(i)+0.5)/count)), weight: weight / count})
 		}
 	}
-	least, median, most := seen[0], seen[len(seen)/2], seen[len(seen)-1]
-	spread(s.widths, float64(least), float64(most), func(risk float64) float64 { return risk })
-	low, middle, high := logOdds(seen[len(seen)/50]), logOdds(median), logOdds(most)
-	spread(s.beyond, max(low-(middle-low)/2, -mostLogOdds), min(high+(high-middle)*2/3, mostLogOdds), logistic)
+	spread(s.widths, float64(seen[0]), float64(seen[len(seen)-1]), func(risk float64) float64 { return risk })
+	// Each risk counts once here, or the many that a forest puts at exactly 0 would stretch the range.
+	distinct := slices.Compact(slices.Clone(seen))
+	at := func(share float64) float64 { return logOdds(distinct[int(share*float64(len(distinct)-1))]) }
+	low, middle, upper, high := at(0.02), at(0.5), at(0.99), at(1)
+	spread(s.beyond/2, max(low-(middle-low)/2, -mostLogOdds), high, logistic)
+	spread(s.beyond/2, upper, min(high+(high-middle)*2/3, mostLogOdds), logistic)
 	spread(s.standard*0.7, -8, 4, logistic)
 	spread(s.standard*0.3, -mostLogOdds, mostLogOdds, logistic)
 

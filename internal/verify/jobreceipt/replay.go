@@ -88,6 +88,9 @@ func NewReplay(trust *identity.Trust, head []byte) (*Replay, error) {
 		return nil, r.fail("job", err)
 	}
 	r.passed = []receipt.Step{{Name: "job", Detail: detail}}
+	if caution := receipt.HandedOver(trust, r.roster); caution != nil {
+		r.passed = append(r.passed, *caution)
+	}
 	return r, nil
 }
 

@@ -45,6 +45,18 @@ func TestReceiptsOutliveTheirMembers(t *testing.T) {
 		t.Error("the receipts' handovers were not passed on")
 	}
 
+	// Someone who knows of the handovers is told that the founders' receipt is no longer the members' word.
+	for _, c := range []struct {
+		verifier   *receipt.Verifier
+		receipt    *wire.Receipt
+		handedOver bool
+	}{{seasoned, before, true}, {seasoned, c.Receipt(early), false}, {receipt.NewVerifier(c.Trust), before, false}} {
+		proved := lt.Must(c.verifier.Verify(wire.Encode(c.receipt)))
+		if said := proved.Steps[len(proved.Steps)-1].Name == "signers"; said != c.handedOver || proved.HandedOver != c.handedOver {
+			t.Errorf("a receipt from roster %d has the steps %v", proved.Roster, proved.Steps)
+		}
+	}
+
 	type certificate = wire.Certificate
 	for what, spoil := range map[string]func(*certificate){
 		"no handovers":       func(x *certificate) { x.Handovers = nil },

@@ -47,6 +47,8 @@ type Proved struct {
 	History []byte `json:"-"`
 	// Roster is the epoch of the members who signed that checkpoint: 0 for the founders.
 	Roster uint32 `json:"roster"`
+	// HandedOver means that this roster is known to have handed over to another since.
+	HandedOver bool `json:"handed_over"`
 	// Short means that the receipt holds no reports, so that the sum rests on the members' word.
 	Short bool `json:"short"`
 	// InferenceChecked means that the proofs of inference were checked here, with the model's file.
@@ -112,7 +114,22 @@ func (v *Verifier) VerifyStream(from io.Reader, options Options) (*Proved, error
 	if c.short {
 		proved.NotProved = append([]string{ShortNotProved}, NotProved...)
 	}
+	if caution := HandedOver(v.checkpoints.Trust(), proved.Roster); caution != nil {
+		proved.HandedOver, proved.Steps = true, append(proved.Steps, *caution)
+	}
 	return proved, nil
+}
+
+// HandedOver returns a caution about a receipt that this roster signed, if trust knows of a later one.
+// Handing over revokes no key, so in time a quorum of the old keys may leak, and sign a receipt for anything.
+func HandedOver(trust *identity.Trust, roster uint32) *Step {
+	if roster >= trust.Epoch() {
+		return nil
+	}
+	return &Step{Name: "signers", Unchecked: true, Detail: fmt.Sprintf(
+		"the members who signed this receipt, roster %d, have since handed over, and roster %d is the latest known here. "+
+			"Their keys can still sign, so it is only as good as those have been kept. Fetch the receipt again to have the present members sign it",
+		roster, trust.Epoch())}
 }
 
 type step struct {

@@ -1,0 +1,93 @@
+package records
+
+import (
+	"archive/zip"
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/compress"
+)
+
+var oneFeature = Schema{Features: []string{"x"}}
+
+// The bombs are small files that each claim gigabytes.
+var bombs = map[string]func() []byte{
+	"images.npz": func() []byte {
+		var file bytes.Buffer
+		archive, zeros := zip.NewWriter(&file), make([]byte, 1<<20)
+		array, _ := archive.Create("images.npy")
+		header := "{'descr': '|u1', 'fortran_order': False, 'shape': (268435456, 1), }"
+		fmt.Fprintf(array, "\x93NUMPY\x01\x00%c\x00%s", len(header), header)
+		for range 256 {
+			array.Write(zeros)
+		}
+		archive.Close()
+		return file.Bytes()
+	},
+	"ids.parquet": func() []byte {
+		type row struct {
+			X  float32 `parquet:"x,dict"`
+			ID string  `parquet:"id,dict,zstd"`
+		}
+		var file bytes.Buffer
+		parquet.Write(&file, slices.Repeat([]row{{ID: strings.Repeat("a", 4000)}}, 400_000))
+		return file.Bytes()
+	},
+	// Its footer has a version, and then a list that claims 100 million columns.
+	"footer.parquet": func() []byte {
+		footer := binary.AppendUvarint([]byte{0x15, 2, 0x19, 0xfc}, 100_000_000)
+		return slices.Concat([]byte("PAR1"), footer, binary.LittleEndian.AppendUint32(nil, uint32(len(footer))), []byte("PAR1"))
+	},
+	// The library doubles its buffer for as long as an LZ4 page does not decode.
+	"page.parquet": func() []byte {
+		type row struct {
+			X float32 `parquet:"x"`
+		}
+		var file bytes.Buffer
+		parquet.Write(&file, make([]row, 10), parquet.Compression(falseLZ4{&parquet.Lz4Raw}))
+		return file.Bytes()
+	},
+}
+
+type falseLZ4 struct{ compress.Codec }
+
+func (falseLZ4) Encode(_, _ []byte) ([]byte, error) { return []byte{0xff, 0xff}, nil }
+
+// Each is read by a process of its own, whose peak memory, with its children's, the kernel reports.
+func TestASmallFileCannotTakeMuchMemory(t *testing.T) {
+	const variable = "BOMB"
+	if path := os.Getenv(variable); path != "" {
+		_, err := LoadUnlabelled(path, oneFeature)
+		fmt.Print(err)
+		return
+	}
+	for name, bomb := range bombs {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			file := bomb()
+			reader := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestASmallFileCannotTakeMuchMemory$")
+			reader.Env = append(os.Environ(), variable+"="+tempFile(t, name, file))
+			said, err := reader.Output()
+			peak := reader.ProcessState.SysUsage().(*syscall.Rusage).Maxrss >> 10
+			t.Logf("%d bytes took %d MiB: %s", len(file), peak, said)
+			if err != nil || !strings.Contains(string(said), name) || len(file) > 300_000 || (peak > 600 && !raceDetector) {
+				t.Errorf("it was not refused cheaply: %v", err)
+			}
+		})
+	}
+}
+
+// raceDetector multiplies the memory of whatever it watches.
+var raceDetector = func() bool {
+	info, _ := debug.ReadBuildInfo()
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}()

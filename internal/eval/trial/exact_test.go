@@ -1,0 +1,99 @@
+package trial
+
+import (
+	"math"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// patients have one feature, which is the true log odds of their outcome.
+func patients(spec *wire.ChallengeSpec, rng *rand.Rand) *records.Set {
+	set := &records.Set{Schema: challenge.Schema(spec)}
+	for range 3000 {
+		x, label := 1.5*rng.NormFloat64()-2, 0
+		if rng.Float64() < 1/(1+math.Exp(-x)) {
+			label = 1
+		}
+		set.Features, set.Labels = append(set.Features, float32(x)), append(set.Labels, label)
+	}
+	return set
+}
+
+func TestAScoreThatWouldBeFarOffIsStopped(t *testing.T) {
+	number := func(b *onnx.Builder, x float32) string { return b.Constant(onnx.NewTensor([]float32{x})) }
+	logit := func(b *onnx.Builder, x string) { b.Output(b.Op("Identity", []string{x}), onnx.DataType_FLOAT, 1) }
+	risk := func(b *onnx.Builder, x string) { b.Output(b.Op("Sigmoid", []string{x}), onnx.DataType_FLOAT, 1) }
+	ownCutOff := func(b *onnx.Builder, x string) {
+		flagged := b.Op("Greater", []string{x, number(b, -3)})
+		b.Output(b.Op("Cast", []string{flagged}, onnx.Int("to", int64(onnx.DataType_INT64))), onnx.DataType_INT64, 1)
+		risk(b, x)
+	}
+	for name, c := range map[string]struct {
+		build     func(b *onnx.Builder, x string)
+		threshold float32
+		says      string
+	}{
+		"a risk":                                 {risk, 0, ""},
+		"a raw logit":                            {logit, 0, "end the model with a Sigmoid"},
+		"a label with its own cut-off":           {ownCutOff, 0, "Leave the label out"},
+		"that label, under a clinical threshold": {ownCutOff, 0.1, ""},
+		"a straight line that seldom leaves 0 to 1": {func(b *onnx.Builder, x string) {
+			logit(b, b.Op("Add", []string{b.Op("MatMul", []string{x, b.Constant(onnx.NewTensor([]float32{0.1}, 1, 1))}), number(b, 0.55)}))
+		}, 0, ""},
+	} {
+		spec, b := defaultTerms(64, "x"), onnx.NewBuilder()
+		spec.Threshold = c.threshold
+		c.build(b, b.Input("x", onnx.DataType_FLOAT, 1))
+		labelled := patients(spec, rand.New(rand.NewPCG(1, 2)))
+		for _, sample := range []*records.Set{labelled, {Schema: labelled.Schema, Features: labelled.Features}, nil} {
+			r := must(Run(t.Context(), spec, b.Model().Bytes(), sample, nil))
+			if (r.FarOff == nil) != (c.says == "") || (r.FarOff != nil && !strings.Contains(r.FarOff.Error(), c.says)) {
+				t.Errorf("%s: got %v, want %q", name, r.FarOff, c.says)
+			}
+			if want := exactOf(labelled.Labels, widen(labelled.Features)).AUROC; sample == labelled && math.Abs(r.Exact.AUROC-want) > 1e-5 {
+				t.Errorf("%s: the exact AUROC is given as %v, and is %v", name, r.Exact.AUROC, want)
+			}
+		}
+	}
+}
+
+// The numbers are from scikit-learn.
+func TestExactFigures(t *testing.T) {
+	got := exactOf([]int{0, 1, 0, 1, 1}, []float64{0.1, 0.4, 0.4, 0.8, 0.2})
+	if math.Abs(got.AUROC-0.75)+math.Abs(got.AveragePrecision-29.0/36)+math.Abs(*got.Brier-0.242) > 1e-12 {
+		t.Errorf("got %+v, with a Brier score of %v", got, *got.Brier)
+	}
+}
+
+// Few records in few bins make the worst case likely, so a bound that is too small or far too large shows.
+func TestWhatBinsCouldHideIsATightBound(t *testing.T) {
+	rng, spec := rand.New(rand.NewPCG(3, 4)), &wire.ChallengeSpec{Bins: 4, Threshold: 0.5}
+	var nearest [2]float64
+	for range 5000 {
+		labels, own := []int{0, 1, rng.IntN(2)}, answers{classes: make([]int, 3)}
+		for range labels {
+			own.risks = append(own.risks, rng.Float32())
+		}
+		bins := binning.Choose(spec, []float32{rng.Float32(), rng.Float32()}, binning.Sample)
+		_, got, err := score(counts.Layout{Classes: 2, Bins: 4, Binning: must(binning.New(spec, bins))}, labels, own)
+		exact, hidden := exactOf(labels, widen(own.risks)), must(got, err).BinsCouldHide
+		gaps := [2]float64{math.Abs(*got.AUROC - exact.AUROC), math.Abs(*got.Brier - *exact.Brier)}
+		for i, bound := range [2]float64{hidden.AUROC, hidden.Brier} {
+			if gaps[i] > bound+1e-12 {
+				t.Fatalf("%v with the labels %v in %v: the gaps are %v, and the bounds %+v", own.risks, labels, bins, gaps, hidden)
+			}
+			nearest[i] = max(nearest[i], gaps[i]/(bound+1e-12))
+		}
+	}
+	if min(nearest[0], nearest[1]) < 0.9 {
+		t.Errorf("the gaps reached only %v of their bounds", nearest)
+	}
+}

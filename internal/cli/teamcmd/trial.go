@@ -88,22 +88,33 @@ func (o *binOptions) given(spec *wire.ChallengeSpec) (*wire.Bins, error) {
 	if o.bins == "" {
 		return nil, nil
 	}
-	bins := new(wire.Bins)
-	text, err := os.ReadFile(o.bins)
-	if err == nil {
-		err = json.Unmarshal(text, bins)
-	}
-	if err == nil {
-		_, err = binning.New(spec, bins)
-	}
+	bins, err := readBins(o.bins)
 	if err != nil {
-		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "the bins in %s: %v", o.bins, err)
+		return nil, err
+	}
+	if _, err := binning.New(spec, bins); err != nil {
+		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "%s: %v", o.bins, err)
+	}
+	return bins, nil
+}
+
+func readBins(path string) (*wire.Bins, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	bins := new(wire.Bins)
+	if err := json.Unmarshal(text, bins); err != nil {
+		return nil, fmt.Errorf(`%s must be a JSON object with the lists "edges" and "risks": %w`, path, err)
 	}
 	return bins, nil
 }
 
 // chooseBins returns the bins for a submission, or nil for the standard ones. It refuses a model whose score would be far off.
 func (a *app) chooseBins(ctx context.Context, c *cli.Connection, name string, model []byte, o *binOptions) (*wire.Bins, error) {
+	if o.bins != "" && o.force {
+		return readBins(o.bins) // nothing is left for a trial to decide
+	}
 	admitted, _, err := c.Challenge(ctx, name)
 	if err != nil {
 		return nil, err

@@ -51,7 +51,7 @@ func submissionOf(t *wire.Tally) *wire.Submission {
 func quotas(tallies []*wire.Tally) Check {
 	c := Check{Name: "quotas"}
 	owners := map[string]string{} // by key
-	used, most, seen := map[[2]string]int{}, 0, map[[3]string]uint64{}
+	used, most, seen := map[[2]string]int{}, 0, map[[4]string]uint64{}
 	for _, t := range tallies {
 		key, submission := string(t.Submission.GetAuthor()), submissionOf(t)
 		if owners[key] == "" {
@@ -67,7 +67,7 @@ func quotas(tallies []*wire.Tally) Check {
 		if most = max(most, n); n > dailyQuota {
 			c.find("tally %d is submission number %d of %s on %s", t.Number, n, t.Team, day)
 		}
-		same := [3]string{key, submission.Challenge, string(submission.Model)}
+		same := [4]string{key, submission.Challenge, string(submission.Model), string(wire.Encode(submission.Bins))}
 		if first, twice := seen[same]; twice {
 			c.find("tallies %d and %d are the same submission", first, t.Number)
 		}
@@ -163,6 +163,6 @@ func rowOf(t *wire.Tally) *wire.Row {
 	return &wire.Row{
 		Tally: t.Number, Entered: t.Entered, Id: t.Id, Team: t.Team, Title: submission.Title, Model: submission.Model,
 		SavedMs: t.Saved.GetTimeMs(), PublishedMs: t.Result.At.GetTimeMs(), Cohort: t.Seal.GetCohort(), Counts: t.Result.Counts,
-		Sampling: t.Sampling, NoiseWidth: t.NoiseWidth, Spent: t.Seal.GetSpent(), Coin: t.Result.Coin,
+		Bins: submission.Bins, Sampling: t.Sampling, NoiseWidth: t.NoiseWidth, Spent: t.Seal.GetSpent(), Coin: t.Result.Coin,
 	}
 }

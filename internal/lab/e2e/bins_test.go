@@ -61,4 +61,7 @@ func TestASubmissionIsCountedInItsOwnBins(t *testing.T) {
 	if left := c.quotaLeft(0); left != ledger.DailyQuota-4 {
 		t.Errorf("two models in two sets of bins each left %d of the quota", left)
 	}
+	if out, code := c.run("audit", "--trust", "trust.json"); code != 0 {
+		t.Errorf("the audit failed: %s", out)
+	}
 }

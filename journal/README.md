@@ -71,3 +71,4 @@ Figures are those of the day on which an entry was written. Start with the first
 | [inference-review.md](inference-review.md) | attacks on the proof of inference, first from its text alone and then on its code |
 | [first-use.md](first-use.md) | following the README and guides as a stranger, and what went wrong |
 | [bugs.md](bugs.md) | each bug that got past its author, how it was found, and the fix |
+| [2027-01-04-bins.md](2027-01-04-bins.md) | bins of risk that each submission brings, how near they come to scikit-learn, and files that claim gigabytes |

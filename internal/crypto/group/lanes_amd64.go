@@ -26,13 +26,15 @@ var lanes = func() *accelerator {
 // It holds no pointer, because the allocator would put a header before it.
 type workspace struct {
 	a, b, c, d, e, f, g, h field8.Element
-	zero, one              field8.Element // never changed
+	zero, one, twoD        field8.Element // never changed
 	point, running, total  field8.Quad
+	scratch                field8.Scratch
 }
 
 var workspaces = sync.Pool{New: func() any {
 	w := new(workspace)
 	w.one.Broadcast(feOne)
+	w.twoD.Broadcast(fe2D)
 	return w
 }}
 
@@ -64,6 +66,10 @@ func lane(v *field8.Quad, i int) (p extended) {
 
 // addAffine adds to v the points whose y − x, y + x and 2dxy are in w.e, w.f and w.g.
 func (w *workspace) addAffine(v *field8.Quad) {
+	if field8.IFMA {
+		v.AddAffine(&w.e, &w.f, &w.g, &w.scratch)
+		return
+	}
 	w.a.Subtract(&v.Y, &v.X)
 	w.b.Add(&v.Y, &v.X)
 	w.d.Add(&v.Z, &v.Z)
@@ -73,6 +79,10 @@ func (w *workspace) addAffine(v *field8.Quad) {
 
 // add adds q to v.
 func (w *workspace) add(v, q *field8.Quad) {
+	if field8.IFMA {
+		v.Add(q, &w.twoD, &w.scratch)
+		return
+	}
 	w.c.Multiply(&v.T, &q.T)
 	w.d.Multiply(&v.Z, &q.Z)
 	w.a.Subtract(&v.Y, &v.X)
@@ -80,7 +90,7 @@ func (w *workspace) add(v, q *field8.Quad) {
 	w.e.Subtract(&q.Y, &q.X)
 	w.f.Add(&q.Y, &q.X)
 	w.d.Add(&w.d, &w.d)
-	w.c.Multiply(&w.c, w.g.Broadcast(fe2D))
+	w.c.Multiply(&w.c, &w.twoD)
 	w.complete(v)
 }
 

@@ -35,7 +35,8 @@ func combineInLanes(dst []Point, factors []Scalar, points []Point, stride int) {
 				multiple.X.Subtract(&w.zero, &multiple.X)
 				multiple.T.Subtract(&w.zero, &multiple.T)
 			}
-			if w.add(&w.total, multiple); s.doublings > 0 {
+			w.add(&w.total, multiple)
+			if s.doublings > 0 {
 				w.double(&w.total, s.doublings)
 			}
 		}

@@ -118,7 +118,7 @@ func (w *workspace) lookUp(multiples *[8]field8.Quad, l *laneDigits) *field8.Qua
 }
 
 // subsetSumsInLanes gives each subset a lane. It holds a row of the basis in two
-// halves, with an entry in each lane, and looks up as addTableMultsInLanes does.
+// halves, with an entry in each lane, so that looking up eight sums is one permutation.
 func subsetSumsInLanes(subsets [][]uint64, b *Basis) []Point {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
@@ -127,20 +127,20 @@ func subsetSumsInLanes(subsets [][]uint64, b *Basis) []Point {
 		w.setIdentity(&sums[c])
 	}
 	low, high := &w.point, &w.running
+	words := make([][laneCount]uint64, len(sums))
 	for row := range b.rows(subsets[0]) {
+		if row%16 == 0 {
+			for k, bits := range subsets {
+				words[k/laneCount][k%laneCount] = bits[row/16]
+			}
+		}
 		setEntries(low, b.sums[16*row:])
 		setEntries(high, b.sums[16*row+laneCount:])
+		shift := uint(row % 16 * 4)
 		for c := range sums {
-			var entry [laneCount]uint8
-			var upper field8.Mask
-			for i, bits := range subsets[c*laneCount : min((c+1)*laneCount, len(subsets))] {
-				nibble := uint8(bits[row/16] >> (row % 16 * 4))
-				entry[i] = nibble & 7
-				upper |= field8.Mask(nibble>>3&1) << i
-			}
-			w.e.Permute(&low.X, &entry).Take(upper, w.a.Permute(&high.X, &entry))
-			w.f.Permute(&low.Y, &entry).Take(upper, w.b.Permute(&high.Y, &entry))
-			w.g.Permute(&low.T, &entry).Take(upper, w.c.Permute(&high.T, &entry))
+			w.e.LookUp(&low.X, &high.X, &words[c], shift)
+			w.f.LookUp(&low.Y, &high.Y, &words[c], shift)
+			w.g.LookUp(&low.T, &high.T, &words[c], shift)
 			w.addAffine(&sums[c])
 		}
 	}

@@ -50,3 +50,25 @@ func TestVarTimeCombine(t *testing.T) {
 		}
 	}
 }
+
+func TestIndexedSums(t *testing.T) {
+	points := unrelatedPoints(21)
+	factors := []Scalar{*RandomScalar(), {}, *RandomScalar(), *ScalarFromInt64(-1), *RandomScalar()}
+	var lists [][]uint16
+	for _, length := range []int{21, 0, 1, 20, 21, 7, 21, 3, 19} {
+		list := make([]uint16, length)
+		for i := range list {
+			list[i] = uint16(rand.IntN(len(factors)))
+		}
+		lists = append(lists, list)
+	}
+	for k, got := range IndexedSums(lists, factors, NewBasis(points)) {
+		var want, product Point
+		for i, index := range lists[k] {
+			want.Add(&want, product.ScalarMult(&factors[index], &points[i]))
+		}
+		if !got.Equal(&want) {
+			t.Errorf("list %d has the wrong sum", k)
+		}
+	}
+}

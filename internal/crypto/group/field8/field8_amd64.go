@@ -67,6 +67,24 @@ func (v *Element) Take(m Mask, a *Element) *Element { take(v, a, m); return v }
 // cache shows nothing of from.
 func (v *Element) Permute(a *Element, from *[Lanes]uint8) *Element { permute(v, a, from); return v }
 
+// LookUp sets each lane i to one of the 16 lanes of low and high, picked by the four
+// bits of from[i] that start at shift. Like Permute, it shows nothing of them.
+func (v *Element) LookUp(low, high *Element, from *[Lanes]uint64, shift uint) {
+	if IFMA {
+		lookUp(v, low, high, from, shift)
+		return
+	}
+	var lanes [Lanes]uint8
+	var upper Mask
+	for i, bits := range from {
+		lanes[i] = uint8(bits>>(shift&63)) & 7
+		upper |= Mask(bits>>(shift&63)>>3&1) << i
+	}
+	var ofHigh Element
+	ofHigh.Permute(high, &lanes)
+	v.Permute(low, &lanes).Take(upper, &ofHigh)
+}
+
 // Add sets v = a + b.
 func (v *Element) Add(a, b *Element) *Element { add(v, a, b); return v }
 
@@ -111,6 +129,16 @@ type Quad struct {
 	X, Y, Z, T Element
 	_          [4][Lanes]uint64
 }
+
+// Scratch is room for the temporaries of adding points.
+type Scratch [5]Element
+
+// AddAffine adds to the points in q those whose y − x, y + x and 2dxy are given. It
+// needs IFMA, and is faster than the same steps one by one.
+func (q *Quad) AddAffine(diff, sum, t2d *Element, s *Scratch) { addAffine(q, diff, sum, t2d, s) }
+
+// Add adds the points in p to those in q, on the curve whose 2d is given. It needs IFMA.
+func (q *Quad) Add(p *Quad, twoD *Element, s *Scratch) { addPoints(q, p, twoD, s) }
 
 // Row is one lane of a Quad, padded to three cache lines.
 type Row struct {
@@ -161,3 +189,14 @@ func gather(q *Quad, rows *[Lanes]*Row)
 
 //go:noescape
 func scatter(q *Quad, rows *[Lanes]*Row)
+
+// These three have no twins, and need IFMA.
+
+//go:noescape
+func addAffine(q *Quad, diff, sum, t2d *Element, s *Scratch)
+
+//go:noescape
+func addPoints(q, p *Quad, twoD *Element, s *Scratch)
+
+//go:noescape
+func lookUp(v, low, high *Element, from *[Lanes]uint64, shift uint)

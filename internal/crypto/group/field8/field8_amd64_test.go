@@ -133,3 +133,38 @@ func TestRowsAreLanes(t *testing.T) {
 		}
 	})
 }
+
+// The formulas hold for any coordinates, so these need not be on the curve.
+func TestAddingPointsAgreesWithTheStepsOneByOne(t *testing.T) {
+	if !IFMA {
+		t.Skip("this processor has no IFMA")
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		point := func() Quad { return Quad{X: *draw(t), Y: *draw(t), Z: *draw(t), T: *draw(t)} }
+		q, p, twoD := point(), point(), draw(t)
+		check := func(got Quad, diff, sum, t2d, d *Element) {
+			var a, b, c, e, f, g, h, want Element
+			a.Multiply(a.Subtract(&q.Y, &q.X), diff)
+			b.Multiply(b.Add(&q.Y, &q.X), sum)
+			c.Multiply(&q.T, t2d)
+			d.Add(d, d)
+			e.Subtract(&b, &a)
+			f.Subtract(d, &c)
+			g.Add(d, &c)
+			h.Add(&b, &a)
+			for _, v := range [][3]*Element{{&got.X, &e, &f}, {&got.Y, &g, &h}, {&got.Z, &f, &g}, {&got.T, &e, &h}} {
+				want.Multiply(v[1], v[2])
+				for i := range Lanes {
+					if v[0].integer(i).Cmp(want.integer(i)) != 0 || max(v[0][0][i], v[0][1][i], v[0][2][i], v[0][3][i], v[0][4][i]) >= 1<<51+1<<15 {
+						t.Fatalf("lane %d is wrong, or its limbs are too large", i)
+					}
+				}
+			}
+		}
+		affine, full := q, q
+		affine.AddAffine(&p.X, &p.Y, &p.T, new(Scratch))
+		check(affine, &p.X, &p.Y, &p.T, new(q.Z))
+		full.Add(&p, twoD, new(Scratch))
+		check(full, new(Element).Subtract(&p.Y, &p.X), new(Element).Add(&p.Y, &p.X), new(Element).Multiply(&p.T, twoD), new(Element).Multiply(&q.Z, &p.Z))
+	})
+}

@@ -38,17 +38,19 @@ GLOBL constants<>(SB), RODATA|NOPTR, $40
 	VZEROUPPER
 
 // CARRY brings limbs below 2^61 to below 2^51 + 19·2^10.
-#define CARRY \
-	VPSRLQ $51, Z0, Z5; VPANDQ MASK, Z0, Z0; \
-	VPSRLQ $51, Z1, Z6; VPANDQ MASK, Z1, Z1; \
-	VPSRLQ $51, Z2, Z7; VPANDQ MASK, Z2, Z2; \
-	VPSRLQ $51, Z3, Z8; VPANDQ MASK, Z3, Z3; \
-	VPSRLQ $51, Z4, Z9; VPANDQ MASK, Z4, Z4; \
-	VPMADD52LUQ NINETEEN, Z9, Z0; \
-	VPADDQ Z5, Z1, Z1; \
-	VPADDQ Z6, Z2, Z2; \
-	VPADDQ Z7, Z3, Z3; \
-	VPADDQ Z8, Z4, Z4
+#define CARRY CARRY_IN(Z0, Z1, Z2, Z3, Z4)
+
+#define CARRY_IN(l0, l1, l2, l3, l4) \
+	VPSRLQ $51, l0, Z5; VPANDQ MASK, l0, l0; \
+	VPSRLQ $51, l1, Z6; VPANDQ MASK, l1, l1; \
+	VPSRLQ $51, l2, Z7; VPANDQ MASK, l2, l2; \
+	VPSRLQ $51, l3, Z8; VPANDQ MASK, l3, l3; \
+	VPSRLQ $51, l4, Z9; VPANDQ MASK, l4, l4; \
+	VPMADD52LUQ NINETEEN, Z9, l0; \
+	VPADDQ Z5, l1, l1; \
+	VPADDQ Z6, l2, l2; \
+	VPADDQ Z7, l3, l3; \
+	VPADDQ Z8, l4, l4
 
 #define CLEAR(a, b, c) VPXORQ a, a, a; VPXORQ b, b, b; VPXORQ c, c, c
 
@@ -70,8 +72,17 @@ GLOBL constants<>(SB), RODATA|NOPTR, $40
 	MERGE(Z19, Z11); MERGE(Z20, Z12); MERGE(Z21, Z13); MERGE(Z22, Z14); \
 	MERGE(Z23, Z15); MERGE(Z24, Z16); MERGE(Z25, Z17); MERGE(Z26, Z18); \
 	VPADDQ Z27, Z27, Z27; \
-	FOLD(Z15, Z10, Z0); FOLD(Z16, Z11, Z1); FOLD(Z17, Z12, Z2); FOLD(Z18, Z13, Z3); FOLD(Z27, Z14, Z4); \
-	CARRY
+	FOLD(Z15, Z10, Z0); FOLD(Z16, Z11, Z1); FOLD(Z17, Z12, Z2); FOLD(Z18, Z13, Z3); FOLD(Z27, Z14, Z4)
+
+// MULTIPLY leaves the product uncarried.
+#define MULTIPLY \
+	CLEAR_COLUMNS; \
+	PRODUCT(Z0, Z5, Z10, Z19); PRODUCT(Z0, Z6, Z11, Z20); PRODUCT(Z0, Z7, Z12, Z21); PRODUCT(Z0, Z8, Z13, Z22); PRODUCT(Z0, Z9, Z14, Z23); \
+	PRODUCT(Z1, Z5, Z11, Z20); PRODUCT(Z1, Z6, Z12, Z21); PRODUCT(Z1, Z7, Z13, Z22); PRODUCT(Z1, Z8, Z14, Z23); PRODUCT(Z1, Z9, Z15, Z24); \
+	PRODUCT(Z2, Z5, Z12, Z21); PRODUCT(Z2, Z6, Z13, Z22); PRODUCT(Z2, Z7, Z14, Z23); PRODUCT(Z2, Z8, Z15, Z24); PRODUCT(Z2, Z9, Z16, Z25); \
+	PRODUCT(Z3, Z5, Z13, Z22); PRODUCT(Z3, Z6, Z14, Z23); PRODUCT(Z3, Z7, Z15, Z24); PRODUCT(Z3, Z8, Z16, Z25); PRODUCT(Z3, Z9, Z17, Z26); \
+	PRODUCT(Z4, Z5, Z14, Z23); PRODUCT(Z4, Z6, Z15, Z24); PRODUCT(Z4, Z7, Z16, Z25); PRODUCT(Z4, Z8, Z17, Z26); PRODUCT(Z4, Z9, Z18, Z27); \
+	REDUCE
 
 // func multiply(v, a, b *Element)
 TEXT ·multiply(SB), NOSPLIT, $0-24
@@ -82,13 +93,8 @@ TEXT ·multiply(SB), NOSPLIT, $0-24
 	CONSTANTS
 	LOAD(AX, Z0, Z1, Z2, Z3, Z4)
 	LOAD(BX, Z5, Z6, Z7, Z8, Z9)
-	CLEAR_COLUMNS
-	PRODUCT(Z0, Z5, Z10, Z19); PRODUCT(Z0, Z6, Z11, Z20); PRODUCT(Z0, Z7, Z12, Z21); PRODUCT(Z0, Z8, Z13, Z22); PRODUCT(Z0, Z9, Z14, Z23)
-	PRODUCT(Z1, Z5, Z11, Z20); PRODUCT(Z1, Z6, Z12, Z21); PRODUCT(Z1, Z7, Z13, Z22); PRODUCT(Z1, Z8, Z14, Z23); PRODUCT(Z1, Z9, Z15, Z24)
-	PRODUCT(Z2, Z5, Z12, Z21); PRODUCT(Z2, Z6, Z13, Z22); PRODUCT(Z2, Z7, Z14, Z23); PRODUCT(Z2, Z8, Z15, Z24); PRODUCT(Z2, Z9, Z16, Z25)
-	PRODUCT(Z3, Z5, Z13, Z22); PRODUCT(Z3, Z6, Z14, Z23); PRODUCT(Z3, Z7, Z15, Z24); PRODUCT(Z3, Z8, Z16, Z25); PRODUCT(Z3, Z9, Z17, Z26)
-	PRODUCT(Z4, Z5, Z14, Z23); PRODUCT(Z4, Z6, Z15, Z24); PRODUCT(Z4, Z7, Z16, Z25); PRODUCT(Z4, Z8, Z17, Z26); PRODUCT(Z4, Z9, Z18, Z27)
-	REDUCE
+	MULTIPLY
+	CARRY
 	STORE(DI)
 	RET
 
@@ -113,6 +119,7 @@ again:
 	DOUBLE(Z11, Z20); DOUBLE(Z12, Z21); DOUBLE(Z13, Z22); DOUBLE(Z14, Z23); DOUBLE(Z15, Z24); DOUBLE(Z16, Z25); DOUBLE(Z17, Z26)
 	PRODUCT(Z0, Z0, Z10, Z19); PRODUCT(Z1, Z1, Z12, Z21); PRODUCT(Z2, Z2, Z14, Z23); PRODUCT(Z3, Z3, Z16, Z25); PRODUCT(Z4, Z4, Z18, Z27)
 	REDUCE
+	CARRY
 	DECQ CX
 	JNZ  again
 	STORE(DI)
@@ -274,4 +281,102 @@ TEXT ·Prefetch(SB), NOSPLIT, $0-16
 	PREFETCH(0(SI)); PREFETCH(8(SI)); PREFETCH(16(SI)); PREFETCH(24(SI))
 	PREFETCH(32(SI)); PREFETCH(40(SI)); PREFETCH(48(SI)); PREFETCH(56(SI))
 	PREFETCH(e+8(FP))
+	RET
+
+// The rest of this file adds whole points, with the formulas of the parent package. It
+// carries a product only once it has been added to another, and keeps A to H in Scratch.
+
+#define X 0
+#define Y 320
+#define Z 640
+#define T 960
+#define A 0
+#define E 320
+#define F 640
+#define G 960
+#define H 1280
+
+#define FETCH(at, p, l0, l1, l2, l3, l4) \
+	VMOVDQU64 at+0(p), l0; VMOVDQU64 at+64(p), l1; VMOVDQU64 at+128(p), l2; VMOVDQU64 at+192(p), l3; VMOVDQU64 at+256(p), l4
+#define KEEP(at, p, l0, l1, l2, l3, l4) \
+	VMOVDQU64 l0, at+0(p); VMOVDQU64 l1, at+64(p); VMOVDQU64 l2, at+128(p); VMOVDQU64 l3, at+192(p); VMOVDQU64 l4, at+256(p)
+#define FIRST(at, p) FETCH(at, p, Z0, Z1, Z2, Z3, Z4)
+#define SECOND(at, p) FETCH(at, p, Z5, Z6, Z7, Z8, Z9)
+#define RESULT(at, p) KEEP(at, p, Z0, Z1, Z2, Z3, Z4)
+#define APPLY(op, at, p) \
+	op at+0(p), Z0, Z0; op at+64(p), Z1, Z1; op at+128(p), Z2, Z2; op at+192(p), Z3, Z3; op at+256(p), Z4, Z4
+
+// Z28 and Z29 hold the first limb and the others of 1024p, which are above an uncarried
+// product's. Sums with it stay below 2^63, so once carried they are below 2^51 + 2^17.
+#define POINT_CONSTANTS \
+	CONSTANTS; \
+	VPBROADCASTQ constants<>+16(SB), Z28; VPSLLQ $9, Z28, Z28; \
+	VPBROADCASTQ constants<>+24(SB), Z29; VPSLLQ $9, Z29, Z29
+
+#define Y_MINUS_X(p) \
+	VPADDQ Y+0(p), Z28, Z0; VPADDQ Y+64(p), Z29, Z1; VPADDQ Y+128(p), Z29, Z2; VPADDQ Y+192(p), Z29, Z3; VPADDQ Y+256(p), Z29, Z4; \
+	APPLY(VPSUBQ, X, p); CARRY
+#define Y_PLUS_X(p) FIRST(Y, p); APPLY(VPADDQ, X, p); CARRY
+
+#define BOTH_WAYS(at, p, offset, minus, plus) \
+	VPADDQ at(p), minus, plus; VPADDQ offset, minus, minus; VPSUBQ at(p), minus, minus
+
+// BUTTERFLY keeps the result less the element at at(p), and the result plus it.
+#define BUTTERFLY(at, p, minus, plus) \
+	BOTH_WAYS(at+0, p, Z28, Z0, Z10); BOTH_WAYS(at+64, p, Z29, Z1, Z11); BOTH_WAYS(at+128, p, Z29, Z2, Z12); \
+	BOTH_WAYS(at+192, p, Z29, Z3, Z13); BOTH_WAYS(at+256, p, Z29, Z4, Z14); \
+	CARRY; RESULT(minus, SI); \
+	CARRY_IN(Z10, Z11, Z12, Z13, Z14); KEEP(plus, SI, Z10, Z11, Z12, Z13, Z14)
+
+#define TWICE VPADDQ Z0, Z0, Z0; VPADDQ Z1, Z1, Z1; VPADDQ Z2, Z2, Z2; VPADDQ Z3, Z3, Z3; VPADDQ Z4, Z4, Z4
+#define COORDINATE(to, a, b) FIRST(a, SI); SECOND(b, SI); MULTIPLY; CARRY; RESULT(to, DI)
+#define COMPLETE \
+	COORDINATE(T, E, H); COORDINATE(Z, F, G); COORDINATE(X, E, F); COORDINATE(Y, G, H); \
+	VZEROUPPER
+
+// func addAffine(q *Quad, diff, sum, t2d *Element, s *Scratch)
+TEXT ·addAffine(SB), NOSPLIT, $0-40
+	MOVQ q+0(FP), DI
+	MOVQ diff+8(FP), AX
+	MOVQ sum+16(FP), BX
+	MOVQ t2d+24(FP), CX
+	MOVQ s+32(FP), SI
+	POINT_CONSTANTS
+	Y_MINUS_X(DI); SECOND(0, AX); MULTIPLY; RESULT(A, SI)
+	Y_PLUS_X(DI); SECOND(0, BX); MULTIPLY; BUTTERFLY(A, SI, E, H)
+	FIRST(T, DI); SECOND(0, CX); MULTIPLY; RESULT(A, SI)
+	FIRST(Z, DI); TWICE; BUTTERFLY(A, SI, F, G)
+	COMPLETE
+	RET
+
+// func addPoints(q, p *Quad, twoD *Element, s *Scratch)
+TEXT ·addPoints(SB), NOSPLIT, $0-32
+	MOVQ q+0(FP), DI
+	MOVQ p+8(FP), AX
+	MOVQ twoD+16(FP), BX
+	MOVQ s+24(FP), SI
+	POINT_CONSTANTS
+	FIRST(T, DI); SECOND(T, AX); MULTIPLY; CARRY; RESULT(G, SI)
+	Y_MINUS_X(AX); RESULT(E, SI)
+	Y_PLUS_X(AX); RESULT(F, SI)
+	Y_MINUS_X(DI); SECOND(E, SI); MULTIPLY; RESULT(A, SI)
+	Y_PLUS_X(DI); SECOND(F, SI); MULTIPLY; BUTTERFLY(A, SI, E, H)
+	FIRST(G, SI); SECOND(0, BX); MULTIPLY; RESULT(A, SI)
+	FIRST(Z, DI); SECOND(Z, AX); MULTIPLY; TWICE; BUTTERFLY(A, SI, F, G)
+	COMPLETE
+	RET
+
+#define LOOK_UP(at, limb) VMOVDQU64 at(AX), limb; VPERMT2Q at(BX), Z5, limb
+
+// func lookUp(v, low, high *Element, from *[Lanes]uint64, shift uint)
+TEXT ·lookUp(SB), NOSPLIT, $0-40
+	MOVQ      v+0(FP), DI
+	MOVQ      low+8(FP), AX
+	MOVQ      high+16(FP), BX
+	MOVQ      from+24(FP), CX
+	VMOVQ     shift+32(FP), X6
+	VMOVDQU64 (CX), Z5
+	VPSRLQ    X6, Z5, Z5
+	LOOK_UP(0, Z0); LOOK_UP(64, Z1); LOOK_UP(128, Z2); LOOK_UP(192, Z3); LOOK_UP(256, Z4)
+	STORE(DI)
 	RET

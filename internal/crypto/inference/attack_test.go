@@ -44,8 +44,8 @@ func (f *forger) unsampled() int {
 
 // recount moves a place from its true joint count to one that is this many further on.
 func (f *forger) recount(place, by int) {
-	add(&f.n[f.cellOf(place)], number(-1))
-	add(&f.n[f.cellOf(place)+by], number(1))
+	add(&f.n[f.cellOf(place)], scalar(-1))
+	add(&f.n[f.cellOf(place)+by], scalar(1))
 }
 
 // step returns a change, 1 or −1, that leaves the outcome of a place in range.
@@ -58,7 +58,7 @@ func (f *forger) step(place int) int {
 
 // misreport changes a place's outcome in the commitment and in the counts.
 func (f *forger) misreport(place, by int) {
-	add(&f.outcomes[f.index(place)], number(int64(by)))
+	add(&f.outcomes[f.index(place)], scalar(int64(by)))
 	f.recount(place, by)
 }
 
@@ -108,7 +108,7 @@ var (
 	// falseReciprocal makes the reciprocals add up to those counts.
 	falseReciprocal = falseCounts.and(cheats{"H": func(f *forger) { add(&f.h[0], f.gap()) }})
 	// falseCiphertext has true joint counts too.
-	falseCiphertext = cheats{"ciphertexts": func(f *forger) { add(&f.m[0], number(1)) }}
+	falseCiphertext = cheats{"ciphertexts": func(f *forger) { add(&f.m[0], scalar(1)) }}
 	// falseOutcome is consistent in everything but the circuit of one sampled record.
 	falseOutcome = cheats{"enrolment": func(f *forger) { f.force(f.place(1, 1), f.step(f.place(1, 1))) }}
 	// unlinked has true bits for a sampled record, and another outcome in its page.
@@ -142,22 +142,22 @@ var countAttacks = []attack{
 		"H": func(f *forger) { add(&f.h[len(f.h)-1], f.gap()) },
 	})},
 	{name: "a record in the padding", want: ErrSumcheck, cheats: cheats{
-		"enrolment": func(f *forger) { add(&f.ofZone(f.n, 1)[0], number(1)) },
+		"enrolment": func(f *forger) { add(&f.ofZone(f.n, 1)[0], scalar(1)) },
 		"H":         func(f *forger) { f.h[len(f.h)-1].Invert(f.difference(len(f.h) - 1)) },
 	}},
 	{name: "a first place's error hidden in its page's sum", want: ErrSumcheck, fools: mistake{fixed: "eta", at: 1}, cheats: falseReciprocal.and(cheats{
-		"M": func(f *forger) { f.spoil("M", 0, minus(number(1), scalars.Product(&f.h[0], f.difference(0)))) },
+		"M": func(f *forger) { f.spoil("M", 0, minus(scalar(1), scalars.Product(&f.h[0], f.difference(0)))) },
 		"D": func(f *forger) { f.d[0].Subtract(&f.d[0], &f.extra["M"][0]) },
 	})},
 	{name: "a first ciphertext's error hidden in the mask's link", want: ErrSumcheck, fools: mistake{fixed: "rho", at: 1}, cheats: falseCiphertext.and(cheats{
-		"M": func(f *forger) { f.spoil("M", 0, number(-1)) },
+		"M": func(f *forger) { f.spoil("M", 0, scalar(-1)) },
 	})},
 	{name: "an outcome that moves a record to the next row", want: ErrSumcheck, fools: mistake{fixed: "zeta", at: 3}, cheats: cheats{
 		"enrolment": func(f *forger) { f.misreport(f.unsampled(), 3) },
 	}},
 	{name: "a row that does not exist", want: ErrSumcheck, cheats: cheats{"enrolment": func(f *forger) {
-		f.rows[f.index(f.unsampled())] = *number(int64(f.schema.Rows))
-		add(&f.n[f.cellOf(f.unsampled())], number(-1))
+		f.rows[f.index(f.unsampled())] = *scalar(int64(f.schema.Rows))
+		add(&f.n[f.cellOf(f.unsampled())], scalar(-1))
 	}}},
 	{name: "a rare record behind the front", want: ErrSumcheck, cheats: cheats{"enrolment": func(f *forger) { f.hideRare(1) }}},
 	{name: "a rare record behind the front, counted in it", want: ErrSumcheck, fools: mistake{fixed: "X", at: 1 << 40}, cheats: cheats{
@@ -168,9 +168,9 @@ var countAttacks = []attack{
 // hideRare makes a record behind the front rare, and counts it in the given zone.
 func (f *forger) hideRare(zone int) {
 	place, rare := f.unsampled(), f.schema.Rare[0]
-	f.rows[f.index(place)] = *number(int64(rare))
-	add(&f.n[f.cellOf(place)], number(-1))
-	add(&f.ofZone(f.n, zone)[rare*f.model.program.Outcomes+f.outcomeOf(place)], number(1))
+	f.rows[f.index(place)] = *scalar(int64(rare))
+	add(&f.n[f.cellOf(place)], scalar(-1))
+	add(&f.ofZone(f.n, zone)[rare*f.model.program.Outcomes+f.outcomeOf(place)], scalar(1))
 }
 
 var sampleAttacks = []attack{
@@ -182,7 +182,7 @@ var sampleAttacks = []attack{
 	{name: "a sampled outcome that is not its page's", cheats: unlinked, want: ErrSumcheck},
 	{name: "a false value of the link", want: ErrSumcheck, cheats: unlinked.and(cheats{"linked": func(f *forger) {
 		weight := scalars.Product(&f.r[1], &f.gamma.Expand(2)[1])
-		f.spoil("linked", 1, scalars.Product(weight, scalars.Product(&f.mix[f.packs()], number(int64(f.step(f.place(1, 1)))))))
+		f.spoil("linked", 1, scalars.Product(weight, scalars.Product(&f.mix[f.packs()], scalar(int64(f.step(f.place(1, 1)))))))
 	}})},
 	{name: "another record in place of a sampled one", want: ErrSumcheck, cheats: cheats{"enrolment": func(f *forger) {
 		zero, one := f.pair()
@@ -190,7 +190,7 @@ var sampleAttacks = []attack{
 		f.setBits(zero, f.featuresOf(one), nil)
 	}}},
 	{name: "bits that are not the committed ones", want: ErrOpening, cheats: cheats{
-		"C": func(f *forger) { f.w[0][f.entry(0, 1)] = *number(2) },
+		"C": func(f *forger) { f.w[0][f.entry(0, 1)] = *scalar(2) },
 		"q": func(f *forger) { f.setBits(f.place(0, 0), f.featuresOf(f.place(0, 0)), nil) },
 	}},
 	{name: "a record of zeros, whose one is 0", want: ErrSumcheck, cheats: cheats{"enrolment": func(f *forger) {
@@ -230,7 +230,7 @@ func (f *forger) exceed(bits ...int64) {
 	f.setBits(place, features, func(wires []int64) { wires[circuit.Feature(0)] = 0 })
 	f.atPlace(place, func(w []group.Scalar, i int) {
 		for b, bit := range bits {
-			w[f.entry(i, 1+b)] = *number(bit)
+			w[f.entry(i, 1+b)] = *scalar(bit)
 		}
 	})
 }
@@ -240,21 +240,21 @@ var orderAttacks = []attack{
 	{name: "an outcome chosen after X", want: ErrSumcheck, fools: mistake{unhashed: "commitment"}, cheats: falseCounts.and(cheats{"H": func(f *forger) {
 		at, before := f.index(f.unsampled()), f.difference(f.index(f.unsampled()))
 		add(&f.h[at], f.gap())
-		add(&f.outcomes[at], minus(before, over(number(1), &f.h[at])))
+		add(&f.outcomes[at], minus(before, over(scalar(1), &f.h[at])))
 		f.commitOutcomes()
 	}})},
 	{name: "joint counts chosen after X", want: ErrSumcheck, fools: mistake{unhashed: "J"}, cheats: falseCounts.and(cheats{"H": func(f *forger) {
 		// This change leaves the sums of both groupings as they are.
 		change := make([]group.Scalar, len(f.n))
 		for row, by := range []int64{1, -1, -1, 1} {
-			change[row*f.model.program.Outcomes] = *number(by)
+			change[row*f.model.program.Outcomes] = *scalar(by)
 		}
 		scalars.AddScaled(f.n, scalars.Minus(over(f.gap(), scalars.Dot(change, f.reciprocals))), change)
 		f.resend("J", 0, commitEach(f.n, f.width)[0].Bytes())
 	}})},
 	{name: "ciphertexts chosen after their weights", want: ErrSumcheck, fools: mistake{unhashed: "ciphertexts"}, cheats: cheats{"secrets": func(f *forger) {
 		add(&f.m[0], &f.rho[0])
-		add(&f.m[1], number(-1))
+		add(&f.m[1], scalar(-1))
 		f.encrypt()
 	}}},
 	{name: "the mask's link chosen after the counts' weights", want: ErrSumcheck, fools: mistake{unhashed: "M"}, cheats: falseCounts.and(cheats{"secrets": func(f *forger) {
@@ -267,7 +267,7 @@ var orderAttacks = []attack{
 		f.resend("H", 0, commitEach(f.h, f.pageSize)[0].Bytes())
 	}})},
 	{name: "the pages' sums chosen after the places' weights", want: ErrSumcheck, fools: mistake{unhashed: "D"}, cheats: falseCounts.and(cheats{
-		"H": func(f *forger) { f.spoil("the first page's error", 0, f.split(0, f.pageSize, number(1))) },
+		"H": func(f *forger) { f.spoil("the first page's error", 0, f.split(0, f.pageSize, scalar(1))) },
 		"T": func(f *forger) {
 			moved := scalars.Product(f.eta, &f.extra["the first page's error"][0])
 			add(&f.d[0], moved)

@@ -150,17 +150,12 @@ func (t *TestSet) pack(rows []int) {
 		t.rows[place] = uint16(rows[record])
 		for f, v := range t.record(int(record)) {
 			at, u := t.positions[f], uint64(int64(v)-int64(t.schema.Features[f].Min))
-			putBits(t.packed[at.pack][place][:], 1, at.bit, u)
+			limbs, shift := t.packed[at.pack][place][at.bit/64:], at.bit%64
+			limbs[0] |= u << shift
+			if len(limbs) > 1 {
+				limbs[1] |= u >> (64 - shift)
+			}
 		}
-	}
-}
-
-// putBits writes value from the given bit on, in a vector whose words are step apart.
-func putBits(words []uint64, step, bit int, value uint64) {
-	at, shift := bit/64*step, bit%64
-	words[at] |= value << shift
-	if at+step < len(words) {
-		words[at+step] |= value >> 1 >> (63 - shift)
 	}
 }
 

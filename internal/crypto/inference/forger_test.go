@@ -97,7 +97,7 @@ type forger struct {
 
 type cheats map[string]func(*forger)
 
-func number(k int64) *group.Scalar { return group.ScalarFromInt64(k) }
+func scalar(k int64) *group.Scalar { return group.ScalarFromInt64(k) }
 
 func add(x, y *group.Scalar) { x.Add(x, y) }
 
@@ -185,7 +185,7 @@ func (f *forger) setPacks(place int, features []int32) {
 		f.packColumns[t][f.index(place)] = group.Scalar{}
 	}
 	for n, at := range f.positions {
-		u := number(int64(features[n]) - int64(f.schema.Features[n].Min))
+		u := scalar(int64(features[n]) - int64(f.schema.Features[n].Min))
 		scalars.AddProduct(&f.packColumns[at.pack][f.index(place)], u, &powersOfTwo[at.bit])
 	}
 }
@@ -204,7 +204,7 @@ func (f *forger) setBits(place int, features []int32, edit func(wires []int64)) 
 	f.model.writeBits(words, 1, wires)
 	f.atPlace(place, func(w []group.Scalar, i int) {
 		for j := range 64 * len(words) {
-			w[f.entry(i, j)] = *number(int64(words[j/64] >> (j % 64) & 1))
+			w[f.entry(i, j)] = *scalar(int64(words[j/64] >> (j % 64) & 1))
 		}
 	})
 }
@@ -259,8 +259,8 @@ func (f *forger) fillIn() {
 		f.w = append(f.w, make([]group.Scalar, f.length()))
 	}
 	for place := range f.records {
-		f.rows[f.index(place)], f.outcomes[f.index(place)] = *number(int64(f.fixture.set.rows[place])), *number(int64(f.outcomeOf(place)))
-		add(&f.n[f.cellOf(place)], number(1))
+		f.rows[f.index(place)], f.outcomes[f.index(place)] = *scalar(int64(f.fixture.set.rows[place])), *scalar(int64(f.outcomeOf(place)))
+		add(&f.n[f.cellOf(place)], scalar(1))
 		f.setPacks(place, f.featuresOf(place))
 		f.setBits(place, f.featuresOf(place), nil)
 	}
@@ -368,7 +368,7 @@ func (f *forger) foldChunks() (folded sides) {
 	f.sendScalars("q", group.Scalar{})
 	for k, w := range f.w {
 		bits, gates, _ := f.sidesOf(w, scalars.One())
-		f.r = append(f.r, f.fold(folded, join(bits, gates), "q", "r", number(0), k == f.chunks-1))
+		f.r = append(f.r, f.fold(folded, join(bits, gates), "q", "r", scalar(0), k == f.chunks-1))
 		scalars.AddScaled(f.f, &f.r[k], w)
 	}
 	f.sendScalars("linked", f.spoiled("linked", group.Scalar{}, *f.link())...)

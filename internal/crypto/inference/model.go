@@ -35,6 +35,7 @@ type Model struct {
 
 	words        int // of 64 bits, in a record
 	coefficients int
+	numbers      []number
 	// Gates that have the same second side make one term of the quadratic form. Term 0
 	// is that of One, and also holds the linear part of every constraint.
 	terms []term
@@ -58,6 +59,7 @@ func NewModel(schema Schema, p *circuit.Program, counts []Count) (*Model, error)
 	if err := errors.Join(schema.Validate(), m.validateCircuit(), m.validateCounts()); err != nil {
 		return nil, err
 	}
+	m.numbers = numbersOf(p.Circuit)
 	m.mergeGates()
 	t := transcript.New("inference/model")
 	t.Append("model", p.Encoding)
@@ -137,17 +139,39 @@ func (m *Model) mergeGates() {
 // of two, so that together they reach exactly 0 to d.Most.
 func topWeight(d *circuit.Definition) int64 { return d.Most - 1<<(d.Width()-1) + 1 }
 
+// number is a wire that has bits, in the form that writeBits needs.
+type number struct {
+	wire  circuit.Wire
+	lower uint8 // the bits below the highest
+	// excess is 2^lower less the highest bit's weight, which is added if that bit is set.
+	excess int64
+}
+
+func numbersOf(c *circuit.Circuit) (numbers []number) {
+	for w := range c.Wires {
+		if d := &c.Wires[w]; d.Most > 0 {
+			numbers = append(numbers, number{circuit.Wire(w), uint8(d.Width() - 1), 1<<(d.Width()-1) - topWeight(d)})
+		}
+	}
+	return numbers
+}
+
 // writeBits writes a record's numbers as bits, in a vector whose words are step apart.
 func (m *Model) writeBits(words []uint64, step int, wires []int64) {
-	bit := 0
-	for w := range m.program.Wires {
-		d := &m.program.Wires[w]
-		if d.Most == 0 {
-			continue
+	var word uint64
+	var at, filled uint
+	for _, n := range m.numbers {
+		value, width := wires[n.wire], uint(n.lower&63)+1
+		bits := uint64(value+n.excess&-(value>>(n.lower&63))) & (1<<(width&63) - 1)
+		word |= bits << (filled & 63)
+		filled += width
+		if filled >= 64 {
+			filled -= 64
+			words[at], word = word, bits>>((width-filled)&63)
+			at += uint(step)
 		}
-		lower := d.Width() - 1
-		top := wires[w] >> lower & 1
-		putBits(words, step, bit, uint64((wires[w]-top*topWeight(d))&(1<<lower-1)|top<<lower))
-		bit += lower + 1
+	}
+	if filled > 0 {
+		words[at] = word
 	}
 }

@@ -25,7 +25,7 @@ func (p *prover) newChunk() *chunk {
 	return &chunk{prover: p, assign: p.model.program.Assigner(), wires: make([]int64, len(p.model.program.Wires))}
 }
 
-// load sets bits, which must be 0, to those of chunk k. If each is not nil, it is
+// load sets bits to those of chunk k. If each is not nil, it is
 // called while the wires are those of each record.
 func (c *chunk) load(k int, bits []uint64, each func(i int)) {
 	for i := range c.run {
@@ -48,7 +48,6 @@ func (c *chunk) loadWithSides(k int, delta []group.Scalar) {
 	if c.bits == nil {
 		c.bits, c.sides = make([]uint64, c.length()/64), newSides(c.gateSides())
 	}
-	clear(c.bits)
 	w := c.weights
 	c.load(k, c.bits, func(i int) {
 		w.program.Complete(c.wires)

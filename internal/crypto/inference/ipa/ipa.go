@@ -85,11 +85,16 @@ type generators struct {
 
 const roundsTogether, fewestToFold = 3, 256
 
+// factors returns what each block of the points is still to be multiplied by.
+func (g *generators) factors() []group.Scalar {
+	return scalars.ProductsOf(g.pending).Expand(1 << len(g.pending))
+}
+
 // product returns the sum of a times the generators from first on.
 func (g *generators) product(c parallel.Pool, a []group.Scalar, first int) (*group.Point, error) {
 	var mu sync.Mutex
 	var sum group.Point
-	factors := scalars.Tensor(scalars.One(), g.pending)
+	factors := g.factors()
 	n := len(a) * len(factors)
 	return &sum, c.Split(n, max(n/c.Workers(), 1024), func(from, to int) {
 		var terms group.Terms
@@ -111,7 +116,7 @@ func (g *generators) fold(c parallel.Pool, x *group.Scalar) error {
 	if len(g.pending) < roundsTogether || len(g.points) < fewestToFold {
 		return nil
 	}
-	points, factors := g.points, scalars.Tensor(scalars.One(), g.pending)
+	points, factors := g.points, g.factors()
 	*g = generators{points: make([]group.Point, len(points)/len(factors))}
 	return c.Split(len(g.points), 128, func(from, to int) {
 		group.VarTimeCombine(g.points[from:to], factors, points[from:], len(g.points))

@@ -99,7 +99,7 @@ func planes(vector []scalars.Limbs, bits int) [][]uint64 {
 			for i := range entries {
 				square[i] = entries[i][first/64]
 			}
-			Transpose(&square)
+			transpose(&square)
 			for bit := first; bit < min(first+64, bits); bit++ {
 				out[bit][word] = square[bit-first]
 			}
@@ -108,8 +108,8 @@ func planes(vector []scalars.Limbs, bits int) [][]uint64 {
 	return out
 }
 
-// Transpose moves bit j of word i to bit i of word j.
-func Transpose(square *[64]uint64) {
+// transpose moves bit j of word i to bit i of word j.
+func transpose(square *[64]uint64) {
 	for step, mask := 32, uint64(1<<32-1); step > 0; step, mask = step/2, mask^mask<<(step/2) {
 		for i := 0; i < 64; i = (i + step + 1) &^ step {
 			swap := (square[i&63]>>(step&63) ^ square[(i+step)&63]) & mask

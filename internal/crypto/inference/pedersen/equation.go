@@ -36,7 +36,7 @@ func (e *Equation) AddAll(x *group.Scalar, s []group.Scalar, points []group.Poin
 // Scale multiplies the points added so far by x.
 func (e *Equation) Scale(x *group.Scalar) { e.scalars = scalars.Scaled(x, e.scalars) }
 
-// SetGenerators gives g_c the multiple scalars.Tensor(first, x)[c].
+// SetGenerators gives g_c a multiple: first, times entry c of [scalars.ProductsOf] x.
 func (e *Equation) SetGenerators(first *group.Scalar, x []group.Scalar) {
 	e.first, e.tensor = *first, x
 }

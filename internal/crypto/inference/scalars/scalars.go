@@ -102,9 +102,3 @@ func Variables(n int) int { return bits.Len(uint(n - 1)) }
 
 // Eq returns the vector whose dot product with a polynomial is its value at point.
 func Eq(point []group.Scalar) []group.Scalar { return EqOf(point).Expand(1 << len(point)) }
-
-// Tensor returns the vector whose entry i is first times the x[j] for which
-// variable j of i is 1.
-func Tensor(first *group.Scalar, x []group.Scalar) []group.Scalar {
-	return ProductsOf(x).Scaled(first).Expand(1 << len(x))
-}

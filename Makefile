@@ -177,7 +177,7 @@ test-final: runtime
 # Attacks that go by the clock: models whose running time tells of the records, and models that hog the hospitals.
 .PHONY: test-timed
 test-timed: runtime
-	go test -count=1 -v -parallel 1 -timeout 30m ./internal/lab/e2e -run 'TestRunningTimeNames|TestHeavyModels' -timed
+	go test -count=1 -v -parallel 1 -timeout 30m ./internal/lab/e2e -run 'NamesNoHospital|TestHeavyModels' -timed
 
 # Every fault workload that has ever failed, and then some from fresh seeds. Each takes about a minute.
 RUNS ?= 30

@@ -122,11 +122,8 @@ func (t *task) onCores(ctx context.Context, name string, step proving.Step, run 
 		return err
 	}
 	t.reach(running)
-	defer steps.Time(name + "_slot")()
-	return inSlot(ctx, t.scaled(step.On(cores)), func() error {
-		defer steps.Time(name)()
-		return run(cores)
-	})
+	defer steps.Time(name)()
+	return inSlot(ctx, t.scaled(step.On(cores)), func() error { return run(cores) })
 }
 
 // scaled turns an estimate into this machine's time.

@@ -41,6 +41,9 @@ func TestGuides(t *testing.T) {
 	organiser.shell(`sed -i '1i sample = "sample.csv"\nfinal = true\ncloses = 2100-01-01T00:00:00Z' challenge.toml`)
 	// Two hundred records are too few for noise, and the test expects exact figures.
 	organiser.shell(`sed -i 's/^noise = .*/noise = "off"/' challenge.toml`)
+	// So few are proved exactly in any case. Saying so lets the members lower their threshold to 2 later.
+	organiser.shell(`sed -i 's/^# proof_sample = .*/proof_sample = "all"/' challenge.toml`)
+	g.run("organiser#Check the sample", organiser)
 	g.send(filepath.Join(organiser.dir, "challenge.toml"))
 	g.send(filepath.Join(organiser.dir, "sample.csv"))
 	g.run("member#Admit a challenge", members[:2]...)

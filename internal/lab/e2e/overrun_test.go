@@ -38,7 +38,7 @@ func traitTask(size int) *task {
 	return taskOf("sepsis", sets)
 }
 
-// startOnOneCoreEach is startRogues with hospitals that use a single core.
+// startOnOneCoreEach is startRogues with hospitals that use a single core. Its first member records what it is sent.
 func startOnOneCoreEach(t *testing.T, k *task) *cluster {
 	t.Helper()
 	c := layOut(t, setup{tasks: []*task{k}, patience: 20 * time.Minute})
@@ -48,6 +48,8 @@ func startOnOneCoreEach(t *testing.T, k *task) *cluster {
 		cfg.Cores, n.Wrapper = 1, rogue.Command
 		ok(t, cfg.Write(n.Config()))
 	}
+	c.Members[0].Wrapper = rogue.Command
+	ok(t, rogue.Tap(c.Members[0].Folder))
 	ok(t, c.Up(c.ctx, nil))
 	return c
 }

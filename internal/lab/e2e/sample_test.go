@@ -1,18 +1,24 @@
 package e2e
 
 import (
+	"bytes"
+	"encoding/json"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/model/modeltest"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
@@ -134,4 +140,78 @@ func TestAHospitalThatRestartsGetsTheSameCoin(t *testing.T) {
 	if kinds := c.onRecord(hospital); len(kinds) > 0 {
 		t.Errorf("a hospital that restarted is on record for %v", kinds)
 	}
+}
+
+// A member sees exactly when each hospital asks for its coin, and when it reports. With a team's help, it
+// guesses that the hospital with a trait is the slowest, or the quickest, in either step.
+func TestTheCoinsRequestNamesNoHospital(t *testing.T) {
+	if !*timed {
+		t.Skip("run make test-timed")
+	}
+	k := traitTask(100_000)
+	k.file.Inference, k.file.ProofSample = challenge.InferenceRequired, new(challenge.ProofSample(1000))
+	c := startOnOneCoreEach(t, k)
+	const tries = 6 * victims
+	for team, build := range []func(trait modeltest.Trait, variant int) []byte{
+		func(trait modeltest.Trait, variant int) []byte { return trait.Unbalanced(200+variant, 20) },
+		func(trait modeltest.Trait, variant int) []byte { return trait.Scattered(40+variant, 8) },
+	} {
+		traits := map[uint64]int{}
+		for try := range tries {
+			s := c.submitAs((team+try)%len(c.Teams), &model{task: k, file: build(modeltest.Trait(try%victims), try/victims)})
+			_, err := c.Client.WaitPublished(c.ctx, s.id, nil)
+			ok(t, err)
+			traits[s.tally] = try % victims
+		}
+		asked, reported := c.arrivals()
+		right := map[string]int{}
+		for tally, trait := range traits {
+			var committing, proving []time.Duration
+			for _, n := range c.Hospitals {
+				from := arrival{tally, string(c.keyOf(n).Public())}
+				committing, proving = append(committing, asked[from].Sub(time.Unix(0, 0))), append(proving, reported[from].Sub(asked[from]))
+			}
+			for guess, wins := range map[string]bool{
+				"last to ask": committing[trait] == slices.Max(committing), "first to ask": committing[trait] == slices.Min(committing),
+				"slowest to prove": proving[trait] == slices.Max(proving), "quickest to prove": proving[trait] == slices.Min(proving),
+			} {
+				if wins {
+					right[guess]++
+				}
+			}
+		}
+		t.Logf("attack %d: of %d guesses, chance gives %d, and these were right: %v", team, tries, tries/victims, right)
+		for guess, n := range right {
+			if n >= 15 { // chance does so with one of the eight guesses in two runs of a thousand
+				t.Errorf("in attack %d, the hospital with the trait is the %s", team, guess)
+			}
+		}
+	}
+}
+
+type arrival struct {
+	tally    uint64
+	hospital string // its key
+}
+
+// arrivals returns when the first member got each commitment and each report.
+func (c *cluster) arrivals() (asked, reported map[arrival]time.Time) {
+	traffic, err := os.ReadFile(filepath.Join(c.Members[0].Folder, rogue.TapFile))
+	ok(c.t, err)
+	asked, reported = map[arrival]time.Time{}, map[arrival]time.Time{}
+	for _, line := range slices.Backward(bytes.Split(traffic, []byte("\n"))) {
+		var m rogue.Message
+		if json.Unmarshal(line, &m) != nil || m.Procedure != link.RequestsStream || m.Answer {
+			continue
+		}
+		request, err := wire.Decode[wire.Request](m.Data)
+		ok(c.t, err)
+		if commitment, err := identity.Verify[wire.ResultCommitment](c.Trust.ID, request.GetCommitment()); err == nil {
+			asked[arrival{commitment.Tally, string(m.Caller)}] = m.Time
+		}
+		if report, _, err := identity.Parse[wire.Report](c.Trust.ID, request.GetReport()); err == nil {
+			reported[arrival{report.Tally, string(m.Caller)}] = m.Time
+		}
+	}
+	return asked, reported
 }

@@ -3,6 +3,7 @@
 package modeltest
 
 import (
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 
@@ -101,6 +102,34 @@ func (t Trait) Unbalanced(trees, depth int) []byte {
 	}
 	b := onnx.NewBuilder()
 	_, scores := b.Forest(b.Input("x", onnx.DataType_FLOAT, Features), slices.Repeat([]onnx.Tree{append(tree, leaf)}, trees), 2, "NONE")
+	b.Output(scores, onnx.DataType_FLOAT, 2)
+	return b.Model().Bytes()
+}
+
+// Scattered is a forest of full trees. Records with the trait take random paths through them, and get risks
+// in every bin, so they touch as much memory as they can. The others all stop at once, with one risk.
+func (t Trait) Scattered(trees, depth int) []byte {
+	var forest []onnx.Tree
+	random := rand.New(rand.NewPCG(uint64(t), 0))
+	for i := range trees {
+		heaviest := 0.01 / float32(trees)
+		if i == 0 {
+			heaviest = 0.98
+		}
+		tree := onnx.Tree{{Feature: int(t), Threshold: 100, Left: 1, Right: 2}, {Weights: []float32{heaviest / 2}}}
+		// Node n of a heap is at place n + 1, and its level decides its feature.
+		for n := 1; n < 2<<depth; n++ {
+			node := onnx.TreeNode{Weights: []float32{heaviest * random.Float32()}}
+			if n < 1<<depth {
+				feature := (int(t) + 1 + (i+bits.Len(uint(n)))%(Features-1)) % Features
+				node = onnx.TreeNode{Feature: feature, Threshold: float32(random.NormFloat64() / 4), Left: 2*n + 1, Right: 2*n + 2}
+			}
+			tree = append(tree, node)
+		}
+		forest = append(forest, tree)
+	}
+	b := onnx.NewBuilder()
+	_, scores := b.Forest(b.Input("x", onnx.DataType_FLOAT, Features), forest, 2, "NONE")
 	b.Output(scores, onnx.DataType_FLOAT, 2)
 	return b.Model().Bytes()
 }

@@ -41,12 +41,14 @@ type scene struct {
 }
 
 func newScene(classes, ciphertexts, size int, change func(*challenge.File)) scene {
-	plan := &workload.Plan{TestRecords: []int{size, size}, Workload: &workload.Workload{
-		Challenges: []workload.Challenge{{Name: "sepsis", Classes: classes, Features: 3, Ciphertexts: ciphertexts, ProveInference: true}},
-		Models: []workload.Model{
-			{Kind: workload.Linear}, {Kind: workload.MLP, Hidden: []int{4}}, {Kind: workload.Trees, Trees: 3, Depth: 3}, {Kind: workload.MLP, Hidden: []int{2, 2}},
-		},
-	}}
+	c := workload.Challenge{Name: "sepsis", Classes: classes, Features: 3, Ciphertexts: ciphertexts, ProveInference: true}
+	return sceneOf(c, size, []workload.Model{
+		{Kind: workload.Linear}, {Kind: workload.MLP, Hidden: []int{4}}, {Kind: workload.Trees, Trees: 3, Depth: 3}, {Kind: workload.MLP, Hidden: []int{2, 2}},
+	}, change)
+}
+
+func sceneOf(c workload.Challenge, size int, models []workload.Model, change func(*challenge.File)) scene {
+	plan := &workload.Plan{TestRecords: []int{size, size}, Workload: &workload.Workload{Challenges: []workload.Challenge{c}, Models: models}}
 	for i, m := range plan.Models {
 		plan.Arrivals = append(plan.Arrivals, workload.Arrival{Model: m, Original: i})
 	}
@@ -86,7 +88,7 @@ type hospital struct {
 }
 
 // enrol puts every third record in the second subgroup, if there is one.
-func (s scene) enrol(t *testing.T, c *tallytest.Consortium, index int, stride uint32) *hospital {
+func (s scene) enrol(t testing.TB, c *tallytest.Consortium, index int, stride uint32) *hospital {
 	set, panel := s.TestSet(0, index), ledger.TestPanel(s.spec.Name)
 	kinds := slices.Clone(set.Labels)
 	for i := 0; i < len(kinds) && s.spec.RareClasses != nil; i += 2 {

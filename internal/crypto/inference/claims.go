@@ -60,18 +60,17 @@ func (p *public) newFunction(bits, gates, pages []group.Scalar, theta *group.Sca
 	return f
 }
 
-// expand returns the whole vector.
-func (f *function) expand() []group.Scalar {
-	phi, w := make([]group.Scalar, f.strips()*f.width), f.weights
+// addTo adds the whole vector to phi.
+func (f *function) addTo(phi []group.Scalar) {
+	w, byWire := f.weights, f.model.newLinear()
 	for _, piece := range f.pieces {
 		piece.addTo(phi)
 	}
-	f.spread(phi, w.onBits(w.lefts(f.byTerm)), f.leftByRecord)
-	f.spread(phi, w.onBits(w.rights(f.byTerm)), f.rightByRecord)
-	f.spread(phi, w.onBits(w.linked()), f.gamma.Scaled(&f.theta[linkClaim]))
+	f.spread(phi, w.onBits(w.addLefts(byWire, f.byTerm)), f.leftByRecord)
+	f.spread(phi, w.onBits(w.addRights(byWire, f.byTerm)), f.rightByRecord)
+	f.spread(phi, w.onBits(w.addLink(byWire)), f.gamma.Scaled(&f.theta[linkClaim]))
 	f.spread(phi, f.theta[oneClaim:oneClaim+1], f.gamma)
 	scalars.AddScaled(phi[f.firstCountStrip()*f.width:], &f.theta[countsClaim], f.psi)
-	return phi
 }
 
 // spread adds byBit[b]·byRecord[i] to the entry of a chunk for bit b of record i.
@@ -83,6 +82,18 @@ func (l *layout) spread(chunk, byBit []group.Scalar, byRecord scalars.Factored) 
 			chunk = chunk[64:]
 		}
 	}
+}
+
+// weigh returns the dot product of a chunk with what spread would add to it.
+func (l *layout) weigh(chunk, byBit []group.Scalar, byRecord scalars.Factored) *group.Scalar {
+	sums := make([]group.Scalar, l.run)
+	for word := range slices.Chunk(byBit, 64) {
+		for i := range sums {
+			sums[i].Add(&sums[i], scalars.Dot(chunk, word))
+			chunk = chunk[64:]
+		}
+	}
+	return scalars.Dot(sums, byRecord.Expand(l.run))
 }
 
 // at returns the value at z of the vector's polynomial. It goes through the circuit

@@ -473,8 +473,9 @@ func (f *forger) open(chunks, pages sides) {
 		}
 		f.sendScalars("sides", sent...)
 	}
-	phi, values := f.newFunction(points[0], points[1], points[2], f.out.Challenge("theta")), slices.Clone(f.f)
-	z := sumcheck.Prove(f.out, values, phi.expand())
+	phi, values := make([]group.Scalar, len(f.f)), slices.Clone(f.f)
+	f.newFunction(points[0], points[1], points[2], f.out.Challenge("theta")).addTo(phi)
+	z := sumcheck.Prove(f.out, values, phi)
 	f.sendScalars("opening", values[0], group.Scalar{})
 	split, strip := len(z)-scalars.Variables(f.width), make([]group.Scalar, f.width)
 	for t, by := range scalars.Eq(z[:split])[:f.strips()] {

@@ -43,6 +43,15 @@ type Model struct {
 	// use it, as a form whose wires are the constraints' numbers.
 	sides []circuit.Wire
 	uses  []circuit.Form
+	// steps works out the sums that the gates need. They lie in one array, since following
+	// a pointer for each sum of a large forest took a quarter of the prover's time.
+	steps []step
+}
+
+// step adds a multiple of one wire to another.
+type step struct {
+	to, from circuit.Wire
+	by       int64
 }
 
 // term is a wire, times a weighted sum of the first sides of some gates.
@@ -60,6 +69,7 @@ func NewModel(schema Schema, p *circuit.Program, counts []Count) (*Model, error)
 		return nil, err
 	}
 	m.numbers = numbersOf(p.Circuit)
+	m.steps = stepsOf(p.Circuit)
 	m.mergeGates()
 	t := transcript.New("inference/model")
 	t.Append("model", p.Encoding)
@@ -132,6 +142,38 @@ func (m *Model) mergeGates() {
 			m.sides, m.uses = append(m.sides, c.Gates[g].A), append(m.uses, slices.Clip(uses[g]))
 		}
 		m.terms = append(m.terms, term{left, from, len(m.sides)})
+	}
+}
+
+func stepsOf(c *circuit.Circuit) []step {
+	needed, n := make([]bool, len(c.Wires)), 0
+	for _, gate := range c.Gates {
+		needed[gate.A], needed[gate.B] = true, true
+	}
+	for w, d := range slices.Backward(c.Wires) {
+		for i := 0; needed[w] && i < len(d.Form); i++ {
+			needed[d.Form[i].Wire] = true
+			n++
+		}
+	}
+	steps := make([]step, 0, n)
+	for w, d := range c.Wires {
+		for i := 0; needed[w] && i < len(d.Form); i++ {
+			steps = append(steps, step{circuit.Wire(w), d.Form[i].Wire, d.Form[i].Coefficient})
+		}
+	}
+	return steps
+}
+
+// addSums sets the sums that the gates need, given the numbers.
+func (m *Model) addSums(wires []int64) {
+	last, sum := circuit.One, int64(0)
+	for _, s := range m.steps {
+		if s.to != last {
+			last, sum = s.to, 0
+		}
+		sum += s.by * wires[s.from]
+		wires[s.to] = sum
 	}
 }
 

@@ -182,21 +182,28 @@ func (p *prover) proveCounts(blinder *group.Scalar) {
 // now f and its blinders are uniform, whatever the records are, so nothing here is
 // secret and nothing need run in constant time.
 func (p *prover) open() error {
-	bits := sides{slices.Clone(p.f[:p.length()]), p.bitWeights().Scaled(scalars.Minus(scalars.Total(p.r))).Expand(p.length())}
-	scalars.AddTimes(bits.right, bits.left, p.bitWeights().Expand(p.length()))
+	// The sumchecks spoil their vectors, which are the prover's largest. The last one
+	// uses the memory of the first.
+	room := sides{slices.Clone(p.f), make([]group.Scalar, len(p.f))}
+	bits, unit := sides{room.left[:p.length()], room.right[:p.length()]}, scalars.Total(p.r)
+	p.bitWeights().AddTo(bits.right)
+	for c := range bits.right {
+		bits.right[c] = *scalars.Product(&bits.right[c], new(group.Scalar).Subtract(&bits.left[c], unit))
+	}
 	p.out.Scalars("bits", scalars.Dot(bits.left, bits.right))
 	var points [3][]group.Scalar
 	for n, s := range []sides{bits, p.gates, p.pageSides} {
 		points[n] = sumcheck.Prove(p.out, s.left, s.right)
 		p.out.Scalars("sides", &s.left[0], &s.right[0])
 	}
-	phi := p.newFunction(points[0], points[1], points[2], p.out.Challenge("theta"))
+	copy(room.left, p.f)
+	clear(room.right)
+	p.newFunction(points[0], points[1], points[2], p.out.Challenge("theta")).addTo(room.right)
+	z := sumcheck.Prove(p.out, room.left, room.right)
 
-	values := slices.Clone(p.f)
-	z := sumcheck.Prove(p.out, values, phi.expand())
 	split := len(z) - scalars.Variables(p.width)
 	by, strip := scalars.EqOf(z[:split]).Expand(p.strips()), make([]group.Scalar, p.width)
-	p.out.Scalars("opening", &values[0], scalars.Dot(by, p.blinders))
+	p.out.Scalars("opening", &room.left[0], scalars.Dot(by, p.blinders))
 	for t := range by {
 		scalars.AddScaled(strip, &by[t], p.strip(t))
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/pedersen"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/scalars"
+	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
 )
 
 // This file is the prover's work on the sample. A chunk is worked out twice, once to
@@ -23,6 +24,12 @@ type chunk struct {
 
 func (p *prover) newChunk() *chunk {
 	return &chunk{prover: p, assign: p.model.program.Assigner(), wires: make([]int64, len(p.model.program.Wires))}
+}
+
+// chunkWorkers returns as many of the workers as can load chunks in about 64 MB. Each
+// needs a record's wires, a chunk's sides, and the bits of up to 64 chunks.
+func (p *prover) chunkWorkers() parallel.Pool {
+	return p.workers.AtMost(1 + 64<<20/(8*len(p.model.program.Wires)+64*p.gateSides()+8*p.length()))
 }
 
 // load sets bits to those of chunk k. If each is not nil, it is
@@ -50,7 +57,7 @@ func (c *chunk) loadWithSides(k int, delta []group.Scalar) {
 	}
 	w := c.weights
 	c.load(k, c.bits, func(i int) {
-		w.program.Complete(c.wires)
+		w.addSums(c.wires)
 		// The constraints hold, so the linear parts in term 0 cancel all the other terms.
 		var others scalars.Sum
 		for t := 1; t < len(w.terms); t++ {
@@ -71,10 +78,11 @@ func (c *chunk) loadWithSides(k int, delta []group.Scalar) {
 func (p *prover) commitChunks() error {
 	// A task has enough chunks to fill the processor's lanes several times.
 	const lanes, mostTogether = 8, 64
-	together := min(lanes*ceil(p.chunks, lanes*p.workers.Workers()), mostTogether)
+	workers := p.chunkWorkers()
+	together := min(lanes*ceil(p.chunks, lanes*workers.Workers()), mostTogether)
 	points := make([]group.Point, p.chunkStrips()*p.chunks)
 	p.chunkBlinders = scalars.Random(len(points))
-	if err := p.workers.Split(p.chunks, together, func(from, to int) {
+	if err := workers.Split(p.chunks, together, func(from, to int) {
 		c, loaded, strips := p.newChunk(), make([][]uint64, to-from), make([][]uint64, to-from)
 		for n := range loaded {
 			loaded[n] = make([]uint64, p.length()/64)
@@ -97,36 +105,41 @@ func (p *prover) commitChunks() error {
 
 // foldChunks folds every chunk into the mask, and gives the link's value before and after.
 func (p *prover) foldChunks() error {
-	f, link := p.f[:p.length()], make([]group.Scalar, p.length())
-	p.spread(link, p.model.onBits(p.weights.linked()), p.gamma)
+	f, link := p.f[:p.length()], p.model.onBits(p.weights.addLink(p.model.newLinear()))
 	p.maskLinkBlinder = group.RandomScalar()
-	p.out.Points("M", pedersen.CommitValues([]group.Scalar{*scalars.Dot(link, f)}, []group.Scalar{*p.maskLinkBlinder})...)
+	p.out.Points("M", pedersen.CommitValues([]group.Scalar{*p.weigh(f, link, p.gamma)}, []group.Scalar{*p.maskLinkBlinder})...)
 
 	delta := p.delta.Expand(p.run)
 	if err := p.startGates(delta); err != nil {
 		return err
 	}
-	ofMask := scalars.Dot(scalars.Times(f, p.bitWeights().Expand(len(f))), f)
+	ofMask := scalars.Dot(p.bitWeights().Expand(len(f)), scalars.Times(f, f))
 	ofMask.Add(ofMask, scalars.Dot(p.gates.left, p.gates.right))
 	p.out.Scalars("q", ofMask.Add(ofMask, &p.chunkPads[0]))
 
 	bits := bitfold.New(p.y, f)
-	if err := p.eachChunk(delta, func(c *chunk) {
-		cross := bits.Cross(c.bits)
+	if err := p.eachChunk(delta, func(c *chunk) error {
+		cross, err := bits.Cross(p.workers, c.bits)
+		if err != nil {
+			return err
+		}
 		cross.Add(cross, p.gates.cross(c.sides))
 		p.out.Scalars("q", cross.Add(cross, &p.chunkPads[1+len(p.r)]))
 		r := p.out.Challenge("r")
 		bits.Add(r, c.bits)
 		p.gates.add(r, c.sides)
 		p.r = append(p.r, *r)
+		return nil
 	}); err != nil {
 		return err
 	}
-	bits.Vector(f)
+	if err := bits.Vector(p.workers, f); err != nil {
+		return err
+	}
 	for t := range p.chunkStrips() {
 		p.blinders[t].Add(&p.blinders[t], scalars.Dot(p.r, p.chunkBlinders[t*p.chunks:]))
 	}
-	p.out.Scalars("linked", foldPads(p.chunkPads, p.r), scalars.Dot(link, f))
+	p.out.Scalars("linked", foldPads(p.chunkPads, p.r), p.weigh(f, link, p.gamma))
 	return nil
 }
 
@@ -138,7 +151,7 @@ func foldPads(pads, challenges []group.Scalar) *group.Scalar {
 // startGates sets the gates' sides to those of the mask.
 func (p *prover) startGates(delta []group.Scalar) error {
 	p.gates = newSides(p.gateSides())
-	return p.workers.Each(p.run, func(i int) {
+	return p.chunkWorkers().Each(p.run, func(i int) {
 		bits := make([]group.Scalar, 0, 64*p.model.words)
 		for word := range p.model.words {
 			bits = append(bits, p.f[64*(word*p.run+i):][:64]...)
@@ -151,10 +164,8 @@ func (p *prover) startGates(delta []group.Scalar) error {
 }
 
 // eachChunk calls use on the chunks in turn. It makes several ready side by side.
-func (p *prover) eachChunk(delta []group.Scalar, use func(*chunk)) error {
-	// A loaded chunk can take 100 MB, so this bounds memory on many cores.
-	const mostLoaded = 4
-	ready := make([]*chunk, min(p.workers.Workers(), p.chunks, mostLoaded))
+func (p *prover) eachChunk(delta []group.Scalar, use func(*chunk) error) error {
+	ready := make([]*chunk, min(p.chunkWorkers().Workers(), p.chunks))
 	for n := range ready {
 		ready[n] = p.newChunk()
 	}
@@ -164,7 +175,9 @@ func (p *prover) eachChunk(delta []group.Scalar, use func(*chunk)) error {
 			return err
 		}
 		for _, c := range batch {
-			use(c)
+			if err := use(c); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

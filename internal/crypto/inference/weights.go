@@ -92,7 +92,7 @@ func (w *weights) linkOf(wires []group.Scalar) *group.Scalar {
 	return link
 }
 
-// A linear function of a record's wires, by each one's coefficient. The methods that
+// linear is a function of a record's wires, by each one's coefficient. The methods that
 // build it are the transposes of those above, and only a prover needs them.
 type linear []scalars.Sum
 
@@ -104,18 +104,16 @@ func (f linear) addForm(x *group.Scalar, form circuit.Form) {
 	}
 }
 
-// lefts returns Σ by[t]·left[t].
-func (w *weights) lefts(by []group.Scalar) linear {
-	f := w.newLinear()
+// addLefts adds Σ by[t]·left[t] to f, and returns it.
+func (w *weights) addLefts(f linear, by []group.Scalar) linear {
 	for t, term := range w.terms {
 		f[term.left].Add(&by[t], 1)
 	}
 	return f
 }
 
-// rights returns Σ by[t]·right[t].
-func (w *weights) rights(by []group.Scalar) linear {
-	f := w.newLinear()
+// addRights adds Σ by[t]·right[t] to f, and returns it.
+func (w *weights) addRights(f linear, by []group.Scalar) linear {
 	for t, term := range w.terms {
 		for g := term.from; g < term.to; g++ {
 			f[w.sides[g]].Add(scalars.Product(&by[t], &w.kappa[g]), 1)
@@ -127,9 +125,9 @@ func (w *weights) rights(by []group.Scalar) linear {
 	return f
 }
 
-// linked returns the link.
-func (w *weights) linked() linear {
-	f, features := w.newLinear(), w.program.Features
+// addLink adds the link to f, and returns it.
+func (w *weights) addLink(f linear) linear {
+	features := w.program.Features
 	for n := range features {
 		f[circuit.Feature(n)].Add(&w.link[n], 1)
 	}
@@ -137,7 +135,7 @@ func (w *weights) linked() linear {
 	return f
 }
 
-// onBits returns the coefficient of each of a record's bits in f, which it spoils.
+// onBits returns the coefficient of each of a record's bits in f, and sets f to 0.
 func (m *Model) onBits(f linear) []group.Scalar {
 	coefficients, end := make([]group.Scalar, 64*m.words), m.program.Bits
 	for n := range slices.Backward(f) {
@@ -155,5 +153,6 @@ func (m *Model) onBits(f linear) []group.Scalar {
 		}
 		end -= d.Width()
 	}
+	clear(f)
 	return coefficients
 }

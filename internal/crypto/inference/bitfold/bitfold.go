@@ -14,6 +14,7 @@ package bitfold
 import (
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/scalars"
+	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
 )
 
 const (
@@ -36,16 +37,20 @@ var (
 	limbWeights = scalars.Powers(group.ScalarFromUint64(1<<limbBits), limbs)
 )
 
-// Accumulator is the fold so far. It is for one goroutine.
+// Accumulator is the fold so far. It is for one goroutine. Its methods fail only if
+// the workers' context ends, and it must then be thrown away.
 type Accumulator struct {
 	y         group.Scalar
 	low, high []group.Scalar // entry i of block b has the weight high[b]·low[i]
 	weights   group.Scalar   // their sum
 	one       group.Scalar
-	blocks    []block // low[i]·F
-	folds     int     // since the limbs were last reduced
-	step      *block  // scratch space for Add
-	dots      []group.Scalar
+	blocks    []block        // low[i]·F
+	folds     int            // since the limbs were last reduced
+	dots      []group.Scalar // scratch space for Cross
+
+	// The last fold's bits, and low[i] times its challenge, if the blocks still lack it.
+	pending []uint64
+	step    *block
 }
 
 // New starts from a mask, whose one is 0.
@@ -65,8 +70,8 @@ func New(y *group.Scalar, mask []group.Scalar) *Accumulator {
 }
 
 // Cross returns the cross term with a vector of bits. Entry c is bit c%64 of word c/64.
-func (a *Accumulator) Cross(bits []uint64) *group.Scalar {
-	for b := range a.blocks {
+func (a *Accumulator) Cross(workers parallel.Pool, bits []uint64) (*group.Scalar, error) {
+	err := a.eachBlock(workers, func(b int) {
 		var sums [limbs][lanes]int64
 		dot(&sums, &a.blocks[b], new(wordsOf(bits, b)))
 		var sum scalars.Sum
@@ -74,37 +79,49 @@ func (a *Accumulator) Cross(bits []uint64) *group.Scalar {
 			sum.Add(&limbWeights[k], lane[0]+lane[1]+lane[2]+lane[3])
 		}
 		a.dots[b] = sum.Value()
-	}
+	})
 	cross := scalars.Dot(a.dots, a.high)
-	return scalars.Product(half, cross.Subtract(cross, scalars.Product(&a.one, &a.weights)))
+	return scalars.Product(half, cross.Subtract(cross, scalars.Product(&a.one, &a.weights))), err
 }
 
-// Add folds in a vector of bits with the challenge r.
+// Add folds in a vector of bits with the challenge r. Call Cross before each Add.
 func (a *Accumulator) Add(r *group.Scalar, bits []uint64) {
-	if a.folds == mostFolds {
-		for b := range a.blocks {
-			a.blocks[b].set(a.blocks[b].values())
-		}
-		a.folds = 0
+	if len(a.pending) > 0 {
+		panic("bitfold: two folds with no cross term between them")
 	}
 	a.step.set(scalars.Scaled(r, a.low))
-	for b := range a.blocks {
-		add(&a.blocks[b], a.step, new(wordsOf(bits, b)))
-	}
+	a.pending = append(a.pending, bits...)
 	a.one.Add(&a.one, r)
 	a.folds++
 }
 
 // Vector sets f, which is as long as the mask, to the fold.
-func (a *Accumulator) Vector(f []group.Scalar) {
+func (a *Accumulator) Vector(workers parallel.Pool, f []group.Scalar) error {
 	unweigh := scalars.Scaled(half, scalars.Powers(new(group.Scalar).Invert(&a.y), blockSize))
 	halfOne := scalars.Product(half, &a.one)
 	for c := range f {
 		f[c] = *halfOne
 	}
-	for b := range a.blocks {
-		scalars.AddTimes(f[b*blockSize:], unweigh, a.blocks[b].values())
-	}
+	return a.eachBlock(workers, func(b int) { scalars.AddTimes(f[b*blockSize:], unweigh, a.blocks[b].values()) })
+}
+
+// eachBlock brings each block up to date, and then uses it. A long vector does not fit
+// in the cache, so it pays to finish one fold and start the next in the same pass.
+func (a *Accumulator) eachBlock(workers parallel.Pool, use func(b int)) error {
+	const blocksTogether = 128
+	err := workers.Split(len(a.blocks), blocksTogether, func(from, to int) {
+		for b := from; b < to; b++ {
+			if len(a.pending) > 0 {
+				add(&a.blocks[b], a.step, new(wordsOf(a.pending, b)))
+			}
+			if a.folds == mostFolds {
+				a.blocks[b].set(a.blocks[b].values())
+			}
+			use(b)
+		}
+	})
+	a.pending, a.folds = a.pending[:0], a.folds%mostFolds
+	return err
 }
 
 // wordsOf returns the bits of block b. Those after the end are 0.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/scalars"
+	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
 )
 
 // Vectors of ones with one challenge make the limbs grow fastest, and there are
@@ -14,6 +15,7 @@ import (
 func TestFoldAgreesWithTheDefinition(t *testing.T) {
 	const words, folds = 5, 3 * mostFolds
 	y, f, one := group.RandomScalar(), scalars.Random(64*words), new(group.Scalar)
+	workers := parallel.New(t.Context(), 2)
 	a, weights := New(y, f), scalars.Powers(y, len(f)+1)[1:]
 	q := func(f []group.Scalar, one *group.Scalar) *group.Scalar {
 		weighted := scalars.Times(f, weights)
@@ -30,11 +32,12 @@ func TestFoldAgreesWithTheDefinition(t *testing.T) {
 		for c := range b {
 			b[c] = scalars.FromInt(int64(bits[c/64] >> (c % 64) & 1))
 		}
+		cross, _ := a.Cross(workers, bits)
 		if k < 20 || k%1000 == 0 {
 			sum := scalars.Scaled(scalars.One(), f)
 			scalars.AddScaled(sum, scalars.One(), b)
 			want := q(sum, new(group.Scalar).Add(one, scalars.One()))
-			if a.Cross(bits).Equal(want.Subtract(want, q(f, one))) != 1 {
+			if cross.Equal(want.Subtract(want, q(f, one))) != 1 {
 				t.Fatalf("cross term %d is wrong", k)
 			}
 		}
@@ -43,7 +46,9 @@ func TestFoldAgreesWithTheDefinition(t *testing.T) {
 		one.Add(one, &weights[3])
 	}
 	got := make([]group.Scalar, len(f))
-	a.Vector(got)
+	if err := a.Vector(workers, got); err != nil {
+		t.Fatal(err)
+	}
 	for c := range f {
 		if got[c].Equal(&f[c]) != 1 {
 			t.Fatalf("entry %d of the fold is wrong", c)

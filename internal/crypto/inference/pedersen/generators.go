@@ -51,6 +51,8 @@ func Generators(n int) []group.Point {
 		_ = parallel.New(context.Background(), runtime.GOMAXPROCS(0)).Each(len(fresh), func(i int) {
 			fresh[i] = *group.HashToPoint("inference/g", binary.LittleEndian.AppendUint64(nil, uint64(known+i)))
 		})
+		// Decoded points have z = 1, which saves an inversion in every multiplication.
+		_ = group.DecodePoints(fresh, group.AppendPoints(nil, fresh))
 		generatorCache.points = slices.Concat(generatorCache.points, fresh)
 	}
 	return generatorCache.points[:n:n]

@@ -35,7 +35,7 @@ func (m *Model) Work(records int, sampling *wire.Sampling) (Work, error) {
 	n := time.Duration(records)
 	return Work{
 		Commit: Step{Serial: n * perCount, Parallel: size.Commit + n*time.Duration(m.Integer.Cost())},
-		Prove:  Step{Serial: size.Verify + time.Duration(m.ciphertexts(records))*perCiphertext, Parallel: size.Prove - size.Verify},
+		Prove:  Step{Serial: size.Serial + time.Duration(m.ciphertexts(records))*perCiphertext, Parallel: size.Prove - size.Serial},
 	}, err
 }
 

@@ -15,12 +15,9 @@ def check_score(score: tallyboard.Score, model: Any, pooled: pd.DataFrame, clien
     """Raises AssertionError unless the score is exact, over all records and in each subgroup. Says what it found."""
     challenge = client.challenge(score.challenge)
     file = tallyboard.to_onnx(model, challenge)
-    assert client.verify(score.receipt, file).inference_checked == score.inference_proved
+    assert score.inference_proved and client.verify(score.receipt, file).inference_checked
     parts = list(zip([score, *score.subgroups.values()], [pooled, *subgroups(pooled)], strict=True))
     equal = all(equals_scikit_learn(result, model, records) for result, records in parts)
-    if not score.inference_proved:
-        assert equal, f"the counts of {score.title} are not scikit-learn's"
-        return f"{score.title}: not proved. Every count equals scikit-learn's."
 
     # What is proved is the model's integer form. The counts must be exactly its, and need only be near the original's.
     for result, records in parts:

@@ -86,7 +86,6 @@ def compete(teams: list[tallyboard.Client], models: list[dict[str, Any]], deal: 
         scores = [teams[0].wait(number, receipt=folder / f"{number}.receipt", progress=None) for number in numbers]
         for score in scores:
             print(check_score(score, by_title[score.title], pd.concat(records.values()), teams[0]))
-        assert {score.inference_proved for score in scores} == {True, False}, "the example should show both"
         board = teams[0].leaderboard(CHALLENGE, final=final)
         check_ranking(board, scores)
         print(board.loc[1, COLUMNS].to_string(float_format="{:.3f}".format))

@@ -9,41 +9,49 @@ import (
 // ErrEncoding reports bytes that are not the one encoding of a model.
 var ErrEncoding = errors.New("not the canonical encoding of an integer model")
 
-// Encode returns the model's one encoding: its fields in order, each number as 8
-// little-endian bytes of two's complement, and each list after its length. A ClassCut of 0 is left out.
+// Encode returns the model's one encoding: its fields in order, each number as
+// the shortest zigzag varint, and each list after its length.
 func (m *Model) Encode() []byte {
-	var w writer
-	w.put(int64(len(m.Features)))
+	w := new(writer)
+	w.put(len(m.Features))
 	for _, r := range m.Features {
-		w.put(int64(r.Min), int64(r.Max))
+		w.put(int(r.Min), int(r.Max))
 	}
-	w.units(m.Hidden)
-	w.put(int64(m.Shift))
-	w.units(m.Output)
-	w.put(int64(len(m.Trees)))
-	for _, tree := range m.Trees {
-		w.put(int64(len(tree)))
-		for _, node := range tree {
-			w.put(int64(node.Feature), int64(node.Threshold))
-			w.list(node.Values)
+	w.put(len(m.Layers))
+	for _, l := range m.Layers {
+		w.put(int(l.Kind), len(l.Units))
+		for _, u := range l.Units {
+			putList(w, u.Inputs)
+			putList(w, u.Weights)
+			*w = binary.AppendVarint(*w, u.Bias)
+			w.put(u.Shift)
+		}
+		putList(w, l.Table.Cuts)
+		putList(w, l.Table.Slopes)
+		putList(w, l.Table.Intercepts)
+		w.put(len(l.Trees))
+		for _, tree := range l.Trees {
+			w.put(len(tree.Nodes))
+			for _, node := range tree.Nodes {
+				w.put(int(node.Input), int(node.Threshold))
+			}
+			w.put(tree.First, tree.Width)
+			putList(w, tree.Leaves)
 		}
 	}
-	w.list(m.Cuts)
-	if m.ClassCut != 0 {
-		w.put(int64(m.ClassCut))
-	}
-	return w
+	putList(w, m.Cuts)
+	w.put(m.Negative)
+	return *w
 }
 
 // Decode reads what [Model.Encode] wrote, and validates the model.
 func Decode(b []byte) (*Model, error) {
-	r, m := reader(b), new(Model)
-	m.Features = list(&r, func() Range { return Range{int32(r.next()), int32(r.next())} })
-	m.Hidden, m.Shift, m.Output = list(&r, r.unit), int(r.next()), list(&r, r.unit)
-	m.Trees = list(&r, func() Tree { return list(&r, r.node) })
-	m.Cuts = list(&r, r.next)
-	if len(r) > 0 {
-		m.ClassCut = int(r.next())
+	r := new(reader(b))
+	m := &Model{
+		Features: list(r, func() Range { return Range{r.int32(), r.int32()} }),
+		Layers:   list(r, r.layer),
+		Cuts:     list(r, r.int64),
+		Negative: r.int(),
 	}
 	if !bytes.Equal(m.Encode(), b) {
 		return nil, ErrEncoding
@@ -56,41 +64,46 @@ func Decode(b []byte) (*Model, error) {
 
 type writer []byte
 
-func (w *writer) put(values ...int64) {
+func (w *writer) put(values ...int) {
 	for _, v := range values {
-		*w = binary.LittleEndian.AppendUint64(*w, uint64(v))
+		*w = binary.AppendVarint(*w, int64(v))
 	}
 }
 
-func (w *writer) list(values []int64) {
-	w.put(int64(len(values)))
-	w.put(values...)
-}
-
-func (w *writer) units(units []Unit) {
-	w.put(int64(len(units)))
-	for _, u := range units {
-		w.list(u.Weights)
-		w.put(u.Bias)
+func putList[T int32 | int64](w *writer, values []T) {
+	b := binary.AppendVarint(*w, int64(len(values)))
+	for _, v := range values {
+		b = binary.AppendVarint(b, int64(v))
 	}
+	*w = b
 }
 
-// reader reads zeros past its end. Decode notices, because it encodes again.
+// reader reads zeros from the first fault on. Decode notices, because it encodes again.
 type reader []byte
 
-func (r *reader) next() int64 {
-	var b [8]byte
-	*r = (*r)[copy(b[:], *r):]
-	return int64(binary.LittleEndian.Uint64(b[:]))
+func (r *reader) int64() int64 {
+	v, size := binary.Varint(*r)
+	if size <= 0 {
+		size = len(*r)
+	}
+	*r = (*r)[size:]
+	return v
 }
 
-func (r *reader) unit() Unit { return Unit{list(r, r.next), r.next()} }
+func (r *reader) int32() int32 { return int32(r.int64()) }
+func (r *reader) int() int     { return int(r.int64()) }
 
-func (r *reader) node() Node { return Node{int(r.next()), int32(r.next()), list(r, r.next)} }
+func (r *reader) layer() Layer {
+	return Layer{Kind(r.int()), list(r, r.unit), Table{list(r, r.int64), list(r, r.int64), list(r, r.int64)}, list(r, r.tree)}
+}
+
+func (r *reader) unit() Unit { return Unit{list(r, r.int32), list(r, r.int64), r.int64(), r.int()} }
+func (r *reader) tree() Tree { return Tree{list(r, r.node), r.int(), r.int(), list(r, r.int32)} }
+func (r *reader) node() Node { return Node{r.int32(), r.int32()} }
 
 // list grows only as bytes are read, whatever length they claim.
 func list[T any](r *reader, item func() T) (items []T) {
-	for n := r.next(); n > 0 && len(*r) > 0; n-- {
+	for n := r.int64(); n > 0 && len(*r) > 0; n-- {
 		items = append(items, item())
 	}
 	return items

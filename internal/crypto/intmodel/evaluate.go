@@ -1,100 +1,190 @@
 package intmodel
 
-// Evaluator runs a model on one record at a time. No branch or address depends
-// on a feature. It is not safe for concurrent use.
-type Evaluator struct {
-	// These hold the last record's working: each hidden unit's sum before its
-	// ReLU, the scores, and for each node of each tree 1 if it was reached, or 0.
-	Sums, Scores []int64
-	Reached      [][]int64
+import (
+	"math"
+	"slices"
 
-	model           *Model
-	inputs, outputs []int64
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel/walk"
+)
+
+// A column holds one value for each record of a block, so that a vector instruction works on
+// several records at once. The values are integers within ±MaxValue: every operation on them is
+// exact, in any order and fused or not, and none is a denormal number, which would be slow.
+type column [walk.Block]float64
+
+// Evaluator runs a model on records, a block at a time. A hospital's running time is public, so the
+// instructions that it runs depend only on the model and the number of records. The only addresses
+// that depend on a record are inside a tree, which package walk first brings into the cache.
+//
+// It is not safe for concurrent use. [Evaluator.Clone] makes another cheaply.
+type Evaluator struct {
+	*plan
+	blocks  [][]column // each has a column for every value
+	scratch []forestScratch
 }
+
+// A model with trees is run on several blocks at once, so that bringing a tree into the cache takes
+// a small part of the time. Their values then take at most maxBlockValues columns.
+const maxBlocks, maxBlockValues = 16, 4096
+
+// A plan is a model in the form that the kernels read. It is immutable.
+type plan struct {
+	features, values, scores, together int // the last is the number of blocks that run at once
+	layers                             []layerPlan
+	bins                               []piece // gives the outcome, if there is one score
+}
+
+type layerPlan struct {
+	sums   []sum
+	pieces []piece
+	forest *forest
+}
+
+// A sum gives ⌊scale·(bias + Σ weight·value)⌋, held between least and most.
+type sum struct {
+	inputs                   []int32
+	weights                  []float64
+	bias, scale, least, most float64
+}
+
+// A piece gives intercept + slope·t, if it is the last of its table with t above its cut.
+type piece struct{ cut, slope, intercept float64 }
 
 // Evaluator returns an evaluator for m, which must be valid.
 func (m *Model) Evaluator() *Evaluator {
-	e := &Evaluator{
-		model: m, Sums: make([]int64, len(m.Hidden)), Scores: make([]int64, len(m.Output)),
-		inputs: make([]int64, len(m.Features)), outputs: make([]int64, len(m.Hidden)),
+	p := &plan{features: len(m.Features), values: len(m.Features), scores: len(m.Scores())}
+	for i := range m.Layers {
+		p.layers, p.values = append(p.layers, planLayer(&m.Layers[i])), p.values+len(m.Layers[i].Units)
 	}
-	for _, tree := range m.Trees {
-		e.Reached = append(e.Reached, make([]int64, len(tree)))
-	}
-	return e
-}
-
-// Outcome returns the outcome of a record, whose features must be in range.
-func (e *Evaluator) Outcome(features []int32) int {
-	m, inputs := e.model, e.inputs
-	for f := range inputs {
-		inputs[f] = int64(features[f])
-	}
-	if len(m.Hidden) > 0 {
-		for j := range m.Hidden {
-			sum := m.Hidden[j].sum(inputs)
-			e.Sums[j], e.outputs[j] = sum, (sum&^(sum>>63))>>m.Shift
-		}
-		inputs = e.outputs
-	}
-	for c := range m.Output {
-		e.Scores[c] = m.Output[c].sum(inputs)
-	}
-	for t, tree := range m.Trees {
-		e.visit(tree, e.Reached[t], 0, 1)
+	p.together = 1
+	if slices.ContainsFunc(m.Layers, func(l Layer) bool { return l.Kind == Forest }) {
+		p.together = min(max(maxBlockValues/p.values, 1), maxBlocks)
 	}
 	if len(m.Cuts) > 0 {
-		return bin(e.Scores[0], m.Cuts)
-	}
-	return winner(e.Scores)
-}
-
-// sum may wrap on the way, which changes nothing, since the result fits.
-func (u *Unit) sum(inputs []int64) int64 {
-	sum := u.Bias
-	inputs = inputs[:len(u.Weights)]
-	for i, w := range u.Weights {
-		sum += w * inputs[i]
-	}
-	return sum
-}
-
-// visit walks all of the subtree at n, reached or not, and returns where it ends.
-func (e *Evaluator) visit(tree Tree, marks []int64, n int, reached int64) int {
-	marks[n] = reached
-	node := &tree[n]
-	if node.IsLeaf() {
-		for c, v := range node.Values {
-			e.Scores[c] += reached * v
+		bins := Table{Cuts: m.Cuts, Slopes: make([]int64, m.Outcomes())}
+		for bin := range m.Outcomes() {
+			bins.Intercepts = append(bins.Intercepts, int64(bin))
 		}
-		return n + 1
+		p.bins = bins.pieces()
 	}
-	right := reached & above(e.inputs[node.Feature], int64(node.Threshold))
-	return e.visit(tree, marks, e.visit(tree, marks, n+1, reached-right), right)
+	return (&Evaluator{plan: p}).Clone()
 }
 
-func bin(score int64, cuts []int64) int {
-	var passed int64
-	for _, cut := range cuts {
-		passed += above(score, cut)
-	}
-	return int(passed)
+// Clone returns an evaluator for another goroutine.
+func (e *Evaluator) Clone() *Evaluator {
+	blocks := slices.Collect(slices.Chunk(make([]column, e.together*e.values), e.values))
+	return &Evaluator{plan: e.plan, blocks: blocks, scratch: make([]forestScratch, e.together)}
 }
 
-func winner(scores []int64) int {
-	best, at := scores[0], int64(0)
-	for c, score := range scores {
-		better := above(score, best)
-		best += better * (score - best)
-		at += better * (int64(c) - at)
+func planLayer(l *Layer) layerPlan {
+	if l.Kind == Forest {
+		return layerPlan{forest: newForest(l)}
 	}
-	return int(at)
+	p := layerPlan{sums: make([]sum, len(l.Units)), pieces: l.Table.pieces()}
+	for j, u := range l.Units {
+		s := sum{u.Inputs, make([]float64, len(u.Weights)), float64(u.Bias), math.Ldexp(1, -u.Shift), -MaxValue, MaxValue}
+		for i, w := range u.Weights {
+			s.weights[i] = float64(w)
+		}
+		switch l.Kind {
+		case ReLU:
+			s.least = 0
+		case Step:
+			s.least, s.most = 0, 1
+		}
+		p.sums[j] = s
+	}
+	return p
 }
 
-// above returns 1 if a > b, and else 0.
-func above(a, b int64) int64 { return int64(uint64(b-a) >> 63) }
+func (t *Table) pieces() (pieces []piece) {
+	cut := math.Inf(-1)
+	for k := range t.Slopes {
+		if k > 0 {
+			cut = float64(t.Cuts[k-1])
+		}
+		pieces = append(pieces, piece{cut, float64(t.Slopes[k]), float64(t.Intercepts[k])})
+	}
+	return pieces
+}
 
-// Cost estimates the nanoseconds that one core takes to evaluate one record.
-func (m *Model) Cost() int {
-	return 20 + len(m.Hidden)*len(m.Features) + len(m.Output)*max(len(m.Hidden), len(m.Features)) + 40*len(m.Trees)
+// Outcomes sets the outcome of each record. features has the records one after another, all in range.
+func (e *Evaluator) Outcomes(features []int32, outcomes []uint16) {
+	e.run(features[:len(outcomes)*e.features], func(first int, values []column) {
+		scores := values[e.values-e.scores:]
+		if e.bins != nil {
+			lookUp(&scores[0], e.bins)
+		} else {
+			rank(scores)
+		}
+		for i := range min(len(outcomes)-first, walk.Block) {
+			outcomes[first+i] = uint16(int64(scores[0][i]))
+		}
+	})
+}
+
+// Outcome returns the outcome of one record. It takes as long as a block of them.
+func (e *Evaluator) Outcome(features []int32) int {
+	var outcome [1]uint16
+	e.Outcomes(features, outcome[:])
+	return int(outcome[0])
+}
+
+// Values calls f with the model's whole list of values for each record in turn. f must not keep the list.
+func (e *Evaluator) Values(features []int32, f func(record int, values []int64)) {
+	list := make([]int64, e.values)
+	e.run(features, func(first int, values []column) {
+		for i := range min(len(features)/e.features-first, walk.Block) {
+			for v := range list {
+				list[v] = int64(values[v][i])
+			}
+			f(first+i, list)
+		}
+	})
+}
+
+// run works out the values of each block of records, and passes them on with the number of its first record.
+func (e *Evaluator) run(features []int32, done func(first int, values []column)) {
+	records := len(features) / e.features
+	for first := 0; first < records; first += e.together * walk.Block {
+		blocks := e.blocks[:min((records-first+walk.Block-1)/walk.Block, e.together)]
+		for b, values := range blocks {
+			load(values[:e.features], features[(first+b*walk.Block)*e.features:])
+		}
+		made := e.features
+		for i := range e.layers {
+			made += e.layers[i].run(e.scratch, blocks, made)
+		}
+		for b, values := range blocks {
+			done(first+b*walk.Block, values)
+		}
+	}
+}
+
+// run sets the layer's values, from first on, in each block. It returns their number.
+func (l *layerPlan) run(scratch []forestScratch, blocks [][]column, first int) int {
+	if l.forest != nil {
+		l.forest.run(scratch, blocks, first)
+		return len(l.forest.biases)
+	}
+	for _, values := range blocks {
+		for j := range l.sums {
+			addUp(&values[first+j], values, &l.sums[j])
+			if l.pieces != nil {
+				lookUp(&values[first+j], l.pieces)
+			}
+		}
+	}
+	return len(l.sums)
+}
+
+// load reads a block of records. If there are too few, the last fills the lanes that are left over.
+func load(columns []column, features []int32) {
+	width := len(columns)
+	for i := range walk.Block {
+		record := features[min(i*width, len(features)-width):][:width]
+		for f, x := range record {
+			columns[f][i] = float64(x)
+		}
+	}
 }

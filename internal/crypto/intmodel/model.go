@@ -1,87 +1,155 @@
 // Package intmodel defines the integer models whose inference can be proved: what
 // they compute, to the last bit, and how they are encoded.
 //
-// A model maps a record's integer features to scores, and the scores to an
-// outcome. Nothing is clamped and nothing overflows: [Model.Validate] refuses a
-// model unless every number stays within ±[MaxValue] for all features in range.
-// Call it, or [Decode], before any other method.
+// A model works on a list of values, which starts as a record's integer features.
+// Each layer reads values that are already on the list, and appends its own. The last
+// layer's values are the scores, which decide the outcome. A convolution, an average,
+// a scaler and batch normalisation are all weighted sums; max(a, b) is b + ReLU(a − b);
+// and a category, or the mark of a missing value, is a feature like any other.
+//
+// Nothing overflows: [Model.Validate] refuses a model unless every number, partial
+// sums included, stays within ±[MaxValue] for all features in range. Call it, or
+// [Decode], before any other method.
 //
 // A proof's cost follows the bits that those numbers can take, so use no more
 // precision than a model needs. docs/protocol.md has the same definitions.
 package intmodel
 
+import "github.com/tallyboard/tallyboard/internal/crypto/intmodel/walk"
+
 // The limits of a model.
 const (
-	MaxValue    = 1 << 60 // the size of any weight, bias, sum, score or cut
-	MaxFeatures = 256
-	MaxHidden   = 256
+	// MaxValue bounds the size of any weight, sum or cut. A float64 holds every such
+	// integer, so a processor's vector unit computes with them exactly.
+	MaxValue    = 1<<53 - 1
+	MaxShift    = 52
+	MaxFeatures = 4096
+	MaxValues   = 1 << 16 // on the list, with the features
 	MaxOutcomes = 128
-	MaxTrees    = 256
-	MaxDepth    = 12 // the most splits on the way to a leaf
-	MaxShift    = 60
+	MaxPieces   = 256 // of a table
+
+	// MaxTreeValue bounds the size of what a tree tests, and of the sums of a forest's leaves.
+	MaxTreeValue  = 1<<30 - 1
+	MaxTreeInputs = walk.MaxColumns // the different values that a forest tests
+	MaxLeaves     = 1 << 14         // of one tree
+	MaxDepth      = 256             // the most splits on the way to a leaf
 )
 
 // Range holds the least and the greatest value of a feature.
 type Range struct{ Min, Max int32 }
 
-// Model is a linear model, a network with one hidden layer, or a sum of trees.
+// Model maps a record's features to an outcome.
 type Model struct {
 	// Features are the challenge's ranges, which every enrolled record is within.
 	Features []Range
-
-	// Hidden is a network's hidden layer. Unit j gives max(sum_j, 0) >> Shift,
-	// which rounds down: add 2^(Shift−1) to its bias to round to the nearest.
-	Hidden []Unit
-	Shift  int
-
-	// Output has a unit for each score. It reads the hidden units if there are
-	// any, and else the features. In a model with trees it has biases alone.
-	Output []Unit
-	// Trees each add one leaf's values to the scores.
-	Trees []Tree
+	// The last of the layers is Linear, and has no shifts.
+	Layers []Layer
 
 	// Cuts is empty if there are several scores. The outcome is then the class
 	// with the highest score, and the first such class if there is a tie.
 	//
-	// A model of two classes has one score, its logit, and an odd number of cuts,
-	// none less than the one before. The outcome is the number of cuts that the
-	// score is strictly above, which is its bin in the histogram of risk. With no
-	// histogram, there is one cut.
+	// A model of two classes has one score, and cuts of which none is less than the one
+	// before. The outcome is the number of cuts that the score is strictly above, which is
+	// its bin in the histogram of risk. With no histogram, there is one cut.
 	Cuts []int64
-	// ClassCut says at which cut the class changes from 0 to 1, counted from the middle one.
-	ClassCut int
+	// Negative is the number of bins, from the lowest up, that predict class 0.
+	Negative int
 }
 
-// Unit is the sum Bias + Σ Weights[i]·input[i].
+// Kind says how a layer makes its values.
+type Kind int
+
+// Below, t is a unit's sum divided by 2^Shift and rounded down.
+const (
+	Linear Kind = iota // a unit's value is t
+	ReLU               // it is the greater of t and 0
+	Step               // it is 1 if the sum is above 0, and else 0; there is no shift
+	Lookup             // it is what the layer's table gives for t
+	Forest             // it is the unit's bias, plus what the layer's trees add; there are no inputs and no shift
+)
+
+// Layer makes one value for each of its units.
+type Layer struct {
+	Kind  Kind
+	Units []Unit
+	Table Table  // of a Lookup
+	Trees []Tree // of a Forest
+}
+
+// Unit is the sum Bias + Σ Weights[i]·value[Inputs[i]], and a shift. A shift rounds
+// down: add 2^(Shift−1) to the bias to round to the nearest.
 type Unit struct {
+	Inputs  []int32
 	Weights []int64
 	Bias    int64
+	Shift   int
 }
 
-// Tree lists its nodes in preorder: a split, its left subtree, its right subtree.
-type Tree []Node
-
-// Node is a leaf if it has Values, one for each score. Otherwise it is a split,
-// which sends a record left if its Feature is at most Threshold.
-type Node struct {
-	Feature   int
-	Threshold int32
-	Values    []int64
+// Sum returns the unit's sum over one record's values.
+func (u *Unit) Sum(values []int64) int64 {
+	sum, weights := u.Bias, u.Weights[:len(u.Inputs)]
+	for i, input := range u.Inputs {
+		sum += weights[i] * values[input]
+	}
+	return sum
 }
 
-// IsLeaf reports whether n is a leaf.
-func (n *Node) IsLeaf() bool { return len(n.Values) > 0 }
+// Table is a piecewise-linear function. Its value at t is Intercepts[k] + Slopes[k]·t,
+// where k is the number of Cuts that t is strictly above. The cuts are in order.
+type Table struct{ Cuts, Slopes, Intercepts []int64 }
+
+// Tree adds the numbers of the leaf that a record reaches to Width of its layer's units, from First on.
+type Tree struct {
+	// Nodes are in preorder: a split, its left subtree, its right subtree.
+	Nodes        []Node
+	First, Width int
+	// Leaves has Width numbers for each leaf, from left to right.
+	Leaves []int32
+}
+
+// Node is [Leaf], or a split that sends a record left if value Input is at most Threshold.
+// That value is a feature, or comes from a Linear layer.
+type Node struct{ Input, Threshold int32 }
+
+// Leaf is the node that ends a path.
+var Leaf = Node{Input: -1}
+
+// Scores returns the units of the last layer.
+func (m *Model) Scores() []Unit { return m.Layers[len(m.Layers)-1].Units }
 
 // Classes returns the number of classes.
-func (m *Model) Classes() int { return max(len(m.Output), 2) }
+func (m *Model) Classes() int { return max(len(m.Scores()), 2) }
 
 // Outcomes returns the number of outcomes: bins for one score, else classes.
-func (m *Model) Outcomes() int { return max(len(m.Output), len(m.Cuts)+1) }
+func (m *Model) Outcomes() int { return max(len(m.Scores()), len(m.Cuts)+1) }
 
 // Class returns the class that an outcome predicts.
 func (m *Model) Class(outcome int) int {
 	if len(m.Cuts) == 0 {
 		return outcome
 	}
-	return int(above(int64(outcome), int64(len(m.Cuts)/2+m.ClassCut)))
+	return int(above(int64(outcome)+1, int64(m.Negative)))
 }
+
+// Passed returns the number of cuts that t is strictly above. It has no branch that depends on t.
+func Passed(t int64, cuts []int64) int {
+	var passed int64
+	for _, cut := range cuts {
+		passed += above(t, cut)
+	}
+	return int(passed)
+}
+
+// Winner returns the place of the first of the highest scores. It has no branch that depends on them.
+func Winner(scores []int64) int {
+	best, at := scores[0], int64(0)
+	for c, score := range scores {
+		better := -above(score, best)
+		best ^= better & (best ^ score)
+		at ^= better & (at ^ int64(c))
+	}
+	return int(at)
+}
+
+// above returns 1 if a > b, and else 0.
+func above(a, b int64) int64 { return int64(uint64(b-a) >> 63) }

@@ -3,18 +3,24 @@ package intmodel
 import (
 	"errors"
 	"fmt"
-	"math/big"
+	"math"
 	"slices"
 )
 
 // Interval holds the least and the greatest value that a number can take.
 type Interval struct{ Min, Max int64 }
 
-// Bounds holds an interval for each hidden unit's sum, and for each score. They
-// come from interval arithmetic, layer by layer and tree by tree.
-type Bounds struct{ Sums, Scores []Interval }
+// Size returns the greatest absolute value in the interval.
+func (i Interval) Size() int64 { return max(i.Max, -i.Min) }
 
-var errTooLarge = errors.New("a weight or a sum can exceed 2^60: use fewer bits for the weights, or a greater shift")
+// Bounds holds an interval for each value on a model's list, and for the sum that it is made
+// from. A feature is its own sum. They come from interval arithmetic, layer by layer and tree by tree.
+type Bounds struct {
+	Sums, Values []Interval
+	testable     []bool // by a tree
+}
+
+var errTooLarge = errors.New("a weight or a sum can reach 2^53: use fewer bits for the weights, or a greater shift")
 
 // Validate says what is wrong with the model, if anything.
 func (m *Model) Validate() error {
@@ -23,36 +29,17 @@ func (m *Model) Validate() error {
 }
 
 // Bounds validates the model, and returns its bounds.
-func (m *Model) Bounds() (Bounds, error) {
-	if err := errors.Join(ValidateRanges(m.Features), m.checkShape(), m.checkCuts()); err != nil {
-		return Bounds{}, err
+func (m *Model) Bounds() (*Bounds, error) {
+	if err := errors.Join(ValidateRanges(m.Features), m.checkScores()); err != nil {
+		return nil, err
 	}
-	var inputs []Interval
-	if len(m.Trees) == 0 {
-		for _, r := range m.Features {
-			inputs = append(inputs, Interval{int64(r.Min), int64(r.Max)})
+	b := NewBounds(m.Features)
+	for i := range m.Layers {
+		if err := b.Add(&m.Layers[i]); err != nil {
+			return nil, fmt.Errorf("layer %d: %w", i, err)
 		}
 	}
-	sums, err := layerBounds(m.Hidden, inputs)
-	if err != nil {
-		return Bounds{}, fmt.Errorf("hidden layer: %w", err)
-	}
-	if len(sums) > 0 {
-		inputs = nil
-		for _, sum := range sums {
-			inputs = append(inputs, Interval{max(sum.Min, 0) >> m.Shift, max(sum.Max, 0) >> m.Shift})
-		}
-	}
-	scores, err := layerBounds(m.Output, inputs)
-	if err != nil {
-		return Bounds{}, fmt.Errorf("output layer: %w", err)
-	}
-	for t, tree := range m.Trees {
-		if err := m.addTree(scores, tree); err != nil {
-			return Bounds{}, fmt.Errorf("tree %d: %w", t, err)
-		}
-	}
-	return Bounds{sums, scores}, nil
+	return b, nil
 }
 
 // ValidateRanges says why these cannot be a model's features, if they cannot.
@@ -66,102 +53,204 @@ func ValidateRanges(features []Range) error {
 	return nil
 }
 
-func (m *Model) checkShape() error {
-	switch {
-	case len(m.Hidden) > MaxHidden:
-		return fmt.Errorf("an integer model has at most %d hidden units, not %d", MaxHidden, len(m.Hidden))
-	case len(m.Trees) > MaxTrees:
-		return fmt.Errorf("an integer model has at most %d trees, not %d", MaxTrees, len(m.Trees))
-	case len(m.Hidden) > 0 && len(m.Trees) > 0:
-		return errors.New("an integer model cannot have both a hidden layer and trees")
-	case m.Shift < 0 || m.Shift > MaxShift || m.Shift > 0 && len(m.Hidden) == 0:
-		return fmt.Errorf("the shift is 0 to %d, and 0 without a hidden layer", MaxShift)
-	case len(m.Output) < 1 || m.Outcomes() > MaxOutcomes:
+func (m *Model) checkScores() error {
+	if len(m.Layers) == 0 || m.Layers[len(m.Layers)-1].Kind != Linear || slices.ContainsFunc(m.Scores(), isShifted) {
+		return errors.New("the last layer must be linear, and have no shifts")
+	}
+	switch scores := len(m.Scores()); {
+	case m.Outcomes() < 2 || m.Outcomes() > MaxOutcomes:
 		return fmt.Errorf("an integer model has 2 to %d outcomes", MaxOutcomes)
-	}
-	return nil
-}
-
-func (m *Model) checkCuts() error {
-	switch {
-	case len(m.Output) > 1 && len(m.Cuts) > 0:
+	case scores > 1 && (len(m.Cuts) > 0 || m.Negative != 0):
 		return errors.New("only a model with one score has cuts")
-	case len(m.Output) == 1 && (len(m.Cuts)%2 == 0 || !slices.IsSorted(m.Cuts)):
-		return errors.New("a model with one score needs an odd number of cuts, in order")
-	case m.ClassCut < -len(m.Cuts)/2 || m.ClassCut > len(m.Cuts)/2:
+	case scores == 1 && (m.Negative < 1 || m.Negative > len(m.Cuts)):
 		return errors.New("the class must change at one of the cuts")
-	case !fit(m.Cuts...):
-		return errors.New("a cut exceeds 2^60")
+	case !slices.IsSorted(m.Cuts) || !fit(m.Cuts...):
+		return errors.New("the cuts must be in order, and below 2^53")
 	}
 	return nil
 }
 
-func layerBounds(units []Unit, inputs []Interval) ([]Interval, error) {
-	bounds := make([]Interval, len(units))
-	var low, high, a, b big.Int
-	for j, u := range units {
-		if len(u.Weights) != len(inputs) {
-			return nil, fmt.Errorf("unit %d has %d weights for %d inputs", j, len(u.Weights), len(inputs))
-		}
-		high.Set(low.SetInt64(u.Bias))
-		for i, w := range u.Weights {
-			least, most := inputs[i].Min, inputs[i].Max
-			if w < 0 {
-				least, most = most, least
-			}
-			low.Add(&low, b.Mul(a.SetInt64(w), b.SetInt64(least)))
-			high.Add(&high, b.Mul(&a, b.SetInt64(most)))
-		}
-		if !low.IsInt64() || !high.IsInt64() || !fit(low.Int64(), high.Int64(), u.Bias) || !fit(u.Weights...) {
-			return nil, errTooLarge
-		}
-		bounds[j] = Interval{low.Int64(), high.Int64()}
+func isShifted(u Unit) bool { return u.Shift != 0 }
+
+// NewBounds returns the bounds of a model that has no layers yet.
+func NewBounds(features []Range) *Bounds {
+	b := new(Bounds)
+	for _, r := range features {
+		b.append(Interval{int64(r.Min), int64(r.Max)}, Interval{int64(r.Min), int64(r.Max)}, true)
 	}
-	return bounds, nil
+	return b
 }
 
-// addTree checks a tree, and widens the scores by its least and greatest leaves.
-func (m *Model) addTree(scores []Interval, tree Tree) error {
-	leaves := slices.Repeat([]Interval{{MaxValue, -MaxValue}}, len(scores))
-	depths := []int{0} // of the subtrees that are still to come
-	for _, node := range tree {
+func (b *Bounds) append(sum, value Interval, linear bool) {
+	b.Sums, b.Values = append(b.Sums, sum), append(b.Values, value)
+	b.testable = append(b.testable, linear && value.Size() <= MaxTreeValue)
+}
+
+// Add validates the next layer, and appends its bounds. After an error, b is of no use.
+func (b *Bounds) Add(l *Layer) (err error) {
+	if err := l.checkShape(MaxValues - len(b.Values)); err != nil {
+		return err
+	}
+	sums := make([]Interval, len(l.Units))
+	for j := range l.Units {
+		if sums[j], err = b.sum(&l.Units[j]); err != nil {
+			return fmt.Errorf("unit %d: %w", j, err)
+		}
+	}
+	if err := b.addTrees(sums, l.Trees); err != nil {
+		return err
+	}
+	for j, sum := range sums {
+		value := Interval{sum.Min >> l.Units[j].Shift, sum.Max >> l.Units[j].Shift}
+		switch l.Kind {
+		case ReLU:
+			value = Interval{max(value.Min, 0), max(value.Max, 0)}
+		case Step:
+			value = Interval{above(value.Min, 0), above(value.Max, 0)}
+		case Lookup:
+			if value, err = l.Table.over(value); err != nil {
+				return fmt.Errorf("unit %d: %w", j, err)
+			}
+		}
+		b.append(sum, value, l.Kind == Linear)
+	}
+	return nil
+}
+
+func (l *Layer) checkShape(room int) error {
+	t, pieces := l.Table, 0
+	if l.Kind == Lookup {
+		pieces = len(t.Cuts) + 1
+	}
+	switch {
+	case l.Kind < Linear || l.Kind > Forest:
+		return errors.New("its kind is unknown")
+	case len(l.Units) < 1 || len(l.Units) > room:
+		return fmt.Errorf("a layer has at least one unit, and a model at most %d features and units", MaxValues)
+	case (l.Kind == Step || l.Kind == Forest) && slices.ContainsFunc(l.Units, isShifted):
+		return errors.New("steps and forests have no shifts")
+	case (l.Kind == Forest) != (len(l.Trees) > 0):
+		return errors.New("a forest has trees, and no other layer has")
+	case l.Kind == Forest && slices.ContainsFunc(l.Units, func(u Unit) bool { return len(u.Inputs) > 0 }):
+		return errors.New("a forest's units have no inputs")
+	case len(t.Cuts) != max(pieces-1, 0) || len(t.Slopes) != pieces || len(t.Intercepts) != pieces || pieces > MaxPieces:
+		return fmt.Errorf("only a lookup has a table, with a slope and an intercept for each of at most %d pieces", MaxPieces)
+	case !slices.IsSorted(t.Cuts) || !fit(t.Cuts...) || !fit(t.Slopes...) || !fit(t.Intercepts...):
+		return errors.New("a table's cuts must be in order, and its numbers below 2^53")
+	}
+	return nil
+}
+
+func (b *Bounds) sum(u *Unit) (Interval, error) {
+	switch {
+	case len(u.Inputs) != len(u.Weights):
+		return Interval{}, fmt.Errorf("it has %d weights for %d inputs", len(u.Weights), len(u.Inputs))
+	case u.Shift < 0 || u.Shift > MaxShift:
+		return Interval{}, fmt.Errorf("a shift is 0 to %d", MaxShift)
+	}
+	sum, size, last := Interval{u.Bias, u.Bias}, math.Abs(float64(u.Bias)), int32(-1)
+	for i, input := range u.Inputs {
+		if input <= last || int(input) >= len(b.Values) {
+			return Interval{}, errors.New("its inputs must be earlier values, in ascending order")
+		}
+		w, in := u.Weights[i], b.Values[input]
+		sum.Min, sum.Max = sum.Min+min(w*in.Min, w*in.Max), sum.Max+max(w*in.Min, w*in.Max)
+		size, last = size+sizeOf(w, in), input
+	}
+	if size > MaxValue || !fit(u.Weights...) {
+		return Interval{}, errTooLarge
+	}
+	return sum, nil
+}
+
+// sizeOf returns the greatest size of a weight times an input. It is a float64 so that it
+// cannot wrap: sums of these are exact up to MaxValue, and never round back down to it.
+func sizeOf(weight int64, input Interval) float64 {
+	return math.Abs(float64(weight) * float64(input.Size()))
+}
+
+// Piece returns the part of an interval in which exactly k cuts are passed. Its Max is below its Min if there is none.
+func Piece(whole Interval, cuts []int64, k int) Interval {
+	if k > 0 {
+		whole.Min = max(whole.Min, cuts[k-1]+1)
+	}
+	if k < len(cuts) {
+		whole.Max = min(whole.Max, cuts[k])
+	}
+	return whole
+}
+
+// over returns the bounds of the table's values on an interval.
+func (t *Table) over(whole Interval) (Interval, error) {
+	values := Interval{MaxValue, -MaxValue}
+	for k, slope := range t.Slopes {
+		piece := Piece(whole, t.Cuts, k)
+		if piece.Min > piece.Max {
+			continue
+		}
+		if math.Abs(float64(t.Intercepts[k]))+sizeOf(slope, piece) > MaxValue {
+			return Interval{}, errTooLarge
+		}
+		a, b := t.Intercepts[k]+slope*piece.Min, t.Intercepts[k]+slope*piece.Max
+		values = Interval{min(values.Min, a, b), max(values.Max, a, b)}
+	}
+	return values, nil
+}
+
+// addTrees checks some trees, and widens the sums by each one's least and greatest leaves.
+func (b *Bounds) addTrees(sums []Interval, trees []Tree) error {
+	if len(trees) == 0 {
+		return nil
+	}
+	if len(sums) > MaxOutcomes {
+		return fmt.Errorf("a forest has at most %d units", MaxOutcomes)
+	}
+	tested := map[int32]bool{}
+	for t := range trees {
+		tree := &trees[t]
+		if err := b.checkTree(tree, len(sums), tested); err != nil {
+			return fmt.Errorf("tree %d: %w", t, err)
+		}
+		for j := range tree.Width {
+			least, most := tree.Leaves[j], tree.Leaves[j]
+			for i := j; i < len(tree.Leaves); i += tree.Width {
+				least, most = min(least, tree.Leaves[i]), max(most, tree.Leaves[i])
+			}
+			sums[tree.First+j].Min += int64(least)
+			sums[tree.First+j].Max += int64(most)
+		}
+	}
+	if len(tested) > MaxTreeInputs || slices.ContainsFunc(sums, func(sum Interval) bool { return sum.Size() > MaxTreeValue }) {
+		return fmt.Errorf("a forest tests at most %d values, and its sums stay below 2^30", MaxTreeInputs)
+	}
+	return nil
+}
+
+func (b *Bounds) checkTree(tree *Tree, units int, tested map[int32]bool) error {
+	depths := append(make([]int, 0, 32), 0) // of the subtrees that are still to come
+	for _, node := range tree.Nodes {
 		if len(depths) == 0 {
 			return errors.New("it has nodes after its last leaf")
 		}
 		depth := depths[len(depths)-1]
 		depths = depths[:len(depths)-1]
-		if err := m.checkNode(node, depth); err != nil {
-			return err
-		}
-		if !node.IsLeaf() {
-			depths = append(depths, depth+1, depth+1)
-		}
-		for c, v := range node.Values {
-			leaves[c] = Interval{min(leaves[c].Min, v), max(leaves[c].Max, v)}
+		switch {
+		case node == Leaf:
+		case depth == MaxDepth:
+			return fmt.Errorf("it is deeper than %d splits", MaxDepth)
+		case node.Input < 0 || int(node.Input) >= len(b.Values) || !b.testable[node.Input] || max(node.Threshold, ^node.Threshold) > MaxTreeValue:
+			return errors.New("a split must test a feature or a linear unit, and that and its threshold must stay below 2^30")
+		default:
+			depths, tested[node.Input] = append(depths, depth+1, depth+1), true
 		}
 	}
-	if len(depths) > 0 {
+	switch leaves := (len(tree.Nodes) + 1) / 2; {
+	case len(depths) > 0:
 		return errors.New("a subtree is missing")
-	}
-	for c := range scores {
-		scores[c] = Interval{scores[c].Min + leaves[c].Min, scores[c].Max + leaves[c].Max}
-		if !fit(scores[c].Min, scores[c].Max) {
-			return errTooLarge
-		}
-	}
-	return nil
-}
-
-func (m *Model) checkNode(node Node, depth int) error {
-	switch {
-	case depth > MaxDepth:
-		return fmt.Errorf("it is deeper than %d splits", MaxDepth)
-	case node.Feature < 0 || node.Feature >= len(m.Features):
-		return fmt.Errorf("there is no feature %d", node.Feature)
-	case node.IsLeaf() && (len(node.Values) != len(m.Output) || node.Feature != 0 || node.Threshold != 0):
-		return errors.New("a leaf has a value for each score, and nothing else")
-	case !fit(node.Values...):
-		return errTooLarge
+	case leaves > MaxLeaves:
+		return fmt.Errorf("it has more than %d leaves", MaxLeaves)
+	case tree.First < 0 || tree.Width < 1 || tree.Width > units-tree.First || len(tree.Leaves) != leaves*tree.Width:
+		return errors.New("its leaves do not fit its layer's units")
 	}
 	return nil
 }

@@ -3,174 +3,113 @@ package forest
 import (
 	"errors"
 	"math"
-	"slices"
 
-	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel/walk"
+	"github.com/tallyboard/tallyboard/internal/eval/ensemble"
 )
 
-// attributes are those of an ensemble that has passed admission: its lists agree
-// in length, its trees are in order of id and are trees, and its indices are in range.
-type attributes map[string]*onnx.Attribute
-
-// A compiler turns an ensemble's lists into a forest's tables.
+// A compiler turns an ensemble into a forest's tables.
 type compiler struct {
 	*Forest
-	treeIDs, nodeIDs, features, ifTrue, ifFalse, tracksMissing []int64
-	thresholds                                                 []float32
-	modes                                                      [][]byte
+	columnOf map[column]int
+	weights  int // in the trees so far
+	err      error
 
-	starts   []int    // of each tree in the lists
-	index    []int32  // in the lists, by a tree's start plus a node's id
-	leaf     []uint16 // each leaf's number in its tree, by index
-	built    []branch // by index
-	columnOf map[column]uint16
-	// Where the tree that is being compiled starts, in the lists and in the forest's nodes.
-	start, base int
-	err         error
+	// These belong to the tree that is being compiled.
+	source  *ensemble.Tree
+	builder *walk.Builder
+	built   []built // by id
 }
 
-// A branch is a node that is not yet placed, with its least and greatest distance to a leaf.
-type branch struct {
-	node
-	minDepth, maxDepth int16
+type built struct {
+	walk.Branch
+	done bool
 }
 
-func compile(ensemble *onnx.Node) (*Forest, error) {
-	a := make(attributes)
-	for _, attribute := range ensemble.Attribute {
-		a[attribute.Name] = attribute
+func compile(e *ensemble.Ensemble) (*Forest, error) {
+	c := &compiler{Forest: &Forest{finish: newFinish(e), stride: walk.RowWidth(e.Width)}, columnOf: make(map[column]int)}
+	if blocks*walk.Block*c.stride > maxWeights {
+		return nil, errTooManyWeights
 	}
-	c := &compiler{
-		Forest:  new(Forest),
-		treeIDs: a["nodes_treeids"].GetInts(), nodeIDs: a["nodes_nodeids"].GetInts(), features: a["nodes_featureids"].GetInts(),
-		ifTrue: a["nodes_truenodeids"].GetInts(), ifFalse: a["nodes_falsenodeids"].GetInts(),
-		tracksMissing: a["nodes_missing_value_tracks_true"].GetInts(),
-		thresholds:    a["nodes_values"].GetFloats(), modes: a["nodes_modes"].GetStrings(),
-		columnOf: make(map[column]uint16),
-	}
-	leaves := c.number()
-	if slices.Max(leaves) > maxIndex {
-		return nil, errTreeTooLarge
-	}
-	c.finish = newFinish(a, ensemble.OpType == classifierOp, len(leaves))
-	if err := c.addWeights(a, leaves); err != nil {
-		return nil, err
-	}
-	c.nodes = make([]node, 0, len(c.treeIDs)+2*len(leaves)+maxIndex)
-	for i := range c.trees {
-		if c.addTree(&c.trees[i], c.starts[i]); c.err != nil {
-			return nil, c.err
+	for i := range e.Trees {
+		if err := c.addTree(&e.Trees[i]); err != nil {
+			return nil, err
 		}
 	}
-	c.nodes = slices.Grow(c.nodes, maxIndex)[:len(c.nodes)+maxIndex]
-	return c.Forest, nil
+	return c.Forest, e.CheckUsual()
 }
 
-var errTreeTooLarge = errors.New("a tree has too many nodes")
-
-// number finds the trees, and returns how many leaves each has.
-func (c *compiler) number() (leaves []int) {
-	count := len(c.treeIDs)
-	c.index, c.leaf, c.built = make([]int32, count), make([]uint16, count), make([]branch, count)
-	for i, id := range c.treeIDs {
-		if i == 0 || id != c.treeIDs[i-1] {
-			c.starts, leaves = append(c.starts, i), append(leaves, 0)
-		}
-		t := len(leaves) - 1
-		c.index[c.starts[t]+int(c.nodeIDs[i])] = int32(i)
-		if string(c.modes[i]) == "LEAF" {
-			c.leaf[i] = uint16(leaves[t])
-			c.built[i].threshold = leafMark | uint32(c.leaf[i])
-			leaves[t]++
+func (c *compiler) addTree(source *ensemble.Tree) error {
+	c.source, c.builder, c.built = source, walk.NewBuilder(len(source.Nodes)), make([]built, len(source.Nodes))
+	leaves := 0
+	for id := range source.Nodes {
+		if source.Nodes[id].Mode == ensemble.Leaf {
+			c.built[id] = built{walk.Leaf(leaves), true}
+			leaves++
 		}
 	}
-	c.trees = make([]tree, len(leaves))
-	return leaves
+	root := c.build(source.Root)
+	switch {
+	case c.err != nil:
+		return c.err
+	case len(c.columns) > walk.MaxColumns:
+		return errors.New("the trees read too many features")
+	case !c.builder.Fits():
+		return errors.New("a tree has too many nodes")
+	}
+	c.trees = append(c.trees, tree{Tree: c.builder.Tree(root)})
+	return c.addWeights(&c.trees[len(c.trees)-1])
 }
 
-func (c *compiler) addTree(t *tree, start int) {
-	c.start, c.base, t.nodes = start, len(c.nodes), len(c.nodes)
-	root := c.build(start)
-	if root.maxDepth == 0 { // the walk always takes one step
-		root = c.join(0, 0, root, root)
+// build places all that is below a node. It does so once, however many nodes lead there.
+func (c *compiler) build(id int32) walk.Branch {
+	if n := &c.source.Nodes[id]; !c.built[id].done {
+		c.built[id] = built{c.test(n, c.build(n.IfTrue), c.build(n.IfFalse)), true}
 	}
-	t.root, t.minDepth, t.maxDepth = root.node, int(root.minDepth), int(root.maxDepth)
-	if len(c.nodes)-t.nodes > maxIndex {
-		c.err = errTreeTooLarge
-	}
+	return c.built[id].Branch
 }
-
-// build places all that is below the node with the given index. It does so once,
-// however many nodes lead there.
-func (c *compiler) build(i int) branch {
-	if c.built[i].threshold == 0 {
-		c.built[i] = c.test(i, c.build(c.child(c.ifTrue[i])), c.build(c.child(c.ifFalse[i])))
-	}
-	return c.built[i]
-}
-
-func (c *compiler) child(id int64) int { return int(c.index[c.start+int(id)]) }
 
 // test writes a node of any mode as one or two comparisons of keys.
-func (c *compiler) test(i int, yes, no branch) branch {
-	if math.IsNaN(float64(c.thresholds[i])) {
+func (c *compiler) test(n *ensemble.Node, yes, no walk.Branch) walk.Branch {
+	if math.IsNaN(float64(n.Threshold)) {
 		c.err = errors.New("a threshold is NaN")
 	}
-	key, nanIsYes := keyOf(c.thresholds[i]), c.missing(i)
-	switch string(c.modes[i]) {
-	case "BRANCH_LEQ":
-		return c.join(c.column(i, nanIsYes), key, yes, no)
-	case "BRANCH_LT":
-		return c.join(c.column(i, nanIsYes), key-1, yes, no)
-	case "BRANCH_GT":
-		return c.join(c.column(i, !nanIsYes), key, no, yes)
-	case "BRANCH_GTE":
-		return c.join(c.column(i, !nanIsYes), key-1, no, yes)
-	case "BRANCH_NEQ": // which NaN always passes
+	split, key, nanIsYes := c.builder.Split, keyOf(n.Threshold), n.NaNIsTrue
+	switch n.Mode {
+	case ensemble.AtMost:
+		return split(c.column(n, nanIsYes), key, yes, no)
+	case ensemble.Below:
+		return split(c.column(n, nanIsYes), key-1, yes, no)
+	case ensemble.Above:
+		return split(c.column(n, !nanIsYes), key, no, yes)
+	case ensemble.AtLeast:
+		return split(c.column(n, !nanIsYes), key-1, no, yes)
+	case ensemble.NotEqual: // which NaN always passes
 		yes, no, nanIsYes = no, yes, false
 	default:
-		c.checkChain(i)
+		c.checkChain(n)
 	}
 	// NaN comes to the inner test as the least key, and passes it only as the greatest.
-	return c.join(c.column(i, true), key, c.join(c.column(i, !nanIsYes), key-1, no, yes), no)
+	return split(c.column(n, true), key, split(c.column(n, !nanIsYes), key-1, no, yes), no)
 }
-
-func (c *compiler) missing(i int) bool { return len(c.tracksMissing) > 0 && c.tracksMissing[i] == 1 }
 
 // checkChain looks at two tests for equality in a row. The runtime merges them
 // if their branches seem alike to it, and then forgets how they differ.
-func (c *compiler) checkChain(i int) {
-	j := c.child(c.ifFalse[i])
-	if string(c.modes[j]) == "BRANCH_EQ" && c.features[i] == c.features[j] && (c.ifTrue[i] != c.ifTrue[j] || c.missing(i) != c.missing(j)) {
+func (c *compiler) checkChain(n *ensemble.Node) {
+	next := &c.source.Nodes[n.IfFalse]
+	if next.Mode == ensemble.Equal && n.Feature == next.Feature && (n.IfTrue != next.IfTrue || n.NaNIsTrue != next.NaNIsTrue) {
 		c.err = errors.New("the runtime may merge two tests that differ")
 	}
 }
 
-// column returns where the keys of a node's feature start in a group.
-func (c *compiler) column(i int, nanIsLow bool) uint16 {
-	wanted := column{feature: int(c.features[i]), nan: nanHigh}
+// column returns the column that holds the keys of a node's feature.
+func (c *compiler) column(n *ensemble.Node, nanIsLow bool) int {
+	wanted := column{feature: int(n.Feature), nan: nanHigh}
 	if nanIsLow {
 		wanted.nan = nanLow
 	}
-	key, ok := c.columnOf[wanted]
-	if !ok {
-		if len(c.columns) == maxIndex/lanes {
-			c.err = errors.New("the trees read too many features")
-		}
-		key = uint16(len(c.columns) * lanes)
-		c.columnOf[wanted], c.columns = key, append(c.columns, wanted)
+	if _, known := c.columnOf[wanted]; !known {
+		c.columnOf[wanted], c.columns = len(c.columns), append(c.columns, wanted)
 	}
-	return key
-}
-
-// join places two branches side by side, and returns the test that chooses between them.
-func (c *compiler) join(key uint16, threshold uint32, low, high branch) branch {
-	next := uint16(len(c.nodes) - c.base)
-	for i, b := range [...]branch{low, high} {
-		if b.maxDepth == 0 {
-			b.next = next + uint16(i)
-		}
-		c.nodes = append(c.nodes, b.node)
-	}
-	return branch{node{threshold, key, next}, 1 + min(low.minDepth, high.minDepth), 1 + max(low.maxDepth, high.maxDepth)}
+	return c.columnOf[wanted]
 }

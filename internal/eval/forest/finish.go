@@ -1,8 +1,9 @@
 package forest
 
 import (
-	"errors"
 	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/eval/ensemble"
 )
 
 // A finish turns the sums of the trees into labels and scores.
@@ -18,16 +19,10 @@ type finish struct {
 	negative bool // some weight is below zero
 }
 
-func newFinish(a attributes, classifier bool, trees int) finish {
-	f := finish{
-		classifier: classifier, width: int(a["n_targets"].GetI()), divisor: 1,
-		base: a["base_values"].GetFloats(), transform: string(a["post_transform"].GetS()),
-	}
-	if classifier {
-		f.width = len(a["classlabels_int64s"].GetInts())
-	}
-	if string(a["aggregate_function"].GetS()) == "AVERAGE" {
-		f.divisor = float32(trees)
+func newFinish(e *ensemble.Ensemble) finish {
+	f := finish{classifier: e.Classifier, width: e.Width, base: e.Base, divisor: 1, transform: e.Transform, single: e.Single, negative: e.Negative}
+	if e.Average {
+		f.divisor = float32(len(e.Trees))
 	}
 	if f.width == 1 && len(f.base) == 0 {
 		f.base = []float32{0} // which the runtime adds, and so turns a mean of -0 into 0
@@ -35,28 +30,11 @@ func newFinish(a attributes, classifier bool, trees int) finish {
 	return f
 }
 
-// setScored takes the scores that get a weight for every record, and for any.
-// The runtime tells a score that got none from one that is zero; we do not.
-func (f *finish) setScored(always, ever []bool) error {
-	if f.classifier && f.width == 2 {
-		f.single = !ever[1]
-		if len(f.base) > 1 || len(f.base) == 1 && !f.single {
-			return errors.New("the two classes' base values are in an unusual form")
-		}
-		if f.single {
-			always = always[:1]
-		}
-	}
-	if slices.Contains(always, false) {
-		return errors.New("a score may get no weight")
-	}
-	return nil
-}
-
 // apply changes sums to scores, and gives a classifier's labels.
 func (f *finish) apply(r *Results) {
 	sums := r.Scores
-	if records := len(sums) / f.width; f.classifier {
+	if f.classifier {
+		records := len(sums) / f.width
 		r.Labels = slices.Grow(r.Labels[:0], records)[:records]
 	}
 	if f.single {
@@ -66,7 +44,8 @@ func (f *finish) apply(r *Results) {
 	if len(f.base) > 0 || f.divisor != 1 {
 		for row := range slices.Chunk(sums, f.width) {
 			for i := range row {
-				if row[i] /= f.divisor; len(f.base) > 0 {
+				row[i] /= f.divisor
+				if len(f.base) > 0 {
 					row[i] += f.base[i]
 				}
 			}

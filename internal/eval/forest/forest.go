@@ -10,40 +10,36 @@
 // always what the ONNX standard says. See journal/forests.md.
 package forest
 
-import "slices"
+import (
+	"slices"
 
-// A Forest is a compiled TreeEnsembleClassifier or TreeEnsembleRegressor over
-// FLOAT features. It is safe for concurrent use.
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel/walk"
+)
+
+// A Forest is a compiled ensemble over FLOAT features. It is safe for concurrent use.
 type Forest struct {
 	trees   []tree
 	columns []column
-	nodes   []node    // of all trees, and then maxIndex more so that any index is in bounds
-	weights []float32 // of all leaves
-	stride  int       // between two records' sums
+	stride  int // between two records' sums
 	finish  finish
 }
 
 // A tree adds to the sums from first to first+width.
 type tree struct {
-	root         node
-	nodes        int // where its nodes start in the forest's
-	weights      int // where its leaves start in the forest's weights, each of width numbers
+	walk.Tree
+	weights      []float32 // width numbers for each leaf
 	first, width int
-	// Every record takes at least minDepth steps to a leaf, and at most maxDepth.
-	minDepth, maxDepth int
 }
 
-// block is the number of records that go through one tree before the next tree
-// starts. Their keys, their sums and the tree then stay in the first-level cache.
-const block = 128
+// blocks is how many blocks of records go through one tree before the next tree starts.
+// A tree is brought into the cache once for all of them.
+const blocks = 4
 
-// vector is the number of weights that are added at once. Rows are padded to a multiple of it.
-const vector = 8
-
-// scratch holds a block. Lanes beyond its last record hold old keys, and their sums are not used.
+// scratch holds some blocks. Lanes beyond the last record hold old keys, and their sums are not used.
 type scratch struct {
-	keys []uint32  // by group of records, column and lane
-	sums []float32 // by record and score
+	keys   []walk.Column // by block and column
+	sums   []float32     // by record and score
+	leaves walk.Leaves
 }
 
 // Width returns the number of scores that each record gets.
@@ -61,14 +57,15 @@ type Results struct {
 // Evaluate puts in r, which serves one forest, the outputs for records that have so many
 // features each. That must be the number that admission inferred.
 func (f *Forest) Evaluate(r *Results, values []float32, features int) {
+	const most = blocks * walk.Block
 	s := &r.scratch
-	if s.keys == nil {
-		*s = scratch{keys: make([]uint32, block*len(f.columns)+len(keys{})), sums: make([]float32, block*f.stride)}
+	if s.sums == nil {
+		*s = scratch{keys: make([]walk.Column, blocks*len(f.columns)), sums: make([]float32, most*f.stride)}
 	}
 	records, width := len(values)/features, f.Width()
 	r.Scores = slices.Grow(r.Scores[:0], records*width)[:records*width]
-	for start := 0; start < records; start += block {
-		count := min(block, records-start)
+	for start := 0; start < records; start += most {
+		count := min(most, records-start)
 		f.putKeys(s.keys, values[start*features:(start+count)*features], features)
 		clear(s.sums)
 		for i := range f.trees { // in the runtime's order, which decides the rounding
@@ -79,4 +76,21 @@ func (f *Forest) Evaluate(r *Results, values []float32, features int) {
 		}
 	}
 	f.finish.apply(r)
+}
+
+// addTree adds to each record's sums the weights of its leaf.
+func (f *Forest) addTree(t *tree, s *scratch, records int) {
+	t.Warm()
+	walk.Warm(t.weights)
+	for block := 0; block*walk.Block < records; block++ {
+		t.Walk(s.keys[block*len(f.columns):], &s.leaves)
+		sums := s.sums[block*walk.Block*f.stride+t.first:]
+		if t.width > 1 {
+			walk.AddFloats(sums, t.weights, t.width, &s.leaves)
+			continue
+		}
+		for lane, leaf := range &s.leaves {
+			sums[lane*f.stride] += t.weights[leaf]
+		}
+	}
 }

@@ -9,6 +9,7 @@ import (
 
 	onnxruntime "github.com/yalue/onnxruntime_go"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel/walk"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/ort"
@@ -86,7 +87,7 @@ func tryRandom(t *testing.T, seed uint64) bool {
 	if err != nil {
 		return false
 	}
-	if err := compare(t, m, parts.Forest, randomRecords(r, pick(r, 1, 7, block, 2*block+3), e.features)); err != nil {
+	if err := compare(t, m, parts.Forest, randomRecords(r, pick(r, 1, 7, walk.Block, 2*blocks*walk.Block+3), e.features)); err != nil {
 		t.Errorf("seed %d (modes %v, missing %v, %+v): %v", seed, e.modes, e.missing, parts.Forest.finish, err)
 	}
 	return true
@@ -130,10 +131,10 @@ func TestLimits(t *testing.T) {
 		features int
 		reason   string // for declining
 	}{
-		{"the largest tree", balanced(r, maxIndex/2+1, 50), 50, ""},
-		{"a larger tree", balanced(r, maxIndex/2+2, 50), 50, "too many nodes"},
-		{"the most features", balanced(r, 9000, maxIndex/lanes), maxIndex / lanes, ""},
-		{"more features", balanced(r, 9000, maxIndex/lanes+1), maxIndex/lanes + 1, "too many features"},
+		{"the largest tree", balanced(r, walk.MaxNodes/2+1, 50), 50, ""},
+		{"a larger tree", balanced(r, walk.MaxNodes/2+2, 50), 50, "too many nodes"},
+		{"the most features", balanced(r, 9000, walk.MaxColumns), walk.MaxColumns, ""},
+		{"more features", balanced(r, 9000, walk.MaxColumns+1), walk.MaxColumns + 1, "too many features"},
 		{"a threshold of NaN", changed(func(t onnx.Tree) { t[0].Threshold = nan }), 1, "NaN"},
 		{"an infinite weight", changed(func(t onnx.Tree) { t[1].Weights[0] = infinity }), 1, "not finite"},
 	} {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 
+	"github.com/tallyboard/tallyboard/internal/eval/ensemble"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 )
 
@@ -35,8 +36,8 @@ func randomRecords(r *rand.Rand, count, features int) []float32 {
 	return values
 }
 
-// An ensemble is a random model in the making, of any form that admission allows and some more.
-type ensemble struct {
+// A sketch is a random model in the making, of any form that admission allows and some more.
+type sketch struct {
 	*rand.Rand
 	features, width int
 	classifier      bool
@@ -54,8 +55,8 @@ type testNode struct {
 	threshold                 float32
 }
 
-func randomEnsemble(r *rand.Rand) *ensemble {
-	e := &ensemble{Rand: r, features: 1 + r.IntN(6), classifier: r.IntN(4) > 0, width: pick(r, 2, 2, 2, 3, 4, 10, 27)}
+func randomEnsemble(r *rand.Rand) *sketch {
+	e := &sketch{Rand: r, features: 1 + r.IntN(6), classifier: r.IntN(4) > 0, width: pick(r, 2, 2, 2, 3, 4, 10, 27)}
 	if !e.classifier {
 		e.width = pick(r, 1, 1, 2, 5)
 	}
@@ -91,7 +92,7 @@ func randomEnsemble(r *rand.Rand) *ensemble {
 }
 
 // grow adds a subtree, and returns its root.
-func (e *ensemble) grow(depth int) int64 {
+func (e *sketch) grow(depth int) int64 {
 	at, root := len(e.nodes), int64(len(e.nodes))
 	e.nodes = append(e.nodes, testNode{mode: "LEAF"})
 	if depth <= 0 {
@@ -119,13 +120,13 @@ func (e *ensemble) grow(depth int) int64 {
 	return root
 }
 
-func (e *ensemble) file() []byte {
-	prefix, op := "target", regressorOp
+func (e *sketch) file() []byte {
+	prefix, op := "target", ensemble.RegressorOp
 	if e.classifier {
-		prefix, op = "class", classifierOp
+		prefix, op = "class", ensemble.ClassifierOp
 	}
 	var list []*onnx.Attribute
-	byName := make(attributes)
+	byName := map[string]*onnx.Attribute{}
 	get := func(empty *onnx.Attribute) *onnx.Attribute {
 		if byName[empty.Name] == nil {
 			byName[empty.Name], list = empty, append(list, empty)

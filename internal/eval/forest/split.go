@@ -2,14 +2,14 @@ package forest
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/eval/ensemble"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 )
-
-const classifierOp, regressorOp = "TreeEnsembleClassifier", "TreeEnsembleRegressor"
 
 // Parts are a model cut at its ensemble.
 type Parts struct {
@@ -33,11 +33,11 @@ func Split(runnable []byte) (*Parts, error) {
 		return nil, err
 	}
 	g := m.Graph
-	at := slices.IndexFunc(g.Node, isEnsemble)
-	if at < 0 || slices.ContainsFunc(g.Node[at+1:], isEnsemble) {
+	at := slices.IndexFunc(g.Node, ensemble.Is)
+	if at < 0 || slices.ContainsFunc(g.Node[at+1:], ensemble.Is) {
 		return nil, errors.New("the model does not have exactly one ensemble")
 	}
-	ensemble := g.Node[at]
+	node := g.Node[at]
 	head, tail, err := cut(g, at)
 	if err != nil {
 		return nil, err
@@ -45,8 +45,14 @@ func Split(runnable []byte) (*Parts, error) {
 	if len(head) == 0 && g.Input[0].Type.TensorType.ElemType != onnx.DataType_FLOAT {
 		return nil, errors.New("the ensemble's features are not FLOAT")
 	}
-	p := &Parts{TailInputs: ensemble.Output}
-	if p.Forest, err = compile(ensemble); err != nil {
+	p := &Parts{TailInputs: node.Output}
+	// The model was admitted, so its trees read only features that exist.
+	trees, err := ensemble.Parse(node, math.MaxInt32)
+	if err != nil {
+		return nil, err
+	}
+	p.Forest, err = compile(trees)
+	if err != nil {
 		return nil, err
 	}
 	file := func(nodes []*onnx.Node, inputs, outputs []*onnx.Value) []byte {
@@ -56,20 +62,18 @@ func Split(runnable []byte) (*Parts, error) {
 	if len(head) > 0 {
 		// A node that changes nothing stands in for the ensemble, since the runtime
 		// optimises the node that makes a graph's output differently.
-		p.HeadOutput = ensemble.Output[0]
-		head = append(head, &onnx.Node{OpType: "Flatten", Input: ensemble.Input, Output: []string{p.HeadOutput}})
+		p.HeadOutput = node.Output[0]
+		head = append(head, &onnx.Node{OpType: "Flatten", Input: node.Input, Output: []string{p.HeadOutput}})
 		anyShape := &onnx.ValueType{TensorType: &onnx.TensorType{ElemType: onnx.DataType_FLOAT}}
 		p.Head = file(head, g.Input, []*onnx.Value{{Name: p.HeadOutput, Type: anyShape}})
 	}
-	inputs := []*onnx.Value{onnx.Batched(ensemble.Output[len(ensemble.Output)-1], onnx.DataType_FLOAT, p.Forest.Width())}
-	if ensemble.OpType == classifierOp {
-		inputs = slices.Insert(inputs, 0, onnx.Batched(ensemble.Output[0], onnx.DataType_INT64))
+	inputs := []*onnx.Value{onnx.Batched(node.Output[len(node.Output)-1], onnx.DataType_FLOAT, p.Forest.Width())}
+	if trees.Classifier {
+		inputs = slices.Insert(inputs, 0, onnx.Batched(node.Output[0], onnx.DataType_INT64))
 	}
 	p.Tail = file(tail, inputs, g.Output)
 	return p, nil
 }
-
-func isEnsemble(n *onnx.Node) bool { return n.OpType == classifierOp || n.OpType == regressorOp }
 
 // cut sorts the other nodes into those that the ensemble depends on and the rest.
 func cut(g *onnx.Graph, at int) (head, tail []*onnx.Node, err error) {

@@ -17,7 +17,8 @@ func (r *Results) logistic() {
 	}
 	ort.Exp(powers)
 	for i, x := range scores {
-		if scores[i] = 1 / (1 + powers[i]); x < 0 {
+		scores[i] = 1 / (1 + powers[i])
+		if x < 0 {
 			scores[i] = 1 - scores[i]
 		}
 	}

@@ -1,81 +1,50 @@
 package forest
 
 import (
-	"cmp"
 	"errors"
 	"math"
 	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel/walk"
+	"github.com/tallyboard/tallyboard/internal/eval/ensemble"
 )
 
-// maxWeights bounds the table of leaves, and those that lead to it.
+// maxWeights bounds the tables of leaves, and the sums.
 const maxWeights = 8 << 20
-
-// addWeights fills the table of leaves. In a boosted model each tree adds to one
-// score, and its leaves hold one number. Other trees' leaves hold one for every
-// score. To add a zero for a missing weight is exact, since a sum is never -0.
-func (c *compiler) addWeights(a attributes, leaves []int) error {
-	prefix := "target"
-	if c.finish.classifier {
-		prefix = "class"
-	}
-	treeIDs, nodeIDs := a[prefix+"_treeids"].GetInts(), a[prefix+"_nodeids"].GetInts()
-	scores, weights := a[prefix+"_ids"].GetInts(), a[prefix+"_weights"].GetFloats()
-	width := c.finish.width
-	c.stride = (width + vector - 1) / vector * vector
-	if len(c.trees)*width > maxWeights || block*c.stride > maxWeights {
-		return errTooManyWeights
-	}
-
-	counts := make([]int32, len(c.trees)*width) // of weights, by tree and score
-	t := 0
-	for i, score := range scores {
-		t = c.findTree(treeIDs[i], t)
-		counts[t*width+int(score)]++
-	}
-	size, always, ever := 0, make([]bool, width), make([]bool, width)
-	for t := range c.trees {
-		tree, given := &c.trees[t], 0
-		for score, count := range counts[t*width:][:width] {
-			if count > 0 {
-				tree.first, tree.width, given = score, tree.width+1, given+int(count)
-				always[score], ever[score] = always[score] || int(count) == leaves[t], true
-			}
-		}
-		if tree.width != 1 {
-			tree.first, tree.width = 0, c.stride
-		}
-		// Admission charged for the weights that are given, and not for our zeros.
-		if leaves[t]*tree.width > 4*(given+leaves[t]*vector) {
-			return errors.New("a tree's leaves would be mostly zeros")
-		}
-		tree.weights, size = size, size+leaves[t]*tree.width
-	}
-	if size > maxWeights {
-		return errTooManyWeights
-	}
-
-	c.weights = make([]float32, size)
-	seen := make([]bool, size)
-	for i, weight := range weights {
-		t = c.findTree(treeIDs[i], t)
-		tree, leaf := &c.trees[t], c.leaf[c.index[c.starts[t]+int(nodeIDs[i])]]
-		at := tree.weights + int(leaf)*tree.width + int(scores[i]) - tree.first
-		if seen[at] || !(math.Abs(float64(weight)) <= math.MaxFloat32) {
-			return errors.New("a weight is repeated or not finite")
-		}
-		c.weights[at], seen[at] = weight, true
-		c.finish.negative = c.finish.negative || weight < 0
-	}
-	return c.finish.setScored(always, ever)
-}
 
 var errTooManyWeights = errors.New("the leaves would take too much memory")
 
-// findTree returns the position of the tree with the given id, which is mostly the guess.
-func (c *compiler) findTree(id int64, guess int) int {
-	if c.treeIDs[c.starts[guess]] == id {
-		return guess
+// addWeights fills a tree's table of leaves. In a boosted model each tree adds to one
+// score, and its leaves hold one number. Other trees' leaves hold one for every
+// score. To add a zero for a missing weight is exact, since a sum is never -0.
+func (c *compiler) addWeights(t *tree) error {
+	given, leaves := c.source.AllWeights(), c.source.Leaves
+	t.first, t.width = int(given[0].Sum), 1
+	if slices.ContainsFunc(given, func(w ensemble.Weight) bool { return w.Sum != given[0].Sum }) {
+		t.first, t.width = 0, c.stride
 	}
-	t, _ := slices.BinarySearchFunc(c.starts, id, func(start int, id int64) int { return cmp.Compare(c.treeIDs[start], id) })
-	return t
+	c.weights += leaves * t.width
+	switch {
+	case leaves*t.width > 4*(len(given)+leaves*walk.RowWidth(1)): // admission charged for the given weights, and not for our zeros
+		return errors.New("a tree's leaves would be mostly zeros")
+	case c.weights > maxWeights:
+		return errTooManyWeights
+	}
+	t.weights = make([]float32, leaves*t.width)
+	seen, row := make([]bool, len(t.weights)), 0
+	for id := range c.source.Nodes {
+		leaf := &c.source.Nodes[id]
+		if leaf.Mode != ensemble.Leaf {
+			continue
+		}
+		for _, w := range c.source.Weights(leaf) {
+			at := row + int(w.Sum) - t.first
+			if seen[at] || !(math.Abs(float64(w.Value)) <= math.MaxFloat32) {
+				return errors.New("a weight is repeated or not finite")
+			}
+			t.weights[at], seen[at] = w.Value, true
+		}
+		row += t.width
+	}
+	return nil
 }

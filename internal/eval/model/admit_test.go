@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/eval/ensemble"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 )
 
@@ -24,7 +25,7 @@ var admitted = []struct {
 	{"perceptron", table, perceptron, true, 2},
 	{"convolutional", images, convolutional, false, 10},
 	{"forest", table, forest(3, fullTree(2, 1)), true, 2},
-	{"deepest tree", table, forest(1, vine(maxTreeDepth)), true, 2},
+	{"deepest tree", table, forest(1, vine(ensemble.MaxDepth)), true, 2},
 	{"set of categories", table, twoTests("BRANCH_EQ"), true, 2},
 	{"no default opset", table, func(s sketch) { stump()(s); s.Model().OpsetImport = s.Model().OpsetImport[1:] }, true, 2},
 	{"risk alone", table, func(s sketch) { s.out(s.op("MatMul", s.x, s.zeros(4))) }, false, 1},

@@ -35,6 +35,7 @@ type graph struct {
 	zipMaps  map[string]string // from the output of each ZipMap to its input
 	usage    usage
 	runnable *onnx.Graph
+	nodes    []Node // of the runnable graph
 }
 
 // infer checks everything in a model but its outputs.
@@ -185,9 +186,12 @@ func (g *graph) addNode(source *onnx.Node) error {
 	}
 	g.usage.addNode(n, op, outputs[len(outputs)-1])
 	// Nodes lose their names, which the runtime would require to be distinct.
-	g.runnable.Node = append(g.runnable.Node, &onnx.Node{
-		Domain: domain, OpType: source.OpType, Input: source.Input, Output: source.Output, Attribute: n.understood,
-	})
+	checked := &onnx.Node{Domain: domain, OpType: source.OpType, Input: source.Input, Output: source.Output, Attribute: n.understood}
+	g.runnable.Node = append(g.runnable.Node, checked)
+	if n.ensemble != nil { // its lists take several times the memory of its trees
+		checked = &onnx.Node{Domain: domain, OpType: source.OpType, Input: source.Input, Output: source.Output}
+	}
+	g.nodes = append(g.nodes, Node{checked, n.ensemble})
 	return nil
 }
 

@@ -20,14 +20,15 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/eval/ensemble"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // The limits of a task that sets none.
 const (
-	DefaultMaxBytes = 8 << 20
-	DefaultMaxCost  = 60_000 // about 30 s for 500,000 records on one core
+	DefaultMaxBytes = 16 << 20
+	DefaultMaxCost  = 150_000 // about 75 s for 500,000 records on one core
 )
 
 // A Task is what a challenge asks of a model.
@@ -64,10 +65,19 @@ type Model struct {
 	InputName string
 	InputType onnx.DataType
 	Outputs   Outputs
+	// Nodes and Constants are the graph of [Model.Runnable], in order. The caller must not change them.
+	Nodes     []Node
+	Constants []*onnx.Tensor
 
 	usage    usage
 	values   map[string]value
 	runnable []byte // encoded, since a parsed forest takes four times the memory
+}
+
+// A Node is one step of an admitted model. One that holds an ensemble has that in place of its attributes.
+type Node struct {
+	*onnx.Node
+	Ensemble *ensemble.Ensemble
 }
 
 // Admit checks a submitted file. Its errors are written for the team that made
@@ -104,6 +114,8 @@ func Admit(file []byte, task Task) (*Model, error) {
 		InputName: input.Name,
 		InputType: input.Type.TensorType.ElemType,
 		Outputs:   outputs,
+		Nodes:     g.nodes,
+		Constants: g.runnable.Initializer,
 		usage:     g.usage,
 		values:    g.values,
 		runnable:  g.model().Bytes(),
@@ -118,6 +130,9 @@ func (m *Model) Runnable() []byte { return m.runnable }
 // TensorShape returns the shape of a tensor in [Model.Runnable], with -1 for the number of records.
 // The caller must not change it.
 func (m *Model) TensorShape(name string) []int64 { return m.values[name].shape }
+
+// TensorType returns the type of a tensor's elements.
+func (m *Model) TensorType(name string) onnx.DataType { return m.values[name].elem }
 
 // HasTrees reports whether the model has a tree ensemble.
 func (m *Model) HasTrees() bool { return m.usage.ensembles > 0 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/eval/ensemble"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 )
 
@@ -22,6 +23,7 @@ type node struct {
 	unread     []*onnx.Attribute
 	understood []*onnx.Attribute
 	err        error
+	ensemble   *ensemble.Ensemble // if the node holds one
 
 	// A rule sets these if the node needs more than its operator's rate says.
 	work         picoseconds // for one record, or in all if the result is not batched

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/eval/ensemble"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 )
 
@@ -203,15 +204,15 @@ var treeFlaws = []flaw{
 	{"weight on a branch", "weight 0", stump(onnx.Ints("class_nodeids", 0, 2))},
 	{"leaf with no weight", "lacks a weight", stump(onnx.Ints("class_nodeids", 1, 1))},
 	{"wrong base values", "3 base values", stump(onnx.Floats("base_values", 0, 0, 0))},
-	{"too deep", "deep", forest(1, vine(maxTreeDepth+1))},
+	{"too deep", "deep", forest(1, vine(ensemble.MaxDepth+1))},
 	{"retired opset", "opset 5", func(s sketch) { stump()(s); s.Model().OpsetImport[1].Version = 5 }},
 }
 
 // These files are small, and what they ask for is not.
 var costFlaws = []flaw{
-	{"many deep trees", "too costly", forest(60, vine(200))},
+	{"many deep trees", "too costly", forest(150, vine(200))},
 	{"one weight used often", "too costly", beside(func(s sketch) {
-		x, w := s.dense(s.x, 4, 64), s.zeros(64, 64)
+		x, w := s.dense(s.x, 4, 96), s.zeros(96, 96)
 		for range 800 {
 			x = s.op("MatMul", x, w)
 		}

@@ -10,7 +10,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
-	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/quantize"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -20,7 +19,7 @@ import (
 
 // A Model is the integer model that is scored in place of a submitted one. It is immutable.
 type Model struct {
-	Integer *intmodel.Model
+	*quantize.Model
 	// Due is what members vouch for.
 	Due *wire.ProofDue
 
@@ -72,13 +71,13 @@ func Admit(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins) (*Admission, 
 }
 
 func convert(spec *wire.ChallengeSpec, layout counts.Layout, file []byte, admitted *model.Model) (*Model, error) {
-	integer, err := quantize.Convert(admitted, spec.Scales, layout.Binning)
+	quantized, err := quantize.Convert(admitted, spec.Scales, layout.Binning)
 	if err != nil {
 		return nil, err
 	}
-	m, counts := &Model{Integer: integer, layout: layout}, countsOf(layout)
+	m, counts := &Model{Model: quantized, layout: layout}, countsOf(layout)
 	m.counts = len(counts)
-	m.program, err = compile.Model(integer)
+	m.program, err = compile.Model(m.Integer)
 	if err != nil {
 		return nil, err
 	}
@@ -128,11 +127,12 @@ func ModelOf(spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (*Model, erro
 }
 
 // Predictor returns what m makes of each of some records, by its number: a class, and the risk that stands
-// for its bin. The features must be on their scales. The function is for one goroutine.
+// for its bin. The features must be on their scales.
 func (m *Model) Predictor(features []int32) func(record int) (class int, risk float32) {
-	evaluator, width := m.Integer.Evaluator(), len(m.Integer.Features)
+	outcomes := make([]uint16, len(features)/len(m.Integer.Features))
+	m.program.Evaluate(features, outcomes)
 	return func(record int) (int, float32) {
-		outcome := evaluator.Outcome(features[record*width:][:width])
+		outcome := int(outcomes[record])
 		if m.layout.Binning == nil {
 			return m.Integer.Class(outcome), 0
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallytest"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/lab/clear"
@@ -251,16 +252,28 @@ func TestTooManyRareRecordsCannotBeEnrolled(t *testing.T) {
 	}
 }
 
+// twoFaced has a gap that is 0 if its formulas are multiplied out, and is x in a float32.
+// So the file runs as the opposite of its integer model.
+func twoFaced() []byte {
+	b := onnx.NewBuilder()
+	op := func(name string, inputs ...string) string { return b.Op(name, inputs) }
+	x, large := b.Input("x", onnx.DataType_FLOAT, 3), b.Constant(onnx.NewTensor([]float32{1 << 40}))
+	gap := op("Sub", x, op("Sub", op("Add", x, large), large))
+	logit := op("MatMul", op("Sub", op("Sub", x, gap), gap), b.Constant(onnx.NewTensor([]float32{0.3, -1, 0.7}, 3, 1)))
+	b.Output(op("Sigmoid", logit), onnx.DataType_FLOAT, 1)
+	return b.Model().Bytes()
+}
+
 func TestAdmission(t *testing.T) {
 	s := newScene(2, 132, 1, func(*challenge.File) {})
 	s.spec.MaxProofCost = s.model(linear).Due.Cost
-	for arrival, reason := range map[int]string{deepNetwork: "more than one hidden layer", network: "its proof would cost"} {
+	for reason, file := range map[string][]byte{"rounding could make": twoFaced(), "its proof would cost": s.Model(network)} {
 		s.spec.Inference = wire.Inference_INFERENCE_PROVABLE
-		if a := must(proving.Admit(s.spec, s.Model(arrival), nil)); a.Due() != nil || !strings.Contains(a.Why.Error(), reason) {
+		if a := must(proving.Admit(s.spec, file, nil)); a.Due() != nil || !strings.Contains(a.Why.Error(), reason) {
 			t.Errorf("where proofs are optional: %v", a.Why)
 		}
 		s.spec.Inference = wire.Inference_INFERENCE_REQUIRED
-		if _, err := proving.Admit(s.spec, s.Model(arrival), nil); err == nil || !strings.Contains(err.Error(), reason) {
+		if _, err := proving.Admit(s.spec, file, nil); err == nil || !strings.Contains(err.Error(), reason) {
 			t.Errorf("where they are required: %v", err)
 		}
 	}

@@ -3,187 +3,236 @@ package quantize
 import (
 	"errors"
 	"math"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 )
 
-// pairwise returns the rule of an operator that works on its two inputs element by element.
-func pairwise(op func(a, b element) (element, error)) func(step) ([]element, error) {
-	return func(s step) ([]element, error) {
-		a, errA := s.elements(0, s.width)
-		b, errB := s.elements(1, s.width)
-		if errA != nil || errB != nil {
-			return nil, errShape
-		}
-		for i := range a {
-			var err error
-			if a[i], err = op(a[i], b[i]); err != nil {
-				return nil, err
+var errRounds = errors.New("it turns numbers into integers or truth values, and computes with those")
+
+func isReal(elem onnx.DataType) bool {
+	return elem == onnx.DataType_FLOAT || elem == onnx.DataType_DOUBLE
+}
+
+// then returns the source of a number that the node makes from another, by a monotonic operation.
+func (s step) then(from *source, op func(float64) float64) *source {
+	if s.elem == onnx.DataType_FLOAT {
+		return from.then(func(x float64) float64 { return single(op(x)) })
+	}
+	return from.then(op)
+}
+
+func cast(s step) []element {
+	return s.each(func(_ int, e element) element {
+		switch {
+		case e.kind == class && (s.elem != onnx.DataType_BOOL || len(e.among) <= 2):
+		case isReal(s.elem) && s.elem == s.model.TensorType(s.Input[0]):
+		case isReal(s.elem):
+			e.source, e.form = s.then(e.source, func(x float64) float64 { return x }), e.form.withNoise(roundingError(e.form.size, 0))
+			if e.kind == constant {
+				e = constantElement(s.castNumber(e.form.bias))
 			}
-			if err := s.spend(len(a[i].form.weights) + size(a[i].among)); err != nil {
-				return nil, err
+		case s.elem != onnx.DataType_BOOL && e.source != nil && e.form.size.box < math.MaxInt32:
+			e.kind, e.source = truncated, e.source.then(math.Trunc)
+		default:
+			s.fail(errRounds)
+		}
+		return e
+	})
+}
+
+func (s step) castNumber(x float64) float64 {
+	if s.elem == onnx.DataType_FLOAT {
+		return single(x)
+	}
+	return x
+}
+
+func castConstant(s step) (numbers []float64) {
+	for _, x := range s.in[0].numbers {
+		if !isReal(s.elem) && (s.elem == onnx.DataType_BOOL || x != math.Trunc(x) || math.Abs(x) > math.MaxInt32) {
+			s.fail(errRounds)
+		}
+		numbers = append(numbers, s.castNumber(x))
+	}
+	return numbers
+}
+
+// spread returns an input's element for each of the result's.
+func (s step) spread(input int) []element {
+	if !s.spend(elementWork * count(s.shape)) {
+		return nil
+	}
+	out := make([]element, count(s.shape))
+	for i, place := range broadcast(s.in[input].shape, s.shape) {
+		out[i] = s.in[input].at(place)
+	}
+	return out
+}
+
+// pairwise returns the rule of an operator that works on its inputs element by element, from left to right.
+func pairwise(op func(s step, a, b element) element) func(step) []element {
+	return func(s step) []element {
+		if !isReal(s.elem) && s.elem != onnx.DataType_BOOL {
+			s.fail(errRounds)
+		}
+		out := s.spread(0)
+		for input := 1; input < len(s.in); input++ {
+			for i, b := range s.spread(input) {
+				out[i] = op(s, out[i], b)
 			}
 		}
-		return a, nil
+		return out
 	}
 }
 
-func (e element) isConstant() bool { return e.kind == linear && e.form.layer == noLayer }
-
-func sum(a, b element, sign float64) (element, error) {
-	if a.kind != linear || b.kind != linear {
-		return element{}, errAfterOutputs
-	}
-	f, err := combine([]form{a.form, b.form}, []float64{1, sign})
-	return element{form: f}, err
-}
-
-func add(a, b element) (element, error) { return sum(a, b, 1) }
-
-func subtract(a, b element) (element, error) {
-	if a.isConstant() && a.form.bias == 1 && b.kind == sigmoid {
-		return element{kind: sigmoid, form: b.form.times(-1)}, nil
-	}
-	return sum(a, b, -1)
-}
-
-var errNotLinear = errors.New("it multiplies or divides by something that depends on the record")
-
-func multiply(a, b element) (element, error) {
-	if a.isConstant() {
+func add(s step, a, b element) element {
+	if a.kind == constant {
 		a, b = b, a
 	}
-	switch {
-	case !b.isConstant():
-		return element{}, errNotLinear
-	case a.kind != linear:
-		return element{}, errAfterOutputs
+	switch c := b.form.bias; {
+	case b.kind != constant:
+		return element{form: s.plus(s.number(a), s.number(b))}
+	case a.kind == erf:
+		a.lift += c
+		return a
+	default:
+		return element{form: s.line(s.number(a), 1, c), source: s.then(a.source, func(x float64) float64 { return x + c })}
 	}
-	return element{form: a.form.times(b.form.bias)}, nil
 }
 
-// divide multiplies by the reciprocal. Integers, which divide otherwise, are never linear.
-func divide(a, b element) (element, error) {
-	if !b.isConstant() {
-		return element{}, errNotLinear
+func subtract(s step, a, b element) element {
+	if a.kind == constant && a.form.bias == 1 && b.kind == sigmoid {
+		return s.complement(b)
 	}
-	return multiply(a, element{form: form{bias: 1 / b.form.bias}})
-}
-
-// each returns what change makes of every form of the first input.
-func (s step) each(change func(i int, f form) element) ([]element, error) {
-	forms, err := s.forms(0, s.width)
-	row := make([]element, len(forms))
-	for i, f := range forms {
-		row[i] = change(i, f)
+	if b.kind == constant {
+		return add(s, a, constantElement(-b.form.bias))
 	}
-	return row, err
+	return add(s, a, multiply(s, b, constantElement(-1)))
 }
 
-func negate(s step) ([]element, error) {
-	return s.each(func(_ int, f form) element { return element{form: f.times(-1)} })
+func multiply(s step, a, b element) element {
+	if a.kind == constant || b.kind == erf {
+		a, b = b, a
+	}
+	switch c := b.form.bias; {
+	case a.kind == erf && b.kind == constant:
+		a.gain, a.lift = a.gain*c, a.lift*c
+		return a
+	case a.kind == erf:
+		return s.geluOfErf(a, s.number(b))
+	case b.kind != constant:
+		s.fail(errNotLinear)
+		return a
+	default:
+		return element{form: s.times(s.number(a), c), source: s.then(a.source, func(x float64) float64 { return float64(x * c) })}
+	}
 }
 
-func scaler(s step) ([]element, error) {
+// divide multiplies the form by the reciprocal.
+func divide(s step, a, b element) element {
+	if b.kind != constant {
+		s.fail(errNotLinear)
+	}
+	c := b.form.bias
+	quotient := multiply(s, a, constantElement(1/c))
+	quotient.source = s.then(a.source, func(x float64) float64 { return x / c })
+	return quotient
+}
+
+func negate(s step) []element {
+	if !isReal(s.elem) {
+		s.fail(errRounds)
+	}
+	return s.each(func(_ int, e element) element { return multiply(s, e, constantElement(-1)) })
+}
+
+func scaler(s step) []element {
 	offsets, scales := s.floats("offset"), s.floats("scale")
-	return s.each(func(i int, f form) element {
-		return element{form: f.plus(-offsets[i%len(offsets)]).times(scales[i%len(scales)])}
+	centring := s // it subtracts in the input's type
+	centring.elem = s.model.TensorType(s.Input[0])
+	return s.each(func(i int, e element) element {
+		return multiply(s, add(centring, e, constantElement(-offsets[i%len(offsets)])), constantElement(scales[i%len(scales)]))
 	})
 }
 
-func batchNorm(s step) ([]element, error) {
-	scales, biases, means, variances := s.in[1].constant, s.in[2].constant, s.in[3].constant, s.in[4].constant
-	if len(s.in[0].shape) != 2 {
-		return nil, errShape
+// imputer has nothing to do, since a record has no missing values.
+func imputer(s step) []element {
+	if !math.IsNaN(s.float("replaced_value_float", 0)) {
+		s.fail(errors.New("it replaces a value other than NaN"))
 	}
-	epsilon := s.float("epsilon", float64(float32(1e-5)))
-	return s.each(func(i int, f form) element {
-		return element{form: f.plus(-means[i]).times(scales[i] / math.Sqrt(variances[i]+epsilon)).plus(biases[i])}
+	return s.in[0].elements
+}
+
+func (s step) haveConstants(first int) bool {
+	if s.in[0].elements == nil || slices.ContainsFunc(s.in[first:], func(in tensor) bool { return in.elements != nil }) {
+		s.fail(errNotLinear)
+	}
+	return s.err == nil
+}
+
+func batchNorm(s step) []element {
+	if !s.haveConstants(1) {
+		return nil
+	}
+	scales, biases, means, variances := s.in[1].numbers, s.in[2].numbers, s.in[3].numbers, s.in[4].numbers
+	epsilon, inner := s.float("epsilon", 1e-5), count(s.shape[2:])
+	return s.each(func(i int, e element) element {
+		c := i / inner
+		gain := scales[c] / math.Sqrt(variances[c]+epsilon)
+		if !(variances[c]+epsilon > (math.Abs(variances[c])+math.Abs(epsilon))/2) { // else the file's gain could be far off
+			s.fail(errNotFinite)
+		}
+		return element{form: s.combine([]form{s.number(e), constantForm(means[c]), constantForm(biases[c])}, []float64{gain, -gain, 1})}
 	})
 }
 
-func gemm(s step) ([]element, error) {
+// gemm multiplies each row of the first input by a constant matrix.
+func gemm(s step) []element {
 	matrix := s.in[1]
-	if s.in[0].row == nil || matrix.constant == nil {
-		return nil, errNotLinear
+	if s.in[0].elements == nil || matrix.numbers == nil {
+		s.fail(errNotLinear)
 	}
-	if len(matrix.shape) > 2 || s.attribute("transA").GetI() != 0 {
-		return nil, errShape
+	if s.err != nil || len(matrix.shape) > 2 || s.attribute("transA").GetI() != 0 {
+		return nil
 	}
-	weights := matrix.constant
-	if s.attribute("transB").GetI() == 0 {
-		weights = transposed(weights, int(matrix.shape[0]))
+	inputs, weights := s.in[0].shape[len(s.in[0].shape)-1], matrix.numbers
+	if s.attribute("transB").GetI() == 0 && s.spend(termWork*len(weights)) {
+		results := len(weights) / inputs
+		weights = pick(weights, places(0, []int{results, inputs}, []int{1, results}))
 	}
-	products, err := s.products(weights, s.width)
-	biases := make([]form, s.width)
-	if err == nil && len(s.in) > 2 {
-		biases, err = s.forms(2, s.width)
-	}
-	row, factors := make([]element, s.width), []float64{s.float("alpha", 1), s.float("beta", 1)}
-	for i := 0; i < s.width && err == nil; i++ {
-		row[i].form, err = combine([]form{products[i], biases[i]}, factors)
-	}
-	return row, err
-}
-
-// products multiplies the first input by a matrix that has a row of weights for each result.
-func (s step) products(weights []float64, results int) ([]form, error) {
-	inputs := len(s.in[0].row)
-	forms, err := s.forms(0, inputs)
-	if err != nil {
-		return nil, err
-	}
-	if len(weights) != inputs*results {
-		return nil, errShape
-	}
-	products := make([]form, results)
-	for i := range products {
-		if products[i], err = combine(forms, weights[i*inputs:][:inputs]); err != nil {
-			return nil, err
+	products := s.products(weights, inputs)
+	if s.OpType == "Gemm" && s.err == nil {
+		biases, factors := make([]element, len(products)), []float64{s.float("alpha", 1), s.float("beta", 1)}
+		if len(s.in) > 2 {
+			biases = s.spread(2)
 		}
-		if err := s.spend(size(forms) + len(products[i].weights)); err != nil {
-			return nil, err
+		for i, bias := range biases {
+			products[i] = s.combine([]form{products[i], s.number(bias)}, factors)
 		}
 	}
-	return products, nil
+	return elementsOf(linear, nil, products)
 }
 
-func linearScores(s step) ([]element, error) {
-	weights, biases := s.floats("coefficients"), s.floats("intercepts")
-	products, err := s.products(weights, len(weights)/len(s.in[0].row))
-	row := make([]element, len(products))
-	for i, product := range products {
-		if row[i].form = product; biases != nil {
-			row[i].form = product.plus(biases[i])
+// products multiplies each row of the first input by a matrix that has a row of weights for each result.
+func (s step) products(weights []float64, inputs int) (products []form) {
+	for row := range slices.Chunk(s.numbers(s.in[0]), inputs) {
+		for factors := range slices.Chunk(weights, inputs) {
+			products = append(products, s.combine(row, factors))
+			if s.err != nil {
+				return nil
+			}
 		}
 	}
-	return row, err
+	return products
 }
 
-var errLayers = errors.New("it has more than one hidden layer, where a Clip counts as one")
-
-func relu(s step) ([]element, error) {
-	forms, err := s.forms(0, s.width)
-	if err != nil {
-		return nil, err
+func linearScores(s step) []form {
+	scores, biases := s.products(s.floats("coefficients"), len(s.in[0].elements)), s.floats("intercepts")
+	for i := range min(len(scores), len(biases)) {
+		scores[i] = s.line(scores[i], 1, biases[i])
 	}
-	if s.hidden != nil {
-		return nil, errLayers
-	}
-	s.tracer.hidden = forms
-	return s.each(func(i int, _ form) element { return element{form: unit(hiddenLayer, i)} })
+	return scores
 }
 
-// clip takes two hidden units for each value x, since it gives low + ReLU(x − low) − ReLU(x − high).
-// The models that hospitals train together begin with one.
-func clip(s step) ([]element, error) {
-	if len(s.in) != 3 || len(s.in[1].constant) != 1 || len(s.in[2].constant) != 1 || !(s.in[1].constant[0] <= s.in[2].constant[0]) {
-		return nil, errors.New("it needs both of its bounds as inputs, in order")
-	}
-	if s.hidden != nil {
-		return nil, errLayers
-	}
-	low, high := s.in[1].constant[0], s.in[2].constant[0]
-	return s.each(func(i int, f form) element {
-		s.tracer.hidden = append(s.hidden, f.plus(-low), f.plus(-high))
-		return element{form: form{layer: hiddenLayer, first: 2 * i, weights: []float64{1, -1}, bias: low}}
-	})
-}
+func linearRegressor(s step) []element { return elementsOf(linear, nil, linearScores(s)) }

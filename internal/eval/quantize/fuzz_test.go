@@ -11,7 +11,7 @@ import (
 )
 
 func FuzzConvert(f *testing.F) {
-	for _, builds := range []map[string]func(graph) string{provable, unprovable} {
+	for _, builds := range []map[string]func(graph) string{provable, unprovable, twoFaced} {
 		for _, build := range builds {
 			f.Add(file(build))
 		}
@@ -43,11 +43,13 @@ func FuzzOperators(f *testing.F) {
 			g.x, g.one(g.x), g.op("Sigmoid", g.two(g.x)), g.op("Reshape", g.x, ints(0, 1, 2)), g.op("Transpose", g.one(g.x)),
 			g.Op("ArgMax", []string{g.x}, onnx.Int("axis", 1)), g.list(1), g.list(0.5, -2), g.matrix(2, 1, 2), g.matrix(2, 1, 2, 3, 4),
 			g.Constant(onnx.NewTensor([]float32{0.5})), g.Constant(onnx.NewTensor([]int64{1})), ints(0, 1), ints(-1), ints(1),
+			g.op("Greater", g.x, g.list(1)), g.op("Erf", g.x), g.Constant(onnx.NewTensor([]float32{1, -2}, 1, 1, 2)),
 		}
 		attributes := []*onnx.Attribute{
 			onnx.Int("axis", 0), onnx.Int("axis", 1), onnx.Int("axis", -1), onnx.Int("keepdims", 0), onnx.Int("transA", 1), onnx.Int("transB", 1),
 			onnx.Int("to", int64(float)), onnx.Int("to", int64(onnx.DataType_INT64)), onnx.Ints("perm", 1, 0, 2), onnx.Ints("value_ints", 1),
 			onnx.String("norm", "L1"), onnx.Floats("offset", 1), onnx.Floats("scale", 2), onnx.Int("targets", 1), onnx.Floats("coefficients", 1, 2),
+			onnx.Ints("cats_int64s", 1, 2), onnx.Ints("kernel_shape", 2), onnx.Ints("pads", 1, 1), onnx.Ints("axes", -1), onnx.Int("ceil_mode", 1), onnx.Ints("strides", 2),
 		}
 		m := g.Model()
 		for len(data) > 0 {
@@ -58,7 +60,7 @@ func FuzzOperators(f *testing.F) {
 			for range choose(3) {
 				given = append(given, attributes[choose(len(attributes))])
 			}
-			if slices.Contains([]string{"ArrayFeatureExtractor", "LinearRegressor", "Normalizer", "Scaler"}, op) {
+			if slices.Contains([]string{"ArrayFeatureExtractor", "LinearRegressor", "Normalizer", "OneHotEncoder", "Scaler"}, op) {
 				op = onnx.DomainML + "." + op
 			}
 			result := g.Op(op, inputs, given...)
@@ -81,8 +83,8 @@ func tryConverting(t *testing.T, file []byte) (isAdmitted bool) {
 	if err != nil {
 		return false
 	}
-	if integer, err := Convert(admitted, scales, binningtest.Equal(64)); err == nil && (integer.Validate() != nil || integer.Outcomes() != 64) {
-		t.Fatalf("%+v is no model with 64 bins: %v", integer, integer.Validate())
+	if m, err := Convert(admitted, scales, binningtest.Equal(64)); err == nil && (m.Integer.Validate() != nil || m.Integer.Outcomes() != 64) {
+		t.Fatalf("%+v is no model with 64 bins: %v", m.Integer, m.Integer.Validate())
 	}
 	return true
 }

@@ -5,223 +5,179 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 )
 
-func linearClassifier(s step) ([]element, error) {
+func linearClassifier(s step) []element {
 	if len(s.floats("intercepts")) == 1 {
-		return nil, errors.New("it has one row of coefficients for two classes; give each class its own")
+		s.fail(errors.New("it has one row of coefficients for two classes; give each class its own"))
 	}
-	scores, err := linearScores(s)
-	if err != nil {
-		return nil, err
-	}
-	return s.classified(formsOf(scores))
+	scores := linearScores(s)
+	s.setLabel(scores...)
+	return s.transformed(scores, s.text("post_transform"))
 }
 
-// classified returns the output of a classifier that is being traced: its label, or its scores.
-func (s step) classified(scores []form) ([]element, error) {
-	if s.output == s.Output[0] {
-		return []element{{kind: class, among: scores}}, nil
-	}
-	return s.transformed(scores)
+// setLabel sets a classifier's first output to the place of the first greatest of some forms.
+func (s step) setLabel(among ...form) {
+	s.tensors[s.Output[0]] = tensor{shape: []int{1}, elements: []element{{kind: class, among: among}}}
 }
 
-func (s step) transformed(scores []form) ([]element, error) {
-	switch string(s.attribute("post_transform").GetS()) {
-	case "SOFTMAX":
-		return shares(s.Node, scores)
-	case "LOGISTIC":
-		return marked(sigmoid, nil, scores), nil
+func (s step) transformed(scores []form, transform string) []element {
+	switch {
+	case transform == "SOFTMAX":
+		return s.shares(scores)
+	case transform != "LOGISTIC":
+		return elementsOf(linear, nil, scores)
+	case len(scores) == 2 && scores[0].isOpposite(scores[1]):
+		return s.bothRisks(scores[1].withNoise(scores[0].noise))
 	}
-	return marked(linear, nil, scores), nil
-}
-
-func marked(k kind, from *onnx.Node, forms []form) []element {
-	row := make([]element, len(forms))
-	for i, f := range forms {
-		row[i] = element{kind: k, form: f, from: from}
+	row := make([]element, len(scores))
+	for i, score := range scores {
+		row[i] = sigmoidOf(score)
 	}
 	return row
 }
 
-func logistic(s step) ([]element, error) {
-	forms, err := s.forms(0, s.width)
-	return marked(sigmoid, nil, forms), err
-}
-
-func softmax(s step) ([]element, error) {
-	forms, err := s.forms(0, s.width)
-	if err == nil {
-		err = s.onLastAxis(-1)
-	}
-	if err != nil || s.OpType == "LogSoftmax" {
-		return marked(logShare, s.Node, forms), err
-	}
-	return shares(s.Node, forms)
+// bothRisks returns the probabilities of class 0 and of class 1.
+func (t *tracer) bothRisks(logit form) []element {
+	risk := sigmoidOf(logit)
+	return []element{t.complement(risk), risk}
 }
 
 // shares returns the softmax of some forms. That of two is the logistic function of their difference.
-func shares(from *onnx.Node, forms []form) ([]element, error) {
-	if len(forms) != 2 {
-		return marked(share, from, forms), nil
+func (s step) shares(forms []form) []element {
+	if len(forms) == 2 {
+		return s.bothRisks(s.minus(forms[1], forms[0]))
 	}
-	logit, err := forms[1].minus(forms[0])
-	return marked(sigmoid, nil, []form{logit.times(-1), logit}), err
+	return s.ranked(share, forms)
+}
+
+func (s step) ranked(k kind, forms []form) []element {
+	row := elementsOf(k, s.Node.Node, forms)
+	for i := range row {
+		row[i].form = row[i].form.withNoise(probabilityNoise)
+	}
+	return row
+}
+
+// alongRow reports whether the node works on all of a record's values at once.
+func (s step) alongRow(usualAxis int) bool {
+	if s.in[0].shape[s.axis(usualAxis)] != len(s.in[0].elements) {
+		s.fail(errShape)
+	}
+	return s.err == nil
+}
+
+func softmax(s step) []element {
+	switch {
+	case !s.alongRow(-1):
+		return nil
+	case s.OpType == "LogSoftmax":
+		return s.ranked(logShare, s.numbers(s.in[0]))
+	}
+	return s.shares(s.numbers(s.in[0]))
 }
 
 // normalizer divides probabilities by their sum, which keeps their order.
-func normalizer(s step) ([]element, error) {
-	row := s.in[0].row
-	forms, err := ordered(row)
+func normalizer(s step) []element {
+	row := s.in[0].elements
 	switch {
-	case err != nil || string(s.attribute("norm").GetS()) != "L1" || row[0].kind != sigmoid && row[0].kind != share:
-		return nil, errors.New("it normalises something other than probabilities")
-	case complementary(row):
-		return row, nil
+	case s.text("norm") != "L1" || slices.ContainsFunc(row, func(e element) bool { return e.kind != row[0].kind }):
+	case isComplementary(row):
+		return row
+	case row[0].kind == sigmoid || row[0].kind == share:
+		return s.ranked(share, s.ordered(row))
 	}
-	return marked(share, s.Node, forms), nil
+	s.fail(errors.New("it normalises something other than probabilities"))
+	return nil
 }
 
-// complementary reports whether a row is two probabilities that add up to 1.
-func complementary(row []element) bool {
-	return len(row) == 2 && row[0].kind == sigmoid && row[1].kind == sigmoid && row[0].form.opposite(row[1].form)
+// isComplementary reports whether a row is two probabilities that add up to 1.
+func isComplementary(row []element) bool {
+	return len(row) == 2 && row[0].kind == sigmoid && row[1].kind == sigmoid && row[0].form.isOpposite(row[1].form)
 }
 
 // ordered returns forms that are in the same order of size as a row's elements, for every record.
-func ordered(row []element) ([]form, error) {
-	if slices.ContainsFunc(row, func(e element) bool { return e.kind == class || e.kind != row[0].kind || e.from != row[0].from }) {
-		return nil, errAfterOutputs
+// Separate sigmoids are not in the order of their logits, since in a float32 all large ones are 1.
+func (t *tracer) ordered(row []element) []form {
+	alike := !slices.ContainsFunc(row, func(e element) bool { return e.kind != row[0].kind || e.from != row[0].from })
+	if !t.spend(elementWork*len(row)) || !isComplementary(row) && !(alike && row[0].from != nil) {
+		return t.numbers(tensor{shape: []int{len(row)}, elements: row})
 	}
-	return formsOf(row), nil
+	forms := make([]form, len(row))
+	for i, e := range row {
+		forms[i] = e.form
+	}
+	return forms
 }
 
-func argMax(s step) ([]element, error) {
-	if err := s.onLastAxis(0); err != nil {
-		return nil, err
-	}
+func argMax(s step) []element {
 	if s.attribute("select_last_index").GetI() != 0 {
-		return nil, errors.New("it gives a tie to the last class")
+		s.fail(errors.New("it gives a tie to the last class"))
 	}
-	forms, err := ordered(s.in[0].row)
-	if err != nil {
-		return nil, err
+	if !s.alongRow(0) {
+		return nil
 	}
-	return []element{{kind: class, among: forms}}, s.spend(16 * len(forms))
+	return []element{{kind: class, among: s.ordered(s.in[0].elements)}}
 }
 
-func greater(a, b element) (element, error) {
-	if a.kind == sigmoid && b.isConstant() {
-		if b.form.bias != 0.5 {
-			return element{}, errors.New("it compares a probability with something other than 0.5; compare the logit, or move the bias")
-		}
-		return element{kind: class, among: []form{{}, a.form}}, nil
-	}
-	difference, err := sum(a, b, -1)
-	return element{kind: class, among: []form{{}, difference.form}}, err
-}
-
-// A network is a model as real numbers: scores that are linear in the features, in one layer of ReLUs,
-// or in the leaves of some trees.
-type network struct {
-	hidden []form
-	trees  [][]treeNode
-	// One for each class. With two classes, only the margin by which class 1 leads.
-	scores []form
-	risk   risk
-}
-
-// A risk is slope·margin + offset, through the logistic function if it is a logit.
-// A slope of 0 means that the risk is the class.
-type risk struct {
-	slope, offset float64
-	logit         bool
-}
-
-// network reads the outputs as [model.Outputs.Predict] does.
-func (t *tracer) network() (*network, error) {
-	var label, scores value
-	var err error
+// readOutputs sets the network's scores and its risk. It reads the outputs as [model.Outputs.Predict] does.
+func (t *tracer) readOutputs() {
 	outputs := t.model.Outputs
-	if outputs.Label != "" {
-		label, err = t.value(outputs.Label)
+	label, scores := t.tensors[outputs.Label].elements, t.tensors[outputs.Scores].elements
+	switch {
+	case label != nil && label[0].test != nil && (scores == nil || label[0].among == nil):
+		t.scores = []form{constantForm(0.5), t.number(label[0])}
+	case label != nil:
+		t.scores = label[0].among
+	case len(scores) == 1:
+		t.scores = t.contest(constantElement(0.5), scores[0])
+	default:
+		t.scores = t.ordered(scores)
 	}
-	if outputs.Scores != "" && err == nil {
-		scores, err = t.value(outputs.Scores)
-	}
-	if err != nil {
-		return nil, err
-	}
-	among, err := contenders(label.row, scores.row)
-	if err != nil {
-		return nil, err
-	}
-	if len(among) != outputs.Classes {
-		return nil, errors.New("its label is not the greatest of a score for each class")
-	}
-	n := &network{hidden: t.hidden, trees: t.trees, scores: among}
-	if len(among) == 2 {
-		if err := n.setMargin(scores.row); err != nil {
-			return nil, err
+	switch {
+	case len(t.scores) != outputs.Classes:
+		t.fail(errors.New("its label is not the greatest of a score for each class"))
+	case len(t.scores) == 2:
+		t.scores = []form{t.minus(t.scores[1], t.scores[0])}
+		if scores != nil {
+			t.setRisk(scores)
 		}
 	}
-	if n.hidden != nil && n.trees != nil {
-		return nil, errors.New("it has both a hidden layer and trees")
-	}
-	if (n.hidden != nil || n.trees != nil) && slices.ContainsFunc(n.scores, func(f form) bool { return f.layer == featureLayer }) {
-		return nil, errShortcut
-	}
-	return n, nil
 }
 
-// contenders returns the forms of which the first greatest is a record's class.
-func contenders(label, scores []element) ([]form, error) {
-	switch {
-	case label != nil:
-		return label[0].among, nil
-	case len(scores) == 1:
-		above, err := greater(scores[0], element{form: form{bias: 0.5}})
-		return above.among, err
-	}
-	return ordered(scores)
-}
-
-func (n *network) setMargin(scores []element) error {
-	margin, err := n.scores[1].minus(n.scores[0])
-	if n.scores = []form{margin}; err != nil || scores == nil {
-		return err
-	}
-	given, logit, err := riskOf(scores)
-	if err != nil {
-		return err
-	}
-	if !isFinite(margin.bias) || slices.ContainsFunc(margin.weights, func(w float64) bool { return !isFinite(w) }) {
-		return errNotFinite
-	}
+func (t *tracer) setRisk(scores []element) {
+	margin := &t.scores[0]
+	given, logit := t.riskOf(scores)
 	// Exporters give the margin itself, or half of it if the two scores are opposites.
 	for _, slope := range []float64{1, 0.5} {
-		if n.risk = (risk{slope, given.bias - float64(slope*margin.bias), logit}); given.parallel(margin.times(slope)) && isFinite(n.risk.offset) {
-			return nil
+		if given.isMultiple(*margin, slope) {
+			t.risk = risk{slope, given.bias - float64(slope*margin.bias), logit}
+			margin.noise = margin.noise.max(bound{}.plus(1/slope, given.noise))
+			return
 		}
 	}
-	return errors.New("its label and its risk do not come from the same score")
+	t.fail(errors.New("its label and its risk do not come from the same score"))
 }
+
+// probabilitySlack is half of what [model.Outputs.Predict] allows two probabilities to differ from a sum of 1.
+const probabilitySlack = 5e-5
 
 // riskOf returns the risk that a model's scores stand for, or its logit.
-func riskOf(scores []element) (_ form, logit bool, err error) {
-	last := scores[len(scores)-1]
-	_, err = ordered(scores)
+func (t *tracer) riskOf(scores []element) (_ form, logit bool) {
+	first, last := scores[0], scores[len(scores)-1]
 	switch {
-	case err != nil:
-	case len(scores) == 1 && (last.kind == linear || last.kind == sigmoid), complementary(scores):
-		return last.form, last.kind == sigmoid, nil
-	case len(scores) == 2 && last.kind == linear && last.form.opposite(scores[0].form.plus(-1)):
-		return last.form, false, nil
-	case len(scores) == 2 && (last.kind == linear || last.kind == logShare):
-		difference, err := last.form.minus(scores[0].form)
-		return difference, true, err
+	case (len(scores) == 1 && last.kind == sigmoid) || isComplementary(scores):
+		return last.form, true
+	case len(scores) == 1:
+		return t.number(last), false
+	case first.kind == logShare && last.kind == logShare && first.from == last.from:
+	case first.kind != linear || last.kind != linear:
+		t.fail(errors.New("its scores are not two logits, two probabilities that add up to 1, or one risk"))
+	case first.form.isMultiple(last.form, -1) && math.Abs(first.form.bias+last.form.bias-1) <= probabilitySlack:
+		return last.form, false
 	}
-	return form{}, false, errors.New("its scores are not two logits, two probabilities that add up to 1, or one risk")
+	return t.minus(last.form, first.form), true
 }
 
-func isFinite(x float64) bool { return math.Abs(x) <= math.MaxFloat64 }
+func logitOf(risk float64) float64 { return binning.Log(risk) - binning.Log(1-risk) }

@@ -20,6 +20,7 @@ var exportScript []byte
 type table struct {
 	Name    string
 	Classes int
+	Shape   []int // of a record
 	Records [][]float32
 	Models  []struct {
 		Name, Path string
@@ -44,14 +45,7 @@ func (tb *table) scales(given bool) (scales []*wire.Scale) {
 }
 
 func outcomeOf(t *testing.T, e *intmodel.Evaluator, scales []*wire.Scale, record []float32) int {
-	integers := make([]int32, len(record))
-	for i, value := range record {
-		var inside bool
-		if integers[i], inside = scale.Round(scales[i], value); !inside {
-			t.Fatalf("%v is not on the scale %v", value, scales[i])
-		}
-	}
-	return e.Outcome(integers)
+	return e.Outcome(integersOf(t, scales, record))
 }
 
 func TestIntegerModelsAgreeWithScikitLearn(t *testing.T) {
@@ -63,11 +57,12 @@ func TestIntegerModelsAgreeWithScikitLearn(t *testing.T) {
 			admitted := must(model.Admit(must(os.ReadFile(original.Path)), model.Task{Shape: []int{len(tb.Records[0])}, Classes: tb.Classes}))
 			for _, given := range []bool{true, false} {
 				scales := tb.scales(given)
-				integer, err := Convert(admitted, scales, binningtest.Equal(bins))
+				m, err := Convert(admitted, scales, binningtest.Equal(bins))
 				if err != nil {
 					t.Errorf("%s, %s: %v", tb.Name, original.Name, err)
 					break
 				}
+				integer := m.Integer
 				evaluator, sameClass, sameBin := integer.Evaluator(), 0.0, 0.0
 				for i, record := range tb.Records {
 					outcome := outcomeOf(t, evaluator, scales, record)

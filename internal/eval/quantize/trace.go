@@ -1,183 +1,176 @@
 package quantize
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-const (
-	// maxWork bounds the numbers that tracing makes or multiplies, and so its time and memory.
-	maxWork = 1 << 23
-	// maxBytes is more than any model that can be proved needs, and spares the others a second parsing.
-	maxBytes = 2 << 20
-)
-
-var errTooMuch = errors.New("it is too large; use fewer or smaller layers or trees")
-
-// A kind says how an element follows from its form.
+// A kind says how an element follows from its form. Some functions are not applied until a
+// node computes with their result, since at the end of a model only their order matters.
 type kind int
 
 const (
-	linear   kind = iota // it is the form
-	sigmoid              // it is the logistic function of the form
-	share                // it is in the same order as the form, among the elements from the same node
-	logShare             // likewise, and two of those differ by as much as their forms
-	class                // it has no form, and is the place of the first greatest of several
+	linear    kind = iota // it is the form
+	constant              // it is the form's bias, a number that the file stores
+	truncated             // it has no form, and is known only through its source
+	sigmoid               // it is the logistic function of the form
+	erf                   // it is gain·erf(form) + lift, on its way to a GELU
+	share                 // it is in the same order as the form, among the elements from the same node
+	logShare              // likewise, and two of those differ by as much as their forms
+	class                 // it has no form, and is the place of the first greatest of several, or the truth of a test
 )
 
 // An element is one number that a model computes for each record.
 type element struct {
-	kind  kind
-	form  form
-	from  *onnx.Node // of a share
-	among []form     // of a class
+	kind   kind
+	form   form
+	source *source // if it is known to the last bit
+
+	tanh       *form      // of a sigmoid: its unit once that is made, which 1 − it shares
+	flipped    bool       // of a sigmoid: the unit is that of the opposite logit
+	gain, lift float64    // of an erf
+	from       *onnx.Node // of a share
+	among      []form     // of a class, unless it can only be tested
+	test       *test      // of a class that compares a source with a constant
 }
 
-// A value is a tensor: either a constant, or a row of elements for each record.
-type value struct {
-	shape    []int64
-	constant []float64
-	row      []element
+func constantElement(x float64) element { return element{kind: constant, form: constantForm(x)} }
+
+// A tensor is a constant, or one record's elements. Its axis over the records has size 1.
+type tensor struct {
+	shape    []int
+	numbers  []float64
+	elements []element
 }
 
-// A tracer works out an admitted model's outputs as formulas. It starts from the outputs, so it
-// never meets the nodes that only compute shapes. It relies on admission for types and sizes.
+func (t tensor) at(i int) element {
+	if t.elements != nil {
+		return t.elements[i]
+	}
+	return constantElement(t.numbers[i])
+}
+
+// A tracer works out an admitted model's outputs as formulas. It relies on admission for types and shapes.
 type tracer struct {
+	*network
 	model   *model.Model
-	scales  []*wire.Scale
-	makers  map[string]*onnx.Node // by output
-	tensors map[string]*onnx.Tensor
-	values  map[string]value
-	work    int
-
-	hidden   []form // what goes into the ReLU, if there is one
-	ensemble *onnx.Node
-	trees    [][]treeNode // the ensemble's, each in preorder
+	tensors map[string]tensor
+	steps   map[[2]int64]int // the unit that says whether a unit's integer is above a threshold
+	sets    map[string]int   // the unit that says whether it is in some intervals
 }
 
-func newTracer(m *model.Model, scales []*wire.Scale) (*tracer, error) {
-	if len(m.Runnable()) > maxBytes {
-		return nil, errTooMuch
+func trace(m *model.Model, scales []*wire.Scale) (*network, error) {
+	t := &tracer{network: new(network), model: m, tensors: map[string]tensor{}, steps: map[[2]int64]int{}, sets: map[string]int{}}
+	input := tensor{shape: t.shapeOf(m.InputName)}
+	for _, s := range scales {
+		input.elements = append(input.elements, t.addFeature(s))
 	}
-	runnable := new(onnx.Model)
-	if err := proto.Unmarshal(m.Runnable(), runnable); err != nil {
-		return nil, err
-	}
-	t := &tracer{model: m, scales: scales, makers: map[string]*onnx.Node{}, tensors: map[string]*onnx.Tensor{}, values: map[string]value{}}
-	for _, tensor := range runnable.Graph.Initializer {
-		t.tensors[tensor.Name] = tensor
-	}
-	for _, n := range runnable.Graph.Node {
-		for _, name := range n.Output {
-			t.makers[name] = n
+	t.tensors[m.InputName] = input
+	needed := neededTensors(m)
+	for _, c := range m.Constants {
+		if needed[c.Name] {
+			t.tensors[c.Name] = tensor{shape: t.shapeOf(c.Name), numbers: c.Numbers()}
 		}
 	}
-	input := value{shape: m.TensorShape(m.InputName)}
-	for i := range m.Shape[0] {
-		input.row = append(input.row, element{form: unit(featureLayer, i)})
-	}
-	t.values[m.InputName] = input
-	return t, nil
-}
-
-func (t *tracer) spend(work int) error {
-	if t.work += work; t.work > maxWork {
-		return errTooMuch
-	}
-	return nil
-}
-
-// value returns the tensor with this name, and traces whatever it is made from.
-func (t *tracer) value(name string) (v value, err error) {
-	if v, known := t.values[name]; known {
-		return v, nil
-	}
-	if tensor := t.tensors[name]; tensor != nil {
-		v = value{constant: tensor.Numbers()}
-	} else if v, err = t.apply(t.makers[name], name); err != nil {
-		return value{}, err
-	}
-	v.shape = t.model.TensorShape(name)
-	t.values[name] = v
-	return v, nil
-}
-
-func (t *tracer) apply(n *onnx.Node, output string) (value, error) {
-	op, known := operators[n.OpType]
-	if !known {
-		return value{}, fmt.Errorf("it uses the operator %s", n.OpType)
-	}
-	s := step{tracer: t, Node: n, output: output}
-	for _, name := range n.Input[:min(op.inputs, len(n.Input))] {
-		if name == "" {
-			return value{}, fmt.Errorf("its %s node leaves out an input", n.OpType)
+	for _, n := range m.Nodes {
+		if !slices.ContainsFunc(n.Output, func(name string) bool { return needed[name] }) {
+			continue
 		}
-		in, err := t.value(name)
-		if err != nil {
-			return value{}, err
+		op, known := operators[n.OpType]
+		if !known {
+			return nil, fmt.Errorf("it uses the operator %s", n.OpType)
 		}
-		s.in = append(s.in, in)
+		if err := t.apply(n, op); err != nil {
+			return nil, fmt.Errorf("at its %s node, %w", n.OpType, err)
+		}
 	}
-	v, err := s.run(op)
-	if err != nil {
-		return value{}, fmt.Errorf("at its %s node, %w", n.OpType, err)
-	}
-	return v, nil
+	t.readOutputs()
+	return t.network, t.err
 }
 
-// A step is one node being traced.
+// neededTensors goes back from the outputs, and so leaves out the nodes that only compute shapes.
+func neededTensors(m *model.Model) map[string]bool {
+	needed := map[string]bool{m.Outputs.Label: true, m.Outputs.Scores: true}
+	for _, n := range slices.Backward(m.Nodes) {
+		if slices.ContainsFunc(n.Output, func(name string) bool { return needed[name] }) {
+			for _, name := range operators[n.OpType].read(n.Input) {
+				needed[name] = true
+			}
+		}
+	}
+	return needed
+}
+
+// addFeature returns a feature as the file sees it, which is as a float32.
+func (t *tracer) addFeature(s *wire.Scale) element {
+	size := bound{box: max(-scale.Value(s, s.Low), scale.Value(s, s.High))}
+	return element{
+		form:   t.add(unit{size: size}).withNoise(roundingError(size, 0)),
+		source: &source{unit: len(t.units) - 1, low: int64(s.Low), high: int64(s.High), at: func(n int64) float64 { return single(scale.Value(s, int32(n))) }},
+	}
+}
+
+func single(x float64) float64 { return float64(float32(x)) }
+
+func (t *tracer) shapeOf(name string) (shape []int) {
+	for _, size := range t.model.TensorShape(name) {
+		shape = append(shape, int(max(size, 1)))
+	}
+	return shape
+}
+
+// count returns the number of elements that a shape has for one record.
+func count[T int | int64](shape []T) int {
+	total := 1
+	for _, size := range shape {
+		total *= int(max(size, 1))
+	}
+	return total
+}
+
+// A step is one node being traced. Its last output has the given shape and type.
 type step struct {
 	*tracer
-	*onnx.Node
-	in     []value
-	output string
-	width  int // of the output, if that is a row
+	model.Node
+	in    []tensor // an omitted input is the zero value
+	shape []int
+	elem  onnx.DataType
 }
 
-var errShape = errors.New("its values are no longer one row for each record")
-
-func (s step) run(op operator) (v value, err error) {
-	shape := s.model.TensorShape(s.output)
-	if !slices.Contains(shape, -1) {
-		if op.constant == nil || slices.ContainsFunc(s.in, func(in value) bool { return in.constant == nil }) {
-			return v, errors.New("it computes with constants alone; export it with constant folding")
-		}
-		if v.constant, err = op.constant(s); err != nil {
-			return v, err
-		}
-		return v, s.spend(len(v.constant))
+func (t *tracer) apply(n model.Node, op operator) error {
+	output := n.Output[len(n.Output)-1]
+	s := step{tracer: t, Node: n, shape: t.shapeOf(output), elem: t.model.TensorType(output)}
+	for _, name := range op.read(n.Input) {
+		s.in = append(s.in, t.tensors[name])
 	}
-	if !isRow(shape) {
-		return v, errShape
+	result, batched := tensor{shape: s.shape}, slices.Contains(t.model.TensorShape(output), -1)
+	switch {
+	case !batched && op.constant == nil:
+		return errors.New("it computes with constants alone; export it with constant folding")
+	case !batched && t.spend(termWork*count(s.shape)):
+		result.numbers = op.constant(s)
+	case batched && t.spend(elementWork*count(s.shape)):
+		result.elements = op.elements(s)
 	}
-	// An element takes the room of about 16 numbers.
-	if s.width = widthOf(shape); s.spend(16*s.width) != nil {
-		return v, errTooMuch
+	if len(result.numbers)+len(result.elements) != count(s.shape) {
+		t.fail(errShape)
 	}
-	if v.row, err = op.row(s); err == nil && len(v.row) != s.width {
-		err = errShape
-	}
-	return v, err
+	t.tensors[output] = result
+	return t.err
 }
 
-// isRow reports whether no axis but the last has several elements for one record.
-func isRow(shape []int64) bool {
-	return len(shape) == 0 || !slices.ContainsFunc(shape[:len(shape)-1], func(size int64) bool { return size > 1 })
-}
-
-func widthOf(shape []int64) int {
-	if len(shape) == 0 {
-		return 1
-	}
-	return int(max(shape[len(shape)-1], 1))
-}
+var (
+	errShape     = errors.New("it arranges a record's values in a way that is not followed")
+	errNotLinear = errors.New("it multiplies or divides by something that depends on the record")
+)
 
 func (s step) attribute(name string) *onnx.Attribute {
 	for _, a := range s.Attribute {
@@ -188,73 +181,81 @@ func (s step) attribute(name string) *onnx.Attribute {
 	return nil
 }
 
-func (s step) float(name string, otherwise float64) float64 {
+func (s step) float(name string, otherwise float32) float64 {
 	if a := s.attribute(name); a != nil {
 		return float64(a.GetF())
 	}
-	return otherwise
+	return float64(otherwise)
 }
 
 func (s step) floats(name string) []float64 {
 	return onnx.NewTensor(s.attribute(name).GetFloats()).Numbers()
 }
 
-// onLastAxis refuses a node that works along any other axis of its first input.
-func (s step) onLastAxis(usual int64) error {
-	axis, shape := usual, s.in[0].shape
+func (s step) text(name string) string { return string(s.attribute(name).GetS()) }
+
+// axis returns the axis of the first input that the node works along.
+func (s step) axis(usual int) int {
 	if a := s.attribute("axis"); a != nil {
-		axis = a.GetI()
+		usual = int(a.GetI())
 	}
-	if axis != -1 && axis != int64(len(shape)-1) || s.in[0].row == nil || shape[len(shape)-1] == -1 {
-		return errShape
-	}
-	return nil
+	return (usual + len(s.in[0].shape)) % len(s.in[0].shape)
 }
 
-// elements returns an input as a row of the given width. A single element is repeated.
-func (s step) elements(input, width int) ([]element, error) {
-	in := s.in[input]
-	if count := max(len(in.row), len(in.constant)); !isRow(in.shape) || count != width && count != 1 {
-		return nil, errShape
+// list returns the integers that newer opsets give as an input, and older ones as an attribute.
+func (s step) list(input int, attribute string) (list []int) {
+	numbers := onnx.NewTensor(s.attribute(attribute).GetInts()).Numbers()
+	if input < len(s.in) {
+		numbers = s.in[input].numbers
 	}
-	row := make([]element, width)
-	for i := range row {
-		if in.row != nil {
-			row[i] = in.row[i%len(in.row)]
-		} else {
-			row[i].form.bias = in.constant[i%len(in.constant)]
-		}
+	for _, x := range numbers {
+		list = append(list, int(min(max(x, math.MinInt32), math.MaxInt32)))
 	}
-	return row, nil
+	return list
 }
 
-var errAfterOutputs = errors.New("it goes on computing with probabilities or a label")
-
-// forms is elements, for an input that must be linear.
-func (s step) forms(input, width int) ([]form, error) {
-	row, err := s.elements(input, width)
-	if err != nil {
-		return nil, err
+// each returns what change makes of every element of the first input.
+func (s step) each(change func(i int, e element) element) []element {
+	out := make([]element, count(s.shape))
+	for i := range out {
+		out[i] = change(i, s.in[0].at(i))
 	}
-	if slices.ContainsFunc(row, func(e element) bool { return e.kind != linear }) {
-		return nil, errAfterOutputs
-	}
-	forms := formsOf(row)
-	return forms, s.spend(size(forms))
+	return out
 }
 
-func formsOf(row []element) []form {
-	forms := make([]form, len(row))
-	for i, e := range row {
-		forms[i] = e.form
+// number returns an element as a form, so that a node can compute with it. That may add units.
+func (t *tracer) number(e element) form {
+	switch {
+	case e.kind == linear || e.kind == constant:
+		return e.form
+	case e.kind == sigmoid:
+		return t.applySigmoid(e)
+	case e.kind == class && (e.test != nil || len(e.among) == 2):
+		return t.truth(e).form
+	}
+	t.fail(cmp.Or(notNumbers[e.kind], errAfterOutputs))
+	return form{}
+}
+
+var errAfterOutputs = errors.New("it goes on computing with a softmax or a label")
+
+var notNumbers = map[kind]error{truncated: errRounds, erf: errors.New("it uses Erf other than in a GELU")}
+
+func (t *tracer) numbers(in tensor) []form {
+	if !t.spend(elementWork * count(in.shape)) {
+		return nil
+	}
+	forms := make([]form, count(in.shape))
+	for i := range forms {
+		forms[i] = t.number(in.at(i))
 	}
 	return forms
 }
 
-// size counts the numbers in some forms.
-func size(forms []form) (numbers int) {
-	for _, f := range forms {
-		numbers += len(f.weights) + 1
+func elementsOf(k kind, from *onnx.Node, forms []form) []element {
+	row := make([]element, len(forms))
+	for i, f := range forms {
+		row[i] = element{kind: k, form: f, from: from}
 	}
-	return numbers
+	return row
 }

@@ -2,207 +2,208 @@ package quantize
 
 import (
 	"errors"
-	"fmt"
 	"math"
 	"slices"
-	"sort"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
-	"github.com/tallyboard/tallyboard/internal/ledger/scale"
+	"github.com/tallyboard/tallyboard/internal/eval/ensemble"
 )
 
-// maxTreeNodes is more than any proof could afford, and keeps a large forest from being read at all.
-const maxTreeNodes = 1 << 13
+// A forest is an ensemble whose tests are of units. Its sums are the units from first on.
+type forest struct {
+	first, width int
+	trees        []tree
+	inputs       []int // the units that it tests, in order of first use
+	// largest is the greatest size of a leaf's value, and reach that of a sum of leaves.
+	largest, reach float64
+	noise          float64 // of the file's own sums
+}
 
-// A treeNode is an [intmodel.Node] whose values are still real numbers, one for each of the ensemble's sums.
+// A tree is an [intmodel.Tree] whose leaves are still real numbers.
+type tree struct {
+	nodes        []treeNode
+	first, width int
+	leaves       []float64
+}
+
+// A treeNode is a leaf if its unit is negative. A record goes left if the unit's integer is at most
+// the threshold. If the test is not exact, the unit's real value decides, and must be below it if strict.
 type treeNode struct {
-	feature   int
-	threshold int32
-	values    []float64
+	unit          int
+	threshold     float64
+	exact, strict bool
 }
 
-// An ensemble is a node's lists. Admission has checked that they describe trees.
-type ensemble struct {
+// A forestReader turns one ensemble into a forest.
+type forestReader struct {
 	step
-	inputs                    []form
-	features, ifTrue, ifFalse []int64
-	thresholds                []float32
-	modes                     [][]byte
-	index                     map[[2]int64]int       // in the lists, by tree and node id
-	leaves                    map[[2]int64][]float64 // likewise
+	*forest
+	sums   map[int32]int // the unit made for each input that has no source
+	tested map[int]bool
 }
 
-// sums reads the trees, and returns the forms of the sums over their leaves, with the base values.
-func (s step) sums(prefix string, width int) ([]form, error) {
-	if s.ensemble == nil {
-		if err := s.readTrees(prefix, width); err != nil {
-			return nil, err
-		}
+// sums reads the node's ensemble, and returns the forms of so many of its sums, with the base values.
+func (s step) sums(width int) []form {
+	e := s.Ensemble
+	s.fail(e.CheckUsual())
+	if width > intmodel.MaxOutcomes {
+		s.fail(errTooMuch)
 	}
-	if s.ensemble != s.Node {
-		return nil, errors.New("it has more than one tree ensemble")
-	}
-	sums, base := make([]form, width), s.floats("base_values")
-	for i := range sums {
-		if sums[i] = unit(treeLayer, i); string(s.attribute("aggregate_function").GetS()) == "AVERAGE" {
-			sums[i] = sums[i].times(1 / float64(len(s.trees)))
-		}
-		if i < len(base) {
-			sums[i].bias = base[i]
-		}
-	}
-	return sums, nil
-}
-
-func (s step) readTrees(prefix string, width int) (err error) {
-	ints := func(name string) []int64 { return s.attribute(name).GetInts() }
-	treeIDs, nodeIDs := ints("nodes_treeids"), ints("nodes_nodeids")
-	if len(treeIDs) > maxTreeNodes || width > intmodel.MaxOutcomes {
-		return errors.New("its trees are too large; use fewer or shallower ones")
-	}
-	e := &ensemble{
-		step: s, features: ints("nodes_featureids"), ifTrue: ints("nodes_truenodeids"), ifFalse: ints("nodes_falsenodeids"),
-		thresholds: s.attribute("nodes_values").GetFloats(), modes: s.attribute("nodes_modes").GetStrings(),
-		index: map[[2]int64]int{}, leaves: map[[2]int64][]float64{},
-	}
-	if e.inputs, err = s.forms(0, widthOf(s.in[0].shape)); err != nil {
-		return err
-	}
-	for i := range treeIDs {
-		e.index[[2]int64{treeIDs[i], nodeIDs[i]}] = i
-	}
-	leafTrees, leafNodes, sums := ints(prefix+"_treeids"), ints(prefix+"_nodeids"), ints(prefix+"_ids")
-	for i, weight := range s.floats(prefix + "_weights") {
-		leaf := [2]int64{leafTrees[i], leafNodes[i]}
-		if e.leaves[leaf] == nil {
-			e.leaves[leaf] = make([]float64, width)
-		}
-		e.leaves[leaf][sums[i]] += weight
-	}
-	for i, id := range treeIDs {
-		if i > 0 && id == treeIDs[i-1] {
-			continue
-		}
-		tree, err := e.appendSubtree(nil, id, nodeIDs[i], 0)
-		if err != nil {
-			return err
-		}
-		s.tracer.trees = append(s.trees, tree)
-	}
-	s.tracer.ensemble = s.Node
-	return nil
-}
-
-func (e *ensemble) appendSubtree(nodes []treeNode, tree, id int64, depth int) ([]treeNode, error) {
-	if values := e.leaves[[2]int64{tree, id}]; values != nil {
-		return append(nodes, treeNode{values: values}), nil
-	}
-	if depth == intmodel.MaxDepth {
-		return nil, fmt.Errorf("a tree is more than %d deep", intmodel.MaxDepth)
-	}
-	i := e.index[[2]int64{tree, id}]
-	split, err := e.split(i)
-	if err == nil {
-		nodes, err = e.appendSubtree(append(nodes, split), tree, e.ifTrue[i], depth+1)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return e.appendSubtree(nodes, tree, e.ifFalse[i], depth+1)
-}
-
-// split finds the greatest integer that passes a node's test, when its value is a float32.
-func (e *ensemble) split(i int) (treeNode, error) {
-	in, mode := e.inputs[e.features[i]], string(e.modes[i])
-	if in.layer != featureLayer || len(in.weights) != 1 || !(in.weights[0] > 0) || mode != "BRANCH_LEQ" && mode != "BRANCH_LT" {
-		return treeNode{}, errors.New("a tree tests something other than whether one feature is below a threshold")
-	}
-	s := e.scales[in.first]
-	passing := sort.Search(int(s.High-s.Low)+1, func(n int) bool {
-		value := float32(float64(in.weights[0]*float64(float32(scale.Value(s, s.Low+int32(n))))) + in.bias)
-		return !(value < e.thresholds[i] || mode == "BRANCH_LEQ" && value == e.thresholds[i])
-	})
-	return treeNode{feature: in.first, threshold: s.Low + int32(passing) - 1}, nil
-}
-
-func treeRegressor(s step) ([]element, error) {
-	sums, err := s.sums("target", s.width)
-	if err != nil || s.width == 1 { // for one target, the runtime ignores the transform
-		return marked(linear, nil, sums), err
-	}
-	return s.transformed(sums)
-}
-
-func treeClassifier(s step) ([]element, error) {
-	sums, err := s.sums("class", len(s.attribute("classlabels_int64s").GetInts()))
-	if err != nil {
-		return nil, err
-	}
-	if len(sums) == 2 {
-		return s.oneSum(sums[0])
-	}
-	return s.classified(sums)
-}
-
-// oneSum reads a classifier of two classes as the runtime does. Its one sum is a probability,
-// unless some leaf is negative.
-func (s step) oneSum(sum form) ([]element, error) {
-	if slices.Contains(s.attribute("class_ids").GetInts(), 1) || len(s.floats("base_values")) > 1 {
-		return nil, errors.New("it has a sum for each of two classes; give it one, for the second")
-	}
-	negative := slices.ContainsFunc(s.floats("class_weights"), func(w float64) bool { return w < 0 })
-	switch isLabel := s.output == s.Output[0]; {
-	case isLabel && negative:
-		return []element{{kind: class, among: []form{{}, sum}}}, nil
-	case isLabel:
-		return []element{{kind: class, among: []form{{bias: 0.5}, sum}}}, nil
-	case string(s.attribute("post_transform").GetS()) == "LOGISTIC":
-		return marked(sigmoid, nil, []form{sum.times(-1), sum}), nil
-	case negative:
-		return marked(linear, nil, []form{sum.times(-1), sum}), nil
-	}
-	return marked(linear, nil, []form{sum.times(-1).plus(1), sum}), nil
-}
-
-// roundTrees has the number of trees as its multiplier. A forest that votes has leaves of one
-// over that number, and these then become whole, so that a tie stays a tie.
-func (n *network) roundTrees(integer *intmodel.Model) (exponent int, err error) {
-	count, largest := float64(len(n.trees)), 0.0
-	scores := func(leaf treeNode) (values []float64) {
-		for _, f := range n.scores {
-			var value float64
-			for i, weight := range f.weights {
-				value += float64(weight * leaf.values[f.first+i])
+	r := forestReader{s, &forest{width: width}, map[int32]int{}, map[int]bool{}}
+	var reaches [intmodel.MaxOutcomes]float64
+	for i := 0; i < len(e.Trees) && s.err == nil; i++ {
+		t := r.readTree(&e.Trees[i])
+		for j := range t.width {
+			largest := 0.0
+			for at := j; at < len(t.leaves); at += t.width {
+				largest = max(largest, math.Abs(t.leaves[at]))
 			}
-			values = append(values, float64(value*count))
+			reaches[t.first+j] += largest
+			r.largest, r.reach = max(r.largest, largest), max(r.reach, reaches[t.first+j])
+			r.noise += roundingError(everywhere(reaches[t.first+j]), 0).box / float64(width)
 		}
-		return values
+		r.trees = append(r.trees, t)
 	}
-	biases := make([]float64, len(n.scores))
-	for i, f := range n.scores {
-		biases[i] = float64(f.bias * count)
-		largest = max(largest, math.Ldexp(math.Abs(biases[i]), -leafBits))
+	if !(r.reach < math.MaxFloat32/2/float64(len(e.Trees))) {
+		s.fail(errNotFinite)
 	}
-	for _, tree := range n.trees {
-		for i, node := range tree {
-			if node.values != nil {
-				tree[i].values = scores(node)
-				largest = max(largest, slices.Max(tree[i].values), -slices.Min(tree[i].values))
+	if s.err != nil {
+		return nil
+	}
+	sums, base := make([]form, width), append(slices.Clone(e.Base), make([]float32, width)...)
+	r.first = len(s.units)
+	for j := range sums {
+		sums[j] = s.line(s.add(unit{kind: intmodel.Forest, forest: r.forest, size: everywhere(reaches[j])}), 1, float64(base[j]))
+	}
+	return sums
+}
+
+func (r forestReader) readTree(source *ensemble.Tree) tree {
+	first, last := r.width, 0
+	for _, w := range source.AllWeights() {
+		first, last = min(first, int(w.Sum)), max(last, min(int(w.Sum), r.width-1))
+	}
+	t := tree{first: first, width: last - first + 1}
+	if r.spend(termWork*len(source.Nodes) + 8*source.Leaves*t.width) {
+		t.nodes, t.leaves = make([]treeNode, 0, len(source.Nodes)), make([]float64, 0, source.Leaves*t.width)
+		r.readSubtree(&t, source, &source.Nodes[source.Root])
+	}
+	return t
+}
+
+func (r forestReader) readSubtree(t *tree, source *ensemble.Tree, n *ensemble.Node) {
+	if n.Mode == ensemble.Leaf {
+		t.nodes, t.leaves = append(t.nodes, treeNode{unit: -1}), append(t.leaves, make([]float64, t.width)...)
+		leaf, divisor := t.leaves[len(t.leaves)-t.width:], 1.0
+		if r.Ensemble.Average {
+			divisor = float64(len(r.Ensemble.Trees))
+		}
+		weights := source.Weights(n)
+		for i, w := range weights {
+			if slices.ContainsFunc(weights[:i], func(earlier ensemble.Weight) bool { return earlier.Sum == w.Sum }) {
+				r.fail(errors.New("a leaf has two weights for one score"))
+				return
+			}
+			if at := int(w.Sum) - t.first; at < t.width {
+				leaf[at] = float64(w.Value) / divisor
 			}
 		}
+		return
 	}
-	if exponent, err = exponentFor(largest, leafBits); err != nil {
-		return 0, err
+	thresholds := []float64{float64(n.Threshold)}
+	for next := source.NextInSet(n); next != nil; next = source.NextInSet(n) {
+		n, thresholds = next, append(thresholds, float64(next.Threshold))
 	}
-	for _, bias := range biases {
-		integer.Output = append(integer.Output, intmodel.Unit{Bias: nearest(bias, exponent)})
+	node, trueIsLeft := r.split(n, thresholds)
+	if !r.tested[node.unit] {
+		r.tested[node.unit], r.inputs = true, append(r.inputs, node.unit)
 	}
-	for _, tree := range n.trees {
-		rounded := make(intmodel.Tree, len(tree))
-		for i, node := range tree {
-			rounded[i] = intmodel.Node{Feature: node.feature, Threshold: node.threshold, Values: nearestAll(node.values, exponent)}
+	t.nodes = append(t.nodes, node)
+	left, right := n.IfTrue, n.IfFalse
+	if !trueIsLeft {
+		left, right = right, left
+	}
+	if r.err == nil {
+		r.readSubtree(t, source, &source.Nodes[left])
+		r.readSubtree(t, source, &source.Nodes[right])
+	}
+}
+
+// split returns a node's test, which has several thresholds if it is for a set of categories.
+func (r forestReader) split(n *ensemble.Node, thresholds []float64) (_ treeNode, trueIsLeft bool) {
+	in := &r.in[0].elements[n.Feature]
+	switch isSet := n.Mode == ensemble.Equal || n.Mode == ensemble.NotEqual; {
+	case in.source != nil && isSet:
+		return treeNode{unit: r.anyOf(in.source, ensemble.Equal, thresholds...).source.unit, exact: true}, n.Mode == ensemble.NotEqual
+	case in.source != nil:
+		passing := r.passing(test{in.source, n.Mode, thresholds[0]})
+		if passing.Min == in.source.low {
+			return treeNode{unit: in.source.unit, threshold: float64(passing.Max), exact: true}, true
 		}
-		integer.Trees = append(integer.Trees, rounded)
+		return treeNode{unit: in.source.unit, threshold: float64(passing.Min - 1), exact: true}, false
+	case isSet || math.IsNaN(thresholds[0]):
+		r.fail(errors.New("a tree asks whether a sum is equal to something, which rounding could change"))
 	}
-	return exponent, nil
+	if _, known := r.sums[n.Feature]; !known {
+		sum := r.number(*in)
+		r.add(unit{kind: intmodel.Linear, sum: sum, size: sum.size})
+		r.sums[n.Feature] = len(r.units) - 1
+	}
+	strict := n.Mode == ensemble.Below || n.Mode == ensemble.AtLeast
+	return treeNode{unit: r.sums[n.Feature], threshold: thresholds[0], strict: strict}, n.Mode == ensemble.AtMost || n.Mode == ensemble.Below
+}
+
+func treeRegressor(s step) []element {
+	sums := s.sums(s.Ensemble.Width)
+	if len(sums) == 1 { // for one target, the runtime ignores the transform
+		return elementsOf(linear, nil, sums)
+	}
+	return s.transformed(sums, s.Ensemble.Transform)
+}
+
+// treeClassifier reads a classifier of two classes as the runtime does. With one sum, that is a
+// probability unless some leaf is negative. With two, the label looks only at the second.
+func treeClassifier(s step) []element {
+	e, width := s.Ensemble, s.Ensemble.Width
+	if e.Single || (width == 2 && hasOppositeLeaves(e)) {
+		width = 1
+	}
+	sums := s.sums(width)
+	switch {
+	case s.err != nil:
+		return nil
+	case width > 2:
+		s.setLabel(sums...)
+		return s.transformed(sums, e.Transform)
+	case !e.Single:
+		if width == 1 {
+			sums = append(sums, s.times(sums[0], -1))
+		}
+		s.setLabel(form{}, sums[1])
+		return s.transformed(sums, e.Transform)
+	case e.Negative:
+		s.setLabel(form{}, sums[0])
+	default:
+		s.setLabel(constantForm(0.5), sums[0])
+	}
+	switch {
+	case e.Transform == "LOGISTIC":
+		return s.bothRisks(sums[0])
+	case e.Negative:
+		return elementsOf(linear, nil, []form{s.times(sums[0], -1), sums[0]})
+	}
+	return elementsOf(linear, nil, []form{s.line(sums[0], -1, 1), sums[0]})
+}
+
+// hasOppositeLeaves recognises CatBoost's form, in which each leaf takes from one class what it gives to the other.
+func hasOppositeLeaves(e *ensemble.Ensemble) bool {
+	for i := range e.Trees {
+		t := &e.Trees[i]
+		for j := range t.Nodes {
+			if w := t.Weights(&t.Nodes[j]); len(w) != 0 && (len(w) != 2 || w[0].Value != -w[1].Value) {
+				return false
+			}
+		}
+	}
+	return true
 }

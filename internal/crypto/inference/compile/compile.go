@@ -1,52 +1,99 @@
-// Package compile turns an integer model into a circuit, with the means to give its wires
-// their values for any record. docs/protocol.md lists the numbers and constraints in the
-// order in which they are added here, which is part of the protocol.
+// Package compile turns an integer model into a circuit, with the means to give its
+// numbers their values for any record.
 //
-// Assigning runs in constant time: no branch or address depends on a record.
+// docs/protocol.md lists the numbers and constraints in the order in which they are
+// added here, which is part of the protocol.
+//
+// Assigning takes the same steps for every record. As in the model's evaluator, the only
+// addresses that depend on a record are those of a tree's nodes.
 package compile
 
 import (
 	"math/bits"
+	"sync"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 )
 
-// Program is a circuit, and the steps that satisfy it.
-type Program struct {
+// A compiler adds a gadget to the circuit for each unit, and the step that satisfies it.
+type compiler struct {
 	*circuit.Circuit
-	features []intmodel.Range
-	model    *intmodel.Model
-	choices  []circuit.Wire // one for each outcome
-	steps    []func(*record)
+	bounds *intmodel.Bounds
+	values []value // the model's list, as far as it has been compiled
+	steps  []func(record)
 }
 
-// record is what the steps read and write.
-type record struct {
-	*intmodel.Evaluator
-	outcome int
-	wires   []int64
+// A value is one of the model's: a ReLU's is a product, and any other is a number plus its least value.
+type value struct {
+	product []circuit.Product
+	number  circuit.Wire
+	least   int64
 }
 
-func (p *Program) then(step func(*record)) { p.steps = append(p.steps, step) }
+// A record is what the steps read and write: the model's values, and the circuit's wires.
+type record struct{ values, wires []int64 }
 
-// assigner is [circuit.Program].Assigner.
-func (p *Program) assigner() func(features []int32, wires []int64) {
-	r := &record{Evaluator: p.model.Evaluator()}
-	return func(features []int32, wires []int64) {
-		r.wires, r.outcome = wires, r.Outcome(features)
-		for _, step := range p.steps {
-			step(r)
+// Model validates m, and returns the program that shows each record's outcome under it.
+func Model(m *intmodel.Model) (*circuit.Program, error) {
+	bounds, err := m.Bounds()
+	if err != nil {
+		return nil, err
+	}
+	c, spans := &compiler{bounds: bounds}, make([]int64, len(m.Features))
+	for f, r := range m.Features {
+		spans[f], c.values = span(bounds.Values[f]), append(c.values, value{number: circuit.Feature(f), least: int64(r.Min)})
+	}
+	c.Circuit = circuit.New(spans)
+	for i := range len(m.Layers) - 1 {
+		c.addLayer(&m.Layers[i])
+	}
+	c.addOutcome(m)
+	return &circuit.Program{Circuit: c.Circuit, Encoding: m.Encode(), Evaluate: evaluate(m), Assigner: assigner(c.steps, len(bounds.Values))}, nil
+}
+
+// evaluate makes its evaluators only when they are needed, since a verifier needs none.
+func evaluate(m *intmodel.Model) func([]int32, []uint16) {
+	first := sync.OnceValue(m.Evaluator)
+	idle := sync.Pool{New: func() any { return first().Clone() }}
+	return func(features []int32, outcomes []uint16) {
+		e := idle.Get().(*intmodel.Evaluator)
+		defer idle.Put(e)
+		e.Outcomes(features, outcomes)
+	}
+}
+
+func assigner(steps []func(record), count int) func() func([]int32, []int64) {
+	return func() func([]int32, []int64) {
+		values := make([]int64, count)
+		return func(features []int32, wires []int64) {
+			for f, x := range features {
+				values[f] = int64(x)
+			}
+			for _, step := range steps {
+				step(record{values, wires})
+			}
 		}
 	}
 }
 
-// evaluate is [circuit.Program].Evaluate.
-func (p *Program) evaluate(features []int32, outcomes []uint16) {
-	evaluator, width := p.model.Evaluator(), len(p.features)
-	for i := range outcomes {
-		outcomes[i] = uint16(evaluator.Outcome(features[i*width:][:width]))
+func (c *compiler) then(step func(record)) { c.steps = append(c.steps, step) }
+
+// sum returns a unit's sum in terms of wires. Its constant is the sum where every input is least, so it fits.
+func (c *compiler) sum(u *intmodel.Unit) circuit.Sum {
+	s, constant, products := circuit.Sum{}, u.Bias, 0
+	for _, input := range u.Inputs {
+		products += len(c.values[input].product)
 	}
+	s.Linear, s.Products = make(circuit.Form, 0, len(u.Inputs)-products+8), make([]circuit.Product, 0, products)
+	for i, input := range u.Inputs {
+		if v, w := &c.values[input], u.Weights[i]; v.product != nil {
+			s = s.PlusSum(w, circuit.Sum{Products: v.product})
+		} else {
+			s, constant = s.Plus(w, v.number), constant+w*v.least
+		}
+	}
+	return s.Plus(constant, circuit.One)
 }
 
 // choose sets the chosen one of some wires to 1, and the others to 0.
@@ -56,18 +103,7 @@ func choose(wires []int64, choices []circuit.Wire, chosen int) {
 	}
 }
 
-// evaluate returns the value of a linear sum.
-func (r *record) evaluate(s circuit.Sum) (value int64) {
-	wires := r.wires
-	for _, term := range s.Linear {
-		value += term.Coefficient * wires[term.Wire]
-	}
-	return value
-}
-
-func feature(f int) circuit.Wire { return circuit.Wire(1 + f) }
-
-func span(r intmodel.Range) int64 { return int64(r.Max) - int64(r.Min) }
+func span(i intmodel.Interval) int64 { return i.Max - i.Min }
 
 // width returns how many bits the values 0 to most need.
 func width(most int64) int { return bits.Len64(uint64(max(most, 0))) }

@@ -40,6 +40,11 @@ func (g graph) matrix(rows int, values ...float32) string {
 func (g graph) two(x string) string { return g.op("MatMul", x, g.matrix(2, 0.3, -0.71, 0.9, 0.13)) }
 func (g graph) one(x string) string { return g.op("MatMul", x, g.matrix(2, 0.37, -0.83)) }
 
+// risks returns the probabilities of both classes.
+func (g graph) risks(logit string) string {
+	return g.op("Softmax", g.op("MatMul", logit, g.matrix(1, 0, 1)))
+}
+
 func file(build func(graph) string) []byte {
 	g := graph{Builder: onnx.NewBuilder()}
 	g.x = g.Input("x", float, 2)
@@ -53,20 +58,25 @@ func convert(file []byte, bins int) (*intmodel.Model, error) {
 }
 
 func convertWith(file []byte, bins *binning.Bins) (*intmodel.Model, error) {
-	return Convert(must(model.Admit(file, model.Task{Shape: []int{2}, Classes: 2})), scales, bins)
+	m, err := Convert(must(model.Admit(file, model.Task{Shape: []int{2}, Classes: 2, MaxCost: 1e7})), scales, bins)
+	if err != nil {
+		return nil, err
+	}
+	return m.Integer, nil
 }
 
 // The numbers here were worked out by hand from docs/models.md. The multiplier is 100, so the weights are 3 (or a little
 // more, in a float32) and −0.25, and the bias 100. The bound is about 100 + 3·80 + 0.25·400 = 440, which is below 2^9.
-// The largest integer, 400, has 9 bits, so the exponent is 9 + 24 − 9 = 24.
+// The largest integer, 400, has 9 bits, so the exponent is 9 + 24 − 9 = 24. The integers then have the common factor 2.
 func TestThePublishedRule(t *testing.T) {
 	got := must(convertWith(file(func(g graph) string {
 		return g.op("Sigmoid", g.op("Add", g.op("MatMul", g.x, g.matrix(2, 0.3, -0.25)), g.list(1)))
 	}), binningtest.Equal(4)))
-	const ln3 = 1843165566 // 100 · ln 3 · 2^24 is 1843165566.7
+	const ln3 = 921582783 // 100 · ln 3 · 2^23 is 921582783.3
 	want := &intmodel.Model{
 		Features: []intmodel.Range{{Min: -80, Max: 80}, {Min: 0, Max: 400}},
-		Output:   []intmodel.Unit{{Weights: []int64{3<<24 + 2, -1 << 22}, Bias: 100 << 24}},
+		Layers:   []intmodel.Layer{{Units: []intmodel.Unit{{Inputs: []int32{0, 1}, Weights: []int64{3<<23 + 1, -1 << 21}, Bias: 100 << 23}}}},
+		Negative: 2,
 		Cuts:     []int64{-ln3 - 1, 0, ln3},
 	}
 	if !reflect.DeepEqual(got, want) {
@@ -126,6 +136,41 @@ var provable = map[string]func(graph) string{
 		bound := func(x float32) string { return g.Constant(onnx.NewTensor([]float32{x})) }
 		return g.op("Softmax", g.two(g.op("Clip", g.op("Div", g.x, g.list(1.7, 0.9)), bound(-2.1), bound(3.3))))
 	},
+	"two hidden layers, and a path around them": func(g graph) string {
+		return g.op("Softmax", g.op("Add", g.two(g.op("Relu", g.two(g.op("LeakyRelu", g.two(g.x))))), g.op("Mul", g.x, g.list(0.11, -0.07))))
+	},
+	"a clip with one bound": func(g graph) string {
+		return g.op("Softmax", g.two(g.op("Clip", g.x, "", g.Constant(onnx.NewTensor([]float32{1.03})))))
+	},
+	"categories": func(g graph) string {
+		whole := g.Op("Cast", []string{g.op("Mul", g.x, g.list(-0.7, 1))}, onnx.Int("to", int64(onnx.DataType_INT64)))
+		hot := g.Op(onnx.DomainML+".OneHotEncoder", []string{whole}, onnx.Ints("cats_int64s", 0, -2, 3, 9))
+		return g.risks(g.op("MatMul", g.op("Flatten", hot), g.matrix(8, 0.3, -0.7, 0.9, 5, 0.13, 5, -1.1, 5)))
+	},
+	"points for values on a threshold": func(g graph) string {
+		filled := g.op("Where", g.op("IsNaN", g.x), g.list(1), g.x)
+		points := g.op("Where", g.op("GreaterOrEqual", filled, g.list(0.1, 2.3)), g.list(1.3, 0.4), g.list(-0.2))
+		equal := g.Op("Cast", []string{g.op("Equal", g.x, g.list(0.3, 0.07))}, onnx.Int("to", int64(float)))
+		return g.risks(g.one(g.op("Sum", points, equal, equal)))
+	},
+	"a convolution and pools": func(g graph) string {
+		wide := g.op("MatMul", g.x, g.matrix(2, wave(2*2*5*4)...))
+		image := g.op("Reshape", wide, g.Constant(onnx.NewTensor([]int64{0, 2, 5, 4}, 4)))
+		filters := g.Constant(onnx.NewTensor(wave(4*3*2), 4, 1, 3, 2))
+		image = g.Op("Conv", []string{image, filters, g.list(wave(4)...)}, onnx.Int("group", 2), onnx.Ints("pads", 2, 0, 1, 1), onnx.Ints("dilations", 1, 2))
+		image = g.Op("MaxPool", []string{g.op("Relu", image)}, onnx.Ints("kernel_shape", 3, 2), onnx.Ints("strides", 2, 1), onnx.Int("ceil_mode", 1))
+		image = g.Op("AveragePool", []string{image}, onnx.Ints("kernel_shape", 2, 2), onnx.String("auto_pad", "SAME_LOWER"))
+		image = g.Op("Transpose", []string{image}, onnx.Ints("perm", 0, 2, 3, 1))
+		cut := g.op("Slice", image, g.Constant(onnx.NewTensor([]int64{-3}, 1)), g.Constant(onnx.NewTensor([]int64{9}, 1)), g.Constant(onnx.NewTensor([]int64{-1}, 1)), g.Constant(onnx.NewTensor([]int64{2}, 1)))
+		return g.risks(g.op("Add", g.op("MatMul", g.op("Flatten", g.op("GlobalMaxPool", cut)), g.matrix(3, 0.9, -0.4, -0.35)), g.list(0.013)))
+	},
+	"trees on sums": func(g graph) string {
+		leaf := func(logit float32) onnx.TreeNode { return onnx.TreeNode{Weights: []float32{logit}} }
+		_, scores := g.Forest(g.two(g.x), []onnx.Tree{
+			{{Threshold: 0.1234, Left: 1, Right: 2}, leaf(-0.7), {Feature: 1, Threshold: -2.3456, Left: 3, Right: 4}, leaf(0.21), leaf(1.47)},
+		}, 2, "LOGISTIC")
+		return scores
+	},
 	"columns in another order": func(g graph) string {
 		swapped := g.Op("Gather", []string{g.x, g.Constant(onnx.NewTensor([]int64{-1, 0}, 2))}, onnx.Int("axis", 1))
 		return g.op("Softmax", g.two(g.op("Flatten", swapped)))
@@ -138,6 +183,14 @@ var provable = map[string]func(graph) string{
 		}, 2, "NONE")
 		return scores
 	},
+}
+
+// wave returns so many weights, which follow no pattern.
+func wave(count int) (weights []float32) {
+	for i := range count {
+		weights = append(weights, float32((i+1)*(i+7)*7919%1009-504)/1009)
+	}
+	return weights
 }
 
 // With features that lie on their scales, only a record within a float32's error of an edge may differ.
@@ -165,23 +218,20 @@ func TestIntegerModelsAgreeWithTheRuntime(t *testing.T) {
 }
 
 var unprovable = map[string]func(graph) string{
-	"the operator Tanh":          func(g graph) string { return g.two(g.op("Tanh", g.two(g.x))) },
-	"more than one hidden layer": func(g graph) string { return g.two(g.op("Relu", g.two(g.op("Relu", g.two(g.x))))) },
-	"a path around":              func(g graph) string { return g.op("Add", g.x, g.op("Relu", g.two(g.x))) },
-	"leaves out an input":        func(g graph) string { return g.op("Clip", g.x, "", g.Constant(onnx.NewTensor([]float32{1}))) },
-	"depends on the record":      func(g graph) string { return g.op("Mul", g.x, g.x) },
-	"computing with probabilities": func(g graph) string {
-		return g.two(g.op("Sigmoid", g.two(g.x)))
+	"the operator Exp":      func(g graph) string { return g.two(g.op("Exp", g.two(g.x))) },
+	"depends on the record": func(g graph) string { return g.op("Mul", g.x, g.x) },
+	"computing with a softmax": func(g graph) string {
+		return g.op("MatMul", g.op("Softmax", g.op("MatMul", g.x, g.matrix(2, wave(6)...))), g.matrix(3, wave(6)...))
 	},
 	"two probabilities that add up": func(g graph) string { return g.op("Sigmoid", g.two(g.x)) },
 	"NaN or infinite":               func(g graph) string { return g.op("Div", g.x, g.list(1, 0)) },
+	"Erf other than in a GELU":      func(g graph) string { return g.op("Mul", g.op("Add", g.op("Erf", g.x), g.list(1)), g.two(g.x)) },
 	"into integers": func(g graph) string {
 		whole := g.Op("Cast", []string{g.x}, onnx.Int("to", int64(onnx.DataType_INT64)))
 		return g.Op("Cast", []string{whole}, onnx.Int("to", int64(float)))
 	},
-	"one row for each record": func(g graph) string { return g.op("Transpose", g.op("Transpose", g.x)) },
-	"1000 hidden units": func(g graph) string {
-		return g.op("MatMul", g.op("Relu", g.op("MatMul", g.x, g.matrix(2, make([]float32, 2000)...))), g.matrix(1000, make([]float32, 2000)...))
+	"too large": func(g graph) string {
+		return g.op("MatMul", g.op("Relu", g.op("MatMul", g.x, g.matrix(2, wave(2<<17)...))), g.matrix(1<<17, wave(2<<17)...))
 	},
 	"same score": func(g graph) string {
 		g.Output(g.Op("ArgMax", []string{g.x}, onnx.Int("axis", 1)), onnx.DataType_INT64, 1)

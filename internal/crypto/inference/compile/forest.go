@@ -1,0 +1,122 @@
+package compile
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
+)
+
+// A split is a tree's test, with the wires that are 1 if the chosen leaf lies to its left, or to its right.
+type split struct {
+	intmodel.Node
+	left, right circuit.Wire
+}
+
+// A node is what assigning reads of a tree. A leaf leads to itself, and its mask is 0.
+type node struct {
+	input           int32
+	next            [2]int32
+	leaf            int32
+	threshold, mask int64
+}
+
+// addForest has the prover choose a leaf of each tree, and makes a number of each unit's total.
+func (c *compiler) addForest(l *intmodel.Layer) {
+	first, totals := len(c.values), make([]circuit.Sum, len(l.Units))
+	c.then(func(r record) {
+		for j := range l.Units {
+			r.values[first+j] = l.Units[j].Bias
+		}
+	})
+	for t := range l.Trees {
+		tree := &l.Trees[t]
+		leaves := c.addTree(tree, first+tree.First)
+		for j := range tree.Width {
+			total := &totals[tree.First+j]
+			total.Linear = slices.Grow(total.Linear, len(leaves)*min(len(l.Trees)-t, t+1))
+			for i, leaf := range leaves {
+				*total = total.Plus(int64(tree.Leaves[i*tree.Width+j]), leaf)
+			}
+		}
+	}
+	for j, total := range totals {
+		v, at := c.nextNumber()
+		c.Require(v.takenFrom(total.Plus(l.Units[j].Bias, circuit.One), 1))
+		c.then(func(r record) { r.wires[v.number] = r.values[at] - v.least })
+	}
+}
+
+// addTree returns the bits of a tree's leaves. Its step adds the chosen leaf to the values from first on.
+func (c *compiler) addTree(tree *intmodel.Tree, first int) []circuit.Wire {
+	leaves := c.Choice(len(tree.Leaves) / tree.Width)
+	nodes, levels := make([]node, 0, len(tree.Nodes)), [][]split(nil)
+	var leaf int32
+	// visit returns the wire that is 1 if the chosen leaf is in the next subtree.
+	var visit func(depth int) circuit.Wire
+	visit = func(depth int) circuit.Wire {
+		at := int32(len(nodes))
+		s := split{Node: tree.Nodes[at]}
+		nodes = append(nodes, node{next: [2]int32{at, at}, leaf: leaf})
+		if s.Node == intmodel.Leaf {
+			leaf++
+			return leaves[leaf-1]
+		}
+		if depth == len(levels) {
+			levels = append(levels, nil)
+		}
+		s.left = visit(depth + 1)
+		nodes[at] = node{input: s.Input, next: [2]int32{at + 1, int32(len(nodes))}, threshold: c.threshold(s), mask: -1}
+		s.right = visit(depth + 1)
+		levels[depth] = append(levels[depth], s)
+		if depth == 0 {
+			return circuit.One
+		}
+		return c.Define(circuit.Sum{Linear: circuit.Form{{Wire: s.left, Coefficient: 1}, {Wire: s.right, Coefficient: 1}}})
+	}
+	visit(0)
+	slacks := make([]circuit.Wire, len(levels))
+	for depth, splits := range levels {
+		slacks[depth] = c.addLevel(splits)
+	}
+	c.then(func(r record) {
+		n := &nodes[0]
+		for _, slack := range slacks {
+			gap := n.threshold - r.values[n.input]
+			r.wires[slack], n = (gap^gap>>63)&n.mask, &nodes[n.next[gap>>63&1]]
+		}
+		r.wires[leaves[n.leaf]] = 1
+		for j, value := range tree.Leaves[int(n.leaf)*tree.Width:][:tree.Width] {
+			r.values[first+j] += int64(value)
+		}
+	})
+	return leaves
+}
+
+// threshold moves a split's threshold to within 1 of its value's bounds, which changes no record's way.
+func (c *compiler) threshold(s split) int64 {
+	bounds := c.bounds.Values[s.Input]
+	return min(max(int64(s.Threshold), bounds.Min-1), bounds.Max)
+}
+
+// addLevel takes the splits at one depth of a tree. A record passes at most one of them, so one
+// number can show by how much it clears that split's threshold: threshold − x if the chosen
+// leaf lies to the left, and x − threshold − 1 if to the right. It returns that number.
+func (c *compiler) addLevel(splits []split) circuit.Wire {
+	slices.SortStableFunc(splits, func(a, b split) int { return cmp.Compare(a.Input, b.Input) })
+	total, sides := circuit.Sum{Linear: make(circuit.Form, 0, 2*len(splits)+1)}, make(circuit.Form, 0, 2*len(splits))
+	var widest int64
+	for i, s := range splits {
+		v := c.values[s.Input]
+		t := c.threshold(s) - v.least
+		total, widest = total.Plus(t, s.left).Plus(-t-1, s.right), max(widest, span(c.bounds.Values[s.Input]))
+		sides = append(sides, circuit.Term{Wire: s.left, Coefficient: -1}, circuit.Term{Wire: s.right, Coefficient: 1})
+		if i+1 == len(splits) || splits[i+1].Input != s.Input {
+			total, sides = total.PlusSum(1, c.Multiply(circuit.Sum{Linear: sides}, circuit.Total(v.number))), sides[len(sides):]
+		}
+	}
+	slack := c.Number(width(widest))
+	c.Require(total.Plus(-1, slack))
+	return slack
+}

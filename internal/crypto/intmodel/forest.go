@@ -1,0 +1,124 @@
+package intmodel
+
+import (
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel/walk"
+)
+
+// A forest is a layer of trees, in the form that the evaluator reads. Its sums are
+// int32s. They may wrap on the way, which changes nothing, since the result fits.
+type forest struct {
+	inputs []int32 // the value that each column of keys holds
+	trees  []forestTree
+	biases []int32
+	width  int // of a row
+}
+
+// A forestTree has either one number in each leaf, for unit first, or a whole row.
+type forestTree struct {
+	walk.Tree
+	first  int
+	single bool
+	leaves []int32
+}
+
+// forestScratch holds one block's keys and sums.
+type forestScratch struct {
+	keys    []walk.Column
+	singles [][walk.Block]int32 // by unit
+	rows    []int32             // by record and unit
+	leaves  walk.Leaves
+}
+
+// keyOf keeps the order of the values that a tree may test.
+func keyOf(value int32) uint32 { return uint32(value + MaxTreeValue + 1) }
+
+func newForest(l *Layer) *forest {
+	f := &forest{width: walk.RowWidth(len(l.Units))}
+	for _, u := range l.Units {
+		f.biases = append(f.biases, int32(u.Bias))
+	}
+	columns := map[int32]int{}
+	for _, tree := range l.Trees {
+		b, next, leaves := walk.NewBuilder(len(tree.Nodes)), 0, 0
+		var build func() walk.Branch
+		build = func() walk.Branch {
+			node := tree.Nodes[next]
+			next++
+			if node == Leaf {
+				leaves++
+				return walk.Leaf(leaves - 1)
+			}
+			column, known := columns[node.Input]
+			if !known {
+				column = len(f.inputs)
+				columns[node.Input], f.inputs = column, append(f.inputs, node.Input)
+			}
+			return b.Split(column, keyOf(node.Threshold), build(), build())
+		}
+		t := forestTree{Tree: b.Tree(build()), first: tree.First, single: tree.Width == 1, leaves: tree.Leaves}
+		if !t.single {
+			t.leaves = make([]int32, leaves*f.width)
+			for leaf := range leaves {
+				copy(t.leaves[leaf*f.width+tree.First:], tree.Leaves[leaf*tree.Width:][:tree.Width])
+			}
+		}
+		f.trees = append(f.trees, t)
+	}
+	return f
+}
+
+// zeros returns n zeros, in the memory of s if they fit.
+func zeros[T any](s []T, n int) []T {
+	s = slices.Grow(s[:0], n)[:n]
+	clear(s)
+	return s
+}
+
+// run sets the forest's values, from first on, in each block. All blocks go through one
+// tree before the next tree starts, so that it is brought into the cache once.
+func (f *forest) run(scratch []forestScratch, blocks [][]column, first int) {
+	for b, values := range blocks {
+		f.start(&scratch[b], values)
+	}
+	for i := range f.trees {
+		t := &f.trees[i]
+		t.Warm()
+		walk.Warm(t.leaves)
+		for b := range blocks {
+			f.add(t, &scratch[b])
+		}
+	}
+	for b, values := range blocks {
+		s := &scratch[b]
+		for j, bias := range f.biases {
+			out := &values[first+j]
+			for lane := range out {
+				out[lane] = float64(bias + s.singles[j][lane] + s.rows[lane*f.width+j])
+			}
+		}
+	}
+}
+
+func (f *forest) start(s *forestScratch, values []column) {
+	s.keys, s.singles, s.rows = zeros(s.keys, len(f.inputs)), zeros(s.singles, len(f.biases)), zeros(s.rows, walk.Block*f.width)
+	for c, input := range f.inputs {
+		keys := &s.keys[c]
+		for lane, value := range &values[input] {
+			keys[lane] = keyOf(int32(value))
+		}
+	}
+}
+
+func (f *forest) add(t *forestTree, s *forestScratch) {
+	t.Walk(s.keys, &s.leaves)
+	if !t.single {
+		walk.AddInts(s.rows, t.leaves, f.width, &s.leaves)
+		return
+	}
+	sums, leaves := &s.singles[t.first], t.leaves
+	for lane, leaf := range &s.leaves {
+		sums[lane] += leaves[leaf]
+	}
+}

@@ -1,0 +1,46 @@
+package intmodel
+
+import (
+	"math"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel/walk"
+)
+
+// These are the portable twins of the kernels in kernels_amd64.s.
+
+func addUpPortable(out *column, values []column, s *sum) {
+	weights := s.weights[:len(s.inputs)]
+	for lane := 0; lane < walk.Block; lane += 4 {
+		a, b, c, d := s.bias, s.bias, s.bias, s.bias
+		for i, input := range s.inputs {
+			w, in := weights[i], values[input][lane:][:4]
+			a, b, c, d = a+w*in[0], b+w*in[1], c+w*in[2], d+w*in[3]
+		}
+		for i, total := range [...]float64{a, b, c, d} {
+			out[lane+i] = min(max(math.Floor(total*s.scale), s.least), s.most)
+		}
+	}
+}
+
+func lookUpPortable(values *column, pieces []piece) {
+	for lane, t := range values {
+		var slope, intercept int64
+		for _, p := range pieces {
+			passed := int64(math.Float64bits(p.cut-t+0.5)) >> 63 // cut − t + 0.5 is never 0
+			slope ^= passed & (slope ^ int64(p.slope))
+			intercept ^= passed & (intercept ^ int64(p.intercept))
+		}
+		values[lane] = float64(intercept + slope*int64(t))
+	}
+}
+
+// rankPortable puts the place of each record's winning score in the first column.
+func rankPortable(scores []column) {
+	var record [MaxOutcomes]int64
+	for lane := range walk.Block {
+		for c := range scores {
+			record[c] = int64(scores[c][lane])
+		}
+		scores[0][lane] = float64(Winner(record[:len(scores)]))
+	}
+}

@@ -1,0 +1,194 @@
+package quantize
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
+	"github.com/tallyboard/tallyboard/internal/eval/ensemble"
+)
+
+// A source gives a number exactly as the file computes it, as a monotonic function of one unit's
+// integer. A comparison of such a number with a constant is then a comparison of that integer,
+// which agrees with the file's even for a record that lies on the threshold.
+type source struct {
+	unit      int
+	low, high int64
+	at        func(n int64) float64
+	length    int // of the chain of operations
+}
+
+// maxChain bounds the time of one call of a source. A scaler takes two operations.
+const maxChain = 16
+
+// then returns the source of op's result. Like s, it may be nil.
+func (s *source) then(op func(float64) float64) *source {
+	if s == nil || s.length == maxChain {
+		return nil
+	}
+	return &source{s.unit, s.low, s.high, func(n int64) float64 { return op(s.at(n)) }, s.length + 1}
+}
+
+// A test compares a source with a constant.
+type test struct {
+	*source
+	mode      ensemble.Mode // not NotEqual
+	threshold float64
+}
+
+// mirrored has the mode that gives the same answer if the two sides change places, or both change sign.
+var mirrored = [...]ensemble.Mode{
+	ensemble.AtMost: ensemble.AtLeast, ensemble.AtLeast: ensemble.AtMost, ensemble.Below: ensemble.Above, ensemble.Above: ensemble.Below, ensemble.Equal: ensemble.Equal,
+}
+
+// passing returns the integers that pass a test. The interval's Max is 1 below its Min if there are none.
+func (n *network) passing(t test) intmodel.Interval {
+	if math.IsNaN(t.threshold) {
+		n.fail(errNotFinite)
+	}
+	n.spend(16 * (t.length + 1))
+	sign := 1.0
+	if t.at(t.low) > t.at(t.high) {
+		sign, t.mode = -1, mirrored[t.mode]
+	}
+	first := func(orEqual bool) int64 { // to be above the threshold
+		return t.low + int64(sort.Search(int(t.high-t.low)+1, func(i int) bool {
+			x := t.at(t.low + int64(i))
+			return sign*x > sign*t.threshold || (orEqual && x == t.threshold)
+		}))
+	}
+	switch t.mode {
+	case ensemble.AtMost, ensemble.Below:
+		return intmodel.Interval{Min: t.low, Max: first(t.mode == ensemble.Below) - 1}
+	case ensemble.AtLeast, ensemble.Above:
+		return intmodel.Interval{Min: first(t.mode == ensemble.AtLeast), Max: t.high}
+	}
+	return intmodel.Interval{Min: first(true), Max: first(false) - 1}
+}
+
+// anyOf returns the number that is 1 if a source passes a test with one of some thresholds, and else 0.
+// There may be several only for a test of equality.
+func (t *tracer) anyOf(from *source, mode ensemble.Mode, thresholds ...float64) element {
+	var intervals []intmodel.Interval
+	for _, threshold := range thresholds {
+		if passing := t.passing(test{from, mode, threshold}); passing.Min <= passing.Max {
+			intervals = append(intervals, passing)
+		}
+	}
+	slices.SortFunc(intervals, func(a, b intmodel.Interval) int { return cmp.Compare(a.Min, b.Min) })
+	intervals = slices.Compact(intervals)
+	key := fmt.Sprint(from.unit, intervals)
+	if _, known := t.sets[key]; !known {
+		var steps []form
+		var signs []float64
+		for _, i := range intervals {
+			steps, signs = append(steps, t.isAbove(from, i.Min-1), t.isAbove(from, i.Max)), append(signs, 1, -1)
+		}
+		t.add(unit{kind: intmodel.Linear, sum: t.combine(steps, signs), whole: true, size: everywhere(1)})
+		t.sets[key] = len(t.units) - 1
+	}
+	return element{form: t.formOf(t.sets[key]), source: &source{unit: t.sets[key], high: 1, at: func(n int64) float64 { return float64(n) }}}
+}
+
+// isAbove returns the form that is 1 if a source's integer is above a threshold, and else 0.
+func (t *tracer) isAbove(from *source, threshold int64) form {
+	switch {
+	case threshold < from.low:
+		return constantForm(1)
+	case threshold >= from.high:
+		return form{}
+	}
+	key := [2]int64{int64(from.unit), threshold}
+	if _, known := t.steps[key]; !known {
+		t.add(unit{kind: intmodel.Step, sum: form{terms: []term{{from.unit, 1}}, bias: float64(-threshold)}, whole: true, size: everywhere(1)})
+		t.steps[key] = len(t.units) - 1
+	}
+	return t.formOf(t.steps[key])
+}
+
+// truth returns a test, or a class among two, as the number 0 or 1.
+func (t *tracer) truth(e element) element {
+	if e.test != nil {
+		return t.anyOf(e.test.source, e.test.mode, e.test.threshold)
+	}
+	return element{form: t.add(unit{kind: intmodel.Step, sum: t.minus(e.among[1], e.among[0]), size: everywhere(1)})}
+}
+
+func compare(mode ensemble.Mode) func(s step, a, b element) element {
+	return func(s step, a, b element) element {
+		mode, result := mode, element{kind: class}
+		if a.kind == constant || (b.kind != constant && mode == ensemble.Below) {
+			a, b, mode = b, a, mirrored[mode]
+		}
+		if a.source != nil && b.kind == constant {
+			result.test = &test{a.source, mode, b.form.bias}
+		}
+		switch {
+		case a.kind == truncated && result.test != nil:
+		case mode == ensemble.Above:
+			result.among = s.contest(b, a)
+		case mode == ensemble.Below:
+			result.among = s.contest(a, b)
+		case result.test == nil:
+			s.fail(errors.New("it asks whether a sum is equal to something, which rounding could change; use Greater or Less"))
+		}
+		return result
+	}
+}
+
+// contest returns two forms, of which the second is the greater just when b is above a.
+func (t *tracer) contest(a, b element) []form {
+	logit := func(e element) form {
+		if e.kind == constant {
+			return constantForm(logitOf(e.form.bias))
+		}
+		return e.form
+	}
+	isRisk := func(e element) bool { return e.kind == constant && e.form.bias > 0.001 && e.form.bias < 0.999 }
+	if (a.kind == sigmoid && isRisk(b)) || (isRisk(a) && b.kind == sigmoid) {
+		return []form{logit(a), logit(b)}
+	}
+	return []form{t.number(a), t.number(b)}
+}
+
+// isNaN finds none, since a record has no missing values, and tracing refuses a model that could make one.
+func isNaN(s step) []element {
+	return s.each(func(int, element) element { return constantElement(0) })
+}
+
+func where(s step) []element {
+	out, yes, no := s.spread(0), s.spread(1), s.spread(2)
+	for i := 0; i < len(out) && s.err == nil; i++ {
+		switch condition := out[i]; {
+		case condition.kind == constant && condition.form.bias != 0:
+			out[i] = yes[i]
+		case condition.kind == constant:
+			out[i] = no[i]
+		case yes[i].kind == constant && no[i].kind == constant && isReal(s.elem):
+			out[i] = element{form: s.line(s.number(condition), yes[i].form.bias-no[i].form.bias, no[i].form.bias)}
+		default:
+			s.fail(errors.New("it chooses between things that depend on the record"))
+		}
+	}
+	return out
+}
+
+func oneHot(s step) (out []element) {
+	for _, e := range s.in[0].elements {
+		if e.source == nil || !(e.form.size.box < math.MaxInt32) {
+			s.fail(errors.New("it encodes something other than one feature"))
+			return nil
+		}
+		whole := e.source.then(math.Trunc)
+		for _, category := range s.attribute("cats_int64s").GetInts() {
+			if whole != nil && s.err == nil {
+				out = append(out, s.anyOf(whole, ensemble.Equal, float64(category)))
+			}
+		}
+	}
+	return out
+}

@@ -1,0 +1,224 @@
+package quantize
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
+)
+
+// The file computes in floating point, and the integer model with the file's formulas multiplied
+// out. Where large terms cancel, the two can be unrelated: (x + 2^40) − 2^40 is x in one, and 0 in
+// the other. So tracing keeps a running error bound beside each form, as in Higham's "Accuracy and
+// Stability of Numerical Algorithms", section 3.3, and this file adds up what those do to
+// the scores, together with the integer model's own rounding. docs/models.md says what that does and does not show.
+
+// A bound holds for two sets of records. Most scales are far wider than real records, so a bound
+// for all of the box between their ends is large, and can only be judged beside the scores' spread
+// there. The bound at the origin, where every feature is 0, shows what the file's constants do.
+type bound struct{ box, origin float64 }
+
+func everywhere(x float64) bound { return bound{x, x} }
+
+// plus returns b + |factor|·c.
+func (b bound) plus(factor float64, c bound) bound {
+	factor = math.Abs(factor)
+	return bound{b.box + float64(factor*c.box), b.origin + float64(factor*c.origin)}
+}
+
+func (b bound) max(c bound) bound { return bound{max(b.box, c.box), max(b.origin, c.origin)} }
+
+const (
+	roundoff    = 0x1p-24  // the greatest relative error of one float32 operation
+	leastNormal = 0x1p-126 // below which a processor may put 0 for a float32
+)
+
+// probabilityNoise is the difference in logits that a float32 probability near one half cannot show.
+var probabilityNoise = everywhere(8 * roundoff)
+
+// roundingError bounds the error of a sum of so many products, in any order, whose sizes add up to magnitude.
+func roundingError(magnitude bound, products int) bound {
+	if magnitude.box == 0 {
+		return bound{}
+	}
+	return bound{}.plus(float64(products+1), everywhere(leastNormal).plus(roundoff, magnitude))
+}
+
+// usualSize returns the size of a ReLU of f. In the first hidden layer that is the worst case. Beyond it, worst cases
+// would multiply from layer to layer, so it is the bias plus the root of the sum of the terms' squares, as if they
+// were independent. The origin can be far from real records, so there only what no record could cancel counts.
+func (n *network) usualSize(f form) bound {
+	var reach, squares float64
+	depth := 0
+	for _, t := range f.terms {
+		size := float64(math.Abs(t.weight) * n.units[t.unit].size.box)
+		reach, squares, depth = reach+size, squares+float64(size*size), max(depth, n.units[t.unit].depth)
+	}
+	size := bound{math.Abs(f.bias) + reach, max(f.bias-reach, 0)}
+	if depth > 0 {
+		size.box = math.Abs(f.bias) + math.Sqrt(squares)
+	}
+	return size
+}
+
+// Drift says how far a score of the submitted file can be from the integer model's.
+type Drift struct {
+	// Share is the bound for any record on the scales, as a share of the scores' spread over those.
+	Share float64
+	// Origin is the bound for a record of zeros, in the scores' own units.
+	Origin float64
+}
+
+// The limits of drift. journal/2027-01-04-two-faced-models.md has what ordinary models reach.
+const (
+	maxShare, maxHiddenShare = 1.0 / 512, 1.0 / 16 // without a hidden layer, and with one
+	maxOrigin                = 1.0 / 8
+)
+
+// checkDrift refuses a model whose file could be far from its integer model.
+func (r *rounder) checkDrift() (Drift, error) {
+	depth, limit := 0, maxShare
+	for _, score := range r.units[len(r.units)-len(r.scores):] {
+		depth = max(depth, score.depth)
+	}
+	if depth > 0 {
+		limit = maxHiddenShare
+	}
+	p := r.probe()
+	worst := r.totalError(p, depth <= 1)
+	drift := Drift{Origin: worst.origin}
+	if worst.box != 0 {
+		// A model that gives every record the same scores has no spread, and then need only keep their order.
+		drift.Share = worst.box / cmp.Or(p.spread, p.gap)
+	}
+	const advice = "Take out large terms that cancel, and very large or very small factors. If it has none, the challenge's scales may be too wide for it"
+	switch {
+	case !(drift.Share <= limit):
+		return drift, fmt.Errorf("rounding could make the file and its integer model differ, by %.2g times the spread of its scores, where %.2g is allowed. %s", drift.Share, limit, advice)
+	case !(drift.Origin <= maxOrigin):
+		return drift, fmt.Errorf("rounding could make the file and its integer model differ, by %.2g in a score, where %.2g is allowed. %s", drift.Origin, maxOrigin, advice)
+	}
+	return drift, nil
+}
+
+// A sensitivity is how far the scores move when a value moves by 1, at each probe. It is
+// signed, and has the two parts of a bound because curves are steeper at the origin than over the box.
+type sensitivity [probeCount]bound
+
+func (s *sensitivity) add(factor float64, other *sensitivity) {
+	for p := range s {
+		s[p] = bound{s[p].box + float64(factor*other[p].box), s[p].origin + float64(factor*other[p].origin)}
+	}
+}
+
+// totalError adds up each unit's own error times the scores' sensitivity to it, going back from the scores.
+//
+// If strict, every ReLU is open and no two paths cancel, so the result holds for every record. That worst case
+// grows by about the root of the width in each layer, of an honest network too. So for a deeper network it is an
+// estimate: its sensitivities are the true ones at the probes, with the scores added up under a different choice of
+// signs at each, and different units' errors are taken to be independent, so that their squares add up.
+func (r *rounder) totalError(p *probes, strict bool) (worst bound) {
+	sensitivities, totals := make([]sensitivity, len(r.order)), new(sensitivity)
+	addError := func(s *sensitivity, e bound) {
+		for i := range totals {
+			part := bound{math.Abs(s[i].box * e.box), math.Abs(s[i].origin * e.origin)}
+			if !strict {
+				part = bound{part.box * part.box, part.origin * part.origin}
+			}
+			totals[i] = totals[i].plus(1, part)
+		}
+	}
+	for c := range r.scores {
+		for i := range probeCount {
+			sign := 1 - 2*(bits.OnesCount(uint(c&i))%2)
+			if strict {
+				sign = 1
+			}
+			sensitivities[len(r.order)-len(r.scores)+c][i] = everywhere(float64(sign))
+		}
+	}
+	for at := len(r.order) - 1; at >= len(r.integer.Features); at-- {
+		index, s := r.order[at], &sensitivities[at]
+		u := &r.units[index]
+		if u.whole {
+			continue
+		}
+		addError(s, everywhere(r.valueError(index, p)))
+		if u.forest != nil {
+			for _, input := range u.forest.inputs { // drift in a tested sum moves a threshold, by a share of that sum's spread
+				sensitivities[r.placed[input].at].add(p.values[index].width()/max(p.values[input].width(), leastNormal), s)
+			}
+			continue
+		}
+		r.passBack(index, s, p, strict)
+		addError(s, u.sum.noise.plus(1, r.ownRounding(index)))
+		for _, t := range u.sum.terms {
+			if strict {
+				t.weight = math.Abs(t.weight)
+			}
+			sensitivities[r.placed[t.unit].at].add(t.weight, s)
+		}
+	}
+	for _, total := range totals {
+		worst = worst.max(total)
+	}
+	if !strict {
+		return bound{math.Sqrt(worst.box), math.Sqrt(worst.origin)}
+	}
+	return worst
+}
+
+// valueError bounds the error that a unit makes once it has its sum.
+func (r *rounder) valueError(index int, p *probes) float64 {
+	u, step := &r.units[index], r.placed[index].step/r.multiplier
+	switch {
+	case u.forest != nil: // each leaf is rounded
+		return u.forest.noise + float64(float64(len(u.forest.trees))*step/2)
+	case u.curve != nil:
+		return u.curve.error
+	case r.placed[index].capped:
+		return max(p.sums[index].most-math.Ldexp(step, activationBits), 0)
+	}
+	return 0
+}
+
+// passBack turns the sensitivity to a unit's value into that to its sum. A step or a curve is flat over nearly all
+// of a wide box, where drift only moves the place at which it rises. Its slope there is its height over its sum's spread.
+// A ReLU that is shut at every probe counts as open, since real records may open it.
+func (r *rounder) passBack(index int, s *sensitivity, p *probes, strict bool) {
+	u, width, slope := &r.units[index], max(p.sums[index].width(), leastNormal), everywhere(1)
+	switch {
+	case u.kind == intmodel.Step:
+		slope = everywhere(1 / width)
+	case u.curve != nil:
+		slope = bound{min(u.curve.slope, 2*u.curve.size/width), u.curve.slope}
+	}
+	gated := u.kind == intmodel.ReLU && !strict && p.open[index] != 0
+	for i := range s {
+		s[i] = bound{s[i].box * slope.box, s[i].origin * slope.origin}
+		if gated && p.open[index]>>i&1 == 0 {
+			s[i] = bound{}
+		}
+	}
+}
+
+// ownRounding bounds what rounding a unit's weights, bias and shift does to its sum.
+func (r *rounder) ownRounding(index int) bound {
+	sum, placed := &r.units[index].sum, &r.placed[index]
+	step, integer := placed.sumStep/r.multiplier, placed.integer
+	half := int64(1) << integer.Shift / 2
+	rounding := everywhere(math.Abs(float64(float64(integer.Bias-half)*step)-sum.bias) + float64(float64(half)*step))
+	for _, t := range sum.terms {
+		input, weight := &r.placed[t.unit], 0.0
+		if i, found := slices.BinarySearch(integer.Inputs, int32(input.at)); found {
+			weight = float64(integer.Weights[i]) * placed.sumStep / input.step
+		}
+		if r.sizeOf(t.unit) != 0 {
+			rounding = rounding.plus(weight-t.weight, r.units[t.unit].size)
+		}
+	}
+	return rounding
+}

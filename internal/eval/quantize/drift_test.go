@@ -1,0 +1,129 @@
+package quantize
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// withGap returns logits that are those of x where the gap is 0, and their opposite where it is x.
+func (g graph) withGap(gap string) string {
+	return g.op("Add", g.two(g.x), g.op("Mul", g.two(gap), g.list(-2)))
+}
+
+// lost returns x less what is left of it after adding and taking away something large.
+func (g graph) lost(large string) string {
+	return g.op("Sub", g.x, g.op("Sub", g.op("Add", g.x, large), large))
+}
+
+func (g graph) scaled(x string, factors ...float32) string {
+	for _, factor := range factors {
+		x = g.op("Mul", x, g.list(factor))
+	}
+	return x
+}
+
+func (g graph) swapped() string { return g.op("MatMul", g.x, g.matrix(2, 0, 1, 1, 0)) }
+
+func stump(low, high float32) onnx.Tree {
+	return onnx.Tree{{Left: 1, Right: 2}, {Weights: []float32{low}}, {Weights: []float32{high}}}
+}
+
+// twoFaced models give one answer in float32, and another when their formulas are multiplied out.
+var twoFaced = map[string]func(graph) string{
+	"a large constant that cancels": func(g graph) string { return g.withGap(g.lost(g.list(1 << 40))) },
+	"one that is only just large":   func(g graph) string { return g.withGap(g.lost(g.list(1 << 26))) },
+	"the same in tiny scores":       func(g graph) string { return g.scaled(g.withGap(g.lost(g.list(1<<40))), 1e-20) },
+	"a large feature that cancels":  func(g graph) string { return g.withGap(g.lost(g.scaled(g.swapped(), 1<<30))) },
+	"an underflow": func(g graph) string {
+		return g.withGap(g.op("Sub", g.x, g.scaled(g.x, 0x1p-100, 0x1p-100, 0x1p100, 0x1p100)))
+	},
+	"an overflow": func(g graph) string { return g.two(g.scaled(g.x, 0x1p100, 0x1p100, 0x1p-100, 0x1p-100)) },
+	"ReLUs that cancel": func(g graph) string {
+		large := g.scaled(g.op("Add", g.swapped(), g.list(9)), 1<<30)
+		return g.withGap(g.op("Sub", g.x, g.op("Sub", g.op("Relu", g.op("Add", g.x, large)), g.op("Relu", large))))
+	},
+	"a gap that is averaged over many layers": func(g graph) string {
+		gap := g.op("Add", g.lost(g.list(1<<40)), g.list(20))
+		for range 30 {
+			gap = g.scaled(g.op("Add", g.op("Relu", gap), g.op("Relu", gap)), 0.5)
+		}
+		return g.withGap(g.op("Sub", gap, g.list(20)))
+	},
+	"a gap beside a large unit that real records leave at 0": func(g graph) string {
+		idle := g.scaled(g.op("Relu", g.op("Sub", g.x, g.list(7, 4))), 1<<20)
+		return g.op("Add", g.withGap(g.lost(g.list(1<<28))), idle)
+	},
+	"a gap behind a tanh": func(g graph) string { return g.withGap(g.scaled(g.op("Tanh", g.lost(g.list(1<<40))), 5)) },
+	"a gap in the risk alone": func(g graph) string {
+		g.Output(g.Op("ArgMax", []string{g.two(g.x)}, onnx.Int("axis", 1)), onnx.DataType_INT64, 1)
+		return g.withGap(g.lost(g.list(1 << 40)))
+	},
+	"logits too small for a softmax": func(g graph) string { return g.op("Softmax", g.scaled(g.two(g.x), 1e-12)) },
+	"leaves that cancel": func(g graph) string {
+		_, scores := g.Forest(g.x, []onnx.Tree{stump(-2, 2), stump(1<<27, 1<<27), stump(-1<<27, -1<<27), stump(1, -1)}, 2, "LOGISTIC")
+		return scores
+	},
+	"a tree that tests a gap": func(g graph) string {
+		_, scores := g.Forest(g.op("Sub", g.x, g.scaled(g.lost(g.list(1<<40)), 2)), []onnx.Tree{stump(-2, 2)}, 2, "LOGISTIC")
+		return scores
+	},
+}
+
+func randomRecords(count int) (features []float32) {
+	for rng := rand.New(rand.NewPCG(1, 2)); len(features) < 2*count; {
+		features = append(features, float32(float64(rng.IntN(141)-70)/10), float32(float64(rng.IntN(401))/100))
+	}
+	return features
+}
+
+func TestModelsWhoseFilesWouldScoreOtherwiseAreNotProved(t *testing.T) {
+	wide := &wire.Scale{Decimals: 3, Low: -8_000_000, High: 8_000_000}
+	for name, build := range twoFaced {
+		admitted := must(model.Admit(file(build), model.Task{Shape: []int{2}, Classes: 2}))
+		for _, scales := range [][]*wire.Scale{scales, {wide, wide}} {
+			if _, err := Convert(admitted, scales, nil); err == nil || !strings.Contains(err.Error(), "rounding could") && !strings.Contains(err.Error(), "too large for a float32") {
+				t.Errorf("%s, on %v: got %v", name, scales[0], err)
+			}
+		}
+	}
+}
+
+// Whatever the size of the constant, a model that is proved is close to its file, and no further than its drift says.
+func TestTheDriftBoundsTheRealDifference(t *testing.T) {
+	features, proved := randomRecords(2000), 0
+	for size := range 40 {
+		content := file(func(g graph) string { return g.withGap(g.lost(g.list(float32(int64(1) << size)))) })
+		m, err := Convert(must(model.Admit(content, model.Task{Shape: []int{2}, Classes: 2})), scales, nil)
+		if err != nil {
+			continue
+		}
+		proved++
+		logits, least, most, worst := run(t, content, features, 2)[0], 0.0, 0.0, 0.0
+		m.Integer.Evaluator().Values(integersOf(t, scales, features), func(i int, values []int64) {
+			margin := float64(values[len(values)-1]) * m.step
+			difference := logits[2*i+1] - logits[2*i] - margin
+			least, most, worst = min(least, margin), max(most, margin), max(worst, difference, -difference)
+		})
+		if share := worst / (most - least); share > m.Drift.Share || share > 1e-3 {
+			t.Errorf("with 2^%d, the file is off by %.2g of its spread, and the drift is %.2g", size, share, m.Drift.Share)
+		}
+	}
+	if proved < 8 {
+		t.Errorf("only %d were proved", proved)
+	}
+}
+
+// Separate sigmoids are all 1 in a float32 if their logits are large, and the first class then wins.
+func TestSaturatedSigmoidsAreNotRankedByTheirLogits(t *testing.T) {
+	content := file(func(g graph) string {
+		return g.Op("ArgMax", []string{g.op("Sigmoid", g.op("Add", g.two(g.x), g.list(100)))}, onnx.Int("axis", 1))
+	})
+	if integer, err := convert(content, 0); err == nil && outcomeOf(t, integer.Evaluator(), scales, []float32{-5, 0}) != 0 {
+		t.Error("the integer model tells apart what the file cannot")
+	}
+}

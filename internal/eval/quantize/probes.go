@@ -1,0 +1,76 @@
+package quantize
+
+import (
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
+)
+
+const probeCount = 32
+
+// probes hold what the integer model does on some fixed records, in real numbers.
+type probes struct {
+	sums, values []extent // by unit
+	open         []uint32 // by unit, a bit for each probe at which its value is above 0
+	// Each score is compared with the next. These are the medians, over the
+	// scores, of the spread of that difference, and of its greatest size.
+	spread, gap float64
+}
+
+type extent struct{ least, most float64 }
+
+func (e extent) width() float64 { return e.most - e.least }
+
+func (e *extent) include(x float64, isFirst bool) {
+	if isFirst {
+		*e = extent{x, x}
+	}
+	*e = extent{min(e.least, x), max(e.most, x)}
+}
+
+func (r *rounder) probe() *probes {
+	p := &probes{sums: make([]extent, len(r.units)), values: make([]extent, len(r.units)), open: make([]uint32, len(r.units))}
+	differences := make([]extent, len(r.scores))
+	r.integer.Evaluator().Values(probeRecords(r.integer.Features), func(record int, values []int64) {
+		for at, u := range r.order {
+			placed := &r.placed[u]
+			p.values[u].include(float64(values[at])*placed.step/r.multiplier, record == 0)
+			p.open[u] |= uint32(min(max(values[at], 0), 1)) << record
+			if placed.integer != nil {
+				p.sums[u].include(float64(placed.integer.Sum(values))*placed.sumStep/r.multiplier, record == 0)
+			}
+		}
+		scores := values[len(values)-len(r.scores):]
+		for c, score := range scores {
+			if len(scores) > 1 {
+				score -= scores[(c+1)%len(scores)]
+			}
+			differences[c].include(float64(score)*r.scoreStep()/r.multiplier, record == 0)
+		}
+	})
+	var spreads, gaps []float64
+	for _, d := range differences {
+		spreads, gaps = append(spreads, d.width()), append(gaps, max(d.most, -d.least))
+	}
+	slices.Sort(spreads)
+	slices.Sort(gaps)
+	p.spread, p.gap = spreads[len(spreads)/2], gaps[len(gaps)/2]
+	return p
+}
+
+// probeRecords returns records that are drawn evenly from the box. In the second half, neighbouring features
+// share a draw, as the pixels of an image tend to. The last quarter lie ever nearer to the box's point that is closest to 0.
+func probeRecords(ranges []intmodel.Range) (features []int32) {
+	var state uint64
+	for record := range probeCount {
+		run, nearness := 1<<(max(record-probeCount/2, 0)%8), 2*max(record-probeCount*3/4, 0)
+		for f, r := range ranges {
+			if f%run == 0 {
+				state = state*6364136223846793005 + 1442695040888963407 // Knuth's MMIX generator
+			}
+			x, centre := int64(r.Min)+int64(state>>32)*(int64(r.Max)-int64(r.Min)+1)>>32, int64(min(max(0, r.Min), r.Max))
+			features = append(features, int32(centre+(x-centre)>>nearness))
+		}
+	}
+	return features
+}

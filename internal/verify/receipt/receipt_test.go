@@ -95,6 +95,11 @@ func TestAnyChangedPartFails(t *testing.T) {
 		if step, err := failedStep(receipt.NewVerifier(c.Trust), wire.Encode(r)); step != test.step {
 			t.Errorf("%s: want a failure at %q, got %v", name, test.step, err)
 		}
+		remembering := receipt.NewVerifier(c.Trust)
+		ledgertest.Must(remembering.Verify(wire.Encode(c.Receipt(1))))
+		if step, err := failedStep(remembering, wire.Encode(r)); step != test.step {
+			t.Errorf("%s, after the true receipt: %v", name, err)
+		}
 	}
 }
 
@@ -211,6 +216,14 @@ func TestASignedFalseStateFails(t *testing.T) {
 			test.forge(c)
 			if step, err := failedStep(receipt.NewVerifier(c.Trust), wire.Encode(c.Receipt(1))); step != test.step {
 				t.Errorf("want a failure at %q, got %v", test.step, err)
+			}
+			// A verifier that remembers the true score's sum must find the same flaw, and find it twice.
+			v := receipt.NewVerifier(c.Trust)
+			ledgertest.Must(v.Verify(wire.Encode(scored().Receipt(1))))
+			for range 2 {
+				if step, err := failedStep(v, wire.Encode(c.Receipt(1))); step != test.step {
+					t.Errorf("after the true receipt, want a failure at %q, got %v", test.step, err)
+				}
 			}
 		})
 	}

@@ -76,34 +76,14 @@ func (c *check) blame(what string, from int, errs ...error) error {
 	return fmt.Errorf("the %s of %s: %w", what, c.panel.Seats[c.Tally.Seal.Cohort[from+i]].Hospital, errs[i])
 }
 
-func (c *check) reportsAndSum() (_ string, err error) {
+func (c *check) reportsAndSum() (string, error) {
 	c.prepareInferences()
-	errCount := fmt.Errorf("there must be one report for each of the cohort's %d hospitals", len(c.Forms))
-	next := func() ([]byte, error) {
-		if field := c.stream.next(reportPart); field != nil {
-			return field.Reports[0], nil
-		}
-		return nil, errCount
-	}
-	accumulator, piling := c.key.NewAccumulator(), new(sync.Mutex)
-	err = c.inBatches(next, func(b batch) error {
-		reports, err := c.checkReports(b)
-		piling.Lock()
-		defer piling.Unlock()
-		for i := 0; err == nil && i < len(reports); i++ {
-			err = c.blame("report", b.from+i, accumulator.Add(reports[i]))
-		}
-		return err
-	})
+	sum, err := c.sumOnce()
 	if err != nil {
 		return "", err
 	}
 	if c.stream.next(reportPart) != nil {
-		return "", errCount
-	}
-	sum, err := accumulator.Sum(ledger.SumContext(c.trust.ID, c.Tally))
-	if err != nil {
-		return "", err
+		return "", c.errCount()
 	}
 	// The step for the shares checks that this is the coin which the members tossed.
 	if c.sum, err = sum.WithNoise(c.Tally.Result.Coin); err != nil {
@@ -114,14 +94,67 @@ func (c *check) reportsAndSum() (_ string, err error) {
 		len(c.Forms)), c.stream.end()
 }
 
+func (c *check) errCount() error {
+	return fmt.Errorf("there must be one report for each of the cohort's %d hospitals", len(c.Forms))
+}
+
+func (c *check) nextReport() ([]byte, error) {
+	if field := c.stream.next(reportPart); field != nil {
+		return field.Reports[0], nil
+	}
+	return nil, c.errCount()
+}
+
+// sumOnce reads the reports and returns their sum. It checks their proofs unless this verifier already has.
+func (c *check) sumOnce() (*tally.Sum, error) {
+	checked := c.sums.find(c.read, c.model)
+	checked.mu.Lock()
+	if sum := checked.sum; sum != nil {
+		checked.mu.Unlock()
+		return sum, c.inBatches(c.nextReport, c.checkHashes)
+	}
+	defer checked.mu.Unlock()
+	sum, err := c.checkAndSum()
+	if err == nil && cmp.Or(c.inferences.flaws...) == nil {
+		checked.sum = sum
+	}
+	return sum, err
+}
+
+func (c *check) checkAndSum() (*tally.Sum, error) {
+	accumulator, adding := c.key.NewAccumulator(), new(sync.Mutex)
+	err := c.inBatches(c.nextReport, func(b batch) error {
+		reports, err := c.checkReports(b)
+		adding.Lock()
+		defer adding.Unlock()
+		for i := 0; err == nil && i < len(reports); i++ {
+			err = c.blame("report", b.from+i, accumulator.Add(reports[i]))
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return accumulator.Sum(ledger.SumContext(c.trust.ID, c.Tally))
+}
+
+func (c *check) checkHashes(b batch) error {
+	for i, blob := range b.blobs {
+		if place := b.from + i; !bytes.Equal(wire.Hash(blob), c.Tally.Seal.Reports[place]) {
+			return c.blame("report", place, errors.New("it is not the one that the ledger sealed"))
+		}
+	}
+	return nil
+}
+
 // checkReports checks the proofs of inference too, while it has them, and leaves that verdict for its own step.
 func (c *check) checkReports(b batch) ([]*tally.Report, error) {
+	if err := c.checkHashes(b); err != nil {
+		return nil, err
+	}
 	sent, inferences := make([]tally.SentReport, len(b.blobs)), make([]proving.Sent, len(b.blobs))
 	for i, blob := range b.blobs {
 		place := b.from + i
-		if !bytes.Equal(wire.Hash(blob), c.Tally.Seal.Reports[place]) {
-			return nil, c.blame("report", place, errors.New("it is not the one that the ledger sealed"))
-		}
 		report, author, err := identity.Parse[wire.Report](c.trust.ID, blob)
 		if err == nil {
 			sent[i], err = c.Forms[place].Sent(report, author)

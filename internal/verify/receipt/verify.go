@@ -3,6 +3,7 @@ package receipt
 import (
 	"bufio"
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -25,6 +26,7 @@ type Verifier struct {
 	trust       *identity.Trust
 	checkpoints *checkpoint.Verifier
 	decoded     *proving.Cache
+	sums        checkedSums
 }
 
 // NewVerifier returns a verifier for the consortium that trust names.
@@ -35,7 +37,7 @@ func NewVerifier(trust *identity.Trust) *Verifier {
 // NewVerifierOn returns a verifier that shows checkpoints every handover that it finds in a receipt.
 func NewVerifierOn(checkpoints *checkpoint.Verifier) *Verifier {
 	trust := checkpoints.Trust()
-	return &Verifier{trust: trust, checkpoints: checkpoints, decoded: proving.NewCache()}
+	return &Verifier{trust: trust, checkpoints: checkpoints, decoded: proving.NewCache(), sums: newCheckedSums()}
 }
 
 // Proved is what a good receipt shows.
@@ -182,6 +184,7 @@ type check struct {
 	model  []byte // or nil
 	height uint64
 	*Records
+	read       *digestingReader // through which those came
 	inferences inferences
 	sum        *tally.Sum
 	shareSet   *wire.ShareSet
@@ -212,7 +215,8 @@ func (c *check) ledger() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if c.Records, err = read(ledger.NewView(at, state), c.number); err != nil {
+	c.read = &digestingReader{state, sha256.New()}
+	if c.Records, err = read(ledger.NewView(at, c.read), c.number); err != nil {
 		return "", err
 	}
 	c.height = at.Height

@@ -1,4 +1,4 @@
-// Package membertest gives tests of a member's parts a replica that follows a test consortium.
+// Package membertest lets one part of a member be tested alone, on a real replica that follows a test consortium.
 package membertest
 
 import (
@@ -10,7 +10,6 @@ import (
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
-	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -25,15 +24,7 @@ func Replica(t testing.TB, c *lt.Consortium, member uint32) (r *replica.Replica,
 	db := lt.Must(statedb.Open(t.TempDir()))
 	r = lt.Must(replica.Open(replica.Config{DB: db, Key: c.Member(member), Trust: c.Trust, Peers: NoPeers{}, Committed: func(*wire.Block, []error) {}}))
 	t.Cleanup(func() { r.Close(); db.Close() })
-	catchUp = func() {
-		for _, block := range c.Blocks[r.Head().Height:] {
-			lt.Must(r.Execute(block))
-			lt.Must(0, r.Commit())
-		}
-		for _, id := range c.Everyone() {
-			r.Endorsed(id, &wire.SignedCheckpoint{Checkpoint: c.At, Signature: checkpoint.Sign(c.Member(id), c.At)})
-		}
-	}
+	catchUp = func() { follow(r, c) }
 	catchUp()
 	return r, catchUp
 }

@@ -23,7 +23,7 @@ func (w *Worker) CheckOffer(signed *wire.Signed) (*ledger.Request, error) {
 		return request, err
 	}
 	// A quiet ledger's time is that of its last block, so only a clock knows what day it is.
-	now, day := time.Now(), request.Submission.Day
+	now, day := w.Replica.Now(), request.Submission.Day
 	if day < ledger.Day(now.Add(-midnightSlack).UnixMilli()) || day > ledger.Day(now.Add(midnightSlack).UnixMilli()) {
 		return nil, ledger.WrongDay(ledger.Day(now.UnixMilli()))
 	}

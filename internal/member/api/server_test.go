@@ -1,0 +1,245 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallyboard/tallyboard/internal/host/fair"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/member/membership"
+	"github.com/tallyboard/tallyboard/internal/member/membertest"
+	"github.com/tallyboard/tallyboard/internal/member/mesh"
+	"github.com/tallyboard/tallyboard/internal/member/recovery"
+	"github.com/tallyboard/tallyboard/internal/member/tallies"
+	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
+	"github.com/tallyboard/tallyboard/internal/verify/receipt"
+)
+
+// A rig is member 0's API on a real link. Tally 1 is published, and only the other members hold its reports and its model.
+type rig struct {
+	*membertest.Member
+	t      testing.TB
+	server *Server
+	routes link.Routes
+}
+
+func newRig(t *testing.T) rig {
+	t.Parallel()
+	c := lt.New(4)
+	c.Launch(c.Spec("sepsis"), slices.Repeat([]uint64{10}, 5), "ada")
+	c.Score("ada", "sepsis", "model")
+	return rigOn(t, c)
+}
+
+func rigOn(t testing.TB, c *lt.Consortium) rig {
+	m, dir, log, fail := membertest.New(t, c), t.TempDir(), slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }
+	config := Config{Replica: m.Replica, Submitter: m.Submitter, Cores: 2, Life: t.Context()}
+	config.Blobs = lt.Must(blobs.Open(t.Context(), blobs.Config{Dir: dir, Replica: m.Replica, Peers: m, Log: log, Fail: fail, Replicated: func(error) {}}))
+	t.Cleanup(config.Blobs.Close)
+	config.Tallies = lt.Must(tallies.New(t.Context(), tallies.Config{
+		Replica: m.Replica, Peers: m, Submitter: m.Submitter, Blobs: config.Blobs, Log: log, Cores: 1, Fail: fail, EaseBlocks: func(_, _ time.Duration) {},
+	}))
+	config.Membership = lt.Must(membership.Open(membership.Config{Dir: dir, Key: c.Member(0), Replica: m.Replica, Mesh: mesh.New(c.Member(0), link.Routes{}, nil)}))
+	config.Recovery = recovery.New(recovery.Config{Replica: m.Replica})
+	config.Recovery.CatchUp(t.Context())
+	m.Go(config.Tallies.RunVerifiers, config.Tallies.Run)
+
+	m.Hold([]byte("model"))
+	for _, hash := range c.Tally(1).Seal.Reports {
+		m.Hold(c.Blobs[string(hash)])
+	}
+	lt.Must(0, config.Blobs.PutEvidence(c.Tally(1).Id, wire.Encode(c.Receipt(1).Shares)))
+
+	r := rig{Member: m, t: t, server: New(config)}
+	listener, server := lt.Must(link.Listen("127.0.0.1:0")), link.NewServer(c.Member(0), r.server.Handler(), log)
+	go server.ServeTLS(listener, "", "")
+	t.Cleanup(func() { server.Close() })
+	r.routes.API = map[string]string{lt.MemberName(0): listener.Addr().String()}
+	return r
+}
+
+func (r rig) dial(caller *identity.Key) *link.Link {
+	l := lt.Must(link.Dial(caller, r.Trust.Genesis.Members[0], r.routes))
+	r.t.Cleanup(l.CloseIdleConnections)
+	return l
+}
+
+func (r rig) public(options ...connect.ClientOption) wireconnect.PublicServiceClient {
+	l := r.dial(nil)
+	return wireconnect.NewPublicServiceClient(l, l.URL, options...)
+}
+
+// during makes blocks while a call is under way.
+func during[T any](r rig, call func() (T, error), meanwhile func()) (answer T, err error) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		answer, err = call()
+	}()
+	r.Await("the call to end", func() bool { meanwhile(); return wait.Closed(done) })
+	return answer, err
+}
+
+func TestAReceiptIsTheSameStreamedOrBuilt(t *testing.T) {
+	r := newRig(t)
+	for protocol, api := range map[string]wireconnect.PublicServiceClient{"Connect": r.public(), "gRPC": r.public(connect.WithGRPC())} {
+		for _, short := range []bool{false, true} {
+			blob := lt.Must(api.GetReceipt(t.Context(), &wire.ReceiptRequest{Submission: r.Tally(1).Id, Short: short}))
+			_, err := receipt.NewVerifier(r.Trust).VerifyStream(bytes.NewReader(blob.Data), receipt.Options{AllowShort: short})
+			if err != nil || !bytes.Equal(blob.Data, lt.Must(r.server.Receipt(t.Context(), 1, short))) {
+				t.Errorf("by %s, with short = %v, it is not the pages' receipt, or: %v", protocol, short, err)
+			}
+		}
+		page := lt.Must(api.GetReports(t.Context(), &wire.ReportsRequest{Tally: 1, From: 3, Count: 10}))
+		if !slices.EqualFunc(page.Reports, r.Receipt(1).Reports[3:], bytes.Equal) {
+			t.Errorf("by %s, a page has %d reports, and not the last two", protocol, len(page.Reports))
+		}
+	}
+}
+
+func TestDamageIsRepairedBeforeTheFirstByteIsSent(t *testing.T) {
+	r := newRig(t)
+	request := &wire.ReceiptRequest{Tally: 1}
+	good := lt.Must(r.public().GetReceipt(t.Context(), request))
+	name := lt.Must(filepath.Glob(filepath.Join(r.server.Blobs.Dir, "evidence", "*")))[0]
+	pack := lt.Must(os.ReadFile(name))
+	pack[len(pack)-1] ^= 1
+	lt.Must(0, os.WriteFile(name, pack, 0o600))
+	if again, err := r.public().GetReceipt(t.Context(), request); err != nil || !bytes.Equal(again.Data, good.Data) {
+		t.Errorf("it gave a damaged receipt, or none: %v", err)
+	}
+}
+
+func TestEachServiceIsForItsOwnCallers(t *testing.T) {
+	r := newRig(t)
+	for name, may := range map[string]struct{ fetchModel, askShares bool }{"h0": {true, false}, "m1": {false, true}, "ada": {}, "nobody": {}} {
+		l := r.dial(r.Key(name))
+		model, err := wireconnect.NewHospitalServiceClient(l, l.URL).GetModel(t.Context(), &wire.Number{Tally: 1})
+		if got := string(model.GetData()) == "model"; got != may.fetchModel {
+			t.Errorf("%s asks for the model: %v", name, err)
+		}
+		recoveries := wireconnect.NewRecoveryServiceClient(l, l.URL)
+		_, err = recoveries.GetShares(t.Context(), &wire.Number{Tally: 1})
+		if votes := lt.Must(recoveries.GetLastVotes(t.Context(), new(wire.Empty))); (err == nil) != may.askShares || votes.Stranger == may.askShares {
+			t.Errorf("%s asks for the shares: %v", name, err)
+		}
+	}
+	// The model is on its disk now, and is still no evidence.
+	hash := wire.Hash([]byte("model"))
+	if _, err := r.public().GetEvidence(t.Context(), &wire.EvidenceRequest{TallyId: hash, Hash: hash}); connect.CodeOf(err) != connect.CodeNotFound {
+		t.Errorf("a stranger asks for the model as evidence: %v", err)
+	}
+}
+
+func TestASubmissionIsAnsweredOnceAQuorumHasSavedIt(t *testing.T) {
+	r := newRig(t)
+	api, request := r.public(), r.Request("ada", "sepsis", membertest.Model(1))
+	if _, err := api.Submit(t.Context(), r.Request("nobody", "sepsis", request.Model)); link.Refusal(err) == nil {
+		t.Errorf("a stranger's submission gives %v", err)
+	}
+	stateProof, err := during(r, func() (*wire.StateProof, error) { return api.Submit(t.Context(), request) }, func() {
+		if len(lt.Must(r.View().Agenda()).Offers) > 0 {
+			r.Accept(r.Vouches([]uint32{1, 2}, &wire.Vouch{Offers: []*wire.OfferRef{{Submission: request.Submission}}, ClockMs: r.At.TimeMs})...)
+		}
+	})
+	lt.Must(r.view(lt.Must(stateProof, err)).Tally(2))
+
+	l := r.dial(r.Key("h0"))
+	duties := lt.Must(wireconnect.NewHospitalServiceClient(l, l.URL).Duties(t.Context(), new(wire.Empty)))
+	if !duties.Receive() || !slices.Equal(lt.Must(r.view(duties.Msg().StateProof).Hospital("h0")).Duties[0].Owed, []uint64{2}) {
+		t.Errorf("the hospital is not told of it: %v", duties.Err())
+	}
+}
+
+func (r rig) view(stateProof *wire.StateProof) *ledger.View {
+	at, state, err := checkpoint.NewVerifier(r.Trust).StateProof(stateProof)
+	return ledger.NewView(lt.Must(at, err), state)
+}
+
+func TestAnEntryIsTriedOrderedAndThenReadBack(t *testing.T) {
+	r := newRig(t)
+	api, entry := r.public(), lt.Must(wire.Decode[wire.Signed](r.Invite("sepsis", "bob")))
+	at, err := during(r, func() (*wire.Moment, error) { return api.Post(t.Context(), entry) }, func() {})
+	query := &wire.Query{About: &wire.Query_Team{Team: r.Key("bob").Public()}}
+	lt.Must(r.view(lt.Must(api.Read(t.Context(), &wire.ReadRequest{Query: query, MinHeight: lt.Must(at, err).Height}))).Team(r.Key("bob").Public()))
+	if _, err := api.Post(t.Context(), entry); link.Refusal(err).GetReason() != wire.Reason_REASON_REPLAYED {
+		t.Errorf("the same entry again gives %v", err)
+	}
+	board, blocks := lt.Must(api.GetBoard(t.Context(), &wire.BoardRequest{Challenge: "sepsis"})), lt.Must(api.GetBlocks(t.Context(), &wire.BlocksRequest{From: 1, To: at.Height}))
+	if len(board.Rows) != 1 || uint64(len(blocks.Blocks)) != at.Height {
+		t.Errorf("it gives %d rows and %d of %d blocks", len(board.Rows), len(blocks.Blocks), at.Height)
+	}
+}
+
+func (r rig) post(ctx context.Context, caller *identity.Key, procedure string, size int64, body io.Reader) *http.Response {
+	l := r.dial(caller)
+	l.Transport.(*http.Transport).HTTP2.MaxReceiveBufferPerStream = 1 << 10
+	request := lt.Must(http.NewRequestWithContext(ctx, http.MethodPost, l.URL+procedure, body))
+	request.ContentLength = size
+	request.Header.Set("Content-Type", "application/proto")
+	return lt.Must(l.Do(request))
+}
+
+func TestARequestIsChargedForWhatHasComeAndEndsIfItStalls(t *testing.T) {
+	r := newRig(t)
+	const sent = 1 << 10
+	body, sender := io.Pipe()
+	defer sender.Close()
+	go sender.Write(make([]byte, sent))
+	most, pool, key := 0, r.server.limits.memory[teams], r.Key("ada")
+	said, _ := during(r, func() ([]byte, error) {
+		return io.ReadAll(r.post(t.Context(), key, wireconnect.PublicServiceSubmitProcedure, link.MaxRequest, body).Body)
+	}, func() { most = max(most, pool.Held(fair.Owner{"sepsis", "ada"})) })
+	if !strings.Contains(string(said), "try again in") || most != requestBytes+2*sent {
+		t.Errorf("it held %d bytes, and was told %q", most, said)
+	}
+	r.Await("its memory to be free", func() bool { return pool.Held(nil) == 0 })
+}
+
+func TestAnUnreadAnswerIsChargedAndALargeBlobIsNotHeld(t *testing.T) {
+	r := newRig(t)
+	large := make([]byte, 4<<20)
+	lt.Must(0, r.server.Blobs.PutEvidence(r.Tally(1).Id, large))
+	r.Block(large[:60<<10])
+	r.CatchUp()
+	pool := r.server.limits.memory[link.Strangers]
+	for _, call := range []struct {
+		procedure   string
+		request     []byte
+		least, most int
+	}{
+		{wireconnect.PublicServiceGetEvidenceProcedure, wire.Encode(&wire.EvidenceRequest{TallyId: r.Tally(1).Id, Hash: wire.Hash(large)}), requestBytes, 128 << 10},
+		{wireconnect.PublicServiceGetBlocksProcedure, wire.Encode(&wire.BlocksRequest{From: 1, To: r.At.Height}), requestBytes + 100<<10, 1 << 20},
+	} {
+		response := r.post(t.Context(), nil, call.procedure, int64(len(call.request)), bytes.NewReader(call.request))
+		if held := pool.Held(nil); response.StatusCode != http.StatusOK || held < call.least || held > call.most {
+			t.Errorf("%s: with the status %d, it is charged %d bytes", call.procedure, response.StatusCode, held)
+		}
+		// Once evicted, it must let go of what it holds, and must not pass for a whole answer.
+		var crowd *fair.Claim
+		r.Await("the eviction", func() bool { crowd = pool.Claim(fair.Owner{"crowd"}, 80<<20, func() {}); return crowd != nil })
+		time.Sleep(2 * hangUpAfter)
+		crowd.Release()
+		if _, err := io.ReadAll(response.Body); err == nil {
+			t.Errorf("%s: an evicted answer was sent in full", call.procedure)
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package submitter
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+type countingPeers struct{ bytes atomic.Int64 }
+
+func (p *countingPeers) Peers() int { return 11 }
+func (p *countingPeers) Broadcast(m *wire.GossipMessage) {
+	p.bytes.Add(int64(len(m.GetEntry()) * p.Peers()))
+}
+
+func start(t *testing.T) (*Submitter, *countingPeers) {
+	peers := new(countingPeers)
+	s := New(identity.NewKey(), wire.Hash(nil), peers, func([]byte) error { return nil })
+	go s.Run(t.Context())
+	return s, peers
+}
+
+func TestAnEntryIsRepeatedUntilABlockHoldsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, peers := start(t)
+		first := s.Post(&wire.Entry{Step: &wire.Entry_Tick{Tick: new(wire.Tick)}})
+		once := peers.bytes.Load()
+		if s.Send(first.entry) != first || !s.Carries(first.entry) || peers.bytes.Load() != once {
+			t.Error("an entry that is on its way was sent afresh")
+		}
+		time.Sleep(5 * resendAfter)
+		verdict := errors.New("refused")
+		s.Committed(&wire.Block{Height: 7, Entries: [][]byte{[]byte("another"), first.entry}}, []error{nil, verdict})
+		sent := peers.bytes.Load()
+		time.Sleep(5 * resendAfter)
+		if err := first.Wait(t.Context()); err != verdict || first.At.Height != 7 || sent < 3*once || peers.bytes.Load() != sent {
+			t.Errorf("it was sent %d times before its block and %d in all, and ended with %v", sent/once, peers.bytes.Load()/once, err)
+		}
+	})
+}
+
+func TestAnOutageAddsNoBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const entryBytes = 10 << 10
+		s, peers := start(t)
+		var last *Pending
+		for i := range 200 {
+			last = s.Send(append(make([]byte, entryBytes), byte(i)))
+		}
+		first := peers.bytes.Load()
+		err := last.Wait(t.Context())
+		rounds := int64(giveUpAfter/(resendAfter/2)) + 1
+		if repeated := peers.bytes.Load() - first; err != errNotOrdered || repeated > rounds*(resendBytes+11*entryBytes) || s.Carries(last.entry) {
+			t.Errorf("it repeated %d bytes in %d rounds, and ended with %v", repeated, rounds, err)
+		}
+	})
+}

@@ -33,6 +33,10 @@ needed prefixes on their names (`receipt.VerifyJob`) for no gain in what imports
 | `tallyboard-member` | 85.6 | 68.5 |
 | `tallyboard-lab` | 88.9 | 71.1 |
 
+Replacing the process had a trap, which a fault test found: after a player was killed, some of its nodes lived on and kept their folders locked.
+Linux keeps the signal for a parent's death for each thread, and Go may call `exec` from any thread, so the signal was lost now and then. It is now set again
+on the thread that makes the call. The test was not changed.
+
 A team's program missed 30 MB until the build left out those tables. Stack traces and profiles do not use them. On macOS and Windows it has no
 sandbox, so it cannot run a model in ONNX Runtime, and says so.
 

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 	"unsafe"
 
 	"golang.org/x/net/bpf"
@@ -61,11 +62,15 @@ var attempts = map[string]func(argument string, features []float32) error{
 		for range 128 {
 			litter = make([]byte, 1<<20)
 		}
-		runtime.ReadMemStats(&stats)
-		if stats.NumGC == 0 {
-			return os.ErrInvalid
+		// The collection runs beside this goroutine, so on a busy machine it may end only later.
+		for range 1000 {
+			runtime.ReadMemStats(&stats)
+			if stats.NumGC > 0 {
+				return nil
+			}
+			time.Sleep(10 * time.Millisecond)
 		}
-		return nil
+		return os.ErrInvalid
 	},
 	"getenv": func(name string, _ []float32) error {
 		if os.Getenv(name) == "" {

@@ -2,6 +2,7 @@ package group
 
 import (
 	"encoding/hex"
+	"slices"
 
 	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
@@ -114,8 +115,11 @@ func (v *affine) take(p *affine, cond int) {
 
 // toAffine prepares public points with one inversion in all. Decoded points
 // have z = 1 already, and cost one multiplication each.
-func toAffine(points []*Point) []affine {
-	out := make([]affine, len(points))
+func toAffine(points []*Point) []affine { return setAffine(nil, points) }
+
+// setAffine is toAffine in the memory of out, if that is enough.
+func setAffine(out []affine, points []*Point) []affine {
+	out = slices.Grow(out[:0], len(points))[:len(points)]
 	var scaled []int
 	product := *feOne
 	for i := range points {

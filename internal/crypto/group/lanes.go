@@ -21,6 +21,10 @@ type accelerator struct {
 	subsetSums func(subsets [][]uint64, b *Basis) []Point
 	// fillBuckets is like the function of that name. Its addresses are not constant.
 	fillBuckets func(buckets []Point, stride int, indices [][]uint16, b *Basis)
+	// addEach adds each point to the sum in its place.
+	addEach func(sums, points []*Point)
+	// smallCombine is like VarTimeSmallCombine.
+	smallCombine func(dst []Point, factors []int64, columns [][]Point)
 }
 
 const (

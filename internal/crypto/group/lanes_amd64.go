@@ -15,6 +15,7 @@ var lanes = func() *accelerator {
 	a := &accelerator{
 		decodeInLanes, encodeInLanes, windowSumsInLanes, maxWidth,
 		addTableMultsInLanes, laneSums, combineInLanes, subsetSumsInLanes, fillBucketsInLanes,
+		addEachInLanes, smallCombineInLanes,
 	}
 	if field8.IFMA {
 		a.widest = 8 // the buckets of wider ones take longer to fetch than to multiply

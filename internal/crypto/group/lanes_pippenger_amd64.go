@@ -3,10 +3,15 @@
 package group
 
 import (
+	"slices"
+	"sync"
+
 	"filippo.io/edwards25519/field"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group/field8"
 )
+
+var bucketMemory = sync.Pool{New: func() any { return new([][laneCount]field8.Row) }}
 
 // windowSumsInLanes gives each of eight windows a lane and its own buckets, so
 // that lanes never meet in a bucket. Bucket 0 swallows the digits that are 0.
@@ -14,7 +19,10 @@ func windowSumsInLanes(points []affine, d digits) []extended {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
 	sums := make([]extended, 0, d.windows)
-	buckets := make([][laneCount]field8.Row, 1<<(d.width-1)+1)
+	memory := bucketMemory.Get().(*[][laneCount]field8.Row)
+	defer bucketMemory.Put(memory)
+	*memory = slices.Grow((*memory)[:0], 1<<(d.width-1)+1)
+	buckets := (*memory)[:1<<(d.width-1)+1]
 	for first := 0; first < d.windows; first += laneCount {
 		emptyBuckets(buckets)
 		// Buckets are picked and fetched a few points before they are needed.

@@ -2,7 +2,9 @@ package group
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"slices"
+	"sync"
 
 	"filippo.io/edwards25519"
 )
@@ -25,7 +27,10 @@ func (t *Terms) Grow(n int) {
 func (t *Terms) Len() int { return len(t.points) }
 
 // Reset drops the products, and keeps their memory.
-func (t *Terms) Reset() { t.scalars, t.points = t.scalars[:0], t.points[:0] }
+func (t *Terms) Reset() {
+	clear(t.points) // so that the points can be collected
+	t.scalars, t.points = t.scalars[:0], t.points[:0]
+}
 
 // Add adds the product s·p. It copies s, but p must not change before the sum.
 func (t *Terms) Add(s *Scalar, p *Point) {
@@ -53,12 +58,24 @@ func (v *Point) VarTimeMultiScalarMult(scalars []Scalar, points []Point) *Point 
 	return v.VarTimeSum(&Terms{scalars, pointers(points)})
 }
 
+// scratch is the memory of one multiplication. A batch of reports needs megabytes, none of it secret.
+type scratch struct {
+	digits []int16
+	points []affine
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
 // pippenger cuts the scalars into windows of width bits, and joins the windows'
 // sums by doubling. sums takes windows in groups of the given size.
 func pippenger(t *Terms, width, together int, sums func([]affine, digits) []extended) extended {
-	d := signedDigits(t.scalars, width, windowGroups(width, together)*together)
+	s := scratches.Get().(*scratch)
+	defer scratches.Put(s)
+	d := digits{width, windowGroups(width, together) * together, s.digits}
+	d.set(t.scalars)
+	s.digits, s.points = d.all, setAffine(s.points, t.points)
 	total := identity
-	for _, sum := range slices.Backward(sums(toAffine(t.points), d)) {
+	for _, sum := range slices.Backward(sums(s.points, d)) {
 		for range width {
 			total.double()
 		}
@@ -126,18 +143,41 @@ func (d *digits) of(scalar int) []int16 {
 
 // signedDigits runs in constant time.
 func signedDigits(scalars []Scalar, width, windows int) digits {
-	d := digits{width, windows, make([]int16, len(scalars)*windows)}
+	d := digits{width: width, windows: windows}
+	d.set(scalars)
+	return d
+}
+
+// set cuts the scalars into digits, in the memory that d has if that is enough.
+func (d *digits) set(scalars []Scalar) {
+	d.all = slices.Grow(d.all[:0], len(scalars)*d.windows)[:len(scalars)*d.windows]
+	width := uint(d.width) & 15
 	half, mask := 1<<(width-1), 1<<width-1
 	var b [2 * ScalarSize]byte // the last windows may reach past the scalar
 	for k := range scalars {
 		copy(b[:], scalars[k].Bytes())
 		row, carry := d.of(k), 0
+		if width == 8 && len(row) == ScalarSize {
+			bytewiseDigits((*[ScalarSize]int16)(row), (*[ScalarSize]byte)(b[:]))
+			continue
+		}
 		for w := range row {
-			at := uint(w * width)
+			at := uint(w) * width
 			digit := int(binary.LittleEndian.Uint32(b[at/8:])>>(at%8))&mask + carry
-			carry = (digit + half - 1) >> (width & 15)
-			row[w] = int16(digit - carry<<(width&15))
+			carry = (digit + half - 1) >> width
+			row[w] = int16(digit - carry<<width)
 		}
 	}
-	return d
+}
+
+// bytewiseDigits is for the usual width of 8 bits. Adding 127 to every byte makes all the carries at once.
+func bytewiseDigits(row *[ScalarSize]int16, b *[ScalarSize]byte) {
+	var word, carry uint64
+	for at := 0; at < ScalarSize; at += 8 {
+		word, carry = bits.Add64(binary.LittleEndian.Uint64(b[at:]), 0x7f7f7f7f7f7f7f7f, carry)
+		binary.LittleEndian.PutUint64(b[at:], word)
+	}
+	for w := range row {
+		row[w] = int16(b[w]) - 0x7f
+	}
 }

@@ -46,7 +46,11 @@ func firstChallenges(key *Key, s *Statement, l *layout, ciphertexts, commitments
 }
 
 func (s *Statement) constraintWords() []uint64 {
-	var words []uint64
+	size := 0
+	for _, c := range s.Constraints {
+		size += 2 + 2*len(c.Terms)
+	}
+	words := make([]uint64, 0, size)
 	for _, c := range s.Constraints {
 		words = append(words, uint64(c.Total), uint64(len(c.Terms)))
 		for _, term := range c.Terms {

@@ -2,6 +2,7 @@ package rowproof
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 )
@@ -111,6 +112,8 @@ type weighted struct {
 	item int // its index in the batch
 }
 
+var spareTerms = sync.Pool{New: func() any { return new(group.Terms) }}
+
 // residue returns the weighted sum of left side minus right side, over every
 // equation. It is the identity if they all hold.
 func residue(batch []weighted) *group.Point {
@@ -119,17 +122,19 @@ func residue(batch []weighted) *group.Point {
 		columns = max(columns, len(e.f))
 		size += 2*len(e.w) + len(e.u) + 6
 	}
-	var terms group.Terms
+	terms := spareTerms.Get().(*group.Terms)
+	defer spareTerms.Put(terms)
+	defer terms.Reset()
 	terms.Grow(size + columns)
 	shared := make([]group.Scalar, columns) // the factor of each g_c
 	for i := range batch {
-		batch[i].addTo(&terms, shared)
+		batch[i].addTo(terms, shared)
 	}
 	g := columnGenerators(columns)
 	for k := range shared {
 		terms.Add(&shared[k], &g[k])
 	}
-	return new(group.Point).VarTimeSum(&terms)
+	return new(group.Point).VarTimeSum(terms)
 }
 
 func (e *weighted) addTo(terms *group.Terms, shared []group.Scalar) {

@@ -49,22 +49,31 @@ func (c *Combiner) Scalars(shares []group.Scalar) *group.Scalar {
 
 // Points combines points, which must be public.
 func (c *Combiner) Points(shares []group.Point) *group.Point {
-	if c.denominator == 1 {
-		return c.Numerator(shares)
+	if c.numerators != nil && c.denominator == 1 {
+		return new(group.Point).VarTimeSmallMult(c.numerators, shares)
 	}
 	return new(group.Point).VarTimeMultiScalarMult(c.weights, shares)
 }
 
-// Numerator returns [Combiner.Points] times [Combiner.Denominator], which for a
-// few members takes a tenth of the time.
-func (c *Combiner) Numerator(shares []group.Point) *group.Point {
+// Remainders returns [Combiner.Denominator] times what is left of each from[j], once the combination of
+// every shares[i][j] is taken from it. For a few members that takes a tenth of the time of [Combiner.Points].
+func (c *Combiner) Remainders(from []group.Point, shares [][]group.Point) []group.Point {
+	rest := make([]group.Point, len(from))
 	if c.numerators == nil {
-		return new(group.Point).VarTimeMultiScalarMult(c.weights, shares)
+		group.VarTimeCombine(rest, c.weights, slices.Concat(shares...), len(from))
+		for j := range rest {
+			rest[j].Sub(&from[j], &rest[j])
+		}
+		return rest
 	}
-	return new(group.Point).VarTimeSmallMult(c.numerators, shares)
+	group.VarTimeSmallCombine(rest, append([]int64{-c.denominator}, c.numerators...), append([][]group.Point{from}, shares...))
+	for j := range rest {
+		rest[j].Neg(&rest[j])
+	}
+	return rest
 }
 
-// Denominator returns the positive integer by which [Combiner.Numerator] is too large.
+// Denominator returns the positive integer by which [Combiner.Remainders] are too large.
 func (c *Combiner) Denominator() int64 { return c.denominator }
 
 // Lagrange returns the weights of [Interpolator] alone: λ_i = Π_{k≠i} x_k / (x_k − x_i).

@@ -2,6 +2,7 @@ package shamir
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -29,13 +30,13 @@ func TestInterpolation(t *testing.T) {
 			t.Fatalf("%d shares at threshold %d", len(members), threshold)
 		}
 		scaled := new(group.Point).ScalarMult(group.ScalarFromInt64(c.Denominator()), c.Points(publicShares))
-		if !c.Numerator(publicShares).Equal(scaled) {
+		if !new(group.Point).Neg(&c.Remainders(make([]group.Point, 1), slices.Collect(slices.Chunk(publicShares, 1)))[0]).Equal(scaled) {
 			t.Fatal("the small fractions are not Lagrange's coefficients")
 		}
 	})
 }
 
-func BenchmarkNumerator(b *testing.B) {
+func BenchmarkRemainders(b *testing.B) {
 	points := make([]group.Point, 9)
 	for i := range points {
 		points[i].ScalarBaseMult(group.RandomScalar())
@@ -48,7 +49,7 @@ func BenchmarkNumerator(b *testing.B) {
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				c.Numerator(points)
+				c.Remainders(points[:1], slices.Collect(slices.Chunk(points, 1)))
 			}
 		})
 	}

@@ -47,9 +47,8 @@ func (p *Accumulator) Add(report *Report) error {
 	p.held[report.context] = report.hash
 	for j := range report.ciphertexts {
 		p.bounds[j] += report.bounds[j]
-		p.a[j].Add(&p.a[j], &report.ciphertexts[j].A)
-		p.b[j].Add(&p.b[j], &report.ciphertexts[j].B)
 	}
+	group.AddHalves(p.a, p.b, report.ciphertexts)
 	return nil
 }
 

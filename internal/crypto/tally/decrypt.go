@@ -36,14 +36,11 @@ func (s *Sum) decrypt(shares []*Share, hints []uint64) ([]uint64, error) {
 	}
 	// Each plain[j] is scale·(B_j − Σ λ_i D_ij), which needs small integers only.
 	scale := interpolate.Denominator()
-	plain, d := make([]group.Point, len(s.b)), make([]group.Point, len(shares))
-	for j := range plain {
-		for i, share := range shares {
-			d[i] = share.d[j]
-		}
-		plain[j].VarTimeSmallMult([]int64{scale}, s.b[j:j+1])
-		plain[j].Sub(&plain[j], interpolate.Numerator(d))
+	d := make([][]group.Point, len(shares))
+	for i, share := range shares {
+		d[i] = share.d
 	}
+	plain := interpolate.Remainders(s.b, d)
 	counts, err := group.VarTimeLogarithms(plain, scale, s.bounds, hints)
 	if err != nil {
 		return nil, fmt.Errorf("open: the proofs hold, yet %w: keep the evidence, for a proof is broken", err)

@@ -143,19 +143,15 @@ func (w *Worker) checkAndVouch(d *tallyState, held *heldReport, a *arrival) erro
 	if err != nil {
 		return err
 	}
-	if err := w.Blobs.PutEvidence(d.id, a.blob); err != nil {
-		return err
-	}
+	// It is summed first, so that its decoded points need not be kept while it waits for its group.
 	if err := d.add(a.seat(), a.hash, report); err != nil {
 		return err
 	}
-	if a.form.Tally.Seal == nil {
-		batchHandle := w.vouches.add(&wire.Vouch{Reports: a.ref()})
-		d.mu.Lock()
-		held.batchHandle = batchHandle
-		d.mu.Unlock()
-	}
-	return nil
+	vouch, err := w.storeAndVouch(d, a)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	held.batchHandle = vouch
+	return err
 }
 
 // accuseHospital keeps the first false report from a seat as evidence, and returns the refusal.

@@ -28,6 +28,7 @@ func (w *Worker) sumOf(ctx context.Context, d *tallyState, t *wire.Tally) (*tall
 	}
 	d.mu.Lock()
 	d.seal = t.Seal
+	d.closeGroup()
 	accumulated := maps.Clone(d.accumulated)
 	d.mu.Unlock()
 
@@ -157,6 +158,7 @@ func (w *Worker) awaitSenders(ctx context.Context, d *tallyState, seal *wire.Sea
 }
 
 func (w *Worker) unaccumulate(ctx context.Context, d *tallyState, seat uint32, hash blobs.Hash) error {
+	d.settled(seat, hash) // so that it is on the disk
 	_, report, err := w.recheck(ctx, d, seat, hash)
 	if err != nil {
 		return err

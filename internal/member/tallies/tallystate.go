@@ -37,6 +37,8 @@ type tallyState struct {
 	accumulator *tally.Accumulator
 	accumulated map[uint32]blobs.Hash   // by seat: the reports on the accumulator
 	seal        *wire.Seal              // once set, only the reports in it are accumulated
+	checked     map[uint32]bool         // seats with a good report
+	group       *reportGroup            // nil unless some wait to be stored
 	accused     map[uint32]bool         // seats
 	shares      map[uint32]*wire.Signed // by member: those that are not checked yet
 	coinShares  map[uint32][]byte       // likewise, of the noise's coin
@@ -110,6 +112,7 @@ func newTallyState(v *ledger.View, t *wire.Tally) (*tallyState, error) {
 		seats:       map[uint32]int{},
 		accumulator: terms.Key.NewAccumulator(),
 		accumulated: map[uint32]blobs.Hash{},
+		checked:     map[uint32]bool{},
 		accused:     map[uint32]bool{},
 		shares:      map[uint32]*wire.Signed{},
 		coinShares:  map[uint32][]byte{},

@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -55,10 +56,21 @@ func Decode[T any, P Pointer[T]](data []byte) (P, error) {
 	if Unmarshal(data, m) != nil {
 		return nil, Refuse(Reason_REASON_MALFORMED, "these bytes are not a %s", name)
 	}
-	if !bytes.Equal(Encode(m), data) {
+	if !encodesAs(m, data) {
 		return nil, Refuse(Reason_REASON_MALFORMED, "this %s is not canonical, or comes from a newer version", name)
 	}
 	return m, nil
+}
+
+var encodings = sync.Pool{New: func() any { return new([]byte) }}
+
+// encodesAs compares data with what Encode would give, without leaving a copy of it to the collector.
+func encodesAs(m proto.Message, data []byte) bool {
+	buffer := encodings.Get().(*[]byte)
+	defer encodings.Put(buffer)
+	encoded, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend((*buffer)[:0], m)
+	*buffer = encoded
+	return err == nil && bytes.Equal(encoded, data)
 }
 
 // Hash returns the name of a blob: its plain SHA-256.

@@ -28,7 +28,7 @@ import (
 )
 
 const (
-	maxIdlePacks     = 128 // open files kept beyond those in use
+	maxIdlePacks     = 512 // open files kept beyond those in use
 	maxParallelPacks = 32  // packs that one Put writes at once
 	maxAttempts      = 8   // of a call whose pack is deleted or cut short under it
 )

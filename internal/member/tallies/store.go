@@ -1,0 +1,103 @@
+package tallies
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const (
+	// groupLinger is how long a checked report waits for the rest of its tally, at most.
+	groupLinger = 400 * time.Millisecond
+	// A group this large is worth a sync by itself. It is also a small part of the hospitals' credit.
+	groupReports, groupBytes = 64, 4 << 20
+)
+
+// A reportGroup is checked reports of one tally that share a sync and a vouch.
+//
+// No score is published any sooner for a vouch on some of its reports. So while the hospitals that are
+// still to report are busy sending, a member waits for them. A tally then costs one or two syncs and
+// changes its record on the ledger once or twice, where it would do so in every block.
+// The last report ends the wait, and so does the first if nobody else is sending.
+type reportGroup struct {
+	arrivals []*arrival
+	bytes    int
+	closed   chan struct{} // no more reports join
+
+	stored chan struct{} // the fields below are set before this is closed
+	vouch  *batchHandle
+	err    error
+}
+
+// storeAndVouch syncs a checked report with its group, and then vouches for it unless its tally is sealed.
+func (w *Worker) storeAndVouch(d *tallyState, a *arrival) (*batchHandle, error) {
+	g, first := w.joinGroup(d, a)
+	if !first {
+		<-g.stored
+		return g.vouch, g.err
+	}
+	defer close(g.stored)
+	select {
+	case <-g.closed:
+	case <-time.After(groupLinger):
+		d.mu.Lock()
+		if d.group == g {
+			d.closeGroup()
+		}
+		d.mu.Unlock()
+	}
+	// In order of seat, every member names a tally's reports in the same bytes, which a block holds once.
+	slices.SortFunc(g.arrivals, func(x, y *arrival) int { return cmp.Compare(x.seat(), y.seat()) })
+	var (
+		blobs [][]byte
+		vouch wire.Vouch
+	)
+	for _, a := range g.arrivals {
+		blobs = append(blobs, a.blob)
+		if a.form.Tally.Seal == nil {
+			vouch.Reports = append(vouch.Reports, a.ref()...)
+		}
+	}
+	g.err = w.Blobs.PutEvidence(d.id, blobs...)
+	if g.err == nil && len(vouch.Reports) > 0 {
+		g.vouch = w.vouches.add(&vouch)
+	}
+	return g.vouch, g.err
+}
+
+// joinGroup adds a report to its tally's open group, and reports whether it is the first there.
+func (w *Worker) joinGroup(d *tallyState, a *arrival) (_ *reportGroup, first bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.group == nil {
+		d.group, first = &reportGroup{closed: make(chan struct{}), stored: make(chan struct{})}, true
+	}
+	g := d.group
+	g.arrivals, g.bytes = append(g.arrivals, a), g.bytes+len(a.blob)
+	d.checked[a.seat()] = true
+	sealed := d.seal != nil || a.form.Tally.Seal != nil
+	if sealed || len(g.arrivals) >= groupReports || g.bytes >= groupBytes || !w.expectsMore(d) {
+		d.closeGroup()
+	}
+	return g, first
+}
+
+// expectsMore reports whether some hospital that is sending has no checked report here yet. The caller holds the lock.
+func (w *Worker) expectsMore(d *tallyState) bool {
+	for seat := range uint32(len(d.panel)) {
+		if !d.checked[seat] && !d.accused[seat] && w.senders.active(d, seat) {
+			return true
+		}
+	}
+	return false
+}
+
+// closeGroup has the open group stored now, if there is one. The caller holds the lock.
+func (d *tallyState) closeGroup() {
+	if d.group != nil {
+		close(d.group.closed)
+		d.group = nil
+	}
+}

@@ -187,6 +187,7 @@ func (t *task) countYielding(ctx context.Context, m subject, b budget) (counts [
 
 // load returns the budget for the engine that has taken the model.
 func (t *task) load(ctx context.Context, run *sandbox.Run, b budget) (budget, error) {
+	defer steps.Time("load")()
 	t.reach(running)
 	limit, _ := b.limits(t.overruns)
 	if err := run.Load(ctx, limit); err != nil {
@@ -199,6 +200,7 @@ func (t *task) load(ctx context.Context, run *sandbox.Run, b budget) (budget, er
 }
 
 func (t *task) predict(ctx context.Context, run *sandbox.Run, m subject, b budget) ([]uint64, error) {
+	defer steps.Time("predict")()
 	_, limit := b.limits(t.overruns)
 	predictions, err := run.Predict(ctx, limit)
 	if err != nil {

@@ -33,6 +33,7 @@ type check struct {
 	sent      tally.SentReport
 	inference *proving.Sent
 	linger    time.Duration // how long it can wait for others, if that is more than batchLinger
+	last      bool          // its tally waits for no other, so it waits for none either
 	done      chan struct{}
 
 	report *tally.Report
@@ -95,7 +96,11 @@ func (c *batchVerifier) gather(ctx context.Context) (batch []*check) {
 		case job := <-c.queue:
 			slack, _ := c.load.slack()
 			wait := max(batchLinger, job.linger, slack/4)
-			if batch = append(batch, job); linger == nil || wait < time.Until(due) {
+			if job.last {
+				wait = slack / 4
+			}
+			batch = append(batch, job)
+			if linger == nil || wait < time.Until(due) {
 				due, linger = time.Now().Add(wait), time.After(wait)
 			}
 		case <-linger:

@@ -61,7 +61,9 @@ func (c *modelCache) add(id []byte, m *proving.Model) {
 // checkReport checks every proof that is due on a report. Only a [falseProof] is the hospital's fault.
 func (w *Worker) checkReport(ctx context.Context, a *arrival) (*tally.Report, error) {
 	defer steps.Time("check_report")()
-	report, err := w.batchVerifier.check(ctx, &check{key: a.form.Key, sent: a.sent})
+	d := w.tallyStates.find(a.form.Tally.Number)
+	last := d != nil && !d.awaitsMore()
+	report, err := w.batchVerifier.check(ctx, &check{key: a.form.Key, sent: a.sent, last: last})
 	if err != nil || a.form.Tally.Proof == nil {
 		return report, err
 	}
@@ -76,8 +78,8 @@ func (w *Worker) checkReport(ctx context.Context, a *arrival) (*tally.Report, er
 	if err != nil {
 		return nil, err
 	}
-	job := &check{inference: sent}
-	if d := w.tallyStates.find(a.form.Tally.Number); a.form.Tally.Seal == nil && d != nil && d.awaitsMore() {
+	job := &check{inference: sent, last: last}
+	if a.form.Tally.Seal == nil && d != nil && d.awaitsMore() {
 		job.linger = inferenceLinger
 	}
 	if _, err = w.inference.batchVerifier.check(ctx, job); err != nil {

@@ -19,15 +19,16 @@ import (
 // A blob is fetched only if it is missing twice in a row, since most are just on their way.
 const reviewEvery = 250 * time.Millisecond
 
-// reviewTallies is how many tallies' reports are reviewed in that time. A longer queue is gone
-// through less often, so that it costs no more.
-const reviewTallies = 32
+// At most so many tallies, and so many of their reports, are reviewed in that time.
+// A longer queue is gone through less often, so that it costs no more.
+const reviewTallies, reviewCandidates = 32, 2048
 
 // A reviewer finds what this member has missed. It is for one goroutine.
 type reviewer struct {
 	*Worker
 	urgent, reports retriedFetches
 	ticks           int // since the reports were reviewed
+	candidates      int // how many there were
 }
 
 // reconcile does whatever the ledger's agenda needs from this member and has not had.
@@ -105,10 +106,12 @@ func (r *reviewer) reviewUrgent(v *ledger.View, agenda *wire.Agenda) {
 }
 
 func (r *reviewer) reviewQueue(v *ledger.View, agenda *wire.Agenda) error {
-	if r.ticks++; r.ticks*reviewTallies < len(agenda.Collecting) {
+	r.ticks++
+	// With a thousand hospitals, one tally's record takes a millisecond to parse.
+	if r.ticks*reviewTallies < len(agenda.Collecting) || r.ticks*reviewCandidates < r.candidates {
 		return nil
 	}
-	r.ticks = 0
+	r.ticks, r.candidates = 0, 0
 	r.tallyStates.retire(agenda)
 	if err := r.commitments.forgetSealed(v); err != nil {
 		return err
@@ -136,41 +139,42 @@ func (w *Worker) tick(ctx context.Context, height uint64) error {
 func (r *reviewer) failed(err error) { r.Log.Debug("fetching a blob", "error", err) }
 
 // reviewReports vouches again for reports whose vouch did not count, and wants those that only others hold.
-func (w *Worker) reviewReports(v *ledger.View, number uint64, wanted map[string]retriedFetch) error {
+func (r *reviewer) reviewReports(v *ledger.View, number uint64, wanted map[string]retriedFetch) error {
 	progress, err := v.Progress(number)
-	d := w.tallyStates.find(number)
+	d := r.tallyStates.find(number)
 	if err != nil || d == nil && len(progress.Candidates)+len(progress.Accusations) == 0 {
 		return err
 	}
+	r.candidates += len(progress.Candidates)
 	if d == nil {
 		t, err := v.Tally(number)
 		if err != nil {
 			return err
 		}
-		if d, err = w.tallyStateFor(v, t); err != nil {
+		if d, err = r.tallyStateFor(v, t); err != nil {
 			return err
 		}
 	}
 	for _, a := range progress.Accusations {
-		if a.Role == wire.Role_ROLE_HOSPITAL && !slices.Contains(a.Accusers, w.Replica.Self()) && !ledger.OnRecord(progress, a.Role, a.Accused, w.Replica.Faulty()) {
-			wanted[fmt.Sprint("accusation", number, a.Accused, a.Evidence)] = func(ctx context.Context) error { return w.chaseAccusation(ctx, d, a) }
+		if a.Role == wire.Role_ROLE_HOSPITAL && !slices.Contains(a.Accusers, r.Replica.Self()) && !ledger.OnRecord(progress, a.Role, a.Accused, r.Replica.Faulty()) {
+			wanted[fmt.Sprint("accusation", number, a.Accused, a.Evidence)] = func(ctx context.Context) error { return r.chaseAccusation(ctx, d, a) }
 		}
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	vouched := map[blobs.Hash]bool{}
 	for _, c := range progress.Candidates {
-		vouched[blobs.Hash(c.Hash)] = slices.Contains(c.Vouchers, w.Replica.Self())
-		if d.reports[blobs.Hash(c.Hash)] != nil || (d.seats[c.Seat] == 0 && w.senders.active(d, c.Seat)) {
+		vouched[blobs.Hash(c.Hash)] = slices.Contains(c.Vouchers, r.Replica.Self())
+		if d.reports[blobs.Hash(c.Hash)] != nil || (d.seats[c.Seat] == 0 && r.senders.active(d, c.Seat)) {
 			continue
 		}
 		if counted := ledger.Counted(progress, c.Seat); counted == nil || counted == c {
-			wanted[string(d.id)+string(c.Hash)] = func(ctx context.Context) error { return w.chaseReport(ctx, d.id, c) }
+			wanted[string(d.id)+string(c.Hash)] = func(ctx context.Context) error { return r.chaseReport(ctx, d.id, c) }
 		}
 	}
 	for hash, held := range d.reports {
 		if wait.Closed(held.done) && !vouched[hash] && held.batchHandle.lapsed() && ledger.Counted(progress, held.seat) == nil {
-			held.batchHandle = w.vouches.add(&wire.Vouch{Reports: []*wire.ReportRef{{Tally: number, Seat: held.seat, Hash: hash[:]}}})
+			held.batchHandle = r.vouches.add(&wire.Vouch{Reports: []*wire.ReportRef{{Tally: number, Seat: held.seat, Hash: hash[:]}}})
 		}
 	}
 	return nil

@@ -17,6 +17,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/protocol/compress"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -178,6 +179,9 @@ func (s *site) fetchModel(ctx context.Context, t *wire.Tally) ([]byte, error) {
 	first := s.supplier.choice(s.members)
 	file, err := link.Hedge(ctx, rotated(s.members, max(slices.Index(s.members, first), 0)), hedgeDelay, func(ctx context.Context, m *member) ([]byte, error) {
 		blob, err := m.hospital.GetModel(ctx, &wire.Number{Tally: t.Number})
+		if blob.GetCompressed() {
+			blob.Data, err = compress.Expand(blob.Data)
+		}
 		if err == nil && !bytes.Equal(wire.Hash(blob.Data), submission.Model) {
 			err = errors.New("it sent other bytes than the ledger names")
 		}

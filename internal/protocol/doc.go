@@ -6,5 +6,6 @@
 //	protofield  walks the fields of hostile protobuf before it is decoded
 //	identity    keys, cards, signatures, rosters of members, and the trust file
 //	checkpoint  turns a quorum's signatures and a Merkle proof into a state proof
+//	compress    shrinks models for their way between nodes
 //	link        authenticated connections, and asking several members at once
 package protocol

@@ -52,11 +52,12 @@ type Server struct {
 	Config
 	limits *limits
 	intake *intake
+	shrunk *shrunkModels
 }
 
 // New returns a server. Until the member has caught up, it answers only what other members need in order to start.
 func New(c Config) *Server {
-	return &Server{Config: c, limits: newLimits(len(c.Replica.Trust.Genesis.Members), c.Cores), intake: newIntake()}
+	return &Server{Config: c, limits: newLimits(len(c.Replica.Trust.Genesis.Members), c.Cores), shrunk: newShrunkModels(), intake: newIntake()}
 }
 
 // AwaitReadIndex returns nil once this member could answer a read, and otherwise says why it cannot.

@@ -6,7 +6,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -71,7 +70,7 @@ func (api hospitalAPI) GetModel(ctx context.Context, request *wire.Number) (*wir
 	if err != nil {
 		return nil, err
 	}
-	return api.deliverBlob(ctx, blobs.Model(submission.Model), diskOrPeers)
+	return api.deliverModel(ctx, submission)
 }
 
 // requests serves a hospital's stream.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/member/tallies"
+	"github.com/tallyboard/tallyboard/internal/protocol/compress"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -49,6 +50,11 @@ func (api peerAPI) gossip(ctx context.Context, stream messages) error {
 func (api peerAPI) Relay(ctx context.Context, request *wire.SubmitRequest) (*wire.Empty, error) {
 	var offer *tallies.Offer
 	err := api.inTurn(ctx, func() (err error) {
+		if request.Compressed {
+			if request.Model, err = compress.Expand(request.Model); err != nil {
+				return err
+			}
+		}
 		offer, err = api.Tallies.Admit(request, true)
 		return err
 	})

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/protocol/compress"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -247,6 +248,11 @@ func (p *peer) send(message *wire.GossipMessage) {
 // Relay hands a submission to every peer, without waiting. A peer that misses it
 // fetches the model when it sees the offer on the ledger.
 func (m *Mesh) Relay(ctx context.Context, request *wire.SubmitRequest) {
+	shrunk := compress.Shrink(request.Model)
+	request = &wire.SubmitRequest{Submission: request.Submission, Model: request.Model, Compressed: shrunk != nil}
+	if request.Compressed {
+		request.Model = shrunk
+	}
 	for _, p := range m.peers() {
 		select {
 		case p.relays <- struct{}{}:

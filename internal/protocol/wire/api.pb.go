@@ -707,6 +707,7 @@ func (x *Decisions) GetDecisions() []*Decision {
 type Blob struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	Compressed    bool                   `protobuf:"varint,60,opt,name=compressed,proto3" json:"compressed,omitempty"` // with Zstandard; only ever in the answer to GetModel
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -746,6 +747,13 @@ func (x *Blob) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *Blob) GetCompressed() bool {
+	if x != nil {
+		return x.Compressed
+	}
+	return false
 }
 
 type Query struct {
@@ -1038,6 +1046,7 @@ type SubmitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Submission    *Signed                `protobuf:"bytes,1,opt,name=submission,proto3" json:"submission,omitempty"`
 	Model         []byte                 `protobuf:"bytes,2,opt,name=model,proto3" json:"model,omitempty"`
+	Compressed    bool                   `protobuf:"varint,60,opt,name=compressed,proto3" json:"compressed,omitempty"` // the model is, with Zstandard; only members may do that, in Relay
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1084,6 +1093,13 @@ func (x *SubmitRequest) GetModel() []byte {
 		return x.Model
 	}
 	return nil
+}
+
+func (x *SubmitRequest) GetCompressed() bool {
+	if x != nil {
+		return x.Compressed
+	}
+	return false
 }
 
 type ReceiptRequest struct {
@@ -2001,9 +2017,12 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"\x05block\x18\x01 \x01(\fR\x05block\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\fR\x06commit\"B\n" +
 	"\tDecisions\x125\n" +
-	"\tdecisions\x18\x01 \x03(\v2\x17.tallyboard.v1.DecisionR\tdecisions\"\x1a\n" +
+	"\tdecisions\x18\x01 \x03(\v2\x17.tallyboard.v1.DecisionR\tdecisions\":\n" +
 	"\x04Blob\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xf5\x02\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1e\n" +
+	"\n" +
+	"compressed\x18< \x01(\bR\n" +
+	"compressed\"\xf5\x02\n" +
 	"\x05Query\x126\n" +
 	"\n" +
 	"consortium\x18\x01 \x01(\v2\x14.tallyboard.v1.EmptyH\x00R\n" +
@@ -2026,12 +2045,15 @@ const file_tallyboard_v1_api_proto_rawDesc = "" +
 	"\x05query\x18\x01 \x01(\v2\x14.tallyboard.v1.QueryR\x05query\x12\x1d\n" +
 	"\n" +
 	"min_height\x18\x02 \x01(\x04R\tminHeight\x12\x16\n" +
-	"\x06roster\x18\x03 \x01(\rR\x06roster\"\\\n" +
+	"\x06roster\x18\x03 \x01(\rR\x06roster\"|\n" +
 	"\rSubmitRequest\x125\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\n" +
 	"submission\x12\x14\n" +
-	"\x05model\x18\x02 \x01(\fR\x05model\"\xa4\x01\n" +
+	"\x05model\x18\x02 \x01(\fR\x05model\x12\x1e\n" +
+	"\n" +
+	"compressed\x18< \x01(\bR\n" +
+	"compressed\"\xa4\x01\n" +
 	"\x0eReceiptRequest\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\fR\n" +

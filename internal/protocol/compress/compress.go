@@ -1,0 +1,43 @@
+// Package compress shrinks models for their way between nodes, with Zstandard.
+//
+// A forest in ONNX is mostly small integers and repeated words, and each model is sent to every member
+// and to every hospital. Models are hashed, stored and run as they were submitted.
+package compress
+
+import (
+	"errors"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// Smaller files gain too little, and larger ones would keep a core for too long.
+const leastBytes, mostBytes = 32 << 10, 4 << 20
+
+// Neither can fail with these options. Both allocate on first use.
+var (
+	encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2), zstd.WithWindowSize(1<<20))
+	decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(2), zstd.WithDecoderMaxMemory(mostBytes))
+)
+
+// Suits reports whether a file of this size is worth trying.
+func Suits(size int) bool { return leastBytes <= size && size <= mostBytes }
+
+// Shrink returns a file's compressed form, or nil if that would not save a quarter.
+func Shrink(file []byte) []byte {
+	if !Suits(len(file)) {
+		return nil
+	}
+	if shrunk := encoder.EncodeAll(file, nil); len(shrunk) <= len(file)/4*3 {
+		return shrunk
+	}
+	return nil
+}
+
+// Expand undoes [Shrink] on bytes from anyone. It stops at the largest file that Shrink takes.
+func Expand(shrunk []byte) ([]byte, error) {
+	file, err := decoder.DecodeAll(shrunk, nil)
+	if err != nil {
+		return nil, errors.New("the compressed model is damaged, or too large")
+	}
+	return file, nil
+}

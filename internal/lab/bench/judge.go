@@ -23,8 +23,8 @@ import (
 type verdict struct {
 	wrong, lost, broken []string
 	// The clear took this much CPU time for so many scores.
-	clearCPU    time.Duration
-	clearScores int
+	clearCPU, floorCPU time.Duration
+	clearScores        int
 }
 
 // A counter returns, for each machine, its answer to each question.
@@ -94,6 +94,7 @@ func (v *verdict) compare(h *history, count counter) error {
 			result.Add(machine[i])
 		}
 		v.clearCPU += result.CPU
+		v.floorCPU += result.Floor
 		v.clearScores++
 		if err := errors.Join(checkCounts(scores[i], result), checkInference(scores[i], result)); err != nil {
 			v.wrong = append(v.wrong, fmt.Sprintf("%v: %v", owners[i], err))

@@ -43,6 +43,7 @@ type Report struct {
 
 	TotalCPUPerScore     Figure `json:"total_cpu_s_per_score"`
 	ClearCPUPerScore     Figure `json:"clear_cpu_s_per_score"`
+	FloorCPUPerScore     Figure `json:"floor_cpu_s_per_score"`
 	ClientCPUPerScore    Figure `json:"client_cpu_s_per_score"`
 	MemberCPUPerScore    Figure `json:"member_cpu_s_per_score"`
 	HospitalCPUPerReport Figure `json:"hospital_cpu_s_per_report"`
@@ -97,7 +98,7 @@ func newReport(plan *workload.Plan, h *history, c *cost, v *verdict) *Report {
 	r := &Report{
 		Name: plan.Name, Seed: plan.Seed,
 		Wrong: len(v.wrong), Lost: len(v.lost), PromisesBroken: append([]string{}, v.broken...), verdict: v,
-		ClearCPUPerScore: ratio(v.clearCPU.Seconds(), v.clearScores),
+		ClearCPUPerScore: ratio(v.clearCPU.Seconds(), v.clearScores), FloorCPUPerScore: ratio(v.floorCPU.Seconds(), v.clearScores),
 	}
 	r.countOutcomes(h)
 	r.LiesRecorded = h.record.LiesRecorded()

@@ -32,7 +32,8 @@ func (r *Report) Summarise(to io.Writer) {
 		line("training", "%d of %d jobs done, %s a round", r.TrainingJobsDone, jobs, seconds(r.TrainingRound))
 	}
 	line("throughput", "%s scores an hour", r.ScoresPerHour.show(0, ""))
-	line("CPU for a score", "%s in all, against %s in the clear", seconds(r.TotalCPUPerScore), seconds(r.ClearCPUPerScore))
+	line("CPU for a score", "%s in all, against %s in the clear, and %s by the fastest evaluator",
+		seconds(r.TotalCPUPerScore), seconds(r.ClearCPUPerScore), seconds(r.FloorCPUPerScore))
 	line("", "%s a member, %s a hospital, %s the clients", seconds(r.MemberCPUPerScore), seconds(r.HospitalCPUPerReport), seconds(r.ClientCPUPerScore))
 	line("peak memory", "%s a member, %s a hospital, %s a sandbox", r.MemberRSSMax.show(0, " MiB"), r.HospitalRSSMax.show(0, " MiB"), r.SandboxRSSMax.show(0, " MiB"))
 	line("bytes for a score", "%s of a member's disk, %d in the largest receipt", r.MemberDiskPerScore.show(0, ""), r.ReceiptBytesMax)

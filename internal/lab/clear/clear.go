@@ -31,6 +31,8 @@ type Result struct {
 	CPU time.Duration `json:"cpu_ns,omitempty"`
 	// Loading is the part of CPU that went to creating the session.
 	Loading time.Duration `json:"loading_ns,omitempty"`
+	// Floor is the least time that any evaluator took over the records: the runtime, or one of the job's Others.
+	Floor time.Duration `json:"floor_ns,omitempty"`
 	// Original is the model's own confusion matrix, if Counts are those of its integer model.
 	Original []uint64 `json:"original,omitempty"`
 	// Noise is the sum of the hospitals' noise on the last so many of Counts, if the score has any. It is for the caller to fill in.
@@ -47,6 +49,7 @@ func (r *Result) Add(other Result) {
 		return
 	}
 	r.CPU += other.CPU - other.Loading
+	r.Floor += other.Floor
 	for i, count := range other.Counts {
 		r.Counts[i] += count
 	}
@@ -78,6 +81,8 @@ type Job struct {
 	// These are for a challenge that proves inference. Integer returns nil for a model that is not proved.
 	Decimals []int // of each feature
 	Integer  func(model []byte) (*intmodel.Model, error)
+	// Others, unless it is nil, returns the least time of any other evaluator. It has no part in the counts.
+	Others func(model []byte, integer *intmodel.Model, sets []*records.Set) time.Duration
 }
 
 // Bins returns how many bins the histogram has in a report of the given size: for two classes, the largest even number

@@ -3,17 +3,30 @@ package clear
 import (
 	"math"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 )
 
-func (j Job) count() (Result, error) {
+func (j Job) count() (_ Result, err error) {
 	model := j.Model()
+	var integer *intmodel.Model
+	if j.Integer != nil {
+		integer, err = j.Integer(model)
+		if err != nil {
+			return Result{}, err
+		}
+	}
+	result, err := j.countWith(model, integer)
+	result.Floor = result.CPU - result.Loading
+	if err == nil && j.Others != nil {
+		result.Floor = min(result.Floor, j.Others(model, integer, j.Sets))
+	}
+	return result, err
+}
+
+func (j Job) countWith(model []byte, integer *intmodel.Model) (Result, error) {
 	if j.Integer == nil {
 		return j.run(model, j.Sets)
-	}
-	integer, err := j.Integer(model)
-	if err != nil {
-		return Result{}, err
 	}
 	if integer == nil {
 		return j.run(model, j.roundedSets())

@@ -4,11 +4,14 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	challengefile "github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/lab/clear"
+	"github.com/tallyboard/tallyboard/internal/lab/floor"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
@@ -68,6 +71,9 @@ func (w *World) Bins(challenge int, model []byte) (*wire.Bins, error) {
 func (w *World) Job(challenge int, model func() []byte, bins *wire.Bins) (clear.Job, error) {
 	c := w.plan.Challenges[challenge]
 	job := clear.Job{Model: model, Bins: clear.Bins(c.Classes, c.Ciphertexts, c.Noise), Edges: bins.GetEdges()}
+	job.Others = func(model []byte, integer *intmodel.Model, sets []*records.Set) time.Duration {
+		return floor.Time(model, integer, featureDecimals, sets)
+	}
 	if !c.ProveInference {
 		return job, nil
 	}

@@ -111,6 +111,8 @@ var (
 	falseCiphertext = cheats{"ciphertexts": func(f *forger) { add(&f.m[0], scalar(1)) }}
 	// falseOutcome is consistent in everything but the circuit of one sampled record.
 	falseOutcome = cheats{"enrolment": func(f *forger) { f.force(f.place(1, 1), f.step(f.place(1, 1))) }}
+	// blamedOnBits moves that error from the gates' sumcheck to that of the bits.
+	blamedOnBits = falseOutcome.and(cheats{"bits": func(f *forger) { f.spoil("bits", 0, scalars.Minus(&f.ofChunks)) }})
 	// unlinked has true bits for a sampled record, and another outcome in its page.
 	unlinked = cheats{"enrolment": func(f *forger) { f.misreport(f.place(1, 1), f.step(f.place(1, 1))) }}
 )
@@ -175,7 +177,7 @@ func (f *forger) hideRare(zone int) {
 
 var sampleAttacks = []attack{
 	{name: "a sampled outcome that breaks a constraint", cheats: falseOutcome, want: ErrSumcheck},
-	{name: "a broken constraint, blamed on the bits", cheats: falseOutcome.and(cheats{"blame the bits": nil}), want: ErrSumcheck},
+	{name: "a broken constraint, blamed on the bits", cheats: blamedOnBits, want: ErrSumcheck},
 	{name: "a broken constraint, with a false pad", want: ErrOpening, cheats: falseOutcome.and(cheats{
 		"linked": func(f *forger) { f.spoil("linked", 0, scalars.Minus(&f.unfolded)) },
 	})},
@@ -213,9 +215,12 @@ var sampleAttacks = []attack{
 		f.misreport(zero, 1)
 		f.misreport(one, -1)
 	}}},
-	{name: "false sides of the bits with the right product", cheats: cheats{"swap sides 1": nil}, want: ErrSumcheck},
-	{name: "false sides of the gates with the right product", cheats: cheats{"swap sides 2": nil}, want: ErrSumcheck},
-	{name: "false sides of the pages with the right product", cheats: cheats{"swap sides 3": nil}, want: ErrSumcheck},
+	{name: "a false left side of the bits, with the right product", cheats: blamedOnBits.and(cheats{fitting(bitsLeft): nil}), want: ErrSumcheck},
+	{name: "a false right side of the bits, with the right product", cheats: blamedOnBits.and(cheats{fitting(bitsRight): nil}), want: ErrSumcheck},
+	{name: "a false left side of the gates, with the right product", cheats: falseOutcome.and(cheats{fitting(gatesLeft): nil}), want: ErrSumcheck},
+	{name: "a false right side of the gates, with the right product", cheats: falseOutcome.and(cheats{fitting(gatesRight): nil}), want: ErrSumcheck},
+	{name: "a false left side of the pages, with the right product", cheats: falseReciprocal.and(cheats{fitting(pagesLeft): nil}), want: ErrSumcheck},
+	{name: "a false right side of the pages, with the right product", cheats: falseReciprocal.and(cheats{fitting(pagesRight): nil}), want: ErrSumcheck},
 }
 
 // exceed enrols a sampled record whose first feature is 6 above its least, though its span
@@ -391,13 +396,18 @@ func TestEverySecretIsMasked(t *testing.T) {
 			}
 			if n == 0 {
 				copy(p.f, mask)
-				itsMask = slices.Clone(p.f)
+				itsMask = slices.Concat(p.f, p.blinders)
 			}
 		}
 		return p, itsMask
 	}
 	first, mask := prove(nil)
-	other, _ := prove(nil)
+	other, otherMask := prove(nil)
+	for c := len(first.f); c < len(mask); c++ {
+		if mask[c].Equal(&otherMask[c]) == 1 {
+			t.Fatalf("the mask of strip %d has no fresh blinder", c-len(first.f))
+		}
+	}
 	for strip := range first.strips() {
 		for c := strip * first.width; c < strip*first.width+first.used(strip); c++ {
 			isOne := c < 64*first.run && c%64 == 0

@@ -2,6 +2,7 @@ package inference
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
@@ -85,8 +86,8 @@ type forger struct {
 	// extra holds what a cheat adds to the values of the message with each label.
 	extra map[string][]group.Scalar
 	d     []group.Scalar
-	// unfolded is what the folds' claims are short of the truth.
-	unfolded group.Scalar
+	// unfolded is what the present fold's claim is short of the truth. ofChunks keeps that of the first.
+	unfolded, ofChunks group.Scalar
 
 	// sent says where each label's last message starts, among the points or the scalars.
 	sent            map[string]int
@@ -372,7 +373,7 @@ func (f *forger) foldChunks() (folded sides) {
 		scalars.AddScaled(f.f, &f.r[k], w)
 	}
 	f.sendScalars("linked", f.spoiled("linked", group.Scalar{}, *f.link())...)
-	f.unfolded = group.Scalar{}
+	f.ofChunks, f.unfolded = f.unfolded, group.Scalar{}
 	return folded
 }
 
@@ -456,20 +457,27 @@ func (f *forger) foldPages() (folded sides) {
 	return folded
 }
 
+// fitting names the cheat that changes one claim about a side, so that a false sumcheck ends well.
+func fitting(claim int) string { return fmt.Sprint("fit claim ", claim) }
+
 // open sends the truth about f from here on, unless a cheat spoils it.
 func (f *forger) open(chunks, pages sides) {
 	n := f.length()
 	bits, gates := sides{chunks.left[:n], chunks.right[:n]}, sides{chunks.left[n:], chunks.right[n:]}
-	if _, shift := f.cheats["blame the bits"]; shift {
-		f.spoil("bits", 0, scalars.Minus(new(group.Scalar).Add(bits.value(), gates.value())))
-	}
 	f.sendScalars("bits", f.spoiled("bits", *bits.value())...)
 	var points [3][]group.Scalar
 	for n, s := range []sides{bits, gates, pages} {
 		points[n] = sumcheck.Prove(f.out, s.left, s.right)
 		sent := []group.Scalar{s.left[0], s.right[0]}
-		if _, swap := f.cheats["swap sides "+string(rune('1'+n))]; swap {
-			slices.Reverse(sent)
+		for side := range sent {
+			if _, fit := f.cheats[fitting(2*n+side)]; fit {
+				// Each round multiplies the error in the claim by its challenge.
+				short := []group.Scalar{f.ofChunks, f.ofChunks, f.unfolded}[n]
+				for j := range points[n] {
+					short.Multiply(&short, &points[n][j])
+				}
+				sent[side].Subtract(&sent[side], over(&short, &sent[1-side]))
+			}
 		}
 		f.sendScalars("sides", sent...)
 	}

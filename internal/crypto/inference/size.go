@@ -8,7 +8,7 @@ type Size struct {
 	Bytes   int // exactly
 
 	// These estimate the time of one busy core with AVX-512 IFMA. With AVX2 alone, expect
-	// about twice as much. Commit leaves out the model's own evaluation, and Verify is
+	// two to three times as much. Commit leaves out the model's own evaluation, and Verify is
 	// for one proof in a large batch. Serial is the part of Prove that more cores do not shorten.
 	Commit, Prove, Serial, Verify time.Duration
 }

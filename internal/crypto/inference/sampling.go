@@ -42,6 +42,7 @@ func Bound(stride, seats, absent int, tries uint64) uint64 {
 	if stride <= 1 {
 		return 0
 	}
+	absent = max(absent, 0)
 	odds := new(big.Int).Binomial(int64(max(seats, absent)), int64(absent))
 	odds.Mul(odds, big.NewInt(int64(absent+1)*int64(absent+2)<<20))
 	odds.Mul(odds, new(big.Int).SetUint64(max(tries, 1)))

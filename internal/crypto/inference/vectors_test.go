@@ -1,0 +1,371 @@
+package inference
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel/intmodeltest"
+	"github.com/tallyboard/tallyboard/internal/crypto/vectors"
+)
+
+const vectorFile = "testdata/vectors.json"
+
+var results = map[string]error{
+	"valid": nil, "statement": ErrStatement, "enrolment": ErrEnrolment, "ciphertexts": ErrCiphertexts,
+	"length": ErrLength, "point": ErrPoint, "scalar": ErrScalar,
+	"sumcheck": ErrSumcheck, "opening": ErrOpening, "pages": ErrPages, "counts": ErrCounts,
+}
+
+type vectorSet struct {
+	Circuits []circuitVector `json:"circuits"`
+	Proofs   []proofVector   `json:"proofs"`
+	Strides  []strideVector  `json:"strides"`
+	Bounds   []boundVector   `json:"bounds"`
+}
+
+type circuitVector struct {
+	Name        string       `json:"name"`
+	Encoding    vectors.Hex  `json:"encoding"`
+	Wires       []sumVector  `json:"wires"`
+	Gates       [][2]int64   `json:"gates"`
+	Constraints []sumVector  `json:"constraints"`
+	Outcome     circuit.Wire `json:"outcome"`
+	Outcomes    int          `json:"outcomes"`
+}
+
+type sumVector struct {
+	Most     int64      `json:"most,omitempty"`
+	Sum      [][2]int64 `json:"sum,omitempty"`
+	Products [][2]int64 `json:"products,omitempty"`
+}
+
+type proofVector struct {
+	Name        string      `json:"name"`
+	Hunts       string      `json:"hunts"`
+	Features    [][2]int32  `json:"features"`
+	Rows        int         `json:"rows"`
+	Rare        []int       `json:"rare"`
+	FrontPPM    int         `json:"front_ppm"`
+	Records     int         `json:"records"`
+	Enrolment   vectors.Hex `json:"enrolment"`
+	Circuit     string      `json:"circuit,omitempty"`
+	Model       vectors.Hex `json:"model,omitempty"`
+	Counts      [][2][]int  `json:"counts"`
+	Context     vectors.Hex `json:"context"`
+	FrontStride int         `json:"front_stride"`
+	RestStride  int         `json:"rest_stride"`
+	Coin        vectors.Hex `json:"coin"`
+	Key         vectors.Hex `json:"key"`
+	Ciphertexts vectors.Hex `json:"ciphertexts"`
+	Proof       vectors.Hex `json:"proof"`
+	Result      string      `json:"result"`
+	Digest      vectors.Hex `json:"digest,omitempty"`
+	Sample      []int32     `json:"sample,omitempty"`
+}
+
+type strideVector struct {
+	Records     uint64 `json:"records"`
+	Sample      uint64 `json:"sample"`
+	FrontPPM    int    `json:"front_ppm"`
+	FrontStride int    `json:"front_stride"`
+	RestStride  int    `json:"rest_stride"`
+}
+
+type boundVector struct {
+	Stride int    `json:"stride"`
+	Seats  int    `json:"seats"`
+	Absent int    `json:"absent"`
+	Tries  uint64 `json:"tries"`
+	Bound  uint64 `json:"bound"`
+}
+
+func convert[From, To any](all []From, one func(From) To) []To {
+	converted := make([]To, len(all))
+	for i := range all {
+		converted[i] = one(all[i])
+	}
+	return converted
+}
+
+func newCircuitVector(p *circuit.Program) circuitVector {
+	pairs := func(f circuit.Form) [][2]int64 {
+		return convert(f, func(t circuit.Term) [2]int64 { return [2]int64{int64(t.Wire), t.Coefficient} })
+	}
+	return circuitVector{
+		Name: string(p.Encoding), Encoding: p.Encoding, Outcome: p.Outcome, Outcomes: p.Outcomes,
+		Wires: convert(p.Wires, func(d circuit.Definition) sumVector { return sumVector{Most: d.Most, Sum: pairs(d.Form)} }),
+		Gates: convert(p.Gates, func(g circuit.Gate) [2]int64 { return [2]int64{int64(g.A), int64(g.B)} }),
+		Constraints: convert(p.Constraints, func(s circuit.Sum) sumVector {
+			return sumVector{Sum: pairs(s.Linear), Products: convert(s.Products, func(p circuit.Product) [2]int64 { return [2]int64{int64(p.Gate), p.Coefficient} })}
+		}),
+	}
+}
+
+func (v circuitVector) program(features int) *circuit.Program {
+	form := func(pairs [][2]int64) circuit.Form {
+		return convert(pairs, func(p [2]int64) circuit.Term { return circuit.Term{Wire: circuit.Wire(p[0]), Coefficient: p[1]} })
+	}
+	c := &circuit.Circuit{
+		Features: features, Outcome: v.Outcome, Outcomes: v.Outcomes,
+		Wires: convert(v.Wires, func(w sumVector) circuit.Definition { return circuit.Definition{Most: w.Most, Form: form(w.Sum)} }),
+		Gates: convert(v.Gates, func(g [2]int64) circuit.Gate { return circuit.Gate{A: circuit.Wire(g[0]), B: circuit.Wire(g[1])} }),
+		Constraints: convert(v.Constraints, func(s sumVector) circuit.Sum {
+			return circuit.Sum{Linear: form(s.Sum), Products: convert(s.Products, func(p [2]int64) circuit.Product { return circuit.Product{Gate: int(p[0]), Coefficient: p[1]} })}
+		}),
+	}
+	for _, d := range c.Wires {
+		c.Bits += d.Width()
+	}
+	return &circuit.Program{Circuit: c, Encoding: v.Encoding}
+}
+
+// add adds a proof, and returns it for further changes.
+func (set *vectorSet) add(name string, item Item, want error) *proofVector {
+	s, program := item.Statement, item.Statement.Model.program
+	schema := s.Enrolment.schema
+	v := proofVector{
+		Name: name, Rows: schema.Rows, Rare: append([]int{}, schema.Rare...), FrontPPM: schema.FrontPPM,
+		Features: convert(schema.Features, func(r intmodel.Range) [2]int32 { return [2]int32{r.Min, r.Max} }),
+		Counts:   convert(s.Model.counts, func(c Count) [2][]int { return [2][]int{c.Rows, c.Outcomes} }),
+		Records:  s.Enrolment.records, Enrolment: s.Enrolment.Bytes(), Context: s.Context, FrontStride: s.Strides.Front, RestStride: s.Strides.Rest,
+		Coin: slices.Clone(s.Coin[:]), Key: slices.Clone(s.Key[:]), Ciphertexts: s.Ciphertexts, Proof: item.Proof,
+	}
+	if _, err := intmodel.Decode(program.Encoding); err == nil {
+		v.Model = program.Encoding
+	} else {
+		v.Circuit = string(program.Encoding)
+		if !slices.ContainsFunc(set.Circuits, func(c circuitVector) bool { return c.Name == v.Circuit }) {
+			set.Circuits = append(set.Circuits, newCircuitVector(program))
+		}
+	}
+	for result, err := range results {
+		if err == want {
+			v.Result, v.Hunts = result, "a verifier that skips or loosens the check called "+result
+		}
+	}
+	if want == nil {
+		digest := must(Digest(s.Subject, item.Proof))
+		v.Hunts, v.Digest, v.Sample = "a verifier with another circuit, layout, sample or transcript", digest[:], must(s.decode()).places
+	}
+	set.Proofs = append(set.Proofs, v)
+	return &set.Proofs[len(set.Proofs)-1]
+}
+
+// item fails if the vector's flaw is one that is found before its proof is read.
+func (set *vectorSet) item(v proofVector) (Item, error) {
+	schema := Schema{convert(v.Features, func(r [2]int32) intmodel.Range { return intmodel.Range{Min: r[0], Max: r[1]} }), v.Rows, v.Rare, v.FrontPPM}
+	var program *circuit.Program
+	if v.Circuit == "" {
+		program = must(compile.Model(must(intmodel.Decode(v.Model))))
+	} else {
+		program = set.Circuits[slices.IndexFunc(set.Circuits, func(c circuitVector) bool { return c.Name == v.Circuit })].program(len(v.Features))
+	}
+	model, err := NewModel(schema, program, convert(v.Counts, func(c [2][]int) Count { return Count{c[0], c[1]} }))
+	if err != nil {
+		return Item{}, errors.Join(ErrStatement, err)
+	}
+	enrolment, err := ParseEnrolment(schema, v.Records, v.Enrolment)
+	subject := Subject{v.Context, enrolment, model, Strides{v.FrontStride, v.RestStride}}
+	return Item{&Statement{subject, [32]byte(v.Coin), [32]byte(v.Key), v.Ciphertexts}, v.Proof}, err
+}
+
+// firstScene is that of the first vector.
+var firstScene = scene{records: 200, front: true, strides: Strides{2, 7}}
+
+func (set *vectorSet) addValid(t *testing.T) {
+	set.add("a front, two packs and two groupings", newFixture(t, firstScene).honest(t), nil)
+	random, features := rand.New(rand.NewPCG(1, 2)), []intmodel.Range{{Min: -100, Max: 100}, {Min: 0, Max: 1}, {Min: -1 << 15, Max: 1<<15 - 1}}
+	compiled := func(m *intmodel.Model) scene {
+		return scene{records: 90, rows: 1, strides: Strides{9, 9}, features: features, program: must(compile.Model(m))}
+	}
+	scenes := map[string]scene{
+		"an exact proof":                     {records: 70},
+		"one record, which fills the front":  {records: 1, front: true, strides: Strides{3, 5}},
+		"a stride longer than the test set":  {records: 100, strides: Strides{1000, 1000}},
+		"an exact front":                     {records: 256, front: true, strides: Strides{1, 50}},
+		"chunks of one record":               {records: 40, strides: Strides{20, 20}, spare: 700, features: toyFeatures[:3]},
+		"strips that are wider than a page":  {records: 600},
+		"joint counts in several strips":     {records: 30, rows: 4, outcomes: 30, strides: Strides{10, 10}},
+		"pages of 1,024 places":              {records: 8193, strides: Strides{500, 500}},
+		"a linear model with a histogram":    compiled(intmodeltest.Network(random, features, 1)),
+		"a network with two hidden layers":   compiled(intmodeltest.Network(random, features, 3, 4, 3)),
+		"three trees with a score per class": compiled(intmodeltest.Forest(random, features, 3, 3, 3)),
+	}
+	for seed, found := 0, 0; found < 3; seed++ {
+		m := rapid.Custom(func(t *rapid.T) *intmodel.Model { return intmodeltest.Draw(t, features, rapid.Int64Range(-9, 9), 7, 2) }).Example(seed)
+		kinds := convert(m.Layers, func(l intmodel.Layer) intmodel.Kind { return l.Kind })
+		slices.Sort(kinds)
+		if m.Validate() == nil && len(slices.Compact(kinds)) == int(intmodel.Forest)+1 {
+			found++
+			scenes[fmt.Sprint("a model with every kind of layer, number ", found)] = compiled(m)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(scenes)) {
+		set.add(name, newFixture(t, scenes[name]).honest(t), nil)
+	}
+}
+
+func (set *vectorSet) addMalformed(t *testing.T) {
+	f := newFixture(t, scene{records: 70, features: toyFeatures[:4]})
+	item := f.honest(t)
+	for _, name := range slices.Sorted(maps.Keys(moves)) {
+		s := *item.Statement
+		moves[name](f, &s)
+		set.add(name, Item{&s, item.Proof}, ErrSumcheck)
+	}
+	good, last := item.Proof, len(item.Proof)-32
+	noPoint := func(b []byte, offset int) []byte { return vectors.Replace(b, offset, vectors.NoPoint...) }
+	set.add("a byte too many", item, ErrLength).Proof = append(slices.Clone(good), 0)
+	set.add("a scalar too few", item, ErrLength).Proof = good[:last]
+	set.add("no proof", item, ErrLength).Proof = nil
+	set.add("a commitment that does not decode", item, ErrPoint).Proof = noPoint(good, 0)
+	set.add("a mask that does not decode", item, ErrPoint).Proof = noPoint(good, f.set.commitmentSize())
+	set.add("a scalar plus the order", item, ErrScalar).Proof = vectors.Replace(good, last, vectors.PlusOrder(good[last:])...)
+	set.add("another last scalar", item, ErrOpening).Proof = vectors.Replace(good, last, good[last]^1)
+	set.add("nothing but zeros", item, ErrSumcheck).Proof = make([]byte, len(good))
+	set.add("an enrolment with a point too few", item, ErrEnrolment).Enrolment = f.Enrolment.Bytes()[32:]
+	set.add("an enrolment that does not decode", item, ErrEnrolment).Enrolment = noPoint(f.Enrolment.Bytes(), 32)
+	set.add("a ciphertext too few", item, ErrCiphertexts).Ciphertexts = item.Statement.Ciphertexts[64:]
+	set.add("a ciphertext that does not decode", item, ErrCiphertexts).Ciphertexts = noPoint(item.Statement.Ciphertexts, 32)
+	set.add("the identity as key", item, ErrStatement).Key = make([]byte, group.PointSize)
+	set.add("a stride of 0", item, ErrStatement).RestStride = 0
+	set.add("no records", item, ErrStatement).Records = 0
+	set.add("a front with no rare row", item, ErrStatement).FrontPPM = 1
+	set.add("a count whose rows are out of order", item, ErrStatement).Counts[0][0] = []int{1, 0}
+	set.add("a count of an outcome that does not exist", item, ErrStatement).Counts[0][1] = []int{3}
+	set.add("a range that is not the circuit's", item, ErrStatement).Features[0][1]++
+}
+
+func makeVectors(t *testing.T) *vectorSet {
+	set := new(vectorSet)
+	set.addValid(t)
+	f := target(t)
+	for _, a := range allAttacks {
+		// A forgery for a verifier that does not hash a message is worth keeping. None fixes a challenge.
+		set.add(a.name, forge(f, a.cheats, mistake{unhashed: a.fools.unhashed}), a.want)
+	}
+	set.addMalformed(t)
+	for _, v := range []strideVector{
+		{Records: 2_000_000, Sample: 8000}, {Records: 8001, Sample: 8000}, {Records: 8000, Sample: 8000, FrontPPM: 1}, {Records: 1 << 40, Sample: 0},
+		{Records: 2_000_000, Sample: 8000, FrontPPM: 31_250}, {Records: 50_001, Sample: 8001, FrontPPM: 10_000}, {Records: 9000, Sample: 8001, FrontPPM: MaxFrontPPM},
+	} {
+		strides := Schema{FrontPPM: v.FrontPPM}.Strides(v.Records, v.Sample)
+		v.FrontStride, v.RestStride = strides.Front, strides.Rest
+		set.Strides = append(set.Strides, v)
+	}
+	for _, v := range []boundVector{
+		{1, 40, 5, 600, 0}, {2, 1, 0, 1, 0}, {256, 40, 0, 1, 0}, {256, 40, 1, 1, 0}, {256, 40, 5, 600, 0}, {250, 988, 20, 1, 0}, {MaxRecords, 988, 494, 1 << 40, 0},
+	} {
+		v.Bound = Bound(v.Stride, v.Seats, v.Absent, v.Tries)
+		set.Bounds = append(set.Bounds, v)
+	}
+	return set
+}
+
+func readVectors(tb testing.TB) *vectorSet {
+	set := new(vectorSet)
+	vectors.Read(tb, vectorFile, set)
+	return set
+}
+
+// The batch also shows that each proof in one gets the verdict that it gets alone.
+func TestVectors(t *testing.T) {
+	if *vectors.Remake {
+		vectors.Write(t, vectorFile, makeVectors(t))
+	}
+	set := readVectors(t)
+	var items []Item
+	var batched []proofVector
+	for _, v := range set.Proofs {
+		item, err := set.item(v)
+		if err == nil {
+			items, batched = append(items, item), append(batched, v)
+			err = Verify(item.Statement, item.Proof)
+		}
+		if want, known := results[v.Result]; !known || !errors.Is(err, want) {
+			t.Errorf("%s: got %v, want %s", v.Name, err, v.Result)
+		}
+		if err == nil && (must(Digest(item.Statement.Subject, item.Proof)) != [32]byte(v.Digest) || !slices.Equal(must(item.Statement.decode()).places, v.Sample)) {
+			t.Errorf("%s has another digest or sample", v.Name)
+		}
+	}
+	for i, err := range VerifyBatch(items) {
+		if !errors.Is(err, results[batched[i].Result]) {
+			t.Errorf("%s: got %v in a batch, want %s", batched[i].Name, err, batched[i].Result)
+		}
+	}
+	for _, v := range set.Strides {
+		if got := (Schema{FrontPPM: v.FrontPPM}).Strides(v.Records, v.Sample); got != (Strides{v.FrontStride, v.RestStride}) {
+			t.Errorf("%+v: got %+v", v, got)
+		}
+	}
+	for _, v := range set.Bounds {
+		if got := Bound(v.Stride, v.Seats, v.Absent, v.Tries); got != v.Bound {
+			t.Errorf("%+v: got %d", v, got)
+		}
+	}
+}
+
+// A hospital must be able to make its enrolment and its commitments again, and a proof
+// that passes, with any later version and on any processor.
+func TestVectorsCanBeMadeAgain(t *testing.T) {
+	frozen, f := readVectors(t).Proofs[0], newFixture(t, firstScene)
+	if !bytes.Equal(f.Enrolment.Bytes(), frozen.Enrolment) {
+		t.Error("the same records and seed now give another enrolment")
+	}
+	item := f.honest(t)
+	if must(Digest(f.Subject, item.Proof)) != [32]byte(frozen.Digest) {
+		t.Error("the same outcomes now give another commitment")
+	}
+	if err := Verify(item.Statement, item.Proof); err != nil {
+		t.Error(err)
+	}
+}
+
+// Whatever a hospital sends, only the frozen bytes pass, and nothing panics.
+func FuzzVerify(f *testing.F) {
+	set := readVectors(f)
+	good := set.Proofs[0]
+	f.Add([]byte(good.Proof), []byte(good.Enrolment), []byte(good.Ciphertexts))
+	f.Fuzz(func(t *testing.T, proof, enrolment, ciphertexts []byte) {
+		v := good
+		v.Proof, v.Enrolment, v.Ciphertexts = proof, enrolment, ciphertexts
+		item, err := set.item(v)
+		if err == nil {
+			_, _ = Digest(item.Statement.Subject, proof)
+			err = Verify(item.Statement, proof)
+		}
+		same := bytes.Equal(proof, good.Proof) && bytes.Equal(enrolment, good.Enrolment) && bytes.Equal(ciphertexts, good.Ciphertexts)
+		if (err == nil) != same {
+			t.Fatalf("got %v", err)
+		}
+	})
+}
+
+// Whatever sizes a statement has, an honest proof passes, and one of zeros does not.
+func FuzzSizes(f *testing.F) {
+	f.Add(uint16(200), uint8(4), uint8(3), uint16(0), uint8(2), uint8(7), true)
+	f.Add(uint16(0), uint8(0), uint8(0), uint16(900), uint8(0), uint8(0), false)
+	f.Fuzz(func(t *testing.T, records uint16, rows, outcomes uint8, spare uint16, front, rest uint8, hasFront bool) {
+		fixture := newFixture(t, scene{
+			records: 1 + int(records%1500), rows: 2 + int(rows%64), outcomes: 1 + int(outcomes%32), spare: int(spare % 1000),
+			strides: Strides{1 + int(front), 1 + int(rest)}, front: hasFront,
+		})
+		item := fixture.honest(t)
+		verdicts := VerifyBatch([]Item{item, {item.Statement, make([]byte, len(item.Proof))}})
+		if verdicts[0] != nil || !errors.Is(verdicts[1], ErrSumcheck) {
+			t.Fatalf("got %v", verdicts)
+		}
+	})
+}

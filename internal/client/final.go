@@ -41,6 +41,13 @@ func (c *Client) Choose(ctx context.Context, submission *Status) error {
 	if c.key == nil {
 		return errNoKey
 	}
+	if submission.Rescores != 0 { // as a board shows it
+		first, err := c.TallyStatus(ctx, submission.Rescores)
+		if err != nil {
+			return err
+		}
+		submission = first
+	}
 	for waits := 0; ; waits++ {
 		team, err := c.Team(ctx, c.key.Public())
 		if err != nil {

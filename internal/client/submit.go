@@ -27,6 +27,11 @@ type Status struct {
 
 	// Entered is set for a finalist: the tally of the submission that its team sent to the final.
 	Entered uint64 `json:"entered,omitempty"`
+	// Rescores is set for a submission's second tally: the number of its first. The first has that
+	// of the second in RescoredAs once it has begun, and until then RescoreDue.
+	Rescores   uint64 `json:"rescores,omitempty"`
+	RescoredAs uint64 `json:"rescored_as,omitempty"`
+	RescoreDue bool   `json:"rescore_due,omitempty"`
 
 	Saved       time.Time `json:"saved"`
 	SavedHeight uint64    `json:"saved_height"`
@@ -163,6 +168,9 @@ func statusOf(v *ledger.View, t *wire.Tally) (*Status, error) {
 		QuotaLeft:    ledger.QuotaLeft(s.Team, today),
 		QuotaResets:  ledger.DayEnd(today),
 		Entered:      t.Entered,
+		Rescores:     t.Rescores,
+		RescoredAs:   s.RescoredAs,
+		RescoreDue:   s.RescoreDue,
 		InferenceDue: t.Proof != nil,
 		Previous:     t.Previous,
 		grounds:      t.Grounds,

@@ -110,7 +110,7 @@ func (s seats) stall() time.Duration {
 func (d *dispatcher) start(ctx context.Context, asked *duties, seats seats, numbers []uint64) {
 	teamTasks := map[string]int{}
 	for _, t := range d.tasks {
-		if t.reached() < delivering {
+		if t.reached() < delivering && t.form.Tally.Rescores == 0 {
 			teamTasks[t.form.Tally.Team]++
 		}
 	}

@@ -69,11 +69,15 @@ var (
 )
 
 // firstTurn places a tally whose team has so many tasks here already.
-// It takes a whole day's quota of them to set it back all the way, where a round of training starts.
+// It takes a whole day's quota of them to set it back all the way, where a round of training and a second score start.
 func firstTurn(t *wire.Tally, spec *wire.ChallengeSpec, teamTasks int) turn {
 	saved, allowance := time.UnixMilli(t.Saved.TimeMs), time.Duration(spec.StallMs)*time.Millisecond/3
-	if t.Job != nil {
+	if t.Job != nil || t.Rescores != 0 {
 		teamTasks = ledger.DailyQuota
+	}
+	// One that scores again may have waited out this hospital's absence. Its age must not put it before new submissions.
+	if t.Rescores != 0 {
+		saved = time.Now()
 	}
 	return turn{due: saved, latest: saved.Add(allowance)}.setBack(allowance / ledger.DailyQuota * time.Duration(teamTasks))
 }

@@ -85,6 +85,7 @@ func Apply(store merkle.Reader, prev *wire.Checkpoint, block *wire.Block) (_ *Ou
 	s.handOver()
 	s.settleOffers()
 	s.sealReady()
+	s.beginRescoring()
 	outcome, err := s.outcome(tree, verdicts)
 	if err == nil {
 		outcome.Histories = s.histories

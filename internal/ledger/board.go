@@ -37,6 +37,7 @@ func RowOf(t *wire.Tally) (*wire.Row, error) {
 		Tally:       t.Number,
 		Id:          t.Id,
 		Entered:     t.Entered,
+		Rescores:    t.Rescores,
 		Team:        t.Team,
 		Title:       submission.Title,
 		Model:       submission.Model,

@@ -134,6 +134,20 @@ func (s *step) reserveScore(team *wire.Team, spec *wire.ChallengeSpec, t *wire.T
 	s.reserve(t, SizeNoise(spec, len(s.asked(t))))
 }
 
+// reserveRescore takes a share of the budget for scoring a submission again, and reports whether there was one to spare.
+// It leaves enough for every submission that the teams may still make, so scoring again never costs a team a score.
+func (s *step) reserveRescore(spec *wire.ChallengeSpec, t *wire.Tally) bool {
+	if spec.Noise == nil {
+		return true
+	}
+	account := accounts.edit(s.View, t.Panel)
+	if stillPromised := PromisedScores(spec.Noise) - account.Submissions; unreserved(spec.Noise, account)/shareOfBudget(spec.Noise) <= stillPromised {
+		return false
+	}
+	s.reserve(t, SizeNoise(spec, len(s.asked(t))))
+	return true
+}
+
 // reserveFinalist takes a finalist's share of the final's budget.
 func (s *step) reserveFinalist(spec *wire.ChallengeSpec, t *wire.Tally, finalists int) {
 	if spec.Noise != nil {

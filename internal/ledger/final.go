@@ -93,6 +93,9 @@ func (s *step) choose(author []byte, choose *wire.Choose) error {
 	if t.Team != team.Card.Name {
 		return wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "submission %d is another team's; \"tallyboard status --key FILE\" lists your own", t.Number)
 	}
+	if t.Rescores != 0 {
+		return wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "%d only scores submission %d again; choose that one", t.Number, t.Rescores)
+	}
 	if t.Dropped != nil {
 		return WasSetAside(t.Number, t.Grounds)
 	}

@@ -16,9 +16,13 @@ import (
 
 // Absent reports whether tallies on a panel have stopped waiting for a hospital.
 func Absent(hospital *wire.Hospital, duty *wire.Duty, spec *wire.ChallengeSpec, faulty int) bool {
-	silent := hospital.SilentMs >= spec.SilenceMs && len(hospital.SilentProposers) > faulty
-	unreachable := hospital.Unreachable && hospital.SilentMs >= unreachableMs(spec)
-	return ((silent || unreachable) && !isFinal(duty.Panel)) || hospital.Revoked || Stalled(duty, spec, faulty)
+	return (isSilent(hospital, spec, faulty) && !isFinal(duty.Panel)) || hospital.Revoked || Stalled(duty, spec, faulty)
+}
+
+// isSilent reports whether a hospital is absent until its next sign of life.
+func isSilent(hospital *wire.Hospital, spec *wire.ChallengeSpec, faulty int) bool {
+	timedOut := hospital.SilentMs >= spec.SilenceMs && len(hospital.SilentProposers) > faulty
+	return timedOut || (hospital.Unreachable && hospital.SilentMs >= unreachableMs(spec))
 }
 
 // Stalled reports whether a hospital is absent until it delivers a good report, even a late one.

@@ -168,6 +168,8 @@ func (s *scenario) facts(fact func(kind string, n uint32, now string)) {
 			fact("tally", n+1, fmt.Sprint("published ", t.Result.Counts))
 		case t.Seal != nil:
 			fact("tally", n+1, "sealed on "+formatList(t.Seal.Cohort))
+		case t.Rescores != 0:
+			fact("tally", n+1, fmt.Sprintf("scores tally %d again", t.Rescores))
 		case t.Entered != 0:
 			fact("tally", n+1, fmt.Sprintf("is the finalist of %s, from tally %d", t.Team, t.Entered))
 		default:

@@ -97,6 +97,7 @@ func (s *step) seal(t *wire.Tally) bool {
 	}
 	remember(panel, history)
 	s.histories[t.Number] = CohortHistory(panel)
+	s.queueRescore(t, progress)
 	s.sealOver(t, convert[uint32](seats))
 	return true
 }
@@ -126,6 +127,9 @@ func (v *View) chooseCohort(t *wire.Tally, progress *wire.Progress, mayPatch boo
 	panel, rule, asked := panels.must(v, t.Panel), v.cohortRule(t.Panel), v.asked(t)
 	if len(panel.Cells) == 0 {
 		return nil, history, 0, fmt.Errorf("%d of %d hospitals have enrolled", len(panel.Seats), rule.K)
+	}
+	if t.Rescores != 0 && !v.hasEveryReport(t, progress) {
+		return nil, history, 0, errRescoreWaits
 	}
 	reported := func(seat int) bool {
 		_, isAsked := slices.BinarySearch(asked, uint32(seat))

@@ -27,6 +27,10 @@ type Status struct {
 	WaitsFor string
 	// Held says why no cohort can be sealed, once the ledger has tried, or why it was set aside.
 	Held string
+	// RescoredAs is the number of the tally that scores a published submission again, over a wider cohort, or 0.
+	// RescoreDue means that none has begun, and one will when the hospitals are back.
+	RescoredAs uint64
+	RescoreDue bool
 
 	Tally      *wire.Tally
 	Submission *wire.Submission // empty for a round of training
@@ -44,6 +48,7 @@ func (v *View) Status(t *wire.Tally) (_ *Status, err error) {
 	}
 	if t.Result != nil {
 		s.Stage = Published
+		s.RescoredAs, s.RescoreDue = v.rescoreOf(t)
 		return s, nil
 	}
 	if t.Dropped != nil {

@@ -208,7 +208,7 @@ func (s *step) save(offer *wire.Offer, request *Request) {
 	s.noteEntrant(team, request.Challenge.Spec, t.Number)
 }
 
-// beginScore numbers, dates and starts the tally of a submission or a finalist.
+// beginScore numbers, dates and starts the tally of a submission or a finalist, or one that scores a submission again.
 func (s *step) beginScore(t *wire.Tally) {
 	s.agenda.Tallies++
 	t.Number, t.Saved, t.Sampling = s.agenda.Tallies, s.now(), s.samplingOf(t)

@@ -33,6 +33,7 @@ var (
 	submissions      = newTable[wire.Number]("submission/")   // by id
 	tallies          = newTable[wire.Tally]("tally/")         // by number
 	progresses       = newTable[wire.Progress]("progress/")   // by the tally's number
+	queued           = newTable[wire.Queued]("queued/")       // by the tally's number
 	jobs             = newTable[wire.Job]("job/")             // by id
 	consents         = newTable[wire.Consent]("consent/")     // by panel and hospital
 	accounts         = newTable[wire.Account]("account/")     // by panel

@@ -19,7 +19,8 @@ func (a *app) leaderboard() *cobra.Command {
 		Use:   "leaderboard --challenge NAME",
 		Short: "Show a challenge's scores, best first",
 		Long: `Show a challenge's scores, best first, with proof that none was changed or left out.
-Scores over different hospitals are measured on different patients, so they are ranked apart.`,
+Scores over different hospitals are measured on different patients, so they are ranked apart.
+Once the hospitals are back, a score that left some out is scored again, and the wider score is ranked in its place.`,
 		Args: cobra.NoArgs,
 	}
 	cli.RequiredFlag(cmd, &challenge, "challenge", "the challenge's `NAME`")
@@ -82,8 +83,15 @@ func writeLeaderboard(w io.Writer, b *board.Board) {
 			for _, name := range others {
 				fmt.Fprintf(w, "%s\t", figure(s.Metric(name)))
 			}
-			fmt.Fprintf(w, "%s\t%d\t%s\n", s.Proof.Label(), s.Tally, s.Title)
+			number := fmt.Sprint(s.Tally)
+			if s.Rescores != 0 {
+				number += fmt.Sprintf(" (%d again)", s.Rescores)
+			}
+			fmt.Fprintf(w, "%s\t%s\t%s\n", s.Proof.Label(), number, s.Title)
 		}
+	}
+	if len(b.Replaced) > 0 {
+		fmt.Fprintf(w, "\n%d scores that left hospitals out have been replaced by wider ones. --json and --csv list them.\n", len(b.Replaced))
 	}
 	fmt.Fprintln(w, "\nA quorum of members signed these scores. \"tallyboard receipt SUBMISSION\" checks the proofs behind one.")
 	writeNotProved(w)

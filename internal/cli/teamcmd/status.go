@@ -76,6 +76,12 @@ func stage(s *client.Status) string {
 	if s.Held != "" {
 		text += "; " + s.Held
 	}
+	if s.RescoreDue {
+		text += "; it left hospitals out, and will be scored again when all are back"
+	}
+	if s.RescoredAs != 0 {
+		text += fmt.Sprintf("; it left hospitals out, so it is scored again as %d, which takes its place in the ranking", s.RescoredAs)
+	}
 	return text
 }
 

@@ -50,21 +50,7 @@ func TestRecordOfAFinal(t *testing.T) {
 			}
 		}), "finals"},
 	} {
-		record, store, outcome := audit.NewRecord(), new(merkle.Memory), ledgertest.Must(ledger.Genesis(c.Trust))
-		for _, block := range c.Blocks {
-			store.Apply(outcome.Writes)
-			outcome = ledgertest.Must(ledger.Apply(store, outcome.Checkpoint, block))
-			var seen []merkle.Write
-			for _, w := range outcome.Writes {
-				if string(w.Key) == merkle.ValuePrefix+test.key {
-					if w.Value = test.rewrite(w.Value); w.Value == nil {
-						continue
-					}
-				}
-				seen = append(seen, w)
-			}
-			ledgertest.Must(0, record.Observe(outcome.Checkpoint, seen))
-		}
+		record := recordWith(c, test.key, test.rewrite)
 		if names, findings := failed(record.Check()); strings.Join(names, ",") != test.checks {
 			t.Errorf("%s: findings in %q, want them in %q:\n%s", test.name, names, test.checks, findings)
 		}
@@ -78,4 +64,25 @@ func rewriting[T any, P wire.Pointer[T]](change func(P)) func([]byte) []byte {
 		change(record)
 		return wire.Encode(record)
 	}
+}
+
+// recordWith replays a history, with every write of one key rewritten, or left out if that gives nil.
+func recordWith(c *ledgertest.Consortium, key string, rewrite func([]byte) []byte) *audit.Record {
+	record, store, outcome := audit.NewRecord(), new(merkle.Memory), ledgertest.Must(ledger.Genesis(c.Trust))
+	for _, block := range c.Blocks {
+		store.Apply(outcome.Writes)
+		outcome = ledgertest.Must(ledger.Apply(store, outcome.Checkpoint, block))
+		var seen []merkle.Write
+		for _, w := range outcome.Writes {
+			if string(w.Key) == merkle.ValuePrefix+key {
+				w.Value = rewrite(w.Value)
+				if w.Value == nil {
+					continue
+				}
+			}
+			seen = append(seen, w)
+		}
+		ledgertest.Must(0, record.Observe(outcome.Checkpoint, seen))
+	}
+	return record
 }

@@ -59,7 +59,7 @@ func (r *Record) noise(scores []*wire.Tally) Check {
 	return c
 }
 
-func isSubmission(t *wire.Tally) bool { return !isFinalist(t) }
+func isSubmission(t *wire.Tally) bool { return !isFinalist(t) && !isRescore(t) }
 
 // noiseCost is 1.02·tables / ((hospitals − 1)·4a(a + 1)/3), in billionths and rounded up.
 func noiseCost(tables, hospitals int, width uint32) uint64 {

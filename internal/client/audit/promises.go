@@ -30,9 +30,10 @@ func (r *Record) Check() []Check {
 		"%d of %d tallies have been sealed, each once and before its score; no submission, seal or score ever changed or disappeared", len(sealed), len(tallies))
 	testSets.Name, testSets.Claim = "test sets", fmt.Sprintf("none of the %d enrolled test sets changed after its challenge opened", len(r.enrolments))
 	scores := slices.DeleteFunc(tallies, func(t *wire.Tally) bool { return t.Job != nil })
-	submissions := slices.DeleteFunc(slices.Clone(scores), isFinalist)
+	firstScores := slices.DeleteFunc(slices.Clone(scores), isRescore)
+	submissions := slices.DeleteFunc(slices.Clone(firstScores), isFinalist)
 	return []Check{
-		quotas(submissions), r.times(scores), r.checkFinals(scores), r.checkSetAside(scores), r.proofsDue(scores),
+		quotas(submissions), r.times(firstScores), r.checkFinals(firstScores), r.checkRescoring(scores), r.checkSetAside(scores), r.proofsDue(scores),
 		seals, testSets, r.cohorts(sealed), r.subtraction(sealed), r.checkBoards(scores), r.budgets(sealed), r.noise(scores),
 	}
 }
@@ -161,7 +162,7 @@ func (r *Record) checkBoards(tallies []*wire.Tally) Check {
 func rowOf(t *wire.Tally) *wire.Row {
 	submission := submissionOf(t)
 	return &wire.Row{
-		Tally: t.Number, Entered: t.Entered, Id: t.Id, Team: t.Team, Title: submission.Title, Model: submission.Model,
+		Tally: t.Number, Entered: t.Entered, Rescores: t.Rescores, Id: t.Id, Team: t.Team, Title: submission.Title, Model: submission.Model,
 		SavedMs: t.Saved.GetTimeMs(), PublishedMs: t.Result.At.GetTimeMs(), Cohort: t.Seal.GetCohort(), Counts: t.Result.Counts,
 		Bins: submission.Bins, Sampling: t.Sampling, NoiseWidth: t.NoiseWidth, Spent: t.Seal.GetSpent(), Coin: t.Result.Coin,
 	}

@@ -27,6 +27,7 @@ type Record struct {
 	teams      map[string]*wire.Team
 	ballots    map[string]*wire.Ballot
 	accounts   map[string]*wire.Account
+	revoked    map[string]bool // hospitals, by name
 
 	members   int               // how many there are, which never changes
 	roster    uint32            // the epoch of the one that judges the next block
@@ -42,7 +43,7 @@ func NewRecord() *Record {
 		tallies: map[string]*wire.Tally{}, challenges: map[string]*wire.Challenge{}, panels: map[string]*wire.Panel{},
 		enrolments: map[string]*wire.Enrolment{}, boards: map[string]*wire.Board{}, rows: map[string]*wire.Row{}, lies: map[string]*wire.Lie{},
 		jobs: map[string]*wire.Job{}, allowances: map[string]allowance{}, teams: map[string]*wire.Team{}, keyMakers: map[uint32]uint32{},
-		ballots: map[string]*wire.Ballot{}, accounts: map[string]*wire.Account{},
+		ballots: map[string]*wire.Ballot{}, accounts: map[string]*wire.Account{}, revoked: map[string]bool{},
 	}
 }
 
@@ -124,6 +125,11 @@ func (r *Record) observe(at *wire.Checkpoint, table, id string, value []byte) er
 				r.seals.find("the job %s changed its terms, lost rounds or went on after its end, at height %d", id, at.Height)
 			}
 		})
+	case "hospital":
+		hospital := new(wire.Hospital)
+		err := proto.Unmarshal(value, hospital)
+		r.revoked[id] = hospital.Revoked
+		return err
 	case "account":
 		return replace(r.accounts, id, value, func(_, _ *wire.Account) {})
 	case "consent":

@@ -168,6 +168,9 @@ func (r *run) play(ctx context.Context, c *local.Consortium, models []modelFile)
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := d.awaitRescoring(ctx); err != nil {
+		return nil, nil, err
+	}
 	if err := d.readBack(ctx); err != nil {
 		return nil, nil, err
 	}

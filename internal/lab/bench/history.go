@@ -31,7 +31,8 @@ type history struct {
 type attempt struct {
 	workload.Arrival
 	submission, team, challenge, modelHash string
-	noisy                                  bool // its challenge has noise
+	rescore                                string // the id that its second tally would have
+	noisy                                  bool   // its challenge has noise
 	bins                                   *wire.Bins
 
 	sent      time.Duration

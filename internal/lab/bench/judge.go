@@ -74,7 +74,7 @@ func (v *verdict) compare(h *history, count counter) error {
 	var owners []*attempt
 	var scores []*score.Score
 	for i, a := range h.attempts {
-		for _, s := range h.shown.versions[a.submission] {
+		for _, s := range slices.Concat(h.shown.versions[a.submission], h.shown.versions[a.rescore]) {
 			cohort, err := h.cohortOf(s)
 			if err = errors.Join(err, checkSubject(a, s), checkKind(a, s)); err != nil {
 				v.wrong = append(v.wrong, fmt.Sprintf("%v: %v", a, err))

@@ -3,10 +3,13 @@ package bench
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
 const mib = 1 << 20
@@ -36,7 +39,11 @@ type Report struct {
 
 	CoverageMean         Figure `json:"coverage_mean"`
 	CoverageMinHospitals int    `json:"coverage_min_hospitals"`
-	ProvedShare          Figure `json:"proved_share"`
+	// Those two, like the waits, are of first scores. Rescored counts the second ones after the
+	// run, and RankedApart the scores that leave hospitals out and have none.
+	Rescored    int    `json:"rescored"`
+	RankedApart int    `json:"ranked_apart"`
+	ProvedShare Figure `json:"proved_share"`
 
 	TrainingJobsDone int    `json:"training_jobs_done"`
 	TrainingRound    Figure `json:"training_round_s"`
@@ -194,6 +201,9 @@ func (r *Report) measureCoverage(plan *workload.Plan, h *history) (reports int) 
 		reports += len(cohort)
 		r.CoverageMinHospitals = min(cmp.Or(r.CoverageMinHospitals, len(cohort)), len(cohort))
 	}
+	shown := slices.Collect(maps.Values(h.board))
+	r.RankedApart = rankedApart(shown, len(h.hospitals))
+	r.Rescored = len(slices.DeleteFunc(shown, func(s *score.Score) bool { return s.Rescores == 0 }))
 	r.CoverageMean = ratio(covered, r.Scored*plan.Hospitals.Records)
 	return reports
 }

@@ -18,6 +18,9 @@ func (r *Report) Summarise(to io.Writer) {
 	line("submitted", "%d: %d scored, %d refused, %d pending", r.Submitted, r.Scored, r.Refused, r.Pending)
 	line("verdict", "%d wrong, %d lost, %d promises broken", r.Wrong, r.Lost, len(r.PromisesBroken))
 	line("coverage", "%s of the records on average, %d hospitals at least", (100*r.CoverageMean).show(1, "%"), r.CoverageMinHospitals)
+	if r.Rescored+r.RankedApart > 0 {
+		line("scored again", "%d over everyone; %d are still ranked apart", r.Rescored, r.RankedApart)
+	}
 	line("proved", "%s of the scores, with proofs of inference that their teams checked", (100*r.ProvedShare).show(1, "%"))
 	line("wait", "p50 %s\tp99 %s\tmax %s", seconds(r.WaitP50), seconds(r.WaitP99), seconds(r.WaitMax))
 	for _, s := range r.Stages {

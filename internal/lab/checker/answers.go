@@ -111,7 +111,7 @@ func (q *inquiry) checkBoard(p *Panel) {
 			break // it came after the top
 		}
 		t := q.tallies[idOf(&wire.Tally{Id: row.Id})]
-		if t.GetResult() == nil || t.Number != row.Tally || t.Team != row.Team || listed[t.Number] || q.Ledger.Panels[t.Panel] != p ||
+		if t.GetResult() == nil || t.Number != row.Tally || t.Team != row.Team || t.Rescores != row.Rescores || listed[t.Number] || q.Ledger.Panels[t.Panel] != p ||
 			!slices.Equal(t.Result.Counts, row.Counts) || !slices.Equal(t.Seal.GetCohort(), row.Cohort) {
 			q.broken(ExactSum, "row %d of %s is not the one score of tally %d", i, name, row.Tally)
 			return

@@ -50,7 +50,7 @@ func (q *inquiry) checkVouchers() {
 	}
 	need := quorum(q.Genesis)
 	for i, t := range q.Ledger.Tallies {
-		if n := backings[i].saved.count(); n < need && !isRound(t) {
+		if n := backings[i].saved.count(); n < need && !isRound(t) && !isRescore(t) {
 			q.broken(SavedByQuorum, "tally %d was saved on the word of %d members, and the quorum is %d", t.Number, n, need)
 		}
 		for j := range backings[i].reports {

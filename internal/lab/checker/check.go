@@ -39,6 +39,7 @@ func (h *History) Check() []Finding {
 		q.checkSamples()
 		q.checkCoins()
 		q.checkJobs()
+		q.checkRescoring()
 		for _, p := range h.Ledger.Panels {
 			if q.checkCohorts(p); p.Name == testPanel(p.Spec.GetName()) {
 				q.checkBoard(p)
@@ -89,8 +90,11 @@ func testPanel(challenge string) string { return challenge + "/test" }
 
 func isRound(t *wire.Tally) bool { return t.Job != nil }
 
-// submissions returns the tallies that are no rounds of training.
-func (l *Ledger) submissions() []*wire.Tally {
+// submissions returns the tallies that teams asked for.
+func (l *Ledger) submissions() []*wire.Tally { return slices.DeleteFunc(l.scores(), isRescore) }
+
+// scores returns the tallies that are no rounds of training.
+func (l *Ledger) scores() []*wire.Tally {
 	return slices.DeleteFunc(slices.Clone(l.Tallies), isRound)
 }
 

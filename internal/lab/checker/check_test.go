@@ -155,12 +155,17 @@ func TestEachBreachIsFoundAndNothingElse(t *testing.T) {
 		}, promises{TrueCounts}},
 		"one that may have stopped cheating": {play: func(s *scene) { s.prove(); s.fault("h0", workload.Cheat, 10, 22); s.score(20, 21, 22, everyone) }},
 
-		"a sampled score":                 {play: func(s *scene) { s.sample(); s.score(10, 11, 12, everyone); s.show(false, 71) }},
+		"a sampled score":                 {play: func(s *scene) { s.sample(); s.score(10, 11, 12, everyone); s.show(false, 72) }},
 		"a sample that is too small":      {func(s *scene) { s.sample(); s.stride++; s.score(10, 11, 12, everyone) }, promises{SampleAsSaid}},
-		"a sample that is called exact":   {func(s *scene) { s.sample(); s.score(10, 11, 12, everyone); s.show(true, 71) }, promises{SampleAsSaid}},
+		"a sample that is called exact":   {func(s *scene) { s.sample(); s.score(10, 11, 12, everyone); s.show(true, 72) }, promises{SampleAsSaid}},
 		"a bound that leaves out retries": {func(s *scene) { s.sample(); s.score(10, 11, 12, everyone); s.show(false, 49) }, promises{SampleAsSaid}},
 		"a second coin":                   {func(s *scene) { s.sample(); s.fault("h0", workload.Recommit, 10, 40); s.score(20, 21, 22, everyone) }, promises{OneCoin}},
 		"no coin to ask for":              {play: func(s *scene) { s.prove(); s.fault("h0", workload.Recommit, 10, 40); s.score(20, 21, 22, everyone) }},
+
+		"a score that is scored again":   {play: func(s *scene) { s.rescore(s.narrow(), everyone) }},
+		"one that is again too narrow":   {func(s *scene) { s.rescore(s.narrow(), everyone[5:]) }, promises{RescoredOnce}},
+		"a second try for a whole score": {func(s *scene) { s.rescore(s.score(10, 11, 12, everyone), everyone) }, promises{RescoredOnce}},
+		"a third try":                    {func(s *scene) { s.rescore(s.rescore(s.narrow(), everyone), everyone) }, promises{RescoredOnce}},
 
 		"a job through an outage":         {play: func(s *scene) { outage(s, 13, 150); s.train(everyone, 10, 12, 152, 154) }},
 		"a round that stands still":       {func(s *scene) { s.train(everyone, 10, 12, 110, 112) }, promises{JobsGoOn}},

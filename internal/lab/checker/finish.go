@@ -239,7 +239,7 @@ func (o *observer) readChallenge(ctx context.Context, name string, p *Panel) err
 func (w *Watcher) askEveryone(ctx context.Context, l *Ledger) map[uint64]*wire.Receipt {
 	ctx, cancel := context.WithTimeout(ctx, comeBack)
 	defer cancel()
-	published := slices.DeleteFunc(l.submissions(), func(t *wire.Tally) bool { return t.Result == nil })
+	published := slices.DeleteFunc(l.scores(), func(t *wire.Tally) bool { return t.Result == nil })
 	var mu sync.Mutex
 	receipts := map[uint64]*wire.Receipt{}
 	var asking sync.WaitGroup

@@ -79,7 +79,7 @@ func (q *inquiry) checkProgress() {
 	}
 	sealing := map[*Panel][]span{}
 	for _, t := range q.Ledger.Tallies {
-		if p := q.Ledger.Panels[t.Panel]; !isRound(t) {
+		if p := q.Ledger.Panels[t.Panel]; !isRound(t) && !isRescore(t) { // which waits for every hospital
 			sealing[p] = append(sealing[p], span{timeOf(t.Saved), q.reached(cmp.Or(t.Dropped, t.Seal.GetAt()))})
 		}
 		if t.Seal != nil {

@@ -47,12 +47,12 @@ func (q *inquiry) checkSamples() {
 	}
 }
 
-// leastBound returns the most misreported records that pass with a chance of 2^-20, in the best of 600 tries and any choice of the absent.
+// leastBound returns the most misreported records that pass with a chance of 2^-20, in the best of 600 submissions, each scored twice, and any choice of the absent.
 func (q *inquiry) leastBound(t *wire.Tally) uint64 {
 	if !isSampled(t) {
 		return 0
 	}
-	seats, tries := q.Ledger.Panels[t.Panel].Seats, 600.0
+	seats, tries := q.Ledger.Panels[t.Panel].Seats, 2*600.0
 	for i := range len(seats) - len(t.Seal.Cohort) {
 		tries *= float64(len(seats)-i) / float64(i+1)
 	}

@@ -72,6 +72,26 @@ func (s *scene) dropVouch(height uint64) {
 	b.Entries = b.Entries[:len(b.Entries)-1]
 }
 
+// narrow scores a submission while a hospital is away.
+func (s *scene) narrow() *wire.Tally {
+	s.fault("h0", workload.Kill, 5, 20)
+	return s.score(10, 11, 12, s.panel.everyone()[5:])
+}
+
+// rescore gives a tally's submission a further tally, which nobody asked for.
+func (s *scene) rescore(first *wire.Tally, cohort group) *wire.Tally {
+	at := first.Result.At.Height + 10
+	t := &wire.Tally{
+		Number: uint64(len(s.Ledger.Tallies) + 1), Id: digest("rescore", first.Id), Panel: first.Panel, Team: first.Team,
+		Submission: first.Submission, Rescores: first.Number, Saved: s.moment(at),
+		Seal:   &wire.Seal{At: s.moment(at + 1), Cohort: cohort},
+		Result: &wire.Result{At: s.moment(at + 2), Counts: []uint64{uint64(len(cohort))}},
+	}
+	s.add(t)
+	s.panel.Rows = append(s.panel.Rows, encode(&wire.Row{Tally: t.Number, Id: t.Id, Team: t.Team, Cohort: cohort, Counts: t.Result.Counts, Rescores: t.Rescores}))
+	return t
+}
+
 // score has a submission saved, sealed and published at these heights.
 func (s *scene) score(saved, sealed, published uint64, cohort group) *wire.Tally {
 	number := uint64(len(s.Ledger.Tallies) + 1)

@@ -166,7 +166,7 @@ func (s *Secrets) addOutcomes(ctx context.Context, c workload.Challenge, job cle
 // clearCounts returns each hospital's counts for the tallies whose model is in the sample.
 func (s *Secrets) clearCounts(l *Ledger) map[string]map[string][]uint64 {
 	counts := map[string]map[string][]uint64{}
-	for _, t := range l.submissions() {
+	for _, t := range l.scores() {
 		if submission := new(wire.Submission); t.Team == TeamName {
 			counts[idOf(t)] = s.copied
 		} else if proto.Unmarshal(t.Submission.GetPayload(), submission) == nil {

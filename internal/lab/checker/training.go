@@ -94,7 +94,7 @@ func (q *inquiry) checkRounds(up func([]Fault) bool) {
 func (q *inquiry) turnOf(round *wire.Tally, headStart time.Duration) time.Time {
 	turn := timeOf(round.Saved)
 	for _, t := range q.Ledger.Tallies {
-		if !isRound(t) && t.Seal != nil && timeOf(t.Saved).Before(timeOf(round.Saved).Add(headStart)) && timeOf(t.Seal.At).After(turn) {
+		if !isRound(t) && !isRescore(t) && t.Seal != nil && timeOf(t.Saved).Before(timeOf(round.Saved).Add(headStart)) && timeOf(t.Seal.At).After(turn) {
 			turn = timeOf(t.Seal.At)
 		}
 	}

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"reflect"
 	"slices"
@@ -133,26 +134,29 @@ func (c *cluster) held(s submission, waitsFor string) (status *client.Status) {
 	return status
 }
 
-// checkAgreement checks that every member has the same scores in the same order, and this many,
-// and that the record passes an audit.
+// checkAgreement checks that every member has the same scores in the same order, and this many first ones, and
+// that the record passes an audit. Second scores may be published meanwhile, so a later answer may have more of those.
 func (c *cluster) checkAgreement(k *task, scores int) {
 	c.t.Helper()
 	board, err := c.Client.Leaderboard(c.ctx, k.file.Name)
 	ok(c.t, err)
-	if len(board.Scores) != scores {
-		c.t.Fatalf("the leaderboard has %d scores, not %d", len(board.Scores), scores)
+	if firsts := slices.DeleteFunc(slices.Clone(board.Scores), func(s *score.Score) bool { return s.Rescores != 0 }); len(firsts) != scores {
+		c.t.Fatalf("the leaderboard has %d scores, not %d", len(firsts), scores)
 	}
-	var first [][]byte
+	isSecond := func(encoded []byte) bool {
+		row, err := wire.Decode[wire.Row](encoded)
+		return err == nil && row.Rescores != 0
+	}
+	var last [][]byte
 	for i, d := range c.doors(nil) {
 		var page *wire.BoardPage
 		c.await(func() (err error) {
 			page, err = d.GetBoard(c.ctx, &wire.BoardRequest{Challenge: k.file.Name})
 			return err
 		})
-		if i == 0 {
-			first = page.Rows
-		}
-		if len(page.Rows) != scores || !reflect.DeepEqual(page.Rows, first) {
+		extends := len(page.Rows) >= max(len(last), len(board.Scores)) && slices.EqualFunc(page.Rows[:len(last)], last, bytes.Equal)
+		last = page.Rows
+		if !extends || len(slices.DeleteFunc(slices.Clone(page.Rows), isSecond)) != scores {
 			c.t.Fatalf("%s shows %d scores, which are not the %d that the others show", c.Members[i].Name, len(page.Rows), scores)
 		}
 	}

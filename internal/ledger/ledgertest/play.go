@@ -3,6 +3,7 @@ package ledgertest
 import (
 	"fmt"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -74,10 +75,19 @@ func (c *Consortium) Score(team, challenge, model string) uint64 {
 func (c *Consortium) Pretend(team, challenge, model string) uint64 {
 	number := c.Save(team, challenge, model)
 	c.collect(number, func(seat uint32) *wire.ReportRef { return MadeUp(number, seat, "") })
-	counts := make([]uint64, Must(c.View().Terms(c.Tally(number))).Decrypted)
-	counts[0] = number
-	c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Decryptions: []*wire.Decryption{{Tally: number, Counts: counts, ShareSet: wire.Hash(nil), Sharing: ledger.Sharing(Must(c.View().Terms(c.Tally(number))).Key)}}})...)
+	c.PretendToPublish(number)
 	return number
+}
+
+// PretendToPublish is Publish with made-up counts.
+func (c *Consortium) PretendToPublish(number uint64) {
+	terms := Must(c.View().Terms(c.Tally(number)))
+	decryption := &wire.Decryption{Tally: number, Counts: make([]uint64, terms.Decrypted), ShareSet: wire.Hash(nil), Sharing: ledger.Sharing(terms.Key)}
+	decryption.Counts[0] = number
+	if c.Tally(number).NoiseWidth != 0 {
+		decryption.Coin = make([]byte, tally.CoinSize)
+	}
+	c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Decryptions: []*wire.Decryption{decryption}})...)
 }
 
 // MadeUp refers to a report that does not exist. Each variant has its own hash.

@@ -126,6 +126,11 @@ func (w *world) checkTally(t *wire.Tally) {
 		w.stages[t.Number]++
 		w.checkFinalist(t)
 	}
+	if w.stages[t.Number] == 0 && t.Rescores != 0 {
+		w.stages[t.Number]++ // the audit's record holds it against the first
+		w.require(!w.isRevoked(t.Team), "tally %d scores a revoked team's submission again", t.Number)
+		w.events["submissions scored again"]++
+	}
 	if w.stages[t.Number] == 0 {
 		w.stages[t.Number]++
 		w.require(!w.isRevoked(t.Team), "tally %d was saved for a revoked team", t.Number)
@@ -284,7 +289,7 @@ func (w *world) canBeSealed(number uint64) bool {
 func (w *world) checkQuotaIsSpent(s *submission) {
 	saved := 0
 	for number := uint64(1); number <= w.agenda.Tallies; number++ {
-		if t := w.tally(number); t.Job == nil && t.Entered == 0 && t.Team == s.team && ledger.Day(t.Saved.TimeMs) == s.day {
+		if t := w.tally(number); t.Job == nil && t.Entered == 0 && t.Rescores == 0 && t.Team == s.team && ledger.Day(t.Saved.TimeMs) == s.day {
 			saved++
 		}
 	}

@@ -35,7 +35,7 @@ func seeds(usual uint64, failed ...uint64) (seeds []uint64) {
 // In the two seeds that are added, a seal follows one that made a patch in the same block.
 func TestSchedules(t *testing.T) {
 	playAll(t, seeds(200, 411, 423), kind{}, "quotas used up", "days changed", "cells split", "cells of latecomers", "tallies held", "hospitals silent", "hospitals stalled", "lies recorded",
-		"seals after another changed a patched panel")
+		"seals after another changed a patched panel", "submissions scored again")
 }
 
 func TestSchedulesWithChangesAndTraining(t *testing.T) {

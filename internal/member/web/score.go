@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
 	"github.com/tallyboard/tallyboard/internal/member/web/chart"
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
@@ -27,6 +28,8 @@ type scorePage struct {
 	Covered   []string
 	Without   []string
 	NotProved []string
+	// Status says whether it is scored again.
+	Status *ledger.Status
 	// Shown is the part of the score that the verifier holds against the receipt, as JSON.
 	Shown string
 }
@@ -38,7 +41,7 @@ func (s *Site) scorePage(v *visit, found *submission) (*response, error) {
 	}
 	sc := found.Score
 	p := &scorePage{
-		Score: sc, Of: c, Headline: []estimate{found.Ranking}, Words: wordsFor(sc), Heat: heatMap(sc), ByClass: byClass(sc),
+		Score: sc, Status: found.Status, Of: c, Headline: []estimate{found.Ranking}, Words: wordsFor(sc), Heat: heatMap(sc), ByClass: byClass(sc),
 		Curves: chart.CurvesOf(sc.Curves(sc.Bins), sc.Bins), CohortID: cohortID(sc.Hospitals), Without: without(c.Hospitals, sc.Hospitals),
 		Covered: slices.Sorted(slices.Values(sc.Hospitals)), NotProved: receipt.NotProved,
 	}

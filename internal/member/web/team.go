@@ -38,7 +38,7 @@ func (x *index) update(v *ledger.View) error {
 		}
 		team := x.teams[t.Team]
 		switch {
-		case t.Entered != 0: // the ledger made it, at a close
+		case t.Entered != 0 || t.Rescores != 0: // the ledger made it
 			continue
 		case t.Job == nil:
 			team.Submissions++

@@ -2439,6 +2439,7 @@ type Agenda struct {
 	Timetable      []*Appointment         `protobuf:"bytes,30,rep,name=timetable,proto3" json:"timetable,omitempty"`
 	TickedHeight   uint64                 `protobuf:"varint,31,opt,name=ticked_height,json=tickedHeight,proto3" json:"ticked_height,omitempty"` // of the last Tick
 	Choosing       []string               `protobuf:"bytes,50,rep,name=choosing,proto3" json:"choosing,omitempty"`                              // teams that asked for a finalist in the last block
+	Rescoring      []*RescoreQueue        `protobuf:"bytes,90,rep,name=rescoring,proto3" json:"rescoring,omitempty"`                            // one for each panel that has any
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2592,6 +2593,136 @@ func (x *Agenda) GetChoosing() []string {
 	return nil
 }
 
+func (x *Agenda) GetRescoring() []*RescoreQueue {
+	if x != nil {
+		return x.Rescoring
+	}
+	return nil
+}
+
+// RescoreQueue is the submissions on a panel whose scores left hospitals out, and that are yet to be
+// scored again. It is a linked list, oldest seal first, so that a long outage does not grow the agenda.
+type RescoreQueue struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Panel         string                 `protobuf:"bytes,1,opt,name=panel,proto3" json:"panel,omitempty"`
+	First         uint64                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	Away          uint32                 `protobuf:"varint,4,opt,name=away,proto3" json:"away,omitempty"` // the seat that it was last seen to wait for
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RescoreQueue) Reset() {
+	*x = RescoreQueue{}
+	mi := &file_tallyboard_v1_state_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RescoreQueue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RescoreQueue) ProtoMessage() {}
+
+func (x *RescoreQueue) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_state_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RescoreQueue.ProtoReflect.Descriptor instead.
+func (*RescoreQueue) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *RescoreQueue) GetPanel() string {
+	if x != nil {
+		return x.Panel
+	}
+	return ""
+}
+
+func (x *RescoreQueue) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *RescoreQueue) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *RescoreQueue) GetAway() uint32 {
+	if x != nil {
+		return x.Away
+	}
+	return 0
+}
+
+// Queued is one link of that list.
+type Queued struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
+	Next          uint64                 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"` // 0 at the end
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Queued) Reset() {
+	*x = Queued{}
+	mi := &file_tallyboard_v1_state_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Queued) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Queued) ProtoMessage() {}
+
+func (x *Queued) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_state_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Queued.ProtoReflect.Descriptor instead.
+func (*Queued) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Queued) GetTally() uint64 {
+	if x != nil {
+		return x.Tally
+	}
+	return 0
+}
+
+func (x *Queued) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
 // Offer is a submission whose model too few members hold for it to be saved.
 type Offer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2606,7 +2737,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2618,7 +2749,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2631,7 +2762,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{31}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Offer) GetSubmission() *Signed {
@@ -2679,7 +2810,7 @@ type Number struct {
 
 func (x *Number) Reset() {
 	*x = Number{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2822,7 @@ func (x *Number) String() string {
 func (*Number) ProtoMessage() {}
 
 func (x *Number) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2835,7 @@ func (x *Number) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Number.ProtoReflect.Descriptor instead.
 func (*Number) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{32}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Number) GetTally() uint64 {
@@ -2739,14 +2870,17 @@ type Tally struct {
 	Dropped *Moment `protobuf:"bytes,22,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	Grounds Grounds `protobuf:"varint,100,opt,name=grounds,proto3,enum=tallyboard.v1.Grounds" json:"grounds,omitempty"`
 	// A finalist has this, and no previous tally. Its submission is that of the tally named here.
-	Entered       uint64 `protobuf:"varint,30,opt,name=entered,proto3" json:"entered,omitempty"`
+	Entered uint64 `protobuf:"varint,30,opt,name=entered,proto3" json:"entered,omitempty"`
+	// A tally that scores a submission again, over the hospitals that its first score
+	// left out as well, has this and no previous tally. It is the number of the first.
+	Rescores      uint64 `protobuf:"varint,90,opt,name=rescores,proto3" json:"rescores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2758,7 +2892,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2771,7 +2905,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{33}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Tally) GetNumber() uint64 {
@@ -2900,6 +3034,13 @@ func (x *Tally) GetEntered() uint64 {
 	return 0
 }
 
+func (x *Tally) GetRescores() uint64 {
+	if x != nil {
+		return x.Rescores
+	}
+	return 0
+}
+
 // Job is a training job, and the model so far.
 type Job struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2921,7 +3062,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2933,7 +3074,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2946,7 +3087,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{34}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Job) GetId() []byte {
@@ -3043,7 +3184,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3055,7 +3196,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3068,7 +3209,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{35}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Moment) GetHeight() uint64 {
@@ -3099,7 +3240,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3111,7 +3252,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3124,7 +3265,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{36}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Seal) GetAt() *Moment {
@@ -3175,7 +3316,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3187,7 +3328,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3200,7 +3341,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{37}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Result) GetAt() *Moment {
@@ -3254,7 +3395,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3266,7 +3407,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3279,7 +3420,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{38}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Progress) GetCandidates() []*Candidate {
@@ -3344,7 +3485,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3356,7 +3497,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3369,7 +3510,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{39}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Candidate) GetSeat() uint32 {
@@ -3413,7 +3554,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3425,7 +3566,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3438,7 +3579,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{40}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Claim) GetCounts() []uint64 {
@@ -3481,7 +3622,7 @@ type Accusation struct {
 
 func (x *Accusation) Reset() {
 	*x = Accusation{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3493,7 +3634,7 @@ func (x *Accusation) String() string {
 func (*Accusation) ProtoMessage() {}
 
 func (x *Accusation) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3506,7 +3647,7 @@ func (x *Accusation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accusation.ProtoReflect.Descriptor instead.
 func (*Accusation) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{41}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Accusation) GetRole() Role {
@@ -3551,7 +3692,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3563,7 +3704,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3576,7 +3717,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{42}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Dispute) GetTally() uint64 {
@@ -3632,7 +3773,7 @@ type Lie struct {
 
 func (x *Lie) Reset() {
 	*x = Lie{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3644,7 +3785,7 @@ func (x *Lie) String() string {
 func (*Lie) ProtoMessage() {}
 
 func (x *Lie) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3657,7 +3798,7 @@ func (x *Lie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lie.ProtoReflect.Descriptor instead.
 func (*Lie) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{43}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Lie) GetLiar() *Party {
@@ -3735,7 +3876,7 @@ type Exposure struct {
 
 func (x *Exposure) Reset() {
 	*x = Exposure{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3747,7 +3888,7 @@ func (x *Exposure) String() string {
 func (*Exposure) ProtoMessage() {}
 
 func (x *Exposure) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3760,7 +3901,7 @@ func (x *Exposure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exposure.ProtoReflect.Descriptor instead.
 func (*Exposure) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{44}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Exposure) GetVotes() bool {
@@ -3795,7 +3936,7 @@ type Board struct {
 
 func (x *Board) Reset() {
 	*x = Board{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[45]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3807,7 +3948,7 @@ func (x *Board) String() string {
 func (*Board) ProtoMessage() {}
 
 func (x *Board) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[45]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3820,7 +3961,7 @@ func (x *Board) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Board.ProtoReflect.Descriptor instead.
 func (*Board) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{45}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Board) GetRows() uint64 {
@@ -3855,13 +3996,14 @@ type Row struct {
 	Coin          []byte `protobuf:"bytes,82,opt,name=coin,proto3" json:"coin,omitempty"`
 	Entered       uint64 `protobuf:"varint,30,opt,name=entered,proto3" json:"entered,omitempty"`
 	Bins          *Bins  `protobuf:"bytes,90,opt,name=bins,proto3" json:"bins,omitempty"` // the submission's
+	Rescores      uint64 `protobuf:"varint,91,opt,name=rescores,proto3" json:"rescores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[46]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3873,7 +4015,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[46]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3886,7 +4028,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{46}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Row) GetTally() uint64 {
@@ -3994,6 +4136,13 @@ func (x *Row) GetBins() *Bins {
 	return nil
 }
 
+func (x *Row) GetRescores() uint64 {
+	if x != nil {
+		return x.Rescores
+	}
+	return 0
+}
+
 // Refusal says why a request changed nothing. Sending it again will not help.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4006,7 +4155,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_tallyboard_v1_state_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4018,7 +4167,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_state_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_state_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4031,7 +4180,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{47}
+	return file_tallyboard_v1_state_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -4235,7 +4384,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x06cohort\x18\x04 \x03(\rR\x06cohort\"B\n" +
 	"\vAppointment\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x15\n" +
-	"\x06due_ms\x18\x02 \x01(\x03R\x05dueMs\"\xe8\x04\n" +
+	"\x06due_ms\x18\x02 \x01(\x03R\x05dueMs\"\xa3\x05\n" +
 	"\x06Agenda\x12\x18\n" +
 	"\atallies\x18\x01 \x01(\x04R\atallies\x12,\n" +
 	"\x06offers\x18\x02 \x03(\v2\x14.tallyboard.v1.OfferR\x06offers\x12\x1e\n" +
@@ -4261,7 +4410,16 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"next_rules\x18x \x01(\v2\x1a.tallyboard.v1.RulesSwitchR\tnextRules\x128\n" +
 	"\ttimetable\x18\x1e \x03(\v2\x1a.tallyboard.v1.AppointmentR\ttimetable\x12#\n" +
 	"\rticked_height\x18\x1f \x01(\x04R\ftickedHeight\x12\x1a\n" +
-	"\bchoosing\x182 \x03(\tR\bchoosing\"\xbd\x01\n" +
+	"\bchoosing\x182 \x03(\tR\bchoosing\x129\n" +
+	"\trescoring\x18Z \x03(\v2\x1b.tallyboard.v1.RescoreQueueR\trescoring\"b\n" +
+	"\fRescoreQueue\x12\x14\n" +
+	"\x05panel\x18\x01 \x01(\tR\x05panel\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x04R\x04last\x12\x12\n" +
+	"\x04away\x18\x04 \x01(\rR\x04away\"2\n" +
+	"\x06Queued\x12\x14\n" +
+	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\xbd\x01\n" +
 	"\x05Offer\x125\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\n" +
@@ -4271,7 +4429,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x06age_ms\x18\x04 \x01(\rR\x05ageMs\x12-\n" +
 	"\x05proof\x18( \x01(\v2\x17.tallyboard.v1.ProofDueR\x05proof\"\x1e\n" +
 	"\x06Number\x12\x14\n" +
-	"\x05tally\x18\x01 \x01(\x04R\x05tally\"\xf7\x04\n" +
+	"\x05tally\x18\x01 \x01(\x04R\x05tally\"\x93\x05\n" +
 	"\x05Tally\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -4293,7 +4451,8 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x05round\x18\x15 \x01(\rR\x05round\x12/\n" +
 	"\adropped\x18\x16 \x01(\v2\x15.tallyboard.v1.MomentR\adropped\x120\n" +
 	"\agrounds\x18d \x01(\x0e2\x16.tallyboard.v1.GroundsR\agrounds\x12\x18\n" +
-	"\aentered\x18\x1e \x01(\x04R\aentered\"\x8e\x03\n" +
+	"\aentered\x18\x1e \x01(\x04R\aentered\x12\x1a\n" +
+	"\brescores\x18Z \x01(\x04R\brescores\"\x8e\x03\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
 	"\x04spec\x18\x02 \x01(\v2\x16.tallyboard.v1.JobSpecR\x04spec\x12\x12\n" +
@@ -4378,7 +4537,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"coinShares\"1\n" +
 	"\x05Board\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x14\n" +
-	"\x05chain\x18\x02 \x01(\fR\x05chain\"\x9c\x03\n" +
+	"\x05chain\x18\x02 \x01(\fR\x05chain\"\xb8\x03\n" +
 	"\x03Row\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x12\n" +
@@ -4395,7 +4554,8 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x05spent\x18Q \x01(\x04R\x05spent\x12\x12\n" +
 	"\x04coin\x18R \x01(\fR\x04coin\x12\x18\n" +
 	"\aentered\x18\x1e \x01(\x04R\aentered\x12'\n" +
-	"\x04bins\x18Z \x01(\v2\x13.tallyboard.v1.BinsR\x04bins\"d\n" +
+	"\x04bins\x18Z \x01(\v2\x13.tallyboard.v1.BinsR\x04bins\x12\x1a\n" +
+	"\brescores\x18[ \x01(\x04R\brescores\"d\n" +
 	"\aRefusal\x12-\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x15.tallyboard.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
@@ -4457,7 +4617,7 @@ func file_tallyboard_v1_state_proto_rawDescGZIP() []byte {
 }
 
 var file_tallyboard_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_tallyboard_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_tallyboard_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_tallyboard_v1_state_proto_goTypes = []any{
 	(Role)(0),                  // 0: tallyboard.v1.Role
 	(Cause)(0),                 // 1: tallyboard.v1.Cause
@@ -4494,100 +4654,103 @@ var file_tallyboard_v1_state_proto_goTypes = []any{
 	(*Final)(nil),              // 32: tallyboard.v1.Final
 	(*Appointment)(nil),        // 33: tallyboard.v1.Appointment
 	(*Agenda)(nil),             // 34: tallyboard.v1.Agenda
-	(*Offer)(nil),              // 35: tallyboard.v1.Offer
-	(*Number)(nil),             // 36: tallyboard.v1.Number
-	(*Tally)(nil),              // 37: tallyboard.v1.Tally
-	(*Job)(nil),                // 38: tallyboard.v1.Job
-	(*Moment)(nil),             // 39: tallyboard.v1.Moment
-	(*Seal)(nil),               // 40: tallyboard.v1.Seal
-	(*Result)(nil),             // 41: tallyboard.v1.Result
-	(*Progress)(nil),           // 42: tallyboard.v1.Progress
-	(*Candidate)(nil),          // 43: tallyboard.v1.Candidate
-	(*Claim)(nil),              // 44: tallyboard.v1.Claim
-	(*Accusation)(nil),         // 45: tallyboard.v1.Accusation
-	(*Dispute)(nil),            // 46: tallyboard.v1.Dispute
-	(*Lie)(nil),                // 47: tallyboard.v1.Lie
-	(*Exposure)(nil),           // 48: tallyboard.v1.Exposure
-	(*Board)(nil),              // 49: tallyboard.v1.Board
-	(*Row)(nil),                // 50: tallyboard.v1.Row
-	(*Refusal)(nil),            // 51: tallyboard.v1.Refusal
-	(*Endorsement)(nil),        // 52: tallyboard.v1.Endorsement
-	(*Handover)(nil),           // 53: tallyboard.v1.Handover
-	(*ShareSet)(nil),           // 54: tallyboard.v1.ShareSet
-	(*Change)(nil),             // 55: tallyboard.v1.Change
-	(*Card)(nil),               // 56: tallyboard.v1.Card
-	(*ChallengeSpec)(nil),      // 57: tallyboard.v1.ChallengeSpec
-	(*RulesSwitch)(nil),        // 58: tallyboard.v1.RulesSwitch
-	(*Signed)(nil),             // 59: tallyboard.v1.Signed
-	(*ProofDue)(nil),           // 60: tallyboard.v1.ProofDue
-	(*Sampling)(nil),           // 61: tallyboard.v1.Sampling
-	(Grounds)(0),               // 62: tallyboard.v1.Grounds
-	(*JobSpec)(nil),            // 63: tallyboard.v1.JobSpec
-	(*DoubleSigning)(nil),      // 64: tallyboard.v1.DoubleSigning
-	(*Bins)(nil),               // 65: tallyboard.v1.Bins
+	(*RescoreQueue)(nil),       // 35: tallyboard.v1.RescoreQueue
+	(*Queued)(nil),             // 36: tallyboard.v1.Queued
+	(*Offer)(nil),              // 37: tallyboard.v1.Offer
+	(*Number)(nil),             // 38: tallyboard.v1.Number
+	(*Tally)(nil),              // 39: tallyboard.v1.Tally
+	(*Job)(nil),                // 40: tallyboard.v1.Job
+	(*Moment)(nil),             // 41: tallyboard.v1.Moment
+	(*Seal)(nil),               // 42: tallyboard.v1.Seal
+	(*Result)(nil),             // 43: tallyboard.v1.Result
+	(*Progress)(nil),           // 44: tallyboard.v1.Progress
+	(*Candidate)(nil),          // 45: tallyboard.v1.Candidate
+	(*Claim)(nil),              // 46: tallyboard.v1.Claim
+	(*Accusation)(nil),         // 47: tallyboard.v1.Accusation
+	(*Dispute)(nil),            // 48: tallyboard.v1.Dispute
+	(*Lie)(nil),                // 49: tallyboard.v1.Lie
+	(*Exposure)(nil),           // 50: tallyboard.v1.Exposure
+	(*Board)(nil),              // 51: tallyboard.v1.Board
+	(*Row)(nil),                // 52: tallyboard.v1.Row
+	(*Refusal)(nil),            // 53: tallyboard.v1.Refusal
+	(*Endorsement)(nil),        // 54: tallyboard.v1.Endorsement
+	(*Handover)(nil),           // 55: tallyboard.v1.Handover
+	(*ShareSet)(nil),           // 56: tallyboard.v1.ShareSet
+	(*Change)(nil),             // 57: tallyboard.v1.Change
+	(*Card)(nil),               // 58: tallyboard.v1.Card
+	(*ChallengeSpec)(nil),      // 59: tallyboard.v1.ChallengeSpec
+	(*RulesSwitch)(nil),        // 60: tallyboard.v1.RulesSwitch
+	(*Signed)(nil),             // 61: tallyboard.v1.Signed
+	(*ProofDue)(nil),           // 62: tallyboard.v1.ProofDue
+	(*Sampling)(nil),           // 63: tallyboard.v1.Sampling
+	(Grounds)(0),               // 64: tallyboard.v1.Grounds
+	(*JobSpec)(nil),            // 65: tallyboard.v1.JobSpec
+	(*DoubleSigning)(nil),      // 66: tallyboard.v1.DoubleSigning
+	(*Bins)(nil),               // 67: tallyboard.v1.Bins
 }
 var file_tallyboard_v1_state_proto_depIdxs = []int32{
 	5,  // 0: tallyboard.v1.Certificate.checkpoint:type_name -> tallyboard.v1.Checkpoint
-	52, // 1: tallyboard.v1.Certificate.endorsements:type_name -> tallyboard.v1.Endorsement
-	53, // 2: tallyboard.v1.Certificate.handovers:type_name -> tallyboard.v1.Handover
+	54, // 1: tallyboard.v1.Certificate.endorsements:type_name -> tallyboard.v1.Endorsement
+	55, // 2: tallyboard.v1.Certificate.handovers:type_name -> tallyboard.v1.Handover
 	6,  // 3: tallyboard.v1.StateProof.certificate:type_name -> tallyboard.v1.Certificate
 	7,  // 4: tallyboard.v1.Receipt.state_proof:type_name -> tallyboard.v1.StateProof
-	54, // 5: tallyboard.v1.Receipt.shares:type_name -> tallyboard.v1.ShareSet
+	56, // 5: tallyboard.v1.Receipt.shares:type_name -> tallyboard.v1.ShareSet
 	7,  // 6: tallyboard.v1.JobReceipt.state_proof:type_name -> tallyboard.v1.StateProof
 	12, // 7: tallyboard.v1.Roster.members:type_name -> tallyboard.v1.Member
 	12, // 8: tallyboard.v1.Roster.retired:type_name -> tallyboard.v1.Member
-	55, // 9: tallyboard.v1.Reconfiguration.change:type_name -> tallyboard.v1.Change
-	52, // 10: tallyboard.v1.Reconfiguration.endorsements:type_name -> tallyboard.v1.Endorsement
-	56, // 11: tallyboard.v1.Member.card:type_name -> tallyboard.v1.Card
+	57, // 9: tallyboard.v1.Reconfiguration.change:type_name -> tallyboard.v1.Change
+	54, // 10: tallyboard.v1.Reconfiguration.endorsements:type_name -> tallyboard.v1.Endorsement
+	58, // 11: tallyboard.v1.Member.card:type_name -> tallyboard.v1.Card
 	0,  // 12: tallyboard.v1.Party.role:type_name -> tallyboard.v1.Role
 	18, // 13: tallyboard.v1.Ballot.withdrawals:type_name -> tallyboard.v1.Withdrawals
-	57, // 14: tallyboard.v1.Challenge.spec:type_name -> tallyboard.v1.ChallengeSpec
+	59, // 14: tallyboard.v1.Challenge.spec:type_name -> tallyboard.v1.ChallengeSpec
 	22, // 15: tallyboard.v1.Panel.seats:type_name -> tallyboard.v1.Seat
 	23, // 16: tallyboard.v1.Panel.cells:type_name -> tallyboard.v1.Cell
 	23, // 17: tallyboard.v1.Panel.patches:type_name -> tallyboard.v1.Cell
-	56, // 18: tallyboard.v1.Hospital.card:type_name -> tallyboard.v1.Card
+	58, // 18: tallyboard.v1.Hospital.card:type_name -> tallyboard.v1.Card
 	27, // 19: tallyboard.v1.Hospital.duties:type_name -> tallyboard.v1.Duty
-	56, // 20: tallyboard.v1.Team.card:type_name -> tallyboard.v1.Card
+	58, // 20: tallyboard.v1.Team.card:type_name -> tallyboard.v1.Card
 	31, // 21: tallyboard.v1.Team.entrants:type_name -> tallyboard.v1.Entrant
 	29, // 22: tallyboard.v1.Team.usages:type_name -> tallyboard.v1.Usage
-	39, // 23: tallyboard.v1.Final.sealed:type_name -> tallyboard.v1.Moment
-	35, // 24: tallyboard.v1.Agenda.offers:type_name -> tallyboard.v1.Offer
-	46, // 25: tallyboard.v1.Agenda.disputes:type_name -> tallyboard.v1.Dispute
-	58, // 26: tallyboard.v1.Agenda.next_rules:type_name -> tallyboard.v1.RulesSwitch
+	41, // 23: tallyboard.v1.Final.sealed:type_name -> tallyboard.v1.Moment
+	37, // 24: tallyboard.v1.Agenda.offers:type_name -> tallyboard.v1.Offer
+	48, // 25: tallyboard.v1.Agenda.disputes:type_name -> tallyboard.v1.Dispute
+	60, // 26: tallyboard.v1.Agenda.next_rules:type_name -> tallyboard.v1.RulesSwitch
 	33, // 27: tallyboard.v1.Agenda.timetable:type_name -> tallyboard.v1.Appointment
-	59, // 28: tallyboard.v1.Offer.submission:type_name -> tallyboard.v1.Signed
-	60, // 29: tallyboard.v1.Offer.proof:type_name -> tallyboard.v1.ProofDue
-	59, // 30: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
-	39, // 31: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
-	40, // 32: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
-	41, // 33: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
-	60, // 34: tallyboard.v1.Tally.proof:type_name -> tallyboard.v1.ProofDue
-	61, // 35: tallyboard.v1.Tally.sampling:type_name -> tallyboard.v1.Sampling
-	39, // 36: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
-	62, // 37: tallyboard.v1.Tally.grounds:type_name -> tallyboard.v1.Grounds
-	63, // 38: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
-	39, // 39: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
-	1,  // 40: tallyboard.v1.Job.stopped:type_name -> tallyboard.v1.Cause
-	39, // 41: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
-	39, // 42: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
-	39, // 43: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
-	43, // 44: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
-	44, // 45: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
-	45, // 46: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
-	0,  // 47: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
-	15, // 48: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
-	2,  // 49: tallyboard.v1.Lie.kind:type_name -> tallyboard.v1.Misconduct
-	39, // 50: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
-	64, // 51: tallyboard.v1.Lie.double_signing:type_name -> tallyboard.v1.DoubleSigning
-	59, // 52: tallyboard.v1.Lie.statements:type_name -> tallyboard.v1.Signed
-	61, // 53: tallyboard.v1.Row.sampling:type_name -> tallyboard.v1.Sampling
-	65, // 54: tallyboard.v1.Row.bins:type_name -> tallyboard.v1.Bins
-	3,  // 55: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	35, // 28: tallyboard.v1.Agenda.rescoring:type_name -> tallyboard.v1.RescoreQueue
+	61, // 29: tallyboard.v1.Offer.submission:type_name -> tallyboard.v1.Signed
+	62, // 30: tallyboard.v1.Offer.proof:type_name -> tallyboard.v1.ProofDue
+	61, // 31: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
+	41, // 32: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
+	42, // 33: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
+	43, // 34: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
+	62, // 35: tallyboard.v1.Tally.proof:type_name -> tallyboard.v1.ProofDue
+	63, // 36: tallyboard.v1.Tally.sampling:type_name -> tallyboard.v1.Sampling
+	41, // 37: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
+	64, // 38: tallyboard.v1.Tally.grounds:type_name -> tallyboard.v1.Grounds
+	65, // 39: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
+	41, // 40: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
+	1,  // 41: tallyboard.v1.Job.stopped:type_name -> tallyboard.v1.Cause
+	41, // 42: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
+	41, // 43: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
+	41, // 44: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
+	45, // 45: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
+	46, // 46: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
+	47, // 47: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
+	0,  // 48: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
+	15, // 49: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
+	2,  // 50: tallyboard.v1.Lie.kind:type_name -> tallyboard.v1.Misconduct
+	41, // 51: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
+	66, // 52: tallyboard.v1.Lie.double_signing:type_name -> tallyboard.v1.DoubleSigning
+	61, // 53: tallyboard.v1.Lie.statements:type_name -> tallyboard.v1.Signed
+	63, // 54: tallyboard.v1.Row.sampling:type_name -> tallyboard.v1.Sampling
+	67, // 55: tallyboard.v1.Row.bins:type_name -> tallyboard.v1.Bins
+	3,  // 56: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_state_proto_init() }
@@ -4597,14 +4760,14 @@ func file_tallyboard_v1_state_proto_init() {
 	}
 	file_tallyboard_v1_entry_proto_init()
 	file_tallyboard_v1_state_proto_msgTypes[13].OneofWrappers = []any{}
-	file_tallyboard_v1_state_proto_msgTypes[34].OneofWrappers = []any{}
+	file_tallyboard_v1_state_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_state_proto_rawDesc), len(file_tallyboard_v1_state_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   48,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,7 +30,9 @@ type Board struct {
 	// Groups has the scores by cohort, widest first. Scores over different hospitals are
 	// measured on different patients, so each is ranked only within its group.
 	Groups []Group `json:"groups"`
-	// Scores has the same scores in the order of their publication.
+	// Replaced has the scores that are no longer ranked, because a second score of the same submission is.
+	Replaced []Replaced `json:"replaced"`
+	// Scores has all of those in the order of their publication.
 	Scores    []*score.Score `json:"-"`
 	NotProved []string       `json:"not_proved"`
 
@@ -52,11 +54,19 @@ type Ranked struct {
 	merit float64
 }
 
+// Replaced is a score that left hospitals out, and the tally of the wider one that is ranked in its place.
+type Replaced struct {
+	RescoredAs uint64 `json:"rescored_as"`
+	*score.Score
+}
+
 // New ranks scores by the challenge's metric. final says whether they are those of its final. The caller sets the height.
 func New(spec *wire.ChallengeSpec, scores []*score.Score, final bool) *Board {
+	ranked, replaced := withoutReplaced(scores)
 	b := &Board{
 		Challenge: spec.Name, Final: final, Provisional: ledger.HasFinal(spec) && !final, RankBy: spec.RankBy,
-		Privacy: score.PrivacyOf(spec, new(wire.Row)), Groups: Rank(scores, spec.RankBy), Scores: scores, NotProved: receipt.NotProved, spec: spec,
+		Privacy: score.PrivacyOf(spec, new(wire.Row)), Groups: Rank(ranked, spec.RankBy), Replaced: replaced,
+		Scores: scores, NotProved: receipt.NotProved, spec: spec,
 	}
 	for _, s := range scores {
 		if s.Privacy.ShareSpent > b.Privacy.ShareSpent {
@@ -66,9 +76,28 @@ func New(spec *wire.ChallengeSpec, scores []*score.Score, final bool) *Board {
 	return b
 }
 
+// withoutReplaced goes by the cohort alone, so a second score takes the first one's place even if it is worse.
+func withoutReplaced(scores []*score.Score) (ranked []*score.Score, replaced []Replaced) {
+	second := map[uint64]uint64{} // by the first
+	for _, s := range scores {
+		if s.Rescores != 0 {
+			second[s.Rescores] = s.Tally
+		}
+	}
+	replaced = []Replaced{}
+	for _, s := range scores {
+		if tally, found := second[s.Tally]; found {
+			replaced = append(replaced, Replaced{tally, s})
+		} else {
+			ranked = append(ranked, s)
+		}
+	}
+	return ranked, replaced
+}
+
 // Top returns a copy of the board with only the best n of each group.
 func (b Board) Top(n int) *Board {
-	b.Groups = slices.Clone(b.Groups)
+	b.Groups, b.Replaced = slices.Clone(b.Groups), []Replaced{}
 	for i, group := range b.Groups {
 		b.Groups[i].Scores = group.Scores[:min(n, len(group.Scores))]
 	}
@@ -100,7 +129,9 @@ func Rank(scores []*score.Score, by string) []Group {
 		groups[i].Scores = append(groups[i].Scores, Ranked{Score: s, merit: merit(s.Metric(by), metric)})
 	}
 	for _, g := range groups {
-		slices.SortFunc(g.Scores, func(a, b Ranked) int { return cmp.Or(cmp.Compare(b.merit, a.merit), cmp.Compare(a.Tally, b.Tally)) })
+		slices.SortFunc(g.Scores, func(a, b Ranked) int {
+			return cmp.Or(cmp.Compare(b.merit, a.merit), cmp.Compare(cmp.Or(a.Rescores, a.Tally), cmp.Or(b.Rescores, b.Tally)))
+		})
 		for i := range g.Scores {
 			if g.Scores[i].Rank = i + 1; i > 0 && g.Scores[i].merit == g.Scores[i-1].merit {
 				g.Scores[i].Rank = g.Scores[i-1].Rank

@@ -2,9 +2,11 @@ package board
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
@@ -42,5 +44,22 @@ func TestALowerBrierScoreIsBetter(t *testing.T) {
 	}
 	if ranked := Rank(scores, "brier")[0].Scores; ranked[0].Tally != 2 || ranked[1].Tally != 1 {
 		t.Errorf("got %+v", ranked)
+	}
+}
+
+func TestASecondScoreTakesTheFirstOnesPlaceEvenIfItIsLower(t *testing.T) {
+	scoreOf := func(tally, rescores uint64, accuracy float64, hospitals ...string) *score.Score {
+		s := &score.Score{Tally: tally, Rescores: rescores, Hospitals: hospitals, Records: uint64(len(hospitals))}
+		s.Metrics.Accuracy = &accuracy
+		return s
+	}
+	b := New(&wire.ChallengeSpec{RankBy: "accuracy"}, []*score.Score{scoreOf(1, 0, 0.9, "a"), scoreOf(2, 0, 0.8, "a", "b"), scoreOf(3, 1, 0.7, "a", "b")}, false)
+	if len(b.Groups) != 1 || b.Groups[0].Scores[1].Tally != 3 || len(b.Replaced) != 1 || b.Replaced[0].Tally != 1 || b.Replaced[0].RescoredAs != 3 {
+		t.Fatalf("it ranks %+v, and has replaced %+v", b.Groups, b.Replaced)
+	}
+	var table strings.Builder
+	b.WriteCSV(&table)
+	if lines := strings.Split(table.String(), "\n"); len(lines) != 5 || !strings.HasSuffix(lines[2], ",1,") || !strings.HasPrefix(lines[3], ",,") || !strings.HasSuffix(lines[3], ",,3") {
+		t.Error(table.String())
 	}
 }

@@ -11,57 +11,73 @@ import (
 	"unicode/utf8"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
 // WriteJSON writes the board with every count and figure.
 func (b *Board) WriteJSON(w io.Writer) error { return json.NewEncoder(w).Encode(b) }
 
-// WriteCSV writes a line for each score. The first column numbers the cohorts, widest first,
-// and a rank holds only among the lines of one cohort. An undefined figure is an empty cell.
-// Subgroups come last, each with the figure that the board ranks by.
+// WriteCSV writes a line for each score. The first column numbers the cohorts, widest first, and a rank holds
+// only among the lines of one cohort. Scores that have been replaced come last, with neither. An undefined
+// figure is an empty cell. The last columns are the subgroups, each with the figure that the board ranks by.
 func (b *Board) WriteCSV(w io.Writer) error {
-	shown := b.Metrics()
+	out, shown := csv.NewWriter(w), b.Metrics()
+	out.Write(b.header(shown))
+	for i, group := range b.Groups {
+		for _, s := range group.Scores {
+			out.Write(append([]string{strconv.Itoa(i + 1), strconv.Itoa(s.Rank)}, b.cells(shown, s.Score, 0)...))
+		}
+	}
+	for _, s := range b.Replaced {
+		out.Write(append([]string{"", ""}, b.cells(shown, s.Score, s.RescoredAs)...))
+	}
+	out.Flush()
+	return out.Error()
+}
+
+func (b *Board) header(shown []metrics.Metric) []string {
 	header := []string{"cohort", "rank", "team", "title"}
 	for _, m := range shown {
 		header = append(header, m.Name, m.Name+"_low", m.Name+"_high")
 	}
 	header = append(header, "records", "coverage", "tally", "submission", "model_sha256", "saved", "published", "hospitals",
-		"inference_proved", "proof", "misreported_at_most", "privacy", "sigma", "epsilon_spent")
+		"inference_proved", "proof", "misreported_at_most", "privacy", "sigma", "epsilon_spent", "rescores", "rescored_as")
 	if b.spec.Bins > 0 {
 		header = append(header, "bins_could_hide_auroc", "bins_could_hide_brier")
 	}
-
 	for _, g := range b.spec.Groupings {
 		for _, value := range g.Values {
 			name := text(b.RankBy + " where " + g.Column + " is " + value)
 			header = append(header, name, name+" (low)", name+" (high)")
 		}
 	}
+	return header
+}
 
-	out := csv.NewWriter(w)
-	out.Write(header)
-	for i, group := range b.Groups {
-		hospitals := text(strings.Join(group.Hospitals, " "))
-		for _, s := range group.Scores {
-			cells := []string{strconv.Itoa(i + 1), strconv.Itoa(s.Rank), text(s.Team), text(s.Title)}
-			for _, m := range shown {
-				cells = append(cells, figureCells(&s.Metrics, m.Name)...)
-			}
-			cells = append(cells, strconv.FormatUint(s.Records, 10), number(s.Coverage), strconv.FormatUint(s.Tally, 10),
-				s.Submission, s.Model, s.Saved.Format(time.RFC3339), s.Published.Format(time.RFC3339), hospitals,
-				strconv.FormatBool(s.InferenceProved), string(s.Proof.Extent), strconv.FormatUint(s.Proof.Misreported, 10))
-			cells = append(cells, s.Privacy.Kind, number(s.Privacy.Sigma), number(s.Privacy.EpsilonSpent))
-			if b.spec.Bins > 0 {
-				cells = append(cells, hiddenCells(s.Metrics.BinsCouldHide)...)
-			}
-			for _, g := range s.Subgroups {
-				cells = append(cells, figureCells(&g.Metrics, b.RankBy)...)
-			}
-			out.Write(cells)
-		}
+// cells returns a score's line, from the team on.
+func (b *Board) cells(shown []metrics.Metric, s *score.Score, rescoredAs uint64) []string {
+	cells := []string{text(s.Team), text(s.Title)}
+	for _, m := range shown {
+		cells = append(cells, figureCells(&s.Metrics, m.Name)...)
 	}
-	out.Flush()
-	return out.Error()
+	cells = append(cells, strconv.FormatUint(s.Records, 10), number(s.Coverage), strconv.FormatUint(s.Tally, 10),
+		s.Submission, s.Model, s.Saved.Format(time.RFC3339), s.Published.Format(time.RFC3339), text(strings.Join(s.Hospitals, " ")),
+		strconv.FormatBool(s.InferenceProved), string(s.Proof.Extent), strconv.FormatUint(s.Proof.Misreported, 10),
+		s.Privacy.Kind, number(s.Privacy.Sigma), number(s.Privacy.EpsilonSpent), tallyCell(s.Rescores), tallyCell(rescoredAs))
+	if b.spec.Bins > 0 {
+		cells = append(cells, hiddenCells(s.Metrics.BinsCouldHide)...)
+	}
+	for _, g := range s.Subgroups {
+		cells = append(cells, figureCells(&g.Metrics, b.RankBy)...)
+	}
+	return cells
+}
+
+func tallyCell(number uint64) string {
+	if number == 0 {
+		return ""
+	}
+	return strconv.FormatUint(number, 10)
 }
 
 func figureCells(m *metrics.Metrics, name string) []string {

@@ -34,6 +34,7 @@ type Records struct {
 	features [][]byte       // likewise: their feature commitments, if inference was proved
 	team     *wire.Team     // of a submission
 	final    *wire.Final    // of a finalist
+	first    *wire.Tally    // of a submission that this tally scores again
 	job      *wire.Job      // of a round
 	roster   *wire.Roster
 	panel    *wire.Panel
@@ -104,6 +105,11 @@ func ReadShort(v *ledger.View, number uint64) (r *Records, err error) {
 	}
 	if r.spec = challenge.Spec; r.spec == nil {
 		return nil, fmt.Errorf("the record of %.60q is not whole", r.panel.Challenge)
+	}
+	if r.Tally.Rescores != 0 {
+		if r.first, err = v.Tally(r.Tally.Rescores); err != nil {
+			return nil, err
+		}
 	}
 	if r.Tally.Entered != 0 {
 		if r.final, err = v.Final(r.panel.Challenge); err != nil {

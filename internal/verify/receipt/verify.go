@@ -284,6 +284,13 @@ func (c *check) submission() (string, error) {
 		return "", err
 	}
 	id, panel := ledger.SubmissionID(c.trust.ID, c.Tally.Submission.Author, submission), ledger.TestPanel(submission.Challenge)
+	saved := c.Tally.Saved
+	if c.first != nil {
+		if !bytes.Equal(c.first.Id, id) || c.first.Result == nil {
+			return "", errors.New("the tally does not score again a submission that has a score")
+		}
+		id, saved = ledger.RescoreID(id), c.first.Saved
+	}
 	if c.final != nil {
 		id, panel = ledger.FinalistID(id), ledger.FinalPanel(submission.Challenge)
 	}
@@ -305,11 +312,15 @@ func (c *check) submission() (string, error) {
 	if c.final != nil {
 		return c.finalist(submission)
 	}
-	if at := c.Tally.Saved.TimeMs; at < c.spec.OpensMs || c.spec.ClosesMs != 0 && at >= c.spec.ClosesMs {
+	if at := saved.GetTimeMs(); at < c.spec.OpensMs || c.spec.ClosesMs != 0 && at >= c.spec.ClosesMs {
 		return "", errors.New("the submission was saved while its challenge was not open")
 	}
-	return fmt.Sprintf("%s signed the model with SHA-256 %x for %s, and it was saved at height %d",
-		c.Tally.Team, submission.Model, submission.Challenge, c.Tally.Saved.Height), nil
+	detail := fmt.Sprintf("%s signed the model with SHA-256 %x for %s, and it was saved at height %d",
+		c.Tally.Team, submission.Model, submission.Challenge, saved.GetHeight())
+	if c.first != nil {
+		detail += fmt.Sprintf("; its first score, number %d, left hospitals out, and this is its second", c.first.Number)
+	}
+	return detail, nil
 }
 
 // finalist checks that the tally is its team's only one in the final, began after the close, and has the final's one cohort.

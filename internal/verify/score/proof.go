@@ -46,16 +46,19 @@ func (p Proof) Label() string {
 	return map[Extent]string{Exact: "proved exactly", Sampled: "proved on a sample", None: "not proved"}[p.Extent]
 }
 
-// usualTries is a month of a team's quota. It is assumed if the terms give no end to its submissions.
-const usualTries = 600
+// usualSubmissions is a month of a team's quota. It is assumed if the terms give no end to its submissions.
+const usualSubmissions = 600
 
-// triesIn returns how many scores one team can have on a challenge's open board.
-func triesIn(spec *wire.ChallengeSpec) int {
+// triesIn returns how many scores one team can have on a challenge's open board. A hospital can
+// have any submission scored twice, by staying away from the first tally.
+func triesIn(spec *wire.ChallengeSpec) int { return 2 * submissionsIn(spec) }
+
+func submissionsIn(spec *wire.ChallengeSpec) int {
 	if spec.Noise != nil {
 		return int(spec.Noise.ScoresPerTeam)
 	}
 	if spec.OpensMs == 0 || spec.ClosesMs == 0 {
-		return usualTries
+		return usualSubmissions
 	}
 	return ledger.DailyQuota * int(1+ledger.Day(spec.ClosesMs)-ledger.Day(spec.OpensMs))
 }

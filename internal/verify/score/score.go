@@ -38,6 +38,8 @@ type Score struct {
 	// Entered is set for a score in a final: the tally of the submission that its team sent there.
 	Entered uint64 `json:"entered,omitempty"`
 	Final   bool   `json:"final"`
+	// Rescores is set for a submission's second score: the tally of its first, which left hospitals out.
+	Rescores uint64 `json:"rescores,omitempty"`
 
 	Classes []string `json:"classes"`
 	// Bins are those of the histograms, which the submission brought.
@@ -119,6 +121,7 @@ func describe(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Scor
 		Published:  time.UnixMilli(row.PublishedMs).UTC(),
 		Entered:    row.Entered,
 		Final:      row.Entered != 0,
+		Rescores:   row.Rescores,
 		Classes:    spec.Classes,
 		Bins:       bins,
 		Privacy:    PrivacyOf(spec, row),

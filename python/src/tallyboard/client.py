@@ -185,6 +185,9 @@ class Client:
         Scores over different hospitals are measured on different patients, so a rank holds only within its
         cohort. Cohort 1 is the widest, and board.loc[1] is its ranking. A title that a spreadsheet might run
         has an apostrophe before it. A quorum signed these scores; wait(number) checks the proofs behind one.
+
+        Once hospitals are back, a score that left some out is scored again, and the wider score is listed in its
+        place, with the first one's number under rescores. wait() still gives the first.
         """
         table = _program.output(self._online("leaderboard --csv", challenge=challenge, final=final))
         board = pd.read_csv(
@@ -194,6 +197,8 @@ class Client:
             na_values=[""],
             parse_dates=["saved", "published"],
         ).fillna({"title": ""})
+        board = board[board.rescored_as.isna()].drop(columns="rescored_as")
+        board = board.astype({"cohort": int, "rank": int, "rescores": "Int64"})
         return board.rename(columns={"tally": "number"}).set_index(["cohort", "rank"])
 
     def _as_onnx(self, model: Any, challenge: Challenge, sample: pd.DataFrame | None) -> bytes:

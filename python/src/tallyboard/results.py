@@ -169,6 +169,10 @@ class Score(Result):
     team: str
     title: str
     final: bool
+    rescores: int | None
+    """If this is a submission's second score, the number of its first, which left hospitals out."""
+    rescored_as: int | None
+    """If this is such a first score, the number of the second, once that has begun. Only wait() knows of it."""
     hospitals: tuple[str, ...]
     """The cohort. Scores over different hospitals are measured on different patients."""
     coverage: float
@@ -198,6 +202,8 @@ class Score(Result):
             team=raw["team"],
             title=raw.get("title", ""),
             final=raw["final"],
+            rescores=raw.get("rescores"),
+            rescored_as=checked.get("rescored_as"),
             hospitals=tuple(raw["hospitals"]),
             coverage=raw["coverage"],
             bins=raw.get("bins"),
@@ -226,6 +232,8 @@ class Score(Result):
                     **self.bins_could_hide
                 )
             )
+        if self.rescored_as:
+            lines.append(f"It left hospitals out, so number {self.rescored_as} takes its place in the ranking.")
         unchecked = self.inference_proved and not self.inference_checked
         extent = "but for its proofs of inference, which need the model" if unchecked else "in full"
         lines.append(str(self.privacy))

@@ -1,0 +1,77 @@
+package audit_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// withOutage has so many submissions scored while the last of ten hospitals is away, and then brings it back.
+func withOutage(noise *wire.Noise, submissions int) *ledgertest.Consortium {
+	c := ledgertest.New(1)
+	spec := c.Spec("sepsis")
+	spec.Noise = noise
+	c.Launch(spec, slices.Repeat([]uint64{10}, 10), "ada")
+	for i := range submissions {
+		number := c.Save("ada", "sepsis", fmt.Sprint(i))
+		vouch := new(wire.Vouch)
+		for seat := range uint32(9) {
+			vouch.Reports = append(vouch.Reports, ledgertest.MadeUp(number, seat, ""))
+		}
+		c.Accept(c.Vouches(c.Quorum(), vouch)...)
+		for c.Tally(number).Seal == nil {
+			c.Block()
+		}
+		c.PretendToPublish(number)
+	}
+	c.Accept(c.Working(ledgertest.HospitalName(9)))
+	return c
+}
+
+// Tallies 3 and 4 score 1 and 2 again.
+func TestRecordOfSecondScores(t *testing.T) {
+	c := withOutage(nil, 2)
+	c.Collect(3)
+	for _, test := range []struct {
+		name, key string
+		rewrite   func(*wire.Tally)
+		says      string
+	}{
+		{"nothing is wrong", "", nil, ""},
+		{"another model for free", "tally/3", func(t *wire.Tally) { t.Submission = c.Tally(2).Submission }, "is not the submission of tally 1"},
+		{"a third try", "tally/4", func(t *wire.Tally) { t.Rescores, t.Submission = 1, c.Tally(1).Submission }, "for a third time"},
+		{"a second score scored again", "tally/4", func(t *wire.Tally) { t.Rescores, t.Submission = 3, c.Tally(1).Submission }, "is not the submission of tally 3"},
+		{"other hospitals, and no more", "tally/3", func(t *wire.Tally) {
+			if t.Seal != nil {
+				t.Seal.Cohort, t.Seal.Reports = t.Seal.Cohort[5:], t.Seal.Reports[5:]
+			}
+		}, "no wider a cohort"},
+	} {
+		names, findings := failed(recordWith(c, test.key, rewriting(test.rewrite)).Check())
+		if slices.Equal(names, []string{"rescoring"}) != (test.says != "") || !strings.Contains(findings, test.says) || (test.says == "" && findings != "") {
+			t.Errorf("%s: findings in %q, want %q:\n%s", test.name, names, test.says, findings)
+		}
+	}
+}
+
+// The budget has ten scores to spare, and the narrow cohorts use most of that.
+func TestSecondScoresSpendOnlyWhatIsSpare(t *testing.T) {
+	const promised, submitted = 200, 9
+	noise := &wire.Noise{Budget: 1e9, Delta: 1e-6, Teams: 1, ScoresPerTeam: promised}
+	c := withOutage(noise, submitted)
+	agenda, account := ledgertest.Must(c.View().Agenda()), ledgertest.Must(c.View().Account(ledger.TestPanel("sepsis")))
+	if again := agenda.Tallies - submitted; again == 0 || again == submitted || len(agenda.Rescoring) > 0 {
+		t.Errorf("%d of %d are scored again, and the queue is %v", again, submitted, agenda.Rescoring)
+	}
+	if left := (noise.Budget - account.Spent - account.Reserved) / c.Tally(1).Reserved; left != promised-submitted {
+		t.Errorf("the budget has %d scores left, and the team was promised %d more", left, promised-submitted)
+	}
+	if names, findings := failed(recordWith(c, "", nil).Check()); len(names) > 0 {
+		t.Error(findings)
+	}
+}

@@ -1,0 +1,64 @@
+package bench
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
+)
+
+// rescoringPatience is how long the wait for scores over everyone goes on without a new one.
+// It is longer than a hospital takes to be counted on again.
+const rescoringPatience = 40 * time.Second
+
+// awaitRescoring waits, after the clock has stopped, until no score is ranked apart or no more are scored again.
+// It does not wait if a hospital is away for good.
+func (d *driver) awaitRescoring(ctx context.Context) error {
+	for _, f := range d.plan.Faults {
+		if f.For == nil && (f.Who == workload.Hospital || f.Who == workload.LargestHospital) {
+			return nil
+		}
+	}
+	c, err := d.newClient()
+	if err != nil {
+		return err
+	}
+	for last, changed := -1, time.Now(); time.Since(changed) < rescoringPatience; {
+		apart := 0
+		for _, challenge := range d.plan.Challenges {
+			asking, cancel := context.WithTimeout(ctx, rescoringPatience)
+			board, err := c.Leaderboard(asking, challenge.Name)
+			cancel()
+			if err != nil {
+				return ctx.Err() // reading back will say what is wrong
+			}
+			apart += rankedApart(board.Scores, len(d.history.hospitals))
+		}
+		if apart == 0 {
+			break
+		}
+		if last < 0 {
+			d.say("waiting for %d scores that left hospitals out to be scored again", apart)
+		}
+		if apart != last {
+			last, changed = apart, time.Now()
+		}
+		wait.For(ctx, time.Second)
+	}
+	return ctx.Err()
+}
+
+// rankedApart returns how many scores leave some of so many hospitals out, and have not been replaced.
+func rankedApart(scores []*score.Score, hospitals int) (apart int) {
+	for _, s := range scores {
+		if len(s.Hospitals) < hospitals {
+			apart++
+		}
+		if s.Rescores != 0 {
+			apart--
+		}
+	}
+	return apart
+}

@@ -51,10 +51,7 @@ func (a *app) try(ctx context.Context, spec *wire.ChallengeSpec, model []byte, s
 	if _, offScale := errors.AsType[*records.RowError](err); offScale {
 		return nil, fmt.Errorf("%s: %w", s.name, err)
 	}
-	if err != nil {
-		return nil, err
-	}
-	return &trialReport{s.name, result}, nil
+	return &trialReport{s.name, result}, err
 }
 
 func (a *app) warnOf(t *trialReport) {
@@ -132,8 +129,9 @@ func (a *app) chooseBins(ctx context.Context, c *cli.Connection, name string, mo
 	switch {
 	case wire.ReasonOf(err) == wire.Reason_REASON_BAD_MODEL:
 		return bins, nil // the members' verdict is the one that counts
-	case errors.Is(err, trial.ErrCannotRun) && bins != nil:
-		return bins, nil
+	case errors.Is(err, trial.ErrCannotRun) && ctx.Err() == nil && t.Bins != nil:
+		a.Note("warning: %v. Nothing checks that its score will be near its exact one; see that its output is a risk, and not a logit.", err)
+		return t.Bins, nil
 	case errors.Is(err, trial.ErrCannotRun) && ctx.Err() == nil:
 		a.Note("warning: %v. It gets the standard bins of risk, which suit it only if it is roughly calibrated; --risks fits them to it.", err)
 		return nil, nil

@@ -1,13 +1,16 @@
 package trial
 
 import (
+	"errors"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/eval/ort"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
@@ -62,6 +65,18 @@ func TestAScoreThatWouldBeFarOffIsStopped(t *testing.T) {
 				t.Errorf("%s: the exact AUROC is given as %v, and is %v", name, r.Exact.AUROC, want)
 			}
 		}
+	}
+}
+
+func TestWithoutARuntimeTheIntegerModelGivesTheBins(t *testing.T) {
+	spec, b := defaultTerms(64, "x"), onnx.NewBuilder()
+	b.Output(b.Op("Sigmoid", []string{b.Input("x", onnx.DataType_FLOAT, 1)}), onnx.DataType_FLOAT, 1)
+	sample := patients(spec, rand.New(rand.NewPCG(1, 2)))
+	want := must(Run(t.Context(), spec, b.Model().Bytes(), sample, nil)).Bins.Edges
+	t.Setenv(ort.PathVariable, "nowhere")
+	got, err := Run(t.Context(), spec, b.Model().Bytes(), sample, nil)
+	if !errors.Is(err, ErrCannotRun) || !slices.EqualFunc(got.Bins.GetEdges(), want, func(a, b float32) bool { return max(a/b, b/a) < 1.3 }) {
+		t.Errorf("got %v and the edges %v, want them near %v", err, got.Bins.GetEdges(), want)
 	}
 }
 

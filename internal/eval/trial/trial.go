@@ -62,6 +62,9 @@ type answers struct {
 
 // Run tries a model on a sample, with or without labels. If the sample is nil, it makes records up.
 // If bins is nil, it chooses them. A model that admission refuses gives a [*wire.Refusal].
+//
+// With [ErrCannotRun], the result has only bins: those that were given, or else those of the
+// integer model, which needs no sandbox. They are nil if there is no such model either.
 func Run(ctx context.Context, spec *wire.ChallengeSpec, file []byte, sample *records.Set, bins *wire.Bins) (*Result, error) {
 	admission, err := proving.Admit(spec, file, bins)
 	if err != nil {
@@ -83,7 +86,11 @@ func Run(ctx context.Context, spec *wire.ChallengeSpec, file []byte, sample *rec
 	}
 	predictions, err := predict(ctx, admission.Admitted, sample)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrCannotRun, err)
+		err = fmt.Errorf("%w: %w", ErrCannotRun, err)
+		if admission.Proved != nil && bins == nil && spec.Bins > 0 {
+			bins = binning.Choose(spec, admission.Proved.Risks(integers), source)
+		}
+		return &Result{Bins: bins}, err
 	}
 	r := &Result{Records: len(predictions), Warnings: []string{}, Bins: bins}
 	own := r.read(spec, predictions)

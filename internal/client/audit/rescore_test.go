@@ -64,6 +64,7 @@ func TestSecondScoresSpendOnlyWhatIsSpare(t *testing.T) {
 	const promised, submitted = 200, 9
 	noise := &wire.Noise{Budget: 1e9, Delta: 1e-6, Teams: 1, ScoresPerTeam: promised}
 	c := withOutage(noise, submitted)
+	c.Block() // one block takes only eight from the queue
 	agenda, account := ledgertest.Must(c.View().Agenda()), ledgertest.Must(c.View().Account(ledger.TestPanel("sepsis")))
 	if again := agenda.Tallies - submitted; again == 0 || again == submitted || len(agenda.Rescoring) > 0 {
 		t.Errorf("%d of %d are scored again, and the queue is %v", again, submitted, agenda.Rescoring)

@@ -15,6 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
 
@@ -26,6 +27,7 @@ type Option struct {
 	request RequestSwap
 	cost    func(*model.Model)
 	results ResultsSwap
+	noise   func(form *ledger.Form, noise []uint64)
 }
 
 // A RequestSwap returns what to send to one member in place of a request, or the failure that the hospital
@@ -40,6 +42,9 @@ type ResultsSwap func(ctx context.Context, tally uint64, results *proving.Result
 
 // WithResults passes the results of every proved model through swap.
 func WithResults(swap ResultsSwap) Option { return Option{results: swap} }
+
+// WithNoise lets change alter the noise that the hospital has drawn for a report.
+func WithNoise(change func(form *ledger.Form, noise []uint64)) Option { return Option{noise: change} }
 
 // WithCosts lets change alter the costs of each model that is to run in the sandbox.
 func WithCosts(change func(*model.Model)) Option { return Option{cost: change} }

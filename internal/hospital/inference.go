@@ -98,7 +98,7 @@ func (t *task) computeProved(ctx context.Context, m *proving.Model) (blob []byte
 
 	var proved, proof []byte
 	err = t.onCores(ctx, "prove_inference", work.Prove, func(cores int) (err error) {
-		proved, kept, err = t.set.encrypt(&t.form, t.key, results.Counts)
+		proved, kept, err = t.set.encrypt(&t.form, t.withNoise(results.Counts))
 		if err == nil {
 			proof, err = results.Prove(ctx, sample, proved, kept.Counts, [seedSize]byte(kept.Seed), cores)
 		}

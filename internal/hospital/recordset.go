@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
@@ -153,21 +152,20 @@ func (s *recordSet) countPredictions(layout counts.Layout, predictions *sandbox.
 
 // report returns the signed blob of a report with no proof of inference, and the audit record that an audit of it needs.
 func (s *recordSet) report(form *ledger.Form, key *identity.Key, counts []uint64) ([]byte, auditRecord, error) {
-	proved, kept, err := s.encrypt(form, key, counts)
+	proved, kept, err := s.encrypt(form, counts)
 	if err != nil {
 		return nil, auditRecord{}, err
 	}
 	return form.Blob(key, proved, nil, nil), kept, nil
 }
 
-// encrypt returns the ciphertexts and their row proof, for the counts and any noise that the tally calls for.
+// encrypt returns the ciphertexts and their row proof. counts ends with the noise, if the tally has any.
 // The ciphertexts' seed is fresh and not derived, so a hospital on an old disk cannot use one twice.
-func (s *recordSet) encrypt(form *ledger.Form, key *identity.Key, counts []uint64) ([]byte, auditRecord, error) {
+func (s *recordSet) encrypt(form *ledger.Form, counts []uint64) ([]byte, auditRecord, error) {
 	statement, err := form.Statement()
 	if err != nil {
 		return nil, auditRecord{}, err
 	}
-	counts = slices.Concat(counts, form.Noise(key, counts))
 	var seed [seedSize]byte
 	rand.Read(seed[:])
 	proved, err := form.Key.SeededReport(statement, counts, form.Key.Openings(s.statement, s.classCounts, s.anchorSeed), seed)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -147,7 +148,18 @@ func (t *task) compute(ctx context.Context, m subject) (blob []byte, kept auditR
 	if _, err := prover.wait(ctx); err != nil {
 		return nil, kept, err
 	}
-	return t.set.report(&t.form, t.key, counts)
+	return t.set.report(&t.form, t.key, t.withNoise(counts))
+}
+
+// withNoise returns all that a report encrypts: the true counts, and then their noise if the tally has any.
+func (t *task) withNoise(counts []uint64) []uint64 {
+	noise := t.form.Noise(t.key, counts)
+	for _, option := range t.options {
+		if option.noise != nil {
+			option.noise(&t.form, noise)
+		}
+	}
+	return slices.Concat(counts, noise)
 }
 
 // deliver sees a report to the members, for as long as the ledger shows it owed.

@@ -44,7 +44,7 @@ func SizeFinalNoise(spec *wire.ChallengeSpec, hospitals, finalists int) Sizing {
 }
 
 func sizeNoise(spec *wire.ChallengeSpec, share uint64, hospitals int) Sizing {
-	hospitals = max(hospitals, int(spec.MinHospitals))
+	share, hospitals = min(share, mostForOneScore(spec.Noise)), max(hospitals, int(spec.MinHospitals))
 	return Sizing{Share: share, Hospitals: hospitals, Width: privacy.WidthFor(share, Layout(spec).Tables(), hospitals)}
 }
 
@@ -54,8 +54,10 @@ func PromisedScores(noise *wire.Noise) uint64 {
 }
 
 func shareOfBudget(noise *wire.Noise) uint64 {
-	return noise.Budget * 100 / (PromisedScores(noise) * (100 + sparePercent))
+	return min(noise.Budget*100/(PromisedScores(noise)*(100+sparePercent)), mostForOneScore(noise))
 }
+
+func mostForOneScore(noise *wire.Noise) uint64 { return noise.Budget / privacy.FewestScores }
 
 func checkNoise(spec *wire.ChallengeSpec) error {
 	switch noise := spec.Noise; {
@@ -182,7 +184,7 @@ func (v *View) checkAffordable(t *wire.Tally, hospitals int) error {
 func (v *View) affordableCohort(t *wire.Tally, least int) int {
 	spec, available := v.specOf(t.Panel), t.Reserved
 	if t.Entered == 0 {
-		available += unreserved(spec.Noise, accounts.get(v, t.Panel))
+		available = min(available+unreserved(spec.Noise, accounts.get(v, t.Panel)), mostForOneScore(spec.Noise))
 	}
 	return least + sort.Search(maxSeats, func(more int) bool { return SealCost(spec, t, least+more) <= available })
 }

@@ -81,7 +81,7 @@ func (t *tour) run(ctx context.Context) (err error) {
 	t.say("Tallyboard scores medical AI models on hospitals' records, which nobody else ever sees. " +
 		"This is the real system on one machine: only the records are synthetic.")
 	t.chooseSizes()
-	if t.consortium, err = local.LayOutSample(t.dir, t.binary, t.sizes); err != nil {
+	if t.consortium, err = local.LayOutSample(t.dir, t.binary, t.sizes, probeChallenges()...); err != nil {
 		return err
 	}
 	defer t.consortium.Close()
@@ -95,6 +95,7 @@ func (t *tour) run(ctx context.Context) (err error) {
 		{"Read the leaderboard", t.leaderboard},
 		{"Check a receipt", t.verify},
 		{"Try to cheat", t.tamper},
+		{"Try to read patients' records", t.probe},
 		{"Train a model together", t.train},
 		{"Catch a hospital that lies", t.catchLiar},
 	} {
@@ -160,7 +161,7 @@ func (t *tour) submit(ctx context.Context) error {
 }
 
 func (t *tour) leaderboard(ctx context.Context) error {
-	t.say("Anyone can read the scores. No hospital's own result is among them, or anywhere else outside that hospital.")
+	t.say("Anyone can read the scores. No hospital's own result is among them.")
 	return t.show(ctx, "leaderboard", "--challenge", demoChallenge)
 }
 

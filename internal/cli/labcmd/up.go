@@ -27,10 +27,11 @@ func (a *app) up() *cobra.Command {
 		Long: `Run a whole consortium on this machine, until Ctrl-C. Each member and hospital is its own process,
 with its own key, folder and log. Run it again on the same folder to carry on where it stopped.
 
-By default there are two challenges on synthetic records, with sample data and sample models.
+By default there are two challenges on synthetic records, with sample data and sample models:
+"diagnosis" has noise, and "mortality" has exact counts.
 For a challenge of your own, give its file and a folder with a .csv, .parquet or .npz file for each hospital.
 Training sets go in its subfolder "training", and the test sets of a final in "final", under the same names.
-Hospitals here join any training job.`,
+Hospitals here join any training job, and allow exact counts where the challenge asks for them.`,
 		Args: cobra.NoArgs,
 	}
 	var dir string

@@ -9,6 +9,9 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
+// fewestScores is written again, like the other promises' numbers.
+const fewestScores = 16
+
 // noise works out what each score cost from its noise and its cohort, and holds
 // the total against the challenge's budget and against the ledger's own account.
 func (r *Record) noise(scores []*wire.Tally) Check {
@@ -38,6 +41,8 @@ func (r *Record) noise(scores []*wire.Tally) Check {
 			accounts[t.Panel].Reserved += t.Reserved
 		case hospitals < 2 || t.Seal.Cost != noiseCost(1+len(spec.Groupings), hospitals, t.NoiseWidth):
 			c.find("tally %d was not charged what its noise and its cohort cost", t.Number)
+		case t.Seal.Cost > spec.Noise.Budget/fewestScores:
+			c.find("tally %d takes more of the privacy budget than one score may", t.Number)
 		default:
 			accounts[t.Panel].Spent += t.Seal.Cost
 		}

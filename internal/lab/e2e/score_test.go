@@ -84,6 +84,10 @@ func (c *cluster) checkCounts(m *model, s *score.Score) {
 	if len(cohort) < ledger.MinHospitals || s.Model != fmt.Sprintf("%x", wire.Hash(m.file)) {
 		c.t.Fatalf("tally %d is of model %s over hospitals %v", s.Tally, s.Model, cohort)
 	}
+	if noise := m.task.file.Noise; !noise.Off {
+		c.checkNoisyCounts(m, s)
+		return
+	}
 	if want := m.matrix(cohort...); !reflect.DeepEqual(s.Matrix, want) {
 		c.t.Fatalf("tally %d has the matrix %v, and in the clear it is %v", s.Tally, s.Matrix, want)
 	}

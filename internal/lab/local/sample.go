@@ -29,6 +29,8 @@ const (
 	sampleFile    = "sample.csv"
 	sampleJob     = "job.toml"
 	sampleRecords = 2000
+	// guestTeams more teams can be invited to the sample challenge with noise.
+	guestTeams = 5
 )
 
 // Sizes says how large a consortium to lay out.
@@ -43,8 +45,8 @@ type Sizes struct {
 
 // LayOutSample lays out a consortium to try things on. Its challenges, "diagnosis" with ten classes
 // and "mortality" with two, have synthetic records, and come with what [Consortium.Samples] lists.
-// The second proves inference.
-func LayOutSample(dir, binary string, sizes Sizes) (*Consortium, error) {
+// The first has noise. The second has exact counts, and proves inference. Any others are added as they are.
+func LayOutSample(dir, binary string, sizes Sizes, others ...Challenge) (*Consortium, error) {
 	w := &workload.Workload{
 		Name:      "sample",
 		Members:   sizes.Members,
@@ -52,7 +54,7 @@ func LayOutSample(dir, binary string, sizes Sizes) (*Consortium, error) {
 		Hospitals: workload.Hospitals{Count: sizes.Hospitals, Records: sizes.Hospitals * sizes.Records, SizeSkew: 0.5},
 		Teams:     workload.Teams{Count: sizes.Teams},
 		Challenges: []workload.Challenge{
-			{Name: "diagnosis", Share: 1, Classes: 10, Features: 32, Ciphertexts: 200, LabelSkew: 1, MinHospitals: ledger.MinHospitals},
+			{Name: "diagnosis", Share: 1, Classes: 10, Features: 32, Ciphertexts: 200, LabelSkew: 1, MinHospitals: ledger.MinHospitals, Noise: true},
 			{Name: "mortality", Share: 1, Classes: 2, Features: 32, Ciphertexts: 200, LabelSkew: 1, MinHospitals: ledger.MinHospitals, ProveInference: true},
 		},
 		Models: []workload.Model{
@@ -91,6 +93,10 @@ func LayOutSample(dir, binary string, sizes Sizes) (*Consortium, error) {
 			return nil, err
 		}
 	}
+	// So few records can bear the noise for only a few scores.
+	noise := plan.Challenges[0].File.Noise
+	noise.Teams, noise.ScoresPerTeam = uint32(sizes.Teams+guestTeams), 2*ledger.DailyQuota
+	plan.Challenges = append(plan.Challenges, others...)
 	c, err := LayOut(dir, binary, plan)
 	if err != nil {
 		return nil, err

@@ -11,6 +11,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -129,5 +131,15 @@ func (h *rogueHospital) steal(ctx context.Context, own *wire.Report) ([]byte, er
 				return report.Proved, nil
 			}
 		}
+	}
+}
+
+func (h *rogueHospital) skew(form *ledger.Form, noise []uint64) {
+	if h.lie() != Skew {
+		return
+	}
+	clear(noise)
+	for cell := 0; cell < len(noise); cell += len(form.Spec.Classes) + 1 {
+		noise[cell] = privacy.Width(form.Tally.NoiseWidth).Bound()
 	}
 }

@@ -82,6 +82,9 @@ func (s *outgoing) Send(message any) error {
 			if message.GetShare() != nil {
 				messages[i] = s.member.falseShare(message)
 			}
+			if share := message.GetNoiseCoin(); share != nil {
+				messages[i] = &wire.GossipMessage{Is: &wire.GossipMessage_NoiseCoin{NoiseCoin: &wire.NoiseCoinShare{Tally: share.Tally, Share: falsified(share.Share)}}}
+			}
 		}
 	case workload.Bluff:
 		more := s.member.bluffs.from(s.sent)

@@ -37,6 +37,10 @@ const Favour workload.Action = "favour"
 // this stands for a hole in the cost model.
 const Underrate workload.Action = "underrate"
 
+// Skew makes a hospital choose its noise to flatter a model: the most that it can prove
+// on the right answers, and none on the wrong ones. It is for challenges without bins.
+const Skew workload.Action = "skew"
+
 // lieFile lies beside a node's settings, so that it outlasts a restart.
 const lieFile = "lie"
 
@@ -108,7 +112,7 @@ func RunHospital(ctx context.Context, config string, log *slog.Logger) error {
 	}
 	defer c.Close()
 	h := newRogueHospital(l, c)
-	return hospital.Run(ctx, cfg, log, hospital.WithRequests(h.change), hospital.WithResults(h.falsify), hospital.WithCosts(h.underrate))
+	return hospital.Run(ctx, cfg, log, hospital.WithRequests(h.change), hospital.WithResults(h.falsify), hospital.WithCosts(h.underrate), hospital.WithNoise(h.skew))
 }
 
 // falsified changes the lowest bit of a proof's last scalar. It still parses, so only checking it can tell.

@@ -15,6 +15,7 @@ const (
 	outageEvery     = 2 // one workload in so many has an outage of the whole ledger
 	provingEvery    = 3
 	exactEvery      = 4 // of those that prove
+	noiseEvery      = 2
 	trainingEvery   = 2
 	hospitalsAtOnce = 3
 )
@@ -58,6 +59,7 @@ func Generate(seed int64) *Workload {
 	}
 	w.addOtherWork(draw.Stream(seed, "generated proofs and training"))
 	w.addSampling(draw.Stream(seed, "generated samples"))
+	w.Challenges[1].Noise = draw.Stream(seed, "generated noise").IntN(noiseEvery) == 0
 	slices.SortStableFunc(w.Faults, func(a, b Fault) int { return int(10 * (a.At - b.At)) })
 	return w
 }

@@ -17,6 +17,9 @@ type Width uint32
 const (
 	// MinWidth keeps the ends of the sum's range, where a record would show, far less likely than δ.
 	MinWidth Width = 2
+	// FewestScores is among how many scores a budget must be shared at least. Narrow noise has lighter tails than a
+	// Gaussian, and only the sum of several scores' losses is close enough to one: a single score would exceed δ.
+	FewestScores = 16
 	// MinScoreDelta is the least δ for which the tests confirm that charge by an exact convolution.
 	MinScoreDelta = 1e-8
 

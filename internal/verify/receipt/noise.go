@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
@@ -17,8 +18,11 @@ func (c *check) noise() (string, error) {
 	if c.spec.Noise == nil {
 		return "", nil
 	}
-	if seal.Cost != ledger.SealCost(c.spec, t, len(seal.Cohort)) || seal.Spent < seal.Cost || seal.Spent > c.spec.Noise.Budget {
-		return "", errors.New("the score was not charged for its cohort, or is beyond the privacy budget")
+	if seal.Cost != ledger.SealCost(c.spec, t, len(seal.Cohort)) || seal.Spent < seal.Cost {
+		return "", errors.New("the score was not charged what its noise and its cohort cost")
+	}
+	if budget := c.spec.Noise.Budget; seal.Spent > budget || seal.Cost > budget/privacy.FewestScores {
+		return "", errors.New("the score has too little noise for the privacy budget")
 	}
 	row, err := ledger.RowOf(t)
 	if err != nil {

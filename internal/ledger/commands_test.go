@@ -65,6 +65,9 @@ func (s *scenario) run(text string) {
 				s.print("variant %s", variant)
 			}
 		}
+	case "account": // PANEL
+		account := ledgertest.Must(s.View().Account(w[1]))
+		s.print("%d spent, %d reserved", account.Spent, account.Reserved)
 	case "quota": // TEAM
 		team := ledgertest.Must(s.View().Team(s.Key(w[1]).Public()))
 		s.print("%d left", ledger.QuotaLeft(team, ledger.Day(s.At.TimeMs)))
@@ -264,8 +267,9 @@ func (s *scenario) vouch(c command) *wire.Vouch {
 		v.FalseShares = append(v.FalseShares, &wire.ShareRef{Tally: tally, Member: uint32(number(w[3])), Hash: wire.Hash([]byte(variant))})
 	case "shared": // MEMBERS TALLY
 		v.Shared = []uint64{tally}
-	case "opened": // MEMBERS TALLY COUNTS
+	case "opened": // MEMBERS TALLY COUNTS, with coin=LETTER
 		v.Decryptions = []*wire.Decryption{{Tally: tally, ShareSet: wire.Hash(nil), Sharing: uint32(number(c.option("sharing", "1")))}}
+		v.Decryptions[0].Coin = bytes.Repeat([]byte(c.options["coin"]), 32)
 		for _, count := range list(w[3]) {
 			v.Decryptions[0].Counts = append(v.Decryptions[0].Counts, uint64(count))
 		}
@@ -275,7 +279,7 @@ func (s *scenario) vouch(c command) *wire.Vouch {
 	return v
 }
 
-// spec takes k=, silence=, stall=, final= for its patience, sample=LETTER, and opens= and closes= after the founding.
+// spec takes k=, silence=, stall=, final= for its patience, sample=LETTER, noise=TEAMSxSCORES with budget=, and opens= and closes= after the founding.
 func (s *scenario) spec(name string, c command) *wire.ChallengeSpec {
 	spec := s.Spec(name)
 	spec.MinHospitals = uint32(number(c.option("k", "5")))
@@ -285,6 +289,9 @@ func (s *scenario) spec(name string, c command) *wire.ChallengeSpec {
 		if after, ok := c.options[name]; ok {
 			*timeMs = ledgertest.Founded.UnixMilli() + millis(after)
 		}
+	}
+	if teams, scores, ok := strings.Cut(c.options["noise"], "x"); ok {
+		spec.Noise = &wire.Noise{Budget: number(c.option("budget", "21000000")), Delta: 1e-6, Teams: uint32(number(teams)), ScoresPerTeam: uint32(number(scores))}
 	}
 	if file, ok := c.options["sample"]; ok {
 		spec.Sample = ledger.SampleOf("sample.csv", sampleFile(file))

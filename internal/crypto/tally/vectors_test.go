@@ -23,6 +23,7 @@ type vector struct {
 	Key     vectors.Hex    `json:"key"`
 	Context string         `json:"context,omitempty"`
 	Reports []vectorReport `json:"reports,omitempty"`
+	Coin    vectors.Hex    `json:"coin,omitempty"`
 	Shares  []vectorShare  `json:"shares,omitempty"`
 	Counts  []uint64       `json:"counts,omitempty"`
 }
@@ -32,6 +33,7 @@ type vectorReport struct {
 	Bounds    []uint64    `json:"bounds"`
 	Decrypted int         `json:"opened"`
 	Bytes     vectors.Hex `json:"bytes"`
+	Noised    []int       `json:"noised,omitempty"`
 }
 
 type vectorShare struct {
@@ -46,7 +48,7 @@ func readVectors(tb testing.TB) []vector {
 }
 
 func (r vectorReport) sent() SentReport {
-	return SentReport{Statement: &Statement{Context: []byte(r.Context), Bounds: r.Bounds}, Decrypted: r.Decrypted, Bytes: r.Bytes}
+	return SentReport{Statement: &Statement{Context: []byte(r.Context), Bounds: r.Bounds}, Decrypted: r.Decrypted, Noised: r.Noised, Bytes: r.Bytes}
 }
 
 func (v vector) sum() (*Sum, error) {
@@ -62,7 +64,11 @@ func (v vector) sum() (*Sum, error) {
 	if err := errors.Join(errs...); err != nil {
 		return nil, err
 	}
-	return key.Sum([]byte(v.Context), reports)
+	sum, err := key.Sum([]byte(v.Context), reports)
+	if err != nil {
+		return nil, err
+	}
+	return sum.WithNoise(v.Coin)
 }
 
 // check does what the checker of a receipt does, and then opens the sum too.
@@ -94,7 +100,11 @@ func TestVectors(t *testing.T) {
 			Cases: makeVectors(t),
 		})
 	}
-	for _, v := range readVectors(t) {
+	checkVectors(t, readVectors(t))
+}
+
+func checkVectors(t *testing.T, cases []vector) {
+	for _, v := range cases {
 		t.Run(v.Name, func(t *testing.T) {
 			if opened, err := v.check(); v.Reason != "" {
 				wantRefusal(t, err, v.Reason)
@@ -110,7 +120,7 @@ func TestVectors(t *testing.T) {
 func newVector(name string, key *Key, reports []SentReport, shares []SentShare, counts ...uint64) vector {
 	v := vector{Name: name, Key: key.Bytes(), Context: testContext, Counts: counts}
 	for _, r := range reports {
-		v.Reports = append(v.Reports, vectorReport{string(r.Statement.Context), r.Statement.Bounds, r.Decrypted, r.Bytes})
+		v.Reports = append(v.Reports, vectorReport{string(r.Statement.Context), r.Statement.Bounds, r.Decrypted, r.Bytes, r.Noised})
 	}
 	for _, s := range shares {
 		v.Shares = append(v.Shares, vectorShare{s.Member, s.Bytes})

@@ -18,7 +18,14 @@ import (
 )
 
 func TestSharesThatEveryMemberHasLostAreMadeAgain(t *testing.T) {
-	k := newTask("sepsis", 5)
+	loseEveryShare(t, newTask("sepsis", 5))
+}
+
+func TestSharesOfAScoreWithNoiseAreMadeAgainWithItsCoin(t *testing.T) {
+	loseEveryShare(t, newTask("sepsis", 5).withNoise(3, 20))
+}
+
+func loseEveryShare(t *testing.T, k *task) {
 	c := start(t, setup{tasks: []*task{k}, configure: withMonitor})
 	s := c.submit(k.linear(0))
 	c.scoreOver(5, s)

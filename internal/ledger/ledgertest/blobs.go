@@ -78,13 +78,18 @@ func (c *Consortium) Counts(number uint64, seat uint32) []uint64 {
 // Report returns the blob of a good report. Each call gives a different one.
 func (c *Consortium) Report(number uint64, seat uint32) []byte {
 	hospital, form := c.form(number, seat)
-	var anchors []tally.Opening
-	if form.Job == nil {
-		anchors = form.Key.Openings(c.enrolled(hospital, form.Tally.Panel, form.Spec, form.Enrolment))
-	}
 	counts := c.Counts(number, seat)
 	counts = append(counts, form.Noise(c.Key(hospital), counts)...)
-	return form.Blob(c.Key(hospital), Must(form.Key.Report(Must(form.Statement()), counts, anchors)), nil, nil)
+	return form.Blob(c.Key(hospital), Must(form.Key.Report(Must(form.Statement()), counts, c.Anchors(number, seat))), nil, nil)
+}
+
+// Anchors returns the openings of the class counts that a seat's report is tied to. A round of training has none.
+func (c *Consortium) Anchors(number uint64, seat uint32) []tally.Opening {
+	hospital, form := c.form(number, seat)
+	if form.Job != nil {
+		return nil
+	}
+	return form.Key.Openings(c.enrolled(hospital, form.Tally.Panel, form.Spec, form.Enrolment))
 }
 
 // FalseReport returns a blob that the hospital has signed, and whose proof is false.
@@ -109,6 +114,12 @@ func (c *Consortium) KeepBlob(blob []byte) []byte {
 
 // Sum returns the sum of a sealed tally, whose reports must have been kept and be good.
 func (c *Consortium) Sum(number uint64) *tally.Sum {
+	value, _ := c.NoiseCoin(number)
+	return Must(c.SumOfReports(number).WithNoise(value))
+}
+
+// SumOfReports is Sum before any noise has been added.
+func (c *Consortium) SumOfReports(number uint64) *tally.Sum {
 	t := c.Tally(number)
 	var sent []tally.SentReport
 	for i, seat := range t.Seal.Cohort {
@@ -118,8 +129,7 @@ func (c *Consortium) Sum(number uint64) *tally.Sum {
 	}
 	key := Must(c.View().Terms(t)).Key
 	reports, errs := key.CheckReports(sent)
-	value, _ := c.NoiseCoin(number)
-	return Must(Must(key.Sum(ledger.SumContext(c.Trust.ID, t), Must(reports, errors.Join(errs...)))).WithNoise(value))
+	return Must(key.Sum(ledger.SumContext(c.Trust.ID, t), Must(reports, errors.Join(errs...))))
 }
 
 // NoiseCoin has the first t members toss a sealed tally's coin. It returns nils if the tally has no noise.

@@ -131,3 +131,10 @@ func (c *Consortium) Submission(team, challenge, model string, day uint32) *wire
 func SetAsideMotion(id []byte, grounds wire.Grounds) *wire.Motion {
 	return &wire.Motion{To: &wire.Motion_SetAside{SetAside: &wire.SetAside{Submission: id, Grounds: grounds}}}
 }
+
+// NoisySpec is [Consortium.Spec] with two bins, and noise for so many teams and scores at an ε of about 8.
+func (c *Consortium) NoisySpec(name string, teams, scoresPerTeam uint32) *wire.ChallengeSpec {
+	spec := c.Spec(name)
+	spec.Bins, spec.Noise = 2, &wire.Noise{Budget: 1_050_000_000, Delta: 1e-6, Teams: teams, ScoresPerTeam: scoresPerTeam}
+	return spec
+}

@@ -2,6 +2,7 @@ package score_test
 
 import (
 	"encoding/json"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -135,7 +136,8 @@ func TestErrorAndCoverageAtFullSize(t *testing.T) {
 				sigma = noisy.Privacy.Sigma
 			}
 			auroc, accuracy := math.Sqrt(squares["auroc"]), math.Sqrt(squares["accuracy"])
-			t.Logf("AUROC %.2f, own bins %t, sigma %.0f: the error is %.5f in AUROC and %.5f in accuracy; coverage %.3f", *truth.AUROC, ownBins, sigma, auroc, accuracy, covered)
+			t.Logf("AUROC %.2f, own bins %t, sigma %.0f: the error is %.5f in AUROC and %.5f in accuracy; coverage is from %.3f to %.3f",
+				*truth.AUROC, ownBins, sigma, auroc, accuracy, slices.Min(slices.Collect(maps.Values(covered))), slices.Max(slices.Collect(maps.Values(covered))))
 			if auroc > 0.002 || accuracy > 0.001 {
 				t.Errorf("AUROC %.2f, own bins %t: the error is %.5f in AUROC and %.5f in accuracy", *truth.AUROC, ownBins, auroc, accuracy)
 			}

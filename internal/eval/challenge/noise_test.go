@@ -1,0 +1,95 @@
+package challenge
+
+import (
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+)
+
+func withNoise(setting string) string {
+	return regexp.MustCompile(`(?m)^noise = .*$`).ReplaceAllLiteralString(Template, setting)
+}
+
+func TestAFileMustChooseItsNoise(t *testing.T) {
+	for setting, want := range map[string]string{
+		"":                                     "A team can then read patients' outcomes",
+		"noise = true":                         `noise = "off"`,
+		`noise = "on"`:                         `noise = "off"`,
+		"noise = { epsilon = 8 }":              "needs teams",
+		"noise = { teams = 3 }":                "needs an epsilon",
+		"noise = { epsilon = 33, teams = 3 }":  "at most 32",
+		"noise = { epsilon = nan, teams = 3 }": "finite",
+		"noise = { epsilon = 8, teams = -3 }":  "whole numbers",
+		"noise = { epsilon = 8, team = 3 }":    `"team"`,
+		"noise = { epsilon = 8, teams = 3, delta = 1e-10 }": "delta must be",
+		"noise = { epsilon = 0.01, teams = 10000 }":         "too small to share",
+	} {
+		if _, err := read(t, withNoise(setting)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %q", setting, err, want)
+		}
+	}
+}
+
+// Members approve a spec by its bytes, and teams read its file back from the ledger.
+func TestNoiseSurvivesItsFile(t *testing.T) {
+	settings := []string{`noise = "off"`, "noise = { epsilon = 32, teams = 1, delta = 0.01 }"}
+	for hundredths := 5; hundredths <= 3200; hundredths += 45 {
+		settings = append(settings, fmt.Sprintf("noise = { epsilon = %g, teams = 2, scores_per_team = 7 }", float64(hundredths)/100))
+	}
+	for _, setting := range settings {
+		spec, err := read(t, withNoise(setting))
+		if err != nil {
+			t.Fatal(setting, err)
+		}
+		again, err := read(t, string(FileOf(spec).Encode()))
+		asJSON, _ := json.Marshal(FileOf(spec).Noise)
+		var decoded Noise
+		if err != nil || !proto.Equal(again, spec) || json.Unmarshal(asJSON, &decoded) != nil || decoded != *FileOf(spec).Noise {
+			t.Errorf("%s came back as %v and %s, %v", setting, again.GetNoise(), asJSON, err)
+		}
+	}
+}
+
+func TestAChallengeThatClosesHasAFinalAndAScoreForEveryUnitOfQuota(t *testing.T) {
+	const times = "opens = 2030-03-01T09:00:00Z\ncloses = 2030-03-11T00:00:00Z\n"
+	spec, err := read(t, withNoise("noise = { epsilon = 8, teams = 3 }")+times)
+	if err != nil || !ledger.HasFinal(spec) || spec.Noise.ScoresPerTeam != 10*ledger.DailyQuota || spec.Bins != 32 {
+		t.Errorf("got %v, %v", spec, err)
+	}
+	if spec, err = read(t, Template+times+"final = false"); err != nil || ledger.HasFinal(spec) {
+		t.Errorf("got %v, %v", spec, err)
+	}
+}
+
+// Package score's tests measure these errors by drawing noise.
+func TestTheForecastMatchesWhatWasMeasured(t *testing.T) {
+	spec, err := read(t, Template)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f, err := NewForecast(spec, Population{Records: 2_000_000, Hospitals: 40, Prevalence: 0.2})
+	if err != nil {
+		t.Fatal(err)
+	}
+	auroc, accuracy := *f.Errors[0].Noise, *f.Errors[1].Noise
+	if f.TooNoisy || auroc < 0.0 || auroc > 0.0 || accuracy < 0.00087 || accuracy > 0.00097 {
+		t.Errorf("the forecast is %.5f in AUROC and %.5f in accuracy", auroc, accuracy)
+	}
+	for _, r := range f.Remedies {
+		if *r.Noise >= auroc {
+			t.Errorf("%s gives %.5f, from %.5f", r.Change, *r.Noise, auroc)
+		}
+	}
+	for _, records := range []uint64{1, 5000, 100_000} {
+		f, err := NewForecast(spec, Population{Records: records, Hospitals: 40, Prevalence: 0.2})
+		if _, unfit := json.Marshal(f); err != nil || unfit != nil || !f.TooNoisy {
+			t.Errorf("%d records: %+v, %v, %v", records, f, err, unfit)
+		}
+	}
+}

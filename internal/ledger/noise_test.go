@@ -1,0 +1,104 @@
+package ledger_test
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// sealedWithNoise has tally 1 sealed and not published.
+func sealedWithNoise() *ledgertest.Consortium {
+	c := ledgertest.New(4)
+	c.Launch(c.NoisySpec("sepsis", 2, 600), []uint64{10, 20, 30, 40, 50}, "ada")
+	c.Collect(c.Save("ada", "sepsis", "first"))
+	return c
+}
+
+func TestNewMembersDecryptTheSameDraw(t *testing.T) {
+	c := sealedWithNoise()
+	before := c.Decryption(1)
+	c.Change(c.Replacement(0, 4))
+	after := c.Decryption(1)
+	if after.Sharing == before.Sharing || !bytes.Equal(after.Coin, before.Coin) || !slices.Equal(after.Counts, before.Counts) {
+		t.Errorf("the old members decrypted %v, and the new %v", before, after)
+	}
+}
+
+func TestNoiseFollowsTheHospitalTheTallyAndTheCounts(t *testing.T) {
+	key, counts := identity.NewKey(), make([]uint64, 64)
+	draw := func(key *identity.Key, id string, first uint64) []uint64 {
+		counts[0] = first
+		return ledger.DrawNoise(key, []byte("consortium"), []byte(id), 50, counts)
+	}
+	noise := draw(key, "a", 0)
+	if !slices.Equal(noise, draw(key, "a", 0)) {
+		t.Error("a second report has other noise")
+	}
+	for what, other := range map[string][]uint64{"hospital": draw(identity.NewKey(), "a", 0), "tally": draw(key, "b", 0), "count": draw(key, "a", 1)} {
+		if slices.Equal(noise[1:], other[1:]) {
+			t.Errorf("another %s has the same noise", what)
+		}
+	}
+}
+
+func TestReportsWithTheWrongNoiseAreRefused(t *testing.T) {
+	c := sealedWithNoise()
+	form := ledgertest.Must(c.View().Form(c.Tally(1), "h0"))
+	counts, bound := c.Counts(1, 0), privacy.Width(form.Tally.NoiseWidth).Bound()
+	beyond := slices.Concat(counts, []uint64{bound + 1, 0, 0, 0})
+	// prove makes a good report for a form that a cheat has changed.
+	prove := func(change func(*ledger.Form), counts []uint64) ([]byte, error) {
+		changed := *form
+		changed.Tally, changed.Spec = proto.CloneOf(form.Tally), proto.CloneOf(form.Spec)
+		change(&changed)
+		return form.Key.Report(ledgertest.Must(changed.Statement()), counts, c.Anchors(1, 0))
+	}
+	if _, err := prove(func(*ledger.Form) {}, beyond); err == nil || !strings.Contains(err.Error(), "bound") {
+		t.Errorf("proving noise beyond its bound: %v", err)
+	}
+	for name, proved := range map[string][]byte{
+		"beyond its bound": ledgertest.Must(prove(func(f *ledger.Form) { f.Tally.NoiseWidth++ }, beyond)),
+		"left out":         ledgertest.Must(prove(func(f *ledger.Form) { f.Tally.NoiseWidth, f.Spec.Noise = 0, nil }, counts)),
+	} {
+		sent := ledgertest.Must(form.Sent(&wire.Report{Tally: 1, TallyId: form.Tally.Id, Proved: proved}, form.Enrolment.Key))
+		if _, errs := form.Key.CheckReports([]tally.SentReport{sent}); errs[0] == nil {
+			t.Errorf("a report passed with its noise %s", name)
+		}
+	}
+	form.Tally = proto.CloneOf(form.Tally)
+	form.Tally.NoiseWidth = 0
+	if _, err := form.Statement(); wire.ReasonOf(err) != wire.Reason_REASON_MALFORMED {
+		t.Errorf("a hospital would report without noise in a challenge that has it: %v", err)
+	}
+}
+
+func TestAShareIsJudgedByTheCoinThatItNames(t *testing.T) {
+	c := sealedWithNoise()
+	reports, sum := c.SumOfReports(1), c.Sum(1)
+	for _, test := range []struct {
+		share *wire.Signed
+		good  bool
+	}{{c.Share(1, 0, sum), true}, {c.FalseShare(1, 0, sum), false}} {
+		judged := ledgertest.Must(ledger.SumAsSigned(reports, test.share))
+		sent := ledgertest.Must(ledger.VerifyShare(c.Trust.ID, c.Roster(), c.Tally(1), judged, test.share))
+		if _, errs := judged.CheckShares([]tally.SentShare{sent}); (errs[0] == nil) != test.good {
+			t.Errorf("good is %t, and the verdict %v", test.good, errs[0])
+		}
+	}
+	withoutCoin := ledgertest.Must(wire.Decode[wire.Share](c.Share(1, 0, sum).Payload))
+	withoutCoin.Coin = nil
+	if _, err := ledger.SumAsSigned(reports, c.Member(0).Sign(c.Trust.ID, withoutCoin)); !errors.Is(err, tally.ErrNoiseMissing) {
+		t.Errorf("a share that names no coin: %v", err)
+	}
+}

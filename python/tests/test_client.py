@@ -135,3 +135,19 @@ def test_cohorts_are_ranked_apart_and_the_quota_ends(tmp_path: Path) -> None:
         with pytest.raises(tallyboard.QuotaExceeded, match="resets at"):
             for seed in range(1, 40):  # more than 20, in case midnight passes
                 team.submit(tallyboard.to_onnx(tree(seed), challenge), wait=False)
+
+
+def test_a_score_with_noise_says_so(tmp_path: Path) -> None:
+    records = patients(1000, 2, seed=5)
+    noise = "{ epsilon = 8, teams = 2, scores_per_team = 1 }"
+    model = LogisticRegression(max_iter=1000).fit(records.drop(columns="label"), records.label)
+    with running(tmp_path, records, ["well", "ill"], "", noise=noise) as consortium:
+        team = consortium.teams[0]
+        score = team.submit(model, receipt=tmp_path / "receipt")
+        assert score.privacy.kind == "noisy" and score.privacy.epsilon == 8 and 4 < score.privacy.sigma < 10
+        assert score.privacy.budget_spent and "noise of sigma" in repr(score)
+        assert score.histogram is not None and (score.histogram >= 0).all(axis=None)
+        assert min(min(row) for row in score.raw["signed"]["histogram"]) < 0
+        model.intercept_ += 1
+        with pytest.raises(tallyboard.BudgetSpent, match="do not reset"):
+            team.submit(model)

@@ -124,6 +124,7 @@ func remedies(spec *wire.ChallengeSpec, p Population) (all []Remedy) {
 	}
 	try(noise.Teams >= 4, fmt.Sprint("teams = ", noise.Teams/4), func(s *wire.ChallengeSpec, _ *Population) { s.Noise.Teams /= 4 })
 	try(true, fmt.Sprint(2*p.Records, " records"), func(_ *wire.ChallengeSpec, p *Population) { p.Records *= 2 })
+	try(spec.Sample == nil && spec.RankBy == "auroc", "a public sample, from which teams choose better bins", func(s *wire.ChallengeSpec, _ *Population) { s.Sample = new(wire.Sample) })
 	try(len(spec.Groupings) > 0, "no subgroups", func(s *wire.ChallengeSpec, _ *Population) { s.Groupings = nil })
 	try(spec.Bins >= 16, fmt.Sprint("bins = ", spec.Bins/4*2, ", which blurs the figures a little"), func(s *wire.ChallengeSpec, _ *Population) { s.Bins = s.Bins / 4 * 2 })
 	budget, err := privacy.Budget(2*epsilon, noise.Delta)
@@ -131,7 +132,7 @@ func remedies(spec *wire.ChallengeSpec, p Population) (all []Remedy) {
 	return all
 }
 
-// typicalCounts returns the true counts of a typical model, in the standard bins, with the σ that the challenge would give them.
+// typicalCounts returns the true counts of a typical model and its bins, with the σ that the challenge would give them.
 func typicalCounts(spec *wire.ChallengeSpec, p Population) (metrics.Noisy, *binning.Bins, error) {
 	n := metrics.Noisy{Sigma: ledger.SizeNoise(spec, p.Hospitals).Width.Sigma(p.Hospitals), Records: p.Records}
 	classes := len(spec.Classes)
@@ -142,14 +143,15 @@ func typicalCounts(spec *wire.ChallengeSpec, p Population) (metrics.Noisy, *binn
 		row[class] = int64(size * typicalRecall)
 		n.Matrix = append(n.Matrix, row)
 	}
-	bins, err := binning.New(spec, nil)
+	// A calibrated model's log odds are normal in each class, with means a variance apart.
+	const d = typicalSeparation
+	meanOf := func(class int) float64 { return math.Log(p.Prevalence/(1-p.Prevalence)) + (float64(class)-0.5)*d*d }
+	bins, err := typicalBins(spec, p.Prevalence, meanOf)
 	if bins == nil {
 		return n, nil, err
 	}
-	// A calibrated model's log odds are normal in each class, with means a variance apart.
-	const d = typicalSeparation
 	for class, size := range sizes {
-		mean := math.Log(p.Prevalence/(1-p.Prevalence)) + (float64(class)-0.5)*d*d
+		mean := meanOf(class)
 		below := func(risk float32) float64 {
 			return size / 2 * math.Erfc((mean-math.Log(float64(risk)/(1-float64(risk))))/d/math.Sqrt2)
 		}
@@ -161,6 +163,23 @@ func typicalCounts(spec *wire.ChallengeSpec, p Population) (metrics.Noisy, *binn
 		n.Histogram = append(n.Histogram, row)
 	}
 	return n, bins, nil
+}
+
+// typicalBins returns those that a team would choose for that model. Without a sample it must spread them wider.
+func typicalBins(spec *wire.ChallengeSpec, prevalence float64, meanOf func(class int) float64) (*binning.Bins, error) {
+	const records = 5000
+	var risks []float32
+	for class, share := range []float64{1 - prevalence, prevalence} {
+		for i, n := 0.5, math.Round(records*share); i < n; i++ {
+			logOdds := meanOf(class) + typicalSeparation*math.Sqrt2*math.Erfinv(2*i/n-1)
+			risks = append(risks, float32(1/(1+math.Exp(-logOdds))))
+		}
+	}
+	source := binning.Sample
+	if spec.Sample == nil {
+		source = binning.Guess
+	}
+	return binning.New(spec, binning.Choose(spec, risks, source))
 }
 
 // Caution says, for whoever is about to admit a challenge, what its choice about noise means.

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func withNoise(setting string) string {
@@ -73,12 +74,13 @@ func TestTheForecastMatchesWhatWasMeasured(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	spec.Sample = new(wire.Sample)
 	f, err := NewForecast(spec, Population{Records: 2_000_000, Hospitals: 40, Prevalence: 0.2})
 	if err != nil {
 		t.Fatal(err)
 	}
 	auroc, accuracy := *f.Errors[0].Noise, *f.Errors[1].Noise
-	if f.TooNoisy || auroc < 0.0 || auroc > 0.0 || accuracy < 0.00087 || accuracy > 0.00097 {
+	if f.TooNoisy || auroc < 0.0016 || auroc > 0.0019 || accuracy < 0.00087 || accuracy > 0.00097 {
 		t.Errorf("the forecast is %.5f in AUROC and %.5f in accuracy", auroc, accuracy)
 	}
 	for _, r := range f.Remedies {

@@ -63,7 +63,11 @@ func (w *World) Bins(challenge int, model []byte) (*wire.Bins, error) {
 		return nil, err
 	}
 	risks, err := clear.Risks(model, w.PublicSample(challenge))
-	return binning.Choose(&wire.ChallengeSpec{Bins: *file.Bins}, risks, binning.Sample), err
+	terms := &wire.ChallengeSpec{Bins: *file.Bins}
+	if !file.Noise.Off {
+		terms.Noise = new(wire.Noise)
+	}
+	return binning.Choose(terms, risks, binning.Sample), err
 }
 
 // Job returns the job of scoring a model in the clear, on a challenge's terms and in these bins, or

@@ -24,6 +24,8 @@ const (
 type shares struct {
 	// quantiles have as many records in each bin, which is what AUROC needs of a weak model.
 	quantiles float64
+	// upper are quantiles that crowd towards the higher risks, about as the positive records do.
+	upper float64
 	// top halves the records above each edge at a steady pace. That is where a strong model
 	// puts the positives of a rare outcome, and where average precision is decided.
 	top float64
@@ -46,6 +48,15 @@ var sharesFor = [...]shares{
 	BlindGuess: {quantiles: 0.08, top: 0.04, widths: 0.02, beyond: 0.06, standard: 0.8},
 }
 
+// With noise, every bin's count of positive records is off by the same amount, and a positive record in a low bin costs
+// AUROC four times what one in a high bin gains. So these keep few bins, and hardly any empty ones, at the low end.
+// They were measured too; see journal/2027-01-04-noise.md.
+var sharesWithNoise = [...]shares{
+	Sample:     {quantiles: 0.08, upper: 0.56, top: 0.2, widths: 0.1, beyond: 0.04, standard: 0.02},
+	Guess:      {quantiles: 0.12, upper: 0.36, top: 0.18, bottom: 0.06, widths: 0.1, beyond: 0.12, standard: 0.06},
+	BlindGuess: sharesFor[BlindGuess],
+}
+
 // Choose returns bins that suit a model which gave these risks on some records. It
 // returns nil, which stands for the standard bins, if there are no risks or the challenge has no bins.
 //
@@ -62,7 +73,11 @@ func Choose(spec *wire.ChallengeSpec, risks []float32, source Source) *wire.Bins
 	}
 	slices.Sort(seen)
 	threshold := Threshold(spec)
-	points := pointsFor(seen, threshold, sharesFor[source])
+	spacing := sharesFor[source]
+	if spec.Noise != nil {
+		spacing = sharesWithNoise[source]
+	}
+	points := pointsFor(seen, threshold, spacing)
 
 	// Find the least weight for each bin at which there are enough bins to hold every point.
 	low, high := 0.0, 2.0
@@ -90,7 +105,8 @@ func pointsFor(seen []float32, threshold float32, s shares) []point {
 	floor := max(2, n/1000) // within this many records of either end, the bins get no narrower
 	nearEnd := func(further float64) float64 { return math.Log(1+1/(further+floor)) / math.Log(1+n/floor) }
 	for i, risk := range seen {
-		points = append(points, point{risk, s.quantiles/n + s.top*nearEnd(n-1-float64(i)) + s.bottom*nearEnd(float64(i)), 1})
+		rank := (float64(i) + 0.5) / n
+		points = append(points, point{risk, (s.quantiles+3*s.upper*rank*rank)/n + s.top*nearEnd(n-1-float64(i)) + s.bottom*nearEnd(float64(i)), 1})
 	}
 	spread := func(weight, from, to float64, risk func(float64) float64) {
 		const count = 4 * Max

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/crypto/vectors"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
@@ -100,5 +101,29 @@ func TestAShareIsJudgedByTheCoinThatItNames(t *testing.T) {
 	withoutCoin.Coin = nil
 	if _, err := ledger.SumAsSigned(reports, c.Member(0).Sign(c.Trust.ID, withoutCoin)); !errors.Is(err, tally.ErrNoiseMissing) {
 		t.Errorf("a share that names no coin: %v", err)
+	}
+}
+
+// These were worked out from docs/protocol.md by another program.
+func TestVectorsOfNoiseSizes(t *testing.T) {
+	var file struct {
+		Cases []struct {
+			Budget, Share, Cost  uint64
+			Teams, Width         uint32
+			ScoresPerTeam        uint32 `json:"scores_per_team"`
+			Groupings, Hospitals int
+		}
+	}
+	vectors.Read(t, "testdata/noise.json", &file)
+	for _, v := range file.Cases {
+		spec := &wire.ChallengeSpec{
+			MinHospitals: 5, Groupings: slices.Repeat([]*wire.Grouping{{}}, v.Groupings),
+			Noise: &wire.Noise{Budget: v.Budget, Teams: v.Teams, ScoresPerTeam: v.ScoresPerTeam},
+		}
+		sizing := ledger.SizeNoise(spec, v.Hospitals)
+		cost := ledger.SealCost(spec, &wire.Tally{NoiseWidth: v.Width}, v.Hospitals)
+		if sizing.Share != v.Share || uint32(sizing.Width) != v.Width || cost != v.Cost {
+			t.Errorf("%+v: got %+v, and the cost %d", v, sizing, cost)
+		}
 	}
 }

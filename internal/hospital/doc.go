@@ -15,8 +15,9 @@
 //	dispatcher   starts a task for each owed tally, and stops the others  dispatcher.go
 //	task         fetches, runs, proves, logs and delivers one report      task.go, recordset.go
 //	             or, for a round of training, checks, computes and proves round.go, policy.go
+//	             with a proof of inference, it commits and gets a coin    inference.go, coin.go
 //	scheduler    says which task gets memory and cores next               scheduler.go, semaphore.go
-//	time slot    hides how long a model took, and lets a long run yield   slot.go, run.go
+//	time slot    hides how long a model took, and lets a long run yield   slot.go, run.go, rehearse.go
 //	audit log    keeps on disk what an audit needs                        auditlog.go, audit.go
 //	broadcaster  takes reports to every member, as each has room          broadcaster.go, route.go
 //	presence     says "working" when the ledger has waited a while        presence.go, claims.go

@@ -61,9 +61,10 @@ type hospital struct {
 	auditLog    *auditLog
 	scheduler   *scheduler
 	broadcaster *broadcaster
-	duties      *latest[*duties]   // set by the follower
-	window      *window            // likewise
-	seats       *latest[seats]     // set by the watcher
+	duties      *latest[*duties] // set by the follower
+	window      *window          // likewise
+	seats       *latest[seats]   // set by the watcher
+	proverSpeed proverSpeed
 	sharings    sync.Map           // by epoch, each *tally.Key that has been read again since a seat was
 	reading     singleflight.Group // of those
 	exposed     sync.Map           // the keys of the members whose false coin shares have been sent to the ledger
@@ -125,6 +126,7 @@ func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) 
 	var parts sync.WaitGroup
 	parts.Go(func() { newWatcher(h, cfg).run(ctx) })
 	parts.Go(func() { h.work(ctx) })
+	parts.Go(func() { h.rehearse(ctx) })
 	parts.Go(func() { h.stayPresent(ctx) })
 	parts.Go(func() { h.stayReachable(ctx) })
 	parts.Go(func() { h.guardHistory(ctx) })

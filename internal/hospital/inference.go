@@ -3,7 +3,6 @@ package hospital
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
@@ -65,7 +64,7 @@ func (t *task) computeProved(ctx context.Context, m *proving.Model) (blob []byte
 	if err != nil {
 		return nil, kept, err
 	}
-	if long := t.scheduler.queueForLongProof(t.turn, t.scaled(work.Commit.Total()+work.Prove.Total())); long != nil {
+	if long := t.scheduler.queueForLongProof(t.turn, t.proverSpeed.scale(work.Commit.Total()+work.Prove.Total())); long != nil {
 		defer long.release()
 		if _, err := long.wait(ctx); err != nil {
 			return nil, kept, err
@@ -113,7 +112,7 @@ func (t *task) computeProved(ctx context.Context, m *proving.Model) (blob []byte
 // onCores waits for cores, and runs one step of a proof on them in a time slot. The request for the coin
 // follows the first step and the report the second, so neither shows how long the records really took.
 func (t *task) onCores(ctx context.Context, name string, step proving.Step, run func(cores int) error) error {
-	permit := t.scheduler.queueToProveInference(t.turn, t.scaled(step.Parallel))
+	permit := t.scheduler.queueToProveInference(t.turn, t.proverSpeed.scale(step.Parallel))
 	defer permit.release()
 	queued := steps.Time("queue")
 	cores, err := permit.wait(ctx)
@@ -123,10 +122,5 @@ func (t *task) onCores(ctx context.Context, name string, step proving.Step, run 
 	}
 	t.reach(running)
 	defer steps.Time(name)()
-	return inSlot(ctx, t.scaled(step.On(cores)), func() error { return run(cores) })
-}
-
-// scaled turns an estimate into this machine's time.
-func (h *hospital) scaled(d time.Duration) time.Duration {
-	return time.Duration(float64(d) * h.slowness)
+	return inTightSlot(ctx, t.proverSpeed.scale(step.On(cores)), func() error { return run(cores) })
 }

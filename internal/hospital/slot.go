@@ -26,9 +26,20 @@ func inSlot(ctx context.Context, length time.Duration, work func() error) error 
 	return runSlot(ctx, length, work, sleep)
 }
 
+// inTightSlot is inSlot for a proof of inference, whose instructions do not depend on the records. Only
+// cache misses do, by a few percent, so it is other programs that make it miss a slot. Doubling would
+// then waste most of a busy hospital's cores, and the slot grows by a quarter.
+func inTightSlot(ctx context.Context, length time.Duration, work func() error) error {
+	return runGrowingSlot(ctx, length, 1.25, work, sleep)
+}
+
 // runSlot is inSlot on a clock of the caller's. Each call of advance lets up to so much of the slot pass,
 // and returns how much did. Nothing but the slot's end depends on when work returns.
 func runSlot(ctx context.Context, length time.Duration, work func() error, advance func(context.Context, time.Duration) time.Duration) error {
+	return runGrowingSlot(ctx, length, 2, work, advance)
+}
+
+func runGrowingSlot(ctx context.Context, length time.Duration, growth float64, work func() error, advance func(context.Context, time.Duration) time.Duration) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	finished := make(chan struct{})
@@ -38,7 +49,7 @@ func runSlot(ctx context.Context, length time.Duration, work func() error, advan
 			fail(err)
 		}
 	}()
-	for used, end := time.Duration(0), max(length, time.Microsecond); ; end *= 2 {
+	for used, end := time.Duration(0), max(length, time.Microsecond); ; end = time.Duration(float64(end) * growth) {
 		for used < end && ctx.Err() == nil {
 			used += advance(ctx, end-used)
 		}

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
 )
 
 // seen is all that an observer learns of a run in a slot of 100 ms: when it reports, and when the next run gets the core.
@@ -123,5 +125,25 @@ func TestWorkThatYieldsLeavesSpareCoresToOrdinaryRuns(t *testing.T) {
 	holder.release()
 	if light.held != 8 {
 		t.Errorf("it has %d of 8 cores", light.held)
+	}
+}
+
+func TestATightSlotGrowsByAQuarter(t *testing.T) {
+	for takes, want := range map[time.Duration]time.Duration{ms: 80 * ms, 79 * ms: 80 * ms, 81 * ms: 100 * ms, 101 * ms: 125 * ms} {
+		synctest.Test(t, func(t *testing.T) {
+			start := time.Now()
+			must(0, inTightSlot(t.Context(), 80*ms, func() error { time.Sleep(takes); return nil }))
+			if took := time.Since(start); took != want {
+				t.Errorf("work of %v ended at %v, want %v", takes, took, want)
+			}
+		})
+	}
+}
+
+func TestProvingIsTimedOnMadeUpRecords(t *testing.T) {
+	var speed proverSpeed
+	must(0, speed.measure(t.Context(), must(proving.NewRehearsal(t.Context()))))
+	if speed.perSecond.Load() <= 0 || speed.scale(time.Second) <= time.Duration(speed.perSecond.Load()) {
+		t.Errorf("an estimate of a second took %d ns, and is given %v", speed.perSecond.Load(), speed.scale(time.Second))
 	}
 }

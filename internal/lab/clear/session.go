@@ -10,7 +10,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/ort"
-	"github.com/tallyboard/tallyboard/internal/lab/meter"
+	"github.com/tallyboard/tallyboard/internal/host/cputime"
 )
 
 const batchRecords = 1024
@@ -47,7 +47,7 @@ func newSession(model []byte, features, classes int) (*session, error) {
 	if len(outputs) == 2 {
 		s.labels = make([]int64, batchRecords)
 	}
-	defer s.charge(meter.ThreadCPU())
+	defer s.charge(cputime.Thread())
 	if s.runtime, err = onnxruntime.NewDynamicAdvancedSessionWithONNXData(model, []string{input}, outputs, options); err != nil {
 		return nil, fmt.Errorf("load the model: %w", err)
 	}
@@ -75,7 +75,7 @@ func valueNames(model []byte) (input string, outputs []string, err error) {
 
 // run fills the outputs for at most batchRecords records.
 func (s *session) run(batch []float32) error {
-	defer s.charge(meter.ThreadCPU())
+	defer s.charge(cputime.Thread())
 	n := len(batch) / s.features
 	input, err := onnxruntime.NewTensor(onnxruntime.NewShape(int64(n), int64(s.features)), batch)
 	if err != nil {
@@ -104,4 +104,4 @@ func (s *session) run(batch []float32) error {
 
 func (s *session) close() { s.runtime.Destroy() }
 
-func (s *session) charge(since time.Duration) { s.cpu += meter.ThreadCPU() - since }
+func (s *session) charge(since time.Duration) { s.cpu += cputime.Thread() - since }

@@ -14,7 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/forest"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
-	"github.com/tallyboard/tallyboard/internal/lab/meter"
+	"github.com/tallyboard/tallyboard/internal/host/cputime"
 )
 
 const batchRecords = 1024
@@ -69,9 +69,9 @@ func overBatches(sets []*records.Set, prepare func(batch []float32) (evaluate fu
 	for _, set := range sets {
 		for batch := range slices.Chunk(set.Features, batchRecords*len(set.Schema.Features)) {
 			evaluate := prepare(batch)
-			began := meter.ThreadCPU()
+			began := cputime.Thread()
 			evaluate()
-			total += meter.ThreadCPU() - began
+			total += cputime.Thread() - began
 		}
 	}
 	return total

@@ -10,7 +10,6 @@ package meter
 
 import (
 	"cmp"
-	"fmt"
 	"sync"
 	"time"
 
@@ -171,13 +170,4 @@ func OwnCPU() time.Duration {
 	var now unix.Timespec
 	unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &now) // fails only for a clock that does not exist
 	return time.Duration(now.Nano())
-}
-
-// ThreadCPU returns the CPU time of the calling thread, to which its goroutine must stay locked.
-func ThreadCPU() time.Duration {
-	var used unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used); err != nil {
-		panic(fmt.Sprintf("meter: this system has no clock for a thread's CPU time: %v", err))
-	}
-	return time.Duration(used.Nano())
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/host/cputime"
 )
 
 const (
@@ -77,9 +78,9 @@ func (c *batchVerifier) run(ctx context.Context) {
 				if batch == nil {
 					return
 				}
-				began, used := time.Now(), threadTime()
+				began, used := time.Now(), cputime.Thread()
 				c.verify(batch)
-				c.load.checked(threadTime()-used, time.Since(began))
+				c.load.checked(cputime.Thread()-used, time.Since(began))
 			}
 		})
 	}
@@ -144,11 +145,4 @@ func yield() {
 		// The kernel gives 20 less the nice value. If this is refused, the member is only slower.
 		_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), 20-priority+lower)
 	}
-}
-
-// threadTime returns how long the calling thread has spent on a core.
-func threadTime() time.Duration {
-	var used unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used) // it fails only for an unknown clock
-	return time.Duration(used.Nano())
 }

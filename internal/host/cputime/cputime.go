@@ -1,0 +1,15 @@
+// Package cputime reads how long a thread has spent on a core. Unlike the wall clock, that leaves out other programs' turns.
+package cputime
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Thread returns the CPU time of the calling thread, to which its goroutine must stay locked.
+func Thread() time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used) // it fails only for an unknown clock
+	return time.Duration(used.Nano())
+}

@@ -30,7 +30,7 @@ func (p pages) Read(read func(*ledger.View) error) error {
 	return p.replica.ReadCertified(func(v *ledger.View, _ *replica.Reading) error { return read(v) })
 }
 
-func (p pages) Receipt(ctx context.Context, tally uint64, short bool) ([]byte, error) {
+func (p pages) Receipt(ctx context.Context, tally uint64, short bool) (web.Download, error) {
 	return p.api.Receipt(ctx, tally, short)
 }
 

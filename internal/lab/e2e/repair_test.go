@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -115,4 +116,55 @@ func (c *cluster) keepOnlyReports(n *local.Node, s submission) {
 	}
 	ok(c.t, store.Remove(pack))
 	ok(c.t, store.Put(reports...))
+}
+
+// A member may start despite the damage, or stop. It must not panic, and if it stops it must say what to do.
+func TestADamagedFolderGivesAnErrorThatNamesTheCure(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k}, configure: withMonitor, mayStop: true})
+	c.scoreOver(5, c.submit(k.linear(0)))
+	victim, intact := c.Members[3], filepath.Join(t.TempDir(), "intact")
+	victim.Stop()
+	c.restart(victim) // which makes a table
+	c.await(func() error { return c.fullyReplicated(victim) })
+	victim.Stop()
+	ok(t, c.Trust.Write(filepath.Join(victim.Data(), "trust.json")))
+	ok(t, os.CopyFS(intact, os.DirFS(victim.Data())))
+
+	scramble := func(path string) error {
+		data, err := os.ReadFile(path)
+		for i := len(data) / 3; i < len(data); i += 50 {
+			data[i] ^= 0x55
+		}
+		return errors.Join(err, os.WriteFile(path, data, 0o600))
+	}
+	for _, pattern := range []string{"ledger/state/*.sst", "ledger/state/MANIFEST-*", "ledger/state/OPTIONS-*", "ledger/state/marker.*", "ledger/state/*.log", "ledger/consensus/*/*", "trust.json", "evidence/*"} {
+		for how, damage := range map[string]func(string) error{"scrambled": scramble, "deleted": os.Remove} {
+			ok(t, errors.Join(os.RemoveAll(victim.Data()), os.CopyFS(victim.Data(), os.DirFS(intact))))
+			files, _ := filepath.Glob(filepath.Join(victim.Data(), pattern))
+			for _, file := range files {
+				ok(t, damage(file))
+			}
+			earlier, err := os.ReadFile(victim.Log())
+			ok(t, errors.Join(err, victim.Start()))
+			stopped := false
+			c.await(func() error {
+				select {
+				case <-c.Crashes():
+					stopped = true
+					return nil
+				default:
+				}
+				if err := c.fullyReplicated(victim); err != nil && !strings.Contains(err.Error(), "delete") {
+					return fmt.Errorf("with %s %s: %w", pattern, how, err)
+				}
+				return nil
+			})
+			victim.Stop()
+			log, _ := os.ReadFile(victim.Log())
+			if said := string(log[len(earlier):]); stopped && !strings.Contains(said, "delete") {
+				t.Errorf("with %s %s, it stops and names no cure:\n%.1000s", pattern, how, said)
+			}
+		}
+	}
 }

@@ -44,7 +44,7 @@ type account struct {
 	began     time.Time
 	received  int
 	canStream bool
-	download  *download // to be written once the handler has returned
+	download  *Download // to be written once the handler has returned
 	stall     *time.Timer
 
 	cancel context.CancelFunc
@@ -93,7 +93,7 @@ func (s *Server) metered(next http.Handler) http.Handler {
 		r = r.WithContext(context.WithValue(ctx, accountKey{}, a))
 		r.Body = requestBody{a}
 		next.ServeHTTP(a, r)
-		if a.download != nil && a.download.writeTo(a, s.Blobs) != nil {
+		if a.download != nil && a.download.Send(a) != nil {
 			panic(http.ErrAbortHandler) // which resets the stream, so that half an answer cannot pass for a whole one
 		}
 		a.finish(r)

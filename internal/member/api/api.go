@@ -68,13 +68,12 @@ func (s *Server) AwaitReadIndex(ctx context.Context) error {
 	return s.Replica.AwaitReadIndex(ctx)
 }
 
-// Receipt returns the receipt of a tally, as the public API would.
-func (s *Server) Receipt(ctx context.Context, tally uint64, short bool) ([]byte, error) {
+// Receipt returns the file that the public API would give for a tally.
+func (s *Server) Receipt(ctx context.Context, tally uint64, short bool) (*Download, error) {
 	if err := s.Recovery.CaughtUp(ctx); err != nil {
 		return nil, err
 	}
-	blob, err := publicAPI{s}.GetReceipt(ctx, &wire.ReceiptRequest{Tally: tally, Short: short})
-	return blob.GetData(), err
+	return publicAPI{s}.receipt(ctx, &wire.ReceiptRequest{Tally: tally, Short: short})
 }
 
 // Handler returns the handler of all four services, and of the two kinds of stream.

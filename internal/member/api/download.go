@@ -19,12 +19,13 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// A download is an answer that is mostly blobs: a receipt, a page of reports or a model. It is the encoding of
+// A Download is an answer that is mostly blobs: a receipt, a page of reports or a model. It is the encoding of
 // a protobuf message, in which the blobs stay on disk until the caller reads them. So a receipt of 17 MB
 // takes no more memory than its state proof, however slowly it is read.
-type download struct {
-	parts []part
-	size  int
+type Download struct {
+	keeper *blobs.Keeper
+	parts  []part
+	size   int
 }
 
 // A part is some encoded bytes, and then a blob if there is one.
@@ -34,13 +35,13 @@ type part struct {
 }
 
 // addFields adds the fields that are set in a message.
-func (d *download) addFields(m proto.Message) {
+func (d *Download) addFields(m proto.Message) {
 	encoded := wire.Encode(m)
 	d.parts, d.size = append(d.parts, part{encoded: encoded}), d.size+len(encoded)
 }
 
 // addBlobs adds blobs of these sizes as the values of a field.
-func (d *download) addBlobs(field protowire.Number, refs []blobs.Ref, sizes []int) {
+func (d *Download) addBlobs(field protowire.Number, refs []blobs.Ref, sizes []int) {
 	for i, size := range sizes {
 		head := fieldHead(field, size)
 		d.parts, d.size = append(d.parts, part{head, &refs[i]}), d.size+len(head)+size
@@ -48,7 +49,7 @@ func (d *download) addBlobs(field protowire.Number, refs []blobs.Ref, sizes []in
 }
 
 // wrap makes all that has been added the value of one field.
-func (d *download) wrap(field protowire.Number) {
+func (d *Download) wrap(field protowire.Number) {
 	head := fieldHead(field, d.size)
 	d.parts, d.size = slices.Insert(d.parts, 0, part{encoded: head}), d.size+len(head)
 }
@@ -61,8 +62,11 @@ func fieldOf(m proto.Message, name protoreflect.Name) protowire.Number {
 	return m.ProtoReflect().Descriptor().Fields().ByName(name).Number()
 }
 
-// memory returns what the download holds while it is being written.
-func (d *download) memory() int {
+// Size returns its length in bytes.
+func (d *Download) Size() int { return d.size }
+
+// Memory returns what the download holds while it is being written.
+func (d *Download) Memory() int {
 	const eachPart = 256 // with its place in the index of an open pack
 	total := 2 * packs.CopyBytes
 	for _, p := range d.parts {
@@ -71,12 +75,13 @@ func (d *download) memory() int {
 	return total
 }
 
-func (d *download) writeTo(w io.Writer, keeper *blobs.Keeper) error {
+// Send writes all of it. After an error, what was written must not pass for the whole.
+func (d *Download) Send(w io.Writer) error {
 	buffered := bufio.NewWriterSize(w, packs.CopyBytes)
 	for _, p := range d.parts {
 		_, err := buffered.Write(p.encoded)
 		if err == nil && p.blob != nil {
-			err = keeper.Copy(buffered, *p.blob)
+			err = d.keeper.Copy(buffered, *p.blob)
 		}
 		if err != nil {
 			return err
@@ -89,10 +94,10 @@ func (d *download) writeTo(w io.Writer, keeper *blobs.Keeper) error {
 // own protocol an answer is nothing but the message's encoding, so the handler returns an empty message, and
 // [Server.metered] writes the download after it. For gRPC, or an interceptor that must see the answer, the
 // message is built in memory and charged in full.
-func deliver[T any, P wire.Pointer[T]](ctx context.Context, s *Server, d *download) (P, error) {
+func deliver[T any, P wire.Pointer[T]](ctx context.Context, d *Download) (P, error) {
 	a := accountOf(ctx)
 	if a != nil && a.canStream {
-		if err := a.grow(d.memory()); err != nil {
+		if err := a.grow(d.Memory()); err != nil {
 			return nil, err
 		}
 		a.download = d
@@ -102,7 +107,7 @@ func deliver[T any, P wire.Pointer[T]](ctx context.Context, s *Server, d *downlo
 		return nil, err
 	}
 	encoded := bytes.NewBuffer(make([]byte, 0, d.size))
-	if err := d.writeTo(encoded, s.Blobs); err != nil {
+	if err := d.Send(encoded); err != nil {
 		return nil, err
 	}
 	answer := P(new(T))
@@ -150,7 +155,7 @@ func (s *Server) deliverBlob(ctx context.Context, ref blobs.Ref, from source) (*
 	if err != nil {
 		return nil, err
 	}
-	d := new(download)
+	d := &Download{keeper: s.Blobs}
 	d.addBlobs(fieldOf(new(wire.Blob), "data"), refs, sizes)
-	return deliver[wire.Blob](ctx, s, d)
+	return deliver[wire.Blob](ctx, d)
 }

@@ -43,7 +43,8 @@ func (f *dutyFeed) read(v *ledger.View, window uint64) (due bool, err error) {
 	for _, duty := range record.Duties {
 		for _, number := range duty.Owed {
 			heldBack = heldBack || number > f.window
-			if owed[number] = true; f.owed[number] {
+			owed[number] = true
+			if f.owed[number] {
 				continue
 			}
 			if _, _, err := v.Work(number); err != nil {
@@ -55,7 +56,8 @@ func (f *dutyFeed) read(v *ledger.View, window uint64) (due bool, err error) {
 	if record, err = f.gist(v, record); err != nil {
 		return false, err
 	}
-	if f.next = f.sent.Add(dutiesKeepAlive); heldBack && window > f.window || !proto.Equal(record, f.record) {
+	f.next = f.sent.Add(dutiesKeepAlive)
+	if (heldBack && window > f.window) || !proto.Equal(record, f.record) {
 		f.next = f.sent.Add(dutiesPace)
 	}
 	if !due && time.Now().Before(f.next) {

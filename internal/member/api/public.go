@@ -29,7 +29,7 @@ const (
 
 type publicAPI struct{ *Server }
 
-// catchUp returns once this member's answers cannot take the caller, or anyone, back in time (rule 10).
+// catchUp returns once this member's answers cannot take the caller, or anyone, back in time.
 func (s *Server) catchUp(ctx context.Context, minHeight uint64) error {
 	defer steps.Time("confirm")()
 	if err := s.Replica.AwaitReadIndex(ctx); err != nil {
@@ -74,7 +74,8 @@ func (api publicAPI) Watch(ctx context.Context, request *wire.ReadRequest, strea
 		)
 		err := api.readCertified(ctx, func(v *ledger.View, reading *replica.Reading) (err error) {
 			defer steps.Time("watch")()
-			if height = v.At().Height; reading.Unchanged(sent) {
+			height = v.At().Height
+			if reading.Unchanged(sent) {
 				return nil
 			}
 			if err = v.Answer(request.Query); err != nil {

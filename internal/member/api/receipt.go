@@ -15,6 +15,15 @@ import (
 )
 
 func (api publicAPI) GetReceipt(ctx context.Context, request *wire.ReceiptRequest) (*wire.Blob, error) {
+	d, err := api.receipt(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	d.wrap(fieldOf(new(wire.Blob), "data"))
+	return deliver[wire.Blob](ctx, d)
+}
+
+func (api publicAPI) receipt(ctx context.Context, request *wire.ReceiptRequest) (*Download, error) {
 	defer steps.Time("receipt")()
 	if err := api.Replica.Reach(ctx, request.MinHeight); err != nil {
 		return nil, err
@@ -24,7 +33,7 @@ func (api publicAPI) GetReceipt(ctx context.Context, request *wire.ReceiptReques
 		return nil, err
 	}
 	// A receipt is checked as it is read, so its fields must come in this order.
-	d, head := new(download), &wire.Receipt{Tally: t.Number, Short: request.Short, StateProof: stateProof}
+	d, head := &Download{keeper: api.Blobs}, &wire.Receipt{Tally: t.Number, Short: request.Short, StateProof: stateProof}
 	d.addFields(head)
 	// The state proof of a wide cohort is large, and the request may now wait for its blobs.
 	held := 2 * d.size
@@ -41,11 +50,7 @@ func (api publicAPI) GetReceipt(ctx context.Context, request *wire.ReceiptReques
 		return nil, err
 	}
 	d.addFields(&wire.Receipt{Shares: shares})
-	d.wrap(fieldOf(new(wire.Blob), "data"))
-	if err := accountOf(ctx).grow(-held); err != nil {
-		return nil, err
-	}
-	return deliver[wire.Blob](ctx, api.Server, d)
+	return d, accountOf(ctx).grow(-held)
 }
 
 // proveScore returns a published tally, and the proof of every record that its receipt rests on.
@@ -94,15 +99,15 @@ func (api publicAPI) GetReports(ctx context.Context, request *wire.ReportsReques
 	reports := blobs.SealedReports(t)
 	reports = reports[min(uint64(request.From), uint64(len(reports))):]
 	reports = slices.Clone(reports[:min(uint64(request.Count), uint64(len(reports)))])
-	d := new(download)
+	d := &Download{keeper: api.Blobs}
 	if err := api.addVouched(ctx, d, fieldOf(new(wire.Reports), "reports"), reports, wire.FullReportsBytes); err != nil {
 		return nil, err
 	}
-	return deliver[wire.Reports](ctx, api.Server, d)
+	return deliver[wire.Reports](ctx, d)
 }
 
 // addVouched adds blobs that a quorum has vouched for to a download, until they come to limit bytes.
-func (s *Server) addVouched(ctx context.Context, d *download, field protowire.Number, refs []blobs.Ref, limit int) error {
+func (s *Server) addVouched(ctx context.Context, d *Download, field protowire.Number, refs []blobs.Ref, limit int) error {
 	sizes, err := s.checkBlobs(ctx, refs, diskOrPeers, limit)
 	if err == nil {
 		d.addBlobs(field, refs, sizes)

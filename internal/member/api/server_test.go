@@ -104,7 +104,9 @@ func TestAReceiptIsTheSameStreamedOrBuilt(t *testing.T) {
 		for _, short := range []bool{false, true} {
 			blob := lt.Must(api.GetReceipt(t.Context(), &wire.ReceiptRequest{Submission: r.Tally(1).Id, Short: short}))
 			_, err := receipt.NewVerifier(r.Trust).VerifyStream(bytes.NewReader(blob.Data), receipt.Options{AllowShort: short})
-			if err != nil || !bytes.Equal(blob.Data, lt.Must(r.server.Receipt(t.Context(), 1, short))) {
+			var pages bytes.Buffer
+			lt.Must(0, lt.Must(r.server.Receipt(t.Context(), 1, short)).Send(&pages))
+			if err != nil || !bytes.Equal(blob.Data, pages.Bytes()) {
 				t.Errorf("by %s, with short = %v, it is not the pages' receipt, or: %v", protocol, short, err)
 			}
 		}

@@ -10,9 +10,10 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// A model is stored before the ledger decides, so some are never saved. An offer that has lapsed is
-// not dead: a liar can hold vouches back, and order them at any time on the submission's day. So each
-// day for which a model was offered is synced in its pack, and the model stays until the ledger is past them all.
+// A member stores a model before the ledger decides on its submission, so some models are never saved.
+// Such a model cannot be deleted as soon as its offer leaves the agenda, because a lying proposer can hold
+// vouches back and order them at any time on the submission's day. So the member stores the day of each offer
+// in the model's pack, and deletes an unsaved model only once the ledger's time is past all of those days.
 
 const dayBytes = 4
 

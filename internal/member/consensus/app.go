@@ -76,7 +76,8 @@ func (a *app) expect(entry []byte) (done func()) {
 	return func() {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		if a.expected[hash]--; a.expected[hash] == 0 {
+		a.expected[hash]--
+		if a.expected[hash] == 0 {
 			delete(a.expected, hash)
 		}
 	}
@@ -101,7 +102,8 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 // ProcessProposal looks at no entry, so that checking proofs and fetching blobs never hold up a vote.
 func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
 	_, err := a.unpack(req.Txs)
-	// Left to the signer, a block that it must refuse would get no vote at all, and the round might never end.
+	// Rejecting a block that the signer's lock rules out makes CometBFT prevote nil. If it asked for a prevote
+	// for that block, the signer would refuse, this member would cast none, and the round might never end.
 	if err != nil || a.signer.lockedAgainst(req.Height, req.Hash) {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
 	}
@@ -129,7 +131,7 @@ func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (
 	return &abci.ResponseFinalizeBlock{TxResults: results(len(req.Txs)), AppHash: next.Checkpoint.Root, ValidatorUpdates: updates(roster, next.Roster)}, nil
 }
 
-// voter returns the member with a consensus address. It may have retired, since it votes on for a block.
+// voter returns the member with a consensus address. That may be a retired one, which goes on voting for [Lag] blocks.
 func voter(roster *wire.Roster, address []byte) *wire.Member {
 	for _, member := range identity.PastAndPresent(roster) {
 		if bytes.Equal(ed25519.PubKey(member.Card.VoteKey).Address(), address) {

@@ -93,7 +93,7 @@ func Start(c Config, machine Machine) (_ *Node, err error) {
 	}
 	n := &Node{app: newApp(machine, c.Fail), chain: ledger.ChainID(c.Trust.ID), routes: c.Routes, db: c.DB, votes: newLastVotes()}
 	n.adopting = make(chan struct{}, 1)
-	n.app.signer, n.app.ordered = c.Signer, n.noteOrdered
+	n.app.signer, n.app.ordered = c.Signer, n.dropOrdered
 	if n.ordered, err = lru.New[types.TxKey, struct{}](rememberedEntries); err != nil {
 		return nil, err
 	}
@@ -179,11 +179,13 @@ func (n *Node) Offer(entry []byte) error {
 	return err
 }
 
-// noteOrdered stops holding entries that a block has. CometBFT cannot see them inside their pack.
-func (n *Node) noteOrdered(entries [][]byte) {
+// dropOrdered takes a block's entries out of the mempool. CometBFT would do that itself, but it
+// cannot see the entries inside the block's one compressed transaction.
+func (n *Node) dropOrdered(entries [][]byte) {
 	for _, entry := range entries {
 		key := types.Tx(entry).Key()
-		if n.ordered.Add(key, struct{}{}); n.node != nil { // it is nil while blocks are replayed
+		n.ordered.Add(key, struct{}{})
+		if n.node != nil { // it is nil while blocks are replayed
 			_ = n.node.Mempool().RemoveTxByKey(key) // this member may never have been offered it
 		}
 	}

@@ -20,7 +20,7 @@ import (
 // it lacks. CometBFT's own block sync keeps a node from voting until it has the greatest height that
 // any one peer claims, and waits 15 s for each peer that does not deliver.
 
-// A page of decisions is full at either size.
+// A page of decisions ends once it reaches either size.
 const (
 	pageBlocks = 64
 	pageBytes  = maxBlockBytes
@@ -65,7 +65,7 @@ func (n *Node) Adopt(ctx context.Context, page []*wire.Decision) error {
 	}
 	for _, decision := range page[:min(len(page), pageBlocks)] {
 		s, err := statesIn(n.db).Load()
-		if err = errors.Join(err, ctx.Err()); err != nil {
+		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
 		next, err := checkDecision(s, decision)

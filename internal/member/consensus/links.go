@@ -26,19 +26,19 @@ const (
 	linkSilence      = 3 * time.Second
 )
 
-// Heard notes a sign of life from a member. Members give one each second, beside consensus.
+// Heard records that a message has come from a member over the mesh. A running member sends one every second.
 func (n *Node) Heard(member *wire.Card) { n.heard.Store(linkID(member), time.Now()) }
 
-// dead reports whether a link has probably been cut. TCP would try it again ever more rarely, and find out
-// that the cut has healed about as long afterwards as the cut lasted. A new link finds out at once.
+// dead reports whether a link has been silent for so long that it has probably been cut. Such a link is closed and
+// dialled again. TCP backs off exponentially, so the old link would stay stalled after the cut had healed, for about as long as the cut lasted.
 func (n *Node) dead(peer p2p.Peer) bool {
 	status := peer.Status()
 	heard, _ := n.heard.LoadOrStore(peer.ID(), time.Now())
 	return time.Since(heard.(time.Time)) > linkSilence && status.Duration > linkSilence && status.RecvMonitor.Idle > linkSilence
 }
 
-// keepLinks dials the peers that it should be connected to, and hangs up on others. CometBFT would wait five
-// seconds at first, and hours in the end, which would make every outage that much longer.
+// keepLinks dials the peers that it should be connected to, and hangs up on others. CometBFT's own redialling backs off
+// from five seconds to hours, which would make every outage that much longer.
 func (n *Node) keepLinks(ctx context.Context) {
 	network := n.node.Switch().(*p2p.Switch)
 	self := n.node.NodeInfo().ID()
@@ -60,7 +60,7 @@ func (n *Node) keepLinks(ctx context.Context) {
 			}
 		}
 		if len(peers) <= mostPeers {
-			// Two that dial each other at once may both hang up, so one of them does so only rarely.
+			// Two that dial each other at once may both hang up, so the one with the greater id dials only in every eighth pass.
 			wanted = slices.DeleteFunc(wanted, func(id p2p.ID) bool { return id < self && pass%8 != 4 })
 		} else {
 			wanted = draw(wanted, fewDials-len(dialled)-int(dialling.Load()), n.isHeard)
@@ -88,7 +88,7 @@ func (n *Node) isHeard(id p2p.ID) bool {
 	return ok && time.Since(heard.(time.Time)) < linkSilence
 }
 
-// draw returns up to so many of the peers at random, and the silent only if there are too few others.
+// draw returns up to count of the peers at random. It takes silent ones only if there are too few others.
 func draw(peers []p2p.ID, count int, isHeard func(p2p.ID) bool) []p2p.ID {
 	var heard, silent []p2p.ID
 	for _, i := range rand.Perm(len(peers)) {

@@ -9,12 +9,13 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 )
 
-// lock is a precommit for a block that CometBFT has forgotten, so that the signer must keep to it.
-// It gives way as CometBFT's own would: to a quorum of prevotes for another block in a later round.
-// There can be no such quorum if the locked block was decided.
+// A lock is a precommit for a block that this member signed, and that CometBFT no longer knows of because its
+// log was lost. Tendermint's safety needs a member to keep to the block that it precommitted, so the signer enforces
+// that rule itself. Like CometBFT, it unlocks on a quorum of prevotes for another block in a later round. No such
+// quorum can exist if the locked block was decided.
 type lock struct {
 	*types.Vote
-	rivals map[rival]int // how many have prevoted for each
+	rivals map[rival]int // how many members have prevoted for each other block, in each later round
 }
 
 type rival struct {
@@ -40,7 +41,7 @@ func (s *Signer) lockedAgainst(height int64, block []byte) bool {
 	return s.lock.rulesOut(height, block)
 }
 
-// keepLock binds the signer to its last lock on disk, as to one that it has recalled. Call it before Start.
+// keepLock makes the signer enforce the last lock on its own disk, as it would one that a peer remembered. Call it before Start.
 func (s *Signer) keepLock() {
 	if precommit, err := decodeVote(s.last.Lock); err == nil && s.lock == nil {
 		s.lock = newLock(precommit)
@@ -55,7 +56,8 @@ func (s *Signer) hear(vote *types.Vote) {
 		return
 	}
 	r := rival{vote.Round, vote.BlockID.Key()}
-	if s.lock.rivals[r]++; s.lock.rivals[r] >= identity.Quorum(s.voters) {
+	s.lock.rivals[r]++
+	if s.lock.rivals[r] >= identity.Quorum(s.voters) {
 		s.lock = nil
 	}
 }

@@ -17,10 +17,10 @@ const (
 	// stepsToPropose is how many steps a proposer is given. It must store the last block, then sign
 	// and send its own, and it may have been a step behind.
 	stepsToPropose = 3
-	// longestPropose bounds what a dead proposer can come to cost.
+	// longestPropose bounds the stretched timeout, and so the time that a dead proposer costs.
 	longestPropose = 6 * time.Second
 	stepsKept      = 3
-	// silentPropose is what a proposer that is known to be away is given.
+	// silentPropose is the timeout for a proposer that has gone silent.
 	silentPropose = 10 * time.Millisecond
 )
 
@@ -35,7 +35,7 @@ type pacer struct {
 	now      func() time.Time
 	timeouts *config.ConsensusConfig
 	shortest config.ConsensusConfig
-	propose  time.Duration // for a proposer that is there
+	propose  time.Duration // the timeout for a proposer that has not gone silent
 	// nextIsAway reports whether the proposer who follows this precommit has gone silent.
 	nextIsAway func(precommit *cmtproto.Vote) bool
 
@@ -61,19 +61,19 @@ func (p *pacer) SignVote(chain string, vote *cmtproto.Vote) error {
 	if vote.Type == cmtproto.PrevoteType {
 		p.prevote, p.prevoteAt = prevote, now
 	} else if p.prevote == prevote {
-		p.note(now.Sub(p.prevoteAt))
+		p.recordStep(now.Sub(p.prevoteAt))
 	}
 	p.timeouts.TimeoutCommit = max(p.shortest.TimeoutCommit, time.Duration(p.pause.Load()))
 	p.timeouts.TimeoutPropose = p.propose + max(time.Duration(p.othersPause.Load())-p.timeouts.TimeoutCommit, 0)
-	// A wrong guess costs one round, and the next vote undoes it.
+	// If the proposer was not away after all, that costs one round. The next vote restores the timeout.
 	if vote.Type == cmtproto.PrecommitType && p.nextIsAway(vote) {
 		p.timeouts.TimeoutPropose = silentPropose
 	}
 	return nil
 }
 
-// note goes by the median, so that an outage, which is one very long step, changes nothing.
-func (p *pacer) note(step time.Duration) {
+// recordStep stretches the timeouts by the median of the last few steps. An outage is one very long step, which a median ignores.
+func (p *pacer) recordStep(step time.Duration) {
 	copy(p.steps[1:], p.steps[:])
 	p.steps[0] = step
 	usual := slices.Sorted(slices.Values(p.steps[:]))[stepsKept/2]
@@ -85,7 +85,7 @@ func (p *pacer) note(step time.Duration) {
 }
 
 // Ease makes this node pause for at least so long after each block, so that blocks are fewer and fuller.
-// Members decide that for themselves, so it also allows for a proposer who pauses for as long as others.
+// Each member chooses its own pause, so the timeout for a proposal also grows to allow for one who pauses for as long as others.
 func (n *Node) Ease(pause, others time.Duration) {
 	n.pacer.pause.Store(int64(pause))
 	n.pacer.othersPause.Store(int64(others))

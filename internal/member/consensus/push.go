@@ -25,7 +25,7 @@ func ownMessage(entry cmtconsensus.WALMessage) cmtconsensus.Message {
 	return nil
 }
 
-// push sends a message of this node's own to every peer, without waiting and without promise.
+// push sends a message of this node's own to every peer, without waiting. It may be lost.
 //
 // CometBFT's gossip finds a message by polling, and offers it only to a peer that has said that it is at
 // that height, which takes a one-way trip. Gossip knows nothing of a push, so it makes up for any that is

@@ -30,8 +30,8 @@ const (
 // blockBytes bounds a block. Every member vouches for every report, so a score's entries grow with their number.
 func blockBytes(members int) int { return maxBlockBytes * min(max(members/25, 1), 4) }
 
-// Crowding is the unit by which members slow whatever they send to all the others, since that traffic
-// grows with the square of their number. It is nothing for 12 members, and 88 ms for 100.
+// Crowding returns a delay that grows with the number of members: none for 12, and 88 ms for 100. Broadcasts cost
+// the square of that number, so members wait some multiple of this between them, and send fewer and larger ones.
 func Crowding(members int) time.Duration { return time.Duration(max(members-12, 0)) * time.Millisecond }
 
 func newSettings(c Config) (*config.Config, error) {
@@ -67,8 +67,8 @@ func newSettings(c Config) (*config.Config, error) {
 
 	// A dead proposer costs one TimeoutPropose. The deltas let a slow network through in a later round.
 	s.Consensus.CreateEmptyBlocks = false
-	// The pause after a block is there so that members who are close together do not spend their
-	// cores on tiny blocks. Distance does that for nothing: a block takes two round trips.
+	// The pause after a block keeps members who are close together from spending their cores on tiny
+	// blocks. Members who are far apart need less of it, since a block takes them two round trips anyway.
 	s.Consensus.TimeoutCommit = max(shortestBlock-2*c.RoundTrip, 5*time.Millisecond)
 	s.Consensus.TimeoutPropose, s.Consensus.TimeoutProposeDelta = 500*time.Millisecond, 100*time.Millisecond
 	s.Consensus.TimeoutPrevote, s.Consensus.TimeoutPrevoteDelta = 100*time.Millisecond, 100*time.Millisecond

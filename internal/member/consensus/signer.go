@@ -31,7 +31,7 @@ type Signer struct {
 	db     *statedb.DB
 	key    ed25519.PrivKey
 	chain  string
-	voters int // which no handover changes
+	voters int // how many members vote; a handover never changes that
 
 	// These are set before consensus starts.
 	spent position          // nothing is signed here or earlier
@@ -47,8 +47,8 @@ type Signer struct {
 // memory is what a signer keeps on disk.
 type memory struct {
 	At   position
-	Time time.Time // that it put in Text
-	Text []byte    // that it signed at that position
+	Time time.Time // the timestamp in Text
+	Text []byte    // what it signed at that position
 	Lock []byte    // its last precommit for a block
 }
 
@@ -80,7 +80,7 @@ func OpenSigner(db *statedb.DB, key *identity.Key, trust *identity.Trust) (*Sign
 		err = json.Unmarshal(last, &s.last)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("reading this member's last vote: %w", err)
+		return nil, db.MarkDamaged(fmt.Errorf("reading this member's last vote: %w", err))
 	}
 	// A snapshot comes with no votes, and none is needed for the heights that it has decided.
 	if _, stored := StoredBlocks(db); int64(stored) > s.last.At.Height {
@@ -92,15 +92,15 @@ func OpenSigner(db *statedb.DB, key *identity.Key, trust *identity.Trust) (*Sign
 // after returns the position between a decided height and the next.
 func after(decided uint64) position { return position{Height: int64(decided) + 1, Round: -1} }
 
-// store syncs the signer's memory to disk, in one write with these notes.
-func (s *Signer) store(notes statedb.Values) (err error) {
+// store syncs the signer's last signature to disk, in one write with these values.
+func (s *Signer) store(values statedb.Values) (err error) {
 	s.mu.Lock()
-	notes[signerKey], err = json.Marshal(s.last)
+	values[signerKey], err = json.Marshal(s.last)
 	s.mu.Unlock()
 	if err != nil {
 		return err
 	}
-	return s.db.PutAll(notes)
+	return s.db.PutAll(values)
 }
 
 // Decided returns a height that this member is known to have seen decided. Call it before Start.
@@ -120,12 +120,14 @@ func (s *Signer) RestoreVotes(votes [][]byte, decided uint64) (forgotten bool) {
 			continue
 		}
 		at := positionOf(vote)
-		// A disk that an earlier start found empty may have later votes by now, and still lack the lock.
+		// The lock is checked apart from the latest vote. After an earlier start on an empty disk, the disk
+		// may hold newer votes and still lack the lock.
 		if isLock(vote) && at.after(locked) {
 			s.lock, locked = newLock(vote), at
 		}
 		if at.after(s.last.At) {
-			if forgotten = true; at.after(s.spent) {
+			forgotten = true
+			if at.after(s.spent) {
 				s.spent = at
 			}
 		}
@@ -169,9 +171,9 @@ func (s *Signer) voteOrAbstain(chain string, vote *cmtproto.Vote) error {
 	return err
 }
 
-// abstain precommits no block in a round in which this member cannot prevote. CometBFT leaves that step
-// only when a prevote arrives. If it has them all already, the others would wait for this member for ever.
-// Such a precommit is always safe, and the usual checks refuse it if there has been another.
+// abstain precommits nil in a round in which this member may not prevote. CometBFT leaves the prevote step only
+// when a new prevote arrives. If it has them all already it would never precommit, and the others would wait for
+// ever. A precommit for nil is always safe, and signVote refuses it if this member has precommitted in that round.
 func (s *Signer) abstain(chain string, vote cmtproto.Vote) {
 	vote.Type, vote.BlockID = cmtproto.PrecommitType, cmtproto.BlockID{}
 	if s.signVote(chain, &vote) == nil {
@@ -194,14 +196,16 @@ func (s *Signer) signVote(chain string, vote *cmtproto.Vote) (err error) {
 	return err
 }
 
-// sign signs a text at a new position. A replay of the log comes to the last position again, at a
-// later time. It is given the first time back, and the same signature if nothing else differs.
+// sign signs a text at a position after every earlier one. The one exception is for a restart: replaying
+// the log asks for the last signature again, with a new timestamp. sign then puts the original timestamp
+// back, and gives the same signature if the rest of the text is the same too.
 func (s *Signer) sign(at position, stamp *time.Time, text func() []byte) ([]byte, error) {
 	switch {
 	case !at.after(s.spent) || s.last.At.after(at):
 		return nil, errSpent
 	case at == s.last.At:
-		if *stamp = s.last.Time; !bytes.Equal(text(), s.last.Text) {
+		*stamp = s.last.Time
+		if !bytes.Equal(text(), s.last.Text) {
 			return nil, errSpent
 		}
 	default:

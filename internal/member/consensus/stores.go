@@ -13,8 +13,8 @@ import (
 )
 
 // CometBFT's blocks and state are kept in the member's one database, and none of their writes is synced.
-// CometBFT syncs each so that it reaches the disk before the next, in another file. Here all go through
-// one log, of which a crash keeps the beginning. So a restart finds what it would if CometBFT had synced
+// CometBFT syncs each write only to keep them in order across its several files. Here they all go through
+// one write-ahead log, and a crash keeps a prefix of that. So a restart finds what it would if CometBFT had synced
 // each write and stopped a little earlier. What must not be forgotten is synced before anyone is told
 // of it: a signature by [voteLog], and a block by the [Machine].
 
@@ -46,14 +46,16 @@ type prefixStore struct {
 	name string
 }
 
-func (s prefixStore) note(key []byte) string { return "consensus/" + s.name + "/" + string(key) }
+func (s prefixStore) nameOf(key []byte) string { return "consensus/" + s.name + "/" + string(key) }
 
-// Get finds nothing in a closed database. CometBFT's gossip outlives its Stop by seconds, and panics on an error.
+// Get keeps errors from CometBFT, which would panic. It finds nothing in a closed database, since
+// CometBFT's gossip outlives its Stop by seconds.
 func (s prefixStore) Get(key []byte) ([]byte, error) {
-	value, err := s.db.Value(s.note(key))
+	value, err := s.db.Value(s.nameOf(key))
 	if errors.Is(err, statedb.ErrClosed) {
 		return nil, nil
 	}
+	s.db.StopIfDamaged(err)
 	return value, err
 }
 
@@ -63,7 +65,7 @@ func (s prefixStore) Has(key []byte) (bool, error) {
 }
 
 func (s prefixStore) Set(key, value []byte) error {
-	return s.db.PutAllUnsynced(statedb.Values{s.note(key): value})
+	return s.db.PutAllUnsynced(statedb.Values{s.nameOf(key): value})
 }
 func (s prefixStore) SetSync(key, value []byte) error { return s.Set(key, value) }
 func (s prefixStore) Delete(key []byte) error         { return s.Set(key, nil) }
@@ -82,15 +84,15 @@ func (prefixStore) ReverseIterator(_, _ []byte) (dbm.Iterator, error) {
 
 type batch struct {
 	prefixStore prefixStore
-	notes       statedb.Values
+	values      statedb.Values
 }
 
 func (b batch) Set(key, value []byte) error {
-	b.notes[b.prefixStore.note(key)] = bytes.Clone(value)
+	b.values[b.prefixStore.nameOf(key)] = bytes.Clone(value)
 	return nil
 }
 
 func (b batch) Delete(key []byte) error { return b.Set(key, nil) }
-func (b batch) Write() error            { return b.prefixStore.db.PutAllUnsynced(b.notes) }
+func (b batch) Write() error            { return b.prefixStore.db.PutAllUnsynced(b.values) }
 func (b batch) WriteSync() error        { return b.Write() }
 func (batch) Close() error              { return nil }

@@ -28,8 +28,8 @@ const (
 // the process only after CometBFT has passed it to WriteSync. So that one call stores the log and the
 // signer's memory together, with one sync. A signature that a crash takes before that was never seen.
 //
-// The log is a run of numbered pages, each of which starts with its height. The next height writes over
-// them, and can do so only after the block that ended this one: see stores.go.
+// The log is a run of numbered pages, each of which starts with its height. The next height overwrites them.
+// That is safe because writes reach the disk in order (see stores.go), so the block that ended this height is there first.
 type voteLog struct {
 	db     *statedb.DB
 	signer *Signer
@@ -37,9 +37,9 @@ type voteLog struct {
 
 	mu     sync.Mutex
 	height int64        // of the last block, which the messages follow
-	pages  int          // that are written
-	size   int          // of those
-	next   bytes.Buffer // the messages that are not
+	pages  int          // how many are written
+	size   int          // their size in bytes
+	next   bytes.Buffer // the messages that are not written yet
 }
 
 // openVoteLog returns the log of what followed the block at this height.
@@ -50,7 +50,7 @@ func openVoteLog(db *statedb.DB, signer *Signer, height int64, push func(cmtcons
 		l.pages, l.size = l.pages+1, l.size+len(page)
 	}
 	if l.size >= maxLogBytes {
-		signer.keepLock() // which a replay may no longer find
+		signer.keepLock() // the log was cut off, so a replay may not reach the precommit
 	}
 	return l, err
 }
@@ -124,13 +124,13 @@ func (l *voteLog) add(message cmtconsensus.WALMessage) error {
 
 // turnPage returns the write that stores the waiting messages.
 func (l *voteLog) turnPage() statedb.Values {
-	notes := statedb.Values{}
+	values := statedb.Values{}
 	if l.next.Len() > 0 {
-		notes[pageKey(l.pages)] = append(l.pageHeader(), l.next.Bytes()...)
+		values[pageKey(l.pages)] = append(l.pageHeader(), l.next.Bytes()...)
 		l.pages, l.size = l.pages+1, l.size+l.next.Len()
 		l.next.Reset()
 	}
-	return notes
+	return values
 }
 
 // SearchForEndHeight is for CometBFT, which replays what follows the last block.
@@ -144,7 +144,8 @@ func (l *voteLog) SearchForEndHeight(height int64, _ *cmtconsensus.WALSearchOpti
 	return io.NopCloser(bytes.NewReader(bytes.Join(pages, nil))), true, err
 }
 
-// FlushAndSync is for CometBFT, which calls it before it signs, lest the signer's memory get ahead of the log.
+// FlushAndSync is for CometBFT, which calls it before it signs, so that the signer's record cannot get ahead
+// of the log. Here the two are stored in one write, so there is nothing to do.
 func (*voteLog) FlushAndSync() error { return nil }
 
 func (*voteLog) Start() error { return nil }

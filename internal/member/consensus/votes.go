@@ -32,7 +32,7 @@ func (l *lastVotes) follow(bus *types.EventBus, also func(*types.Vote)) error {
 			select {
 			case event := <-votes.Out():
 				vote := event.Data().(types.EventDataVote).Vote
-				l.note(vote)
+				l.record(vote)
 				also(vote)
 			case <-votes.Canceled():
 				return
@@ -42,7 +42,7 @@ func (l *lastVotes) follow(bus *types.EventBus, also func(*types.Vote)) error {
 	return nil
 }
 
-func (l *lastVotes) note(vote *types.Vote) {
+func (l *lastVotes) record(vote *types.Vote) {
 	keep := func(in map[string]*types.Vote) {
 		if last := in[string(vote.ValidatorAddress)]; last == nil || positionOf(vote).after(positionOf(last)) {
 			in[string(vote.ValidatorAddress)] = vote
@@ -50,7 +50,8 @@ func (l *lastVotes) note(vote *types.Vote) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if keep(l.latest); isLock(vote) {
+	keep(l.latest)
+	if isLock(vote) {
 		keep(l.locks)
 	}
 }

@@ -9,7 +9,7 @@ import (
 func (s *Signer) Withhold() { s.withholding = true }
 
 // Resume casts the votes that were last withheld. CometBFT asks for each only once, and their round
-// may be waiting for them. To the others they are only votes that were long on the way.
+// may be waiting for them. That is safe: the others cannot tell them from votes that the network delayed.
 func (s *Signer) Resume() {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -20,6 +20,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/member/submitter"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -111,17 +112,16 @@ func (t *Tracker) AwaitRelease(ctx context.Context) {
 	if identity.ByKey(t.trust.Latest().Retired, t.Key.Public()) == nil {
 		return
 	}
-	for released, ok := map[uint32]bool{}, true; ok; ok = wait.For(ctx, time.Second) {
-		for _, source := range t.Mesh.Sources(t.trust.Latest()) {
-			ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	_, err := link.Gather(ctx, t.Mesh.Sources(t.trust.Latest()), t.Replica.Faulty()+1, nil, func(ctx context.Context, source mesh.Source) (struct{}, error) {
+		for ok := true; ok; ok = wait.For(ctx, time.Second) {
 			if answer, _ := source.GetLastVotes(ctx, new(wire.Empty)); answer.GetReleased() {
-				released[source.ID] = true
-			}
-			cancel()
-			if len(released) > t.Replica.Faulty() {
-				t.Fail(ErrRetired)
+				return struct{}{}, nil
 			}
 		}
+		return struct{}{}, ctx.Err()
+	})
+	if err == nil {
+		t.Fail(ErrRetired)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -13,28 +14,22 @@ import (
 func (m *Mesh) RoundTrip(ctx context.Context, roster *wire.Roster) time.Duration {
 	best := time.Second / 2
 	for range 4 {
-		best = min(best, sound(ctx, m.Sources(roster), best))
+		best = min(best, timeQuorum(ctx, m.Sources(roster), best))
 	}
 	return best
 }
 
-func sound(ctx context.Context, sources []Source, limit time.Duration) time.Duration {
+// timeQuorum returns how long enough peers take to answer one call, or limit if they do not.
+func timeQuorum(ctx context.Context, sources []Source, limit time.Duration) time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	began := time.Now()
-	answers := make(chan struct{}, len(sources))
-	for _, source := range sources {
-		go func() {
-			if _, err := source.GetLastVotes(ctx, new(wire.Empty)); err == nil {
-				answers <- struct{}{}
-			}
-		}()
-	}
-	for range identity.Quorum(len(sources)+1) - 1 {
-		select {
-		case <-answers:
-		case <-ctx.Done():
-		}
+	_, err := link.Gather(ctx, sources, identity.Quorum(len(sources)+1)-1, nil, func(ctx context.Context, source Source) (*wire.LastVotes, error) {
+		return source.GetLastVotes(ctx, new(wire.Empty))
+	})
+	if err != nil {
+		<-ctx.Done() // peers that are starting too get a moment before the next try
+		return limit
 	}
 	return time.Since(began)
 }

@@ -27,12 +27,12 @@ import (
 )
 
 const (
-	queueNotes   = 1024
-	batchBytes   = 512 << 10
-	redialAfter  = 200 * time.Millisecond
-	maxRelays    = 256 // in flight to one peer
-	hedgeAfter   = 300 * time.Millisecond
-	fetchTimeout = 10 * time.Second
+	queueMessages = 1024
+	batchBytes    = 512 << 10
+	redialAfter   = 200 * time.Millisecond
+	maxRelays     = 256 // in flight to one peer
+	hedgeAfter    = 300 * time.Millisecond
+	fetchTimeout  = 10 * time.Second
 )
 
 // Mesh is safe for concurrent use.
@@ -96,7 +96,7 @@ func (m *Mesh) dial(member *wire.Member) (*peer, error) {
 		private:  wireconnect.NewPeerServiceClient(bulk, bulk.URL, limit),
 		recovery: wireconnect.NewRecoveryServiceClient(bulk, bulk.URL, limit),
 		calls:    m.calls,
-		queue:    make(chan *wire.GossipMessage, queueNotes),
+		queue:    make(chan *wire.GossipMessage, queueMessages),
 		relays:   make(chan struct{}, maxRelays),
 		gap:      &m.gap,
 	}, nil

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// fetchLag is how many missing blocks are left to consensus, which passes them on
-	// one at a time, hardly faster than it makes new ones.
+	// fetchLag is how far a member may lag before it fetches blocks itself. CometBFT's gossip sends missing
+	// blocks one at a time, hardly faster than new ones are made, so it closes only a small gap.
 	fetchLag = 2
 	// snapshotLag is how many missing blocks make a snapshot quicker than running them.
 	snapshotLag = 128
@@ -61,7 +61,7 @@ func (r *Recovery) fetchBlocks(ctx context.Context) bool {
 
 // WatchLag starts the member again, and so from a snapshot, if it is far behind and not closing the gap.
 func (r *Recovery) WatchLag(ctx context.Context) {
-	// A start that is fetching blocks gets some seconds to show it.
+	// The first wait is longer, so that a member which has just started has time to begin closing the gap.
 	for earlier, ok := uint64(0), wait.For(ctx, 3*time.Second); ok; ok = wait.For(ctx, time.Second) {
 		lag := r.Replica.Behind()
 		if earlier > snapshotLag && lag > max(snapshotLag, earlier*3/4) {

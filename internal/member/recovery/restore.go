@@ -19,6 +19,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/member/mesh"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -149,7 +150,7 @@ func (r *Recovery) restoreFrom(ctx context.Context, source mesh.Source, height u
 		return err
 	}
 	stall.Reset(partTimeout)
-	// The rest of a bootstrap state may be false, though its state is not.
+	// The members agreed on the state of consensus, but the last block that came with it may be a liar's. Plant checks that.
 	for _, bootstrapState := range agreed {
 		if err = consensus.Plant(db, at, bootstrapState); err == nil {
 			err = replica.Restore(db, at, next)
@@ -159,32 +160,23 @@ func (r *Recovery) restoreFrom(ctx context.Context, source mesh.Source, height u
 	return errors.Join(err, db.Close())
 }
 
-// agreedBootstrapStates returns what consensus needs to start at a checkpoint, if f+1 present members give the same one, and the same bootstrap state.
-// A certificate would not do: the keys of a retired roster can sign one.
+// agreedBootstrapStates returns what consensus needs to start at a checkpoint, once f+1 present members give that
+// checkpoint and the same state of consensus. A certificate would not do, since the keys of a retired roster can sign one.
 func (r *Recovery) agreedBootstrapStates(ctx context.Context, at *wire.Checkpoint) ([]*wire.BootstrapState, error) {
 	ctx, cancel := context.WithTimeout(ctx, partTimeout/2)
 	defer cancel()
-	sources := r.sources()
-	arrivals := make(chan *wire.BootstrapState, len(sources))
-	for _, source := range sources {
-		go func() {
-			bootstrapState, _ := source.GetBootstrapState(ctx, &wire.Moment{Height: at.Height})
-			arrivals <- bootstrapState
-		}()
-	}
-	byState := map[string][]*wire.BootstrapState{}
-	for range sources {
-		bootstrapState := <-arrivals
-		if bootstrapState == nil || !proto.Equal(bootstrapState.Checkpoint, at) {
-			continue
+	stateOf := func(answer *wire.BootstrapState) string { return string(answer.State) }
+	agreed, err := link.Gather(ctx, r.sources(), r.Replica.Faulty()+1, stateOf, func(ctx context.Context, source mesh.Source) (*wire.BootstrapState, error) {
+		answer, err := source.GetBootstrapState(ctx, &wire.Moment{Height: at.Height})
+		if err == nil && !proto.Equal(answer.Checkpoint, at) {
+			err = errors.New("a member has another checkpoint")
 		}
-		agreeing := append(byState[string(bootstrapState.State)], bootstrapState)
-		byState[string(bootstrapState.State)] = agreeing
-		if len(agreeing) > r.Replica.Faulty() {
-			return agreeing, nil
-		}
+		return answer, err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("too few members agree on its checkpoint, and the state of consensus, at height %d: %w", at.Height, err)
 	}
-	return nil, fmt.Errorf("too few members agree on its checkpoint, and the state of consensus, at height %d", at.Height)
+	return agreed, nil
 }
 
 // BootstrapState returns what a peer needs to start consensus from a snapshot at a height that this member has

@@ -116,8 +116,9 @@ func (r *Replica) fill(offered span, fetch func(from, to uint64) ([][]byte, erro
 	return failure
 }
 
-// archive stores the blocks of a span. Only the last block shows whether the hash chain is the
-// ledger's, and until then a liar could fill the disk. So it reads them twice, and stores nothing the first time.
+// archive fetches the blocks of a span twice. The first pass only hashes them, since false blocks show
+// only when the chain ends on the wrong hash, and a liar could have filled the disk by then. The second
+// pass stores each page whose hash matches the first pass.
 func (r *Replica) archive(s span, fetch func(from, to uint64) ([][]byte, error)) error {
 	histories := map[uint64][]byte{} // after each page, by its first height
 	err := eachPage(s, fetch, func(from uint64, _ [][]byte, history []byte) error {

@@ -14,7 +14,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// window is how many blocks ahead of a quorum, or behind it, a member can be and still certify.
+// window is how many recent states, and recent signatures from each peer, a replica keeps. It can make
+// a certificate only while it is within that many blocks of a quorum.
 const window = 32
 
 // endorsement is a member's signature on a checkpoint, which may be one that this member has not
@@ -108,11 +109,12 @@ func (r *Replica) endorse(from uint32, e *endorsement) {
 	r.endorsements[from] = held[max(len(held)-window, 0):]
 
 	i := slices.IndexFunc(r.recent, func(s *state) bool { return s.at.Height == height })
-	if i < 0 || r.certified != nil && r.certified.at.Height >= height {
+	if i < 0 || (r.certified != nil && r.certified.at.Height >= height) {
 		return
 	}
 	s := r.recent[i]
-	if s.certificate = r.certify(s); s.certificate == nil || !s.snapshot.Retain() {
+	s.certificate = r.certify(s)
+	if s.certificate == nil || !s.snapshot.Retain() {
 		return
 	}
 	if r.certified != nil {
@@ -139,7 +141,7 @@ func (r *Replica) Behind() uint64 {
 	return max(Assured(heights, identity.Faulty(len(members))), r.floor, head) - head
 }
 
-// Assured returns the greatest height that some honest member has reached, given each one's claim.
+// Assured returns the (f+1)th greatest of the members' claimed heights, which some honest member must have reached.
 func Assured(heights []uint64, faulty int) uint64 {
 	if len(heights) <= faulty {
 		return 0

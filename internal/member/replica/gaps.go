@@ -7,10 +7,10 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// gapsNote lists the spans of blocks that a restored replica lacks, in order.
-const gapsNote = "gaps"
+// gapsKey lists the spans of blocks that a restored replica lacks, in order.
+const gapsKey = "gaps"
 
-// A mark is the end of the hash chain over the blocks up to a height.
+// A mark is a height, and the hash chain over all blocks up to it.
 type mark struct {
 	Height  uint64
 	History []byte
@@ -18,7 +18,8 @@ type mark struct {
 
 func markOf(at *wire.Checkpoint) mark { return mark{at.Height, at.History} }
 
-// A span is the blocks after one mark, up to another. So it can be checked by itself.
+// A span is the blocks after one mark, up to another. Hashing them onto the first mark must give
+// the second, so a span can be checked without any other block.
 type span struct{ Before, Last mark }
 
 func (s span) empty() bool { return s.Before.Height >= s.Last.Height }
@@ -47,17 +48,17 @@ func without(spans []span, cut span) (left []span) {
 }
 
 func gapsIn(db *statedb.DB) (gaps []span, _ error) {
-	note, err := db.Value(gapsNote)
-	if note == nil {
+	stored, err := db.Value(gapsKey)
+	if stored == nil {
 		return nil, err
 	}
-	err = json.Unmarshal(note, &gaps)
+	err = json.Unmarshal(stored, &gaps)
 	return gaps, err
 }
 
 func setGaps(db *statedb.DB, gaps ...span) error {
-	note, _ := json.Marshal(gaps) // never fails
-	return db.Put(gapsNote, note)
+	stored, _ := json.Marshal(gaps) // never fails
+	return db.Put(gapsKey, stored)
 }
 
 // heldIn returns the spans of blocks that a database has.

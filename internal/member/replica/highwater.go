@@ -3,25 +3,25 @@ package replica
 import "encoding/binary"
 
 // highWaterMarkKey holds a height beyond which this member has signed no checkpoint.
-const highWaterMarkKey = "promise"
+const highWaterMarkKey = "high-water mark"
 
-// promise is the one sync that a block waits for, before its checkpoint is signed or anything acts on it.
+// raiseHighWaterMark is the one sync that a block waits for, before its checkpoint is signed or anything acts on it.
 //
-// A member that is catching up promises the height at which it will have all but done, and runs the
-// blocks up to there with no sync. After a loss of power it claims that height until it is there again,
-// so no answer goes back in time. No block is lost either: the one after it is decided,
-// and each honest member that voted for that one had all before it on disk.
+// A member that is catching up does not sync every block. It stores one high-water mark, just short of the others'
+// height, and applies blocks up to it without syncing. After a power loss it reports the mark as its height until
+// it has caught up, so it never helps to confirm a stale read. The unsynced blocks are safe elsewhere: a later block
+// is already decided, and every honest member that voted for it had synced all the blocks before it.
 func (r *Replica) raiseHighWaterMark(height uint64) error {
 	if height <= r.highWaterMark {
 		return nil
 	}
-	r.highWaterMark = height + max(r.Behind(), 2) - 2 // Behind still counts from the block before
+	r.highWaterMark = height + max(r.Behind(), 2) - 2 // Behind still counts this block, and the newest is left out
 	return r.DB.Put(highWaterMarkKey, binary.AppendUvarint(nil, r.highWaterMark))
 }
 
 func (r *Replica) loadHighWaterMark() error {
-	note, err := r.DB.Value(highWaterMarkKey)
-	r.highWaterMark, _ = binary.Uvarint(note)
+	stored, err := r.DB.Value(highWaterMarkKey)
+	r.highWaterMark, _ = binary.Uvarint(stored)
 	r.floor = r.highWaterMark
 	return err
 }

@@ -26,19 +26,19 @@ type Membership struct {
 }
 
 func (r *Replica) readMembership(at *wire.Checkpoint, snapshot *statedb.Snapshot) (_ *Membership, err error) {
-	v, c := ledger.NewView(at, merkle.New(snapshot)), &Membership{self: nobody}
-	if c.Roster, err = v.Roster(); err != nil {
+	v, m := ledger.NewView(at, merkle.New(snapshot)), &Membership{self: nobody}
+	if m.Roster, err = v.Roster(); err != nil {
 		return nil, err
 	}
-	if c.Reconfiguration, err = v.Reconfiguration(); err != nil {
+	if m.Reconfiguration, err = v.Reconfiguration(); err != nil {
 		return nil, err
 	}
-	c.Newcomer = identity.Newcomer(c.Roster, c.Reconfiguration.GetChange())
-	if self := identity.ByKey(ledger.Known(c.Roster, c.Reconfiguration), r.Key.Public()); self != nil {
-		c.self = self.Id
+	m.Newcomer = identity.Newcomer(m.Roster, m.Reconfiguration.GetChange())
+	if self := identity.ByKey(ledger.Known(m.Roster, m.Reconfiguration), r.Key.Public()); self != nil {
+		m.self = self.Id
 	}
-	c.Handovers, err = v.Handovers()
-	return c, err
+	m.Handovers, err = v.Handovers()
+	return m, err
 }
 
 // Membership returns who runs the ledger in the latest state.
@@ -51,7 +51,7 @@ func (r *Replica) Membership() *Membership {
 // Roster returns the members in the latest state. The caller must not change it.
 func (r *Replica) Roster() *wire.Roster { return r.Membership().Roster }
 
-// Self returns this member's id. Before a newcomer's ledger has named it, that is no member's.
+// Self returns this member's id. For a newcomer whom its own ledger does not name yet, that is an id which no member has.
 func (r *Replica) Self() uint32 { return r.Membership().self }
 
 // Faulty returns f, the number of faulty members that the latest roster tolerates.

@@ -10,7 +10,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// ErrNotCurrent means that this member cannot show that it is up to date (rule 10).
+// ErrNotCurrent means that this member cannot show that it is up to date, so its answer might go back in time.
 var ErrNotCurrent = errors.New("this member cannot confirm with a quorum that it is current; ask another, or try again")
 
 const (
@@ -18,16 +18,17 @@ const (
 	pingAgain = 400 * time.Millisecond
 )
 
-// poll asks every member how far it has come.
+// A poll asks every member for its height. It does the work of raft's read index.
 //
-// Suppose that a quorum, asked after a request came in, are all at or below this member's certified
-// height. A later certificate would need a quorum too, and the two would share an honest member.
-// So none existed when the request came, and nobody can have been shown anything newer.
-// A liar that claims a great height is simply not among the quorum.
+// A poll succeeds once a quorum has answered with heights no greater than this member's certified height. Any
+// later certificate needs a quorum's signatures, and two quorums share an honest member, which would have answered
+// with that later height. So no later certificate existed when the poll began, and no client can have seen one.
+// A liar that claims a great height is merely not counted.
 //
-// The next roster's quorum need not share an honest member with this one's. But it signs nothing
-// until a quorum of this one has handed over, and a member that is ready to do that answers no poll
-// until it has seen the handover, when its height gives it away.
+// That argument fails across a handover, since the quorums of two rosters need not share an honest member. So a
+// member that is ready to sign a handover answers no poll until it has run the handover's block. The new roster
+// signs nothing before a quorum of the old one has signed the handover, and by then that quorum is either silent
+// or answers with the greater height.
 type poll struct {
 	nonce   uint64
 	heights map[uint32]uint64
@@ -35,8 +36,8 @@ type poll struct {
 	pinged  time.Time
 }
 
-// polls lets any number of requests share one round trip. A request can only join a poll
-// that has not been sent yet.
+// polls lets any number of requests share one round trip. A request joins the next poll, and never the
+// running one, whose answers may be from before the request came.
 type polls struct{ running, next *poll }
 
 // AwaitReadIndex returns once the certified state is at least as new as any that a client could
@@ -103,20 +104,21 @@ func (r *Replica) answered(p *poll) bool {
 func (r *Replica) ping(p *poll) {
 	p.pinged = time.Now()
 	if !r.handingOver() {
-		p.note(r.latest().membership.self, r.claimedHeight())
+		p.record(r.latest().membership.self, r.claimedHeight())
 	}
 	r.Peers.Broadcast(&wire.GossipMessage{Is: &wire.GossipMessage_Ping{Ping: &wire.ReadIndex{Nonce: p.nonce}}})
 }
 
-// message keeps a member's first answer. A later one could only be higher.
-func (p *poll) note(member uint32, height uint64) {
+// record keeps a member's first answer. A later one could only be higher.
+func (p *poll) record(member uint32, height uint64) {
 	if _, ok := p.heights[member]; !ok {
 		p.heights[member] = height
 	}
 }
 
-// Expect tells the replica of a height that it may have reached, and signed, on a disk that it has
-// lost. Until it is there again it claims that height in polls, so as to hide no certificate.
+// Expect tells the replica of a height that it may have signed on a disk that it has lost. It answers polls with
+// that height until it gets there again. Otherwise it could help a peer to confirm a read that is older than a
+// certificate which this member signed itself.
 func (r *Replica) Expect(height uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -142,7 +144,7 @@ func (r *Replica) Ponged(from uint32, pong *wire.ReadIndex) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if p := r.polls.running; p != nil && p.nonce == pong.GetNonce() {
-		p.note(from, pong.GetHeight())
+		p.record(from, pong.GetHeight())
 		r.settlePoll()
 	}
 }

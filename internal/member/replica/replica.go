@@ -21,7 +21,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// Peers sends messages to the other members, without waiting and without promise.
+// Peers sends messages to the other members, without waiting. Any of them may be lost.
 type Peers interface {
 	Broadcast(*wire.GossipMessage)
 	Send(to uint32, message *wire.GossipMessage)
@@ -49,7 +49,7 @@ type Replica struct {
 	block   *wire.Block
 	outcome *ledger.Outcome
 
-	highWaterMark uint64 // see promise; only consensus touches this too
+	highWaterMark uint64 // see raiseHighWaterMark; only consensus touches it
 
 	mu           sync.Mutex
 	recent       []*state               // by rising height, each holding its snapshot; never empty
@@ -60,7 +60,7 @@ type Replica struct {
 	polls        polls
 	watchers     watchers
 	closed       bool   // a late signature must not take hold of a state again
-	floor        uint64 // see Expect
+	floor        uint64 // the least height that it claims in a poll; see Expect
 
 	advanced, proved signal
 	cache            cache

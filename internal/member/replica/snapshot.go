@@ -11,14 +11,16 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// A part is full at either size. Only the last may be less, so a liar cannot drag a snapshot out.
+// A part of a snapshot is full once it reaches either size. Every part but the last must be full,
+// so a liar cannot stall a restore by sending one record at a time.
 const (
 	partKeys  = 512
 	partBytes = 2 << 20
 )
 
 // Snapshot sends the latest state in parts. The first has the checkpoint and no records.
-// It takes no certificate, since the ledger may need the member that asks before it can make one.
+// It carries no certificate, because a quorum may not exist until the member that asks is back.
+// The caller compares the checkpoint with those of f+1 members instead.
 func (r *Replica) Snapshot(send func(*wire.SnapshotPart) error) error {
 	s, err := r.hold(r.latest)
 	if err != nil {

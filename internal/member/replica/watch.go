@@ -8,8 +8,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
-// watchers are those who wait for a record to change, by its key. A block therefore costs
-// what it writes, however many are waiting for other things.
+// watchers holds a channel for each caller that waits for a record to change, by the record's key. A block
+// wakes only the watchers of the records that it wrote, so its cost does not grow with the number waiting.
 type watchers map[string]map[chan struct{}]struct{}
 
 // AwaitChange returns when one of these records may have changed in the certified state since
@@ -43,7 +43,8 @@ func (w watchers) add(keys []string, changed chan struct{}) {
 
 func (w watchers) remove(keys []string, changed chan struct{}) {
 	for _, key := range keys {
-		if delete(w[key], changed); len(w[key]) == 0 {
+		delete(w[key], changed)
+		if len(w[key]) == 0 {
 			delete(w, key)
 		}
 	}
@@ -55,9 +56,9 @@ func (w watchers) wake(key string) {
 	}
 }
 
-// wakeWatchers is for when the certified state moves from one height to another. The caller holds the lock.
+// wakeWatchers wakes the watchers of every record that was written between two heights. The caller holds the lock.
 func (r *Replica) wakeWatchers(from, to uint64) {
-	if r.recent[0].at.Height > from+1 { // some of the blocks between are forgotten
+	if r.recent[0].at.Height > from+1 { // it no longer knows what some of those blocks wrote
 		for key := range r.watchers {
 			r.watchers.wake(key)
 		}

@@ -27,14 +27,14 @@ func create(dir string) error {
 			return err
 		}
 	}
-	return durable.MkdirAll(dir, 0o700) // for the syncs of the folders above
+	return durable.MkdirAll(dir, 0o700) // it exists now, but this syncs the folders above it
 }
 
 func makeDraft(dir string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	db, err := OpenOn(hastyFS{vfs.Default}, dir)
+	db, err := OpenOn(unsyncedFS{vfs.Default}, dir)
 	if err != nil {
 		return err
 	}
@@ -52,20 +52,20 @@ func makeDraft(dir string) error {
 	return errors.Join(durable.SyncDir(dir), syncs.Wait())
 }
 
-// hastyFS leaves out every sync.
-type hastyFS struct{ vfs.FS }
+// unsyncedFS leaves out every sync.
+type unsyncedFS struct{ vfs.FS }
 
-func (fs hastyFS) Create(name string) (vfs.File, error)  { return hasty(fs.FS.Create(name)) }
-func (fs hastyFS) OpenDir(name string) (vfs.File, error) { return hasty(fs.FS.OpenDir(name)) }
+func (fs unsyncedFS) Create(name string) (vfs.File, error)  { return unsynced(fs.FS.Create(name)) }
+func (fs unsyncedFS) OpenDir(name string) (vfs.File, error) { return unsynced(fs.FS.OpenDir(name)) }
 
-func hasty(f vfs.File, err error) (vfs.File, error) {
+func unsynced(f vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return hastyFile{f}, nil
+	return unsyncedFile{f}, nil
 }
 
-type hastyFile struct{ vfs.File }
+type unsyncedFile struct{ vfs.File }
 
-func (hastyFile) Sync() error     { return nil }
-func (hastyFile) SyncData() error { return nil }
+func (unsyncedFile) Sync() error     { return nil }
+func (unsyncedFile) SyncData() error { return nil }

@@ -2,9 +2,11 @@ package statedb
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble"
@@ -29,6 +31,22 @@ func (d *damage) record(err error) error {
 		return err
 	}
 	return d.set(err)
+}
+
+// recordAtOpen is record for an error from opening the database, where a file that is missing or cannot be
+// parsed is damage too. An error from the system, such as a lack of permission or of room, has another cure.
+func (d *damage) recordAtOpen(err error) error {
+	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.ENOENT {
+		return err
+	}
+	return d.set(err)
+}
+
+// StopIfDamaged ends the process with the cure if err is from a damaged database. It is for a caller that would otherwise panic.
+func (db *DB) StopIfDamaged(err error) {
+	if err != nil && wait.Closed(db.damage.found) {
+		stop(db.damage.err.Error())
+	}
 }
 
 func (d *damage) set(cause error) error {

@@ -3,7 +3,7 @@
 //
 // Every write is atomic, and all go through one log. A restart finds the database as it
 // was after some write, no earlier than the last that was synced. [DB.Commit] and [DB.PutAllUnsynced]
-// are not synced, so any number of them can share the wait for one that is.
+// do not sync. The next write that does sync makes them durable too, so many writes share one wait for the disk.
 //
 // Queries read from a [Snapshot], so that all their reads see one height.
 //
@@ -58,7 +58,7 @@ func OpenOn(fs vfs.FS, dir string) (*DB, error) {
 	defer opts.Cache.Unref()
 	p, err := pebble.Open(dir, opts)
 	if err != nil {
-		return nil, fmt.Errorf("opening the state database in %s: %w", dir, damage.record(err))
+		return nil, fmt.Errorf("opening the state database in %s: %w", dir, damage.recordAtOpen(err))
 	}
 	freed := make(chan struct{})
 	free := func() error {

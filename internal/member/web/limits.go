@@ -20,7 +20,7 @@ const (
 	bytesPerSecond    = 4 << 20
 	bytesBurst        = 32 << 20
 	memoryBytes       = 64 << 20 // for the requests under way
-	// confirmGap keeps visitors from using up the rate at which peers take this member's notes.
+	// confirmGap keeps visitors from using up the rate at which peers take this member's messages.
 	confirmGap = 100 * time.Millisecond
 )
 
@@ -74,16 +74,29 @@ func (l *limits) inTurn(ctx context.Context, visitor string, work func() error) 
 	return err
 }
 
-// write sends in small pieces, so that a page does not wait behind a download.
-func (l *limits) write(ctx context.Context, w io.Writer, body []byte) {
+// paced returns a writer that keeps to the site's rate. It sends in small pieces, so that a page does not wait behind a download.
+func (l *limits) paced(ctx context.Context, w io.Writer) io.Writer {
+	return pacedWriter{ctx, l.bytes, w}
+}
+
+type pacedWriter struct {
+	ctx   context.Context
+	bytes *rate.Limiter
+	to    io.Writer
+}
+
+func (w pacedWriter) Write(body []byte) (written int, _ error) {
 	for piece := range slices.Chunk(body, 16<<10) {
-		if l.bytes.WaitN(ctx, len(piece)) != nil {
-			return
+		if err := w.bytes.WaitN(w.ctx, len(piece)); err != nil {
+			return written, err
 		}
-		if _, err := w.Write(piece); err != nil {
-			return
+		n, err := w.to.Write(piece)
+		written += n
+		if err != nil {
+			return written, err
 		}
 	}
+	return written, nil
 }
 
 // confirmer lets all visitors share one confirmation in each confirmGap. A request only joins one that

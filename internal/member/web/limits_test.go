@@ -61,7 +61,7 @@ func TestDownloadsKeepToTheirRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, began, body := newLimits(), time.Now(), make([]byte, 1<<20)
 		var sent atomic.Int64
-		flood(func() { l.write(t.Context(), io.Discard, body); sent.Add(int64(len(body))) })
+		flood(func() { l.paced(t.Context(), io.Discard).Write(body); sent.Add(int64(len(body))) })
 		if most := time.Since(began).Seconds()*bytesPerSecond + bytesBurst; float64(sent.Load()) > 1.01*most {
 			t.Errorf("%d bytes were sent, and the limit is %.0f", sent.Load(), most)
 		}

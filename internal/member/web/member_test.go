@@ -43,11 +43,20 @@ func (m *member) AwaitReadIndex(context.Context) error {
 
 func (m *member) Read(read func(*ledger.View) error) error { return read(m.View()) }
 
-func (m *member) Receipt(_ context.Context, tally uint64, short bool) ([]byte, error) {
+func (m *member) Receipt(_ context.Context, tally uint64, short bool) (Download, error) {
 	if short {
-		return wire.Encode(m.ShortReceipt(tally)), nil
+		return file(wire.Encode(m.ShortReceipt(tally))), nil
 	}
-	return wire.Encode(m.Consortium.Receipt(tally)), nil
+	return file(wire.Encode(m.Consortium.Receipt(tally))), nil
+}
+
+type file []byte
+
+func (f file) Size() int   { return len(f) }
+func (f file) Memory() int { return len(f) }
+func (f file) Send(w io.Writer) error {
+	_, err := w.Write(f)
+	return err
 }
 
 // Heard says that the last member is down.

@@ -15,11 +15,12 @@ import (
 
 // response is an answer that is ready to send, to any number of visitors.
 type response struct {
-	status  int
-	header  http.Header
-	version string // a hash of the content
-	body    []byte
-	gzipped bool
+	status   int
+	header   http.Header
+	version  string // a hash of the content
+	body     []byte
+	gzipped  bool
+	download Download // in place of a body, with no version
 }
 
 // binary returns a response whose content would not shrink.
@@ -28,6 +29,20 @@ func binary(contentType string, content []byte) *response {
 	r := &response{status: http.StatusOK, version: hex.EncodeToString(hash[:12]), body: content}
 	r.header = http.Header{"Content-Type": {contentType}, "Cache-Control": {"no-cache"}, "Vary": {"Accept-Encoding"}}
 	return r
+}
+
+// streamed returns the response for a download.
+func streamed(download Download) *response {
+	header := http.Header{"Content-Type": {"application/octet-stream"}, "Cache-Control": {"no-cache"}}
+	return &response{status: http.StatusOK, header: header, download: download}
+}
+
+// memory returns how many bytes the response holds.
+func (r *response) memory() int {
+	if r.download != nil {
+		return r.download.Memory()
+	}
+	return len(r.body)
 }
 
 // text returns a response that is kept compressed.
@@ -47,10 +62,14 @@ func (r *response) savedAs(name string) *response {
 	return r
 }
 
-// bodyFor writes the header of the answer to a request, and returns what is to follow it.
+// bodyFor writes the header of the answer to a request, and returns what is to follow it unless that is a download.
 func (r *response) bodyFor(w http.ResponseWriter, request *http.Request) []byte {
 	for name, values := range r.header {
 		w.Header()[name] = values
+	}
+	if r.download != nil {
+		w.Header().Set("Content-Length", strconv.Itoa(r.download.Size()))
+		return nil
 	}
 	tag := `W/"` + r.version + `"`
 	w.Header().Set("ETag", tag)

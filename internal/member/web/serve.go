@@ -53,12 +53,17 @@ func (s *Site) send(w http.ResponseWriter, r *http.Request, handle handler) erro
 	if err != nil {
 		return err
 	}
-	answering := hold(len(answer.body))
+	answering := hold(answer.memory())
 	if answering == nil {
 		return errBusy
 	}
 	defer answering.Release()
-	s.limits.write(ctx, w, answer.bodyFor(w, r))
+	// A write fails only if the visitor is gone, and Content-Length shows any answer that was cut short.
+	paced := s.limits.paced(ctx, w)
+	_, _ = paced.Write(answer.bodyFor(w, r))
+	if answer.download != nil && r.Method != http.MethodHead {
+		_ = answer.download.Send(paced)
+	}
 	return nil
 }
 

@@ -10,6 +10,7 @@ package web
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -27,7 +28,7 @@ type Member interface {
 	// Read runs a function on the latest state that a quorum has signed.
 	Read(func(*ledger.View) error) error
 	// Receipt returns the receipt for a published tally, or the short one.
-	Receipt(ctx context.Context, tally uint64, short bool) ([]byte, error)
+	Receipt(ctx context.Context, tally uint64, short bool) (Download, error)
 	// Heard returns when another member last spoke, and the height that it claimed. Both are zero if it never has.
 	Heard(member uint32) (time.Time, uint64)
 }
@@ -97,4 +98,12 @@ func (s *Site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	header.Set("Referrer-Policy", "no-referrer")
 	header.Set("Cross-Origin-Opener-Policy", "same-origin")
 	s.mux.ServeHTTP(w, r)
+}
+
+// A Download is a file that stays on the member's disk until it is sent.
+type Download interface {
+	Size() int
+	// Memory is how many bytes it holds meanwhile.
+	Memory() int
+	Send(io.Writer) error
 }

@@ -103,11 +103,11 @@ func (s *Site) receipt(r *http.Request) (answer *response, _ error) {
 		if short {
 			name = "score-%d.short.receipt"
 		}
-		data, err := s.member.Receipt(ctx, number, short)
+		file, err := s.member.Receipt(ctx, number, short)
 		if err != nil {
 			return errNoReceipt
 		}
-		answer = binary("application/octet-stream", data).savedAs(fmt.Sprintf(name, number))
+		answer = streamed(file).savedAs(fmt.Sprintf(name, number))
 		return nil
 	})
 	return answer, err

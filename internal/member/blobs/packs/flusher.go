@@ -2,8 +2,8 @@ package packs
 
 import "sync"
 
-// A flusher lets concurrent callers share syncs. Each names a mark on a rising
-// scale that must be on disk. Those who arrive during one sync share the next.
+// A flusher does group commit. Each caller names a mark that must be on disk, such as an offset in
+// a file; marks only rise. Callers that arrive during one sync all share the next.
 type flusher struct {
 	mu      sync.Mutex
 	reached int64

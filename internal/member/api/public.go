@@ -81,7 +81,8 @@ func (api publicAPI) Watch(ctx context.Context, request *wire.ReadRequest, strea
 			if err = v.Answer(request.Query); err != nil {
 				return err
 			}
-			if sent, err = reading.Mark(); err == nil {
+			sent, err = reading.Mark()
+			if err == nil {
 				stateProof, err = reading.StateProofSince(request.Roster)
 			}
 			return err
@@ -122,8 +123,10 @@ func (s *Server) awaitSaved(ctx context.Context, signed *wire.Signed, id []byte)
 	for {
 		certified := s.Replica.Certified()
 		err := s.Replica.ReadCertified(func(v *ledger.View, reading *replica.Reading) (err error) {
-			if _, err = v.Submission(id); err == nil {
-				if err = v.Answer(&wire.Query{About: &wire.Query_Submission{Submission: id}}); err == nil {
+			_, err = v.Submission(id)
+			if err == nil {
+				err = v.Answer(&wire.Query{About: &wire.Query_Submission{Submission: id}})
+				if err == nil {
 					stateProof, err = reading.StateProof()
 				}
 			}

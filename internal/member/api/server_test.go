@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -242,6 +243,34 @@ func TestAnUnreadAnswerIsChargedAndALargeBlobIsNotHeld(t *testing.T) {
 		crowd.Release()
 		if _, err := io.ReadAll(response.Body); err == nil {
 			t.Errorf("%s: an evicted answer was sent in full", call.procedure)
+		}
+	}
+}
+
+// BenchmarkReceipt has one caller fetch a receipt of 3 MB, or of a wide cohort, and throw it away.
+// Over gRPC the member builds it in memory. The figures include the caller's side of the link.
+func BenchmarkReceipt(b *testing.B) {
+	for _, hospitals := range []int{170, 900} {
+		c := lt.New(4)
+		spec := c.Spec("sepsis")
+		spec.Classes, spec.Lanes = strings.Split("0123456789", ""), 100
+		c.Launch(spec, slices.Repeat([]uint64{2000}, hospitals), "ada")
+		c.Score("ada", "sepsis", "model")
+		l, request := rigOn(b, c).dial(nil), wire.Encode(&wire.ReceiptRequest{Tally: 1})
+		for contentType, body := range map[string][]byte{"proto": request, "grpc": append([]byte{0, 0, 0, 0, byte(len(request))}, request...)} {
+			fetch := func() int64 {
+				response := lt.Must(l.Post(l.URL+wireconnect.PublicServiceGetReceiptProcedure, "application/"+contentType, bytes.NewReader(body)))
+				defer response.Body.Close()
+				return lt.Must(io.Copy(io.Discard, response.Body))
+			}
+			size := fetch()
+			b.Run(fmt.Sprint(hospitals, " hospitals by ", contentType), func(b *testing.B) {
+				b.ReportAllocs()
+				for b.Loop() {
+					fetch()
+				}
+				b.ReportMetric(float64(size)/1e6, "MB")
+			})
 		}
 	}
 }

@@ -129,7 +129,8 @@ func (k *Keeper) keepLie(ctx context.Context, number uint64) error {
 		t   *wire.Tally
 	)
 	err := k.Replica.Read(func(v *ledger.View) (err error) {
-		if lie, err = v.Lie(number); err != nil || len(lie.Evidence) == 0 {
+		lie, err = v.Lie(number)
+		if err != nil || len(lie.Evidence) == 0 {
 			return err // the evidence of any other lie is on the ledger itself
 		}
 		t, err = v.Tally(lie.Tally)

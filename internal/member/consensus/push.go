@@ -36,7 +36,8 @@ func (n *Node) push(message cmtconsensus.Message) {
 		envelope.ChannelID = cmtconsensus.VoteChannel
 	}
 	var err error
-	if envelope.Message, err = cmtconsensus.MsgToProto(message); err == nil {
+	envelope.Message, err = cmtconsensus.MsgToProto(message)
+	if err == nil {
 		n.node.Switch().(*p2p.Switch).Peers().ForEach(func(peer p2p.Peer) { peer.TrySend(envelope) })
 	}
 }

@@ -73,7 +73,8 @@ func fetchPage(ctx context.Context, sources []mesh.Source, from, to uint64) (_ [
 	defer cancel()
 	for _, source := range sources {
 		var page *wire.Blocks
-		if page, err = source.GetBlocks(ctx, &wire.BlocksRequest{From: from, To: to}); err == nil {
+		page, err = source.GetBlocks(ctx, &wire.BlocksRequest{From: from, To: to})
+		if err == nil {
 			return page.Blocks, nil
 		}
 	}

@@ -152,7 +152,8 @@ func (r *Recovery) restoreFrom(ctx context.Context, source mesh.Source, height u
 	stall.Reset(partTimeout)
 	// The members agreed on the state of consensus, but the last block that came with it may be a liar's. Plant checks that.
 	for _, bootstrapState := range agreed {
-		if err = consensus.Plant(db, at, bootstrapState); err == nil {
+		err = consensus.Plant(db, at, bootstrapState)
+		if err == nil {
 			err = replica.Restore(db, at, next)
 			break
 		}

@@ -56,7 +56,8 @@ func (r *Replica) ReadCertified(read func(*ledger.View, *Reading) error) error {
 // Prove runs a function on the certified state, and returns proof of what it read.
 func (r *Replica) Prove(read func(*ledger.View) error) (stateProof *wire.StateProof, err error) {
 	err = r.ReadCertified(func(v *ledger.View, reading *Reading) (err error) {
-		if err = read(v); err == nil {
+		err = read(v)
+		if err == nil {
 			stateProof, err = reading.StateProof()
 		}
 		return err

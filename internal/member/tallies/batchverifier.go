@@ -126,7 +126,8 @@ func verifyRows(batch []*check) {
 		}
 		reports, errs := key.CheckReports(sent)
 		for i, job := range jobs {
-			if job.report = reports[i]; errs[i] != nil {
+			job.report = reports[i]
+			if errs[i] != nil {
 				job.err = falseProof{errs[i]}
 			}
 			close(job.done)

@@ -233,7 +233,8 @@ func (o *decrypter) repeat() (published bool) {
 	)
 	err := o.Replica.Read(func(v *ledger.View) error {
 		t, err := v.Tally(o.t.Number)
-		if published = t.GetResult() != nil; err == nil {
+		published = t.GetResult() != nil
+		if err == nil {
 			progress, err = v.Progress(o.t.Number)
 		}
 		if err == nil {

@@ -121,7 +121,8 @@ func verifyInference(batch []*check) {
 		sent[i] = *job.inference
 	}
 	for i, err := range proving.Check(sent) {
-		if batch[i].err = err; errors.Is(err, proving.ErrFalse) {
+		batch[i].err = err
+		if errors.Is(err, proving.ErrFalse) {
 			batch[i].err = falseProof{err}
 		}
 		close(batch[i].done)

@@ -34,7 +34,7 @@ func newKeyholder(key *identity.Key, replica *replica.Replica, submitter *submit
 }
 
 // share returns this member's share of a sealed cohort's sum. It is the only use of a key share,
-// and only checked reports can make a sum (rule 4).
+// and only checked reports can make a sum.
 func (k *keyholder) share(sum *tally.Sum) ([]byte, error) {
 	keyShare, err := k.keyShare(uint32(sum.Epoch()))
 	if err != nil {

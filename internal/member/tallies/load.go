@@ -91,7 +91,8 @@ func (l *load) follow(v *ledger.View, agenda *wire.Agenda) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.window.advance(queue, agenda.Tallies, l.starved())
-	if l.queue, l.waited = len(queue), waited; len(agenda.Collecting) < longestQueue {
+	l.queue, l.waited = len(queue), waited
+	if len(agenda.Collecting) < longestQueue {
 		l.panels = nil
 	}
 	return nil

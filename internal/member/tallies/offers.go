@@ -76,7 +76,7 @@ func (w *Worker) Accept(o *Offer) error {
 	return w.vouchOffer(&wire.OfferRef{Submission: o.sent.Submission, Proof: o.proof}, o.Request, o.sent.Model)
 }
 
-// admit refuses a file that is not the submitted model, or may not run (rule 7). Otherwise it returns
+// admit refuses a file that is not the submitted model, or may not run. Otherwise it returns
 // the proof of inference that reports on the model must carry, or nil.
 func (w *Worker) admit(request *ledger.Request, file []byte) (*wire.ProofDue, error) {
 	defer steps.Time("admit")()
@@ -103,7 +103,7 @@ func (w *Worker) makeRoom(request *ledger.Request) error {
 	return link.Throttle(w.limits.models, request.Team.Card.Key, 1, "this team has sent too many models")
 }
 
-// vouchOffer syncs an admitted model to disk, and only then vouches for it (rule 3).
+// vouchOffer syncs an admitted model to disk, and only then vouches for it.
 func (w *Worker) vouchOffer(ref *wire.OfferRef, request *ledger.Request, file []byte) error {
 	if err := w.Blobs.PutOffered(request.Submission, file); err != nil {
 		return err

@@ -110,7 +110,8 @@ func (w *Worker) takeReport(a *arrival) error {
 		progress *wire.Progress
 	)
 	err := w.Replica.ReadCached(func(v *ledger.View) (err error) {
-		if d, err = w.tallyStateFor(v, t); err == nil && t.Seal == nil && d.hasAnother(a.seat(), a.hash) {
+		d, err = w.tallyStateFor(v, t)
+		if err == nil && t.Seal == nil && d.hasAnother(a.seat(), a.hash) {
 			progress, err = v.Progress(t.Number)
 		}
 		return err

@@ -18,7 +18,7 @@ import (
 )
 
 // sumOf returns the sum of exactly the reports in a tally's seal, each of which this member has
-// checked itself (rule 4). As a rule they are on the tally state's accumulator already, and nothing else is.
+// checked itself. As a rule they are on the tally state's accumulator already, and nothing else is.
 func (w *Worker) sumOf(ctx context.Context, d *tallyState, t *wire.Tally) (*tally.Sum, error) {
 	defer steps.Time("sum")()
 	d.summing.Lock()

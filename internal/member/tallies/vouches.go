@@ -94,7 +94,8 @@ func (v *vouches) run(ctx context.Context) {
 				return
 			}
 			var t *batchHandle
-			if t, more = v.next(); t != nil {
+			t, more = v.next()
+			if t != nil {
 				v.send(ctx, t)
 			} else {
 				<-v.unordered

@@ -46,7 +46,8 @@ func summarise(v *ledger.View, name string, final bool) (*summary, error) {
 		Ranking: metrics.Find(spec.RankBy), Teams: admitted.Teams, HasFinal: ledger.HasFinal(spec), Final: final,
 	}
 	if final {
-		if panel = ledger.FinalPanel(name); !c.HasFinal {
+		panel = ledger.FinalPanel(name)
+		if !c.HasFinal {
 			return nil, notFound("This challenge has no final. Its leaderboard is its result.")
 		}
 	}

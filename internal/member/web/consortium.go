@@ -100,7 +100,7 @@ func (h *health) read(v *visit, faulty int) error {
 	return h.readLies(v, directory.Lies)
 }
 
-// presenceOf says whether scores wait for a hospital (rule 5).
+// presenceOf says whether scores wait for a hospital.
 func presenceOf(v *ledger.View, name string, faulty int) (string, error) {
 	hospital, err := v.Hospital(name)
 	switch {

@@ -96,7 +96,8 @@ func (s *Site) leaderboard(v *visit, c *summary) (*response, error) {
 	}
 	l := &leaderboard{summary: c, Columns: companions(c), NotProved: b.NotProved, request: v.Request}
 	l.All, l.Search = l.Param("show") == "all", strings.TrimSpace(l.Param("q"))
-	if c.Tab = "leaderboard"; c.Final {
+	c.Tab = "leaderboard"
+	if c.Final {
 		final, err := v.view.Final(c.Name)
 		if err != nil {
 			return nil, err

@@ -55,7 +55,8 @@ func (s *Site) problemPage(p *problem) *response {
 	if err != nil {
 		panic(fmt.Sprintf("the page for %q cannot be drawn: %v", p.Heading, err))
 	}
-	if answer.status = p.status; p.Passing() {
+	answer.status = p.status
+	if p.Passing() {
 		answer.header.Set("Retry-After", "2")
 	}
 	return answer

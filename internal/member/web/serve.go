@@ -104,7 +104,7 @@ type visit struct {
 	behind bool
 }
 
-// current is for a response that only a member which is up to date may give (rule 10).
+// current is for a response that only a member which is up to date may give.
 func (s *Site) current(build func(*visit) (*response, error)) handler {
 	return s.evenIfBehind(func(v *visit) (*response, error) {
 		if v.behind {
@@ -124,10 +124,12 @@ func (s *Site) evenIfBehind(build func(*visit) (*response, error)) handler {
 			err := s.member.Read(func(view *ledger.View) (err error) {
 				read = true
 				key := cacheKey{r.URL.RequestURI(), view.At().Height, time.Now().Unix(), behind}
-				if answer, _ = s.cache.Get(key); answer != nil || !mayBuild {
+				answer, _ = s.cache.Get(key)
+				if answer != nil || !mayBuild {
 					return nil
 				}
-				if answer, err = build(&visit{r, view, behind}); err == nil && len(answer.body) <= maxCachedBytes {
+				answer, err = build(&visit{r, view, behind})
+				if err == nil && len(answer.body) <= maxCachedBytes {
 					s.cache.Add(key, answer)
 				}
 				return err
@@ -137,7 +139,8 @@ func (s *Site) evenIfBehind(build func(*visit) (*response, error)) handler {
 			}
 			return err
 		}
-		if err = look(false); err == nil && answer == nil {
+		err = look(false)
+		if err == nil && answer == nil {
 			err = s.limits.inTurn(r.Context(), visitor(r), func() error { return look(true) })
 		}
 		return answer, err

@@ -22,7 +22,7 @@ import (
 
 // Member is what a site needs from the member that serves it. It must be safe for concurrent use.
 type Member interface {
-	// AwaitReadIndex returns nil once Read is as new as anything that any member has shown (rule 10).
+	// AwaitReadIndex returns nil once Read is as new as anything that any member has shown.
 	// It gives up by itself, within seconds.
 	AwaitReadIndex(context.Context) error
 	// Read runs a function on the latest state that a quorum has signed.

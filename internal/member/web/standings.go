@@ -39,7 +39,8 @@ func (s *Site) standingsOf(v *ledger.View, c *summary, subgroups bool) (_ *stand
 	key := standingsKey{ledger.BoardName(c.Name, c.Final), subgroups && len(c.Groupings) > 0}
 	// A latecomer changes the coverage of every score.
 	if known := s.boards[key]; known != nil && known.seats == len(c.panel.Seats) {
-		if scores = known.Scores; uint64(len(scores)) == c.Scores {
+		scores = known.Scores
+		if uint64(len(scores)) == c.Scores {
 			return known, nil
 		}
 	}
@@ -101,7 +102,8 @@ func bestOfEachTeam(scores []board.Ranked) (best []board.Ranked) {
 		if seen[s.Team] {
 			continue
 		}
-		if seen[s.Team] = true; s.Rank != amongAll {
+		seen[s.Team] = true
+		if s.Rank != amongAll {
 			amongAll, place = s.Rank, len(best)+1
 		}
 		s.Rank = place

@@ -33,7 +33,8 @@ func submissionOf(v *ledger.View, number uint64) (*submission, error) {
 		return nil, notFound("That number belongs to a round of a training job, and not to a submission.")
 	}
 	s := &submission{Saved: time.UnixMilli(t.Saved.TimeMs)}
-	if s.Status, err = v.Status(t); err != nil || s.Stage != ledger.Published {
+	s.Status, err = v.Status(t)
+	if err != nil || s.Stage != ledger.Published {
 		return s, err
 	}
 	row, err := ledger.RowOf(t)

@@ -168,6 +168,11 @@ bench-board: verifier browser
 test-planted: runtime
 	go test ./internal/lab/checker -run TestEachPlantedBugIsCaught -planted -count=1 -v -parallel 4 -timeout 0
 
+# The attacks on a member's memory, one at a time, with an honest team's wait timed. Run it on an idle machine.
+.PHONY: test-attacks
+test-attacks: runtime
+	go test -count=1 -v -parallel 1 ./internal/lab/e2e -run 'MadeUpTeams|CannotKeepAReceipt|NeverRead' -timed-scores 9
+
 # A rush to a challenge's close, and its final, while nodes fail. To repeat a seed's faults: make test-final SEED=7
 SEED ?= $(shell od -An -N4 -tu4 /dev/urandom)
 .PHONY: test-final

@@ -34,6 +34,8 @@ Figures are those of the day on which an entry was written. Start with the first
 | [membership.md](membership.md) | changing the members while the first trust file stays good |
 | [2027-01-04-forks.md](2027-01-04-forks.md) | noticing that a quorum was restored from backups |
 | [2027-01-04-clocks.md](2027-01-04-clocks.md) | voting with the time that a quorum's clocks have reached |
+| [2027-01-04-member-parts.md](2027-01-04-member-parts.md) | the member's four parts, shares that are made again, and damage that the database hides |
+| [2027-01-04-crowds.md](2027-01-04-crowds.md) | made-up teams, many addresses, unread answers, and why receipts were late |
 | [floods.md](floods.md) | sharing a member's memory and time among parties that may be flooding |
 
 | hospitals and teams | |

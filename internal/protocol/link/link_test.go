@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -163,4 +164,47 @@ func TestHedge(t *testing.T) {
 	if _, err := hedge(ctx, time.Hour, "paused"); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("at the deadline: %v", err)
 	}
+}
+
+func TestAnEndlessHandshakeIsCutShortAndALargeRequestIsNot(t *testing.T) {
+	listener, err := Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	key, failures := identity.NewKey(), make(lines, 10)
+	server := NewServer(key, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		n, _ := io.Copy(io.Discard, r.Body)
+		fmt.Fprint(w, n)
+	}), slog.New(slog.NewTextHandler(failures, &slog.HandlerOptions{Level: slog.LevelDebug})))
+	go server.ServeTLS(listener, "", "")
+	defer server.Close()
+
+	// The first message claims 64 kB, and comes in records of 16 kB, of which the last is never sent.
+	raw, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer raw.Close()
+	record := append([]byte{22, 3, 1, 0x40, 0, 1, 0, 0xff, 0xff}, make([]byte, 16<<10-4)...)
+	raw.Write(slices.Repeat(record, 3))
+	if failure := <-failures; !strings.Contains(failure, "too long") {
+		t.Errorf("the handshake ends with %s", failure)
+	}
+
+	l := dial(t, identity.NewKey(), key.MemberCard("m0", listener.Addr().String(), ""))
+	response, err := l.Post(l.URL, "text/plain", strings.NewReader(strings.Repeat("x", 1<<20)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if said, _ := io.ReadAll(response.Body); string(said) != fmt.Sprint(1<<20) {
+		t.Errorf("of a large first request, %s bytes came", said)
+	}
+}
+
+type lines chan string
+
+func (l lines) Write(line []byte) (int, error) {
+	l <- string(line)
+	return len(line), nil
 }

@@ -5,7 +5,9 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import onnx.parser
+import onnxruntime
 import pytest
 from sklearn.linear_model import LogisticRegression
 from sklearn.metrics import roc_auc_score
@@ -107,7 +109,18 @@ def test_proofs_of_inference_are_checked_with_the_model(tmp_path: Path) -> None:
         assert score.matrix.to_numpy().tolist() == up.matrix(model.predict(up.records.drop(columns="label")))
         assert score.inference_proved and score.inference_checked
         assert "but for its proofs of inference" in repr(team.wait(score.number))
-        assert team.verify(score.receipt, tallyboard.to_onnx(model, team.challenge())).inference_checked
+        file = tallyboard.to_onnx(model, team.challenge())
+        assert team.verify(score.receipt, file).inference_checked
+        certified = onnxruntime.InferenceSession(team.integer_model(file, score))
+        labels, bins = certified.run(
+            ["label", "bin"], {"features": up.records.drop(columns="label").to_numpy("float32")}
+        )
+        assert score.matrix.to_numpy().tolist() == up.matrix(labels)
+        assert score.histogram is not None
+        assert score.histogram.sum().tolist() == np.bincount(bins, minlength=score.histogram.shape[1]).tolist()
+        assert team.integer_model(file) != team.integer_model(file, score), "a submission brings its own bins"
+        with pytest.raises(tallyboard.TallyboardError, match="not the submitted model"):
+            team.integer_model(tallyboard.to_onnx(tree(1), team.challenge()), score)
         with pytest.raises(tallyboard.BadReceipt):
             team.verify(score.receipt, tallyboard.to_onnx(tree(1), team.challenge()))
 

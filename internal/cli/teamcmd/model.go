@@ -22,7 +22,7 @@ import (
 )
 
 func (a *app) model() *cobra.Command {
-	return cli.Group("model", "Try a model before submitting it", a.modelCheck())
+	return cli.Group("model", "Try a model before submitting it, or export its integer form", a.modelCheck(), a.modelExport())
 }
 
 // modelReport is the result of a check that passed.

@@ -112,17 +112,25 @@ func picking(axisOf func(step) int) operator {
 	return op
 }
 
+// lookUpLabel follows a list that numbers the classes 0, 1 and so on, or that puts them in another order.
 func lookUpLabel(s step) []element {
-	classes := s.in[0]
-	if !s.spend(termWork*len(classes.numbers)) || classes.numbers == nil || len(classes.shape) != 1 {
+	classes := s.list(0, "")
+	if !s.spend(termWork*len(classes)) || len(s.in[0].shape) != 1 || len(s.in[1].elements) != 1 {
 		return nil
 	}
-	for i, label := range classes.numbers {
-		if label != float64(i) {
-			s.fail(errors.New("it numbers its classes other than 0, 1 and so on"))
+	label, inOrder := s.in[1].elements[0], places(0, []int{len(classes)}, []int{1})
+	switch {
+	case slices.Equal(s.in[0].numbers, floats(inOrder)):
+	case slices.Equal(slices.Sorted(slices.Values(s.in[0].numbers)), floats(inOrder)) && len(label.among) == len(classes) && label.ranks == nil:
+		ranks := make([]int, len(classes))
+		for rank, class := range classes {
+			ranks[class] = rank
 		}
+		label = element{kind: class, among: pick(label.among, ranks), ranks: ranks}
+	default:
+		s.fail(errors.New("it numbers its classes other than 0, 1 and so on"))
 	}
-	return s.in[1].elements
+	return []element{label}
 }
 
 func concat(s step) (out []element) {

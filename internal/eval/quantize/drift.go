@@ -73,19 +73,19 @@ type Drift struct {
 }
 
 // The limits of drift. journal/2027-01-04-two-faced-models.md has what ordinary models reach.
-const (
-	maxShare, maxHiddenShare = 1.0 / 512, 1.0 / 16 // without a hidden layer, and with one
-	maxOrigin                = 1.0 / 8
+var (
+	maxDrift       = Drift{Share: 1.0 / 256, Origin: 1.0 / 16}
+	maxHiddenDrift = Drift{Share: 1.0 / 16, Origin: 1.0 / 4} // of a model with a hidden layer
 )
 
 // checkDrift refuses a model whose file could be far from its integer model.
 func (r *rounder) checkDrift() (Drift, error) {
-	depth, limit := 0, maxShare
+	depth, limit := 0, maxDrift
 	for _, score := range r.units[len(r.units)-len(r.scores):] {
 		depth = max(depth, score.depth)
 	}
 	if depth > 0 {
-		limit = maxHiddenShare
+		limit = maxHiddenDrift
 	}
 	p := r.probe()
 	worst := r.totalError(p, depth <= 1)
@@ -96,12 +96,33 @@ func (r *rounder) checkDrift() (Drift, error) {
 	}
 	const advice = "Take out large terms that cancel, and very large or very small factors. If it has none, the challenge's scales may be too wide for it"
 	switch {
-	case !(drift.Share <= limit):
-		return drift, fmt.Errorf("rounding could make the file and its integer model differ, by %.2g times the spread of its scores, where %.2g is allowed. %s", drift.Share, limit, advice)
-	case !(drift.Origin <= maxOrigin):
-		return drift, fmt.Errorf("rounding could make the file and its integer model differ, by %.2g in a score, where %.2g is allowed. %s", drift.Origin, maxOrigin, advice)
+	case !(drift.Share <= limit.Share):
+		return drift, fmt.Errorf("rounding could make the file and its integer model differ, by %.2g times the spread of its scores, where %.2g is allowed. %s", drift.Share, limit.Share, advice)
+	case !(drift.Origin <= limit.Origin):
+		return drift, fmt.Errorf("rounding could make the file and its integer model differ, by %.2g in a score, where %.2g is allowed. %s", drift.Origin, limit.Origin, advice)
 	}
 	return drift, nil
+}
+
+// An errorSum adds up errors: their sizes if strict, and otherwise their squares, as for independent ones.
+type errorSum struct {
+	strict bool
+	total  bound
+}
+
+func (s *errorSum) add(e bound) {
+	factor := everywhere(1)
+	if !s.strict {
+		factor = e
+	}
+	s.total = bound{s.total.box + math.Abs(float64(factor.box*e.box)), s.total.origin + math.Abs(float64(factor.origin*e.origin))}
+}
+
+func (s *errorSum) bound() bound {
+	if s.strict {
+		return s.total
+	}
+	return bound{math.Sqrt(s.total.box), math.Sqrt(s.total.origin)}
 }
 
 // A sensitivity is how far the scores move when a value moves by 1, at each probe. It is
@@ -121,14 +142,10 @@ func (s *sensitivity) add(factor float64, other *sensitivity) {
 // estimate: its sensitivities are the true ones at the probes, with the scores added up under a different choice of
 // signs at each, and different units' errors are taken to be independent, so that their squares add up.
 func (r *rounder) totalError(p *probes, strict bool) (worst bound) {
-	sensitivities, totals := make([]sensitivity, len(r.order)), new(sensitivity)
+	sensitivities, totals := make([]sensitivity, len(r.order)), slices.Repeat([]errorSum{{strict: strict}}, probeCount)
 	addError := func(s *sensitivity, e bound) {
 		for i := range totals {
-			part := bound{math.Abs(s[i].box * e.box), math.Abs(s[i].origin * e.origin)}
-			if !strict {
-				part = bound{part.box * part.box, part.origin * part.origin}
-			}
-			totals[i] = totals[i].plus(1, part)
+			totals[i].add(bound{s[i].box * e.box, s[i].origin * e.origin})
 		}
 	}
 	for c := range r.scores {
@@ -154,7 +171,7 @@ func (r *rounder) totalError(p *probes, strict bool) (worst bound) {
 			continue
 		}
 		r.passBack(index, s, p, strict)
-		addError(s, u.sum.noise.plus(1, r.ownRounding(index)))
+		addError(s, u.sum.noise.plus(1, r.ownRounding(index, strict)))
 		for _, t := range u.sum.terms {
 			if strict {
 				t.weight = math.Abs(t.weight)
@@ -163,10 +180,7 @@ func (r *rounder) totalError(p *probes, strict bool) (worst bound) {
 		}
 	}
 	for _, total := range totals {
-		worst = worst.max(total)
-	}
-	if !strict {
-		return bound{math.Sqrt(worst.box), math.Sqrt(worst.origin)}
+		worst = worst.max(total.bound())
 	}
 	return worst
 }
@@ -180,7 +194,7 @@ func (r *rounder) valueError(index int, p *probes) float64 {
 	case u.curve != nil:
 		return u.curve.error
 	case r.placed[index].capped:
-		return max(p.sums[index].most-math.Ldexp(step, activationBits), 0)
+		return max(p.sums[index].most-math.Ldexp(step, r.activationBits), 0)
 	}
 	return 0
 }
@@ -206,19 +220,20 @@ func (r *rounder) passBack(index int, s *sensitivity, p *probes, strict bool) {
 }
 
 // ownRounding bounds what rounding a unit's weights, bias and shift does to its sum.
-func (r *rounder) ownRounding(index int) bound {
+func (r *rounder) ownRounding(index int, strict bool) bound {
 	sum, placed := &r.units[index].sum, &r.placed[index]
 	step, integer := placed.sumStep/r.multiplier, placed.integer
 	half := int64(1) << integer.Shift / 2
-	rounding := everywhere(math.Abs(float64(float64(integer.Bias-half)*step)-sum.bias) + float64(float64(half)*step))
+	rounding := errorSum{strict: strict}
+	rounding.add(everywhere(math.Abs(float64(float64(integer.Bias-half)*step)-sum.bias) + float64(float64(half)*step)))
 	for _, t := range sum.terms {
 		input, weight := &r.placed[t.unit], 0.0
 		if i, found := slices.BinarySearch(integer.Inputs, int32(input.at)); found {
 			weight = float64(integer.Weights[i]) * placed.sumStep / input.step
 		}
 		if r.sizeOf(t.unit) != 0 {
-			rounding = rounding.plus(weight-t.weight, r.units[t.unit].size)
+			rounding.add(bound{}.plus(weight-t.weight, r.units[t.unit].size))
 		}
 	}
-	return rounding
+	return rounding.bound()
 }

@@ -188,7 +188,7 @@ func (e *exporter) output(name, value string, elem onnx.DataType, record ...int)
 	e.Output(name, elem, record...)
 }
 
-func floats[T int32 | int64](integers []T) []float64 {
+func floats[T int | int32 | int64](integers []T) []float64 {
 	xs := make([]float64, len(integers))
 	for i, n := range integers {
 		xs[i] = float64(n)

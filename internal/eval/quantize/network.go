@@ -22,6 +22,7 @@ type network struct {
 	units []unit // the features, and then the rest in the order in which the graph needs them
 	// One for each class. With two classes, only the margin by which class 1 leads.
 	scores []form
+	ranks  []int // of the classes in a tie, or nil if that goes to the first
 	risk   risk
 
 	work int

@@ -129,7 +129,7 @@ func (t *tracer) readOutputs() {
 	case label != nil && label[0].test != nil && (scores == nil || label[0].among == nil):
 		t.scores = []form{constantForm(0.5), t.number(label[0])}
 	case label != nil:
-		t.scores = label[0].among
+		t.scores, t.ranks = label[0].among, label[0].ranks
 	case len(scores) == 1:
 		t.scores = t.contest(constantElement(0.5), scores[0])
 	default:

@@ -264,3 +264,21 @@ func TestLookingUpLabelsCountsAsWork(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The Python package puts a model's classes in the challenge's order, and keeps its ties by giving it a label.
+func TestTiesGoToTheModelsOwnFirstClass(t *testing.T) {
+	for _, order := range [][]int64{{1, 0}, {2, 0, 1}, {1, 2, 0}, {0, 2, 1}} {
+		g := graph{Builder: onnx.NewBuilder()}
+		g.x = g.Input("x", float, 2)
+		points := g.op("MatMul", g.x, g.matrix(2, slices.Concat([]float32{1, 0, 2}[:len(order)], []float32{0, 1, -1}[:len(order)])...))
+		best := g.Op("ArgMax", []string{points}, onnx.Int("axis", 1), onnx.Int("keepdims", 0))
+		g.Output(g.op("Gather", g.Constant(onnx.NewTensor(order, len(order))), best), onnx.DataType_INT64)
+		m := must(Convert(must(model.Admit(g.Model().Bytes(), model.Task{Shape: []int{2}, Classes: len(order)})), scales, nil))
+		records := []float32{0, 0, 1, 1, 1, 1.01, 1.1, 1, 3, 3, -1, 0, 0, 2, 2, 0}
+		for i, want := range run(t, g.Model().Bytes(), records, 2)[0] {
+			if got := outcomeOf(t, m.Integer.Evaluator(), scales, records[2*i:][:2]); got != int(want) {
+				t.Errorf("in the order %v, %v has class %d, and in the runtime %v", order, records[2*i:][:2], got, want)
+			}
+		}
+	}
+}

@@ -17,8 +17,11 @@ import (
 const (
 	// A sum has this many more bits than the largest of its inputs, within these limits.
 	weightBits, leastSumBits, mostSumBits = 24, 32, 52
-	// A ReLU passes on at most this many of its sum's bits, and a sum that trees test this many.
-	activationBits, testedBits = 35, 29
+	// A ReLU passes on this many more bits than the largest feature has, within these limits. Those
+	// bits are lost to the next layer's weights, which in a wide layer need them more.
+	extraActivationBits, leastActivationBits, mostActivationBits = 16, 26, 35
+	// A sum that trees test keeps this many bits.
+	testedBits = 29
 	// A leaf's value is a float32, and this rounds its last bits away, so that votes can tie.
 	leafBits, forestBits = 20, 29
 	// Worst cases grow by some bits in every layer, and usual values do not. Where the worst case is
@@ -31,11 +34,12 @@ type rounder struct {
 	*network
 	// multiplier makes the features' steps whole, and a forest's votes. A points score then has exact
 	// integer weights, and a record that is exactly on its threshold, or a tie of votes, stays there.
-	multiplier float64
-	integer    *intmodel.Model
-	bounds     *intmodel.Bounds
-	placed     []placed // by unit; the scores are added as the last units
-	order      []int    // the units that are needed, in the order of the integer model's list
+	multiplier     float64
+	activationBits int
+	integer        *intmodel.Model
+	bounds         *intmodel.Bounds
+	placed         []placed // by unit; the scores are added as the last units
+	order          []int    // the units that are needed, in the order of the integer model's list
 }
 
 // placed says what became of a unit. Steps are the real numbers that 1 stands for, times the multiplier.
@@ -50,10 +54,11 @@ func round(n *network, scales []*wire.Scale) (*rounder, error) {
 	layers := n.layers(len(scales))
 	r := &rounder{network: n, integer: &intmodel.Model{Features: scale.Ranges(scales)}, placed: make([]placed, len(n.units))}
 	r.bounds = intmodel.NewBounds(r.integer.Features)
-	var decimals int32
+	var decimals, largest int32
 	for _, s := range scales {
-		decimals = max(decimals, s.Decimals)
+		decimals, largest = max(decimals, s.Decimals), max(largest, s.High, -s.Low)
 	}
+	r.activationBits = min(max(bits.Len32(uint32(largest))+extraActivationBits, leastActivationBits), mostActivationBits)
 	votes := 1.0
 	if i := slices.IndexFunc(layers, func(l []int) bool { return n.units[l[0]].forest != nil }); i >= 0 {
 		votes = float64(len(n.units[layers[i][0]].forest.trees))
@@ -133,7 +138,7 @@ func (r *rounder) roundLayer(units []int, areScores bool) intmodel.Layer {
 		layer.Trees = r.roundForest(first.forest)
 		return layer
 	case areScores:
-		r.roundTogether(units, layer.Units)
+		r.roundScores(units, layer.Units)
 		return layer
 	case first.curve != nil:
 		layer.Table = first.curve.table
@@ -145,7 +150,7 @@ func (r *rounder) roundLayer(units []int, areScores bool) intmodel.Layer {
 		case first.curve != nil:
 			layer.Units[j] = r.roundCurved(u)
 		default:
-			r.roundTogether(units[j:j+1], layer.Units[j:j+1])
+			r.roundTogether(units[j:j+1], layer.Units[j:j+1], 0)
 		}
 	}
 	if first.curve == nil {
@@ -213,8 +218,8 @@ func (r *rounder) roundSum(sum form, divisor float64, exponent int) intmodel.Uni
 
 // roundTogether gives some units one exponent, and then divides out their common factor. That
 // loses nothing, and saves most of the bits of a sum whose weights are simple.
-func (r *rounder) roundTogether(units []int, out []intmodel.Unit) {
-	exponent, factor := r.exponentFor(units, 1), int64(0)
+func (r *rounder) roundTogether(units []int, out []intmodel.Unit, spareBits int) {
+	exponent, factor := r.exponentFor(units, 1)-spareBits, int64(0)
 	for j, u := range units {
 		out[j] = r.roundSum(r.units[u].sum, 1, exponent)
 		factor = gcd(factor, out[j].Bias)
@@ -229,6 +234,23 @@ func (r *rounder) roundTogether(units []int, out []intmodel.Unit) {
 			out[j].Weights[i] /= factor
 		}
 		r.placed[u].sumStep = math.Ldexp(float64(factor), -exponent)
+	}
+}
+
+// roundScores appends some bits to the scores if a tie does not go to the first class, and breaks ties with those.
+func (r *rounder) roundScores(units []int, out []intmodel.Unit) {
+	if len(r.ranks) <= 2 {
+		r.roundTogether(units, out, 0)
+		return
+	}
+	spareBits := bits.Len(uint(len(units)))
+	r.roundTogether(units, out, spareBits)
+	for j, u := range units {
+		out[j].Bias = out[j].Bias<<spareBits - int64(r.ranks[j])
+		for i := range out[j].Weights {
+			out[j].Weights[i] <<= spareBits
+		}
+		r.placed[u].sumStep = math.Ldexp(r.placed[u].sumStep, -spareBits)
 	}
 }
 
@@ -265,7 +287,7 @@ func (r *rounder) shorten(layer *intmodel.Layer, units []int) {
 			capped = capped || reaches[j] > capTrigger*usual[j]
 		}
 	}
-	kept := map[intmodel.Kind]int{intmodel.ReLU: activationBits, intmodel.Linear: testedBits}[layer.Kind]
+	kept := map[intmodel.Kind]int{intmodel.ReLU: r.activationBits, intmodel.Linear: testedBits}[layer.Kind]
 	for j, u := range units {
 		switch p := &r.placed[u]; {
 		case r.units[u].whole:
@@ -281,7 +303,7 @@ func (r *rounder) shorten(layer *intmodel.Layer, units []int) {
 		}
 	}
 	if capped {
-		layer.Kind, layer.Table = intmodel.Lookup, clampTable(1<<activationBits)
+		layer.Kind, layer.Table = intmodel.Lookup, clampTable(1<<r.activationBits)
 	}
 }
 
@@ -323,15 +345,19 @@ func (r *rounder) roundNode(n treeNode) intmodel.Node {
 func (r *rounder) scoreStep() float64 { return r.placed[len(r.placed)-1].sumStep }
 
 // setCuts finds the integer margins at which the risk passes each edge between bins. Where the model's
-// label decides the class, the threshold's cut is 0, and the others stay on their side of it.
+// label decides the class, the threshold's cut is where the label changes, and the others stay on their side of it.
 func (r *rounder) setCuts(bins *binning.Bins) {
+	var labelCut float64
+	if r.ranks != nil { // a tie goes to class 1
+		labelCut = -1
+	}
 	if bins == nil {
-		r.integer.Cuts, r.integer.Negative = []int64{0}, 1
+		r.integer.Cuts, r.integer.Negative = []int64{int64(labelCut)}, 1
 		return
 	}
 	margins := r.bounds.Values[len(r.bounds.Values)-1]
 	for _, edge := range bins.Edges {
-		var cut float64
+		cut := labelCut
 		if r.risk.slope != 0 {
 			score := float64(edge)
 			if r.risk.logit {
@@ -340,10 +366,10 @@ func (r *rounder) setCuts(bins *binning.Bins) {
 			cut = math.Floor((score - r.risk.offset) / r.risk.slope * r.multiplier / r.scoreStep())
 		}
 		if !bins.Clinical && edge <= bins.Threshold {
-			cut = min(cut, 0)
+			cut = min(cut, labelCut)
 		}
 		if !bins.Clinical && edge >= bins.Threshold {
-			cut = max(cut, 0)
+			cut = max(cut, labelCut)
 		}
 		// One that no record can reach need be no further out than this.
 		r.integer.Cuts = append(r.integer.Cuts, int64(min(max(cut, float64(margins.Min-1)), float64(margins.Max))))

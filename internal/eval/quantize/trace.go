@@ -39,6 +39,7 @@ type element struct {
 	gain, lift float64    // of an erf
 	from       *onnx.Node // of a share
 	among      []form     // of a class, unless it can only be tested
+	ranks      []int      // of a class, if a tie does not go to the first: it goes to the one of lowest rank
 	test       *test      // of a class that compares a source with a constant
 }
 
@@ -230,7 +231,7 @@ func (t *tracer) number(e element) form {
 		return e.form
 	case e.kind == sigmoid:
 		return t.applySigmoid(e)
-	case e.kind == class && (e.test != nil || len(e.among) == 2):
+	case e.kind == class && e.ranks == nil && (e.test != nil || len(e.among) == 2):
 		return t.truth(e).form
 	}
 	t.fail(cmp.Or(notNumbers[e.kind], errAfterOutputs))

@@ -44,7 +44,7 @@ def relabel(model: onnx.ModelProto, places: Sequence[int]) -> None:
     del graph.output[:]
     graph.output.append(helper.make_tensor_value_info(ordered, kind, [None, len(places)]))
     _prune(graph)
-    # A tie goes to the first class in the model's own order. That takes a label, which no proof can follow.
+    # A tie goes to the first class in the model's own order. That takes a label.
     if list(places) != sorted(places) and any(map(_counts_votes, graph.node)):
         graph.node.append(helper.make_node("ArgMax", [scores], [best], axis=1, keepdims=0))
         graph.node.append(helper.make_node("Gather", [_constant(graph, label + "_places", places), best], [label]))

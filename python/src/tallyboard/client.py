@@ -170,6 +170,22 @@ class Client:
             )
         return Score.from_json(checked, Path(receipt).absolute())
 
+    def integer_model(
+        self, model: OnnxFile, submission: Submission | Score | int | None = None, *, challenge: str | None = None
+    ) -> bytes:
+        """Returns, as an ONNX file, the integer model that is scored and proved in place of this file.
+
+        It gives every record exactly the class and the bin of risk that hospitals count. With a submission, it is
+        checked against the ledger and has that submission's bins. Otherwise it has the challenge's standard bins.
+        """
+        which: dict[str, object] = (
+            {"challenge": self.challenge(challenge).name} if submission is None else {"submission": _number(submission)}
+        )
+        with _on_disk(model) as file, tempfile.TemporaryDirectory() as folder:
+            out = Path(folder, "integer.onnx")
+            _program.run(self._online("model export", file, out=out, **which))
+            return out.read_bytes()
+
     def choose(self, submission: Submission | Score | int) -> None:
         """Sends one of the team's submissions to its challenge's final, in place of the latest."""
         _program.run(self._online("final choose", _number(submission), key=self.key))

@@ -98,6 +98,16 @@ test-pytorch: package
 	$(TORCH_VENV)/bin/pip install --quiet --disable-pip-version-check -r tools/requirements.txt torch==2.16.0 onnxscript==0.7.2
 	$(WITH_PACKAGE) $(TORCH_VENV)/bin/python -m pytest -q python -m pytorch
 
+# Which of 33 usual entries can be proved, with CatBoost, PyTorch and images. It takes about ten minutes.
+.PHONY: provable
+provable: runtime
+	$(PYTHON) -m venv $(TORCH_VENV)
+	$(TORCH_VENV)/bin/pip install --quiet --disable-pip-version-check -r tools/requirements.txt torch==2.16.0 onnxscript==0.7.2 catboost==1.2.10
+	$(TORCH_VENV)/bin/pip install --quiet --disable-pip-version-check --no-deps mlxtend==0.25.0
+	mkdir -p .cache/entries
+	OMP_NUM_THREADS=1 $(TORCH_VENV)/bin/python internal/eval/quantize/testdata/entries.py $(abspath .cache/entries) all > .cache/entries/all.json
+	go test ./internal/eval/quantize -run UsualEntries -v -entries $(abspath .cache/entries/all.json)
+
 # For teams that have no Go: pip installs dist/*.whl on any Linux of this kind whose glibc is no older.
 wheel:
 	$(PYTHON) -m pip wheel --quiet --disable-pip-version-check --no-deps --wheel-dir dist ./python

@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 import onnx.parser
-import onnxruntime
+import onnxruntime  # type: ignore[import-untyped]
 import pytest
 from sklearn.linear_model import LogisticRegression
 from sklearn.metrics import roc_auc_score

@@ -7,18 +7,29 @@ const (
 	perFeature = 700
 	perUnit    = 500
 	perWeight  = 60
-	perPiece   = 150
+	perPiece   = 120
+	perKey     = 4000 // for each feature, in a model with trees
 	perTree    = 1000
 	perLevel   = 500 // of a tree's deepest path
 	perVector  = 60  // for each number in a row of a leaf
 	perLine    = 4   // for each 64 bytes of a tree, to bring it into the cache
 )
 
+// cachedValues is about how many columns fit a processor's second cache. A weight on more costs three times as much.
+const cachedValues = 4096
+
 // Cost estimates the nanoseconds that an [Evaluator] takes for one record.
 func (m *Model) Cost() int {
-	work := perFeature*len(m.Features) + perPiece*m.Outcomes()
+	work, values := perFeature*len(m.Features)+perPiece*m.Outcomes(), len(m.Features)
 	for i := range m.Layers {
-		l := &m.Layers[i]
+		l, perWeight := &m.Layers[i], perWeight
+		if values > cachedValues {
+			perWeight *= 3
+		}
+		if l.Kind == Forest {
+			work += perKey * len(m.Features)
+		}
+		values += len(l.Units)
 		for j := range l.Units {
 			work += perUnit + perWeight*len(l.Units[j].Inputs) + perPiece*len(l.Table.Slopes)
 		}

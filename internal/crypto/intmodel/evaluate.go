@@ -14,7 +14,8 @@ type column [walk.Block]float64
 
 // Evaluator runs a model on records, a block at a time. A hospital's running time is public, so the
 // instructions that it runs depend only on the model and the number of records. The only addresses
-// that depend on a record are inside a tree, which package walk first brings into the cache.
+// that depend on a record are those of a tree's walk. A tree is first brought into the cache, but a forest
+// of large trees can still take a sixth longer on varied records than on equal ones.
 //
 // It is not safe for concurrent use. [Evaluator.Clone] makes another cheaply.
 type Evaluator struct {

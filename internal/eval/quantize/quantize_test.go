@@ -3,6 +3,7 @@ package quantize
 import (
 	"errors"
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -138,6 +139,17 @@ var provable = map[string]func(graph) string{
 	},
 	"two hidden layers, and a path around them": func(g graph) string {
 		return g.op("Softmax", g.op("Add", g.two(g.op("Relu", g.two(g.op("LeakyRelu", g.two(g.x))))), g.op("Mul", g.x, g.list(0.11, -0.07))))
+	},
+	"so many layers that one is capped": func(g graph) string {
+		var signs []float32 // of a Hadamard matrix
+		for i := range uint(64) {
+			signs = append(signs, 0.45-0.9*float32(bits.OnesCount(i/8&((i+3)%8))%2))
+		}
+		x, mix, biases := g.op("MatMul", g.x, g.matrix(2, wave(16)...)), g.matrix(8, signs...), g.list(wave(8)...)
+		for range 16 {
+			x = g.op("Relu", g.op("Add", g.op("MatMul", x, mix), biases))
+		}
+		return g.risks(g.op("MatMul", x, g.matrix(8, wave(9)[1:]...)))
 	},
 	"a clip with one bound": func(g graph) string {
 		return g.op("Softmax", g.two(g.op("Clip", g.x, "", g.Constant(onnx.NewTensor([]float32{1.03})))))
@@ -280,5 +292,13 @@ func TestTiesGoToTheModelsOwnFirstClass(t *testing.T) {
 				t.Errorf("in the order %v, %v has class %d, and in the runtime %v", order, records[2*i:][:2], got, want)
 			}
 		}
+	}
+}
+
+// Worst cases outgrow usual values in each layer of this network, and would soon leave those no bits.
+func TestADeepNetworkIsCapped(t *testing.T) {
+	integer := must(convert(file(provable["so many layers that one is capped"]), 0))
+	if !slices.ContainsFunc(integer.Layers, func(l intmodel.Layer) bool { return l.Kind == intmodel.Lookup }) {
+		t.Error("no layer is capped")
 	}
 }

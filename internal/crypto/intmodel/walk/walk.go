@@ -1,5 +1,5 @@
-// Package walk finds the leaves that a block of records reach in a decision tree, quickly and in
-// a time that does not depend on the records.
+// Package walk finds the leaves that a block of records reach in a decision tree, quickly and
+// with the same instructions whatever the records.
 //
 // Build a [Tree] from its leaves up with a [Builder], write each tested value as a key that has
 // the same order, and call [Tree.Warm] and [Tree.Walk].

@@ -1,0 +1,82 @@
+package quantize
+
+import (
+	"maps"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
+	"github.com/tallyboard/tallyboard/internal/crypto/vectors"
+	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const vectorsFile = "testdata/vectors.json"
+
+// A vector is a file with a challenge's terms, and what the rule makes of it. docs/models.md describes the fields.
+type vector struct {
+	Name      string      `json:"name"`
+	Classes   int         `json:"classes"`
+	Scales    [][3]int32  `json:"scales"`
+	Edges     []float32   `json:"edges,omitempty"`
+	Threshold float32     `json:"threshold,omitempty"`
+	File      vectors.Hex `json:"file"`
+
+	Integer  vectors.Hex `json:"integer_model"`
+	Bits     int         `json:"bits"`
+	Records  []int32     `json:"records"`
+	Outcomes []uint16    `json:"outcomes"`
+}
+
+// converted returns the vector with its results worked out anew.
+func (v vector) converted() vector {
+	var scales []*wire.Scale
+	for _, s := range v.Scales {
+		scales = append(scales, &wire.Scale{Decimals: s[0], Low: s[1], High: s[2]})
+	}
+	var bins *binning.Bins
+	if v.Edges != nil {
+		bins = binningtest.Checked(v.Threshold, binning.Between(v.Edges...))
+	}
+	m := must(Convert(must(model.Admit(v.File, model.Task{Shape: []int{len(scales)}, Classes: v.Classes})), scales, bins))
+	program := must(compile.Model(m.Integer))
+	v.Integer, v.Bits, v.Outcomes = program.Encoding, program.Bits, make([]uint16, len(v.Records)/len(scales))
+	program.Evaluate(v.Records, v.Outcomes)
+	return v
+}
+
+// remade keeps the files that came from real exporters, and adds one for each of the tests' own models.
+func remade(list []vector) []vector {
+	for _, builds := range []map[string]func(graph) string{provable, curved} {
+		for _, name := range slices.Sorted(maps.Keys(builds)) {
+			list = slices.DeleteFunc(list, func(v vector) bool { return v.Name == name })
+			list = append(list, vector{Name: name, Classes: 2, File: file(builds[name])})
+		}
+	}
+	for i, v := range list {
+		v.Scales, v.Records = [][3]int32{{1, -80, 80}, {2, 0, 400}}, []int32{-80, 0, -13, 100, 1, 230, 7, 300, 80, 400}
+		if v.Classes == 2 {
+			// No record reaches the outer edges, so their cuts are clamped.
+			v.Edges, v.Threshold = []float32{0, 1e-30, 0.1, 0.3, 0.5, 0.9, 0.9999999}, []float32{0, 0, 0.3}[i%3]
+		}
+		list[i] = v.converted()
+	}
+	return list
+}
+
+func TestVectors(t *testing.T) {
+	var list []vector
+	vectors.Read(t, vectorsFile, &list)
+	if *vectors.Remake {
+		list = remade(list)
+		vectors.Write(t, vectorsFile, list)
+	}
+	for _, want := range list {
+		if got := want.converted(); !reflect.DeepEqual(got, want) {
+			t.Errorf("%s: got %x, of %d bits, with the outcomes %v", want.Name, got.Integer, got.Bits, got.Outcomes)
+		}
+	}
+}

@@ -10,6 +10,7 @@
 // The way of a model:
 //
 //	onnx       the file format
+//	ensemble   reads the trees in a file, for all who need them
 //	model      admission, which bounds a model from its graph so that all members agree
 //	quantize   turns an admitted model into the integer model that is proved
 //	proving    ties the proof of inference to a tally, for hospitals and for verifiers

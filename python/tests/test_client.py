@@ -97,7 +97,7 @@ def test_a_raw_logit_is_stopped_and_its_risk_is_scored_as_scikit_learn_would(two
 
 def test_proofs_of_inference_are_checked_with_the_model(tmp_path: Path) -> None:
     # Its scales are coarser than the random records on which the conversion is checked.
-    settings = "default_scale = { min = -100, max = 250, decimals = 1 }"
+    settings = "default_scale = { min = -100, max = 250, decimals = 1 }\nproof_sample = 100"
     with running(tmp_path, patients(200, 2, 1), ["well", "ill"], settings) as up:
         team, model = up.teams[0], tree(0, depth=5)
         named = LogisticRegression().fit(up.records[["ward", "age"]], up.records.label.map({0: "well", 1: "ill"}))
@@ -108,6 +108,9 @@ def test_proofs_of_inference_are_checked_with_the_model(tmp_path: Path) -> None:
         score = team.submit(model)
         assert score.matrix.to_numpy().tolist() == up.matrix(model.predict(up.records.drop(columns="label")))
         assert score.inference_proved and score.inference_checked
+        assert score.proof.extent == "sampled" and 0 < score.proof.misreported_at_most < score.records
+        assert score.could_move["accuracy"] == score.proof.misreported_at_most / score.records
+        assert "on a sample, not exactly" in repr(score)
         assert "but for its proofs of inference" in repr(team.wait(score.number))
         file = tallyboard.to_onnx(model, team.challenge())
         assert team.verify(score.receipt, file).inference_checked

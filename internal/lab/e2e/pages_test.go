@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/web/webtest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -27,6 +29,7 @@ type visitor struct {
 
 func TestThePagesInABrowser(t *testing.T) {
 	k, given := provingTask("mortality", "", 5)
+	given.file.ProofSample = new(challenge.ProofSample(ledger.MinProofSample))
 	c := layOut(t, setup{tasks: []*task{given}})
 	sites, err := c.ServePages()
 	ok(t, err)
@@ -77,6 +80,8 @@ func (v *visitor) watchAScoreCome(m *model) submission {
 
 	v.Await(".tiles", fmt.Sprintf("%.4f", *proved.Metrics.AUROC))
 	v.Await("h1", hostileTitle)
+	v.Await("#inference", proved.Proof.Words)
+	v.Await("main", fmt.Sprintf("± %.4f if misreported", proved.CouldMove["auroc"]))
 	cells := webtest.Eval[[]uint64](v.Browser, `[...document.querySelectorAll(".heat tbody td")].map((td) => +td.firstChild.data)`)
 	if want := slices.Concat(m.matrix(upTo(5)...)...); !slices.Equal(cells, want) {
 		v.t.Fatalf("the heat map has %v, and in the clear it is %v", cells, want)
@@ -102,7 +107,7 @@ func (v *visitor) watchTheBoardGrow(m *model) {
 	v.Await("#score-2", "Submission 2")
 	v.want(`document.activeElement.matches("#score-1 small a") && document.querySelector("input[name=q]").value === "half a word"`)
 	v.Await("#score-1", hostileTitle)
-	v.Await("#score-1", "Inference proved")
+	v.Await("#score-1", "Inference proved on a sample")
 	v.Await("#score-2", "Inference not proved")
 	v.want(`performance.getEntriesByType("resource").every((loaded) => loaded.name.startsWith(location.origin))`)
 }
@@ -156,6 +161,7 @@ func (v *visitor) checkWithNoMember(s submission) {
 	v.check("against your trust file")
 	v.Await(".verdict", "The receipt is valid")
 	v.Await(".proved", hostileTitle)
+	v.Await(".proved", "proved on a sample, not exactly")
 
 	v.Choose("trust", v.write("strangers.json", strangers))
 	v.want(`document.querySelector(".verdict").innerText + document.querySelector(".proved").innerText === ""`)
@@ -169,6 +175,11 @@ func (v *visitor) checkWithNoMember(s submission) {
 
 func (v *visitor) useAPhone() {
 	v.Resize(320, 640)
+	v.open("/challenges/mortality?show=all")
+	v.Await("#score-1", "Inference proved on a sample")
+	v.Await("#score-2", "Inference not proved")
+	v.open("/teams/team-1")
+	v.Await("#submission-2", "Inference not proved")
 	for _, path := range strings.Fields("/ /challenges/mortality /challenges/mortality/about /submissions/1 /teams /teams/team-1 /jobs /consortium /verify") {
 		v.open(path)
 		v.want(fmt.Sprintf(`location.pathname === %q && !document.querySelector(".problem") && document.documentElement.scrollWidth <= 320`, path))

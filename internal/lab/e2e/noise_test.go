@@ -57,7 +57,7 @@ func (c *cluster) checkNoisyCounts(m *model, s *score.Score) {
 	}
 }
 
-// A hostile team attacks the same patients under three budgets. The limits are four standard deviations above what
+// A hostile team attacks the same patients under three budgets, and under two of those with proofs of inference. The limits are four standard deviations above what
 // a right system gives, since the hospitals' keys, and so their noise, are new in each run.
 func TestACraftedModelReadsRecordsOnlyWithoutNoise(t *testing.T) {
 	patients := probe.Population(1)
@@ -71,10 +71,20 @@ func TestACraftedModelReadsRecordsOnlyWithoutNoise(t *testing.T) {
 		{"for-300-teams", &challenge.Noise{Epsilon: 8, Teams: 300, ScoresPerTeam: 600}, 0, 0.59, false},
 		// The attack must still beat chance here, or it would be the attack that fails, and not the noise that holds.
 		{"for-20-scores", &challenge.Noise{Epsilon: 8, Teams: 1, ScoresPerTeam: 20}, 0.58, 0.77, false},
+		// Proofs of inference neither stop the attack nor give it anything.
+		{"proved-off", challenge.NoNoise(), 1, 1, true},
+		{"proved-for-300-teams", &challenge.Noise{Epsilon: 8, Teams: 300, ScoresPerTeam: 600}, 0, 0.59, false},
 	}
 	var challenges []local.Challenge
 	for _, b := range budgets {
-		challenges = append(challenges, probe.Challenge("guess-"+b.name, b.noise, patients), probe.Challenge("read-"+b.name, b.noise, patients))
+		for _, attack := range []string{"guess-", "read-"} {
+			c := probe.Challenge(attack+b.name, b.noise, patients)
+			if strings.HasPrefix(b.name, "proved-") {
+				c.File.Inference, c.File.ProofSample = challenge.InferenceRequired, new(challenge.ProofSample(ledger.MinProofSample))
+				c.File.DefaultScale = &challenge.Scale{Max: 1200, Decimals: new(0)}
+			}
+			challenges = append(challenges, c)
+		}
 	}
 	c := layOut(t, setup{challenges: challenges, hospitals: ledger.MinHospitals})
 	c.Teams = nil

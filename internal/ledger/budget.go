@@ -143,7 +143,11 @@ func (s *step) reserveRescore(spec *wire.ChallengeSpec, t *wire.Tally) bool {
 		return true
 	}
 	account := accounts.edit(s.View, t.Panel)
-	if stillPromised := PromisedScores(spec.Noise) - account.Submissions; unreserved(spec.Noise, account)/shareOfBudget(spec.Noise) <= stillPromised {
+	stillPromised := PromisedScores(spec.Noise) - account.Submissions
+	if challenges.must(s.View, spec.Name).Closed {
+		stillPromised = 0
+	}
+	if unreserved(spec.Noise, account)/shareOfBudget(spec.Noise) <= stillPromised {
 		return false
 	}
 	s.reserve(t, SizeNoise(spec, len(s.asked(t))))

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -295,4 +296,25 @@ func (w *world) checkQuotaIsSpent(s *submission) {
 	}
 	w.require(saved == 20, "%s is refused with %d saved", s.team, saved)
 	w.events["quotas used up"] = 1
+}
+
+// budgetIsSpent works out from the tallies whether a team has had all its scores, or the budget has no share left.
+func (w *world) budgetIsSpent(s *submission) bool {
+	panel := ledger.TestPanel(s.challenge)
+	var saved, taken, share uint64
+	for number := uint64(1); number <= w.agenda.Tallies; number++ {
+		t := w.tally(number)
+		if t.Panel != panel {
+			continue
+		}
+		if t.Team == s.team && t.Rescores == 0 {
+			saved++
+		}
+		if t.Dropped == nil {
+			taken += cmp.Or(t.Seal.GetCost(), t.Reserved)
+		}
+		share = t.Reserved
+	}
+	noise := w.spec(panel).Noise
+	return saved == uint64(noise.ScoresPerTeam) || taken+share > noise.Budget
 }

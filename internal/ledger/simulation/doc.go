@@ -3,7 +3,7 @@
 // and then heal everything and require every score.
 //
 // A second kind of schedule adds changes of members, with real resharing, and revocations and training.
-// A third adds opening and closing times, and a final.
+// A third adds opening and closing times, and a final. A fourth adds noise, under a tight budget.
 //
 // A seed fixes a schedule, but no key. A failure prints its seed:
 //

@@ -86,7 +86,7 @@ func (w *world) honestVouch(m *member) *wire.Vouch {
 	for _, number := range w.agenda.Decrypting {
 		if !ledger.HasClaimed(ledgertest.Must(w.view.Progress(number)), m.id) && due(fmt.Sprint(number)) {
 			v.Shared = append(v.Shared, number)
-			v.Decryptions = append(v.Decryptions, &wire.Decryption{Tally: number, Counts: w.plaintext(w.tally(number)), ShareSet: wire.Hash(nil), Sharing: w.sharing()})
+			v.Decryptions = append(v.Decryptions, &wire.Decryption{Tally: number, Counts: w.plaintext(w.tally(number)), ShareSet: wire.Hash(nil), Sharing: w.sharing(), Coin: coinOf(w.tally(number))})
 		}
 	}
 	return v
@@ -151,6 +151,14 @@ func (w *world) plaintext(t *wire.Tally) []uint64 {
 	counts := make([]uint64, ledgertest.Must(w.view.Terms(t)).Decrypted)
 	copy(counts, []uint64{uint64(hash[0]), uint64(hash[1]), uint64(hash[2]), t.Number})
 	return counts
+}
+
+// coinOf stands in for the coin of a tally with noise.
+func coinOf(t *wire.Tally) []byte {
+	if t.NoiseWidth == 0 {
+		return nil
+	}
+	return wire.Hash(t.Id)
 }
 
 // sharing is that of the first key, which every challenge here has.

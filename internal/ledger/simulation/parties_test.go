@@ -56,6 +56,9 @@ func (w *world) teamsAct() {
 		} else if ledger.QuotaLeft(ledgertest.Must(w.view.Team(s.signed.Author)), s.day) == 0 {
 			s.answered = true
 			w.checkQuotaIsSpent(s)
+		} else if w.noisy && w.budgetIsSpent(s) {
+			s.answered = true
+			w.events["submissions refused for the budget"]++
 		}
 	}
 }

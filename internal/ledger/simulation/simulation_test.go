@@ -50,6 +50,12 @@ func TestSchedulesWithTimesAndFinals(t *testing.T) {
 	playAll(t, seeds(12), kind{timed: true, changing: true}, "finalists sealed", "hospitals revoked")
 }
 
+// The audit's own account of each budget is checked at the end of every schedule.
+func TestSchedulesWithNoise(t *testing.T) {
+	playAll(t, seeds(60), kind{noisy: true}, "submissions refused for the budget", "submissions scored again")
+	playAll(t, seeds(20), kind{noisy: true, timed: true}, "finalists sealed")
+}
+
 func playAll(t *testing.T, seeds []uint64, k kind, hardCases ...string) {
 	var (
 		group errgroup.Group

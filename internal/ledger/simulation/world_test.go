@@ -36,6 +36,7 @@ var (
 type kind struct {
 	changing bool // members are replaced, keys are revoked and teams train
 	timed    bool // challenges open and close, and one has a final
+	noisy    bool // scores have noise, under a budget that outages can exhaust
 }
 
 // A start is a consortium whose challenges are open. Schedules share them, since they are slow to make.
@@ -58,6 +59,9 @@ func startOf(members, hospitals int, k kind) *start {
 			spec := s.c.Spec(name)
 			spec.SilenceMs, spec.StallMs = silenceMs<<i, stallMs<<i
 			k.setTimes(spec, s.c.At.TimeMs)
+			if k.noisy {
+				spec.Noise = &wire.Noise{Budget: 10_000_000, Delta: 1e-6, Teams: 2, ScoresPerTeam: 12}
+			}
 			s.c.Launch(spec, records[:hospitals-i*hospitals/4], teams...)
 		}
 		for i := range latecomers {

@@ -73,6 +73,11 @@ type Score struct {
 	// BinsCouldHide is the most by which "auroc" and "brier", on the model's exact risks, can differ from those.
 	BinsCouldHide map[string]float64
 
+	// Noisy means that the counts have noise, which the intervals include. Sigma is then its standard deviation in
+	// each count, and EpsilonSpent is how much of the privacy budget, Epsilon, this and all earlier scores have spent.
+	Noisy                        bool
+	Sigma, EpsilonSpent, Epsilon float64
+
 	// Inference says in words how far the counts are proved to be the model's results.
 	Inference        string
 	InferenceChecked bool
@@ -113,6 +118,7 @@ func scoreOf(proved *receipt.Proved, file []byte) (*Score, error) {
 	return &Score{
 		Challenge: s.Challenge, Team: s.Team, Title: s.Title, Submission: s.Submission, Model: s.Model, Published: s.Published, Final: s.Final,
 		Hospitals: s.Hospitals, Records: s.Records, Metrics: figures, BinsCouldHide: hidden,
+		Noisy: s.Privacy.HasNoise(), Sigma: s.Privacy.Sigma, EpsilonSpent: s.Privacy.EpsilonSpent, Epsilon: s.Privacy.Epsilon,
 		Inference: s.Proof.Words, InferenceChecked: proved.InferenceChecked, NotProved: proved.NotProved,
 		JSON: details, Receipt: file,
 	}, nil

@@ -54,6 +54,7 @@ Figures are those of the day on which an entry was written. Start with the first
 | [final.md](final.md) | closing a quiet ledger on time, and one cohort for a blind final |
 | [python.md](python.md) | a Python package with no verifier of its own, and converters that were silently wrong |
 | [operators.md](operators.md) | profiles, health, `doctor`, systemd units and guides that are run |
+| [2027-01-04-noise.md](2027-01-04-noise.md) | scores that cannot be probed: where to toss the coin, how to size the budget, and two things that the tests found |
 | [training.md](training.md) | joint training as a chain of tallies, with differential privacy |
 
 | the code | |

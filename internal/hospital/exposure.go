@@ -102,6 +102,9 @@ func (s *site) exposure(ctx context.Context, st *standing) (*Exposure, error) {
 	}
 	e.describeFeatures(err)
 	e.describeCohort(s.name, uint64(st.set.records.Len()), panel, int(spec.MinHospitals))
+	if st.withoutFinal && ledger.HasFinal(spec) {
+		e.say(true, "the challenge has a final, and the settings list no final_records, which cannot be added once it has opened")
+	}
 	return e, nil
 }
 

@@ -82,6 +82,7 @@ type listing struct {
 	policy                 *wire.Policy // for a training set
 	delta                  float64      // of its budget
 	limits                 Limits       // for a test set
+	withoutFinal           bool         // it is a test set, and no records are listed for a final
 }
 
 // listings puts test sets first, so that where two sets overlap, it is the training set that is refused.
@@ -89,7 +90,7 @@ func listings(challenges []Challenge) (_ []listing, err error) {
 	var tests, trainings []listing
 	for _, c := range challenges {
 		if c.Records != "" {
-			tests = append(tests, listing{challenge: c.Name, panel: ledger.TestPanel(c.Name), path: c.Records, limits: c.Limits})
+			tests = append(tests, listing{challenge: c.Name, panel: ledger.TestPanel(c.Name), path: c.Records, limits: c.Limits, withoutFinal: c.FinalRecords == ""})
 		}
 		if c.FinalRecords != "" {
 			tests = append(tests, listing{challenge: c.Name, panel: ledger.FinalPanel(c.Name), path: c.FinalRecords, limits: c.Limits})

@@ -164,6 +164,7 @@ def test_a_score_with_noise_says_so(tmp_path: Path) -> None:
         assert score.privacy.budget_spent and "noise of sigma" in repr(score)
         assert score.histogram is not None and (score.histogram >= 0).all(axis=None)
         assert min(min(row) for row in score.raw["signed"]["histogram"]) < 0
+        assert team.leaderboard().privacy.tolist() == ["noisy"]
         model.intercept_ += 1
         with pytest.raises(tallyboard.BudgetSpent, match="do not reset"):
             team.submit(model)

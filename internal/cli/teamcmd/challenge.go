@@ -208,6 +208,10 @@ that enrol later join only in groups of min_hospitals. "tallyboard challenge sho
 		if len(info.Hospitals) < int(info.MinHospitals) && !*early {
 			return fmt.Errorf("a score takes %d hospitals, and %d have enrolled; opening cannot be undone, so wait for the others, or add --early", info.MinHospitals, len(info.Hospitals))
 		}
+		if final, err := c.Final(ctx, args[0]); err == nil && len(final.Panel.Seats) < int(info.MinHospitals) {
+			a.Note("warning: %d hospitals have enrolled records for the final, and it takes %d. Those that have joined without them cannot add them from now on.",
+				len(final.Panel.Seats), info.MinHospitals)
+		}
 		if err := c.Open(ctx, args[0]); err != nil {
 			return err
 		}

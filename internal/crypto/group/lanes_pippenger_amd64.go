@@ -37,7 +37,7 @@ func windowSumsInLanes(points []affine, d digits) []extended {
 				w.point.Scatter(&p.rows)
 			}
 			if k < len(points) {
-				p.set(buckets, (*[laneCount]int16)(d.of(k)[first:]))
+				p.negative = field8.Pick(&p.rows, &buckets[0], (*[laneCount]int16)(d.of(k)[first:]))
 				field8.Prefetch(&p.rows, &points[k].sum)
 			}
 		}
@@ -53,16 +53,6 @@ func windowSumsInLanes(points []affine, d digits) []extended {
 type pick struct {
 	rows     [laneCount]*field8.Row
 	negative field8.Mask
-}
-
-func (p *pick) set(buckets [][laneCount]field8.Row, digits *[laneCount]int16) {
-	var negative field8.Mask
-	for i, digit := range digits {
-		sign := digit >> 15
-		p.rows[i] = &buckets[(digit^sign)-sign][i]
-		negative |= field8.Mask(sign) & (1 << i)
-	}
-	p.negative = negative
 }
 
 // weigh sets w.total to Σ b·buckets[b].

@@ -126,7 +126,7 @@ func (v *verifier) countEquations(maskLink *group.Point, d []group.Point) []*ped
 
 	equations := make([]*pedersen.Equation, len(nonces))
 	for i := range equations {
-		equations[i] = &pedersen.Equation{Failure: ErrCounts}
+		equations[i] = pedersen.NewEquation(ErrCounts, len(v.rho)+4)
 		equations[i].Add(scalars.One(), &nonces[i])
 	}
 	first, second, committed := equations[0], equations[1], equations[2]
@@ -158,7 +158,7 @@ func (v *verifier) foldPages(d []group.Point) (e *pedersen.Equation, value *grou
 	v.pagePad = &sent[0]
 
 	squares := scalars.Times(v.u, v.u)
-	e = &pedersen.Equation{Failure: ErrPages}
+	e = pedersen.NewEquation(ErrPages, len(d)+3)
 	e.Add(scalars.One(), ofMask)
 	e.AddAll(scalars.One(), squares, d)
 	e.Add(scalars.Minus(&sent[1]), pedersen.G)
@@ -223,7 +223,7 @@ func (v *verifier) open(phi *function) (*pedersen.Equation, error) {
 		return nil, ErrSumcheck
 	}
 	split := len(z) - scalars.Variables(v.width)
-	by, e := scalars.EqOf(z[:split]).Expand(v.strips()), &pedersen.Equation{Failure: ErrOpening}
+	by, e := scalars.EqOf(z[:split]).Expand(v.strips()), pedersen.NewEquation(ErrOpening, v.messages().Points+v.enrolledPoints())
 	e.AddAll(scalars.One(), by, v.masks)
 	for t := range v.chunkStrips() {
 		e.AddAll(&by[t], v.r, v.chunkBits[t*v.chunks:][:v.chunks])

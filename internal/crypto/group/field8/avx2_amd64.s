@@ -355,3 +355,33 @@ half:
 	SCATTER(0); SCATTER(1); SCATTER(2); SCATTER(3); SCATTER(4)
 	NEXT_HALF(half)
 	RET
+
+// A row has 192 bytes, and a bucket eight rows.
+DATA rowOffsets<>+0(SB)/8, $(192<<32)
+DATA rowOffsets<>+8(SB)/8, $(384+576<<32)
+DATA rowOffsets<>+16(SB)/8, $(768+960<<32)
+DATA rowOffsets<>+24(SB)/8, $(1152+1344<<32)
+GLOBL rowOffsets<>(SB), RODATA|NOPTR, $32
+
+// func Pick(rows *[Lanes]*Row, buckets *[Lanes]Row, digits *[Lanes]int16) Mask
+TEXT ·Pick(SB), NOSPLIT, $0-25
+	MOVQ         rows+0(FP), DI
+	MOVQ         digits+16(FP), SI
+	VPBROADCASTQ buckets+8(FP), Y3
+	VPMOVSXWD    (SI), Y0
+	VMOVMSKPS    Y0, AX
+	VPABSD       Y0, Y0
+	VPSLLD       $10, Y0, Y1
+	VPSLLD       $9, Y0, Y0
+	VPADDD       Y1, Y0, Y0
+	VPADDD       rowOffsets<>(SB), Y0, Y0
+	VEXTRACTI128 $1, Y0, X1
+	VPMOVZXDQ    X0, Y0
+	VPMOVZXDQ    X1, Y1
+	VPADDQ       Y3, Y0, Y0
+	VPADDQ       Y3, Y1, Y1
+	VMOVDQU      Y0, 0(DI)
+	VMOVDQU      Y1, 32(DI)
+	MOVB         AX, ret+24(FP)
+	VZEROUPPER
+	RET

@@ -153,6 +153,12 @@ func (q *Quad) Gather(rows *[Lanes]*Row) { gather(q, rows) }
 // Scatter sets rows[i] to lane i.
 func (q *Quad) Scatter(rows *[Lanes]*Row) { scatter(q, rows) }
 
+// Pick sets rows[i] to lane i of bucket |digits[i]|, and returns the lanes whose digit
+// is negative. The caller must see that the buckets reach that far, and keep them alive.
+//
+//go:noescape
+func Pick(rows *[Lanes]*Row, buckets *[Lanes]Row, digits *[Lanes]int16) Mask
+
 // Prefetch asks the cache for the rows, and for as much as a row from e on.
 //
 //go:noescape

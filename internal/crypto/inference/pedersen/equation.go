@@ -1,7 +1,7 @@
 package pedersen
 
 import (
-	"slices"
+	"sync"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/scalars"
@@ -18,6 +18,11 @@ type Equation struct {
 	tensor  []group.Scalar
 }
 
+// NewEquation returns an empty sum with room for this many points.
+func NewEquation(failure error, points int) *Equation {
+	return &Equation{Failure: failure, scalars: make([]group.Scalar, 0, points), points: make([]*group.Point, 0, points)}
+}
+
 // Add adds s·p to the sum. p must not change afterwards.
 func (e *Equation) Add(s *group.Scalar, p *group.Point) {
 	e.scalars, e.points = append(e.scalars, *s), append(e.points, p)
@@ -26,7 +31,7 @@ func (e *Equation) Add(s *group.Scalar, p *group.Point) {
 // AddAll adds x·s[i]·points[i] for each of the points.
 func (e *Equation) AddAll(x *group.Scalar, s []group.Scalar, points []group.Point) {
 	first := len(e.scalars)
-	e.scalars, e.points = append(e.scalars, make([]group.Scalar, len(points))...), slices.Grow(e.points, len(points))
+	e.scalars = append(e.scalars, make([]group.Scalar, len(points))...)
 	scalars.AddScaled(e.scalars[first:], x, s[:len(points)])
 	for i := range points {
 		e.points = append(e.points, &points[i])
@@ -34,7 +39,9 @@ func (e *Equation) AddAll(x *group.Scalar, s []group.Scalar, points []group.Poin
 }
 
 // Scale multiplies the points added so far by x.
-func (e *Equation) Scale(x *group.Scalar) { e.scalars = scalars.Scaled(x, e.scalars) }
+func (e *Equation) Scale(x *group.Scalar) {
+	scalars.AddScaled(e.scalars, new(group.Scalar).Subtract(x, scalars.One()), e.scalars)
+}
 
 // SetGenerators gives g_c a multiple: first, times entry c of [scalars.ProductsOf] x.
 func (e *Equation) SetGenerators(first *group.Scalar, x []group.Scalar) {
@@ -89,31 +96,50 @@ func firstFailure(equations []weighted) error {
 // mostTerms ends a multiplication before its points have left the cache.
 const mostTerms = 4096
 
+// scratch is the memory of one residue.
+type scratch struct {
+	terms    group.Terms
+	weighted []group.Scalar
+	// multiples has that of each generator, which all equations share.
+	multiples []group.Scalar
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
 // residue returns the weighted sum of the equations.
 func residue(batch ...[]weighted) *group.Point {
-	var sum, part group.Point
-	var terms group.Terms
-	var multiples []group.Scalar // of the generators, which all equations share
+	s, sum := scratches.Get().(*scratch), new(group.Point)
+	defer scratches.Put(s)
+	flush := func() {
+		sum.Add(sum, new(group.Point).VarTimeSum(&s.terms))
+		s.terms.Reset()
+	}
+	s.multiples = s.multiples[:0]
 	for _, equations := range batch {
 		for _, e := range equations {
-			terms.Grow(len(e.points))
-			for i, s := range scalars.Scaled(e.weight, e.scalars) {
-				terms.Add(&s, e.points[i])
-			}
-			if e.tensor != nil {
-				n := 1 << len(e.tensor)
-				multiples = append(multiples, make([]group.Scalar, max(n-len(multiples), 0))...)
-				scalars.ProductsOf(e.tensor).Scaled(scalars.Product(e.weight, &e.first)).AddTo(multiples[:n])
-			}
+			s.add(e)
 		}
-		if terms.Len() >= mostTerms {
-			sum.Add(&sum, part.VarTimeSum(&terms))
-			terms.Reset()
+		if s.terms.Len() >= mostTerms {
+			flush()
 		}
 	}
-	generators := Generators(len(multiples))
+	generators := Generators(len(s.multiples))
 	for c := range generators {
-		terms.Add(&multiples[c], &generators[c])
+		s.terms.Add(&s.multiples[c], &generators[c])
 	}
-	return sum.Add(&sum, part.VarTimeSum(&terms))
+	flush()
+	return sum
+}
+
+func (s *scratch) add(e weighted) {
+	s.weighted = append(s.weighted[:0], make([]group.Scalar, len(e.scalars))...)
+	scalars.AddScaled(s.weighted, e.weight, e.scalars)
+	for i := range s.weighted {
+		s.terms.Add(&s.weighted[i], e.points[i])
+	}
+	if e.tensor != nil {
+		n := 1 << len(e.tensor)
+		s.multiples = append(s.multiples, make([]group.Scalar, max(n-len(s.multiples), 0))...)
+		scalars.ProductsOf(e.tensor).Scaled(scalars.Product(e.weight, &e.first)).AddTo(s.multiples[:n])
+	}
 }

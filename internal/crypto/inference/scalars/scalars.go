@@ -69,7 +69,7 @@ func Dot(a, b []group.Scalar) *group.Scalar {
 	return sum
 }
 
-// AddScaled adds x·v to dst, as far as the shorter goes. x must not lie in dst.
+// AddScaled adds x·v to dst, as far as the shorter goes. v may be dst, but x must not lie in it.
 func AddScaled(dst []group.Scalar, x *group.Scalar, v []group.Scalar) {
 	if n := min(len(dst), len(v)); n > 0 {
 		addProducts(&dst[0], x, &v[0], n, steps{sum: group.ScalarSize})

@@ -84,12 +84,11 @@ func NewReader(t Transcript, proof []byte, size Size) (*Reader, error) {
 	if group.DecodePoints(r.points, r.pointBytes) != nil {
 		return nil, ErrPoint
 	}
-	for b := range slices.Chunk(r.scalarBytes, group.ScalarSize) {
-		s, err := group.DecodeScalar(b)
-		if err != nil {
+	r.scalars = make([]group.Scalar, size.Scalars)
+	for i := range r.scalars {
+		if _, err := r.scalars[i].SetCanonicalBytes(r.scalarBytes[i*group.ScalarSize:][:group.ScalarSize]); err != nil {
 			return nil, ErrScalar
 		}
-		r.scalars = append(r.scalars, *s)
 	}
 	return r, nil
 }

@@ -17,6 +17,7 @@ Figures are those of the day on which an entry was written. Start with the first
 | [group-and-proof.md](group-and-proof.md) | which proof a report carries, and how members check 470 a second |
 | [arithmetic.md](arithmetic.md) | fast field arithmetic on processors without AVX-512 IFMA |
 | [inference-proof.md](inference-proof.md) | proving that the counts are the model's results: gnark measured, folding chosen, and what trees cost |
+| [2027-01-04-spot-check.md](2027-01-04-spot-check.md) | proving inference on a sample: the old engine against the new, no proof at enrolment, and a prover that cheats |
 | [key-generation.md](key-generation.md) | a key with no dealer, from a record that anyone can replay |
 | [threshold.md](threshold.md) | why it takes 9 of the 12 members to open a sum |
 | [opening.md](opening.md) | combining shares, and finding the counts in them |

@@ -1,5 +1,7 @@
 # Proving inference
 
+This is the first engine, which proved every record. [A spot check](2027-01-04-spot-check.md) has replaced it.
+
 ## The problem
 
 The row proof shows that a report's counts are possible. A hospital could still encrypt possible but false ones. We wanted

@@ -3,6 +3,7 @@ package inference
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -113,5 +114,21 @@ func BenchmarkScore(b *testing.B) {
 				b.ReportMetric(float64(bytes)/1000, "kB")
 			})
 		}
+	})
+}
+
+// BenchmarkLargestHospital gives the memory that the process has taken from the system, with
+// the records, after a proof on four cores. That never falls, so run one model at a time.
+func BenchmarkLargestHospital(b *testing.B) {
+	eachModel(b, func(b *testing.B, classes int, p *circuit.Program) {
+		f := benchFixture(b, panel()[0], classes, 250, p)
+		for b.Loop() {
+			c := must(f.set.Commit(b.Context(), f.Subject, 4))
+			s, randomness := f.statement(f.count(c.Outcomes()), [32]byte{})
+			must(Prove(b.Context(), s, c, randomness, 4))
+		}
+		var memory runtime.MemStats
+		runtime.ReadMemStats(&memory)
+		b.ReportMetric(float64(memory.Sys>>20), "MiB")
 	})
 }

@@ -41,8 +41,8 @@ replicated, with seven of its 17 blocks gone. We had guessed that the test had d
 20 blocks and one flipped bit: 16 were left, every later checksum held, and no error was reported. So the scrub also hashes the blocks, and
 they must lead to the checkpoint. A page of blocks with a hole in it is never served.
 
-The piece that is dropped could hold records of the state instead. The scrub does not compare those with the state's root. Such a
-member would compute another root at the first block that depends on the record, and the others would not follow it. That is the next thing to close.
+The piece that is dropped could hold records of the state instead, so the scrub also walks the state's tree, and compares its leaves with the records.
+Until a scrub comes round, such a member can give no false answer, since its proofs would not hold, and the others would not follow it to another root.
 
 We considered repairing a damaged database in place. A member whose disk has just lied should not be trusted to have found all of it, so it names the cure:
 delete the ledger's folder. Of 16 kinds of damage to a data folder, three had stopped the member with no cure named, and none with a panic.

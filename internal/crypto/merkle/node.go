@@ -9,7 +9,8 @@ import (
 // pathBits is the length of a path, and so the greatest depth of a leaf.
 const pathBits = 256
 
-var errDamaged = errors.New("the stored state is damaged and must be rebuilt")
+// ErrDamaged means that a store does not hold what a tree wrote to it.
+var ErrDamaged = errors.New("the stored state is damaged and must be rebuilt")
 
 // A kind is the first byte of a subtree's encoding, in the store and in proofs.
 type kind byte

@@ -69,7 +69,7 @@ func (t *Tree) proveLeaf(proof []byte, s subtree, wanted []entry) ([]byte, error
 		return nil, err
 	}
 	if value == nil || newLeaf(s.path, value) != s {
-		return nil, fmt.Errorf("%w: the value of %q does not match its leaf", errDamaged, wanted[i].Key)
+		return nil, fmt.Errorf("%w: the value of %q does not match its leaf", ErrDamaged, wanted[i].Key)
 	}
 	proof = append(append(proof, byte(openLeaf)), s.path[:]...)
 	return append(binary.AppendUvarint(proof, uint64(len(value))), value...), nil

@@ -132,7 +132,7 @@ func (t *Tree) root() (subtree, error) {
 	d := decoder{rest: stored}
 	root := d.subtree(d.kind())
 	if !d.done() {
-		return subtree{}, fmt.Errorf("%w: its root does not parse", errDamaged)
+		return subtree{}, fmt.Errorf("%w: its root does not parse", ErrDamaged)
 	}
 	return root, nil
 }
@@ -150,7 +150,7 @@ func (t *Tree) children(s subtree, at position) (children [2]subtree, err error)
 	d := decoder{rest: stored}
 	children = [2]subtree{d.subtree(d.kind()), d.subtree(d.kind())}
 	if !d.done() || join(children) != s {
-		return children, fmt.Errorf("%w: node %x does not match its parent", errDamaged, at.storeKey())
+		return children, fmt.Errorf("%w: node %x does not match its parent", ErrDamaged, at.storeKey())
 	}
 	return children, nil
 }

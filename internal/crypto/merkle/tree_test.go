@@ -131,7 +131,7 @@ func TestDamagedStoreIsNoticed(t *testing.T) {
 		for _, damage := range damages {
 			damaged := store.Clone()
 			damaged.Apply([]Write{{[]byte(name), damage}})
-			if _, err := New(damaged).Prove(all); !errors.Is(err, errDamaged) {
+			if _, err := New(damaged).Prove(all); !errors.Is(err, ErrDamaged) {
 				t.Fatalf("with %x under %x: %v", damage, name, err)
 			}
 		}

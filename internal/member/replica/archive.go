@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"time"
 
-	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
 )
@@ -48,34 +46,6 @@ func page(db *statedb.DB, from, to uint64) (blocks [][]byte, err error) {
 		return nil, db.MarkDamaged(fmt.Errorf("it has lost blocks before height %d", next-1))
 	}
 	return blocks, err
-}
-
-// Scrub reads the whole database, and returns an error that names the cure if it is damaged. It rests for as
-// long as it works. Call it only once [Replica.Backfill] has succeeded.
-//
-// Checksums are not enough. If the first piece of a table fails its checksum during a compaction, Pebble 1.1
-// leaves that piece out and reports nothing. So the blocks are also hashed, and must lead to the latest checkpoint.
-func (r *Replica) Scrub(ctx context.Context) error {
-	if err := r.DB.Scrub(ctx); err != nil {
-		return err
-	}
-	began := time.Now()
-	read := func(from, to uint64) ([][]byte, error) {
-		blocks, err := page(r.DB, from, to)
-		if err == nil && len(blocks) == 0 {
-			err = errFalseBlocks
-		}
-		return blocks, err
-	}
-	err := eachPage(span{Last: markOf(r.Head())}, read, func(uint64, [][]byte, []byte) error {
-		wait.For(ctx, time.Since(began))
-		began = time.Now()
-		return ctx.Err()
-	})
-	if errors.Is(err, errFalseBlocks) {
-		return r.DB.MarkDamaged(errors.New("its blocks do not lead to its checkpoint"))
-	}
-	return err
 }
 
 // Inherit copies every block that it lacks from a database that a restored one has replaced.

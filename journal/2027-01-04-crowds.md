@@ -48,6 +48,7 @@ One run each. "None" means that no score came before the test gave up, 70 s afte
 | 5,100 answers never read | 480, 711 ms, at **2,308 MiB** | 650, 549 ms | 481 MiB |
 | 8,800 connections, each with an unfinished frame | not run | 491, 488 ms | 664 MiB |
 
+A second run of the first five, on later code, had waits within 5% of those without an attack, and a peak of 494 MiB.
 The last was run once by hand. It is the nearest to 1 GiB, and we have not run it together with the others. The attackers rest for 1 to 3 s between tries,
 since they share the members' cores. A flood of sheer bandwidth or of handshakes, from many networks, needs a defence in front of the member.
 

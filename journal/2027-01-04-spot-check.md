@@ -49,7 +49,7 @@ A whole score, with 40 hospitals of 11,686 to 467,448 records and a sample of 8,
 
 The largest hospital enrols in 1.8 to 3.2 CPU-s. With its records in memory, its process peaked at 249 MiB for 100 trees, 416 MiB for 1,000, and 330 MiB for an
 exact logistic model, which took 4.0 to 7.0 CPU-s. **A circuit near the limit does not stay under 1 GiB:** 240 trees of depth 12, with a million bits and 7.9 million
-coefficients, peaked at 1,233 MiB with Go's default collector. That includes the model and the circuit themselves.
+coefficients, peaked at 1,233 to 1,446 MiB with Go's default collector, and at 1,043 with `GOGC=25`. The records, the model and its circuit are 485 of that.
 
 ## Where we left the first sketch
 
@@ -104,6 +104,7 @@ verifier with that one mistake, so that we know the attack is real.
   claim alone caught them; one did not put its error where we thought; and nothing looked at the masks' own blinders. With those mended, all 34 are caught.
 - Lies are caught as the theory says. Of 300 whole proofs, 141 passed with 12 lies scattered at stride 16 (138.3 expected), 49 with 6 in a front of stride 4 (53.4), 77 with 12 in one
   stride (75), and none with a whole stride false. Each verdict was exactly whether a lie was in the sample.
+- The simulator of the argument for hiding is a test too. It passes for an enrolment and ciphertexts that are random points.
 - A dense verifier in Python, which follows the protocol's text and shares no code, gave the same result on the 80 vectors that spell out their circuits. Its author also wrote the text, so that finds
   slips and not gaps. It is not in the repository.
 - Fuzzing found nothing, in 1.2 million changed proofs and 10,000 whole proofs of odd sizes.

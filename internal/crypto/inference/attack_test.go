@@ -10,8 +10,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/scalars"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/tape"
-	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
 )
 
 // attack is a forgery, and the reason for which it must be refused.
@@ -374,57 +372,5 @@ func TestEveryValueOfAProofMatters(t *testing.T) {
 	verdicts := VerifyBatch(append(items, item))
 	if good := slices.Index(verdicts, nil); good != len(items) {
 		t.Errorf("the first proof to pass is number %d, of %d", good, len(items))
-	}
-}
-
-// sameChallenges ignores the messages.
-type sameChallenges struct{ flawed }
-
-func (sameChallenges) Append(string, []byte) {}
-
-// With the challenges fixed, only the prover's own randomness can make two proofs differ.
-func TestEverySecretIsMasked(t *testing.T) {
-	f := target(t)
-	c := must(f.set.Commit(t.Context(), f.Subject, 1))
-	s, randomness := f.statement(f.count(c.Outcomes()), [32]byte{})
-	prove := func(mask []group.Scalar) (_ *prover, itsMask []group.Scalar) {
-		p := must(newProver(s, c, randomness, parallel.New(t.Context(), 1)))
-		p.out = tape.NewWriter(sameChallenges{mistake{}.transcript(s, nil)})
-		for n, step := range p.steps() {
-			if err := step(); err != nil {
-				t.Fatal(err)
-			}
-			if n == 0 {
-				copy(p.f, mask)
-				itsMask = slices.Concat(p.f, p.blinders)
-			}
-		}
-		return p, itsMask
-	}
-	first, mask := prove(nil)
-	other, otherMask := prove(nil)
-	for c := len(first.f); c < len(mask); c++ {
-		if mask[c].Equal(&otherMask[c]) == 1 {
-			t.Fatalf("the mask of strip %d has no fresh blinder", c-len(first.f))
-		}
-	}
-	for strip := range first.strips() {
-		for c := strip * first.width; c < strip*first.width+first.used(strip); c++ {
-			isOne := c < 64*first.run && c%64 == 0
-			if same := first.f[c].Equal(&other.f[c]) == 1; same != isOne {
-				t.Fatalf("entry %d of the fold is not masked", c)
-			}
-		}
-	}
-
-	// With the same mask too, all that is not a function of the fold still needs its own blinder or pad.
-	other, _ = prove(mask)
-	a, b, points := first.out.Proof(), other.out.Proof(), first.messages().Points
-	lastRounds, link := 2*scalars.Variables(first.width), points+first.chunks+2
-	for n := range link + 1 + 4 + len(first.pages) + 3 {
-		ofTheFold := n == link || (n >= points-lastRounds && n < points)
-		if same := slices.Equal(a[32*n:][:32], b[32*n:][:32]); same != ofTheFold {
-			t.Errorf("value %d is the same in both proofs: %v", n, same)
-		}
 	}
 }

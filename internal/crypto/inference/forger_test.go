@@ -58,6 +58,10 @@ func (m mistake) verify(item Item) error {
 	v := must(newVerifier(item.Statement, item.Proof))
 	size := v.commitmentSize()
 	v.in = must(tape.NewReader(m.transcript(item.Statement, item.Proof[:size]), item.Proof[size:], v.messages()))
+	return v.check()
+}
+
+func (v *verifier) check() error {
 	equations, err := v.equations()
 	if err != nil {
 		return err

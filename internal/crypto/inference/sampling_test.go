@@ -131,3 +131,13 @@ func TestStridesDrawNoMoreThanTheSample(t *testing.T) {
 		}
 	})
 }
+
+func TestAnExactProofCatchesOneOutcomeIn50000(t *testing.T) {
+	f := newFixture(t, scene{records: 50_000, features: toyFeatures[:3]})
+	outcomes := f.outcomes()
+	honest := f.report(t, outcomes, [32]byte{})
+	outcomes[49_999] = (outcomes[49_999] + 1) % 3
+	if verdicts := VerifyBatch([]Item{honest, f.report(t, outcomes, [32]byte{})}); verdicts[0] != nil || verdicts[1] == nil {
+		t.Errorf("the honest proof and the false one got %v", verdicts)
+	}
+}

@@ -46,6 +46,7 @@ Figures are those of the day on which an entry was written. Start with the first
 | [forests.md](forests.md) | evaluating trees faster than ONNX Runtime, with the same bits |
 | [integer-models.md](integer-models.md) | turning an ONNX file into the same integers everywhere, and how many bits they need |
 | [proved-scores.md](proved-scores.md) | putting proofs of inference on the ledger and in receipts, without giving a model away |
+| [2027-01-04-proved-by-default.md](2027-01-04-proved-by-default.md) | the coin, strides for each tally, how far a figure could move, and time slots for proofs |
 | [hospital.md](hospital.md) | the hospital's order of work, its memory and its audit |
 | [report-cost.md](report-cost.md) | where a report's CPU time went, and how much came back |
 | [client.md](client.md) | a client that trusts no one member |

@@ -150,11 +150,12 @@ func TestTheCoinsRequestNamesNoHospital(t *testing.T) {
 	}
 	k := traitTask(100_000)
 	k.file.Inference, k.file.ProofSample = challenge.InferenceRequired, new(challenge.ProofSample(1000))
+	k.file.DefaultScale = &challenge.Scale{Min: -1000, Max: 1000}
 	c := startOnOneCoreEach(t, k)
 	const tries = 6 * victims
 	for team, build := range []func(trait modeltest.Trait, variant int) []byte{
-		func(trait modeltest.Trait, variant int) []byte { return trait.Unbalanced(200+variant, 20) },
-		func(trait modeltest.Trait, variant int) []byte { return trait.Scattered(40+variant, 8) },
+		func(trait modeltest.Trait, variant int) []byte { return trait.Scattered(200+variant, 4) },
+		func(trait modeltest.Trait, variant int) []byte { return trait.Scattered(16+variant, 10) },
 	} {
 		traits := map[uint64]int{}
 		for try := range tries {

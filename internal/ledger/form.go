@@ -41,11 +41,11 @@ func (v *View) Form(t *wire.Tally, hospital string) (_ *Form, err error) {
 	return f, nil
 }
 
-// Terms is what it takes to sum and open a tally.
+// Terms is what it takes to sum and decrypt a tally.
 type Terms struct {
 	Epoch     uint32 // of the key
 	Key       *tally.Key
-	Decrypted int // how many counts are opened
+	Decrypted int // how many counts are decrypted
 	// Centred means that the counts are likely to be near half their bounds, not near 0.
 	Centred bool
 }
@@ -53,7 +53,7 @@ type Terms struct {
 // Terms returns the terms of a tally. Until it is published, the sharing of its key can change.
 func (v *View) Terms(t *wire.Tally) (terms Terms, err error) {
 	defer catch(&err)
-	terms = Terms{Epoch: v.keyEpochOf(t), Decrypted: v.opened(t), Centred: t.Job != nil}
+	terms = Terms{Epoch: v.keyEpochOf(t), Decrypted: v.decrypted(t), Centred: t.Job != nil}
 	if t.Result != nil {
 		terms.Key, err = v.KeyAsShared(terms.Epoch, t.Result.Sharing)
 	} else {
@@ -62,7 +62,7 @@ func (v *View) Terms(t *wire.Tally) (terms Terms, err error) {
 	return terms, err
 }
 
-func (v *View) opened(t *wire.Tally) int {
+func (v *View) decrypted(t *wire.Tally) int {
 	if job := v.jobOf(t); job != nil {
 		return v.planOf(job).Decrypted(t.Round)
 	}
@@ -91,7 +91,7 @@ func (f *Form) Statement() (*tally.Statement, error) {
 	return statement, err
 }
 
-func (f *Form) statement() (_ *tally.Statement, opened int, _ error) {
+func (f *Form) statement() (_ *tally.Statement, decrypted int, _ error) {
 	e := f.Enrolment
 	context := f.Context()
 	if f.Job == nil {
@@ -129,8 +129,8 @@ func (f *Form) Sent(report *wire.Report, author []byte) (tally.SentReport, error
 	if (f.Tally.Proof != nil) != (len(report.Inference) > 0) || IsSampled(f.Tally.Sampling) != (report.Coin != nil) {
 		return tally.SentReport{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "a report carries a proof of inference exactly if one is due, and a coin exactly if that is on a sample")
 	}
-	statement, opened, err := f.statement()
-	sent := tally.SentReport{Statement: statement, Decrypted: opened, Bytes: report.Proved}
+	statement, decrypted, err := f.statement()
+	sent := tally.SentReport{Statement: statement, Decrypted: decrypted, Bytes: report.Proved}
 	if f.Job == nil {
 		sent.Noised = Layout(f.Spec).NoisedPlaces()
 	}

@@ -32,7 +32,7 @@ func (p *Accumulator) Add(report *Report) error {
 	case report.collective != p.key.Collective():
 		return errors.New("the report was checked under another key")
 	case p.bounds != nil && len(report.bounds) != len(p.bounds):
-		return fmt.Errorf("the report opens %d counts, and the others open %d", len(report.bounds), len(p.bounds))
+		return fmt.Errorf("the report has %d counts to decrypt, and the others have %d", len(report.bounds), len(p.bounds))
 	case p.bounds != nil && report.noisy != p.noisy:
 		return errors.New("reports with and without noise cannot be summed together")
 	}

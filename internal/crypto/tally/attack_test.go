@@ -180,7 +180,7 @@ func TestClaimedCountsWithForeseenWeights(t *testing.T) {
 	if slices.Equal(claim, counts) || slices.Max(claim) > bound || difference.Equal(new(group.Scalar)) != 1 {
 		t.Fatalf("the attack does not work even on a careless checker: %v", claim)
 	}
-	wantRefusal(t, sum.CheckCounts(fx.checkedShares(sum, fx.shares...), claim), "not what the shares open")
+	wantRefusal(t, sum.CheckCounts(fx.checkedShares(sum, fx.shares...), claim), "not what the shares decrypt to")
 }
 
 // smallRelation finds small integers x with Σ x_j w_j = 0 by Brun's algorithm,

@@ -32,7 +32,7 @@ func (s *Sum) DecryptCentred(shares []*Share) ([]uint64, error) {
 func (s *Sum) decrypt(shares []*Share, hints []uint64) ([]uint64, error) {
 	shares, interpolate, err := s.choose(shares)
 	if err != nil {
-		return nil, fmt.Errorf("open: %w", err)
+		return nil, fmt.Errorf("decrypt: %w", err)
 	}
 	// Each plain[j] is scale·(B_j − Σ λ_i D_ij), which needs small integers only.
 	scale := interpolate.Denominator()
@@ -43,7 +43,7 @@ func (s *Sum) decrypt(shares []*Share, hints []uint64) ([]uint64, error) {
 	plain := interpolate.Remainders(s.b, d)
 	counts, err := group.VarTimeLogarithms(plain, scale, s.bounds, hints)
 	if err != nil {
-		return nil, fmt.Errorf("open: the proofs hold, yet %w: keep the evidence, for a proof is broken", err)
+		return nil, fmt.Errorf("decrypt: the proofs hold, yet %w: keep the evidence, for a proof is broken", err)
 	}
 	return counts, nil
 }
@@ -77,7 +77,7 @@ func (s *Sum) CheckCounts(shares []*Share, counts []uint64) error {
 	}
 	terms.Add(&onG, group.Generator())
 	if !new(group.Point).VarTimeSum(&terms).IsIdentity() {
-		return errors.New("claimed counts: they are not what the shares open")
+		return errors.New("claimed counts: they are not what the shares decrypt to")
 	}
 	return nil
 }

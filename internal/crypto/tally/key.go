@@ -114,7 +114,7 @@ func (k *Key) Equal(other *Key) bool { return bytes.Equal(k.encoding, other.enco
 // the shares; the collective key stays, and so do the reports made under it.
 func (k *Key) Epoch() uint64 { return k.epoch }
 
-// Threshold returns the number of shares that open a sum.
+// Threshold returns the number of shares that decrypt a sum.
 func (k *Key) Threshold() int { return len(k.commitment) }
 
 // Members returns the IDs of those who hold key shares, in rising order.

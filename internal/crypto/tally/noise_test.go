@@ -114,8 +114,8 @@ func makeNoiseVectors(t *testing.T) []vector {
 		good("no noise mirrored", coinFor(false, false, false)),
 		base.spoilt("no coin", "only with their noise", func(v *vector) { v.Coin = nil }),
 		base.spoilt("shares for another coin", "the proof fails", func(v *vector) { v.Coin = coinFor(true, true, true) }),
-		base.spoilt("the counts without their noise", "not what the shares open", func(v *vector) { v.Counts = []uint64{5, 7, 9} }),
-		base.spoilt("the noise not mirrored", "not what the shares open", func(v *vector) { v.Counts = []uint64{37, 8, 21} }),
+		base.spoilt("the counts without their noise", "not what the shares decrypt to", func(v *vector) { v.Counts = []uint64{5, 7, 9} }),
+		base.spoilt("the noise not mirrored", "not what the shares decrypt to", func(v *vector) { v.Counts = []uint64{37, 8, 21} }),
 		base.spoilt("noise taken for a count", "do not hold those counts", func(v *vector) { v.Reports[0].Noised = []int{1, 2, 4} }),
 	}
 }

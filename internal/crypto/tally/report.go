@@ -56,7 +56,7 @@ func (k *Key) Encrypts(statement *Statement, report []byte, counts []uint64, see
 type SentReport struct {
 	// Statement must never come from the hospital.
 	Statement *Statement
-	// Decrypted is how many of the counts, from the first, are summed and opened.
+	// Decrypted is how many of the counts, from the first, are summed and decrypted.
 	Decrypted int
 	// Noised, for a report with noise, takes the place of Decrypted. It lists the counts that are
 	// decrypted, and the report's last ciphertexts hold their noise, in the same order.
@@ -65,7 +65,7 @@ type SentReport struct {
 }
 
 // A Report has passed its check, and can be summed. It is immutable, and keeps
-// only the ciphertexts that are to be opened, at about 350 bytes each.
+// only the ciphertexts that are to be decrypted, at about 350 bytes each.
 type Report struct {
 	collective  [group.PointSize]byte
 	context     [sha256.Size]byte
@@ -81,7 +81,7 @@ func (s SentReport) summed() (places []int, _ error) {
 	firstNoise := n - len(s.Noised)
 	switch {
 	case s.Noised == nil && (s.Decrypted < 1 || s.Decrypted > n):
-		return nil, fmt.Errorf("%w: it cannot open %d of %d counts", rowproof.ErrStatement, s.Decrypted, n)
+		return nil, fmt.Errorf("%w: it cannot decrypt %d of %d counts", rowproof.ErrStatement, s.Decrypted, n)
 	case s.Noised == nil:
 		for place := range s.Decrypted {
 			places = append(places, place)

@@ -10,7 +10,7 @@ import (
 )
 
 // MaxCount bounds what a sum's counts could add up to, and so the time that
-// opening takes: about 10 ms for a count of 2^32, and 16 times that for 2^36.
+// decrypting takes: about 10 ms for a count of 2^32, and 16 times that for 2^36.
 const MaxCount = 1 << 36
 
 // A Sum is the total of a cohort's checked reports, and the only thing that a
@@ -59,7 +59,7 @@ func (p *Accumulator) Sum(context []byte) (*Sum, error) {
 // finish readies a sum to be shared.
 func (s Sum) finish(key *Key) (*Sum, error) {
 	if slices.Max(s.bounds) > MaxCount {
-		return nil, fmt.Errorf("sum: a count could pass %d, which is too large to open", uint64(MaxCount))
+		return nil, fmt.Errorf("sum: a count could pass %d, which is too large to decrypt", uint64(MaxCount))
 	}
 	s.encoding = group.AppendPoints(group.AppendPoints(nil, s.a), s.b)
 	return s.under(key), nil
@@ -107,8 +107,8 @@ const digestSize = 32
 // Key returns the sharing whose shares decrypt the sum.
 func (s *Sum) Key() *Key { return s.key }
 
-// Epoch returns that of the sharing whose shares open the sum.
+// Epoch returns that of the sharing whose shares decrypt the sum.
 func (s *Sum) Epoch() uint64 { return s.key.epoch }
 
-// Threshold returns the number of shares that open the sum.
+// Threshold returns the number of shares that decrypt the sum.
 func (s *Sum) Threshold() int { return s.key.Threshold() }

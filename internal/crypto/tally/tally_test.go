@@ -105,7 +105,7 @@ func TestBatchOfReportsNamesExactlyTheBadOnes(t *testing.T) {
 		}
 	}
 	if kept := cap(reports[0].ciphertexts); kept != 2 {
-		t.Errorf("a report that opens 2 counts keeps %d", kept)
+		t.Errorf("a report that has 2 counts to decrypt keeps %d", kept)
 	}
 }
 
@@ -117,9 +117,9 @@ func TestSumRefuses(t *testing.T) {
 		"0: the report has not been checked": {{}},
 		"1: the report has not been checked": {reports[0], nil},
 		"another key":                        other.check(other.report(9, []uint64{1})),
-		"opens 2 counts":                     reports,
+		"has 2 counts to decrypt":            reports,
 		"a hospital counts once":             {reports[0], fx.check(fx.report(9, []uint64{2}))[0]},
-		"too large to open":                  fx.check(fx.report(MaxBound, slices.Repeat([][]uint64{{0}}, MaxCount/MaxBound+1)...)),
+		"too large to decrypt":               fx.check(fx.report(MaxBound, slices.Repeat([][]uint64{{0}}, MaxCount/MaxBound+1)...)),
 	} {
 		_, err := fx.key.Sum(nil, cohort)
 		wantRefusal(t, err, reason)

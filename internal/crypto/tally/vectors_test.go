@@ -184,8 +184,8 @@ func badSums(base vector) []vector {
 		base.spoilt("no reports", "no reports", func(v *vector) { v.Reports = nil }),
 		base.spoilt("one report twice", "counts once", func(v *vector) { v.Reports[1] = v.Reports[0] }),
 		base.spoilt("a copy of another hospital's report", "another statement", func(v *vector) { v.Reports[1].Bytes = v.Reports[0].Bytes }),
-		base.spoilt("reports that open different counts", "opens 3 counts", func(v *vector) { v.Reports[1].Decrypted = 3 }),
-		base.spoilt("more opened than reported", "cannot open 4", func(v *vector) { v.Reports[0].Decrypted = 4 }),
+		base.spoilt("reports that open different counts", "has 3 counts to decrypt", func(v *vector) { v.Reports[1].Decrypted = 3 }),
+		base.spoilt("more opened than reported", "cannot decrypt 4", func(v *vector) { v.Reports[0].Decrypted = 4 }),
 		base.spoilt("shares of a larger cohort", proofFails, func(v *vector) { v.Reports = v.Reports[:1] }),
 		base.spoilt("shares of another tally", proofFails, func(v *vector) { v.Context = "tally 2" }),
 		base.spoilt("shares of another epoch", proofFails, func(v *vector) { v.Key = vectors.Replace(v.Key, 0, 2) }),
@@ -237,8 +237,8 @@ func badCounts(base vector) []vector {
 		return base.spoilt(name, reason, func(v *vector) { v.Counts = counts })
 	}
 	return []vector{
-		claim("a count off by one", "not what the shares open", 1, 6),
-		claim("wrong counts with the right total", "not what the shares open", 2, 4),
+		claim("a count off by one", "not what the shares decrypt to", 1, 6),
+		claim("wrong counts with the right total", "not what the shares decrypt to", 2, 4),
 		claim("a count above its bound", "above its bound", 1, 7),
 		claim("a count missing", "there are 1", 1),
 		claim("a count that was not opened", "there are 3", 1, 5, 4),

@@ -12,11 +12,11 @@
 //     how many of its records the model got right;
 //   - the noise, if the challenge has any: see noise.go.
 //
-// The matrices and the histograms are opened, as sums over a cohort. Lanes never are.
+// The matrices and the histograms are decrypted, as sums over a cohort. Lanes never are.
 //
 // A hospital enrols with [Layout.EnrolmentCounts] and [Layout.EnrolmentStatement], and reports with
 // [Layout.Count] and [Layout.Statement]. Members build the same statements from
-// the ledger, and read an opened sum with [Layout.Split].
+// the ledger, and read a decrypted sum with [Layout.Split].
 package counts
 
 import (
@@ -110,24 +110,24 @@ func (l Layout) admitsReport(records uint64) error {
 	return l.Admits(records)
 }
 
-// Decrypted returns how many of a report's counts, from the first, are opened.
+// Decrypted returns how many of a report's counts, from the first, are decrypted.
 func (l Layout) Decrypted() int { return l.part() * (1 + l.Subgroups()) }
 
-// Part is the opened counts of all the records, or of one subgroup's. Both tables
+// Part is the decrypted counts of all the records, or of one subgroup's. Both tables
 // are indexed first by true class. The histogram is nil without bins.
 type Part struct{ Matrix, Histogram [][]uint64 }
 
-// Split divides opened counts into the part for all the records, and then one for each subgroup.
-// They share opened's memory.
-func (l Layout) Split(opened []uint64) (parts []Part, _ error) {
+// Split divides decrypted counts into the part for all the records, and then one for each subgroup.
+// They share decrypted's memory.
+func (l Layout) Split(decrypted []uint64) (parts []Part, _ error) {
 	if err := l.Validate(); err != nil {
 		return nil, err
 	}
-	if len(opened) != l.Decrypted() {
-		return nil, fmt.Errorf("a score in this challenge has %d counts, not %d", l.Decrypted(), len(opened))
+	if len(decrypted) != l.Decrypted() {
+		return nil, fmt.Errorf("a score in this challenge has %d counts, not %d", l.Decrypted(), len(decrypted))
 	}
 	cells := l.Classes * l.Classes
-	for counts := range slices.Chunk(opened, l.part()) {
+	for counts := range slices.Chunk(decrypted, l.part()) {
 		part := Part{Matrix: slices.Collect(slices.Chunk(counts[:cells], l.Classes))}
 		if l.Bins > 0 {
 			part.Histogram = slices.Collect(slices.Chunk(counts[cells:], l.Bins))

@@ -13,10 +13,10 @@ import (
 // A record's stratum is its subgroups as one number, with the first grouping as the highest digit.
 // Its kind is stratum·Classes + label, so without groupings it is the label.
 
-// The limits on subgroups. The second is as many counts as the most classes open.
+// The limits on subgroups. The second is as many counts as the most classes have.
 const (
-	MaxStrata = 64
-	maxOpened = MaxClasses * MaxClasses
+	MaxStrata    = 64
+	maxDecrypted = MaxClasses * MaxClasses
 )
 
 // Subgroups returns how many there are, over all groupings.
@@ -36,7 +36,7 @@ func (l Layout) Kinds() int {
 	return n
 }
 
-// Places returns the opened counts to which a record of this kind and outcome adds 1.
+// Places returns the decrypted counts to which a record of this kind and outcome adds 1.
 func (l Layout) Places(kind, outcome int) (places []int) {
 	label := kind % l.Classes
 	for _, part := range l.partsOf(kind) {
@@ -75,8 +75,8 @@ func (l Layout) validateGroupings() error {
 		}
 	}
 	switch {
-	case l.Decrypted() > maxOpened:
-		return fmt.Errorf("a score would have %d counts, and may have %d; use fewer subgroups or bins", l.Decrypted(), maxOpened)
+	case l.Decrypted() > maxDecrypted:
+		return fmt.Errorf("a score would have %d counts, and may have %d; use fewer subgroups or bins", l.Decrypted(), maxDecrypted)
 	case (len(l.Groupings) > 0) != (l.LeastInSubgroup > 0) || l.LeastInSubgroup > tally.MaxBound:
 		return fmt.Errorf("min_subgroup_records goes with subgroups, and is then at least 1")
 	}

@@ -1,4 +1,4 @@
-// Package metrics turns a score's opened counts into the figures and curves that people read.
+// Package metrics turns a score's decrypted counts into the figures and curves that people read.
 //
 // [Compute] gives every figure in [All] with its 95% interval, and [CurvesOf] gives the curves.
 // For counts with noise, see [Noisy].

@@ -14,7 +14,7 @@ type State struct {
 }
 
 // Advance returns the state after a round: one step of gradient descent with momentum. sum is the
-// round's opened counts, and cohort has the number of records of each hospital in it.
+// round's decrypted counts, and cohort has the number of records of each hospital in it.
 //
 // It fails if the weights diverge. The state that it was given is then the job's last.
 func (p *Plan) Advance(state State, round uint32, sum, cohort []uint64) (State, error) {

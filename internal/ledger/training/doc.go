@@ -4,7 +4,7 @@
 // A job is a chain of tallies, called rounds. Make its [Plan] with [NewPlan]. Then, for each round:
 //
 //  1. Each hospital gets its counts from [Plan.Counts], and proves [Plan.Statement] about them.
-//  2. The counts of a cohort are summed and opened, like those of any tally.
+//  2. The counts of a cohort are summed and decrypted, like those of any tally.
 //  3. Anyone gets the next [State] from [Plan.Advance].
 //
 // In round 0 the counts are random lots, and their sum gives the first weights. The lots are

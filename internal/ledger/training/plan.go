@@ -14,7 +14,7 @@ const (
 	MaxParameters = 2000
 	MaxRounds     = 500
 	// MaxRecords bounds one hospital's training set, so that its counts can be proved.
-	// MaxPanelRecords bounds all of them together, so that their sum can be opened.
+	// MaxPanelRecords bounds all of them together, so that their sum can be decrypted.
 	MaxRecords      = 1 << 20
 	MaxPanelRecords = 1 << 24
 
@@ -152,5 +152,5 @@ func (p *Plan) sensitivity() uint64 { return 2*clipUnits + ceilSqrt(uint64(p.Par
 // Cost returns what the whole job takes from the budget of a hospital that is in every round.
 func (p *Plan) Cost() uint64 { return p.Spec.RoundCost * uint64(p.Spec.Rounds) }
 
-// Exact reports whether the job's sums are opened without noise.
+// Exact reports whether the job's sums are decrypted without noise.
 func (p *Plan) Exact() bool { return p.sigma == 0 }

@@ -20,7 +20,7 @@ const (
 	maxPull = 4
 )
 
-// Decrypted returns how many counts a round has. All of them are opened.
+// Decrypted returns how many counts a round has. All of them are decrypted.
 func (p *Plan) Decrypted(round uint32) int {
 	if round == 0 {
 		return lots

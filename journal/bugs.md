@@ -260,3 +260,9 @@ On that same code, at `9c75cb3`, 23 virtual machines took 350 submissions from a
 power described above, this time with all twelve members losing power in one step. Nothing was wrong, lost or broken, every score covered
 all 40 hospitals, and the longest wait was 15 s. Another 44 fresh seeds passed, each on 8 cores of its own, and the slowest drained in 15 s.
 `desk-faults.json` passed, and drained in 23 s. Someone else read the subgroups' change to `make test-final`: it only adds assertions.
+
+## The flood test raced the quota
+
+2027-01-04. `TestFloodsAreToldToWaitAndStarveNobody` failed once, on a machine under a load of 150: no model was ever told to try again. A member says that to
+a team's 61st model, but refuses every model outright once the team's 20 are saved. On the starved machine the 20 were saved first. The member was right,
+and the test depended on a race. It now pauses two of the four members until a model has been told to wait, and keeps every assertion.

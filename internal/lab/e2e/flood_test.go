@@ -35,13 +35,19 @@ func TestFloodsAreToldToWaitAndStarveNobody(t *testing.T) {
 			return err
 		})
 	}
-	// Each goes to one member, with a model that the others have not seen.
+	// Each goes to one member, with a model that the others have not seen. Once the team's quota is used, its models are
+	// refused outright, and on a starved machine that can come first. So the ledger stands still until one is told to wait.
+	c.Members[2].Pause()
+	c.Members[3].Pause()
 	var models atomic.Int64
 	teamDoors := c.doors(c.Teams[1].Key)
 	f.add("models", 100, func(ctx context.Context, n int) error {
 		_, err := teamDoors[n%len(teamDoors)].Submit(ctx, c.request(c.Teams[1].Key, k.linear(100+int(models.Add(1)))))
 		return err
 	})
+	c.await(func() error { return atLeast(1, f.timesToldToWait("models"), "models were told to try again") })
+	c.Members[2].Resume()
+	c.Members[3].Resume()
 	hospital := c.keyOf(c.Hospitals[0])
 	for _, d := range c.doors(hospital) {
 		f.add("bad reports", 4, func(ctx context.Context, _ int) error {
@@ -49,7 +55,7 @@ func TestFloodsAreToldToWaitAndStarveNobody(t *testing.T) {
 			return err
 		})
 	}
-	for _, kind := range []string{"uploads that never end", "models", "bad reports"} {
+	for _, kind := range []string{"uploads that never end", "bad reports"} {
 		c.await(func() error { return atLeast(1, f.timesToldToWait(kind), kind+" were told to try again") })
 	}
 	f.stop("bad reports") // that hospital would otherwise be starving itself

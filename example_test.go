@@ -30,7 +30,7 @@ func ExampleTeam() {
 
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
 	defer cancel()
-	saved, err := team.Submit(ctx, "mortality", model, "a first try")
+	saved, err := team.Submit(ctx, tallyboard.Entry{Challenge: "mortality", Title: "a first try", Model: model})
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -43,7 +43,7 @@ func ExampleTeam() {
 	}
 	fmt.Println(len(score.Hospitals), "hospitals; better than chance:", score.Metrics["auroc"].Low > 0.5)
 
-	_, err = team.Submit(ctx, "mortality", []byte("not a model"), "")
+	_, err = team.Submit(ctx, tallyboard.Entry{Challenge: "mortality", Model: []byte("not a model")})
 	if refusal, ok := errors.AsType[*tallyboard.Refusal](err); ok {
 		fmt.Println("refused:", refusal.Reason)
 	}

@@ -7,6 +7,8 @@ import (
 	"fmt"
 
 	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -45,33 +47,62 @@ type Submission struct {
 	QuotaLeft int
 }
 
-// Submit sends an ONNX model to a challenge, with a few words for the leaderboard, and returns once it is saved.
-//
-// With two classes, risks are counted in bins, and these are the standard ones. They suit a model whose risks
-// are roughly calibrated. For any other, use [Team.SubmitWithRisks], or [Score.BinsCouldHide] may be large.
-//
-// If the error is a [*Refusal], nothing was saved. After any other error it may have been: submit the
-// same model again to find out, which is safe and takes no more quota.
-func (t *Team) Submit(ctx context.Context, challenge string, model []byte, title string) (*Submission, error) {
-	return t.submit(ctx, challenge, model, nil, title)
+// Entry is what a team submits.
+type Entry struct {
+	Challenge string
+	// Title is a few words for the leaderboard.
+	Title string
+	// Model is an ONNX file, as docs/models.md describes.
+	Model []byte
+	// Risks are the model's risks on some records like the hospitals', such as a validation set. They stay on
+	// this machine. With two classes, scores are counted in bins of risk, and AUROC is right only if those suit the model.
+	// Risks may be left out if the challenge has sample data and the model's inference can be proved.
+	Risks []float32
 }
 
-// SubmitWithRisks is [Team.Submit] with bins that are fitted to the model. risks are its probabilities of the
-// second class on a few thousand records like the hospitals'. Other risks give other bins, which take quota again.
-func (t *Team) SubmitWithRisks(ctx context.Context, challenge string, model []byte, risks []float32, title string) (*Submission, error) {
-	admitted, _, err := t.client.Challenge(ctx, challenge)
+// Submit sends a model to a challenge, and returns once it is saved. Unlike the command
+// "tallyboard submit", it does not try the model first, so run "tallyboard model check" on each new kind of model.
+//
+// If the error is a [*Refusal], nothing was saved. After any other error it may have been: submit the
+// same entry again to find out, which is safe and takes no more quota.
+func (t *Team) Submit(ctx context.Context, e Entry) (*Submission, error) {
+	bins, err := t.chooseBins(ctx, e)
 	if err != nil {
 		return nil, exported(err)
 	}
-	return t.submit(ctx, challenge, model, binning.Choose(admitted.Spec, risks, binning.Sample), title)
-}
-
-func (t *Team) submit(ctx context.Context, challenge string, model []byte, bins *wire.Bins, title string) (*Submission, error) {
-	status, err := t.client.SubmitWithBins(ctx, t.key, challenge, model, bins, title)
+	status, err := t.client.SubmitWithBins(ctx, t.key, e.Challenge, e.Model, bins, e.Title)
 	if err != nil {
 		return nil, exported(err)
 	}
 	return &Submission{ID: status.Submission, QuotaLeft: status.QuotaLeft}, nil
+}
+
+// chooseBins fits the bins to the entry's risks, or else to those that its integer model gives on the challenge's sample.
+func (t *Team) chooseBins(ctx context.Context, e Entry) (*wire.Bins, error) {
+	admitted, _, err := t.client.Challenge(ctx, e.Challenge)
+	if err != nil {
+		return nil, err
+	}
+	spec := admitted.Spec
+	if spec.Bins == 0 || len(e.Risks) > 0 {
+		return binning.Choose(spec, e.Risks, binning.Sample), nil
+	}
+	admission, err := proving.Admit(spec, e.Model, nil)
+	if err != nil {
+		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%v", err)
+	}
+	if spec.Sample == nil || admission.Proved == nil {
+		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "the bins of risk cannot be fitted to this model here; give its Risks on some records")
+	}
+	sample, err := t.client.SampleRecords(ctx, spec)
+	if err != nil {
+		return nil, err
+	}
+	integers, err := challenge.Integers(spec, sample)
+	if err != nil {
+		return nil, err
+	}
+	return binning.Choose(spec, admission.Proved.Risks(integers), binning.Sample), nil
 }
 
 // Wait returns a submission's score as soon as it is published, with its receipt checked. The proofs

@@ -1,5 +1,7 @@
 package group
 
+import "slices"
+
 // CiphertextSize is the length of an encoded ciphertext, in bytes: A, then B.
 const CiphertextSize = 2 * PointSize
 
@@ -46,8 +48,11 @@ func AppendCiphertexts(b []byte, c []Ciphertext) []byte {
 }
 
 // DecodeCiphertexts reads all of b as ciphertexts. The caller bounds len(b).
-func DecodeCiphertexts(b []byte) ([]Ciphertext, error) {
-	c := make([]Ciphertext, len(b)/CiphertextSize)
+func DecodeCiphertexts(b []byte) ([]Ciphertext, error) { return DecodeCiphertextsInto(nil, b) }
+
+// DecodeCiphertextsInto is [DecodeCiphertexts] in the memory of c, if that is enough.
+func DecodeCiphertextsInto(c []Ciphertext, b []byte) ([]Ciphertext, error) {
+	c = slices.Grow(c[:0], len(b)/CiphertextSize)[:len(b)/CiphertextSize]
 	if err := decodeAll(halves(c), b); err != nil {
 		return nil, err
 	}

@@ -62,7 +62,8 @@ func (l *layout) equations(item Item) (*equations, error) {
 }
 
 func (e *equations) decodePoints(parts parts) (err error) {
-	if e.ciphertexts, err = group.DecodeCiphertexts(parts.ciphertexts); err != nil {
+	spare := spareCiphertexts.Get().(*[]group.Ciphertext)
+	if e.ciphertexts, err = group.DecodeCiphertextsInto(*spare, parts.ciphertexts); err != nil {
 		return fmt.Errorf("ciphertexts: %w", err)
 	}
 	e.commitments = make([]group.Point, len(parts.commitments)/group.PointSize)

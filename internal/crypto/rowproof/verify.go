@@ -1,6 +1,10 @@
 package rowproof
 
-import "github.com/tallyboard/tallyboard/internal/crypto/group"
+import (
+	"sync"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
+)
 
 // Item is one report, with the key and statement that it must be checked against.
 type Item struct {
@@ -13,6 +17,15 @@ type Item struct {
 type Verdict struct {
 	Ciphertexts []group.Ciphertext
 	Err         error
+}
+
+var spareCiphertexts = sync.Pool{New: func() any { return new([]group.Ciphertext) }}
+
+// Release lets a later check reuse the memory of the verdict's ciphertexts, which is most of what a check allocates.
+func (v *Verdict) Release() {
+	spare := v.Ciphertexts
+	v.Ciphertexts = nil
+	spareCiphertexts.Put(&spare)
 }
 
 // Verify checks one report, and returns its ciphertexts.

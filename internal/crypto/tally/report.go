@@ -126,6 +126,7 @@ func (k *Key) CheckReports(sent []SentReport) (reports []*Report, errs []error) 
 		errs[i] = verdict.Err
 		if verdict.Err == nil {
 			reports[i], errs[i] = k.keep(sent[i], verdict.Ciphertexts)
+			verdict.Release()
 		}
 	}
 	return reports, errs

@@ -13,7 +13,7 @@ import (
 const (
 	// Memtables are counted against the cache, so this bounds the two together.
 	cacheBytes    = 64 << 20
-	memtableBytes = 4 << 20
+	memtableBytes = 16 << 20
 )
 
 func options(fs vfs.FS, damage *damage) *pebble.Options {

@@ -47,7 +47,7 @@ func (w *Worker) decrypt(d *tallyState, t *wire.Tally) {
 	o := &decrypter{Worker: w, d: d, t: t}
 	for tick := time.Tick(resendAfter); ; {
 		err := o.advance()
-		if err != nil && d.life.Err() == nil {
+		if err != nil && d.needed.Err() == nil {
 			w.Log.Warn("opening a tally", "tally", t.Number, "error", err)
 		}
 		changed := d.changed
@@ -75,11 +75,8 @@ func (o *decrypter) advance() (err error) {
 		}
 	}
 	if o.reports == nil {
-		o.awaitSenders(o.d.life, o.d, o.t.Seal)
-		if o.isPublished() {
-			return nil // the others were quicker, and the repair loop will fetch their shares
-		}
-		sum, err := o.sumOf(o.d.life, o.d, o.t)
+		o.awaitSenders(o.d.needed, o.d, o.t.Seal)
+		sum, err := o.sumOf(o.d.needed, o.d, o.t) // if the others are quicker, the repair loop fetches their shares
 		if err != nil {
 			return err
 		}
@@ -103,14 +100,6 @@ func (o *decrypter) advance() (err error) {
 		return err
 	}
 	return o.decryptSum()
-}
-
-func (o *decrypter) isPublished() (published bool) {
-	_ = o.Replica.ReadTally(o.d.life, o.t.Number, func(_ *ledger.View, t *wire.Tally) error { // if it fails, the work goes on
-		published = t.Result != nil
-		return nil
-	})
-	return published
 }
 
 // begin starts an attempt under the sharing that counts now.

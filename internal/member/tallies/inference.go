@@ -63,7 +63,8 @@ func (w *Worker) checkReport(ctx context.Context, a *arrival) (*tally.Report, er
 	defer steps.Time("check_report")()
 	d := w.tallyStates.find(a.form.Tally.Number)
 	last := d != nil && !d.awaitsMore()
-	report, err := w.batchVerifier.check(ctx, &check{key: a.form.Key, sent: a.sent, last: last})
+	standby := isStandby(w.Replica.Roster(), w.Replica.Self(), a.form.Tally.Number)
+	report, err := w.batchVerifier.check(ctx, &check{key: a.form.Key, sent: a.sent, last: last, standby: standby})
 	if err != nil || a.form.Tally.Proof == nil {
 		return report, err
 	}
@@ -78,7 +79,7 @@ func (w *Worker) checkReport(ctx context.Context, a *arrival) (*tally.Report, er
 	if err != nil {
 		return nil, err
 	}
-	job := &check{inference: sent, last: last}
+	job := &check{inference: sent, last: last, standby: standby}
 	if a.form.Tally.Seal == nil && d != nil && d.awaitsMore() {
 		job.linger = inferenceLinger
 	}

@@ -61,6 +61,7 @@ func (w *Worker) reconcile(ctx context.Context) {
 }
 
 func (w *Worker) startDecrypters(v *ledger.View, agenda *wire.Agenda) error {
+	w.tallyStates.notePublished(agenda)
 	for _, number := range agenda.Decrypting {
 		if d := w.tallyStates.find(number); d != nil && d.decrypting {
 			continue

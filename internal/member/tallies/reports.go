@@ -131,13 +131,26 @@ func (w *Worker) takeReport(a *arrival) error {
 		d.settle(a.hash, held)
 	}
 	<-held.done
+	if errors.Is(held.err, context.Canceled) {
+		return w.keepIfPublished(a, held.err)
+	}
 	return held.err
+}
+
+// keepIfPublished stores a report whose check was given up, if that was because others had published its tally.
+func (w *Worker) keepIfPublished(a *arrival, otherwise error) error {
+	t, err := replica.Get(w.Replica, func(v *ledger.View) (*wire.Tally, error) { return v.Tally(a.form.Tally.Number) })
+	if err != nil || t.Result == nil {
+		return otherwise
+	}
+	a.form.Tally = t
+	return w.takeReport(a)
 }
 
 // checkAndVouch runs under the tally state's life, not the request's: a hospital that has heard
 // from a quorum may hang up, and this member still needs the report for its share.
 func (w *Worker) checkAndVouch(d *tallyState, held *heldReport, a *arrival) error {
-	report, err := w.checkReport(d.life, a)
+	report, err := w.checkReport(d.needed, a)
 	if _, isFalse := errors.AsType[falseProof](err); isFalse {
 		return w.accuseHospital(d, a, err)
 	}

@@ -24,8 +24,11 @@ type tallyState struct {
 	panel   []*wire.Seat // as it was when this state began
 
 	// life ends a little after the tally is published.
-	life    context.Context
-	end     context.CancelFunc
+	life context.Context
+	end  context.CancelFunc
+	// needed ends as soon as the tally is published, and the checks that are still waiting with it.
+	needed  context.Context
+	publish context.CancelFunc
 	changed chan struct{} // nudged for each share
 
 	summing sync.Mutex // held by sumOf, which owns sum
@@ -85,6 +88,7 @@ func (w *Worker) tallyStateFor(v *ledger.View, t *wire.Tally) (*tallyState, erro
 		w.tallyStates.all = map[uint64]*tallyState{}
 	}
 	d.life, d.end = context.WithCancel(w.life)
+	d.needed, d.publish = context.WithCancel(d.life)
 	context.AfterFunc(d.life, func() { w.inference.models.Remove(string(d.id)) })
 	w.tallyStates.all[t.Number] = d
 	return d, nil
@@ -117,6 +121,17 @@ func newTallyState(v *ledger.View, t *wire.Tally) (*tallyState, error) {
 		shares:      map[uint32]*wire.Signed{},
 		coinShares:  map[uint32][]byte{},
 	}, nil
+}
+
+// notePublished ends the checking for tallies that were being decrypted, and have left the agenda.
+func (ds *tallyStates) notePublished(agenda *wire.Agenda) {
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	for number, d := range ds.all {
+		if d.decrypting && !slices.Contains(agenda.Decrypting, number) {
+			d.publish()
+		}
+	}
 }
 
 // retire drops the tally states of tallies that have been off the agenda for a while.

@@ -52,6 +52,10 @@ func TestFortyRacingSubmissionsSaveTwenty(t *testing.T) {
 		if code == 0 || !strings.Contains(out, "20 submissions") || !strings.Contains(out, "resets") {
 			t.Errorf("the 21st submission ended with %d: %s", code, out)
 		}
+		// A model that no day's quota would let in is refused as that.
+		if _, err := c.Client.Submit(c.ctx, team.Key, k.file.Name, []byte("no model"), ""); wire.ReasonOf(err) != wire.Reason_REASON_BAD_MODEL {
+			t.Errorf("a bad model over the quota gave %v", err)
+		}
 		// One that is saved may be sent again through any member, even now.
 		for _, d := range doors {
 			c.await(func() error {

@@ -2,6 +2,7 @@ package tallies
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"time"
 
@@ -43,6 +44,10 @@ type Offer struct {
 // It only computes, and changes nothing. Only a team is turned away while the queue is full.
 func (w *Worker) Admit(sent *wire.SubmitRequest, relayed bool) (*Offer, error) {
 	request, err := w.CheckOffer(sent.Submission)
+	if wire.ReasonOf(err) == wire.Reason_REASON_QUOTA && !relayed {
+		// That would tell the team to send a model again tomorrow, only to have it refused then.
+		return nil, cmp.Or(w.checkModel(sent), err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -57,6 +62,19 @@ func (w *Worker) Admit(sent *wire.SubmitRequest, relayed bool) (*Offer, error) {
 	}
 	o.proof, err = w.admit(request, sent.Model)
 	return o, err
+}
+
+// checkModel refuses the model of a well-signed submission that would not be admitted on any day.
+func (w *Worker) checkModel(sent *wire.SubmitRequest) error {
+	submission, err := wire.Decode[wire.Submission](sent.Submission.Payload)
+	if err != nil {
+		return err
+	}
+	challenge, err := replica.Get(w.Replica, func(v *ledger.View) (*wire.Challenge, error) { return v.Challenge(submission.Challenge) })
+	if err == nil {
+		_, err = admitFile(challenge.Spec, submission, sent.Model)
+	}
+	return err
 }
 
 // Accept stores an admitted model and vouches for it. It relays a team's submission to the other members.
@@ -79,19 +97,27 @@ func (w *Worker) Accept(o *Offer) error {
 // admit refuses a file that is not the submitted model, or may not run. Otherwise it returns
 // the proof of inference that reports on the model must carry, or nil.
 func (w *Worker) admit(request *ledger.Request, file []byte) (*wire.ProofDue, error) {
-	defer steps.Time("admit")()
-	size := int(request.Submission.ModelBytes)
-	if !bytes.Equal(wire.Hash(file), request.Submission.Model) || size != 0 && size != len(file) {
-		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "the file is not the model that the submission names")
-	}
-	admission, err := proving.Admit(request.Challenge.Spec, file, request.Submission.Bins)
+	admission, err := admitFile(request.Challenge.Spec, request.Submission, file)
 	if err != nil {
-		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%v", err)
+		return nil, err
 	}
 	if admission.Proved != nil {
 		w.inference.models.add(request.ID, admission.Proved)
 	}
 	return admission.Due(), nil
+}
+
+func admitFile(spec *wire.ChallengeSpec, submission *wire.Submission, file []byte) (*proving.Admission, error) {
+	defer steps.Time("admit")()
+	size := int(submission.ModelBytes)
+	if !bytes.Equal(wire.Hash(file), submission.Model) || (size != 0 && size != len(file)) {
+		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "the file is not the model that the submission names")
+	}
+	admission, err := proving.Admit(spec, file, submission.Bins)
+	if err != nil {
+		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%v", err)
+	}
+	return admission, nil
 }
 
 // makeRoom bounds the models that a team can leave on this member's disk. Quota does not:

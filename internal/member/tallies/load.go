@@ -3,6 +3,7 @@ package tallies
 import (
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -50,6 +51,7 @@ type load struct {
 
 	queue  int           // tallies that hospitals are working on
 	waited time.Duration // by the middle one of them
+	queued []uint64      // their numbers, rising; nil if they are few
 	window window
 	panels map[string]int // how many are collecting, by panel; nil unless very many are
 }
@@ -91,11 +93,21 @@ func (l *load) follow(v *ledger.View, agenda *wire.Agenda) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.window.advance(queue, agenda.Tallies, l.starved())
-	l.queue, l.waited = len(queue), waited
+	l.queue, l.waited, l.queued = len(queue), waited, nil
+	if len(queue) >= starvedQueue {
+		l.queued = slices.Sorted(slices.Values(queue))
+	}
 	if len(agenda.Collecting) < longestQueue {
 		l.panels = nil
 	}
 	return nil
+}
+
+func (l *load) isQueued(number uint64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	_, found := slices.BinarySearch(l.queued, number)
+	return found
 }
 
 func (l *load) windowNow() uint64 {

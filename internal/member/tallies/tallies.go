@@ -128,8 +128,10 @@ func runAll(ctx context.Context, loops ...func(context.Context)) {
 	running.Wait()
 }
 
-// InProgress reports whether this member is still working on a tally.
-func (w *Worker) InProgress(number uint64) bool { return w.tallyStates.find(number) != nil }
+// InProgress reports whether this member is still working on a tally, or has yet to come to it in a long queue.
+func (w *Worker) InProgress(number uint64) bool {
+	return w.tallyStates.find(number) != nil || w.load.isQueued(number)
+}
 
 // Window returns the last tally that this member advises hospitals to start on.
 func (w *Worker) Window() uint64 { return w.load.windowNow() }

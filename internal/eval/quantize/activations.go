@@ -19,8 +19,7 @@ type curve struct {
 
 var (
 	tanhCurve = interpolate(math.Tanh, 14, 14, 1, 1)
-	// A GELU is a ReLU plus a small dip, which is all that needs a table. The next
-	// layer adds the two up, and would have to round the dip's weights coarsely if it had more bits.
+	// A GELU is a ReLU plus a small dip, which is all that needs a table.
 	geluCurve     = interpolate(func(x float64) float64 { return exactGELU(x) - max(x, 0) }, 10, 12, 0.171, 0.5)
 	tanhGELUCurve = interpolate(func(x float64) float64 { return tanhGELU(x) - max(x, 0) }, 10, 12, 0.171, 0.5)
 	// rampCurve holds a number between 0 and 1.
@@ -90,7 +89,15 @@ func gelu(s step) []element {
 	if s.text("approximate") == "tanh" {
 		dip = tanhGELUCurve
 	}
-	return s.activate(func(f form) form { return s.plus(s.relu(f), s.curved(dip, f)) })
+	return s.activate(func(f form) form { return s.gelu(dip, f) })
+}
+
+// gelu cuts the dip down to the bits that it needs. The next layer adds it to ReLUs that
+// can be millions of times larger, and with more bits it would get very coarse weights.
+func (n *network) gelu(dip *curve, f form) form {
+	const dipBits = 10
+	positive, exact := n.relu(f), n.curved(dip, f)
+	return n.plus(positive, n.add(unit{kind: intmodel.Linear, sum: exact, size: exact.size, bits: dipBits}))
 }
 
 func errorFunction(s step) []element {
@@ -111,7 +118,7 @@ func (s step) geluOfErf(e element, other form) element {
 		s.fail(notNumbers[erf])
 	}
 	x := s.times(y, math.Sqrt2)
-	product := s.times(s.plus(s.relu(x), s.curved(geluCurve, x)), float64(e.gain*ratio)*math.Sqrt2)
+	product := s.times(s.gelu(geluCurve, x), float64(e.gain*ratio)*math.Sqrt2)
 	return element{form: product.withNoise(bound{}.plus(2*e.gain, rest.size))}
 }
 

@@ -193,8 +193,8 @@ func (r *rounder) valueError(index int, p *probes) float64 {
 		return u.forest.noise + float64(float64(len(u.forest.trees))*step/2)
 	case u.curve != nil:
 		return u.curve.error
-	case r.placed[index].capped:
-		return max(p.sums[index].most-math.Ldexp(step, r.activationBits), 0)
+	case r.placed[index].cap > 0:
+		return max(p.sums[index].most-r.placed[index].cap, 0)
 	}
 	return 0
 }

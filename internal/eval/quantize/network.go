@@ -39,6 +39,7 @@ type unit struct {
 	sum    form
 	curve  *curve  // of a Lookup
 	forest *forest // of a Forest, whose units are neighbours
+	bits   int     // that a Linear unit keeps, unless it is whole or a score
 	// A whole unit's sum has integer weights, which apply to its inputs' integers. Its value is an integer too.
 	whole bool
 

@@ -17,16 +17,16 @@ import (
 const (
 	// A sum has this many more bits than the largest of its inputs, within these limits.
 	weightBits, leastSumBits, mostSumBits = 24, 32, 52
-	// A ReLU passes on this many more bits than the largest feature has, within these limits. Those
-	// bits are lost to the next layer's weights, which in a wide layer need them more.
-	extraActivationBits, leastActivationBits, mostActivationBits = 16, 26, 35
+	// A ReLU passes on about this many binary places, within these limits on all of its bits.
+	// Those are lost to the next layer's weights, which in a wide layer need them more.
+	activationPlaces, leastActivationBits, mostActivationBits = 14, 24, 35
 	// A sum that trees test keeps this many bits.
 	testedBits = 29
 	// A leaf's value is a float32, and this rounds its last bits away, so that votes can tie.
 	leafBits, forestBits = 20, 29
 	// Worst cases grow by some bits in every layer, and usual values do not. Where the worst case is
 	// over capTrigger times a ReLU's usual size, the layer's ReLUs are capped at capHeadroom times theirs.
-	capTrigger, capHeadroom = 1 << 10, 1 << 4
+	capTrigger, capHeadroom = 1 << 8, 1 << 4
 )
 
 // A rounder makes the integer model of a network, one layer at a time.
@@ -34,12 +34,11 @@ type rounder struct {
 	*network
 	// multiplier makes the features' steps whole, and a forest's votes. A points score then has exact
 	// integer weights, and a record that is exactly on its threshold, or a tie of votes, stays there.
-	multiplier     float64
-	activationBits int
-	integer        *intmodel.Model
-	bounds         *intmodel.Bounds
-	placed         []placed // by unit; the scores are added as the last units
-	order          []int    // the units that are needed, in the order of the integer model's list
+	multiplier float64
+	integer    *intmodel.Model
+	bounds     *intmodel.Bounds
+	placed     []placed // by unit; the scores are added as the last units
+	order      []int    // the units that are needed, in the order of the integer model's list
 }
 
 // placed says what became of a unit. Steps are the real numbers that 1 stands for, times the multiplier.
@@ -47,18 +46,17 @@ type placed struct {
 	at            int // on the integer model's list
 	integer       *intmodel.Unit
 	sumStep, step float64
-	capped        bool
+	cap           float64 // of a capped ReLU, as a real number
 }
 
 func round(n *network, scales []*wire.Scale) (*rounder, error) {
 	layers := n.layers(len(scales))
 	r := &rounder{network: n, integer: &intmodel.Model{Features: scale.Ranges(scales)}, placed: make([]placed, len(n.units))}
 	r.bounds = intmodel.NewBounds(r.integer.Features)
-	var decimals, largest int32
+	var decimals int32
 	for _, s := range scales {
-		decimals, largest = max(decimals, s.Decimals), max(largest, s.High, -s.Low)
+		decimals = max(decimals, s.Decimals)
 	}
-	r.activationBits = min(max(bits.Len32(uint32(largest))+extraActivationBits, leastActivationBits), mostActivationBits)
 	votes := 1.0
 	if i := slices.IndexFunc(layers, func(l []int) bool { return n.units[l[0]].forest != nil }); i >= 0 {
 		votes = float64(len(n.units[layers[i][0]].forest.trees))
@@ -276,35 +274,49 @@ func (r *rounder) roundCurved(unit int) intmodel.Unit {
 
 // shorten chooses the shifts of a layer that has no curve, and caps its ReLUs if they need that.
 func (r *rounder) shorten(layer *intmodel.Layer, units []int) {
-	reaches, usual, capped := make([]float64, len(units)), make([]float64, len(units)), false
-	for j, u := range units {
-		reaches[j] = math.Abs(float64(layer.Units[j].Bias))
-		for i, input := range layer.Units[j].Inputs {
-			reaches[j] += float64(math.Abs(float64(layer.Units[j].Weights[i])) * float64(r.bounds.Values[input].Size()))
-		}
-		if layer.Kind == intmodel.ReLU {
-			usual[j] = float64(r.units[u].size.box*r.multiplier) / r.placed[u].sumStep
-			capped = capped || reaches[j] > capTrigger*usual[j]
+	reaches, kept, capped := make([]float64, len(units)), 0, false
+	for j, u := range layer.Units {
+		reaches[j] = math.Abs(float64(u.Bias))
+		for i, input := range u.Inputs {
+			reaches[j] += float64(math.Abs(float64(u.Weights[i])) * float64(r.bounds.Values[input].Size()))
 		}
 	}
-	kept := map[intmodel.Kind]int{intmodel.ReLU: r.activationBits, intmodel.Linear: testedBits}[layer.Kind]
+	if layer.Kind == intmodel.ReLU {
+		kept, capped = r.planReLUs(units, reaches)
+	}
 	for j, u := range units {
 		switch p := &r.placed[u]; {
 		case r.units[u].whole:
 		case layer.Kind == intmodel.Step:
 			p.step = r.multiplier
 		default:
+			setShift(&layer.Units[j], max(-exponentBelow(reaches[j], cmp.Or(r.units[u].bits, kept)), 0))
+			p.step = math.Ldexp(p.sumStep, layer.Units[j].Shift)
 			if capped {
-				reaches[j] = min(reaches[j], capHeadroom*usual[j])
+				p.cap = math.Ldexp(p.step/r.multiplier, kept)
 			}
-			shift := max(-exponentBelow(reaches[j], kept), 0)
-			setShift(&layer.Units[j], shift)
-			p.step, p.capped = math.Ldexp(p.sumStep, shift), capped
 		}
 	}
 	if capped {
-		layer.Kind, layer.Table = intmodel.Lookup, clampTable(1<<r.activationBits)
+		layer.Kind, layer.Table = intmodel.Lookup, clampTable(1<<kept)
 	}
+}
+
+// planReLUs returns how many bits a layer's ReLUs keep, and whether they are capped. If so, it lowers their reaches to the caps.
+func (r *rounder) planReLUs(units []int, reaches []float64) (kept int, capped bool) {
+	usual := make([]float64, len(units))
+	for j, u := range units {
+		usual[j] = r.units[u].size.box * r.multiplier / r.placed[u].sumStep
+		capped = capped || reaches[j] > capTrigger*usual[j]
+	}
+	largest := 0.0
+	for j, u := range units {
+		if capped {
+			reaches[j] = min(reaches[j], capHeadroom*usual[j])
+		}
+		largest = max(largest, reaches[j]*r.placed[u].sumStep/r.multiplier)
+	}
+	return min(max(activationPlaces-exponentBelow(largest, 0), leastActivationBits), mostActivationBits), capped
 }
 
 // roundForest multiplies the leaves by the number of trees. A forest that votes has leaves of one

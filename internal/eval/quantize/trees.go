@@ -146,7 +146,7 @@ func (r forestReader) split(n *ensemble.Node, thresholds []float64) (_ treeNode,
 	}
 	if _, known := r.sums[n.Feature]; !known {
 		sum := r.number(*in)
-		r.add(unit{kind: intmodel.Linear, sum: sum, size: sum.size})
+		r.add(unit{kind: intmodel.Linear, sum: sum, size: sum.size, bits: testedBits})
 		r.sums[n.Feature] = len(r.units) - 1
 	}
 	strict := n.Mode == ensemble.Below || n.Mode == ensemble.AtLeast

@@ -12,9 +12,9 @@ import (
 // The limits of a model.
 const (
 	// MaxBits bounds a circuit's bits for each record, and so a prover's memory.
-	MaxBits = 1 << 21
+	MaxBits = circuit.MaxBits
 	// MaxTerms bounds its coefficients, and so a verifier's time.
-	MaxTerms       = 1 << 23
+	MaxTerms       = circuit.MaxTerms
 	MaxCiphertexts = 1 << 15
 	// maxCounted bounds the cells of all counts together.
 	maxCounted = 1 << 20

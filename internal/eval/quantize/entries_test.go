@@ -24,7 +24,8 @@ var entriesScript []byte
 
 var entriesFile = flag.String("entries", "", "what testdata/entries.py printed, in place of running its short form")
 
-// Each entry must be admitted within the default limits, and give its library's own class to 99.5% of a table's records.
+// Each entry must be admitted within the default limits, and give 99.5% of a table's records
+// the class that its library gives them, and the class that its file does.
 func TestUsualEntriesAreProvable(t *testing.T) {
 	var tables []*table
 	if *entriesFile == "" {
@@ -44,12 +45,26 @@ func TestUsualEntriesAreProvable(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
+				features := slices.Concat(tb.Records...)
+				byFile := classesByFile(t, admitted, features)
 				for kind, scales := range scales {
-					checkEntry(t, kind, admitted, scales, slices.Concat(tb.Records...), entry.Classes)
+					checkEntry(t, kind, admitted, scales, features, entry.Classes, byFile)
 				}
 			})
 		}
 	}
+}
+
+func classesByFile(t *testing.T, m *model.Model, features []float32) (classes []int) {
+	outputs := run(t, m.Runnable(), features, m.Shape...)
+	for row := range slices.Chunk(outputs[0], len(outputs[0])*count(m.Shape)/len(features)) {
+		if len(row) == 1 { // the libraries' files give their label first
+			classes = append(classes, int(row[0]))
+		} else {
+			classes = append(classes, slices.Index(row, slices.Max(row)))
+		}
+	}
+	return classes
 }
 
 // scalesThatFit allow twice each column's greatest size.
@@ -64,7 +79,7 @@ func (tb *table) scalesThatFit() (scales []*wire.Scale) {
 	return scales
 }
 
-func checkEntry(t *testing.T, kind string, admitted *model.Model, scales []*wire.Scale, features []float32, classes []int) {
+func checkEntry(t *testing.T, kind string, admitted *model.Model, scales []*wire.Scale, features []float32, byLibrary, byFile []int) {
 	var bins *binning.Bins
 	if admitted.Outputs.Classes == 2 {
 		bins = binningtest.Equal(64)
@@ -75,17 +90,20 @@ func checkEntry(t *testing.T, kind string, admitted *model.Model, scales []*wire
 		t.Errorf("%s scales: %v", kind, err)
 		return
 	}
-	converting, program, outcomes, same := time.Since(start), must(compile.Model(m.Integer)), make([]uint16, len(classes)), 0.0
+	converting, program, outcomes := time.Since(start), must(compile.Model(m.Integer)), make([]uint16, len(byFile))
 	program.Evaluate(integersOf(t, scales, features), outcomes)
-	for i, outcome := range outcomes {
-		if m.Integer.Class(int(outcome)) == classes[i] {
-			same += 100 / float64(len(classes))
+	same := func(classes []int) (percent float64) {
+		for i, outcome := range outcomes {
+			if m.Integer.Class(int(outcome)) == classes[i] {
+				percent += 100 / float64(len(classes))
+			}
 		}
+		return percent
 	}
-	t.Logf("%s | %s | same %.2f%% | drift %.1e %.1e | bits %d | terms %d | ns %d | file %d kB cost %d | %v", t.Name(), kind, same,
+	t.Logf("%s | %s | same %.2f%% as the library, %.2f%% as the file | drift %.1e %.1e | bits %d | terms %d | ns %d | file %d kB cost %d | %v", t.Name(), kind, same(byLibrary), same(byFile),
 		m.Drift.Share, m.Drift.Origin, program.Bits, program.Terms(), m.Integer.Cost(), len(admitted.Runnable())>>10, admitted.Cost, converting.Round(time.Millisecond))
-	if same < 99.5 {
-		t.Errorf("%s scales: the same class for only %.2f%%", kind, same)
+	if least := min(same(byLibrary), same(byFile)); least < 99.5 {
+		t.Errorf("%s scales: the same class for only %.2f%%", kind, least)
 	}
 	checkExport(t, kind, m, features[:64*len(scales)])
 }

@@ -3,6 +3,7 @@ package quantize
 import (
 	"errors"
 	"math"
+	"slices"
 	"testing"
 
 	onnxruntime "github.com/yalue/onnxruntime_go"
@@ -44,6 +45,8 @@ func run(t *testing.T, file []byte, features []float32, record ...int) (outputs 
 		switch value := value.(type) {
 		case *onnxruntime.Tensor[int64]:
 			outputs = append(outputs, onnx.NewTensor(value.GetData()).Numbers())
+		case *onnxruntime.Tensor[float64]:
+			outputs = append(outputs, slices.Clone(value.GetData()))
 		case *onnxruntime.Tensor[float32]:
 			outputs = append(outputs, onnx.NewTensor(value.GetData()).Numbers())
 		}

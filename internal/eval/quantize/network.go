@@ -66,7 +66,7 @@ func constantForm(x float64) form { return form{bias: x, size: everywhere(math.A
 // spend counts work, and reports whether to go on.
 func (n *network) spend(work int) bool {
 	n.work += work
-	if n.work > maxWork {
+	if work < 0 || work > maxWork || n.work > maxWork {
 		n.fail(errTooMuch)
 	}
 	return n.err == nil
@@ -117,7 +117,7 @@ func (n *network) combine(forms []form, factors []float64) (sum form) {
 			operands, products = operands+1, products+len(forms[i].terms)
 		}
 	}
-	if !n.spend(len(forms) + products) {
+	if !n.spend(4*len(forms) + products) {
 		return form{}
 	}
 	terms, depth := n.terms[:0], 0

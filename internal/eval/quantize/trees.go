@@ -84,7 +84,11 @@ func (r forestReader) readTree(source *ensemble.Tree) tree {
 		first, last = min(first, int(w.Sum)), max(last, min(int(w.Sum), r.width-1))
 	}
 	t := tree{first: first, width: last - first + 1}
-	if r.spend(termWork*len(source.Nodes) + 8*source.Leaves*t.width) {
+	row := 1
+	if t.width > 1 { // an evaluator then keeps a number for every sum
+		row = r.width
+	}
+	if r.spend(termWork*len(source.Nodes) + 8*source.Leaves*row) {
 		t.nodes, t.leaves = make([]treeNode, 0, len(source.Nodes)), make([]float64, 0, source.Leaves*t.width)
 		r.readSubtree(&t, source, &source.Nodes[source.Root])
 	}

@@ -21,6 +21,9 @@ import (
 	"slices"
 )
 
+// The limits of a circuit that can be proved.
+const MaxBits, MaxTerms = 1 << 21, 1 << 23
+
 // Wire is an index into a record's values.
 type Wire int32
 

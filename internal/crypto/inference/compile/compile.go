@@ -9,6 +9,7 @@
 package compile
 
 import (
+	"fmt"
 	"math/bits"
 	"sync"
 
@@ -47,6 +48,9 @@ func Model(m *intmodel.Model) (*circuit.Program, error) {
 	c.Circuit = circuit.New(spans)
 	for i := range len(m.Layers) - 1 {
 		c.addLayer(&m.Layers[i])
+	}
+	if c.Bits > circuit.MaxBits {
+		return nil, fmt.Errorf("the model needs over %d bits for each record, which is all that a proof has room for: use fewer units or leaves", circuit.MaxBits)
 	}
 	c.addOutcome(m)
 	return &circuit.Program{Circuit: c.Circuit, Encoding: m.Encode(), Evaluate: evaluate(m), Assigner: assigner(c.steps, len(bounds.Values))}, nil

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -130,5 +131,19 @@ func BenchmarkModel(b *testing.B) {
 			b.ReportMetric(float64(p.Bits), "bits")
 			b.ReportMetric(float64(p.Terms()), "terms")
 		})
+	}
+}
+
+func TestACircuitThatIsTooLargeIsRefusedEarly(t *testing.T) {
+	table := intmodel.Table{Slopes: make([]int64, intmodel.MaxPieces), Intercepts: make([]int64, intmodel.MaxPieces)}
+	for cut := range int64(intmodel.MaxPieces - 1) {
+		table.Cuts = append(table.Cuts, cut)
+	}
+	m := &intmodel.Model{Features: []intmodel.Range{{Max: 1000}}, Layers: []intmodel.Layer{
+		{Kind: intmodel.Lookup, Table: table, Units: slices.Repeat([]intmodel.Unit{{Inputs: []int32{0}, Weights: []int64{1}}}, 9000)},
+		{Units: make([]intmodel.Unit, 2)},
+	}}
+	if _, err := Model(m); err == nil || !strings.Contains(err.Error(), "room") {
+		t.Errorf("got %v", err)
 	}
 }

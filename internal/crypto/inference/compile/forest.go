@@ -25,6 +25,7 @@ type node struct {
 // addForest has the prover choose a leaf of each tree, and makes a number of each unit's total.
 func (c *compiler) addForest(l *intmodel.Layer) {
 	first, totals := len(c.values), make([]circuit.Sum, len(l.Units))
+	c.reserve(l.Trees, totals)
 	c.then(func(r record) {
 		for j := range l.Units {
 			r.values[first+j] = l.Units[j].Bias
@@ -35,7 +36,6 @@ func (c *compiler) addForest(l *intmodel.Layer) {
 		leaves := c.addTree(tree, first+tree.First)
 		for j := range tree.Width {
 			total := &totals[tree.First+j]
-			total.Linear = slices.Grow(total.Linear, len(leaves)*min(len(l.Trees)-t, t+1))
 			for i, leaf := range leaves {
 				*total = total.Plus(int64(tree.Leaves[i*tree.Width+j]), leaf)
 			}
@@ -46,6 +46,21 @@ func (c *compiler) addForest(l *intmodel.Layer) {
 		c.Require(v.takenFrom(total.Plus(l.Units[j].Bias, circuit.One), 1))
 		c.then(func(r record) { r.wires[v.number] = r.values[at] - v.least })
 	}
+}
+
+// reserve makes room for some trees at once. Growing these lists bit by bit took much of the time of compiling.
+func (c *compiler) reserve(trees []intmodel.Tree, totals []circuit.Sum) {
+	leaves, terms := 0, make([]int, len(totals))
+	for _, tree := range trees {
+		leaves += len(tree.Leaves) / tree.Width
+		for j := range tree.Width {
+			terms[tree.First+j] += len(tree.Leaves) / tree.Width
+		}
+	}
+	for j := range totals {
+		totals[j].Linear = make(circuit.Form, 0, terms[j]+3)
+	}
+	c.Wires, c.Gates = slices.Grow(c.Wires, 3*leaves), slices.Grow(c.Gates, leaves)
 }
 
 // addTree returns the bits of a tree's leaves. Its step adds the chosen leaf to the values from first on.
@@ -105,7 +120,7 @@ func (c *compiler) threshold(s split) int64 {
 // leaf lies to the left, and x − threshold − 1 if to the right. It returns that number.
 func (c *compiler) addLevel(splits []split) circuit.Wire {
 	slices.SortStableFunc(splits, func(a, b split) int { return cmp.Compare(a.Input, b.Input) })
-	total, sides := circuit.Sum{Linear: make(circuit.Form, 0, 2*len(splits)+1)}, make(circuit.Form, 0, 2*len(splits))
+	total, sides := circuit.Sum{Linear: make(circuit.Form, 0, 2*len(splits)+1), Products: make([]circuit.Product, 0, len(splits))}, make(circuit.Form, 0, 2*len(splits))
 	var widest int64
 	for i, s := range splits {
 		v := c.values[s.Input]
@@ -113,7 +128,8 @@ func (c *compiler) addLevel(splits []split) circuit.Wire {
 		total, widest = total.Plus(t, s.left).Plus(-t-1, s.right), max(widest, span(c.bounds.Values[s.Input]))
 		sides = append(sides, circuit.Term{Wire: s.left, Coefficient: -1}, circuit.Term{Wire: s.right, Coefficient: 1})
 		if i+1 == len(splits) || splits[i+1].Input != s.Input {
-			total, sides = total.PlusSum(1, c.Multiply(circuit.Sum{Linear: sides}, circuit.Total(v.number))), sides[len(sides):]
+			total.Products = append(total.Products, circuit.Product{Gate: len(c.Gates), Coefficient: 1})
+			c.Gates, sides = append(c.Gates, circuit.Gate{A: c.Define(circuit.Sum{Linear: sides}), B: v.number}), sides[len(sides):]
 		}
 	}
 	slack := c.Number(width(widest))

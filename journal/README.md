@@ -77,3 +77,5 @@ Figures are those of the day on which an entry was written. Start with the first
 | [first-use.md](first-use.md) | following the README and guides as a stranger, and what went wrong |
 | [bugs.md](bugs.md) | each bug that got past its author, how it was found, and the fix |
 | [2027-01-04-bins.md](2027-01-04-bins.md) | bins of risk that each submission brings, how near they come to scikit-learn, and files that claim gigabytes |
+| [2027-01-04-one-integer-model.md](2027-01-04-one-integer-model.md) | one integer model for networks, forests and images, which of 33 entries it proves, and its exact vector evaluator |
+| [2027-01-04-two-faced-models.md](2027-01-04-two-faced-models.md) | bounding how far a file can be from the integer model that is proved, and what that leaves open |

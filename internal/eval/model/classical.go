@@ -114,7 +114,6 @@ func linearClassifier(n *node) (value, error) {
 }
 
 func linearRegressor(n *node) (value, error) {
-	n.require("targets")
 	targets := n.int("targets", 1)
 	if count := int64(len(n.floats("intercepts"))); targets < 1 || count != 0 && count != targets {
 		return value{}, fmt.Errorf("it has %d intercepts for %d targets", count, targets)

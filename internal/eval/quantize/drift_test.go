@@ -127,3 +127,17 @@ func TestSaturatedSigmoidsAreNotRankedByTheirLogits(t *testing.T) {
 		t.Error("the integer model tells apart what the file cannot")
 	}
 }
+
+// Records that are spread over the default scale reach only this tree's outer leaves, which are all but equal.
+func TestATreeWithinASmallPartOfItsScaleIsProved(t *testing.T) {
+	leaf := func(risk float32) onnx.TreeNode { return onnx.TreeNode{Weights: []float32{risk}} }
+	content := file(func(g graph) string {
+		tree := onnx.Tree{{Threshold: 7.35, Left: 1, Right: 2}, leaf(0.9), {Threshold: 7.45, Left: 3, Right: 4}, leaf(0.1), leaf(0.9001)}
+		_, scores := g.Forest(g.x, []onnx.Tree{tree}, 2, "NONE")
+		return scores
+	})
+	wide := &wire.Scale{Decimals: 3, Low: -8_000_000, High: 8_000_000}
+	if _, err := Convert(must(model.Admit(content, model.Task{Shape: []int{2}, Classes: 2})), []*wire.Scale{wide, wide}, nil); err != nil {
+		t.Error(err)
+	}
+}

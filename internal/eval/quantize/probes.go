@@ -31,7 +31,7 @@ func (e *extent) include(x float64, isFirst bool) {
 func (r *rounder) probe() *probes {
 	p := &probes{sums: make([]extent, len(r.units)), values: make([]extent, len(r.units)), open: make([]uint32, len(r.units))}
 	differences := make([]extent, len(r.scores))
-	r.integer.Evaluator().Values(probeRecords(r.integer.Features), func(record int, values []int64) {
+	r.integer.Evaluator().Values(probeRecords(r.integer), func(record int, values []int64) {
 		for at, u := range r.order {
 			placed := &r.placed[u]
 			p.values[u].include(float64(values[at])*placed.step/r.multiplier, record == 0)
@@ -60,17 +60,39 @@ func (r *rounder) probe() *probes {
 
 // probeRecords returns records that are drawn evenly from the box. In the second half, neighbouring features
 // share a draw, as the pixels of an image tend to. The last quarter lie ever nearer to the box's point that is closest to 0.
-func probeRecords(ranges []intmodel.Range) (features []int32) {
+// In every third record, a feature that trees test lies just to one side of one of their thresholds,
+// since all of those may lie in a small part of a wide scale.
+func probeRecords(m *intmodel.Model) (features []int32) {
+	thresholds := thresholdsOf(m)
 	var state uint64
 	for record := range probeCount {
 		run, nearness := 1<<(max(record-probeCount/2, 0)%8), 2*max(record-probeCount*3/4, 0)
-		for f, r := range ranges {
+		for f, r := range m.Features {
 			if f%run == 0 {
 				state = state*6364136223846793005 + 1442695040888963407 // Knuth's MMIX generator
 			}
 			x, centre := int64(r.Min)+int64(state>>32)*(int64(r.Max)-int64(r.Min)+1)>>32, int64(min(max(0, r.Min), r.Max))
-			features = append(features, int32(centre+(x-centre)>>nearness))
+			x = centre + (x-centre)>>nearness
+			if near := thresholds[f]; record%3 == 1 && near != nil {
+				x = min(max(int64(near[state>>33%uint64(len(near))])+int64(state>>32&1), int64(r.Min)), int64(r.Max))
+			}
+			features = append(features, int32(x))
 		}
 	}
 	return features
+}
+
+// thresholdsOf returns, for each feature, the thresholds of the splits that test it.
+func thresholdsOf(m *intmodel.Model) [][]int32 {
+	thresholds := make([][]int32, len(m.Features))
+	for _, layer := range m.Layers {
+		for _, tree := range layer.Trees {
+			for _, node := range tree.Nodes {
+				if node != intmodel.Leaf && int(node.Input) < len(thresholds) {
+					thresholds[node.Input] = append(thresholds[node.Input], node.Threshold)
+				}
+			}
+		}
+	}
+	return thresholds
 }

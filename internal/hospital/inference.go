@@ -122,5 +122,5 @@ func (t *task) onCores(ctx context.Context, name string, step proving.Step, run 
 	}
 	t.reach(running)
 	defer steps.Time(name)()
-	return inTightSlot(ctx, t.proverSpeed.scale(step.On(cores)), func() error { return run(cores) })
+	return inSlot(ctx, t.proverSpeed.scale(step.On(cores)), func() error { return run(cores) })
 }

@@ -202,6 +202,9 @@ func (t *task) load(ctx context.Context, run *sandbox.Run, b budget) (budget, er
 func (t *task) predict(ctx context.Context, run *sandbox.Run, m subject, b budget) ([]uint64, error) {
 	defer steps.Time("predict")()
 	_, limit := b.limits(t.overruns)
+	if b.model.Uneven {
+		run.PadTo(b.work())
+	}
 	predictions, err := run.Predict(ctx, limit)
 	if err != nil {
 		return nil, err

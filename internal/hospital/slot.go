@@ -10,8 +10,11 @@ import (
 // public facts alone. The task keeps its cores until the slot ends, since the next task's report would
 // otherwise give the time away, and sends nothing until then.
 //
-// Work that misses the end of its slot gets one of twice the length. An observer then learns the number
-// of doublings and no more. This is the predictive mitigation of Askarov, Zhang and Myers (CCS 2010).
+// A slot hides nothing once other programs have slowed the work beyond its end. So a model whose time
+// depends much on the records is also padded to a fixed processor time, which those programs stretch alike.
+//
+// Work that misses the end of its slot gets a longer one. An observer then learns the number of
+// extensions and no more. This is the predictive mitigation of Askarov, Zhang and Myers (CCS 2010).
 
 const (
 	// A run that yields looks this often for work that is waiting for its cores.
@@ -26,20 +29,9 @@ func inSlot(ctx context.Context, length time.Duration, work func() error) error 
 	return runSlot(ctx, length, work, sleep)
 }
 
-// inTightSlot is inSlot for a proof of inference, whose instructions do not depend on the records. Only
-// cache misses do, by a few percent, so it is other programs that make it miss a slot. Doubling would
-// then waste most of a busy hospital's cores, and the slot grows by a quarter.
-func inTightSlot(ctx context.Context, length time.Duration, work func() error) error {
-	return runGrowingSlot(ctx, length, 1.25, work, sleep)
-}
-
 // runSlot is inSlot on a clock of the caller's. Each call of advance lets up to so much of the slot pass,
 // and returns how much did. Nothing but the slot's end depends on when work returns.
 func runSlot(ctx context.Context, length time.Duration, work func() error, advance func(context.Context, time.Duration) time.Duration) error {
-	return runGrowingSlot(ctx, length, 2, work, advance)
-}
-
-func runGrowingSlot(ctx context.Context, length time.Duration, growth float64, work func() error, advance func(context.Context, time.Duration) time.Duration) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	finished := make(chan struct{})
@@ -49,7 +41,8 @@ func runGrowingSlot(ctx context.Context, length time.Duration, growth float64, w
 			fail(err)
 		}
 	}()
-	for used, end := time.Duration(0), max(length, time.Microsecond); ; end = time.Duration(float64(end) * growth) {
+	length = max(length, time.Microsecond)
+	for used, end := time.Duration(0), length; ; end = nextEnd(end, length) {
 		for used < end && ctx.Err() == nil {
 			used += advance(ctx, end-used)
 		}
@@ -62,6 +55,16 @@ func runGrowingSlot(ctx context.Context, length time.Duration, growth float64, w
 		default:
 		}
 	}
+}
+
+// nextEnd returns the end of a slot that has been missed. A slightly late run has most likely met other programs,
+// which says nothing of the records, and doubling would waste much of a busy hospital's cores. A very late one
+// may have found a hole in the cost model, and must show as little as it can.
+func nextEnd(end, length time.Duration) time.Duration {
+	if end < 4*length {
+		return end + end/4
+	}
+	return 2 * end
 }
 
 // sleep returns how long it slept, which is less than d if ctx ends.

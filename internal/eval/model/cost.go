@@ -11,6 +11,8 @@ const nanosecond picoseconds = 1000
 type rate struct {
 	narrow, wide picoseconds // for each element, of up to four bytes or of eight
 	row          picoseconds // for each run along the last axis
+	// uneven means that the time depends on the values: the kernel branches on them, or calls the C library.
+	uneven bool
 }
 
 // The figures here were fitted to ONNX Runtime, each on the values that make it slowest, since a hospital
@@ -19,15 +21,15 @@ var (
 	copying     = rate{narrow: 200, wide: 400}
 	simple      = rate{narrow: 400, wide: 800}
 	smooth      = rate{narrow: 1000, wide: 15_000} // only FLOAT has vector kernels
-	branching   = rate{narrow: 2500, wide: 2500}
+	branching   = rate{narrow: 2500, wide: 2500, uneven: true}
 	pairing     = rate{narrow: 300, wide: 600, row: 10 * nanosecond}
-	scanning    = rate{narrow: 1500, wide: 2000, row: 4 * nanosecond}
+	scanning    = rate{narrow: 1500, wide: 2000, row: 4 * nanosecond, uneven: true}
 	normalising = rate{narrow: 1000, wide: 15_000, row: 16 * nanosecond}
-	scattering  = rate{narrow: 6000, wide: 10_000, row: 10 * nanosecond}
-	hashing     = rate{narrow: 10_000, wide: 20_000, row: 10 * nanosecond}
+	scattering  = rate{narrow: 6000, wide: 10_000, row: 10 * nanosecond, uneven: true}
+	hashing     = rate{narrow: 10_000, wide: 20_000, row: 10 * nanosecond, uneven: true}
 	// These call the C library, which leaves its fast path for very large and very small numbers.
-	exponential = rate{narrow: 10_000, wide: 20_000}
-	slow        = rate{narrow: 30_000, wide: 40_000, row: 10 * nanosecond}
+	exponential = rate{narrow: 10_000, wide: 20_000, uneven: true}
+	slow        = rate{narrow: 30_000, wide: 40_000, row: 10 * nanosecond, uneven: true}
 )
 
 const (
@@ -39,6 +41,9 @@ const (
 
 	// Kernels work on this many columns or channels at once, needed or not.
 	vectorWidth = 16
+
+	// maxSteadyWork allows a steady model the few uneven steps that end most exports, such as ArgMax.
+	maxSteadyWork = 100 * nanosecond
 
 	// MaxBatch is the most records that run together. A batch has fewer if they would need over batchBytes.
 	MaxBatch   = 1024
@@ -77,6 +82,7 @@ type usage struct {
 	recordWork, batchWork   picoseconds
 	recordBytes, fixedBytes int64
 	forestSaving            picoseconds // the part of recordWork that package forest can save
+	unevenWork              picoseconds // the part of recordWork whose time depends on the values
 	ensembles               int
 }
 
@@ -108,6 +114,9 @@ func (u *usage) addNode(n *node, op operator, out value) {
 	u.fixedBytes += nodeBytes + weightCopies*n.storedBytes
 	if out.shape.batched() {
 		u.recordWork += work
+		if op.rate.uneven || n.treeWork > 0 || (out.elem == f64 && (op.rate == smooth || op.rate == normalising)) {
+			u.unevenWork += work
+		}
 		u.recordBytes += arenaSlack * n.scratchBytes
 	} else {
 		u.batchWork += work

@@ -19,3 +19,21 @@ func TestWorkForABatchIsSharedOnlyAmongItsRecords(t *testing.T) {
 		t.Errorf("the cost of a batch does not cover its one product: %+v, %v", m, err)
 	}
 }
+
+func TestWhichModelsAreUneven(t *testing.T) {
+	trait := modeltest.Trait(0)
+	for name, c := range map[string]struct {
+		file   []byte
+		uneven bool
+	}{
+		"a network": {trait.Gated("Relu", 256, 1), false},
+		"branches":  {trait.Gated("PRelu", 256, 1), true},
+		"a library": {trait.Gated("Pow", 256, 1), true},
+		"trees":     {trait.Unbalanced(1, 2), true},
+	} {
+		m, err := model.Admit(c.file, model.Task{Shape: []int{modeltest.Features}, Classes: 2})
+		if err != nil || m.Uneven != c.uneven {
+			t.Errorf("%s: want uneven to be %t; the error is %v", name, c.uneven, err)
+		}
+	}
+}

@@ -58,6 +58,8 @@ type Model struct {
 	Cost uint64
 	// UsualCost is what a hospital can expect to pay, which is less for trees.
 	UsualCost uint64
+	// Uneven means that the time may depend much on what the records hold, as it does for trees.
+	Uneven bool
 	// Batch is how many records to run together. The costs assume it.
 	Batch int
 	// The input has the shape [N, Shape...], and is FLOAT or DOUBLE.
@@ -109,6 +111,7 @@ func Admit(file []byte, task Task) (*Model, error) {
 	return &Model{
 		Cost:      g.usage.cost(),
 		UsualCost: g.usage.usualCost(),
+		Uneven:    g.usage.unevenWork > maxSteadyWork || g.usage.ensembles > 0,
 		Batch:     int(g.usage.batch()),
 		Shape:     slices.Clone(task.Shape),
 		InputName: input.Name,

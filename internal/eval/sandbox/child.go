@@ -60,7 +60,7 @@ func serve(t task, arguments []string) error {
 		if err := binary.Write(parent, binary.LittleEndian, forest); err != nil {
 			return nil, err
 		}
-		return receiveFeatures(j)
+		return receiveFeatures(parent, j)
 	})
 	if err != nil {
 		return err

@@ -32,6 +32,9 @@ type job struct {
 	Batch   int
 	Threads int
 
+	// least is the processor time that predicting is padded to. It is sent with the records.
+	least time.Duration
+
 	memoryBytes uint64 // how far the child may grow
 	// patience is how long a child of low priority may starve before it is given up. With 0, it is the pool's timeout.
 	patience time.Duration

@@ -56,3 +56,10 @@ func (p *process) cpuTime() time.Duration {
 	_ = unix.ClockGettime(int32(^p.os.Pid<<3|scheduled), &used)
 	return time.Duration(used.Nano())
 }
+
+// ownCPUTime is cpuTime for this process.
+func ownCPUTime() time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // the filter allows it
+	return time.Duration(used.Nano())
+}

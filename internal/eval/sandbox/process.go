@@ -95,7 +95,7 @@ func (p *process) load(j *job) (forest bool, err error) {
 
 // predict gives the records to a child that has loaded its model.
 func (p *process) predict(j *job, features *Features) (*Predictions, error) {
-	if err := sendDescriptor(p.socket, features.file, 0); err != nil {
+	if err := sendFeatures(p.socket, j, features); err != nil {
 		return nil, fmt.Errorf("a child ended before it had the records (%v)", p.outcome())
 	}
 	predictions, err := readPredictions(p.socket, j)

@@ -16,7 +16,7 @@ import (
 //	child:  a frame that is empty if it is ready, or else says why it is not
 //	parent: a frame with the job, and a frame with the model
 //	child:  a byte once it has loaded the model, which is 1 if package forest runs the trees
-//	parent: a byte that carries the features' descriptor
+//	parent: a byte that carries the features' descriptor, and the processor time to pad the run to
 //	child:  a prediction for each record
 //
 // The first comes before the child has met a model or a record, so its text may
@@ -70,12 +70,22 @@ func receiveJob(parent *os.File) (*job, error) {
 	return j, err
 }
 
-func receiveFeatures(j *job) ([]float32, error) {
+func sendFeatures(child *os.File, j *job, features *Features) error {
+	if err := sendDescriptor(child, features.file, 0); err != nil {
+		return err
+	}
+	return binary.Write(child, binary.LittleEndian, j.least)
+}
+
+func receiveFeatures(parent *os.File, j *job) ([]float32, error) {
 	fd, err := receiveDescriptor()
 	if err != nil {
 		return nil, err
 	}
 	defer unix.Close(fd)
+	if err := binary.Read(parent, binary.LittleEndian, &j.least); err != nil {
+		return nil, err
+	}
 	mapping, _, err := mapFeatures(fd, j.Records*j.width())
 	if err != nil {
 		return nil, err

@@ -74,6 +74,10 @@ func (r *Run) Load(ctx context.Context, limit time.Duration) error {
 // UsesForest reports whether the loaded model runs at its [model.Model.UsualCost], and not its full cost.
 func (r *Run) UsesForest() bool { return r.forest }
 
+// PadTo makes Predict keep the child's cores busy until it has used so much processor time. Other work on
+// the machine then slows it alike whatever the records hold, which would not be so if it rested.
+func (r *Run) PadTo(least time.Duration) { r.job.least = least }
+
 // Predict gives the child the records, and returns what [Pool.Run] does. The limit is as for Load.
 func (r *Run) Predict(ctx context.Context, limit time.Duration) (*Predictions, error) {
 	if r.crashed {

@@ -74,3 +74,14 @@ func TestSlowness(t *testing.T) {
 		t.Errorf("got %v, %v", slowness, err)
 	}
 }
+
+func TestAPaddedRunUsesItsTimeWhateverTheRecords(t *testing.T) {
+	const least = 200 * time.Millisecond
+	m := admit(t, modeltest.Trait(0).Unbalanced(40, 20), modeltest.Features, 2)
+	run := loaded(t, m, testFeatures(t, modeltest.Trait(1).Records(100), modeltest.Features))
+	run.PadTo(least)
+	must(run.Predict(t.Context(), 0))
+	if state := run.child.outcome(); state.UserTime()+state.SystemTime() < least {
+		t.Errorf("it used %v", state.UserTime()+state.SystemTime())
+	}
+}

@@ -28,14 +28,17 @@ func predict(j *job, loaded func(forest bool) ([]float32, error)) ([]byte, error
 	}
 	// The session is not destroyed: exiting frees it faster.
 	var (
-		reply   = newPredictions(j)
-		threads errgroup.Group
-		taken   atomic.Int64
+		reply    = newPredictions(j)
+		threads  errgroup.Group
+		taken    atomic.Int64
+		paddedTo = ownCPUTime() + j.least
 	)
 	work := func() error {
 		for space := new(workspace); ; {
 			start := int(taken.Add(1)-1) * j.Batch
 			if start >= j.Records {
+				for ownCPUTime() < paddedTo { // see [Run.PadTo]
+				}
 				return nil
 			}
 			predictions := sized(&space.predictions, min(j.Batch, j.Records-start))

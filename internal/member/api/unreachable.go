@@ -56,10 +56,6 @@ func (s *Server) WatchHospitals(ctx context.Context) {
 		nextWord time.Time
 	)
 	for wait.For(ctx, lookEvery) {
-		// A member that is short of cores may be the one that is not reading.
-		if s.Tallies.Starved() {
-			continue
-		}
 		word := new(wire.Unreachable)
 		err := s.Replica.ReadCached(func(v *ledger.View) error {
 			agenda, err := v.Agenda()

@@ -69,13 +69,6 @@ func (l *load) lackNow() time.Duration {
 
 func (l *load) starved() bool { return l.lackNow() > toleratedLack }
 
-// Starved reports whether this member is short of cores.
-func (w *Worker) Starved() bool {
-	w.load.mu.Lock()
-	defer w.load.mu.Unlock()
-	return w.load.starved()
-}
-
 // follow notes the queue's length, and how long it makes a tally wait. It is for each review.
 func (l *load) follow(v *ledger.View, agenda *wire.Agenda) error {
 	queue, err := v.Queue()

@@ -29,6 +29,7 @@ Figures are those of the day on which an entry was written. Start with the first
 | [state-tree.md](state-tree.md) | the Merkle tree that proves every answer |
 | [checkpoints.md](checkpoints.md) | why members sign their own checkpoints, in place of a light client |
 | [cohort-rule.md](cohort-rule.md) | choosing cohorts so that no subtraction exposes a hospital |
+| [2027-01-04-absence.md](2027-01-04-absence.md) | less patience for a silent hospital, against the members' word that its links are gone |
 | [recovery.md](recovery.md) | coming back on an old or empty disk without voting twice |
 | [slow-members.md](slow-members.md) | staying live when members are slow |
 | [syncs.md](syncs.md) | which syncs safety needs, and why a block now waits for four |
@@ -48,6 +49,8 @@ Figures are those of the day on which an entry was written. Start with the first
 | [proved-scores.md](proved-scores.md) | putting proofs of inference on the ledger and in receipts, without giving a model away |
 | [2027-01-04-proved-by-default.md](2027-01-04-proved-by-default.md) | the coin, strides for each tally, how far a figure could move, and time slots for proofs |
 | [hospital.md](hospital.md) | the hospital's order of work, its memory and its audit |
+| [2027-01-04-running-time.md](2027-01-04-running-time.md) | hiding how long a model takes, and why resting was not enough |
+| [2027-01-04-overruns.md](2027-01-04-overruns.md) | models that hog the hospitals, claims that nobody can check, and setting aside |
 | [report-cost.md](report-cost.md) | where a report's CPU time went, and how much came back |
 | [client.md](client.md) | a client that trusts no one member |
 | [web.md](web.md) | a live board that costs a member little, and the verifier in a browser |

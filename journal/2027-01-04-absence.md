@@ -27,7 +27,7 @@ Hospitals are away for far more of the pressed run than of the whole, so its cov
 The first version had a member say nothing while it was short of cores, in case it was the one that was not reading. On a full machine with two members down, that leaves
 no quorum, and the ledger waits the whole 10 s. The guard was needless: a member already forgets any time in which it could not look itself, and counts a hospital with an
 unanswered request as heard. With 7 members, 15 hospitals and the same kinds of fault on four cores of a very busy machine, the p99 was 12.3 s with the guard and 5.5 s without.
-Those are single runs under different loads. We have not repeated the table's run since, nor run the whole workload on many machines.
+Those are single runs under different loads. Another seed without the guard, with the machine busier still, gave 9.5 s at a median of 3.8 s. We have not repeated the table's run since, nor run the whole workload on many machines.
 
 ## The choice
 

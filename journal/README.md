@@ -56,6 +56,7 @@ Figures are those of the day on which an entry was written. Start with the first
 | [web.md](web.md) | a live board that costs a member little, and the verifier in a browser |
 | [metrics.md](metrics.md) | 95% intervals from counts alone, and whether they cover |
 | [subgroups.md](subgroups.md) | subgroups that no few hospitals hold alone |
+| [2027-01-04-amendments.md](2027-01-04-amendments.md) | amending a challenge, a hospital's approval of teams, and its own results |
 | [final.md](final.md) | closing a quiet ledger on time, and one cohort for a blind final |
 | [python.md](python.md) | a Python package with no verifier of its own, and converters that were silently wrong |
 | [operators.md](operators.md) | profiles, health, `doctor`, systemd units and guides that are run |

@@ -81,6 +81,3 @@ func Few(names []string) string {
 
 // OrEmpty makes JSON show an empty list as [] and not as null.
 func OrEmpty[T any](list []T) []T { return append([]T{}, list...) }
-
-// NotProvedHeading opens the list of what a receipt does not prove.
-const NotProvedHeading = "What a receipt does not prove:"

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -31,7 +32,7 @@ type Finding struct {
 // model, runs the model on the enrolled records, draws any noise and encrypts the counts again, and compares every
 // ciphertext. It can run beside [Run].
 func Audit(ctx context.Context, cfg *Config, submissionID []byte) (*Finding, error) {
-	s, err := openSite(cfg)
+	s, err := openRecounter(cfg)
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +61,7 @@ func Audit(ctx context.Context, cfg *Config, submissionID []byte) (*Finding, err
 	if err != nil {
 		return nil, err
 	}
-	counts, err := s.recount(ctx, cfg, form, model)
+	counts, err := s.recount(ctx, form, model)
 	if err != nil {
 		return nil, err
 	}
@@ -95,18 +96,59 @@ func (s *site) readForm(ctx context.Context, submissionID []byte) (*ledger.Form,
 	return self.Form(t, s.name)
 }
 
-// recount runs a model afresh on the records that the ledger says were enrolled.
-func (s *site) recount(ctx context.Context, cfg *Config, form *ledger.Form, file []byte) ([]uint64, error) {
-	listed, err := listings(cfg.Challenges)
+// A recounter runs models afresh on the records that the ledger says were enrolled. It reads each file once.
+type recounter struct {
+	*site
+	cfg  *Config
+	pool *sandbox.Pool
+	sets map[string]*recordSet // by panel
+}
+
+func openRecounter(cfg *Config) (*recounter, error) {
+	s, err := openSite(cfg)
 	if err != nil {
 		return nil, err
 	}
-	i := slices.IndexFunc(listed, func(l listing) bool { return l.panel == form.Tally.Panel })
+	pool, err := newPool(cfg)
+	if err != nil {
+		s.close()
+		return nil, err
+	}
+	return &recounter{site: s, cfg: cfg, pool: pool, sets: map[string]*recordSet{}}, nil
+}
+
+func (r *recounter) close() {
+	r.pool.Close()
+	r.site.close()
+}
+
+func (r *recounter) recount(ctx context.Context, form *ledger.Form, file []byte) ([]uint64, error) {
+	set, err := r.enrolledSet(ctx, form)
+	if err != nil {
+		return nil, err
+	}
+	m, err := admit(form.Spec, form.Tally, file)
+	if err != nil {
+		return nil, err
+	}
+	return set.count(ctx, r.pool, m, r.cfg.cores())
+}
+
+func (r *recounter) enrolledSet(ctx context.Context, form *ledger.Form) (*recordSet, error) {
+	panel := form.Tally.Panel
+	if set := r.sets[panel]; set != nil {
+		return set, nil
+	}
+	listed, err := listings(r.cfg.Challenges)
+	if err != nil {
+		return nil, err
+	}
+	i := slices.IndexFunc(listed, func(l listing) bool { return l.panel == panel })
 	if i < 0 {
-		return nil, fmt.Errorf("the settings do not list %s; add it with the records that were enrolled", form.Tally.Panel)
+		return nil, fmt.Errorf("the settings do not list %s; add it with the records that were enrolled", panel)
 	}
 	path := listed[i].path
-	set, err := loadRecordSet(ctx, path, form.Tally.Panel, form.Spec, s.key, s.trust.ID, cfg.cores())
+	set, err := loadRecordSet(ctx, path, panel, form.Spec, r.key, r.trust.ID, r.cfg.cores())
 	if err != nil {
 		return nil, err
 	}
@@ -114,16 +156,8 @@ func (s *site) recount(ctx context.Context, cfg *Config, form *ledger.Form, file
 	if !set.matches(form.Enrolment) {
 		return nil, fmt.Errorf("%s is not the set that was enrolled; restore the enrolled records", path)
 	}
-	m, err := set.admit(form.Tally, file)
-	if err != nil {
-		return nil, err
-	}
-	pool, err := newPool(cfg)
-	if err != nil {
-		return nil, err
-	}
-	defer pool.Close()
-	return set.count(ctx, pool, m, cfg.cores())
+	r.sets[panel] = set
+	return set, nil
 }
 
 // checkReport returns nil only if blob encrypts exactly counts. A ciphertext has one plaintext,

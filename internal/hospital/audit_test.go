@@ -46,7 +46,9 @@ func TestAuditPassesOnlyATrueReport(t *testing.T) {
 	form := enrolled(set)
 	cfg := &Config{Challenges: []Challenge{{Name: "first", Records: writeFile(t, "records.csv", "x,y\n0.01,well\n0.81,well\n0.81,ill\n-1,well\n")}}}
 	s := &site{key: testKey, trust: &identity.Trust{ID: testConsortium}}
-	counts := must(s.recount(t.Context(), cfg, form, b.Model().Bytes()))
+	r := &recounter{site: s, cfg: cfg, pool: must(newPool(cfg)), sets: map[string]*recordSet{}}
+	defer r.pool.Close()
+	counts := must(r.recount(t.Context(), form, b.Model().Bytes()))
 	matrix, histogram, lanes := []uint64{1, 2, 0, 1}, []uint64{1, 2, 0, 1}, []uint64{2, 0}
 	if want := slices.Concat(matrix, histogram, lanes); !slices.Equal(counts, want) {
 		t.Fatalf("counted %v, want %v", counts, want)
@@ -71,6 +73,7 @@ func TestAuditPassesOnlyATrueReport(t *testing.T) {
 	}
 
 	cfg.Challenges[0].Records = writeFile(t, "records.csv", "x,y\n0.01,well\n0.01,well\n0.81,ill\n-1,well\n")
-	_, err := s.recount(t.Context(), cfg, form, b.Model().Bytes())
+	clear(r.sets) // as at the next audit
+	_, err := r.recount(t.Context(), form, b.Model().Bytes())
 	wantError(t, err, "not the set that was enrolled")
 }

@@ -55,6 +55,9 @@ type Challenge struct {
 	// FinalRecords is the test set for the challenge's final, if it has one. It shares no record with the others.
 	FinalRecords string `toml:"final_records,omitempty"`
 	Limits
+	// With RequireApproval, a team can join the challenge only once it is among the ApprovedTeams. Both can be changed at any time.
+	RequireApproval bool     `toml:"require_approval,omitempty"`
+	ApprovedTeams   []string `toml:"approved_teams,omitempty"`
 	// Training is optional, and a hospital can have it without a test set.
 	Training Training `toml:"training,omitempty"`
 }

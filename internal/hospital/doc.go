@@ -2,7 +2,7 @@
 //
 // [Run] enrols the records that a [Config] lists, and reports on every model and round of training
 // that the ledger asks it to. [Enrol] does only the first of those. [Audit] shows, on the hospital's own
-// premises, that a past report was true.
+// premises, that a past report was true, and [OwnResults] how a model did there.
 //
 // A hospital only dials out, and takes no member's word for anything. What it has enrolled and
 // what it owes are read from the ledger with proof, so a restart needs nothing from its disk.

@@ -39,15 +39,15 @@ func (s *recordSet) putOnScales(ctx context.Context, key *identity.Key, consorti
 }
 
 // admit repeats the members' admission, which the hospital does not take on trust.
-func (s *recordSet) admit(t *wire.Tally, file []byte) (m subject, err error) {
-	m.layout, err = ledger.LayoutOf(s.spec, t)
+func admit(spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (m subject, err error) {
+	m.layout, err = ledger.LayoutOf(spec, t)
 	if err != nil {
 		return subject{}, err
 	}
 	if t.Proof != nil {
-		m.proved, err = proving.ModelOf(s.spec, t, file)
+		m.proved, err = proving.ModelOf(spec, t, file)
 	} else {
-		m.sandboxed, err = model.Admit(file, model.TaskOf(s.spec))
+		m.sandboxed, err = model.Admit(file, model.TaskOf(spec))
 	}
 	if err != nil {
 		return subject{}, fmt.Errorf("refusing a model that the members admitted; check that all run the same version: %w", err)

@@ -76,10 +76,22 @@ func (t Training) policy() (_ *wire.Policy, err error) {
 	return policy, ledger.CheckPolicy(policy)
 }
 
+// approval returns the teams that may join, as the ledger keeps them, or nil if any may.
+func (c Challenge) approval() (*wire.Policy, error) {
+	if !c.RequireApproval {
+		if len(c.ApprovedTeams) > 0 {
+			return nil, errors.New("they mean nothing without require_approval = true")
+		}
+		return nil, nil
+	}
+	policy := &wire.Policy{RequiresApproval: true, Teams: c.ApprovedTeams}
+	return policy, ledger.CheckPolicy(policy)
+}
+
 // A listing is one set of records that the operator lists.
 type listing struct {
 	challenge, panel, path string
-	policy                 *wire.Policy // for a training set
+	policy                 *wire.Policy // for a training set, or a test set whose teams need approval
 	delta                  float64      // of its budget
 	limits                 Limits       // for a test set
 	withoutFinal           bool         // it is a test set, and no records are listed for a final
@@ -90,7 +102,11 @@ func listings(challenges []Challenge) (_ []listing, err error) {
 	var tests, trainings []listing
 	for _, c := range challenges {
 		if c.Records != "" {
-			tests = append(tests, listing{challenge: c.Name, panel: ledger.TestPanel(c.Name), path: c.Records, limits: c.Limits, withoutFinal: c.FinalRecords == ""})
+			approval, err := c.approval()
+			if err != nil {
+				return nil, fmt.Errorf("approved_teams in %s: %w", c.Name, err)
+			}
+			tests = append(tests, listing{challenge: c.Name, panel: ledger.TestPanel(c.Name), path: c.Records, policy: approval, limits: c.Limits, withoutFinal: c.FinalRecords == ""})
 		}
 		if c.FinalRecords != "" {
 			tests = append(tests, listing{challenge: c.Name, panel: ledger.FinalPanel(c.Name), path: c.FinalRecords, limits: c.Limits})

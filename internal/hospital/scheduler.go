@@ -110,7 +110,8 @@ func (s *scheduler) queueForLane(t *task) *permit {
 
 // modelUnits returns the room that a fetched model keeps on the model memory.
 func modelUnits(size int, spec *wire.ChallengeSpec) int {
-	return max(smallModelUnits, ceilDiv(size*largestModelUnits, int(spec.MaxModelBytes)))
+	// An amendment can admit a model that is larger than this copy of the terms allows.
+	return min(max(smallModelUnits, ceilDiv(size*largestModelUnits, int(spec.MaxModelBytes))), largestModelUnits)
 }
 
 // queueToAdmit asks for room to parse a model, which takes several times the size of its file.

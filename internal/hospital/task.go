@@ -131,7 +131,19 @@ func (t *task) fetch(ctx context.Context, modelMemory *permit) (none subject, _ 
 	if _, err := admission.wait(ctx); err != nil {
 		return none, err
 	}
-	return t.set.admit(t.form.Tally, file)
+	if m, err := admit(t.form.Spec, t.form.Tally, file); err == nil {
+		return m, nil
+	}
+	// The members may have raised the limits on a model since this hospital read the terms.
+	view, err := t.read(ctx, &wire.Query{About: &wire.Query_Challenge{Challenge: t.form.Spec.Name}})
+	if err != nil {
+		return none, err
+	}
+	amended, err := view.Challenge(t.form.Spec.Name)
+	if err != nil {
+		return none, err
+	}
+	return admit(amended.Spec, t.form.Tally, file)
 }
 
 func (t *task) compute(ctx context.Context, m subject) (blob []byte, kept auditRecord, err error) {

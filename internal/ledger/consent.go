@@ -15,7 +15,7 @@ import (
 
 const maxPolicyNames = 512
 
-// Consent returns a hospital's policy on a training panel. It is empty until the hospital posts one.
+// Consent returns a hospital's policy on a panel. It is empty until the hospital posts one.
 func (v *View) Consent(panel, hospital string) (_ *wire.Consent, err error) {
 	defer catch(&err)
 	return consents.edit(v, pairID(panel, hospital)), nil
@@ -64,8 +64,8 @@ func Objects(policy *wire.Policy, job *wire.Job, spent uint64) Objection {
 // consent replaces a hospital's policy, and takes it out of the jobs that it no longer allows.
 func (s *step) consent(hospital *wire.Hospital, consent *wire.Consent) error {
 	duty, name := DutyOn(hospital, consent.Panel), hospital.Card.Name
-	if duty == nil || consent.Panel != TrainingPanel(panels.must(s.View, consent.Panel).Challenge) {
-		return wire.Refuse(wire.Reason_REASON_NOT_FOUND, "%s has enrolled no training records in %.80q", name, consent.Panel)
+	if duty == nil || consent.Panel == FinalPanel(ChallengeOf(consent.Panel)) {
+		return wire.Refuse(wire.Reason_REASON_NOT_FOUND, "%s has enrolled no test or training records in %.80q", name, consent.Panel)
 	}
 	id := pairID(consent.Panel, name)
 	if next := consents.get(s.View, id).GetRevision() + 1; consent.Revision != next {
@@ -75,6 +75,10 @@ func (s *step) consent(hospital *wire.Hospital, consent *wire.Consent) error {
 		return err
 	}
 	consents.put(s.View, id, consent)
+	if challenge := ChallengeOf(consent.Panel); consent.Panel == TestPanel(challenge) {
+		s.noteApprover(challenge, name, consent.Policy)
+		return nil
+	}
 
 	// Newest first, so that a smaller budget goes to the jobs that have come furthest.
 	for _, id := range slices.Backward(slices.Clone(s.agenda.Jobs)) {

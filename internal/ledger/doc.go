@@ -27,7 +27,7 @@
 // A round of a training job is a tally too. The rules start it themselves, at collecting, and take
 // its counts into the job's weights: job.go, round.go and consent.go.
 //
-// timetable.go opens and closes challenges. After the close, final.go starts a tally for each team's
+// timetable.go opens and closes challenges, and amend.go changes them. After the close, final.go starts a tally for each team's
 // chosen submission, and jointseal.go seals those together.
 //
 // reconfiguration.go changes the members, revoke.go ends the keys of hospitals and teams, and

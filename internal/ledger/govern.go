@@ -19,6 +19,8 @@ func (s *step) consider(motion *wire.Motion) (enact func(), err error) {
 		return s.considerChallenge(to.AdmitChallenge)
 	case *wire.Motion_ChangeRoster:
 		return s.considerChange(to.ChangeRoster)
+	case *wire.Motion_AmendChallenge:
+		return s.considerAmendment(to.AmendChallenge)
 	case *wire.Motion_SwitchRules:
 		return s.considerSwitch(to.SwitchRules)
 	case *wire.Motion_Revoke:
@@ -47,6 +49,9 @@ func (s *step) considerHospital(card *wire.Card) (func(), error) {
 func (s *step) considerChallenge(spec *wire.ChallengeSpec) (func(), error) {
 	if err := CheckSpec(spec); err != nil {
 		return nil, err
+	}
+	if len(spec.EarlierClosesMs) > 0 {
+		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "a new challenge has had no earlier close")
 	}
 	if challenges.get(s.View, spec.Name) != nil {
 		return nil, wire.Refuse(wire.Reason_REASON_CONFLICT, "another challenge is named %s; choose another name", spec.Name)

@@ -88,6 +88,9 @@ func checkTexts(spec *wire.ChallengeSpec) error {
 	if err := CheckText("the title", spec.Title, 120); err != nil {
 		return err
 	}
+	if err := CheckText("the contact", spec.Contact, 200); err != nil {
+		return err
+	}
 	return CheckText("the description", strings.ReplaceAll(spec.Description, "\n", " "), 4000)
 }
 
@@ -183,4 +186,10 @@ func CheckText(what, text string, maxBytes int) error {
 		return wire.Refuse(wire.Reason_REASON_MALFORMED, "%s must be plain text of at most %d bytes", what, maxBytes)
 	}
 	return nil
+}
+
+// NeedsEveryHospital reports whether a panel is too small for any cohort to leave a hospital out.
+// The rule against subtraction lets it be divided only into parts of at least K.
+func NeedsEveryHospital(spec *wire.ChallengeSpec, seats int) bool {
+	return seats > 0 && seats < 2*int(spec.MinHospitals)
 }

@@ -93,6 +93,9 @@ func (v *View) CheckSubmission(signed *wire.Signed) (_ *Request, err error) {
 		return nil, wire.Refuse(wire.Reason_REASON_QUOTA, "%s has used its %d submissions for today; the quota resets at %s",
 			r.Team.Card.Name, DailyQuota, DayEnd(submission.Day).Format(quotaTimeFormat))
 	default:
+		if err := v.checkApproved(r.Team, r.Challenge); err != nil {
+			return nil, err
+		}
 		if err := v.checkBudget(r.Team, r.Challenge.Spec); err != nil {
 			return nil, err
 		}
@@ -205,6 +208,7 @@ func (s *step) save(offer *wire.Offer, request *Request) {
 	s.reserveScore(team, request.Challenge.Spec, t)
 	s.beginScore(t)
 	team.Latest = t.Number
+	add(&team.Joined, request.Submission.Challenge)
 	s.noteEntrant(team, request.Challenge.Spec, t.Number)
 }
 

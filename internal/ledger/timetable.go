@@ -21,14 +21,17 @@ type Phase string
 
 // The phases, in order.
 const (
-	Upcoming Phase = "upcoming"
-	Open     Phase = "open"
-	Closed   Phase = "closed"
+	Upcoming  Phase = "upcoming"
+	Open      Phase = "open"
+	Closed    Phase = "closed"
+	Withdrawn Phase = "withdrawn" // closed early by the members, with no final
 )
 
 // PhaseOf returns a challenge's phase.
 func PhaseOf(challenge *wire.Challenge) Phase {
 	switch {
+	case challenge.Withdrawn:
+		return Withdrawn
 	case challenge.Closed:
 		return Closed
 	case challenge.Open:
@@ -116,6 +119,8 @@ func (s *step) openChallenge(challenge *wire.Challenge) {
 
 func mustBeOpen(challenge *wire.Challenge) error {
 	switch spec := challenge.Spec; {
+	case challenge.Withdrawn:
+		return wire.Refuse(wire.Reason_REASON_CLOSED, "the members have withdrawn %s; what the ledger had saved by then is still scored", spec.Name)
 	case challenge.Closed:
 		return wire.Refuse(wire.Reason_REASON_CLOSED, "%s closed at %s; only what the ledger had saved by then counts, and \"tallyboard leaderboard\" shows that", spec.Name, moment(spec.ClosesMs))
 	case challenge.Open:

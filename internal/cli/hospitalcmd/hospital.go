@@ -19,7 +19,7 @@ import (
 )
 
 func (a *app) hospital() *cobra.Command {
-	return cli.Group("hospital", "Score models on a hospital's own records", a.hospitalInit(), a.hospitalCheck(), a.hospitalRun(), a.hospitalEnrol(), a.hospitalAudit())
+	return cli.Group("hospital", "Score models on a hospital's own records", a.hospitalInit(), a.hospitalCheck(), a.hospitalRun(), a.hospitalEnrol(), a.hospitalResults(), a.hospitalAudit())
 }
 
 func (a *app) hospitalInit() *cobra.Command {

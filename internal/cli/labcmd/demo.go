@@ -242,10 +242,6 @@ func (t *tour) show(ctx context.Context, args ...string) error {
 	cmd.Env = append(os.Environ(), "TALLYBOARD_TRUST=trust.json", "TALLYBOARD_PROXY=", cli.StateVariable+"="+filepath.Join(t.dir, "state"))
 	output, err := cmd.CombinedOutput()
 	text := string(output)
-	// Every command that shows a score ends with the same caution, and here once is enough.
-	if before, _, found := strings.Cut(text, cli.NotProvedHeading); found && args[0] != "verify" {
-		text = strings.TrimSpace(before) + "\n[...]"
-	}
 	for line := range strings.Lines(text) {
 		fmt.Fprintln(t.out, strings.TrimRight("    "+line, " \n"))
 	}

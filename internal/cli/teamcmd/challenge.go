@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -31,6 +32,9 @@ type challengeInfo struct {
 	Hospitals []string      `json:"hospitals"`
 	Records   uint64        `json:"records"`
 	Outlook   score.Outlook `json:"proof"`
+	// Amended has the time of each amendment, and Approvers the hospitals without whose approval no team joins.
+	Amended   []time.Time `json:"amended"`
+	Approvers []string    `json:"approvers"`
 	// Budget is that of the scores until the close, if they have noise.
 	Budget *score.Budget `json:"budget,omitempty"`
 	spec   *wire.ChallengeSpec
@@ -48,6 +52,10 @@ func readChallenge(ctx context.Context, c *cli.Connection, name string) (*challe
 			return nil, err
 		}
 		info.Budget = new(score.BudgetOf(noise, account.Spent))
+	}
+	info.Approvers, info.Amended = cli.OrEmpty(admitted.Approvers), []time.Time{}
+	for _, at := range admitted.Amended {
+		info.Amended = append(info.Amended, time.UnixMilli(at.TimeMs).UTC())
 	}
 	info.Open = info.Phase == ledger.Open
 	for _, seat := range panel.Seats {
@@ -72,6 +80,9 @@ func (c *challengeInfo) writeTimes(w io.Writer) {
 	if c.Closes != nil {
 		fmt.Fprintf(w, "closes\t%s\n", c.Closes.Format(cli.TimeFormat))
 	}
+	for _, at := range c.Amended {
+		fmt.Fprintf(w, "amended\t%s\n", at.Format(cli.TimeFormat))
+	}
 	if c.HasFinal() {
 		fmt.Fprintln(w, "final\tafter the close, on other records; see \"tallyboard final\"")
 	}
@@ -90,6 +101,15 @@ func (c *challengeInfo) write(w io.Writer) {
 	fmt.Fprintf(w, "challenge\t%s\ntitle\t%s\nstate\t%s\n", c.Name, c.Title, c.state())
 	c.writeTimes(w)
 	fmt.Fprintf(w, "hospitals\t%d with %d records: %s\n", len(c.Hospitals), c.Records, cli.Few(c.Hospitals))
+	if ledger.NeedsEveryHospital(c.spec, len(c.Hospitals)) {
+		fmt.Fprintf(w, "\twith fewer than %d, every score needs every hospital, and waits while one is away\n", 2*c.MinHospitals)
+	}
+	if len(c.Approvers) > 0 {
+		fmt.Fprintf(w, "a team\tneeds the approval of %s\n", cli.Few(c.Approvers))
+	}
+	if c.Contact != "" {
+		fmt.Fprintf(w, "contact\t%s\n", c.Contact)
+	}
 	fmt.Fprintf(w, "a score\tcovers at least %d hospitals, and is ranked by %s\n", c.MinHospitals, c.RankBy)
 	fmt.Fprintf(w, "a model\ttakes records of shape %v, in at most %d bytes and at a cost of at most %d\n",
 		model.TaskOf(c.spec).Shape, c.MaxModelBytes, c.MaxModelCost)

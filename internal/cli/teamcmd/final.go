@@ -108,6 +108,8 @@ func readFinal(ctx context.Context, c *cli.Connection, challenge string) (*final
 
 func (f *finalInfo) stage() string {
 	switch {
+	case f.Phase == ledger.Withdrawn:
+		return "there is none, since the challenge was withdrawn"
 	case f.Phase != ledger.Closed:
 		return "starts at the close"
 	case len(f.Finalists) == 0:

@@ -89,6 +89,9 @@ func writeLeaderboard(w io.Writer, b *board.Board) {
 			}
 			fmt.Fprintf(w, "%s\t%s\t%s\n", s.Proof.Label(), number, s.Title)
 		}
+		if baseline := group.Scores[0].Baseline(b.RankBy); baseline != nil {
+			fmt.Fprintf(w, "A model that ignores the patient gets %s.\n", figure(baseline))
+		}
 	}
 	if len(b.Replaced) > 0 {
 		fmt.Fprintf(w, "\n%d scores that left hospitals out have been replaced by wider ones. --json and --csv list them.\n", len(b.Replaced))

@@ -153,7 +153,7 @@ func (a *app) verify() *cobra.Command {
 					fmt.Fprint(w, "It is a short receipt: the hospitals' proofs were taken on the members' word.\n\n")
 				}
 				writeScore(w, proved.Score)
-				writeCautions(w, proved.NotProved)
+				writeAllCautions(w, proved.NotProved)
 			})
 		},
 	}

@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strings"
+
+	"github.com/spf13/cobra"
 
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
@@ -129,10 +132,30 @@ func writeMatrix(w io.Writer, classes []string, matrix [][]uint64) {
 }
 
 // writeNotProved goes wherever a score is shown.
-func writeNotProved(w io.Writer) { writeCautions(w, receipt.NotProved) }
+func writeNotProved(w io.Writer) {
+	fmt.Fprintln(w, "\nA receipt does not prove everything, such as that the records are real: see \"tallyboard help receipts\".")
+}
 
+// writeCautions writes in full those cautions that apply to this receipt alone, and the usual line for the rest.
 func writeCautions(w io.Writer, notProved []string) {
-	fmt.Fprintln(w, "\n"+cli.NotProvedHeading)
+	for _, caution := range notProved {
+		if !slices.Contains(receipt.NotProved, caution) {
+			fmt.Fprintln(w)
+			cli.Wrap(w, "", caution)
+		}
+	}
+	writeNotProved(w)
+}
+
+// receiptsTopic is the page of help that writeNotProved points to.
+func receiptsTopic() *cobra.Command {
+	var page strings.Builder
+	writeAllCautions(&page, receipt.NotProved)
+	return &cobra.Command{Use: "receipts", Short: "What a receipt does not prove", Long: strings.TrimSpace(page.String()) + "\n\nThe threat model, docs/threat-model.md, says more."}
+}
+
+func writeAllCautions(w io.Writer, notProved []string) {
+	fmt.Fprintln(w, "\nWhat a receipt does not prove:")
 	for _, limit := range notProved {
 		cli.Wrap(w, "  - ", limit)
 	}

@@ -65,7 +65,7 @@ func (a *app) awaitModel(ctx context.Context, c *cli.Connection, id []byte, file
 	err = a.Print(result, func(w io.Writer) {
 		writeTrained(w, trained)
 		fmt.Fprintf(w, "\nThe model is in %s, ready for \"tallyboard submit\". Its receipt was checked in full, and is in %s.\n", files.Model, files.Receipt)
-		writeCautions(w, trained.NotProved)
+		writeAllCautions(w, trained.NotProved)
 	})
 	if trained.Rounds < trained.Planned {
 		return errors.Join(fmt.Errorf("the job stopped after %d of %d rounds: %s", trained.Rounds, trained.Planned, job.Stopped), err)
@@ -129,6 +129,6 @@ func (a *app) verifyJob(trust *identity.Trust, file io.Reader, modelFile string)
 	return a.Print(result, func(w io.Writer) {
 		writeValid(w, trust, trained.Steps)
 		writeTrained(w, trained)
-		writeCautions(w, trained.NotProved)
+		writeAllCautions(w, trained.NotProved)
 	})
 }

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -50,7 +52,7 @@ func (r *Record) checkFinals(scores []*wire.Tally) Check {
 		challenge, place := r.challenges[name], name+"/final/"+t.Team
 		if !isFinalist(t) {
 			chosen := choiceOf(r.teams[t.Team], name)
-			if challenge.GetClosed() && challenge.Spec.GetFinalPatienceMs() != 0 && (chosen == 0 || chosen == t.Number) {
+			if challenge.GetClosed() && !challenge.Withdrawn && challenge.Spec.GetFinalPatienceMs() != 0 && (chosen == 0 || chosen == t.Number) {
 				due[place] = t
 			}
 			continue
@@ -71,4 +73,16 @@ func (r *Record) checkFinals(scores []*wire.Tally) Check {
 	}
 	c.Claim = fmt.Sprintf("each of %d finalists is what its team had chosen by the close, or else its latest; no team is missing, and each final has one cohort", finalists)
 	return c
+}
+
+// keepsTerms reports whether a challenge's terms are as they were, but for what an amendment on record may change before the close.
+func keepsTerms(old, c *wire.Challenge) bool {
+	if old.Closed || len(c.Amended) <= len(old.Amended) {
+		return proto.Equal(old.Spec, c.Spec) && old.Withdrawn == c.Withdrawn && len(c.Amended) == len(old.Amended)
+	}
+	was, is := old.Spec, proto.CloneOf(c.Spec)
+	onlyRise := is.ClosesMs >= was.ClosesMs && (is.ClosesMs == 0) == (was.ClosesMs == 0) && is.MaxModelBytes >= was.MaxModelBytes && is.MaxModelCost >= was.MaxModelCost
+	is.Title, is.Description, is.Contact = was.Title, was.Description, was.Contact
+	is.ClosesMs, is.EarlierClosesMs, is.MaxModelBytes, is.MaxModelCost = was.ClosesMs, was.EarlierClosesMs, was.MaxModelBytes, was.MaxModelCost
+	return onlyRise && proto.Equal(was, is)
 }

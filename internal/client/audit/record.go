@@ -74,7 +74,7 @@ func (r *Record) observe(at *wire.Checkpoint, table, id string, value []byte) er
 		return replace(r.challenges, id, value, func(old, c *wire.Challenge) {
 			// Until it opens, a challenge may move to a key that a later roster made, and to no other.
 			keyIsRight := c.KeyEpoch == old.GetKeyEpoch() || !old.GetOpen() && r.keyMakers[c.KeyEpoch] > r.keyMakers[old.GetKeyEpoch()]
-			if old != nil && (!proto.Equal(old.Spec, c.Spec) || !keyIsRight || old.Open && !c.Open || old.Closed && !c.Closed) {
+			if old != nil && (!keepsTerms(old, c) || !keyIsRight || old.Open && !c.Open || old.Closed && !c.Closed) {
 				r.testSets.find("the terms of %s changed at height %d", id, at.Height)
 			}
 			if c.Open && !old.GetOpen() && r.keyMakers[c.KeyEpoch] != r.roster {

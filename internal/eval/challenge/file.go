@@ -33,6 +33,7 @@ type File struct {
 	Name        string `toml:"name" json:"name"`
 	Title       string `toml:"title,omitempty" json:"title"`
 	Description string `toml:"description,omitempty" json:"description"`
+	Contact     string `toml:"contact,omitempty" json:"contact"`
 	// Organiser is the path of a card. OrganiserKey, in hex, can stand in its place.
 	Organiser    string `toml:"organiser,omitempty" json:"-"`
 	OrganiserKey string `toml:"organiser_key,omitempty" json:"organiser_key"`
@@ -113,6 +114,7 @@ func (f *File) Spec() (_ *wire.ChallengeSpec, err error) {
 		Name:          f.Name,
 		Title:         f.Title,
 		Description:   f.Description,
+		Contact:       f.Contact,
 		Features:      f.Features,
 		Shape:         f.Shape,
 		Label:         f.Label,
@@ -222,6 +224,7 @@ func FileOf(spec *wire.ChallengeSpec) *File {
 		Name:               spec.Name,
 		Title:              spec.Title,
 		Description:        spec.Description,
+		Contact:            spec.Contact,
 		OrganiserKey:       hex.EncodeToString(spec.Organiser),
 		Features:           spec.Features,
 		Shape:              spec.Shape,

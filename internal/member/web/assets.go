@@ -13,6 +13,8 @@ import (
 	"path"
 	"slices"
 	"sync"
+
+	"github.com/tallyboard/tallyboard/internal/verify/receipt"
 )
 
 //go:embed static templates all:verifier
@@ -111,7 +113,7 @@ func standAloneFile() (*response, error) {
 }
 
 func (s *Site) verifyPage() (*response, error) {
-	return s.render(nil, page{Template: "verify", Title: "Check a receipt", Section: "verify"})
+	return s.render(nil, page{Template: "verify", Title: "Check a receipt", Section: "verify", Data: receipt.NotProved})
 }
 
 func (s *Site) trustFile() (*response, error) {

@@ -21,6 +21,8 @@ type summary struct {
 	Teams         uint32
 	HasFinal      bool
 	Tab           string
+	Amended       []string // when each amendment passed
+	Approvers     []string
 
 	// Final means that the rest is about the challenge's final, which has its own test sets and its own board.
 	Final     bool
@@ -44,6 +46,10 @@ func summarise(v *ledger.View, name string, final bool) (*summary, error) {
 	c := &summary{
 		ChallengeSpec: spec, Phase: ledger.PhaseOf(admitted), Opens: whenSet(spec.OpensMs), Closes: whenSet(spec.ClosesMs),
 		Ranking: metrics.Find(spec.RankBy), Teams: admitted.Teams, HasFinal: ledger.HasFinal(spec), Final: final,
+	}
+	c.Approvers = admitted.Approvers
+	for _, at := range admitted.Amended {
+		c.Amended = append(c.Amended, whenSet(at.TimeMs))
 	}
 	if final {
 		panel = ledger.FinalPanel(name)
@@ -93,6 +99,11 @@ func (c *summary) Board() string { return "/challenges/" + ledger.BoardName(c.Na
 
 // Outlook says what the challenge's proofs of inference show.
 func (c *summary) Outlook() score.Outlook { return score.OutlookOf(c.ChallengeSpec, c.Records, nil) }
+
+// NeedsEveryone reports whether every score waits for every hospital.
+func (c *summary) NeedsEveryone() bool {
+	return ledger.NeedsEveryHospital(c.ChallengeSpec, len(c.Hospitals))
+}
 
 // Heading is the challenge's title, or its name if it has none.
 func (c *summary) Heading() string {

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -149,4 +150,12 @@ func (l *leaderboard) matching(scores []board.Ranked) []board.Ranked {
 
 func mentions(s *score.Score, words string) bool {
 	return strings.Contains(s.Team, words) || strings.Contains(strings.ToLower(s.Title), words)
+}
+
+// Baseline is the ranking figure of a model that ignores the patient, or "" if there is none.
+func (l *leaderboard) Baseline() string {
+	if figure := l.Cohort.Scores[0].Baseline(l.RankBy); figure != nil {
+		return fmt.Sprintf("%.3f", *figure)
+	}
+	return ""
 }

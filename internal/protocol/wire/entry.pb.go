@@ -1053,6 +1053,7 @@ type Motion struct {
 	//	*Motion_Revoke
 	//	*Motion_SetAside
 	//	*Motion_SwitchRules
+	//	*Motion_AmendChallenge
 	To            isMotion_To `protobuf_oneof:"to"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1149,6 +1150,15 @@ func (x *Motion) GetSwitchRules() *RulesSwitch {
 	return nil
 }
 
+func (x *Motion) GetAmendChallenge() *Amendment {
+	if x != nil {
+		if x, ok := x.To.(*Motion_AmendChallenge); ok {
+			return x.AmendChallenge
+		}
+	}
+	return nil
+}
+
 type isMotion_To interface {
 	isMotion_To()
 }
@@ -1177,6 +1187,10 @@ type Motion_SwitchRules struct {
 	SwitchRules *RulesSwitch `protobuf:"bytes,120,opt,name=switch_rules,json=switchRules,proto3,oneof"`
 }
 
+type Motion_AmendChallenge struct {
+	AmendChallenge *Amendment `protobuf:"bytes,121,opt,name=amend_challenge,json=amendChallenge,proto3,oneof"`
+}
+
 func (*Motion_AdmitHospital) isMotion_To() {}
 
 func (*Motion_AdmitChallenge) isMotion_To() {}
@@ -1188,6 +1202,8 @@ func (*Motion_Revoke) isMotion_To() {}
 func (*Motion_SetAside) isMotion_To() {}
 
 func (*Motion_SwitchRules) isMotion_To() {}
+
+func (*Motion_AmendChallenge) isMotion_To() {}
 
 // SetAside leaves a submission that is not sealed without a score, for good.
 type SetAside struct {
@@ -1278,6 +1294,116 @@ func (*Empty) Descriptor() ([]byte, []int) {
 	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{10}
 }
 
+// Amendment changes a challenge before its close. What it leaves unset stays as it is.
+type Amendment struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Challenge   string                 `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Revision    uint32                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"` // 1, then one more for each amendment
+	Title       *string                `protobuf:"bytes,3,opt,name=title,proto3,oneof" json:"title,omitempty"`
+	Description *string                `protobuf:"bytes,4,opt,name=description,proto3,oneof" json:"description,omitempty"`
+	Contact     *string                `protobuf:"bytes,5,opt,name=contact,proto3,oneof" json:"contact,omitempty"`
+	// These three can only rise.
+	ClosesMs      int64  `protobuf:"varint,6,opt,name=closes_ms,json=closesMs,proto3" json:"closes_ms,omitempty"`
+	MaxModelBytes uint32 `protobuf:"varint,7,opt,name=max_model_bytes,json=maxModelBytes,proto3" json:"max_model_bytes,omitempty"`
+	MaxModelCost  uint64 `protobuf:"varint,8,opt,name=max_model_cost,json=maxModelCost,proto3" json:"max_model_cost,omitempty"`
+	Withdraw      bool   `protobuf:"varint,9,opt,name=withdraw,proto3" json:"withdraw,omitempty"` // it closes at once, with no final
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Amendment) Reset() {
+	*x = Amendment{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Amendment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Amendment) ProtoMessage() {}
+
+func (x *Amendment) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Amendment.ProtoReflect.Descriptor instead.
+func (*Amendment) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Amendment) GetChallenge() string {
+	if x != nil {
+		return x.Challenge
+	}
+	return ""
+}
+
+func (x *Amendment) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Amendment) GetTitle() string {
+	if x != nil && x.Title != nil {
+		return *x.Title
+	}
+	return ""
+}
+
+func (x *Amendment) GetDescription() string {
+	if x != nil && x.Description != nil {
+		return *x.Description
+	}
+	return ""
+}
+
+func (x *Amendment) GetContact() string {
+	if x != nil && x.Contact != nil {
+		return *x.Contact
+	}
+	return ""
+}
+
+func (x *Amendment) GetClosesMs() int64 {
+	if x != nil {
+		return x.ClosesMs
+	}
+	return 0
+}
+
+func (x *Amendment) GetMaxModelBytes() uint32 {
+	if x != nil {
+		return x.MaxModelBytes
+	}
+	return 0
+}
+
+func (x *Amendment) GetMaxModelCost() uint64 {
+	if x != nil {
+		return x.MaxModelCost
+	}
+	return 0
+}
+
+func (x *Amendment) GetWithdraw() bool {
+	if x != nil {
+		return x.Withdraw
+	}
+	return false
+}
+
 // RulesSwitch moves the ledger to a later version of its rules.
 type RulesSwitch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1289,7 +1415,7 @@ type RulesSwitch struct {
 
 func (x *RulesSwitch) Reset() {
 	*x = RulesSwitch{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[11]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1427,7 @@ func (x *RulesSwitch) String() string {
 func (*RulesSwitch) ProtoMessage() {}
 
 func (x *RulesSwitch) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[11]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1440,7 @@ func (x *RulesSwitch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RulesSwitch.ProtoReflect.Descriptor instead.
 func (*RulesSwitch) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{11}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RulesSwitch) GetVersion() uint32 {
@@ -1342,7 +1468,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[12]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1480,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[12]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1493,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{12}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Revocation) GetKey() []byte {
@@ -1397,7 +1523,7 @@ type DoubleSigning struct {
 
 func (x *DoubleSigning) Reset() {
 	*x = DoubleSigning{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1535,7 @@ func (x *DoubleSigning) String() string {
 func (*DoubleSigning) ProtoMessage() {}
 
 func (x *DoubleSigning) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1548,7 @@ func (x *DoubleSigning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoubleSigning.ProtoReflect.Descriptor instead.
 func (*DoubleSigning) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{13}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DoubleSigning) GetMember() uint32 {
@@ -1463,7 +1589,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1601,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1614,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{14}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Statement) GetText() []byte {
@@ -1520,7 +1646,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1658,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1671,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{15}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Vote) GetStep() uint32 {
@@ -1597,6 +1723,7 @@ type ChallengeSpec struct {
 	Title         string                 `protobuf:"bytes,2,opt,name=title,proto3" json:"title,omitempty"`
 	Description   string                 `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
 	Organiser     []byte                 `protobuf:"bytes,4,opt,name=organiser,proto3" json:"organiser,omitempty"`
+	Contact       string                 `protobuf:"bytes,120,opt,name=contact,proto3" json:"contact,omitempty"`   // whom to ask about it
 	Features      []string               `protobuf:"bytes,5,rep,name=features,proto3" json:"features,omitempty"`   // column names, in the order that models get them
 	Shape         []uint32               `protobuf:"varint,6,rep,packed,name=shape,proto3" json:"shape,omitempty"` // of one record; empty for a table
 	Label         string                 `protobuf:"bytes,7,opt,name=label,proto3" json:"label,omitempty"`         // the label's column
@@ -1619,8 +1746,9 @@ type ChallengeSpec struct {
 	// These classes get half of that sample. At no hospital may they make up more than so many thousandths of the records.
 	RareClasses        []uint32    `protobuf:"varint,71,rep,packed,name=rare_classes,json=rareClasses,proto3" json:"rare_classes,omitempty"`
 	RarePerMille       uint32      `protobuf:"varint,72,opt,name=rare_per_mille,json=rarePerMille,proto3" json:"rare_per_mille,omitempty"`
-	OpensMs            int64       `protobuf:"varint,30,opt,name=opens_ms,json=opensMs,proto3" json:"opens_ms,omitempty"`    // 0 if the organiser opens it
-	ClosesMs           int64       `protobuf:"varint,31,opt,name=closes_ms,json=closesMs,proto3" json:"closes_ms,omitempty"` // 0 if it never closes
+	OpensMs            int64       `protobuf:"varint,30,opt,name=opens_ms,json=opensMs,proto3" json:"opens_ms,omitempty"`                                   // 0 if the organiser opens it
+	ClosesMs           int64       `protobuf:"varint,31,opt,name=closes_ms,json=closesMs,proto3" json:"closes_ms,omitempty"`                                // 0 if it never closes
+	EarlierClosesMs    []int64     `protobuf:"varint,121,rep,packed,name=earlier_closes_ms,json=earlierClosesMs,proto3" json:"earlier_closes_ms,omitempty"` // those that amendments have put off, in order
 	Sample             *Sample     `protobuf:"bytes,32,opt,name=sample,proto3" json:"sample,omitempty"`
 	Groupings          []*Grouping `protobuf:"bytes,33,rep,name=groupings,proto3" json:"groupings,omitempty"`
 	MinSubgroupRecords uint32      `protobuf:"varint,34,opt,name=min_subgroup_records,json=minSubgroupRecords,proto3" json:"min_subgroup_records,omitempty"` // that each hospital holds of each subgroup
@@ -1635,7 +1763,7 @@ type ChallengeSpec struct {
 
 func (x *ChallengeSpec) Reset() {
 	*x = ChallengeSpec{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1775,7 @@ func (x *ChallengeSpec) String() string {
 func (*ChallengeSpec) ProtoMessage() {}
 
 func (x *ChallengeSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1788,7 @@ func (x *ChallengeSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChallengeSpec.ProtoReflect.Descriptor instead.
 func (*ChallengeSpec) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{16}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChallengeSpec) GetName() string {
@@ -1689,6 +1817,13 @@ func (x *ChallengeSpec) GetOrganiser() []byte {
 		return x.Organiser
 	}
 	return nil
+}
+
+func (x *ChallengeSpec) GetContact() string {
+	if x != nil {
+		return x.Contact
+	}
+	return ""
 }
 
 func (x *ChallengeSpec) GetFeatures() []string {
@@ -1845,6 +1980,13 @@ func (x *ChallengeSpec) GetClosesMs() int64 {
 	return 0
 }
 
+func (x *ChallengeSpec) GetEarlierClosesMs() []int64 {
+	if x != nil {
+		return x.EarlierClosesMs
+	}
+	return nil
+}
+
 func (x *ChallengeSpec) GetSample() *Sample {
 	if x != nil {
 		return x.Sample
@@ -1901,7 +2043,7 @@ type Noise struct {
 
 func (x *Noise) Reset() {
 	*x = Noise{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +2055,7 @@ func (x *Noise) String() string {
 func (*Noise) ProtoMessage() {}
 
 func (x *Noise) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2068,7 @@ func (x *Noise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Noise.ProtoReflect.Descriptor instead.
 func (*Noise) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{17}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Noise) GetBudget() uint64 {
@@ -1970,7 +2112,7 @@ type Scale struct {
 
 func (x *Scale) Reset() {
 	*x = Scale{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2124,7 @@ func (x *Scale) String() string {
 func (*Scale) ProtoMessage() {}
 
 func (x *Scale) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2137,7 @@ func (x *Scale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scale.ProtoReflect.Descriptor instead.
 func (*Scale) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{18}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Scale) GetDecimals() int32 {
@@ -2031,7 +2173,7 @@ type Grouping struct {
 
 func (x *Grouping) Reset() {
 	*x = Grouping{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2185,7 @@ func (x *Grouping) String() string {
 func (*Grouping) ProtoMessage() {}
 
 func (x *Grouping) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2198,7 @@ func (x *Grouping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grouping.ProtoReflect.Descriptor instead.
 func (*Grouping) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Grouping) GetColumn() string {
@@ -2093,7 +2235,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2247,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2260,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{20}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Sample) GetName() string {
@@ -2160,7 +2302,7 @@ type SamplePart struct {
 
 func (x *SamplePart) Reset() {
 	*x = SamplePart{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2172,7 +2314,7 @@ func (x *SamplePart) String() string {
 func (*SamplePart) ProtoMessage() {}
 
 func (x *SamplePart) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2185,7 +2327,7 @@ func (x *SamplePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SamplePart.ProtoReflect.Descriptor instead.
 func (*SamplePart) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{21}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SamplePart) GetChallenge() string {
@@ -2219,7 +2361,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2231,7 +2373,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2244,7 +2386,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{22}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Tick) GetSeenHeight() uint64 {
@@ -2265,7 +2407,7 @@ type Choose struct {
 
 func (x *Choose) Reset() {
 	*x = Choose{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2419,7 @@ func (x *Choose) String() string {
 func (*Choose) ProtoMessage() {}
 
 func (x *Choose) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2432,7 @@ func (x *Choose) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choose.ProtoReflect.Descriptor instead.
 func (*Choose) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{23}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Choose) GetSubmission() []byte {
@@ -2322,7 +2464,7 @@ type Dealing struct {
 
 func (x *Dealing) Reset() {
 	*x = Dealing{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2476,7 @@ func (x *Dealing) String() string {
 func (*Dealing) ProtoMessage() {}
 
 func (x *Dealing) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2489,7 @@ func (x *Dealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dealing.ProtoReflect.Descriptor instead.
 func (*Dealing) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{24}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Dealing) GetCeremony() uint32 {
@@ -2414,7 +2556,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2568,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2581,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{25}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Vouch) GetOffers() []*OfferRef {
@@ -2502,7 +2644,7 @@ type OfferRef struct {
 
 func (x *OfferRef) Reset() {
 	*x = OfferRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2656,7 @@ func (x *OfferRef) String() string {
 func (*OfferRef) ProtoMessage() {}
 
 func (x *OfferRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2669,7 @@ func (x *OfferRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRef.ProtoReflect.Descriptor instead.
 func (*OfferRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{26}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OfferRef) GetSubmission() *Signed {
@@ -2556,7 +2698,7 @@ type ProofDue struct {
 
 func (x *ProofDue) Reset() {
 	*x = ProofDue{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2710,7 @@ func (x *ProofDue) String() string {
 func (*ProofDue) ProtoMessage() {}
 
 func (x *ProofDue) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +2723,7 @@ func (x *ProofDue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofDue.ProtoReflect.Descriptor instead.
 func (*ProofDue) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ProofDue) GetIntegerModel() []byte {
@@ -2616,7 +2758,7 @@ type Sampling struct {
 
 func (x *Sampling) Reset() {
 	*x = Sampling{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2770,7 @@ func (x *Sampling) String() string {
 func (*Sampling) ProtoMessage() {}
 
 func (x *Sampling) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2783,7 @@ func (x *Sampling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sampling.ProtoReflect.Descriptor instead.
 func (*Sampling) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{28}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Sampling) GetStride() uint32 {
@@ -2670,7 +2812,7 @@ type ResultCommitment struct {
 
 func (x *ResultCommitment) Reset() {
 	*x = ResultCommitment{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2682,7 +2824,7 @@ func (x *ResultCommitment) String() string {
 func (*ResultCommitment) ProtoMessage() {}
 
 func (x *ResultCommitment) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2695,7 +2837,7 @@ func (x *ResultCommitment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultCommitment.ProtoReflect.Descriptor instead.
 func (*ResultCommitment) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{29}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ResultCommitment) GetTally() uint64 {
@@ -2733,7 +2875,7 @@ type CoinAnswer struct {
 
 func (x *CoinAnswer) Reset() {
 	*x = CoinAnswer{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2745,7 +2887,7 @@ func (x *CoinAnswer) String() string {
 func (*CoinAnswer) ProtoMessage() {}
 
 func (x *CoinAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2758,7 +2900,7 @@ func (x *CoinAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoinAnswer.ProtoReflect.Descriptor instead.
 func (*CoinAnswer) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{30}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CoinAnswer) GetTally() uint64 {
@@ -2807,7 +2949,7 @@ type Coin struct {
 
 func (x *Coin) Reset() {
 	*x = Coin{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2819,7 +2961,7 @@ func (x *Coin) String() string {
 func (*Coin) ProtoMessage() {}
 
 func (x *Coin) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2832,7 +2974,7 @@ func (x *Coin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coin.ProtoReflect.Descriptor instead.
 func (*Coin) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{31}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Coin) GetSharing() uint32 {
@@ -2860,7 +3002,7 @@ type TwoCommitments struct {
 
 func (x *TwoCommitments) Reset() {
 	*x = TwoCommitments{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +3014,7 @@ func (x *TwoCommitments) String() string {
 func (*TwoCommitments) ProtoMessage() {}
 
 func (x *TwoCommitments) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +3027,7 @@ func (x *TwoCommitments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TwoCommitments.ProtoReflect.Descriptor instead.
 func (*TwoCommitments) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{32}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TwoCommitments) GetFirst() *Signed {
@@ -2913,7 +3055,7 @@ type ReportRef struct {
 
 func (x *ReportRef) Reset() {
 	*x = ReportRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +3067,7 @@ func (x *ReportRef) String() string {
 func (*ReportRef) ProtoMessage() {}
 
 func (x *ReportRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3080,7 @@ func (x *ReportRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRef.ProtoReflect.Descriptor instead.
 func (*ReportRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{33}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReportRef) GetTally() uint64 {
@@ -2973,7 +3115,7 @@ type ShareRef struct {
 
 func (x *ShareRef) Reset() {
 	*x = ShareRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2985,7 +3127,7 @@ func (x *ShareRef) String() string {
 func (*ShareRef) ProtoMessage() {}
 
 func (x *ShareRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2998,7 +3140,7 @@ func (x *ShareRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRef.ProtoReflect.Descriptor instead.
 func (*ShareRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{34}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ShareRef) GetTally() uint64 {
@@ -3036,7 +3178,7 @@ type Decryption struct {
 
 func (x *Decryption) Reset() {
 	*x = Decryption{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3048,7 +3190,7 @@ func (x *Decryption) String() string {
 func (*Decryption) ProtoMessage() {}
 
 func (x *Decryption) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3061,7 +3203,7 @@ func (x *Decryption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decryption.ProtoReflect.Descriptor instead.
 func (*Decryption) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{35}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Decryption) GetTally() uint64 {
@@ -3114,7 +3256,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3126,7 +3268,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3139,7 +3281,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{36}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Enrol) GetPanel() string {
@@ -3195,7 +3337,7 @@ type Working struct {
 
 func (x *Working) Reset() {
 	*x = Working{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3207,7 +3349,7 @@ func (x *Working) String() string {
 func (*Working) ProtoMessage() {}
 
 func (x *Working) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3220,7 +3362,7 @@ func (x *Working) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Working.ProtoReflect.Descriptor instead.
 func (*Working) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{37}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Working) GetSeenHeight() uint64 {
@@ -3248,7 +3390,7 @@ type Unreachable struct {
 
 func (x *Unreachable) Reset() {
 	*x = Unreachable{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3260,7 +3402,7 @@ func (x *Unreachable) String() string {
 func (*Unreachable) ProtoMessage() {}
 
 func (x *Unreachable) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3273,7 +3415,7 @@ func (x *Unreachable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unreachable.ProtoReflect.Descriptor instead.
 func (*Unreachable) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{38}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Unreachable) GetHospitals() []string {
@@ -3300,7 +3442,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3312,7 +3454,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3325,7 +3467,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{39}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Invite) GetChallenge() string {
@@ -3351,7 +3493,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3363,7 +3505,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3376,7 +3518,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{40}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Open) GetChallenge() string {
@@ -3404,7 +3546,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3416,7 +3558,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3429,7 +3571,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{41}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Submission) GetChallenge() string {
@@ -3486,7 +3628,7 @@ type Bins struct {
 
 func (x *Bins) Reset() {
 	*x = Bins{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3498,7 +3640,7 @@ func (x *Bins) String() string {
 func (*Bins) ProtoMessage() {}
 
 func (x *Bins) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3511,7 +3653,7 @@ func (x *Bins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bins.ProtoReflect.Descriptor instead.
 func (*Bins) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{42}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Bins) GetEdges() []float32 {
@@ -3535,7 +3677,7 @@ func (x *Bins) GetTied() []uint32 {
 	return nil
 }
 
-// Consent says which training jobs a hospital joins.
+// Consent says which training jobs a hospital joins or, on a test panel, which teams it has approved.
 type Consent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Panel         string                 `protobuf:"bytes,1,opt,name=panel,proto3" json:"panel,omitempty"`
@@ -3547,7 +3689,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3559,7 +3701,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3572,7 +3714,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{43}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Consent) GetPanel() string {
@@ -3598,19 +3740,20 @@ func (x *Consent) GetPolicy() *Policy {
 
 // Policy allows a job if it names the job or its team, and the budget has room for it.
 type Policy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AnyTeam       bool                   `protobuf:"varint,1,opt,name=any_team,json=anyTeam,proto3" json:"any_team,omitempty"`
-	Teams         []string               `protobuf:"bytes,2,rep,name=teams,proto3" json:"teams,omitempty"`
-	Jobs          [][]byte               `protobuf:"bytes,3,rep,name=jobs,proto3" json:"jobs,omitempty"`                             // by id
-	Budget        uint64                 `protobuf:"varint,4,opt,name=budget,proto3" json:"budget,omitempty"`                        // over all jobs, as a privacy cost
-	ExactSums     bool                   `protobuf:"varint,5,opt,name=exact_sums,json=exactSums,proto3" json:"exact_sums,omitempty"` // also join jobs without noise, which no budget covers
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	AnyTeam          bool                   `protobuf:"varint,1,opt,name=any_team,json=anyTeam,proto3" json:"any_team,omitempty"`
+	Teams            []string               `protobuf:"bytes,2,rep,name=teams,proto3" json:"teams,omitempty"`
+	Jobs             [][]byte               `protobuf:"bytes,3,rep,name=jobs,proto3" json:"jobs,omitempty"`                                                    // by id
+	Budget           uint64                 `protobuf:"varint,4,opt,name=budget,proto3" json:"budget,omitempty"`                                               // over all jobs, as a privacy cost
+	ExactSums        bool                   `protobuf:"varint,5,opt,name=exact_sums,json=exactSums,proto3" json:"exact_sums,omitempty"`                        // also join jobs without noise, which no budget covers
+	RequiresApproval bool                   `protobuf:"varint,120,opt,name=requires_approval,json=requiresApproval,proto3" json:"requires_approval,omitempty"` // on a test panel: only the teams above may join the challenge
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3622,7 +3765,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3635,7 +3778,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{44}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Policy) GetAnyTeam() bool {
@@ -3673,6 +3816,13 @@ func (x *Policy) GetExactSums() bool {
 	return false
 }
 
+func (x *Policy) GetRequiresApproval() bool {
+	if x != nil {
+		return x.RequiresApproval
+	}
+	return false
+}
+
 // JobSpec is a team's description of a training job.
 type JobSpec struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -3696,7 +3846,7 @@ type JobSpec struct {
 
 func (x *JobSpec) Reset() {
 	*x = JobSpec{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3708,7 +3858,7 @@ func (x *JobSpec) String() string {
 func (*JobSpec) ProtoMessage() {}
 
 func (x *JobSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3721,7 +3871,7 @@ func (x *JobSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobSpec.ProtoReflect.Descriptor instead.
 func (*JobSpec) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{45}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *JobSpec) GetChallenge() string {
@@ -3817,7 +3967,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3829,7 +3979,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3842,7 +3992,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{46}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Stop) GetJob() []byte {
@@ -3866,7 +4016,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3878,7 +4028,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3891,7 +4041,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{47}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Report) GetTally() uint64 {
@@ -3944,7 +4094,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3956,7 +4106,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3969,7 +4119,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{48}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Share) GetTally() uint64 {
@@ -4026,7 +4176,7 @@ type ShareSet struct {
 
 func (x *ShareSet) Reset() {
 	*x = ShareSet{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4038,7 +4188,7 @@ func (x *ShareSet) String() string {
 func (*ShareSet) ProtoMessage() {}
 
 func (x *ShareSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4051,7 +4201,7 @@ func (x *ShareSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareSet.ProtoReflect.Descriptor instead.
 func (*ShareSet) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{49}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ShareSet) GetShares() []*Signed {
@@ -4140,21 +4290,36 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x04step\"M\n" +
 	"\bApproval\x12-\n" +
 	"\x06motion\x18\x01 \x01(\v2\x15.tallyboard.v1.MotionR\x06motion\x12\x12\n" +
-	"\x04turn\x18\x02 \x01(\x04R\x04turn\"\x81\x03\n" +
+	"\x04turn\x18\x02 \x01(\x04R\x04turn\"\xc6\x03\n" +
 	"\x06Motion\x12<\n" +
 	"\x0eadmit_hospital\x18\x01 \x01(\v2\x13.tallyboard.v1.CardH\x00R\radmitHospital\x12G\n" +
 	"\x0fadmit_challenge\x18\x02 \x01(\v2\x1c.tallyboard.v1.ChallengeSpecH\x00R\x0eadmitChallenge\x12<\n" +
 	"\rchange_roster\x18\x03 \x01(\v2\x15.tallyboard.v1.ChangeH\x00R\fchangeRoster\x123\n" +
 	"\x06revoke\x18\x04 \x01(\v2\x19.tallyboard.v1.RevocationH\x00R\x06revoke\x126\n" +
 	"\tset_aside\x18d \x01(\v2\x17.tallyboard.v1.SetAsideH\x00R\bsetAside\x12?\n" +
-	"\fswitch_rules\x18x \x01(\v2\x1a.tallyboard.v1.RulesSwitchH\x00R\vswitchRulesB\x04\n" +
+	"\fswitch_rules\x18x \x01(\v2\x1a.tallyboard.v1.RulesSwitchH\x00R\vswitchRules\x12C\n" +
+	"\x0famend_challenge\x18y \x01(\v2\x18.tallyboard.v1.AmendmentH\x00R\x0eamendChallengeB\x04\n" +
 	"\x02to\"\\\n" +
 	"\bSetAside\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\fR\n" +
 	"submission\x120\n" +
 	"\agrounds\x18\x02 \x01(\x0e2\x16.tallyboard.v1.GroundsR\agrounds\"\a\n" +
-	"\x05Empty\"?\n" +
+	"\x05Empty\"\xd3\x02\n" +
+	"\tAmendment\x12\x1c\n" +
+	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\rR\brevision\x12\x19\n" +
+	"\x05title\x18\x03 \x01(\tH\x00R\x05title\x88\x01\x01\x12%\n" +
+	"\vdescription\x18\x04 \x01(\tH\x01R\vdescription\x88\x01\x01\x12\x1d\n" +
+	"\acontact\x18\x05 \x01(\tH\x02R\acontact\x88\x01\x01\x12\x1b\n" +
+	"\tcloses_ms\x18\x06 \x01(\x03R\bclosesMs\x12&\n" +
+	"\x0fmax_model_bytes\x18\a \x01(\rR\rmaxModelBytes\x12$\n" +
+	"\x0emax_model_cost\x18\b \x01(\x04R\fmaxModelCost\x12\x1a\n" +
+	"\bwithdraw\x18\t \x01(\bR\bwithdrawB\b\n" +
+	"\x06_titleB\x0e\n" +
+	"\f_descriptionB\n" +
+	"\n" +
+	"\b_contact\"?\n" +
 	"\vRulesSwitch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\"<\n" +
@@ -4176,12 +4341,13 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x05round\x18\x03 \x01(\x10R\x05round\x12\x14\n" +
 	"\x05block\x18\x04 \x01(\fR\x05block\x12\x12\n" +
 	"\x04time\x18\x05 \x01(\fR\x04time\x12\x14\n" +
-	"\x05chain\x18\x06 \x01(\fR\x05chain\"\xcd\b\n" +
+	"\x05chain\x18\x06 \x01(\fR\x05chain\"\x93\t\n" +
 	"\rChallengeSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12 \n" +
 	"\vdescription\x18\x03 \x01(\tR\vdescription\x12\x1c\n" +
-	"\torganiser\x18\x04 \x01(\fR\torganiser\x12\x1a\n" +
+	"\torganiser\x18\x04 \x01(\fR\torganiser\x12\x18\n" +
+	"\acontact\x18x \x01(\tR\acontact\x12\x1a\n" +
 	"\bfeatures\x18\x05 \x03(\tR\bfeatures\x12\x14\n" +
 	"\x05shape\x18\x06 \x03(\rR\x05shape\x12\x14\n" +
 	"\x05label\x18\a \x01(\tR\x05label\x12\x18\n" +
@@ -4206,7 +4372,8 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\frare_classes\x18G \x03(\rR\vrareClasses\x12$\n" +
 	"\x0erare_per_mille\x18H \x01(\rR\frarePerMille\x12\x19\n" +
 	"\bopens_ms\x18\x1e \x01(\x03R\aopensMs\x12\x1b\n" +
-	"\tcloses_ms\x18\x1f \x01(\x03R\bclosesMs\x12-\n" +
+	"\tcloses_ms\x18\x1f \x01(\x03R\bclosesMs\x12*\n" +
+	"\x11earlier_closes_ms\x18y \x03(\x03R\x0fearlierClosesMs\x12-\n" +
 	"\x06sample\x18  \x01(\v2\x15.tallyboard.v1.SampleR\x06sample\x125\n" +
 	"\tgroupings\x18! \x03(\v2\x17.tallyboard.v1.GroupingR\tgroupings\x120\n" +
 	"\x14min_subgroup_records\x18\" \x01(\rR\x12minSubgroupRecords\x12*\n" +
@@ -4340,14 +4507,15 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\aConsent\x12\x14\n" +
 	"\x05panel\x18\x01 \x01(\tR\x05panel\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\rR\brevision\x12-\n" +
-	"\x06policy\x18\x03 \x01(\v2\x15.tallyboard.v1.PolicyR\x06policy\"\x84\x01\n" +
+	"\x06policy\x18\x03 \x01(\v2\x15.tallyboard.v1.PolicyR\x06policy\"\xb1\x01\n" +
 	"\x06Policy\x12\x19\n" +
 	"\bany_team\x18\x01 \x01(\bR\aanyTeam\x12\x14\n" +
 	"\x05teams\x18\x02 \x03(\tR\x05teams\x12\x12\n" +
 	"\x04jobs\x18\x03 \x03(\fR\x04jobs\x12\x16\n" +
 	"\x06budget\x18\x04 \x01(\x04R\x06budget\x12\x1d\n" +
 	"\n" +
-	"exact_sums\x18\x05 \x01(\bR\texactSums\"\x8b\x03\n" +
+	"exact_sums\x18\x05 \x01(\bR\texactSums\x12+\n" +
+	"\x11requires_approval\x18x \x01(\bR\x10requiresApproval\"\x8b\x03\n" +
 	"\aJobSpec\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12?\n" +
@@ -4412,7 +4580,7 @@ func file_tallyboard_v1_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_tallyboard_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(Grounds)(0),             // 0: tallyboard.v1.Grounds
 	(Inference)(0),           // 1: tallyboard.v1.Inference
@@ -4428,45 +4596,46 @@ var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(*Motion)(nil),           // 11: tallyboard.v1.Motion
 	(*SetAside)(nil),         // 12: tallyboard.v1.SetAside
 	(*Empty)(nil),            // 13: tallyboard.v1.Empty
-	(*RulesSwitch)(nil),      // 14: tallyboard.v1.RulesSwitch
-	(*Revocation)(nil),       // 15: tallyboard.v1.Revocation
-	(*DoubleSigning)(nil),    // 16: tallyboard.v1.DoubleSigning
-	(*Statement)(nil),        // 17: tallyboard.v1.Statement
-	(*Vote)(nil),             // 18: tallyboard.v1.Vote
-	(*ChallengeSpec)(nil),    // 19: tallyboard.v1.ChallengeSpec
-	(*Noise)(nil),            // 20: tallyboard.v1.Noise
-	(*Scale)(nil),            // 21: tallyboard.v1.Scale
-	(*Grouping)(nil),         // 22: tallyboard.v1.Grouping
-	(*Sample)(nil),           // 23: tallyboard.v1.Sample
-	(*SamplePart)(nil),       // 24: tallyboard.v1.SamplePart
-	(*Tick)(nil),             // 25: tallyboard.v1.Tick
-	(*Choose)(nil),           // 26: tallyboard.v1.Choose
-	(*Dealing)(nil),          // 27: tallyboard.v1.Dealing
-	(*Vouch)(nil),            // 28: tallyboard.v1.Vouch
-	(*OfferRef)(nil),         // 29: tallyboard.v1.OfferRef
-	(*ProofDue)(nil),         // 30: tallyboard.v1.ProofDue
-	(*Sampling)(nil),         // 31: tallyboard.v1.Sampling
-	(*ResultCommitment)(nil), // 32: tallyboard.v1.ResultCommitment
-	(*CoinAnswer)(nil),       // 33: tallyboard.v1.CoinAnswer
-	(*Coin)(nil),             // 34: tallyboard.v1.Coin
-	(*TwoCommitments)(nil),   // 35: tallyboard.v1.TwoCommitments
-	(*ReportRef)(nil),        // 36: tallyboard.v1.ReportRef
-	(*ShareRef)(nil),         // 37: tallyboard.v1.ShareRef
-	(*Decryption)(nil),       // 38: tallyboard.v1.Decryption
-	(*Enrol)(nil),            // 39: tallyboard.v1.Enrol
-	(*Working)(nil),          // 40: tallyboard.v1.Working
-	(*Unreachable)(nil),      // 41: tallyboard.v1.Unreachable
-	(*Invite)(nil),           // 42: tallyboard.v1.Invite
-	(*Open)(nil),             // 43: tallyboard.v1.Open
-	(*Submission)(nil),       // 44: tallyboard.v1.Submission
-	(*Bins)(nil),             // 45: tallyboard.v1.Bins
-	(*Consent)(nil),          // 46: tallyboard.v1.Consent
-	(*Policy)(nil),           // 47: tallyboard.v1.Policy
-	(*JobSpec)(nil),          // 48: tallyboard.v1.JobSpec
-	(*Stop)(nil),             // 49: tallyboard.v1.Stop
-	(*Report)(nil),           // 50: tallyboard.v1.Report
-	(*Share)(nil),            // 51: tallyboard.v1.Share
-	(*ShareSet)(nil),         // 52: tallyboard.v1.ShareSet
+	(*Amendment)(nil),        // 14: tallyboard.v1.Amendment
+	(*RulesSwitch)(nil),      // 15: tallyboard.v1.RulesSwitch
+	(*Revocation)(nil),       // 16: tallyboard.v1.Revocation
+	(*DoubleSigning)(nil),    // 17: tallyboard.v1.DoubleSigning
+	(*Statement)(nil),        // 18: tallyboard.v1.Statement
+	(*Vote)(nil),             // 19: tallyboard.v1.Vote
+	(*ChallengeSpec)(nil),    // 20: tallyboard.v1.ChallengeSpec
+	(*Noise)(nil),            // 21: tallyboard.v1.Noise
+	(*Scale)(nil),            // 22: tallyboard.v1.Scale
+	(*Grouping)(nil),         // 23: tallyboard.v1.Grouping
+	(*Sample)(nil),           // 24: tallyboard.v1.Sample
+	(*SamplePart)(nil),       // 25: tallyboard.v1.SamplePart
+	(*Tick)(nil),             // 26: tallyboard.v1.Tick
+	(*Choose)(nil),           // 27: tallyboard.v1.Choose
+	(*Dealing)(nil),          // 28: tallyboard.v1.Dealing
+	(*Vouch)(nil),            // 29: tallyboard.v1.Vouch
+	(*OfferRef)(nil),         // 30: tallyboard.v1.OfferRef
+	(*ProofDue)(nil),         // 31: tallyboard.v1.ProofDue
+	(*Sampling)(nil),         // 32: tallyboard.v1.Sampling
+	(*ResultCommitment)(nil), // 33: tallyboard.v1.ResultCommitment
+	(*CoinAnswer)(nil),       // 34: tallyboard.v1.CoinAnswer
+	(*Coin)(nil),             // 35: tallyboard.v1.Coin
+	(*TwoCommitments)(nil),   // 36: tallyboard.v1.TwoCommitments
+	(*ReportRef)(nil),        // 37: tallyboard.v1.ReportRef
+	(*ShareRef)(nil),         // 38: tallyboard.v1.ShareRef
+	(*Decryption)(nil),       // 39: tallyboard.v1.Decryption
+	(*Enrol)(nil),            // 40: tallyboard.v1.Enrol
+	(*Working)(nil),          // 41: tallyboard.v1.Working
+	(*Unreachable)(nil),      // 42: tallyboard.v1.Unreachable
+	(*Invite)(nil),           // 43: tallyboard.v1.Invite
+	(*Open)(nil),             // 44: tallyboard.v1.Open
+	(*Submission)(nil),       // 45: tallyboard.v1.Submission
+	(*Bins)(nil),             // 46: tallyboard.v1.Bins
+	(*Consent)(nil),          // 47: tallyboard.v1.Consent
+	(*Policy)(nil),           // 48: tallyboard.v1.Policy
+	(*JobSpec)(nil),          // 49: tallyboard.v1.JobSpec
+	(*Stop)(nil),             // 50: tallyboard.v1.Stop
+	(*Report)(nil),           // 51: tallyboard.v1.Report
+	(*Share)(nil),            // 52: tallyboard.v1.Share
+	(*ShareSet)(nil),         // 53: tallyboard.v1.ShareSet
 }
 var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	4,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
@@ -4476,58 +4645,59 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	8,  // 4: tallyboard.v1.Handover.endorsements:type_name -> tallyboard.v1.Endorsement
 	10, // 5: tallyboard.v1.Entry.approve:type_name -> tallyboard.v1.Approval
 	10, // 6: tallyboard.v1.Entry.withdraw:type_name -> tallyboard.v1.Approval
-	27, // 7: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
-	28, // 8: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
-	39, // 9: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
-	40, // 10: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
-	42, // 11: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
-	43, // 12: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
-	46, // 13: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
-	48, // 14: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
-	49, // 15: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
-	16, // 16: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
+	28, // 7: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
+	29, // 8: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
+	40, // 9: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
+	41, // 10: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
+	43, // 11: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
+	44, // 12: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
+	47, // 13: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
+	49, // 14: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
+	50, // 15: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
+	17, // 16: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
 	13, // 17: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
-	25, // 18: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
-	24, // 19: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
-	26, // 20: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
-	41, // 21: tallyboard.v1.Entry.unreachable:type_name -> tallyboard.v1.Unreachable
-	35, // 22: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
+	26, // 18: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
+	25, // 19: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
+	27, // 20: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
+	42, // 21: tallyboard.v1.Entry.unreachable:type_name -> tallyboard.v1.Unreachable
+	36, // 22: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
 	3,  // 23: tallyboard.v1.Entry.false_coin_share:type_name -> tallyboard.v1.Signed
 	11, // 24: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
 	4,  // 25: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
-	19, // 26: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
+	20, // 26: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
 	6,  // 27: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
-	15, // 28: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
+	16, // 28: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
 	12, // 29: tallyboard.v1.Motion.set_aside:type_name -> tallyboard.v1.SetAside
-	14, // 30: tallyboard.v1.Motion.switch_rules:type_name -> tallyboard.v1.RulesSwitch
-	0,  // 31: tallyboard.v1.SetAside.grounds:type_name -> tallyboard.v1.Grounds
-	17, // 32: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
-	17, // 33: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
-	1,  // 34: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
-	21, // 35: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
-	23, // 36: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
-	22, // 37: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
-	20, // 38: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
-	29, // 39: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
-	36, // 40: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
-	36, // 41: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
-	38, // 42: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
-	37, // 43: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
-	3,  // 44: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
-	30, // 45: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
-	3,  // 46: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
-	3,  // 47: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
-	4,  // 48: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	45, // 49: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
-	47, // 50: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	2,  // 51: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	34, // 52: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
-	3,  // 53: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	15, // 30: tallyboard.v1.Motion.switch_rules:type_name -> tallyboard.v1.RulesSwitch
+	14, // 31: tallyboard.v1.Motion.amend_challenge:type_name -> tallyboard.v1.Amendment
+	0,  // 32: tallyboard.v1.SetAside.grounds:type_name -> tallyboard.v1.Grounds
+	18, // 33: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
+	18, // 34: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
+	1,  // 35: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
+	22, // 36: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
+	24, // 37: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
+	23, // 38: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
+	21, // 39: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
+	30, // 40: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
+	37, // 41: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
+	37, // 42: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
+	39, // 43: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
+	38, // 44: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
+	3,  // 45: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
+	31, // 46: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
+	3,  // 47: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
+	3,  // 48: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
+	4,  // 49: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
+	46, // 50: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
+	48, // 51: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	2,  // 52: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	35, // 53: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
+	3,  // 54: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }
@@ -4564,8 +4734,10 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Motion_Revoke)(nil),
 		(*Motion_SetAside)(nil),
 		(*Motion_SwitchRules)(nil),
+		(*Motion_AmendChallenge)(nil),
 	}
-	file_tallyboard_v1_entry_proto_msgTypes[24].OneofWrappers = []any{
+	file_tallyboard_v1_entry_proto_msgTypes[11].OneofWrappers = []any{}
+	file_tallyboard_v1_entry_proto_msgTypes[25].OneofWrappers = []any{
 		(*Dealing_Deal)(nil),
 		(*Dealing_Review)(nil),
 	}
@@ -4575,7 +4747,7 @@ func file_tallyboard_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_entry_proto_rawDesc), len(file_tallyboard_v1_entry_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

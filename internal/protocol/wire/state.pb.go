@@ -1344,6 +1344,9 @@ type Challenge struct {
 	Open          bool                   `protobuf:"varint,3,opt,name=open,proto3" json:"open,omitempty"`
 	Teams         uint32                 `protobuf:"varint,4,opt,name=teams,proto3" json:"teams,omitempty"` // how many are invited
 	Closed        bool                   `protobuf:"varint,30,opt,name=closed,proto3" json:"closed,omitempty"`
+	Withdrawn     bool                   `protobuf:"varint,120,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"` // it is then closed too
+	Amended       []*Moment              `protobuf:"bytes,121,rep,name=amended,proto3" json:"amended,omitempty"`      // when each amendment passed
+	Approvers     []string               `protobuf:"bytes,122,rep,name=approvers,proto3" json:"approvers,omitempty"`  // hospitals without whose approval no team joins
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1411,6 +1414,27 @@ func (x *Challenge) GetClosed() bool {
 		return x.Closed
 	}
 	return false
+}
+
+func (x *Challenge) GetWithdrawn() bool {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return false
+}
+
+func (x *Challenge) GetAmended() []*Moment {
+	if x != nil {
+		return x.Amended
+	}
+	return nil
+}
+
+func (x *Challenge) GetApprovers() []string {
+	if x != nil {
+		return x.Approvers
+	}
+	return nil
 }
 
 // Panel is the hospitals enrolled for one use of their records, and the history of
@@ -1995,8 +2019,9 @@ type Team struct {
 	Card          *Card                  `protobuf:"bytes,1,opt,name=card,proto3" json:"card,omitempty"`
 	Challenges    []string               `protobuf:"bytes,2,rep,name=challenges,proto3" json:"challenges,omitempty"`
 	Day           uint32                 `protobuf:"varint,3,opt,name=day,proto3" json:"day,omitempty"`
-	Used          uint32                 `protobuf:"varint,4,opt,name=used,proto3" json:"used,omitempty"`     // on that day
-	Latest        uint64                 `protobuf:"varint,5,opt,name=latest,proto3" json:"latest,omitempty"` // its newest submission's tally
+	Used          uint32                 `protobuf:"varint,4,opt,name=used,proto3" json:"used,omitempty"`      // on that day
+	Latest        uint64                 `protobuf:"varint,5,opt,name=latest,proto3" json:"latest,omitempty"`  // its newest submission's tally
+	Joined        []string               `protobuf:"bytes,120,rep,name=joined,proto3" json:"joined,omitempty"` // the challenges to which it has submitted
 	LatestJob     []byte                 `protobuf:"bytes,20,opt,name=latest_job,json=latestJob,proto3" json:"latest_job,omitempty"`
 	JobsDay       uint32                 `protobuf:"varint,21,opt,name=jobs_day,json=jobsDay,proto3" json:"jobs_day,omitempty"`
 	JobsUsed      uint32                 `protobuf:"varint,22,opt,name=jobs_used,json=jobsUsed,proto3" json:"jobs_used,omitempty"` // on that day
@@ -2069,6 +2094,13 @@ func (x *Team) GetLatest() uint64 {
 		return x.Latest
 	}
 	return 0
+}
+
+func (x *Team) GetJoined() []string {
+	if x != nil {
+		return x.Joined
+	}
+	return nil
 }
 
 func (x *Team) GetLatestJob() []byte {
@@ -4293,13 +4325,16 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"#\n" +
 	"\aBacklog\x12\x18\n" +
-	"\amotions\x18\x01 \x01(\rR\amotions\"\x9c\x01\n" +
+	"\amotions\x18\x01 \x01(\rR\amotions\"\x89\x02\n" +
 	"\tChallenge\x120\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1c.tallyboard.v1.ChallengeSpecR\x04spec\x12\x1b\n" +
 	"\tkey_epoch\x18\x02 \x01(\rR\bkeyEpoch\x12\x12\n" +
 	"\x04open\x18\x03 \x01(\bR\x04open\x12\x14\n" +
 	"\x05teams\x18\x04 \x01(\rR\x05teams\x12\x16\n" +
-	"\x06closed\x18\x1e \x01(\bR\x06closed\"\xde\x01\n" +
+	"\x06closed\x18\x1e \x01(\bR\x06closed\x12\x1c\n" +
+	"\twithdrawn\x18x \x01(\bR\twithdrawn\x12/\n" +
+	"\aamended\x18y \x03(\v2\x15.tallyboard.v1.MomentR\aamended\x12\x1c\n" +
+	"\tapprovers\x18z \x03(\tR\tapprovers\"\xde\x01\n" +
 	"\x05Panel\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12)\n" +
 	"\x05seats\x18\x02 \x03(\v2\x13.tallyboard.v1.SeatR\x05seats\x12)\n" +
@@ -4349,7 +4384,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\boverruns\x18d \x03(\x04R\boverruns\x12\x1d\n" +
 	"\n" +
 	"overrun_ms\x18e \x01(\rR\toverrunMs\x12+\n" +
-	"\x11overrun_proposers\x18f \x03(\rR\x10overrunProposers\"\xc6\x02\n" +
+	"\x11overrun_proposers\x18f \x03(\rR\x10overrunProposers\"\xde\x02\n" +
 	"\x04Team\x12'\n" +
 	"\x04card\x18\x01 \x01(\v2\x13.tallyboard.v1.CardR\x04card\x12\x1e\n" +
 	"\n" +
@@ -4357,7 +4392,8 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"challenges\x12\x10\n" +
 	"\x03day\x18\x03 \x01(\rR\x03day\x12\x12\n" +
 	"\x04used\x18\x04 \x01(\rR\x04used\x12\x16\n" +
-	"\x06latest\x18\x05 \x01(\x04R\x06latest\x12\x1d\n" +
+	"\x06latest\x18\x05 \x01(\x04R\x06latest\x12\x16\n" +
+	"\x06joined\x18x \x03(\tR\x06joined\x12\x1d\n" +
 	"\n" +
 	"latest_job\x18\x14 \x01(\fR\tlatestJob\x12\x19\n" +
 	"\bjobs_day\x18\x15 \x01(\rR\ajobsDay\x12\x1b\n" +
@@ -4704,53 +4740,54 @@ var file_tallyboard_v1_state_proto_depIdxs = []int32{
 	0,  // 12: tallyboard.v1.Party.role:type_name -> tallyboard.v1.Role
 	18, // 13: tallyboard.v1.Ballot.withdrawals:type_name -> tallyboard.v1.Withdrawals
 	59, // 14: tallyboard.v1.Challenge.spec:type_name -> tallyboard.v1.ChallengeSpec
-	22, // 15: tallyboard.v1.Panel.seats:type_name -> tallyboard.v1.Seat
-	23, // 16: tallyboard.v1.Panel.cells:type_name -> tallyboard.v1.Cell
-	23, // 17: tallyboard.v1.Panel.patches:type_name -> tallyboard.v1.Cell
-	58, // 18: tallyboard.v1.Hospital.card:type_name -> tallyboard.v1.Card
-	27, // 19: tallyboard.v1.Hospital.duties:type_name -> tallyboard.v1.Duty
-	58, // 20: tallyboard.v1.Team.card:type_name -> tallyboard.v1.Card
-	31, // 21: tallyboard.v1.Team.entrants:type_name -> tallyboard.v1.Entrant
-	29, // 22: tallyboard.v1.Team.usages:type_name -> tallyboard.v1.Usage
-	41, // 23: tallyboard.v1.Final.sealed:type_name -> tallyboard.v1.Moment
-	37, // 24: tallyboard.v1.Agenda.offers:type_name -> tallyboard.v1.Offer
-	48, // 25: tallyboard.v1.Agenda.disputes:type_name -> tallyboard.v1.Dispute
-	60, // 26: tallyboard.v1.Agenda.next_rules:type_name -> tallyboard.v1.RulesSwitch
-	33, // 27: tallyboard.v1.Agenda.timetable:type_name -> tallyboard.v1.Appointment
-	35, // 28: tallyboard.v1.Agenda.rescoring:type_name -> tallyboard.v1.RescoreQueue
-	61, // 29: tallyboard.v1.Offer.submission:type_name -> tallyboard.v1.Signed
-	62, // 30: tallyboard.v1.Offer.proof:type_name -> tallyboard.v1.ProofDue
-	61, // 31: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
-	41, // 32: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
-	42, // 33: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
-	43, // 34: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
-	62, // 35: tallyboard.v1.Tally.proof:type_name -> tallyboard.v1.ProofDue
-	63, // 36: tallyboard.v1.Tally.sampling:type_name -> tallyboard.v1.Sampling
-	41, // 37: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
-	64, // 38: tallyboard.v1.Tally.grounds:type_name -> tallyboard.v1.Grounds
-	65, // 39: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
-	41, // 40: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
-	1,  // 41: tallyboard.v1.Job.stopped:type_name -> tallyboard.v1.Cause
-	41, // 42: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
-	41, // 43: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
-	41, // 44: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
-	45, // 45: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
-	46, // 46: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
-	47, // 47: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
-	0,  // 48: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
-	15, // 49: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
-	2,  // 50: tallyboard.v1.Lie.kind:type_name -> tallyboard.v1.Misconduct
-	41, // 51: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
-	66, // 52: tallyboard.v1.Lie.double_signing:type_name -> tallyboard.v1.DoubleSigning
-	61, // 53: tallyboard.v1.Lie.statements:type_name -> tallyboard.v1.Signed
-	63, // 54: tallyboard.v1.Row.sampling:type_name -> tallyboard.v1.Sampling
-	67, // 55: tallyboard.v1.Row.bins:type_name -> tallyboard.v1.Bins
-	3,  // 56: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	41, // 15: tallyboard.v1.Challenge.amended:type_name -> tallyboard.v1.Moment
+	22, // 16: tallyboard.v1.Panel.seats:type_name -> tallyboard.v1.Seat
+	23, // 17: tallyboard.v1.Panel.cells:type_name -> tallyboard.v1.Cell
+	23, // 18: tallyboard.v1.Panel.patches:type_name -> tallyboard.v1.Cell
+	58, // 19: tallyboard.v1.Hospital.card:type_name -> tallyboard.v1.Card
+	27, // 20: tallyboard.v1.Hospital.duties:type_name -> tallyboard.v1.Duty
+	58, // 21: tallyboard.v1.Team.card:type_name -> tallyboard.v1.Card
+	31, // 22: tallyboard.v1.Team.entrants:type_name -> tallyboard.v1.Entrant
+	29, // 23: tallyboard.v1.Team.usages:type_name -> tallyboard.v1.Usage
+	41, // 24: tallyboard.v1.Final.sealed:type_name -> tallyboard.v1.Moment
+	37, // 25: tallyboard.v1.Agenda.offers:type_name -> tallyboard.v1.Offer
+	48, // 26: tallyboard.v1.Agenda.disputes:type_name -> tallyboard.v1.Dispute
+	60, // 27: tallyboard.v1.Agenda.next_rules:type_name -> tallyboard.v1.RulesSwitch
+	33, // 28: tallyboard.v1.Agenda.timetable:type_name -> tallyboard.v1.Appointment
+	35, // 29: tallyboard.v1.Agenda.rescoring:type_name -> tallyboard.v1.RescoreQueue
+	61, // 30: tallyboard.v1.Offer.submission:type_name -> tallyboard.v1.Signed
+	62, // 31: tallyboard.v1.Offer.proof:type_name -> tallyboard.v1.ProofDue
+	61, // 32: tallyboard.v1.Tally.submission:type_name -> tallyboard.v1.Signed
+	41, // 33: tallyboard.v1.Tally.saved:type_name -> tallyboard.v1.Moment
+	42, // 34: tallyboard.v1.Tally.seal:type_name -> tallyboard.v1.Seal
+	43, // 35: tallyboard.v1.Tally.result:type_name -> tallyboard.v1.Result
+	62, // 36: tallyboard.v1.Tally.proof:type_name -> tallyboard.v1.ProofDue
+	63, // 37: tallyboard.v1.Tally.sampling:type_name -> tallyboard.v1.Sampling
+	41, // 38: tallyboard.v1.Tally.dropped:type_name -> tallyboard.v1.Moment
+	64, // 39: tallyboard.v1.Tally.grounds:type_name -> tallyboard.v1.Grounds
+	65, // 40: tallyboard.v1.Job.spec:type_name -> tallyboard.v1.JobSpec
+	41, // 41: tallyboard.v1.Job.started:type_name -> tallyboard.v1.Moment
+	1,  // 42: tallyboard.v1.Job.stopped:type_name -> tallyboard.v1.Cause
+	41, // 43: tallyboard.v1.Job.ended:type_name -> tallyboard.v1.Moment
+	41, // 44: tallyboard.v1.Seal.at:type_name -> tallyboard.v1.Moment
+	41, // 45: tallyboard.v1.Result.at:type_name -> tallyboard.v1.Moment
+	45, // 46: tallyboard.v1.Progress.candidates:type_name -> tallyboard.v1.Candidate
+	46, // 47: tallyboard.v1.Progress.claims:type_name -> tallyboard.v1.Claim
+	47, // 48: tallyboard.v1.Progress.accusations:type_name -> tallyboard.v1.Accusation
+	0,  // 49: tallyboard.v1.Accusation.role:type_name -> tallyboard.v1.Role
+	15, // 50: tallyboard.v1.Lie.liar:type_name -> tallyboard.v1.Party
+	2,  // 51: tallyboard.v1.Lie.kind:type_name -> tallyboard.v1.Misconduct
+	41, // 52: tallyboard.v1.Lie.at:type_name -> tallyboard.v1.Moment
+	66, // 53: tallyboard.v1.Lie.double_signing:type_name -> tallyboard.v1.DoubleSigning
+	61, // 54: tallyboard.v1.Lie.statements:type_name -> tallyboard.v1.Signed
+	63, // 55: tallyboard.v1.Row.sampling:type_name -> tallyboard.v1.Sampling
+	67, // 56: tallyboard.v1.Row.bins:type_name -> tallyboard.v1.Bins
+	3,  // 57: tallyboard.v1.Refusal.reason:type_name -> tallyboard.v1.Reason
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_state_proto_init() }

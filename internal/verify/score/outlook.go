@@ -37,7 +37,7 @@ func OutlookOf(spec *wire.ChallengeSpec, records uint64, shares []float64) Outlo
 	case sample == 0 || sample >= records:
 		return Outlook{Words: "Inference is proved exactly, on every record, wherever such a proof fits in a report."}
 	}
-	sampling, tries := ledger.SamplingFor(spec, records, sample), triesIn(spec)
+	sampling, tries := ledger.SamplingFor(spec, records, sample), triesIn(spec, spec.ClosesMs)
 	shareAt := func(stride uint32) float64 {
 		return float64(inference.Bound(int(stride), 1, 0, uint64(tries))) / float64(records)
 	}

@@ -51,16 +51,17 @@ const usualSubmissions = 600
 
 // triesIn returns how many scores one team can have on a challenge's open board. A hospital can
 // have any submission scored twice, by staying away from the first tally.
-func triesIn(spec *wire.ChallengeSpec) int { return 2 * submissionsIn(spec) }
+// closesMs is the close that held when the score was submitted.
+func triesIn(spec *wire.ChallengeSpec, closesMs int64) int { return 2 * submissionsIn(spec, closesMs) }
 
-func submissionsIn(spec *wire.ChallengeSpec) int {
+func submissionsIn(spec *wire.ChallengeSpec, closesMs int64) int {
 	if spec.Noise != nil {
 		return int(spec.Noise.ScoresPerTeam)
 	}
-	if spec.OpensMs == 0 || spec.ClosesMs == 0 {
+	if spec.OpensMs == 0 || closesMs == 0 {
 		return usualSubmissions
 	}
-	return ledger.DailyQuota * int(1+ledger.Day(spec.ClosesMs)-ledger.Day(spec.OpensMs))
+	return ledger.DailyQuota * int(1+ledger.Day(closesMs)-ledger.Day(spec.OpensMs))
 }
 
 // addProof completes a score whose results are filled in.
@@ -77,7 +78,7 @@ func (s *Score) addProof(spec *wire.ChallengeSpec, panel *wire.Panel, sampling *
 		p.Words = fmt.Sprintf("Inference is proved exactly. Each hospital proved that its counts are this model's results on every record, %s in all.", grouped(s.Records))
 		return
 	}
-	p.Extent, p.Absent, p.Tries = Sampled, len(panel.Seats)-len(s.Hospitals), triesIn(spec)
+	p.Extent, p.Absent, p.Tries = Sampled, len(panel.Seats)-len(s.Hospitals), triesIn(spec, ledger.CloseAfter(spec, s.Saved.UnixMilli()))
 	if s.Final {
 		p.Tries = 1
 	}

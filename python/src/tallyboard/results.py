@@ -23,7 +23,7 @@ class Challenge:
     classes: tuple[str, ...]
     """With two, the second is the positive one."""
     rank_by: str
-    phase: Literal["upcoming", "open", "closed"]
+    phase: Literal["upcoming", "open", "closed", "withdrawn"]
     closes: datetime | None
     epsilon: float | None
     """The privacy budget that all its scores share, or None if they are exact counts."""
@@ -238,8 +238,9 @@ class Score(Result):
         extent = "but for its proofs of inference, which need the model" if unchecked else "in full"
         lines.append(str(self.privacy))
         lines.append(self.proof.words)
-        lines.append(f"The receipt is in {self.receipt}, and was checked {extent}. What it does not prove:")
-        return "\n".join(lines + [f"  - {limit}" for limit in self.not_proved])
+        lines.append(f"The receipt is in {self.receipt}, and was checked {extent}.")
+        lines.append("It does not prove everything, such as that the records are real: see .not_proved.")
+        return "\n".join(lines)
 
 
 def _figures(metrics: Json) -> dict[str, float]:

@@ -1,0 +1,84 @@
+package hospital
+
+import (
+	"context"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
+)
+
+// OwnResult is how a model did on this hospital's records alone, with no noise. It must never leave the hospital.
+type OwnResult struct {
+	Challenge string `json:"challenge"`
+	Team      string `json:"team"`
+	Title     string `json:"title,omitempty"`
+	Tally     uint64 `json:"tally"`
+	Final     bool   `json:"final"`
+	Records   uint64 `json:"records"`
+	RankBy    string `json:"rank_by"`
+	score.Result
+	Subgroups []score.Subgroup `json:"subgroups,omitempty"`
+}
+
+// OwnResults runs the models of some submissions on the enrolled records. It sends nothing but
+// requests for the models, and can run beside [Run].
+func OwnResults(ctx context.Context, cfg *Config, submissionIDs [][]byte) ([]*OwnResult, error) {
+	r, err := openRecounter(cfg)
+	if err != nil {
+		return nil, err
+	}
+	defer r.close()
+	results := make([]*OwnResult, len(submissionIDs))
+	for i, id := range submissionIDs {
+		results[i], err = r.ownResult(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return results, nil
+}
+
+func (r *recounter) ownResult(ctx context.Context, submissionID []byte) (*OwnResult, error) {
+	form, err := r.readForm(ctx, submissionID)
+	if err != nil {
+		return nil, err
+	}
+	t := form.Tally
+	// A hospital that knew how the finalists fare on its records could choose whether to be in their cohort.
+	if t.Entered != 0 && t.Result == nil {
+		return nil, fmt.Errorf("the final of %s is blind until its scores are published; see \"tallyboard final show\"", form.Spec.Name)
+	}
+	submission, err := ledger.SubmissionOf(t)
+	if err != nil {
+		return nil, err
+	}
+	file, err := r.fetchModel(ctx, t)
+	if err != nil {
+		return nil, err
+	}
+	counts, err := r.recount(ctx, form, file)
+	if err != nil {
+		return nil, err
+	}
+	exact := withoutNoise(form.Spec)
+	alone := &wire.Panel{Seats: []*wire.Seat{{Hospital: r.name, Records: form.Enrolment.Records}}}
+	own, err := score.Of(exact, alone, &wire.Row{Tally: t.Number, Cohort: []uint32{0}, Bins: submission.Bins, Counts: counts[:ledger.Layout(exact).Decrypted()]})
+	if err != nil {
+		return nil, err
+	}
+	return &OwnResult{
+		Challenge: exact.Name, Team: t.Team, Title: submission.Title, Tally: t.Number, Final: t.Entered != 0,
+		Records: own.Records, RankBy: exact.RankBy, Result: own.Result, Subgroups: own.Subgroups,
+	}, nil
+}
+
+// withoutNoise returns terms under which a report's true counts can be read as a score.
+func withoutNoise(spec *wire.ChallengeSpec) *wire.ChallengeSpec {
+	exact := proto.CloneOf(spec)
+	exact.Noise = nil
+	return exact
+}

@@ -1,0 +1,21 @@
+package score
+
+import (
+	"math"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+)
+
+func TestTheBaselineIsTheScoreOfAModelThatIgnoresThePatient(t *testing.T) {
+	s := &Score{Result: Result{Matrix: [][]uint64{{10, 5, 5}, {7, 50, 3}, {1, 2, 17}}}}
+	constant, err := metrics.Compute([][]uint64{{0, 20, 0}, {0, 60, 0}, {0, 20, 0}}, nil, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{"accuracy", "balanced_accuracy", "macro_f1", "kappa"} {
+		if got, want := *s.Baseline(name), *constant.Named(name); math.Abs(got-want) > 1e-12 {
+			t.Errorf("%s: got %v, want %v", name, got, want)
+		}
+	}
+}

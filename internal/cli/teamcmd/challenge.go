@@ -111,6 +111,9 @@ func (c *challengeInfo) write(w io.Writer) {
 		fmt.Fprintf(w, "contact\t%s\n", c.Contact)
 	}
 	fmt.Fprintf(w, "a score\tcovers at least %d hospitals, and is ranked by %s\n", c.MinHospitals, c.RankBy)
+	if c.Threshold != 0 {
+		fmt.Fprintf(w, "threshold\t%s is predicted above a risk of %v, whatever a model's label\n", c.Classes[1], c.Threshold)
+	}
 	fmt.Fprintf(w, "a model\ttakes records of shape %v, in at most %d bytes and at a cost of at most %d\n",
 		model.TaskOf(c.spec).Shape, c.MaxModelBytes, c.MaxModelCost)
 	c.writeNoise(w)

@@ -64,7 +64,8 @@ func spellingsOf(names []string) spellings {
 }
 
 func (s spellings) find(text string) (index int, ok bool) {
-	if index, ok = s[text]; !ok {
+	index, ok = s[text]
+	if !ok {
 		// Data frames often hold whole numbers as floats.
 		index, ok = s[strings.TrimSuffix(text, ".0")]
 	}

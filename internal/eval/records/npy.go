@@ -50,14 +50,16 @@ func openArray(archive *zip.Reader, name string) (*array, error) {
 		return nil, fmt.Errorf("the array %q must hold plain numbers or text, in C order; convert it with astype and numpy.ascontiguousarray", name)
 	}
 	size, _ := strconv.Atoi(match[1][1:])
-	if a.kind = match[1][0]; a.kind == 'U' {
+	a.kind = match[1][0]
+	if a.kind == 'U' {
 		size *= 4
 	}
 	a.value = make([]byte, size)
 	values := 1
 	for text := range strings.SplitSeq(strings.TrimSuffix(match[2], ","), ", ") {
 		side, err := strconv.Atoi(text)
-		if values *= min(side, maxValues+1); err != nil || values > maxValues {
+		values *= min(side, maxValues+1)
+		if err != nil || values > maxValues {
 			return nil, fmt.Errorf("the array %q may hold %d values; use fewer records", name, maxValues)
 		}
 		a.shape = append(a.shape, side)

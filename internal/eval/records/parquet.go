@@ -152,7 +152,8 @@ func writeParquet(file io.Writer, s *Set) error {
 	}
 	texts := s.textColumns()
 	for _, c := range texts {
-		if fields[c.name] = parquet.String(); c.name != IDColumn {
+		fields[c.name] = parquet.String()
+		if c.name != IDColumn {
 			fields[c.name] = parquet.Encoded(parquet.String(), &parquet.RLEDictionary)
 		}
 	}

@@ -70,7 +70,8 @@ func (l Layout) partsOf(kind int) []int {
 func (l Layout) validateGroupings() error {
 	strata := 1
 	for _, size := range l.Groupings {
-		if strata *= min(size, MaxStrata+1); size < 2 || strata > MaxStrata {
+		strata *= min(size, MaxStrata+1)
+		if size < 2 || strata > MaxStrata {
 			return fmt.Errorf("a column has at least 2 subgroups, and the columns' numbers of them multiply to at most %d; use fewer", MaxStrata)
 		}
 	}

@@ -133,7 +133,8 @@ func Rank(scores []*score.Score, by string) []Group {
 			return cmp.Or(cmp.Compare(b.merit, a.merit), cmp.Compare(cmp.Or(a.Rescores, a.Tally), cmp.Or(b.Rescores, b.Tally)))
 		})
 		for i := range g.Scores {
-			if g.Scores[i].Rank = i + 1; i > 0 && g.Scores[i].merit == g.Scores[i-1].merit {
+			g.Scores[i].Rank = i + 1
+			if i > 0 && g.Scores[i].merit == g.Scores[i-1].merit {
 				g.Scores[i].Rank = g.Scores[i-1].Rank
 			}
 		}

@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
 	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
 )
@@ -22,6 +23,19 @@ func TestAKnownHistogramIsDrawnWhereItBelongs(t *testing.T) {
 		if pair[0] != pair[1] {
 			t.Errorf("the %s curve is %s, and not %s", name, pair[0], pair[1])
 		}
+	}
+}
+
+func TestARareOutcomeIsDrawnOverItsOwnRange(t *testing.T) {
+	bins := binningtest.Checked(0.02, binning.Between(0.004, 0.02, 0.04))
+	c := CurvesOf(metrics.CurvesOf([][]uint64{{9000, 900, 97, 0}, {18, 11, 3, 0}}, bins), bins)
+	for _, chart := range []*Chart{c.Calibration, c.Decision} {
+		if last := chart.XTicks[len(chart.XTicks)-1].Label; last != "5%" {
+			t.Errorf("%s runs to %s", chart.XLabel, last)
+		}
+	}
+	if len(c.Calibration.Dots) != 3 || len(c.ROC.Dots) != 1 || !strings.HasPrefix(c.ROC.Dots[0].Label, "Above a risk of 2%: sensitivity 9.4%") {
+		t.Errorf("the dots are %v and %v", c.Calibration.Dots, c.ROC.Dots)
 	}
 }
 

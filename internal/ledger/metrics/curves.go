@@ -88,7 +88,7 @@ func curvesOf(t *table) *Curves {
 }
 
 // reach returns the least of 1, 0.5, 0.2, 0.1 and so on, down to 0.001, that is above the risks of
-// 99% of the records and 90% of the positive ones, and above a clinical threshold.
+// 99% of the records and 90% of the positive ones, and well above a clinical threshold.
 func reach(t *table) float64 {
 	var records, positives, highest float64
 	for bin, count := range slices.Backward(t.columns) {
@@ -98,7 +98,7 @@ func reach(t *table) float64 {
 		}
 	}
 	if t.bins.Clinical {
-		highest = max(highest, float64(t.bins.Threshold))
+		highest = max(highest, 1.5*float64(t.bins.Threshold))
 	}
 	for _, top := range []float64{0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5} {
 		if top > highest {

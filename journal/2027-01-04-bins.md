@@ -36,6 +36,9 @@ was 0.0064: a weak logistic model with no scaler, whose graph says nothing of it
   can now search for an edge that is, and split the members. A series of basic operations has the same bits everywhere.
 - **Not tried:** a first tally to find the hospitals' own quantiles. It would need no sample, and would double the work and the privacy cost of every score.
 
+The trial adds little to a submission. `model check` on 4,096 made-up records took 0.07 to 0.11 s in all, on a busy machine. The benchmark makes
+its teams' bins with their models, before the clock starts, so its waits leave that out.
+
 ## Wrong guesses
 
 - Made-up records with independent features, and over half of the bins kept as insurance, missed on 5 of 60 models, by up to 0.058 in average

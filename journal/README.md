@@ -83,3 +83,4 @@ Figures are those of the day on which an entry was written. Start with the first
 | [2027-01-04-bins.md](2027-01-04-bins.md) | bins of risk that each submission brings, how near they come to scikit-learn, and files that claim gigabytes |
 | [2027-01-04-one-integer-model.md](2027-01-04-one-integer-model.md) | one integer model for networks, forests and images, which of 33 entries it proves, and its exact vector evaluator |
 | [2027-01-04-two-faced-models.md](2027-01-04-two-faced-models.md) | bounding how far a file can be from the integer model that is proved, and what that leaves open |
+| [2027-01-04-rescoring.md](2027-01-04-rescoring.md) | scoring a submission again once the hospitals that it left out are back |

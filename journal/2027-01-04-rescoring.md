@@ -22,6 +22,10 @@ The first rule was to wait until nobody is *absent*. The simulation then failed 
 hospital comes back only by delivering, and on a quiet board nothing asked it to. That would have been every board after its close. Now a stalled
 hospital lets one tally begin, which is what brings it back.
 
+That rule then failed in a run with a cheating hospital: one score of 32 never got its second. A liar counts as stalled, so it was handed a second tally, lied on that too,
+and was asked for it again for ever. With a sampled proof it cannot even tell the truth later, having had its one coin, and such a debt keeps a hospital out of
+new scores. Now no second tally begins while a hospital's last report was false, and one that it has lied on is no longer owed.
+
 ## Measured
 
 `churn.json` with its 40 hospitals, 480 arrivals and faults, but 4 members, 100,000 records and 10 reads a second, on four cores of a busy machine. With 12

@@ -81,9 +81,10 @@ func (s *step) beginRescoring() {
 	})
 }
 
-// mostRescoring returns how many of a queue's tallies may be under way: none while a hospital is silent. A stalled
-// one comes back only by delivering, so it allows one, or the queue would wait for ever on a board that has gone quiet.
-// The search begins at the seat that was silent last time, so a long absence costs each block one record.
+// mostRescoring returns how many of a queue's tallies may be under way: none while a hospital is silent, or its
+// last report was false, since each further lie would spoil a submission's only second tally. A stalled hospital
+// comes back only by delivering, so it allows one, or the queue would wait for ever on a board that has gone quiet.
+// The search begins at the seat that stopped it last time, so a long absence costs each block one record.
 func (s *step) mostRescoring(queue *wire.RescoreQueue) int {
 	spec, seats := s.specOf(queue.Panel), celled(panels.must(s.View, queue.Panel))
 	most := min(max(maxRescoringReports/len(seats), 1), maxRescoring)
@@ -91,7 +92,7 @@ func (s *step) mostRescoring(queue *wire.RescoreQueue) int {
 	for _, seat := range slices.Concat(seats[from:], seats[:from]) {
 		switch hospital, duty := s.seated(queue.Panel, seat); {
 		case hospital.Revoked:
-		case isSilent(hospital, spec, s.faulty):
+		case isSilent(hospital, spec, s.faulty) || duty.Barred:
 			queue.Away = seat
 			return 0
 		case Stalled(duty, spec, s.faulty):
@@ -102,7 +103,7 @@ func (s *step) mostRescoring(queue *wire.RescoreQueue) int {
 }
 
 // roomToRescore returns how many more tallies may begin to score again on a panel, where so many may be under way.
-// One on which a hospital has claimed an overrun takes no room, or that claim could stop the queue for good.
+// One on which a hospital has lied or claimed an overrun takes no room, or that could stop the queue for good.
 func (s *step) roomToRescore(panel string, room int) int {
 	if room == 0 {
 		return 0
@@ -112,7 +113,7 @@ func (s *step) roomToRescore(panel string, room int) int {
 		switch t := tallies.must(s.View, numberID(number)); {
 		case t.Rescores == 0 && t.Job == nil && awaited[number]:
 			busy++
-		case t.Rescores != 0 && (t.Panel == panel || awaited[number]) && len(progresses.edit(s.View, numberID(number)).Overran) == 0:
+		case t.Rescores != 0 && (t.Panel == panel || awaited[number]) && !s.isStuck(t):
 			room--
 		}
 		if busy > maxBusyToRescore {
@@ -120,6 +121,12 @@ func (s *step) roomToRescore(panel string, room int) int {
 		}
 	}
 	return room
+}
+
+// isStuck reports whether a tally lacks a report that it may never get.
+func (s *step) isStuck(t *wire.Tally) bool {
+	progress := progresses.edit(s.View, numberID(t.Number))
+	return len(progress.Overran) > 0 || slices.ContainsFunc(progress.Accusations, func(a *wire.Accusation) bool { return len(a.Accusers) > s.faulty })
 }
 
 // rescore begins the second tally of a submission, unless that could cover no more records, its team has

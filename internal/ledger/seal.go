@@ -92,7 +92,11 @@ func (s *step) seal(t *wire.Tally) bool {
 	}
 	if progress.Held = err != nil; progress.Held {
 		// One whose report was false owes nothing now, and this tally cannot do without it.
-		s.ask(t)
+		// A second score does not ask again. The liar may have used up its one coin for the tally,
+		// and a debt that it cannot pay would keep it out of every later score.
+		if t.Rescores == 0 {
+			s.ask(t)
+		}
 		return false
 	}
 	remember(panel, history)

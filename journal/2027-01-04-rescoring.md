@@ -25,6 +25,8 @@ hospital lets one tally begin, which is what brings it back.
 That rule then failed in a run with a cheating hospital: one score of 32 never got its second. A liar counts as stalled, so it was handed a second tally, lied on that too,
 and was asked for it again for ever. With a sampled proof it cannot even tell the truth later, having had its one coin, and such a debt keeps a hospital out of
 new scores. Now no second tally begins while a hospital's last report was false, and one that it has lied on is no longer owed.
+The same run then left none behind. In another, a hospital began to cheat while the queue was moving, and 7 scores of 80 stayed ranked apart. That fits the eight
+tallies that can be under way, which a liar can spoil until it is revoked.
 
 ## Measured
 

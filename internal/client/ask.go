@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
@@ -115,6 +116,10 @@ func judge[R, T any](r reply[R], check func(R) (T, error)) (value T, err error) 
 	}
 	if value, err = check(r.answer); err == nil {
 		return value, nil
+	}
+	// Asking on would not help if more than f members say this, so it counts as a refusal.
+	if errors.Is(err, checkpoint.ErrOtherConsortium) {
+		return value, &wire.Refusal{Reason: wire.Reason_REASON_BAD_SIGNATURE, Message: "the members sign for another consortium than the trust file's; get the trust file again"}
 	}
 	if absent, ok := err.(*wire.Refusal); ok && absent.Reason == wire.Reason_REASON_NOT_FOUND {
 		return value, absent

@@ -201,13 +201,18 @@ type door struct {
 
 // deliver sends one report on a stream of its own, and returns the member's verdict.
 func (d door) deliver(ctx context.Context, report []byte) error {
+	return d.request(ctx, &wire.Request{Is: &wire.Request_Report{Report: report}})
+}
+
+// request is deliver for anything that a hospital can ask of a member.
+func (d door) request(ctx context.Context, request *wire.Request) error {
 	stream, err := d.link.Open(ctx, link.RequestsStream)
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
 	answers := new(wire.Answers)
-	err = stream.Send(&wire.Request{Is: &wire.Request_Report{Report: report}})
+	err = stream.Send(request)
 	for err == nil && len(answers.Answers) == 0 {
 		err = stream.Receive(answers)
 	}

@@ -142,6 +142,38 @@ func TestAHospitalThatRestartsGetsTheSameCoin(t *testing.T) {
 	}
 }
 
+// A hospital keeps a tally open until a member has fallen so far behind that it restores a snapshot.
+// Were that to make it forget, a hospital could wait for as many coins as it liked.
+func TestASnapshotGivesNoSecondCoin(t *testing.T) {
+	k, given := sampledTask(5)
+	c := start(t, setup{tasks: []*task{given}})
+	key, member := c.keyOf(c.Hospitals[0]), c.Members[3]
+	c.Hospitals[0].Kill()
+	pending := c.submit(k.linear(1))
+	askForCoin := func(results string) (verdict error) {
+		commitment := key.Sign(c.Trust.ID, &wire.ResultCommitment{Tally: pending.tally, TallyId: pending.id, Digest: wire.Hash([]byte(results))})
+		door := c.doors(key)[3]
+		c.await(func() error {
+			verdict = door.request(c.ctx, &wire.Request{Is: &wire.Request_Commitment{Commitment: commitment}})
+			if link.Refusal(verdict).GetReason() == wire.Reason_REASON_CONFLICT {
+				return nil
+			}
+			return verdict
+		})
+		return verdict
+	}
+	ok(t, askForCoin("first"))
+
+	member.Kill()
+	c.grow(140)
+	c.restart(member)
+	c.awaitLog(member, "the snapshot is restored")
+	if askForCoin("second") == nil {
+		t.Error("a member that kept its disk answered a second commitment")
+	}
+	ok(t, askForCoin("first"))
+}
+
 // A member sees exactly when each hospital asks for its coin, and when it reports. With a team's help, it
 // guesses that the hospital with a trait is the slowest, or the quickest, in either step.
 func TestTheCoinsRequestNamesNoHospital(t *testing.T) {

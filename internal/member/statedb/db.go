@@ -107,6 +107,10 @@ func (db *DB) Archive(first uint64, blocks [][]byte) error {
 // Values are the member's own, by name, and no part of the ledger's state. A nil value deletes one.
 type Values map[string][]byte
 
+// LastingPrefix begins the name of each value that neither the ledger nor a peer can give back.
+// A database that is restored from a snapshot takes those over from the one that it replaces.
+const LastingPrefix = "lasting/"
+
 // PutAll stores values, and syncs.
 func (db *DB) PutAll(values Values) error { return db.write(pebble.Sync, values.fill) }
 

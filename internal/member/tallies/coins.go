@@ -82,7 +82,8 @@ func (w *Worker) exposeCommitments(form *ledger.Form, first *firstCommitment, se
 }
 
 // commitments holds the first commitment from each seat, for the tallies that are still collecting.
-// Unlike the rest of a member's work it cannot be had again from the ledger or the peers, so it is on disk.
+// Unlike the rest of a member's work it cannot be had again from the ledger or the peers, so it is on disk,
+// and outlasts a snapshot.
 type commitments struct {
 	db *statedb.DB
 
@@ -96,7 +97,7 @@ type seatInTally struct {
 }
 
 const (
-	commitmentPrefix = "commitment/"
+	commitmentPrefix = statedb.LastingPrefix + "commitment/"
 	commitmentName   = commitmentPrefix + "%d/%d"
 )
 

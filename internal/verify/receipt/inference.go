@@ -60,6 +60,8 @@ func (c *check) inference() (string, error) {
 		return "", err
 	case (c.Tally.Proof == nil) != (c.Tally.Sampling == nil):
 		return "", errors.New("the tally says in one place that inference is proved, and in another that it is not")
+	case c.Tally.Proof != nil && !boundCovers(c.Tally.Sampling):
+		return "", errors.New("the tally's strides are not ones that the ledger's rule can give, so the score's bound would not hold")
 	case c.Tally.Proof == nil && c.spec.Inference == wire.Inference_INFERENCE_REQUIRED:
 		return "", errors.New("the challenge requires proofs of inference, and this score has none")
 	case c.Tally.Proof == nil:
@@ -70,4 +72,10 @@ func (c *check) inference() (string, error) {
 		return quorumsWord + "The receipt holds them, but the proofs were not checked here: that takes the model's file, which is the team's to share", nil
 	}
 	return fmt.Sprintf("the model's file gives the integer model that a quorum named, and each of the %d hospitals proved %s", len(c.Forms), claim), nil
+}
+
+// boundCovers reports whether a score's bound holds for these strides. It is worked out from the stride
+// behind the front, so the front must be sampled at least as densely.
+func boundCovers(sampling *wire.Sampling) bool {
+	return sampling.RareStride >= 1 && sampling.RareStride <= sampling.Stride
 }

@@ -39,6 +39,23 @@ func TestAShortReceiptSaysWhatItTakesOnTrust(t *testing.T) {
 	}
 }
 
+// A score's bound follows from the stride behind the front. With a sparser front, or a stride of 0, it would say
+// that no record can be misreported where hardly any was proved.
+func TestStridesThatTheBoundDoesNotCoverAreRefused(t *testing.T) {
+	for _, test := range []struct {
+		rest, front uint32
+		good        bool
+	}{{1, 1, true}, {50, 2, true}, {1, 1 << 24, false}, {0, 0, false}, {50, 0, false}} {
+		c := scored().Clone()
+		forgeTally(func(_ consortium, t *wire.Tally) {
+			t.Proof, t.Sampling = &wire.ProofDue{Cost: 1}, &wire.Sampling{Stride: test.rest, RareStride: test.front}
+		})(c)
+		if proved, err := verifyShort(c, c.ShortReceipt(1)); (err == nil) != test.good {
+			t.Errorf("with a stride of %d, and %d for the front: %+v, %v", test.rest, test.front, proved, err)
+		}
+	}
+}
+
 func TestAShortReceiptProvesTheDecryption(t *testing.T) {
 	addOne := func(c consortium) {
 		forgeTally(func(_ consortium, t *wire.Tally) { t.Result.Counts[len(t.Result.Counts)-1]++ })(c)

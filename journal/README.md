@@ -18,6 +18,7 @@ Figures are those of the day on which an entry was written. Start with the first
 | [arithmetic.md](arithmetic.md) | fast field arithmetic on processors without AVX-512 IFMA |
 | [inference-proof.md](inference-proof.md) | proving that the counts are the model's results: gnark measured, folding chosen, and what trees cost |
 | [2027-01-04-spot-check.md](2027-01-04-spot-check.md) | proving inference on a sample: the old engine against the new, no proof at enrolment, and a prover that cheats |
+| [2027-01-04-spot-check-review.md](2027-01-04-spot-check-review.md) | attacks on the spot check and the coin, a second verifier from the text alone, and the three flaws that they found |
 | [key-generation.md](key-generation.md) | a key with no dealer, from a record that anyone can replay |
 | [threshold.md](threshold.md) | why it takes 9 of the 12 members to open a sum |
 | [opening.md](opening.md) | combining shares, and finding the counts in them |

@@ -266,3 +266,9 @@ all 40 hospitals, and the longest wait was 15 s. Another 44 fresh seeds passed, 
 2027-01-04. `TestFloodsAreToldToWaitAndStarveNobody` failed once, on a machine under a load of 150: no model was ever told to try again. A member says that to
 a team's 61st model, but refuses every model outright once the team's 20 are saved. On the starved machine the 20 were saved first. The member was right,
 and the test depended on a race. It now pauses two of the four members until a model has been told to wait, and keeps every assertion.
+
+## A snapshot gave a hospital a second coin
+
+2027-01-04. A member kept the commitments that it had answered in the ledger's database, and restoring a snapshot replaces that database. So any member that fell
+128 blocks behind forgot them, with its disk whole. [A hostile reading](2027-01-04-spot-check-review.md) found it, by asking what else replaces the place where they are kept.
+They are now copied to the restored database before it takes over. `TestASnapshotGivesNoSecondCoin` failed before that, and passes after.

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -75,7 +76,7 @@ func (s *Score) addProof(spec *wire.ChallengeSpec, panel *wire.Panel, sampling *
 		return
 	case !ledger.IsSampled(sampling):
 		p.Extent = Exact
-		p.Words = fmt.Sprintf("Inference is proved exactly. Each hospital proved that its counts are this model's results on every record, %s in all.", grouped(s.Records))
+		p.Words = fmt.Sprintf("Inference is proved exactly. Each hospital proved that its counts are this model's results on every record, %s in all.", grouped(s.Records)) + s.noiseCaution()
 		return
 	}
 	p.Extent, p.Absent, p.Tries = Sampled, len(panel.Seats)-len(s.Hospitals), triesIn(spec, ledger.CloseAfter(spec, s.Saved.UnixMilli()))
@@ -94,7 +95,17 @@ func (s *Score) addProof(spec *wire.ChallengeSpec, panel *wire.Panel, sampling *
 		g.CouldMove = g.Metrics.Leeway(g.Matrix, most)
 	}
 	p.Misreported = min(p.Misreported, s.Records)
-	p.Words = s.sampleWords(spec)
+	p.Words = s.sampleWords(spec) + s.noiseCaution()
+}
+
+// noiseCaution is the sentence that follows a proof's words in a score with noise. A hospital proves only that its noise
+// is in range, and colluding hospitals' lies about it add up to more than the sample's bound.
+func (s *Score) noiseCaution() string {
+	if !s.Privacy.HasNoise() {
+		return ""
+	}
+	return fmt.Sprintf(" That is before the noise: each hospital that lies about its noise can move each count by up to %s more, though it cannot choose which way.",
+		grouped(privacy.Width(s.Privacy.Width).Mean()))
 }
 
 func (s *Score) sampleWords(spec *wire.ChallengeSpec) string {

@@ -45,6 +45,28 @@ func TestAScoreSaysHowMuchOfItIsProved(t *testing.T) {
 	}
 }
 
+// A proof covers the counts before their noise. Hospitals that lie about that can move a figure far more than the sample lets them.
+func TestAProvedScoreSaysThatItsNoiseIsOnlyBounded(t *testing.T) {
+	panel := &wire.Panel{Seats: []*wire.Seat{{Records: 2_000_000}}}
+	for _, stride := range []uint32{1, 250} {
+		for _, width := range []uint32{0, 63} {
+			spec := &wire.ChallengeSpec{Classes: []string{"no", "yes"}, RankBy: "accuracy"}
+			if width != 0 {
+				spec.Noise = &wire.Noise{Budget: 1e9, Delta: 1e-6, ScoresPerTeam: 600}
+			}
+			s, err := Of(spec, panel, &wire.Row{
+				Cohort: []uint32{0}, Counts: []uint64{1_900_000, 80_000, 5000, 15_000}, NoiseWidth: width, Sampling: &wire.Sampling{Stride: stride, RareStride: stride},
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if strings.Contains(s.Proof.Words, "each hospital that lies about its noise can move each count by up to 252") != (width != 0) {
+				t.Errorf("with a width of %d: %s", width, s.Proof.Words)
+			}
+		}
+	}
+}
+
 func TestAnOrganiserIsWarnedOfASmallSample(t *testing.T) {
 	for _, c := range []struct {
 		sample  uint32

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/consensus"
-	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -28,9 +27,8 @@ const (
 	slackPart    = 8
 	longestSlack = time.Second
 
-	// A starved member takes no submission while this many tallies are in the queue, or twice as many
-	// if its team has none among them. Each has a client waiting, and those are not free.
-	starvedQueue = 128
+	// longQueue is the length from which the repair loop leaves the queue's tallies alone.
+	longQueue = 128
 	// longestQueue bounds the tallies that one challenge has collecting, whatever holds them up.
 	longestQueue = 2000
 
@@ -42,7 +40,8 @@ const (
 // Blocks, vouches and polls cost the same however little they carry, run as often as they can, and
 // go before checking and models (see yield). On a machine that is full they would take all of it.
 // So a member watches what is left for checking, and when that is too little it does those things
-// less often, keeps hospitals to the oldest tallies, and takes less work.
+// less often, and keeps hospitals to the oldest tallies. It goes on saving submissions, which costs little
+// and is what a team needs before a deadline.
 // Its zero value is ready, and it is safe for concurrent use.
 type load struct {
 	mu     sync.Mutex
@@ -87,7 +86,7 @@ func (l *load) follow(v *ledger.View, agenda *wire.Agenda) error {
 	defer l.mu.Unlock()
 	l.window.advance(queue, agenda.Tallies, l.starved())
 	l.queue, l.waited, l.queued = len(queue), waited, nil
-	if len(queue) >= starvedQueue {
+	if len(queue) >= longQueue {
 		l.queued = slices.Sorted(slices.Values(queue))
 	}
 	if len(agenda.Collecting) < longestQueue {
@@ -141,29 +140,15 @@ func (l *load) slack() (own, most time.Duration) {
 
 // room returns nil if a new submission may join the queue, and otherwise says when to try again.
 // Nothing that another member has taken is turned away, and nothing saved is ever dropped.
-func (l *load) room(panel string, teamWaits bool) error {
+func (l *load) room(panel string) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	full := l.starved() && (l.queue >= 2*starvedQueue || l.queue >= starvedQueue && teamWaits)
-	if !full && l.panels[panel] < longestQueue {
+	if l.panels[panel] < longestQueue {
 		return nil
 	}
 	// Well before the queue could run dry.
 	retry := min(max(l.waited/2, time.Second), longestRetry)
 	return link.Busy(fmt.Sprintf("%d submissions are waiting to be scored, and this one is not saved yet", max(l.queue, l.panels[panel])), retry)
-}
-
-// checkRoom turns a new submission away while the queue is full.
-func (w *Worker) checkRoom(request *ledger.Request) error {
-	var teamWaits bool
-	if latest := request.Team.Latest; latest != 0 {
-		t, err := replica.Get(w.Replica, func(v *ledger.View) (*wire.Tally, error) { return v.Tally(latest) })
-		if err != nil {
-			return err
-		}
-		teamWaits = t.Seal == nil
-	}
-	return w.load.room(ledger.TestPanel(request.Submission.Challenge), teamWaits)
 }
 
 // ease hands the slack to each part that has a fixed cost. A read crosses the mesh twice, so that gets least.

@@ -89,25 +89,21 @@ func TestAWaitForAnAbsentHospitalHoldsNoOtherBack(t *testing.T) {
 
 func TestOnlyAFullQueueTurnsSubmissionsAway(t *testing.T) {
 	for _, c := range []struct {
-		what               string
-		starved, teamWaits bool
-		queue              int
-		panels             map[string]int
-		busy               bool
+		what          string
+		starved, busy bool
+		panels        map[string]int
 	}{
-		{"a long queue on a machine with room", false, true, longestQueue - 1, nil, false},
-		{"a short queue on a starved one", true, true, starvedQueue - 1, nil, false},
-		{"a team that is in the queue already", true, true, starvedQueue, nil, true},
-		{"a team that is not", true, false, starvedQueue, nil, false},
-		{"any team, in the end", true, false, 2 * starvedQueue, nil, true},
-		{"the longest queue", false, false, longestQueue, map[string]int{"ours": longestQueue}, true},
-		{"another challenge's", false, true, longestQueue, map[string]int{"theirs": longestQueue}, false},
+		{"a long queue on a machine with room", false, false, map[string]int{"ours": longestQueue - 1}},
+		{"a long queue on a starved one", true, false, map[string]int{"ours": longestQueue - 1}},
+		{"the longest queue", false, true, map[string]int{"ours": longestQueue}},
+		{"another challenge's", true, false, map[string]int{"theirs": longestQueue}},
 	} {
-		l := &load{queue: c.queue, panels: c.panels, waited: time.Hour}
-		if l.checked(time.Second, 3*time.Second); c.starved {
+		l := &load{panels: c.panels, waited: time.Hour}
+		l.checked(time.Second, 3*time.Second)
+		if c.starved {
 			l.checked(time.Millisecond, time.Minute)
 		}
-		if retry := link.RetryAfter(l.room("ours", c.teamWaits)); retry > 0 != c.busy || retry > longestRetry {
+		if retry := link.RetryAfter(l.room("ours")); retry > 0 != c.busy || retry > longestRetry {
 			t.Errorf("%s: try again in %v", c.what, retry)
 		}
 		if own, most := l.slack(); own > 0 != c.starved || most != longestSlack {

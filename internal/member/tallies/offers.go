@@ -56,7 +56,7 @@ func (w *Worker) Admit(sent *wire.SubmitRequest, relayed bool) (*Offer, error) {
 		return o, nil
 	}
 	if !relayed {
-		if err := w.checkRoom(request); err != nil {
+		if err := w.load.room(ledger.TestPanel(request.Submission.Challenge)); err != nil {
 			return nil, err
 		}
 	}

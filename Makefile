@@ -7,9 +7,9 @@ VENV := .cache/venv
 .PHONY: build runtime venv test lint
 
 # bin/ is all that another machine needs: each program looks for its siblings and for lib/ beside itself.
-# -w leaves out the tables for debuggers, a quarter of each file. Stack traces and profiles do not need them.
+# -s and -w leave out the tables for debuggers, a quarter of each file. Stack traces and profiles do not need them.
 build: runtime verifier
-	go build -trimpath -ldflags=-w -o bin/ ./cmd/tallyboard...
+	go build -trimpath -ldflags='-s -w' -o bin/ ./cmd/tallyboard...
 
 .PHONY: demo bench
 demo: build

@@ -97,7 +97,7 @@ func TestATeamsProgramIsSmallAndBuildsForEverySystem(t *testing.T) {
 	for _, environment := range [][]string{nil, {"GOOS=darwin", "GOARCH=arm64", "CGO_ENABLED=0"}, {"GOOS=windows", "GOARCH=amd64", "CGO_ENABLED=0"}} {
 		program := filepath.Join(t.TempDir(), "tallyboard")
 		// These are the flags of "make build". The public package must build there too, so without cgo.
-		goTool(t, environment, "build", "-trimpath", "-ldflags=-w", "-buildvcs=false", "-o", program, module+"cmd/tallyboard")
+		goTool(t, environment, "build", "-trimpath", "-ldflags=-s -w", "-buildvcs=false", "-o", program, module+"cmd/tallyboard")
 		goTool(t, environment, "build", "-trimpath", strings.TrimSuffix(module, "/"))
 		info, err := os.Stat(program)
 		if err != nil {

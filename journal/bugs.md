@@ -112,7 +112,7 @@ schedule, with real resharing, overruled changes, liars replaced by liars, revoc
 the policies of that moment, and each hospital's account against the sums that it was in. After the fixes, 10,000 fresh
 schedules of each kind passed, with 9,667 handovers and 20,462 rounds among them.
 
-Tests that had been changed were read again by someone else. Two had lost something. A test's shared function took "replayed" for success without
+Tests that had been changed had a second, independent reading. Two had lost something. A test's shared function took "replayed" for success without
 looking, and now reads the ledger. And the assertion that a stranger cannot open a replica had to go, since a newcomer is one, but
 nothing had taken its place: `TestAStrangersReplicaCountsItselfForNothing` does.
 
@@ -131,7 +131,7 @@ that had not yet ended; a node now waits for that. The test of a full disk was i
 the small disks away before it stopped the nodes, and a member that voted in that gap logged a failure of consensus. It now stops
 each node first, and asserts all that it did before.
 
-## Changed tests, read by someone else
+## A second reading of changed tests
 
 | change | as strict as before? |
 | --- | --- |
@@ -149,7 +149,7 @@ We planted a bug by which a seal ignores patches if an earlier one in its block 
 checker passed all, and the new one failed 7. Two of those seeds are now always played, since the usual 200 never had such a seal.
 Then 10,000 fresh schedules passed, with 474 such seals among them, and so did 4,000 with handovers and training, with 493.
 
-A second reader then went through every change to a test or a checker since `164fc02`:
+A further reading then went through every change to a test or a checker since `164fc02`:
 
 | change | as strict as before? |
 | --- | --- |
@@ -259,7 +259,7 @@ The fresh seeds were 1316028776, 3914752227, 4258885520, 137488703, 2392287664, 
 On that same code, at `9c75cb3`, 23 virtual machines took 350 submissions from another new seed through the real partitions and losses of
 power described above, this time with all twelve members losing power in one step. Nothing was wrong, lost or broken, every score covered
 all 40 hospitals, and the longest wait was 15 s. Another 44 fresh seeds passed, each on 8 cores of its own, and the slowest drained in 15 s.
-`desk-faults.json` passed, and drained in 23 s. Someone else read the subgroups' change to `make test-final`: it only adds assertions.
+`desk-faults.json` passed, and drained in 23 s. A second reading of the subgroups' change to `make test-final` found that it only adds assertions.
 
 ## The flood test raced the quota
 

@@ -133,7 +133,7 @@ we had added two tests. The fifth checks a new patch on fewer cells than it shou
 
 ## A hostile review of patches
 
-Someone who had not written the rule attacked it, and found no leak. Times are from a shared 32-core machine with a load of about 80.
+A hostile reading of the rule found no leak. Times are from a shared 32-core machine with a load of about 80.
 
 **The search.** Each history's cells and patches went to `Exposed`, and to a new exact simplex in rationals (package `dominance`)
 that gives each hospital's greatest share. Their span holds every opened sum, so this asks more than the rule promises.

@@ -1,7 +1,7 @@
 # First use
 
-The guides' commands run in a test, but that test was written by someone who knew what to type. So a reader who had not seen
-the source took a fresh clone, as an ordinary user on Debian, and followed the README and the four guides, then gave
+The guides' commands run in a test, but that test was written with knowledge of what to type. So they were tried as a new user would,
+without the source: from a fresh clone, as an ordinary user on Debian. The trial followed the README and the four guides, then gave
 the commands wrong files, wrong flags and hostile names. The demo, the example, `pip install`, the pages, the checker, and the
 recovery of a member and a hospital from empty folders all worked the first time. So did the defences for names and titles.
 

@@ -2,7 +2,7 @@
 
 The benchmark's first verdict came from our own client. That client passes over a member that is stale or wrong, which is its
 job, and so hides just what a fault test is looking for. It also judged cohorts with the product's own `cohort.Exposed`. So
-the checker was written by someone who had not written the product, from the documents, and the product's code was read only
+the checker was written from the documents alone, and the product's code was read only
 afterwards, to plant bugs. [docs/promises.md](../docs/promises.md) has the result. All runs below were on a shared 32-core
 machine, at load averages from 200 to 1,400.
 
@@ -47,7 +47,7 @@ killed from outside. No run had anything wrong, lost or leaked. These five ran a
 
 All five are kept as tests. [slow-members.md](slow-members.md) has the causes of 16 to 19, and the fixes.
 
-Someone else read the correction for seed 13, and found it looser than it had to be. It added the time that a fault took to
+A second reading of the correction for seed 13 found it looser than it had to be. It added the time that a fault took to
 the second of slack, and that time included wiping or copying a disk after the kill. An outage now begins a second after the
 fault, as it first did, or when the process is gone if that is later.
 

@@ -1,6 +1,6 @@
 # A hostile reading of the proof of inference
 
-The proof of inference has had no peer review. So someone who had written none of it tried to break it, first from
+The proof of inference has had no peer review. So a hostile reading tried to break it, first from
 `docs/protocol.md`, `docs/models.md` and `docs/threat-model.md` alone. The findings were written down before any Go source
 was opened. This is one reader's check, and no substitute for that peer review. Figures are from a shared 32-core machine.
 

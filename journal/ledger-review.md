@@ -1,7 +1,7 @@
 # Reviewing and testing the ledger's rules
 
-The rules, receipts, links and replicas were first written without tests. Someone who had not written them then read them
-against the eleven rules, and wrote the tests. Every bug below was found by that reading. Each was then shown by running the
+The rules, receipts, links and replicas were first written without tests. A hostile reading then held them
+against the eleven rules, and the tests came from that. Every bug below was found by that reading. Each was then shown by running the
 new test against the old code. Neither the simulation nor the fuzzers have found one of their own so far.
 
 ## Bugs

@@ -1,7 +1,7 @@
 # A second reading of the protocol
 
-`docs/protocol.md` claims to be enough to write a verifier, and the row proof has had no peer review. So someone who had
-written neither built a verifier from the document, then attacked the text, and only then read the code. This is one
+`docs/protocol.md` claims to be enough to write a verifier, and the row proof has had no peer review. So a hostile
+review built a verifier from the document, then attacked the text, and only then read the code. This is one
 reader's check, and no substitute for that peer review. Figures are from a shared 32-core machine.
 
 ## A verifier from the document alone

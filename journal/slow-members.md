@@ -41,8 +41,8 @@ unless it needs a snapshot. The first block is left to consensus: while adopting
 
 ## Why adopting blocks is safe
 
-CometBFT calls adaptive sync experimental, and warns that a validator which votes while catching up may sign twice. Someone
-who had not written ours read it, and CometBFT 0.40.1, with that in mind. With block sync removed, the setting does no more
+CometBFT calls adaptive sync experimental, and warns that a validator which votes while catching up may sign twice. A hostile
+reading went through our code, and CometBFT 0.40.1, with that in mind. With block sync removed, the setting does no more
 than start consensus and the mempool at once.
 
 - **No undecided block gets in.** More than two thirds of the voters in the member's own state must have signed for that

@@ -23,7 +23,7 @@ pack "tallyboard-hospital-$here" bin/tallyboard bin/tallyboard-hospital bin/lib 
 pack "tallyboard-member-$here" bin/tallyboard bin/tallyboard-member deploy/systemd/tallyboard-member.service
 pack "tallyboard-lab-$here" bin/tallyboard bin/tallyboard-{hospital,member,lab} bin/lib workloads
 for target in darwin-arm64 darwin-amd64 windows-amd64; do
-	CGO_ENABLED=0 GOOS=${target%-*} GOARCH=${target#*-} go build -trimpath -ldflags=-w -o "$work/$target/" ./cmd/tallyboard
+	CGO_ENABLED=0 GOOS=${target%-*} GOARCH=${target#*-} go build -trimpath -ldflags='-s -w' -o "$work/$target/" ./cmd/tallyboard
 	pack "tallyboard-team-$target" "$work/$target"/*
 done
 

@@ -16,6 +16,7 @@ const (
 	provingEvery    = 3
 	exactEvery      = 4 // of those that prove
 	noiseEvery      = 2
+	privateEvery    = 2 // one in so many has a challenge with both proofs and noise, as a real one has by default
 	trainingEvery   = 2
 	hospitalsAtOnce = 3
 )
@@ -58,19 +59,28 @@ func Generate(seed int64) *Workload {
 		w.addWithin(hospitalsAtOnce, timed(rng, f))
 	}
 	w.addOtherWork(draw.Stream(seed, "generated proofs and training"))
-	w.addSampling(draw.Stream(seed, "generated samples"))
 	w.Challenges[1].Noise = draw.Stream(seed, "generated noise").IntN(noiseEvery) == 0
+	if rng := draw.Stream(seed, "generated proofs with noise"); rng.IntN(privateEvery) == 0 {
+		c := &w.Challenges[rng.IntN(len(w.Challenges))]
+		c.Noise, c.Ciphertexts = true, 24
+		w.prove(c)
+	}
+	w.addSampling(draw.Stream(seed, "generated samples"))
 	slices.SortStableFunc(w.Faults, func(a, b Fault) int { return int(10 * (a.At - b.At)) })
 	return w
 }
 
-// addOtherWork may have a challenge prove inference, and may add a training job. A proof costs
-// more than all else in a report, so that challenge gets fewer arrivals, and smaller trees are sent.
+// prove has a challenge prove inference. A proof costs more than all else in a report,
+// so that challenge gets fewer arrivals, and smaller trees are sent.
+func (w *Workload) prove(c *Challenge) {
+	c.ProveInference, c.Share = true, 0.125
+	w.Hospitals.Records, w.Models[1].Trees, w.Models[1].Depth = 4000, 3, 3
+}
+
+// addOtherWork may have a challenge prove inference, and may add a training job.
 func (w *Workload) addOtherWork(rng *rand.Rand) {
 	if rng.IntN(provingEvery) == 0 {
-		c := &w.Challenges[rng.IntN(len(w.Challenges))]
-		c.ProveInference, c.Share = true, 0.125
-		w.Hospitals.Records, w.Models[1].Trees, w.Models[1].Depth = 4000, 3, 3
+		w.prove(&w.Challenges[rng.IntN(len(w.Challenges))])
 	}
 	if rng.IntN(trainingEvery) == 0 {
 		w.Training = []Training{{At: Seconds(rng.IntN(generatedLength / 2)), Rounds: pick(rng, 5, 10, 20), Parameters: pick(rng, 9, 27, 60)}}

@@ -20,8 +20,9 @@ func TestGeneratedWorkloadsArePlayableAndWithinF(t *testing.T) {
 		if training += len(w.Training); w.Challenges[0].ProveInference || w.Challenges[1].ProveInference {
 			proving++
 		}
+		sampledWithNoise := slices.ContainsFunc(w.Challenges, func(c Challenge) bool { return c.Sample > 0 && c.Noise })
 		for _, f := range w.Faults {
-			seen[f.Do] = true
+			seen[f.Do] = seen[f.Do] || sampledWithNoise
 			hit := 0
 			for _, other := range w.Faults {
 				if !other.Who.IsHospital() && other.At <= f.At && f.At.Duration() < other.End() {
@@ -39,7 +40,7 @@ func TestGeneratedWorkloadsArePlayableAndWithinF(t *testing.T) {
 	}
 	for _, action := range slices.Concat(anyNode, memberLies, hospitalLies, samplingLies) {
 		if !seen[action] {
-			t.Errorf("no seed has %s", action)
+			t.Errorf("no seed has %s together with noise and proofs on a sample", action)
 		}
 	}
 }

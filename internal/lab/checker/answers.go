@@ -119,6 +119,7 @@ func (q *inquiry) checkBoard(p *Panel) {
 		if !proto.Equal(row.Sampling, t.Sampling) || (row.Sampling != nil) != (t.Proof != nil) {
 			q.broken(ProvedAsSaid, "row %d of %s says that inference was proved with the strides {%v}; its tally has {%v}, and proofs were due: %t", i, name, row.Sampling, t.Sampling, t.Proof != nil)
 		}
+		q.checkRow(row, t)
 		next := proto.CloneOf(boards[i])
 		extend(next, data)
 		boards, heights, listed[t.Number] = append(boards, next), append(heights, t.Result.At.GetHeight()), true
@@ -151,17 +152,32 @@ func (q *inquiry) checkScores() {
 		if t.Result == nil || q.Clear[idOf(t)] == nil {
 			continue
 		}
-		var sum []uint64
-		for _, hospital := range q.Ledger.cohortOf(t) {
-			counts := q.Clear[idOf(t)][hospital]
-			sum = append(sum, make([]uint64, max(0, len(counts)-len(sum)))...)
-			for i, n := range counts {
-				sum[i] += n
-			}
-		}
-		if !isSumWithNoise(t, sum) {
+		if !isSumWithNoise(t, q.sumInTheClear(t)) {
 			q.broken(ExactSum, "the counts of tally %d are not the sum, in the clear, over the hospitals that it names", t.Number)
 		}
+	}
+}
+
+// sumInTheClear returns the true counts of a sealed tally, or nil if it is not among those that were counted again.
+func (q *inquiry) sumInTheClear(t *wire.Tally) (sum []uint64) {
+	for _, hospital := range q.Ledger.cohortOf(t) {
+		counts := q.Clear[idOf(t)][hospital]
+		sum = append(sum, make([]uint64, max(0, len(counts)-len(sum)))...)
+		for i, n := range counts {
+			sum[i] += n
+		}
+	}
+	return sum
+}
+
+// checkRow holds what a row says of its bins and its noise against its tally.
+func (q *inquiry) checkRow(row *wire.Row, t *wire.Tally) {
+	submission := new(wire.Submission)
+	if proto.Unmarshal(t.Submission.GetPayload(), submission) != nil || !proto.Equal(row.Bins, submission.Bins) {
+		q.broken(OwnBins, "the row of tally %d has other bins than its team signed", t.Number)
+	}
+	if row.NoiseWidth != t.NoiseWidth || row.Spent != t.Seal.GetSpent() || !bytes.Equal(row.Coin, t.Result.Coin) {
+		q.broken(NoiseAsSaid, "the row of tally %d has another width, cost or coin than the tally", t.Number)
 	}
 }
 

@@ -43,11 +43,13 @@ func (h *History) Check() []Finding {
 		for _, p := range h.Ledger.Panels {
 			if q.checkCohorts(p); p.Name == testPanel(p.Spec.GetName()) {
 				q.checkBoard(p)
+				q.checkNoise(p)
 			}
 		}
 		q.checkScores()
 		q.checkProgress()
 		q.checkBacklog()
+		q.checkRescoringEnds()
 		q.checkJobsEnd()
 	}
 	return abridge(q.findings)

@@ -54,8 +54,9 @@ func TestEachBreachIsFoundAndNothingElse(t *testing.T) {
 			s.ask("m2", Receipt, 20, 9)
 		}, promises{WaitsWhileDown}},
 		"saved, then gone":          {func(s *scene) { s.Ledger.Tallies, s.panel.Rows = nil, nil }, promises{NeverLost, PublishesWhileUp, NoEarlyShare}},
-		"set aside by f+1":          {play: func(s *scene) { s.setAside(2) }},
-		"set aside by f":            {func(s *scene) { s.setAside(1) }, promises{NeverLost}},
+		"set aside by f+1":          {play: func(s *scene) { s.Schedule.Outside = s.at(20); s.setAside(2) }},
+		"set aside unasked":         {func(s *scene) { s.setAside(2) }, promises{NeverLost}},
+		"set aside by f":            {func(s *scene) { s.Schedule.Outside = s.at(20); s.setAside(1) }, promises{NeverLost}},
 		"saved, then moved":         {func(s *scene) { s.Calls[0].Tally.Number++ }, promises{NeverLost}},
 		"another checkpoint":        {func(s *scene) { s.ask("m0", Board, 9, 9); s.ask("m1", Board, 9, 9).Checkpoint.Root = hash() }, promises{OneOrder}},
 		"other blocks":              {func(s *scene) { s.ask("m0", Board, 9, 9); s.Ledger.Blocks[5].Proposer++ }, promises{OneOrder}},
@@ -166,6 +167,22 @@ func TestEachBreachIsFoundAndNothingElse(t *testing.T) {
 		"one that is again too narrow":   {func(s *scene) { s.rescore(s.narrow(), everyone[5:]) }, promises{RescoredOnce}},
 		"a second try for a whole score": {func(s *scene) { s.rescore(s.score(10, 11, 12, everyone), everyone) }, promises{RescoredOnce}},
 		"a third try":                    {func(s *scene) { s.rescore(s.rescore(s.narrow(), everyone), everyone) }, promises{RescoredOnce}},
+		"a second score that is slow":    {play: func(s *scene) { s.narrow(); s.rescoringDelay = 25 }},
+		"one that stands still":          {func(s *scene) { s.narrow(); s.rescoringDelay = 35 }, promises{RescoredSoon}},
+		"a row with other bins":          {func(s *scene) { s.editRow(func(r *wire.Row) { r.Bins = &wire.Bins{Edges: []float32{0.5}} }) }, promises{OwnBins}},
+
+		"two scores with noise":       {play: func(s *scene) { s.noisy(1); s.addNoise(s.score(10, 11, 12, everyone), 1.1) }},
+		"noise that was left off":     {func(s *scene) { s.panel.Spec.Noise = &wire.Noise{Budget: 1e9, Teams: 1, ScoresPerTeam: 20} }, promises{NoiseAsSaid}},
+		"noise that is too narrow":    {func(s *scene) { s.noisy(0.4) }, promises{NoiseAsSaid}},
+		"noise that is too wide":      {func(s *scene) { s.noisy(2) }, promises{NoiseAsSaid}},
+		"the same noise twice":        {func(s *scene) { s.noisy(1); s.addNoise(s.score(10, 11, 12, everyone), 1) }, promises{FreshNoise}},
+		"a seal that is undercharged": {func(s *scene) { t := s.noisy(1); t.Seal.Spent--; s.republish(t) }, promises{BudgetHolds}},
+		"the same coin twice": {func(s *scene) {
+			first, second := s.noisy(1), s.score(10, 11, 12, everyone)
+			s.addNoise(second, 1.1)
+			second.Result.Coin = first.Result.Coin
+			s.republish(second)
+		}, promises{FreshCoin}},
 
 		"a job through an outage":         {play: func(s *scene) { outage(s, 13, 150); s.train(everyone, 10, 12, 152, 154) }},
 		"a round that stands still":       {func(s *scene) { s.train(everyone, 10, 12, 110, 112) }, promises{JobsGoOn}},

@@ -156,8 +156,15 @@ const (
 	JobsGoOn
 )
 
-// The promises about samples.
+// The promises about noise, samples, bins and second scores, which it guards too.
 const (
-	SampleAsSaid Promise = 90 + iota
-	OneCoin
+	NoiseAsSaid  Promise = 82
+	FreshCoin    Promise = 83
+	BudgetHolds  Promise = 85
+	FreshNoise   Promise = 88
+	SampleAsSaid Promise = 90
+	OneCoin      Promise = 91
+	RescoredOnce Promise = 110
+	OwnBins      Promise = 112
+	RescoredSoon Promise = 114
 )

@@ -30,7 +30,11 @@ func TestEachPlantedBugIsCaught(t *testing.T) {
 	}
 	var file struct{ Bug []bug }
 	must(toml.DecodeFile("testdata/bugs.toml", &file))
+	guarded := []Promise{NoiseAsSaid, FreshCoin, BudgetHolds, FreshNoise, SampleAsSaid, OneCoin, RescoredOnce, OwnBins, RescoredSoon}
 	for p := range JobsGoOn + 1 {
+		guarded = append(guarded, p)
+	}
+	for _, p := range guarded {
 		if !slices.ContainsFunc(file.Bug, func(b bug) bool { return b.Promise == p }) {
 			t.Errorf("no bug is planted against promise %d", p)
 		}

@@ -3,14 +3,12 @@ package checker
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
-
-// RescoredOnce is the promise about scoring a submission again.
-const RescoredOnce Promise = 110
 
 func isRescore(t *wire.Tally) bool { return t.GetRescores() != 0 }
 
@@ -36,4 +34,44 @@ func (q *inquiry) checkRescoring() {
 			q.broken(RescoredOnce, "tally %d scores submission %d again, and leaves hospitals out too", t.Number, first.Number)
 		}
 	}
+}
+
+// checkRescoringEnds wants the scores that left hospitals out to be scored again without a standstill,
+// once the faults are over and no submission is ahead of them.
+func (q *inquiry) checkRescoringEnds() {
+	idle, second := q.Schedule.calm(), map[uint64]*wire.Tally{}
+	for _, t := range q.Ledger.Tallies {
+		if isRescore(t) {
+			second[t.Rescores] = t
+		} else if !isRound(t) && !isSetAside(t) {
+			idle = slices.MaxFunc([]time.Time{idle, q.reached(t.Result.GetAt())}, time.Time.Compare)
+		}
+	}
+	var waits []span
+	for _, t := range q.Ledger.submissions() {
+		if p := q.Ledger.Panels[t.Panel]; t.Result != nil && len(t.Seal.GetCohort()) < len(p.Seats) && (second[t.Number] != nil || q.hasBudgetToSpare(p)) {
+			waits = append(waits, span{timeOf(t.Result.At), q.reached(second[t.Number].GetResult().GetAt())})
+		}
+	}
+	q.findStandstill(RescoredSoon, "scores were ranked apart, and none was scored again", waits, []span{{idle, q.End}}, standstill)
+}
+
+// hasBudgetToSpare reports whether a panel could still pay for one more second score, and for all that teams may ask for.
+func (q *inquiry) hasBudgetToSpare(p *Panel) bool {
+	noise := p.Spec.GetNoise()
+	if noise == nil {
+		return true
+	}
+	share, _ := p.noiseSize()
+	needed := share * (uint64(noise.Teams)*uint64(noise.ScoresPerTeam) + 1)
+	for _, t := range q.Ledger.scores() {
+		if t.Panel != p.Name {
+			continue
+		}
+		needed += max(t.Seal.GetCost(), share) // the most that it has ever held
+		if !isRescore(t) {
+			needed -= share
+		}
+	}
+	return needed <= noise.Budget
 }

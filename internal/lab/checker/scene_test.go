@@ -21,6 +21,8 @@ type scene struct {
 	members []*identity.Key
 	team    *identity.Key
 	panel   *Panel
+	// rescoringDelay is how many seconds the last second scores are late.
+	rescoringDelay uint64
 }
 
 const sceneLength = 200
@@ -80,7 +82,23 @@ func (s *scene) narrow() *wire.Tally {
 
 // rescore gives a tally's submission a further tally, which nobody asked for.
 func (s *scene) rescore(first *wire.Tally, cohort group) *wire.Tally {
-	at := first.Result.At.Height + 10
+	return s.rescoreAt(first.Result.At.Height+10, first, cohort)
+}
+
+// rescoreTheRest scores again, as soon as all else is over, each submission that is still ranked apart.
+func (s *scene) rescoreTheRest() {
+	idle, rescored := uint64(max(s.Schedule.calm().Sub(s.Start), 0)/time.Second), map[uint64]bool{}
+	for _, t := range s.Ledger.Tallies {
+		idle, rescored[t.Rescores] = max(idle, t.Result.GetAt().GetHeight()), true
+	}
+	for _, t := range s.Ledger.submissions() {
+		if t.Result != nil && len(t.Seal.Cohort) < len(everyone) && !rescored[t.Number] {
+			s.rescoreAt(idle+s.rescoringDelay, t, everyone)
+		}
+	}
+}
+
+func (s *scene) rescoreAt(at uint64, first *wire.Tally, cohort group) *wire.Tally {
 	t := &wire.Tally{
 		Number: uint64(len(s.Ledger.Tallies) + 1), Id: digest("rescore", first.Id), Panel: first.Panel, Team: first.Team,
 		Submission: first.Submission, Rescores: first.Number, Saved: s.moment(at),
@@ -215,6 +233,7 @@ func (s *scene) editRow(edit func(*wire.Row)) {
 }
 
 func (s *scene) brokenPromises() (broken []Promise, findings []Finding) {
+	s.rescoreTheRest()
 	s.Ledger.Top = s.checkpoint(sceneLength)
 	findings = s.Check()
 	for _, f := range findings {
@@ -251,5 +270,34 @@ func (s *scene) setAside(members int) {
 	s.Calls = append(s.Calls, Call{
 		Kind: Submit, Member: AnyMember, Sent: s.at(9), Returned: s.at(10), Submission: idOf(t), Team: t.Team,
 		Height: 10, Tally: asOf(t, 10), Model: workload.Model{Kind: workload.Linear},
+	})
+}
+
+// noisy gives the challenge noise, and the first score 64 counts that each have one standard deviation of it, times a factor.
+func (s *scene) noisy(factor float64) *wire.Tally {
+	s.panel.Spec.Noise = &wire.Noise{Budget: 1_052_000_000, Teams: 300, ScoresPerTeam: 600}
+	t := s.Ledger.Tallies[0]
+	s.addNoise(t, factor)
+	return t
+}
+
+// addNoise works in the figures that docs/protocol.md gives for that budget, on 12 hospitals.
+func (s *scene) addNoise(t *wire.Tally, factor float64) {
+	const width, share, cost, sigma = 124, 5566, 4487, 498
+	t.NoiseWidth, t.Reserved, t.Seal.Cost, t.Seal.Spent = width, share, cost, cost*t.Number
+	t.Result.Coin = hash(t.Id)
+	t.Result.Counts = slices.Repeat([]uint64{12 + 4*width*12 + uint64(factor*sigma)}, 64)
+	for hospital := range s.Clear[idOf(t)] {
+		s.Clear[idOf(t)][hospital] = slices.Repeat([]uint64{1}, 64)
+	}
+	s.republish(t)
+}
+
+// republish makes the blocks and the board agree with a tally's changed result.
+func (s *scene) republish(t *wire.Tally) {
+	s.vouch(t.Result.At.Height, 3, &wire.Vouch{Decryptions: []*wire.Decryption{{Tally: t.Number, Counts: t.Result.Counts}}})
+	s.panel.Rows[t.Number-1] = encode(&wire.Row{
+		Tally: t.Number, Id: t.Id, Team: t.Team, Cohort: t.Seal.Cohort, Counts: t.Result.Counts,
+		NoiseWidth: t.NoiseWidth, Spent: t.Seal.Spent, Coin: t.Result.Coin,
 	})
 }

@@ -14,6 +14,7 @@ import (
 func isSetAside(t *wire.Tally) bool { return t.GetDropped() != nil && !isRound(t) }
 
 // checkSetAside counts again, in the blocks, the members who approved setting each such submission aside.
+// Only their operators may do that, and a workload plays none. So it can be right only with faults from outside.
 func (q *inquiry) checkSetAside() {
 	for _, t := range q.Ledger.Tallies {
 		if !isSetAside(t) {
@@ -22,6 +23,8 @@ func (q *inquiry) checkSetAside() {
 		need := (len(q.Genesis.Members)-1)/3 + 1
 		if n := q.approversOf(t); n < need || t.Seal != nil {
 			q.broken(NeverLost, "tally %d was set aside on the word of %d members; that takes %d, and must come before any seal", t.Number, n, need)
+		} else if q.Schedule.complete() {
+			q.broken(NeverLost, "tally %d was set aside, and no operator had asked for that", t.Number)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"time"
 
@@ -70,15 +71,18 @@ func (h *rogueHospital) underrate(m *model.Model) {
 	}
 }
 
-// falsify changes every record's result, so that any sample finds the lie. The hospital then commits, asks for
-// its coin, encrypts and proves as it always does, so its row proof is good, and so are its totals.
+// falsify tells the smallest lie that is certain to be caught: about one record under an exact proof, and about all under a sample.
+// The hospital then commits, asks for its coin, encrypts and proves as it always does, so its row proof is good, and so are its totals.
 func (h *rogueHospital) falsify(ctx context.Context, tally uint64, results *proving.Results) (*proving.Results, error) {
 	if lie := h.lie(); lie != Favour && (lie != workload.Cheat || tally%2 == 0) {
 		h.swapped.Delete(tally)
 		return results, nil
 	}
 	h.swapped.Store(tally, true)
-	return results.Falsified(ctx, 1)
+	if results.IsSampled() {
+		return results.Falsified(ctx, 1)
+	}
+	return results.Falsified(ctx, math.MaxInt32)
 }
 
 // recommit returns a commitment to other results, the first time that a member is asked about a tally.

@@ -1,0 +1,112 @@
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// This file follows "Noise in a score" in docs/protocol.md. No workload has subgroups, latecomers or a final.
+
+// falseAlarm is the chance, at most, that honest noise looks too narrow or too wide in one run.
+const falseAlarm = 1e-10
+
+// noiseCost returns what a seal over so many hospitals costs, where each adds noise of this width.
+func noiseCost(width uint32, hospitals int) uint64 {
+	divisor := uint64(max(hospitals-1, 1)) * 4 * uint64(width) * uint64(width+1)
+	return (3_060_000_000 + divisor - 1) / divisor
+}
+
+// noiseSize returns the share of the budget that each submission reserves, and the width of its noise.
+func (p *Panel) noiseSize() (share uint64, width uint32) {
+	noise := p.Spec.GetNoise()
+	if noise == nil {
+		return 0, 0
+	}
+	share = min(100*noise.Budget/(105*uint64(noise.Teams)*uint64(noise.ScoresPerTeam)), noise.Budget/16)
+	for width = 2; noiseCost(width, max(9*len(p.Seats)/10, p.k())) > max(share, 1); {
+		width++
+	}
+	return share, width
+}
+
+// checkNoise holds a test panel's scores to the noise that its terms call for.
+func (q *inquiry) checkNoise(p *Panel) {
+	share, width := p.noiseSize()
+	var sealed []*wire.Tally
+	for _, t := range q.Ledger.scores() {
+		switch {
+		case t.Panel != p.Name:
+		case t.NoiseWidth != width || t.Reserved != share:
+			q.broken(NoiseAsSaid, "tally %d has noise of width %d for a share of %d, and its challenge calls for %d and %d", t.Number, t.NoiseWidth, t.Reserved, width, share)
+		case width > 0 && t.Seal != nil:
+			sealed = append(sealed, t)
+		}
+	}
+	q.checkBudget(p, sealed)
+	published := slices.DeleteFunc(sealed, func(t *wire.Tally) bool { return t.Result == nil })
+	q.checkNoiseCoins(published)
+	q.checkDraws(p, published)
+}
+
+// checkBudget charges each seal again, for the cohort that it really has.
+func (q *inquiry) checkBudget(p *Panel, sealed []*wire.Tally) {
+	// One block can seal several, in any order.
+	slices.SortStableFunc(sealed, func(a, b *wire.Tally) int {
+		return cmp.Or(cmp.Compare(a.Seal.At.GetHeight(), b.Seal.At.GetHeight()), cmp.Compare(a.Seal.Spent, b.Seal.Spent))
+	})
+	var spent uint64
+	for _, t := range sealed {
+		cost, budget := noiseCost(t.NoiseWidth, len(t.Seal.Cohort)), p.Spec.Noise.Budget
+		spent += cost
+		if t.Seal.Cost != cost || t.Seal.Spent != spent {
+			q.broken(BudgetHolds, "tally %d was charged %d, which made %d; it costs %d, which makes %d", t.Number, t.Seal.Cost, t.Seal.Spent, cost, spent)
+		} else if spent > budget || cost > budget/16 {
+			q.broken(BudgetHolds, "tally %d costs %d, which makes %d, and the budget is %d", t.Number, cost, spent, budget)
+		}
+	}
+}
+
+// checkNoiseCoins wants a new coin for each score. A hospital that knew one beforehand could aim its noise.
+func (q *inquiry) checkNoiseCoins(published []*wire.Tally) {
+	tossedFor := map[string]uint64{}
+	for _, t := range published {
+		if earlier := tossedFor[string(t.Result.Coin)]; earlier != 0 || len(t.Result.Coin) == 0 {
+			q.broken(FreshCoin, "tally %d has no coin of its own, but %x", t.Number, t.Result.Coin)
+		}
+		tossedFor[string(t.Result.Coin)] = t.Number
+	}
+}
+
+// checkDraws takes the counts in the clear from the published ones, as an attacker who knew them would, and looks at
+// what is left. It must be as wide as was paid for, and new in each score, or near copies would average it away.
+// The benchmark's judge draws each hospital's noise again with the product's own code, so it would miss both.
+func (q *inquiry) checkDraws(p *Panel, published []*wire.Tally) {
+	var squares, draws float64
+	drawnFor := map[string]uint64{}
+	for _, t := range published {
+		sum, counts := q.sumInTheClear(t), t.Result.Counts
+		if len(sum) < len(counts) {
+			continue
+		}
+		width, hospitals := float64(t.NoiseWidth), float64(len(t.Seal.Cohort))
+		var sizes []float64 // the coin changes only the signs
+		for i, exact := range sum[len(sum)-len(counts):] {
+			noise := float64(counts[i]) - float64(exact) - 4*width*hospitals
+			sizes = append(sizes, math.Abs(noise))
+			squares += noise * noise / (hospitals * 4 * width * (width + 1) / 3)
+			draws++
+		}
+		if earlier := drawnFor[fmt.Sprint(sizes)]; earlier != 0 {
+			q.broken(FreshNoise, "tallies %d and %d have the same noise, but for its signs", earlier, t.Number)
+		}
+		drawnFor[fmt.Sprint(sizes)] = t.Number
+	}
+	// This is Chernoff's bound on both tails of a chi-squared distribution.
+	if ratio := squares / draws; draws > 0 && draws/2*(ratio-1-math.Log(ratio)) > math.Log(2/falseAlarm) {
+		q.broken(NoiseAsSaid, "the noise in %.0f counts of %s has %.2f times the variance that was paid for", draws, p.Name, ratio)
+	}
+}

@@ -2,6 +2,7 @@ package hospital
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -95,11 +96,15 @@ func (e *exchange) retry(member int, err error) {
 	time.AfterFunc(pause, func() { e.retries <- member })
 }
 
+var errConflict = errors.New("too many members have answered a rival request")
+
 // ask sends a request to every member, and hands each answer to take until that has enough.
 // A member that fails, or whose answer take refuses with an error, is asked again.
+// It returns errConflict if an honest member must be among those that refuse the request as that.
 func (b *broadcaster) ask(ctx context.Context, tally uint64, request *wire.Request, take func(member int, answer *wire.Answer) (enough bool, err error)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	conflicts := map[int]bool{}
 	for e := b.start(ctx, tally, request); ; {
 		select {
 		case <-ctx.Done():
@@ -113,6 +118,12 @@ func (b *broadcaster) ask(ctx context.Context, tally uint64, request *wire.Reque
 			}
 			if enough {
 				return nil
+			}
+			if link.Refusal(r.err).GetReason() == wire.Reason_REASON_CONFLICT {
+				conflicts[r.member] = true
+			}
+			if len(conflicts) > identity.Faulty(len(b.routes)) {
+				return fmt.Errorf("%w: %w", errConflict, r.err)
 			}
 			if r.err != nil {
 				e.retry(r.member, r.err)

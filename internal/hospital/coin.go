@@ -2,6 +2,7 @@ package hospital
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +21,7 @@ import (
 const firstCoinPatience, longestCoinPatience = 3 * time.Second, 20 * time.Second
 
 // tossCoin returns the coin that picks the sample of some committed results, with its proof.
-// It waits for no member beyond the first quorum whose shares are good.
+// It waits for no member beyond the first quorum whose shares are good. It returns errConflict if the members have answered for other results.
 func (t *task) tossCoin(ctx context.Context, digest []byte) (coin.Value, *wire.Coin, error) {
 	defer steps.Time("coin")()
 	request := &wire.Request{Is: &wire.Request_Commitment{Commitment: t.form.Commit(t.key, digest)}}
@@ -40,8 +41,8 @@ func (t *task) tossCoin(ctx context.Context, digest []byte) (coin.Value, *wire.C
 		if err == nil && c.proof != nil {
 			return c.value, &wire.Coin{Sharing: c.sharing, Proof: c.proof}, nil
 		}
-		if ctx.Err() != nil {
-			return coin.Value{}, nil, ctx.Err()
+		if ctx.Err() != nil || errors.Is(err, errConflict) {
+			return coin.Value{}, nil, cmp.Or(ctx.Err(), err)
 		}
 		if err := t.readSharing(ctx, form.Enrolment.KeyEpoch); err != nil {
 			t.log.Debug("waiting for a coin", "tally", form.Tally.Number, "reason", err)

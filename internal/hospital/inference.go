@@ -2,6 +2,7 @@ package hospital
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
@@ -60,7 +61,17 @@ func admit(spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (m subject, err
 // Nothing of it is kept on disk. A hospital that restarts at any point makes the same commitment again,
 // so the members give it the same coin.
 func (t *task) computeProved(ctx context.Context, m *proving.Model) (blob []byte, kept auditRecord, err error) {
-	work, err := m.Work(t.set.records.Len(), t.form.Tally.Sampling)
+	blob, kept, err = t.proveFor(ctx, &t.form, m)
+	if !errors.Is(err, errConflict) || t.form.Exact() == nil {
+		return blob, kept, err
+	}
+	t.log.Warn("proving every record, since this hospital can get no coin", "tally", t.form.Tally.Number, "reason", err)
+	return t.proveFor(ctx, t.form.Exact(), m)
+}
+
+// proveFor makes a report whose proof of inference has a form's strides.
+func (t *task) proveFor(ctx context.Context, form *ledger.Form, m *proving.Model) (blob []byte, kept auditRecord, err error) {
+	work, err := m.Work(t.set.records.Len(), form.Tally.Sampling)
 	if err != nil {
 		return nil, kept, err
 	}
@@ -72,7 +83,7 @@ func (t *task) computeProved(ctx context.Context, m *proving.Model) (blob []byte
 	}
 	var results *proving.Results
 	err = t.onCores(ctx, "commit_results", work.Commit, func(cores int) (err error) {
-		results, err = t.set.integers.Commit(ctx, &t.form, m, cores)
+		results, err = t.set.integers.Commit(ctx, form, m, cores)
 		return err
 	})
 	for _, option := range t.options {
@@ -88,7 +99,7 @@ func (t *task) computeProved(ctx context.Context, m *proving.Model) (blob []byte
 		sample coin.Value
 		tossed *wire.Coin
 	)
-	if ledger.IsSampled(t.form.Tally.Sampling) {
+	if ledger.IsSampled(form.Tally.Sampling) {
 		sample, tossed, err = t.tossCoin(ctx, results.Digest())
 		if err != nil {
 			return nil, kept, err

@@ -47,6 +47,7 @@ func RowOf(t *wire.Tally) (*wire.Row, error) {
 		Counts:      t.GetResult().GetCounts(),
 		Bins:        submission.Bins,
 		Sampling:    t.Sampling,
+		WithoutCoin: t.GetSeal().GetWithoutCoin(),
 
 		NoiseWidth: t.NoiseWidth,
 		Spent:      t.GetSeal().GetSpent(),

@@ -2,7 +2,10 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
@@ -34,6 +37,34 @@ func (f *Form) Toss(sharing uint32, digest []byte) (*coin.Toss, error) {
 		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "sharing %d is of another key", sharing)
 	}
 	return SampleToss(f.Consortium, key, f.Tally, f.Enrolment.Seat, digest), nil
+}
+
+// Exact returns the form for a proof on every record, or nil if this hospital's would not fit in a report.
+//
+// A hospital that once committed to other results gets no coin for its true ones. A tally that cannot be sealed without it
+// would then wait for ever. So any hospital may prove every record instead, which needs no coin.
+// It may have seen its sample first, like one that goes absent, so the seal counts such reports and the score's bound allows for them.
+func (f *Form) Exact() *Form {
+	if f.Enrolment.Records > uint64(f.Tally.Proof.GetMostRecords()) {
+		return nil
+	}
+	exact := *f
+	exact.Tally = proto.CloneOf(f.Tally)
+	exact.Tally.Sampling = &wire.Sampling{Stride: 1, RareStride: 1}
+	return &exact
+}
+
+// For returns the form to which a report's proof of inference is held: the exact one, if the report has no coin and may do without.
+func (f *Form) For(report *wire.Report) *Form {
+	if f.LacksCoin(report) {
+		return cmp.Or(f.Exact(), f)
+	}
+	return f
+}
+
+// LacksCoin reports whether the tally is sampled and a report on it has no coin.
+func (f *Form) LacksCoin(report *wire.Report) bool {
+	return IsSampled(f.Tally.Sampling) && report.Coin == nil
 }
 
 // Commit signs the hospital's request for its coin.

@@ -126,7 +126,7 @@ func (f *Form) Sent(report *wire.Report, author []byte) (tally.SentReport, error
 	if report.Tally != f.Tally.Number || !bytes.Equal(report.TallyId, f.Tally.Id) || !bytes.Equal(author, f.Enrolment.Key) {
 		return tally.SentReport{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "this report is for another tally, or from another hospital")
 	}
-	if (f.Tally.Proof != nil) != (len(report.Inference) > 0) || IsSampled(f.Tally.Sampling) != (report.Coin != nil) {
+	if (f.Tally.Proof != nil) != (len(report.Inference) > 0) || IsSampled(f.For(report).Tally.Sampling) != (report.Coin != nil) {
 		return tally.SentReport{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "a report carries a proof of inference exactly if one is due, and a coin exactly if that is on a sample")
 	}
 	statement, decrypted, err := f.statement()

@@ -101,6 +101,9 @@ func (s *step) vouchReport(member uint32, ref *wire.ReportRef) bool {
 	if candidate == nil || !add(&candidate.Vouchers, member) {
 		return false
 	}
+	if ref.WithoutCoin {
+		candidate.SaidWithoutCoin++
+	}
 	if len(candidate.Vouchers) >= s.quorum {
 		candidate.Counted = true
 		s.stirredTallies[t.Number] = true

@@ -111,7 +111,11 @@ func (s *step) sealOver(t *wire.Tally, seats []uint32) {
 	progress := progresses.edit(s.View, numberID(t.Number))
 	t.Seal = &wire.Seal{At: s.now(), Cohort: slices.Sorted(slices.Values(seats))}
 	for _, seat := range t.Seal.Cohort {
-		t.Seal.Reports = append(t.Seal.Reports, Counted(progress, seat).Hash)
+		report := Counted(progress, seat)
+		t.Seal.Reports = append(t.Seal.Reports, report.Hash)
+		if int(report.SaidWithoutCoin) > s.faulty { // a quorum has more honest members than that, and no more liars
+			t.Seal.WithoutCoin++
+		}
 	}
 	for seat := range uint32(len(panels.must(s.View, t.Panel).Seats)) {
 		if Counted(progress, seat) == nil {

@@ -72,7 +72,8 @@ var ErrFalse = errors.New("the counts are not proved to be the model's results o
 func Check(sent []Sent) []error {
 	statements := make([]*inference.Statement, len(sent))
 	for i, s := range sent {
-		statements[i] = statementOf(s.Form, s.Model, subjectOf(s.Form, s.Model, s.Features), s.Report.Proved)
+		form := s.Form.For(s.Report)
+		statements[i] = statementOf(form, s.Model, subjectOf(form, s.Model, s.Features), s.Report.Proved)
 	}
 	errs := checkCoins(sent, statements)
 
@@ -100,7 +101,7 @@ func checkCoins(sent []Sent, statements []*inference.Statement) []error {
 	var claims []coin.Claim
 	var places []int
 	for i, s := range sent {
-		if !ledger.IsSampled(s.Form.Tally.Sampling) {
+		if !ledger.IsSampled(s.Form.For(s.Report).Tally.Sampling) {
 			continue
 		}
 		digest, err := inference.Digest(statements[i].Subject, s.Report.Inference)

@@ -212,6 +212,25 @@ func (h *hospital) formWith(change func(*wire.Tally)) *ledger.Form {
 	return &form
 }
 
+func TestAReportWithoutACoinMustProveEveryRecord(t *testing.T) {
+	s := newScene(2, 4, 60, func(*challenge.File) {})
+	h, m := s.enrol(t, tallytest.New(7, 5), 0, 7), s.model(linear)
+	h.form = *h.formWith(func(t *wire.Tally) { t.Proof = &wire.ProofDue{MostRecords: uint32(h.form.Enrolment.Records)} })
+	exact := *h
+	exact.form = *h.form.Exact()
+	good, untrue, sampled := exact.report(t, m, cheat{}), exact.report(t, m, cheat{falseResults: true}), h.report(t, m, cheat{sample: new(coin.Value)})
+	good.Form, untrue.Form, sampled.Report.Coin = &h.form, &h.form, nil
+	if errs := proving.Check([]proving.Sent{good, untrue, sampled}); errs[0] != nil || !errors.Is(errs[1], proving.ErrFalse) || !errors.Is(errs[2], proving.ErrFalse) {
+		t.Errorf("the verdicts on an exact proof, a false one and one on a sample without a coin are %q", errs)
+	}
+	if _, err := h.form.Sent(good.Report, h.form.Enrolment.Key); err != nil {
+		t.Errorf("an exact proof that fits: %v", err)
+	}
+	if _, err := h.formWith(func(t *wire.Tally) { t.Proof.MostRecords-- }).Sent(good.Report, h.form.Enrolment.Key); err == nil {
+		t.Error("an exact proof on more records than fit was taken")
+	}
+}
+
 // At a threshold below the quorum, t shares give the coin. They must not prove it, or a hospital could get two.
 func TestACoinIsProvedOnlyByAQuorum(t *testing.T) {
 	s := newScene(2, 4, 60, func(*challenge.File) {})

@@ -38,6 +38,7 @@ func (h *History) Check() []Finding {
 		q.checkProofsDue()
 		q.checkSamples()
 		q.checkCoins()
+		q.checkReportsWithoutCoins()
 		q.checkJobs()
 		q.checkRescoring()
 		for _, p := range h.Ledger.Panels {

@@ -156,12 +156,29 @@ func TestEachBreachIsFoundAndNothingElse(t *testing.T) {
 		}, promises{TrueCounts}},
 		"one that may have stopped cheating": {play: func(s *scene) { s.prove(); s.fault("h0", workload.Cheat, 10, 22); s.score(20, 21, 22, everyone) }},
 
-		"a sampled score":                 {play: func(s *scene) { s.sample(); s.score(10, 11, 12, everyone); s.show(false, 72) }},
-		"a sample that is too small":      {func(s *scene) { s.sample(); s.stride++; s.score(10, 11, 12, everyone) }, promises{SampleAsSaid}},
-		"a sample that is called exact":   {func(s *scene) { s.sample(); s.score(10, 11, 12, everyone); s.show(true, 72) }, promises{SampleAsSaid}},
-		"a bound that leaves out retries": {func(s *scene) { s.sample(); s.score(10, 11, 12, everyone); s.show(false, 49) }, promises{SampleAsSaid}},
-		"a second coin":                   {func(s *scene) { s.sample(); s.fault("h0", workload.Recommit, 10, 40); s.score(20, 21, 22, everyone) }, promises{OneCoin}},
-		"no coin to ask for":              {play: func(s *scene) { s.prove(); s.fault("h0", workload.Recommit, 10, 40); s.score(20, 21, 22, everyone) }},
+		"a sampled score":                      {play: func(s *scene) { s.sample(); s.score(10, 11, 12, everyone); s.show(false, 72) }},
+		"a sample that is too small":           {func(s *scene) { s.sample(); s.stride++; s.score(10, 11, 12, everyone) }, promises{SampleAsSaid}},
+		"a sample that is called exact":        {func(s *scene) { s.sample(); s.score(10, 11, 12, everyone); s.show(true, 72) }, promises{SampleAsSaid}},
+		"a bound that leaves out retries":      {func(s *scene) { s.sample(); s.score(10, 11, 12, everyone); s.show(false, 49) }, promises{SampleAsSaid}},
+		"a second coin":                        {func(s *scene) { s.sample(); s.fault("h0", workload.Recommit, 10, 40); s.score(20, 21, 22, everyone) }, promises{OneCoin}},
+		"a report that needlessly has no coin": {func(s *scene) { s.sample(); s.withoutCoin(s.score(20, 21, 22, everyone)) }, promises{OneCoin}},
+		"one that the seal does not count": {func(s *scene) {
+			s.sample()
+			s.fault("h0", workload.Recommit, 10, 21)
+			s.withoutCoin(s.score(20, 25, 26, everyone)).Seal.WithoutCoin = 0
+		}, promises{SampleAsSaid}},
+		"one that the bound leaves out": {func(s *scene) {
+			s.sample()
+			s.fault("h0", workload.Recommit, 10, 21)
+			s.withoutCoin(s.score(20, 25, 26, everyone))
+			s.show(false, 72)
+		}, promises{SampleAsSaid}},
+		"one from a hospital that lost its coin": {play: func(s *scene) {
+			s.sample()
+			s.fault("h0", workload.Recommit, 10, 21)
+			s.withoutCoin(s.score(20, 25, 26, everyone))
+		}},
+		"no coin to ask for": {play: func(s *scene) { s.prove(); s.fault("h0", workload.Recommit, 10, 40); s.score(20, 21, 22, everyone) }},
 
 		"a score that is scored again":   {play: func(s *scene) { s.rescore(s.narrow(), everyone) }},
 		"one that is again too narrow":   {func(s *scene) { s.rescore(s.narrow(), everyone[5:]) }, promises{RescoredOnce}},

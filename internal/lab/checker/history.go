@@ -19,6 +19,8 @@ type History struct {
 	Jobs  []JobCall
 	// Shown has each different score that package client accepted.
 	Shown []Shown
+	// WithoutCoin has, for each submission whose receipt was read, the places in its cohort of the reports that did without their coin.
+	WithoutCoin map[string][]int
 	// Ledger is nil if no member would give it.
 	Ledger *Ledger
 	// Clear has, for a few submissions, each hospital's counts as worked out in the clear.

@@ -84,10 +84,12 @@ func (q *inquiry) decided(m *wire.Moment) time.Time {
 
 // checkInference looks at the proofs of inference in a receipt that is otherwise good.
 func (o *observer) checkInference(r *wire.Receipt, t *wire.Tally, data []byte) {
-	if err := carriesCoins(r, isSampled(t), len(r.StateProof.GetCertificate().GetEndorsements())); err != nil {
+	without, err := checkCoinsIn(r, isSampled(t), len(r.StateProof.GetCertificate().GetEndorsements()))
+	if err != nil {
 		o.found(Finding{OneCoin, fmt.Sprintf("%s gave a receipt of tally %d that verifies, and %v", o.member, t.Number, err)})
 	}
-	err := carriesProofs(r, t.Proof != nil)
+	o.recordWithoutCoin(t, without)
+	err = carriesProofs(r, t.Proof != nil)
 	if err != nil {
 		o.found(Finding{ProvedAsSaid, fmt.Sprintf("%s gave a receipt of tally %d that verifies, and %v", o.member, t.Number, err)})
 	} else if t.Proof != nil {

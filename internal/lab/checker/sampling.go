@@ -47,13 +47,13 @@ func (q *inquiry) checkSamples() {
 	}
 }
 
-// leastBound returns the most misreported records that pass with a chance of 2^-20, in the best of 600 submissions, each scored twice, and any choice of the absent.
+// leastBound returns the most misreported records that pass with a chance of 2^-20, in the best of 600 submissions, each scored twice, and any choice of the absent and of those without a coin.
 func (q *inquiry) leastBound(t *wire.Tally) uint64 {
 	if !isSampled(t) {
 		return 0
 	}
 	seats, tries := q.Ledger.Panels[t.Panel].Seats, 2*600.0
-	for i := range len(seats) - len(t.Seal.Cohort) {
+	for i := range len(seats) - len(t.Seal.Cohort) + int(t.Seal.WithoutCoin) {
 		tries *= float64(len(seats)-i) / float64(i+1)
 	}
 	var covered uint64
@@ -91,7 +91,28 @@ func (q *inquiry) harmedOtherwise(f Fault) bool {
 	return slices.ContainsFunc(q.Schedule.Faults, func(other Fault) bool { return other != f && other.Node == f.Node && other.From.Before(f.To) })
 }
 
-func carriesCoins(r *wire.Receipt, sampled bool, quorum int) error {
+// checkReportsWithoutCoins wants each of them to be from a hospital that had lied, since any other gets its coin.
+// The seal must count them, or the score's bound is too low.
+func (q *inquiry) checkReportsWithoutCoins() {
+	for submission, places := range q.WithoutCoin {
+		t := q.tallies[submission]
+		if t.GetSeal() == nil {
+			continue
+		}
+		if len(places) != int(t.Seal.WithoutCoin) {
+			q.broken(SampleAsSaid, "tally %d has %d reports without a coin, and its seal says %d", t.Number, len(places), t.Seal.WithoutCoin)
+		}
+		for place, hospital := range q.Ledger.cohortOf(t) {
+			if slices.Contains(places, place) && !q.Schedule.lied(hospital, timeOf(t.Saved).Add(-clockSlack), q.decided(t.Seal.At)) {
+				q.broken(OneCoin, "tally %d sums a report of %s that has no coin, and nothing had kept it from getting one", t.Number, hospital)
+			}
+		}
+	}
+}
+
+// checkCoinsIn wants a quorum's shares in each report on a sampled tally, and returns the places of those that have no coin at all.
+// Those must prove every record, which is checked with the receipt.
+func checkCoinsIn(r *wire.Receipt, sampled bool, quorum int) (without []int, _ error) {
 	want := 0
 	if sampled {
 		want = 32 + 132*quorum
@@ -99,11 +120,13 @@ func carriesCoins(r *wire.Receipt, sampled bool, quorum int) error {
 	for i, blob := range r.Reports {
 		report, err := reportIn(blob)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if size := len(report.Coin.GetProof()); size != want {
-			return fmt.Errorf("the coin of report %d has %d bytes, where it should have %d", i, size, want)
+		if sampled && report.Coin == nil {
+			without = append(without, i)
+		} else if size := len(report.Coin.GetProof()); size != want {
+			return nil, fmt.Errorf("the coin of report %d has %d bytes, where it should have %d", i, size, want)
 		}
 	}
-	return nil
+	return without, nil
 }

@@ -164,6 +164,12 @@ func (s *scene) sample() {
 	s.panel.Spec.ProofSample, s.stride = (s.panel.Spec.ProofSample+3)/4, 4
 }
 
+// withoutCoin has the first hospital prove every record of a sampled tally.
+func (s *scene) withoutCoin(t *wire.Tally) *wire.Tally {
+	s.WithoutCoin, t.Seal.WithoutCoin = map[string][]int{idOf(t): {0}}, 1
+	return t
+}
+
 // show has a client show the latest score as proved.
 func (s *scene) show(exact bool, misreported uint64) {
 	t := s.Ledger.Tallies[len(s.Ledger.Tallies)-1]

@@ -50,14 +50,14 @@ type Watcher struct {
 	// The greatest that any observer has seen: asking the others about these finds one that lags.
 	height, newest, published atomic.Uint64
 
-	mu      sync.Mutex // guards the calls and findings of history
+	mu      sync.Mutex // guards what the observers add to history
 	history History
 }
 
 func newWatcher(s Setting, start time.Time) (*Watcher, error) {
 	w := &Watcher{
 		Setting: s, verifier: receipt.NewVerifier(s.Trust),
-		history: History{Genesis: s.Trust.Genesis, Consortium: s.Trust.ID, Start: start},
+		history: History{Genesis: s.Trust.Genesis, Consortium: s.Trust.ID, Start: start, WithoutCoin: map[string][]int{}},
 	}
 	for _, card := range s.Trust.Genesis.Members {
 		l, err := link.Dial(nil, card, link.Routes{})
@@ -128,6 +128,12 @@ func (w *Watcher) record(c Call) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.history.Calls = append(w.history.Calls, c)
+}
+
+func (w *Watcher) recordWithoutCoin(t *wire.Tally, places []int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.history.WithoutCoin[idOf(t)] = places
 }
 
 func (w *Watcher) found(findings ...Finding) {

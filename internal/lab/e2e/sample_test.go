@@ -104,6 +104,25 @@ func TestASampleIsDrawnByOneCoin(t *testing.T) {
 	}
 }
 
+// With five hospitals no cohort can leave one out, so the score needs the one that has lost its coin.
+func TestAHospitalThatGetsNoCoinProvesEveryRecord(t *testing.T) {
+	k, given := sampledTask(5)
+	c := layOut(t, setup{tasks: []*task{given}})
+	liar := c.Hospitals[0]
+	liar.Wrapper = rogue.Command
+	ok(t, c.Up(c.ctx, nil))
+
+	usual := c.scoreOnASample(c.submit(k.linear(0)), "").Proof
+	ok(t, rogue.Tell(liar.Folder, rogue.Favour))
+	pending := c.submit(k.linear(1))
+	c.await(func() error { return atLeast(1, len(c.onRecord(liar)), "lies are on record") })
+	ok(t, rogue.Tell(liar.Folder, ""))
+	if proof := c.scoreOnASample(pending, "").Proof; proof.WithoutCoin != 1 || proof.Misreported <= usual.Misreported {
+		t.Errorf("the bound does not allow for a hospital that saw its sample and then did without: %s", proof.Words)
+	}
+	c.audit()
+}
+
 // bytesIn returns the size of the files in a folder.
 func bytesIn(folder string) (total int64) {
 	_ = filepath.Walk(folder, func(_ string, info fs.FileInfo, err error) error {

@@ -52,6 +52,10 @@ func (h *rogueHospital) change(ctx context.Context, member int, request *wire.Re
 	switch lie {
 	case workload.Stall:
 		return nil, errors.New("this hospital keeps its reports to itself")
+	case workload.Recommit:
+		if _, asked := h.asked.Load([2]uint64{report.Tally, uint64(member)}); asked && report.Coin == nil {
+			return nil, errors.New("this hospital wants a sample, and keeps an exact proof to itself")
+		}
 	case workload.Split:
 		blob, err = h.split(report.Tally, blob, member%2)
 		return &wire.Request{Is: &wire.Request_Report{Report: blob}}, err

@@ -175,7 +175,7 @@ func (r *reviewer) reviewReports(v *ledger.View, number uint64, wanted map[strin
 	}
 	for hash, held := range d.reports {
 		if wait.Closed(held.done) && !vouched[hash] && held.batchHandle.lapsed() && ledger.Counted(progress, held.seat) == nil {
-			held.batchHandle = r.vouches.add(&wire.Vouch{Reports: []*wire.ReportRef{{Tally: number, Seat: held.seat, Hash: hash[:]}}})
+			held.batchHandle = r.vouches.add(&wire.Vouch{Reports: held.ref})
 		}
 	}
 	return nil

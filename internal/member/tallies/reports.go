@@ -29,7 +29,7 @@ type arrival struct {
 func (a *arrival) seat() uint32 { return a.form.Enrolment.Seat }
 
 func (a *arrival) ref() []*wire.ReportRef {
-	return []*wire.ReportRef{{Tally: a.form.Tally.Number, Seat: a.seat(), Hash: a.hash[:]}}
+	return []*wire.ReportRef{{Tally: a.form.Tally.Number, Seat: a.seat(), Hash: a.hash[:], WithoutCoin: a.form.LacksCoin(a.report)}}
 }
 
 // TakeReport returns once a report from the hospital with this key is checked and on disk, or is of no use.
@@ -122,7 +122,7 @@ func (w *Worker) takeReport(a *arrival) error {
 	// One report for each seat is enough, unless other members have vouched for a different one.
 	// That bounds what a hospital can make this member store.
 	named := t.Seal != nil || progress != nil && isCandidate(progress, a.seat(), a.hash)
-	held, isNew := d.hold(a.seat(), a.hash, named)
+	held, isNew := d.hold(a, named)
 	if held == nil {
 		return nil
 	}
@@ -243,13 +243,14 @@ func (d *tallyState) hasAnother(seat uint32, hash blobs.Hash) bool {
 
 // hold claims a report for checking, or returns the earlier claim. It returns nil for a seat's
 // second report, unless the ledger names it.
-func (d *tallyState) hold(seat uint32, hash blobs.Hash, named bool) (_ *heldReport, isNew bool) {
+func (d *tallyState) hold(a *arrival, named bool) (_ *heldReport, isNew bool) {
+	seat, hash := a.seat(), a.hash
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if held := d.reports[hash]; held != nil || d.seats[seat] > 0 && !named {
 		return held, false
 	}
-	d.reports[hash] = &heldReport{seat: seat, done: make(chan struct{})}
+	d.reports[hash] = &heldReport{seat: seat, ref: a.ref(), done: make(chan struct{})}
 	d.seats[seat]++
 	return d.reports[hash], true
 }

@@ -54,6 +54,7 @@ type tallyState struct {
 // heldReport is a report that is being checked, or has been checked and stored.
 type heldReport struct {
 	seat        uint32
+	ref         []*wire.ReportRef // what this member vouches for
 	done        chan struct{}
 	err         error        // set before done is closed
 	batchHandle *batchHandle // under the tally state's lock

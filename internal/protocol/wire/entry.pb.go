@@ -3049,6 +3049,7 @@ type ReportRef struct {
 	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
 	Seat          uint32                 `protobuf:"varint,2,opt,name=seat,proto3" json:"seat,omitempty"`
 	Hash          []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	WithoutCoin   bool                   `protobuf:"varint,78,opt,name=without_coin,json=withoutCoin,proto3" json:"without_coin,omitempty"` // the tally is sampled, and this report proves every record instead
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3102,6 +3103,13 @@ func (x *ReportRef) GetHash() []byte {
 		return x.Hash
 	}
 	return nil
+}
+
+func (x *ReportRef) GetWithoutCoin() bool {
+	if x != nil {
+		return x.WithoutCoin
+	}
+	return false
 }
 
 type ShareRef struct {
@@ -4453,11 +4461,12 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\"l\n" +
 	"\x0eTwoCommitments\x12+\n" +
 	"\x05first\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\x05first\x12-\n" +
-	"\x06second\x18\x02 \x01(\v2\x15.tallyboard.v1.SignedR\x06second\"I\n" +
+	"\x06second\x18\x02 \x01(\v2\x15.tallyboard.v1.SignedR\x06second\"l\n" +
 	"\tReportRef\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\rR\x04seat\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\"L\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\x12!\n" +
+	"\fwithout_coin\x18N \x01(\bR\vwithoutCoin\"L\n" +
 	"\bShareRef\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x12\n" +

@@ -3266,6 +3266,7 @@ type Seal struct {
 	// For a score with noise: its privacy cost, and that of all its panel's scores up to and with it.
 	Cost          uint64 `protobuf:"varint,80,opt,name=cost,proto3" json:"cost,omitempty"`
 	Spent         uint64 `protobuf:"varint,81,opt,name=spent,proto3" json:"spent,omitempty"`
+	WithoutCoin   uint32 `protobuf:"varint,78,opt,name=without_coin,json=withoutCoin,proto3" json:"without_coin,omitempty"` // on a sampled tally, how many of the reports prove every record instead
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3331,6 +3332,13 @@ func (x *Seal) GetCost() uint64 {
 func (x *Seal) GetSpent() uint64 {
 	if x != nil {
 		return x.Spent
+	}
+	return 0
+}
+
+func (x *Seal) GetWithoutCoin() uint32 {
+	if x != nil {
+		return x.WithoutCoin
 	}
 	return 0
 }
@@ -3506,13 +3514,14 @@ func (x *Progress) GetOverran() []uint32 {
 
 // Candidate is a report that some member has vouched for.
 type Candidate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seat          uint32                 `protobuf:"varint,1,opt,name=seat,proto3" json:"seat,omitempty"`
-	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
-	Vouchers      []uint32               `protobuf:"varint,3,rep,packed,name=vouchers,proto3" json:"vouchers,omitempty"` // in the order that they came
-	Counted       bool                   `protobuf:"varint,4,opt,name=counted,proto3" json:"counted,omitempty"`          // the seat's first to reach a quorum
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Seat            uint32                 `protobuf:"varint,1,opt,name=seat,proto3" json:"seat,omitempty"`
+	Hash            []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	Vouchers        []uint32               `protobuf:"varint,3,rep,packed,name=vouchers,proto3" json:"vouchers,omitempty"`                                  // in the order that they came
+	Counted         bool                   `protobuf:"varint,4,opt,name=counted,proto3" json:"counted,omitempty"`                                           // the seat's first to reach a quorum
+	SaidWithoutCoin uint32                 `protobuf:"varint,78,opt,name=said_without_coin,json=saidWithoutCoin,proto3" json:"said_without_coin,omitempty"` // how many of its vouchers said so
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Candidate) Reset() {
@@ -3571,6 +3580,13 @@ func (x *Candidate) GetCounted() bool {
 		return x.Counted
 	}
 	return false
+}
+
+func (x *Candidate) GetSaidWithoutCoin() uint32 {
+	if x != nil {
+		return x.SaidWithoutCoin
+	}
+	return 0
 }
 
 // Claim is a plaintext that some members say a tally opened to.
@@ -4029,6 +4045,7 @@ type Row struct {
 	Entered       uint64 `protobuf:"varint,30,opt,name=entered,proto3" json:"entered,omitempty"`
 	Bins          *Bins  `protobuf:"bytes,90,opt,name=bins,proto3" json:"bins,omitempty"` // the submission's
 	Rescores      uint64 `protobuf:"varint,91,opt,name=rescores,proto3" json:"rescores,omitempty"`
+	WithoutCoin   uint32 `protobuf:"varint,78,opt,name=without_coin,json=withoutCoin,proto3" json:"without_coin,omitempty"` // as in its seal
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4171,6 +4188,13 @@ func (x *Row) GetBins() *Bins {
 func (x *Row) GetRescores() uint64 {
 	if x != nil {
 		return x.Rescores
+	}
+	return 0
+}
+
+func (x *Row) GetWithoutCoin() uint32 {
+	if x != nil {
+		return x.WithoutCoin
 	}
 	return 0
 }
@@ -4507,13 +4531,14 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\b_stopped\"9\n" +
 	"\x06Moment\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x89\x01\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xac\x01\n" +
 	"\x04Seal\x12%\n" +
 	"\x02at\x18\x01 \x01(\v2\x15.tallyboard.v1.MomentR\x02at\x12\x16\n" +
 	"\x06cohort\x18\x02 \x03(\rR\x06cohort\x12\x18\n" +
 	"\areports\x18\x03 \x03(\fR\areports\x12\x12\n" +
 	"\x04cost\x18P \x01(\x04R\x04cost\x12\x14\n" +
-	"\x05spent\x18Q \x01(\x04R\x05spent\"\x94\x01\n" +
+	"\x05spent\x18Q \x01(\x04R\x05spent\x12!\n" +
+	"\fwithout_coin\x18N \x01(\rR\vwithoutCoin\"\x94\x01\n" +
 	"\x06Result\x12%\n" +
 	"\x02at\x18\x01 \x01(\v2\x15.tallyboard.v1.MomentR\x02at\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x1d\n" +
@@ -4530,12 +4555,13 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x06claims\x18\x04 \x03(\v2\x14.tallyboard.v1.ClaimR\x06claims\x12;\n" +
 	"\vaccusations\x18\x05 \x03(\v2\x19.tallyboard.v1.AccusationR\vaccusations\x12'\n" +
 	"\x0fcommitted_twice\x18F \x03(\rR\x0ecommittedTwice\x12\x18\n" +
-	"\aoverran\x18d \x03(\rR\aoverran\"i\n" +
+	"\aoverran\x18d \x03(\rR\aoverran\"\x95\x01\n" +
 	"\tCandidate\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1a\n" +
 	"\bvouchers\x18\x03 \x03(\rR\bvouchers\x12\x18\n" +
-	"\acounted\x18\x04 \x01(\bR\acounted\"l\n" +
+	"\acounted\x18\x04 \x01(\bR\acounted\x12*\n" +
+	"\x11said_without_coin\x18N \x01(\rR\x0fsaidWithoutCoin\"l\n" +
 	"\x05Claim\x12\x16\n" +
 	"\x06counts\x18\x01 \x03(\x04R\x06counts\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\rR\amembers\x12\x1d\n" +
@@ -4573,7 +4599,7 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"coinShares\"1\n" +
 	"\x05Board\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x14\n" +
-	"\x05chain\x18\x02 \x01(\fR\x05chain\"\xb8\x03\n" +
+	"\x05chain\x18\x02 \x01(\fR\x05chain\"\xdb\x03\n" +
 	"\x03Row\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x12\n" +
@@ -4591,7 +4617,8 @@ const file_tallyboard_v1_state_proto_rawDesc = "" +
 	"\x04coin\x18R \x01(\fR\x04coin\x12\x18\n" +
 	"\aentered\x18\x1e \x01(\x04R\aentered\x12'\n" +
 	"\x04bins\x18Z \x01(\v2\x13.tallyboard.v1.BinsR\x04bins\x12\x1a\n" +
-	"\brescores\x18[ \x01(\x04R\brescores\"d\n" +
+	"\brescores\x18[ \x01(\x04R\brescores\x12!\n" +
+	"\fwithout_coin\x18N \x01(\rR\vwithoutCoin\"d\n" +
 	"\aRefusal\x12-\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x15.tallyboard.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +

@@ -162,6 +162,9 @@ func (c *check) checkReports(b batch) ([]*tally.Report, error) {
 		if err != nil {
 			return nil, c.blame("report", place, err)
 		}
+		if c.Forms[place].LacksCoin(report) && c.withoutCoin.Add(1) > c.Tally.Seal.WithoutCoin {
+			return nil, errors.New("more reports lack a coin than the seal says, so the score would understate what could be misreported")
+		}
 		inferences[i] = proving.Sent{Form: c.Forms[place], Row: sent[i], Report: report}
 	}
 	reports, errs := c.key.CheckReports(sent)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -180,6 +181,8 @@ type check struct {
 	number     uint64 // the tally's
 	short      bool
 	stateProof *wire.StateProof
+
+	withoutCoin atomic.Uint32 // how many of the reports so far are exact on a sampled tally
 
 	model  []byte // or nil
 	height uint64

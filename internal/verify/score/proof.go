@@ -38,6 +38,8 @@ type Proof struct {
 	// after they saw their sample, and the number of scores of which a board may keep the best.
 	Absent int `json:"absent,omitempty"`
 	Tries  int `json:"tries,omitempty"`
+	// WithoutCoin is how many hospitals proved every record in place of a sample. They may have seen one first, so the bounds count them as absent.
+	WithoutCoin int `json:"without_coin,omitempty"`
 	// Words says all this to people.
 	Words string `json:"words"`
 }
@@ -66,8 +68,8 @@ func submissionsIn(spec *wire.ChallengeSpec, closesMs int64) int {
 }
 
 // addProof completes a score whose results are filled in.
-func (s *Score) addProof(spec *wire.ChallengeSpec, panel *wire.Panel, sampling *wire.Sampling) {
-	p := &s.Proof
+func (s *Score) addProof(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) {
+	p, sampling := &s.Proof, row.Sampling
 	p.Records, s.InferenceProved = ledger.ProvedRecords(spec, sampling, s.Records), sampling != nil
 	switch {
 	case sampling == nil:
@@ -80,13 +82,14 @@ func (s *Score) addProof(spec *wire.ChallengeSpec, panel *wire.Panel, sampling *
 		return
 	}
 	p.Extent, p.Absent, p.Tries = Sampled, len(panel.Seats)-len(s.Hospitals), triesIn(spec, ledger.CloseAfter(spec, s.Saved.UnixMilli()))
+	p.WithoutCoin = int(row.WithoutCoin)
 	if s.Final {
 		p.Tries = 1
 	}
-	p.Misreported = inference.Bound(int(sampling.Stride), len(panel.Seats), p.Absent, uint64(p.Tries))
+	p.Misreported = inference.Bound(int(sampling.Stride), len(panel.Seats), p.Absent+p.WithoutCoin, uint64(p.Tries))
 	most := slices.Repeat([]uint64{p.Misreported}, len(s.Classes))
 	for _, class := range spec.RareClasses {
-		p.RareMisreported = inference.Bound(int(sampling.RareStride), len(panel.Seats), p.Absent, uint64(p.Tries))
+		p.RareMisreported = inference.Bound(int(sampling.RareStride), len(panel.Seats), p.Absent+p.WithoutCoin, uint64(p.Tries))
 		most[class] = p.RareMisreported
 	}
 	s.CouldMove = s.Metrics.Leeway(s.Matrix, most)
@@ -121,6 +124,9 @@ func (s *Score) sampleWords(spec *wire.ChallengeSpec) string {
 	var allowed []string
 	if p.Absent > 0 {
 		allowed = append(allowed, fmt.Sprintf("with %d of the hospitals absent", p.Absent))
+	}
+	if p.WithoutCoin > 0 {
+		allowed = append(allowed, fmt.Sprintf("with %d proving every record in place of a sample", p.WithoutCoin))
 	}
 	if p.Tries > 1 {
 		allowed = append(allowed, fmt.Sprintf("in the best of a team's %s tries", grouped(uint64(p.Tries))))

@@ -100,7 +100,7 @@ func read(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row, groupings 
 	for i, result := range results[1:] {
 		s.Subgroups[i].Result, s.Subgroups[i].Records = result, result.records()
 	}
-	s.addProof(spec, panel, row.Sampling)
+	s.addProof(spec, panel, row)
 	return s, nil
 }
 

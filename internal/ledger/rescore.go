@@ -81,8 +81,8 @@ func (s *step) beginRescoring() {
 	})
 }
 
-// mostRescoring returns how many of a queue's tallies may be under way: none while a hospital is silent, or its
-// last report was false, since each further lie would spoil a submission's only second tally. A stalled hospital
+// mostRescoring returns how many of a queue's tallies may be under way: none while a hospital is silent, or has
+// just lied and could spoil the next submission's only second tally by lying again. Any other stalled hospital
 // comes back only by delivering, so it allows one, or the queue would wait for ever on a board that has gone quiet.
 // The search begins at the seat that stopped it last time, so a long absence costs each block one record.
 func (s *step) mostRescoring(queue *wire.RescoreQueue) int {
@@ -92,7 +92,7 @@ func (s *step) mostRescoring(queue *wire.RescoreQueue) int {
 	for _, seat := range slices.Concat(seats[from:], seats[:from]) {
 		switch hospital, duty := s.seated(queue.Panel, seat); {
 		case hospital.Revoked:
-		case isSilent(hospital, spec, s.faulty) || duty.Barred:
+		case isSilent(hospital, spec, s.faulty) || duty.Barred && s.needsCoin(tallies.must(s.View, numberID(queue.First)), seat):
 			queue.Away = seat
 			return 0
 		case Stalled(duty, spec, s.faulty):
@@ -103,7 +103,7 @@ func (s *step) mostRescoring(queue *wire.RescoreQueue) int {
 }
 
 // roomToRescore returns how many more tallies may begin to score again on a panel, where so many may be under way.
-// One on which a hospital has lied or claimed an overrun takes no room, or that could stop the queue for good.
+// One that is spoilt, or on which a hospital has claimed an overrun, takes no room, or that could stop the queue for good.
 func (s *step) roomToRescore(panel string, room int) int {
 	if room == 0 {
 		return 0
@@ -126,7 +126,23 @@ func (s *step) roomToRescore(panel string, room int) int {
 // isStuck reports whether a tally lacks a report that it may never get.
 func (s *step) isStuck(t *wire.Tally) bool {
 	progress := progresses.edit(s.View, numberID(t.Number))
-	return len(progress.Overran) > 0 || slices.ContainsFunc(progress.Accusations, func(a *wire.Accusation) bool { return len(a.Accusers) > s.faulty })
+	return len(progress.Overran) > 0 || s.isSpoilt(t, progress)
+}
+
+// isSpoilt reports whether a hospital has lied on a tally, and so may have used up a coin that it cannot do without.
+func (s *step) isSpoilt(t *wire.Tally, progress *wire.Progress) bool {
+	liars := slices.Clone(progress.CommittedTwice)
+	for _, a := range progress.Accusations {
+		if a.Role == wire.Role_ROLE_HOSPITAL && len(a.Accusers) > s.faulty {
+			liars = append(liars, a.Accused)
+		}
+	}
+	return slices.ContainsFunc(liars, func(seat uint32) bool { return Counted(progress, seat) == nil && s.needsCoin(t, seat) })
+}
+
+// needsCoin reports whether a tally is sampled, and a seat has too many records to prove them all instead.
+func (v *View) needsCoin(t *wire.Tally, seat uint32) bool {
+	return IsSampled(t.Sampling) && panels.must(v, t.Panel).Seats[seat].Records > uint64(t.Proof.GetMostRecords())
 }
 
 // rescore begins the second tally of a submission, unless that could cover no more records, its team has

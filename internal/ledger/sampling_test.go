@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -172,5 +173,43 @@ func TestAFalseCoinShareGoesOnRecord(t *testing.T) {
 	}
 	if err := expose("m2", answer); wire.ReasonOf(err) != wire.Reason_REASON_REPLAYED {
 		t.Errorf("the same member again: %v", err)
+	}
+}
+
+func TestNoLiarDecidesWhetherAReportLacksItsCoin(t *testing.T) {
+	c, form := sampledTally(4)
+	// Seat 0 has no coin, and member 0 says the opposite of the truth about every seat.
+	for seat := range uint32(len(tenThousand)) {
+		for _, member := range c.Quorum() {
+			ref := &wire.ReportRef{Tally: form.Tally.Number, Seat: seat, Hash: wire.Hash(nil), WithoutCoin: (seat == 0) != (member == 0)}
+			c.Accept(c.Vouch(member, &wire.Vouch{Reports: []*wire.ReportRef{ref}}))
+		}
+	}
+	if seal := c.Tally(form.Tally.Number).Seal; seal.GetWithoutCoin() != 1 {
+		t.Errorf("the seal is %v", seal)
+	}
+}
+
+func TestALiarOwesASecondScoreOnlyIfItCanDoWithoutItsCoin(t *testing.T) {
+	for room, wantOwed := range map[uint32]bool{1000: true, 999: false} {
+		c := ledgertest.New(4)
+		c.Launch(samplingSpec(c, "sepsis", 300), slices.Repeat([]uint64{1000}, 10), "ada")
+		reportAllButOne := func(number uint64) {
+			for seat := range uint32(9) {
+				c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Reports: []*wire.ReportRef{{Tally: number, Seat: seat, Hash: wire.Hash(nil)}}})...)
+			}
+		}
+		first := offer(c, c.Quorum(), "sepsis", "a", roomFor(room)).Number
+		reportAllButOne(first)
+		for c.Tally(first).Seal == nil {
+			c.BlockAt(c.At.TimeMs+500, c.NextProposer())
+		}
+		c.PretendToPublish(first)
+		c.Accept(c.Working("h9"))
+		reportAllButOne(first + 1)
+		c.Accept(c.Vouches(c.Quorum()[:2], &wire.Vouch{FalseReports: []*wire.ReportRef{{Tally: first + 1, Seat: 9, Hash: wire.Hash(nil)}}})...)
+		if duty := ledgertest.Must(c.View().Hospital("h9")).Duties[0]; !duty.Barred || slices.Contains(duty.Owed, first+1) != wantOwed {
+			t.Errorf("with room for %d of its 1000 records, the liar's duty is %v", room, duty)
+		}
 	}
 }

@@ -92,9 +92,8 @@ func (s *step) seal(t *wire.Tally) bool {
 	}
 	if progress.Held = err != nil; progress.Held {
 		// One whose report was false owes nothing now, and this tally cannot do without it.
-		// A second score does not ask again. The liar may have used up its one coin for the tally,
-		// and a debt that it cannot pay would keep it out of every later score.
-		if t.Rescores == 0 {
+		// A second score is not worth a debt that the liar cannot pay, which would keep it out of every later score.
+		if t.Rescores == 0 || !s.isSpoilt(t, progress) {
 			s.ask(t)
 		}
 		return false

@@ -276,19 +276,8 @@ func (w *world) rule(panel string) cohort.Rule {
 	return rule
 }
 
-// canBeRescored is false only if a queue waits for a hospital whose last report was false.
-func (w *world) canBeRescored(queue *wire.RescoreQueue) bool {
-	h := w.hospitals[queue.Away]
-	return h.conduct != forging || !ledger.DutyOn(ledgertest.Must(w.view.Hospital(h.name)), queue.Panel).Barred
-}
-
-// canBeSealed is false only where revocations have left a tally no safe cohort, or a hospital has lied on a second one.
+// canBeSealed is false only where revocations have left a tally no safe cohort.
 func (w *world) canBeSealed(number uint64) bool {
-	for lie := range w.lies {
-		if w.tally(number).Rescores != 0 && ledgertest.Must(w.view.Lie(lie+1)).Tally == number {
-			return false
-		}
-	}
 	panel := w.tally(number).Panel
 	if panel == finalPanel {
 		return w.finalistCanBeSealed()

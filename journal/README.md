@@ -11,6 +11,7 @@ Figures are those of the day on which an entry was written. Start with the first
 | [width.md](width.md) | what broke with 988 hospitals and with 100 members, short receipts, and what 10,000 would need |
 | [desk.md](desk.md) | the tail on one machine: pushing votes, and two changes that gained nothing |
 | [overload.md](overload.md) | why more work than cores brought scoring to a stop, and what holds it steady |
+| [2027-01-04-capacity.md](2027-01-04-capacity.md) | credit for reports in place of a collapse, where a member's time goes, and why the window stays |
 
 | cryptography | |
 | --- | --- |

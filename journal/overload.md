@@ -64,6 +64,8 @@ And at any load, less grows with the queue:
 - **Asking for only the oldest tallies, in the ledger's rules.** Not built. Healthy hospitals would idle through every wait for an
   absent one, which costs the rush under faults most.
 
+The bound at 128 and 256 has since gone, and reports now travel on credit: see [capacity](2027-01-04-capacity.md).
+
 ## The run that failed
 
 `churn.json`, seed 9, unchanged, on 8 cores, just before `f01a214`: 459 of 459 scored, nothing wrong or lost, and no promise

@@ -41,15 +41,17 @@ through five goroutines and brings a window update. A stream is therefore length
 
 One member's profile over 20 s, in ms for a score. The first column is at 14 scores a second, and the others at about 22.
 
-| | calls | streams | groups too, on a busier host |
+| | calls | streams | groups too |
 | --- | --- | --- | --- |
-| checking reports' proofs | 42 | 33 | 36 |
-| HTTP/2, and the handlers of reports | 36 | 10 | 9 |
-| storing | 12 | 8 | 5 |
-| checking shares, sharing and decrypting | 13 | 10 | 10 |
+| checking reports' proofs | 42 | 33 | 44 |
+| HTTP/2, and the handlers of reports | 36 | 10 | 12 |
+| storing | 12 | 8 | 6 |
+| checking shares, sharing and decrypting | 13 | 10 | 12 |
 | the collector | 9 | 3 | 3 |
-| the rest: consensus, the state, reads | 35 | 21 | 22 |
-| in all | 147 | 85 | 85 |
+| the rest: consensus, the state, reads | 35 | 21 | 21 |
+| in all | 147 | 85 | 98 |
+
+The first row's arithmetic did not change, so it shows how far one machine's speed varied. Another member had 86 in all in the third run.
 
 **Groups.** No score comes sooner for a vouch on some of its reports. So while the remaining hospitals are busy sending, a member waits
 up to 400 ms for them, and then syncs and vouches for the tally's reports together, in order of seat. Calls to store fell from 18,256 in 20 s to 1,984.

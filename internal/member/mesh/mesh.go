@@ -73,7 +73,10 @@ func (m *Mesh) Meet(members []*wire.Member) (err error) {
 	for i, member := range members {
 		if j := slices.IndexFunc(m.current, func(p *peer) bool { return p.id == member.Id && bytes.Equal(p.key, member.Card.Key) }); j >= 0 {
 			peers[i] = m.current[j]
-		} else if peers[i], err = m.dial(member); err != nil {
+			continue
+		}
+		peers[i], err = m.dial(member)
+		if err != nil {
 			return err
 		}
 	}

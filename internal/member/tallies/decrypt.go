@@ -14,7 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// decrypter opens one sealed tally. Shares go straight from member to member, and each member opens
+// decrypter decrypts one sealed tally. Shares go straight from member to member, and each member decrypts
 // from the first t good ones to reach it, so nobody waits for a slow member or for a block.
 type decrypter struct {
 	*Worker
@@ -25,14 +25,14 @@ type decrypter struct {
 
 // attempt is the work under one sharing of the key. It starts again if the key is reshared.
 type attempt struct {
-	sharing *tally.Key
-	coin    *noiseCoin   // nil if the tally has no noise
-	reports *tally.Sum   // of the sealed reports, with any noise still apart
-	sum     *tally.Sum   // the one to decrypt
-	own     *wire.Signed // nil if this member has no key share
-	good    map[uint32]goodShare
-	accused map[uint32]bool
-	opening *wire.Decryption
+	sharing    *tally.Key
+	coin       *noiseCoin   // nil if the tally has no noise
+	reports    *tally.Sum   // of the sealed reports, with any noise still apart
+	sum        *tally.Sum   // the one to decrypt
+	own        *wire.Signed // nil if this member has no key share
+	good       map[uint32]goodShare
+	accused    map[uint32]bool
+	decryption *wire.Decryption
 
 	sharedBatchHandle, decryptionBatchHandle *batchHandle
 }
@@ -48,7 +48,7 @@ func (w *Worker) decrypt(d *tallyState, t *wire.Tally) {
 	for tick := time.Tick(resendAfter); ; {
 		err := o.advance()
 		if err != nil && d.needed.Err() == nil {
-			w.Log.Warn("opening a tally", "tally", t.Number, "error", err)
+			w.Log.Warn("decrypting a tally", "tally", t.Number, "error", err)
 		}
 		changed := d.changed
 		if err != nil {
@@ -80,7 +80,8 @@ func (o *decrypter) advance() (err error) {
 		if err != nil {
 			return err
 		}
-		if o.reports, err = sum.Reshared(o.sharing); err != nil {
+		o.reports, err = sum.Reshared(o.sharing)
+		if err != nil {
 			return err
 		}
 	}
@@ -90,10 +91,10 @@ func (o *decrypter) advance() (err error) {
 			return err
 		}
 		if err := o.sendShare(); err != nil && identity.MemberByKey(o.Replica.Roster(), o.key.Public()) != nil {
-			o.Log.Warn("this member cannot share, and opens with the others' shares", "tally", o.t.Number, "error", err)
+			o.Log.Warn("this member cannot share, and decrypts with the others' shares", "tally", o.t.Number, "error", err)
 		}
 	}
-	if o.opening != nil {
+	if o.decryption != nil {
 		return nil
 	}
 	if err := o.checkShares(); err != nil || len(o.good) < o.sum.Threshold() {
@@ -168,7 +169,7 @@ func (o *decrypter) checkShares() error {
 
 // checkLateShares looks at those that came after t good ones. They are of no use, but may be lies.
 func (o *decrypter) checkLateShares() {
-	if o.opening == nil {
+	if o.decryption == nil {
 		return
 	}
 	if err := o.checkShares(); err != nil {
@@ -188,7 +189,7 @@ func (o *decrypter) accuse(member uint32, evidence []byte, flaw error) error {
 
 // decryptSum syncs the shares to disk before it vouches, so that a published score always has a receipt.
 func (o *decrypter) decryptSum() error {
-	defer steps.Time("open")()
+	defer steps.Time("decrypt")()
 	set := &wire.ShareSet{Sum: o.sum.Bytes()}
 	if o.coin != nil {
 		set.CoinProof = o.coin.proof
@@ -197,11 +198,11 @@ func (o *decrypter) decryptSum() error {
 	for _, member := range slices.Sorted(maps.Keys(o.good))[:o.sum.Threshold()] {
 		set.Shares, shares = append(set.Shares, o.good[member].signed), append(shares, o.good[member].share)
 	}
-	open := o.sum.Decrypt
+	decrypt := o.sum.Decrypt
 	if o.d.centred {
-		open = o.sum.DecryptCentred
+		decrypt = o.sum.DecryptCentred
 	}
-	counts, err := open(shares)
+	counts, err := decrypt(shares)
 	if err != nil {
 		return err
 	}
@@ -209,8 +210,8 @@ func (o *decrypter) decryptSum() error {
 	if err := o.Blobs.PutEvidence(o.t.Id, blob); err != nil {
 		return err
 	}
-	o.opening = &wire.Decryption{Tally: o.t.Number, Counts: counts, ShareSet: wire.Hash(blob), Sharing: uint32(o.sum.Epoch()), Coin: o.sum.Coin()}
-	o.decryptionBatchHandle = o.vouches.add(&wire.Vouch{Decryptions: []*wire.Decryption{o.opening}})
+	o.decryption = &wire.Decryption{Tally: o.t.Number, Counts: counts, ShareSet: wire.Hash(blob), Sharing: uint32(o.sum.Epoch()), Coin: o.sum.Coin()}
+	o.decryptionBatchHandle = o.vouches.add(&wire.Vouch{Decryptions: []*wire.Decryption{o.decryption}})
 	return nil
 }
 
@@ -252,8 +253,8 @@ func (o *decrypter) repeat() (published bool) {
 	if o.own != nil && !slices.Contains(progress.Shared, self) && o.sharedBatchHandle.lapsed() {
 		o.sharedBatchHandle = o.vouches.add(&wire.Vouch{Shared: []uint64{o.t.Number}})
 	}
-	if o.opening != nil && !ledger.HasClaimed(progress, self) && o.decryptionBatchHandle.lapsed() {
-		o.decryptionBatchHandle = o.vouches.add(&wire.Vouch{Decryptions: []*wire.Decryption{o.opening}})
+	if o.decryption != nil && !ledger.HasClaimed(progress, self) && o.decryptionBatchHandle.lapsed() {
+		o.decryptionBatchHandle = o.vouches.add(&wire.Vouch{Decryptions: []*wire.Decryption{o.decryption}})
 	}
 	return false
 }
@@ -265,7 +266,7 @@ func (w *Worker) TakeShare(from *wire.Member, signed *wire.Signed) {
 		return
 	}
 	const envelope = 256 + tally.CoinSize
-	if d := w.unpublished(share.Tally); d != nil && len(signed.Payload)+len(signed.Signature) <= tally.ShareSize(d.opened)+envelope {
+	if d := w.unpublished(share.Tally); d != nil && len(signed.Payload)+len(signed.Signature) <= tally.ShareSize(d.counts)+envelope {
 		d.putShare(from.Id, signed)
 	}
 }

@@ -83,7 +83,7 @@ func (w *Worker) checkReport(ctx context.Context, a *arrival) (*tally.Report, er
 	if a.form.Tally.Seal == nil && d != nil && d.awaitsMore() {
 		job.linger = inferenceLinger
 	}
-	if _, err = w.inference.batchVerifier.check(ctx, job); err != nil {
+	if _, err := w.inference.batchVerifier.check(ctx, job); err != nil {
 		return nil, err
 	}
 	return report, nil

@@ -152,7 +152,8 @@ func (r *reviewer) reviewReports(v *ledger.View, number uint64, wanted map[strin
 		if err != nil {
 			return err
 		}
-		if d, err = r.tallyStateFor(v, t); err != nil {
+		d, err = r.tallyStateFor(v, t)
+		if err != nil {
 			return err
 		}
 	}

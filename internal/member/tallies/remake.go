@@ -25,7 +25,8 @@ func (w *Worker) RemakeShare(ctx context.Context, number uint64) (*wire.RemadeSh
 		if err != nil {
 			return nil, err
 		}
-		if sum, err = sum.WithNoise(t.Result.Coin); err != nil {
+		sum, err = sum.WithNoise(t.Result.Coin)
+		if err != nil {
 			return nil, err
 		}
 		proved, err := w.keyholder.share(sum)

@@ -68,7 +68,8 @@ func (w *Worker) sumOf(ctx context.Context, d *tallyState, t *wire.Tally) (*tall
 func (w *Worker) sumAgain(ctx context.Context, t *wire.Tally) (_ *tally.Sum, err error) {
 	d := w.tallyStates.find(t.Number)
 	if d == nil {
-		if d, err = replica.Get(w.Replica, func(v *ledger.View) (*tallyState, error) { return newTallyState(v, t) }); err != nil {
+		d, err = replica.Get(w.Replica, func(v *ledger.View) (*tallyState, error) { return newTallyState(v, t) })
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -19,7 +19,7 @@ type tallyState struct {
 	number  uint64
 	id      []byte
 	key     *tally.Key
-	opened  int          // how many counts the tally opens
+	counts  int          // how many the tally decrypts
 	centred bool         // they are likely to be near half their bounds
 	panel   []*wire.Seat // as it was when this state began
 
@@ -110,7 +110,7 @@ func newTallyState(v *ledger.View, t *wire.Tally) (*tallyState, error) {
 		number:      t.Number,
 		id:          t.Id,
 		key:         terms.Key,
-		opened:      terms.Decrypted,
+		counts:      terms.Decrypted,
 		centred:     terms.Centred,
 		changed:     make(chan struct{}, 1),
 		reports:     map[blobs.Hash]*heldReport{},

@@ -27,7 +27,7 @@ type Outcome struct {
 	Writes     []merkle.Write // for the store
 	Verdicts   []error        // for each entry, nil or a wire.Refusal
 	// Histories holds, for each tally that rule 6 sealed, what its panel remembered just afterwards.
-	// The state shows that only after a block's last seal, and a checker needs it for every one.
+	// The state shows that only after a block's last seal, and the audit needs it for every one.
 	Histories map[uint64]cohort.History
 }
 
@@ -253,8 +253,8 @@ func (s *step) vouch(member uint32, vouch *wire.Vouch) error {
 	for _, ref := range vouch.FalseShares {
 		note(s.accuseMember(member, ref))
 	}
-	for _, opening := range vouch.Decryptions {
-		note(s.vouchDecryption(member, opening))
+	for _, decryption := range vouch.Decryptions {
+		note(s.vouchDecryption(member, decryption))
 	}
 	if !counted {
 		return wire.Refuse(wire.Reason_REASON_REPLAYED, "this vouch holds nothing new")

@@ -267,7 +267,7 @@ func (s *scenario) vouch(c command) *wire.Vouch {
 		v.FalseShares = append(v.FalseShares, &wire.ShareRef{Tally: tally, Member: uint32(number(w[3])), Hash: wire.Hash([]byte(variant))})
 	case "shared": // MEMBERS TALLY
 		v.Shared = []uint64{tally}
-	case "opened": // MEMBERS TALLY COUNTS, with coin=LETTER
+	case "decrypted": // MEMBERS TALLY COUNTS, with coin=LETTER
 		v.Decryptions = []*wire.Decryption{{Tally: tally, ShareSet: wire.Hash(nil), Sharing: uint32(number(c.option("sharing", "1")))}}
 		v.Decryptions[0].Coin = bytes.Repeat([]byte(c.options["coin"]), 32)
 		for _, count := range list(w[3]) {

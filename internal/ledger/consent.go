@@ -113,7 +113,7 @@ func unsealedCost(job *wire.Job, latest *wire.Tally) uint64 {
 }
 
 // refundLeftOut gives back the cost of a round that has just been sealed to those who are not in it.
-// Their reports are never opened.
+// Their reports are never decrypted.
 func (s *step) refundLeftOut(t *wire.Tally) {
 	if t.Round == 0 {
 		return

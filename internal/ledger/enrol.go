@@ -11,7 +11,7 @@ import (
 
 const (
 	maxSeats = 4096
-	// MaxRecords bounds one hospital's set, so that any sum over a panel can be opened.
+	// MaxRecords bounds one hospital's set, so that any sum over a panel can be decrypted.
 	MaxRecords = tally.MaxCount / maxSeats
 )
 

@@ -8,7 +8,7 @@ import (
 )
 
 // A final scores one submission of each team on test sets of its own. Its tallies are made at the close,
-// so nothing of it can be reported, sealed or opened before. jointseal.go gives them all one cohort.
+// so nothing of it can be reported, sealed or decrypted before. jointseal.go gives them all one cohort.
 
 // maxFinalists bounds the teams of a challenge with a final, whose tallies all start in one block.
 const maxFinalists = 1000

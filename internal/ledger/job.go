@@ -38,7 +38,7 @@ func CheckJob(spec *wire.JobSpec, challenge *wire.ChallengeSpec) (*training.Plan
 func (v *View) Job(id []byte) (*wire.Job, error) {
 	job, err := jobs.find(v, bytesID(id), "there is no training job %.32x; check the id", id)
 	if err == nil && (job.Spec == nil || job.Started == nil || len(job.Tallies) == 0 || uint64(job.Finished) > uint64(len(job.Tallies))) {
-		return nil, fmt.Errorf("the record of the job %.32x is not whole", id)
+		return nil, fmt.Errorf("the record of the job %.32x is incomplete", id)
 	}
 	return job, err
 }
@@ -152,7 +152,7 @@ func (s *step) stop(author []byte, stop *wire.Stop) error {
 	return nil
 }
 
-// stopJob starts no more rounds. One that is sealed is still opened, and counts.
+// stopJob starts no more rounds. One that is sealed is still decrypted, and counts.
 func (s *step) stopJob(job *wire.Job, cause wire.Cause) {
 	job.Stopped = &cause
 	round := s.latestRound(job)

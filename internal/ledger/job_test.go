@@ -130,7 +130,7 @@ func TestABudgetCoversAllJobsAndGetsBackWhatWasNotOpened(t *testing.T) {
 		t.Errorf("after its stop, the job is %v", job)
 	}
 
-	// A round that is sealed may be opened, so it is paid for, and counts.
+	// A round that is sealed may be decrypted, so it is paid for, and counts.
 	second := c.Start("bob", titled("", 8))
 	c.PlayRounds(second, 1)
 	c.Collect(c.LatestRound(second))
@@ -249,7 +249,7 @@ func TestAJobThatAnotherHasSplitGivesItsBudgetBack(t *testing.T) {
 		}
 		c.Accept(c.Consent(lt.HospitalName(seat), "sepsis", policy))
 	}
-	// Seats 0 to 4 are a safe cohort, and so are 4 and 6 to 9, but only until the other has been opened.
+	// Seats 0 to 4 are a safe cohort, and so are 4 and 6 to 9, but only until the other has been decrypted.
 	ada, bob := c.Start("ada", titled("", 9)), c.Start("bob", titled("", 1))
 	c.PlayRounds(bob, 2)
 	c.Collect(c.LatestRound(ada))

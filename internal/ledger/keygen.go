@@ -174,7 +174,7 @@ func (s *step) finishCeremony(number uint32) {
 	}
 }
 
-// adoptSharing makes a finished ceremony's shares those that open sums, and returns the epoch of its key.
+// adoptSharing makes a finished ceremony's shares those that decrypt sums, and returns the epoch of its key.
 func (s *step) adoptSharing(number uint32) (epoch uint32) {
 	ceremony, _ := s.ceremony(number) // it has finished, so it exists
 	epoch = ceremonies.must(s.View, numberID(number)).KeyEpoch
@@ -184,10 +184,10 @@ func (s *step) adoptSharing(number uint32) (epoch uint32) {
 	}
 	key.Key, key.Sharings = ceremony.Key().Bytes(), append(key.Sharings, number)
 	remove(&s.agenda.Stranding, epoch)
-	// Shares of two sharings do not mix, so whatever is half opened starts again.
-	for _, opening := range s.agenda.Decrypting {
-		if s.keyEpochOf(tallies.must(s.View, numberID(opening))) == epoch {
-			progress := progresses.edit(s.View, numberID(opening))
+	// Shares of two sharings do not mix, so whatever is half decrypted starts again.
+	for _, number := range s.agenda.Decrypting {
+		if s.keyEpochOf(tallies.must(s.View, numberID(number))) == epoch {
+			progress := progresses.edit(s.View, numberID(number))
 			progress.Shared, progress.Claims = nil, nil
 		}
 	}

@@ -48,7 +48,7 @@ func checkSample(spec *wire.ChallengeSpec) error {
 	case sample.Bytes < 1 || sample.Bytes > MaxSampleBytes:
 		return fmt.Errorf("a sample has at most %d MiB; use fewer records", MaxSampleBytes>>20)
 	case len(sample.Parts) != int(sample.Bytes-1)/samplePartBytes+1 || isNoHash(sample.Hash) || slices.ContainsFunc(sample.Parts, isNoHash):
-		return errors.New("the sample's hashes are not whole; give the file itself")
+		return errors.New("the sample's hashes are incomplete; give the file itself")
 	}
 	return nil
 }

@@ -12,7 +12,7 @@ type Stage string
 // The stages, in order.
 const (
 	Collecting Stage = "collecting"
-	Opening    Stage = "opening"
+	Decrypting Stage = "decrypting"
 	Published  Stage = "published"
 	// Dropped is for a round whose job stopped while it was collecting.
 	Dropped Stage = "dropped"
@@ -61,7 +61,7 @@ func (v *View) Status(t *wire.Tally) (_ *Status, err error) {
 	progress := progresses.edit(v, numberID(t.Number))
 	if t.Seal != nil {
 		threshold := int(rosters.must(v, only).Threshold)
-		s.Stage, s.WaitsFor = Opening, fmt.Sprintf("%d of %d shares", min(len(progress.Shared), threshold), threshold)
+		s.Stage, s.WaitsFor = Decrypting, fmt.Sprintf("%d of %d shares", min(len(progress.Shared), threshold), threshold)
 		return s, nil
 	}
 	reported, asked := 0, 0

@@ -21,7 +21,7 @@ var (
 	// A member keeps about 0.8 MB for each score over 40 hospitals, so 4 GB on a deadline's day,
 	// and syncs several times in each block.
 	MemberDisk = DiskNeeds{LeastBytes: 1 << 30, AmpleBytes: 20 << 30, SlowSync: 50 * time.Millisecond}
-	// A hospital keeps a short note for each report.
+	// A hospital keeps a short audit record for each report.
 	HospitalDisk = DiskNeeds{LeastBytes: 64 << 20, AmpleBytes: 1 << 30, SlowSync: 500 * time.Millisecond}
 )
 

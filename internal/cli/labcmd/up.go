@@ -40,7 +40,7 @@ Hospitals here join any training job, and allow exact counts where the challenge
 	flags := cmd.Flags()
 	flags.StringVar(&dir, "dir", "tallyboard-local", "the `FOLDER` that holds everything")
 	flags.IntVar(&sizes.Members, "members", 4, "how many members")
-	flags.IntVar(&sizes.Threshold, "threshold", 0, "how many members it takes to open a score (default: the ledger's quorum)")
+	flags.IntVar(&sizes.Threshold, "threshold", 0, "how many members it takes to decrypt a score (default: the ledger's quorum)")
 	flags.IntVar(&sizes.Teams, "teams", 1, "how many teams")
 	flags.IntVar(&sizes.Hospitals, "hospitals", 6, "how many hospitals with synthetic records")
 	flags.IntVar(&sizes.Records, "records", 2000, "how many synthetic records a hospital has, on average")

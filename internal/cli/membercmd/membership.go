@@ -38,8 +38,8 @@ reshare their keys with it and hand over, while scoring goes on. The one that le
 func (a *app) memberThreshold() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "threshold T",
-		Short: "Approve a change in how many members open a score; it takes a quorum",
-		Long: `Approve a change in how many members it takes to open a score.
+		Short: "Approve a change in how many members decrypt a score; it takes a quorum",
+		Long: `Approve a change in how many members it takes to decrypt a score.
 
 Raising it protects only challenges that open afterwards, since old shares cannot be taken back.
 Giving the present value deals everyone fresh shares, and overrules a change that is under way.`,

@@ -27,7 +27,7 @@ takes a receipt and a trust file, and cannot use the network. Give it to those w
 			return err
 		}
 		if err := durable.WriteFile(*out, page, 0o644); err != nil {
-			return fmt.Errorf("saving the checker: %w; choose another --out", err)
+			return fmt.Errorf("saving the verifier: %w; choose another --out", err)
 		}
 		result := struct {
 			File string `json:"file"`

@@ -55,7 +55,7 @@ func (a *app) consortiumCreate() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVarP(&out, "out", "o", "trust.json", "the `FILE` to write")
-	cmd.Flags().Uint32Var(&threshold, "threshold", 0, "how many members it takes to open a score (default: the ledger's quorum)")
+	cmd.Flags().Uint32Var(&threshold, "threshold", 0, "how many members it takes to decrypt a score (default: the ledger's quorum)")
 	return cmd
 }
 
@@ -86,7 +86,7 @@ func foundingOf(trust *identity.Trust) founding {
 
 func (f founding) write(w io.Writer) {
 	fmt.Fprintf(w, "consortium\t%s\nfingerprint\t%s\n", f.Name, f.Fingerprint)
-	fmt.Fprintf(w, "members\t%d; the ledger needs %d, and %d open a score\n", len(f.Members), f.Quorum, f.Threshold)
+	fmt.Fprintf(w, "members\t%d; the ledger needs %d, and %d decrypt a score\n", len(f.Members), f.Quorum, f.Threshold)
 	for _, m := range f.Members {
 		fmt.Fprintf(w, "\t%s\t%s\t%s\n", m.Name, m.Fingerprint, m.API)
 	}

@@ -126,9 +126,9 @@ func TestRun(t *testing.T) {
 		{name: "a quorum publishes false counts", check: "scores", finding: `"counts"`, neverProved: true, play: func(c *ledgertest.Consortium, _ *member) {
 			number := c.Save("ada", "sepsis", "second")
 			c.Collect(number)
-			opening := c.Decryption(number)
-			opening.Counts[0]++
-			c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Decryptions: []*wire.Decryption{opening}})...)
+			decryption := c.Decryption(number)
+			decryption.Counts[0]++
+			c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Decryptions: []*wire.Decryption{decryption}})...)
 		}},
 		{name: "a quorum vouches for reports that do not exist", check: "scores", finding: `"reports"`, neverProved: true, play: func(c *ledgertest.Consortium, _ *member) {
 			c.Pretend("ada", "sepsis", "second")

@@ -101,7 +101,7 @@ func (r *Record) cohorts(sealed []*wire.Tally) Check {
 }
 
 // subtraction checks rule 6 by linear algebra, and knows nothing of cells.
-// A sealed sum counts as opened, since its shares may have gone out.
+// A sealed sum counts as decrypted, since its shares may have gone out.
 func (r *Record) subtraction(sealed []*wire.Tally) Check {
 	c := Check{Name: "subtraction"}
 	cohorts, seen := map[string][][]int{}, map[string]bool{}

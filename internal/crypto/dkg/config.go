@@ -27,7 +27,7 @@ type Config struct {
 	Context []byte
 	// Epoch becomes the epoch of the resulting key.
 	Epoch uint64
-	// Threshold is t, the number of shares that open a sum: from f+1 to Quorum.
+	// Threshold is t, the number of shares that decrypt a sum: from f+1 to Quorum.
 	Threshold int
 	// Quorum is the ledger's. The ceremony tolerates f = len(Members) - Quorum
 	// members that are silent or lie.
@@ -98,7 +98,7 @@ func (c *Config) dealsNeeded() int {
 	return c.Threshold
 }
 
-// header opens every record, and carries the version of its format.
+// header begins every record, and carries the version of its format.
 const header = "tallyboard/v1/dkg\n"
 
 func (c *Config) encode() []byte {

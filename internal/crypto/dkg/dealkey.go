@@ -23,7 +23,7 @@ func ParseDealKey(b []byte) (DealKey, error) {
 	return DealKey(b), nil
 }
 
-// A PrivateKey opens the deals made to one member. With the public record it
+// A PrivateKey decrypts the deals made to one member. With the public record it
 // yields the member's key share, so guard its seed as you would the share.
 type PrivateKey struct {
 	secret *group.Scalar

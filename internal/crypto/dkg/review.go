@@ -48,7 +48,7 @@ func (c *Ceremony) complaintChallenge(member uint32, cp *complaint, r1, r2 *grou
 	return t.Challenge("c")
 }
 
-// reviewHeading opens a review. It names the deals under review, so that nobody
+// reviewHeading begins a review. It names the deals under review, so that nobody
 // can replay a member's "no complaints" for deals that it has not seen.
 func (c *Ceremony) reviewHeading() []byte {
 	t := transcript.New("dkg-review")

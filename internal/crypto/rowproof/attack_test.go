@@ -233,7 +233,7 @@ func TestAttackAnchorsFromTheProver(t *testing.T) {
 	expect(t, Item{testKey, ledger, report}, ErrCommitments)
 }
 
-// forgeCopy puts a victim's ciphertext in a report, so that an opened sum would
+// forgeCopy puts a victim's ciphertext in a report, so that a decrypted sum would
 // count it twice. It even guesses the count.
 func forgeCopy() *forger {
 	victim, _ := enrol([]uint64{100}, 100)

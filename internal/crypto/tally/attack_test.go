@@ -11,7 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/transcript"
 )
 
-// Each attack on a proof first shows that it fools the careless checker that it
+// Each attack on a proof first shows that it fools the careless verifier that it
 // is aimed at, and then that it does not fool ours.
 
 // A forgery is a share in the making, by a member who knows its key share.
@@ -32,7 +32,7 @@ func newForgery(sum *Sum, holder *KeyShare) *forgery {
 	return f
 }
 
-// lie shifts the first count of the opened sum.
+// lie shifts the first count of the decrypted sum.
 func (f *forgery) lie() *forgery {
 	f.d[0].Add(&f.d[0], group.Generator())
 	return f
@@ -73,7 +73,7 @@ func (f *forgery) sent() SentShare {
 func (f *forgery) mustFoolTheCareless(t *testing.T) SentShare {
 	t.Helper()
 	if first, second := f.residues(); !first.IsIdentity() || !second.IsIdentity() {
-		t.Fatal("the attack does not work even on a careless checker")
+		t.Fatal("the attack does not work even on a careless verifier")
 	}
 	return f.sent()
 }
@@ -161,7 +161,7 @@ func TestNonceIsNeverReused(t *testing.T) {
 	}
 }
 
-// A checker that hashes its weights from the sum alone shows them to the liar,
+// A verifier that hashes its weights from the sum alone shows them to the liar,
 // who finds small changes to the counts that cancel.
 func TestClaimedCountsWithForeseenWeights(t *testing.T) {
 	const n, bound = 32, 1 << 32
@@ -178,7 +178,7 @@ func TestClaimedCountsWithForeseenWeights(t *testing.T) {
 		difference.MultiplyAdd(&weights[j], group.ScalarFromInt64(change), &difference)
 	}
 	if slices.Equal(claim, counts) || slices.Max(claim) > bound || difference.Equal(new(group.Scalar)) != 1 {
-		t.Fatalf("the attack does not work even on a careless checker: %v", claim)
+		t.Fatalf("the attack does not work even on a careless verifier: %v", claim)
 	}
 	wantRefusal(t, sum.CheckCounts(fx.checkedShares(sum, fx.shares...), claim), "not what the shares decrypt to")
 }
@@ -244,7 +244,7 @@ func TestAnchorsComeFromTheLedger(t *testing.T) {
 		t.Errorf("counts that miss the anchor: %v", err)
 	}
 
-	// A checker that took the liar's word for its anchor would accept any total.
+	// A verifier that took the liar's word for its anchor would accept any total.
 	_, invented, inventedDecryptions := fx.enrol(liar, 99)
 	report, err := fx.key.Report(anchored(liar, invented), []uint64{99, 0}, inventedDecryptions)
 	must(t, err, check(anchored(liar, invented), report))

@@ -10,7 +10,7 @@ import (
 )
 
 // Five hospitals of 100 records each count how many a model got right and
-// wrong. Three of four members open the total, and nobody sees a hospital's own.
+// wrong. Three of four members decrypt the total, and nobody sees a hospital's own.
 func Example() {
 	consortium := tallytest.New(4, 3)
 	key := consortium.Key

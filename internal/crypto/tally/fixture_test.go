@@ -65,7 +65,7 @@ func boundsOnly(hospital, counts int, bound uint64) *Statement {
 	return &Statement{Context: fmt.Appendf(nil, "hospital %d", hospital), Bounds: slices.Repeat([]uint64{bound}, counts)}
 }
 
-// report has each hospital report its counts, all of which are to be opened.
+// report has each hospital report its counts, all of which are to be decrypted.
 func (fx *fixture) report(bound uint64, hospitals ...[]uint64) (sent []SentReport) {
 	for h, counts := range hospitals {
 		statement := boundsOnly(h, len(counts), bound)

@@ -37,7 +37,7 @@ func TestOpenedSumIsPlainSum(t *testing.T) {
 		got, err := sum.Decrypt(shares)
 		must(t, err, sum.CheckCounts(shares, want))
 		if !slices.Equal(got, want) {
-			t.Fatalf("opened %v, want %v", got, want)
+			t.Fatalf("decrypted %v, want %v", got, want)
 		}
 		got[rapid.IntRange(0, len(got)-1).Draw(t, "spoilt")] ^= 1
 		wantRefusal(t, sum.CheckCounts(shares, got), "claimed counts")
@@ -136,7 +136,7 @@ func TestAccumulatorIsTheSumOfWhatRemains(t *testing.T) {
 	whole, err := accumulator.Sum([]byte(testContext))
 	must(t, err, accumulator.Remove(reports[2]))
 
-	// Taking off what was never put on would open a difference of two reports.
+	// Taking off what was never put on would decrypt a difference of two reports.
 	secondReport := fx.check(fx.report(9, []uint64{3}))[0]
 	for _, absent := range []*Report{nil, {}, reports[2], secondReport} {
 		wantRefusal(t, accumulator.Remove(absent), "not on the accumulator")

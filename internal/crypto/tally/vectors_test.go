@@ -71,7 +71,7 @@ func (v vector) sum() (*Sum, error) {
 	return sum.WithNoise(v.Coin)
 }
 
-// check does what the checker of a receipt does, and then opens the sum too.
+// check does what the verifier of a receipt does, and then decrypts the sum too.
 func (v vector) check() (opened []uint64, err error) {
 	sum, err := v.sum()
 	if err != nil {

@@ -17,7 +17,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 )
 
-// version opens every transcript. Change it with any change to a hash input.
+// version begins every transcript. Change it with any change to a hash input.
 const version = "tallyboard/v1"
 
 // The kinds of frame.

@@ -1,5 +1,5 @@
 // Package proving ties proofs of inference to a challenge. It builds every statement from the ledger,
-// so that a hospital, a member and a receipt's checker all mean the same one.
+// so that a hospital, a member and a receipt's verifier all mean the same one.
 //
 // [Admit] says whether a submitted model's reports must be proved. If so, everyone gets its [Model] with [ModelOf].
 //

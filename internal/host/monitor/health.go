@@ -16,7 +16,7 @@ var errStarting = errors.New("starting")
 
 // Health answers three questions. A node is live while its process serves at all: restart one that
 // is not. It is ready while it can do its work, which also takes a quorum of members, so a restart
-// is no cure for that. A member is whole while it holds the entire public record.
+// is no cure for that. A member is fully replicated, which /health/whole reports, while it holds the entire public record.
 // The zero value is only live.
 type Health struct {
 	ready, whole atomic.Pointer[func(context.Context) error]

@@ -59,7 +59,7 @@ func (q *inquiry) checkVouchers() {
 			}
 		}
 		if n := backings[i].opened.count(); t.Result != nil && n < need {
-			q.broken(WaitsWhileDown, "tally %d was published when only %d members had opened it to those counts", t.Number, n)
+			q.broken(WaitsWhileDown, "tally %d was published when only %d members had decrypted it to those counts", t.Number, n)
 		}
 	}
 }

@@ -31,13 +31,13 @@ func TestEachBreachIsFoundAndNothingElse(t *testing.T) {
 				s.ask("m2", Quota, height, height)
 			}
 		}},
-		"saved on too few vouchers":  {func(s *scene) { s.dropVouch(2) }, promises{SavedByQuorum}},
-		"one member vouches twice":   {func(s *scene) { b := s.Ledger.Blocks[1]; b.Entries[1] = b.Entries[2] }, promises{SavedByQuorum}},
-		"a report too few checked":   {func(s *scene) { s.dropVouch(3) }, promises{ValidProofs}},
-		"counts that too few opened": {func(s *scene) { s.dropVouch(4) }, promises{WaitsWhileDown}},
-		"a share before the seal":    {func(s *scene) { s.vouch(3, 1, &wire.Vouch{Shared: []uint64{1}}) }, promises{NoEarlyShare}},
-		"confirmed in an outage":     {func(s *scene) { outage(s, 10, 30); s.score(20, 31, 32, everyone) }, promises{SavedByQuorum}},
-		"read in an outage":          {func(s *scene) { outage(s, 10, 30); s.ask("m2", Board, 20, 9) }, promises{NeverBackInTime}},
+		"saved on too few vouchers":     {func(s *scene) { s.dropVouch(2) }, promises{SavedByQuorum}},
+		"one member vouches twice":      {func(s *scene) { b := s.Ledger.Blocks[1]; b.Entries[1] = b.Entries[2] }, promises{SavedByQuorum}},
+		"a report too few checked":      {func(s *scene) { s.dropVouch(3) }, promises{ValidProofs}},
+		"counts that too few decrypted": {func(s *scene) { s.dropVouch(4) }, promises{WaitsWhileDown}},
+		"a share before the seal":       {func(s *scene) { s.vouch(3, 1, &wire.Vouch{Shared: []uint64{1}}) }, promises{NoEarlyShare}},
+		"confirmed in an outage":        {func(s *scene) { outage(s, 10, 30); s.score(20, 31, 32, everyone) }, promises{SavedByQuorum}},
+		"read in an outage":             {func(s *scene) { outage(s, 10, 30); s.ask("m2", Board, 20, 9) }, promises{NeverBackInTime}},
 		"read before a slow kill": {play: func(s *scene) {
 			outage(s, 10, 30)
 			s.Schedule.Faults[0].Took = s.at(21).Sub(s.at(10))

@@ -71,7 +71,7 @@ func (q *inquiry) checkProgress() {
 		return
 	}
 	up := func(faults []Fault) bool { return q.membersUp(faults, false) >= quorum(q.Genesis) }
-	var saving, opening []span
+	var saving, decrypting []span
 	for _, c := range q.Calls {
 		if c.Kind == Submit && c.Member == AnyMember && c.Refused == 0 && c.MustRefuse == 0 {
 			saving = append(saving, span{c.Sent, q.reached(q.tallies[c.Submission].GetSaved())})
@@ -83,12 +83,12 @@ func (q *inquiry) checkProgress() {
 			sealing[p] = append(sealing[p], span{timeOf(t.Saved), q.reached(cmp.Or(t.Dropped, t.Seal.GetAt()))})
 		}
 		if t.Seal != nil {
-			opening = append(opening, span{timeOf(t.Seal.At), q.reached(t.Result.GetAt())})
+			decrypting = append(decrypting, span{timeOf(t.Seal.At), q.reached(t.Result.GetAt())})
 		}
 	}
 	const waited = "submissions waited, and none was "
 	q.findStandstill(PublishesWhileUp, waited+"saved", saving, q.spans(q.Schedule.Faults, up), standstill)
-	q.findStandstill(PublishesWhileUp, waited+"published", opening, q.spans(q.Schedule.Faults, up), standstill)
+	q.findStandstill(PublishesWhileUp, waited+"published", decrypting, q.spans(q.Schedule.Faults, up), standstill)
 	for p, waits := range sealing {
 		good, limit := q.sealingTimes(p, up)
 		q.findStandstill(PublishesWhileUp, waited+"sealed on "+p.Name, waits, good, limit)

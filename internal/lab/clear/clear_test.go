@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -143,7 +144,10 @@ func TestSharesNoCodeWithHospitals(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, name := range []string{"hospital", "model", "sandbox", "scorecard"} {
+	for _, name := range []string{"hospital", "eval/model", "eval/sandbox", "ledger/counts"} {
+		if _, err := os.Stat("../../" + name); err != nil {
+			t.Errorf("%s has moved, so this test would miss an import of it: %v", name, err)
+		}
 		if strings.Contains(string(imports), "tallyboard/internal/"+name+"\n") {
 			t.Errorf("this package imports %s, so it is no second opinion", name)
 		}

@@ -96,7 +96,7 @@ func TestGuides(t *testing.T) {
 	}
 
 	g.run("member#Change the threshold", first.saying("7", "2"), members[2].saying("7", "2"), members[3].saying("7", "2"))
-	for !strings.Contains(first.shell("tallyboard consortium show --trust trust.json"), "and 2 open a score") {
+	for !strings.Contains(first.shell("tallyboard consortium show --trust trust.json"), "and 2 decrypt a score") {
 		g.pause()
 	}
 	g.run("member#Replace a member", newcomer)

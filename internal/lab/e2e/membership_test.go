@@ -124,7 +124,7 @@ func TestADeadMemberIsReplacedFromASnapshotAndTheThresholdChanges(t *testing.T) 
 	ok(t, c.Change(c.ctx, &wire.Change{Threshold: 2}))
 	r := c.score(c.submit(k.linear(1)))
 	if decoded, _ := wire.Decode[wire.Receipt](r.Data); len(decoded.Shares.Shares) != 2 {
-		t.Errorf("%d shares opened the score", len(decoded.Shares.Shares))
+		t.Errorf("%d shares decrypted the score", len(decoded.Shares.Shares))
 	}
 	c.grow(140)
 

@@ -42,7 +42,7 @@ func TestFourHospitalsReleaseNoShare(t *testing.T) {
 		t.Errorf("members sent %d shares", n)
 	}
 	if n, unread := c.sharesOnLedger(); n != 0 || unread != 0 {
-		t.Errorf("the blocks speak of %d shares or openings, and %d of their entries cannot be read", n, unread)
+		t.Errorf("the blocks speak of %d shares or decryptions, and %d of their entries cannot be read", n, unread)
 	}
 	for _, s := range []submission{first, second} {
 		c.held(s, "4 of 5 hospitals")
@@ -120,7 +120,7 @@ func (c *cluster) awaitReports(members []*local.Node, s submission, want int) {
 	}
 }
 
-// sharesOnLedger counts every mention of a share or an opening in every block, accepted or not.
+// sharesOnLedger counts every mention of a share or a decryption in every block, accepted or not.
 // It also counts the entries that it cannot read, since one of those could hide a mention.
 func (c *cluster) sharesOnLedger() (mentions, unread int) {
 	c.t.Helper()

@@ -16,7 +16,7 @@ const maxLeakWork = 200_000_000
 // it as a failure.
 var ErrUndecided = errors.New("the cohorts are too many and too varied to rule out a leak")
 
-// Leak is a combination of opened sums that covers too few hospitals.
+// Leak is a combination of decrypted sums that covers too few hospitals.
 type Leak struct {
 	Hospitals []int            // those it covers, in rising order
 	Weights   map[int]*big.Rat // the multiple to take of each cohort's sum, by index

@@ -38,7 +38,7 @@ func TestExposed(t *testing.T) {
 		cohorts [][]int
 		fewest  int // 0 for no leak
 	}{
-		{"nothing opened", 5, nil, 0},
+		{"nothing decrypted", 5, nil, 0},
 		{"a small cohort", 5, [][]int{upTo(4)}, 4},
 		{"a hospital named twice counts once", 3, [][]int{{0, 1, 1}}, 2},
 		{"a near copy without one hospital", 5, [][]int{upTo(40), upTo(39)}, 1},

@@ -135,7 +135,7 @@ func TestAPatchIsCheckedOnTheCellsOfOlderPatches(t *testing.T) {
 			}
 		}
 		if found := dominance.Find(cohorts, c.Records); found != nil || len(h.Patches) == 0 {
-			t.Errorf("with patches %v, %v hold over 75%% of a combination of opened sums", h.Patches, found)
+			t.Errorf("with patches %v, %v hold over 75%% of a combination of decrypted sums", h.Patches, found)
 		}
 	}
 }

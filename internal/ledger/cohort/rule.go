@@ -1,10 +1,10 @@
 // Package cohort decides whose reports a tally may sum, so that no subtraction of
-// opened sums exposes a hospital (rule 6 of docs/architecture.md).
+// decrypted sums exposes a hospital (rule 6 of docs/architecture.md).
 //
 // A cohort is everyone but some cells and patches. The cells divide the hospitals, so
 // leaving out whole cells is always possible, but each absent hospital then takes K−1
 // others along. A patch cuts across cells to leave out little more than the absent.
-// Every combination of opened sums is one of cells and patches, and two things hold for
+// Every combination of decrypted sums is one of cells and patches, and two things hold for
 // each of those:
 //
 //   - It covers no hospital or at least K, in whole numbers, fractions or any modulus.
@@ -48,7 +48,7 @@ func (r Rule) CanForm(latecomers []int) bool {
 	return p.hides(r.K, bare)
 }
 
-// History is what the rule remembers of one panel. Every sum opened so far is a linear
+// History is what the rule remembers of one panel. Every sum decrypted so far is a linear
 // combination of its cells and patches.
 type History struct {
 	Cells   [][]int // disjoint sets of the rule's hospitals

@@ -59,7 +59,7 @@ func TestChoose(t *testing.T) {
 	}{
 		{"all report", even, [][]int{upTo(12)}, nil, upTo(12), ""},
 		{"four report", even, [][]int{upTo(5)}, []int{4}, nil, "4 of 5 hospitals"},
-		{"a cell below K never opens", even, [][]int{upTo(4)}, nil, nil, "4 of 5 hospitals"},
+		{"a cell below K is never decrypted", even, [][]int{upTo(4)}, nil, nil, "4 of 5 hospitals"},
 		{"no cells", even, nil, nil, nil, "0 of 5 hospitals"},
 		{"too few to split", even, [][]int{upTo(9)}, []int{8}, nil, "the other 1 would expose"},
 		{"one absent takes four along", even, [][]int{upTo(12)}, []int{11}, upTo(7), ""},

@@ -51,17 +51,17 @@ func TestRefusedInputs(t *testing.T) {
 	_, short := binary.Split(make([]uint64, 4))
 	for name, err := range map[string]error{
 		"a statement without the submission's bins": errOf(Layout{Classes: 2, Bins: 2}.Statement(nil, 5, anchors)),
-		"no records":            errOf(binary.Statement(nil, 0, anchors)),
-		"too many records":      errOf(binary.Statement(nil, tally.MaxBound+1, anchors)),
-		"too many lanes":        errOf(perRecord.Statement(nil, tally.MaxCiphertexts-3, anchors)),
-		"a missing anchor":      errOf(binary.Statement(nil, 5, anchors[:1])),
-		"an empty enrolment":    errOf(binary.EnrolmentStatement(nil, 0)),
-		"an unknown class":      errOf(binary.EnrolmentCounts([]int{2})),
-		"a negative label":      errOf(binary.Count([]int{-1}, []int{0}, one)),
-		"an unknown prediction": errOf(binary.Count([]int{0}, []int{2}, one)),
-		"a missing prediction":  errOf(binary.Count([]int{0}, nil, one)),
-		"a missing risk":        errOf(binary.Count([]int{0}, []int{0}, nil)),
-		"too few opened counts": short,
+		"no records":               errOf(binary.Statement(nil, 0, anchors)),
+		"too many records":         errOf(binary.Statement(nil, tally.MaxBound+1, anchors)),
+		"too many lanes":           errOf(perRecord.Statement(nil, tally.MaxCiphertexts-3, anchors)),
+		"a missing anchor":         errOf(binary.Statement(nil, 5, anchors[:1])),
+		"an empty enrolment":       errOf(binary.EnrolmentStatement(nil, 0)),
+		"an unknown class":         errOf(binary.EnrolmentCounts([]int{2})),
+		"a negative label":         errOf(binary.Count([]int{-1}, []int{0}, one)),
+		"an unknown prediction":    errOf(binary.Count([]int{0}, []int{2}, one)),
+		"a missing prediction":     errOf(binary.Count([]int{0}, nil, one)),
+		"a missing risk":           errOf(binary.Count([]int{0}, []int{0}, nil)),
+		"too few decrypted counts": short,
 	} {
 		if err == nil {
 			t.Errorf("accepted %s", name)

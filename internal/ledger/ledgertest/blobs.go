@@ -174,7 +174,7 @@ func (c *Consortium) FalseShare(number uint64, member uint32, sum *tally.Sum) *w
 	return c.Member(member).Sign(c.Trust.ID, share)
 }
 
-// Opening opens a sealed tally with the first t members' shares, and keeps those.
+// Decryption decrypts a sealed tally with the first t members' shares, and keeps those.
 func (c *Consortium) Decryption(number uint64) *wire.Decryption {
 	sum := c.Sum(number)
 	set := &wire.ShareSet{Sum: sum.Bytes()}

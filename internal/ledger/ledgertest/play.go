@@ -58,7 +58,7 @@ func (c *Consortium) collect(number uint64, report func(seat uint32) *wire.Repor
 	c.Accept(c.Vouches(c.Quorum(), vouch)...)
 }
 
-// Publish opens a sealed tally whose reports are real, and has a quorum vouch for the counts.
+// Publish decrypts a sealed tally whose reports are real, and has a quorum vouch for the counts.
 func (c *Consortium) Publish(number uint64) {
 	c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Decryptions: []*wire.Decryption{c.Decryption(number)}})...)
 }

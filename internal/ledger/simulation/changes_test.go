@@ -138,7 +138,7 @@ func (w *world) checkRoster() {
 		return
 	}
 	w.events["handovers"]++
-	w.events["handovers with a tally half opened"] += min(len(w.agenda.Decrypting), 1)
+	w.events["handovers with a tally half decrypted"] += min(len(w.agenda.Decrypting), 1)
 	w.events["handovers during a job"] += min(len(w.agenda.Jobs), 1)
 	for blob, vouchers := range w.vouchers {
 		if len(vouchers) < len(w.Quorum()) {

@@ -39,7 +39,7 @@ func TestSchedules(t *testing.T) {
 }
 
 func TestSchedulesWithChangesAndTraining(t *testing.T) {
-	playAll(t, seeds(40, 3193328045404766280), kind{changing: true}, "handovers with a tally half opened", "handovers during a job", "changes overruled", "liars replaced by liars",
+	playAll(t, seeds(40, 3193328045404766280), kind{changing: true}, "handovers with a tally half decrypted", "handovers during a job", "changes overruled", "liars replaced by liars",
 		"hospitals revoked", "rounds", "jobs that ended with CAUSE_UNSPECIFIED", "jobs that ended with CAUSE_WITHDRAWALS", "jobs that ended with CAUSE_REVOCATION")
 }
 

@@ -71,7 +71,7 @@ func (ds *tallyStates) find(number uint64) *tallyState {
 	return ds.all[number]
 }
 
-// tallyStateFor returns the tally state of a tally, and starts one if there is none.
+// tallyStateFor returns the state of a tally, and starts one if there is none.
 func (w *Worker) tallyStateFor(v *ledger.View, t *wire.Tally) (*tallyState, error) {
 	if d := w.tallyStates.find(t.Number); d != nil {
 		return d, nil
@@ -135,7 +135,7 @@ func (ds *tallyStates) notePublished(agenda *wire.Agenda) {
 	}
 }
 
-// retire drops the tally states of tallies that have been off the agenda for a while.
+// retire drops the states of tallies that have been off the agenda for a while.
 // The delay lets a member that was a moment slower than the quorum finish by itself.
 func (ds *tallyStates) retire(agenda *wire.Agenda) {
 	const grace = 3 * time.Second

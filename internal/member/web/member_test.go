@@ -127,17 +127,17 @@ func textOf(root *html.Node) string {
 
 // publish takes saved submissions to made-up scores over the first few hospitals. Any others are waited out.
 func (m *member) publish(hospitals uint32, counts func(number uint64) []uint64, numbers ...uint64) {
-	reports, openings := new(wire.Vouch), new(wire.Vouch)
+	reports, decryptions := new(wire.Vouch), new(wire.Vouch)
 	for _, number := range numbers {
 		for seat := range hospitals {
 			reports.Reports = append(reports.Reports, ledgertest.MadeUp(number, seat, ""))
 		}
 		sharing := ledger.Sharing(ledgertest.Must(m.View().Terms(m.Tally(number))).Key)
-		openings.Decryptions = append(openings.Decryptions, &wire.Decryption{Tally: number, Counts: counts(number), ShareSet: wire.Hash(nil), Sharing: sharing})
+		decryptions.Decryptions = append(decryptions.Decryptions, &wire.Decryption{Tally: number, Counts: counts(number), ShareSet: wire.Hash(nil), Sharing: sharing})
 	}
 	m.Accept(m.Vouches(m.Quorum(), reports)...)
 	for m.Tally(numbers[0]).Seal == nil {
 		m.BlockAt(m.At.TimeMs+500, m.NextProposer())
 	}
-	m.Accept(m.Vouches(m.Quorum(), openings)...)
+	m.Accept(m.Vouches(m.Quorum(), decryptions)...)
 }

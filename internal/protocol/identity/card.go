@@ -27,7 +27,7 @@ func CheckName(name string) error {
 	return nil
 }
 
-// DealKey returns the key with which a member opens its deals in key generation.
+// DealKey returns the key with which a member decrypts its deals in key generation.
 func (k *Key) DealKey() *dkg.PrivateKey { return dkg.NewPrivateKey(k.Derive("deal key")) }
 
 // Card returns the public card of a hospital or an organiser.

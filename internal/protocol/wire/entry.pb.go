@@ -4172,11 +4172,11 @@ func (x *Share) GetCoin() []byte {
 	return nil
 }
 
-// ShareSet is the blob that holds the t shares which opened a tally.
+// ShareSet is the blob that holds the t shares which decrypted a tally.
 type ShareSet struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shares        []*Signed              `protobuf:"bytes,1,rep,name=shares,proto3" json:"shares,omitempty"`
-	Sum           []byte                 `protobuf:"bytes,2,opt,name=sum,proto3" json:"sum,omitempty"`                               // the ciphertexts that they open
+	Sum           []byte                 `protobuf:"bytes,2,opt,name=sum,proto3" json:"sum,omitempty"`                               // the ciphertexts that they decrypt
 	CoinProof     []byte                 `protobuf:"bytes,80,opt,name=coin_proof,json=coinProof,proto3" json:"coin_proof,omitempty"` // if the tally has noise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -570,7 +570,7 @@ func (x *StateProof) GetProof() []byte {
 	return nil
 }
 
-// Receipt is all the evidence for one score. Its fields are in the order in which a checker needs them.
+// Receipt is all the evidence for one score. Its fields are in the order in which a verifier needs them.
 type Receipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
@@ -3347,8 +3347,8 @@ type Result struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	At            *Moment                `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
 	Counts        []uint64               `protobuf:"varint,2,rep,packed,name=counts,proto3" json:"counts,omitempty"`
-	ShareSets     [][]byte               `protobuf:"bytes,3,rep,name=share_sets,json=shareSets,proto3" json:"share_sets,omitempty"` // the blob behind each member's opening
-	Sharing       uint32                 `protobuf:"varint,4,opt,name=sharing,proto3" json:"sharing,omitempty"`                     // the ceremony that dealt the key shares which opened it
+	ShareSets     [][]byte               `protobuf:"bytes,3,rep,name=share_sets,json=shareSets,proto3" json:"share_sets,omitempty"` // the blob behind each member's decryption
+	Sharing       uint32                 `protobuf:"varint,4,opt,name=sharing,proto3" json:"sharing,omitempty"`                     // the ceremony that dealt the key shares which decrypted it
 	Coin          []byte                 `protobuf:"bytes,80,opt,name=coin,proto3" json:"coin,omitempty"`                           // that decided how the noise was added, if the tally has any
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3589,7 +3589,7 @@ func (x *Candidate) GetSaidWithoutCoin() uint32 {
 	return 0
 }
 
-// Claim is a plaintext that some members say a tally opened to.
+// Claim is a plaintext that some members say a tally decrypted to.
 type Claim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Counts        []uint64               `protobuf:"varint,1,rep,packed,name=counts,proto3" json:"counts,omitempty"`

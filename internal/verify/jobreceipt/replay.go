@@ -28,7 +28,7 @@ var NotProved = []string{
 	"That each hospital really computed its update from its records: it could report one that is within bounds but false.",
 	"That each hospital added its noise. Epsilon holds for a round if at least the challenge's minimum of hospitals did, and kept it secret.",
 	"That the enrolled records are real patients, or rightly labelled.",
-	"That nobody colluded: as many members as it takes to open a sum can together decrypt any report, which has only its own share of the noise.",
+	"That nobody colluded: as many members as it takes to decrypt a sum can together decrypt any report, which has only its own share of the noise.",
 	"That the rule against subtraction held over other jobs; \"tallyboard audit\" checks that.",
 }
 

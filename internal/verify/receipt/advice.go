@@ -16,7 +16,7 @@ func (f *Failure) Advice() string {
 	case errors.Is(f, proving.ErrOtherModel):
 		return "Give the very file that was submitted, or leave the model out. Do not rely on the receipt for this file."
 	case f.Step == "ledger":
-		return "See that this is the file that was saved as the receipt, and that it is whole. If it is, do not rely on it."
+		return "See that this is the file that was saved as the receipt, and that it is complete. If it is, do not rely on it."
 	}
 	return "Fetch the receipt again, and tell the members if that copy fails too. Do not rely on this one."
 }

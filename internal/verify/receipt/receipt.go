@@ -23,7 +23,7 @@ var NotProved = []string{
 	"Where inference is not proved, that each hospital really ran the model: it could report counts that are possible but false. Where it is proved on a sample, a few records could be misreported, and the score says how many. Only someone with the model's file can check such a proof; others have a quorum's word for it. Any noise is proved to be in range, but not to be random.",
 	"That the enrolled records are real patients, or rightly labelled.",
 	"That the total reveals nothing. From exact counts, a crafted model can read patients' outcomes and whole records. Noise protects each patient, but not the overall result of a hospital that a model can recognise, or that holds most of a class or subgroup.",
-	"That nobody colluded: as many members as it takes to open a score can together decrypt any report, and as few as four hospitals (more, if the challenge's minimum is above five) may together learn another's counts.",
+	"That nobody colluded: as many members as it takes to decrypt a score can together decrypt any report, and as few as four hospitals (more, if the challenge's minimum is above five) may together learn another's counts.",
 	"That quotas, the privacy budget and the rule against subtraction held for other scores; \"tallyboard audit\" checks those.",
 }
 
@@ -41,7 +41,7 @@ type Records struct {
 	spec     *wire.ChallengeSpec
 	key      *tally.Key
 	keyEpoch uint32
-	history  []*wire.Ceremony // of the key, up to the sharing that opened the tally
+	history  []*wire.Ceremony // of the key, up to the sharing that decrypted the tally
 }
 
 // Read returns the records behind a published tally.
@@ -83,7 +83,7 @@ func ReadShort(v *ledger.View, number uint64) (r *Records, err error) {
 		return nil, wire.Refuse(wire.Reason_REASON_NOT_OPEN, "this submission has no score yet; \"tallyboard status\" says what it waits for")
 	}
 	if r.Tally.Number != number || r.Tally.Saved == nil || r.Tally.Seal.GetAt() == nil || r.Tally.Result.At == nil {
-		return nil, fmt.Errorf("the record of tally %d is not whole", number)
+		return nil, fmt.Errorf("the record of tally %d is incomplete", number)
 	}
 	if r.Tally.Job != nil {
 		r.job, err = v.Job(r.Tally.Job)
@@ -104,7 +104,7 @@ func ReadShort(v *ledger.View, number uint64) (r *Records, err error) {
 		return nil, err
 	}
 	if r.spec = challenge.Spec; r.spec == nil {
-		return nil, fmt.Errorf("the record of %.60q is not whole", r.panel.Challenge)
+		return nil, fmt.Errorf("the record of %.60q is incomplete", r.panel.Challenge)
 	}
 	if r.Tally.Rescores != 0 {
 		if r.first, err = v.Tally(r.Tally.Rescores); err != nil {

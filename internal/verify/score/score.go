@@ -128,7 +128,7 @@ func describe(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Scor
 	}
 	for _, seat := range row.Cohort {
 		if uint64(seat) >= uint64(len(panel.Seats)) {
-			return nil, fmt.Errorf("tally %d names a hospital that is not on its panel", row.Tally)
+			return nil, fmt.Errorf("tally %d names a hospital that has not enrolled", row.Tally)
 		}
 		s.Hospitals = append(s.Hospitals, panel.Seats[seat].Hospital)
 		s.Records += panel.Seats[seat].Records

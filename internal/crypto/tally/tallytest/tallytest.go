@@ -19,7 +19,7 @@ type Consortium struct {
 }
 
 // New runs key generation among n honest members, of whom any threshold can
-// open a sum. It panics if no ceremony has those numbers: the threshold must be
+// decrypt a sum. It panics if no ceremony has those numbers: the threshold must be
 // from f+1 to n.
 func New(n, threshold int) *Consortium {
 	c := new(Consortium)

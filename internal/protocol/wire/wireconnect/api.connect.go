@@ -106,7 +106,7 @@ type PublicServiceClient interface {
 	// GetReceipt returns the evidence for a published score, or for a round of training.
 	GetReceipt(context.Context, *wire.ReceiptRequest) (*wire.Blob, error)
 	// GetReports returns some of a sealed tally's reports in a range, from its start. They are
-	// most of a receipt, and can be fetched while the sum is being opened.
+	// most of a receipt, and can be fetched while the sum is being decrypted.
 	GetReports(context.Context, *wire.ReportsRequest) (*wire.Reports, error)
 	// GetBoard returns a challenge and its scores from a given row on. It is current, like Read.
 	GetBoard(context.Context, *wire.BoardRequest) (*wire.BoardPage, error)
@@ -288,7 +288,7 @@ type PublicServiceHandler interface {
 	// GetReceipt returns the evidence for a published score, or for a round of training.
 	GetReceipt(context.Context, *wire.ReceiptRequest) (*wire.Blob, error)
 	// GetReports returns some of a sealed tally's reports in a range, from its start. They are
-	// most of a receipt, and can be fetched while the sum is being opened.
+	// most of a receipt, and can be fetched while the sum is being decrypted.
 	GetReports(context.Context, *wire.ReportsRequest) (*wire.Reports, error)
 	// GetBoard returns a challenge and its scores from a given row on. It is current, like Read.
 	GetBoard(context.Context, *wire.BoardRequest) (*wire.BoardPage, error)

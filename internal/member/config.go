@@ -2,6 +2,7 @@ package member
 
 import (
 	"fmt"
+	"path/filepath"
 
 	"github.com/tallyboard/tallyboard/internal/host/config"
 	"github.com/tallyboard/tallyboard/internal/member/web"
@@ -16,6 +17,8 @@ type Config struct {
 	Trust string `toml:"trust"`
 	// Data is the folder for the ledger and the blobs.
 	Data string `toml:"data"`
+	// Archive is a folder on cheaper storage, to which the evidence of closed challenges moves. Without it all stays in Data.
+	Archive string `toml:"archive,omitempty"`
 
 	// APIListen and LedgerListen are where to listen, if not at the addresses on the member's card.
 	APIListen    string `toml:"api_listen,omitempty"`
@@ -40,10 +43,22 @@ func ReadConfig(path string) (*Config, error) {
 		return nil, fmt.Errorf("%s: give key, trust and data: the identity key, the trust file and a data folder", path)
 	}
 	config.Resolve(path, &c.Key, &c.Trust, &c.Data)
+	if c.Archive != "" {
+		config.Resolve(path, &c.Archive)
+	}
 	if c.Web.Certificate != "" && c.Web.Key != "" {
 		config.Resolve(path, &c.Web.Certificate, &c.Web.Key)
 	}
 	return c, nil
+}
+
+// archiveOf returns the archive's subfolder for the member with this key, so that two members who are given
+// the same storage still keep a copy each. It returns "" if there is no archive.
+func (c *Config) archiveOf(key []byte) string {
+	if c.Archive == "" {
+		return ""
+	}
+	return filepath.Join(c.Archive, fmt.Sprintf("%.8x", key))
 }
 
 // Write saves the settings.

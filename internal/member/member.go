@@ -139,7 +139,8 @@ func (m *member) run(trust *identity.Trust) error {
 	}
 	defer m.replica.Close()
 	m.blobs, err = blobs.Open(m.life, blobs.Config{
-		Dir: m.config.Data, Replica: m.replica, Peers: m.mesh, Log: m.log, Fail: m.fail, Replicated: m.replication.setBlobs,
+		Dir: m.config.Data, Archive: m.config.archiveOf(m.key.Public()),
+		Replica: m.replica, Peers: m.mesh, Log: m.log, Fail: m.fail, Replicated: m.replication.setBlobs,
 		RemakeShare: func(ctx context.Context, n *wire.Number) (*wire.RemadeShare, error) {
 			return m.tallies.RemakeShare(ctx, n.Tally)
 		},
@@ -249,7 +250,7 @@ func (m *member) serve(start func(...func(context.Context))) error {
 	start(m.membership.HandOver)
 	if m.recovery.CatchUp(m.life) {
 		m.log.Info("member is up", "name", card.Name, "api", listener.Addr(), "height", m.replica.Head().Height)
-		start(m.tallies.Run, m.api.WatchHospitals, m.recovery.KeepBlocks,
+		start(m.tallies.Run, m.api.WatchHospitals, m.recovery.KeepBlocks, m.blobs.KeepArchive,
 			func(ctx context.Context) { m.blobs.Repair(ctx, m.tallies.InProgress) },
 			func(ctx context.Context) { m.membership.Expose(ctx, m.doubleSigns) })
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/cli/doctor"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -33,6 +34,7 @@ func (a *app) memberInit() *cobra.Command {
 	cmd.Flags().Var((*cli.Address)(&cfg.APIListen), "api-listen", "the `HOST:PORT` to serve the API on (default: the card's)")
 	cmd.Flags().Var((*cli.Address)(&cfg.LedgerListen), "ledger-listen", "the `HOST:PORT` to run the ledger on (default: the card's)")
 	cmd.Flags().Var((*cli.Address)(&cfg.Web.Listen), "web-listen", "the `HOST:PORT` to serve the web pages on (default: none)")
+	archive := cmd.Flags().String("archive", "", "move the evidence of closed challenges to this `FOLDER`, on cheaper storage (default: keep it with the data)")
 	join := cmd.Flags().String("join", "", "be a newcomer, with the card in this `FILE`: the node waits until a quorum runs \"member replace\"")
 	cmd.RunE = func(*cobra.Command, []string) error {
 		key, trust, err := files.Read()
@@ -55,6 +57,13 @@ func (a *app) memberInit() *cobra.Command {
 		}
 		cfg.Key, cfg.Trust, cfg.Data = files.FromConfig(files.Key), files.FromConfig(files.Trust), files.FromConfig(files.Data)
 		cfg.Monitor = files.Monitor
+		if *archive != "" {
+			// The node never makes this folder, since its absence may mean that the storage is not mounted.
+			if err := durable.MkdirAll(*archive, 0o700); err != nil {
+				return err
+			}
+			cfg.Archive = files.FromConfig(*archive)
+		}
 		if err := cfg.Write(*files.Config); err != nil {
 			return err
 		}

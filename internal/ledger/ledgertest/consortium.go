@@ -51,8 +51,17 @@ func Found(n, threshold int) *Consortium {
 }
 
 // New returns a consortium of n members who have generated their key. t is the quorum.
-func New(n int) *Consortium {
-	c := Found(n, identity.Quorum(n))
+func New(n int) *Consortium { return Found(n, identity.Quorum(n)).withKey() }
+
+// NewWith is [New] for a trust file that exists, so that real nodes can take the ledger over.
+// keys has every member's key under its [MemberName].
+func NewWith(trust *identity.Trust, keys map[string]*identity.Key) *Consortium {
+	c := &Consortium{Trust: trust, Store: new(merkle.Memory), Blobs: map[string][]byte{}, keys: keys}
+	c.commit(Must(ledger.Genesis(trust)))
+	return c.withKey()
+}
+
+func (c *Consortium) withKey() *Consortium {
 	for range 2 { // deals, then reviews
 		c.Accept(Each(c.Everyone(), c.Dealing)...)
 	}

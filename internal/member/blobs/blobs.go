@@ -4,6 +4,7 @@
 // A [Keeper] stores what this member has checked, and fetches from its peers whatever the ledger
 // names and the disk lacks. There is one way to fetch a blob, [Keeper.Find], and one loop that
 // looks for missing and damaged ones, [Keeper.Repair]. Package packs is the format on disk.
+// [Keeper.KeepArchive] moves the evidence of closed challenges to cheaper storage, where every read still finds it.
 //
 // The keeper checks hashes, and no proofs except those of a set of shares that it fetches.
 // Whoever vouches for a blob must check it first, and must wait for the call that stores it.
@@ -64,6 +65,7 @@ type Peers interface {
 // Config is what a keeper needs.
 type Config struct {
 	Dir     string // the member's data folder
+	Archive string // a folder of this member's alone for the evidence of closed challenges, or empty
 	Replica *replica.Replica
 	Peers   Peers
 	Log     *slog.Logger
@@ -80,8 +82,9 @@ type Keeper struct {
 	Config
 	life context.Context // of fetches that several callers share
 
-	models   *packs.Store // a pack for each model
-	evidence *packs.Store // a pack for each tally
+	models   *packs.Store   // a pack for each model
+	evidence *packs.Store   // a pack for each tally
+	archive  *packs.Archive // nil if there is none
 
 	dating   sync.RWMutex // read-locked to store a blob with a day, and locked to discard one
 	fetching singleflight.Group
@@ -91,6 +94,9 @@ type Keeper struct {
 // Open opens the stores in a data folder. Fetches that outlast their callers end with ctx.
 func Open(ctx context.Context, c Config) (*Keeper, error) {
 	k := &Keeper{Config: c, life: ctx}
+	if c.Archive != "" {
+		k.archive = packs.NewArchive(c.Archive)
+	}
 	var opening errgroup.Group // all at once, since each waits for the disk
 	for name, store := range map[string]**packs.Store{"models": &k.models, "evidence": &k.evidence} {
 		opening.Go(func() (err error) {
@@ -122,10 +128,26 @@ func (k *Keeper) storeOf(ref Ref) *packs.Store {
 }
 
 // Held returns a blob from this member's disk, or [ErrMissing].
-func (k *Keeper) Held(ref Ref) ([]byte, error) { return k.storeOf(ref).Get(ref.pack, ref.hash) }
+func (k *Keeper) Held(ref Ref) ([]byte, error) {
+	blob, err := k.storeOf(ref).Get(ref.pack, ref.hash)
+	if volume := k.fallback(ref, err); volume != "" {
+		return k.archive.Get(volume, ref.pack, ref.hash)
+	}
+	return blob, err
+}
 
 // Holds reports whether a blob was intact on this member's disk when it was last read or written.
-func (k *Keeper) Holds(ref Ref) bool { return k.storeOf(ref).Has(ref.pack, ref.hash) }
+func (k *Keeper) Holds(ref Ref) bool {
+	if k.storeOf(ref).Has(ref.pack, ref.hash) {
+		return true
+	}
+	volume := k.volumeOf(ref)
+	if volume == "" {
+		return false
+	}
+	_, err := k.archive.Check(volume, ref.pack, ref.hash)
+	return err == nil
+}
 
 // Find returns a blob from this member's disk, or else from a peer, starting with the likely holders.
 // It stores nothing, so it is safe for a hash that may have come from a liar.
@@ -142,10 +164,22 @@ func (k *Keeper) Find(ctx context.Context, ref Ref, holders ...uint32) ([]byte, 
 }
 
 // Check is [Keeper.Held] for a blob that need not fit in memory. It returns only its size.
-func (k *Keeper) Check(ref Ref) (int, error) { return k.storeOf(ref).Check(ref.pack, ref.hash) }
+func (k *Keeper) Check(ref Ref) (int, error) {
+	size, err := k.storeOf(ref).Check(ref.pack, ref.hash)
+	if volume := k.fallback(ref, err); volume != "" {
+		return k.archive.Check(volume, ref.pack, ref.hash)
+	}
+	return size, err
+}
 
 // Copy writes a blob that has just passed [Keeper.Check], and holds one small buffer meanwhile.
-func (k *Keeper) Copy(w io.Writer, ref Ref) error { return k.storeOf(ref).Copy(w, ref.pack, ref.hash) }
+func (k *Keeper) Copy(w io.Writer, ref Ref) error {
+	err := k.storeOf(ref).Copy(w, ref.pack, ref.hash)
+	if volume := k.fallback(ref, err); volume != "" {
+		_, err = k.archive.Copy(w, volume, ref.pack, ref.hash)
+	}
+	return err
+}
 
 // Get returns a blob that a quorum has vouched for, and leaves it on this member's disk.
 func (k *Keeper) Get(ctx context.Context, ref Ref) ([]byte, error) {

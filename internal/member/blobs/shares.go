@@ -45,7 +45,7 @@ func (k *Keeper) Shares(ctx context.Context, t *wire.Tally) (*wire.ShareSet, err
 // HeldShares finds a set of shares in a published tally's pack, or returns [ErrMissing]. Only checked
 // sets are ever put there, but one may be from before a resharing.
 func (k *Keeper) HeldShares(t *wire.Tally) (*wire.ShareSet, error) {
-	hashes, err := k.evidence.Index(Hash(t.Id))
+	hashes, err := k.evidenceOf(Hash(t.Id))
 	if err != nil {
 		return nil, err
 	}

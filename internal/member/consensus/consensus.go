@@ -105,7 +105,7 @@ func Start(c Config, machine Machine) (_ *Node, err error) {
 		&p2p.NodeKey{PrivKey: ed25519.PrivKey(c.Key.LinkKey())},
 		// Each kind of call has its own lock, so offering an entry does not wait for a block to run.
 		proxy.NewConnSyncLocalClientCreator(n.app),
-		func() (*types.GenesisDoc, error) { return genesis(c.Trust) },
+		func() (*types.GenesisDoc, error) { return Genesis(c.Trust) },
 		n.openStore,
 		metrics,
 		logger{to: c.Log, app: n.app},
@@ -191,8 +191,8 @@ func (n *Node) dropOrdered(entries [][]byte) {
 	}
 }
 
-// genesis derives CometBFT's first document from the trust file, the same on every member.
-func genesis(trust *identity.Trust) (*types.GenesisDoc, error) {
+// Genesis derives CometBFT's first document from the trust file, the same on every member.
+func Genesis(trust *identity.Trust) (*types.GenesisDoc, error) {
 	doc := &types.GenesisDoc{
 		ChainID:         ledger.ChainID(trust.ID),
 		GenesisTime:     time.UnixMilli(trust.Genesis.FoundedMs).UTC(),

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"io"
 	"sync"
 )
@@ -17,7 +18,7 @@ var buffers = sync.Pool{New: func() any { return new([CopyBytes]byte) }}
 func (s *Store) Check(packID, hash Hash) (size int, _ error) {
 	err := s.use(packID, 0, func(p *pack) (_ int64, err error) {
 		f, digest := p.find(hash), sha256.New()
-		size, err = p.copy(digest, f)
+		size, err = copyFrame(digest, p.file, f)
 		if err != nil || Hash(digest.Sum(nil)) != hash {
 			p.drop(f)
 			return 0, ErrMissing
@@ -29,6 +30,7 @@ func (s *Store) Check(packID, hash Hash) (size int, _ error) {
 
 // Copy writes a blob in pieces. It could find damage only after writing it, so it does not look:
 // call [Store.Check] first. It holds no lock while it writes, so w may block for any time.
+// If it returns [ErrMissing], it has written nothing.
 func (s *Store) Copy(w io.Writer, packID, hash Hash) error {
 	slot := s.acquire(packID) // so that the file stays open
 	defer s.release(slot)
@@ -40,14 +42,21 @@ func (s *Store) Copy(w io.Writer, packID, hash Hash) error {
 		opened, f = p, p.find(hash)
 		return f.end, nil
 	})
-	if err == nil {
-		_, err = opened.copy(w, f)
+	if err != nil {
+		return err
+	}
+	if f.end == 0 {
+		return ErrMissing
+	}
+	_, err = copyFrame(w, opened.file, f)
+	if errors.Is(err, ErrMissing) {
+		return errors.New("the blob was damaged while it was being sent")
 	}
 	return err
 }
 
-// copy writes the blob in a frame, without its escapes, and returns its size.
-func (p *pack) copy(w io.Writer, f frame) (int, error) {
+// copyFrame writes the blob in a frame, without its escapes, and returns its size.
+func copyFrame(w io.Writer, file io.ReaderAt, f frame) (int, error) {
 	buffer := buffers.Get().(*[CopyBytes]byte)
 	defer buffers.Put(buffer)
 	size, written := -1, 0
@@ -56,7 +65,7 @@ func (p *pack) copy(w io.Writer, f frame) (int, error) {
 			return 0, ErrMissing
 		}
 		stored := buffer[:min(CopyBytes, f.end-at)]
-		if _, err := p.file.ReadAt(stored, at); err != nil {
+		if _, err := file.ReadAt(stored, at); err != nil {
 			return 0, err
 		}
 		if at+int64(len(stored)) < f.end {

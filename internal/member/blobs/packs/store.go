@@ -8,6 +8,8 @@
 // Whatever a call reports as held, by Put, Get or List, was read or written whole
 // during that call and is synced to disk, directory entry included. A member may
 // vouch for it. Only one Store may use a folder at a time.
+//
+// An [Archive] takes over the packs that no longer grow, and keeps many in one file.
 package packs
 
 import (

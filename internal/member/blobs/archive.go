@@ -1,0 +1,108 @@
+package blobs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+)
+
+// A member with an archive moves the evidence of closed challenges there. Reads try the data folder first and
+// then the archive. Writes always go to the data folder, so a blob that the archive has lost is fetched like any
+// other missing one, and the next move puts it back. Models and the rounds of training jobs stay in the data folder.
+
+const (
+	// volumeTallies is how many consecutive tally numbers share a volume, if they are of one challenge.
+	// It is part of the archive's format: with another number, a member would look in the wrong volumes.
+	volumeTallies = 256
+	// archiveEvery is the pause between two searches for evidence to move.
+	archiveEvery = 10 * time.Minute
+)
+
+// volumeOf returns the name of the volume in which a pack belongs, or "" if it belongs in the data folder.
+// The ledger alone decides that, so the work on an open challenge never waits for the archive's storage.
+func (k *Keeper) volumeOf(ref Ref) (name string) {
+	if k.archive == nil || ref.model {
+		return ""
+	}
+	// An error means that the ledger has no such tally, or that the caller is about to meet the same error.
+	_ = k.Replica.Read(func(v *ledger.View) error {
+		t, err := v.Submission(ref.pack[:])
+		if err != nil || t.Job != nil || (t.Result == nil && t.Dropped == nil) {
+			return err
+		}
+		submission, err := ledger.SubmissionOf(t)
+		if err != nil {
+			return err
+		}
+		challenge, err := v.Challenge(submission.Challenge)
+		if challenge.GetClosed() {
+			name = fmt.Sprintf("%s.%09d.volume", url.PathEscape(submission.Challenge), t.Number-t.Number%volumeTallies)
+		}
+		return err
+	})
+	return name
+}
+
+// fallback returns the volume to try after the data folder has given err, or "" if there is none.
+func (k *Keeper) fallback(ref Ref, err error) string {
+	if !errors.Is(err, ErrMissing) {
+		return ""
+	}
+	return k.volumeOf(ref)
+}
+
+// evidenceOf returns the hashes of a tally's blobs, oldest first. Some may be damaged.
+func (k *Keeper) evidenceOf(tallyID Hash) ([]Hash, error) {
+	hashes, err := k.evidence.Index(tallyID) // first, since a move fills the volume before it deletes the pack
+	if name := k.volumeOf(Ref{pack: tallyID}); name != "" {
+		hashes = append(k.archive.Index(name, tallyID), hashes...)
+	}
+	return hashes, err
+}
+
+// KeepArchive moves the evidence of closed challenges to the archive at intervals, until ctx ends.
+// It returns at once if there is no archive. A failure of the archive never stops the member.
+func (k *Keeper) KeepArchive(ctx context.Context) {
+	for ok := k.archive != nil; ok; ok = wait.For(ctx, archiveEvery) {
+		if err := k.moveToArchive(ctx); err != nil && ctx.Err() == nil {
+			k.Log.Warn("some evidence stays in the data folder; check that the archive is mounted, sound and has room", "error", err)
+		}
+	}
+}
+
+// moveToArchive looks only at the packs in the data folder, so its work does not grow with the archive.
+func (k *Keeper) moveToArchive(ctx context.Context) error {
+	ids, err := k.evidence.Packs()
+	if err != nil {
+		return err
+	}
+	volumes := map[string][]Hash{}
+	for _, id := range ids {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if name := k.volumeOf(Ref{pack: id}); name != "" {
+			volumes[name] = append(volumes[name], id)
+		}
+	}
+	var lastErr error // one bad volume must not hold up the others
+	for _, name := range slices.Sorted(maps.Keys(volumes)) {
+		began := time.Now()
+		if err := k.archive.Move(ctx, name, k.evidence, volumes[name]); err != nil {
+			lastErr = err
+		} else {
+			k.Log.Info("moved evidence to the archive", "volume", name, "tallies", len(volumes[name]))
+		}
+		if !wait.For(ctx, time.Since(began)) { // it leaves the disk to others half of the time
+			return ctx.Err()
+		}
+	}
+	return lastErr
+}

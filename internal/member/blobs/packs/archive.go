@@ -1,0 +1,139 @@
+package packs
+
+import (
+	"crypto/sha256"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+)
+
+// cachedTables is how many volumes' tables an archive keeps in memory.
+const cachedTables = 16
+
+// An Archive keeps packs that no longer grow, many to a file, on storage that may be slow or fail.
+// The caller names the volume of each pack, so there is no index across volumes, and nothing is read at start-up.
+//
+// Every blob is checked against its hash as it is read. Whatever is wrong with the storage, a read
+// reports [ErrMissing], so the caller fetches the blob again. Reads are safe for concurrent use,
+// but only one goroutine may call [Archive.Move].
+type Archive struct {
+	dir string
+
+	// Tests replace these to fail the storage.
+	write  func(f *os.File, b []byte) (int, error)
+	sync   func(f *os.File) error
+	rename func(from, to string) error
+
+	mu     sync.Mutex
+	tables []cachedTable // oldest first
+}
+
+type cachedTable struct {
+	info os.FileInfo // of the file that it was read from
+	table
+}
+
+// NewArchive returns the archive in dir, without touching the storage. [Archive.Move] makes dir, but never
+// its parent, whose absence may mean that the storage is not mounted.
+func NewArchive(dir string) *Archive {
+	return &Archive{dir: dir, write: (*os.File).Write, sync: (*os.File).Sync, rename: os.Rename}
+}
+
+// Get returns the blob with this hash, or [ErrMissing].
+func (a *Archive) Get(name string, packID, hash Hash) (blob []byte, _ error) {
+	err := a.use(name, packID, hash, func(v volume, e entry) (err error) {
+		blob, err = v.read(e)
+		return err
+	})
+	if err != nil {
+		return nil, ErrMissing
+	}
+	return blob, nil
+}
+
+// Check reads a blob in pieces, and returns its size if it is intact, or else [ErrMissing].
+func (a *Archive) Check(name string, packID, hash Hash) (int, error) {
+	size, err := a.Copy(io.Discard, name, packID, hash)
+	if err != nil {
+		return 0, ErrMissing
+	}
+	return size, nil
+}
+
+// Copy writes a blob in pieces. It finds damage only after writing it, so call [Archive.Check] first.
+func (a *Archive) Copy(w io.Writer, name string, packID, hash Hash) (size int, _ error) {
+	err := a.use(name, packID, hash, func(v volume, e entry) (err error) {
+		digest := sha256.New()
+		size, err = copyFrame(io.MultiWriter(w, digest), v.file, e.frame())
+		if err == nil && Hash(digest.Sum(nil)) != hash {
+			return ErrMissing
+		}
+		return err
+	})
+	return size, err
+}
+
+// Index returns the hashes of a pack's blobs, without reading the blobs.
+func (a *Archive) Index(name string, packID Hash) (hashes []Hash) {
+	v, err := a.open(name)
+	if err != nil {
+		return nil
+	}
+	defer v.file.Close()
+	for _, e := range v.of(packID) {
+		hashes = append(hashes, e.Hash)
+	}
+	return hashes
+}
+
+func (a *Archive) use(name string, packID, hash Hash, do func(volume, entry) error) error {
+	v, err := a.open(name)
+	if err != nil {
+		return ErrMissing
+	}
+	defer v.file.Close()
+	e, found := v.find(packID, hash)
+	if !found {
+		return ErrMissing
+	}
+	return do(v, e)
+}
+
+// open returns a volume whose file the caller must close.
+func (a *Archive) open(name string) (volume, error) {
+	file, err := os.Open(filepath.Join(a.dir, name))
+	if err != nil {
+		return volume{}, err
+	}
+	t, err := a.tableOf(file)
+	if err != nil {
+		return volume{}, errors.Join(err, file.Close())
+	}
+	return volume{file, t}, nil
+}
+
+func (a *Archive) tableOf(file *os.File) (table, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	a.mu.Lock()
+	cached := a.tables
+	a.mu.Unlock()
+	for _, c := range cached {
+		if os.SameFile(c.info, info) && c.info.Size() == info.Size() && c.info.ModTime().Equal(info.ModTime()) {
+			return c.table, nil
+		}
+	}
+	t, err := readTable(file, info.Size())
+	if err != nil {
+		return nil, err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.tables = append(slices.Clone(a.tables[max(len(a.tables)+1-cachedTables, 0):]), cachedTable{info, t})
+	return t, nil
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package packs
+
+import "os"
+
+func dropCachedPages(*os.File) {}

@@ -102,7 +102,7 @@ func (c *cluster) age(scores int) {
 	}
 	l, dir := lt.NewWith(c.Trust, keys), c.Members[0].Data()
 	l.Launch(l.Spec("sepsis"), slices.Repeat([]uint64{10}, agedHospitals), "ada")
-	sum := l.Sum(l.Score("ada", "sepsis", "1")).Bytes()
+	l.Score("ada", "sepsis", "1")
 
 	ok(c.t, version.MarkFolder(dir, version.MemberData))
 	db := lt.Must(recovery.OpenLedger(dir))
@@ -131,7 +131,7 @@ func (c *cluster) age(scores int) {
 	ok(c.t, db.Close())
 	db.Wait()
 
-	storePretendBlobs(l, dir, sum, uint64(max(scores-agedBlobs, 0)+1), uint64(scores))
+	storePretendBlobs(l, dir, uint64(max(scores-agedBlobs, 0)+1), uint64(scores))
 	for _, n := range c.Members[1:] {
 		ok(c.t, os.CopyFS(n.Data(), os.DirFS(dir)))
 	}
@@ -165,10 +165,10 @@ func pretendScores(l *lt.Consortium, first, count int) {
 	accept(l.Vouches(l.Quorum(), decryptions)...)
 }
 
-// storePretendBlobs stores the blobs of some tallies. Their shares are real ones, all of one sum, since a member checks those that it fetches.
-func storePretendBlobs(l *lt.Consortium, dir string, ciphertexts []byte, first, last uint64) {
+// storePretendBlobs stores the blobs of some tallies. Their shares are real ones, of the first tally's reports, since a member checks those that it fetches.
+func storePretendBlobs(l *lt.Consortium, dir string, first, last uint64) {
 	var models, evidence []packs.Item
-	key := lt.Must(l.View().Terms(l.Tally(1))).Key
+	key, reports := lt.Must(l.View().Terms(l.Tally(1))).Key, l.CheckedReports(1)
 	for number := first; number <= last; number++ {
 		t, model := l.Tally(number), fmt.Append(nil, number)
 		models = append(models, packs.Item{Pack: packs.Hash(wire.Hash(model)), Data: model})
@@ -179,8 +179,8 @@ func storePretendBlobs(l *lt.Consortium, dir string, ciphertexts []byte, first, 
 			}
 			evidence = append(evidence, packs.Item{Pack: packs.Hash(t.Id), Data: report})
 		}
-		sum := lt.Must(key.QuotedSum(ledger.SumContext(l.Trust.ID, t), ciphertexts, nil))
-		set := &wire.ShareSet{Sum: ciphertexts}
+		sum := lt.Must(key.Sum(ledger.SumContext(l.Trust.ID, t), reports))
+		set := &wire.ShareSet{Sum: sum.Bytes()}
 		for _, member := range l.Everyone()[:key.Threshold()] {
 			set.Shares = append(set.Shares, l.Share(number, member, sum))
 		}

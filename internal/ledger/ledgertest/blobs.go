@@ -121,6 +121,12 @@ func (c *Consortium) Sum(number uint64) *tally.Sum {
 // SumOfReports is Sum before any noise has been added.
 func (c *Consortium) SumOfReports(number uint64) *tally.Sum {
 	t := c.Tally(number)
+	return Must(Must(c.View().Terms(t)).Key.Sum(ledger.SumContext(c.Trust.ID, t), c.CheckedReports(number)))
+}
+
+// CheckedReports returns the reports of a sealed tally, which must have been kept and be good.
+func (c *Consortium) CheckedReports(number uint64) []*tally.Report {
+	t := c.Tally(number)
 	var sent []tally.SentReport
 	for i, seat := range t.Seal.Cohort {
 		_, form := c.form(number, seat)
@@ -129,7 +135,7 @@ func (c *Consortium) SumOfReports(number uint64) *tally.Sum {
 	}
 	key := Must(c.View().Terms(t)).Key
 	reports, errs := key.CheckReports(sent)
-	return Must(key.Sum(ledger.SumContext(c.Trust.ID, t), Must(reports, errors.Join(errs...))))
+	return Must(reports, errors.Join(errs...))
 }
 
 // NoiseCoin has the first t members toss a sealed tally's coin. It returns nils if the tally has no noise.

@@ -30,7 +30,7 @@ func TestOnlyFinishedTalliesOfClosedChallengesMoveAndAScrubMendsThem(t *testing.
 	}
 	expectLeft("while the challenge is open", 3)
 
-	withdrawal := &wire.Motion{To: &wire.Motion_AmendChallenge{AmendChallenge: &wire.Amendment{Challenge: "sepsis", Withdraw: true}}}
+	withdrawal := &wire.Motion{To: &wire.Motion_AmendChallenge{AmendChallenge: &wire.Amendment{Challenge: "sepsis", Revision: 1, Withdraw: true}}}
 	c.Accept(lt.Each(c.Quorum()[:c.Faulty()+1], func(member uint32) []byte { return c.Approve(member, withdrawal) })...)
 	k.catchUp()
 	expectLeft("after the close", 1)

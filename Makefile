@@ -168,6 +168,17 @@ test-training: runtime venv
 test-pruning: runtime
 	go test -count=1 -timeout 35m ./internal/lab/e2e -run Pruned -pruning
 
+# A member's start, and its return from a lost disk, on a ledger that is made quickly. It needs about 3 GB of disk.
+SCORES ?= 100000
+.PHONY: bench-age
+bench-age: runtime
+	go test -count=1 -v -timeout 0 ./internal/lab/e2e -run OldLedger -aged-scores $(SCORES)
+
+# Known vulnerabilities in the code that the programs can reach. It needs vuln.go.dev, so it is no part of make test.
+.PHONY: vulncheck
+vulncheck:
+	go run golang.org/x/vuln/cmd/govulncheck@v1.11.0 ./...
+
 # How long a leaderboard of 5,000 scores takes to load in a browser.
 .PHONY: bench-board
 bench-board: verifier browser

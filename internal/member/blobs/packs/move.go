@@ -8,16 +8,26 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
-// partialName is the volume that is being written. A crash leaves it behind, and the next move overwrites it.
-const partialName = ".partial"
+const (
+	// partialName is the volume that is being written. A crash leaves it behind, and the next move overwrites it.
+	partialName = ".partial"
+
+	removeAttempts = 100
+	removePause    = 100 * time.Millisecond
+)
+
+var errBusy = errors.New("the pack is in use")
 
 // Move takes packs out of a store and into a volume, together with all that is intact in that volume already.
 //
 // It writes a new file, syncs it, reads every blob back from the storage, gives the file the volume's name, and syncs
 // the folder. Only then does it delete the packs, so after an error or a crash each blob is in one place or in both.
-// A pack that is in use, or has gained a blob meanwhile, stays in the store for a later move.
+// A pack that remains in use, or has gained a blob meanwhile, stays in the store for a later move.
 func (a *Archive) Move(ctx context.Context, name string, from *Store, packIDs []Hash) error {
 	if err := os.Mkdir(a.dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
@@ -37,9 +47,24 @@ func (a *Archive) Move(ctx context.Context, name string, from *Store, packIDs []
 	if err := errors.Join(a.syncDir(a.dir), a.syncDir(filepath.Dir(a.dir))); err != nil {
 		return err
 	}
-	for _, id := range packIDs {
-		if err := from.removeIfIn(written, id); err != nil {
-			return err
+	return from.removeListed(ctx, written, packIDs)
+}
+
+// removeListed deletes the packs whose blobs are all in a table. It waits a while for those that are in use.
+func (s *Store) removeListed(ctx context.Context, t table, packIDs []Hash) error {
+	for range removeAttempts {
+		var busy []Hash
+		for _, id := range packIDs {
+			err := s.removeIfIn(t, id)
+			if errors.Is(err, errBusy) {
+				busy = append(busy, id)
+			} else if err != nil {
+				return err
+			}
+		}
+		packIDs = busy
+		if len(busy) == 0 || !wait.For(ctx, removePause) {
+			break
 		}
 	}
 	return nil
@@ -145,7 +170,7 @@ func (a *Archive) syncDir(path string) error {
 	return errors.Join(a.sync(dir), dir.Close())
 }
 
-// removeIfIn deletes a pack if no other call is using it, and the table lists every blob in it.
+// removeIfIn deletes a pack if the table lists every blob in it. It returns errBusy if another call is using the pack.
 func (s *Store) removeIfIn(t table, packID Hash) error {
 	s.calls.RLock()
 	defer s.calls.RUnlock()
@@ -162,11 +187,14 @@ func (s *Store) removeIfIn(t table, packID Hash) error {
 	s.mu.Lock()
 	alone := slot.users == 1
 	s.mu.Unlock()
+	if !alone || slot.pack != p {
+		return errBusy
+	}
 	unlisted := func(f frame) bool {
 		_, found := t.find(packID, f.hash)
 		return !found
 	}
-	if !alone || slot.pack != p || slices.ContainsFunc(p.all(), unlisted) {
+	if slices.ContainsFunc(p.all(), unlisted) {
 		return nil
 	}
 	slot.close()

@@ -46,6 +46,8 @@ type Status struct {
 
 	QuotaLeft   int       `json:"quota_left"`
 	QuotaResets time.Time `json:"quota_resets"`
+	// ScoresLeft is set in a challenge with noise: how many more scores its privacy budget gives the team. They do not reset.
+	ScoresLeft *int `json:"scores_left,omitempty"`
 
 	// Previous is the team's tally before this one, or 0.
 	Previous uint64 `json:"-"`
@@ -175,6 +177,9 @@ func statusOf(v *ledger.View, t *wire.Tally) (*Status, error) {
 		Previous:     t.Previous,
 		grounds:      t.Grounds,
 		sealed:       t.Seal.GetReports(),
+	}
+	if noise := s.Spec.Noise; noise != nil {
+		status.ScoresLeft = new(int(noise.ScoresPerTeam) - int(ledger.ScoresUsed(s.Team, s.Spec.Name)))
 	}
 	if s.Stage != ledger.Published {
 		return status, nil

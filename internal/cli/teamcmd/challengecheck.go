@@ -34,7 +34,7 @@ func (a *app) challengeCheck() *cobra.Command {
 		Short: "Check a challenge file, and see how sharp its scores will be and how far they can be trusted",
 		Long: `Check a challenge file as the members will. See how many records of a score could be misreported,
 the error that noise will give it, and what would lower that. It needs no network.
-Run it before you send the file, since nothing in a challenge can be changed once it is admitted.`,
+Run it before you send the file, since its noise and its proofs cannot be changed once it is admitted.`,
 		Args: cobra.ExactArgs(1),
 	}
 	var p challenge.Population
@@ -118,6 +118,10 @@ func (c *checkedChallenge) write(w io.Writer) {
 		fmt.Fprintln(w)
 		if f.TooNoisy {
 			fmt.Fprintf(w, "WARNING: noise adds more than %g to %s, which is too much to rank models by.\n", challenge.TolerableError, c.spec.RankBy)
+		}
+		if len(f.Remedies) == 0 {
+			fmt.Fprintln(w, "No one change is enough: allow far fewer teams and scores, or find more records.")
+			continue
 		}
 		fmt.Fprintf(w, "\nWHAT WOULD LOWER IT\tERROR IN %s\n", strings.ToUpper(c.spec.RankBy))
 		for _, r := range f.Remedies {

@@ -57,7 +57,7 @@ func (a *app) printStatus(s *client.Status) error {
 		result.NotProved = receipt.NotProved
 	}
 	return a.Print(result, func(w io.Writer) {
-		fmt.Fprintf(w, "stage\t%s\nsaved\t%s\nquota\t%s\n", stage(s), s.Saved.Format(cli.TimeFormat), quota(s.QuotaLeft, s.QuotaResets))
+		fmt.Fprintf(w, "stage\t%s\nsaved\t%s\nquota\t%s\n", stage(s), s.Saved.Format(cli.TimeFormat), allowance(s))
 		if s.Score == nil {
 			writeSubmission(w, s.Tally, s.Submission, s.Challenge, s.Team, s.Title)
 			return
@@ -81,6 +81,15 @@ func stage(s *client.Status) string {
 	}
 	if s.RescoredAs != 0 {
 		text += fmt.Sprintf("; it left hospitals out, so it is scored again as %d, which takes its place in the ranking", s.RescoredAs)
+	}
+	return text
+}
+
+// allowance is the day's quota and, in a challenge with noise, the scores that the team has left there, which can run out first.
+func allowance(s *client.Status) string {
+	text := quota(s.QuotaLeft, s.QuotaResets)
+	if s.ScoresLeft != nil {
+		text += fmt.Sprintf("; the privacy budget allows %d more in all", *s.ScoresLeft)
 	}
 	return text
 }

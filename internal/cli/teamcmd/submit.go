@@ -49,7 +49,7 @@ The records stay on this machine. A model whose published score would be far fro
 			return err
 		}
 		if wait.on {
-			a.Note("saved as submission %d; %s", status.Tally, quota(status.QuotaLeft, status.QuotaResets))
+			a.Note("saved as submission %d; %s", status.Tally, allowance(status))
 			return a.await(cmd.Context(), c, status, wait)
 		}
 		defer a.Note("Follow it with \"tallyboard status %d --wait\".", status.Tally)

@@ -92,7 +92,7 @@ func NewForecast(spec *wire.ChallengeSpec, p Population) (*Forecast, error) {
 		f.Errors = append(f.Errors, e)
 	}
 	f.TooNoisy = f.Errors[0].Noise == nil || *f.Errors[0].Noise > TolerableError
-	f.Remedies = remedies(spec, p)
+	f.Remedies = remedies(spec, p, f.Errors[0].Noise)
 	return f, nil
 }
 
@@ -106,16 +106,22 @@ func forecastMetrics(spec *wire.ChallengeSpec) []string {
 	return names
 }
 
-// remedies tries each change that would lower the noise, by itself.
-func remedies(spec *wire.ChallengeSpec, p Population) (all []Remedy) {
+// remedies tries each change by itself, and returns those that lower the present error, which is nil if noise swamps the figure.
+// With few scores, several changes do nothing, since no one score may take more than a fixed share of the budget.
+func remedies(spec *wire.ChallengeSpec, p Population, present *float64) []Remedy {
+	all := []Remedy{}
 	try := func(applies bool, change string, edit func(*wire.ChallengeSpec, *Population)) {
 		if !applies {
 			return
 		}
 		changed, population := proto.CloneOf(spec), p
 		edit(changed, &population)
-		if counts, bins, err := typicalCounts(changed, population); err == nil {
-			all = append(all, Remedy{change, counts.NoiseError(spec.RankBy, bins)})
+		counts, bins, err := typicalCounts(changed, population)
+		if err != nil {
+			return
+		}
+		if after := counts.NoiseError(spec.RankBy, bins); after != nil && (present == nil || *after < *present) {
+			all = append(all, Remedy{change, after})
 		}
 	}
 	noise, epsilon := spec.Noise, noiseOf(spec).Epsilon

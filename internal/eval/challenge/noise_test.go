@@ -83,6 +83,9 @@ func TestTheForecastMatchesWhatWasMeasured(t *testing.T) {
 	if f.TooNoisy || auroc < 0.0016 || auroc > 0.0019 || accuracy < 0.00087 || accuracy > 0.00097 {
 		t.Errorf("the forecast is %.5f in AUROC and %.5f in accuracy", auroc, accuracy)
 	}
+	if len(f.Remedies) != 6 {
+		t.Errorf("%d changes would lower it, want all 6 that apply", len(f.Remedies))
+	}
 	for _, r := range f.Remedies {
 		if *r.Noise >= auroc {
 			t.Errorf("%s gives %.5f, from %.5f", r.Change, *r.Noise, auroc)
@@ -92,6 +95,22 @@ func TestTheForecastMatchesWhatWasMeasured(t *testing.T) {
 		f, err := NewForecast(spec, Population{Records: records, Hospitals: 40, Prevalence: 0.2})
 		if _, unfit := json.Marshal(f); err != nil || unfit != nil || !f.TooNoisy {
 			t.Errorf("%d records: %+v, %v, %v", records, f, err, unfit)
+		}
+	}
+}
+
+func TestAChangeThatLowersNothingIsNoRemedy(t *testing.T) {
+	spec, err := read(t, withNoise("noise = { epsilon = 8, teams = 4, scores_per_team = 10 }"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	f, err := NewForecast(spec, Population{Records: 6000, Hospitals: 20, Prevalence: 0.3})
+	if err != nil || len(f.Remedies) == 0 {
+		t.Fatalf("got %+v, %v", f, err)
+	}
+	for _, r := range f.Remedies {
+		if *r.Noise >= *f.Errors[0].Noise {
+			t.Errorf("%s gives %.5f, from %.5f", r.Change, *r.Noise, *f.Errors[0].Noise)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
@@ -41,7 +42,7 @@ func (s *Site) scorePage(v *visit, found *submission) (*response, error) {
 	}
 	sc := found.Score
 	p := &scorePage{
-		Score: sc, Status: found.Status, Of: c, Headline: []estimate{found.Ranking}, Words: wordsFor(sc), Heat: heatMap(sc), ByClass: byClass(sc),
+		Score: sc, Status: found.Status, Of: c, Headline: []estimate{found.Ranking}, Words: wordsFor(sc, found.Spec.Label), Heat: heatMap(sc), ByClass: byClass(sc),
 		Curves: chart.CurvesOf(sc.Curves(sc.Bins), sc.Bins), CohortID: cohortID(sc.Hospitals), Without: without(c.Hospitals, sc.Hospitals),
 		Covered: slices.Sorted(slices.Values(sc.Hospitals)), NotProved: receipt.NotProved,
 	}
@@ -86,7 +87,7 @@ type inWords struct {
 func (w *inWords) Others() uint64 { return w.Of - w.With }
 
 // wordsFor scales to a round number of patients that has at least 20 with the condition, if there are that many.
-func wordsFor(s *score.Score) *inWords {
+func wordsFor(s *score.Score, label string) *inWords {
 	if len(s.Classes) != 2 || s.Records == 0 || s.Privacy.HasNoise() && s.Metrics.Sensitivity == nil {
 		return nil
 	}
@@ -97,9 +98,17 @@ func wordsFor(s *score.Score) *inWords {
 	of = min(of, s.Records)
 	// Counts with noise can add up to more than there are records.
 	scale := func(n uint64) uint64 { return min(of, uint64(math.Round(float64(n)*float64(of)/float64(s.Records)))) }
-	w := &inWords{Positive: s.Classes[1], Of: of, With: scale(positives), Found: scale(s.Matrix[1][1])}
+	w := &inWords{Positive: outcomeName(label, s.Classes[1]), Of: of, With: scale(positives), Found: scale(s.Matrix[1][1])}
 	w.Missed, w.FalseAlarm = w.With-w.Found, min(scale(s.Matrix[0][1]), w.Others())
 	return w
+}
+
+// outcomeName names the positive class. A bare "yes" says nothing, so it gets the name of the label too.
+func outcomeName(label, class string) string {
+	if slices.Contains([]string{"yes", "true", "1", "positive"}, strings.ToLower(class)) {
+		return label + ": " + class
+	}
+	return class
 }
 
 type heatRow struct {

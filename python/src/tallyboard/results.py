@@ -87,6 +87,12 @@ class Submission:
     """The ONNX file that was sent. Keep it: proofs of inference can be checked only with it."""
     raw: Json = field(repr=False)
 
+    @property
+    def scores_left(self) -> int | None:
+        """In a challenge with noise, how many more scores its privacy budget gives the team. They do not reset."""
+        left: int | None = self.raw.get("scores_left")
+        return left
+
     @classmethod
     def from_json(cls, raw: Json, model: bytes) -> Self:
         resets = datetime.fromisoformat(raw["quota_resets"])

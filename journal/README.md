@@ -21,7 +21,7 @@ Figures are those of the day on which an entry was written. Start with the first
 | [2027-01-04-spot-check.md](2027-01-04-spot-check.md) | proving inference on a sample: the old engine against the new, no proof at enrolment, and a prover that cheats |
 | [2027-01-04-spot-check-review.md](2027-01-04-spot-check-review.md) | attacks on the spot check and the coin, a second verifier from the text alone, and the three flaws that they found |
 | [key-generation.md](key-generation.md) | a key with no dealer, from a record that anyone can replay |
-| [threshold.md](threshold.md) | why it takes 9 of the 12 members to open a sum |
+| [threshold.md](threshold.md) | why it takes 9 of the 12 members to decrypt a sum |
 | [opening.md](opening.md) | combining shares, and finding the counts in them |
 
 | the ledger and its members | |
@@ -81,6 +81,7 @@ Figures are those of the day on which an entry was written. Start with the first
 | [protocol-review.md](protocol-review.md) | a second verifier, written from the protocol document alone |
 | [inference-review.md](inference-review.md) | attacks on the proof of inference, first from its text alone and then on its code |
 | [first-use.md](first-use.md) | following the README and guides as a stranger, and what went wrong |
+| [2027-01-04-second-use.md](2027-01-04-second-use.md) | the same again after noise and sampled proofs, on real records: what worked, and what was said wrongly |
 | [bugs.md](bugs.md) | each bug that got past its author, how it was found, and the fix |
 | [2027-01-04-bins.md](2027-01-04-bins.md) | bins of risk that each submission brings, how near they come to scikit-learn, and files that claim gigabytes |
 | [2027-01-04-one-integer-model.md](2027-01-04-one-integer-model.md) | one integer model for networks, forests and images, which of 33 entries it proves, and its exact vector evaluator |

@@ -159,7 +159,9 @@ def test_a_score_with_noise_says_so(tmp_path: Path) -> None:
     model = LogisticRegression(max_iter=1000).fit(records.drop(columns="label"), records.label)
     with running(tmp_path, records, ["well", "ill"], "", noise=noise) as consortium:
         team = consortium.teams[0]
-        score = team.submit(model, receipt=tmp_path / "receipt")
+        notes: list[str] = []
+        score = team.submit(model, receipt=tmp_path / "receipt", progress=notes.append)
+        assert notes[0].endswith("the privacy budget allows 0 more in all")
         assert score.privacy.kind == "noisy" and score.privacy.epsilon == 8 and 4 < score.privacy.sigma < 10
         assert score.privacy.budget_spent and "noise of sigma" in repr(score)
         assert score.histogram is not None and (score.histogram >= 0).all(axis=None)

@@ -6,6 +6,14 @@ import (
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
+func TestABareYesIsNamedByItsLabel(t *testing.T) {
+	for class, want := range map[string]string{"Yes": "died: Yes", "1": "died: 1", "malignant": "malignant"} {
+		if got := outcomeName("died", class); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
 func TestNaturalFrequencies(t *testing.T) {
 	for name, c := range map[string]struct {
 		matrix [][]uint64
@@ -18,7 +26,7 @@ func TestNaturalFrequencies(t *testing.T) {
 		"both rounded": {[][]uint64{{0, 1001}, {0, 999}}, inWords{Of: 1000, With: 500, Found: 500, FalseAlarm: 500}},
 	} {
 		s := &score.Score{Classes: []string{"", ""}, Records: sum(c.matrix[0]) + sum(c.matrix[1]), Result: score.Result{Matrix: c.matrix}}
-		if got := wordsFor(s); *got != c.want {
+		if got := wordsFor(s, "died"); *got != c.want {
 			t.Errorf("%s: %+v", name, *got)
 		}
 	}

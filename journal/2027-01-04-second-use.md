@@ -4,7 +4,7 @@ Bins, noise, sampled proofs, second scores and four programs all arrived in one 
 `up`, the README's commands, the demonstration on four cores, and then a challenge of our own. That was the Olmsted County study of serum free light
 chains, from SurvSet: 1,500 public records, 6,374 in six hospitals, and six models from Python, once with exact counts and once with noise. The machine was very busy.
 
-Every command worked at the first try. What was wrong was what they said.
+Every command worked at the first try. What was wrong was what they showed and said.
 
 | model | AUROC, exact | with noise, for 4 teams with 10 scores each (σ 9.8) |
 | --- | --- | --- |
@@ -20,6 +20,7 @@ said it might. With the template's 300 teams and 600 scores, the forecast on the
 
 | what we met | what we did |
 | --- | --- |
+| With noise, one decision curve shot off the top of its chart near a risk of 100%: the false alarms had gone below 0, and the odds multiplied them. JSON had the same points. | False alarms count as at least 0, and the curve stops where their noise could move it by a fifth of its height. The first alone would have left plunges that are just as false. |
 | A team with 9 scores left in the challenge was told "19 more today". | `submit` and `status` also give what the privacy budget leaves. We kept the day's quota beside it, since that one is shared by all challenges and resets. |
 | "What would lower it" listed three changes that left the error at 0.0116, since no score may take over a sixteenth of the budget. On a small set it listed five that were still swamped. | Only changes that lower it are listed. |
 | On a phone, the longer labels of proofs pushed the board's scores against its edge, and broke "regression" in two. | Labels in tables wrap. |
@@ -30,4 +31,4 @@ said it might. With the template's 300 teams and 600 scores, the forecast on the
 | The mechanical rename had put a space into a file's name in a `curl` command. | Corrected. |
 | The test that the benchmark's evaluator shares no code with hospitals still named packages by their old paths, so three of its four checks could not fail. | It uses the new paths, and fails if one moves again. |
 
-We had expected the new features to break each other. They did not, but each had left behind sentences that were true that morning, and no test reads those.
+We had expected the new features to break each other. Only noise and the decision curve did, and it took a picture to see that. But each had left behind sentences that were true that morning, and no test reads those.

@@ -7,6 +7,10 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 )
 
+// mostBenefitNoise is how far noise in the false positives may move a point of the decision curve, as a share
+// of the prevalence, which is the greatest net benefit. A point that it could move further is left out.
+const mostBenefitNoise = 0.2
+
 // Curves are what a histogram says at each threshold. A record is flagged if its risk is above the threshold.
 // A curve that needs a class which has no records is empty.
 type Curves struct {
@@ -79,8 +83,12 @@ func curvesOf(t *table) *Curves {
 		if flagged := t.divisor(found+alarms, float64(2*(len(t.columns)-bin))); !empty && positives > 0 && flagged > 0 {
 			c.PrecisionRecall = append(c.PrecisionRecall, PrecisionPoint{threshold, recall, clip(found/flagged, 0)})
 		}
-		if odds := threshold / (1 - threshold); t.total > 0 {
-			c.NetBenefit = append(c.NetBenefit, BenefitPoint{threshold, (found - odds*alarms) / t.total, (t.rows[1] - odds*t.rows[0]) / t.total})
+		// The odds multiply the noise in the false positives, so near a risk of 1 the curve would show nothing else.
+		odds := threshold / (1 - threshold)
+		noise := odds * z * math.Sqrt(t.noise.variance*float64(len(t.columns)-bin))
+		if t.total > 0 && noise <= mostBenefitNoise*max(t.rows[1], 0) {
+			benefit := min(found, t.rows[1]) - odds*max(alarms, 0)
+			c.NetBenefit = append(c.NetBenefit, BenefitPoint{threshold, benefit / t.total, (t.rows[1] - odds*t.rows[0]) / t.total})
 		}
 	}
 	slices.Reverse(c.NetBenefit)

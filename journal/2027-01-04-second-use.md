@@ -21,6 +21,7 @@ said it might. With the template's 300 teams and 600 scores, the forecast on the
 | what we met | what we did |
 | --- | --- |
 | With noise, one decision curve shot off the top of its chart near a risk of 100%: the false alarms had gone below 0, and the odds multiplied them. JSON had the same points. | False alarms count as at least 0, and the curve stops where their noise could move it by a fifth of its height. The first alone would have left plunges that are just as false. |
+| Run with the template's noise all the same, a page said that 1,000 of 1,000 patients died, where 277 did, and gave an accuracy of 0.97. | That sentence is left out where noise is over a tenth of a class, and such a score warns that it says little. Its wide intervals had been the only sign. |
 | A team with 9 scores left in the challenge was told "19 more today". | `submit` and `status` also give what the privacy budget leaves. We kept the day's quota beside it, since that one is shared by all challenges and resets. |
 | "What would lower it" listed three changes that left the error at 0.0116, since no score may take over a sixteenth of the budget. On a small set it listed five that were still swamped. | Only changes that lower it are listed. |
 | On a phone, the longer labels of proofs pushed the board's scores against its edge, and broke "regression" in two. | Labels in tables wrap. |
@@ -31,4 +32,4 @@ said it might. With the template's 300 teams and 600 scores, the forecast on the
 | The mechanical rename had put a space into a file's name in a `curl` command. | Corrected. |
 | The test that the benchmark's evaluator shares no code with hospitals still named packages by their old paths, so three of its four checks could not fail. | It uses the new paths, and fails if one moves again. |
 
-We had expected the new features to break each other. Only noise and the decision curve did, and it took a picture to see that. But each had left behind sentences that were true that morning, and no test reads those.
+We had expected the new features to break each other. Only noise and the score's page did, and it took pictures to see that. But each had left behind sentences that were true that morning, and no test reads those.

@@ -112,7 +112,7 @@ func TestBadJobsAreRefused(t *testing.T) {
 	wantJobRefusal(t, c, c.EnrolTraining("h0", "stroke", training.MaxRecords+1), wire.Reason_REASON_MALFORMED, "1 to 1048576 records")
 }
 
-func TestABudgetCoversAllJobsAndGetsBackWhatWasNotOpened(t *testing.T) {
+func TestABudgetCoversAllJobsAndGetsBackWhatWasNotDecrypted(t *testing.T) {
 	c := trainers().Clone()
 	first := c.Start("ada", titled("", 8))
 	wantJobRefusal(t, c, c.Train("bob", titled("", 3)), wire.Reason_REASON_NOT_ALLOWED, "at 10, too little of the privacy budget")

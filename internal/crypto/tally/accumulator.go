@@ -10,7 +10,7 @@ import (
 
 // An Accumulator is a running total of checked reports. It is about the size of one
 // report however many it holds, so a member can keep one for each of thousands
-// of open tallies. It is for one goroutine, and an error leaves it unchanged.
+// of pending tallies. It is for one goroutine, and an error leaves it unchanged.
 type Accumulator struct {
 	key    *Key
 	a, b   []group.Point

@@ -41,8 +41,8 @@ func FuzzCheckReports(f *testing.F) {
 	must(f, err)
 	honest := v.Reports[0].sent()
 	f.Add(honest.Bytes, honest.Decrypted)
-	f.Fuzz(func(t *testing.T, b []byte, opened int) {
-		_, errs := key.CheckReports([]SentReport{{Statement: honest.Statement, Decrypted: opened, Bytes: b}})
+	f.Fuzz(func(t *testing.T, b []byte, decrypted int) {
+		_, errs := key.CheckReports([]SentReport{{Statement: honest.Statement, Decrypted: decrypted, Bytes: b}})
 		_, err := key.CheckEnrolment(honest.Statement, b)
 		if (errs[0] == nil || err == nil) && !bytes.Equal(b, honest.Bytes) {
 			t.Fatalf("report %x passes", b)

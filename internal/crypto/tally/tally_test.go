@@ -18,12 +18,12 @@ func anyFixture(t *rapid.T) *fixture {
 	return newFixture(t, rapid.IntRange(1, len(members)).Draw(t, "threshold"), members...)
 }
 
-func TestOpenedSumIsPlainSum(t *testing.T) {
+func TestDecryptedSumIsPlainSum(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		fx := anyFixture(t)
 		bound, n := rapid.Uint64Range(1, 1<<20).Draw(t, "bound"), rapid.IntRange(1, 3).Draw(t, "counts")
 		hospitals := rapid.SliceOfN(rapid.SliceOfN(rapid.Uint64Max(bound), n, n), 1, 3).Draw(t, "hospitals")
-		want := make([]uint64, rapid.IntRange(1, n).Draw(t, "opened"))
+		want := make([]uint64, rapid.IntRange(1, n).Draw(t, "decrypted"))
 		sent := fx.report(bound, hospitals...)
 		for h, counts := range hospitals {
 			sent[h].Decrypted = len(want)

@@ -110,7 +110,7 @@ func TestAHospitalOnAnOldOrEmptyDiskIsCountedOnce(t *testing.T) {
 
 	seeds := seedsOf(victim)
 	for round, disk := range []string{backup, t.TempDir()} {
-		// It reports, and loses its disk while the tally is still open.
+		// It reports, and loses its disk while the tally is still pending.
 		last.Pause()
 		s := c.submit(k.linear(1 + 2*round))
 		c.awaitReports(c.Members, s, 4)

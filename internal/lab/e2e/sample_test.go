@@ -161,7 +161,7 @@ func TestAHospitalThatRestartsGetsTheSameCoin(t *testing.T) {
 	}
 }
 
-// A hospital keeps a tally open until a member has fallen so far behind that it restores a snapshot.
+// A hospital keeps a tally pending until a member has fallen so far behind that it restores a snapshot.
 // Were that to make it forget, a hospital could wait for as many coins as it liked.
 func TestASnapshotGivesNoSecondCoin(t *testing.T) {
 	k, given := sampledTask(5)

@@ -109,7 +109,7 @@ func TestAnyKHospitalsAddTheStatedNoise(t *testing.T) {
 	}
 }
 
-func TestTheLargestCountsCanBeProvedAndOpened(t *testing.T) {
+func TestTheLargestCountsCanBeProvedAndDecrypted(t *testing.T) {
 	p := testPlan(1, 0, 2, 1000, 0)
 	p.sigma = privacy.MaxSigma
 	const seats = 4096

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// recentTallies is how many tallies' blobs a member must hold before it votes, beside the open ones.
+	// recentTallies is how many tallies' blobs a member must hold before it votes, beside the pending ones.
 	// It is a day's worth at a deadline.
 	recentTallies = 5000
 
@@ -22,7 +22,7 @@ const (
 )
 
 // A Rebuild fetches the blobs that a member on an old or empty disk must hold before it votes or answers:
-// those of the open and the recent tallies. It is for one goroutine.
+// those of the pending and the recent tallies. It is for one goroutine.
 type Rebuild struct {
 	keeper *Keeper
 
@@ -73,7 +73,7 @@ func (r *Rebuild) wants() (wants []want, atOnce int, err error) {
 			wants = append(wants, want{offer: offer})
 		}
 		r.missing = 0
-		for _, number := range openAndRecent(agenda) {
+		for _, number := range pendingAndRecent(agenda) {
 			if !r.held[number] {
 				wants = append(wants, want{tally: number})
 				r.missing++
@@ -84,8 +84,8 @@ func (r *Rebuild) wants() (wants []want, atOnce int, err error) {
 	return wants, atOnce, err
 }
 
-// openAndRecent returns the open and the recent tallies, newest first.
-func openAndRecent(agenda *wire.Agenda) []uint64 {
+// pendingAndRecent returns the pending and the recent tallies, newest first.
+func pendingAndRecent(agenda *wire.Agenda) []uint64 {
 	numbers := slices.Concat(agenda.Collecting, agenda.Decrypting)
 	for back := range min(agenda.Tallies, recentTallies) {
 		numbers = append(numbers, agenda.Tallies-back)

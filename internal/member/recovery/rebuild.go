@@ -37,7 +37,7 @@ func (r *Recovery) mustRebuild() bool {
 }
 
 // Rebuild does nothing unless the disk has proved old or empty. Then it fetches the ledger up to a decided
-// height, and the blobs of its open and recent tallies, and lets the signer vote again. The ledger may be
+// height, and the blobs of its pending and recent tallies, and lets the signer vote again. The ledger may be
 // waiting for that vote, so nothing here needs a new block, and it goes on without the blobs that no member gives.
 func (r *Recovery) Rebuild(ctx context.Context) error {
 	if !r.mustRebuild() {

@@ -7,7 +7,7 @@
 //     the ledger has come. If the member is far behind, it restores a snapshot and starts again.
 //  2. The caller starts consensus and calls [Recovery.Attach]. The signer signs only what comes after anything
 //     that it may have signed before, and [Recovery.KeepUp] fetches the missing blocks.
-//  3. [Recovery.Rebuild], if the disk has proved old or empty, fetches the blobs of the open and the recent
+//  3. [Recovery.Rebuild], if the disk has proved old or empty, fetches the blobs of the pending and the recent
 //     tallies. The member casts no vote until it has them.
 //  4. [Recovery.CatchUp] waits until a quorum confirms that the member is current. It then answers and vouches.
 //

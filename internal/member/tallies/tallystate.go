@@ -139,15 +139,15 @@ func (ds *tallyStates) notePublished(agenda *wire.Agenda) {
 // The delay lets a member that was a moment slower than the quorum finish by itself.
 func (ds *tallyStates) retire(agenda *wire.Agenda) {
 	const grace = 3 * time.Second
-	open := map[uint64]bool{}
+	pending := map[uint64]bool{}
 	for _, number := range slices.Concat(agenda.Collecting, agenda.Decrypting) {
-		open[number] = true
+		pending[number] = true
 	}
 	ds.mu.Lock()
 	defer ds.mu.Unlock()
 	for number, d := range ds.all {
 		switch {
-		case open[number] || number > agenda.Tallies:
+		case pending[number] || number > agenda.Tallies:
 		case d.finished.IsZero():
 			d.finished = time.Now()
 		case time.Since(d.finished) > grace:

@@ -32,7 +32,7 @@ func TestPagesWithNoiseShowNoImpossibleNumberOfPatients(t *testing.T) {
 	impossible := regexp.MustCompile(`(^|\s)[-−][0-9,]+(\s|$)|NaN|Inf\b|([0-9]{3},){3}`)
 	for i := range 12 {
 		address := fmt.Sprint("/submissions/", c.Score("ada", "flu", fmt.Sprint(i)))
-		m.says(address, http.StatusOK, "With noise, σ", "of the privacy budget spent", "The intervals include the noise")
+		m.says(address, http.StatusOK, "With noise, σ", "of the privacy budget spent", "The intervals include the noise", "The noise is large for so few records")
 		for n := range m.get(address, http.StatusOK).root.Descendants() {
 			if class := attribute(n, "class"); n.Data == "table" || class == "words" {
 				if found := impossible.FindString(textOf(n)); found != "" {

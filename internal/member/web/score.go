@@ -88,10 +88,13 @@ func (w *inWords) Others() uint64 { return w.Of - w.With }
 
 // wordsFor scales to a round number of patients that has at least 20 with the condition, if there are that many.
 func wordsFor(s *score.Score, label string) *inWords {
-	if len(s.Classes) != 2 || s.Records == 0 || s.Privacy.HasNoise() && s.Metrics.Sensitivity == nil {
+	if len(s.Classes) != 2 || s.Records == 0 {
 		return nil
 	}
 	positives, of := s.Matrix[1][0]+s.Matrix[1][1], uint64(1000)
+	if 10*s.ClassNoise() > float64(min(positives, sum(s.Matrix[0]))) {
+		return nil // the sentence has no interval, so it would pass noise off as fact
+	}
 	for of < s.Records && positives*of < 20*s.Records {
 		of *= 10
 	}

@@ -14,6 +14,16 @@ func TestABareYesIsNamedByItsLabel(t *testing.T) {
 	}
 }
 
+func TestNoiseIsNotPutIntoWordsAsFact(t *testing.T) {
+	for sigma, sharp := range map[float64]bool{0: true, 10: true, 2000: false} {
+		s := &score.Score{Classes: []string{"", ""}, Records: 10_000, Result: score.Result{Matrix: [][]uint64{{7000, 1000}, {500, 1500}}}}
+		s.Privacy.Sigma = sigma
+		if words, warning := wordsFor(s, "died"), s.NoiseWarning(); (words != nil) != sharp || (warning == "") != sharp {
+			t.Errorf("with a sigma of %g the words are %+v, and the warning is %q", sigma, words, warning)
+		}
+	}
+}
+
 func TestNaturalFrequencies(t *testing.T) {
 	for name, c := range map[string]struct {
 		matrix [][]uint64

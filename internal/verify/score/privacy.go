@@ -1,8 +1,10 @@
 package score
 
 import (
+	"cmp"
 	"encoding/hex"
 	"fmt"
+	"math"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
@@ -128,4 +130,19 @@ func (r *Result) records() uint64 {
 		}
 	}
 	return uint64(max(total, 0))
+}
+
+// ClassNoise returns the standard deviation of the noise in the number of records of one class.
+func (s *Score) ClassNoise() float64 {
+	return s.Privacy.Sigma * math.Sqrt(float64(cmp.Or(s.Bins.Len(), len(s.Classes))))
+}
+
+// NoiseWarning is empty unless the noise in each class is over a tenth of an equal share of the records.
+// Such a score can show any figures at all, so say this wherever they are shown.
+func (s *Score) NoiseWarning() string {
+	if 10*s.ClassNoise()*float64(len(s.Classes)) <= float64(s.Records) {
+		return ""
+	}
+	return "The noise is large for so few records, so these figures say little about the model, and those that it swamps are left out. " +
+		"A challenge that allows fewer scores, or has more records, would be sharper."
 }

@@ -54,7 +54,7 @@ func isHanging(pid int) bool {
 }
 
 func replyOf(p model.Prediction) []byte {
-	reply := newPredictions(hostileJob("", ""))
+	reply := newPredictions(hostileRequest("", ""))
 	reply.put(0, p)
 	return reply.encoded
 }
@@ -65,16 +65,16 @@ func TestBadReplyIsAnError(t *testing.T) {
 		if name == "hang" {
 			continue
 		}
-		if got, err := listed(pool.run(t.Context(), hostileJob(name, ""), features)); err == nil || got != nil {
+		if got, err := listed(pool.run(t.Context(), hostileRequest(name, ""), features)); err == nil || got != nil {
 			t.Errorf("%s: got %+v, %v", name, got, err)
 		}
 	}
 }
 
 func TestClassIsCheckedWithoutRisks(t *testing.T) {
-	j := &job{Records: 1, Outputs: model.Outputs{Classes: 10}}
+	req := &request{Records: 1, Outputs: model.Outputs{Classes: 10}}
 	for class := range 256 {
-		if _, err := readPredictions(bytes.NewReader([]byte{byte(class)}), j); (err == nil) != (class < 10 || class == failedClass) {
+		if _, err := readPredictions(bytes.NewReader([]byte{byte(class)}), req); (err == nil) != (class < 10 || class == failedClass) {
 			t.Errorf("class %d of 10: %v", class, err)
 		}
 	}
@@ -97,9 +97,9 @@ func TestModelFailsOnExactlyItsBadRecords(t *testing.T) {
 
 	pool, features := testPool(t, Options{}, Probe()), testFeatures(t, values, 1)
 	for _, c := range []struct{ batch, cores int }{{maxBatch, 1}, {maxBatch, 4}, {7, 3}, {1, 2}} {
-		j := unadmittedJob(b, model.Outputs{Scores: risk, Width: 1, Classes: 2}, len(values))
-		j.Batch, j.Threads = c.batch, c.cores
-		predictions, err := listed(pool.run(t.Context(), j, features))
+		req := unadmittedRequest(b, model.Outputs{Scores: risk, Width: 1, Classes: 2}, len(values))
+		req.Batch, req.Threads = c.batch, c.cores
+		predictions, err := listed(pool.run(t.Context(), req, features))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -121,9 +121,9 @@ func TestModelThatCannotLoadFailsEveryRecord(t *testing.T) {
 	b := onnx.NewBuilder()
 	b.Output(b.Op("std::bad_alloc Failed to allocate memory", []string{b.Input("x", onnx.DataType_FLOAT, 3)}), onnx.DataType_FLOAT, 2)
 	for _, file := range [][]byte{[]byte("not ONNX"), b.Model().Bytes()} {
-		j := jobFor(network(t, 3, 4), features.Len(), 1)
-		j.Model = file
-		if got, err := listed(pool.run(t.Context(), j, features)); err != nil || !slices.Equal(got, failures(features.Len())) {
+		req := requestFor(network(t, 3, 4), features.Len(), 1)
+		req.Model = file
+		if got, err := listed(pool.run(t.Context(), req, features)); err != nil || !slices.Equal(got, failures(features.Len())) {
 			t.Errorf("got %+v, %v", got, err)
 		}
 	}
@@ -139,14 +139,14 @@ func TestModelThatCrashesFailsEveryRecord(t *testing.T) {
 	divisor := b.Op("Cast", []string{b.Input("x", onnx.DataType_FLOAT, 1)}, onnx.Int("to", int64(onnx.DataType_INT64)))
 	label := b.Op("Div", []string{b.Constant(onnx.NewTensor([]int64{math.MinInt64}, 1)), divisor})
 	b.Output(label, onnx.DataType_INT64, 1)
-	j := unadmittedJob(b, model.Outputs{Label: label, Classes: 2}, 2)
+	req := unadmittedRequest(b, model.Outputs{Label: label, Classes: 2}, 2)
 
 	pool := testPool(t, Options{}, Probe())
 	for second, want := range map[float32][]model.Prediction{
 		math.MinInt64: {{Class: 1, Risk: 1}, {Class: 1, Risk: 1}},
 		-1:            failures(2),
 	} {
-		got, err := listed(pool.run(t.Context(), j, testFeatures(t, []float32{math.MinInt64, second}, 1)))
+		got, err := listed(pool.run(t.Context(), req, testFeatures(t, []float32{math.MinInt64, second}, 1)))
 		if err != nil || !slices.Equal(got, want) {
 			t.Errorf("dividing by %v: got %+v, %v", second, got, err)
 		}
@@ -161,9 +161,9 @@ func TestShortageOfMemoryIsNeverAPrediction(t *testing.T) {
 	want := mustRun(t, pool, m, features, 1)
 	failures := 0
 	for limit := uint64(64 << 10); ; limit += limit / 2 {
-		j := jobFor(m, features.Len(), 1)
-		j.memoryBytes = limit
-		got, err := listed(pool.run(t.Context(), j, features))
+		req := requestFor(m, features.Len(), 1)
+		req.memoryBytes = limit
+		got, err := listed(pool.run(t.Context(), req, features))
 		if err == nil {
 			if !slices.Equal(got, want) {
 				t.Errorf("with %d bytes, the predictions changed", limit)
@@ -191,7 +191,7 @@ func TestKilledChildIsAnError(t *testing.T) {
 			eventually(func() bool { return isHanging(child.os.Pid) })
 			child.os.Signal(signal)
 		}()
-		if got, err := listed(pool.run(t.Context(), hostileJob("hang", ""), features)); err == nil || got != nil {
+		if got, err := listed(pool.run(t.Context(), hostileRequest("hang", ""), features)); err == nil || got != nil {
 			t.Errorf("%v: got %+v, %v", signal, got, err)
 		}
 	}
@@ -204,7 +204,7 @@ func TestTimeoutIsAnError(t *testing.T) {
 	pool, features := testPool(t, Options{}, Probe()), testFeatures(t, []float32{1}, 1)
 	pool.options.Timeout = 50 * time.Millisecond
 	child := nextChild(pool)
-	if got, err := listed(pool.run(t.Context(), hostileJob("hang", ""), features)); !errors.Is(err, context.DeadlineExceeded) || got != nil {
+	if got, err := listed(pool.run(t.Context(), hostileRequest("hang", ""), features)); !errors.Is(err, context.DeadlineExceeded) || got != nil {
 		t.Errorf("got %+v, %v", got, err)
 	}
 	<-child.exited

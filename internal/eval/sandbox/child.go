@@ -16,11 +16,11 @@ import (
 // collecting garbage in all but the longest runs, and the runtime from reporting to its makers.
 var childEnvironment = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=96MiB", "ORT_DISABLE_TELEMETRY=1"}
 
-// A task turns a job into the reply. Once it has loaded the model it calls loaded, which returns the features.
-type task func(j *job, loaded func(forest bool) ([]float32, error)) ([]byte, error)
+// A handler turns a request into the reply. Once it has loaded the model it calls loaded, which returns the features.
+type handler func(req *request, loaded func(forest bool) ([]float32, error)) ([]byte, error)
 
-// childTask is a variable so that tests can play a runtime that a model has taken over.
-var childTask task = predict
+// childHandler is a variable so that tests can play a runtime that a model has taken over.
+var childHandler handler = predict
 
 // A child does its work here and exits, without waiting for main: the rest of the
 // program's packages take longer to initialise than all that a child does. Go runs this
@@ -29,7 +29,7 @@ func init() {
 	if len(os.Args) != childArguments || os.Args[0] != childName {
 		return
 	}
-	if serve(childTask, os.Args[1:]) != nil {
+	if serve(childHandler, os.Args[1:]) != nil {
 		unix.Exit(exitTrouble)
 	}
 	unix.Exit(0)
@@ -39,7 +39,7 @@ func argumentsFor(library string, support Support) []string {
 	return []string{childName, library, strconv.FormatBool(support.Seccomp), strconv.Itoa(support.Landlock)}
 }
 
-func serve(t task, arguments []string) error {
+func serve(handle handler, arguments []string) error {
 	parent := os.NewFile(parentFD, "parent")
 	if err := prepare(arguments); err != nil {
 		problem := []byte(err.Error())
@@ -48,19 +48,19 @@ func serve(t task, arguments []string) error {
 	if err := writeFrame(parent, nil); err != nil {
 		return err
 	}
-	j, err := receiveJob(parent)
+	req, err := receiveRequest(parent)
 	if err != nil {
 		return err
 	}
 	if err := catchFaults(); err != nil {
 		return err
 	}
-	runtime.GOMAXPROCS(j.Threads)
-	reply, err := t(j, func(forest bool) ([]float32, error) {
+	runtime.GOMAXPROCS(req.Threads)
+	reply, err := handle(req, func(forest bool) ([]float32, error) {
 		if err := binary.Write(parent, binary.LittleEndian, forest); err != nil {
 			return nil, err
 		}
-		return receiveFeatures(parent, j)
+		return receiveFeatures(parent, req)
 	})
 	if err != nil {
 		return err

@@ -125,7 +125,7 @@ func mmap(size, protection, flags int) error {
 
 func succeeds(t *testing.T, pool *Pool, features *Features, name, argument string) bool {
 	t.Helper()
-	predictions, err := listed(pool.run(t.Context(), hostileJob(name, argument), features))
+	predictions, err := listed(pool.run(t.Context(), hostileRequest(name, argument), features))
 	if err != nil {
 		t.Fatalf("%s: %v", name, err)
 	}
@@ -239,13 +239,13 @@ func TestExternalDataCannotBeRead(t *testing.T) {
 	risk := b.Op("ReduceMax", []string{sums}, onnx.Ints("axes", 1))
 	b.Output(risk, onnx.DataType_DOUBLE, 1)
 
-	j := unadmittedJob(b, model.Outputs{Scores: risk, Width: 1, Classes: 2}, 1)
+	req := unadmittedRequest(b, model.Outputs{Scores: risk, Width: 1, Classes: 2}, 1)
 	for support, want := range map[Support]model.Prediction{
 		{}:              {Class: 1, Risk: secret},
 		{Seccomp: true}: {Failed: true},
 		Probe():         {Failed: true},
 	} {
-		got, err := listed(testPool(t, Options{}, support).run(t.Context(), j, testFeatures(t, []float32{0}, 1)))
+		got, err := listed(testPool(t, Options{}, support).run(t.Context(), req, testFeatures(t, []float32{0}, 1)))
 		if err != nil || got[0] != want {
 			t.Errorf("%v: got %+v, %v; want %+v", support, got, err, want)
 		}

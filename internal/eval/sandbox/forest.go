@@ -17,11 +17,11 @@ const trialRecords = 128
 // It returns s itself if that package declines them, or if the two sessions differ on made-up records.
 // With real ones, a model could make the choice, and so its running time, depend on a patient.
 func (s *session) withForest() (*session, error) {
-	split, err := loadSplit(s.job)
+	split, err := loadSplit(s.request)
 	if split == nil {
 		return s, err
 	}
-	return s.replaceIfSame(&session{job: s.job, engine: split}, madeUp(min(trialRecords, s.Batch)*s.width()))
+	return s.replaceIfSame(&session{request: s.request, engine: split}, madeUp(min(trialRecords, s.Batch)*s.width()))
 }
 
 func (s *session) usesForest() bool {
@@ -69,19 +69,19 @@ type splitGraph struct {
 }
 
 // loadSplit returns nil if the runtime must run the whole model.
-func loadSplit(j *job) (*splitGraph, error) {
-	parts, err := forest.Split(j.Model)
+func loadSplit(req *request) (*splitGraph, error) {
+	parts, err := forest.Split(req.Model)
 	if err != nil {
 		return nil, nil
 	}
 	g := &splitGraph{forest: parts.Forest}
 	if parts.Head != nil {
-		g.head, err = loadGraph(parts.Head, []string{j.InputName}, []string{parts.HeadOutput})
+		g.head, err = loadGraph(parts.Head, []string{req.InputName}, []string{parts.HeadOutput})
 		if g.head == nil {
 			return nil, err
 		}
 	}
-	g.tail, err = loadGraph(parts.Tail, parts.TailInputs, j.outputNames())
+	g.tail, err = loadGraph(parts.Tail, parts.TailInputs, req.outputNames())
 	if g.tail == nil {
 		return nil, err
 	}

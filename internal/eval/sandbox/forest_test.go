@@ -21,9 +21,9 @@ func sessions(t testing.TB, m *model.Model, values []float32) (chosen, stock *se
 		t.Fatal(err)
 	}
 	load := func(trees bool) *session {
-		j := jobFor(m, len(values)/m.Shape[0], 1)
-		j.Trees = j.Trees && trees
-		s, err := newSession(j)
+		req := requestFor(m, len(values)/m.Shape[0], 1)
+		req.Trees = req.Trees && trees
+		s, err := newSession(req)
 		if s == nil {
 			t.Fatalf("the model did not load: %v", err)
 		}
@@ -191,7 +191,7 @@ func BenchmarkForest(b *testing.B) {
 		for name, s := range map[string]*session{"ours": ours, "runtime": stock} {
 			b.Run(c.name+"/load-"+name, func(b *testing.B) {
 				for b.Loop() {
-					newSession(s.job)
+					newSession(s.request)
 				}
 			})
 			b.Run(c.name+"/run-"+name, func(b *testing.B) {

@@ -12,9 +12,9 @@ import (
 )
 
 // Variables are set before any init function runs.
-var _ = func() task {
-	childTask = predictOrMisbehave
-	return childTask
+var _ = func() handler {
+	childHandler = predictOrMisbehave
+	return childHandler
 }()
 
 func TestMain(m *testing.M) {
@@ -26,11 +26,11 @@ func TestMain(m *testing.M) {
 }
 
 // predictOrMisbehave stands for a runtime that a model has taken over: given a
-// job from hostileJob, a real child runs code of the test's choosing.
-func predictOrMisbehave(j *job, loaded func(bool) ([]float32, error)) ([]byte, error) {
-	name, argument, _ := strings.Cut(string(j.Model), " ")
+// request from hostileRequest, a real child runs code of the test's choosing.
+func predictOrMisbehave(req *request, loaded func(bool) ([]float32, error)) ([]byte, error) {
+	name, argument, _ := strings.Cut(string(req.Model), " ")
 	if attempts[name] == nil && misbehaviours[name] == nil {
-		return predict(j, loaded)
+		return predict(req, loaded)
 	}
 	features, err := loaded(false)
 	if err != nil {
@@ -47,18 +47,18 @@ const (
 	maxBatch     = model.MaxBatch
 )
 
-// hostileJob returns a job for one record of one feature.
-func hostileJob(name, argument string) *job {
-	return &job{
+// hostileRequest returns a request for one record of one feature.
+func hostileRequest(name, argument string) *request {
+	return &request{
 		Model: []byte(name + " " + argument), Shape: []int{1}, Outputs: model.Outputs{Classes: 2},
 		Records: 1, Batch: 1, Threads: 1, memoryBytes: hostileBytes,
 	}
 }
 
-// unadmittedJob returns a job for a model of one feature that admission would refuse.
-func unadmittedJob(b *onnx.Builder, outputs model.Outputs, records int) *job {
+// unadmittedRequest returns a request for a model of one feature that admission would refuse.
+func unadmittedRequest(b *onnx.Builder, outputs model.Outputs, records int) *request {
 	input := b.Model().Graph.Input[0]
-	return &job{
+	return &request{
 		Model: b.Model().Bytes(), InputName: input.Name, InputType: input.Type.TensorType.ElemType, Shape: []int{1}, Outputs: outputs,
 		Records: records, Batch: maxBatch, Threads: 1, memoryBytes: hostileBytes,
 	}

@@ -31,25 +31,25 @@ func predictionBytes(classes int) int {
 	return 1
 }
 
-func newPredictions(j *job) *Predictions {
-	return &Predictions{encoded: make([]byte, j.replyBytes()), classes: j.Outputs.Classes}
+func newPredictions(req *request) *Predictions {
+	return &Predictions{encoded: make([]byte, req.replyBytes()), classes: req.Outputs.Classes}
 }
 
-func allFailed(j *job) *Predictions {
-	p := newPredictions(j)
-	for i := range j.Records {
+func allFailed(req *request) *Predictions {
+	p := newPredictions(req)
+	for i := range req.Records {
 		p.put(i, model.Prediction{Failed: true})
 	}
 	return p
 }
 
 // readPredictions checks every value, since the child may be in a model's power.
-func readPredictions(child io.Reader, j *job) (*Predictions, error) {
-	p := newPredictions(j)
+func readPredictions(child io.Reader, req *request) (*Predictions, error) {
+	p := newPredictions(req)
 	if _, err := io.ReadFull(child, p.encoded); err != nil {
 		return nil, fmt.Errorf("reading predictions: %w", err)
 	}
-	for i := range j.Records {
+	for i := range req.Records {
 		class, risk := p.get(i)
 		if !(class < p.classes && 0 <= risk && risk <= 1 || class == failedClass && risk == 0) {
 			return nil, errInvalidPrediction

@@ -76,15 +76,15 @@ func (p *process) awaitReady() error {
 
 var errModelCrashed = errors.New("the model made the runtime crash")
 
-// load gives the child its one job, and reports whether package forest has taken the model's trees.
-func (p *process) load(j *job) (forest bool, err error) {
+// load gives the child its one request, and reports whether package forest has taken the model's trees.
+func (p *process) load(req *request) (forest bool, err error) {
 	if err := p.awaitReady(); err != nil {
 		return false, err
 	}
-	if err := p.limitMemory(j.memoryBytes); err != nil {
+	if err := p.limitMemory(req.memoryBytes); err != nil {
 		return false, fmt.Errorf("limiting a child's memory: %w", err)
 	}
-	if err := sendJob(p.socket, j); err != nil {
+	if err := sendRequest(p.socket, req); err != nil {
 		return false, fmt.Errorf("a child ended before it had its model (%v)", p.outcome())
 	}
 	if err := binary.Read(p.socket, binary.LittleEndian, &forest); err != nil {
@@ -94,17 +94,17 @@ func (p *process) load(j *job) (forest bool, err error) {
 }
 
 // predict gives the records to a child that has loaded its model.
-func (p *process) predict(j *job, features *Features) (*Predictions, error) {
-	if err := sendFeatures(p.socket, j, features); err != nil {
+func (p *process) predict(req *request, features *Features) (*Predictions, error) {
+	if err := sendFeatures(p.socket, req, features); err != nil {
 		return nil, fmt.Errorf("a child ended before it had the records (%v)", p.outcome())
 	}
-	predictions, err := readPredictions(p.socket, j)
+	predictions, err := readPredictions(p.socket, req)
 	if err == nil || errors.Is(err, errInvalidPrediction) {
 		return predictions, err
 	}
 	err = p.whyEnded()
 	if errors.Is(err, errModelCrashed) {
-		return allFailed(j), nil
+		return allFailed(req), nil
 	}
 	return nil, err
 }

@@ -14,7 +14,7 @@ import (
 // Parent and child exchange five messages over one socket:
 //
 //	child:  a frame that is empty if it is ready, or else says why it is not
-//	parent: a frame with the job, and a frame with the model
+//	parent: a frame with the request, and a frame with the model
 //	child:  a byte once it has loaded the model, which is 1 if package forest runs the trees
 //	parent: a byte that carries the features' descriptor, and the processor time to pad the run to
 //	child:  a prediction for each record
@@ -46,47 +46,47 @@ func readFrame(r io.Reader, limit uint32) ([]byte, error) {
 	return content, err
 }
 
-func sendJob(child *os.File, j *job) error {
-	header, err := json.Marshal(j)
+func sendRequest(child *os.File, req *request) error {
+	header, err := json.Marshal(req)
 	if err != nil {
 		return err
 	}
 	if err := writeFrame(child, header); err != nil {
 		return err
 	}
-	return writeFrame(child, j.Model)
+	return writeFrame(child, req.Model)
 }
 
-func receiveJob(parent *os.File) (*job, error) {
+func receiveRequest(parent *os.File) (*request, error) {
 	header, err := readFrame(parent, math.MaxInt32)
 	if err != nil {
 		return nil, err
 	}
-	j := new(job)
-	if err := json.Unmarshal(header, j); err != nil {
+	req := new(request)
+	if err := json.Unmarshal(header, req); err != nil {
 		return nil, err
 	}
-	j.Model, err = readFrame(parent, math.MaxInt32)
-	return j, err
+	req.Model, err = readFrame(parent, math.MaxInt32)
+	return req, err
 }
 
-func sendFeatures(child *os.File, j *job, features *Features) error {
+func sendFeatures(child *os.File, req *request, features *Features) error {
 	if err := sendDescriptor(child, features.file, 0); err != nil {
 		return err
 	}
-	return binary.Write(child, binary.LittleEndian, j.least)
+	return binary.Write(child, binary.LittleEndian, req.least)
 }
 
-func receiveFeatures(parent *os.File, j *job) ([]float32, error) {
+func receiveFeatures(parent *os.File, req *request) ([]float32, error) {
 	fd, err := receiveDescriptor()
 	if err != nil {
 		return nil, err
 	}
 	defer unix.Close(fd)
-	if err := binary.Read(parent, binary.LittleEndian, &j.least); err != nil {
+	if err := binary.Read(parent, binary.LittleEndian, &req.least); err != nil {
 		return nil, err
 	}
-	mapping, _, err := mapFeatures(fd, j.Records*j.width())
+	mapping, _, err := mapFeatures(fd, req.Records*req.width())
 	if err != nil {
 		return nil, err
 	}

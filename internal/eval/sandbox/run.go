@@ -27,7 +27,7 @@ const lookEvery = 50 * time.Millisecond
 // cannot depend on the records and need not be hidden.
 type Run struct {
 	pool      *Pool
-	job       *job
+	request   *request
 	features  *Features
 	child     *process
 	refilling sync.WaitGroup
@@ -40,20 +40,20 @@ type Run struct {
 
 // Start takes a child that will run a model on so many cores.
 func (p *Pool) Start(m *model.Model, features *Features, cores int) (*Run, error) {
-	j, err := newJob(m, features, cores)
+	req, err := newRequest(m, features, cores)
 	if err != nil {
 		return nil, err
 	}
-	j.patience = patience
-	return p.begin(j, features)
+	req.patience = patience
+	return p.begin(req, features)
 }
 
-func (p *Pool) begin(j *job, features *Features) (*Run, error) {
+func (p *Pool) begin(req *request, features *Features) (*Run, error) {
 	child, err := p.take()
 	if err != nil {
 		return nil, fmt.Errorf("sandbox: %w", err)
 	}
-	r := &Run{pool: p, job: j, features: features, child: child}
+	r := &Run{pool: p, request: req, features: features, child: child}
 	r.refilling.Go(p.refill) // the run does not wait for its successor to be made
 	return r, nil
 }
@@ -62,7 +62,7 @@ func (p *Pool) begin(j *job, features *Features) (*Run, error) {
 // limit, unless limit is 0.
 func (r *Run) Load(ctx context.Context, limit time.Duration) error {
 	return r.watch(ctx, limit, func() (err error) {
-		r.forest, err = r.child.load(r.job)
+		r.forest, err = r.child.load(r.request)
 		r.crashed = errors.Is(err, errModelCrashed)
 		if r.crashed {
 			return nil
@@ -76,16 +76,16 @@ func (r *Run) UsesForest() bool { return r.forest }
 
 // PadTo makes Predict keep the child's cores busy until it has used so much processor time. Other work on
 // the machine then slows it alike whatever the records hold, which would not be so if it rested.
-func (r *Run) PadTo(least time.Duration) { r.job.least = least }
+func (r *Run) PadTo(least time.Duration) { r.request.least = least }
 
 // Predict gives the child the records, and returns what [Pool.Run] does. The limit is as for Load.
 func (r *Run) Predict(ctx context.Context, limit time.Duration) (*Predictions, error) {
 	if r.crashed {
-		return allFailed(r.job), nil
+		return allFailed(r.request), nil
 	}
 	var predictions *Predictions
 	err := r.watch(ctx, limit, func() (err error) {
-		predictions, err = r.child.predict(r.job, r.features)
+		predictions, err = r.child.predict(r.request, r.features)
 		return err
 	})
 	if err != nil {
@@ -121,7 +121,7 @@ func (r *Run) watch(ctx context.Context, limit time.Duration, step func() error)
 	// A child that has kept its priority and still makes no progress has hung.
 	patience := r.pool.options.Timeout
 	if r.child.priority == low {
-		patience = cmp.Or(r.job.patience, patience)
+		patience = cmp.Or(r.request.patience, patience)
 	}
 	fed, fedAt := began, time.Now() // its processor time when it was last seen to make progress
 	looks := time.NewTicker(lookEvery)

@@ -104,22 +104,22 @@ func (p *Pool) startFirst() error {
 // model makes the runtime crash. An error from Run says nothing about the
 // records and must never be counted: try again.
 func (p *Pool) Run(ctx context.Context, m *model.Model, features *Features, cores int) (*Predictions, error) {
-	j, err := newJob(m, features, cores)
+	req, err := newRequest(m, features, cores)
 	if err != nil {
 		return nil, err
 	}
-	j.patience = patience
+	req.patience = patience
 	for {
-		if predictions, err := p.run(ctx, j, features); !errors.Is(err, ErrStarved) {
+		if predictions, err := p.run(ctx, req, features); !errors.Is(err, ErrStarved) {
 			return predictions, err
 		}
 	}
 }
 
-func (p *Pool) run(ctx context.Context, j *job, features *Features) (*Predictions, error) {
+func (p *Pool) run(ctx context.Context, req *request, features *Features) (*Predictions, error) {
 	ctx, cancel := context.WithTimeout(ctx, p.options.Timeout)
 	defer cancel()
-	r, err := p.begin(j, features)
+	r, err := p.begin(req, features)
 	if err != nil {
 		return nil, err
 	}

@@ -114,10 +114,10 @@ func TestCloseEndsRuns(t *testing.T) {
 		eventually(func() bool { return isHanging(child.os.Pid) })
 		pool.Close()
 	}()
-	if _, err := pool.run(t.Context(), hostileJob("hang", ""), features); err == nil {
+	if _, err := pool.run(t.Context(), hostileRequest("hang", ""), features); err == nil {
 		t.Error("a run survived Close")
 	}
-	if _, err := pool.run(t.Context(), hostileJob("hang", ""), features); !errors.Is(err, errClosed) {
+	if _, err := pool.run(t.Context(), hostileRequest("hang", ""), features); !errors.Is(err, errClosed) {
 		t.Errorf("a run after Close: %v", err)
 	}
 }
@@ -134,7 +134,7 @@ var roles = map[string]func(){
 	"parent of a hanging child": func() {
 		pool := must(NewPool(Options{}))
 		fmt.Println(nextChild(pool).os.Pid)
-		must(pool.run(context.Background(), hostileJob("hang", ""), must(NewFeatures([]float32{1}, 1))))
+		must(pool.run(context.Background(), hostileRequest("hang", ""), must(NewFeatures([]float32{1}, 1))))
 	},
 	"on a system without seccomp": func() {
 		withoutSeccomp := []unix.SockFilter{load(callOffset), skipIfEqual(unix.SYS_SECCOMP), verdict(unix.SECCOMP_RET_ALLOW), verdict(refusal)}
@@ -187,7 +187,7 @@ func TestChildDiesWithItsParent(t *testing.T) {
 	}
 }
 
-// BenchmarkStart reports the CPU time of a child's whole life with a trivial job.
+// BenchmarkStart reports the CPU time of a child's whole life with a trivial request.
 func BenchmarkStart(b *testing.B) {
 	cpu := func() time.Duration {
 		var usage unix.Rusage

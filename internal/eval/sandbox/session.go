@@ -13,9 +13,9 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 )
 
-// predict is a child's task. Its error is always the machine's trouble.
-func predict(j *job, loaded func(forest bool) ([]float32, error)) ([]byte, error) {
-	s, err := newSession(j)
+// predict is a child's handler. Its error is always the machine's trouble.
+func predict(req *request, loaded func(forest bool) ([]float32, error)) ([]byte, error) {
+	s, err := newSession(req)
 	if err != nil {
 		return nil, err
 	}
@@ -24,25 +24,25 @@ func predict(j *job, loaded func(forest bool) ([]float32, error)) ([]byte, error
 		return nil, err
 	}
 	if s == nil {
-		return allFailed(j).encoded, nil
+		return allFailed(req).encoded, nil
 	}
 	// The session is not destroyed: exiting frees it faster.
 	var (
-		reply    = newPredictions(j)
+		reply    = newPredictions(req)
 		threads  errgroup.Group
 		taken    atomic.Int64
-		paddedTo = ownCPUTime() + j.least
+		paddedTo = ownCPUTime() + req.least
 	)
 	work := func() error {
 		for space := new(workspace); ; {
-			start := int(taken.Add(1)-1) * j.Batch
-			if start >= j.Records {
+			start := int(taken.Add(1)-1) * req.Batch
+			if start >= req.Records {
 				for ownCPUTime() < paddedTo { // see [Run.PadTo]
 				}
 				return nil
 			}
-			predictions := sized(&space.predictions, min(j.Batch, j.Records-start))
-			if err := s.predictBatch(space, predictions, features[start*j.width():][:len(predictions)*j.width()]); err != nil {
+			predictions := sized(&space.predictions, min(req.Batch, req.Records-start))
+			if err := s.predictBatch(space, predictions, features[start*req.width():][:len(predictions)*req.width()]); err != nil {
 				return err
 			}
 			for i, p := range predictions {
@@ -50,7 +50,7 @@ func predict(j *job, loaded func(forest bool) ([]float32, error)) ([]byte, error
 			}
 		}
 	}
-	for range j.Threads - 1 {
+	for range req.Threads - 1 {
 		threads.Go(work)
 	}
 	return reply.encoded, errors.Join(work(), threads.Wait())
@@ -99,7 +99,7 @@ func (t *tensors) destroy() {
 
 // A session is a loaded model. Any number of threads may run it at once.
 type session struct {
-	*job
+	*request
 	engine engine
 }
 
@@ -140,13 +140,13 @@ func (g *graph) run(_ *workspace, inputs, outputs []onnxruntime.Value) (bool, er
 }
 
 // newSession returns nil if the runtime refuses the model.
-func newSession(j *job) (*session, error) {
-	whole, err := loadGraph(j.Model, []string{j.InputName}, j.outputNames())
+func newSession(req *request) (*session, error) {
+	whole, err := loadGraph(req.Model, []string{req.InputName}, req.outputNames())
 	if whole == nil {
 		return nil, err
 	}
-	s := &session{job: j, engine: whole}
-	if j.Trees {
+	s := &session{request: req, engine: whole}
+	if req.Trees {
 		return s.withForest()
 	}
 	return s, nil

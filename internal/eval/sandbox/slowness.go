@@ -50,7 +50,7 @@ func (p *Pool) Slowness(ctx context.Context) (float64, error) {
 
 // timeRun returns the processor time that a model takes once it is loaded.
 func (p *Pool) timeRun(ctx context.Context, m *model.Model, features *Features) (time.Duration, error) {
-	run, err := p.begin(jobFor(m, features.Len(), 1), features)
+	run, err := p.begin(requestFor(m, features.Len(), 1), features)
 	if err != nil {
 		return 0, err
 	}

@@ -24,11 +24,11 @@ func selfTest(child *process, trial *model.Model) error {
 		return err
 	}
 	defer features.Close()
-	j := jobFor(trial, 1, 1)
-	if _, err := child.load(j); err != nil {
+	req := requestFor(trial, 1, 1)
+	if _, err := child.load(req); err != nil {
 		return err
 	}
-	got, err := child.predict(j, features)
+	got, err := child.predict(req, features)
 	if err == nil && got.At(0) != (model.Prediction{Class: 1, Risk: 0.75}) {
 		return errors.New("ONNX Runtime does not work inside the sandbox: a known model gave the wrong answer")
 	}

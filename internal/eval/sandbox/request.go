@@ -16,8 +16,8 @@ const (
 	threadBytes = 64 << 20
 )
 
-// A job is all that a child is told.
-type job struct {
+// A request is all that a child is told.
+type request struct {
 	Model     []byte `json:"-"` // sent in a frame of its own
 	InputName string
 	InputType onnx.DataType
@@ -40,41 +40,41 @@ type job struct {
 	patience time.Duration
 }
 
-func newJob(m *model.Model, features *Features, cores int) (*job, error) {
-	j := jobFor(m, features.Len(), cores)
-	if j.width() != features.width {
-		return nil, fmt.Errorf("the model takes %d features, but the records have %d", j.width(), features.width)
+func newRequest(m *model.Model, features *Features, cores int) (*request, error) {
+	req := requestFor(m, features.Len(), cores)
+	if req.width() != features.width {
+		return nil, fmt.Errorf("the model takes %d features, but the records have %d", req.width(), features.width)
 	}
-	if j.Outputs.Classes >= failedClass {
-		return nil, fmt.Errorf("%d classes are too many", j.Outputs.Classes)
+	if req.Outputs.Classes >= failedClass {
+		return nil, fmt.Errorf("%d classes are too many", req.Outputs.Classes)
 	}
-	return j, nil
+	return req, nil
 }
 
-func jobFor(m *model.Model, records, cores int) *job {
-	j := &job{
+func requestFor(m *model.Model, records, cores int) *request {
+	req := &request{
 		Model: m.Runnable(), InputName: m.InputName, InputType: m.InputType, Shape: m.Shape, Outputs: m.Outputs,
 		Trees: m.HasTrees(), Records: records, Batch: m.Batch,
 	}
-	j.Threads = max(1, min(cores, j.batches()))
+	req.Threads = max(1, min(cores, req.batches()))
 	// The runtime's arena grows by doubling, so it may hold twice what it needs.
-	threads := uint64(j.Threads)
-	j.memoryBytes = spareBytes + threads*(threadBytes+2*m.Memory(j.Batch)) + uint64(j.replyBytes())
-	return j
+	threads := uint64(req.Threads)
+	req.memoryBytes = spareBytes + threads*(threadBytes+2*m.Memory(req.Batch)) + uint64(req.replyBytes())
+	return req
 }
 
-func (j *job) outputNames() []string {
-	return slices.DeleteFunc([]string{j.Outputs.Label, j.Outputs.Scores}, func(name string) bool { return name == "" })
+func (req *request) outputNames() []string {
+	return slices.DeleteFunc([]string{req.Outputs.Label, req.Outputs.Scores}, func(name string) bool { return name == "" })
 }
 
-func (j *job) replyBytes() int { return j.Records * predictionBytes(j.Outputs.Classes) }
+func (req *request) replyBytes() int { return req.Records * predictionBytes(req.Outputs.Classes) }
 
-func (j *job) batches() int { return (j.Records + j.Batch - 1) / j.Batch }
+func (req *request) batches() int { return (req.Records + req.Batch - 1) / req.Batch }
 
 // width returns the number of features in a record.
-func (j *job) width() int {
+func (req *request) width() int {
 	width := 1
-	for _, size := range j.Shape {
+	for _, size := range req.Shape {
 		width *= size
 	}
 	return width

@@ -76,7 +76,7 @@ func CheckSpec(spec *wire.ChallengeSpec) error {
 	if err := identity.CheckName(spec.GetName()); err != nil {
 		return err
 	}
-	for _, check := range []func(*wire.ChallengeSpec) error{checkTexts, checkColumns, checkGroupings, checkSettings, checkTimes, checkSample, checkNoise, checkInference} {
+	for _, check := range []func(*wire.ChallengeSpec) error{checkTexts, checkColumns, checkGroupings, checkSettings, checkTimes, checkSample, checkNoise, checkInference, checkDictionary} {
 		if err := check(spec); err != nil {
 			return wire.Refuse(wire.Reason_REASON_MALFORMED, "challenge %s: %v", spec.Name, err)
 		}

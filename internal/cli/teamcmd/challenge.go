@@ -130,6 +130,12 @@ func (c *challengeInfo) write(w io.Writer) {
 	if c.SampleHashes != nil {
 		fmt.Fprintf(w, "sample data\t%d bytes; \"tallyboard challenge download %s\" saves it\n", c.SampleHashes.Bytes, c.Name)
 	}
+	if dictionary := challenge.Dictionary(c.spec); dictionary != nil {
+		fmt.Fprintln(w, "\nThe data dictionary. A model gets a category as the number in brackets, and a missing value as NaN.")
+		for _, e := range dictionary {
+			fmt.Fprintf(w, "%s\t%s\n", e.Name, strings.TrimSuffix(e.Values+". "+e.Description, ". "))
+		}
+	}
 	fmt.Fprintln(w)
 	cli.Wrap(w, "", c.Outlook.Words)
 	if c.Description != "" {

@@ -23,6 +23,12 @@ func Schema(spec *wire.ChallengeSpec) records.Schema {
 	for _, side := range spec.Shape {
 		schema.Shape = append(schema.Shape, int(side))
 	}
+	for _, c := range spec.Columns {
+		if schema.Columns == nil {
+			schema.Columns = map[string]records.Column{}
+		}
+		schema.Columns[c.Name] = records.Column{Missing: c.Missing, Categories: c.Categories}
+	}
 	for _, g := range spec.Groupings {
 		schema.Groupings = append(schema.Groupings, records.Grouping{Column: g.Column, Values: g.Values, Cuts: g.Cuts})
 	}
@@ -34,6 +40,9 @@ func SchemaOn(panel string, spec *wire.ChallengeSpec) records.Schema {
 	schema := Schema(spec)
 	if panel == ledger.TrainingPanel(spec.Name) {
 		schema.Groupings = nil
+	}
+	if ledger.HasFeatureCommitments(panel, spec) {
+		schema.Scales = spec.Scales
 	}
 	return schema
 }

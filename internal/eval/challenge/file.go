@@ -46,6 +46,10 @@ type File struct {
 	RankBy       string   `toml:"rank_by,omitempty" json:"rank_by"`
 	Threshold    float32  `toml:"threshold,omitzero" json:"threshold,omitempty"`
 
+	// Columns are the data dictionary, by feature. Missing is the default for each feature that gives no subgroups.
+	Columns map[string]*Column `toml:"columns,omitempty" json:"columns,omitempty"`
+	Missing bool               `toml:"missing,omitempty" json:"-"`
+
 	// Noise has no default.
 	Noise *Noise `toml:"noise" json:"noise"`
 
@@ -140,6 +144,9 @@ func (f *File) Spec() (_ *wire.ChallengeSpec, err error) {
 	}
 	nameThePixels(spec)
 	f.setGroupings(spec)
+	if err := f.setColumns(spec); err != nil {
+		return nil, err
+	}
 	f.layOut(spec)
 	if f.RankBy == "" && spec.Bins > 0 {
 		spec.RankBy = "auroc"
@@ -228,6 +235,7 @@ func FileOf(spec *wire.ChallengeSpec) *File {
 		OrganiserKey:       hex.EncodeToString(spec.Organiser),
 		Features:           spec.Features,
 		Shape:              spec.Shape,
+		Columns:            columnsOf(spec),
 		Label:              spec.Label,
 		Classes:            spec.Classes,
 		DefaultClass:       spec.Classes[spec.DefaultClass],

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -56,14 +57,54 @@ func (f *File) setInference(spec *wire.ChallengeSpec) error {
 			return fmt.Errorf("there is a scale for %q, which is not one of the features", name)
 		}
 	}
-	for _, name := range spec.Features {
-		s, err := cmp.Or(f.Scales[name], f.DefaultScale, &defaultScale).spec()
+	sizes := f.sampleSizes(spec)
+	for i, c := range ledger.Dictionary(spec) {
+		s, err := f.scaleOf(c, sizes[i])
 		if err != nil {
-			return fmt.Errorf("the scale of %q: %w", name, err)
+			return fmt.Errorf("the scale of %q: %w", c.Name, err)
 		}
 		spec.Scales = append(spec.Scales, s)
 	}
 	return f.setSampling(spec)
+}
+
+// scaleOf returns the scale of a feature whose values in the sample reach so far from 0. Where they pass the default
+// scale, as platelet counts do, it is widened by powers of ten until it holds ten times as much, at the cost of decimals.
+func (f *File) scaleOf(c *wire.Column, size float64) (*wire.Scale, error) {
+	if len(c.Categories) > 0 {
+		if f.Scales[c.Name] != nil {
+			return nil, errors.New("categories need none; leave it out")
+		}
+		return ledger.CategoryScale(c), nil
+	}
+	usual := defaultScale
+	for size > defaultScale.Max && usual.Max < 10*size {
+		usual.Min, usual.Max = 10*usual.Min, 10*usual.Max
+	}
+	s, err := cmp.Or(f.Scales[c.Name], f.DefaultScale, &usual).spec()
+	if err != nil {
+		return nil, err
+	}
+	s.Missing = c.Missing
+	return s, nil
+}
+
+// sampleSizes returns each feature's greatest size in the sample, or 0. A bad sample is reported when it is hashed.
+func (f *File) sampleSizes(spec *wire.ChallengeSpec) []float64 {
+	sizes := make([]float64, len(spec.Features))
+	if f.Sample == "" {
+		return sizes
+	}
+	set, err := LoadSample(f.Sample, spec)
+	if err != nil {
+		return sizes
+	}
+	for i, value := range set.Features {
+		if size := math.Abs(float64(value)); size > sizes[i%len(sizes)] {
+			sizes[i%len(sizes)] = size
+		}
+	}
+	return sizes
 }
 
 func (s *Scale) spec() (*wire.Scale, error) {
@@ -83,8 +124,10 @@ func scalesOf(spec *wire.ChallengeSpec) map[string]*Scale {
 		return nil
 	}
 	scales := map[string]*Scale{}
-	for i, s := range spec.Scales {
-		scales[spec.Features[i]] = &Scale{Min: scale.Value(s, s.Low), Max: scale.Value(s, s.High), Decimals: new(int(s.Decimals))}
+	for i, c := range ledger.Dictionary(spec) {
+		if s := spec.Scales[i]; len(c.Categories) == 0 {
+			scales[c.Name] = &Scale{Min: scale.Value(s, s.Low), Max: scale.Value(s, s.High), Decimals: new(int(s.Decimals))}
+		}
 	}
 	return scales
 }

@@ -1,23 +1,24 @@
 package challenge
 
 import (
-	"fmt"
-
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // Integers returns a set's features on the scales of a challenge that proves inference, record by record.
-// A value that is off its scale gives a [*records.RowError], which does not quote it.
+// Values that are off their scales give a [*records.BadCells], which does not quote them.
 func Integers(spec *wire.ChallengeSpec, set *records.Set) ([]int32, error) {
 	integers, width := make([]int32, len(set.Features)), len(spec.Scales)
+	var bad records.BadCells
 	for i, value := range set.Features {
 		s, inside := spec.Scales[i%width], false
 		if integers[i], inside = scale.Round(s, value); !inside {
-			err := fmt.Errorf("the challenge's scale runs from %v to %v; check the value and its unit", scale.Value(s, s.Low), scale.Value(s, s.High))
-			return nil, &records.RowError{Row: i/width + 1, Column: spec.Features[i%width], Err: err}
+			bad.Add(&records.RowError{Row: i/width + 1, Column: spec.Features[i%width], Err: records.OffScale(s)})
 		}
+	}
+	if err := bad.Err(); err != nil {
+		return nil, err
 	}
 	return integers, nil
 }

@@ -5,12 +5,14 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 type field struct {
 	Name        string `json:"name"`
 	Type        string `json:"type"`
+	Description string `json:"description,omitempty"`
 	Constraints struct {
 		Required bool     `json:"required"`
 		Enum     []string `json:"enum,omitempty"`
@@ -18,6 +20,7 @@ type field struct {
 
 	// These are our own.
 	Role      string    `json:"role"` // feature, label or subgroup
+	Unit      string    `json:"unit,omitempty"`
 	Subgroups []string  `json:"subgroups,omitempty"`
 	Cuts      []float32 `json:"cuts,omitempty"`
 }
@@ -33,8 +36,9 @@ func TableSchema(spec *wire.ChallengeSpec) []byte {
 		}
 		fields = append(fields, f)
 	}
-	for _, name := range spec.Features {
-		add(name, "feature", nil)
+	for i, c := range ledger.Dictionary(spec) {
+		add(c.Name, "feature", c.Categories)
+		fields[i].Constraints.Required, fields[i].Unit, fields[i].Description = !c.Missing, c.Unit, c.Description
 	}
 	add(spec.Label, "label", spec.Classes)
 	for _, g := range spec.Groupings {

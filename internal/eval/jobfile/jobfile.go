@@ -77,6 +77,9 @@ func Read(path string) (*File, error) {
 
 // Plan fills in the defaults, and checks the result against the challenge as the ledger will.
 func (f *File) Plan(c *wire.ChallengeSpec) (_ *training.Plan, err error) {
+	if err := training.CheckComplete(c); err != nil {
+		return nil, err
+	}
 	spec := &wire.JobSpec{
 		Challenge:         c.Name,
 		Title:             f.Title,

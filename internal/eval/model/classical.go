@@ -62,6 +62,24 @@ func imputer(n *node) (value, error) {
 	return unary("replaced_value_float")(n)
 }
 
+// maxKeys bounds a LabelEncoder's table. Keys that were chosen to collide make a lookup as slow as a scan of it.
+const maxKeys = 1024
+
+// labelEncoder admits a table from numbers to numbers. Its default stands for a missing value, since not every runtime finds a key of NaN.
+func labelEncoder(n *node) (value, error) {
+	keys := n.floats("keys_floats")
+	if len(keys) == 0 || len(keys) > maxKeys || len(n.floats("values_floats")) != len(keys) {
+		return value{}, fmt.Errorf("it must have 1 to %d keys_floats, and as many values_floats", maxKeys)
+	}
+	isOdd := func(key float32) bool { return key != float32(int32(min(max(key, -1<<24), 1<<24))) }
+	if slices.ContainsFunc(keys, isOdd) || len(slices.Compact(slices.Sorted(slices.Values(keys)))) != len(keys) {
+		return value{}, errors.New("its keys must be different whole numbers; let its default stand for a missing value")
+	}
+	n.allowFloats("default_float")
+	n.work = rate{narrow: picoseconds(len(keys)) * nanosecond}.over(n.in[0])
+	return value{elem: f32, shape: n.in[0].shape}, nil
+}
+
 func normalizer(n *node) (value, error) {
 	n.require("norm")
 	n.choice("norm", "MAX", "L1", "L2")

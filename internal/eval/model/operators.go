@@ -119,6 +119,7 @@ var operators = map[string]map[string]operator{
 	onnx.DomainML: {
 		"ArrayFeatureExtractor":  {rule: extractFeatures, inputs: two, types: numbers, rate: scanning},
 		"Imputer":                {rule: imputer, inputs: one, types: singles, rate: branching},
+		"LabelEncoder":           {rule: labelEncoder, inputs: one, types: singles, rate: hashing, since: 2},
 		"Normalizer":             {rule: normalizer, inputs: one, types: numbers, rate: scanning},
 		"OneHotEncoder":          {rule: oneHot, inputs: one, types: types{f32, f64, i64}, rate: simple},
 		"Scaler":                 {rule: scaler, inputs: one, types: numbers, rate: branching},

@@ -32,6 +32,11 @@ func cast(s step) []element {
 			if e.kind == constant {
 				e = constantElement(s.castNumber(e.form.bias))
 			}
+			if e.kind == optional && e.source == nil {
+				s.fail(errMissing)
+			}
+		case e.kind == optional:
+			s.fail(errMissing)
 		case s.elem != onnx.DataType_BOOL && e.source != nil && e.form.size.box < math.MaxInt32:
 			e.kind, e.source = truncated, e.source.then(math.Trunc)
 		default:
@@ -97,7 +102,7 @@ func add(s step, a, b element) element {
 		a.lift += c
 		return a
 	default:
-		return element{form: s.line(s.number(a), 1, c), source: s.then(a.source, func(x float64) float64 { return x + c })}
+		return s.derive(a, func(f form) form { return s.line(f, 1, c) }, func(x float64) float64 { return x + c })
 	}
 }
 
@@ -125,7 +130,7 @@ func multiply(s step, a, b element) element {
 		s.fail(errNotLinear)
 		return a
 	default:
-		return element{form: s.times(s.number(a), c), source: s.then(a.source, func(x float64) float64 { return float64(x * c) })}
+		return s.derive(a, func(f form) form { return s.times(f, c) }, func(x float64) float64 { return float64(x * c) })
 	}
 }
 
@@ -154,14 +159,6 @@ func scaler(s step) []element {
 	return s.each(func(i int, e element) element {
 		return multiply(s, add(centring, e, constantElement(-offsets[i%len(offsets)])), constantElement(scales[i%len(scales)]))
 	})
-}
-
-// imputer has nothing to do, since a record has no missing values.
-func imputer(s step) []element {
-	if !math.IsNaN(s.float("replaced_value_float", 0)) {
-		s.fail(errors.New("it replaces a value other than NaN"))
-	}
-	return s.in[0].elements
 }
 
 func (s step) haveConstants(first int) bool {

@@ -19,7 +19,17 @@ type source struct {
 	unit      int
 	low, high int64
 	at        func(n int64) float64
-	length    int // of the chain of operations
+	length    int  // of the chain of operations
+	missing   bool // the integer below low stands for a missing value, at which the function need not be monotonic
+	tabulated bool // the function is not monotonic at all, and has few enough integers to try each
+}
+
+// least returns the least integer that the source's unit can have.
+func (s *source) least() int64 {
+	if s.missing {
+		return s.low - 1
+	}
+	return s.low
 }
 
 // maxChain bounds the time of one call of a source. A scaler takes two operations.
@@ -30,7 +40,9 @@ func (s *source) then(op func(float64) float64) *source {
 	if s == nil || s.length == maxChain {
 		return nil
 	}
-	return &source{s.unit, s.low, s.high, func(n int64) float64 { return op(s.at(n)) }, s.length + 1}
+	next := *s
+	next.at, next.length = func(n int64) float64 { return op(s.at(n)) }, s.length+1
+	return &next
 }
 
 // A test compares a source with a constant.
@@ -38,14 +50,18 @@ type test struct {
 	*source
 	mode      ensemble.Mode // not NotEqual
 	threshold float64
+	ifNaN     bool // whether NaN passes
 }
+
+// never is the mode of a test that no number passes.
+const never = ensemble.Leaf
 
 // mirrored has the mode that gives the same answer if the two sides change places, or both change sign.
 var mirrored = [...]ensemble.Mode{
 	ensemble.AtMost: ensemble.AtLeast, ensemble.AtLeast: ensemble.AtMost, ensemble.Below: ensemble.Above, ensemble.Above: ensemble.Below, ensemble.Equal: ensemble.Equal,
 }
 
-// passing returns the integers that pass a test. The interval's Max is 1 below its Min if there are none.
+// passing returns the integers on the scale that pass a test of a monotonic source. The interval's Max is 1 below its Min if there are none.
 func (n *network) passing(t test) intmodel.Interval {
 	if math.IsNaN(t.threshold) {
 		n.fail(errNotFinite)
@@ -72,13 +88,16 @@ func (n *network) passing(t test) intmodel.Interval {
 
 // anyOf returns the number that is 1 if a source passes a test with one of some thresholds, and else 0.
 // There may be several only for a test of equality.
-func (t *tracer) anyOf(from *source, mode ensemble.Mode, thresholds ...float64) element {
+func (t *tracer) anyOf(each test, thresholds ...float64) element {
 	var intervals []intmodel.Interval
-	for _, threshold := range thresholds {
-		if passing := t.passing(test{from, mode, threshold}); passing.Min <= passing.Max {
-			intervals = append(intervals, passing)
-		}
+	for _, each.threshold = range thresholds {
+		intervals = append(intervals, t.allPassing(each)...)
 	}
+	return t.within(each.source, intervals)
+}
+
+// within returns the number that is 1 if a source's integer is in one of some intervals, which are equal or apart, and else 0.
+func (t *tracer) within(from *source, intervals []intmodel.Interval) element {
 	slices.SortFunc(intervals, func(a, b intmodel.Interval) int { return cmp.Compare(a.Min, b.Min) })
 	intervals = slices.Compact(intervals)
 	key := fmt.Sprint(from.unit, intervals)
@@ -97,7 +116,7 @@ func (t *tracer) anyOf(from *source, mode ensemble.Mode, thresholds ...float64) 
 // isAbove returns the form that is 1 if a source's integer is above a threshold, and else 0.
 func (t *tracer) isAbove(from *source, threshold int64) form {
 	switch {
-	case threshold < from.low:
+	case threshold < from.least():
 		return constantForm(1)
 	case threshold >= from.high:
 		return form{}
@@ -113,7 +132,7 @@ func (t *tracer) isAbove(from *source, threshold int64) form {
 // truth returns a test, or a class among two, as the number 0 or 1.
 func (t *tracer) truth(e element) element {
 	if e.test != nil {
-		return t.anyOf(e.test.source, e.test.mode, e.test.threshold)
+		return t.anyOf(*e.test, e.test.threshold)
 	}
 	return element{form: t.add(unit{kind: intmodel.Step, sum: t.minus(e.among[1], e.among[0]), size: everywhere(1)})}
 }
@@ -125,10 +144,10 @@ func compare(mode ensemble.Mode) func(s step, a, b element) element {
 			a, b, mode = b, a, mirrored[mode]
 		}
 		if a.source != nil && b.kind == constant {
-			result.test = &test{a.source, mode, b.form.bias}
+			result.test = &test{source: a.source, mode: mode, threshold: b.form.bias}
 		}
 		switch {
-		case a.kind == truncated && result.test != nil:
+		case (a.kind == truncated || a.kind == optional) && result.test != nil:
 		case mode == ensemble.Above:
 			result.among = s.contest(b, a)
 		case mode == ensemble.Below:
@@ -155,11 +174,6 @@ func (t *tracer) contest(a, b element) []form {
 	return []form{t.number(a), t.number(b)}
 }
 
-// isNaN finds none, since a record has no missing values, and tracing refuses a model that could make one.
-func isNaN(s step) []element {
-	return s.each(func(int, element) element { return constantElement(0) })
-}
-
 func where(s step) []element {
 	out, yes, no := s.spread(0), s.spread(1), s.spread(2)
 	for i := 0; i < len(out) && s.err == nil; i++ {
@@ -168,6 +182,8 @@ func where(s step) []element {
 			out[i] = yes[i]
 		case condition.kind == constant:
 			out[i] = no[i]
+		case yes[i].kind == constant && condition.test != nil && condition.test.mode == never && condition.test.source == no[i].source:
+			out[i] = s.impute(no[i], yes[i].form.bias)
 		case yes[i].kind == constant && no[i].kind == constant && isReal(s.elem):
 			out[i] = element{form: s.line(s.number(condition), yes[i].form.bias-no[i].form.bias, no[i].form.bias)}
 		default:
@@ -186,7 +202,7 @@ func oneHot(s step) (out []element) {
 		whole := e.source.then(math.Trunc)
 		for _, category := range s.attribute("cats_int64s").GetInts() {
 			if whole != nil && s.err == nil {
-				out = append(out, s.anyOf(whole, ensemble.Equal, float64(category)))
+				out = append(out, s.anyOf(test{source: whole, mode: ensemble.Equal}, float64(category)))
 			}
 		}
 	}

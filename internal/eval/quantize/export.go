@@ -2,9 +2,11 @@ package quantize
 
 import (
 	"math"
+	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 const double = onnx.DataType_DOUBLE
@@ -47,13 +49,20 @@ func (m *Model) ONNX() []byte {
 
 // roundFeatures follows [scale.Round], and holds a value that is off its scale at the scale's end.
 func (m *Model) roundFeatures(e *exporter, input string) string {
-	var factors, divisors, lows, highs []float64
+	var factors, divisors, lows, highs, missing []float64
 	for _, s := range m.scales {
 		factors, divisors = append(factors, math.Pow10(int(max(s.Decimals, 0)))), append(divisors, math.Pow10(int(max(-s.Decimals, 0))))
 		lows, highs = append(lows, float64(s.Low)), append(highs, float64(s.High))
 	}
 	steps := e.op("Div", e.op("Mul", e.cast(e.op("Flatten", input), double), e.list(factors)), e.list(divisors))
-	return e.op("Min", e.op("Max", e.op("Round", steps), e.list(lows)), e.list(highs))
+	integers := e.op("Min", e.op("Max", e.op("Round", steps), e.list(lows)), e.list(highs))
+	if !slices.ContainsFunc(m.scales, (*wire.Scale).GetMissing) {
+		return integers
+	}
+	for _, r := range m.Integer.Features {
+		missing = append(missing, float64(r.Min))
+	}
+	return e.op("Where", e.op("IsNaN", steps), e.list(missing), integers)
 }
 
 func (r risk) export(e *exporter, margin string) string {

@@ -40,6 +40,7 @@ var operators = map[string]operator{
 	"Neg":                {1, negate, nil},
 	"Scaler":             {1, scaler, nil},
 	"Imputer":            {1, imputer, nil},
+	"LabelEncoder":       {1, labelEncoder, nil},
 	"BatchNormalization": {5, batchNorm, nil},
 	"MatMul":             {2, gemm, nil},
 	"Gemm":               {3, gemm, nil},

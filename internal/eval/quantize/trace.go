@@ -20,6 +20,7 @@ type kind int
 const (
 	linear    kind = iota // it is the form
 	constant              // it is the form's bias, a number that the file stores
+	optional              // it is the form, except where its source is NaN
 	truncated             // it has no form, and is known only through its source
 	sigmoid               // it is the logistic function of the form
 	erf                   // it is gain·erf(form) + lift, on its way to a GELU
@@ -66,13 +67,19 @@ type tracer struct {
 	tensors map[string]tensor
 	steps   map[[2]int64]int // the unit that says whether a unit's integer is above a threshold
 	sets    map[string]int   // the unit that says whether it is in some intervals
+	moved   map[[2]int64]int // the unit that is a feature, with another integer for a missing value
 }
 
 func trace(m *model.Model, scales []*wire.Scale) (*network, error) {
-	t := &tracer{network: new(network), model: m, tensors: map[string]tensor{}, steps: map[[2]int64]int{}, sets: map[string]int{}}
+	t := &tracer{network: new(network), model: m, tensors: map[string]tensor{}, steps: map[[2]int64]int{}, sets: map[string]int{}, moved: map[[2]int64]int{}}
 	input := tensor{shape: t.shapeOf(m.InputName)}
 	for _, s := range scales {
 		input.elements = append(input.elements, t.addFeature(s))
+	}
+	for i, s := range scales {
+		if s.Missing {
+			input.elements[i] = t.allowMissing(input.elements[i], s)
+		}
 	}
 	t.tensors[m.InputName] = input
 	needed := neededTensors(m)
@@ -92,6 +99,9 @@ func trace(m *model.Model, scales []*wire.Scale) (*network, error) {
 		if err := t.apply(n, op); err != nil {
 			return nil, fmt.Errorf("at its %s node, %w", n.OpType, err)
 		}
+	}
+	if t.tensors[m.Outputs.Scores].mayBeNaN() {
+		return nil, errMissing
 	}
 	t.readOutputs()
 	return t.network, t.err
@@ -154,6 +164,8 @@ func (t *tracer) apply(n model.Node, op operator) error {
 	}
 	result, batched := tensor{shape: s.shape}, slices.Contains(t.model.TensorShape(output), -1)
 	switch {
+	case !slices.Contains(takesMissing, n.OpType) && slices.ContainsFunc(s.in, tensor.mayBeNaN):
+		return errMissing
 	case !batched && op.constant == nil:
 		return errors.New("it computes with constants alone; export it with constant folding")
 	case !batched && t.spend(termWork*count(s.shape)):
@@ -240,7 +252,7 @@ func (t *tracer) number(e element) form {
 
 var errAfterOutputs = errors.New("it goes on computing with a softmax or a label")
 
-var notNumbers = map[kind]error{truncated: errRounds, erf: errors.New("it uses Erf other than in a GELU")}
+var notNumbers = map[kind]error{optional: errMissing, truncated: errRounds, erf: errors.New("it uses Erf other than in a GELU")}
 
 func (t *tracer) numbers(in tensor) []form {
 	if !t.spend(elementWork * count(in.shape)) {

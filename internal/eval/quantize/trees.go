@@ -116,6 +116,9 @@ func (r forestReader) readSubtree(t *tree, source *ensemble.Tree, n *ensemble.No
 	}
 	thresholds := []float64{float64(n.Threshold)}
 	for next := source.NextInSet(n); next != nil; next = source.NextInSet(n) {
+		if next.NaNIsTrue != n.NaNIsTrue && r.in[0].elements[n.Feature].kind == optional {
+			r.fail(errors.New("its tests for one set of categories disagree about a missing value"))
+		}
 		n, thresholds = next, append(thresholds, float64(next.Threshold))
 	}
 	node, trueIsLeft := r.split(n, thresholds)
@@ -136,15 +139,15 @@ func (r forestReader) readSubtree(t *tree, source *ensemble.Tree, n *ensemble.No
 // split returns a node's test, which has several thresholds if it is for a set of categories.
 func (r forestReader) split(n *ensemble.Node, thresholds []float64) (_ treeNode, trueIsLeft bool) {
 	in := &r.in[0].elements[n.Feature]
-	switch isSet := n.Mode == ensemble.Equal || n.Mode == ensemble.NotEqual; {
-	case in.source != nil && isSet:
-		return treeNode{unit: r.anyOf(in.source, ensemble.Equal, thresholds...).source.unit, exact: true}, n.Mode == ensemble.NotEqual
+	asked := test{source: in.source, mode: n.Mode, threshold: thresholds[0], ifNaN: n.NaNIsTrue}
+	if n.Mode == ensemble.NotEqual { // which NaN always passes
+		asked.mode, asked.ifNaN = ensemble.Equal, false
+	}
+	switch isSet := asked.mode == ensemble.Equal; {
+	case in.source != nil && (isSet || in.source.tabulated):
+		return treeNode{unit: r.anyOf(asked, thresholds...).source.unit, exact: true}, n.Mode == ensemble.NotEqual
 	case in.source != nil:
-		passing := r.passing(test{in.source, n.Mode, thresholds[0]})
-		if passing.Min == in.source.low {
-			return treeNode{unit: in.source.unit, threshold: float64(passing.Max), exact: true}, true
-		}
-		return treeNode{unit: in.source.unit, threshold: float64(passing.Min - 1), exact: true}, false
+		return r.splitInOrder(asked)
 	case isSet || math.IsNaN(thresholds[0]):
 		r.fail(errors.New("a tree asks whether a sum is equal to something, which rounding could change"))
 	}
@@ -155,6 +158,20 @@ func (r forestReader) split(n *ensemble.Node, thresholds []float64) (_ treeNode,
 	}
 	strict := n.Mode == ensemble.Below || n.Mode == ensemble.AtLeast
 	return treeNode{unit: r.sums[n.Feature], threshold: thresholds[0], strict: strict}, n.Mode == ensemble.AtMost || n.Mode == ensemble.Below
+}
+
+// splitInOrder returns the node for a test of order. A missing value lies below the scale, and so goes left.
+// If it should go right, the node tests a copy of the feature in which it lies above the scale.
+func (r forestReader) splitInOrder(t test) (node treeNode, trueIsLeft bool) {
+	passing := r.passing(t)
+	node, trueIsLeft = treeNode{unit: t.unit, threshold: float64(passing.Min - 1), exact: true}, passing.Min == t.low
+	if trueIsLeft {
+		node.threshold = float64(passing.Max)
+	}
+	if t.missing && t.passes(t.at(t.least())) != trueIsLeft {
+		node.unit = r.moveMissing(t.source, t.high+1)
+	}
+	return node, trueIsLeft
 }
 
 func treeRegressor(s step) []element {

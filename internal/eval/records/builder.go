@@ -8,12 +8,16 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/scale"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 var (
 	errEmpty     = errors.New("the cell is empty; fill it in or remove the row")
 	errNotNumber = errors.New("not a number")
 	errNotFinite = errors.New("not a finite number within the range of float32")
+	errDamaged   = errors.New("damaged Parquet file")
 	errTooLarge  = errors.New("the table takes too much memory for a file of its size; use fewer records, or save it as CSV")
 )
 
@@ -24,6 +28,7 @@ type builder struct {
 	labelled bool
 	classes  spellings
 	room     int64 // how many more bytes the set may take
+	bad      BadCells
 }
 
 func newBuilder(schema Schema, labelled bool, fileBytes int64) *builder {
@@ -42,6 +47,22 @@ func (b *builder) take(bytes int) error {
 	}
 	return nil
 }
+
+// reject notes a bad cell, so that reading can go on to find the others. The set is of no use after that.
+// It returns an error if reading must stop.
+func (b *builder) reject(cell *RowError) error {
+	if errors.Is(cell.Err, errTooLarge) || errors.Is(cell.Err, errDamaged) {
+		return cell
+	}
+	b.bad.Add(cell)
+	if b.take(rejectedBytes) != nil {
+		return &b.bad
+	}
+	return nil
+}
+
+// rejectedBytes is the room that a bad cell is charged, which ends the reading of a small file that claims endless ones.
+const rejectedBytes = 32
 
 // spellings are all the ways in which a cell can name one of some classes or subgroups.
 type spellings map[string]int
@@ -79,14 +100,41 @@ type column struct {
 	// addText takes the column's next cell if it is the label, the id or a grouping's.
 	// It is nil for a feature.
 	addText func(string) error
+
+	// These are a feature's.
+	missing    bool
+	categories spellings
+	unknown    error // for a cell that is none of the categories
+	scale      *wire.Scale
+}
+
+// featureColumn returns the column of the schema's i-th feature.
+func (b *builder) featureColumn(i int) column {
+	schema := &b.set.Schema
+	about := schema.Columns[schema.Features[i]]
+	c := column{name: schema.Features[i], missing: about.Missing}
+	if schema.Scales != nil {
+		c.scale = schema.Scales[i]
+	}
+	if names := about.Categories; len(names) > 0 {
+		// An index is not taken for a name, since another hospital may number its categories differently.
+		c.categories, c.unknown = spellings{}, fmt.Errorf("not one of the categories %q", names)
+		for index, name := range names {
+			c.categories[name] = index
+		}
+		if len(names) > 20 {
+			c.unknown = fmt.Errorf("not one of the %d categories that \"tallyboard challenge show\" lists", len(names))
+		}
+	}
+	return c
 }
 
 // columns finds the wanted columns in a header. The caller adds each row's
 // cells in the order returned.
 func (b *builder) columns(header []string) ([]column, error) {
 	var wanted []column
-	for _, name := range b.set.Schema.Features {
-		wanted = append(wanted, column{name: name})
+	for i := range b.set.Schema.Features {
+		wanted = append(wanted, b.featureColumn(i))
 	}
 	return locate(append(wanted, b.textColumns(header)...), header)
 }
@@ -127,41 +175,75 @@ func (b *builder) reserve(rows, fileBytes int64) {
 }
 
 // addCell takes the next cell of a column as text.
-func (b *builder) addCell(c column, text string) error {
+func (b *builder) addCell(c *column, text string) error {
 	text = strings.TrimSpace(text)
-	if text == "" {
-		return errEmpty
+	if c.categories != nil {
+		if index, ok := c.categories.find(text); ok {
+			return b.addFeature(c, float64(index))
+		}
 	}
-	if c.addText != nil {
+	switch {
+	case c.missing && meansMissing(text):
+		return b.addFeature(c, math.NaN())
+	case text == "":
+		return errEmpty
+	case c.addText != nil:
 		return cmp.Or(b.take(8), c.addText(text))
+	case c.categories != nil:
+		return c.unknown
 	}
 	x, err := strconv.ParseFloat(text, 64)
 	switch {
 	case err == nil || errors.Is(err, strconv.ErrRange):
-		return b.addFeature(x)
+		return b.addFeature(c, x)
 	case strings.EqualFold(text, "true"):
-		return b.addFeature(1)
+		return b.addFeature(c, 1)
 	case strings.EqualFold(text, "false"):
-		return b.addFeature(0)
+		return b.addFeature(c, 0)
 	}
 	return errNotNumber
 }
 
+func meansMissing(text string) bool {
+	return slices.ContainsFunc([]string{"", "nan", "na", "n/a", "null"}, func(word string) bool { return strings.EqualFold(text, word) })
+}
+
+// addNumber takes the next cell of a feature from a file that stores numbers. Categories may be named by numbers.
+func (b *builder) addNumber(c *column, x float64) error {
+	if c.categories != nil {
+		return b.addCell(c, strconv.FormatFloat(x, 'f', -1, 64))
+	}
+	return b.addFeature(c, x)
+}
+
+// OffScale returns the error for a value that is off its scale.
+func OffScale(s *wire.Scale) error {
+	return fmt.Errorf("the challenge's scale runs from %v to %v; check the value and its unit", scale.Value(s, s.Low), scale.Value(s, s.High))
+}
+
 // addFeature takes a float64 even from text: rounding text straight to float32
 // would now and then differ from rounding the same number in a Parquet double.
-func (b *builder) addFeature(x float64) error {
+func (b *builder) addFeature(c *column, x float64) error {
 	v := float32(x)
-	if math.IsNaN(x) || math.IsInf(float64(v), 0) {
+	if (math.IsNaN(x) && !c.missing) || math.IsInf(float64(v), 0) {
 		return errNotFinite
+	}
+	if c.scale != nil {
+		if _, inside := scale.Round(c.scale, v); !inside {
+			return OffScale(c.scale)
+		}
 	}
 	b.set.Features = append(b.set.Features, canonical(v))
 	return b.take(4)
 }
 
-// canonical turns -0 into 0, so that equal values have equal bits.
+// canonical turns -0 into 0, and every NaN into the same one, so that equal values have equal bits.
 func canonical(v float32) float32 {
-	if v == 0 {
+	switch {
+	case v == 0:
 		return 0
+	case math.IsNaN(float64(v)):
+		return math.Float32frombits(0x7fc00000)
 	}
 	return v
 }

@@ -36,6 +36,7 @@ type reply struct {
 	Set      Set // without its schema and features
 	Features int
 
+	Bad    BadCells
 	Error  string
 	Row    int // if the error is a RowError
 	Column string
@@ -81,6 +82,8 @@ func receive(from *bufio.Reader, set *Set) error {
 	switch err := gob.NewDecoder(from).Decode(&r); {
 	case err != nil:
 		return fmt.Errorf("damaged Parquet file, or %w", errTooLarge)
+	case r.Bad.Count > 0:
+		return &r.Bad
 	case r.Row > 0:
 		return &RowError{Row: r.Row, Column: r.Column, Err: errors.New(r.Error)}
 	case r.Error != "":
@@ -113,7 +116,9 @@ func serve(in *bufio.Reader, out *bufio.Writer) error {
 	b := newBuilder(q.Schema, q.Labelled, q.FileBytes)
 	var r reply
 	err := readParquet(io.NewSectionReader(bytes.NewReader(file), 0, q.FileBytes), b)
-	if row, ok := errors.AsType[*RowError](err); ok {
+	if bad, ok := errors.AsType[*BadCells](err); ok {
+		r.Bad = *bad
+	} else if row, ok := errors.AsType[*RowError](err); ok {
 		r.Row, r.Column, err = row.Row, row.Column, row.Err
 	}
 	if err != nil {

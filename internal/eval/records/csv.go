@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -47,15 +48,18 @@ func readCSV(file *io.SectionReader, b *builder) error {
 			return nil
 		}
 		if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
-			return &RowError{Row: row, Line: malformed.StartLine, Err: malformed.Err}
+			return errors.Join(b.bad.Err(), &RowError{Row: row, Line: malformed.StartLine, Err: malformed.Err})
 		}
 		if err != nil {
 			return err
 		}
-		for _, c := range columns {
+		for i := range columns {
+			c := &columns[i]
 			if err := b.addCell(c, cells[c.index]); err != nil {
 				line, _ := r.FieldPos(c.index)
-				return &RowError{Row: row, Line: line, Column: c.name, Err: err}
+				if err := b.reject(&RowError{Row: row, Line: line, Column: c.name, Err: err}); err != nil {
+					return err
+				}
 			}
 		}
 	}
@@ -79,8 +83,8 @@ func writeCSV(file io.Writer, s *Set) error {
 	}
 	for i := range s.Len() {
 		cells = cells[:0]
-		for _, v := range s.Row(i) {
-			cells = append(cells, formatFeature(v))
+		for j, v := range s.Row(i) {
+			cells = append(cells, s.Schema.Columns[s.Schema.Features[j]].format(v))
 		}
 		for _, c := range texts {
 			cells = append(cells, c.cell(i))
@@ -91,6 +95,17 @@ func writeCSV(file io.Writer, s *Set) error {
 	}
 	w.Flush()
 	return w.Error()
+}
+
+// format returns the text of a cell that reads back as the feature v.
+func (c Column) format(v float32) string {
+	switch {
+	case c.Missing && math.IsNaN(float64(v)):
+		return ""
+	case len(c.Categories) > 0:
+		return c.Categories[int(v)]
+	}
+	return formatFeature(v)
 }
 
 // formatFeature returns short text that reads back as v. The shortest text

@@ -13,8 +13,8 @@ import (
 //
 // A label is a class's name or its index. Indices are refused when the names
 // are themselves other numbers, since a label could then mean two classes.
-// Features are rounded to float32. One that is empty, NaN or infinite is
-// refused with a [RowError].
+// Features are rounded to float32. One that is infinite is refused, and so is one that is
+// empty or NaN unless its [Column] allows that. The error is then a [*BadCells], which lists them all.
 //
 // Whatever the file claims, the set takes at most 128 MiB or 32 times the file's
 // size, and reading it a few times that.
@@ -50,6 +50,9 @@ func load(path string, schema Schema, labelled bool) (*Set, error) {
 	}
 	b := newBuilder(schema, labelled, info.Size())
 	if err := codec.read(io.NewSectionReader(file, 0, info.Size()), b); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if err := b.bad.Err(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if b.set.Len() == 0 {

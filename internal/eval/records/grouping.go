@@ -34,7 +34,7 @@ func (b *builder) subgroupColumn(g Grouping) column {
 	spellings := spellingsOf(g.Values)
 	return column{name: g.Column, addText: func(text string) error {
 		value, err := g.subgroupOf(text, spellings)
-		if len(b.set.Strata) < len(b.set.Labels) {
+		if len(b.set.Strata) < max(len(b.set.Labels), 1) { // there is no label yet if all so far were bad
 			b.set.Strata = append(b.set.Strata, 0)
 		}
 		stratum := &b.set.Strata[len(b.set.Strata)-1]

@@ -34,23 +34,31 @@ func readNPZ(file *io.SectionReader, b *builder) error {
 		return errTooLarge
 	}
 	b.set.Features = make([]float32, 0, values)
+	features := make([]column, len(b.set.Schema.Features))
+	for i := range features {
+		features[i] = b.featureColumn(i)
+	}
 	for row := 1; row <= images.shape[0]; row++ {
-		for range b.set.Schema.Features {
+		for i := range features {
 			x, err := images.nextNumber()
-			if err == nil {
-				err = b.addFeature(x)
-			}
 			if err != nil {
 				return &RowError{Row: row, Column: imagesArray, Err: err}
+			}
+			if err := b.addNumber(&features[i], x); err != nil {
+				if err := b.reject(&RowError{Row: row, Column: imagesArray, Err: err}); err != nil {
+					return err
+				}
 			}
 		}
 		for _, other := range others {
 			text, err := other.nextText()
-			if err == nil {
-				err = b.addCell(other.column, text)
-			}
 			if err != nil {
 				return &RowError{Row: row, Column: other.name, Err: err}
+			}
+			if err := b.addCell(&other.column, text); err != nil {
+				if err := b.reject(&RowError{Row: row, Column: other.name, Err: err}); err != nil {
+					return err
+				}
 			}
 		}
 	}

@@ -46,10 +46,15 @@ func readParquet(file *io.SectionReader, b *builder) (err error) {
 		}
 	}
 	b.reserve(table.NumRows(), file.Size())
+	first := 1
 	for _, group := range table.RowGroups() {
-		if err := readRowGroup(group, cursors, b); err != nil {
+		if err := readRowGroup(group, first, cursors, b); err != nil {
 			return err
 		}
+		first += int(group.NumRows())
+	}
+	if err := b.bad.Err(); err != nil {
+		return err
 	}
 	if rows := int64(b.set.Len()); rows != table.NumRows() {
 		return fmt.Errorf("damaged Parquet file: it holds %d of its %d rows", rows, table.NumRows())
@@ -57,18 +62,19 @@ func readParquet(file *io.SectionReader, b *builder) (err error) {
 	return nil
 }
 
-func readRowGroup(group parquet.RowGroup, cursors []cursor, b *builder) error {
+func readRowGroup(group parquet.RowGroup, first int, cursors []cursor, b *builder) error {
 	chunks := group.ColumnChunks()
 	for i := range cursors {
 		values := parquet.NewColumnChunkValueReader(chunks[cursors[i].leaf])
 		defer values.Close()
 		cursors[i].values, cursors[i].ahead = values, nil
 	}
-	first := b.set.Len() + 1
 	for row := range int(group.NumRows()) {
 		for i := range cursors {
 			if err := cursors[i].addNext(b); err != nil {
-				return &RowError{Row: first + row, Column: cursors[i].name, Err: err}
+				if err := b.reject(&RowError{Row: first + row, Column: cursors[i].name, Err: err}); err != nil {
+					return err
+				}
 			}
 		}
 	}
@@ -105,7 +111,7 @@ func plainType(t parquet.Type) (unsigned, ok bool) {
 	switch logical := t.LogicalType().Value.(type) {
 	case *format.IntType:
 		return !logical.IsSigned, true
-	case *format.StringType, *format.EnumType:
+	case *format.StringType, *format.EnumType, *format.NullType:
 		return false, true
 	}
 	return false, false
@@ -115,7 +121,7 @@ func (c *cursor) addNext(b *builder) error {
 	if len(c.ahead) == 0 {
 		n, err := c.values.ReadValues(c.buffer)
 		if n == 0 {
-			return errors.Join(errors.New("damaged Parquet file"), err)
+			return errors.Join(errDamaged, err)
 		}
 		c.ahead = c.buffer[:n]
 	}
@@ -123,13 +129,13 @@ func (c *cursor) addNext(b *builder) error {
 	c.ahead = c.ahead[1:]
 	switch {
 	case v.IsNull():
-		return errEmpty
+		return b.addCell(&c.column, "")
 	case c.addText == nil && v.Kind() == parquet.Float:
-		return b.addFeature(float64(v.Float()))
+		return b.addNumber(&c.column, float64(v.Float()))
 	case c.addText == nil && v.Kind() == parquet.Double:
-		return b.addFeature(v.Double())
+		return b.addNumber(&c.column, v.Double())
 	}
-	return b.addCell(c.column, c.text(v))
+	return b.addCell(&c.column, c.text(v))
 }
 
 // text returns a value as a CSV file would hold it.
@@ -149,6 +155,9 @@ func writeParquet(file io.Writer, s *Set) error {
 	fields := parquet.Group{}
 	for _, name := range s.Schema.Features {
 		fields[name] = parquet.Leaf(parquet.FloatType)
+		if len(s.Schema.Columns[name].Categories) > 0 {
+			fields[name] = parquet.Encoded(parquet.String(), &parquet.RLEDictionary)
+		}
 	}
 	texts := s.textColumns()
 	for _, c := range texts {
@@ -171,7 +180,11 @@ func writeParquet(file io.Writer, s *Set) error {
 	w := parquet.NewWriter(file, schema, parquet.PageBufferSize(pageBytes), parquet.MaxRowsPerRowGroup(rowGroupRows))
 	for i := range s.Len() {
 		for j, v := range s.Row(i) {
-			put(s.Schema.Features[j], parquet.FloatValue(v))
+			name, value := s.Schema.Features[j], parquet.FloatValue(v)
+			if c := s.Schema.Columns[name]; len(c.Categories) > 0 {
+				value = parquet.ByteArrayValue([]byte(c.format(v)))
+			}
+			put(name, value)
 		}
 		for _, c := range texts {
 			put(c.name, parquet.ByteArrayValue([]byte(c.cell(i))))

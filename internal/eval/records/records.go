@@ -12,6 +12,8 @@ package records
 import (
 	"errors"
 	"fmt"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // IDColumn is the optional column that says which record a row is. It lets
@@ -27,6 +29,18 @@ type Schema struct {
 	Shape []int
 	// Groupings are read only with labels.
 	Groupings []Grouping
+	// Columns say, by name, which features may be missing or hold categories.
+	Columns map[string]Column
+	// Scales, if set, has one for each feature, and a value that is off it is refused.
+	Scales []*wire.Scale
+}
+
+// A Column says what a feature's cells may hold, other than numbers.
+type Column struct {
+	// Missing allows a cell to be empty, NaN, NA, N/A or null. The feature is then NaN.
+	Missing bool
+	// Categories are the names that a cell may hold. The feature is the name's index.
+	Categories []string
 }
 
 // Validate reports whether labelled records can be read with s.

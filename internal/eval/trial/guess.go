@@ -44,7 +44,7 @@ func guess(spec *wire.ChallengeSpec, m *model.Model) (*records.Set, binning.Sour
 		if len(spec.Scales) > 0 {
 			s := spec.Scales[i%width]
 			n, inside := scale.Round(s, value)
-			if !inside {
+			if !inside || (s.Missing && n == scale.Missing(s)) {
 				n = s.Low + rng.Int32N(s.High-s.Low)
 			}
 			value = float32(scale.Value(s, n))

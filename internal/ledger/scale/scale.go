@@ -65,22 +65,36 @@ func Ranges(scales []*wire.Scale) []intmodel.Range {
 	ranges := make([]intmodel.Range, len(scales))
 	for i, s := range scales {
 		ranges[i] = intmodel.Range{Min: s.Low, Max: s.High}
+		if s.Missing {
+			ranges[i].Min = Missing(s)
+		}
 	}
 	return ranges
 }
 
+// Missing returns the integer that stands for a missing value, on a scale that allows one.
+func Missing(s *wire.Scale) int32 { return s.Low - 1 }
+
 // Round returns the integer nearest to a value's number of steps, and in a tie the even one.
-// It reports false if that lies outside the scale.
+// It reports false if that lies outside the scale. NaN is a missing value.
 func Round(s *wire.Scale, value float32) (int32, bool) {
 	n := steps(s, float64(value))
 	if !(float64(s.Low) <= n && n <= float64(s.High)) {
+		if s.Missing && math.IsNaN(n) {
+			return Missing(s), true
+		}
 		return 0, false
 	}
 	return int32(n), true
 }
 
-// Value returns the value that an integer stands for.
-func Value(s *wire.Scale, n int32) float64 { return shift(float64(n), -s.Decimals) }
+// Value returns the value that an integer stands for, which is NaN for a missing one.
+func Value(s *wire.Scale, n int32) float64 {
+	if s.Missing && n == Missing(s) {
+		return math.NaN()
+	}
+	return shift(float64(n), -s.Decimals)
+}
 
 func steps(s *wire.Scale, value float64) float64 { return math.RoundToEven(shift(value, s.Decimals)) }
 

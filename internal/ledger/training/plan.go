@@ -52,6 +52,9 @@ func NewPlan(spec *wire.JobSpec, challenge *wire.ChallengeSpec) (*Plan, error) {
 	if len(challenge.GetFeatures()) < 1 || len(challenge.Classes) < 2 || challenge.MinHospitals < 1 {
 		return nil, errors.New("the challenge is not one that the ledger admits")
 	}
+	if err := CheckComplete(challenge); err != nil {
+		return nil, err
+	}
 	p := &Plan{Spec: spec, Classes: len(challenge.Classes), clip: int64(spec.ClipMilli) * One / milli}
 	if err := p.layOut(len(challenge.Features)); err != nil {
 		return nil, err
@@ -154,3 +157,13 @@ func (p *Plan) Cost() uint64 { return p.Spec.RoundCost * uint64(p.Spec.Rounds) }
 
 // Exact reports whether the job's sums are decrypted without noise.
 func (p *Plan) Exact() bool { return p.sigma == 0 }
+
+// CheckComplete refuses a challenge whose records may have missing values, for which a gradient is not defined.
+func CheckComplete(challenge *wire.ChallengeSpec) error {
+	for _, c := range challenge.Columns {
+		if c.Missing {
+			return fmt.Errorf("joint training needs complete records, and this challenge lets %q be missing; train on a challenge whose hospitals fill the gaps in", c.Name)
+		}
+	}
+	return nil
+}

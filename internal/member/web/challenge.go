@@ -136,9 +136,10 @@ func (s *Site) about(v *visit, c *summary) (*response, error) {
 	c.Tab = "about"
 	data := struct {
 		*summary
-		Shown []string
-		Quota int
-	}{c, c.Features[:min(len(c.Features), shownFeatures)], ledger.DailyQuota}
+		Shown      []string
+		Dictionary []challenge.Entry
+		Quota      int
+	}{c, c.Features[:min(len(c.Features), shownFeatures)], challenge.Dictionary(c.ChallengeSpec), ledger.DailyQuota}
 	return s.render(v, page{Template: "about", Title: c.Heading(), Section: "challenges", Live: true, Data: data})
 }
 

@@ -1,0 +1,134 @@
+package challenge
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/training"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const wardsSample = "age,ward,platelets,y\n61,surgical,250000,no\n70,None,,yes\n55, NA ,NaN,no\n"
+
+var wards = `name = "wards"
+organiser_key = "` + strings.Repeat("01", 32) + `"
+features = ["age", "ward", "platelets"]
+label = "y"
+classes = ["no", "yes"]
+noise = "off"
+sample = "sample.csv"
+missing = true
+columns.age = { unit = "years", description = "On admission", missing = false }
+columns.ward = { categories = ["None", "medical", "surgical"] }
+`
+
+func writeIn(t *testing.T, folder, name, text string) string {
+	path := filepath.Join(folder, name)
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func readWards(t *testing.T) (spec *wire.ChallengeSpec, folder string) {
+	folder = t.TempDir()
+	writeIn(t, folder, "sample.csv", wardsSample)
+	spec, err := Read(writeIn(t, folder, "challenge.toml", wards))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return spec, folder
+}
+
+func TestATableWithGapsAndCategories(t *testing.T) {
+	spec, folder := readWards(t)
+	if again, err := Read(writeIn(t, folder, "again.toml", string(FileOf(spec).Encode()))); err != nil || !proto.Equal(again, spec) {
+		t.Errorf("its own file gives %v, %v", again, err)
+	}
+	want := []Entry{
+		{"age", "-8000 to 8000, in years", "On admission"},
+		{"ward", "None (0), medical (1), surgical (2); may be missing", ""},
+		{"platelets", "-8000000 to 8000000; may be missing", ""},
+	}
+	if got := Dictionary(spec); !slices.Equal(got, want) {
+		t.Errorf("the dictionary is %q", got)
+	}
+	schema := SchemaOn(ledger.TestPanel("wards"), spec)
+	set, err := records.Load(filepath.Join(folder, "sample.csv"), schema)
+	if err != nil {
+		t.Fatal(err)
+	}
+	integers, err := Integers(spec, set)
+	if want := []int32{61000, 2, 250000, 70000, 0, -8000001, 55000, -1, -8000001}; err != nil || !slices.Equal(integers, want) {
+		t.Fatalf("got %v, %v", integers, err)
+	}
+	if values := Values(spec, integers); values[2] != 250000 || !math.IsNaN(float64(values[7])) {
+		t.Errorf("a model that is not proved gets %v", values)
+	}
+	for _, name := range []string{"copy.csv", "copy.parquet"} {
+		if err := set.Save(filepath.Join(folder, name)); err != nil {
+			t.Fatal(err)
+		}
+		if copied, err := records.Load(filepath.Join(folder, name), schema); err != nil || copied.Commitment([32]byte{}) != set.Commitment([32]byte{}) {
+			t.Errorf("%s holds other records: %v", name, err)
+		}
+	}
+	if _, err := training.NewPlan(new(wire.JobSpec), spec); !strings.Contains(fmt.Sprint(err), "needs complete records") {
+		t.Errorf("training gives %v", err)
+	}
+}
+
+func TestEveryBadCellIsListedAndNoneQuoted(t *testing.T) {
+	spec, folder := readWards(t)
+	schema := SchemaOn(ledger.TestPanel("wards"), spec)
+	schema.Groupings = []records.Grouping{{Column: "age", Values: []string{"young", "old"}, Cuts: []float32{60}}}
+	path := writeIn(t, folder, "bad.csv", "age,ward,platelets,y\n61,Secret,1,\n62,1,1,no\n9999,medical,secret,no\n64,secret,1,no\n")
+	_, err := records.Load(path, schema)
+	want := path + `: 6 cells are wrong:
+  rows 1-2, 4, column "ward": not one of the categories ["None" "medical" "surgical"]
+  row 1 (line 2), column "y": the cell is empty; fill it in or remove the row
+  row 3 (line 4), column "age": the challenge's scale runs from -8000 to 8000; check the value and its unit
+  row 3 (line 4), column "platelets": not a number`
+	if fmt.Sprint(err) != want {
+		t.Errorf("got %v", err)
+	}
+
+	set, _ := LoadSample(filepath.Join(folder, "sample.csv"), spec)
+	path = filepath.Join(folder, "gaps.parquet")
+	if err := set.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	schema.Columns = nil
+	if _, err = records.Load(path, schema); !strings.Contains(fmt.Sprint(err), "5 cells are wrong") || !strings.Contains(err.Error(), `rows 2-3, column "platelets"`) {
+		t.Errorf("from Parquet, got %v", err)
+	}
+}
+
+func TestTheLedgerRefusesADictionaryThatDoesNotFit(t *testing.T) {
+	spec, _ := readWards(t)
+	for want, spoil := range map[string]func(*wire.ChallengeSpec){
+		"order": func(s *wire.ChallengeSpec) {
+			slices.Reverse(s.Columns)
+			s.Inference, s.Scales, s.MaxProofCost, s.ProofSample = 0, nil, 0, 0
+		},
+		`"age" does`:   func(s *wire.ChallengeSpec) { s.Scales[0].Missing = true },
+		`"ward" does`:  func(s *wire.ChallengeSpec) { s.Scales[1].High++ },
+		"category":     func(s *wire.ChallengeSpec) { s.Columns[1].Categories[0] = "medical" },
+		"shorten them": func(s *wire.ChallengeSpec) { s.Columns[0].Description = strings.Repeat("x", 1<<16) },
+	} {
+		spoilt := proto.CloneOf(spec)
+		spoil(spoilt)
+		if err := ledger.CheckSpec(spoilt); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("want %q, got %v", want, err)
+		}
+	}
+}

@@ -8,20 +8,21 @@ from SurvSet.data import SurvLoader
 
 HOSPITALS = ["alder", "birch", "cedar", "elm", "hazel", "larch", "maple", "rowan"]
 PUBLIC_RECORDS = 2000
+TEXT = ["sex", "illness", "cancer", "income"]
 
-# Each measurement's column in the study, and a normal value for a patient who has none.
+# Each measurement's column in the study. Any may be missing: over a third of the patients have no albumin.
 MEASUREMENTS = {
-    "coma_score": ("num_scoma", 0),
-    "blood_pressure": ("num_meanbp", 85),
-    "heart_rate": ("num_hrt", 80),
-    "breathing_rate": ("num_resp", 18),
-    "temperature": ("num_temp", 37),
-    "white_cells": ("num_wblc", 9),
-    "oxygenation": ("num_pafi", 333.3),
-    "albumin": ("num_alb", 3.5),
-    "bilirubin": ("num_bili", 1),
-    "creatinine": ("num_crea", 1),
-    "sodium": ("num_sod", 140),
+    "coma_score": "num_scoma",
+    "blood_pressure": "num_meanbp",
+    "heart_rate": "num_hrt",
+    "breathing_rate": "num_resp",
+    "temperature": "num_temp",
+    "white_cells": "num_wblc",
+    "oxygenation": "num_pafi",
+    "albumin": "num_alb",
+    "bilirubin": "num_bili",
+    "creatinine": "num_crea",
+    "sodium": "num_sod",
 }
 
 
@@ -38,17 +39,14 @@ def patients() -> pd.DataFrame:
     assert not ((study.time <= 180) & (study.event == 0)).any(), "some outcomes are unknown"
     features = {
         "age": study.num_age,
-        "male": study.fac_sex == "male",
         "comorbidities": study.num_num_co,
         "diabetes": study.fac_diabetes,
         "dementia": study.fac_dementia,
-        "cancer": study.fac_ca.map({"no": 0, "yes": 1, "metastatic": 2}),
         "days_in_hospital": study.num_hday,
-        "organ_failure": study.fac_dzclass == "ARF/MOSF",
-        "coma": study.fac_dzclass == "Coma",
-    } | {name: study[column].fillna(normal) for name, (column, normal) in MEASUREMENTS.items()}
-    table = pd.DataFrame(features).astype(float).round(1)
-    return table.assign(id=study.pid, sex=study.fac_sex, outcome=np.where(study.time <= 180, "died", "survived"))
+    } | {name: study[column] for name, column in MEASUREMENTS.items()}
+    text = {"sex": study.fac_sex, "illness": study.fac_dzgroup, "cancer": study.fac_ca, "income": study.fac_income}
+    table = pd.DataFrame(features).astype(float).round(1).join(pd.DataFrame(text).replace("missing", np.nan))
+    return table.assign(id=study.pid, outcome=np.where(study.time <= 180, "died", "survived"))
 
 
 def deal() -> Deal:

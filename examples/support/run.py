@@ -15,11 +15,13 @@ from pathlib import Path
 from typing import Any
 
 import pandas as pd
+from sklearn.compose import make_column_transformer
 from sklearn.ensemble import HistGradientBoostingClassifier, RandomForestClassifier
+from sklearn.impute import SimpleImputer
 from sklearn.linear_model import LogisticRegression
 from sklearn.neural_network import MLPClassifier
 from sklearn.pipeline import make_pipeline
-from sklearn.preprocessing import StandardScaler
+from sklearn.preprocessing import OneHotEncoder, StandardScaler
 
 import tallyboard
 
@@ -27,19 +29,26 @@ import data
 from checks import check_ranking, check_score
 
 CHALLENGE = "support"
-NOT_FEATURES = ["id", "sex", "outcome"]
+NOT_FEATURES = ["id", "outcome"]
 COLUMNS = ["team", "title", "auroc", "auroc_low", "auroc_high", "accuracy", "records", "inference_proved"]
+
+
+def encoded(model: Any, impute: bool = True) -> Any:
+    """Puts a model after the usual steps for a table with text and gaps."""
+    numbers = make_pipeline(SimpleImputer(strategy="median"), StandardScaler()) if impute else "passthrough"
+    text = OneHotEncoder(handle_unknown="ignore", sparse_output=False)
+    return make_pipeline(make_column_transformer((text, data.TEXT), remainder=numbers), model)
 
 
 def train(public: pd.DataFrame) -> list[dict[str, Any]]:
     """Returns each of three teams' models, by title."""
     network = MLPClassifier([16], alpha=3, max_iter=500, random_state=0)
     teams = [
-        {"logistic regression": make_pipeline(StandardScaler(), LogisticRegression())},
-        {"small network": make_pipeline(StandardScaler(), network)},
+        {"logistic regression": encoded(LogisticRegression())},
+        {"small network": encoded(network)},
         {
-            "random forest": RandomForestClassifier(max_depth=8, random_state=0),
-            "boosting, overfitted": HistGradientBoostingClassifier(learning_rate=0.5),
+            "random forest": encoded(RandomForestClassifier(max_depth=8, random_state=0), impute=False),
+            "boosting, overfitted": HistGradientBoostingClassifier(learning_rate=0.5, categorical_features=data.TEXT),
         },
     ]
     x, y = public.drop(columns=NOT_FEATURES), public.outcome

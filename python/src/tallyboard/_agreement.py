@@ -19,8 +19,9 @@ def require(fitted: Fitted, challenge: Challenge, sample: pd.DataFrame, trial: C
     """Labels the sample with the library's own predictions. A trial of the converted model must get those right."""
     sample = sample.head(_MOST_RECORDS)
     features = sample[list(challenge.features)]
+    numbers = [name for name in features if name not in challenge.categories]
     try:
-        wide, narrow = fitted.predict(features.astype(np.float64)), fitted.predict(features.astype(np.float32))
+        wide, narrow = (fitted.predict(features.astype(dict.fromkeys(numbers, kind))) for kind in ("f8", "f4"))
     except Exception as error:
         raise ConversionError(
             f"the model itself fails on the sample ({error}); give sample= records that it takes"

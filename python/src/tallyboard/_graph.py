@@ -5,24 +5,109 @@ quickly, and whose inference they can prove.
 """
 
 from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 import onnx
 from onnx import TensorProto, helper, numpy_helper
 
 _PREFIX = "tallyboard_"
+_ML = "ai.onnx.ml"
+_MOST_OPERANDS = 1024  # of one node, for admission
 
 
-def feed(model: onnx.ModelProto, columns: Sequence[Sequence[int]], width: int) -> None:
+@dataclass(frozen=True)
+class Lookup:
+    """A number that follows from one feature: by a table, or else the default, which a missing value also gets."""
+
+    column: int
+    table: dict[float, float]
+    default: float
+
+
+@dataclass(frozen=True)
+class Match:
+    """A number that follows from a feature that is not one of categories, and so has too many values to list."""
+
+    column: int
+    table: dict[float, float]
+    default: float
+    if_missing: float
+
+
+Source = int | Lookup | Match
+"""Where one of a model's inputs comes from. An integer is a column, taken as it is."""
+
+
+def feed(model: onnx.ModelProto, columns: Sequence[Sequence[Source]], width: int) -> None:
     """Gives each of the graph's inputs its columns, from one input that has all the features."""
     graph = model.graph
     if [list(c) for c in columns] == [list(range(width))]:
         return
     records = _PREFIX + "records"
     for given, picked in zip(graph.input, columns, strict=True):
-        graph.node.insert(0, _gather(graph, records, picked, given.name))
+        for node in reversed(_assemble(graph, records, picked, given.name)):
+            graph.node.insert(0, node)
+    if any(node.op_type == "LabelEncoder" for node in graph.node):
+        for imported in [i for i in model.opset_import if i.domain == _ML]:
+            model.opset_import.remove(imported)
+        model.opset_import.append(helper.make_opsetid(_ML, 3))
     del graph.input[:]
     graph.input.append(helper.make_tensor_value_info(records, TensorProto.FLOAT, [None, width]))
+
+
+def _assemble(graph: onnx.GraphProto, records: str, sources: Sequence[Source], result: str) -> list[onnx.NodeProto]:
+    """Returns the nodes that compute a tensor with a column for each source."""
+    plain = [source for source in sources if isinstance(source, int)]
+    if len(plain) == len(sources):
+        return [_gather(graph, records, plain, result)]
+    nodes, parts = [], []
+    picked: dict[int, str] = {}
+    for i, source in enumerate(sources):
+        column, part = source if isinstance(source, int) else source.column, f"{_PREFIX}{result}_{i}"
+        if column not in picked:
+            picked[column] = part + "_feature"
+            nodes.append(_gather(graph, records, [column], picked[column]))
+        if isinstance(source, Lookup):
+            nodes.append(_look_up(source, picked[column], part))
+        elif isinstance(source, Match):
+            nodes += _match(graph, source, picked[column], part)
+        parts.append(picked[column] if isinstance(source, int) else part)
+    while len(parts) > _MOST_OPERANDS:
+        joined = f"{_PREFIX}{result}_first_{len(nodes)}"
+        nodes.append(helper.make_node("Concat", parts[:_MOST_OPERANDS], [joined], axis=1))
+        parts[:_MOST_OPERANDS] = [joined]
+    return [*nodes, helper.make_node("Concat", parts, [result], axis=1)]
+
+
+def _look_up(source: Lookup, feature: str, result: str) -> onnx.NodeProto:
+    table = {key: value for key, value in source.table.items() if value != source.default} or source.table
+    keys, values = [float(key) for key in table], [float(value) for value in table.values()]
+    attributes: dict[str, Any] = {"keys_floats": keys, "values_floats": values, "default_float": float(source.default)}
+    return helper.make_node("LabelEncoder", [feature], [result], domain=_ML, **attributes)
+
+
+def _match(graph: onnx.GraphProto, source: Match, feature: str, result: str) -> list[onnx.NodeProto]:
+    """Adds to the default what each test that passes changes."""
+    nodes: list[onnx.NodeProto] = []
+
+    def number(value: float) -> str:
+        name = f"{_PREFIX}number_{len(graph.initializer)}"
+        graph.initializer.append(numpy_helper.from_array(np.array([value], np.float32), name))
+        return name
+
+    def apply(op: str, *inputs: str) -> str:
+        nodes.append(helper.make_node(op, inputs, [f"{result}_{len(nodes)}"]))
+        return str(nodes[-1].output[0])
+
+    total = apply("Where", apply("IsNaN", feature), number(source.if_missing), number(source.default))
+    for key, value in source.table.items():
+        if value != source.default:
+            change = apply("Where", apply("Equal", feature, number(key)), number(value - source.default), number(0))
+            total = apply("Add", total, change)
+    nodes[-1].output[0] = result
+    return nodes
 
 
 def flatten(model: onnx.ModelProto, shape: Sequence[int]) -> None:

@@ -8,10 +8,14 @@ import pandas as pd
 from tallyboard.errors import SetupError
 from tallyboard.results import Challenge
 
+_MISSING = ["", "NaN", "nan", "NAN", "NA", "na", "N/A", "n/a", "null", "NULL", "Null"]
+
 
 def read(path: Path, challenge: Challenge) -> pd.DataFrame:
-    if path.suffix == ".csv":
-        return pd.read_csv(path, keep_default_na=False)  # no cell is missing, and a class may be called None
+    if path.suffix == ".csv":  # a class or a category may be called None, or even NA
+        categories = challenge.categories
+        gaps = {name: [w for w in _MISSING if w not in categories.get(name, ())] for name in challenge.may_be_missing}
+        return pd.read_csv(path, keep_default_na=False, na_values=gaps, skipinitialspace=True)
     if path.suffix == ".npz":
         with np.load(path, allow_pickle=False) as file:
             arrays = dict(file)
@@ -27,7 +31,12 @@ def at_random(challenge: Challenge) -> pd.DataFrame:
     """Returns the same records each time, with features of every usual size."""
     random, shape = np.random.default_rng(0), (1000, len(challenge.features))
     values = random.normal(0.5, 1, shape) * 10 ** random.uniform(-1, 2.5, shape)
-    return pd.DataFrame(values.round(2), columns=list(challenge.features))
+    records = pd.DataFrame(values.round(2), columns=list(challenge.features))
+    for name, categories in challenge.categories.items():
+        records[name] = random.choice(categories, len(records))
+    for name in challenge.may_be_missing:
+        records[name] = records[name].mask(random.random(len(records)) < 0.1)
+    return records
 
 
 def as_scored(sample: pd.DataFrame, challenge: Challenge) -> pd.DataFrame:

@@ -109,7 +109,7 @@ class Client:
         """Submits a model, and waits for its score as Client.wait does. Sending it again takes no more quota.
 
         The model is an ONNX file, by path or as bytes, or a fitted classifier or pipeline from scikit-learn,
-        XGBoost or LightGBM. That is converted, and is sent only if it still predicts as it did on the
+        XGBoost, LightGBM or CatBoost. That is converted, and is sent only if it still predicts as it did on the
         sample: by default the challenge's public records, or else random ones.
 
         With two classes, the bins of risk are fitted to the model on the same sample, which stays on this

@@ -1,7 +1,9 @@
-"""Turns a fitted scikit-learn, XGBoost or LightGBM classifier into ONNX for one challenge."""
+"""Turns a fitted scikit-learn, XGBoost, LightGBM or CatBoost classifier into ONNX for one challenge."""
 
 import sys
+import tempfile
 from functools import cache
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -9,7 +11,7 @@ import numpy.typing as npt
 import onnx
 import pandas as pd
 
-from tallyboard import _graph, _trees
+from tallyboard import _graph, _splits, _tables, _trees
 from tallyboard.errors import ConversionError
 from tallyboard.results import Challenge
 
@@ -38,25 +40,33 @@ class Fitted:
         self._features = [challenge.features[column] for column in self._columns]
         self._classes = np.asarray(self._model.classes_).tolist()
         self._places = _find_classes(self._classes, challenge)
+        self._table = _tables.Table(self._features, challenge, named=bool(self._names))
+        self._is_plain = not challenge.categories and not challenge.may_be_missing
+        self._numeric, self._inputs = self._as_plain() if self._is_plain else self._table.without_text(self._model)
+
+    def _as_plain(self) -> tuple[Any, dict[str, list[_graph.Source]]]:
+        # Only a step that picks columns by name needs an input for each.
+        if self._names and _has_step(self._model, "ColumnTransformer"):
+            return self._model, {name: [column] for name, column in zip(self._names, self._columns, strict=True)}
+        return self._model, {"x": list(self._columns)}
 
     def predict(self, records: pd.DataFrame) -> npt.NDArray[np.int64]:
         """Returns the library's own predictions, as numbers of the challenge's classes."""
-        given = records[self._features]
+        given = self._table.as_fitted(records)
         predicted = self._model.predict(given if self._names else given.to_numpy())
         place_of = dict(zip(self._classes, self._places, strict=True))
-        return np.array([place_of[label] for label in np.asarray(predicted).tolist()], np.int64)
+        return np.array([place_of[label] for label in np.ravel(predicted).tolist()], np.int64)
 
     def export(self) -> bytes:
-        # Only a step that picks columns by name needs an input for each.
-        apart = bool(self._names) and _has_step(self._model, "ColumnTransformer")
-        inputs = dict(zip(self._names, ([c] for c in self._columns), strict=True)) if apart else {"x": self._columns}
         try:
-            model = _convert(self._model, {name: len(columns) for name, columns in inputs.items()})
+            model = _convert(self._numeric, {name: len(sources) for name, sources in self._inputs.items()})
         except Exception as error:  # converters raise whatever they run into
             why = f"{type(error).__name__}: {str(error).strip().partition(chr(10))[0][:300]}"
             raise ConversionError(f"cannot convert the model ({why}). Use standard steps, {_BY_HAND}") from error
+        if not self._is_plain:
+            _splits.keep_missing(_last_step(self._numeric), model)
         _trees.keep_ties(model)
-        _graph.feed(model, list(inputs.values()), self._width)
+        _graph.feed(model, list(self._inputs.values()), self._width)
         if len(self._shape) > 1:
             _graph.flatten(model, self._shape)
         if not self._classes == self._places == sorted(self._places):
@@ -66,6 +76,10 @@ class Fitted:
 
 def _library(thing: Any) -> str:
     return type(thing).__module__.partition(".")[0]
+
+
+def _last_step(model: Any) -> Any:
+    return _last_step(model.steps[-1][1]) if hasattr(model, "steps") else model
 
 
 def _as_estimator(model: Any) -> Any:
@@ -108,8 +122,9 @@ class _LightGBMBooster:
 
 
 def _feature_names(model: Any) -> list[str]:
-    names = [str(name) for name in getattr(model, "feature_names_in_", [])]
-    made_up = names == [f"Column_{i}" for i in range(len(names))]  # by LightGBM
+    names = [str(name) for name in getattr(model, "feature_names_in_", getattr(model, "feature_names_", []))]
+    # LightGBM and CatBoost make up names for the columns of an array.
+    made_up = any(names == [f"{prefix}{i}" for i in range(len(names))] for prefix in ("Column_", ""))
     return [] if made_up else names
 
 
@@ -157,12 +172,14 @@ def _convert(model: Any, widths: dict[str, int]) -> onnx.ModelProto:
         types = [(name, onnxmltools.convert.common.data_types.FloatTensorType([None, n])) for name, n in widths.items()]
         converted = onnxmltools.convert_lightgbm(model.booster, initial_types=types, zipmap=False, target_opset=_OPSET)
         return converted
-    for library in ("xgboost", "lightgbm"):
+    for library in ("xgboost", "lightgbm", "catboost"):
         if library in sys.modules:
             _register(library)
     types = [(name, FloatTensorType([None, n])) for name, n in widths.items()]
     opsets = {"": _OPSET, "ai.onnx.ml": 3}
+    sets = _splits.Sets(_last_step(model))
     converted = skl2onnx.convert_sklearn(model, initial_types=types, options={"zipmap": False}, target_opset=opsets)
+    sets.restore(converted)
     return converted
 
 
@@ -170,6 +187,7 @@ def _convert(model: Any, widths: dict[str, int]) -> onnx.ModelProto:
 def _register(library: str) -> None:
     """Teaches skl2onnx a library's classifiers, so that they can also be steps of a pipeline."""
     from skl2onnx import update_registered_converter
+    from skl2onnx._parse import _parse_sklearn_classifier
     from skl2onnx.common.shape_calculator import calculate_linear_classifier_output_shapes as shapes
 
     if library == "xgboost":
@@ -180,10 +198,27 @@ def _register(library: str) -> None:
             convert_xgboost(scope, operator, container)
 
         kinds = ["XGBClassifier", "XGBRFClassifier"]
+    elif library == "catboost":
+        convert, kinds = _convert_catboost, ["CatBoostClassifier"]
     else:
         from onnxmltools.convert.lightgbm.operator_converters.LightGbm import convert_lightgbm
 
         convert, kinds = convert_lightgbm, ["LGBMClassifier"]
     for kind in kinds:
         options = {"nocl": [True, False], "zipmap": [True, False, "columns"]}
-        update_registered_converter(getattr(sys.modules[library], kind), kind, shapes, convert, options=options)
+        parser = _parse_sklearn_classifier if library == "catboost" else None  # it has no ClassifierMixin
+        estimator = getattr(sys.modules[library], kind)
+        update_registered_converter(estimator, kind, shapes, convert, options=options, parser=parser)
+
+
+def _convert_catboost(scope: Any, operator: Any, container: Any) -> None:
+    """Copies the trees from CatBoost's own export."""
+    with tempfile.TemporaryDirectory() as folder:
+        path = str(Path(folder, "model.onnx"))
+        operator.raw_operator.save_model(path, format="onnx")
+        trees = next(node for node in onnx.load(path).graph.node if node.op_type == "TreeEnsembleClassifier")
+    attributes = {a.name: onnx.helper.get_attribute_value(a) for a in trees.attribute if "classlabels" not in a.name}
+    attributes["classlabels_int64s"] = list(range(len(operator.raw_operator.classes_)))
+    name = scope.get_unique_operator_name("CatBoost")
+    inputs, outputs = operator.input_full_names, operator.output_full_names
+    container.add_node(trees.op_type, inputs, outputs, op_domain=trees.domain, name=name, **attributes)

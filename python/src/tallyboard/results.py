@@ -29,6 +29,17 @@ class Challenge:
     """The privacy budget that all its scores share, or None if they are exact counts."""
     raw: Json = field(repr=False)
 
+    @property
+    def categories(self) -> dict[str, list[str]]:
+        """The names that each feature of categories may hold. An ONNX model gets a name's place in its list."""
+        return {name: c["categories"] for name, c in self.raw.get("columns", {}).items() if "categories" in c}
+
+    @property
+    def may_be_missing(self) -> list[str]:
+        """The features for which a model may get NaN."""
+        columns = self.raw.get("columns", {})
+        return [name for name in self.features if name in columns and columns[name]["missing"]]
+
     @classmethod
     def from_json(cls, raw: Json) -> Self:
         return cls(

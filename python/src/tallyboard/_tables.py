@@ -1,0 +1,229 @@
+"""Takes text out of a model that was fitted on a table with categories and gaps.
+
+Hospitals give a model each category as its place in the challenge's list. Whatever the model does with the text,
+such as to impute it and encode it, is a function of that place. So those steps are run here, once for each
+category, and their results become lookup tables in the graph. The converters then see only numbers.
+"""
+
+import copy
+import itertools
+import json
+from typing import Any
+
+import numpy as np
+import pandas as pd
+
+from tallyboard._graph import Lookup, Match, Source
+from tallyboard.errors import ConversionError
+from tallyboard.results import Challenge
+
+_NAN = float("nan")
+
+
+class Table:
+    """A model's columns, and the values that it knows each category by."""
+
+    def __init__(self, features: list[str], challenge: Challenge, named: bool) -> None:
+        self._features, self._challenge = features, challenge
+        self._categories = {name: names for name, names in challenge.categories.items() if name in features}
+        # A model that was fitted on a bare array can only have been given the places themselves.
+        self._values = {
+            n: _as_read(names) if named else list(range(len(names))) for n, names in self._categories.items()
+        }
+        self._named = named
+        self._missing: dict[str, float | None] = {}
+        self._dtypes: dict[str, pd.CategoricalDtype] = {}
+
+    def as_fitted(self, records: pd.DataFrame) -> pd.DataFrame:
+        """Returns the model's columns, with the categories in the form that it was fitted on."""
+        given = records[self._features].copy()
+        for name, names in self._categories.items():
+            value_of = dict(zip(map(_spelling, _as_read(names)), self._values[name], strict=True))
+            value_of |= dict(zip(names, self._values[name], strict=True))
+            cells = [self._missing.get(name, _NAN) if pd.isna(c) else value_of[_spelling(c)] for c in given[name]]
+            given[name] = _series(cells).set_axis(given.index)
+        for name, dtype in self._dtypes.items():
+            given[name] = given[name].where(given[name].isin(dtype.categories)).astype(dtype)
+        return given
+
+    def without_text(self, model: Any) -> tuple[Any, dict[str, list[Source]]]:
+        """Returns a copy of the model that takes only numbers, and what each of its inputs must be given."""
+        model = copy.deepcopy(model)
+        steps = [step for step in _steps(model) if step not in (None, "passthrough")]
+        if type(steps[0]).__name__ == "ColumnTransformer" and self._named:
+            return model, self._rewrite_branches(steps[0])
+        if (native := self._native_categories(steps[0])) is not None:
+            return model, {"x": native}
+        rest, sources = self._rewrite(model, self._features)
+        return rest, {"x": sources}
+
+    def _rewrite_branches(self, transformer: Any) -> dict[str, list[Source]]:
+        inputs: dict[str, list[Source]] = {name: [self._place(name)] for name in self._features}
+        for i, (branch, step, _) in enumerate(transformer.transformers_):
+            names = [self._features[column] for column in transformer._transformer_to_input_indices[branch]]
+            if step == "drop" or not names:
+                continue
+            if type(step).__name__ == "FunctionTransformer" and step.func is None:
+                step = "passthrough"
+            rest, sources = self._rewrite(step, names)
+            inputs[f"branch_{i}"], transformer.transformers_[i] = sources, (branch, rest, [f"branch_{i}"])
+        return inputs
+
+    def _rewrite(self, model: Any, names: list[str]) -> tuple[Any, list[Source]]:
+        """Splits off the steps up to the last encoder, or an imputer's indicators. Returns the rest and its inputs."""
+        steps = _steps(model)
+        encoders = [i for i, step in enumerate(steps) if hasattr(step, "categories_")]
+        if encoders:
+            front, rest = steps[: encoders[-1] + 1], steps[encoders[-1] + 1 :]
+            return _pipeline(rest), self._tabulate(front, names, steps[encoders[0]].categories_)
+        sources = [self._as_number(name) for name in names]
+        if getattr(imputer := steps[0], "add_indicator", False) and type(imputer).__name__ == "SimpleImputer":
+            marked = [Match(self._place(names[i]), {}, 0, 1) for i in imputer.indicator_.features_]
+            imputer.add_indicator, imputer.statistics_ = False, np.append(imputer.statistics_, np.zeros(len(marked)))
+            sources += marked
+        return model, sources
+
+    def _place(self, name: str) -> int:
+        return self._challenge.features.index(name)
+
+    def _as_number(self, name: str) -> Source:
+        if name not in self._categories or not self._named:
+            return self._place(name)
+        if any(isinstance(value, str) for value in self._values[name]):
+            raise ConversionError(
+                f"the model takes {name} as a number, but it holds categories such as {self._categories[name][0]}. "
+                "Fit it on that text, with an encoder such as OneHotEncoder in a first ColumnTransformer"
+            )
+        return Lookup(self._place(name), dict(enumerate(self._values[name])), _NAN)
+
+    def _learn(self, name: str, known: list[Any]) -> None:
+        """Notes the model's own spelling of each category that it has seen, such as 1.0 for "1"."""
+        if name in self._categories and self._named:
+            own = {_spelling(value): value for value in known if not pd.isna(value)}
+            pairs = list(zip(self._categories[name], self._values[name], strict=True))
+            if not any(text in own or _spelling(value) in own for text, value in pairs):
+                raise ConversionError(f"the model knows none of the challenge's categories of {name}; fit it on those")
+            as_text = all(isinstance(value, str) for value in own.values())
+            self._values[name] = [own.get(t, t) if as_text else own.get(_spelling(v), v) for t, v in pairs]
+        if any(value is None for value in known):
+            self._missing[name] = None
+
+    def _tabulate(self, steps: list[Any], names: list[str], known: list[Any]) -> list[Source]:
+        """Varies one column at a time, and gives each output to the column that changes it."""
+        if len(known) != len(names):
+            raise ConversionError("put the encoder of categories before any step that adds or drops columns")
+        for name, values in zip(names, known, strict=True):
+            self._learn(name, values.tolist())
+        usual = {name: values[0] for name, values in zip(names, known, strict=True)}
+        baseline = _transform(steps, usual, names[0], [usual[names[0]]], self._named)[0]
+        outputs: dict[int, Source] = {}
+        for name, values in zip(names, known, strict=True):
+            keys = self._values.get(name) or [value for value in values.tolist() if not pd.isna(value)]
+            gap = self._missing.get(name, _NAN) if name in self._challenge.may_be_missing else usual[name]
+            other = gap if name in self._categories else max(keys) + 1
+            rows = _transform(steps, usual, name, [*keys, other, gap], self._named)
+            for output in np.flatnonzero(~np.isclose(rows, baseline, 0, 0, equal_nan=True).all(axis=0)).tolist():
+                if output in outputs:
+                    raise ConversionError("put the encoder of categories before any step that combines columns")
+                *results, default, if_missing = rows[:, output].tolist()
+                if name in self._categories:
+                    gapless = name not in self._challenge.may_be_missing
+                    outputs[output] = Lookup(self._place(name), dict(enumerate(results)), 0 if gapless else if_missing)
+                elif np.isnan(rows[:, output]).any():
+                    raise ConversionError(f"{name} is a number in this challenge; leave it out of the ordinal encoder")
+                else:
+                    outputs[output] = Match(
+                        self._place(name), dict(zip(keys, results, strict=True)), default, if_missing
+                    )
+        return [outputs.get(i, Match(0, {}, value, value)) for i, value in enumerate(baseline.tolist())]
+
+    def _native_categories(self, model: Any) -> list[Source] | None:
+        """Returns the inputs of trees that code categories by themselves, or None for any other model."""
+        coded = _own_codes(model, self._features, list(self._categories))
+        if not coded:
+            return None
+        sources: dict[str, Source] = {}
+        for name, known in coded.items():
+            if name not in self._categories:
+                raise ConversionError(f"the model takes {name} as categories, but in this challenge it is a number")
+            self._learn(name, known)
+            self._dtypes[name] = pd.CategoricalDtype(known)
+            table = {i: known.index(v) if v in known else _NAN for i, v in enumerate(self._values[name])}
+            sources[name] = Lookup(self._place(name), dict(table.items()), _NAN)
+        order = self._features
+        if hasattr(model, "_preprocessor"):  # histogram boosting puts the categories first
+            order = [*coded, *(name for name in order if name not in coded)]
+        return [sources[name] if name in sources else self._as_number(name) for name in order]
+
+
+def _own_codes(model: Any, features: list[str], categorical: list[str]) -> dict[str, list[Any]]:
+    """Returns, by feature, the categories that a library numbers from 0."""
+    if getattr(model, "_preprocessor", None) is not None:
+        names = [name for name, is_coded in zip(features, model.is_categorical_, strict=True) if is_coded]
+        encoder = model._preprocessor.named_transformers_["encoder"]
+        return {n: [v for v in c.tolist() if not pd.isna(v)] for n, c in zip(names, encoder.categories_, strict=True)}
+    if hasattr(model, "get_booster"):
+        trees = json.loads(model.get_booster().save_raw("json"))["learner"]["gradient_booster"].get("model", {})
+        stored = zip(features, trees.get("cats", {}).get("enc", []), strict=False)
+        return {name: _xgboost_names(column) for name, column in stored if column["values"]}
+    if listed := getattr(getattr(model, "booster_", getattr(model, "booster", None)), "pandas_categorical", None):
+        if len(listed) != len(categorical):  # LightGBM does not say which columns they are
+            raise ConversionError(f"give the dtype category to the columns {', '.join(categorical)}, and to no others")
+        return dict(zip([name for name in features if name in categorical], listed, strict=True))
+    if hasattr(model, "get_cat_feature_indices") and model.get_cat_feature_indices():
+        raise ConversionError(
+            "CatBoost cannot export its cat_features. Put it in a pipeline, after a TargetEncoder or a OneHotEncoder"
+        )
+    return {}
+
+
+def _xgboost_names(column: dict[str, Any]) -> list[Any]:
+    if "offsets" not in column:
+        return list(column["values"])
+    text, offsets = bytes(value % 256 for value in column["values"]), column["offsets"]
+    return [text[start:end].decode(errors="replace") for start, end in itertools.pairwise(offsets)]
+
+
+def _transform(steps: list[Any], usual: dict[str, Any], name: str, values: list[Any], named: bool) -> Any:
+    """Returns what the steps make of usual records with each of these values in one column."""
+    frame = pd.DataFrame({n: _series(values if n == name else [v] * len(values)) for n, v in usual.items()})
+    data: Any = frame if named else frame.to_numpy()
+    try:
+        for step in steps:
+            data = step.transform(data)
+        return np.asarray(data.toarray() if hasattr(data, "toarray") else data, np.float64)
+    except (ValueError, TypeError) as error:
+        raise ConversionError(
+            f"the model fails on a value of {name} that hospitals may hold ({error}). "
+            'Let its encoder take unknown values, as with handle_unknown="ignore"'
+        ) from error
+
+
+def _series(values: list[Any]) -> "pd.Series[Any]":
+    return pd.Series(values, dtype=object if any(v is None or isinstance(v, str | bool) for v in values) else None)
+
+
+def _steps(model: Any) -> list[Any]:
+    """Returns a pipeline's steps, with those of any pipeline within it."""
+    return [inner for _, step in model.steps for inner in _steps(step)] if hasattr(model, "steps") else [model]
+
+
+def _pipeline(steps: list[Any]) -> Any:
+    from sklearn.pipeline import make_pipeline
+
+    return make_pipeline(*steps) if steps else "passthrough"
+
+
+def _as_read(names: list[str]) -> list[Any]:
+    """Returns categories as pandas reads them from a file: as numbers or truth values, if they all are."""
+    if {name.lower() for name in names} == {"true", "false"}:
+        return [name.lower() == "true" for name in names]
+    try:
+        return [float(name) for name in names]
+    except ValueError:
+        return list(names)
+
+
+def _spelling(value: Any) -> str:
+    whole = isinstance(value, float | np.floating) and float(value).is_integer()
+    return str(int(value) if whole else value)

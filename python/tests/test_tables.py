@@ -1,0 +1,146 @@
+"""A frame with text and gaps goes through each library, and is scored as that library predicts, with a proof."""
+
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import numpy as np
+import pandas as pd
+import pytest
+from lightgbm import LGBMClassifier
+from sklearn.compose import make_column_transformer
+from sklearn.ensemble import HistGradientBoostingClassifier, RandomForestClassifier
+from sklearn.impute import SimpleImputer
+from sklearn.linear_model import LogisticRegression
+from sklearn.neural_network import MLPClassifier
+from sklearn.pipeline import make_pipeline
+from sklearn.preprocessing import OneHotEncoder, OrdinalEncoder, StandardScaler, TargetEncoder
+from xgboost import XGBClassifier
+
+import tallyboard
+
+from consortium import Consortium, running
+
+# Not in alphabetical order, as a library would have them. No training record is from the last.
+WARDS = ["surgical", "None", "medical", "intensive care", "réanimation", "cardiac", "burns"]
+TEXT, NUMBERS = ["ward", "sex", "stage"], ["age", "platelets", "lactate", "admissions"]
+SETTINGS = f"""
+sample = "sample.csv"
+missing = true
+columns.ward.categories = {WARDS}
+columns.sex = {{ categories = ["male", "female"], missing = false }}
+columns.stage.categories = ["4", "1", "2"]
+columns.platelets.unit = "per microlitre"
+"""
+
+
+def patients(count: int, seed: int, wards: list[str]) -> pd.DataFrame:
+    """Whether a value is missing says much about the outcome, as it does in a hospital."""
+    random = np.random.default_rng(seed)
+    table = pd.DataFrame(
+        {
+            "age": random.integers(18, 95, count).astype(float),
+            "ward": random.choice(wards, count),
+            "platelets": random.normal(250_000, 60_000, count).round(-3),
+            "sex": random.choice(["male", "female"], count),
+            "lactate": random.gamma(2, 1, count).round(1),
+            "stage": random.choice([1.0, 2.0, 4.0], count),
+            "admissions": random.integers(0, 3, count).astype(float),
+        }
+    )
+    logit = (table.age - 60) / 20 - (table.platelets - 250_000) / 80_000 + table.lactate / 2 + table.stage / 2 - 2
+    logit += table.ward.isin(["None", "cardiac"]) * 1.5 - table.ward.isin(["medical", "réanimation"]) * 1.5
+    logit += (table.sex == "male") * 0.5 - (table.admissions == 1) * 0.7
+    for name, effect in {"ward": 1, "platelets": 1.5, "lactate": -1.5, "stage": -1}.items():
+        gaps = random.random(count) < 0.2
+        table[name], logit = table[name].mask(gaps), logit + effect * gaps
+    return table.assign(label=(logit + random.logistic(size=count) > 0).astype(int))
+
+
+TRAINING = patients(3000, 2, WARDS[:-1])
+
+
+@pytest.fixture(scope="module")
+def wards(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Consortium]:
+    folder = tmp_path_factory.mktemp("wards")
+    TRAINING.to_csv(folder / "sample.csv", index=False)
+    with running(folder, patients(1500, 1, WARDS), ["well", "ill"], SETTINGS) as up:
+        yield up
+
+
+def after(encoder: Any, numbers: Any, model: Any, text: list[str] = TEXT) -> Any:
+    return make_pipeline(make_column_transformer((encoder, text), remainder=numbers), model)
+
+
+def one_hot() -> Any:
+    return OneHotEncoder(handle_unknown="ignore")
+
+
+def ordinal() -> Any:
+    return OrdinalEncoder(handle_unknown="use_encoded_value", unknown_value=np.nan)
+
+
+def filled(**options: Any) -> Any:
+    return make_pipeline(SimpleImputer(**options), StandardScaler())
+
+
+def catboost() -> Any:
+    return pytest.importorskip("catboost").CatBoostClassifier(100, verbose=0, allow_writing_files=False, thread_count=1)
+
+
+PIPELINES: dict[str, Callable[[], Any]] = {
+    "logistic": lambda: after(one_hot(), filled(strategy="median"), LogisticRegression()),
+    "indicators": lambda: after(one_hot(), filled(add_indicator=True), LogisticRegression(), [*TEXT, "admissions"]),
+    "network": lambda: after(
+        make_pipeline(SimpleImputer(strategy="most_frequent"), one_hot()), filled(), MLPClassifier([16], random_state=0)
+    ),
+    "forest": lambda: after(ordinal(), "passthrough", RandomForestClassifier(31, max_depth=7, random_state=0)),
+    "target-encoded boosting": lambda: after(TargetEncoder(), "passthrough", HistGradientBoostingClassifier()),
+    "XGBoost": lambda: after(one_hot().set_params(sparse_output=False), "passthrough", XGBClassifier()),
+    "LightGBM": lambda: after(ordinal(), "passthrough", LGBMClassifier(verbose=-1)),
+    "CatBoost": lambda: after(TargetEncoder(), "passthrough", catboost()),
+}
+NATIVE: dict[str, Callable[[], Any]] = {
+    "XGBoost": lambda: XGBClassifier(enable_categorical=True),
+    "LightGBM": lambda: LGBMClassifier(verbose=-1),
+    "histogram boosting": HistGradientBoostingClassifier,
+}
+
+
+def check(wards: Consortium, model: Any, records: pd.DataFrame) -> None:
+    score = wards.teams[0].submit(model, progress=None)
+    assert score.inference_proved
+    assert score.matrix.to_numpy().tolist() == wards.matrix(model.predict(records))
+
+
+@pytest.mark.parametrize("name", PIPELINES)
+def test_a_pipeline_takes_text_and_gaps(wards: Consortium, name: str) -> None:
+    sample = wards.teams[0].sample()
+    model = PIPELINES[name]().fit(sample.drop(columns="label"), sample.label)
+    check(wards, model, wards.records.drop(columns="label"))
+
+
+@pytest.mark.parametrize("name", NATIVE)
+def test_trees_code_categories_by_themselves(wards: Consortium, name: str) -> None:
+    def typed(table: pd.DataFrame) -> pd.DataFrame:
+        table = table[NUMBERS + TEXT].astype({"stage": "Int64"})
+        return table.assign(
+            **{c: table[c].where(table[c].isin(known[c])).astype(pd.CategoricalDtype(known[c])) for c in TEXT}
+        )
+
+    known: dict[str, Any] = {"ward": sorted(WARDS[:-1]), "sex": ["female", "male"], "stage": [1, 2, 4]}
+    check(wards, NATIVE[name]().fit(typed(TRAINING), TRAINING.label), typed(wards.records))
+
+
+def test_catboost_takes_gaps_and_says_what_to_do_with_text(wards: Consortium) -> None:
+    check(wards, catboost().fit(TRAINING[NUMBERS], TRAINING.label), wards.records[NUMBERS])
+    with pytest.raises(tallyboard.ConversionError, match="TargetEncoder"):
+        wards.teams[0].check(catboost().fit(TRAINING[["age", "sex"]], TRAINING.label, cat_features=["sex"]))
+
+
+def test_a_model_that_cannot_take_a_hospitals_records_is_stopped(wards: Consortium) -> None:
+    strict = after(OneHotEncoder(), filled(), LogisticRegression()).fit(TRAINING[NUMBERS + TEXT], TRAINING.label)
+    with pytest.raises(tallyboard.ConversionError, match=r"ward.*handle_unknown"):
+        wards.teams[0].check(strict)
+    own_codes = LogisticRegression().fit(TRAINING[["sex"]] == "male", TRAINING.label)
+    with pytest.raises(tallyboard.ConversionError, match="takes sex as a number"):
+        wards.teams[0].check(own_codes)

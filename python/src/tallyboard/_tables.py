@@ -46,27 +46,28 @@ class Table:
             given[name] = given[name].where(given[name].isin(dtype.categories)).astype(dtype)
         return given
 
-    def without_text(self, model: Any) -> tuple[Any, dict[str, list[Source]]]:
-        """Returns a copy of the model that takes only numbers, and what each of its inputs must be given."""
+    def without_text(self, model: Any) -> tuple[Any, list[Source]]:
+        """Returns a copy of the model that takes only numbers, and where each of those comes from."""
         model = copy.deepcopy(model)
         steps = [step for step in _steps(model) if step not in (None, "passthrough")]
         if type(steps[0]).__name__ == "ColumnTransformer" and self._named:
             return model, self._rewrite_branches(steps[0])
         if (native := self._native_categories(steps[0])) is not None:
-            return model, {"x": native}
-        rest, sources = self._rewrite(model, self._features)
-        return rest, {"x": sources}
+            return model, native
+        return self._rewrite(model, self._features)
 
-    def _rewrite_branches(self, transformer: Any) -> dict[str, list[Source]]:
-        inputs: dict[str, list[Source]] = {name: [self._place(name)] for name in self._features}
+    def _rewrite_branches(self, transformer: Any) -> list[Source]:
+        inputs: list[Source] = []
         for i, (branch, step, _) in enumerate(transformer.transformers_):
             names = [self._features[column] for column in transformer._transformer_to_input_indices[branch]]
             if step == "drop" or not names:
+                transformer.transformers_[i] = (branch, "drop", [])
                 continue
             if type(step).__name__ == "FunctionTransformer" and step.func is None:
                 step = "passthrough"
             rest, sources = self._rewrite(step, names)
-            inputs[f"branch_{i}"], transformer.transformers_[i] = sources, (branch, rest, [f"branch_{i}"])
+            transformer.transformers_[i] = (branch, rest, list(range(len(inputs), len(inputs) + len(sources))))
+            inputs += sources
         return inputs
 
     def _rewrite(self, model: Any, names: list[str]) -> tuple[Any, list[Source]]:

@@ -42,9 +42,13 @@ class Fitted:
         self._places = _find_classes(self._classes, challenge)
         self._table = _tables.Table(self._features, challenge, named=bool(self._names))
         self._is_plain = not challenge.categories and not challenge.may_be_missing
-        self._numeric, self._inputs = self._as_plain() if self._is_plain else self._table.without_text(self._model)
+        self._numeric, self._inputs = self._as_numeric()
 
-    def _as_plain(self) -> tuple[Any, dict[str, list[_graph.Source]]]:
+    def _as_numeric(self) -> tuple[Any, dict[str, list[_graph.Source]]]:
+        """Returns the model to convert, and where each of its inputs comes from."""
+        if not self._is_plain:
+            numeric, sources = self._table.without_text(self._model)
+            return numeric, {"x": sources}
         # Only a step that picks columns by name needs an input for each.
         if self._names and _has_step(self._model, "ColumnTransformer"):
             return self._model, {name: [column] for name, column in zip(self._names, self._columns, strict=True)}
@@ -187,7 +191,6 @@ def _convert(model: Any, widths: dict[str, int]) -> onnx.ModelProto:
 def _register(library: str) -> None:
     """Teaches skl2onnx a library's classifiers, so that they can also be steps of a pipeline."""
     from skl2onnx import update_registered_converter
-    from skl2onnx._parse import _parse_sklearn_classifier
     from skl2onnx.common.shape_calculator import calculate_linear_classifier_output_shapes as shapes
 
     if library == "xgboost":
@@ -206,9 +209,21 @@ def _register(library: str) -> None:
         convert, kinds = convert_lightgbm, ["LGBMClassifier"]
     for kind in kinds:
         options = {"nocl": [True, False], "zipmap": [True, False, "columns"]}
-        parser = _parse_sklearn_classifier if library == "catboost" else None  # it has no ClassifierMixin
+        parser = _parse_catboost if library == "catboost" else None
         estimator = getattr(sys.modules[library], kind)
         update_registered_converter(estimator, kind, shapes, convert, options=options, parser=parser)
+
+
+def _parse_catboost(scope: Any, model: Any, inputs: Any, custom_parsers: Any = None) -> Any:
+    """Declares a classifier's outputs. skl2onnx does that only for one that descends from scikit-learn's."""
+    from skl2onnx import get_model_alias
+    from skl2onnx.common.data_types import FloatTensorType, Int64TensorType
+
+    operator = scope.declare_local_operator(get_model_alias(type(model)), model)
+    operator.inputs = inputs
+    operator.outputs.append(scope.declare_local_variable("label", Int64TensorType()))
+    operator.outputs.append(scope.declare_local_variable("probabilities", FloatTensorType()))
+    return operator.outputs
 
 
 def _convert_catboost(scope: Any, operator: Any, container: Any) -> None:

@@ -127,7 +127,7 @@ def test_trees_code_categories_by_themselves(wards: Consortium, name: str) -> No
             **{c: table[c].where(table[c].isin(known[c])).astype(pd.CategoricalDtype(known[c])) for c in TEXT}
         )
 
-    known: dict[str, Any] = {"ward": sorted(WARDS[:-1]), "sex": ["female", "male"], "stage": [1, 2, 4]}
+    known: dict[str, Any] = {"ward": sorted(filter(str.isascii, WARDS[:-1])), "sex": ["female", "male"], "stage": [1, 2, 4]}
     check(wards, NATIVE[name]().fit(typed(TRAINING), TRAINING.label), typed(wards.records))
 
 
@@ -141,6 +141,9 @@ def test_a_model_that_cannot_take_a_hospitals_records_is_stopped(wards: Consorti
     strict = after(OneHotEncoder(), filled(), LogisticRegression()).fit(TRAINING[NUMBERS + TEXT], TRAINING.label)
     with pytest.raises(tallyboard.ConversionError, match=r"ward.*handle_unknown"):
         wards.teams[0].check(strict)
+    accented = XGBClassifier(enable_categorical=True).fit(TRAINING[["ward"]].astype("category"), TRAINING.label)
+    with pytest.raises(tallyboard.ConversionError, match="outside ASCII"):
+        wards.teams[0].check(accented)
     own_codes = LogisticRegression().fit(TRAINING[["sex"]] == "male", TRAINING.label)
     with pytest.raises(tallyboard.ConversionError, match="takes sex as a number"):
         wards.teams[0].check(own_codes)

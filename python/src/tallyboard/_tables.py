@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
+from tallyboard import _program
 from tallyboard._graph import Lookup, Match, Source
 from tallyboard.errors import ConversionError
 from tallyboard.results import Challenge
@@ -104,6 +105,9 @@ class Table:
             pairs = list(zip(self._categories[name], self._values[name], strict=True))
             if not any(text in own or _spelling(value) in own for text, value in pairs):
                 raise ConversionError(f"the model knows none of the challenge's categories of {name}; fit it on those")
+            unseen = [text for text, value in pairs if text not in own and _spelling(value) not in own]
+            if unseen and len(own) + len(unseen) > len(pairs):
+                _program.warn(f"the model knows other categories of {name} than {unseen[0]}; check their spelling")
             as_text = all(isinstance(value, str) for value in own.values())
             self._values[name] = [own.get(t, t) if as_text else own.get(_spelling(v), v) for t, v in pairs]
         if any(value is None for value in known):
@@ -182,7 +186,9 @@ def _xgboost_names(column: dict[str, Any]) -> list[Any]:
     if "offsets" not in column:
         return list(column["values"])
     text, offsets = bytes(value % 256 for value in column["values"]), column["offsets"]
-    return [text[start:end].decode(errors="replace") for start, end in itertools.pairwise(offsets)]
+    if not text.isascii():  # it counts characters but stores bytes, and so cuts the names in the wrong places
+        raise ConversionError("XGBoost garbles categories with letters outside ASCII; put an encoder before it instead")
+    return [text[start:end].decode() for start, end in itertools.pairwise(offsets)]
 
 
 def _transform(steps: list[Any], usual: dict[str, Any], name: str, values: list[Any], named: bool) -> Any:

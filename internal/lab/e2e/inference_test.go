@@ -117,8 +117,16 @@ func TestInferenceIsProved(t *testing.T) {
 	if ok(t, err); lie.Liar.Name != c.Hospitals[liar].Name || lie.Tally != 5 {
 		t.Errorf("the lie on record is %v", lie)
 	}
-	expect(0, "1 are about proofs of inference", "audit")
-	expect(0, "each of the 1 lies on record is borne out by its evidence The record", "audit", "--model", c.write("fifth.onnx", k.linear(4).file))
+	// That submission is scored again, since it left a hospital out. The liar is asked once more, and lies once more.
+	c.await(func() error {
+		lie, err = team.Lie(c.ctx, 2)
+		return err
+	})
+	if lie.Liar.Name != c.Hospitals[liar].Name || lie.Tally != 6 {
+		t.Errorf("the second lie on record is %v", lie)
+	}
+	expect(0, "2 are about proofs of inference", "audit")
+	expect(0, "each of the 2 lies on record is borne out by its evidence The record", "audit", "--model", c.write("fifth.onnx", k.linear(4).file))
 	expect(0, "not proved 2", "leaderboard", "--challenge", "sepsis")
 
 	// A false proof of inference is dear to refuse, so a member soon stops looking at a hospital's.

@@ -26,6 +26,9 @@ const (
 	// answerWithin is how long the acknowledgement of a report waits for others to share its packet.
 	// No score waits for it: a hospital learns from the ledger that its report counts.
 	answerWithin = 250 * time.Millisecond
+	// refusalPause is how long a request that has failed keeps its slots after its answer. Without it a
+	// hospital could keep two cores busy just reading requests that the member refuses at once.
+	refusalPause = 250 * time.Millisecond
 )
 
 var intakeGauge = monitor.NewGauge("member", "intake_slots", "The slots that hospitals' unanswered requests fill.")
@@ -77,11 +80,13 @@ func (in *intake) serve(ctx context.Context, hospital string, stream messages, a
 		}
 		go func() {
 			a, err := answer(ctx, request)
-			if err != nil {
+			if err == nil {
+				release()
+			} else {
 				a = &wire.Answer{Failure: link.FailureOf(withCode(err))}
+				time.AfterFunc(refusalPause, release)
 			}
 			a.Request = number
-			release()
 			out.add(a, slots, err != nil || request.GetReport() == nil)
 		}()
 	}

@@ -107,3 +107,20 @@ func TestAFloodTakesNoOtherHospitalsRoom(t *testing.T) {
 		}
 	})
 }
+
+func TestRefusedRequestsAreReadSlowly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in, f := newIntake(), &flooder{ctx: t.Context(), size: 10}
+		f.left.Store(100_000)
+		var read atomic.Int64
+		go in.serve(t.Context(), "junk", messages{f, f.next, func() error { return nil }, time.Now}, func(context.Context, *wire.Request) (*wire.Answer, error) {
+			read.Add(1)
+			return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "junk")
+		})
+		time.Sleep(time.Second)
+		synctest.Wait()
+		if n := read.Load(); n > 1000 || n < 2*mostCredit {
+			t.Errorf("%d were read in a second", n)
+		}
+	})
+}

@@ -34,8 +34,8 @@ const probabilitySlack = 1e-4
 // class is its label if there is one, and else the first of its greatest scores,
 // where a single score means class 1 if it is above 0.5.
 //
-// With two classes, the risk is a single score, or the second of two that are
-// probabilities, or else the softmax of the two, held to [0, 1]. With no scores
+// With two classes, the risk is a single score, or the second of two that add
+// up to 1, or else the softmax of the two, held to [0, 1]. With no scores
 // it is the label.
 func (o Outputs) Predict(predictions []Prediction, labels []int64, scores []float64) error {
 	records, wantLabels := len(predictions), 0
@@ -92,14 +92,15 @@ func likeliest(scores []float64) (class int64, numbers bool) {
 }
 
 // risk judges whether scores are probabilities from this record alone: to look
-// at the whole batch would let one record change another's risk.
+// at the whole batch would let one record change another's risk. Two that add up to 1 count
+// even if one is negative, or a linear model's risk would fall where its score rises past 1.
 func risk(class int64, scores []float64) float64 {
 	switch {
 	case len(scores) == 0:
 		return float64(class)
 	case len(scores) == 1:
 		return scores[0]
-	case min(scores[0], scores[1]) >= -probabilitySlack && math.Abs(scores[0]+scores[1]-1) <= probabilitySlack:
+	case math.Abs(scores[0]+scores[1]-1) <= probabilitySlack:
 		return scores[1]
 	}
 	return 1 / (1 + math.Exp(scores[0]-scores[1]))

@@ -141,3 +141,17 @@ func TestATreeWithinASmallPartOfItsScaleIsProved(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// These scores add up to 1 within the slack, so the file's risk is the second, which falls with the first feature.
+// Their difference rises with it, and would be the logit of the integer model's risk.
+func TestScoresThatAreNearlyProbabilitiesAreNotProvedAsLogits(t *testing.T) {
+	admitted := must(model.Admit(file(func(g graph) string {
+		return g.op("Add", g.op("MatMul", g.x, g.matrix(2, -1.5e-5, -0.5e-5, 0, 0)), g.list(0.6, 0.4))
+	}), model.Task{Shape: []int{2}, Classes: 2}))
+	wide := &wire.Scale{Decimals: 3, Low: -8_000_000, High: 8_000_000}
+	for _, scales := range [][]*wire.Scale{scales, {wide, wide}} {
+		if _, err := Convert(admitted, scales, nil); err == nil || !strings.Contains(err.Error(), "nearly add up to 1") {
+			t.Errorf("on %v: got %v", scales[0], err)
+		}
+	}
+}

@@ -176,8 +176,21 @@ func (t *tracer) riskOf(scores []element) (_ form, logit bool) {
 		t.fail(errors.New("its scores are not two logits, two probabilities that add up to 1, or one risk"))
 	case first.form.isMultiple(last.form, -1) && math.Abs(first.form.bias+last.form.bias-1) <= probabilitySlack:
 		return last.form, false
+	case t.staysNearOne(t.plus(first.form, last.form)):
+		t.fail(errors.New("its two scores nearly add up to 1, so they could be probabilities or logits; give one risk, or end with a Softmax"))
 	}
 	return t.minus(last.form, first.form), true
+}
+
+// staysNearOne reports whether the sum of two scores may be 1 for a good share of records. The file's risk is then the
+// second score, which need not even rise with their difference. A unit counts with a size of at most 1,
+// since a wide scale does not make real records differ.
+func (t *tracer) staysNearOne(sum form) bool {
+	distance := math.Abs(sum.bias - 1)
+	for _, term := range sum.terms {
+		distance += float64(math.Abs(term.weight) * min(t.units[term.unit].size.box, 1))
+	}
+	return distance <= 1.0/64
 }
 
 func logitOf(risk float64) float64 { return binning.Log(risk) - binning.Log(1-risk) }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
+	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
@@ -75,14 +77,11 @@ func (t *task) proveFor(ctx context.Context, form *ledger.Form, m *proving.Model
 	if err != nil {
 		return nil, kept, err
 	}
-	if long := t.scheduler.queueForLongProof(t.turn, t.proverSpeed.scale(work.Commit.Total()+work.Prove.Total())); long != nil {
-		defer long.release()
-		if _, err := long.wait(ctx); err != nil {
-			return nil, kept, err
-		}
+	if t.moveTo(t.laneForProof(work.Commit.Total() + work.Prove.Total())) {
+		return nil, kept, errChangedLane
 	}
 	var results *proving.Results
-	err = t.onCores(ctx, "commit_results", work.Commit, func(cores int) (err error) {
+	err = t.onCores(ctx, "commit_results", work.Commit, func(ctx context.Context, cores int) (err error) {
 		results, err = t.set.integers.Commit(ctx, form, m, cores)
 		return err
 	})
@@ -107,7 +106,7 @@ func (t *task) proveFor(ctx context.Context, form *ledger.Form, m *proving.Model
 	}
 
 	var proved, proof []byte
-	err = t.onCores(ctx, "prove_inference", work.Prove, func(cores int) (err error) {
+	err = t.onCores(ctx, "prove_inference", work.Prove, func(ctx context.Context, cores int) (err error) {
 		proved, kept, err = t.set.encrypt(&t.form, t.withNoise(results.Counts))
 		if err == nil {
 			proof, err = results.Prove(ctx, sample, proved, kept.Counts, [seedSize]byte(kept.Seed), cores)
@@ -122,7 +121,10 @@ func (t *task) proveFor(ctx context.Context, form *ledger.Form, m *proving.Model
 
 // onCores waits for cores, and runs one step of a proof on them in a time slot. The request for the coin
 // follows the first step and the report the second, so neither shows how long the records really took.
-func (t *task) onCores(ctx context.Context, name string, step proving.Step, run func(cores int) error) error {
+func (t *task) onCores(ctx context.Context, name string, step proving.Step, run func(ctx context.Context, cores int) error) error {
+	if t.lane != ordinary {
+		return t.onYieldedCores(ctx, name, step, run)
+	}
 	permit := t.scheduler.queueToProveInference(t.turn, t.proverSpeed.scale(step.Parallel))
 	defer permit.release()
 	queued := steps.Time("queue")
@@ -133,5 +135,34 @@ func (t *task) onCores(ctx context.Context, name string, step proving.Step, run 
 	}
 	t.reach(running)
 	defer steps.Time(name)()
-	return inSlot(ctx, t.proverSpeed.scale(step.On(cores)), func() error { return run(cores) })
+	return inSlot(ctx, t.proverSpeed.scale(step.On(cores)), func() error { return run(ctx, cores) })
+}
+
+// onYieldedCores is onCores for a long proof, which takes all the cores and pauses whenever other work waits for them.
+func (t *task) onYieldedCores(ctx context.Context, name string, step proving.Step, run func(ctx context.Context, cores int) error) error {
+	gate, cores := new(parallel.Gate), t.scheduler.cores.capacity
+	y := t.scheduler.newYielder(gate, t.lane, t.turn, t.nearlyStalled)
+	defer y.release()
+	t.reach(running)
+	defer steps.Time(name)()
+	return runSlot(ctx, t.proverSpeed.scale(step.On(cores)), func() error { return run(parallel.WithGate(ctx, gate), cores) }, y.advance)
+}
+
+// expectedProof estimates the work of a task's proof of inference from the ledger alone, so that a costly model
+// is neither compiled nor held in memory while it waits for its lane. It is 0 if no proof is due.
+func (t *task) expectedProof() time.Duration {
+	tally := t.form.Tally
+	if tally.Proof == nil {
+		return 0
+	}
+	records := ledger.ProvedRecords(t.form.Spec, tally.Sampling, uint64(t.set.records.Len()))
+	return time.Duration(tally.Proof.Cost) * time.Duration(records)
+}
+
+// laneForProof returns the earliest lane that allows a proof with so much estimated work.
+func (t *task) laneForProof(estimate time.Duration) lane {
+	if time.Duration(t.form.Tally.Proof.GetCost()) > largeCircuit || t.scheduler.isLongProof(t.proverSpeed.scale(estimate)) {
+		return long
+	}
+	return ordinary
 }

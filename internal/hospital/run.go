@@ -16,7 +16,7 @@ type lane int
 const (
 	// An ordinary run is short, and is never interrupted.
 	ordinary lane = iota
-	// Long runs go one at a time, and yield their cores to ordinary ones.
+	// Long runs go one at a time, as do long proofs, and both yield their cores to ordinary ones.
 	long
 	// Runs that have overrun their cost go one at a time too, and yield to all other work.
 	overrun
@@ -212,8 +212,10 @@ func (t *task) predict(ctx context.Context, run *sandbox.Run, m subject, b budge
 	return t.set.countPredictions(m.layout, predictions)
 }
 
-// nearlyStalled reports whether the ledger has seen no progress from this hospital for a quarter of the stall time.
+// nearlyStalled reports whether the ledger has seen no progress from this hospital for a quarter of the
+// time that it allows: the stall time, and the grace for any proof that is owed.
 func (t *task) nearlyStalled() bool {
 	asked, _ := t.duties.get()
-	return ledger.DutyOn(asked.record, t.form.Tally.Panel).GetIdleMs() >= t.form.Spec.StallMs/4
+	duty := ledger.DutyOn(asked.record, t.form.Tally.Panel)
+	return duty.GetIdleMs() >= (t.form.Spec.StallMs+duty.GetGraceMs())/4
 }

@@ -23,8 +23,12 @@ const (
 	// as many as it needs to be no longer than longRun. One that all the cores cannot make so short is long.
 	briefRun = 50 * time.Millisecond
 	longRun  = 500 * time.Millisecond
-	// A proof of inference is long if it would take all the cores more than this.
-	longProof = 5 * time.Second
+	// A proof of inference is long if it would take all the cores more than this. That is about how far
+	// each of a team's tasks sets the next one back, so a team's shorter proofs build up no queue for others.
+	longProof = time.Second
+	// So is one that costs more than this for each record. Its circuit takes hundreds of megabytes
+	// however few the records are, and however many the cores.
+	largeCircuit = 2 * time.Millisecond
 	// maxRuns bounds the children, and the predictions in memory. With more cores, each run has more.
 	maxRuns = 8
 	// warmChildren lets a run follow a short one without waiting for a child to start.
@@ -39,18 +43,16 @@ type scheduler struct {
 	modelMemory, admission, outbox semaphore
 	// A run spends part of its time waiting for a child, so proofs have turns of their own and fill those gaps.
 	cores, provers semaphore
-	// Long proofs of inference go one at a time, so that none waits for cores in front of light work.
-	longProofs semaphore
 	// A task in the long or the overrun lane holds the lane in place of model memory, so that however
-	// many of them wait, there is room for ordinary ones.
-	longLane, overrunLane semaphore
+	// many of them wait, there is room for ordinary ones. Long proofs and long runs do not wait for each other.
+	longLane, longProofLane, overrunLane semaphore
 }
 
 func newScheduler(cores int) *scheduler {
 	return &scheduler{
 		modelMemory: semaphore{capacity: modelMemoryUnits}, admission: semaphore{capacity: largestModelUnits}, outbox: semaphore{capacity: outboxBytes},
-		cores: semaphore{capacity: cores}, provers: semaphore{capacity: cores}, longProofs: semaphore{capacity: 1},
-		longLane: semaphore{capacity: 1}, overrunLane: semaphore{capacity: 1},
+		cores: semaphore{capacity: cores}, provers: semaphore{capacity: cores},
+		longLane: semaphore{capacity: 1}, longProofLane: semaphore{capacity: 1}, overrunLane: semaphore{capacity: 1},
 	}
 }
 
@@ -99,10 +101,12 @@ func (s *scheduler) queueToFetch(t turn, form *ledger.Form) *permit {
 // queueForLane asks for room for a task's model in its lane. Of the tasks that have overrun, those
 // that have done so least often go first, so an endless one keeps no other from its turn.
 func (s *scheduler) queueForLane(t *task) *permit {
-	switch t.lane {
-	case long:
+	switch {
+	case t.lane == long && t.form.Tally.Proof != nil:
+		return s.longProofLane.queue(t.turn.due, 1, 1)
+	case t.lane == long:
 		return s.longLane.queue(t.turn.due, 1, 1)
-	case overrun:
+	case t.lane == overrun:
 		return s.overrunLane.queue(t.turn.due.Add(time.Duration(t.overruns)), 1, 1)
 	}
 	return s.queueToFetch(t.turn, &t.form)
@@ -133,7 +137,7 @@ func (s *scheduler) queueToRun(t turn, work time.Duration) *permit {
 	cores, fewest := s.cores.capacity, ceilDiv(s.cores.capacity, maxRuns)
 	shortest := work / time.Duration(cores)
 	if shortest > longRun && cores > 1 {
-		cores -= fewest // a proof cannot be interrupted, so a long one leaves room for light models
+		cores -= fewest // it would not be interrupted, so it leaves room for light models
 	}
 	toFinishIn := func(d time.Duration) int { return max(fewest, min(cores, ceilDiv(int(work), int(d)))) }
 	return s.cores.queue(t.setBack(2*shortest).due, toFinishIn(longRun), toFinishIn(briefRun))
@@ -143,23 +147,12 @@ func (s *scheduler) isLongRun(work time.Duration) bool {
 	return work > longRun*time.Duration(s.cores.capacity)
 }
 
-func (s *scheduler) isLong(proof time.Duration) bool {
-	return proof > longProof*time.Duration(s.cores.capacity)
+func (s *scheduler) isLongProof(work time.Duration) bool {
+	return work > longProof*time.Duration(s.cores.capacity)
 }
 
-// queueForLongProof asks for the one turn at a long proof of inference. It returns nil for a short one.
-func (s *scheduler) queueForLongProof(t turn, work time.Duration) *permit {
-	if !s.isLong(work) {
-		return nil
-	}
-	return s.longProofs.queue(t.due, 1, 1)
-}
-
-// queueToProveInference is queueToRun for a proof. A short one makes do with the cores that a long one leaves.
+// queueToProveInference asks for cores for one step of a proof that is not long. It makes do with few.
 func (s *scheduler) queueToProveInference(t turn, work time.Duration) *permit {
-	if s.isLong(work) {
-		return s.queueToRun(t, work)
-	}
 	fewest := ceilDiv(s.cores.capacity, maxRuns)
 	return s.cores.queue(t.due, fewest, max(fewest, ceilDiv(int(work), int(briefRun))))
 }

@@ -1,13 +1,18 @@
 package hospital
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -124,30 +129,67 @@ func TestASemaphoreLosesNothing(t *testing.T) {
 	want(0, 0, 1)
 }
 
-func TestLongProofsLeaveRoom(t *testing.T) {
-	s, now := newScheduler(4), turn{due: time.Now(), latest: time.Now()}
-	given := func(permit *permit) int {
-		select {
-		case <-permit.admitted:
-			return permit.held
-		default:
-			return 0
+// Twenty costly proofs are owed, and then a cheap one. Each step would take its estimate, in simulated time.
+func TestLongProofsGoOneAtATimeAndYieldToAShortOne(t *testing.T) {
+	for _, costly := range []time.Duration{4 * time.Second, 15 * time.Second, 10 * time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			h := &hospital{scheduler: newScheduler(4), duties: new(latest[*duties])}
+			h.duties.set(&duties{record: new(wire.Hospital)})
+			var busy atomic.Int64 // workers of long proofs
+			prove := func(estimate time.Duration, block func()) (cores int) {
+				tally := &wire.Tally{Proof: new(wire.ProofDue)}
+				k := &task{hospital: h, form: ledger.Form{Tally: tally, Spec: testSpec("first")}, turn: turn{time.Now(), time.Now()}}
+				k.moveTo(k.laneForProof(estimate))
+				room := h.scheduler.queueForLane(k)
+				defer room.release()
+				if _, err := room.wait(ctx); err == nil {
+					_ = k.onCores(ctx, "prove_inference", proving.Step{Parallel: estimate}, func(ctx context.Context, given int) error {
+						cores = given
+						return parallel.New(ctx, given).Each(int(estimate/(10*ms)), func(int) { block() })
+					})
+				}
+				return cores
+			}
+			if cores := prove(time.Second, func() {}); cores != 4 {
+				t.Errorf("a proof on an idle machine has %d cores", cores)
+			}
+			var attack sync.WaitGroup
+			for range 20 {
+				attack.Go(func() {
+					prove(costly, func() {
+						if busy.Add(1) > 4 {
+							t.Error("long proofs have more workers than there are cores")
+						}
+						time.Sleep(10 * ms)
+						busy.Add(-1)
+					})
+				})
+			}
+			time.Sleep(105 * ms)
+			began := time.Now()
+			prove(10*ms, func() { time.Sleep(10 * ms) })
+			if waited := time.Since(began); waited > 2*yieldEvery {
+				t.Errorf("beside proofs of %v, a short one took %v", costly, waited)
+			}
+			all := h.scheduler.cores.queue(time.Now(), 4, 4)
+			must(all.wait(ctx))
+			time.Sleep(yieldEvery)
+			if beside := busy.Load(); beside != 0 {
+				t.Errorf("%d workers went on without cores", beside)
+			}
+			all.release()
+			cancel()
+			attack.Wait()
+		})
+	}
+}
+
+func TestALargeCircuitIsLongEvenOnFewRecordsAndManyCores(t *testing.T) {
+	for cost, want := range map[time.Duration]lane{300 * time.Microsecond: ordinary, 22 * ms: long} {
+		k := &task{hospital: &hospital{scheduler: newScheduler(64)}, form: ledger.Form{Tally: &wire.Tally{Proof: &wire.ProofDue{Cost: uint32(cost)}}}}
+		if got := k.laneForProof(20 * cost); got != want {
+			t.Errorf("at %v for each record, it is in lane %d", cost, got)
 		}
-	}
-	if first, second := s.queueForLongProof(now, time.Minute), s.queueForLongProof(now, time.Minute); given(first) != 1 || given(second) != 0 {
-		t.Fatal("long proofs do not go one at a time")
-	}
-	long := s.queueToProveInference(now, time.Minute)
-	if s.queueForLongProof(now, 10*time.Second) != nil {
-		t.Fatal("a short proof waits for the long one")
-	}
-	short := s.queueToProveInference(now, 10*time.Second)
-	if given(long) != 3 || given(short) != 1 {
-		t.Errorf("of 4 cores, the long proof has %d and the short one %d", given(long), given(short))
-	}
-	long.release()
-	short.release()
-	if alone := given(s.queueToProveInference(now, 10*time.Second)); alone != 4 {
-		t.Errorf("a proof on an idle machine has %d cores", alone)
 	}
 }

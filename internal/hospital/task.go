@@ -71,7 +71,7 @@ func (t *task) run(ctx context.Context, modelMemory *permit) {
 	}
 }
 
-// score is an attempt at a submission. It passes the semaphores in one order, model memory, admission, outbox, long proofs,
+// score is an attempt at a submission. It passes the semaphores in one order, model memory, admission, outbox,
 // cores, provers, so no two tasks wait for each other.
 func (t *task) score(ctx context.Context, modelMemory *permit) error {
 	defer modelMemory.release()
@@ -118,6 +118,9 @@ func (t *task) fetch(ctx context.Context, modelMemory *permit) (none subject, _ 
 		return none, err
 	}
 	if t.laneFor(0) == overrun && t.moveTo(overrun) {
+		return none, errChangedLane
+	}
+	if t.moveTo(t.laneForProof(t.expectedProof())) {
 		return none, errChangedLane
 	}
 	file, err := t.fetchModel(ctx, t.form.Tally)

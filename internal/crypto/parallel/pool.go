@@ -1,5 +1,5 @@
-// Package parallel spreads a prover's loops over several cores, and cuts them short
-// when a context ends.
+// Package parallel spreads a prover's loops over several cores. It cuts them short
+// when a context ends, and holds them while the context's [Gate] is shut.
 package parallel
 
 import (
@@ -28,8 +28,9 @@ func (c Pool) AtMost(n int) Pool { return New(c.ctx, min(c.workers, n)) }
 // error, and whatever was computed must be thrown away.
 func (c Pool) Split(n, grain int, work func(from, to int)) error {
 	var next atomic.Int64
+	gate, _ := c.ctx.Value(gateKey{}).(*Gate)
 	run := func() {
-		for c.ctx.Err() == nil {
+		for gate.pass(c.ctx) {
 			from := int(next.Add(int64(grain))) - grain
 			if from >= n {
 				return

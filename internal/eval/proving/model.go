@@ -30,7 +30,7 @@ type Model struct {
 }
 
 // Bytes estimates the memory that the model takes.
-func (m *Model) Bytes() int { return 32*m.program.Terms() + 200*len(m.program.Wires) }
+func (m *Model) Bytes() int { return 52*m.program.Terms() + 100*len(m.program.Wires) }
 
 // An Admission is the verdict on a model that a challenge takes.
 type Admission struct {
@@ -52,6 +52,28 @@ func (a *Admission) Due() *wire.ProofDue {
 // Admit is [model.Admit] on a challenge's terms, inference included, for a submission that brings
 // these bins, or none. Its errors are for the team.
 func Admit(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins) (*Admission, error) {
+	return admit(anySize, spec, file, bins)
+}
+
+// ErrLarge is how [AdmitSmall] leaves a model to [Admit]. It is no verdict.
+var ErrLarge = errors.New("the model's circuit is large")
+
+// AdmitSmall is [Admit] within a sixteenth of its limits. A file of 80 kB can cost Admit seconds and
+// hundreds of megabytes, so a node that admits several models at once calls this first, and
+// takes the large ones in turn.
+func AdmitSmall(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins) (*Admission, error) {
+	return admit(small, spec, file, bins)
+}
+
+// limits bound the work of tracing a model, and the bits of its circuit.
+type limits struct{ work, bits int }
+
+var (
+	anySize = limits{quantize.MaxWork, circuit.MaxBits}
+	small   = limits{quantize.MaxWork / 16, circuit.MaxBits / 16}
+)
+
+func admit(within limits, spec *wire.ChallengeSpec, file []byte, bins *wire.Bins) (*Admission, error) {
 	layout, err := ledger.LayoutWith(spec, bins)
 	if err != nil {
 		return nil, err
@@ -62,7 +84,10 @@ func Admit(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins) (*Admission, 
 	}
 	a := &Admission{Admitted: admitted}
 	if spec.Inference != wire.Inference_INFERENCE_OFF {
-		a.Proved, a.Why = convert(spec, layout, file, admitted)
+		a.Proved, a.Why = convert(within, spec, layout, file, admitted)
+	}
+	if within == small && (errors.Is(a.Why, quantize.ErrTooLarge) || errors.Is(a.Why, compile.ErrTooLarge)) {
+		return nil, ErrLarge
 	}
 	if a.Why != nil && spec.Inference == wire.Inference_INFERENCE_REQUIRED {
 		return nil, fmt.Errorf("%s requires a proof of inference, and this model cannot be proved: %w. docs/models.md says which can", spec.Name, a.Why)
@@ -70,14 +95,14 @@ func Admit(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins) (*Admission, 
 	return a, nil
 }
 
-func convert(spec *wire.ChallengeSpec, layout counts.Layout, file []byte, admitted *model.Model) (*Model, error) {
-	quantized, err := quantize.Convert(admitted, spec.Scales, layout.Binning)
+func convert(within limits, spec *wire.ChallengeSpec, layout counts.Layout, file []byte, admitted *model.Model) (*Model, error) {
+	quantized, err := quantize.ConvertWithin(within.work, admitted, spec.Scales, layout.Binning)
 	if err != nil {
 		return nil, err
 	}
 	m, counts := &Model{Model: quantized, layout: layout}, countsOf(layout)
 	m.counts = len(counts)
-	m.program, err = compile.Model(m.Integer)
+	m.program, err = compile.ModelWithin(within.bits, m.Integer)
 	if err != nil {
 		return nil, err
 	}
@@ -112,6 +137,15 @@ func CheckFile(t *wire.Tally, file []byte) error {
 
 // ModelOf returns the model of a tally on which a proof is due, given the submitted file.
 func ModelOf(spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (*Model, error) {
+	return modelOf(anySize, spec, t, file)
+}
+
+// SmallModelOf is to [ModelOf] what [AdmitSmall] is to [Admit].
+func SmallModelOf(spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (*Model, error) {
+	return modelOf(small, spec, t, file)
+}
+
+func modelOf(within limits, spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (*Model, error) {
 	if err := CheckFile(t, file); err != nil {
 		return nil, err
 	}
@@ -119,7 +153,7 @@ func ModelOf(spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (*Model, erro
 	if err != nil {
 		return nil, err
 	}
-	a, err := Admit(spec, file, submission.Bins)
+	a, err := admit(within, spec, file, submission.Bins)
 	if err != nil || a.Proved == nil || !proto.Equal(a.Due(), t.Proof) {
 		return nil, errors.Join(errors.New("the file does not give the integer model that the members vouched for; check that all run the same version"), err)
 	}

@@ -9,11 +9,14 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 )
 
-// maxWork bounds tracing's time and memory. A multiplication counts 1, and things that are kept count about their bytes.
-const maxWork, termWork, elementWork = 1 << 27, 16, 256
+// MaxWork bounds tracing's time and memory. A multiplication counts 1, and things that are kept count about their bytes.
+const MaxWork = 1 << 27
+
+const termWork, elementWork = 16, 256
 
 var (
-	errTooMuch   = errors.New("it is too large; use fewer or smaller layers or trees")
+	// ErrTooLarge means that tracing a model would take more work than was allowed.
+	ErrTooLarge  = errors.New("it is too large; use fewer or smaller layers or trees")
 	errNotFinite = errors.New("a number in it can be NaN or infinite, or too large for a float32")
 )
 
@@ -25,8 +28,8 @@ type network struct {
 	ranks  []int // of the classes in a tie, or nil if that goes to the first
 	risk   risk
 
-	work int
-	err  error
+	work, maxWork int
+	err           error
 	// combine adds weights up here, by unit.
 	totals  []float64
 	touched []bool
@@ -66,8 +69,8 @@ func constantForm(x float64) form { return form{bias: x, size: everywhere(math.A
 // spend counts work, and reports whether to go on.
 func (n *network) spend(work int) bool {
 	n.work += work
-	if work < 0 || work > maxWork || n.work > maxWork {
-		n.fail(errTooMuch)
+	if work < 0 || work > n.maxWork || n.work > n.maxWork {
+		n.fail(ErrTooLarge)
 	}
 	return n.err == nil
 }

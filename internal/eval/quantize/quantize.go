@@ -36,10 +36,15 @@ type Model struct {
 // Convert returns the integer model of m, for features with these scales and a histogram with these
 // bins, or nil. An error says what about the model is in the way, in words that follow "because".
 func Convert(m *model.Model, scales []*wire.Scale, bins *binning.Bins) (*Model, error) {
+	return ConvertWithin(MaxWork, m, scales, bins)
+}
+
+// ConvertWithin is [Convert] with a lower limit than [MaxWork]. It gives the same result, or [ErrTooLarge].
+func ConvertWithin(maxWork int, m *model.Model, scales []*wire.Scale, bins *binning.Bins) (*Model, error) {
 	if count(m.TensorShape(m.InputName)) != len(scales) {
 		return nil, errors.New("its input does not have a scale for each value")
 	}
-	n, err := trace(m, scales)
+	n, err := trace(m, scales, maxWork)
 	if err != nil {
 		return nil, err
 	}

@@ -272,7 +272,7 @@ func TestLookingUpLabelsCountsAsWork(t *testing.T) {
 		}
 		return g.op("MatMul", g.Op("Concat", lookUps, onnx.Int("axis", 1)), g.matrix(1000, make([]float32, 2000)...))
 	}), 0)
-	if !errors.Is(err, errTooMuch) {
+	if !errors.Is(err, ErrTooLarge) {
 		t.Error(err)
 	}
 }

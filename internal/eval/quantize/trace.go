@@ -70,8 +70,8 @@ type tracer struct {
 	moved   map[[2]int64]int // the unit that is a feature, with another integer for a missing value
 }
 
-func trace(m *model.Model, scales []*wire.Scale) (*network, error) {
-	t := &tracer{network: new(network), model: m, tensors: map[string]tensor{}, steps: map[[2]int64]int{}, sets: map[string]int{}, moved: map[[2]int64]int{}}
+func trace(m *model.Model, scales []*wire.Scale, maxWork int) (*network, error) {
+	t := &tracer{network: &network{maxWork: maxWork}, model: m, tensors: map[string]tensor{}, steps: map[[2]int64]int{}, sets: map[string]int{}, moved: map[[2]int64]int{}}
 	input := tensor{shape: t.shapeOf(m.InputName)}
 	for _, s := range scales {
 		input.elements = append(input.elements, t.addFeature(s))

@@ -47,7 +47,7 @@ func (s step) sums(width int) []form {
 	e := s.Ensemble
 	s.fail(e.CheckUsual())
 	if width > intmodel.MaxOutcomes {
-		s.fail(errTooMuch)
+		s.fail(ErrTooLarge)
 	}
 	r := forestReader{s, &forest{width: width}, map[int32]int{}, map[int]bool{}}
 	var reaches [intmodel.MaxOutcomes]float64

@@ -61,7 +61,7 @@ func (api peerAPI) Relay(ctx context.Context, request *wire.SubmitRequest) (*wir
 	if err != nil {
 		return nil, err
 	}
-	return new(wire.Empty), api.Tallies.Accept(offer)
+	return new(wire.Empty), api.Tallies.Accept(ctx, offer)
 }
 
 func (api peerAPI) CopyModel(ctx context.Context, request *wire.ModelRequest) (*wire.Blob, error) {

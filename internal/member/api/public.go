@@ -110,7 +110,7 @@ func (api publicAPI) Submit(ctx context.Context, request *wire.SubmitRequest) (*
 	if err := api.firmly(ctx, func() error { return api.inTurn(ctx, admit) }); err != nil {
 		return nil, err
 	}
-	if err := api.Tallies.Accept(offer); err != nil {
+	if err := api.Tallies.Accept(ctx, offer); err != nil {
 		return nil, err
 	}
 	return api.awaitSaved(ctx, request.Submission, offer.ID)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
@@ -29,10 +30,17 @@ type inference struct {
 	batchVerifier *batchVerifier
 	features      *proving.Cache
 	models        *modelCache
+	large         *fair.Turns // see inLargeTurn
 }
 
 func newInference(load *load, cores int) *inference {
-	return &inference{newBatchVerifier(load, cores, verifyInference), proving.NewCache(), newModelCache()}
+	return &inference{newBatchVerifier(load, cores, verifyInference), proving.NewCache(), newModelCache(), fair.NewTurns(1)}
+}
+
+// inLargeTurn compiles a team's model that may have a large circuit. Those go one at a time, since each can
+// take a quarter of a member's memory, and outside the turns that ordinary requests wait for.
+func (in *inference) inLargeTurn(ctx context.Context, challenge, team string, compile func() error) error {
+	return in.large.Do(ctx, fair.Owner{challenge, team}, compile)
 }
 
 // A modelCache keeps compiled models by their tally's id, from admission until the tally is published.
@@ -83,7 +91,11 @@ func (w *Worker) checkReport(ctx context.Context, a *arrival) (*tally.Report, er
 	if a.form.Tally.Seal == nil && d != nil && d.awaitsMore() {
 		job.linger = inferenceLinger
 	}
-	if _, err := w.inference.batchVerifier.check(ctx, job); err != nil {
+	verifier := w.inference.batchVerifier
+	if sent.Model.Bytes() > largeModelBytes {
+		verifier = w.inference.largeVerifier
+	}
+	if _, err := verifier.check(ctx, job); err != nil {
 		return nil, err
 	}
 	return report, nil
@@ -107,7 +119,13 @@ func (w *Worker) provedModel(ctx context.Context, a *arrival) (*proving.Model, e
 		if err != nil {
 			return nil, err
 		}
-		model, err := proving.ModelOf(a.form.Spec, t, file)
+		model, err := proving.SmallModelOf(a.form.Spec, t, file)
+		if errors.Is(err, proving.ErrLarge) {
+			err = w.inference.inLargeTurn(w.life, a.form.Spec.Name, t.Team, func() (err error) {
+				model, err = proving.ModelOf(a.form.Spec, t, file)
+				return err
+			})
+		}
 		if err == nil {
 			w.inference.models.add(t.Id, model)
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
@@ -31,17 +32,19 @@ func (w *Worker) CheckOffer(signed *wire.Signed) (*ledger.Request, error) {
 	return request, nil
 }
 
-// An Offer is a submission whose model this member has admitted.
+// An Offer is a submission whose model this member has admitted, or has found to be large.
 type Offer struct {
 	*ledger.Request
 	sent    *wire.SubmitRequest
 	proof   *wire.ProofDue
 	relayed bool // by a peer, who has also handed it to the others
+	large   bool // its admission is left to Accept
 	taken   bool // nothing is left for this member to do
 }
 
 // Admit checks a submission and its model, which came from a team or was relayed by a peer.
-// It only computes, and changes nothing. Only a team is turned away while the queue is full.
+// It only computes, briefly, and changes nothing: a model with a large circuit is left to [Worker.Accept].
+// Only a team is turned away while the queue is full.
 func (w *Worker) Admit(sent *wire.SubmitRequest, relayed bool) (*Offer, error) {
 	request, err := w.CheckOffer(sent.Submission)
 	if wire.ReasonOf(err) == wire.Reason_REASON_QUOTA && !relayed {
@@ -60,7 +63,10 @@ func (w *Worker) Admit(sent *wire.SubmitRequest, relayed bool) (*Offer, error) {
 			return nil, err
 		}
 	}
-	o.proof, err = w.admit(request, sent.Model)
+	o.proof, err = w.admit(proving.AdmitSmall, request, sent.Model)
+	if errors.Is(err, proving.ErrLarge) {
+		o.large, err = true, nil
+	}
 	return o, err
 }
 
@@ -72,13 +78,22 @@ func (w *Worker) checkModel(sent *wire.SubmitRequest) error {
 	}
 	challenge, err := replica.Get(w.Replica, func(v *ledger.View) (*wire.Challenge, error) { return v.Challenge(submission.Challenge) })
 	if err == nil {
-		_, err = admitFile(challenge.Spec, submission, sent.Model)
+		_, err = admitFile(proving.AdmitSmall, challenge.Spec, submission, sent.Model)
+	}
+	if errors.Is(err, proving.ErrLarge) {
+		return nil // a team with no quota left gets no turn at a large admission
 	}
 	return err
 }
 
 // Accept stores an admitted model and vouches for it. It relays a team's submission to the other members.
-func (w *Worker) Accept(o *Offer) error {
+// A large model first waits for its turn to be admitted, and may then be refused.
+func (w *Worker) Accept(ctx context.Context, o *Offer) error {
+	if o.large {
+		if err := w.admitLarge(ctx, o); err != nil {
+			return err
+		}
+	}
 	if o.taken {
 		return nil
 	}
@@ -94,10 +109,29 @@ func (w *Worker) Accept(o *Offer) error {
 	return w.vouchOffer(&wire.OfferRef{Submission: o.sent.Submission, Proof: o.proof}, o.Request, o.sent.Model)
 }
 
+// admitLarge finishes an offer's admission, unless a copy that came by another way has been taken meanwhile.
+func (w *Worker) admitLarge(ctx context.Context, o *Offer) error {
+	return w.inference.inLargeTurn(ctx, o.Submission.Challenge, o.Team.Card.Name, func() error {
+		request, err := w.CheckOffer(o.sent.Submission)
+		if err != nil {
+			return err
+		}
+		o.Request, o.taken = request, (request.Saved && !o.relayed) || w.vouches.offering(o.sent.Submission)
+		if o.taken || o.Saved { // a saved model needs only to be stored, and its hash has been checked
+			return nil
+		}
+		o.proof, err = w.admit(proving.Admit, o.Request, o.sent.Model)
+		return err
+	})
+}
+
+// An admitter is [proving.Admit] or [proving.AdmitSmall].
+type admitter func(*wire.ChallengeSpec, []byte, *wire.Bins) (*proving.Admission, error)
+
 // admit refuses a file that is not the submitted model, or may not run. Otherwise it returns
 // the proof of inference that reports on the model must carry, or nil.
-func (w *Worker) admit(request *ledger.Request, file []byte) (*wire.ProofDue, error) {
-	admission, err := admitFile(request.Challenge.Spec, request.Submission, file)
+func (w *Worker) admit(by admitter, request *ledger.Request, file []byte) (*wire.ProofDue, error) {
+	admission, err := admitFile(by, request.Challenge.Spec, request.Submission, file)
 	if err != nil {
 		return nil, err
 	}
@@ -107,17 +141,17 @@ func (w *Worker) admit(request *ledger.Request, file []byte) (*wire.ProofDue, er
 	return admission.Due(), nil
 }
 
-func admitFile(spec *wire.ChallengeSpec, submission *wire.Submission, file []byte) (*proving.Admission, error) {
+func admitFile(by admitter, spec *wire.ChallengeSpec, submission *wire.Submission, file []byte) (*proving.Admission, error) {
 	defer steps.Time("admit")()
 	size := int(submission.ModelBytes)
 	if !bytes.Equal(wire.Hash(file), submission.Model) || (size != 0 && size != len(file)) {
 		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "the file is not the model that the submission names")
 	}
-	admission, err := proving.Admit(spec, file, submission.Bins)
-	if err != nil {
+	admission, err := by(spec, file, submission.Bins)
+	if err != nil && !errors.Is(err, proving.ErrLarge) {
 		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%v", err)
 	}
-	return admission, nil
+	return admission, err
 }
 
 // makeRoom bounds the models that a team can leave on this member's disk. Quota does not:
@@ -148,7 +182,11 @@ func (w *Worker) chaseOffer(ctx context.Context, offer *wire.Offer) error {
 	if err != nil {
 		return err
 	}
-	proof, err := w.admit(request, file)
+	proof, err := w.admit(proving.AdmitSmall, request, file)
+	if errors.Is(err, proving.ErrLarge) {
+		o := &Offer{Request: request, sent: &wire.SubmitRequest{Submission: offer.Submission, Model: file}, relayed: true, large: true}
+		return w.Accept(ctx, o)
+	}
 	if err != nil {
 		return err
 	}

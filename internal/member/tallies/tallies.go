@@ -114,7 +114,7 @@ func New(ctx context.Context, c Config) (*Worker, error) {
 
 // RunVerifiers checks proofs until ctx ends. It may run while the member is catching up.
 func (w *Worker) RunVerifiers(ctx context.Context) {
-	runAll(ctx, w.batchVerifier.run, w.inference.batchVerifier.run)
+	runAll(ctx, w.batchVerifier.run, w.inference.batchVerifier.run, w.inference.largeVerifier.run)
 }
 
 // Run vouches, shares and takes part in key generation until ctx ends. Call it once the member has caught up.

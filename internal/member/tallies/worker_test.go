@@ -3,11 +3,16 @@ package tallies_test
 import (
 	"bytes"
 	"log/slog"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
@@ -33,6 +38,10 @@ func newRig(t *testing.T) rig {
 
 func rigOn(t *testing.T, c *lt.Consortium) rig {
 	t.Parallel()
+	return startRig(t, c)
+}
+
+func startRig(t *testing.T, c *lt.Consortium) rig {
 	m, log, fail := membertest.New(t, c), slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }
 	keeper := lt.Must(blobs.Open(t.Context(), blobs.Config{Dir: t.TempDir(), Replica: m.Replica, Peers: m, Log: log, Fail: fail, Replicated: func(error) {}}))
 	t.Cleanup(keeper.Close)
@@ -121,12 +130,63 @@ func TestAModelIsAdmittedStoredRelayedAndVouchedFor(t *testing.T) {
 		}
 	}
 	for range 2 {
-		lt.Must(0, r.Worker.Accept(lt.Must(r.Admit(good, false))))
+		lt.Must(0, r.Worker.Accept(t.Context(), lt.Must(r.Admit(good, false))))
 	}
 	r.Await("its vouch", func() bool { return len(lt.Must(r.View().Agenda()).Offers) == 1 })
 	if _, relayed := r.Sent(); len(relayed) != 1 || !r.Worker.Blobs.Holds(blobs.Model(wire.Hash(good.Model))) {
 		t.Errorf("it relayed the model %d times, or did not store it", len(relayed))
 	}
+}
+
+// manyUnits returns a file of a few kilobytes whose circuit has side² ReLUs.
+func manyUnits(side int) []byte {
+	ramp := func(scale float32, shape ...int) *onnx.Tensor {
+		values := make([]float32, side)
+		for i := range values {
+			values[i] = scale * float32(i+1) / float32(side)
+		}
+		return onnx.NewTensor(values, shape...)
+	}
+	b := onnx.NewBuilder()
+	column := b.Op("Unsqueeze", []string{b.Op("MatMul", []string{b.Input("x", onnx.DataType_FLOAT, 1), b.Constant(ramp(0.02, 1, side))}), b.Constant(onnx.NewTensor([]int64{2}, 1))})
+	grid := b.Op("Relu", []string{b.Op("Add", []string{column, b.Constant(ramp(-1, side))})})
+	rows := b.Op("Flatten", []string{b.Op("MatMul", []string{grid, b.Constant(ramp(0.01, side, 1))})})
+	b.Output(b.Op("Sigmoid", []string{b.Op("MatMul", []string{rows, b.Constant(ramp(0.1, side, 1))})}), onnx.DataType_FLOAT, 1)
+	return b.Model().Bytes()
+}
+
+// Admit runs in one of the few turns that every request needs, and in several of those at once.
+func TestALargeCircuitIsNotBuiltInAnOrdinaryTurn(t *testing.T) {
+	c := lt.New(4)
+	spec := c.Spec("sepsis")
+	spec.Inference, spec.Scales, spec.MaxProofCost, spec.MaxModelCost = wire.Inference_INFERENCE_PROVABLE, []*wire.Scale{{High: 100}}, 25e6, 150_000
+	c.Launch(spec, slices.Repeat([]uint64{10}, hospitals), "ada")
+	file := manyUnits(120)
+	before := allocated()
+	whole := lt.Must(proving.Admit(spec, file, nil))
+	if whole.Why != nil {
+		t.Fatal(whole.Why)
+	}
+	inFull := allocated() - before
+
+	r := startRig(t, c)
+	before = allocated()
+	offer := lt.Must(r.Admit(r.Request("ada", "sepsis", file), false))
+	if used := allocated() - before; used > inFull/2 {
+		t.Errorf("it allocated %d bytes, and a whole admission takes %d", used, inFull)
+	}
+	lt.Must(0, r.Worker.Accept(t.Context(), offer))
+	r.Await("its vouch", func() bool { return len(lt.Must(r.View().Agenda()).Offers) == 1 })
+	if got := lt.Must(r.View().Agenda()).Offers[0].Proof; !proto.Equal(got, whole.Due()) {
+		t.Errorf("it vouched for the proof %v, want %v", got, whole.Due())
+	}
+}
+
+// allocated counts for the whole process, so a test that uses it cannot be parallel.
+func allocated() uint64 {
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return stats.TotalAlloc
 }
 
 func TestAModelThatNeverCameIsFetchedAndVouchedFor(t *testing.T) {

@@ -9,6 +9,7 @@
 package compile
 
 import (
+	"errors"
 	"fmt"
 	"math/bits"
 	"sync"
@@ -20,9 +21,10 @@ import (
 // A compiler adds a gadget to the circuit for each unit, and the step that satisfies it.
 type compiler struct {
 	*circuit.Circuit
-	bounds *intmodel.Bounds
-	values []value // the model's list, as far as it has been compiled
-	steps  []func(record)
+	maxBits int
+	bounds  *intmodel.Bounds
+	values  []value // the model's list, as far as it has been compiled
+	steps   []func(record)
 }
 
 // A value is one of the model's: a ReLU's is a product, and any other is a number plus its least value.
@@ -36,12 +38,18 @@ type value struct {
 type record struct{ values, wires []int64 }
 
 // Model validates m, and returns the program that shows each record's outcome under it.
-func Model(m *intmodel.Model) (*circuit.Program, error) {
+func Model(m *intmodel.Model) (*circuit.Program, error) { return ModelWithin(circuit.MaxBits, m) }
+
+// ErrTooLarge means that a circuit would have more bits than were allowed.
+var ErrTooLarge = errors.New("use fewer units or leaves")
+
+// ModelWithin is [Model] with a lower limit than [circuit.MaxBits]. It gives the same result, or [ErrTooLarge].
+func ModelWithin(maxBits int, m *intmodel.Model) (*circuit.Program, error) {
 	bounds, err := m.Bounds()
 	if err != nil {
 		return nil, err
 	}
-	c, spans := &compiler{bounds: bounds}, make([]int64, len(m.Features))
+	c, spans := &compiler{maxBits: maxBits, bounds: bounds}, make([]int64, len(m.Features))
 	for f, r := range m.Features {
 		spans[f], c.values = span(bounds.Values[f]), append(c.values, value{number: circuit.Feature(f), least: int64(r.Min)})
 	}
@@ -49,8 +57,8 @@ func Model(m *intmodel.Model) (*circuit.Program, error) {
 	for i := range len(m.Layers) - 1 {
 		c.addLayer(&m.Layers[i])
 	}
-	if c.Bits > circuit.MaxBits {
-		return nil, fmt.Errorf("the model needs over %d bits for each record, which is all that a proof has room for: use fewer units or leaves", circuit.MaxBits)
+	if c.Bits > maxBits {
+		return nil, fmt.Errorf("the model needs over %d bits for each record, which is all that a proof has room for: %w", maxBits, ErrTooLarge)
 	}
 	c.addOutcome(m)
 	return &circuit.Program{Circuit: c.Circuit, Encoding: m.Encode(), Evaluate: evaluate(m), Assigner: assigner(c.steps, len(bounds.Values))}, nil

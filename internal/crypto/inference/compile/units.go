@@ -8,11 +8,11 @@ import (
 // addLayer adds the gadget of each unit. A gadget appends the unit's value to the list.
 // It stops once the circuit is too large, since a file of a few kilobytes can ask for a gigabyte of tables.
 func (c *compiler) addLayer(l *intmodel.Layer) {
-	if l.Kind == intmodel.Forest && c.Bits <= circuit.MaxBits {
+	if l.Kind == intmodel.Forest && c.Bits <= c.maxBits {
 		c.addForest(l)
 		return
 	}
-	for j := 0; j < len(l.Units) && c.Bits <= circuit.MaxBits; j++ {
+	for j := 0; j < len(l.Units) && c.Bits <= c.maxBits; j++ {
 		switch u := &l.Units[j]; l.Kind {
 		case intmodel.Linear:
 			c.addLinear(u)

@@ -22,19 +22,27 @@ const (
 	inferenceLinger = 100 * time.Millisecond
 	// modelCacheBytes has room for a few hundred ordinary models' circuits, or for a few of the largest.
 	modelCacheBytes = 256 << 20
+	// The proofs of a model that takes more than largeModelBytes are checked on largeCores at most.
+	// Each check needs about as much memory again, and would hold up the other proofs in its batch.
+	largeModelBytes, largeCores = 32 << 20, 2
 )
 
 // inference is what a member keeps in order to check proofs of inference. All of it can be had again.
 type inference struct {
 	// A batch verifier of their own keeps these proofs from holding up other reports.
 	batchVerifier *batchVerifier
+	largeVerifier *batchVerifier // see largeModelBytes
 	features      *proving.Cache
 	models        *modelCache
 	large         *fair.Turns // see inLargeTurn
 }
 
 func newInference(load *load, cores int) *inference {
-	return &inference{newBatchVerifier(load, cores, verifyInference), proving.NewCache(), newModelCache(), fair.NewTurns(1)}
+	return &inference{
+		batchVerifier: newBatchVerifier(load, cores, verifyInference),
+		largeVerifier: newBatchVerifier(load, min(max(cores/4, 1), largeCores), verifyInference),
+		features:      proving.NewCache(), models: newModelCache(), large: fair.NewTurns(1),
+	}
 }
 
 // inLargeTurn compiles a team's model that may have a large circuit. Those go one at a time, since each can

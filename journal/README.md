@@ -87,3 +87,4 @@ Figures are those of the day on which an entry was written. Start with the first
 | [2027-01-04-one-integer-model.md](2027-01-04-one-integer-model.md) | one integer model for networks, forests and images, which of 33 entries it proves, and its exact vector evaluator |
 | [2027-01-04-two-faced-models.md](2027-01-04-two-faced-models.md) | bounding how far a file can be from the integer model that is proved, and what that leaves open |
 | [2027-01-04-rescoring.md](2027-01-04-rescoring.md) | scoring a submission again once the hospitals that it left out are back |
+| [2027-01-04-attack-from-outside.md](2027-01-04-attack-from-outside.md) | a second attack from the documents: small files with large circuits, proofs that would not yield, and two scores read two ways |

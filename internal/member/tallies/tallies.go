@@ -4,6 +4,7 @@
 //	coins.go        store a hospital's commitment to its results, answer with a share of its coin
 //	reports.go      check a report's proof, store it, vouch for it
 //	inference.go    check its proof of inference too
+//	vouches.go      gather all that this member vouches for into ledger entries
 //	sum.go          sum the reports of a sealed cohort
 //	noisecoin.go    toss the coin that decides how their noise is added
 //	decrypt.go      send a share, decrypt from the first t good ones, vouch for the counts

@@ -64,6 +64,7 @@ The two disagreed in both directions, and the bound on drift saw neither, since 
 
 Credits bound what a member holds, and did: junk on 40 streams took it to 667 MiB. But a refusal returned its credit at once, so the member read
 and refused up to 2.9 million requests in 4 s, with 8 s of processor time. A failed request now keeps its slots for 250 ms, which allows about 500 a second.
+The same floods then cost it 0.1 to 0.3 s each, and it peaked at 208 MiB.
 
 ## Tried, and held
 
@@ -74,5 +75,7 @@ and refused up to 2.9 million requests in 4 s, with 8 s of processor time. A fai
 - Messages of 30 MB, empty requests, and commitments with no content, on a hospital's stream. No member stopped.
 
 ## Not tried
+
+The lower line for a long proof was not timed on the proved workloads, where the largest hospitals on slow cores may cross it.
 
 Leaks through timing, a second draw of noise, a stranger's floods, compressed models, and enrolments at their largest were left to the tests that exist.

@@ -54,6 +54,19 @@ On real nodes, one hospital of five sent the extremes on 1,000 tallies. It got 0
 
 A share names the coin that its signer used, and a false share is judged under that coin. So a dispute or an audit needs no toss of its own.
 
+**What it costs.** `desk.json`, in three alternating runs each on an idle machine with 32 cores. Every count was exact in all six.
+
+| | median wait, s | p99, s | a member's CPU for a score, s |
+| --- | --- | --- | --- |
+| exact counts | 0.94, 0.78, 0.78 | 3.40, 2.59, 2.61 | 0.316, 0.285, 0.288 |
+| with noise | 0.79, 0.80, 0.82 | 2.69, 2.67, 2.92 | 0.291, 0.294, 0.308 |
+
+The first run was disturbed by the host. The median grows by about 0.02 s. On the step from seal to score, the p99 grows from 0.20 s to 0.35 s, which is one more block.
+
+**We underrated the price.** We had looked at one cheat and at three. A later [hostile reading](2027-01-04-spot-check-review.md) simulated a team's best of 600 tries with more: it gains 1.0 points of accuracy
+if ten of 40 hospitals collude, and 4.5 if all do, where the spot check's own bound is 0.27. Signs for each hospital would divide a large coalition's gain by about the square root of its size, for
+0.11 ms a report. That is the next thing to build. Until then the threat model gives those figures, and the final, with its one try, decides the ranking.
+
 ## The budget
 
 - **One account for a panel,** and not one for each hospital as in training. It overcharges a hospital that was absent, and saves writing 988 records at every seal.

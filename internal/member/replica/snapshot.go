@@ -18,13 +18,6 @@ const (
 	partBytes = 2 << 20
 )
 
-// A restore updates the tree once for so many records. Their paths are spread evenly over the tree,
-// so each update rewrites most of its upper nodes, and one for each part would do that hundreds of times.
-const (
-	batchKeys  = 1 << 15
-	batchBytes = 16 << 20
-)
-
 // Snapshot sends the latest state in parts. The first has the checkpoint and no records.
 // It carries no certificate, because a quorum may not exist until the member that asks is back.
 // The caller compares the checkpoint with those of f+1 members instead.
@@ -69,8 +62,24 @@ func (r *Replica) Recent(height uint64) *wire.Checkpoint {
 // Restore fills an empty database with the state at a checkpoint that is known to be true, from the parts
 // that next returns. Each record is proved before it is written, and reaching the root shows that none is missing.
 func Restore(db *statedb.DB, at *wire.Checkpoint, next func() (*wire.SnapshotPart, error)) error {
-	for last := []byte(nil); ; {
-		writes, stopped := nextBatch(at, last, next)
+	var last []byte
+	for {
+		part, err := next()
+		if err != nil {
+			return fmt.Errorf("the snapshot stopped short: %w", err)
+		}
+		proved, err := merkle.Verify(merkle.Hash(at.Root), part.Proof)
+		if err != nil {
+			return err
+		}
+		writes, size := make([]merkle.Write, len(part.Keys)), 0
+		for i, key := range part.Keys {
+			value, err := proved.Get(key)
+			if err != nil || value == nil || bytes.Compare(key, last) <= 0 {
+				return errors.New("the snapshot has a record that is out of order, or not in the state")
+			}
+			writes[i], last, size = merkle.Write{Key: key, Value: value}, key, size+len(value)
+		}
 		root, storeWrites, err := merkle.New(db).Update(writes)
 		if err != nil {
 			return err
@@ -81,38 +90,8 @@ func Restore(db *statedb.DB, at *wire.Checkpoint, next func() (*wire.SnapshotPar
 		if root == merkle.Hash(at.Root) {
 			return setGaps(db, span{Last: markOf(at)})
 		}
-		if stopped != nil {
-			return stopped
-		}
-		last = writes[len(writes)-1].Key
-	}
-}
-
-// nextBatch returns the proved records of the next parts, whose keys must all come after last.
-// If no more parts can follow, stopped says why. That is a failure only if records are still missing.
-func nextBatch(at *wire.Checkpoint, last []byte, next func() (*wire.SnapshotPart, error)) (writes []merkle.Write, stopped error) {
-	for batchSize := 0; len(writes) < batchKeys && batchSize < batchBytes; {
-		part, err := next()
-		if err != nil {
-			return writes, fmt.Errorf("the snapshot stopped short: %w", err)
-		}
-		proved, err := merkle.Verify(merkle.Hash(at.Root), part.Proof)
-		if err != nil {
-			return nil, err
-		}
-		size := 0
-		for _, key := range part.Keys {
-			value, err := proved.Get(key)
-			if err != nil || value == nil || bytes.Compare(key, last) <= 0 {
-				return nil, errors.New("the snapshot has a record that is out of order, or not in the state")
-			}
-			// The value is copied so that the batch does not keep the whole proof in memory.
-			writes, last, size = append(writes, merkle.Write{Key: key, Value: bytes.Clone(value)}), key, size+len(value)
-		}
 		if len(part.Keys) < partKeys && size < partBytes {
-			return writes, errors.New("the snapshot leaves records out")
+			return errors.New("the snapshot leaves records out")
 		}
-		batchSize += size
 	}
-	return writes, nil
 }

@@ -6,12 +6,14 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 )
 
-// cachedTables is how many volumes' tables an archive keeps in memory.
-const cachedTables = 16
+// An archive keeps the tables that it has last read in memory: so many, with so many entries in all, and always the newest.
+const (
+	cachedTables  = 16
+	cachedEntries = 1 << 19
+)
 
 // An Archive keeps packs that no longer grow, many to a file, on storage that may be slow or fail.
 // The caller names the volume of each pack, so there is no index across volumes, and nothing is read at start-up.
@@ -28,7 +30,7 @@ type Archive struct {
 	rename func(from, to string) error
 
 	mu     sync.Mutex
-	tables []cachedTable // oldest first
+	tables []cachedTable // newest first; replaced, never changed
 }
 
 type cachedTable struct {
@@ -132,8 +134,19 @@ func (a *Archive) tableOf(file *os.File) (table, error) {
 	if err != nil {
 		return nil, err
 	}
+	a.remember(cachedTable{info, t})
+	return t, nil
+}
+
+func (a *Archive) remember(newest cachedTable) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.tables = append(slices.Clone(a.tables[max(len(a.tables)+1-cachedTables, 0):]), cachedTable{info, t})
-	return t, nil
+	kept, entries := []cachedTable{newest}, len(newest.table)
+	for _, c := range a.tables {
+		entries += len(c.table)
+		if len(kept) < cachedTables && entries <= cachedEntries {
+			kept = append(kept, c)
+		}
+	}
+	a.tables = kept
 }

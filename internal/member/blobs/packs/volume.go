@@ -19,7 +19,7 @@ const (
 	entryBytes   = 2*sha256.Size + 2*lengthBytes
 	trailerBytes = lengthBytes + sha256.Size
 	// maxEntries keeps a damaged count from asking for much memory.
-	maxEntries = 1 << 20
+	maxEntries = 1 << 21
 )
 
 var errDamagedTable = errors.New("the volume's table is damaged")

@@ -168,7 +168,7 @@ test-training: runtime venv
 test-pruning: runtime
 	go test -count=1 -timeout 35m ./internal/lab/e2e -run Pruned -pruning
 
-# A member's start, and its return from a lost disk, on a ledger that is made quickly. It needs about 3 GB of disk.
+# A member's start, and its return from a lost disk, on a ledger that is made quickly. It needs about 4 GB of disk.
 SCORES ?= 100000
 .PHONY: bench-age
 bench-age: runtime

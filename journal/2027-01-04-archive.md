@@ -34,7 +34,7 @@ All four members shared four cores of a machine with a load of 90 to 200. These 
 state is restored whole, at about 0.2 ms a score, which would be six minutes or more for 1.8 million. After a start the database is also read through once,
 in the background, and `/health/whole` waits for that.
 
-The figures flatter the blobs, which are a few bytes each here. Real ones for 5,000 scores are 4 to 9 GB, so on a link of 1 Gbit/s they would take longer than
+The figures flatter the blobs, which are a few bytes each here. Real ones for 5,000 scores are 4 to 10 GB, so on a link of 1 Gbit/s they would take longer than
 the state of 100,000 scores. Only the newest 5,000 scores have blobs at all, the files were in the page cache, and there are far fewer blocks than a real ledger would have.
 
 **Our wrong guess** was that the receiver is the limit, since it updates the tree for every 512 records. One update for 32,768 records cut its CPU

@@ -12,7 +12,8 @@
 //  4. [Recovery.CatchUp] waits until a quorum confirms that the member is current. It then answers and vouches.
 //
 // Older blocks and blobs grow with the ledger's age, so a start does not wait for them. [Recovery.KeepBlocks]
-// fetches the blocks in the background, and package blobs the blobs.
+// fetches the blocks in the background, and package blobs the blobs. The state grows too, and a member on an
+// empty disk does wait for all of that: about 20 s for 100,000 scores.
 package recovery
 
 import (

@@ -91,12 +91,13 @@ test-python: package
 example: package
 	$(WITH_PACKAGE) $(VENV)/bin/python examples/support/run.py
 
-# PyTorch takes several gigabytes, so it has an environment of its own.
+# PyTorch takes several gigabytes, so it has an environment of its own. The tests of CatBoost run there too.
 TORCH_VENV ?= .cache/torch
 test-pytorch: package
 	$(PYTHON) -m venv $(TORCH_VENV)
-	$(TORCH_VENV)/bin/pip install --quiet --disable-pip-version-check -r tools/requirements.txt torch==2.16.0 onnxscript==0.7.2
+	$(TORCH_VENV)/bin/pip install --quiet --disable-pip-version-check -r tools/requirements.txt torch==2.16.0 onnxscript==0.7.2 catboost==1.2.10
 	$(WITH_PACKAGE) $(TORCH_VENV)/bin/python -m pytest -q python -m pytorch
+	$(WITH_PACKAGE) $(TORCH_VENV)/bin/python -m pytest -q python -k catboost
 
 # Which of 33 usual entries can be proved, with CatBoost, PyTorch and images. It takes about ten minutes.
 .PHONY: provable

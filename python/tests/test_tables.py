@@ -8,12 +8,18 @@ import pandas as pd
 import pytest
 from lightgbm import LGBMClassifier
 from sklearn.compose import make_column_transformer
-from sklearn.ensemble import HistGradientBoostingClassifier, RandomForestClassifier
+from sklearn.ensemble import (
+    BaggingClassifier,
+    GradientBoostingClassifier,
+    HistGradientBoostingClassifier,
+    RandomForestClassifier,
+)
 from sklearn.impute import SimpleImputer
 from sklearn.linear_model import LogisticRegression
 from sklearn.neural_network import MLPClassifier
 from sklearn.pipeline import make_pipeline
 from sklearn.preprocessing import OneHotEncoder, OrdinalEncoder, StandardScaler, TargetEncoder
+from sklearn.tree import DecisionTreeClassifier
 from xgboost import XGBClassifier
 
 import tallyboard
@@ -94,14 +100,20 @@ PIPELINES: dict[str, Callable[[], Any]] = {
         make_pipeline(SimpleImputer(strategy="most_frequent"), one_hot()), filled(), MLPClassifier([16], random_state=0)
     ),
     "forest": lambda: after(ordinal(), "passthrough", RandomForestClassifier(31, max_depth=7, random_state=0)),
+    "bagging": lambda: after(
+        ordinal(), "passthrough", BaggingClassifier(DecisionTreeClassifier(max_depth=5), 5, random_state=0)
+    ),
+    "boosting on indicators": lambda: after(
+        one_hot(), filled(add_indicator=True), GradientBoostingClassifier(random_state=0), [*TEXT, "admissions"]
+    ),
     "target-encoded boosting": lambda: after(TargetEncoder(), "passthrough", HistGradientBoostingClassifier()),
     "XGBoost": lambda: after(one_hot().set_params(sparse_output=False), "passthrough", XGBClassifier()),
-    "LightGBM": lambda: after(ordinal(), "passthrough", LGBMClassifier(verbose=-1)),
+    "LightGBM": lambda: after(ordinal(), "passthrough", LGBMClassifier(verbose=-1, n_jobs=1)),
     "CatBoost": lambda: after(TargetEncoder(), "passthrough", catboost()),
 }
 NATIVE: dict[str, Callable[[], Any]] = {
     "XGBoost": lambda: XGBClassifier(enable_categorical=True),
-    "LightGBM": lambda: LGBMClassifier(verbose=-1),
+    "LightGBM": lambda: LGBMClassifier(verbose=-1, n_jobs=1),
     "histogram boosting": HistGradientBoostingClassifier,
 }
 
@@ -114,6 +126,7 @@ def check(wards: Consortium, model: Any, records: pd.DataFrame) -> None:
 
 @pytest.mark.parametrize("name", PIPELINES)
 def test_a_pipeline_takes_text_and_gaps(wards: Consortium, name: str) -> None:
+    np.random.seed(0)  # for the target encoder's folds: a risk within 1e-6 of one half may be rounded either way
     sample = wards.teams[0].sample()
     model = PIPELINES[name]().fit(sample.drop(columns="label"), sample.label)
     check(wards, model, wards.records.drop(columns="label"))
@@ -127,7 +140,11 @@ def test_trees_code_categories_by_themselves(wards: Consortium, name: str) -> No
             **{c: table[c].where(table[c].isin(known[c])).astype(pd.CategoricalDtype(known[c])) for c in TEXT}
         )
 
-    known: dict[str, Any] = {"ward": sorted(filter(str.isascii, WARDS[:-1])), "sex": ["female", "male"], "stage": [1, 2, 4]}
+    known: dict[str, Any] = {
+        "ward": sorted(filter(str.isascii, WARDS[:-1])),
+        "sex": ["female", "male"],
+        "stage": [1, 2, 4],
+    }
     check(wards, NATIVE[name]().fit(typed(TRAINING), TRAINING.label), typed(wards.records))
 
 

@@ -89,11 +89,7 @@ func (n *network) passing(t test) intmodel.Interval {
 // anyOf returns the number that is 1 if a source passes a test with one of some thresholds, and else 0.
 // There may be several only for a test of equality.
 func (t *tracer) anyOf(each test, thresholds ...float64) element {
-	var intervals []intmodel.Interval
-	for _, each.threshold = range thresholds {
-		intervals = append(intervals, t.allPassing(each)...)
-	}
-	return t.within(each.source, intervals)
+	return t.within(each.source, t.allPassing(each, thresholds))
 }
 
 // within returns the number that is 1 if a source's integer is in one of some intervals, which are equal or apart, and else 0.

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func FuzzConvert(f *testing.F) {
@@ -44,6 +45,7 @@ func FuzzOperators(f *testing.F) {
 			g.Op("ArgMax", []string{g.x}, onnx.Int("axis", 1)), g.list(1), g.list(0.5, -2), g.matrix(2, 1, 2), g.matrix(2, 1, 2, 3, 4),
 			g.Constant(onnx.NewTensor([]float32{0.5})), g.Constant(onnx.NewTensor([]int64{1})), ints(0, 1), ints(-1), ints(1),
 			g.op("Greater", g.x, g.list(1)), g.op("Erf", g.x), g.Constant(onnx.NewTensor([]float32{1, -2}, 1, 1, 2)),
+			g.recoded(nan), g.imputed(g.x, 1), g.op("IsNaN", g.x),
 		}
 		attributes := []*onnx.Attribute{
 			onnx.Int("axis", 0), onnx.Int("axis", 1), onnx.Int("axis", -1), onnx.Int("keepdims", 0), onnx.Int("transA", 1), onnx.Int("transB", 1),
@@ -83,8 +85,10 @@ func tryConverting(t *testing.T, file []byte) (isAdmitted bool) {
 	if err != nil {
 		return false
 	}
-	if m, err := Convert(admitted, scales, binningtest.Equal(64)); err == nil && (m.Integer.Validate() != nil || m.Integer.Outcomes() != 64) {
-		t.Fatalf("%+v is no model with 64 bins: %v", m.Integer, m.Integer.Validate())
+	for _, scales := range [][]*wire.Scale{scales, gappedScales} {
+		if m, err := Convert(admitted, scales, binningtest.Equal(64)); err == nil && (m.Integer.Validate() != nil || m.Integer.Outcomes() != 64) {
+			t.Fatalf("%+v is no model with 64 bins: %v", m.Integer, m.Integer.Validate())
+		}
 	}
 	return true
 }

@@ -123,6 +123,9 @@ func labelEncoder(s step) []element {
 		table[key] = values[i]
 	}
 	return s.each(func(_ int, e element) element {
+		if e.test != nil {
+			e = s.truth(e)
+		}
 		found := e.source.then(func(x float64) float64 {
 			if value, ok := table[x]; ok {
 				return value
@@ -160,7 +163,7 @@ func (t *tracer) tabulate(from *source) element {
 
 // spendOnTable counts the work of trying each of a source's integers.
 func (n *network) spendOnTable(from *source) bool {
-	return n.spend(4 * int(from.high-from.least()+1) * (from.length + 1))
+	return n.spend(32 * int(from.high-from.least()+1) * (from.length + 1))
 }
 
 // passes reports whether a number passes a test.
@@ -176,22 +179,28 @@ func (t test) passes(x float64) bool {
 	return t.mode == ensemble.AtMost || t.mode == ensemble.AtLeast || t.mode == ensemble.Equal
 }
 
-// allPassing returns every integer that passes a test, that of a missing value included.
-func (n *network) allPassing(t test) (intervals []intmodel.Interval) {
+// allPassing returns every integer that passes a test with one of some thresholds, that of a missing value included.
+func (n *network) allPassing(t test, thresholds []float64) (intervals []intmodel.Interval) {
 	last := t.low - 1 // of those that are tried one by one
 	switch {
-	case math.IsNaN(t.threshold):
+	case slices.ContainsFunc(thresholds, math.IsNaN):
 		n.fail(errNotFinite)
-	case t.tabulated && n.spendOnTable(t.source):
+	case t.tabulated && n.spendOnTable(t.source) && n.spend(int(t.high-t.low)*len(thresholds)):
 		last = t.high
 	case !t.tabulated && t.mode != never:
-		if passing := n.passing(t); passing.Min <= passing.Max {
-			intervals = append(intervals, passing)
+		for _, t.threshold = range thresholds {
+			if passing := n.passing(t); passing.Min <= passing.Max {
+				intervals = append(intervals, passing)
+			}
 		}
 	}
 	for i := t.least(); i <= last; i++ {
-		if t.passes(t.at(i)) {
-			intervals = append(intervals, intmodel.Interval{Min: i, Max: i})
+		x := t.at(i)
+		for _, t.threshold = range thresholds {
+			if t.passes(x) {
+				intervals = append(intervals, intmodel.Interval{Min: i, Max: i})
+				break
+			}
 		}
 	}
 	return intervals

@@ -77,8 +77,12 @@ var gappedInputs = map[string]func(graph) string{
 	"scaled, then imputed": func(g graph) string {
 		return g.imputed(g.op("Add", g.op("Div", g.x, g.list(-2)), g.list(1.5)), 0.7, -4)
 	},
-	"filled in by Where":  func(g graph) string { return g.op("Where", g.op("IsNaN", g.x), g.list(0.4, 3), g.x) },
-	"recoded":             func(g graph) string { return g.recoded(nan) },
+	"filled in by Where": func(g graph) string { return g.op("Where", g.op("IsNaN", g.x), g.list(0.4, 3), g.x) },
+	"recoded":            func(g graph) string { return g.recoded(nan) },
+	"marked where missing": func(g graph) string {
+		marks := g.Op("Cast", []string{g.op("IsNaN", g.x)}, onnx.Int("to", int64(float)))
+		return g.Op(onnx.DomainML+".LabelEncoder", []string{marks}, onnx.Floats("keys_floats", 1), onnx.Floats("values_floats", 3), onnx.Float("default_float", 1))
+	},
 	"recoded and imputed": func(g graph) string { return g.imputed(g.recoded(7), 0.3, 1) },
 }
 

@@ -97,17 +97,32 @@ def _match(graph: onnx.GraphProto, source: Match, feature: str, result: str) -> 
         graph.initializer.append(numpy_helper.from_array(np.array([value], np.float32), name))
         return name
 
-    def apply(op: str, *inputs: str) -> str:
-        nodes.append(helper.make_node(op, inputs, [f"{result}_{len(nodes)}"]))
+    def apply(op: str, *inputs: str, **attributes: Any) -> str:
+        nodes.append(helper.make_node(op, inputs, [f"{result}_{len(nodes)}"], **attributes))
         return str(nodes[-1].output[0])
 
-    total = apply("Where", apply("IsNaN", feature), number(source.if_missing), number(source.default))
-    for key, value in source.table.items():
-        if value != source.default:
-            change = apply("Where", apply("Equal", feature, number(key)), number(value - source.default), number(0))
-            total = apply("Add", total, change)
+    tests = [("Equal", [feature, number(key)], value) for key, value in source.table.items() if value != source.default]
+    if source.if_missing != source.default or not tests:
+        tests.append(("IsNaN", [feature], source.if_missing))
+    parts: list[str] = []
+    for op, inputs, value in tests:
+        # A lookup of the test's result, unlike a Where, lets a proof follow a tree's later splits on it exactly.
+        passed, base = apply("Cast", apply(op, *inputs), to=TensorProto.FLOAT), 0 if parts else source.default
+        parts.append(f"{result}_part_{len(parts)}")
+        nodes.append(_look_up(Lookup(0, {1: value - source.default + base}, base), passed, parts[-1]))
+    if len(parts) > 1:
+        apply("Sum", *parts)
     nodes[-1].output[0] = result
     return nodes
+
+
+def drop_final_one(model: onnx.ModelProto) -> None:
+    """Takes out the factor of 1 that ends a converted LightGBM booster. With it, the model is not proved."""
+    last = model.graph.node[-1]
+    ones = {c.name for c in model.graph.initializer if np.array_equal(numpy_helper.to_array(c).ravel(), [1])}
+    if last.op_type == "Mul" and last.input[1] in ones:
+        last.op_type = "Identity"
+        del last.input[1]
 
 
 def flatten(model: onnx.ModelProto, shape: Sequence[int]) -> None:

@@ -75,14 +75,15 @@ class Sets:
 
 def keep_missing(fitted: Any, model: onnx.ModelProto) -> None:
     """Sends a missing value the way that scikit-learn's trees and forests do. Their converter always sends it right."""
-    trees = [getattr(tree, "tree_", None) for tree in getattr(fitted, "estimators_", [fitted])]
+    trees: list[Any] = [getattr(tree, "tree_", None) for tree in getattr(fitted, "estimators_", [fitted])]
     ensembles = _ensembles(model)
-    if len(ensembles) != 1 or any(tree is None for tree in trees):
+    if len(ensembles) not in (1, len(trees)) or any(tree is None for tree in trees):
         return
-    lists = {attribute.name: attribute.ints for attribute in ensembles[0].attribute}
-    lefts = [tree.missing_go_to_left for tree in trees if tree is not None]
-    places = zip(lists["nodes_treeids"], lists["nodes_nodeids"], strict=True)
-    lists["nodes_missing_value_tracks_true"][:] = [int(lefts[tree][node]) for tree, node in places]
+    lefts = [tree.missing_go_to_left for tree in trees]
+    for first, ensemble in enumerate(ensembles):  # bagging has one for each tree
+        lists = {attribute.name: attribute.ints for attribute in ensemble.attribute}
+        places = zip(lists["nodes_treeids"], lists["nodes_nodeids"], strict=True)
+        lists["nodes_missing_value_tracks_true"][:] = [int(lefts[first + tree][node]) for tree, node in places]
 
 
 def _ensembles(model: onnx.ModelProto) -> list[onnx.NodeProto]:

@@ -145,7 +145,8 @@ func (v *View) chooseCohort(t *wire.Tally, progress *wire.Progress, mayPatch boo
 	faulty := identity.Faulty(len(rosters.must(v, only).Members))
 	if running, maySplit := v.stillRunning(t, progress, faulty); len(running) > 0 {
 		seats, history, err = rule.ChooseWithoutCellsOf(running, CohortHistory(panel), reported)
-		if err == nil {
+		// A claim must not force a cohort that has too little noise, so one that the budget cannot pay for counts as none.
+		if err == nil && v.checkAffordable(t, len(seats)) == nil {
 			return seats, history, 0, nil
 		}
 		if !maySplit {

@@ -13,7 +13,7 @@ import (
 )
 
 // proofMarginPercent lengthens a proof's time slots, since a core is slower when its neighbours are busy.
-const proofMarginPercent = 130
+const proofMarginPercent = 120
 
 // A proverSpeed says how this machine differs from the estimates of a proof's work. Without AVX-512 IFMA it takes
 // over twice as long. It is learnt from proofs on made-up records, since the time of real ones is what slots hide.

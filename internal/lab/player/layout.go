@@ -65,7 +65,8 @@ func Place(plan *workload.Plan, memberHosts, hospitalHosts []Host) []Machine {
 		m.Members = append(m.Members, member)
 	}
 	held := map[string]int{}
-	for hospital, records := range plan.TestRecords {
+	for hospital := range plan.TestRecords {
+		records := weightOf(plan, hospital)
 		load := func(h Host) float64 { return float64(held[h.Name]+records) / float64(h.Cores) }
 		best := slices.MinFunc(hospitalHosts, func(a, b Host) int { return cmp.Compare(load(a), load(b)) })
 		held[best.Name] += records
@@ -73,6 +74,16 @@ func Place(plan *workload.Plan, memberHosts, hospitalHosts []Host) []Machine {
 		m.Hospitals = append(m.Hospitals, hospital)
 	}
 	return machines
+}
+
+// weightOf returns a hospital's part of the work, in records. A proof on a sample costs the smallest hospital
+// about as much again as 85,000 records would.
+func weightOf(plan *workload.Plan, hospital int) int {
+	const ofASample = 85_000
+	if slices.ContainsFunc(plan.Challenges, func(c workload.Challenge) bool { return c.Sample > 0 }) {
+		return plan.TestRecords[hospital] + ofASample
+	}
+	return plan.TestRecords[hospital]
 }
 
 // ReadLayout reads a run's folder.

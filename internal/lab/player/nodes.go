@@ -146,9 +146,9 @@ func (p *player) configureHospital(ctx context.Context, n *node) error {
 	}
 	records := 0
 	for _, i := range p.machine.Hospitals {
-		records += p.Plan.TestRecords[i]
+		records += weightOf(p.Plan, i)
 	}
-	cfg.Cores = int(math.Ceil(float64(runtime.GOMAXPROCS(0)*p.Plan.TestRecords[n.index]) / float64(records)))
+	cfg.Cores = int(math.Ceil(float64(runtime.GOMAXPROCS(0)*weightOf(p.Plan, n.index)) / float64(records)))
 	if cfg.Routes, err = p.routes(ctx, n, false); err != nil {
 		return err
 	}

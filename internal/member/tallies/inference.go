@@ -35,14 +35,20 @@ type inference struct {
 	features      *proving.Cache
 	models        *modelCache
 	large         *fair.Turns // see inLargeTurn
+	busyness      busyness
 }
 
 func newInference(load *load, cores int) *inference {
-	return &inference{
-		batchVerifier: newBatchVerifier(load, cores, verifyInference),
+	in := &inference{
 		largeVerifier: newBatchVerifier(load, min(max(cores/4, 1), largeCores), verifyInference),
 		features:      proving.NewCache(), models: newModelCache(), large: fair.NewTurns(1),
 	}
+	in.batchVerifier = newBatchVerifier(load, cores, func(batch []*check) {
+		began := time.Now()
+		verifyInference(batch)
+		in.busyness.add(time.Since(began))
+	})
+	return in
 }
 
 // inLargeTurn compiles a team's model that may have a large circuit. Those go one at a time, since each can
@@ -75,7 +81,8 @@ func (c *modelCache) add(id []byte, m *proving.Model) {
 }
 
 // checkReport checks every proof that is due on a report. Only a [falseProof] is the hospital's fault.
-func (w *Worker) checkReport(ctx context.Context, a *arrival) (*tally.Report, error) {
+// A busy member may leave the proof of inference to others: see excuse.go.
+func (w *Worker) checkReport(ctx context.Context, a *arrival, depth depth) (*tally.Report, error) {
 	defer steps.Time("check_report")()
 	d := w.tallyStates.find(a.form.Tally.Number)
 	last := d != nil && !d.awaitsMore()
@@ -83,6 +90,9 @@ func (w *Worker) checkReport(ctx context.Context, a *arrival) (*tally.Report, er
 	report, err := w.batchVerifier.check(ctx, &check{key: a.form.Key, sent: a.sent, last: last, standby: standby})
 	if err != nil || a.form.Tally.Proof == nil {
 		return report, err
+	}
+	if depth == rowProofOnly || (depth == unlessBusy && w.leavesInference(ctx, a, standby)) {
+		return report, nil
 	}
 	sent := &proving.Sent{Form: a.form, Row: a.sent, Report: a.report}
 	sent.Model, err = w.provedModel(ctx, a)

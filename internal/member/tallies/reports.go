@@ -150,7 +150,7 @@ func (w *Worker) keepIfPublished(a *arrival, otherwise error) error {
 // checkAndVouch runs under the tally state's life, not the request's: a hospital that has heard
 // from a quorum may hang up, and this member still needs the report for its share.
 func (w *Worker) checkAndVouch(d *tallyState, held *heldReport, a *arrival) error {
-	report, err := w.checkReport(d.needed, a)
+	report, err := w.checkReport(d.needed, a, unlessBusy)
 	if _, isFalse := errors.AsType[falseProof](err); isFalse {
 		return w.accuseHospital(d, a, err)
 	}
@@ -194,7 +194,7 @@ func (w *Worker) takeLateReport(a *arrival) error {
 	if err := link.Throttle(w.limits.lateReports, hospital.Card.Key, 1, "this hospital has sent too many late reports"); err != nil {
 		return err
 	}
-	_, err = w.checkReport(w.life, a)
+	_, err = w.checkReport(w.life, a, everyProof)
 	if _, isFalse := errors.AsType[falseProof](err); isFalse {
 		return wire.Refuse(wire.Reason_REASON_BAD_PROOF, "%v", err)
 	}
@@ -219,7 +219,7 @@ func (w *Worker) chaseReport(ctx context.Context, tallyID []byte, candidate *wir
 
 // chaseAccusation joins another member's accusation of a hospital, once it has checked the evidence.
 func (w *Worker) chaseAccusation(ctx context.Context, d *tallyState, a *wire.Accusation) error {
-	blob, _, err := w.recheck(ctx, d, a.Accused, blobs.Hash(a.Evidence))
+	blob, _, err := w.recheck(ctx, d, a.Accused, blobs.Hash(a.Evidence), everyProof)
 	if _, isFalse := errors.AsType[falseProof](err); !isFalse {
 		return cmp.Or(err, errors.New("a member accuses a hospital over a good report"))
 	}

@@ -120,7 +120,7 @@ func (w *Worker) accumulate(ctx context.Context, d *tallyState, seat uint32, has
 	if d.settled(seat, hash) {
 		return nil
 	}
-	blob, report, err := w.recheck(ctx, d, seat, hash)
+	blob, report, err := w.recheck(ctx, d, seat, hash, unlessBusy)
 	if err != nil {
 		return err
 	}
@@ -160,7 +160,7 @@ func (w *Worker) awaitSenders(ctx context.Context, d *tallyState, seal *wire.Sea
 
 func (w *Worker) unaccumulate(ctx context.Context, d *tallyState, seat uint32, hash blobs.Hash) error {
 	d.settled(seat, hash) // so that it is on the disk
-	_, report, err := w.recheck(ctx, d, seat, hash)
+	_, report, err := w.recheck(ctx, d, seat, hash, rowProofOnly)
 	if err != nil {
 		return err
 	}
@@ -171,7 +171,7 @@ func (w *Worker) unaccumulate(ctx context.Context, d *tallyState, seat uint32, h
 }
 
 // recheck finds a report by its hash, and checks it as that of this seat and tally.
-func (w *Worker) recheck(ctx context.Context, d *tallyState, seat uint32, hash blobs.Hash) ([]byte, *tally.Report, error) {
+func (w *Worker) recheck(ctx context.Context, d *tallyState, seat uint32, hash blobs.Hash, depth depth) ([]byte, *tally.Report, error) {
 	blob, err := w.Blobs.Find(ctx, blobs.Evidence(d.id, hash[:]))
 	if err != nil {
 		return nil, nil, err
@@ -183,6 +183,6 @@ func (w *Worker) recheck(ctx context.Context, d *tallyState, seat uint32, hash b
 	if a.form.Tally.Number != d.number || a.seat() != seat {
 		return nil, nil, errors.New("the ledger names a report from another seat or tally")
 	}
-	report, err := w.checkReport(ctx, a)
+	report, err := w.checkReport(ctx, a, depth)
 	return blob, report, err
 }

@@ -80,6 +80,8 @@ func (t *task) proveFor(ctx context.Context, form *ledger.Form, m *proving.Model
 	if t.moveTo(t.laneForProof(work.Commit.Total() + work.Prove.Total())) {
 		return nil, kept, errChangedLane
 	}
+	t.scheduler.proofs.Add(1)
+	defer t.scheduler.proofs.Add(-1)
 	var results *proving.Results
 	err = t.onCores(ctx, "commit_results", work.Commit, func(ctx context.Context, cores int) (err error) {
 		results, err = t.set.integers.Commit(ctx, form, m, cores)

@@ -1,6 +1,7 @@
 package hospital
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -43,6 +44,8 @@ type scheduler struct {
 	modelMemory, admission, outbox semaphore
 	// A run spends part of its time waiting for a child, so proofs have turns of their own and fill those gaps.
 	cores, provers semaphore
+	// proofs counts the proofs of inference that are under way, with those that wait for cores or a coin.
+	proofs atomic.Int32
 	// A task in the long or the overrun lane holds the lane in place of model memory, so that however
 	// many of them wait, there is room for ordinary ones. Long proofs and long runs do not wait for each other.
 	longLane, longProofLane, overrunLane semaphore
@@ -152,9 +155,13 @@ func (s *scheduler) isLongProof(work time.Duration) bool {
 }
 
 // queueToProveInference asks for cores for one step of a proof that is not long. It makes do with few.
+//
+// Part of a proof runs on one core while its others stand idle. So each takes no more than an even share
+// among the proofs under way: all the cores when it is alone, and one in a rush.
 func (s *scheduler) queueToProveInference(t turn, work time.Duration) *permit {
 	fewest := ceilDiv(s.cores.capacity, maxRuns)
-	return s.cores.queue(t.due, fewest, max(fewest, ceilDiv(int(work), int(briefRun))))
+	share := s.cores.capacity / max(int(s.proofs.Load()), 1)
+	return s.cores.queue(t.due, fewest, max(fewest, min(share, ceilDiv(int(work), int(briefRun)))))
 }
 
 // queueToProve asks for a turn at making a proof.

@@ -163,7 +163,10 @@ func (r *run) play(ctx context.Context, c *local.Consortium, models []modelFile)
 		return nil, nil, err
 	}
 	clientCPU := meter.OwnCPU() - cpuBefore
-	r.say("the clock has stopped; reading everything back from the ledger")
+	// The comparison in the clear can take many minutes, and nothing in it changes the waits.
+	var early Report
+	early.measureWaits(d.plan, h)
+	r.say("the clock has stopped, with waits of p50 %s and p99 %s; reading everything back from the ledger", early.WaitP50.show(2, " s"), early.WaitP99.show(2, " s"))
 	statuses, err := r.announce(ctx, player.Notice{Stage: player.Stopped})
 	if err != nil {
 		return nil, nil, err

@@ -41,7 +41,7 @@ func (a *auditor) inferenceClaim(published []*wire.Tally) string {
 	if proved == 0 {
 		return ""
 	}
-	return fmt.Sprintf("; inference is proved for %d, of which this audit had the models to check %d, and a quorum checked the rest", proved, held)
+	return fmt.Sprintf("; inference is proved for %d, of which this audit had the models to check %d, and a quorum vouched for the rest", proved, held)
 }
 
 // checkInference checks a report's proof of inference, or returns errNoModel.

@@ -54,7 +54,7 @@ func (c *check) inference() (string, error) {
 	if sampling := c.Tally.Sampling; ledger.IsSampled(sampling) {
 		claim = fmt.Sprintf("that its counts are the totals of results to which it had committed, and that those are the model's on a sample of one record in %d, drawn by the members' coin", sampling.Stride)
 	}
-	quorumsWord := "a quorum of members checked each hospital's proof " + claim + ". "
+	quorumsWord := "a quorum of members vouched for each hospital's proof " + claim + ". "
 	switch err := cmp.Or(c.inferences.err, cmp.Or(c.inferences.flaws...)); {
 	case err != nil:
 		return "", err

@@ -90,3 +90,4 @@ Figures are those of the day on which an entry was written. Start with the first
 | [2027-01-04-attack-from-outside.md](2027-01-04-attack-from-outside.md) | a second attack from the documents: small files with large circuits, proofs that would not yield, and two scores read two ways |
 | [2027-01-04-archive.md](2027-01-04-archive.md) | the archive for closed challenges, and a start and a lost disk at 100,000 scores |
 | [2027-01-04-tables.md](2027-01-04-tables.md) | missing values and text categories, proved with no change to the proof |
+| [2027-01-04-privacy-review.md](2027-01-04-privacy-review.md) | a hostile reading of the privacy promise: an overrun that skipped the budget, and the same patients under new ids |

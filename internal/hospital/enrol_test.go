@@ -2,7 +2,9 @@ package hospital
 
 import (
 	"bytes"
+	"fmt"
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -55,6 +57,24 @@ func TestJudge(t *testing.T) {
 				wantError(t, st.problem, c.want[i])
 			}
 		})
+	}
+}
+
+func TestTheSamePatientsUnderNewIDsAreWarnedOf(t *testing.T) {
+	export := func(prefix string, first int) *standing {
+		file := "id,x,y\n"
+		for i := range 50 {
+			file += fmt.Sprintf("%s%d,%d,well\n", prefix, i, first+i)
+		}
+		path := writeFile(t, prefix+".csv", file)
+		set := must(loadRecordSet(t.Context(), path, ledger.TestPanel(prefix), testSpec(prefix), testKey, testConsortium, 1))
+		return &standing{set: set, listing: listing{path: path}}
+	}
+	first, renamed, apart := export("first", 0), export("second", 0), export("third", 50)
+	var e Exposure
+	e.describeLookAlikes(first, []*standing{first, renamed, apart, {}})
+	if len(e.Warnings) != 1 || !strings.Contains(e.Warnings[0], "50 records have the same features as records of "+renamed.path) {
+		t.Errorf("the warnings are %q", e.Warnings)
 	}
 }
 

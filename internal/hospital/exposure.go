@@ -78,8 +78,8 @@ func (e *Exposure) say(warn bool, format string, args ...any) {
 	}
 }
 
-// exposure assesses a test set whose records have been read.
-func (s *site) exposure(ctx context.Context, st *standing) (*Exposure, error) {
+// exposure assesses a test set whose records have been read, among all the hospital's sets.
+func (s *site) exposure(ctx context.Context, st *standing, all []*standing) (*Exposure, error) {
 	view, err := s.read(ctx, &wire.Query{About: &wire.Query_Challenge{Challenge: st.challenge}})
 	if err != nil {
 		return nil, err
@@ -101,6 +101,7 @@ func (s *site) exposure(ctx context.Context, st *standing) (*Exposure, error) {
 		runtime.KeepAlive(st.set)
 	}
 	e.describeFeatures(err)
+	e.describeLookAlikes(st, all)
 	e.describeCohort(s.name, uint64(st.set.records.Len()), panel, int(spec.MinHospitals))
 	if st.withoutFinal && ledger.HasFinal(spec) {
 		e.say(true, "the challenge has a final, and the settings list no final_records, which cannot be added once it has opened")
@@ -124,6 +125,21 @@ func (e *Exposure) describeFeatures(trouble error) {
 		}
 		e.say(true, "the features can be told from the public sample's (AUROC %.2f), by %s; %s. Check those columns' units, rounding and stand-ins for missing values",
 			d.AUROC, columns, risk)
+	}
+}
+
+// describeLookAlikes warns of patients who seem to be in another set too. Ids that were made up afresh
+// for each file would hide them from the check that refuses an overlap.
+func (e *Exposure) describeLookAlikes(st *standing, all []*standing) {
+	defer runtime.KeepAlive(all)
+	for _, other := range all {
+		if other == st || other.set == nil {
+			continue
+		}
+		if n := records.LookAlikes(st.set.records, other.set.records); n > 0 {
+			e.say(true, "%d records have the same features as records of %s, which is more than chance explains; a patient who is in both sets "+
+				"spends both privacy budgets, so keep each patient to one set, with the same id in every file", n, other.path)
+		}
 	}
 }
 
@@ -193,7 +209,7 @@ func Assess(ctx context.Context, cfg *Config) (exposures []*Exposure, _ error) {
 		if st.set == nil || !st.isScored() {
 			continue
 		}
-		exposure, err := s.exposure(ctx, st)
+		exposure, err := s.exposure(ctx, st, standings)
 		if err != nil {
 			return nil, err
 		}

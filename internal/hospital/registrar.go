@@ -53,7 +53,7 @@ func (r *registrar) settle(ctx context.Context, challenges []Challenge, seen fun
 			return standings, r.postPolicies(ctx, standings)
 		}
 		if current {
-			tried[next.panel] = r.enrol(ctx, next)
+			tried[next.panel] = r.enrol(ctx, next, standings)
 		}
 		if err := r.catchUp(ctx); err != nil {
 			return nil, err
@@ -77,13 +77,13 @@ func nextToEnrol(standings []*standing, tried map[string]error) (next *standing)
 	return next
 }
 
-func (r *registrar) enrol(ctx context.Context, st *standing) error {
+func (r *registrar) enrol(ctx context.Context, st *standing, all []*standing) error {
 	var revision uint32
 	if st.enrolment != nil {
 		revision = st.enrolment.Revision + 1
 	}
 	if st.isScored() && !st.set.matches(st.enrolment) {
-		exposure, err := r.exposure(ctx, st)
+		exposure, err := r.exposure(ctx, st, all)
 		if err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package records
 import (
 	"crypto/sha256"
 	"fmt"
+	"math"
 	"slices"
 )
 
@@ -15,9 +16,7 @@ import (
 func Overlap(a, b *Set) int {
 	keyA, keyB := a.idKey, b.idKey
 	if a.IDs == nil || b.IDs == nil {
-		shared := slices.DeleteFunc(slices.Clone(a.Schema.Features), func(name string) bool {
-			return !slices.Contains(b.Schema.Features, name)
-		})
+		shared := sharedFeatures(a, b)
 		if len(shared) == 0 {
 			return 0
 		}
@@ -34,6 +33,53 @@ func Overlap(a, b *Set) int {
 		}
 	}
 	return count
+}
+
+// LookAlikes returns how many records of a and b agree in every shared feature, whatever their ids, or 0 if chance
+// could explain that many. It finds the same patients under new ids, which [Overlap] takes for different ones.
+//
+// It counts only rows that are unique in their own set. If the sets hold different patients, the number of those to
+// expect is at most twice the geometric mean of how many rows occur exactly twice in each, however coarse the columns.
+func LookAlikes(a, b *Set) int {
+	shared := sharedFeatures(a, b)
+	if len(shared) == 0 {
+		return 0
+	}
+	inA, twiceInA := a.countRows(shared)
+	inB, twiceInB := b.countRows(shared)
+	alike := 0
+	for key, n := range inA {
+		if n == 1 && inB[key] == 1 {
+			alike++
+		}
+	}
+	// Doubling that bound, and adding to each count, leaves room for luck in small sets.
+	const slack = 5
+	if float64(alike) <= 4*math.Sqrt(float64(twiceInA+slack)*float64(twiceInB+slack)) {
+		return 0
+	}
+	return alike
+}
+
+// countRows returns how often each combination of the named features occurs, and how many occur exactly twice.
+func (s *Set) countRows(names []string) (counts map[recordKey]int, twice int) {
+	counts = make(map[recordKey]int, s.Len())
+	key := s.featureKey(names)
+	for i := range s.Len() {
+		counts[key(i)]++
+	}
+	for _, n := range counts {
+		if n == 2 {
+			twice++
+		}
+	}
+	return counts, twice
+}
+
+func sharedFeatures(a, b *Set) []string {
+	return slices.DeleteFunc(slices.Clone(a.Schema.Features), func(name string) bool {
+		return !slices.Contains(b.Schema.Features, name)
+	})
 }
 
 // CheckIDs refuses a set in which two rows have the same id. Intervals and the privacy

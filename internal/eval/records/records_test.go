@@ -228,6 +228,29 @@ func TestCommitmentBindsEverything(t *testing.T) {
 	}
 }
 
+func TestLookAlikesAreMoreThanChanceExplains(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	draw := func(size, values int) *Set {
+		s := &Set{Schema: Schema{Features: []string{"x"}}, Labels: make([]int, size)}
+		for range size {
+			s.Features = append(s.Features, float32(random.IntN(values)))
+		}
+		return s
+	}
+	for _, values := range []int{2, 100, 1000, 10_000, 100_000, 1 << 24} {
+		for _, size := range []int{30, 1000, 10_000} {
+			if n := LookAlikes(draw(size, values), draw(1000, values)); n != 0 {
+				t.Errorf("%d and 1000 different patients with %d values have %d look-alikes", size, values, n)
+			}
+		}
+	}
+	a, b := draw(1000, 1<<24), draw(1000, 1<<24)
+	copy(b.Features, a.Features[:100])
+	if n := LookAlikes(a, b); n != 100 {
+		t.Errorf("100 patients in both sets gave %d look-alikes", n)
+	}
+}
+
 func TestOverlap(t *testing.T) {
 	a := &Set{Schema: Schema{Features: []string{"x", "y"}}, Features: []float32{1, 2, 3, 4}, IDs: []string{"p", "q"}}
 	for name, c := range map[string]struct {

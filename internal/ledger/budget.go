@@ -82,8 +82,9 @@ func (v *View) Account(panel string) (_ *wire.Account, err error) {
 	return accounts.edit(v, panel), nil
 }
 
+// unreserved never wraps around, so that a bug which overspent a budget would not also make it endless.
 func unreserved(noise *wire.Noise, account *wire.Account) uint64 {
-	return noise.Budget - account.GetSpent() - account.GetReserved()
+	return noise.Budget - min(account.GetSpent()+account.GetReserved(), noise.Budget)
 }
 
 // ScoresUsed returns how many submissions a team has had saved in a challenge with noise.

@@ -223,7 +223,7 @@ func (e *retriedFetches) want(ctx context.Context, wanted map[string]retriedFetc
 			e.slots.Release(1)
 			e.mu.Lock()
 			defer e.mu.Unlock()
-			state.running, state.due = false, time.Now().Add(resendAfter<<min(state.failures, 3))
+			state.running, state.due = false, time.Now().Add(wait.Backoff(state.failures, 2*resendAfter, 8*resendAfter))
 			if err != nil {
 				state.failures++
 				failed(err)

@@ -69,7 +69,7 @@ class Fitted:
             raise ConversionError(f"cannot convert the model ({why}). Use standard steps, {_BY_HAND}") from error
         if not self._is_plain:
             _splits.keep_missing(_last_step(self._numeric), model)
-            _graph.drop_final_one(model)
+        _graph.drop_final_one(model)
         _trees.keep_ties(model)
         _graph.feed(model, list(self._inputs.values()), self._width)
         if len(self._shape) > 1:

@@ -64,18 +64,22 @@ type Connection struct {
 
 func (r *Remote) open() (_ *Connection, err error) {
 	c := new(Connection)
-	if c.Founding, err = identity.ReadTrust(r.TrustFile); err != nil {
+	c.Founding, err = identity.ReadTrust(r.TrustFile)
+	if err != nil {
 		return nil, err
 	}
-	if c.Founding, err = ResumeTrust(c.Founding); err != nil {
+	c.Founding, err = ResumeTrust(c.Founding)
+	if err != nil {
 		return nil, err
 	}
 	if r.KeyFile != "" {
-		if c.Key, err = identity.ReadKey(r.KeyFile); err != nil {
+		c.Key, err = identity.ReadKey(r.KeyFile)
+		if err != nil {
 			return nil, err
 		}
 	}
-	if c.Client, err = client.New(c.Founding, c.Key, r.Routes); err != nil {
+	c.Client, err = client.New(c.Founding, c.Key, r.Routes)
+	if err != nil {
 		return nil, err
 	}
 	return c, nil

@@ -114,7 +114,8 @@ func judge[R, T any](r reply[R], check func(R) (T, error)) (value T, err error) 
 	if r.err != nil {
 		return value, r.err
 	}
-	if value, err = check(r.answer); err == nil {
+	value, err = check(r.answer)
+	if err == nil {
 		return value, nil
 	}
 	// Asking on would not help if more than f members say this, so it counts as a refusal.
@@ -161,7 +162,8 @@ func (q *poll) note(m *member, err error) (refused bool) {
 		q.busy[m] = time.Now().Add(rest + longestDelay)
 	}
 	q.failures[m] = err
-	if _, refused = err.(*wire.Refusal); !refused {
+	_, refused = err.(*wire.Refusal)
+	if !refused {
 		m.fail(err)
 	}
 	return refused
@@ -201,10 +203,12 @@ func (q *poll) refusal() *wire.Refusal {
 			continue
 		}
 		w := words{reason{refusal.Reason, refusal.Day}, refusal.Message}
-		if byWords[w]++; byWords[w] > q.faulty {
+		byWords[w]++
+		if byWords[w] > q.faulty {
 			return refusal
 		}
-		if byReason[w.reason]++; byReason[w.reason] > q.faulty {
+		byReason[w.reason]++
+		if byReason[w.reason] > q.faulty {
 			agreed = &wire.Refusal{Reason: w.Reason, Day: w.day, Message: fmt.Sprintf("the members refuse this as %v, but differ on why; try again later", w.Reason)}
 		}
 	}

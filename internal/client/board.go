@@ -93,7 +93,8 @@ func (c *Client) fetchRows(ctx context.Context, m *member, challenge string, fin
 		if err != nil {
 			return nil, err
 		}
-		if fetched.view, err = c.view(page.StateProof, aboutChallenge(challenge), minHeight); err != nil {
+		fetched.view, err = c.view(page.StateProof, aboutChallenge(challenge), minHeight)
+		if err != nil {
 			return nil, falseAnswer(err)
 		}
 		if _, err := fetched.view.Challenge(challenge); err != nil {

@@ -200,7 +200,8 @@ func (c *Client) Consortium(ctx context.Context) (*ledger.View, error) {
 func (c *Client) Challenge(ctx context.Context, name string) (*wire.Challenge, *wire.Panel, error) {
 	var panel *wire.Panel
 	challenge, err := lookUp(ctx, c, aboutChallenge(name), func(v *ledger.View) (challenge *wire.Challenge, err error) {
-		if challenge, err = v.Challenge(name); err == nil {
+		challenge, err = v.Challenge(name)
+		if err == nil {
 			panel, err = v.Panel(ledger.TestPanel(name))
 		}
 		return challenge, err

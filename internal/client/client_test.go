@@ -299,7 +299,8 @@ func (s *scene) testSubmit(t *testing.T) {
 	model := 3
 	submit := func(name string, cl *client.Client) {
 		status, err := cl.Submit(s.ctx, s.team, challenge, s.model(model), "")
-		if model++; err != nil || status.QuotaLeft != ledger.DailyQuota-model && status.QuotaResets.Equal(s.first.QuotaResets) {
+		model++
+		if err != nil || status.QuotaLeft != ledger.DailyQuota-model && status.QuotaResets.Equal(s.first.QuotaResets) {
 			t.Fatalf("%s: got %+v, %v", name, status, err)
 		}
 		must(s.Client.Status(s.ctx, status.ID))

@@ -44,7 +44,8 @@ func (c *Client) receipt(ctx context.Context, id []byte, reports func(*wire.Tall
 		func(ctx context.Context, m *member) (*wire.Blob, error) { return m.api.GetReceipt(ctx, request) },
 		func(blob *wire.Blob) (_ *Receipt, err error) {
 			if !short {
-				if blob.Data, err = c.withReports(blob.Data, id, reports); err != nil {
+				blob.Data, err = c.withReports(blob.Data, id, reports)
+				if err != nil {
 					return nil, err
 				}
 			}
@@ -118,7 +119,8 @@ func (c *Client) pageOfReports(ctx context.Context, tally uint64, from int, hash
 			// Pages end at a known size, so that a liar cannot dole the reports out one by one.
 			size := 0
 			for i, report := range page.Reports {
-				if size += len(report); i >= len(hashes) || !bytes.Equal(wire.Hash(report), hashes[i]) {
+				size += len(report)
+				if i >= len(hashes) || !bytes.Equal(wire.Hash(report), hashes[i]) {
 					return nil, errors.New("a report is not the one that the ledger sealed")
 				}
 			}

@@ -20,13 +20,16 @@ type Final struct {
 func (c *Client) Final(ctx context.Context, challenge string) (*Final, error) {
 	return lookUp(ctx, c, aboutChallenge(challenge), func(v *ledger.View) (_ *Final, err error) {
 		f := new(Final)
-		if f.Final, err = v.Final(challenge); err != nil {
+		f.Final, err = v.Final(challenge)
+		if err != nil {
 			return nil, err
 		}
-		if f.Challenge, err = v.Challenge(challenge); err != nil {
+		f.Challenge, err = v.Challenge(challenge)
+		if err != nil {
 			return nil, err
 		}
-		if f.Panel, err = v.Panel(ledger.FinalPanel(challenge)); err != nil {
+		f.Panel, err = v.Panel(ledger.FinalPanel(challenge))
+		if err != nil {
 			return nil, err
 		}
 		end, err := v.Board(ledger.FinalPanel(challenge))

@@ -99,14 +99,16 @@ func hearingFirst(t *testing.T, c *local.Consortium, liar front) *client.Client 
 	first := front{
 		before: func(ctx context.Context, request proto.Message) (err error) {
 			if liar.before != nil {
-				if err = liar.before(ctx, request); err != nil {
+				err = liar.before(ctx, request)
+				if err != nil {
 					speak()
 				}
 			}
 			return err
 		},
 		after: func(answer proto.Message) {
-			if speak(); liar.after != nil {
+			speak()
+			if liar.after != nil {
 				liar.after(answer)
 			}
 		},

@@ -43,14 +43,16 @@ func (c *Client) SampleRecords(ctx context.Context, spec *wire.ChallengeSpec) (*
 	cache, err := os.UserCacheDir()
 	folder := filepath.Join(cache, "tallyboard")
 	if err != nil || os.MkdirAll(folder, 0o700) != nil {
-		if folder, err = os.MkdirTemp("", "tallyboard"); err != nil {
+		folder, err = os.MkdirTemp("", "tallyboard")
+		if err != nil {
 			return nil, err
 		}
 		defer os.RemoveAll(folder)
 	}
 	path := filepath.Join(folder, hex.EncodeToString(spec.Sample.GetHash())+filepath.Ext(spec.Sample.GetName()))
 	if file, err := os.ReadFile(path); err != nil || !bytes.Equal(wire.Hash(file), spec.Sample.GetHash()) {
-		if file, err = c.Sample(ctx, spec); err != nil {
+		file, err = c.Sample(ctx, spec)
+		if err != nil {
 			return nil, err
 		}
 		if err := durable.WriteFile(path, file, 0o600); err != nil {

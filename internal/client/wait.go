@@ -65,7 +65,8 @@ func (c *Client) WaitPublished(ctx context.Context, id []byte, progress func(*St
 		if status == nil {
 			// A stream may lag, so its word that nothing is saved needs a second opinion.
 			var err error
-			if status, err = c.Status(ctx, id); err != nil {
+			status, err = c.Status(ctx, id)
+			if err != nil {
 				return nil, err
 			}
 		}

@@ -59,7 +59,8 @@ func loadRecordSet(ctx context.Context, path, panel string, spec *wire.Challenge
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, explainThin(err, spec))
 	}
-	if s.statement, err = ledger.EnrolmentStatement(consortium, panel, spec, &wire.Enrolment{Key: key.Public(), Commitment: s.commitment, Records: size}); err != nil {
+	s.statement, err = ledger.EnrolmentStatement(consortium, panel, spec, &wire.Enrolment{Key: key.Public(), Commitment: s.commitment, Records: size})
+	if err != nil {
 		return nil, err
 	}
 	values := loaded.Features

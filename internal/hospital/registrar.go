@@ -139,7 +139,8 @@ func (r *registrar) survey(ctx context.Context, listed []listing) ([]*standing, 
 		view := self
 		i := slices.IndexFunc(standings, func(st *standing) bool { return st.panel == l.panel })
 		if i < 0 {
-			if view, err = r.read(ctx, &wire.Query{About: &wire.Query_Challenge{Challenge: l.challenge}}); err != nil {
+			view, err = r.read(ctx, &wire.Query{About: &wire.Query_Challenge{Challenge: l.challenge}})
+			if err != nil {
 				return nil, err
 			}
 			i, standings = len(standings), append(standings, new(standing))

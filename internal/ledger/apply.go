@@ -16,7 +16,7 @@ const (
 	// MaxEntryBytes bounds one signed entry.
 	MaxEntryBytes = 256 << 10
 	// maxBlockMs is the most that one block adds to any timer. An outage of the ledger then
-	// costs nobody more than one slow block does (rule 5).
+	// costs nobody more than one slow block does (the rule on absence).
 	maxBlockMs = 500
 )
 
@@ -26,7 +26,7 @@ type Outcome struct {
 	Roster     *wire.Roster
 	Writes     []merkle.Write // for the store
 	Verdicts   []error        // for each entry, nil or a wire.Refusal
-	// Histories holds, for each tally that rule 6 sealed, what its panel remembered just afterwards.
+	// Histories holds, for each tally that the rule against subtraction sealed, what its panel remembered just afterwards.
 	// The state shows that only after a block's last seal, and the audit needs it for every one.
 	Histories map[uint64]cohort.History
 }

@@ -14,7 +14,7 @@ const maxBacklog = maxSeats
 // MotionID names a motion. Members who approve the same bytes approve the same motion.
 func MotionID(motion *wire.Motion) []byte { return wire.Digest("motion", wire.Encode(motion)) }
 
-// ApprovalsNeeded returns how many of a roster's members a motion takes (rule 11). With f+1, an
+// ApprovalsNeeded returns how many of a roster's members a motion takes (the authentication rule). With f+1, an
 // honest member has looked at each hospital: made-up ones would defeat K.
 func ApprovalsNeeded(roster *wire.Roster, motion *wire.Motion) int {
 	if motion.GetChangeRoster() != nil || motion.GetSwitchRules() != nil {

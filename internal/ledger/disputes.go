@@ -53,7 +53,8 @@ func (s *step) disputing(member uint32, ref *wire.ShareRef) (disputed, room bool
 		if d.Accused != ref.Member || Lapsed(d, s.at) {
 			continue
 		}
-		if disputed = disputed || d.Tally == ref.Tally && bytes.Equal(d.Evidence, ref.Hash); d.Accuser == member {
+		disputed = disputed || d.Tally == ref.Tally && bytes.Equal(d.Evidence, ref.Hash)
+		if d.Accuser == member {
 			open++
 		}
 	}

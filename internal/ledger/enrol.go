@@ -45,7 +45,7 @@ func recordsOn(panel *wire.Panel) (total uint64) {
 	return total
 }
 
-// enrol ties a hospital to its records and their class counts (rule 8).
+// enrol ties a hospital to its records and their class counts (the rule on test sets).
 func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 	panel, err := s.Panel(enrol.Panel)
 	if err != nil {
@@ -86,7 +86,8 @@ func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 	if err := checkFeatureCommitments(enrol, challenge.Spec); err != nil {
 		return err
 	}
-	if e.Anchors, err = s.checkClassCounts(enrol, challenge, e); err != nil {
+	e.Anchors, err = s.checkClassCounts(enrol, challenge, e)
+	if err != nil {
 		return err
 	}
 

@@ -134,7 +134,7 @@ func (s *step) checkNewFinalSeat(hospital *wire.Hospital, challenge *wire.Challe
 	return nil
 }
 
-// beginFinal starts a tally for each entrant. It takes no quota, and a quorum holds the models already (rule 3).
+// beginFinal starts a tally for each entrant. It takes no quota, and a quorum holds the models already (the durability rule).
 func (s *step) beginFinal(spec *wire.ChallengeSpec) {
 	final := finals.edit(s.View, spec.Name)
 	for _, team := range final.Teams {

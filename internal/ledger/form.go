@@ -28,13 +28,15 @@ type Form struct {
 func (v *View) Form(t *wire.Tally, hospital string) (_ *Form, err error) {
 	defer catch(&err)
 	f := &Form{Consortium: v.at.Consortium, Tally: t, Job: v.jobOf(t), Spec: v.specOf(t.Panel)}
-	if f.Enrolment, err = v.Enrolment(t.Panel, hospital); err != nil {
+	f.Enrolment, err = v.Enrolment(t.Panel, hospital)
+	if err != nil {
 		return nil, err
 	}
 	if f.Enrolment.KeyEpoch != v.keyEpochOf(t) {
 		return nil, wire.Refuse(wire.Reason_REASON_NOT_OPEN, "%s enrolled under an earlier key, and must enrol again", hospital)
 	}
-	if f.Key, err = v.Key(v.keyEpochOf(t)); err != nil {
+	f.Key, err = v.Key(v.keyEpochOf(t))
+	if err != nil {
 		return nil, err
 	}
 	f.sharings = keys.must(v, numberID(v.keyEpochOf(t)))

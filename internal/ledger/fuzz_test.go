@@ -160,11 +160,13 @@ func checkBlock(t *testing.T, c *ledgertest.Consortium, timeMs int64, entries []
 func checkComesToRest(t *testing.T, c *ledgertest.Consortium) {
 	for range 60 { // 30 s, which outlasts every timer here
 		root := c.At.Root
-		if c.BlockAt(c.At.TimeMs+500, c.NextProposer()); !bytes.Equal(root, c.At.Root) {
+		c.BlockAt(c.At.TimeMs+500, c.NextProposer())
+		if !bytes.Equal(root, c.At.Root) {
 			continue
 		}
 		for range c.Everyone() {
-			if c.BlockAt(c.At.TimeMs+3_600_000, c.NextProposer()); !bytes.Equal(root, c.At.Root) {
+			c.BlockAt(c.At.TimeMs+3_600_000, c.NextProposer())
+			if !bytes.Equal(root, c.At.Root) {
 				t.Fatal("the ledger stopped with a timer still to run, and consensus would make no more blocks")
 			}
 		}
@@ -244,7 +246,8 @@ type failingStore struct {
 }
 
 func (s *failingStore) Get(key []byte) ([]byte, error) {
-	if s.n--; s.n == -1 {
+	s.n--
+	if s.n == -1 {
 		return nil, fmt.Errorf("the disk failed at %q", key)
 	}
 	return s.Store.Get(key)

@@ -133,7 +133,7 @@ func provingMs(spec *wire.ChallengeSpec, t *wire.Tally, records uint64) uint32 {
 	return uint32(min(2*uint64(t.Proof.GetCost())*ProvedRecords(spec, t.Sampling, records)/1e6, maxTimerMs))
 }
 
-// graceMs is what a hospital's stall time grows by (rule 5). A proof for one panel keeps it from all,
+// graceMs is what a hospital's stall time grows by (the rule on absence). A proof for one panel keeps it from all,
 // but only while it is awaited: a tally that is held can be owed for good.
 func graceMs(awaited []*wire.Duty) (longest uint32) {
 	for _, duty := range awaited {

@@ -15,7 +15,8 @@ import (
 
 func provingSpec(c *ledgertest.Consortium, name string, setting wire.Inference) *wire.ChallengeSpec {
 	spec := c.Spec(name)
-	if spec.Inference = setting; setting != wire.Inference_INFERENCE_OFF {
+	spec.Inference = setting
+	if setting != wire.Inference_INFERENCE_OFF {
 		spec.Scales, spec.MaxProofCost = []*wire.Scale{{High: 100}}, 2_000_000
 	}
 	return spec

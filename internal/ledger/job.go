@@ -12,7 +12,7 @@ import (
 const DailyJobs = 5
 
 // TrainingPanel returns the name of the panel that holds a challenge's training sets. It has its
-// own cells, so K and rule 6 hold over all the rounds of all its jobs.
+// own cells, so K and the rule against subtraction hold over all the rounds of all its jobs.
 func TrainingPanel(challenge string) string { return pairID(challenge, "training") }
 
 func panelOf(job *wire.Job) string { return TrainingPanel(job.Spec.Challenge) }

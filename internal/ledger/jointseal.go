@@ -9,7 +9,7 @@ import (
 )
 
 // A final has one cohort, for good: the hospitals that reported on every finalist. So its scores can be
-// ranked together, and no difference of them covers fewer hospitals (rule 6).
+// ranked together, and no difference of them covers fewer hospitals (the rule against subtraction).
 //
 // A finalist that hospitals cannot finish would shrink that cohort, or leave none. It is postponed, and not
 // thrown out, since they may be lying: it is sealed over the same cohort if that ever reports on it.
@@ -29,7 +29,8 @@ func (s *step) sealFinal(panel string, awaited map[uint64]bool) {
 	for _, t := range finalists {
 		progress := progresses.edit(s.View, numberID(t.Number))
 		missing := func(seat uint32) bool { return Counted(progress, seat) == nil }
-		if progress.Held = final.Sealed == nil || slices.ContainsFunc(final.Cohort, missing); progress.Held {
+		progress.Held = final.Sealed == nil || slices.ContainsFunc(final.Cohort, missing)
+		if progress.Held {
 			s.releaseUnasked(t)
 			s.ask(t)
 		} else {

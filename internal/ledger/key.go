@@ -66,7 +66,8 @@ func (v *View) KeyHistory(epoch, sharing uint32) (history []*wire.Ceremony, err 
 		return nil, err
 	}
 	for _, number := range stored.Sharings {
-		if history = append(history, ceremonies.must(v, numberID(number))); number == sharing {
+		history = append(history, ceremonies.must(v, numberID(number)))
+		if number == sharing {
 			return history, nil
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// roundLimitMs is how long a round of key generation waits for the last members (rule 2).
+// roundLimitMs is how long a round of key generation waits for the last members (the no-dealer rule).
 const roundLimitMs = 10_000
 
 // Ceremony returns the record of a key generation, checked again from its start.
@@ -38,7 +38,8 @@ func (v *View) beginCeremony(roster *wire.Roster, keyEpoch uint32) (err error) {
 		config.Members = append(config.Members, dkg.Member{ID: member.Id, DealKey: dkg.DealKey(member.Card.DealKey)})
 	}
 	if keyEpoch <= roster.KeyEpoch {
-		if config.Previous, err = v.Key(keyEpoch); err != nil {
+		config.Previous, err = v.Key(keyEpoch)
+		if err != nil {
 			return err
 		}
 	}
@@ -114,8 +115,10 @@ func (s *step) timeCeremony() {
 }
 
 func (s *step) ceremony(number uint32) (ceremony *dkg.Ceremony, err error) {
-	if ceremony = s.parsedCeremonies[number]; ceremony == nil {
-		if ceremony, err = s.Ceremony(number); err == nil {
+	ceremony = s.parsedCeremonies[number]
+	if ceremony == nil {
+		ceremony, err = s.Ceremony(number)
+		if err == nil {
 			s.parsedCeremonies[number] = ceremony
 		}
 	}
@@ -142,7 +145,8 @@ func (s *step) advanceCeremony(number uint32, change func(*dkg.Ceremony) error) 
 	}
 	switch now := ceremony.Round(); {
 	case round == dkg.Finished:
-		if s.noteStranded(stored.KeyEpoch); s.agenda.Ceremony == 0 {
+		s.noteStranded(stored.KeyEpoch)
+		if s.agenda.Ceremony == 0 {
 			s.nextCeremony()
 		}
 	case now == dkg.Finished:

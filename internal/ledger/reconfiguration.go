@@ -14,7 +14,7 @@ import (
 //  1. A quorum approves it. Until step 3 begins, a quorum can overrule it with another.
 //  2. Each key in use is reshared to the next roster.
 //  3. A quorum signs the handover, and that block switches the roster and every sharing at once.
-//  4. The new roster generates a key for the challenges that have not opened (rule 2).
+//  4. The new roster generates a key for the challenges that have not opened (the no-dealer rule).
 
 // Reconfiguration returns the change of roster under way, or nil.
 func (v *View) Reconfiguration() (_ *wire.Reconfiguration, err error) {
@@ -94,7 +94,8 @@ func (s *step) advanceReconfiguration(reconfiguration *wire.Reconfiguration) {
 	for _, number := range reconfiguration.Reshared {
 		remove(&epochs, ceremonies.must(s.View, numberID(number)).KeyEpoch)
 	}
-	if reconfiguration.Ready = len(epochs) == 0; !reconfiguration.Ready {
+	reconfiguration.Ready = len(epochs) == 0
+	if !reconfiguration.Ready {
 		rethrow(s.beginCeremony(s.successor(reconfiguration), epochs[0]))
 	}
 }
@@ -143,7 +144,7 @@ func (s *step) handOver() {
 }
 
 // forget takes a retired member's word out of every count that is still open. Its disk no longer
-// holds anything for us (rule 3), and with the newcomer it could make f+1 liars.
+// holds anything for us (the durability rule), and with the newcomer it could make f+1 liars.
 func (s *step) forget(member uint32) {
 	s.agenda.Offers = slices.DeleteFunc(s.agenda.Offers, func(offer *wire.Offer) bool {
 		if i := slices.Index(offer.Vouchers, member); i >= 0 {

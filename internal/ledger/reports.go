@@ -84,7 +84,7 @@ func (s *step) locate(ref *wire.ReportRef) (*wire.Tally, *wire.Hospital, *wire.D
 }
 
 // vouchReport counts a member's word that it has checked and synced a report. A restored hospital
-// may sign a second good one, which is no lie: the first to reach a quorum counts (rule 3).
+// may sign a second good one, which is no lie: the first to reach a quorum counts (the durability rule).
 func (s *step) vouchReport(member uint32, ref *wire.ReportRef) bool {
 	t, hospital, duty := s.locate(ref)
 	if t == nil {

@@ -81,7 +81,7 @@ func (s *step) considerNewTeamKey(party *wire.Party, r *wire.Revocation) (func()
 }
 
 // dismiss makes a hospital absent for good, and takes its reports out of every tally that is not sealed.
-// It keeps its place in its cells, since the sums that it was in have been decrypted (rule 6).
+// It keeps its place in its cells, since the sums that it was in have been decrypted (the rule against subtraction).
 func (s *step) dismiss(hospital *wire.Hospital) {
 	hospital.Revoked = true
 	for _, duty := range hospital.Duties {

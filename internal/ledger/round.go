@@ -23,7 +23,8 @@ func CohortRecords(panel *wire.Panel, t *wire.Tally) (records []uint64) {
 // Work returns a tally, and its job if it is a round of one: all that a hospital needs to start on it.
 func (v *View) Work(number uint64) (t *wire.Tally, _ *wire.Job, err error) {
 	defer catch(&err)
-	if t, err = v.Tally(number); err != nil {
+	t, err = v.Tally(number)
+	if err != nil {
 		return nil, nil, err
 	}
 	return t, v.jobOf(t), nil

@@ -15,7 +15,7 @@ import (
 const searchWorkPerMs = cohort.MaxPatchWork / 3000
 
 // sealReady seals each tally that waits for nobody and has a safe cohort, oldest first.
-// No entry asks for a seal, so no proposer has a say in the cohort (rule 5).
+// No entry asks for a seal, so no proposer has a say in the cohort (the rule on absence).
 func (s *step) sealReady() {
 	if len(s.stirredTallies) == 0 && len(s.stirredPanels) == 0 {
 		return
@@ -90,7 +90,8 @@ func (s *step) seal(t *wire.Tally) bool {
 	if work > 0 {
 		s.agenda.NextSearchMs = s.at.TimeMs + 1 + int64(work/searchWorkPerMs)
 	}
-	if progress.Held = err != nil; progress.Held {
+	progress.Held = err != nil
+	if progress.Held {
 		// One whose report was false owes nothing now, and this tally cannot do without it.
 		// A second score is not worth a debt that the liar cannot pay, which would keep it out of every later score.
 		if t.Rescores == 0 || !s.isSpoilt(t, progress) {
@@ -128,7 +129,7 @@ func (s *step) sealOver(t *wire.Tally, seats []uint32) {
 	s.agenda.Decrypting = append(s.agenda.Decrypting, t.Number)
 }
 
-// chooseCohort applies rule 6 to the reports that count. Its error is for people, so it is
+// chooseCohort applies the rule against subtraction to the reports that count. Its error is for people, so it is
 // never stored: members that worded it differently would disagree on the state.
 func (v *View) chooseCohort(t *wire.Tally, progress *wire.Progress, mayPatch bool) (seats []int, history cohort.History, work int, err error) {
 	panel, rule, asked := panels.must(v, t.Panel), v.cohortRule(t.Panel), v.asked(t)
@@ -165,7 +166,7 @@ func (v *View) chooseCohort(t *wire.Tally, progress *wire.Progress, mayPatch boo
 }
 
 // formCell puts the hospitals that are in no cell into a new one, if that exposes none of them.
-// So latecomers join K at a time (rule 6).
+// So latecomers join K at a time (the rule against subtraction).
 func (s *step) formCell(name string) {
 	panel := panels.must(s.View, name)
 	s.stirredPanels[name] = true
@@ -200,7 +201,7 @@ func (v *View) cohortRule(panel string) cohort.Rule {
 	return rule
 }
 
-// CohortHistory returns what rule 6 remembers of a panel.
+// CohortHistory returns what the rule against subtraction remembers of a panel.
 func CohortHistory(panel *wire.Panel) cohort.History {
 	return cohort.History{
 		Cells: fromCells(panel.Cells), Patches: fromCells(panel.Patches),

@@ -34,7 +34,8 @@ func TestABlockSearchesForOnePatchAtMost(t *testing.T) {
 	for range 200 {
 		c.BlockAt(c.At.TimeMs+500, c.NextProposer())
 		before := patches
-		if patches = len(ledgertest.Must(c.View().Panel(ledger.TestPanel("sepsis"))).Patches); patches > before+1 {
+		patches = len(ledgertest.Must(c.View().Panel(ledger.TestPanel("sepsis"))).Patches)
+		if patches > before+1 {
 			t.Fatalf("one block made %d patches", patches-before)
 		}
 	}

@@ -43,7 +43,8 @@ type Status struct {
 func (v *View) Status(t *wire.Tally) (_ *Status, err error) {
 	defer catch(&err)
 	s := &Status{Tally: t, Team: teams.must(v, t.Team), Spec: v.specOf(t.Panel), Panel: panels.must(v, t.Panel)}
-	if s.Submission, err = SubmissionOf(t); err != nil {
+	s.Submission, err = SubmissionOf(t)
+	if err != nil {
 		return nil, err
 	}
 	if t.Result != nil {

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// DailyQuota is how many submissions a team can have saved in a UTC day, over all challenges (rule 9).
+	// DailyQuota is how many submissions a team can have saved in a UTC day, over all challenges (the quota rule).
 	DailyQuota = 20
 
 	dayMs           = 24 * 60 * 60 * 1000
@@ -73,10 +73,12 @@ func (v *View) CheckSubmission(signed *wire.Signed) (_ *Request, err error) {
 		return nil, err
 	}
 	r := &Request{ID: SubmissionID(v.at.Consortium, signed.Author, submission), Submission: submission}
-	if r.Team, err = v.activeTeam(signed.Author); err != nil {
+	r.Team, err = v.activeTeam(signed.Author)
+	if err != nil {
 		return nil, err
 	}
-	if r.Challenge, err = v.Challenge(submission.Challenge); err != nil {
+	r.Challenge, err = v.Challenge(submission.Challenge)
+	if err != nil {
 		return nil, err
 	}
 	if _, err := binning.New(r.Challenge.Spec, submission.Bins); err != nil {

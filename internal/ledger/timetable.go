@@ -84,7 +84,7 @@ func (s *step) keepAppointments() {
 			challenge.Closed = true
 			s.beginFinal(challenge.Spec)
 			return true
-		case s.roster.KeyIsInherited: // it opens once the new members have their own key (rule 2)
+		case s.roster.KeyIsInherited: // it opens once the new members have their own key (the no-dealer rule)
 			return false
 		}
 		s.openChallenge(challenge)
@@ -110,7 +110,7 @@ func (s *step) open(author []byte, open *wire.Open) error {
 	return nil
 }
 
-// openChallenge lets teams submit, and freezes every set of records (rule 6).
+// openChallenge lets teams submit, and freezes every set of records (the rule against subtraction).
 func (s *step) openChallenge(challenge *wire.Challenge) {
 	challenge.Open = true
 	s.formCell(TestPanel(challenge.Spec.Name))

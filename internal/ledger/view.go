@@ -135,7 +135,8 @@ func (v *View) Lie(number uint64) (*wire.Lie, error) {
 
 func (t table[T, P]) find(v *View, id, notFound string, args ...any) (m P, err error) {
 	defer catch(&err)
-	if m = t.get(v, id); m == nil {
+	m = t.get(v, id)
+	if m == nil {
 		return nil, wire.Refuse(wire.Reason_REASON_NOT_FOUND, notFound, args...)
 	}
 	return m, nil

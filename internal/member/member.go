@@ -164,7 +164,8 @@ func (m *member) run(trust *identity.Trust) error {
 }
 
 func (m *member) openReplica(db *statedb.DB, trust *identity.Trust) (err error) {
-	if m.signer, err = consensus.OpenSigner(db, m.key, trust); err != nil {
+	m.signer, err = consensus.OpenSigner(db, m.key, trust)
+	if err != nil {
 		return err
 	}
 	m.submitter = submitter.New(m.key, trust.ID, m.mesh, func(entry []byte) error { return m.recovery.Node().Offer(entry) })

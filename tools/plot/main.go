@@ -50,7 +50,8 @@ func waitsBetween(scores []byte, from, to float64) (waits []float64) {
 			Due  float64 `json:"due_s"`
 			Wait float64 `json:"wait_s"`
 		}
-		if decode(line, &score); from <= score.Due && score.Due < to {
+		decode(line, &score)
+		if from <= score.Due && score.Due < to {
 			waits = append(waits, score.Wait)
 		}
 	}

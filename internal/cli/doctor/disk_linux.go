@@ -35,7 +35,8 @@ func Disk(folder string, needs DiskNeeds) Finding {
 		return found("disk", Fail, "only %d MiB are free under %s; make room, or set data to another disk", free>>20, folder)
 	}
 	sync, err := timeSync(dir)
-	switch err = errors.Join(statErr, err); {
+	err = errors.Join(statErr, err)
+	switch {
 	case err != nil:
 		return found("disk", Fail, "cannot write to %s: %v; give it to the user that runs the node, or set data to another folder", folder, err)
 	case stat.Type == unix.TMPFS_MAGIC || stat.Type == unix.RAMFS_MAGIC:

@@ -59,7 +59,8 @@ add a [[challenge]] table, with name and records, to that file. A running hospit
 			if _, err := os.Stat(path); err != nil {
 				return fmt.Errorf("the records for %s: %w", name, err)
 			}
-			if path = files.FromConfig(path); i < len(*joins) {
+			path = files.FromConfig(path)
+			if i < len(*joins) {
 				cfg.Challenges = append(cfg.Challenges, hospital.Challenge{Name: name, Records: path})
 			} else if i < len(*joins)+len(*finals) {
 				cfg.AddFinal(name, path)

@@ -97,7 +97,8 @@ workload to the same.`,
 		}
 		w := workload.Generate(*seed)
 		if len(args) > 0 {
-			if w, err = workload.Load(args[0]); err != nil {
+			w, err = workload.Load(args[0])
+			if err != nil {
 				return err
 			}
 		}
@@ -139,10 +140,12 @@ each machine, and run "tallyboard bench play" there. FOLDER holds secret keys, a
 			return err
 		}
 		w.OutsideFaultsUntil = max(w.OutsideFaultsUntil, workload.Seconds(outside.Seconds()))
-		if hosts.Members, err = parseHosts(*members); err != nil {
+		hosts.Members, err = parseHosts(*members)
+		if err != nil {
 			return err
 		}
-		if hosts.Hospitals, err = parseHosts(*hospitals); err != nil {
+		hosts.Hospitals, err = parseHosts(*hospitals)
+		if err != nil {
 			return err
 		}
 		layout, err := bench.LayOut(cmd.Context(), w, args[1], hosts, *options)

@@ -55,10 +55,12 @@ func (a *app) demo() *cobra.Command {
 			if a.JSON {
 				t.out = a.Stderr
 			}
-			if t.binary, err = a.FrontProgram(); err != nil {
+			t.binary, err = a.FrontProgram()
+			if err != nil {
 				return err
 			}
-			if t.dir, err = os.MkdirTemp("", "tallyboard-demo-"); err != nil {
+			t.dir, err = os.MkdirTemp("", "tallyboard-demo-")
+			if err != nil {
 				return err
 			}
 			err = t.run(cmd.Context())
@@ -81,7 +83,8 @@ func (t *tour) run(ctx context.Context) (err error) {
 	t.say("Tallyboard scores medical AI models on hospitals' records, which nobody else ever sees. " +
 		"This is the real system on one machine: only the records are synthetic.")
 	t.chooseSizes()
-	if t.consortium, err = local.LayOutSample(t.dir, t.binary, t.sizes, probeChallenges()...); err != nil {
+	t.consortium, err = local.LayOutSample(t.dir, t.binary, t.sizes, probeChallenges()...)
+	if err != nil {
 		return err
 	}
 	defer t.consortium.Close()
@@ -114,7 +117,8 @@ func (t *tour) chooseSizes() {
 			freeGiB = float64(*memory.MemAvailableBytes) / (1 << 30)
 		}
 	}
-	if t.sizes = fullDemo; cores < fullDemoCores || freeGiB < fullDemoGiB {
+	t.sizes = fullDemo
+	if cores < fullDemoCores || freeGiB < fullDemoGiB {
 		t.sizes = smallDemo
 		t.say("This machine has %d cores and %.0f GiB of free memory, so it gets a small consortium. With %d cores and %d GiB, it would get %d members and %d hospitals.",
 			cores, freeGiB, fullDemoCores, fullDemoGiB, fullDemo.Members, fullDemo.Hospitals)

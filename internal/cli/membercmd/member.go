@@ -47,7 +47,8 @@ func (a *app) memberInit() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if card = cards[0]; !bytes.Equal(card.Key, key.Public()) {
+			card = cards[0]
+			if !bytes.Equal(card.Key, key.Public()) {
 				return fmt.Errorf("%s is not the card of %s", *join, files.Key)
 			}
 			cfg.APIListen, cfg.LedgerListen = cmp.Or(cfg.APIListen, card.ApiAddress), cmp.Or(cfg.LedgerListen, card.LedgerAddress)

@@ -152,7 +152,8 @@ func (a *app) challengeList() *cobra.Command {
 		}
 		infos := make([]*challengeInfo, len(o.Challenges))
 		for i, name := range o.Challenges {
-			if infos[i], err = readChallenge(ctx, c, name); err != nil {
+			infos[i], err = readChallenge(ctx, c, name)
+			if err != nil {
 				return err
 			}
 		}
@@ -244,7 +245,8 @@ that enrol later join only in groups of min_hospitals. "tallyboard challenge sho
 		if err := c.Open(ctx, args[0]); err != nil {
 			return err
 		}
-		if info, err = readChallenge(ctx, c, args[0]); err != nil {
+		info, err = readChallenge(ctx, c, args[0])
+		if err != nil {
 			return err
 		}
 		return a.Print(info, func(w io.Writer) {

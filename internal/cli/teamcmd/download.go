@@ -34,7 +34,8 @@ against the ledger. With those, "tallyboard model check" works offline.`,
 		}
 		files := map[string][]byte{"challenge.toml": info.Encode(), "schema.json": challenge.TableSchema(info.spec)}
 		if sample := info.spec.Sample; sample != nil {
-			if files[sample.Name], err = c.Sample(ctx, info.spec); err != nil {
+			files[sample.Name], err = c.Sample(ctx, info.spec)
+			if err != nil {
 				return err
 			}
 		}

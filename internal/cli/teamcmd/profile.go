@@ -65,11 +65,13 @@ func checkedSetting(flag, value string) (_ string, err error) {
 	switch {
 	case value == "":
 	case flag == "trust":
-		if _, err = identity.ReadTrust(value); err == nil {
+		_, err = identity.ReadTrust(value)
+		if err == nil {
 			return filepath.Abs(value)
 		}
 	case flag == "key":
-		if _, err = identity.ReadKey(value); err == nil {
+		_, err = identity.ReadKey(value)
+		if err == nil {
 			return filepath.Abs(value)
 		}
 	case flag == "challenge":
@@ -77,7 +79,8 @@ func checkedSetting(flag, value string) (_ string, err error) {
 	case flag == "proxy":
 		_, err = link.ParseProxy(value)
 	case flag == "timeout":
-		if _, err = time.ParseDuration(value); err != nil {
+		_, err = time.ParseDuration(value)
+		if err != nil {
 			err = fmt.Errorf("%q is not a duration such as 90s or 2m", value)
 		}
 	}
@@ -101,7 +104,8 @@ func (a *app) profileRemove() *cobra.Command {
 		if _, err := file.Named(args[0]); err != nil {
 			return err
 		}
-		if delete(file.Profiles, args[0]); file.Default == args[0] {
+		delete(file.Profiles, args[0])
+		if file.Default == args[0] {
 			file.Default = ""
 		}
 		return file.Save()

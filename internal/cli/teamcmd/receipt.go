@@ -135,7 +135,8 @@ func (a *app) verify() *cobra.Command {
 			}
 			var model []byte
 			if modelFile != "" {
-				if model, err = readModel(modelFile); err != nil {
+				model, err = readModel(modelFile)
+				if err != nil {
 					return err
 				}
 			}

@@ -109,7 +109,8 @@ func (a *auditor) replay(ctx context.Context, signed *wire.Checkpoint) (Check, e
 	}
 	entries := 0
 	err := a.Client.Blocks(ctx, a.at, signed, func(block *wire.Block) error {
-		if entries += len(block.Entries); ctx.Err() != nil {
+		entries += len(block.Entries)
+		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
 		return take(ledger.Apply(a.store, a.at, block))

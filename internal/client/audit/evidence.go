@@ -145,7 +145,8 @@ func unless(err, expected error) error {
 
 // sentReport checks that a hospital signed this blob as its report on a tally.
 func (a *auditor) sentReport(v *ledger.View, t *wire.Tally, hospital string, blob []byte) (sent proving.Sent, err error) {
-	if sent.Form, err = v.Form(t, hospital); err != nil {
+	sent.Form, err = v.Form(t, hospital)
+	if err != nil {
 		return sent, err
 	}
 	report, author, err := identity.Parse[wire.Report](a.Trust.ID, blob)

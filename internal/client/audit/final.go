@@ -61,7 +61,8 @@ func (r *Record) checkFinals(scores []*wire.Tally) Check {
 			c.find("tally %d is not the one submission that %s sent to the final of %s", t.Number, t.Team, name)
 		}
 		delete(due, place)
-		if finalists++; cohorts[name] == nil {
+		finalists++
+		if cohorts[name] == nil {
 			cohorts[name] = t.Seal.GetCohort()
 		}
 		if t.Seal != nil && !slices.Equal(t.Seal.Cohort, cohorts[name]) {

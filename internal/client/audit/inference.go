@@ -34,7 +34,8 @@ func (a *auditor) inferenceClaim(published []*wire.Tally) string {
 		if t.Proof == nil {
 			continue
 		}
-		if proved++; a.modelOf(t) != nil {
+		proved++
+		if a.modelOf(t) != nil {
 			held++
 		}
 	}
@@ -51,7 +52,8 @@ func (a *auditor) checkInference(hospital string, sent proving.Sent) (err error)
 	if file == nil {
 		return errNoModel
 	}
-	if sent.Model, err = proving.ModelOf(form.Spec, form.Tally, file); err != nil {
+	sent.Model, err = proving.ModelOf(form.Spec, form.Tally, file)
+	if err != nil {
 		return err
 	}
 	sent.Features, err = proving.NewCache().Features(form, func() ([]byte, error) { return a.view().FeatureCommitments(form.Tally.Panel, hospital) })

@@ -65,7 +65,8 @@ func quotas(tallies []*wire.Tally) Check {
 		}
 		used[[2]string{team, day}]++
 		n := used[[2]string{team, day}]
-		if most = max(most, n); n > dailyQuota {
+		most = max(most, n)
+		if n > dailyQuota {
 			c.find("tally %d is submission number %d of %s on %s", t.Number, n, t.Team, day)
 		}
 		same := [4]string{key, submission.Challenge, string(submission.Model), string(wire.Encode(submission.Bins))}
@@ -100,7 +101,7 @@ func (r *Record) cohorts(sealed []*wire.Tally) Check {
 	return c
 }
 
-// subtraction checks rule 6 by linear algebra, and knows nothing of cells.
+// subtraction checks the rule against subtraction by linear algebra, and knows nothing of cells.
 // A sealed sum counts as decrypted, since its shares may have gone out.
 func (r *Record) subtraction(sealed []*wire.Tally) Check {
 	c := Check{Name: "subtraction"}

@@ -45,7 +45,8 @@ func (r *Record) budgets(sealed []*wire.Tally) Check {
 				continue
 			}
 			id, cost := t.Panel+"/"+seat.Hospital, spec.GetRoundCost()
-			if spent[id] += cost; spent[id] > r.allowances[id].budget || cost == 0 && !r.allowances[id].exact {
+			spent[id] += cost
+			if spent[id] > r.allowances[id].budget || cost == 0 && !r.allowances[id].exact {
 				c.find("tally %d takes more from %s than it ever allowed", t.Number, seat.Hospital)
 			}
 		}
@@ -54,7 +55,8 @@ func (r *Record) budgets(sealed []*wire.Tally) Check {
 	for _, id := range slices.Sorted(maps.Keys(r.jobs)) {
 		job := r.jobs[id]
 		when := job.GetTeam() + " on " + time.UnixMilli(job.GetStarted().GetTimeMs()).UTC().Format(time.DateOnly)
-		if started[when]++; started[when] == dailyJobs+1 {
+		started[when]++
+		if started[when] == dailyJobs+1 {
 			c.find("more than %d jobs were started by %s", dailyJobs, when)
 		}
 	}
@@ -66,7 +68,8 @@ func (a *auditor) models(ctx context.Context) Check {
 	rounds := 0
 	for _, id := range slices.Sorted(maps.Keys(a.record.jobs)) {
 		job := a.record.jobs[id]
-		if rounds += int(job.GetFinished()); job.GetFinished() == 0 {
+		rounds += int(job.GetFinished())
+		if job.GetFinished() == 0 {
 			continue
 		}
 		if err := a.model(ctx, job); err != nil {

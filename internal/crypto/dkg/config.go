@@ -130,7 +130,8 @@ func readConfig(r *reader) (Config, error) {
 	}
 	if previous := r.counted(); len(previous) > 0 {
 		var err error
-		if c.Previous, err = tally.ParseKey(previous); err != nil {
+		c.Previous, err = tally.ParseKey(previous)
+		if err != nil {
 			return Config{}, fmt.Errorf("previous %w", err)
 		}
 	}

@@ -77,7 +77,8 @@ func Enrol(ctx context.Context, schema Schema, context []byte, features []int32,
 		return nil, ErrWitness
 	}
 	t := &TestSet{pagination: p, seed: seed, features: features}
-	if t.recordAt, err = schema.arrange(rows); err != nil {
+	t.recordAt, err = schema.arrange(rows)
+	if err != nil {
 		return nil, err
 	}
 	t.pack(rows)
@@ -86,7 +87,8 @@ func Enrol(ctx context.Context, schema Schema, context []byte, features []int32,
 	if err != nil {
 		return nil, err
 	}
-	if t.enrolment, err = ParseEnrolment(schema, len(rows), group.AppendPoints(nil, points)); err != nil {
+	t.enrolment, err = ParseEnrolment(schema, len(rows), group.AppendPoints(nil, points))
+	if err != nil {
 		return nil, err
 	}
 	return t, nil

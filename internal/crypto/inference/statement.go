@@ -77,7 +77,8 @@ func (s *Statement) decode() (*public, error) {
 	if len(s.Ciphertexts) != len(s.Model.counts)*group.CiphertextSize {
 		return nil, ErrCiphertexts
 	}
-	if p.ciphertexts, err = group.DecodeCiphertexts(s.Ciphertexts); err != nil {
+	p.ciphertexts, err = group.DecodeCiphertexts(s.Ciphertexts)
+	if err != nil {
 		return nil, ErrCiphertexts
 	}
 	p.places = l.draw(s.Coin)

@@ -93,7 +93,8 @@ func (b *Bounds) Add(l *Layer) (err error) {
 	}
 	sums := make([]Interval, len(l.Units))
 	for j := range l.Units {
-		if sums[j], err = b.sum(&l.Units[j]); err != nil {
+		sums[j], err = b.sum(&l.Units[j])
+		if err != nil {
 			return fmt.Errorf("unit %d: %w", j, err)
 		}
 	}
@@ -108,7 +109,8 @@ func (b *Bounds) Add(l *Layer) (err error) {
 		case Step:
 			value = Interval{above(value.Min, 0), above(value.Max, 0)}
 		case Lookup:
-			if value, err = l.Table.over(value); err != nil {
+			value, err = l.Table.over(value)
+			if err != nil {
 				return fmt.Errorf("unit %d: %w", j, err)
 			}
 		}

@@ -51,7 +51,8 @@ func (t *Tree) prove(proof []byte, s subtree, at position, wanted []entry) ([]by
 			// Only its hash is needed, which is half the size.
 			child = subtree{kind: inner, digest: child.hash()}
 		}
-		if proof, err = t.prove(proof, child, at.child(side), part); err != nil {
+		proof, err = t.prove(proof, child, at.child(side), part)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -104,14 +105,16 @@ func (p *Partial) read(d *decoder, at position) (s subtree, closed bool) {
 		left, leftClosed := p.read(d, at.child(0))
 		right, rightClosed := p.read(d, at.child(1))
 		// No tree has an inner node over fewer than two keys, and no prover opens one for nothing.
-		if s = join([2]subtree{left, right}); s.kind != inner || leftClosed && rightClosed {
+		s = join([2]subtree{left, right})
+		if s.kind != inner || leftClosed && rightClosed {
 			d.fail()
 		}
 	case k == openLeaf:
 		path, value := d.hash(), d.value()
 		s, p.leaves[path] = newLeaf(path, value), value
 	default:
-		switch s = d.subtree(k); s.kind {
+		s = d.subtree(k)
+		switch s.kind {
 		case leaf:
 			p.leaves[s.path] = nil
 		case inner:

@@ -108,7 +108,8 @@ func (u *updater) update(old subtree, at position, changes []entry) (subtree, er
 		return subtree{}, err
 	}
 	for side, part := range split(changes, at.depth) {
-		if children[side], err = u.update(children[side], at.child(side), part); err != nil {
+		children[side], err = u.update(children[side], at.child(side), part)
+		if err != nil {
 			return subtree{}, err
 		}
 	}

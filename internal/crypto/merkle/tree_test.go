@@ -72,7 +72,8 @@ func TestAgainstNaiveTwin(t *testing.T) {
 		tree := New(store)
 		for _, batch := range rapid.SliceOfN(rapid.SliceOfN(write, 0, 60), 1, 8).Draw(t, "batches") {
 			for _, w := range batch {
-				if twin[string(w.Key)] = w.Value; w.Value == nil {
+				twin[string(w.Key)] = w.Value
+				if w.Value == nil {
 					delete(twin, string(w.Key))
 				}
 			}

@@ -63,7 +63,8 @@ func (l *layout) equations(item Item) (*equations, error) {
 
 func (e *equations) decodePoints(parts parts) (err error) {
 	spare := spareCiphertexts.Get().(*[]group.Ciphertext)
-	if e.ciphertexts, err = group.DecodeCiphertextsInto(*spare, parts.ciphertexts); err != nil {
+	e.ciphertexts, err = group.DecodeCiphertextsInto(*spare, parts.ciphertexts)
+	if err != nil {
 		return fmt.Errorf("ciphertexts: %w", err)
 	}
 	e.commitments = make([]group.Point, len(parts.commitments)/group.PointSize)

@@ -46,7 +46,8 @@ func TestRealReportsFitIn19000Bytes(t *testing.T) {
 			largest = max(largest, must(s.ReportSize()))
 		}
 	}
-	if t.Log("the largest takes", largest); largest > 19_000 {
+	t.Log("the largest takes", largest)
+	if largest > 19_000 {
 		t.Fail()
 	}
 }

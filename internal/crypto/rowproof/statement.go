@@ -101,7 +101,8 @@ func (s *Statement) validate() error {
 	}
 	terms := 0
 	for l, c := range s.Constraints {
-		if terms += len(c.Terms); terms > MaxTerms {
+		terms += len(c.Terms)
+		if terms > MaxTerms {
 			return fmt.Errorf("it has more than %d terms", MaxTerms)
 		}
 		for _, term := range c.Terms {

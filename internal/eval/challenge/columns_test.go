@@ -108,7 +108,8 @@ func TestEveryBadCellIsListedAndNoneQuoted(t *testing.T) {
 		t.Fatal(err)
 	}
 	schema.Columns = nil
-	if _, err = records.Load(path, schema); !strings.Contains(fmt.Sprint(err), "5 cells are wrong") || !strings.Contains(err.Error(), `rows 2-3, column "platelets"`) {
+	_, err = records.Load(path, schema)
+	if !strings.Contains(fmt.Sprint(err), "5 cells are wrong") || !strings.Contains(err.Error(), `rows 2-3, column "platelets"`) {
 		t.Errorf("from Parquet, got %v", err)
 	}
 }

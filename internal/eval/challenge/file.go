@@ -130,10 +130,12 @@ func (f *File) Spec() (_ *wire.ChallengeSpec, err error) {
 		RankBy:        cmp.Or(f.RankBy, "balanced_accuracy"),
 		Threshold:     f.Threshold,
 	}
-	if spec.SilenceMs, err = milliseconds("silence", f.Silence, defaultSilence); err != nil {
+	spec.SilenceMs, err = milliseconds("silence", f.Silence, defaultSilence)
+	if err != nil {
 		return nil, err
 	}
-	if spec.StallMs, err = milliseconds("stall", f.Stall, defaultStall); err != nil {
+	spec.StallMs, err = milliseconds("stall", f.Stall, defaultStall)
+	if err != nil {
 		return nil, err
 	}
 	if err := f.setTimes(spec); err != nil {
@@ -161,10 +163,12 @@ func (f *File) Spec() (_ *wire.ChallengeSpec, err error) {
 	if err := f.setInference(spec); err != nil {
 		return nil, err
 	}
-	if spec.Organiser, err = f.organiserKey(); err != nil {
+	spec.Organiser, err = f.organiserKey()
+	if err != nil {
 		return nil, err
 	}
-	if spec.Sample, err = f.sample(spec); err != nil {
+	spec.Sample, err = f.sample(spec)
+	if err != nil {
 		return nil, fmt.Errorf("the sample: %w", err)
 	}
 	if err := ledger.CheckSpec(spec); err != nil {

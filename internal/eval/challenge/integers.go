@@ -13,7 +13,8 @@ func Integers(spec *wire.ChallengeSpec, set *records.Set) ([]int32, error) {
 	var bad records.BadCells
 	for i, value := range set.Features {
 		s, inside := spec.Scales[i%width], false
-		if integers[i], inside = scale.Round(s, value); !inside {
+		integers[i], inside = scale.Round(s, value)
+		if !inside {
 			bad.Add(&records.RowError{Row: i/width + 1, Column: spec.Features[i%width], Err: records.OffScale(s)})
 		}
 	}

@@ -63,7 +63,8 @@ func TestAChallengeThatClosesHasAFinalAndAScoreForEveryUnitOfQuota(t *testing.T)
 	if err != nil || !ledger.HasFinal(spec) || spec.Noise.ScoresPerTeam != 10*ledger.DailyQuota || spec.Bins != 32 {
 		t.Errorf("got %v, %v", spec, err)
 	}
-	if spec, err = read(t, Template+times+"final = false"); err != nil || ledger.HasFinal(spec) {
+	spec, err = read(t, Template+times+"final = false")
+	if err != nil || ledger.HasFinal(spec) {
 		t.Errorf("got %v, %v", spec, err)
 	}
 }

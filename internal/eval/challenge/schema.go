@@ -31,7 +31,8 @@ func TableSchema(spec *wire.ChallengeSpec) []byte {
 	var fields []field
 	add := func(name, role string, values []string) {
 		f := field{Name: name, Type: "number", Role: role}
-		if f.Constraints.Required, f.Constraints.Enum = true, values; values != nil {
+		f.Constraints.Required, f.Constraints.Enum = true, values
+		if values != nil {
 			f.Type = "string"
 		}
 		fields = append(fields, f)
@@ -44,7 +45,8 @@ func TableSchema(spec *wire.ChallengeSpec) []byte {
 	for _, g := range spec.Groupings {
 		i := slices.Index(spec.Features, g.Column)
 		if i < 0 {
-			if i = len(fields); g.Cuts == nil {
+			i = len(fields)
+			if g.Cuts == nil {
 				add(g.Column, "subgroup", g.Values)
 			} else {
 				add(g.Column, "subgroup", nil)

@@ -23,7 +23,8 @@ func (f *File) setGroupings(spec *wire.ChallengeSpec) {
 		}
 		spec.Groupings = append(spec.Groupings, &wire.Grouping{Column: g.Column, Values: g.Values, Cuts: g.Cuts})
 	}
-	if spec.MinSubgroupRecords = f.MinSubgroupRecords; len(f.Subgroups) > 0 {
+	spec.MinSubgroupRecords = f.MinSubgroupRecords
+	if len(f.Subgroups) > 0 {
 		spec.MinSubgroupRecords = cmp.Or(f.MinSubgroupRecords, defaultSubgroupRecords)
 	}
 }

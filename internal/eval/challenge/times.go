@@ -19,7 +19,8 @@ func (t *Time) UnmarshalTOML(value any) error {
 	switch v := value.(type) {
 	case time.Time:
 		// The library marks a time with no zone by the name of its location.
-		if t.Time = v; !strings.HasSuffix(v.Location().String(), "-local") {
+		t.Time = v
+		if !strings.HasSuffix(v.Location().String(), "-local") {
 			return nil
 		}
 	case string:

@@ -51,7 +51,8 @@ func TestTheFileIsAdmittedAndPredictsAsTheWeightsDo(t *testing.T) {
 		predictions := must(pool.Run(t.Context(), admitted, features, 1))
 		for i := range features.Len() {
 			got := predictions.At(i)
-			if seen[want[i]] = true; got.Failed || got.Class != want[i] {
+			seen[want[i]] = true
+			if got.Failed || got.Class != want[i] {
 				t.Fatalf("%+v: record %d gets %+v, want class %d", c, i, got, want[i])
 			}
 		}

@@ -101,7 +101,8 @@ func TestRandomEnsemblesMatchTheRuntime(t *testing.T) {
 			compared++
 		}
 	}
-	if t.Logf("%d ensembles were compared", compared); compared < seeds/4 {
+	t.Logf("%d ensembles were compared", compared)
+	if compared < seeds/4 {
 		t.Error("that is too few")
 	}
 }

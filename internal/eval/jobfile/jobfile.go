@@ -91,7 +91,8 @@ func (f *File) Plan(c *wire.ChallengeSpec) (_ *training.Plan, err error) {
 		ClipMilli:         thousandths(cmp.Or(f.Clip, defaultClip)),
 		Delta:             f.Delta,
 	}
-	if spec.RoundCost, err = f.roundCost(spec.Rounds); err != nil {
+	spec.RoundCost, err = f.roundCost(spec.Rounds)
+	if err != nil {
 		return nil, err
 	}
 	scaling, err := f.scaling(c)

@@ -66,7 +66,8 @@ func FuzzOperators(f *testing.F) {
 				op = onnx.DomainML + "." + op
 			}
 			result := g.Op(op, inputs, given...)
-			if m.Graph.Output = []*onnx.Value{{Name: g.x}}; !tryConverting(t, m.Bytes()) {
+			m.Graph.Output = []*onnx.Value{{Name: g.x}}
+			if !tryConverting(t, m.Bytes()) {
 				m.Graph.Node = m.Graph.Node[:len(m.Graph.Node)-1]
 				continue
 			}

@@ -41,7 +41,8 @@ func readParquet(file *io.SectionReader, b *builder) (err error) {
 	}
 	cursors := make([]cursor, len(columns))
 	for i, c := range columns {
-		if cursors[i], err = newCursor(c, fields[c.index]); err != nil {
+		cursors[i], err = newCursor(c, fields[c.index])
+		if err != nil {
 			return err
 		}
 	}

@@ -222,7 +222,8 @@ func TestCommitmentBindsEverything(t *testing.T) {
 		"the classes' order": func(s *Set) { slices.Reverse(s.Schema.Classes) },
 	} {
 		set := randomSet(3, 2)
-		if change(set); set.Commitment(salt) == original {
+		change(set)
+		if set.Commitment(salt) == original {
 			t.Errorf("%s is not bound", name)
 		}
 	}

@@ -82,7 +82,8 @@ func TestExportedForests(t *testing.T) {
 func untidy(count int) []float32 {
 	values := normals(count)
 	for i := range values {
-		switch values[i] *= 4; {
+		values[i] *= 4
+		switch {
 		case i%101 == 0:
 			values[i] = float32(math.NaN())
 		case i%7 < 2:

@@ -53,7 +53,8 @@ func Export(t testing.TB) []Task {
 	Python(t, script, &tasks, t.TempDir())
 	for i, task := range tasks {
 		var err error
-		if tasks[i].Set, err = records.Load(task.Path, task.Schema); err != nil {
+		tasks[i].Set, err = records.Load(task.Path, task.Schema)
+		if err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -76,7 +76,8 @@ func Run(ctx context.Context, spec *wire.ChallengeSpec, file []byte, sample *rec
 	}
 	var integers []int32
 	if spec.Inference != wire.Inference_INFERENCE_OFF {
-		if integers, err = challenge.Integers(spec, sample); err != nil {
+		integers, err = challenge.Integers(spec, sample)
+		if err != nil {
 			return nil, err
 		}
 		// An integer model is held against the original on the records as they are.
@@ -98,14 +99,16 @@ func Run(ctx context.Context, spec *wire.ChallengeSpec, file []byte, sample *rec
 		r.Bins = binning.Choose(spec, asCounted(spec, own), source)
 	}
 	layout := counts.Layout{Classes: len(spec.Classes), Bins: int(spec.Bins)}
-	if layout.Binning, err = binning.New(spec, r.Bins); err != nil {
+	layout.Binning, err = binning.New(spec, r.Bins)
+	if err != nil {
 		return nil, err
 	}
 
 	scored := own
 	if admission.Proved != nil {
 		// The integer model has the edges of its bins in it.
-		if admission, err = proving.Admit(spec, file, r.Bins); err != nil {
+		admission, err = proving.Admit(spec, file, r.Bins)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -114,7 +117,8 @@ func Run(ctx context.Context, spec *wire.ChallengeSpec, file []byte, sample *rec
 	}
 	if sample.Labels != nil {
 		r.Classes = spec.Classes
-		if r.Matrix, r.Metrics, err = score(layout, sample.Labels, scored); err != nil {
+		r.Matrix, r.Metrics, err = score(layout, sample.Labels, scored)
+		if err != nil {
 			return nil, err
 		}
 	}

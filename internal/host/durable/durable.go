@@ -33,7 +33,8 @@ func Write(path string, perm fs.FileMode, write func(io.Writer) error) error {
 		return &fs.PathError{Op: "write", Path: path, Err: errors.Unwrap(err)} // the temporary name would mean nothing
 	}
 	err = write(temp)
-	if err = errors.Join(err, temp.Chmod(perm), temp.Sync(), temp.Close()); err == nil {
+	err = errors.Join(err, temp.Chmod(perm), temp.Sync(), temp.Close())
+	if err == nil {
 		err = os.Rename(temp.Name(), path)
 	}
 	if err != nil {

@@ -76,7 +76,8 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (*Report, e
 	if err := prepareOut(options.Out); err != nil {
 		return nil, err
 	}
-	if r.folder, err = os.MkdirTemp("", "tallyboard-bench-"); err != nil {
+	r.folder, err = os.MkdirTemp("", "tallyboard-bench-")
+	if err != nil {
 		return nil, err
 	}
 	report, err := r.driveHere(ctx)
@@ -114,7 +115,8 @@ func (r *run) modelsFolder() string { return filepath.Join(r.folder, "models") }
 
 // conduct takes the players through a run, and gives up as soon as one of them fails.
 func (r *run) conduct(ctx context.Context, layout *player.Layout, c *local.Consortium, models []modelFile) (_ *Report, err error) {
-	if r.agents, err = player.Gather(layout); err != nil {
+	r.agents, err = player.Gather(layout)
+	if err != nil {
 		return nil, err
 	}
 	defer r.agents.Dismiss()

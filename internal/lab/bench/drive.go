@@ -58,7 +58,8 @@ func newDriver(r *run, c *local.Consortium, models []modelFile) (_ *driver, err 
 	}
 	teams := make([]*client.Client, len(c.Teams))
 	for i := range teams {
-		if teams[i], err = d.newClient(); err != nil {
+		teams[i], err = d.newClient()
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -140,7 +141,8 @@ func (d *driver) send(ctx context.Context, s *send) error {
 		d.refused.Add(1)
 		return nil
 	}
-	if s.trouble = err; err != nil {
+	s.trouble = err
+	if err != nil {
 		return nil
 	}
 	s.saved = d.now()
@@ -149,7 +151,8 @@ func (d *driver) send(ctx context.Context, s *send) error {
 		return nil
 	}
 	receipt, err := d.awaitReceipt(ctx, s)
-	if s.trouble = err; err != nil {
+	s.trouble = err
+	if err != nil {
 		return nil
 	}
 	if receipt.Score.InferenceProved && !receipt.InferenceChecked {

@@ -76,7 +76,8 @@ func (v *verdict) compare(h *history, count counter) error {
 	for i, a := range h.attempts {
 		for _, s := range slices.Concat(h.shown.versions[a.submission], h.shown.versions[a.rescore]) {
 			cohort, err := h.cohortOf(s)
-			if err = errors.Join(err, checkSubject(a, s), checkKind(a, s)); err != nil {
+			err = errors.Join(err, checkSubject(a, s), checkKind(a, s))
+			if err != nil {
 				v.wrong = append(v.wrong, fmt.Sprintf("%v: %v", a, err))
 				continue
 			}

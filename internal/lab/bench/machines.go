@@ -107,8 +107,10 @@ func Play(ctx context.Context, dir, host, data string, options Options) (*Report
 	}
 	driver, _, _ := net.SplitHostPort(layout.Driver)
 	drives := host == driver && !slices.ContainsFunc(layout.Machines, func(m player.Machine) bool { return m.Host == host })
-	if r.folder = dir; data != "" {
-		if r.folder, err = workingCopy(dir, filepath.Join(data, layout.Run, host)); err != nil {
+	r.folder = dir
+	if data != "" {
+		r.folder, err = workingCopy(dir, filepath.Join(data, layout.Run, host))
+		if err != nil {
 			return nil, err
 		}
 	}

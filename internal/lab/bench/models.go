@@ -54,7 +54,8 @@ func (r *run) makeModels(ctx context.Context, folder string) ([]modelFile, error
 		}
 		if a.Expect != workload.RefusedMalformed {
 			var err error
-			if files[i].bins, err = world.Bins(a.Challenge, data); err != nil {
+			files[i].bins, err = world.Bins(a.Challenge, data)
+			if err != nil {
 				return err
 			}
 		}

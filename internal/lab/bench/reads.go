@@ -74,7 +74,8 @@ func (d *driver) readLeaderboard(ctx context.Context, by *reader, r *read) {
 
 func (d *driver) readStatus(ctx context.Context, by *reader, r *read) {
 	status, err := by.Status(ctx, d.sends[r.Arrival].id)
-	if r.absent = isAbsent(err); err == nil || r.absent {
+	r.absent = isAbsent(err)
+	if err == nil || r.absent {
 		r.answered = d.now()
 	}
 	if err == nil {

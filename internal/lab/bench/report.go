@@ -170,7 +170,8 @@ func (r *Report) measureWaits(plan *workload.Plan, h *history) {
 		from := a.Due
 		for i, until := range a.stageEnds() {
 			stages[i].add(from, until)
-			if from = until; until == 0 {
+			from = until
+			if until == 0 {
 				break // only the stage that it was stuck in is endless
 			}
 		}

@@ -102,7 +102,8 @@ func (d *driver) addTrainers(c *local.Consortium) error {
 		if err != nil {
 			return fmt.Errorf("training[%d]: %w", i, err)
 		}
-		if t.client, err = client.New(d.trust, c.Teams[i%len(c.Teams)].Key, link.Routes{}); err != nil {
+		t.client, err = client.New(d.trust, c.Teams[i%len(c.Teams)].Key, link.Routes{})
+		if err != nil {
 			return err
 		}
 		t.spec, d.clients = plan.Spec, append(d.clients, t.client)
@@ -122,7 +123,8 @@ func (d *driver) train(ctx context.Context, t *trainer) error {
 		t.id = job.ID
 		job, err = t.client.WaitJob(ctx, job.ID, nil)
 	}
-	if t.trouble = err; err != nil {
+	t.trouble = err
+	if err != nil {
 		return nil
 	}
 	t.ended = d.now()
@@ -135,7 +137,8 @@ func (d *driver) train(ctx context.Context, t *trainer) error {
 		defer file.Close()
 		keep = file
 	}
-	if t.trained, t.trouble = t.client.JobReceipt(ctx, job.ID, keep); t.trouble == nil {
+	t.trained, t.trouble = t.client.JobReceipt(ctx, job.ID, keep)
+	if t.trouble == nil {
 		t.checked = d.now()
 	}
 	return nil

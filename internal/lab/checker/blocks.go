@@ -30,7 +30,7 @@ type backing struct {
 	reports       []voices // in the cohort's order
 }
 
-// checkVouchers counts the vouches in the blocks again, by rule 3.
+// checkVouchers counts the vouches in the blocks again, by the durability rule.
 func (q *inquiry) checkVouchers() {
 	backings := make([]backing, len(q.Ledger.Tallies))
 	for i, t := range q.Ledger.Tallies {

@@ -42,7 +42,8 @@ func (h *History) Check() []Finding {
 		q.checkJobs()
 		q.checkRescoring()
 		for _, p := range h.Ledger.Panels {
-			if q.checkCohorts(p); p.Name == testPanel(p.Spec.GetName()) {
+			q.checkCohorts(p)
+			if p.Name == testPanel(p.Spec.GetName()) {
 				q.checkBoard(p)
 				q.checkNoise(p)
 			}
@@ -60,7 +61,8 @@ func abridge(findings []Finding) (short []Finding) {
 	slices.SortStableFunc(findings, func(a, b Finding) int { return cmp.Compare(a.Promise, b.Promise) })
 	counts := map[Promise]int{}
 	for i, f := range findings {
-		if counts[f.Promise]++; counts[f.Promise] <= findingsShown {
+		counts[f.Promise]++
+		if counts[f.Promise] <= findingsShown {
 			short = append(short, f)
 		} else if i+1 == len(findings) || findings[i+1].Promise != f.Promise {
 			short = append(short, Finding{f.Promise, fmt.Sprintf("and %d more", counts[f.Promise]-findingsShown)})

@@ -53,7 +53,7 @@ func (p *Panel) names(g group) (names []string) {
 	return names
 }
 
-// mayBeCell reports whether rule 6 lets a split leave this part.
+// mayBeCell reports whether the rule against subtraction lets a split leave this part.
 func (p *Panel) mayBeCell(g group) bool { return p.hides(g, 3, 4) }
 
 // roomy reports whether this part is one that a split prefers.
@@ -141,8 +141,11 @@ func (q *inquiry) checkCohorts(p *Panel) {
 			in, out := cell.divide(cohort.has)
 			if len(in) == 0 || len(out) == 0 {
 				next = append(next, cell)
-			} else if next = append(next, in, out); !patched && !(p.mayBeCell(in) && p.mayBeCell(out)) {
-				q.broken(NoSubtraction, "tally %d splits a cell into %v and %v", t.Number, p.names(in), p.names(out))
+			} else {
+				next = append(next, in, out)
+				if !patched && !(p.mayBeCell(in) && p.mayBeCell(out)) {
+					q.broken(NoSubtraction, "tally %d splits a cell into %v and %v", t.Number, p.names(in), p.names(out))
+				}
 			}
 			if sick, _ := out.divide(isSick); !patched && p.couldKeep(cell, in, sick) {
 				leftOutTooMany(out)
@@ -152,7 +155,8 @@ func (q *inquiry) checkCohorts(p *Panel) {
 		if sick, _ := out.divide(isSick); patched && p.couldCover(cohort, sick, cohorts, beforePatches) {
 			leftOutTooMany(out)
 		}
-		if cells = next; !patched {
+		cells = next
+		if !patched {
 			beforePatches = cells
 		}
 	}
@@ -167,7 +171,7 @@ func (q *inquiry) checkCohorts(p *Panel) {
 	}
 }
 
-// absences lengthens each fault by the time that a hospital takes to return. By rule 5, one that stalled
+// absences lengthens each fault by the time that a hospital takes to return. By the rule on absence, one that stalled
 // or cheated is absent until it delivers, which takes a new job.
 func (q *inquiry) absences(sealed []*wire.Tally) []Fault {
 	faults := slices.Clone(q.Schedule.Faults)
@@ -187,7 +191,8 @@ func (q *inquiry) checkLies() {
 	recorded := map[string]bool{}
 	for _, lie := range q.Ledger.Lies {
 		name := lie.Liar.GetName()
-		if recorded[name] = true; !q.Schedule.lied(name, time.Time{}, timeOf(lie.At).Add(clockSlack)) {
+		recorded[name] = true
+		if !q.Schedule.lied(name, time.Time{}, timeOf(lie.At).Add(clockSlack)) {
 			q.broken(LiesOnRecord, "%s was honest, and is on record for %q in tally %d", name, lie.Kind, lie.Tally)
 		}
 	}

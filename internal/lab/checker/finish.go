@@ -136,7 +136,8 @@ func (w *Watcher) readLedger(ctx context.Context) (*Ledger, error) {
 		number := uint64(i + 1)
 		work.Go(func() error {
 			return w.readAny(ctx, i, &wire.Query{About: &wire.Query_Tally{Tally: number}}, func(s *state) {
-				if l.Tallies[i] = asOf(s.tally(number), l.Top.Height); l.Tallies[i] == nil && s.err == nil {
+				l.Tallies[i] = asOf(s.tally(number), l.Top.Height)
+				if l.Tallies[i] == nil && s.err == nil {
 					s.err = fmt.Errorf("tally %d of %d is missing", number, agenda.Tallies)
 				}
 			})
@@ -178,7 +179,8 @@ func (o *observer) readBlocks(ctx context.Context, top *wire.Checkpoint) (blocks
 	for uint64(len(blocks)) < top.Height {
 		asking, cancel := context.WithTimeout(ctx, callTimeout)
 		page, err := o.api.GetBlocks(asking, &wire.BlocksRequest{From: uint64(len(blocks)) + 1, To: top.Height})
-		if cancel(); len(page.GetBlocks()) == 0 {
+		cancel()
+		if len(page.GetBlocks()) == 0 {
 			return nil, errors.Join(fmt.Errorf("it gives no block %d", len(blocks)+1), err)
 		}
 		for _, data := range page.Blocks {
@@ -216,7 +218,8 @@ func (o *observer) readChallenge(ctx context.Context, name string, p *Panel) err
 	for held := new(wire.Board); ; {
 		asking, cancel := context.WithTimeout(ctx, callTimeout)
 		page, err := o.api.GetBoard(asking, &wire.BoardRequest{Challenge: name, From: held.Rows, MinHeight: o.height.Load()})
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			return err
 		}
 		s, challenge, panel, board := verifyStateProof(o.Trust.Genesis, o.Trust.ID, page.StateProof), new(wire.Challenge), new(wire.Panel), new(wire.Board)
@@ -225,7 +228,8 @@ func (o *observer) readChallenge(ctx context.Context, name string, p *Panel) err
 		s.read(board, "board/%s", name)
 		p.Spec, p.Seats, p.Rows = challenge.Spec, panel.Seats, append(p.Rows, page.Rows...)
 		p.Patched = len(panel.Patches) > 0
-		if extend(held, page.Rows...); s.err != nil || proto.Equal(held, board) {
+		extend(held, page.Rows...)
+		if s.err != nil || proto.Equal(held, board) {
 			return s.err
 		}
 		if len(page.Rows) == 0 || held.Rows >= board.Rows {

@@ -64,7 +64,7 @@ func (q *inquiry) reached(m *wire.Moment) time.Time {
 	return timeOf(m)
 }
 
-// checkProgress finds standstills while a quorum of honest members was up. By rule 1 that is what
+// checkProgress finds standstills while a quorum of honest members was up. By the quorum rule that is what
 // "t members are up" asks for, since below the quorum the ledger stops first.
 func (q *inquiry) checkProgress() {
 	if !q.Schedule.complete() {
@@ -104,7 +104,7 @@ func (q *inquiry) sealingTimes(p *Panel, up func([]Fault) bool) (good []span, li
 	return good, standstill + p.stall()*time.Duration(max(1, stalls))
 }
 
-// hasCohort reports whether these faults leave a cohort that rule 6 allows: one that was sealed at some time,
+// hasCohort reports whether these faults leave a cohort that the rule against subtraction allows: one that was sealed at some time,
 // or, if the panel never split, a part of it.
 func (p *Panel) hasCohort(l *Ledger, faults []Fault) bool {
 	sick, _ := p.everyone().divide(func(seat uint32) bool {

@@ -37,7 +37,8 @@ func (o *observer) call(ctx context.Context, c Call, ask func(context.Context) (
 	if err == nil {
 		c.Returned = time.Now()
 		s := verifyStateProof(o.Trust.Genesis, o.Trust.ID, stateProof)
-		if look(&c, s); s.err != nil {
+		look(&c, s)
+		if s.err != nil {
 			c.Flaw = s.err.Error()
 		} else {
 			c.Height, c.Checkpoint = s.at.Height, s.at
@@ -99,7 +100,8 @@ func (o *observer) readBoard(ctx context.Context, challenge string) {
 		if s.err == nil && held.Rows == c.Board.Rows && !bytes.Equal(held.Chain, c.Board.Chain) {
 			s.err = errors.New("the rows that it has sent are not those of its state proof")
 		}
-		if o.boards[challenge] = held; s.err != nil || held.Rows != c.Board.Rows {
+		o.boards[challenge] = held
+		if s.err != nil || held.Rows != c.Board.Rows {
 			delete(o.boards, challenge) // only proved rows are built on, so each flaw is that of one answer
 		}
 	})
@@ -123,7 +125,8 @@ func (o *observer) submit(ctx context.Context, challenge string, model []byte) C
 		func(c *Call, s *state) {
 			number := new(wire.Number)
 			s.read(number, "submission/%x", id)
-			if c.Tally = s.tally(number.Tally); s.err == nil && c.Tally == nil {
+			c.Tally = s.tally(number.Tally)
+			if s.err == nil && c.Tally == nil {
 				s.err = errors.New("its state proof does not show the submission saved")
 			}
 		})
@@ -144,13 +147,15 @@ func (o *observer) readReceipt(ctx context.Context, of *wire.Tally) *wire.Receip
 	r, data := new(wire.Receipt), []byte(nil)
 	ask := func(ctx context.Context) (*wire.StateProof, error) {
 		blob, err := o.api.GetReceipt(ctx, &wire.ReceiptRequest{Submission: of.Id, MinHeight: of.Result.GetAt().GetHeight()})
-		if data = blob.GetData(); proto.Unmarshal(data, r) != nil {
+		data = blob.GetData()
+		if proto.Unmarshal(data, r) != nil {
 			return nil, nil // an answer, and a flawed one
 		}
 		return r.StateProof, err
 	}
 	c := o.call(ctx, Call{Kind: Receipt, Number: of.Number}, ask, func(c *Call, s *state) {
-		if c.Tally = s.tally(of.Number); s.err == nil {
+		c.Tally = s.tally(of.Number)
+		if s.err == nil {
 			s.err = o.checkReceipt(r, c.Tally, data)
 		}
 	})
@@ -171,7 +176,8 @@ func (w *Watcher) checkReceipt(r *wire.Receipt, t *wire.Tally, data []byte) erro
 			sharers[memberName(w.Trust.Genesis, signed.Author)] = true
 		}
 	}
-	if delete(sharers, ""); len(sharers) != int(w.Trust.Genesis.Threshold) {
+	delete(sharers, "")
+	if len(sharers) != int(w.Trust.Genesis.Threshold) {
 		return fmt.Errorf("it has shares from %d members, and t is %d", len(sharers), w.Trust.Genesis.Threshold)
 	}
 	_, err := w.verifier.Verify(data)

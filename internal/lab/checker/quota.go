@@ -66,7 +66,8 @@ func (q *inquiry) checkQuotas() {
 	used, nth := map[string]int{}, map[string]int{}
 	for _, t := range q.Ledger.submissions() {
 		used[t.Team]++
-		if nth[idOf(t)] = used[t.Team]; used[t.Team] == quota+1 {
+		nth[idOf(t)] = used[t.Team]
+		if used[t.Team] == quota+1 {
 			q.broken(TwentyADay, "%s has a submission saved beyond its %d, as tally %d", t.Team, quota, t.Number)
 		}
 	}

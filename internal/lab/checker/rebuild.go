@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// recentTallies is how many tallies' blobs a member fetches before it answers, by rule 10. The sample keeps well within that.
+	// recentTallies is how many tallies' blobs a member fetches before it answers, by the freshness rule. The sample keeps well within that.
 	recentTallies, sampledTallies = 5000, 8
 
 	sampleTimeout = time.Second // for each call, since some members are not there

@@ -197,7 +197,8 @@ func (s *scene) ask(member string, kind Kind, seconds, height uint64) *Call {
 		Height: height, Checkpoint: s.checkpoint(height), Challenge: "c", Team: "team", Board: new(wire.Board),
 	}
 	for i, t := range s.Ledger.Tallies {
-		if t = asOf(t, height); t != nil {
+		t = asOf(t, height)
+		if t != nil {
 			c.Used++
 		}
 		if i == 0 && kind != Board && kind != Quota {

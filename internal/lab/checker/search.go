@@ -55,7 +55,8 @@ func (s *Secrets) SearchFolder(folder string) (findings []Finding, err error) {
 	err = filepath.WalkDir(folder, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
 			var info fs.FileInfo
-			if info, err = entry.Info(); err == nil {
+			info, err = entry.Info()
+			if err == nil {
 				sizes[path] = info.Size()
 			}
 		}

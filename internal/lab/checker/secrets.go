@@ -69,14 +69,16 @@ func NewSecrets(ctx context.Context, plan *workload.Plan, world *synth.World) (*
 				return job, byHospital, err
 			}
 			var job clear.Job
-			if _, s.counts[hex.EncodeToString(hash(model))], err = count(bins); err != nil {
+			_, s.counts[hex.EncodeToString(hash(model))], err = count(bins)
+			if err != nil {
 				return nil, err
 			}
 			if arrival != cheapest {
 				continue
 			}
 			// The checker's own team sends copies of this one, with the standard bins.
-			if job, s.copied, err = count(nil); err != nil {
+			job, s.copied, err = count(nil)
+			if err != nil {
 				return nil, err
 			}
 			for h := range min(detailedHospitals, len(sets)) {
@@ -93,7 +95,8 @@ func (s *Secrets) addRecords(whose string, set *records.Set) {
 	classCounts, labels := make([]uint64, len(set.Schema.Classes)), []uint64(nil)
 	var column []float32
 	for i, label := range set.Labels {
-		if classCounts[label]++; i < detailedRecords {
+		classCounts[label]++
+		if i < detailedRecords {
 			labels, column = append(labels, uint64(label)), append(column, set.Row(i)[0])
 		}
 	}

@@ -77,7 +77,8 @@ func verifyStateProof(g *wire.Genesis, consortium []byte, w *wire.StateProof) *s
 		return s
 	}
 	proof := bytes.NewBuffer(w.Proof)
-	if s.root = parseSubtree(proof, 0); s.root == nil || proof.Len() > 0 || !bytes.Equal(s.root.hash, s.at.Root) {
+	s.root = parseSubtree(proof, 0)
+	if s.root == nil || proof.Len() > 0 || !bytes.Equal(s.root.hash, s.at.Root) {
 		s.err = errors.New("its proof does not lead to its checkpoint's root")
 	}
 	return s
@@ -149,7 +150,8 @@ func parseSubtree(proof *bytes.Buffer, depth int) *subtree {
 		t.hash = hash([]byte{1}, t.path, hash(t.value))
 	case kind == openNode && depth < 8*sha256.Size:
 		for i := range t.halves {
-			if t.halves[i] = parseSubtree(proof, depth+1); t.halves[i] == nil {
+			t.halves[i] = parseSubtree(proof, depth+1)
+			if t.halves[i] == nil {
 				return nil
 			}
 		}

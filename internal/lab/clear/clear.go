@@ -107,7 +107,8 @@ func CountAll(ctx context.Context, jobs []Job) ([]Result, error) {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			if results[i], err = job.count(); err != nil {
+			results[i], err = job.count()
+			if err != nil {
 				return fmt.Errorf("job %d: %w", i, err)
 			}
 			return nil

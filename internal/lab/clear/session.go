@@ -48,7 +48,8 @@ func newSession(model []byte, features, classes int) (*session, error) {
 		s.labels = make([]int64, batchRecords)
 	}
 	defer s.charge(cputime.Thread())
-	if s.runtime, err = onnxruntime.NewDynamicAdvancedSessionWithONNXData(model, []string{input}, outputs, options); err != nil {
+	s.runtime, err = onnxruntime.NewDynamicAdvancedSessionWithONNXData(model, []string{input}, outputs, options)
+	if err != nil {
 		return nil, fmt.Errorf("load the model: %w", err)
 	}
 	return s, nil

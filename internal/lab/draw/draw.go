@@ -47,7 +47,8 @@ func Weighted(rng *rand.Rand, weights []float64) (index int, ok bool) {
 			continue
 		}
 		index, ok = i, true
-		if left -= weight; left < 0 {
+		left -= weight
+		if left < 0 {
 			break
 		}
 	}

@@ -76,7 +76,8 @@ func TestARunOnSeveralMachinesCarriesOnAfterALossOfPower(t *testing.T) {
 	ok(t, err)
 	ok(t, driver.Start())
 	for lines := bufio.NewScanner(progress); lines.Scan(); {
-		if t.Log(lines.Text()); strings.Contains(lines.Text(), "  5 s: sent") {
+		t.Log(lines.Text())
+		if strings.Contains(lines.Text(), "  5 s: sent") {
 			for _, host := range []string{"127.0.0.2", "127.0.0.3"} {
 				players[host].Process.Kill() // and its nodes die with it
 				players[host].Wait()
@@ -98,12 +99,15 @@ func TestARunOnSeveralMachinesCarriesOnAfterALossOfPower(t *testing.T) {
 // freePorts returns the first of n in a row that are free, below those that package local claims.
 func freePorts(t *testing.T, n int) int {
 	for first, free := 2000+os.Getpid()%300*20, 0; first+free < 10_000; {
-		if l, err := net.Listen("tcp", fmt.Sprint(":", first+free)); err != nil {
+		l, err := net.Listen("tcp", fmt.Sprint(":", first+free))
+		if err != nil {
 			first, free = first+free+1, 0
-		} else if l.Close(); free+1 == n {
+			continue
+		}
+		l.Close()
+		free++
+		if free == n {
 			return first
-		} else {
-			free++
 		}
 	}
 	t.Fatal("no ports are free")

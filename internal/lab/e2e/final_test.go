@@ -140,7 +140,8 @@ func (c *cluster) expect(words string, args ...string) {
 func (c *cluster) awaitFinal(reached func(*client.Final) bool) (final *client.Final) {
 	c.t.Helper()
 	c.await(func() (err error) {
-		if final, err = c.Client.Final(c.ctx, "sepsis"); err == nil && !reached(final) {
+		final, err = c.Client.Final(c.ctx, "sepsis")
+		if err == nil && !reached(final) {
 			err = fmt.Errorf("the final is %v on %v", final.Final, final.Panel)
 		}
 		return err

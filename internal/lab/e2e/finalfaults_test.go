@@ -152,7 +152,8 @@ func (e *entrant) rush(c *cluster, random *rand.Rand, k *task, first int) {
 				e.refused = append(e.refused, ledger.SubmissionID(c.Trust.ID, e.Key.Public(), &wire.Submission{Challenge: k.file.Name, Model: wire.Hash(m.file)}))
 				return
 			}
-			if e.saved[status.Tally] = (entry{status, linear, m}); due.After(k.file.Closes.Time) {
+			e.saved[status.Tally] = (entry{status, linear, m})
+			if due.After(k.file.Closes.Time) {
 				c.t.Errorf("tally %d was sent %v after the close", status.Tally, due.Sub(k.file.Closes.Time))
 			}
 			if !chooses {
@@ -177,7 +178,8 @@ func (c *cluster) expectClosed(err error, at time.Time, k *task) {
 func (e *entrant) check(c *cluster, final *client.Final, blind *task, closes time.Time) {
 	var sent uint64
 	for tally, s := range e.saved {
-		if sent = max(sent, tally); !s.Saved.Before(closes) {
+		sent = max(sent, tally)
+		if !s.Saved.Before(closes) {
 			c.t.Errorf("tally %d was saved at %v, and the close was at %v", tally, s.Saved, closes)
 		}
 		c.checkSubgroups(s.model, c.score(submission{s.model, s.ID, tally}).Score)
@@ -188,7 +190,8 @@ func (e *entrant) check(c *cluster, final *client.Final, blind *task, closes tim
 		}
 	}
 	record, err := c.Client.Team(c.ctx, e.Key.Public())
-	if ok(c.t, err); int(record.Used) != len(e.saved) {
+	ok(c.t, err)
+	if int(record.Used) != len(e.saved) {
 		c.t.Errorf("%s has %d saved, and has used %d", e.Name, len(e.saved), record.Used)
 	}
 	if e.chosen != 0 {
@@ -242,7 +245,8 @@ func (c *cluster) harm(stream uint64, nodes []*local.Node, closes time.Time, lie
 			c.t.Error(err)
 		}
 		for _, n := range victims {
-			if away[n.Name] += min(max(time.Since(closes), 0), length); do == workload.Cheat && time.Now().After(closes) {
+			away[n.Name] += min(max(time.Since(closes), 0), length)
+			if do == workload.Cheat && time.Now().After(closes) {
 				away[n.Name] += finalPatience
 			}
 		}

@@ -17,7 +17,8 @@ import (
 func (c *cluster) awaitRoster(epoch uint32) (roster *wire.Roster) {
 	c.t.Helper()
 	c.await(func() error {
-		if roster = c.roster(); roster.KeyIsInherited {
+		roster = c.roster()
+		if roster.KeyIsInherited {
 			return atLeast(1, 0, "keys are the new roster's own")
 		}
 		return atLeast(int(epoch), int(roster.Epoch), "handovers are done")

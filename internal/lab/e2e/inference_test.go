@@ -85,7 +85,8 @@ func TestInferenceIsProved(t *testing.T) {
 		t.Errorf("a model that cannot be proved: %v", err)
 	}
 	status, err := team.TallyStatus(c.ctx, score(strict.linear(1), true).Score.Tally)
-	if ok(t, err); status.QuotaLeft != ledger.DailyQuota-3 {
+	ok(t, err)
+	if status.QuotaLeft != ledger.DailyQuota-3 {
 		t.Errorf("%d submissions are left after three", status.QuotaLeft)
 	}
 
@@ -114,7 +115,8 @@ func TestInferenceIsProved(t *testing.T) {
 		t.Error("the liar is in the cohort")
 	}
 	lie, err := team.Lie(c.ctx, 1)
-	if ok(t, err); lie.Liar.Name != c.Hospitals[liar].Name || lie.Tally != 5 {
+	ok(t, err)
+	if lie.Liar.Name != c.Hospitals[liar].Name || lie.Tally != 5 {
 		t.Errorf("the lie on record is %v", lie)
 	}
 	// That submission is scored again, since it left a hospital out. The liar is asked once more, and lies once more.

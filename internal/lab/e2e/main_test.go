@@ -35,7 +35,8 @@ func prepare() error {
 	if err != nil {
 		return err
 	}
-	if binFolder, err = os.MkdirTemp("", "tallyboard-bin-"); err != nil {
+	binFolder, err = os.MkdirTemp("", "tallyboard-bin-")
+	if err != nil {
 		return err
 	}
 	for _, kind := range []string{"plain", "race", "next"} {

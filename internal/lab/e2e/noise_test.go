@@ -187,7 +187,8 @@ func TestNoiseIsDrawnOnceThroughLostDisksLiesAndAChangeOfMembers(t *testing.T) {
 	encrypted := func() (counts string) {
 		c.await(func() error {
 			log, _ := os.ReadFile(filepath.Join(victim.Data(), "audit.log"))
-			if counts = string(regexp.MustCompile(`"counts":\[[^]]+]`).Find(log)); counts == "" {
+			counts = string(regexp.MustCompile(`"counts":\[[^]]+]`).Find(log))
+			if counts == "" {
 				return errors.New("the hospital has made no report")
 			}
 			return nil

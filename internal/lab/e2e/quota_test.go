@@ -23,7 +23,8 @@ func TestFortyRacingSubmissionsSaveTwenty(t *testing.T) {
 		request := c.request(team.Key, m)
 		race.Go(func() {
 			for c.ctx.Err() == nil {
-				if _, errs[i] = doors[i%len(doors)].Submit(c.ctx, request); errs[i] == nil || link.Refusal(errs[i]) != nil {
+				_, errs[i] = doors[i%len(doors)].Submit(c.ctx, request)
+				if errs[i] == nil || link.Refusal(errs[i]) != nil {
 					return
 				}
 			}

@@ -52,7 +52,8 @@ func readGuides(t *testing.T) *guides {
 			heading, _, _ := strings.Cut(section, "\n")
 			for i, block := range fenced.FindAllStringSubmatch(section, -1) {
 				name := strings.TrimSuffix(fmt.Sprint(page, "#", heading, " ", i+1), " 1")
-				if g.blocks[name], g.unrun[name] = block[2], true; block[1] == "python" {
+				g.blocks[name], g.unrun[name] = block[2], true
+				if block[1] == "python" {
 					g.blocks[name] = "python - <<'END'\n" + block[2] + "END\n"
 				}
 			}
@@ -115,7 +116,8 @@ func (g *guides) run(block string, readers ...*party) (outputs []string) {
 	var typing errgroup.Group
 	for i, p := range readers {
 		typing.Go(func() (err error) {
-			if outputs[i], err = p.try(strings.NewReplacer(p.words...).Replace(strings.TrimSuffix(script, node))); err == nil && node != "" {
+			outputs[i], err = p.try(strings.NewReplacer(p.words...).Replace(strings.TrimSuffix(script, node)))
+			if err == nil && node != "" {
 				err = p.start(strings.TrimSpace(node))
 			}
 			return err
@@ -230,7 +232,8 @@ func (p *party) awaitHealth(probe string, status int) string {
 		}
 		if response, err := http.Get("http://" + p.monitor + "/health/" + probe); err == nil {
 			said, _ := io.ReadAll(response.Body)
-			if response.Body.Close(); response.StatusCode == status {
+			response.Body.Close()
+			if response.StatusCode == status {
 				return string(said)
 			}
 		}

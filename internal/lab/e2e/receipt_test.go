@@ -81,7 +81,8 @@ func changeEachField(m protoreflect.Message, path string, seen func(change strin
 		}
 		had := m.Has(field)
 		changeValue(value, func(v protoreflect.Value) { m.Set(field, v) }, path, seen)
-		if m.Clear(field); had {
+		m.Clear(field)
+		if had {
 			seen(path + " left out")
 			m.Set(field, value)
 		}

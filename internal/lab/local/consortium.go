@@ -53,10 +53,12 @@ func Load(dir, binary string) (*Consortium, error) {
 // processes may, and each runs only those nodes whose Elsewhere it clears.
 func Join(dir, binary string) (_ *Consortium, err error) {
 	c := &Consortium{binary: binary, crashes: make(chan error, 64), elsewhere: true}
-	if c.Dir, err = filepath.Abs(dir); err != nil {
+	c.Dir, err = filepath.Abs(dir)
+	if err != nil {
 		return nil, err
 	}
-	if c.Trust, err = identity.ReadTrust(c.TrustFile()); err != nil {
+	c.Trust, err = identity.ReadTrust(c.TrustFile())
+	if err != nil {
 		return nil, err
 	}
 	return c, c.read()
@@ -64,13 +66,16 @@ func Join(dir, binary string) (_ *Consortium, err error) {
 
 func open(dir, binary string, prepare func(*Consortium) error) (_ *Consortium, err error) {
 	c := &Consortium{binary: binary, crashes: make(chan error, 64)}
-	if c.Dir, err = filepath.Abs(dir); err != nil {
+	c.Dir, err = filepath.Abs(dir)
+	if err != nil {
 		return nil, err
 	}
-	if c.lock, err = durable.Lock(c.Dir); err != nil {
+	c.lock, err = durable.Lock(c.Dir)
+	if err != nil {
 		return nil, err
 	}
-	if err = prepare(c); err == nil {
+	err = prepare(c)
+	if err == nil {
 		err = c.read()
 	}
 	if err != nil {
@@ -81,14 +86,16 @@ func open(dir, binary string, prepare func(*Consortium) error) (_ *Consortium, e
 }
 
 func (c *Consortium) reclaim() (err error) {
-	if c.Trust, err = identity.ReadTrust(c.TrustFile()); err != nil {
+	c.Trust, err = identity.ReadTrust(c.TrustFile())
+	if err != nil {
 		return err
 	}
 	moved := false
 	for _, card := range c.Trust.Genesis.Members {
 		for _, address := range []*string{&card.ApiAddress, &card.LedgerAddress} {
 			if !c.ports.claim(*address) {
-				if *address, err = c.ClaimAddress(); err != nil {
+				*address, err = c.ClaimAddress()
+				if err != nil {
 					return err
 				}
 				moved = true

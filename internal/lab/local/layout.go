@@ -106,7 +106,8 @@ func (c *Consortium) clear() {
 func (c *Consortium) layOut(plan Plan) error {
 	members := Names(string(memberRole), plan.Members)
 	address := func(c *Consortium, _ int) (string, error) { return c.ClaimAddress() }
-	if c.elsewhere = plan.Elsewhere != nil; c.elsewhere {
+	c.elsewhere = plan.Elsewhere != nil
+	if c.elsewhere {
 		address = plan.Elsewhere
 	}
 	if err := c.found(members, cmp.Or(plan.Threshold, identity.Quorum(plan.Members)), address); err != nil {
@@ -149,7 +150,8 @@ func (c *Consortium) found(members []string, threshold int, address func(*Consor
 func (c *Consortium) newMember(name string, address func() (string, error)) (_ *wire.Card, err error) {
 	var addresses [2]string
 	for i := range addresses {
-		if addresses[i], err = address(); err != nil {
+		addresses[i], err = address()
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -261,7 +263,8 @@ func (p Plan) addRecords(cfg *hospital.Config, index int, folder string) error {
 			cfg.Challenges = append(cfg.Challenges, hospital.Challenge{Name: planned.File.Name, Records: path})
 		}
 		if planned.FinalRecords != nil {
-			if path, err = planned.FinalRecords(index, folder); err != nil {
+			path, err = planned.FinalRecords(index, folder)
+			if err != nil {
 				return fmt.Errorf("the final's records of %s: %w", cfg.Name, err)
 			}
 			if path != "" {

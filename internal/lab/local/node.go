@@ -88,7 +88,8 @@ func (n *Node) supervise(cmd *exec.Cmd, p *process, started chan<- error) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	err := cmd.Start()
-	if started <- err; err != nil {
+	started <- err
+	if err != nil {
 		return
 	}
 	cmd.Wait()

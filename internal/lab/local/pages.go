@@ -15,7 +15,8 @@ func (c *Consortium) ServePages() (urls []string, err error) {
 			return nil, err
 		}
 		if cfg.Web.Listen == "" || !c.ports.claim(cfg.Web.Listen) {
-			if cfg.Web.Listen, err = c.ClaimAddress(); err != nil {
+			cfg.Web.Listen, err = c.ClaimAddress()
+			if err != nil {
 				return nil, err
 			}
 			if err := cfg.Write(n.Config()); err != nil {

@@ -168,7 +168,8 @@ func LayOutOwn(dir, binary string, sizes Sizes, challengeFile, recordsFolder str
 	if err != nil {
 		return nil, err
 	}
-	if recordsFolder, err = filepath.Abs(recordsFolder); err != nil {
+	recordsFolder, err = filepath.Abs(recordsFolder)
+	if err != nil {
 		return nil, err
 	}
 	entries, err := os.ReadDir(recordsFolder)

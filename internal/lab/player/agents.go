@@ -61,7 +61,8 @@ func listens(address string, deadline time.Time) bool {
 // Publish moves the run to a stage. The notice need hold only what is new.
 func (t *Agents) Publish(news Notice) {
 	t.notice.change(func(n *Notice) {
-		if n.Stage, n.Questions = news.Stage, news.Questions; !news.Start.IsZero() {
+		n.Stage, n.Questions = news.Stage, news.Questions
+		if !news.Start.IsZero() {
 			n.Start = news.Start
 		}
 	})

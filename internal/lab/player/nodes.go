@@ -39,7 +39,8 @@ type node struct {
 func (p *player) cast(all []*local.Node, own []int) (nodes []*node) {
 	for i, n := range all {
 		nodes = append(nodes, &node{Node: n, index: i, own: slices.Contains(own, i), suffers: map[workload.Action]bool{}, endRebuild: func() {}})
-		if n.Elsewhere = !nodes[i].own; nodes[i].own {
+		n.Elsewhere = !nodes[i].own
+		if nodes[i].own {
 			p.own = append(p.own, nodes[i])
 		}
 	}
@@ -58,7 +59,8 @@ func (p *player) markVictims() {
 		f := p.Plan.Faults[i]
 		for _, victim := range suspects {
 			n := p.nodesOf(f)[victim]
-			if n.suffers[f.Do] = true; f.Do.IsLie() {
+			n.suffers[f.Do] = true
+			if f.Do.IsLie() {
 				n.Wrapper = rogue.Command
 			}
 		}
@@ -149,10 +151,12 @@ func (p *player) configureHospital(ctx context.Context, n *node) error {
 		records += weightOf(p.Plan, i)
 	}
 	cfg.Cores = int(math.Ceil(float64(runtime.GOMAXPROCS(0)*weightOf(p.Plan, n.index)) / float64(records)))
-	if cfg.Routes, err = p.routes(ctx, n, false); err != nil {
+	cfg.Routes, err = p.routes(ctx, n, false)
+	if err != nil {
 		return err
 	}
-	if cfg.Monitor, err = p.monitor(n); err != nil {
+	cfg.Monitor, err = p.monitor(n)
+	if err != nil {
 		return err
 	}
 	return cfg.Write(n.Config())
@@ -173,7 +177,8 @@ func (p *player) routes(ctx context.Context, from *node, ledger bool) (_ link.Ro
 		}
 		card := p.consortium.Trust.Genesis.Members[i]
 		way := relay.Way{Target: card.ApiAddress, Cuts: []*relay.End{&from.network, &to.network}, Caller: &from.network}
-		if routes.API[to.Name], err = relay.Open(ctx, loopback, way); err == nil && ledger {
+		routes.API[to.Name], err = relay.Open(ctx, loopback, way)
+		if err == nil && ledger {
 			way.Target = card.LedgerAddress
 			routes.Ledger[to.Name], err = relay.Open(ctx, loopback, way)
 		}

@@ -87,7 +87,8 @@ func Play(ctx context.Context, c Config) error {
 		}
 	})
 	go p.noteCrashes(ctx)
-	if err = p.play(ctx); ctx.Err() == nil && err != nil {
+	err = p.play(ctx)
+	if ctx.Err() == nil && err != nil {
 		p.Say("%v", err)
 		p.status.change(func(s *Status) { s.Failure = err.Error() })
 	} else {
@@ -117,7 +118,8 @@ func open(c Config) (_ *player, err error) {
 		m.Status.Restarts++
 	}
 	p.memory, p.status = newBulletin(m), newBulletin(m.Status)
-	if p.consortium, err = local.Join(filepath.Join(c.Dir, ConsortiumFolder), c.Binary); err != nil {
+	p.consortium, err = local.Join(filepath.Join(c.Dir, ConsortiumFolder), c.Binary)
+	if err != nil {
 		return nil, err
 	}
 	p.members = p.cast(p.consortium.Members, p.machine.Members)
@@ -166,7 +168,8 @@ func (p *player) play(ctx context.Context) error {
 
 func (p *player) reach(stage Stage, edit func(*memory)) error {
 	return p.remember(func(m *memory) {
-		if m.Status.Stage = max(m.Status.Stage, stage); edit != nil {
+		m.Status.Stage = max(m.Status.Stage, stage)
+		if edit != nil {
 			edit(m)
 		}
 	})
@@ -190,7 +193,8 @@ func (p *player) run(ctx context.Context, n Notice) (err error) {
 		return ctx.Err()
 	}
 	p.Say("the clock is running")
-	if p.meter, err = meter.Start(); err != nil {
+	p.meter, err = meter.Start()
+	if err != nil {
 		return err
 	}
 	for _, n := range p.own {
@@ -201,7 +205,8 @@ func (p *player) run(ctx context.Context, n Notice) (err error) {
 	played := make(chan error, 1)
 	go func() {
 		err := p.playFaults(ctx, running, n.Start)
-		if played <- err; err != nil {
+		played <- err
+		if err != nil {
 			stop()
 		}
 	}()
@@ -228,7 +233,8 @@ func (p *player) count(ctx context.Context, n Notice) error {
 	}
 	keys := map[int]*identity.Key{}
 	for _, hospital := range p.machine.Hospitals {
-		if keys[hospital], err = identity.ReadKey(p.hospitals[hospital].Key()); err != nil {
+		keys[hospital], err = identity.ReadKey(p.hospitals[hospital].Key())
+		if err != nil {
 			return err
 		}
 	}

@@ -39,7 +39,8 @@ func (p *player) stopAndSearch(ctx context.Context) ([]checker.Finding, error) {
 	for i, member := range p.machine.Members {
 		work.Go(func() (err error) {
 			n := p.members[member]
-			if found[i], err = secrets.SearchFolder(n.Folder); err != nil || !p.Layout.Tap {
+			found[i], err = secrets.SearchFolder(n.Folder)
+			if err != nil || !p.Layout.Tap {
 				return err
 			}
 			traffic, err := searchTraffic(secrets, n)

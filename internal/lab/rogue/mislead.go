@@ -81,14 +81,16 @@ func respond(answer any, otherwise connect.AnyResponse) connect.AnyResponse {
 }
 
 func flipped(data []byte) []byte {
-	if data = slices.Clone(data); len(data) > 0 {
+	data = slices.Clone(data)
+	if len(data) > 0 {
 		data[rand.IntN(len(data))] ^= 1
 	}
 	return data
 }
 
 func lastFlipped(list [][]byte) [][]byte {
-	if list = slices.Clone(list); len(list) > 0 {
+	list = slices.Clone(list)
+	if len(list) > 0 {
 		list[len(list)-1] = flipped(list[len(list)-1])
 	}
 	return list

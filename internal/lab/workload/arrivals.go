@@ -148,13 +148,15 @@ func (d *dealer) deal(due time.Duration) bool {
 func (d *dealer) chooseTeam(a *Arrival) (ok bool) {
 	if a.Model.Kind == Malformed {
 		a.Expect = RefusedMalformed
-		if a.Team, ok = draw.Weighted(d.rng, d.hasQuota); !ok {
+		a.Team, ok = draw.Weighted(d.rng, d.hasQuota)
+		if !ok {
 			a.Team, ok = draw.Weighted(d.rng, d.activity)
 		}
 		return ok
 	}
 	if draw.Uniform(d.rng) < d.overQuotaChance {
-		if a.Team, ok = draw.Weighted(d.rng, d.spent); ok {
+		a.Team, ok = draw.Weighted(d.rng, d.spent)
+		if ok {
 			a.Expect, a.After = RefusedOverQuota, d.byTeam[a.Team]
 			return true
 		}

@@ -94,7 +94,8 @@ func (w *Workload) Victims(leaders map[int][]int) ([][]int, error) {
 		var candidates []int
 		switch fault.Who {
 		case Proposer:
-			if candidates = leaders[i]; candidates == nil {
+			candidates = leaders[i]
+			if candidates == nil {
 				continue
 			}
 		case LargestHospital:

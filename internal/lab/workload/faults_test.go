@@ -23,7 +23,8 @@ func TestVictimsDuringARun(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				if hit[i] = victims[i]; !slices.EqualFunc(hit[:i], victims[:i], slices.Equal) {
+				hit[i] = victims[i]
+				if !slices.EqualFunc(hit[:i], victims[:i], slices.Equal) {
 					t.Fatalf("%s, seed %d: the past changed from %v to %v", name, w.Seed, hit[:i], victims[:i])
 				}
 				checkVictims(t, w, hit[:i+1], leaders[i])

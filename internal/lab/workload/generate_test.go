@@ -17,7 +17,8 @@ func TestGeneratedWorkloadsArePlayableAndWithinF(t *testing.T) {
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
-		if training += len(w.Training); w.Challenges[0].ProveInference || w.Challenges[1].ProveInference {
+		training += len(w.Training)
+		if w.Challenges[0].ProveInference || w.Challenges[1].ProveInference {
 			proving++
 		}
 		sampledWithNoise := slices.ContainsFunc(w.Challenges, func(c Challenge) bool { return c.Sample > 0 && c.Noise })

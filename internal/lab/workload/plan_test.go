@@ -215,7 +215,8 @@ func TestReads(t *testing.T) {
 		if read.Due < last || read.Arrival < 0 && !read.Leaderboard {
 			t.Fatalf("%+v, after %v", read, last)
 		}
-		if last = read.Due; read.Arrival >= 0 {
+		last = read.Due
+		if read.Arrival >= 0 {
 			if a := plan.Arrivals[read.Arrival]; a.Due > read.Due || a.Expect != Scored || a.Challenge != read.Challenge {
 				t.Fatalf("%+v is about %+v", read, a)
 			}

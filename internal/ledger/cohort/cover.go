@@ -42,7 +42,8 @@ type coverSearch struct {
 
 // extend tries the ways to add the absent to out, which holds so many records.
 func (s *coverSearch) extend(absent, out []int, records uint64) {
-	if s.steps++; s.steps > maxCoverSteps || records >= s.bestRecords {
+	s.steps++
+	if s.steps > maxCoverSteps || records >= s.bestRecords {
 		return
 	}
 	i := slices.IndexFunc(absent, func(h int) bool { return !s.taken[h] })

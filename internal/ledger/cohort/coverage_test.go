@@ -38,7 +38,8 @@ func TestCoverage(t *testing.T) {
 				naive = append(naive, present)
 				for score := range c.scores {
 					cohort, next, _, err := r.ChooseAndPatch(h, reported)
-					if h = next; err != nil {
+					h = next
+					if err != nil {
 						pending++
 					}
 					if score < 2 { // the rest are the same

@@ -90,7 +90,8 @@ func (v vector) minus(factor *big.Rat, w vector) vector {
 	result := maps.Clone(v)
 	for i, x := range w {
 		entry := new(big.Rat).Mul(factor, x)
-		if result[i] = entry.Sub(cmp.Or(v[i], new(big.Rat)), entry); entry.Sign() == 0 {
+		result[i] = entry.Sub(cmp.Or(v[i], new(big.Rat)), entry)
+		if entry.Sign() == 0 {
 			delete(result, i)
 		}
 	}
@@ -133,7 +134,8 @@ func (s *leakSearch) find(checks []combination, allowed int) []int {
 	defer clear(s.settled)
 	for c, class := range s.classes {
 		// A combination that covers an earlier class would have been found already.
-		if s.settled[c] = true; len(class.hospitals) > allowed {
+		s.settled[c] = true
+		if len(class.hospitals) > allowed {
 			continue
 		}
 		check, others := s.cancel(checks, c)
@@ -161,7 +163,8 @@ func (s *leakSearch) extend(check combination, others []combination, allowed int
 		s.settled[c] = true
 		defer func() { s.settled[c] = false }()
 
-		if s.budget -= len(others); s.budget < 0 {
+		s.budget -= len(others)
+		if s.budget < 0 {
 			return nil
 		}
 		if !slices.ContainsFunc(others, func(other combination) bool { return other.covers[c] != nil }) {
@@ -201,7 +204,8 @@ func (s *leakSearch) eliminate(rows []combination, columns int, keep []int) (piv
 			continue
 		}
 		var pivot *combination
-		if pivot, rows = s.cancel(rows, c); pivot != nil {
+		pivot, rows = s.cancel(rows, c)
+		if pivot != nil {
 			pivots = append(pivots, *pivot)
 		}
 	}
@@ -217,7 +221,8 @@ func (s *leakSearch) cancel(rows []combination, c int) (pivot *combination, rest
 		}
 	}
 	for i, row := range rows {
-		if s.budget--; s.budget < 0 {
+		s.budget--
+		if s.budget < 0 {
 			return nil, nil
 		}
 		if row.covers[c] == nil {

@@ -37,7 +37,8 @@ func (s *patchSearch) find(h History, toBeat uint64) (cells [][]int, patch []int
 	s.patched = s.mark(h.Patches...)
 	parts := make([][][]int, len(h.Cells))
 	for i, cell := range h.Cells {
-		if parts[i] = [][]int{cell}; !s.patched.meets(cell) {
+		parts[i] = [][]int{cell}
+		if !s.patched.meets(cell) {
 			parts[i], s.work = s.divide(cell), s.work-len(cell)*len(cell)
 		}
 	}
@@ -57,7 +58,8 @@ func (s *patchSearch) find(h History, toBeat uint64) (cells [][]int, patch []int
 	if len(patch) == 0 {
 		return nil, nil
 	}
-	if patch = s.fill(patch, s.smallestFirst(fillers), toBeat-min(toBeat, s.recordsOf(whole))); patch == nil {
+	patch = s.fill(patch, s.smallestFirst(fillers), toBeat-min(toBeat, s.recordsOf(whole)))
+	if patch == nil {
 		return nil, nil
 	}
 

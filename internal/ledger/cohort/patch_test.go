@@ -43,7 +43,8 @@ func TestAPatchNeedsALastingAbsenceAndIsUsedAgain(t *testing.T) {
 		{[]int{0, 1}, 20, 1}, // a patch would win nothing
 	} {
 		cohort, next, _, err := r.ChooseAndPatch(h, allBut(step.absent...))
-		if h = next; len(cohort) != step.covered || len(h.Patches) != step.patches {
+		h = next
+		if len(cohort) != step.covered || len(h.Patches) != step.patches {
 			t.Fatalf("step %d: cohort %v, patches %v, error %v", i, cohort, h.Patches, err)
 		}
 	}
@@ -96,7 +97,8 @@ func TestEveryHistoryPassesBothTests(t *testing.T) {
 			cut := slices.DeleteFunc(slices.Clone(h.Cells), func(cell []int) bool { return !patched.meets(cell) })
 			var patches []set
 			for _, patch := range h.Patches {
-				if patches = append(patches, r.mark(patch)); lackOfSpread(r.K, cut, patches) > 0 {
+				patches = append(patches, r.mark(patch))
+				if lackOfSpread(r.K, cut, patches) > 0 {
 					t.Fatalf("seed %d: %v has too little spread", seed, h)
 				}
 			}

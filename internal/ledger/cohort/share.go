@@ -61,7 +61,8 @@ func (r Rule) excessShare(cells [][]int, patches []set) (excess float64, project
 		p, least := first, 1.0
 		for refits := 0; p != nil; refits++ {
 			share, burdens := p.shareOf(h)
-			if least = min(least, share); least <= maxShare || refits == maxRefits || projections == maxProjections || burdens == nil {
+			least = min(least, share)
+			if least <= maxShare || refits == maxRefits || projections == maxProjections || burdens == nil {
 				break
 			}
 			weights := make([]float64, len(burdens))
@@ -135,7 +136,8 @@ func (p *projection) shareOf(h int) (share float64, burdens []float64) {
 	}
 	var most float64
 	for j := range y {
-		if y[j] = times(math.Abs(y[j]), p.weights[j]) / p.records[j]; j != h {
+		y[j] = times(math.Abs(y[j]), p.weights[j]) / p.records[j]
+		if j != h {
 			most = max(most, y[j])
 		}
 	}

@@ -109,7 +109,8 @@ type splitSearch struct {
 
 // place tries the ways to place ranks i and later.
 func (s *splitSearch) place(i int, in, out part) {
-	if s.steps++; s.steps > maxSplitSteps {
+	s.steps++
+	if s.steps > maxSplitSteps {
 		return
 	}
 	left := len(s.tail) - 1 - i

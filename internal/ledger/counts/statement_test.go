@@ -97,7 +97,8 @@ func TestExactlyThePossibleReportsHold(t *testing.T) {
 		held := 0
 		eachVector(s.Bounds, func(counts []uint64) {
 			if holds(s, counts, c.classCounts) {
-				if held++; !possible[fmt.Sprint(counts)] {
+				held++
+				if !possible[fmt.Sprint(counts)] {
 					t.Fatalf("%+v: the impossible %v holds", l, counts)
 				}
 			}

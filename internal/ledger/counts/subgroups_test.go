@@ -63,7 +63,8 @@ func TestFalseSubgroupCountsDoNotHold(t *testing.T) {
 	other := must(grouped.Count(kinds, predicted, risks))
 	for _, part := range grouped.partsOf(kinds[0]) {
 		mixed := slices.Clone(counts)
-		if copy(mixed[part*grouped.part():][:grouped.part()], other[part*grouped.part():]); holds(s, mixed, enrolled) {
+		copy(mixed[part*grouped.part():][:grouped.part()], other[part*grouped.part():])
+		if holds(s, mixed, enrolled) {
 			t.Errorf("part %d told another story than the rest", part)
 		}
 	}
@@ -91,7 +92,8 @@ func TestAThinSubgroupCannotEnrol(t *testing.T) {
 
 	// Leave four records in the second subgroup.
 	for i := range kinds {
-		if kinds[i] %= 6; i < 4 {
+		kinds[i] %= 6
+		if i < 4 {
 			kinds[i] += 6
 		}
 	}

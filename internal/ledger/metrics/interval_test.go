@@ -37,13 +37,15 @@ func unevenClasses(classes int, right float64) population {
 
 func (p population) sample(r *rand.Rand, records int) (matrix, histogram [][]uint64) {
 	for range p.classes {
-		if matrix = append(matrix, make([]uint64, p.classes)); p.bins > 0 {
+		matrix = append(matrix, make([]uint64, p.classes))
+		if p.bins > 0 {
 			histogram = append(histogram, make([]uint64, p.bins))
 		}
 	}
 	for range records {
 		label, predicted, risk := p.draw(r)
-		if matrix[label][predicted]++; p.bins > 0 {
+		matrix[label][predicted]++
+		if p.bins > 0 {
 			histogram[label][min(int(risk*float64(p.bins)), p.bins-1)]++
 		}
 	}
@@ -81,7 +83,8 @@ func TestCoverage(t *testing.T) {
 					continue
 				}
 				coverage := held[m.Name] / tried[m.Name]
-				if line += fmt.Sprintf(" %s %.1f", m.Name, 100*coverage); !(0.925 <= coverage && coverage <= size.most) {
+				line += fmt.Sprintf(" %s %.1f", m.Name, 100*coverage)
+				if !(0.925 <= coverage && coverage <= size.most) {
 					t.Errorf("%s, %d records: the interval of %s covers %.3f", p.name, size.records, m.Name, coverage)
 				}
 			}

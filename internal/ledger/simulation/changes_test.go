@@ -123,18 +123,20 @@ func (w *world) govern(id uint32, reconfiguration *wire.Reconfiguration) {
 
 func (w *world) isMember(id uint32) bool { return slices.Contains(w.Everyone(), id) }
 
-// checkRoster takes a retired member's word out of every blob that is still short of a quorum (rule 3).
+// checkRoster takes a retired member's word out of every blob that is still short of a quorum (the durability rule).
 func (w *world) checkRoster() {
 	if number := w.agenda.Ceremony; number != 0 && w.agenda.RoundMs <= 500 {
 		w.ceremonyRound++ // a round may have begun
 	}
 	for _, h := range w.hospitals {
-		if h.revoked = w.isRevoked(h.name); h.revoked {
+		h.revoked = w.isRevoked(h.name)
+		if h.revoked {
 			w.events["hospitals revoked"] = 1
 		}
 	}
 	roster := w.Roster()
-	if w.roster, roster = roster, w.roster; w.roster.Epoch == roster.Epoch {
+	w.roster, roster = roster, w.roster
+	if w.roster.Epoch == roster.Epoch {
 		return
 	}
 	w.events["handovers"]++

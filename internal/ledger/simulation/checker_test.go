@@ -50,7 +50,7 @@ func (w *world) observe(outcome *ledger.Outcome) {
 	w.require(err == nil, "%v", err)
 }
 
-// checkRecord covers the whole history: quotas, saved stays saved, one seal, K, rule 6 and the boards.
+// checkRecord covers the whole history: quotas, saved stays saved, one seal, K, the rule against subtraction and the boards.
 func (w *world) checkRecord() {
 	for _, check := range w.record.Check() {
 		w.require(len(check.Findings) == 0, "%s: %q", check.Name, check.Findings)
@@ -173,7 +173,7 @@ func (w *world) checkSeal(t *wire.Tally) {
 		asked = func(seat int) bool { return slices.Contains(w.Job(t.Job).Seats, uint32(seat)) }
 	}
 
-	// The cohort must cover as much as rule 6 would allow with every healthy hospital's report in.
+	// The cohort must cover as much as the rule against subtraction would allow with every healthy hospital's report in.
 	rule := w.rule(t.Panel)
 	in := func(seat int) bool { return slices.Contains(t.Seal.Cohort, uint32(seat)) }
 	available := func(seat int) bool { return in(seat) || asked(seat) && w.hospitals[seat].isHealthy() }

@@ -89,7 +89,8 @@ func (w *world) checkJointSeal(t *wire.Tally) {
 	w.require(len(rule.ChooseOnce(due)) <= len(t.Seal.Cohort), "the finalist %d is sealed on %v, and could have had %v", t.Number, t.Seal.Cohort, due)
 	w.require(len(due) == len(t.Seal.Cohort) || len(due) < len(rule.Records) && !twin(rule.Records).hides(seatsOf(due), 3, 4),
 		"the finalist %d is sealed on %v, and all of %v make a cohort", t.Number, t.Seal.Cohort, due)
-	if w.events["finalists sealed"]++; len(t.Seal.Cohort) < len(rule.Records) {
+	w.events["finalists sealed"]++
+	if len(t.Seal.Cohort) < len(rule.Records) {
 		w.events["finals that left a hospital out"] = 1
 	}
 }

@@ -42,7 +42,8 @@ func (w *world) membersAct() {
 		}
 		if vouch := w.honestVouch(m); proto.Size(vouch) > 0 {
 			vouch.ClockMs = w.nowMs + m.skewMs
-			if m.lostOne = !m.lostOne && !w.healed() && w.chance(10); !m.lostOne {
+			m.lostOne = !m.lostOne && !w.healed() && w.chance(10)
+			if !m.lostOne {
 				w.vouch(m.id, vouch)
 			}
 		}

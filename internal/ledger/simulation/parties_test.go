@@ -29,7 +29,8 @@ func (w *world) castTeams() {
 	for i := range count + pick(w, 0, 0, 0, 0, 0, 0, 0, 23) {
 		s := &submission{team: pick(w, teams...), challenge: pick(w, "sepsis", "sepsis", "stroke"), model: fmt.Sprint(i), turn: w.rand.IntN(w.healAt)}
 		s.aheadMs = pick[int64](w, 0, 0, 5_000)
-		if s.badModel = w.chance(10); i >= count {
+		s.badModel = w.chance(10)
+		if i >= count {
 			s.team, s.turn, s.badModel = teams[0], burstAt, false
 		}
 		w.submissions = append(w.submissions, s)

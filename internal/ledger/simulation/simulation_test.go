@@ -117,7 +117,8 @@ func play(seed uint64, k kind) (events map[string]int, err error) {
 		w.require(w.turn < limit, "no progress after healing: %v", w.agenda)
 		w.step()
 	}
-	if w.checkRecord(); k.changing {
+	w.checkRecord()
+	if k.changing {
 		w.checkKeys()
 		w.checkBudgets()
 	}

@@ -66,7 +66,8 @@ func TestOneRecordMovesTheCountsNoFurtherThanTheSensitivity(t *testing.T) {
 		b := p.Counts(1, weights, Records{all.Features[shape[0]:], all.Labels[1:]}, [32]byte{})
 		var moved uint64
 		for i, bound := range p.Statement(nil, 1, 3).Bounds {
-			if moved += (a[i] - b[i]) * (a[i] - b[i]); a[i] > bound {
+			moved += (a[i] - b[i]) * (a[i] - b[i])
+			if a[i] > bound {
 				t.Fatalf("count %d is %d, above its bound of %d", i, a[i], bound)
 			}
 		}

@@ -141,7 +141,8 @@ func (p *Plan) sizeNoise(k int) error {
 	if err := privacy.CheckDelta(p.Spec.Delta); err != nil {
 		return err
 	}
-	if p.sigma = privacy.Sigma(p.sensitivity(), p.Spec.RoundCost, k); p.sigma > privacy.MaxSigma {
+	p.sigma = privacy.Sigma(p.sensitivity(), p.Spec.RoundCost, k)
+	if p.sigma > privacy.MaxSigma {
 		return errors.New("this job needs more noise than a report can hold; raise epsilon, or take fewer rounds")
 	}
 	return nil

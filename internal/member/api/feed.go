@@ -53,7 +53,8 @@ func (f *dutyFeed) read(v *ledger.View, window uint64) (due bool, err error) {
 			due = true
 		}
 	}
-	if record, err = f.gist(v, record); err != nil {
+	record, err = f.gist(v, record)
+	if err != nil {
 		return false, err
 	}
 	f.next = f.sent.Add(dutiesKeepAlive)

@@ -51,7 +51,8 @@ func (api peerAPI) Relay(ctx context.Context, request *wire.SubmitRequest) (*wir
 	var offer *tallies.Offer
 	err := api.inTurn(ctx, func() (err error) {
 		if request.Compressed {
-			if request.Model, err = compress.Expand(request.Model); err != nil {
+			request.Model, err = compress.Expand(request.Model)
+			if err != nil {
 				return err
 			}
 		}

@@ -78,7 +78,8 @@ func (api publicAPI) Watch(ctx context.Context, request *wire.ReadRequest, strea
 			if reading.Unchanged(sent) {
 				return nil
 			}
-			if err = v.Answer(request.Query); err != nil {
+			err = v.Answer(request.Query)
+			if err != nil {
 				return err
 			}
 			sent, err = reading.Mark()
@@ -181,7 +182,8 @@ func (api publicAPI) GetBoard(ctx context.Context, request *wire.BoardRequest) (
 		if err := v.Answer(&wire.Query{About: &wire.Query_Challenge{Challenge: request.Challenge}}); err != nil {
 			return err
 		}
-		if page.StateProof, err = reading.StateProof(); err != nil {
+		page.StateProof, err = reading.StateProof()
+		if err != nil {
 			return err
 		}
 		name := ledger.BoardName(request.Challenge, request.Final)

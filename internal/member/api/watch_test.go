@@ -46,7 +46,8 @@ func TestABlockCostsNothingForThoseWhoWaitForOtherTallies(t *testing.T) {
 	for number := range uint64(clients) {
 		query := &wire.Query{About: &wire.Query_Tally{Tally: number + 1}}
 		stream := lt.Must(wireconnect.NewPublicServiceClient(server.Client(), server.URL).Watch(ctx, &wire.ReadRequest{Query: query}))
-		if streams = append(streams, stream); !stream.Receive() {
+		streams = append(streams, stream)
+		if !stream.Receive() {
 			t.Fatal(stream.Err())
 		}
 	}

@@ -138,7 +138,8 @@ func (k *Keeper) remakeShares(ctx context.Context, t *wire.Tally) (*wire.ShareSe
 	if t.NoiseWidth != 0 {
 		toss := ledger.NoiseToss(k.Replica.Trust.ID, terms.Key, t)
 		checked, _ := toss.CheckShares(coinShares) // each has passed alone
-		if _, set.CoinProof, err = toss.Combine(checked); err != nil {
+		_, set.CoinProof, err = toss.Combine(checked)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -79,7 +79,8 @@ func (k *Keeper) holdsTally(number uint64) bool {
 // blobsOf returns a tally with its reports and its model. A round of training has no model.
 func (k *Keeper) blobsOf(number uint64) (t *wire.Tally, model, reports []Ref, err error) {
 	err = k.Replica.Read(func(v *ledger.View) (err error) {
-		if t, err = v.Tally(number); err != nil {
+		t, err = v.Tally(number)
+		if err != nil {
 			return err
 		}
 		reports, err = k.reportsOf(v, t)

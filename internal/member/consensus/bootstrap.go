@@ -32,7 +32,8 @@ func (n *Node) BootstrapState(height uint64) (*wire.BootstrapState, error) {
 		return nil, fmt.Errorf("this member no longer has block %d", h)
 	}
 	for i, set := range []**types.ValidatorSet{&s.LastValidators, &s.Validators, &s.NextValidators} {
-		if *set, err = states.LoadValidators(h + int64(i)); err != nil {
+		*set, err = states.LoadValidators(h + int64(i))
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -94,7 +94,8 @@ func Start(c Config, machine Machine) (_ *Node, err error) {
 	n := &Node{app: newApp(machine, c.Fail), chain: ledger.ChainID(c.Trust.ID), routes: c.Routes, db: c.DB, votes: newLastVotes()}
 	n.adopting = make(chan struct{}, 1)
 	n.app.signer, n.app.ordered = c.Signer, n.dropOrdered
-	if n.ordered, err = lru.New[types.TxKey, struct{}](rememberedEntries); err != nil {
+	n.ordered, err = lru.New[types.TxKey, struct{}](rememberedEntries)
+	if err != nil {
 		return nil, err
 	}
 	stamper := &stamper{PrivValidator: c.Signer, now: c.Now}

@@ -95,7 +95,8 @@ func checkDecision(s state.State, decision *wire.Decision) (next cmtconsensus.In
 	if err != nil {
 		return next, err
 	}
-	if next, err = cmtconsensus.NewIngestCandidate(block, parts, commit, nil, state.State.ValidateBlock); err != nil {
+	next, err = cmtconsensus.NewIngestCandidate(block, parts, commit, nil, state.State.ValidateBlock)
+	if err != nil {
 		return next, err
 	}
 	err = next.Verify(s)

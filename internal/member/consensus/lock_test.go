@@ -85,7 +85,8 @@ func TestARecalledLockOutlastsAnotherRestart(t *testing.T) {
 	// A later lock of its own is on the disk, and takes the place of the recalled one.
 	vote(s, 10, 4, precommit, 'B')
 	s = openSigner(t, disk, key)
-	if s.RestoreVotes([][]byte{lock}, 9); vote(s, 10, 5, prevote, 'B') == nil {
+	s.RestoreVotes([][]byte{lock}, 9)
+	if vote(s, 10, 5, prevote, 'B') == nil {
 		t.Error("it went back to an earlier lock")
 	}
 }

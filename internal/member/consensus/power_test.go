@@ -172,7 +172,8 @@ func (g *grid) hear(vote *types.Vote, dark chan struct{}) {
 	}
 	g.votes[name] = vote.BlockID
 	if s := g.sites[voter(g.Trust.Roster(), vote.ValidatorAddress).Id]; s.voted == nil || positionOf(vote).after(positionOf(s.voted)) {
-		if s.voted = vote; isLock(vote) {
+		s.voted = vote
+		if isLock(vote) {
 			s.locked = vote
 		}
 	}

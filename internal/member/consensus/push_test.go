@@ -18,7 +18,8 @@ func TestOnlyOwnVotesArePushedAndOnlyOnceTheyAreStored(t *testing.T) {
 	v := &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 1, ValidatorAddress: signer.key.PubKey().Address()}
 	ledgertest.Must(0, signer.SignVote(signer.chain, v))
 	l := ledgertest.Must(openVoteLog(disk, signer, 0, func(cmtconsensus.Message) {
-		if pushed++; !bytes.Contains(ledgertest.Must(disk.Value(pageKey(0))), v.Signature) || openSigner(t, disk, key).last.At != signer.last.At {
+		pushed++
+		if !bytes.Contains(ledgertest.Must(disk.Value(pageKey(0))), v.Signature) || openSigner(t, disk, key).last.At != signer.last.At {
 			t.Error("a vote left before it was stored")
 		}
 	}))

@@ -148,7 +148,8 @@ func TestWithheldVotesAreCastLaterIfTheyMayBe(t *testing.T) {
 			s.SignProposal(s.chain, &cmtproto.Proposal{Height: 10, Round: 2}) == nil || len(cast) > 0 {
 			t.Fatal("it signed")
 		}
-		if s.Resume(); !slices.Equal(cast, want) || vote(s, 11, 0, prevote, 'A') == nil {
+		s.Resume()
+		if !slices.Equal(cast, want) || vote(s, 11, 0, prevote, 'A') == nil {
 			t.Errorf("in round %d it cast %v, or nothing after", round, cast)
 		}
 	}

@@ -60,7 +60,8 @@ func Open(c Config) (*Tracker, error) {
 	if err != nil {
 		return nil, err
 	}
-	if trust, err = trust.Extend(c.Replica.Membership().Handovers); err != nil {
+	trust, err = trust.Extend(c.Replica.Membership().Handovers)
+	if err != nil {
 		return nil, err
 	}
 	t := &Tracker{Config: c, trust: trust}

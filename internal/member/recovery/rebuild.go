@@ -53,7 +53,8 @@ func (r *Recovery) Rebuild(ctx context.Context) error {
 	)
 	for pass := range rebuildPasses {
 		passBegan, had := time.Now(), held
-		if held, missing, err = rebuild.Pass(ctx, rebuildPatience); err != nil {
+		held, missing, err = rebuild.Pass(ctx, rebuildPatience)
+		if err != nil {
 			return err
 		}
 		if (missing == 0 && time.Since(passBegan) < time.Second) || (pass > 0 && held == had) {

@@ -24,7 +24,8 @@ func TestNoBlockFromALiarReachesTheDisk(t *testing.T) {
 	for truths := 0; ; truths++ {
 		pages := 0
 		err := restored.Backfill(func(from, to uint64) ([][]byte, error) {
-			if pages++; pages > truths {
+			pages++
+			if pages > truths {
 				return [][]byte{[]byte("junk")}, nil
 			}
 			return honest(from, to)

@@ -27,10 +27,12 @@ type Membership struct {
 
 func (r *Replica) readMembership(at *wire.Checkpoint, snapshot *statedb.Snapshot) (_ *Membership, err error) {
 	v, m := ledger.NewView(at, merkle.New(snapshot)), &Membership{self: nobody}
-	if m.Roster, err = v.Roster(); err != nil {
+	m.Roster, err = v.Roster()
+	if err != nil {
 		return nil, err
 	}
-	if m.Reconfiguration, err = v.Reconfiguration(); err != nil {
+	m.Reconfiguration, err = v.Reconfiguration()
+	if err != nil {
 		return nil, err
 	}
 	m.Newcomer = identity.Newcomer(m.Roster, m.Reconfiguration.GetChange())

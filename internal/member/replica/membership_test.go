@@ -33,7 +33,8 @@ func TestOnlyMembersShowThatOneIsBehind(t *testing.T) {
 	if behind := r.Behind(); behind != 0 {
 		t.Errorf("a liar and a newcomer put it %d blocks behind", behind)
 	}
-	if r.Endorsed(1, far); r.Behind() != 1000 {
+	r.Endorsed(1, far)
+	if r.Behind() != 1000 {
 		t.Errorf("two members put it %d blocks behind", r.Behind())
 	}
 }
@@ -46,7 +47,8 @@ func TestAStrangersReplicaCountsItselfForNothing(t *testing.T) {
 		r.Endorsed(id, &wire.SignedCheckpoint{Checkpoint: c.At, Signature: checkpoint.Sign(c.Member(id), c.At)})
 	}
 	endorse(1)
-	if endorse(2); r.certified != nil || r.Self() != nobody {
+	endorse(2)
+	if r.certified != nil || r.Self() != nobody {
 		t.Fatalf("with two members' signatures, the stranger %d has a certificate", r.Self())
 	}
 	endorse(3)

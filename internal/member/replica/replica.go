@@ -137,7 +137,8 @@ func (r *Replica) latest() *state { return r.recent[len(r.recent)-1] }
 // Execute runs the next block.
 func (r *Replica) Execute(block *wire.Block) (_ *ledger.Outcome, err error) {
 	r.block = block
-	if r.outcome, err = ledger.Apply(r.DB, r.Head(), block); err != nil {
+	r.outcome, err = ledger.Apply(r.DB, r.Head(), block)
+	if err != nil {
 		return nil, fmt.Errorf("running block %d: %w", block.Height, err)
 	}
 	return r.outcome, nil

@@ -205,7 +205,7 @@ func TestAnOldAnswerConfirmsNothing(t *testing.T) {
 	}
 }
 
-// Rule 10: whatever the order of notes and blocks, and with the liar helping any member to
+// The freshness rule: whatever the order of notes and blocks, and with the liar helping any member to
 // certify or to confirm, a confirmed member can prove all that anyone could when it was asked.
 func TestConfirmNeverSucceedsOnAStaleMember(t *testing.T) {
 	type request struct {
@@ -239,7 +239,8 @@ func TestConfirmNeverSucceedsOnAStaleMember(t *testing.T) {
 			if !r.poll.isDone() {
 				return false
 			}
-			if confirmed++; height(r.member) < r.seen {
+			confirmed++
+			if height(r.member) < r.seen {
 				t.Fatalf("member %d confirms height %d, and %d had been proved", r.member, height(r.member), r.seen)
 			}
 			return true

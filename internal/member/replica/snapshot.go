@@ -39,7 +39,8 @@ func (r *Replica) Snapshot(send func(*wire.SnapshotPart) error) error {
 		if err != nil || len(part.Keys) == 0 {
 			return err
 		}
-		if part.Proof, err = merkle.New(s.snapshot).Prove(part.Keys); err != nil {
+		part.Proof, err = merkle.New(s.snapshot).Prove(part.Keys)
+		if err != nil {
 			return err
 		}
 		if err := send(part); err != nil {

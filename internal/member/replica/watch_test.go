@@ -32,14 +32,16 @@ func TestAWatcherWakesForItsOwnRecordsAndMissesNone(t *testing.T) {
 	read := c.At.Height
 	c.Save("ada", "sepsis", "first")
 	c.Block()
-	if certify(); len(first) != 1 || len(second) != 0 {
+	certify()
+	if len(first) != 1 || len(second) != 0 {
 		t.Errorf("the first tally woke its own watcher %d times, and the other %d", len(first), len(second))
 	}
 	c.Save("ada", "sepsis", "second")
 	for range window {
 		c.Block()
 	}
-	if certify(); len(second) != 1 {
+	certify()
+	if len(second) != 1 {
 		t.Error("a change in a block that is forgotten woke nobody")
 	}
 	r.AwaitChange(context.Background(), read, []string{"tally/1"}) // it changed before the wait began

@@ -63,7 +63,8 @@ func TestAStarvedMemberKeepsHospitalsToTheOldestTallies(t *testing.T) {
 		var h window
 		for review := range uint64(400) { // one seal a second
 			oldest := 1 + review/4
-			if h.over(oldest, oldest+queue, true); h.tally < oldest+leastWindow-1 || h.tally > oldest+3*leastWindow {
+			h.over(oldest, oldest+queue, true)
+			if h.tally < oldest+leastWindow-1 || h.tally > oldest+3*leastWindow {
 				t.Fatalf("with %d tallies from %d on, the window is %d", queue, oldest, h.tally)
 			}
 		}

@@ -57,7 +57,8 @@ func summarise(v *ledger.View, name string, final bool) (*summary, error) {
 			return nil, notFound("This challenge has no final. Its leaderboard is its result.")
 		}
 	}
-	if c.panel, err = v.Panel(panel); err != nil {
+	c.panel, err = v.Panel(panel)
+	if err != nil {
 		return nil, err
 	}
 	for _, seat := range c.panel.Seats {

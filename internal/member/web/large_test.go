@@ -36,7 +36,8 @@ func TestALargeBoard(t *testing.T) {
 	for page := 1; len(rows) < n; page++ {
 		rows = append(rows, m.get(fmt.Sprint("/challenges/flu?show=all&page=", page), http.StatusOK).rows()...)
 	}
-	if slices.Sort(rows); len(slices.Compact(rows)) != n {
+	slices.Sort(rows)
+	if len(slices.Compact(rows)) != n {
 		t.Errorf("the pages do not show each of the %d scores once", n)
 	}
 	began := time.Now()

@@ -128,7 +128,8 @@ func paginate[T any](r *http.Request, list []T) ([]T, pager) {
 func with(r *http.Request, name, value string) string {
 	query := r.URL.Query()
 	query.Del("page")
-	if query.Del(name); value != "" {
+	query.Del(name)
+	if value != "" {
 		query.Set(name, value)
 	}
 	return (&url.URL{Path: r.URL.Path, RawQuery: query.Encode()}).String()

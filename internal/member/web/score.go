@@ -55,7 +55,8 @@ func (s *Site) scorePage(v *visit, found *submission) (*response, error) {
 		}
 	}
 	p.Divisions = divisions(sc, p.Headline)
-	if p.Shown, err = shown(sc); err != nil {
+	p.Shown, err = shown(sc)
+	if err != nil {
 		return nil, err
 	}
 	title := fmt.Sprintf("Score %d by %s", sc.Tally, sc.Team)

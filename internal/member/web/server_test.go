@@ -43,7 +43,8 @@ func TestASiteWithACertificate(t *testing.T) {
 	free.Close()
 	defer ledgertest.Must(Serve(config, site))()
 	response := ledgertest.Must(donor.Client().Get(config.URL()))
-	if response.Body.Close(); response.StatusCode != http.StatusOK {
+	response.Body.Close()
+	if response.StatusCode != http.StatusOK {
 		t.Errorf("the first page has the status %d", response.StatusCode)
 	}
 

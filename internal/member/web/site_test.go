@@ -71,7 +71,8 @@ func TestEveryLinkWorksAndNoTextBecomesMarkup(t *testing.T) {
 		}
 	}
 	for _, address := range []string{"/challenges/flu", "/challenges/flu/about", "/submissions/1", "/submissions/2", "/teams/ada", "/jobs"} {
-		if m.says(address, http.StatusOK, hostile); !slices.Contains(queue, address) {
+		m.says(address, http.StatusOK, hostile)
+		if !slices.Contains(queue, address) {
 			t.Errorf("nothing links to %s", address)
 		}
 	}
@@ -121,7 +122,8 @@ func TestBadAddressesAreNotFound(t *testing.T) {
 		m.says("/challenges/flu?page="+page, http.StatusOK, "ada")
 	}
 	recorder := httptest.NewRecorder()
-	if m.site.ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, "/teams", nil)); recorder.Code != http.StatusMethodNotAllowed {
+	m.site.ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, "/teams", nil))
+	if recorder.Code != http.StatusMethodNotAllowed {
 		t.Errorf("a POST got %d", recorder.Code)
 	}
 }

@@ -44,7 +44,8 @@ func (s *Site) standingsOf(v *ledger.View, c *summary, subgroups bool) (_ *stand
 			return known, nil
 		}
 	}
-	if scores, err = appendScores(scores, v, c, key); err != nil {
+	scores, err = appendScores(scores, v, c, key)
+	if err != nil {
 		return nil, err
 	}
 	b := &standings{Board: board.New(c.ChallengeSpec, scores, c.Final), seats: len(c.panel.Seats), files: map[format]*response{}}

@@ -41,7 +41,8 @@ func submissionOf(v *ledger.View, number uint64) (*submission, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.Score, err = score.Of(s.Spec, s.Panel, row); err != nil {
+	s.Score, err = score.Of(s.Spec, s.Panel, row)
+	if err != nil {
 		return nil, err
 	}
 	s.Ranking = estimateOf(&s.Score.Metrics, metrics.Find(s.Spec.RankBy))

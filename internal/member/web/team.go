@@ -110,7 +110,8 @@ func entriesOf(v *ledger.View, team *wire.Team) (entries []entry, _ error) {
 		}
 		e := entry{Entrant: entrant, Entered: ledger.Entered(entrant)}
 		if i := slices.Index(final.Teams, team.Card.Name); i >= 0 && i < len(final.Tallies) {
-			if e.Finalist, err = submissionOf(v, final.Tallies[i]); err != nil {
+			e.Finalist, err = submissionOf(v, final.Tallies[i])
+			if err != nil {
 				return nil, err
 			}
 		}
@@ -127,7 +128,8 @@ func (s *Site) team(v *visit) (*response, error) {
 	// A quiet ledger makes no blocks, so its time can be days old.
 	today := ledger.Day(max(v.view.At().TimeMs, time.Now().UnixMilli()))
 	p := &teamPage{Team: team, Quota: ledger.DailyQuota, QuotaLeft: ledger.QuotaLeft(team, today), QuotaResets: ledger.DayEnd(today)}
-	if p.Finals, err = entriesOf(v.view, team); err != nil {
+	p.Finals, err = entriesOf(v.view, team)
+	if err != nil {
 		return nil, err
 	}
 	number := team.Latest

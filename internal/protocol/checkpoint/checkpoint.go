@@ -140,7 +140,8 @@ func (v *Verifier) Certificate(cert *wire.Certificate) error {
 	last = proto.CloneOf(cert)
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.last = last; trust.Epoch() > v.trust.Epoch() {
+	v.last = last
+	if trust.Epoch() > v.trust.Epoch() {
 		v.trust, v.since = trust, c.Height
 	}
 	return nil

@@ -112,7 +112,8 @@ func TestErrorsCrossALink(t *testing.T) {
 	}
 	for header, want := range map[string]time.Duration{"86400": 30 * time.Second, "-5": 0, "soon": 0} {
 		err := connect.NewError(connect.CodeResourceExhausted, nil)
-		if err.Meta().Set("Retry-After", header); RetryAfter(err) != want {
+		err.Meta().Set("Retry-After", header)
+		if RetryAfter(err) != want {
 			t.Errorf("%q asks to wait %v", header, RetryAfter(err))
 		}
 	}

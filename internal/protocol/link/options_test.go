@@ -26,7 +26,8 @@ func TestOnlyBinaryMessagesAreRead(t *testing.T) {
 		}, Reading(1<<10))
 		request := httptest.NewRequest(http.MethodPost, "/s/call", strings.NewReader(body))
 		request.Header.Set("Content-Type", kind)
-		if handler.ServeHTTP(httptest.NewRecorder(), request); read != (kind == "application/proto") {
+		handler.ServeHTTP(httptest.NewRecorder(), request)
+		if read != (kind == "application/proto") {
 			t.Errorf("%s: read is %v", kind, read)
 		}
 	}

@@ -27,7 +27,8 @@ func Unmarshal(data []byte, m proto.Message) error {
 // screen reports whether data repeats only the fields of lists that cannot be packed, and holds
 // no more messages than the budget. No message of ours can hold itself, so the depth is bounded.
 func screen(data []byte, message protoreflect.MessageDescriptor, budget *int) bool {
-	if *budget--; *budget < 0 {
+	*budget--
+	if *budget < 0 {
 		return false
 	}
 	var seen uint64 // a bit for each known field, by its index

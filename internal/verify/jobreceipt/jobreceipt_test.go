@@ -113,7 +113,8 @@ func TestAJobsReceiptAfterChangesOfKeysAndMembers(t *testing.T) {
 		t.Fatal(err)
 	}
 	// The keys of a retired roster could sign a round with any cohort.
-	if mixed[2] = early[2]; verify(mixed) == nil {
+	mixed[2] = early[2]
+	if verify(mixed) == nil {
 		t.Error("a round passed on the word of members who had handed over before the head was signed")
 	}
 	c.Pass(ledgertest.RevocationMotion(c.Key("ada").Public(), c.Key("ada again").Public()))

@@ -103,7 +103,8 @@ func (r *Replay) readHead(trust *identity.Trust, data []byte) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if r.JobStatus, err = ledger.NewView(at, state).JobStatus(head.Job); err != nil {
+	r.JobStatus, err = ledger.NewView(at, state).JobStatus(head.Job)
+	if err != nil {
 		return "", err
 	}
 	if !bytes.Equal(r.Job.Id, head.Job) || !bytes.Equal(head.Job, ledger.JobID(trust.ID, r.Job.Author, r.Job.Spec)) || r.Starter.Card.GetName() != r.Job.Team {

@@ -73,7 +73,8 @@ func Read(v *ledger.View, number uint64) (*Records, error) {
 // ReadShort is [Read] for a short receipt. It leaves out the forms and the key's history.
 func ReadShort(v *ledger.View, number uint64) (r *Records, err error) {
 	r = new(Records)
-	if r.Tally, err = v.Tally(number); err != nil {
+	r.Tally, err = v.Tally(number)
+	if err != nil {
 		return nil, err
 	}
 	if r.Tally.Dropped != nil && r.Tally.Job == nil {
@@ -93,26 +94,31 @@ func ReadShort(v *ledger.View, number uint64) (r *Records, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.roster, err = v.Roster(); err != nil {
+	r.roster, err = v.Roster()
+	if err != nil {
 		return nil, err
 	}
-	if r.panel, err = v.Panel(r.Tally.Panel); err != nil {
+	r.panel, err = v.Panel(r.Tally.Panel)
+	if err != nil {
 		return nil, err
 	}
 	challenge, err := v.Challenge(r.panel.Challenge)
 	if err != nil {
 		return nil, err
 	}
-	if r.spec = challenge.Spec; r.spec == nil {
+	r.spec = challenge.Spec
+	if r.spec == nil {
 		return nil, fmt.Errorf("the record of %.60q is incomplete", r.panel.Challenge)
 	}
 	if r.Tally.Rescores != 0 {
-		if r.first, err = v.Tally(r.Tally.Rescores); err != nil {
+		r.first, err = v.Tally(r.Tally.Rescores)
+		if err != nil {
 			return nil, err
 		}
 	}
 	if r.Tally.Entered != 0 {
-		if r.final, err = v.Final(r.panel.Challenge); err != nil {
+		r.final, err = v.Final(r.panel.Challenge)
+		if err != nil {
 			return nil, err
 		}
 	}

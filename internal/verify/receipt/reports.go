@@ -57,7 +57,8 @@ func (c *check) inBatches(next func() ([]byte, error), verify func(batch) error)
 			break
 		}
 		work.Go(func() error {
-			if *err = verify(b); *err != nil {
+			*err = verify(b)
+			if *err != nil {
 				failed.Store(true)
 			}
 			return nil
@@ -86,7 +87,8 @@ func (c *check) reportsAndSum() (string, error) {
 		return "", c.errCount()
 	}
 	// The step for the shares checks that this is the coin which the members tossed.
-	if c.sum, err = sum.WithNoise(c.Tally.Result.Coin); err != nil {
+	c.sum, err = sum.WithNoise(c.Tally.Result.Coin)
+	if err != nil {
 		return "", err
 	}
 	c.shareSet = c.stream.next(sharesPart).GetShares()

@@ -21,7 +21,8 @@ func (c *check) quotedSum() (_ string, err error) {
 	if err := c.stream.end(); err != nil {
 		return "", err
 	}
-	if c.sum, err = c.key.QuotedSum(ledger.SumContext(c.trust.ID, c.Tally), c.shareSet.GetSum(), c.Tally.Result.Coin); err != nil {
+	c.sum, err = c.key.QuotedSum(ledger.SumContext(c.trust.ID, c.Tally), c.shareSet.GetSum(), c.Tally.Result.Coin)
+	if err != nil {
 		return "", err
 	}
 	return fmt.Sprintf("a quorum of members vouched for the proofs of each of the %d hospitals, and each member whose share is below signed their sum. A short receipt does not hold the reports, so neither was checked here",

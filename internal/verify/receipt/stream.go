@@ -50,7 +50,8 @@ func (s *stream) next(p part) *wire.Receipt {
 	if kind != protowire.BytesType {
 		length = 0
 	}
-	if s.err = errEncoding; lengthSize < 0 || length > p.maxBytes {
+	s.err = errEncoding
+	if lengthSize < 0 || length > p.maxBytes {
 		return nil
 	}
 	// The buffer grows with what comes, and not with what is promised.
@@ -73,7 +74,8 @@ func (s *stream) end() error {
 	if s.err != nil {
 		return s.err
 	}
-	if _, s.err = s.from.Peek(1); s.err == io.EOF {
+	_, s.err = s.from.Peek(1)
+	if s.err == io.EOF {
 		s.err = nil
 	} else if s.err == nil {
 		s.err = errEncoding

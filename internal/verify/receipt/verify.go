@@ -219,7 +219,8 @@ func (c *check) ledger() (string, error) {
 		return "", err
 	}
 	c.read = &digestingReader{state, sha256.New()}
-	if c.Records, err = read(ledger.NewView(at, c.read), c.number); err != nil {
+	c.Records, err = read(ledger.NewView(at, c.read), c.number)
+	if err != nil {
 		return "", err
 	}
 	c.height = at.Height
@@ -365,7 +366,8 @@ func (c *check) cohort() (string, error) {
 }
 
 func (c *check) decryptionShares() (_ string, err error) {
-	if c.shares, err = CheckShares(c.trust.ID, c.roster, c.Tally, c.sum, c.shareSet); err != nil {
+	c.shares, err = CheckShares(c.trust.ID, c.roster, c.Tally, c.sum, c.shareSet)
+	if err != nil {
 		return "", err
 	}
 	return fmt.Sprintf("%d members each signed a decryption share of that sum, and proved it correct", len(c.shares)), nil
@@ -385,7 +387,8 @@ func CheckShares(consortium []byte, roster *wire.Roster, t *wire.Tally, sum *tal
 	sent := make([]tally.SentShare, len(set.Shares))
 	for i, signed := range set.Shares {
 		var err error
-		if sent[i], err = ledger.VerifyShare(consortium, roster, t, sum, signed); err != nil {
+		sent[i], err = ledger.VerifyShare(consortium, roster, t, sum, signed)
+		if err != nil {
 			return nil, err
 		}
 		if i > 0 && sent[i].Member <= sent[i-1].Member {
@@ -409,7 +412,8 @@ func (c *check) metrics() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if c.score, err = score.Of(c.spec, c.panel, row); err != nil {
+	c.score, err = score.Of(c.spec, c.panel, row)
+	if err != nil {
 		return "", err
 	}
 	return fmt.Sprintf("every metric was computed here, from those counts over %d records", c.score.Records), nil

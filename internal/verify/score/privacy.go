@@ -91,7 +91,8 @@ func (s *Score) noisyResults(spec *wire.ChallengeSpec, row *wire.Row, n int) ([]
 			signed.Records = s.Records
 		}
 		results[i] = Result{Matrix: atLeastZero(part.Matrix), Histogram: atLeastZero(part.Histogram), Signed: signed}
-		if results[i].Metrics, err = metrics.ComputeNoisy(*signed, s.Bins); err != nil {
+		results[i].Metrics, err = metrics.ComputeNoisy(*signed, s.Bins)
+		if err != nil {
 			return nil, err
 		}
 	}

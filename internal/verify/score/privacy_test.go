@@ -53,7 +53,8 @@ func newStudy(t *testing.T, records uint64, prevalence, separation float64, ownB
 		s.given = binning.Choose(s.spec, risks, binning.Sample)
 	}
 	var err error
-	if s.bins, err = binning.New(s.spec, s.given); err != nil {
+	s.bins, err = binning.New(s.spec, s.given)
+	if err != nil {
 		t.Fatal(err)
 	}
 	for class, share := range []float64{1 - prevalence, prevalence} {

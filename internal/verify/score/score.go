@@ -150,7 +150,8 @@ func (s *Score) exactResults(spec *wire.ChallengeSpec, row *wire.Row, n int) ([]
 	results := make([]Result, n)
 	for i, part := range parts[:n] {
 		results[i].Matrix, results[i].Histogram = part.Matrix, part.Histogram
-		if results[i].Metrics, err = metrics.Compute(part.Matrix, part.Histogram, s.Bins); err != nil {
+		results[i].Metrics, err = metrics.Compute(part.Matrix, part.Histogram, s.Bins)
+		if err != nil {
 			return nil, err
 		}
 	}

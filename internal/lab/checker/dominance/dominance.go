@@ -127,7 +127,8 @@ func (t tableau) improve(c int, negative []bool) bool {
 			continue
 		}
 		for _, direction := range []int{1, -1} {
-			if negative[pivot] = direction < 0; t.weigh(t.rows[pivot], negative).Sign() == -direction {
+			negative[pivot] = direction < 0
+			if t.weigh(t.rows[pivot], negative).Sign() == -direction {
 				t.movePivot(pivot, firstToVanish(t.rows[c], t.rows[pivot], direction, negative))
 				return true
 			}

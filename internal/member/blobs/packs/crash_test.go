@@ -26,7 +26,8 @@ func attach(s *Store, failAfter int, lands bool) *disk {
 }
 
 func (d *disk) next() error {
-	if d.left--; d.left == -1 {
+	d.left--
+	if d.left == -1 {
 		return syscall.ENOSPC
 	}
 	return nil
@@ -87,7 +88,8 @@ func TestEveryCrashPoint(t *testing.T) {
 			var confirmed []Item
 			for _, put := range puts {
 				err := s.Put(put...)
-				if failed = d.left < 0; failed != errors.Is(err, ErrFailed) || failed != errors.Is(err, syscall.ENOSPC) {
+				failed = d.left < 0
+				if failed != errors.Is(err, ErrFailed) || failed != errors.Is(err, syscall.ENOSPC) {
 					t.Fatalf("point %d: the disk failed: %v, but Put gave %v", point, failed, err)
 				}
 				if err == nil {

@@ -24,7 +24,8 @@ type pack struct {
 }
 
 func (p *pack) load() (err error) {
-	if p.info, err = p.file.Stat(); err != nil {
+	p.info, err = p.file.Stat()
+	if err != nil {
 		return err
 	}
 	p.size, p.kept = p.info.Size(), p.info.Size()

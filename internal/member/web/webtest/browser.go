@@ -91,7 +91,8 @@ func (b *Browser) Choose(name, path string) {
 func (b *Browser) TabTo(selector string) {
 	b.t.Helper()
 	for range 200 {
-		if b.Type("\t"); Eval[bool](b, "document.activeElement.matches(%q)", selector) {
+		b.Type("\t")
+		if Eval[bool](b, "document.activeElement.matches(%q)", selector) {
 			return
 		}
 	}

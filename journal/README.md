@@ -76,6 +76,7 @@ Figures are those of the day on which an entry was written. Start with the first
 | [benchmark-driver.md](benchmark-driver.md) | what the benchmark counts, and whether it can fail |
 | [playing-faults.md](playing-faults.md) | cutting, slowing and corrupting real nodes without root |
 | [history-checker.md](history-checker.md) | an outsider's check of what clients saw against each promise |
+| [2027-01-04-history-check.md](2027-01-04-history-check.md) | that check after noise, samples and second scores: a lost coin that held tallies for ever, and which fault tests had eased |
 | [end-to-end-tests.md](end-to-end-tests.md) | tests on real processes, and whether they can fail |
 | [ledger-review.md](ledger-review.md) | a second reading of the ledger's rules, and the bugs that it found |
 | [protocol-review.md](protocol-review.md) | a second verifier, written from the protocol document alone |

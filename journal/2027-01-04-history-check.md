@@ -1,0 +1,53 @@
+# The history check, after noise, samples and second scores
+
+2027-01-04. One day brought bins, noise, proofs on a sample, streams, quick absence, second scores, overruns and setting aside.
+This entry has the check of all that under faults: what the checker had missed, what it then found, and a reading of each changed fault test.
+
+## What the fault runs did not cover
+
+- **Only one seed in sixteen** had noise and a sampled proof in one challenge, which is what a real challenge has by default. Now about two in five do, and a test
+  wants every kind of fault to occur in such a seed. The first failure below came from one of the first three such seeds that we ran.
+- **Nothing checked the noise itself.** `wrong` draws each hospital's noise again with the product's own code, so noise that was too narrow, or the same in every score,
+  would have passed. The checker now takes the true counts from the published ones, and tests what is left (promises 82 and 88). It also works out widths and costs again (82, 85), and wants a new coin each time (83).
+- **Nothing wanted a second score to come.** Seeds 2204918485 and 3409677022 passed with 15 scores and one score still ranked apart at the end. That is now promise 114.
+
+## A hospital that had lost its coin held a tally for ever
+
+Seed 1285441611 broke promises 7 and 20, under a load of about 150. Two hospitals committed to false results for three seconds. When they stopped, members rightly
+refused a coin for their true results. No cohort could leave both out, so the tally waited for ever. Every second score needs every hospital, so those met this far more often.
+
+| option | why not, or why |
+| --- | --- |
+| excuse such tallies in the checker | a fault of three seconds, such as bad memory, would still cost a team its score |
+| give a second coin | each one doubles a liar's odds, and one coin is what the bound rests on |
+| begin the tally again | a second lie stops it again, and clients wait on the first one's id |
+| **let the hospital prove every record** | needs no coin and no block, and the engine does it already |
+
+Our first version of that was unsound, which no test showed. A hospital could lie, look at its sample, and tell the truth under an exact proof whenever the sample would catch it.
+That is the free way out that going absent gives, and the bound only pays for the absent that it can see. So vouchers now say whether a report lacks its coin, the seal counts those reports,
+and the bound counts them as absent. A receipt with more of them than its seal says fails.
+
+Meanwhile the ledger had learnt to stop asking a liar for a second score, since it could not have delivered. Seed 176068762 then broke promise 114, with seven scores left apart.
+The ledger asks again now, wherever an exact proof fits.
+
+**Still open:** a hospital with more records than one proof has room for cannot do without its coin. If it lies on a tally that needs it, that tally waits for the members. No generated workload is that large.
+
+## Each change to a fault test since `833ab68`
+
+| change | as strict? |
+| --- | --- |
+| The flood test pauses two members until a model is told to wait | Yes. Every assertion is kept, and with the limit on a team's models taken out it still fails, at that wait. |
+| Quick absence | Yes. The checker's promise 14 has no allowance for it. The end-to-end test keeps its assertions, once for the plain silence and once for a lost link. |
+| Second tallies need no vouchers and take no quota | Yes. Promise 110 ties each to a first tally that did both. |
+| Second tallies are left out of promise 7's wait for a seal | **No:** nothing took its place. Promise 114 does now. |
+| A submission that f+1 members set aside is excused from 7 and 20 | **No:** no workload has an operator do that, so a member that did it unasked would have passed. It now breaks 2, unless faults come from outside. |
+| The cheating hospital changes every record's result, where it had moved a bias a little | **No,** for exact proofs: a check of any one record would have caught it. There it now changes a single record. |
+| The simulation lets a second tally wait on a proven liar | **No:** restored, with the fix above. |
+| Promise 4 holds a score with noise only to the noise's bounds | Yes. Exact scores are compared exactly as before, and `wrong` compares the others exactly. |
+| The verifier remembers checked sums, and promise 19 uses it | Yes. A sum is found by a digest of every record that was read, feature commitments included, and of the model. Each further receipt's reports are held to the sealed hashes, by the checker too, and its signatures and shares are checked anew. |
+| `checkAgreement` counts first scores | Yes. Their number is exact, and each member's rows must begin with the last one's. |
+| Promise 23 expects proofs of more models | Stricter. |
+| The tests of uploaded feature commitments are gone | So is that call. `ledger.NoSeatCountsWithoutItsFeatureCommitments` refuses missing and malformed ones at enrolment. |
+| Promise 91 accepts a report with no coin, from the fix above | Only from a hospital that had lied, and only if the seal counts it. The hospital that asks for second coins keeps its exact proofs back, so it must still be in no cohort. |
+
+The rest are renames, or the same calls on the new streams. No scenario file that existed then has lost a line.

@@ -49,5 +49,28 @@ The ledger asks again now, wherever an exact proof fits.
 | Promise 23 expects proofs of more models | Stricter. |
 | The tests of uploaded feature commitments are gone | So is that call. `ledger.NoSeatCountsWithoutItsFeatureCommitments` refuses missing and malformed ones at enrolment. |
 | Promise 91 accepts a report with no coin, from the fix above | Only from a hospital that had lied, and only if the seal counts it. The hospital that asks for second coins keeps its exact proofs back, so it must still be in no cohort. |
+| `TestInferenceIsProved` wants two lies on record, where it wanted one | Yes. The liar is now asked for the second score too. The count is still exact, the second lie's author and tally are checked, and the audit must bear out both. |
 
 The rest are renames, or the same calls on the new streams. No scenario file that existed then has lost a line.
+
+## The runs
+
+All were on 8 cores of a shared 32-core machine, three to five at a time, with a load of 30 to 450. Of 105 runs, five failed.
+
+| code | runs | failed |
+| --- | --- | --- |
+| from `a324ca1` until both fixes | 30 | 1285441611 and 176068762, as above. Both are kept, with the two that had left scores apart. |
+| `1d5f2b9` and `df61417` | 13 | 3217495408, 1689199807 and 2751795734, when the machine's disk filled up |
+| `b08f184` | the 10 kept seeds, those three, and 14 fresh ones | none |
+| `4026c7e` | 15 fresh | none |
+| `162294b`, by `make test-faults RUNS=10 AT_ONCE=5` | the 10 kept seeds, and 10 fresh | none |
+
+On the full disk members stopped and said why, as promise 33 wants, and the benchmark rightly counts that as a crash. We ended two of those runs by hand, and changed nothing for them.
+Among the runs at `b08f184` and `4026c7e`, 19 had noise and a sample together, and those had all 15 kinds of fault between them.
+
+- At `b08f184` the fresh seeds were 27084206, 2191173847, 4257005060, 1343056899, 1469974988, 13859820, 4027527782, 2934887427, 3972210774, 1907491523, 1253021319, 3756178379, 1369948125 and 3810622216.
+- At `4026c7e`: 2696250248, 1053684058, 1216744226, 1857745993, 2090058440, 2783010767, 4086392006, 3096486789, 2697244451, 1578868975, 2084955847, 2184047177, 945890137, 3199364999 and 2558176605.
+- At `162294b`: 2565452025, 1433021276, 3391698976, 3731877931, 4195622665, 2287262664, 2726354342, 3861173344, 3825480352 and 3744576015.
+
+At `b08f184`, `make test-planted` caught all 37 bugs, six of them new, and found nothing in the build without one. An earlier run of it lost seven cases to the full disk, and passed the others.
+`make test-final` passed on seed 3365480455.

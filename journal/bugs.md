@@ -272,3 +272,8 @@ and the test depended on a race. It now pauses two of the four members until a m
 2027-01-04. A member kept the commitments that it had answered in the ledger's database, and restoring a snapshot replaces that database. So any member that fell
 128 blocks behind forgot them, with its disk whole. [A hostile reading](2027-01-04-spot-check-review.md) found it, by asking what else replaces the place where they are kept.
 They are now copied to the restored database before it takes over. `TestASnapshotGivesNoSecondCoin` failed before that, and passes after.
+
+## A lost coin held a tally for ever
+
+2027-01-04. Seeds 1285441611 and 176068762. A hospital that had once committed to false results could never report on that tally, and some tallies need it.
+It now proves every record instead. [2027-01-04-history-check.md](2027-01-04-history-check.md) has the options, and all of that day's fault runs.

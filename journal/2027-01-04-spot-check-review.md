@@ -97,6 +97,21 @@ These were followed through on paper and then in the code, unless a test is name
 The last of those had no test in its package for proofs of inference: taking the model's file out of the key, or remembering a false proof, failed none there.
 `receipt.TestARememberedSumExcusesNoProofOfInference` fails for both.
 
+## A later reading of three late changes
+
+**Members who are excused from checking.** The count holds for every size of roster, and across a handover, since nobody is excused on an older tally. Every path checks the row proof.
+One flaw was found. A vouch that is ordered after the seal counts as a late one, and f+1 of those bring a barred hospital back. Barring can seal a tally at once, so the unchecked
+vouches of five excused members could undo the bar that the same false report had earned. The ledger now ignores an excused member's late vouch, which still leaves f+1 honest members who can
+give one. `ledger.TestAnExcusedMembersVouchBringsNoLiarBack` failed first. A false proof that is sent only to excused members can also stay off the record of lies, though it never counts.
+That remains, and the threat model now says so.
+
+**`LabelEncoder` and missing values.** Random chains of up to four operators (tables, imputers, arithmetic, `Where`, casts and comparisons, with NaN and infinity among the constants)
+ended in a sum or a stump. The 7,800 that converted agreed with ONNX Runtime to within 0.002 on all 372 records of a table with gaps, and none panicked. That test was thrown away. The limits on time
+and memory, and the operator's cost, were read and not measured.
+
+**Paths to a seal.** Only `sealOver` makes one, and it has two callers. Each checks the budget on the cohort that it seals, and takes that cohort from the rule against subtraction.
+A postponed finalist is not checked again, but it has the same share, width and cohort as the one that was. Nothing was found. The accounts of training jobs were not read.
+
 ## Left open
 
 - Lies about noise, above.

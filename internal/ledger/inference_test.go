@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"testing"
 
@@ -147,5 +148,38 @@ func TestAProofThatIsNoLongerAwaitedExcusesNoOtherWait(t *testing.T) {
 	offer(c, c.Quorum(), "stroke", "forest", nil)
 	if seconds := patience("stroke"); seconds > 62 {
 		t.Errorf("on another challenge it stalls only after %v s", seconds)
+	}
+}
+
+// Barring a hospital seals the tally at once, so the vouches of members who left its proof unchecked can arrive late.
+func TestAnExcusedMembersVouchBringsNoLiarBack(t *testing.T) {
+	c := ledgertest.New(12)
+	c.Launch(provingSpec(c, "sepsis", wire.Inference_INFERENCE_PROVABLE), slices.Repeat([]uint64{10}, 12), "ada")
+	saved := offer(c, c.Quorum(), "sepsis", "network", &wire.ProofDue{IntegerModel: wire.Hash(nil), Cost: 5000, MostRecords: 1 << 20})
+	var excused, others []uint32
+	for _, member := range c.Everyone() {
+		if ledger.Excused(c.Roster(), member, saved) {
+			excused = append(excused, member)
+		} else {
+			others = append(others, member)
+		}
+	}
+	honest, lie := new(wire.Vouch), []*wire.ReportRef{ledgertest.MadeUp(saved.Number, 11, "false")}
+	for seat := range uint32(11) {
+		honest.Reports = append(honest.Reports, ledgertest.MadeUp(saved.Number, seat, ""))
+	}
+	c.Block(c.Vouches(c.Quorum(), honest)...)
+	c.Block(c.Vouches(others[:4], &wire.Vouch{FalseReports: lie})...)
+	barred := func() bool { return ledgertest.Must(c.View().Hospital("h11")).Duties[0].Barred }
+	if c.Tally(saved.Number).Seal == nil || !barred() {
+		t.Fatal("the tally was not sealed without the liar")
+	}
+	c.Block(c.Vouches(slices.Concat(excused, others[4:]), &wire.Vouch{Reports: lie})...)
+	if !barred() {
+		t.Fatal("five excused members and three liars brought the hospital back")
+	}
+	c.Block(c.Vouches(others[:4], &wire.Vouch{Reports: []*wire.ReportRef{ledgertest.MadeUp(saved.Number, 11, "")}})...)
+	if barred() {
+		t.Error("a good late report did not bring the hospital back")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -130,6 +131,15 @@ func findOrPropose(progress *wire.Progress, member uint32, ref *wire.ReportRef) 
 	return candidate
 }
 
+// Excused reports whether a member may vouch for a tally's reports without checking their proofs of inference.
+// Nobody is under a roster that is newer than the tally, or the excused of two rosters could add up.
+func Excused(roster *wire.Roster, member uint32, t *wire.Tally) bool {
+	members := len(roster.Members)
+	place := slices.IndexFunc(roster.Members, func(m *wire.Member) bool { return m.Id == member })
+	excused := identity.Quorum(members) - identity.Faulty(members) - 1
+	return place >= 0 && t.Saved.GetHeight() > roster.SinceHeight && (t.Number+uint64(place))%uint64(members) < uint64(excused)
+}
+
 // WantsLate reports whether a report on a sealed tally would bring a stalled hospital back.
 // Nobody waits for such a hospital, so a slow one might never beat a seal.
 func WantsLate(duty *wire.Duty, spec *wire.ChallengeSpec, faulty int, number uint64) bool {
@@ -137,6 +147,10 @@ func WantsLate(duty *wire.Duty, spec *wire.ChallengeSpec, faulty int, number uin
 }
 
 func (s *step) vouchLate(member uint32, hospital *wire.Hospital, duty *wire.Duty, t *wire.Tally) bool {
+	// An excused member may have vouched just before the seal, without checking the proof of inference.
+	if t.Proof != nil && Excused(s.roster, member, t) {
+		return false
+	}
 	if !WantsLate(duty, s.specOf(t.Panel), s.faulty, t.Number) || !add(&duty.LateVouchers, member) {
 		return false
 	}

@@ -4,13 +4,11 @@ import (
 	"bytes"
 	"context"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -56,21 +54,12 @@ func (b *busyness) add(took time.Duration) (busy bool) {
 	return b.spent*math.Ln2/busyHalfLife.Seconds() > busyFrom.Seconds()
 }
 
-// isExcused reports whether a member may vouch for a tally's reports without checking their proofs of inference.
-// Nobody is under a roster that is newer than the tally, or the excused of two rosters could add up.
-func isExcused(roster *wire.Roster, self uint32, t *wire.Tally) bool {
-	members := len(roster.Members)
-	place := slices.IndexFunc(roster.Members, func(m *wire.Member) bool { return m.Id == self })
-	excused := identity.Quorum(members) - identity.Faulty(members) - 1
-	return place >= 0 && t.Saved.GetHeight() > roster.SinceHeight && (t.Number+uint64(place))%uint64(members) < uint64(excused)
-}
-
 // leavesInference reports whether this member leaves a report's proof of inference to the others.
 func (w *Worker) leavesInference(ctx context.Context, a *arrival, standby bool) bool {
 	if !w.inference.busyness.add(0) {
 		return false
 	}
-	if isExcused(w.Replica.Roster(), w.Replica.Self(), a.form.Tally) || w.counts(ctx, a) {
+	if ledger.Excused(w.Replica.Roster(), w.Replica.Self(), a.form.Tally) || w.counts(ctx, a) {
 		return true
 	}
 	return standby && wait.For(ctx, countedWithin) && w.counts(ctx, a)

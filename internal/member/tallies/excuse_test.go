@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -18,10 +19,10 @@ func TestTheExcusedAndTheLiarsAreNeverAQuorum(t *testing.T) {
 		for number := range uint64(2 * members) {
 			excused, excusedOfOld := 0, 0
 			for id := range uint32(3 * members) {
-				if isExcused(roster, id, &wire.Tally{Number: number, Saved: &wire.Moment{Height: 11}}) {
+				if ledger.Excused(roster, id, &wire.Tally{Number: number, Saved: &wire.Moment{Height: 11}}) {
 					excused++
 				}
-				if isExcused(roster, id, &wire.Tally{Number: number, Saved: &wire.Moment{Height: 10}}) {
+				if ledger.Excused(roster, id, &wire.Tally{Number: number, Saved: &wire.Moment{Height: 10}}) {
 					excusedOfOld++
 				}
 			}

@@ -17,7 +17,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// sumOf returns the sum of exactly the reports in a tally's seal, each of which this member has
+// sumOf returns the sum of exactly the reports in a tally's seal, each of whose row proofs this member has
 // checked itself. As a rule they are on the tally state's accumulator already, and nothing else is.
 func (w *Worker) sumOf(ctx context.Context, d *tallyState, t *wire.Tally) (*tally.Sum, error) {
 	defer steps.Time("sum")()

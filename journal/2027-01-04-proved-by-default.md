@@ -67,3 +67,21 @@ programs alone. A slot that doubles when it is missed, like a sandboxed model's,
 Their length cannot be learnt from real proofs, whose time is the secret. A hospital times a proof on made-up records. Its best time was 0.60 of its estimate,
 and the real ones' were 0.50 to 0.58 of theirs, so it is a fair guide. Four tries at the start were not enough: on a busy machine they gave 1.31, which
 would have made every slot twice too long for good. It now keeps the best of about 24, spread over five minutes.
+
+With slots and without, `desk-proved.json` on a saturated machine had the same waits: a p99 of 24.8 and 23.2 s, one run each. The attack on the coin's request guessed 4 to 9
+hospitals of 30 with slots, where chance is 6. It guessed 2 to 8 without them, so **that test is too coarse to show that the slots work.**
+
+## The rush's peak
+
+We cut `rush-private.json` to 40 s at its peak of 11.7 submissions a second, and ran that once after each change.
+
+| | scored within the 40 s, of about 454 | what was full |
+| --- | --- | --- |
+| every member checks every proof | 153 | the members: 0.32 CPU-seconds a score each, of which 0.13 for proofs of inference |
+| a busy member leaves some to the others | 188 | the largest hospital, whose proofs held cores that they did not use |
+| proofs under way share a hospital's cores evenly | 253 | one slow machine with several hospitals |
+| the same, with long proofs yielding | 282 | the same machine |
+
+**Excused checkers were meant as a last resort, and the first row needed them.** Each tally excuses five members of twelve, and only while they are busy. A quorum
+of vouchers then still has four who checked, so one is honest. Row proofs, which protect privacy, are checked by all as before. The price is margin: four liars,
+where it took nine, could now get a false proof of inference counted during a rush. The team, who has the model, would still find it in the receipt.

@@ -140,17 +140,18 @@ func (p *player) startMember(ctx context.Context, n *node) error {
 	return n.Start()
 }
 
-// configureHospital gives it a share of this machine's cores, by its records.
+// configureHospital gives it a share of this machine's cores, by its records or by its weight, whichever is more.
 func (p *player) configureHospital(ctx context.Context, n *node) error {
 	cfg, err := hospital.ReadConfig(n.Config())
 	if err != nil {
 		return err
 	}
-	records := 0
+	var records, weight float64
 	for _, i := range p.machine.Hospitals {
-		records += weightOf(p.Plan, i)
+		records, weight = records+float64(p.Plan.TestRecords[i]), weight+float64(weightOf(p.Plan, i))
 	}
-	cfg.Cores = int(math.Ceil(float64(runtime.GOMAXPROCS(0)*weightOf(p.Plan, n.index)) / float64(records)))
+	share := max(float64(p.Plan.TestRecords[n.index])/records, float64(weightOf(p.Plan, n.index))/weight)
+	cfg.Cores = int(math.Ceil(float64(runtime.GOMAXPROCS(0)) * share))
 	cfg.Routes, err = p.routes(ctx, n, false)
 	if err != nil {
 		return err

@@ -277,3 +277,9 @@ They are now copied to the restored database before it takes over. `TestASnapsho
 
 2027-01-04. Seeds 1285441611 and 176068762. A hospital that had once committed to false results could never report on that tally, and some tallies need it.
 It now proves every record instead. [2027-01-04-history-check.md](2027-01-04-history-check.md) has the options, and all of that day's fault runs.
+
+## The test of power loss could deadlock itself
+
+2027-01-04. `TestAllLosePowerAndForgetNothingThatTheyHaveSaid` hung once under the race detector. Its goroutines showed the test holding its own lock while it
+asked for consensus's, and consensus holding that one while a commit called back into the test. The test now reads the state of consensus first. No
+assertion, limit or seed changed.

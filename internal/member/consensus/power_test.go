@@ -139,9 +139,10 @@ func (s *site) start(id uint32) *wire.Member {
 
 // checkLock wants consensus, which has heard from nobody yet, to be locked as its last precommit said.
 func (s *site) checkLock(id uint32) {
+	// This takes consensus's lock, so it comes before ours: consensus holds that one while it commits a block, which takes ours.
+	round := ledgertest.Must(s.node.node.ConfigureRPC()).ConsensusState.(*cmtconsensus.State).GetRoundState()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	round := ledgertest.Must(s.node.node.ConfigureRPC()).ConsensusState.(*cmtconsensus.State).GetRoundState()
 	if s.locked == nil || s.locked.Height != round.Height {
 		return
 	}

@@ -99,7 +99,7 @@ func TestOnlyAFullQueueTurnsSubmissionsAway(t *testing.T) {
 		{"the longest queue", false, true, map[string]int{"ours": longestQueue}},
 		{"another challenge's", true, false, map[string]int{"theirs": longestQueue}},
 	} {
-		l := &load{panels: c.panels, waited: time.Hour}
+		l := &load{queue: longestQueue, panels: c.panels, waited: time.Hour}
 		l.checked(time.Second, 3*time.Second)
 		if c.starved {
 			l.checked(time.Millisecond, time.Minute)

@@ -40,6 +40,9 @@ on the thread that makes the call. The test was not changed.
 A team's program missed 30 MB until the build left out those tables. Stack traces and profiles do not use them. On macOS and Windows it has no
 sandbox, so it cannot run a model in ONNX Runtime, and says so.
 
+Starting a hospital's program takes 14 ms of CPU, where the one program took 57. A sandbox's child takes 11 to 17 ms, against 11 to 16 before (three alternating
+runs on a very busy machine), since it is forked from a process that has started already. A hospital that has been idle for a minute holds 36 MiB.
+
 ## Words
 
 The renaming was done by a script, and three of its changes were wrong. One changed the label `"body"` in a test's copy of a Fiat-Shamir transcript, so

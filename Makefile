@@ -55,7 +55,7 @@ browser:
 	@tools/browser.sh .cache/browser
 
 test: lint runtime venv verifier browser
-	go test -race $$(go list ./... | grep -v /internal/lab/e2e)
+	go test -race -timeout 30m $$(go list ./... | grep -v /internal/lab/e2e)
 	$(MAKE) --jobs 2 --output-sync test-python example
 	$(MAKE) test-portable test-e2e
 

@@ -74,3 +74,39 @@ Among the runs at `b08f184` and `4026c7e`, 19 had noise and a sample together, a
 
 At `b08f184`, `make test-planted` caught all 37 bugs, six of them new, and found nothing in the build without one. An earlier run of it lost seven cases to the full disk, and passed the others.
 `make test-final` passed on seed 3365480455.
+
+## The check again, after the last fixes
+
+The code was `9120191`. The check was made independently of that code, and of the check above.
+
+### A second reading
+
+| change | finding |
+| --- | --- |
+| An exact proof in place of a coin (`3a7b733`, `1d5f2b9`) | It gives no further try. An exact proof hides no lie, so the only gain is to leave the sample after seeing it, and the bound sums over every set that does so. A quorum has over f honest vouchers, so liars cannot lower the seal's count. Being asked again brings no new coin. |
+| Promise 91, and the rogue that keeps its exact proof back | As strict about second coins: a report with one is still sent, and would be found in a cohort. The excuse is a little wide, since any kind of lie earns it. |
+| `rescoring.txt` | As strict. The debt is still exact, and the tally must now be sealed too. |
+| Busy members who leave proofs of inference to others | Five excused and three liars are one short of a quorum. A handover keeps the roster's size, and excuses nobody on older tallies. |
+| `TestLongProofsGoOneAtATimeAndYieldToAShortOne` | As strict about what is promised. It runs the real path, and bounds the short proof's wait in place of a split of cores that is gone. |
+| `TestOnlyAFullQueueTurnsSubmissionsAway` | **Weaker.** It no longer set the whole queue's length, and passed with a bound of 128 on that put back. Since `9120191` that bug fails it. |
+| `broadcaster_test.go` | The same cases and limits, and two more tests. A good delivery is now timed to the quorum's last acknowledgement, so its return is only held to a minute. |
+| The `stall` rogue on streams | As strict. Members still get no report. |
+| The order of locks in the test of power loss | As strict. No assertion changed. |
+
+Left as it is: a replaced member's word that a report lacks its coin stays in the count. That can only raise a bound.
+
+### The runs
+
+**All 10 kept seeds and 46 fresh ones passed,** each once, alone on a virtual machine of 8 cores, in 45 to 71 s. The fresh ones were:
+
+3685290197, 1467890896, 3870941817, 1713649917, 4021959602, 822821949, 230108846, 1986247730, 2967478653, 4107755471, 3397661238, 1528042367, 2907372503,
+2597626544, 2928832519, 3123624483, 1348265264, 2600439996, 1548011702, 2363580621, 3367289410, 765485204, 3691959821, 923322436, 2147521793, 2589702692,
+3345215990, 2743785066, 4067400941, 966346854, 2492689708, 568803514, 1758089380, 1800563921, 3960844662, 679197350, 3623238971, 3518908964, 335006371,
+3211697021, 2910520868, 724825849, 575196097, 4267835727, 552669319, 3959499778.
+
+Two more runs were on 18 virtual machines: 12 members, 20 hospitals with a million records, a sample of 8,000 and noise, 100 submissions in 100 s, and a hospital
+that cheats for 10 s (seed 14216486). With faults from outside, the checker skips promises 7 and 14.
+
+- The first passed, with a p99 of 8.9 s, but we missed its start and played no fault from outside.
+- In the second, three members and three hospitals were cut off at 12 s, and the members were split seven to five from 24 to 34 s. Five lost power from 44 to 50 s, and the other seven from 66 to 73 s.
+  It passed: all 100 were scored, with none wrong or lost and no promise broken. The p99 was 11.5 s, and 26 scores were scored again.

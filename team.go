@@ -10,6 +10,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -52,7 +53,7 @@ type Entry struct {
 	Challenge string
 	// Title is a few words for the leaderboard.
 	Title string
-	// Model is an ONNX file, as docs/models.md describes.
+	// Model is an ONNX file, as docs/reference/models.md describes.
 	Model []byte
 	// Risks are the model's risks on some records like the hospitals', such as a validation set. They stay on
 	// this machine. With two classes, scores are counted in bins of risk, and AUROC is right only if those suit the model.
@@ -84,8 +85,8 @@ func (t *Team) chooseBins(ctx context.Context, e Entry) (*wire.Bins, error) {
 		return nil, err
 	}
 	spec := admitted.Spec
-	if spec.Bins == 0 || len(e.Risks) > 0 {
-		return binning.Choose(spec, e.Risks, binning.Sample), nil
+	if target.WithBins(target.Tables(spec.Targets)) == 0 || len(e.Risks) > 0 {
+		return binning.ChooseAll(spec, e.Risks, binning.Sample), nil
 	}
 	admission, err := proving.Admit(spec, e.Model, nil)
 	if err != nil {
@@ -98,11 +99,11 @@ func (t *Team) chooseBins(ctx context.Context, e Entry) (*wire.Bins, error) {
 	if err != nil {
 		return nil, err
 	}
-	integers, err := challenge.Integers(spec, sample)
+	integers, err := challenge.Integers(spec, challenge.ForBins(spec, sample))
 	if err != nil {
 		return nil, err
 	}
-	return binning.Choose(spec, admission.Proved.Risks(integers), binning.Sample), nil
+	return binning.ChooseAll(spec, admission.Proved.Risks(integers), binning.Sample), nil
 }
 
 // Wait returns a submission's score as soon as it is published, with its receipt checked. The proofs
@@ -121,7 +122,7 @@ func (t *Team) Wait(ctx context.Context, id string) (*Score, error) {
 
 // Refusal is the consortium's answer that a request changed nothing.
 type Refusal struct {
-	// Reason is for programs, and is one of those in docs/api.md, such as "quota" or "bad_model".
+	// Reason is for programs, and is one of those in docs/reference/api.md, such as "quota" or "bad_model".
 	Reason string
 	// Message is for people, and says what to do next.
 	Message string

@@ -1,5 +1,7 @@
 # An archive for closed challenges, and what still grows with the ledger's age
 
+> **Superseded in part.** A lost disk's state is now [copied in order](2027-01-04-snapshots.md).
+
 **The problem.** A year at a deadline's rate is 1.8 million scores: terabytes of evidence, in one file for each score, on the SSD that
 consensus syncs to. And we had claimed that a start does not grow with the ledger's age without ever trying an old ledger.
 

@@ -1,5 +1,7 @@
 # Bins of risk that each submission brings
 
+> **Superseded in part.** Bins [from a small sample or from none](2027-01-04-bins-without-a-sample.md) are now chosen another way.
+
 **The problem.** Risks were counted in 64 equal bins. At 0.9% prevalence a logistic model published an AUROC of 0.626 against a
 true 0.699, since nearly all its risks shared the first bin. Rare outcomes are the usual ones in medicine.
 

@@ -1,5 +1,7 @@
 # Credit in place of collapse, and what a member's cores go to
 
+> **Superseded in part.** Standby and the figures are [in a later entry](2027-01-04-forty-a-second.md).
+
 ## The problem
 
 With 988 hospitals, 20 submissions just after the proposer died stalled the ledger for minutes, in three runs of three. Members
@@ -14,7 +16,7 @@ Reading the code showed four ways in which a slow member was given more work:
 - A member that saw others vouch for a report fetched it from them, while the hospital's own copy was still on its way.
 - Go's memory limit was a fixed 800 MiB, so near that a member did little but collect.
 
-Unless they say otherwise, figures are from 23 virtual machines with IFMA, as in [rush.md](rush.md), one run each. Their hosts took
+Unless they say otherwise, figures are from 23 virtual machines with IFMA, as in [rush.md](2027-01-04-rush.md), one run each. Their hosts took
 up to a quarter of some members' time, and once half, so runs of like code differ by more than most of the small steps here.
 
 ## Credit
@@ -67,7 +69,7 @@ sums and interpolation run eight points at a time; forests are compressed on the
 
 ## The window stays
 
-We hoped that credit would make the window of [overload.md](overload.md) needless. It does not where hospitals share cores, since there the members are not
+We hoped that credit would make the window of [overload.md](2027-01-04-overload.md) needless. It does not where hospitals share cores, since there the members are not
 what is short. With all 52 nodes on 4 cores of an idle machine, and three submissions a second:
 
 | scored after | 30 s | 60 s | 90 s |
@@ -100,4 +102,4 @@ We did not try without the slack. What did go is the bound by which a starved me
   that is saving done in advance. Some was the repair loop reading every queued model every two seconds, which it no longer does; we did not run it again.
 - Checking proofs is two fifths of a member's time, and nearly all of that is field arithmetic.
 - On one machine the sandboxes take 39% of a burst, nearly half of it in the kernel. Nothing here touched them.
-- Starting on a model before it is saved ([rush.md](rush.md)) was not tried. A sample's coin is only for a saved tally, so with proofs it could hide only the first run.
+- Starting on a model before it is saved ([rush.md](2027-01-04-rush.md)) was not tried. A sample's coin is only for a saved tally, so with proofs it could hide only the first run.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A member shared its memory among callers by one rule: when the pool is full, whoever holds the most gives way ([floods.md](floods.md)).
+A member shared its memory among callers by one rule: when the pool is full, whoever holds the most gives way ([floods.md](2027-01-04-floods.md)).
 That fails when callers cost nothing to make. With 120 made-up teams, each holding an unsent request of 1.9 MB, a peer's gossip was the
 largest holder, so it gave way and nothing was saved. And an answer was charged by a guess of its size, so a hospital that asked for a
 7 MB model 300 times, and read nothing, held gigabytes.
@@ -61,7 +61,7 @@ These have no proofs of inference. With them, the feature commitments are in the
 
 ## The late receipts
 
-With 100 members, 11 of 300 receipts missed the history checker's minute, and [width.md](width.md) pointed at the member, which built each in memory.
+With 100 members, 11 of 300 receipts missed the history checker's minute, and [width.md](2027-01-04-width.md) pointed at the member, which built each in memory.
 **That guess was wrong.** By the table above, a member needed about 0.3 s for its three receipts.
 
 The time went to the product's verifier. One receipt over 900 hospitals costs 0.9 s of a core, nearly all for the reports' proofs. For 300 that is 35 s of the

@@ -1,5 +1,7 @@
 # Scores that cannot be probed
 
+> **Superseded in part.** Each hospital's noise now has [signs of its own](2027-01-04-cheaper-proofs.md).
+
 ## The problem
 
 We promised that no per-record result leaves a hospital, and it was false. A team chooses the bin into which each patient falls, and we published
@@ -65,7 +67,7 @@ The first run was disturbed by the host. The median grows by about 0.02 s. On th
 
 **We underrated the price.** We had looked at one cheat and at three. A later [hostile reading](2027-01-04-spot-check-review.md) simulated a team's best of 600 tries with more: it gains 1.0 points of accuracy
 if ten of 40 hospitals collude, and 4.5 if all do, where the spot check's own bound is 0.27. Signs for each hospital would divide a large coalition's gain by about the square root of its size, for
-0.11 ms a report. That is the next thing to build. Until then the threat model gives those figures, and the final, with its one try, decides the ranking.
+0.11 ms a report. [That has since been built](2027-01-04-cheaper-proofs.md#signs-for-each-hospital).
 
 ## The budget
 
@@ -101,5 +103,5 @@ It guesses 100% with exact counts, 49% to 50% under a budget for 300 teams, and 
 
 ## Left open
 
-The [threat model](../docs/threat-model.md#noise) has the list. The largest item is that a model which recognises a hospital's records still reads its overall result.
+The [threat model](../docs/explanation/threat-model.md#noise) has the list. The largest item is that a model which recognises a hospital's records still reads its overall result.
 Scores before the close could leave out subgroups when there is a final, which would lower σ by √2 or more. We did not do that: the forecast shows an organiser what subgroups cost.

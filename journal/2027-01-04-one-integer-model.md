@@ -92,5 +92,11 @@ and six layers agreed on 98.6%. Cutting the dip to 10 bits first brought that to
 
 ## Is the published rule exact?
 
-We wrote a second implementation, in Python, following the text of docs/models.md, and it gave the same bytes for all 27 vectors. The text's own author wrote it, so it shows that the two agree, and not that a stranger could follow
+We wrote a second implementation, in Python, following the text of docs/reference/models.md, and it gave the same bytes for all 27 vectors. The text's own author wrote it, so it shows that the two agree, and not that a stranger could follow
 the text. The vectors do not cover reordered classes or a regressor.
+
+## Later the same day
+
+The Python package now writes AdaBoost as one ensemble, a sigmoid calibration of two classes with a Sigmoid, and one-against-the-rest with a Normalizer, so all three are proved with no change to the rule.
+A calibrated forest behind a scaler agreed least, on about 99.8% of 4,000 made-up records. Files that skl2onnx writes by itself are still not proved, nor is isotonic calibration.
+[Sixteen layers with batch normalisation](2027-01-04-deep-drift.md) are now proved too.

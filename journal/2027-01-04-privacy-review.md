@@ -25,7 +25,7 @@ In 18 pairs of independent sets, with 2 to 16 million possible rows, that gave n
 
 ## Found by reading, and left open
 
-These are in the [threat model](../docs/threat-model.md#noise), and none was built as an attack.
+These are in the [threat model](../docs/explanation/threat-model.md#noise), and none was built as an attack.
 
 - A crash of the runtime fails every record of a hospital, so one record could move thousands of counts. Reading the list of allowed operators showed no way to cause one.
 - A claim of an overrun is an exact bit about a hospital's features.

@@ -1,5 +1,7 @@
 # Hiding how long a model takes
 
+> **Superseded in part.** Ordinary models now [take the same time on any records](2027-01-04-native-models.md), and need no padding.
+
 ## The problem
 
 The public blocks say when each hospital reported, and a model can be slow on the records that it chooses. `make test-timed` plays an

@@ -3,7 +3,7 @@
 2027-01-04
 
 [The spot check](2027-01-04-spot-check.md) is our own arrangement, and a flaw in it could forge a score. So it was attacked three times: from
-[docs/protocol.md](../docs/protocol.md) alone, by writing a second verifier from that text, and then from the code. **This is no peer review, and no formal proof.**
+[docs/reference/protocol.md](../docs/reference/protocol.md) alone, by writing a second verifier from that text, and then from the code. **This is no peer review, and no formal proof.**
 
 No way was found to pass a false proof. Three flaws were found around it, and each is fixed with a test that failed first.
 
@@ -114,7 +114,7 @@ A postponed finalist is not checked again, but it has the same share, width and 
 
 ## Left open
 
-- Lies about noise, above.
+- Lies about noise, above. [Each hospital has since been given signs of its own](2027-01-04-cheaper-proofs.md#signs-for-each-hospital).
 - A lost disk, an old copy of one or a replaced member still forgets. The published bound does not allow for that, and the threat model says what it adds.
 - The arguments for knowledge and for hiding across many proofs are still only sketched.
 - Not reviewed: the assembly kernels and `bitfold`, beyond their agreement with the second verifier on real proofs; the conversion from ONNX; and timing, which was not measured.

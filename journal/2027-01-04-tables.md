@@ -52,4 +52,16 @@ So a feature gets a wider default only where the sample passes 8,000, which used
 
 ## Not done
 
-Joint training is refused on a challenge that allows gaps. The published vectors of the rule have no gaps yet, and the drift's probes seldom have one.
+Joint training is refused on a challenge that allows gaps. The drift's probes seldom have one.
+
+## Later the same day
+
+- **CatBoost's own categories.** Each of its statistics depends on a few categories and on a few borders, so it has a finite grid of cases. The Python package asks the model which way its splits go in
+  each, and writes that as a small tree. The rest is a CatBoost model of numbers. We did not copy its hashing or its priors, which could change. On the made-up patients,
+  1,000 trees at the defaults are proved, with CatBoost's class for all 1,500 records. So they are on SUPPORT's 9,105, with 11 columns of text and two classes or three.
+- **XGBoost on values finer than the scales.** We first rounded its thresholds to the scale. The integer model was then right and the file was wrong on unrounded records, at an AUROC of 0.975 for 0.998, and the trial
+  stopped it. A threshold now goes half a step lower, where both agree. That is done in the Python package, to the file. In the rule itself it would let a threshold of 1.0003 on a yes-or-no feature give a file two faces.
+  On SUPPORT's unrounded values every record now has XGBoost's own class.
+- **A platelet count with no sample** is known by its name or unit. Wider integers for every feature would cost each proof seven more bits a feature, and each network seven bits of precision.
+- **Where noise swamps a class,** the interval of balanced accuracy missed the truth in 999 of 1,000 draws, at 50,000 records and a prevalence of 0.5%, since it was the specificity's. It is now left out, with a warning.
+- The vectors now have gaps and categories.

@@ -1,5 +1,7 @@
 # Files that are not their integer models
 
+> **Superseded in part.** The bound for deep networks was [attacked and changed](2027-01-04-deep-drift.md).
+
 **The problem.** One file was proved at an AUROC of 0.877, and scored 0.116 in ONNX Runtime. It adds 2^40 to each feature and takes it away again, which is nothing when
 the formulas are multiplied out, and wipes the feature out in a float32. We wrote 14 such files, with underflow, overflow, leaves that cancel, and scores too small for a softmax. The old rule proved 10, and
 refused the other 4 only for their shapes.

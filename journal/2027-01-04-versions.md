@@ -26,6 +26,13 @@ end is too old.
 **An old member takes part in the vote that will stop it.** It must, or it would part from the others at the motion instead of at the switch. Only the command
 refuses to approve a version that its program does not know.
 
+**Each tally records the version of its integer model.** We first thought that the rules' version would do for that too. But a receipt has the checkpoint of
+the day on which it is fetched, which may be after a switch, so nothing would have told a verifier which rule of rounding to apply to an older tally.
+
+**Real nodes made the golden ledger.** The scenarios of the ledger's tests would have been less work, but a developer accepts their new output with one flag. This one is never made
+again. Its 134 blocks reach 62% of the rules' statements, with a lie, an absence, a second score, a final, training and a handover, and it has eleven receipts. Charging two units of
+quota for a submission fails it. A change to the rules that it does not reach, which are mostly refusals, is caught only by the scenarios.
+
 ## What this does not allow
 
 - A change to `Checkpoint`, `Certificate` or how they are signed, to the trust file's id, or to the group and hash of old proofs.

@@ -1,94 +1,113 @@
 # Journal
 
 One entry for each design decision: the problem, the options with their numbers, the choice, and what we had wrong.
-Figures are those of the day on which an entry was written. Start with the first three.
+Each file's name begins with its date, and its figures are of the code as it then was. An entry that a later one has superseded says so at its top.
+Start with the first three.
 
 | the job and its speed | |
 | --- | --- |
-| [main-job.md](main-job.md) | the one job, and the one number, that we steer by |
-| [baseline.md](baseline.md) | the first commit that did that job, and its figures |
-| [rush.md](rush.md) | the deadline rush, from the baseline onward |
-| [width.md](width.md) | what broke with 988 hospitals and with 100 members, short receipts, and what 10,000 would need |
-| [desk.md](desk.md) | the tail on one machine: pushing votes, and two changes that gained nothing |
-| [overload.md](overload.md) | why more work than cores brought scoring to a stop, and what holds it steady |
-| [2027-01-04-capacity.md](2027-01-04-capacity.md) | credit for reports in place of a collapse, where a member's time goes, and why the window stays |
+| [main-job](2027-01-04-main-job.md) | the one job, and the one number, that we steer by |
+| [baseline](2027-01-04-baseline.md) | the first commit that did that job, and its figures |
+| [rush](2027-01-04-rush.md) | the deadline rush, from the baseline onward |
+| [width](2027-01-04-width.md) | what broke with 988 hospitals and with 100 members, short receipts, and what 10,000 would need |
+| [desk](2027-01-04-desk.md) | the tail on one machine: pushing votes, and two changes that gained nothing |
+| [overload](2027-01-04-overload.md) | why more work than cores brought scoring to a stop, and what holds it steady |
+| [capacity](2027-01-04-capacity.md) | credit for reports in place of a collapse, where a member's time goes, and why the window stays |
+| [forty-a-second](2027-01-04-forty-a-second.md) | members on standby, gossip held back, blocks run while they are voted on, a slice that pinned every report, and what overload costs |
+| [earlier-figures](2027-01-04-earlier-figures.md) | measurements of earlier code: the rush, churn, 100 members, growth, and a comparison with Drynx |
 
 | cryptography | |
 | --- | --- |
-| [group-and-proof.md](group-and-proof.md) | which proof a report carries, and how members check 470 a second |
-| [arithmetic.md](arithmetic.md) | fast field arithmetic on processors without AVX-512 IFMA |
-| [inference-proof.md](inference-proof.md) | proving that the counts are the model's results: gnark measured, folding chosen, and what trees cost |
-| [2027-01-04-spot-check.md](2027-01-04-spot-check.md) | proving inference on a sample: the old engine against the new, no proof at enrolment, and a prover that cheats |
-| [2027-01-04-spot-check-review.md](2027-01-04-spot-check-review.md) | attacks on the spot check and the coin, a second verifier from the text alone, and the three flaws that they found |
-| [key-generation.md](key-generation.md) | a key with no dealer, from a record that anyone can replay |
-| [threshold.md](threshold.md) | why it takes 9 of the 12 members to decrypt a sum |
-| [opening.md](opening.md) | combining shares, and finding the counts in them |
+| [group-and-proof](2027-01-04-group-and-proof.md) | which proof a report carries, and how members check 470 a second |
+| [arithmetic](2027-01-04-arithmetic.md) | fast field arithmetic on processors without AVX-512 IFMA |
+| [inference-proof](2027-01-04-inference-proof.md) | proving that the counts are the model's results: gnark measured, folding chosen, and what trees cost |
+| [spot-check](2027-01-04-spot-check.md) | proving inference on a sample: the old engine against the new, no proof at enrolment, and a prover that cheats |
+| [spot-check-review](2027-01-04-spot-check-review.md) | attacks on the spot check and the coin, a second verifier from the text alone, and the three flaws that they found |
+| [cheaper-proofs](2027-01-04-cheaper-proofs.md) | what proofs cost members and hospitals, with and without IFMA, and signs for each hospital's noise |
+| [key-generation](2027-01-04-key-generation.md) | a key with no dealer, from a record that anyone can replay |
+| [threshold](2027-01-04-threshold.md) | why it takes 9 of the 12 members to decrypt a sum |
+| [opening](2027-01-04-opening.md) | combining shares, and finding the counts in them |
 
 | the ledger and its members | |
 | --- | --- |
-| [vouching.md](vouching.md) | how blobs are spread and certified beside the ledger |
-| [blob-store.md](blob-store.md) | how a member keeps blobs on disk |
-| [state-tree.md](state-tree.md) | the Merkle tree that proves every answer |
-| [checkpoints.md](checkpoints.md) | why members sign their own checkpoints, in place of a light client |
-| [cohort-rule.md](cohort-rule.md) | choosing cohorts so that no subtraction exposes a hospital |
-| [2027-01-04-absence.md](2027-01-04-absence.md) | less patience for a silent hospital, against the members' word that its links are gone |
-| [recovery.md](recovery.md) | coming back on an old or empty disk without voting twice |
-| [slow-members.md](slow-members.md) | staying live when members are slow |
-| [syncs.md](syncs.md) | which syncs safety needs, and why a block now waits for four |
-| [membership.md](membership.md) | changing the members while the first trust file stays good |
-| [2027-01-04-forks.md](2027-01-04-forks.md) | noticing that a quorum was restored from backups |
-| [2027-01-04-clocks.md](2027-01-04-clocks.md) | voting with the time that a quorum's clocks have reached |
-| [2027-01-04-member-parts.md](2027-01-04-member-parts.md) | the member's four parts, shares that are made again, and damage that the database hides |
-| [2027-01-04-crowds.md](2027-01-04-crowds.md) | made-up teams, many addresses, unread answers, and why receipts were late |
-| [floods.md](floods.md) | sharing a member's memory and time among parties that may be flooding |
+| [vouching](2027-01-04-vouching.md) | how blobs are spread and certified beside the ledger |
+| [blob-store](2027-01-04-blob-store.md) | how a member keeps blobs on disk |
+| [state-tree](2027-01-04-state-tree.md) | the Merkle tree that proves every answer |
+| [checkpoints](2027-01-04-checkpoints.md) | why members sign their own checkpoints, in place of a light client |
+| [cohort-rule](2027-01-04-cohort-rule.md) | choosing cohorts so that no subtraction exposes a hospital |
+| [absence](2027-01-04-absence.md) | less patience for a silent hospital, against the members' word that its links are gone |
+| [recovery](2027-01-04-recovery.md) | coming back on an old or empty disk without voting twice |
+| [slow-members](2027-01-04-slow-members.md) | staying live when members are slow |
+| [syncs](2027-01-04-syncs.md) | which syncs safety needs, and why a block now waits for four |
+| [membership](2027-01-04-membership.md) | changing the members while the first trust file stays good |
+| [forks](2027-01-04-forks.md) | noticing that a quorum was restored from backups |
+| [clocks](2027-01-04-clocks.md) | voting with the time that a quorum's clocks have reached |
+| [member-parts](2027-01-04-member-parts.md) | the member's four parts, shares that are made again, and damage that the database hides |
+| [crowds](2027-01-04-crowds.md) | made-up teams, many addresses, unread answers, and why receipts were late |
+| [floods](2027-01-04-floods.md) | sharing a member's memory and time among parties that may be flooding |
 
 | hospitals and teams | |
 | --- | --- |
-| [admission.md](admission.md) | judging a model from its graph, so that everyone agrees |
-| [sandbox.md](sandbox.md) | running a stranger's model beside patients' records |
-| [forests.md](forests.md) | evaluating trees faster than ONNX Runtime, with the same bits |
-| [integer-models.md](integer-models.md) | turning an ONNX file into the same integers everywhere, and how many bits they need |
-| [proved-scores.md](proved-scores.md) | putting proofs of inference on the ledger and in receipts, without giving a model away |
-| [2027-01-04-proved-by-default.md](2027-01-04-proved-by-default.md) | the coin, strides for each tally, how far a figure could move, and time slots for proofs |
-| [hospital.md](hospital.md) | the hospital's order of work, its memory and its audit |
-| [2027-01-04-running-time.md](2027-01-04-running-time.md) | hiding how long a model takes, and why resting was not enough |
-| [2027-01-04-overruns.md](2027-01-04-overruns.md) | models that hog the hospitals, claims that nobody can check, and setting aside |
-| [report-cost.md](report-cost.md) | where a report's CPU time went, and how much came back |
-| [client.md](client.md) | a client that trusts no one member |
-| [web.md](web.md) | a live board that costs a member little, and the verifier in a browser |
-| [metrics.md](metrics.md) | 95% intervals from counts alone, and whether they cover |
-| [subgroups.md](subgroups.md) | subgroups that no few hospitals hold alone |
-| [2027-01-04-amendments.md](2027-01-04-amendments.md) | amending a challenge, a hospital's approval of teams, and its own results |
-| [final.md](final.md) | closing a quiet ledger on time, and one cohort for a blind final |
-| [python.md](python.md) | a Python package with no verifier of its own, and converters that were silently wrong |
-| [operators.md](operators.md) | profiles, health, `doctor`, systemd units and guides that are run |
-| [2027-01-04-noise.md](2027-01-04-noise.md) | scores that cannot be probed: where to toss the coin, how to size the budget, and two things that the tests found |
-| [training.md](training.md) | joint training as a chain of tallies, with differential privacy |
+| [admission](2027-01-04-admission.md) | judging a model from its graph, so that everyone agrees |
+| [sandbox](2027-01-04-sandbox.md) | running a stranger's model beside patients' records |
+| [forests](2027-01-04-forests.md) | evaluating trees faster than ONNX Runtime, with the same bits |
+| [integer-models](2027-01-04-integer-models.md) | turning an ONNX file into the same integers everywhere, and how many bits they need |
+| [proved-scores](2027-01-04-proved-scores.md) | putting proofs of inference on the ledger and in receipts, without giving a model away |
+| [proved-rush](2027-01-04-proved-rush.md) | the rush with every score proved: five checkers, a one-line leak, the 400 that waited, and near members |
+| [proved-by-default](2027-01-04-proved-by-default.md) | the coin, strides for each tally, how far a figure could move, and time slots for proofs |
+| [hospital](2027-01-04-hospital.md) | the hospital's order of work, its memory and its audit |
+| [running-time](2027-01-04-running-time.md) | hiding how long a model takes, and why resting was not enough |
+| [overruns](2027-01-04-overruns.md) | models that hog the hospitals, claims that nobody can check, and setting aside |
+| [report-cost](2027-01-04-report-cost.md) | where a report's CPU time went, and how much came back |
+| [client](2027-01-04-client.md) | a client that trusts no one member |
+| [web](2027-01-04-web.md) | a live board that costs a member little, and the verifier in a browser |
+| [metrics](2027-01-04-metrics.md) | 95% intervals from counts alone, and whether they cover |
+| [subgroups](2027-01-04-subgroups.md) | subgroups that no few hospitals hold alone |
+| [amendments](2027-01-04-amendments.md) | amending a challenge, a hospital's approval of teams, and its own results |
+| [final](2027-01-04-final.md) | closing a quiet ledger on time, and one cohort for a blind final |
+| [python](2027-01-04-python.md) | a Python package with no verifier of its own, and converters that were silently wrong |
+| [operators](2027-01-04-operators.md) | profiles, health, `doctor`, systemd units and guides that are run |
+| [noise](2027-01-04-noise.md) | scores that cannot be probed: where to toss the coin, how to size the budget, and two things that the tests found |
+| [training](2027-01-04-training.md) | joint training as a chain of tallies, with differential privacy |
 
 | the code | |
 | --- | --- |
-| [2027-01-04-versions.md](2027-01-04-versions.md) | versions, a switch of the rules by a quorum, and the upgrades that this does not allow |
-| [2027-01-04-areas-and-programs.md](2027-01-04-areas-and-programs.md) | a tree that shows the design, a program for each party, and the field's own words |
+| [versions](2027-01-04-versions.md) | versions, a switch of the rules by a quorum, and the upgrades that this does not allow |
+| [areas-and-programs](2027-01-04-areas-and-programs.md) | a tree that shows the design, a program for each party, and the field's own words |
 
 | how we know that it works | |
 | --- | --- |
-| [benchmark-inputs.md](benchmark-inputs.md) | the benchmark's plan, records, models and counts in the clear |
-| [benchmark-driver.md](benchmark-driver.md) | what the benchmark counts, and whether it can fail |
-| [playing-faults.md](playing-faults.md) | cutting, slowing and corrupting real nodes without root |
-| [history-checker.md](history-checker.md) | an outsider's check of what clients saw against each promise |
-| [2027-01-04-history-check.md](2027-01-04-history-check.md) | that check after noise, samples and second scores: a lost coin that held tallies for ever, and which fault tests had eased |
-| [end-to-end-tests.md](end-to-end-tests.md) | tests on real processes, and whether they can fail |
-| [ledger-review.md](ledger-review.md) | a second reading of the ledger's rules, and the bugs that it found |
-| [protocol-review.md](protocol-review.md) | a second verifier, written from the protocol document alone |
-| [inference-review.md](inference-review.md) | attacks on the proof of inference, first from its text alone and then on its code |
-| [first-use.md](first-use.md) | following the README and guides as a stranger, and what went wrong |
-| [2027-01-04-second-use.md](2027-01-04-second-use.md) | the same again after noise and sampled proofs, on real records: what worked, and what was said wrongly |
-| [bugs.md](bugs.md) | each bug that got past its author, how it was found, and the fix |
-| [2027-01-04-bins.md](2027-01-04-bins.md) | bins of risk that each submission brings, how near they come to scikit-learn, and files that claim gigabytes |
-| [2027-01-04-one-integer-model.md](2027-01-04-one-integer-model.md) | one integer model for networks, forests and images, which of 33 entries it proves, and its exact vector evaluator |
-| [2027-01-04-two-faced-models.md](2027-01-04-two-faced-models.md) | bounding how far a file can be from the integer model that is proved, and what that leaves open |
-| [2027-01-04-rescoring.md](2027-01-04-rescoring.md) | scoring a submission again once the hospitals that it left out are back |
-| [2027-01-04-attack-from-outside.md](2027-01-04-attack-from-outside.md) | a second attack from the documents: small files with large circuits, proofs that would not yield, and two scores read two ways |
-| [2027-01-04-archive.md](2027-01-04-archive.md) | the archive for closed challenges, and a start and a lost disk at 100,000 scores |
-| [2027-01-04-tables.md](2027-01-04-tables.md) | missing values and text categories, proved with no change to the proof |
-| [2027-01-04-privacy-review.md](2027-01-04-privacy-review.md) | a hostile reading of the privacy promise: an overrun that skipped the budget, and the same patients under new ids |
+| [benchmark-inputs](2027-01-04-benchmark-inputs.md) | the benchmark's plan, records, models and counts in the clear |
+| [benchmark-driver](2027-01-04-benchmark-driver.md) | what the benchmark counts, and whether it can fail |
+| [playing-faults](2027-01-04-playing-faults.md) | cutting, slowing and corrupting real nodes without root |
+| [history-checker](2027-01-04-history-checker.md) | an outsider's check of what clients saw against each promise |
+| [history-check](2027-01-04-history-check.md) | that check after noise, samples and second scores: a lost coin that held tallies for ever, and which fault tests had eased |
+| [end-to-end-tests](2027-01-04-end-to-end-tests.md) | tests on real processes, and whether they can fail |
+| [ledger-review](2027-01-04-ledger-review.md) | a second reading of the ledger's rules, and the bugs that it found |
+| [protocol-review](2027-01-04-protocol-review.md) | a second verifier, written from the protocol document alone |
+| [inference-review](2027-01-04-inference-review.md) | attacks on the proof of inference, first from its text alone and then on its code |
+| [first-use](2027-01-04-first-use.md) | following the README and guides as a stranger, and what went wrong |
+| [second-use](2027-01-04-second-use.md) | the same again after noise and sampled proofs, on real records: what worked, and what was said wrongly |
+| [bugs](2027-01-04-bugs.md) | each bug that got past its author, how it was found, and the fix |
+| [bins](2027-01-04-bins.md) | bins of risk that each submission brings, how near they come to scikit-learn, and files that claim gigabytes |
+| [one-integer-model](2027-01-04-one-integer-model.md) | one integer model for networks, forests and images, which of 33 entries it proves, and its exact vector evaluator |
+| [two-faced-models](2027-01-04-two-faced-models.md) | bounding how far a file can be from the integer model that is proved, and what that leaves open |
+| [rescoring](2027-01-04-rescoring.md) | scoring a submission again once the hospitals that it left out are back |
+| [attack-from-outside](2027-01-04-attack-from-outside.md) | a second attack from the documents: small files with large circuits, proofs that would not yield, and two scores read two ways |
+| [archive](2027-01-04-archive.md) | the archive for closed challenges, and a start and a lost disk at 100,000 scores |
+| [snapshots](2027-01-04-snapshots.md) | restoring the state in the order in which it is stored, and two designs for a restore that does not grow |
+| [tables](2027-01-04-tables.md) | missing values and text categories, proved with no change to the proof |
+| [privacy-review](2027-01-04-privacy-review.md) | a hostile reading of the privacy promise: an overrun that skipped the budget, and the same patients under new ids |
+| [same-records](2027-01-04-same-records.md) | a later challenge on the same patients: one history of cohorts, and a fixed part of one budget |
+| [native-models](2027-01-04-native-models.md) | ordinary models with no child and no padding, bit for bit as the runtime, and the rest of a burst's profile |
+| [deep-drift](2027-01-04-deep-drift.md) | deep files that hid their drift behind gates, which of them are now refused, and sixteen layers with batch normalisation |
+| [bins-without-a-sample](2027-01-04-bins-without-a-sample.md) | bins from a small sample or from none, and trials on machines that have no sandbox |
+| [tests-that-could-not-fail](2027-01-04-tests-that-could-not-fail.md) | a leaky hospital for the coin's timing test, the leak and the memory that new tests found, and each fix taken out in turn |
+| [outcomes](2027-01-04-outcomes.md) | the C-index, MAE and a mean AUROC from tables of counts: their sizes, their estimators, and intervals that cover |
+| [targets](2027-01-04-targets.md) | several labels, a time and a number as tables in one tally, with one circuit, and a softmax in integers |
+| [third-use](2027-01-04-third-use.md) | three challenges run from the guides alone, what they stumbled on, and tests that raced a clock |
+| [second-review](2027-01-04-second-review.md) | a second hostile review: a true report that a slow member called false, a final that an amendment unblinded, and a verifier of whole receipts from the text |
+| [closing-check](2027-01-04-closing-check.md) | the history check after tables, shared records, checkers and standby: a dropped report, a check gone blind, and the closing runs |
+| [large-inputs](2027-01-04-large-inputs.md) | images on disk, models of 128 MiB in pieces, and keeping both out of a light challenge's way |
+| [second-attack](2027-01-04-second-attack.md) | an attack on what was new: unread requests, small files with large programs, the time of reading outputs, and a near member that dawdles |
+| [one-machine-figures](2027-01-04-one-machine-figures.md) | older runs of the desk and the burst, which the page on performance no longer shows |

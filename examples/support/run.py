@@ -9,7 +9,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
@@ -75,21 +75,29 @@ def consortium(folder: Path) -> Iterator[dict[str, Any]]:
         try:
             assert up.stdout
             about = json.loads(b"".join(iter(up.stdout.readline, b"}\n")) + b"}")
-            assert "error" not in about, about["error"]
+            if "error" in about:
+                raise tallyboard.TallyboardError(about["error"])
             yield about
         finally:
             up.terminate()
 
 
-def compete(teams: list[tallyboard.Client], models: list[dict[str, Any]], deal: data.Deal, folder: Path) -> None:
-    assert len(teams[0].sample(CHALLENGE)) == len(deal.public)
-    by_title = {title: model for own in models for title, model in own.items()}
+def enter(teams: list[tallyboard.Client], models: list[dict[str, Any]]) -> list[int]:
+    """Does all that must be done before the close, and returns the submissions' numbers."""
     saved = {
         title: team.submit(model, CHALLENGE, title=title, wait=False)
         for team, own in zip(teams, models, strict=True)
         for title, model in own.items()
     }
     teams[2].choose(saved["random forest"])  # or its latest would go to the final
+    return [submission.number for submission in saved.values()]
+
+
+def judge(
+    teams: list[tallyboard.Client], models: list[dict[str, Any]], saved: list[int], deal: data.Deal, folder: Path
+) -> None:
+    assert len(teams[0].sample(CHALLENGE)) == len(deal.public)
+    by_title = {title: model for own in models for title, model in own.items()}
 
     def check_scores(numbers: list[int], records: dict[str, pd.DataFrame], final: bool) -> pd.DataFrame:
         scores = [teams[0].wait(number, receipt=folder / f"{number}.receipt", progress=None) for number in numbers]
@@ -101,7 +109,7 @@ def compete(teams: list[tallyboard.Client], models: list[dict[str, Any]], deal: 
         return board
 
     print("\nThe leaderboard")
-    check_scores([submission.number for submission in saved.values()], deal.test, final=False)
+    check_scores(saved, deal.test, final=False)
 
     print(f"\nThe challenge closes at {teams[0].challenge(CHALLENGE).closes:%H:%M:%S} UTC.")
     while not (finalists := teams[0].final(CHALLENGE)):
@@ -117,19 +125,34 @@ def compete(teams: list[tallyboard.Client], models: list[dict[str, Any]], deal: 
     assert sorted(board.title) == ["logistic regression", "random forest", "small network"]
 
 
-def main(seconds: float = 60) -> None:
-    deal = data.deal()
-    models = train(deal.public)
-    with tempfile.TemporaryDirectory() as name:
+def run(deal: data.Deal, models: list[dict[str, Any]], closes: datetime) -> bool:
+    """Runs the whole challenge. Returns False if it closed before the teams had entered."""
+    with tempfile.TemporaryDirectory() as name, ExitStack() as running:
         folder = Path(name)
-        write_files(folder, deal, datetime.now(UTC) + timedelta(seconds=seconds))
-        with consortium(folder) as about:
+        write_files(folder, deal, closes)
+        try:
+            about = running.enter_context(consortium(folder))
             print(f"Watch it at {about['pages'][0]}")
             trust = folder / about["trust"]
             teams = [tallyboard.Client(trust=trust, key=folder / key) for key in about["team_keys"]]
-            compete(teams, models, deal, folder)
-            print("\nThe audit of the whole ledger", flush=True)
-            subprocess.run([sys.executable, "-m", "tallyboard", "audit", "--trust", trust], check=True)
+            saved = enter(teams, models)
+        except tallyboard.TallyboardError as error:
+            if datetime.now(UTC) < closes:
+                raise
+            print(error)
+            return False
+        judge(teams, models, saved, deal, folder)
+        print("\nThe audit of the whole ledger", flush=True)
+        subprocess.run([sys.executable, "-m", "tallyboard", "audit", "--trust", trust], check=True)
+    return True
+
+
+def main(seconds: float = 60) -> None:
+    deal = data.deal()
+    models = train(deal.public)
+    while not run(deal, models, datetime.now(UTC).replace(microsecond=0) + timedelta(seconds=seconds)):
+        seconds *= 3
+        print(f"\nOn this machine the close came too soon for the teams. Starting again, with {seconds:.0f} s.\n")
 
 
 if __name__ == "__main__":

@@ -152,8 +152,8 @@ func describeBuild() string {
 	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
 		release = info.Main.Version // a tag, or a commit and its date
 	}
-	return fmt.Sprintf("%s, built with %s for %s/%s\nledger rules and receipts: 1 to %d\nlinks: %d to %d\ndata folders: %d for a member, %d for a hospital",
-		release, runtime.Version(), runtime.GOOS, runtime.GOARCH, version.Rules, version.OldestLink, version.Link, version.MemberData, version.HospitalData)
+	return fmt.Sprintf("%s, built with %s for %s/%s\nledger rules and receipts: 1 to %d\ninteger models: 1 to %d\nlinks: %d to %d\ndata folders: %d for a member, %d for a hospital",
+		release, runtime.Version(), runtime.GOOS, runtime.GOARCH, version.Rules, version.IntegerModel, version.OldestLink, version.Link, version.MemberData, version.HospitalData)
 }
 
 func (a *App) prepare(cmd *cobra.Command, args []string) error {
@@ -195,7 +195,7 @@ func RequiredFlag(cmd *cobra.Command, value *string, name, usage string) {
 	cmd.MarkFlagRequired(name)
 }
 
-// Failure is an error in JSON. Reason is for scripts to branch on: see docs/api.md.
+// Failure is an error in JSON. Reason is for scripts to branch on: see docs/reference/api.md.
 type Failure struct {
 	Error  string `json:"error"`
 	Reason string `json:"reason,omitempty"`

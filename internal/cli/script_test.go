@@ -16,6 +16,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/ort"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/local/localtest"
+	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 )
 
 func TestMain(m *testing.M) {
@@ -30,9 +31,11 @@ func TestScripts(t *testing.T) {
 		t.Fatal(err)
 	}
 	ports := localtest.LayOut(t, local.Plan{Members: 1})
+	const patience = 5 * time.Minute // only ends scripts that hang
+	ledgertest.AvoidMidnight(patience)
 	testscript.Run(t, testscript.Params{
 		Dir:      "testdata",
-		Deadline: time.Now().Add(5 * time.Minute),
+		Deadline: time.Now().Add(patience),
 		Cmds:     map[string]func(*testscript.TestScript, bool, []string){"await": await, "flip": flip},
 		Setup: func(env *testscript.Env) error {
 			env.Setenv(ort.PathVariable, runtime)

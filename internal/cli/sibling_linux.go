@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -16,6 +17,10 @@ var parentDeathSignal = func() (signal int32) {
 	_, _, _ = syscall.RawSyscall(unix.SYS_PRCTL, unix.PR_GET_PDEATHSIG, uintptr(unsafe.Pointer(&signal)), 0) // it stays 0 if this is refused
 	return signal
 }()
+
+// timerSlack is how late a node's timers may be. Whenever a Go program has work, its monitor thread asks to be woken every
+// 20 microseconds, which took up to a tenth of a node's time. That thread starts before any of our code, so it must inherit this.
+const timerSlack = 500 * time.Microsecond
 
 // become replaces this process with the program at path, and returns only if that fails.
 // The process keeps its id, so a service manager's signals reach the node itself.
@@ -29,5 +34,6 @@ func become(path string) error {
 			return fmt.Errorf("starting %s: %w", path, err)
 		}
 	}
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0) // without it the node only uses more time
 	return fmt.Errorf("starting %s: %w", path, syscall.Exec(path, os.Args, os.Environ()))
 }

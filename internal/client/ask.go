@@ -42,10 +42,11 @@ func falseAnswer(err error) error {
 func ask[R, T any](ctx context.Context, c *Client, p *pace, send func(context.Context, *member) (R, error), check func(R) (T, error)) (none T, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	q := &poll{unasked: c.preferredFor(p), silent: map[*member]time.Time{}, failures: map[*member]error{}, busy: map[*member]time.Time{}, faulty: identity.Faulty(len(c.members))}
+	q := newInquiry(c.preferredFor(p), identity.Faulty(len(c.members)))
 	replies := make(chan reply[R])
 	delay := p.delay()
-	for more := 1; ; {
+	patience := c.patienceFor(q.unasked[0], p)
+	for more := 1; ; patience = delay {
 		for _, m := range q.take(more) {
 			go persist(ctx, m, send, replies)
 		}
@@ -64,10 +65,10 @@ func ask[R, T any](ctx context.Context, c *Client, p *pace, send func(context.Co
 			if ctx.Err() != nil {
 				return none, q.gaveUp(ctx)
 			}
-			if q.note(r.from, err) {
+			if q.recordFailure(r.from, err) {
 				more = len(q.unasked)
 			}
-		case <-time.After(delay):
+		case <-time.After(patience):
 		case <-ctx.Done():
 			return none, q.gaveUp(ctx)
 		}
@@ -128,8 +129,8 @@ func judge[R, T any](r reply[R], check func(R) (T, error)) (value T, err error) 
 	return value, falseAnswer(err)
 }
 
-// poll is where one call stands with each member.
-type poll struct {
+// An inquiry is where one call stands with each member.
+type inquiry struct {
 	faulty     int
 	unasked    []*member
 	silent     map[*member]time.Time // asked at this time, and not yet heard from
@@ -137,11 +138,28 @@ type poll struct {
 	busy       map[*member]time.Time // by when each that is shedding load should have been heard from again
 	replayedAt time.Time             // when they first agreed that it is a replay
 	agreedAt   time.Time             // when more than f first refused for one reason
+
+	// The members whose latest failure is a refusal: by its reason alone, and by its words too.
+	reasons, words *link.Poll[*member, refusalKey]
+}
+
+// A refusalKey is what two refusals must share to agree.
+type refusalKey struct {
+	reason  wire.Reason
+	day     uint32
+	message string
+}
+
+func newInquiry(members []*member, faulty int) *inquiry {
+	return &inquiry{
+		faulty: faulty, unasked: members, silent: map[*member]time.Time{}, failures: map[*member]error{}, busy: map[*member]time.Time{},
+		reasons: link.NewPoll[*member, refusalKey](faulty + 1), words: link.NewPoll[*member, refusalKey](faulty + 1),
+	}
 }
 
 // take returns the next members to ask. There are none while more than f are shedding load: one of
 // those is honest and will be asked again, and going round the rest would only add to the load.
-func (q *poll) take(n int) []*member {
+func (q *inquiry) take(n int) []*member {
 	maps.DeleteFunc(q.busy, func(_ *member, until time.Time) bool { return time.Now().After(until) })
 	if len(q.busy) > q.faulty {
 		return nil
@@ -154,23 +172,28 @@ func (q *poll) take(n int) []*member {
 	return next
 }
 
-// note records a failure, and reports whether it was a refusal.
-func (q *poll) note(m *member, err error) (refused bool) {
+// recordFailure reports whether the failure was a refusal.
+func (q *inquiry) recordFailure(m *member, err error) (refused bool) {
 	delete(q.silent, m)
 	delete(q.busy, m)
 	if rest := link.RetryAfter(err); rest > 0 {
 		q.busy[m] = time.Now().Add(rest + longestDelay)
 	}
 	q.failures[m] = err
-	_, refused = err.(*wire.Refusal)
+	refusal, refused := err.(*wire.Refusal)
 	if !refused {
+		q.reasons.Remove(m)
+		q.words.Remove(m)
 		m.fail(err)
+		return false
 	}
-	return refused
+	q.reasons.Add(m, refusalKey{refusal.Reason, refusal.Day, ""})
+	q.words.Add(m, refusalKey{refusal.Reason, refusal.Day, refusal.Message})
+	return true
 }
 
 // settle benches those who sat on a call, or refused it, that the winner could answer.
-func (q *poll) settle(winner *member, delay time.Duration) {
+func (q *inquiry) settle(winner *member, delay time.Duration) {
 	winner.answered()
 	for m, asked := range q.silent {
 		if m != winner && time.Since(asked) >= delay && asked.Before(q.silent[winner]) {
@@ -186,44 +209,30 @@ func (q *poll) settle(winner *member, delay time.Duration) {
 
 // refusal returns what more than f members refuse with, or nil. Their words are passed on only if
 // that many use the same ones: a liar could give the true reason with advice of its own.
-func (q *poll) refusal() *wire.Refusal {
-	type reason struct {
-		wire.Reason
-		day uint32
-	}
-	type words struct {
-		reason
-		message string
-	}
-	byReason, byWords := map[reason]int{}, map[words]int{}
-	var agreed *wire.Refusal
-	for _, err := range q.failures {
-		refusal, ok := err.(*wire.Refusal)
-		if !ok {
-			continue
-		}
-		w := words{reason{refusal.Reason, refusal.Day}, refusal.Message}
-		byWords[w]++
-		if byWords[w] > q.faulty {
-			return refusal
-		}
-		byReason[w.reason]++
-		if byReason[w.reason] > q.faulty {
-			agreed = &wire.Refusal{Reason: w.Reason, Day: w.day, Message: fmt.Sprintf("the members refuse this as %v, but differ on why; try again later", w.Reason)}
+func (q *inquiry) refusal() *wire.Refusal {
+	if key, short := q.words.Leading(); short == 0 {
+		for _, err := range q.failures {
+			if refusal, ok := err.(*wire.Refusal); ok && key == (refusalKey{refusal.Reason, refusal.Day, refusal.Message}) {
+				return refusal
+			}
 		}
 	}
-	if agreed != nil && q.agreedAt.IsZero() {
+	key, short := q.reasons.Leading()
+	if short > 0 {
+		return nil
+	}
+	if q.agreedAt.IsZero() {
 		q.agreedAt = time.Now()
 	}
 	if time.Since(q.agreedAt) < longestDelay {
 		return nil // more of them may yet speak
 	}
-	return agreed
+	return &wire.Refusal{Reason: key.reason, Day: key.day, Message: fmt.Sprintf("the members refuse this as %v, but differ on why; try again later", key.reason)}
 }
 
 // mayBeOwnDoing reports whether a refusal should wait a moment for the members that have not given it.
 // To all but the member that got this very call's entry in, it looks like a replay.
-func (q *poll) mayBeOwnDoing(refusal *wire.Refusal) bool {
+func (q *inquiry) mayBeOwnDoing(refusal *wire.Refusal) bool {
 	if refusal.Reason != wire.Reason_REASON_REPLAYED {
 		return false
 	}
@@ -241,7 +250,7 @@ func (q *poll) mayBeOwnDoing(refusal *wire.Refusal) bool {
 
 // gaveUp says what went wrong with a few of the members. It wraps none of their errors,
 // since the caller would take one member's refusal for the consortium's.
-func (q *poll) gaveUp(ctx context.Context) error {
+func (q *inquiry) gaveUp(ctx context.Context) error {
 	const shown = 4
 	var lines []string
 	for m, err := range q.failures {

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/local/localtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -81,6 +82,8 @@ func TestLiars(t *testing.T) {
 	t.Run("swallowed entry", s.testSwallowedEntry)
 	t.Run("replayed entry", s.testReplayedEntry)
 	t.Run("slow members", s.testSlowMembers)
+	t.Run("far members", s.testFarMembers)
+	t.Run("a near member that dawdles", s.testDawdlingMember)
 	t.Run("busy members", s.testBusyMembers)
 	t.Run("leaderboard", s.testLeaderboard)
 	t.Run("submit", s.testSubmit)
@@ -214,6 +217,49 @@ func (s *scene) testReplayedEntry(t *testing.T) {
 	}
 	if err := s.Client.Open(s.ctx, challenge); err != nil {
 		t.Errorf("a step that has been taken must be safe to take again: %v", err)
+	}
+}
+
+// Three of the four members are so far away that a call to any of them ends only when the client gives it up.
+func (s *scene) testFarMembers(t *testing.T) {
+	var asked atomic.Int32
+	far := front{distance: time.Hour, asked: func(procedure string) {
+		if strings.HasSuffix(procedure, "/GetReports") || strings.HasSuffix(procedure, "/GetReceipt") {
+			asked.Add(1)
+		}
+	}}
+	const teams = 10
+	for range teams {
+		must(through(t, s.Consortium, far, far, far).Wait(s.ctx, s.first.ID, nil))
+	}
+	// In a random order they would be asked 1.5 times for each team. On a busy machine, a hedge may go to one.
+	if asked.Load() > teams/2 {
+		t.Errorf("for %d receipts, far members were asked %d times", teams, asked.Load())
+	}
+}
+
+// A liar wins the race by greeting at once. It then answers each call just before the client would ask another member,
+// and so teaches the client to wait longer for the next.
+func (s *scene) testDawdlingMember(t *testing.T) {
+	var dawdling, othersAsked atomic.Bool
+	liar := front{before: func(ctx context.Context, _ proto.Message) error {
+		if dawdling.Load() {
+			wait.For(ctx, 3800*time.Millisecond)
+		}
+		return ctx.Err()
+	}}
+	honest := front{distance: 50 * time.Millisecond, asked: func(procedure string) {
+		if dawdling.Load() && strings.HasSuffix(procedure, "/GetReceipt") {
+			othersAsked.Store(true)
+		}
+	}}
+	cl := through(t, s.Consortium, liar, honest, honest, honest)
+	must(cl.Wait(s.ctx, s.first.ID, nil))
+	cl.TeachDownloads(2 * time.Second)
+	dawdling.Store(true)
+	must(cl.ShortReceipt(s.ctx, s.first.ID))
+	if !othersAsked.Load() {
+		t.Error("the client waited 3.8 s for a member that it had chosen for being quick")
 	}
 }
 

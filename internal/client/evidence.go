@@ -109,7 +109,7 @@ func (c *Client) reports(ctx context.Context, tally uint64, hashes [][]byte) ([]
 
 // pageOfReports returns the reports with the first of these hashes, which begin at a place in the cohort.
 func (c *Client) pageOfReports(ctx context.Context, tally uint64, from int, hashes [][]byte) ([][]byte, error) {
-	request := &wire.ReportsRequest{Tally: tally, From: uint32(from), Count: uint32(len(hashes))}
+	request := &wire.ReportsRequest{Tally: tally, From: uint32(from), Count: uint32(len(hashes)), MinHeight: c.Height()}
 	return ask(ctx, c, &c.downloads,
 		func(ctx context.Context, m *member) (*wire.Reports, error) {
 			page, err := m.api.GetReports(ctx, request)

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -28,6 +29,10 @@ type front struct {
 	before func(ctx context.Context, request proto.Message) error
 	// after may change the member's answer.
 	after func(answer proto.Message)
+	// distance delays every request.
+	distance time.Duration
+	// asked is told the path of each request, as it arrives.
+	asked func(path string)
 	// watch replaces the member's streams.
 	watch func(ctx context.Context, stream *connect.ServerStream[wire.StateProof]) error
 }
@@ -57,6 +62,10 @@ func (f *front) intercept(next connect.UnaryFunc) connect.UnaryFunc {
 	}
 }
 
+func (f *front) Upload(context.Context, *connect.ClientStream[wire.SubmitRequest]) (*wire.Empty, error) {
+	return nil, errors.New("no test here has a large model")
+}
+
 func (f *front) Watch(ctx context.Context, request *wire.ReadRequest, out *connect.ServerStream[wire.StateProof]) error {
 	if f.watch != nil {
 		return f.watch(ctx, out)
@@ -80,7 +89,15 @@ func through(t *testing.T, c *local.Consortium, fronts ...front) *client.Client 
 		f.PublicServiceClient = direct(c, i)
 		mux := http.NewServeMux()
 		mux.Handle(wireconnect.NewPublicServiceHandler(&f, connect.WithInterceptors(connect.UnaryInterceptorFunc(f.intercept))))
-		server := link.NewServer(must(identity.ReadKey(c.Members[i].Key())), mux, slog.New(slog.DiscardHandler))
+		afar := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if f.asked != nil {
+				f.asked(r.URL.Path)
+			}
+			if wait.For(r.Context(), f.distance) || f.distance == 0 {
+				mux.ServeHTTP(w, r)
+			}
+		})
+		server := link.NewServer(must(identity.ReadKey(c.Members[i].Key())), afar, slog.New(slog.DiscardHandler))
 		listener := must(net.Listen("tcp", "127.0.0.1:0"))
 		go server.ServeTLS(listener, "", "")
 		t.Cleanup(func() { server.Close() })

@@ -24,7 +24,7 @@ type pace struct {
 }
 
 func (p *pace) delay() time.Duration {
-	return min(max(3*time.Duration(p.typical.Load()), p.least), longestDelay)
+	return max(min(3*time.Duration(p.typical.Load()), longestDelay), p.least)
 }
 
 func (p *pace) observe(took time.Duration) {

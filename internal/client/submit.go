@@ -72,6 +72,7 @@ func (c *Client) SubmitWithBins(ctx context.Context, team *identity.Key, challen
 	}
 	submission := &wire.Submission{Challenge: challenge, Model: wire.Hash(model), ModelBytes: uint32(len(model)), Bins: bins, Title: title, Day: ledger.Day(time.Now().UnixMilli())}
 	id, seen := ledger.SubmissionID(c.trust.ID, team.Public(), submission), c.Height()
+	c.findNear(ctx)
 	for failures := 0; ; failures++ {
 		status, err := c.submit(ctx, id, &wire.SubmitRequest{Submission: team.Sign(c.trust.ID, submission), Model: model})
 		if refusal, _ := err.(*wire.Refusal); refusal.GetReason() == wire.Reason_REASON_WRONG_DAY {
@@ -92,8 +93,12 @@ func (c *Client) SubmitWithBins(ctx context.Context, team *identity.Key, challen
 }
 
 func (c *Client) submit(ctx context.Context, id []byte, request *wire.SubmitRequest) (*Status, error) {
-	return ask(ctx, c, &c.writes,
-		func(ctx context.Context, m *member) (*wire.StateProof, error) { return m.api.Submit(ctx, request) },
+	pace, send := &c.writes, func(ctx context.Context, m *member) (*wire.StateProof, error) { return m.api.Submit(ctx, request) }
+	if len(request.Model) > wire.LargeModelBytes {
+		u := &upload{signed: request.Submission, model: request.Model}
+		pace, send = u.pace(), u.submit
+	}
+	return ask(ctx, c, pace, send,
 		func(w *wire.StateProof) (*Status, error) {
 			status, err := c.statusIn(w, id, 0)
 			if err != nil {

@@ -1,9 +1,10 @@
 // Package crypto is the area of threshold ElGamal and of every proof. It may import only area host.
 // It touches no disk and no network, and knows no message format: callers give it bytes and a context to bind.
-// docs/protocol.md has the equations, in the same symbols.
+// docs/reference/protocol.md has the equations, in the same symbols.
 //
 // The encrypted sum, from the ground up:
 //
+//	scalars     arithmetic on vectors of integers modulo the group's order
 //	group       ristretto255, with fast arithmetic in batches
 //	transcript  the Fiat-Shamir transcript from which every proof draws its challenges
 //	shamir      secret sharing, and interpolation in the exponent

@@ -5,7 +5,7 @@
 //
 //	challenge  an organiser's file, which becomes a challenge's terms
 //	jobfile    a team's file for a training job
-//	records    a hospital's test set, from CSV, Parquet or npz
+//	records    a hospital's test set, from CSV, Parquet, npz or a folder of images
 //
 // The way of a model:
 //
@@ -14,8 +14,10 @@
 //	model      admission, which bounds a model from its graph so that all members agree
 //	quantize   turns an admitted model into the integer model that is proved
 //	proving    ties the proof of inference to a tally, for hospitals and for verifiers
-//	sandbox    runs a model that has no proof in a confined child process, with ort or forest
+//	native     evaluates an ordinary model as ONNX Runtime would, with a fixed list of our own instructions
+//	sandbox    runs a model that has no proof: with native, or else with ort in a confined child process
+//	trial      runs a model on a team's own machine, as the hospitals will, before it is submitted
 //	export     writes a jointly trained model as ONNX
 //
-// Only sandbox and ort need Linux and cgo.
+// Only native, sandbox and ort need Linux and cgo.
 package eval

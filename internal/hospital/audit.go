@@ -148,7 +148,7 @@ func (r *recounter) enrolledSet(ctx context.Context, form *ledger.Form) (*record
 		return nil, fmt.Errorf("the settings do not list %s; add it with the records that were enrolled", panel)
 	}
 	path := listed[i].path
-	set, err := loadRecordSet(ctx, path, panel, form.Spec, r.key, r.trust.ID, r.cfg.cores())
+	set, err := r.loader(r.cfg.cores()).load(ctx, path, panel, form.Spec)
 	if err != nil {
 		return nil, err
 	}

@@ -137,6 +137,14 @@ func TestDeliver(t *testing.T) {
 				if took() < c.least || took() > c.most {
 					t.Errorf("it took %v", took())
 				}
+				// A delivery that has its quorum ends at the next review, which finds the report no longer owed.
+				ends := took()
+				if c.want == "" {
+					ends = took().Truncate(reviewEvery) + reviewEvery
+				}
+				if time.Since(start) != ends {
+					t.Errorf("it returned after %v, want %v", time.Since(start), ends)
+				}
 			})
 		})
 	}
@@ -160,6 +168,29 @@ func TestSlowLedgerBringsNoCopyButARestartDoes(t *testing.T) {
 		b.routes[2].hangUp()
 		time.Sleep(time.Hour)
 		want(1, 2, 2)
+	})
+}
+
+func TestAReportThatWasAcknowledgedUncheckedIsRefusedInTheEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		badProof, start := refuse(wire.Reason_REASON_BAD_PROOF), time.Now()
+		lateChecker := func(ctx context.Context, request *wire.Request) error {
+			if time.Since(start) < 10*time.Second {
+				return nil
+			}
+			return badProof(ctx, request)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		wantError(t, broadcasterTo(t, acknowledge, acknowledge, lateChecker, badProof).deliver(ctx, 1, []byte("report"), owed), "2 members refused")
+
+		// A member that blames good reports brings few copies.
+		var copies atomic.Int64
+		go broadcasterTo(t, acknowledge, acknowledge, counted(&copies, acknowledge), badProof).deliver(t.Context(), 1, []byte("report"), owed)
+		time.Sleep(time.Hour)
+		if copies.Load() > 11 {
+			t.Errorf("an honest member was sent %d copies in an hour", copies.Load())
+		}
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -31,7 +32,8 @@ func (t *task) tossCoin(ctx context.Context, digest []byte) (coin.Value, *wire.C
 			form.Key = latest.(*tally.Key)
 		}
 		c := &coinCollector{
-			hospital: t.hospital, sharing: ledger.Sharing(form.Key), answers: map[int]*wire.Signed{}, ahead: map[int]bool{},
+			hospital: t.hospital, sharing: ledger.Sharing(form.Key), answers: map[int]*wire.Signed{},
+			ahead: link.NewPoll[int, bool](t.faulty() + 1),
 			asked: &wire.CoinAnswer{Tally: form.Tally.Number, Seat: form.Enrolment.Seat, Digest: digest},
 			toss:  ledger.SampleToss(form.Consortium, form.Key, form.Tally, form.Enrolment.Seat, digest),
 		}
@@ -77,7 +79,7 @@ type coinCollector struct {
 	unchecked []tally.SentShare
 	senders   []int // the route of each of those
 	good      []*coin.Share
-	ahead     map[int]bool // the routes that answered under a later sharing
+	ahead     *link.Poll[int, bool] // the routes that answered under a later sharing
 
 	value coin.Value
 	proof []byte
@@ -97,8 +99,8 @@ func (c *coinCollector) take(route int, reply *wire.Answer) (enough bool, _ erro
 	case answer.Tally != c.asked.Tally || answer.Seat != c.asked.Seat || !bytes.Equal(answer.Digest, c.asked.Digest):
 		return false, errors.New("this answers another commitment")
 	case answer.Sharing > c.sharing:
-		c.ahead[route] = true
-		return len(c.ahead) > c.faulty(), nil
+		c.ahead.Add(route, true)
+		return c.ahead.Agreed(), nil
 	case answer.Sharing < c.sharing || member == nil:
 		return false, errors.New("this member is behind")
 	}

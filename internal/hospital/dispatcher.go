@@ -20,7 +20,7 @@ type dispatcher struct {
 	*hospital
 	tasks   map[uint64]*task // by tally
 	running sync.WaitGroup
-	started time.Time // when the latest task was
+	started time.Time // when the latest task was started
 }
 
 func (h *hospital) work(ctx context.Context) {
@@ -82,8 +82,9 @@ func unwanted(tasks map[uint64]*task, asked *duties, seats seats, faulty int) (d
 	return dropped
 }
 
-// due returns the tallies to start on, in order, and how long until one past the window is due too, or 0.
-// The hospital owes those as well, so it starts one often enough never to look stalled.
+// due returns the tallies to start on now, in order. The window is the last tally that the members advise starting on.
+// The hospital owes later ones as well, so it starts one of those often enough never to look stalled,
+// and rest is how long it is until the next, or 0 if none is waiting.
 func (d *dispatcher) due(asked *duties, seats seats, window uint64, now time.Time) (numbers []uint64, rest time.Duration) {
 	for _, number := range slices.Sorted(maps.Keys(asked.owed)) {
 		if d.tasks[number] != nil || seats.ready(asked.owed[number].Panel) == nil {

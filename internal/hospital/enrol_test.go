@@ -67,7 +67,7 @@ func TestTheSamePatientsUnderNewIDsAreWarnedOf(t *testing.T) {
 			file += fmt.Sprintf("%s%d,%d,well\n", prefix, i, first+i)
 		}
 		path := writeFile(t, prefix+".csv", file)
-		set := must(loadRecordSet(t.Context(), path, ledger.TestPanel(prefix), testSpec(prefix), testKey, testConsortium, 1))
+		set := must(loaderOf(testKey).load(t.Context(), path, ledger.TestPanel(prefix), testSpec(prefix)))
 		return &standing{set: set, listing: listing{path: path}}
 	}
 	first, renamed, apart := export("first", 0), export("second", 0), export("third", 50)
@@ -101,7 +101,7 @@ func TestATestSetNeverShutsItsHospitalOutOfTheFinal(t *testing.T) {
 func TestCommitmentNeedsOnlyTheKeyAndTheRecords(t *testing.T) {
 	path := writeFile(t, "records.csv", "y,audit_record,x\nwell,a,1\nill,b,2.0\n")
 	commitment := func(challenge string, key *identity.Key) []byte {
-		return must(loadRecordSet(t.Context(), path, ledger.TestPanel(challenge), testSpec(challenge), key, testConsortium, 1)).commitment
+		return must(loaderOf(key).load(t.Context(), path, ledger.TestPanel(challenge), testSpec(challenge))).commitment
 	}
 	same := setOf(t, "first", "1,well", "2,ill").commitment
 	if !bytes.Equal(commitment("first", testKey), same) {
@@ -113,7 +113,7 @@ func TestCommitmentNeedsOnlyTheKeyAndTheRecords(t *testing.T) {
 }
 
 func TestBadRowIsNamed(t *testing.T) {
-	_, err := loadRecordSet(t.Context(), writeFile(t, "records.csv", "x,y\n1,well\nhigh,ill\n"), ledger.TestPanel("first"), testSpec("first"), testKey, testConsortium, 1)
+	_, err := loaderOf(testKey).load(t.Context(), writeFile(t, "records.csv", "x,y\n1,well\nhigh,ill\n"), ledger.TestPanel("first"), testSpec("first"))
 	wantError(t, err, "row 2")
 	wantError(t, err, `"x"`)
 }

@@ -95,6 +95,11 @@ func (s *site) exposure(ctx context.Context, st *standing, all []*standing) (*Ex
 	} else {
 		e.say(true, "scores are exact counts, from which a team can read patients' outcomes and whole records")
 	}
+	if spec.SameRecordsAs != "" {
+		e.say(false, "it uses the records of %s, so the two share one history of cohorts, and any privacy budget is for both together", spec.SameRecordsAs)
+	} else if left := spec.Noise.GetLeftPerMille(); left > 0 {
+		e.say(false, "it leaves %g%% of that budget to later challenges on the same records, which the hospital joins only if it lists them", float64(left)/10)
+	}
 	sample, err := s.publicSample(ctx, spec)
 	if err == nil && sample != nil {
 		e.FromSample = records.Distinguish(st.set.records, sample)
@@ -133,7 +138,7 @@ func (e *Exposure) describeFeatures(trouble error) {
 func (e *Exposure) describeLookAlikes(st *standing, all []*standing) {
 	defer runtime.KeepAlive(all)
 	for _, other := range all {
-		if other == st || other.set == nil {
+		if other == st || other.set == nil || other.neverOpens || ledger.MayShareRecords(st.panel, st.set.spec, other.panel, other.set.spec) {
 			continue
 		}
 		if n := records.LookAlikes(st.set.records, other.set.records); n > 0 {
@@ -201,7 +206,7 @@ func Assess(ctx context.Context, cfg *Config) (exposures []*Exposure, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	standings, problems := newRegistrar(s, cfg.cores(), nil).survey(ctx, listed)
+	standings, problems := newRegistrar(s, cfg.cores(), nil).survey(ctx, listed, false)
 	for _, st := range standings {
 		if st.path != "" && st.problem != nil && st.problem != errUnenrolled {
 			problems = errors.Join(problems, fmt.Errorf("%s: %w", st.panel, st.problem))

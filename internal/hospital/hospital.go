@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -28,6 +29,7 @@ type Option struct {
 	cost    func(*model.Model)
 	results ResultsSwap
 	noise   func(form *ledger.Form, noise []uint64)
+	pace    func(slot time.Duration) (length, delay time.Duration)
 }
 
 // A RequestSwap returns what to send to one member in place of a request, or the failure that the hospital
@@ -45,6 +47,11 @@ func WithResults(swap ResultsSwap) Option { return Option{results: swap} }
 
 // WithNoise lets change alter the noise that the hospital has drawn for a report.
 func WithNoise(change func(form *ledger.Form, noise []uint64)) Option { return Option{noise: change} }
+
+// WithPace lets pace change the time slot of each step of an ordinary proof, and add a delay to the work in it.
+func WithPace(pace func(slot time.Duration) (length, delay time.Duration)) Option {
+	return Option{pace: pace}
+}
 
 // WithCosts lets change alter the costs of each model that is to run in the sandbox.
 func WithCosts(change func(*model.Model)) Option { return Option{cost: change} }
@@ -117,7 +124,7 @@ func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) 
 		return err
 	}
 	support := sandbox.Probe()
-	log.Info("hospital started", "name", cfg.Name, "cores", cfg.cores(), "slowness", fmt.Sprintf("%.1f", h.slowness), "sandbox", support.String())
+	log.Info("hospital started", "name", cfg.Name, "cores", cfg.cores(), "slowness", fmt.Sprintf("%.1f", h.slowness), "sandbox", support.String(), "native", h.pool.Native())
 	if !support.Sufficient() {
 		log.Warn("models run without a sandbox, as the settings allow")
 	}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
 	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
@@ -77,13 +79,14 @@ func (t *task) proveFor(ctx context.Context, form *ledger.Form, m *proving.Model
 	if err != nil {
 		return nil, kept, err
 	}
-	if t.moveTo(t.laneForProof(work.Commit.Total() + work.Prove.Total())) {
-		return nil, kept, errChangedLane
+	if t.moveTo(t.tierForProof(work.Total())) {
+		return nil, kept, errChangedTier
 	}
-	t.scheduler.proofs.Add(1)
-	defer t.scheduler.proofs.Add(-1)
+	if t.tier == ordinary {
+		defer t.scheduler.beginProof(work.Total())()
+	}
 	var results *proving.Results
-	err = t.onCores(ctx, "commit_results", work.Commit, func(ctx context.Context, cores int) (err error) {
+	err = t.onCores(ctx, "commit_results", work, work.Commit, func(ctx context.Context, cores int) (err error) {
 		results, err = t.set.integers.Commit(ctx, form, m, cores)
 		return err
 	})
@@ -96,23 +99,31 @@ func (t *task) proveFor(ctx context.Context, form *ledger.Form, m *proving.Model
 		return nil, kept, err
 	}
 
+	// The counts are encrypted while the request for the coin is on its way.
 	var (
-		sample coin.Value
-		tossed *wire.Coin
+		proved, proof []byte
+		sample        coin.Value
+		tossed        *wire.Coin
 	)
+	both, either := errgroup.WithContext(ctx)
+	both.Go(func() error {
+		return t.inProversTurn(either, func() (err error) {
+			proved, kept, err = t.set.encrypt(&t.form, t.withNoise(results.Counts))
+			return err
+		})
+	})
 	if ledger.IsSampled(form.Tally.Sampling) {
-		sample, tossed, err = t.tossCoin(ctx, results.Digest())
-		if err != nil {
-			return nil, kept, err
-		}
+		both.Go(func() (err error) {
+			sample, tossed, err = t.tossCoin(either, results.Digest())
+			return err
+		})
+	}
+	if err := both.Wait(); err != nil {
+		return nil, kept, err
 	}
 
-	var proved, proof []byte
-	err = t.onCores(ctx, "prove_inference", work.Prove, func(ctx context.Context, cores int) (err error) {
-		proved, kept, err = t.set.encrypt(&t.form, t.withNoise(results.Counts))
-		if err == nil {
-			proof, err = results.Prove(ctx, sample, proved, kept.Counts, [seedSize]byte(kept.Seed), cores)
-		}
+	err = t.onCores(ctx, "prove_inference", work, work.Prove, func(ctx context.Context, cores int) (err error) {
+		proof, err = results.Prove(ctx, sample, proved, kept.Counts, [seedSize]byte(kept.Seed), cores)
 		return err
 	})
 	if err != nil {
@@ -123,11 +134,11 @@ func (t *task) proveFor(ctx context.Context, form *ledger.Form, m *proving.Model
 
 // onCores waits for cores, and runs one step of a proof on them in a time slot. The request for the coin
 // follows the first step and the report the second, so neither shows how long the records really took.
-func (t *task) onCores(ctx context.Context, name string, step proving.Step, run func(ctx context.Context, cores int) error) error {
-	if t.lane != ordinary {
+func (t *task) onCores(ctx context.Context, name string, whole proving.Work, step proving.Step, run func(ctx context.Context, cores int) error) error {
+	if t.tier != ordinary {
 		return t.onYieldedCores(ctx, name, step, run)
 	}
-	permit := t.scheduler.queueToProveInference(t.turn, t.proverSpeed.scale(step.Parallel))
+	permit := t.scheduler.queueToProveInference(t.turn, whole.Total(), t.proverSpeed.scale(step.Parallel))
 	defer permit.release()
 	queued := steps.Time("queue")
 	cores, err := permit.wait(ctx)
@@ -137,21 +148,30 @@ func (t *task) onCores(ctx context.Context, name string, step proving.Step, run 
 	}
 	t.reach(running)
 	defer steps.Time(name)()
-	return inSlot(ctx, t.proverSpeed.scale(step.On(cores)), func() error { return run(ctx, cores) })
+	length, delay := t.proverSpeed.slotFor(step, cores), time.Duration(0)
+	for _, option := range t.options {
+		if option.pace != nil {
+			length, delay = option.pace(length)
+		}
+	}
+	return inSlot(ctx, length, func() error {
+		time.Sleep(delay)
+		return run(ctx, cores)
+	})
 }
 
 // onYieldedCores is onCores for a long proof, which takes all the cores and pauses whenever other work waits for them.
 func (t *task) onYieldedCores(ctx context.Context, name string, step proving.Step, run func(ctx context.Context, cores int) error) error {
 	gate, cores := new(parallel.Gate), t.scheduler.cores.capacity
-	y := t.scheduler.newYielder(gate, t.lane, t.turn, t.nearlyStalled)
+	y := t.scheduler.newYielder(gate, t.tier, t.turn, t.nearlyStalled)
 	defer y.release()
 	t.reach(running)
 	defer steps.Time(name)()
-	return runSlot(ctx, t.proverSpeed.scale(step.On(cores)), func() error { return run(parallel.WithGate(ctx, gate), cores) }, y.advance)
+	return runSlot(ctx, t.proverSpeed.slotFor(step, cores), func() error { return run(parallel.WithGate(ctx, gate), cores) }, y.advance)
 }
 
 // expectedProof estimates the work of a task's proof of inference from the ledger alone, so that a costly model
-// is neither compiled nor held in memory while it waits for its lane. It is 0 if no proof is due.
+// is neither compiled nor held in memory while it waits for its tier. It is 0 if no proof is due.
 func (t *task) expectedProof() time.Duration {
 	tally := t.form.Tally
 	if tally.Proof == nil {
@@ -161,8 +181,8 @@ func (t *task) expectedProof() time.Duration {
 	return time.Duration(tally.Proof.Cost) * time.Duration(records)
 }
 
-// laneForProof returns the earliest lane that allows a proof with so much estimated work.
-func (t *task) laneForProof(estimate time.Duration) lane {
+// tierForProof returns the earliest tier that allows a proof with so much estimated work.
+func (t *task) tierForProof(estimate time.Duration) tier {
 	if time.Duration(t.form.Tally.Proof.GetCost()) > largeCircuit || t.scheduler.isLongProof(t.proverSpeed.scale(estimate)) {
 		return long
 	}

@@ -19,8 +19,8 @@ var (
 
 func testSpec(name string) *wire.ChallengeSpec {
 	return &wire.ChallengeSpec{
-		Name: name, Features: []string{"x"}, Label: "y", Classes: []string{"well", "ill"}, DefaultClass: 1,
-		Bins: 2, Lanes: 2, SilenceMs: 10_000, StallMs: 60_000, MaxModelBytes: 8 << 20, MaxModelCost: 60_000,
+		Name: name, Features: []string{"x"}, Targets: []*wire.Target{{Label: "y", Classes: []string{"well", "ill"}, DefaultClass: 1, Bins: 2}},
+		Lanes: 2, SilenceMs: 10_000, StallMs: 60_000, MaxModelBytes: 8 << 20, MaxModelCost: 60_000,
 	}
 }
 
@@ -37,7 +37,7 @@ func writeFile(t *testing.T, name, content string) string {
 func setOf(t *testing.T, challenge string, rows ...string) *recordSet {
 	t.Helper()
 	path := writeFile(t, "records.csv", "x,y\n"+strings.Join(rows, "\n")+"\n")
-	return must(loadRecordSet(t.Context(), path, ledger.TestPanel(challenge), testSpec(challenge), testKey, testConsortium, 1))
+	return must(loaderOf(testKey).load(t.Context(), path, ledger.TestPanel(challenge), testSpec(challenge)))
 }
 
 func must[T any](value T, err error) T {
@@ -53,4 +53,8 @@ func wantError(t *testing.T, err error, text string) {
 	if (err == nil) != (text == "") || !strings.Contains(fmt.Sprint(err), text) {
 		t.Errorf("got the error %v, want %q", err, text)
 	}
+}
+
+func loaderOf(key *identity.Key) recordLoader {
+	return recordLoader{key: key, consortium: testConsortium, cores: 1, scratch: os.TempDir()}
 }

@@ -28,6 +28,13 @@ func (s *proverSpeed) scale(estimate time.Duration) time.Duration {
 	return time.Duration(estimate.Seconds() * float64(perSecond) * proofMarginPercent / 100)
 }
 
+// slotFor returns the length of a step's time slot on so many cores. A machine that is quick at proving need not be
+// so at running the integer model, whose time depends most on the records. So that part is never given less than its estimate.
+func (s *proverSpeed) slotFor(step proving.Step, cores int) time.Duration {
+	shortfall := step.Evaluation*proofMarginPercent/100 - s.scale(step.Evaluation)
+	return s.scale(step.On(cores)) + max(shortfall, 0)/time.Duration(cores)
+}
+
 func (s *proverSpeed) measure(ctx context.Context, rehearsal *proving.Rehearsal) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()

@@ -10,7 +10,7 @@ import (
 
 const (
 	// The model memory holds the models that are being fetched, waiting or running. It fits two of the
-	// largest that a challenge allows, or about thirty small ones.
+	// largest that a challenge allows, up to a large one, or about thirty small ones.
 	modelMemoryUnits  = 192
 	largestModelUnits = modelMemoryUnits / 2
 	smallModelUnits   = 6
@@ -29,7 +29,7 @@ const (
 	longProof = time.Second
 	// So is one that costs more than this for each record. Its circuit takes hundreds of megabytes
 	// however few the records are, and however many the cores.
-	largeCircuit = 2 * time.Millisecond
+	largeCircuit = 1300 * time.Microsecond
 	// maxRuns bounds the children, and the predictions in memory. With more cores, each run has more.
 	maxRuns = 8
 	// warmChildren lets a run follow a short one without waiting for a child to start.
@@ -44,18 +44,19 @@ type scheduler struct {
 	modelMemory, admission, outbox semaphore
 	// A run spends part of its time waiting for a child, so proofs have turns of their own and fill those gaps.
 	cores, provers semaphore
-	// proofs counts the proofs of inference that are under way, with those that wait for cores or a coin.
-	proofs atomic.Int32
-	// A task in the long or the overrun lane holds the lane in place of model memory, so that however
+	// proofWork is the estimated work, in nanoseconds, of the ordinary proofs of inference that are under way,
+	// with those that wait for cores or a coin.
+	proofWork atomic.Int64
+	// A task in the long or the overrun tier holds the tier in place of model memory, so that however
 	// many of them wait, there is room for ordinary ones. Long proofs and long runs do not wait for each other.
-	longLane, longProofLane, overrunLane semaphore
+	longTier, longProofTier, largeTier, overrunTier semaphore
 }
 
 func newScheduler(cores int) *scheduler {
 	return &scheduler{
 		modelMemory: semaphore{capacity: modelMemoryUnits}, admission: semaphore{capacity: largestModelUnits}, outbox: semaphore{capacity: outboxBytes},
 		cores: semaphore{capacity: cores}, provers: semaphore{capacity: cores},
-		longLane: semaphore{capacity: 1}, longProofLane: semaphore{capacity: 1}, overrunLane: semaphore{capacity: 1},
+		longTier: semaphore{capacity: 1}, longProofTier: semaphore{capacity: 1}, largeTier: semaphore{capacity: 1}, overrunTier: semaphore{capacity: 1},
 	}
 }
 
@@ -101,16 +102,18 @@ func (s *scheduler) queueToFetch(t turn, form *ledger.Form) *permit {
 	return s.modelMemory.queue(t.due, units, units)
 }
 
-// queueForLane asks for room for a task's model in its lane. Of the tasks that have overrun, those
+// queueForTier asks for room for a task's model in its tier. Of the tasks that have overrun, those
 // that have done so least often go first, so an endless one keeps no other from its turn.
-func (s *scheduler) queueForLane(t *task) *permit {
+func (s *scheduler) queueForTier(t *task) *permit {
 	switch {
-	case t.lane == long && t.form.Tally.Proof != nil:
-		return s.longProofLane.queue(t.turn.due, 1, 1)
-	case t.lane == long:
-		return s.longLane.queue(t.turn.due, 1, 1)
-	case t.lane == overrun:
-		return s.overrunLane.queue(t.turn.due.Add(time.Duration(t.overruns)), 1, 1)
+	case t.tier == long && t.form.Tally.Proof != nil:
+		return s.longProofTier.queue(t.turn.due, 1, 1)
+	case t.tier == long:
+		return s.longTier.queue(t.turn.due, 1, 1)
+	case t.tier == large:
+		return s.largeTier.queue(t.turn.due, 1, 1)
+	case t.tier == overrun:
+		return s.overrunTier.queue(t.turn.due.Add(time.Duration(t.overruns)), 1, 1)
 	}
 	return s.queueToFetch(t.turn, &t.form)
 }
@@ -118,7 +121,7 @@ func (s *scheduler) queueForLane(t *task) *permit {
 // modelUnits returns the room that a fetched model keeps on the model memory.
 func modelUnits(size int, spec *wire.ChallengeSpec) int {
 	// An amendment can admit a model that is larger than this copy of the terms allows.
-	return min(max(smallModelUnits, ceilDiv(size*largestModelUnits, int(spec.MaxModelBytes))), largestModelUnits)
+	return min(max(smallModelUnits, ceilDiv(size*largestModelUnits, int(min(spec.MaxModelBytes, ledger.LargeRunBytes)))), largestModelUnits)
 }
 
 // queueToAdmit asks for room to parse a model, which takes several times the size of its file.
@@ -154,14 +157,22 @@ func (s *scheduler) isLongProof(work time.Duration) bool {
 	return work > longProof*time.Duration(s.cores.capacity)
 }
 
-// queueToProveInference asks for cores for one step of a proof that is not long. It makes do with few.
+// beginProof counts an ordinary proof of inference with so much work as under way, until end is called.
+func (s *scheduler) beginProof(work time.Duration) (end func()) {
+	s.proofWork.Add(int64(work))
+	return func() { s.proofWork.Add(-int64(work)) }
+}
+
+// queueToProveInference asks for cores for one step of an ordinary proof, which has so much work in all.
 //
-// Part of a proof runs on one core while its others stand idle. So each takes no more than an even share
-// among the proofs under way: all the cores when it is alone, and one in a rush.
-func (s *scheduler) queueToProveInference(t turn, work time.Duration) *permit {
+// Part of a proof runs on one core while its others stand idle, so light proofs do best with one each in a rush. But a
+// forest takes five times as long as a linear model, and on one core it would be the rush's longest wait. So a proof
+// takes no more than its part of the work that is under way: all the cores when it is alone, and one in a long queue.
+func (s *scheduler) queueToProveInference(t turn, whole, step time.Duration) *permit {
 	fewest := ceilDiv(s.cores.capacity, maxRuns)
-	share := s.cores.capacity / max(int(s.proofs.Load()), 1)
-	return s.cores.queue(t.due, fewest, max(fewest, min(share, ceilDiv(int(work), int(briefRun)))))
+	share := s.cores.capacity * int(whole) / max(int(s.proofWork.Load()), int(whole), 1)
+	toFinishIn := func(d time.Duration) int { return max(fewest, min(share, ceilDiv(int(step), int(d)))) }
+	return s.cores.queue(t.due, toFinishIn(longRun), toFinishIn(briefRun))
 }
 
 // queueToProve asks for a turn at making a proof.

@@ -129,6 +129,30 @@ func TestASemaphoreLosesNothing(t *testing.T) {
 	want(0, 0, 1)
 }
 
+func TestProofsShareTheCoresByTheirWork(t *testing.T) {
+	const light, heavy = 250 * ms, 1000 * ms
+	s := newScheduler(8)
+	coresFor := func(work time.Duration) int {
+		permit := s.queueToProveInference(turn{}, work, work)
+		defer permit.release()
+		return must(permit.wait(t.Context()))
+	}
+	end := s.beginProof(heavy)
+	if cores := coresFor(heavy); cores != 8 {
+		t.Errorf("a proof that is alone has %d cores", cores)
+	}
+	for range 4 {
+		s.beginProof(light)
+	}
+	if forLight, forHeavy := coresFor(light), coresFor(heavy); forLight != 1 || forHeavy != 4 {
+		t.Errorf("four light proofs have %d cores each and a heavy one %d, want 1 and 4", forLight, forHeavy)
+	}
+	end()
+	if cores := coresFor(light); cores != 2 {
+		t.Errorf("four light proofs have %d cores each, want 2", cores)
+	}
+}
+
 // Twenty costly proofs are owed, and then a cheap one. Each step would take its estimate, in simulated time.
 func TestLongProofsGoOneAtATimeAndYieldToAShortOne(t *testing.T) {
 	for _, costly := range []time.Duration{4 * time.Second, 15 * time.Second, 10 * time.Minute} {
@@ -140,11 +164,12 @@ func TestLongProofsGoOneAtATimeAndYieldToAShortOne(t *testing.T) {
 			prove := func(estimate time.Duration, block func()) (cores int) {
 				tally := &wire.Tally{Proof: new(wire.ProofDue)}
 				k := &task{hospital: h, form: ledger.Form{Tally: tally, Spec: testSpec("first")}, turn: turn{time.Now(), time.Now()}}
-				k.moveTo(k.laneForProof(estimate))
-				room := h.scheduler.queueForLane(k)
+				k.moveTo(k.tierForProof(estimate))
+				room := h.scheduler.queueForTier(k)
 				defer room.release()
 				if _, err := room.wait(ctx); err == nil {
-					_ = k.onCores(ctx, "prove_inference", proving.Step{Parallel: estimate}, func(ctx context.Context, given int) error {
+					work := proving.Work{Prove: proving.Step{Parallel: estimate}}
+					_ = k.onCores(ctx, "prove_inference", work, work.Prove, func(ctx context.Context, given int) error {
 						cores = given
 						return parallel.New(ctx, given).Each(int(estimate/(10*ms)), func(int) { block() })
 					})
@@ -186,10 +211,10 @@ func TestLongProofsGoOneAtATimeAndYieldToAShortOne(t *testing.T) {
 }
 
 func TestALargeCircuitIsLongEvenOnFewRecordsAndManyCores(t *testing.T) {
-	for cost, want := range map[time.Duration]lane{300 * time.Microsecond: ordinary, 22 * ms: long} {
+	for cost, want := range map[time.Duration]tier{300 * time.Microsecond: ordinary, 22 * ms: long} {
 		k := &task{hospital: &hospital{scheduler: newScheduler(64)}, form: ledger.Form{Tally: &wire.Tally{Proof: &wire.ProofDue{Cost: uint32(cost)}}}}
-		if got := k.laneForProof(20 * cost); got != want {
-			t.Errorf("at %v for each record, it is in lane %d", cost, got)
+		if got := k.tierForProof(20 * cost); got != want {
+			t.Errorf("at %v for each record, it is in tier %d", cost, got)
 		}
 	}
 }

@@ -100,9 +100,12 @@ type pauser interface {
 	Resume()
 }
 
-func (s *scheduler) newYielder(run pauser, l lane, t turn, urgent func() bool) *yielder {
+func (s *scheduler) newYielder(run pauser, l tier, t turn, urgent func() bool) *yielder {
 	if l == overrun {
 		return &yielder{cores: &s.cores, run: run, behind: lastTurn.due, urgent: func() bool { return false }}
+	}
+	if l == large {
+		urgent = func() bool { return false }
 	}
 	return &yielder{cores: &s.cores, run: run, behind: afterOrdinaryWork, due: t.due, urgent: urgent}
 }

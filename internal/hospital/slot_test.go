@@ -64,7 +64,7 @@ func (p pausable) work(d time.Duration) func() error {
 
 // beside runs work in a yielding slot of 10 s, beside ordinary runs of 50 ms that come at an interval for
 // a minute. It returns when the slot ended, and the longest that an ordinary run waited.
-func beside(t *testing.T, l lane, takes, every time.Duration) (ended, longestWait time.Duration) {
+func beside(t *testing.T, l tier, takes, every time.Duration) (ended, longestWait time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		s, start, run := newScheduler(1), time.Now(), pausable{make(chan struct{}, 1)}
 		waits := make(chan time.Duration, time.Minute/every)
@@ -96,14 +96,14 @@ func beside(t *testing.T, l lane, takes, every time.Duration) (ended, longestWai
 }
 
 func TestALongRunYieldsAndShowsOnlyItsSlot(t *testing.T) {
-	for _, l := range []lane{long, overrun} {
+	for _, l := range []tier{long, overrun} {
 		quick, waitBesideQuick := beside(t, l, 10*ms, 200*ms)
 		slow, waitBesideSlow := beside(t, l, 9*time.Second, 200*ms)
 		if quick != slow || waitBesideQuick != waitBesideSlow {
-			t.Errorf("lane %d: the runs ended at %v and %v, and others waited %v and %v", l, quick, slow, waitBesideQuick, waitBesideSlow)
+			t.Errorf("tier %d: the runs ended at %v and %v, and others waited %v and %v", l, quick, slow, waitBesideQuick, waitBesideSlow)
 		}
 		if waitBesideSlow > yieldEvery {
-			t.Errorf("lane %d: an ordinary run waited %v", l, waitBesideSlow)
+			t.Errorf("tier %d: an ordinary run waited %v", l, waitBesideSlow)
 		}
 	}
 }
@@ -145,5 +145,16 @@ func TestProvingIsTimedOnMadeUpRecords(t *testing.T) {
 	must(0, speed.measure(t.Context(), must(proving.NewRehearsal(t.Context()))))
 	if speed.perSecond.Load() <= 0 || speed.scale(time.Second) <= time.Duration(speed.perSecond.Load()) {
 		t.Errorf("an estimate of a second took %d ns, and is given %v", speed.perSecond.Load(), speed.scale(time.Second))
+	}
+}
+
+func TestAQuickProverGivesTheModelNoLessTime(t *testing.T) {
+	step := proving.Step{Parallel: 300 * time.Millisecond, Evaluation: 200 * time.Millisecond}
+	for perSecond, want := range map[time.Duration]time.Duration{time.Second / 2: 150 * time.Millisecond, 2 * time.Second: 360 * time.Millisecond} {
+		var speed proverSpeed
+		speed.perSecond.Store(int64(perSecond))
+		if got := speed.slotFor(step, 2); (got - want).Abs() > time.Microsecond {
+			t.Errorf("at %v for each second of proving, the slot is %v, want %v", perSecond, got, want)
+		}
 	}
 }

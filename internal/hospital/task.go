@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -38,7 +39,7 @@ type task struct {
 
 	// Once the task has started, only its own goroutine uses these.
 	turn     turn
-	lane     lane
+	tier     tier
 	overruns int // how many attempts have overrun
 }
 
@@ -58,8 +59,8 @@ func (t *task) run(ctx context.Context, modelMemory *permit) {
 			return
 		}
 		t.reach(waiting)
-		if errors.Is(err, errChangedLane) || errors.Is(err, sandbox.ErrStarved) {
-			modelMemory = t.scheduler.queueForLane(t)
+		if errors.Is(err, errChangedTier) || errors.Is(err, sandbox.ErrStarved) {
+			modelMemory = t.scheduler.queueForTier(t)
 			continue
 		}
 		t.log.Warn("could not report; will try again", "tally", t.form.Tally.Number, "reason", err)
@@ -67,12 +68,12 @@ func (t *task) run(ctx context.Context, modelMemory *permit) {
 			return
 		}
 		failures++
-		modelMemory = t.scheduler.queueForLane(t)
+		modelMemory = t.scheduler.queueForTier(t)
 	}
 }
 
-// score is an attempt at a submission. It passes the semaphores in one order, model memory, admission, outbox,
-// cores, provers, so no two tasks wait for each other.
+// score makes one attempt at a report on a submission: it fetches the model, computes the report, logs it and delivers it.
+// Every task takes the semaphores in the same order, so no two can deadlock: model memory, admission, outbox, cores, provers.
 func (t *task) score(ctx context.Context, modelMemory *permit) error {
 	defer modelMemory.release()
 	m, err := t.fetch(ctx, modelMemory)
@@ -98,7 +99,8 @@ func (t *task) score(ctx context.Context, modelMemory *permit) error {
 	return t.deliver(ctx, blob)
 }
 
-// enterOutbox waits for room for the report, and returns what it must prove.
+// enterOutbox waits for room in the outbox, which bounds the memory of reports that the ledger has yet to count.
+// It returns what the report must prove.
 func (t *task) enterOutbox(ctx context.Context) (*tally.Statement, *permit, error) {
 	statement, err := t.form.Statement()
 	if err != nil {
@@ -114,14 +116,17 @@ func (t *task) enterOutbox(ctx context.Context) (*tally.Statement, *permit, erro
 
 func (t *task) fetch(ctx context.Context, modelMemory *permit) (none subject, _ error) {
 	defer steps.Time("fetch")()
+	if t.isLarge() && t.moveTo(large) {
+		return none, errChangedTier
+	}
 	if _, err := modelMemory.wait(ctx); err != nil {
 		return none, err
 	}
-	if t.laneFor(0) == overrun && t.moveTo(overrun) {
-		return none, errChangedLane
+	if t.tierFor(0) == overrun && t.moveTo(overrun) {
+		return none, errChangedTier
 	}
-	if t.moveTo(t.laneForProof(t.expectedProof())) {
-		return none, errChangedLane
+	if t.moveTo(t.tierForProof(t.expectedProof())) {
+		return none, errChangedTier
 	}
 	file, err := t.fetchModel(ctx, t.form.Tally)
 	if err != nil {
@@ -129,10 +134,15 @@ func (t *task) fetch(ctx context.Context, modelMemory *permit) (none subject, _ 
 	}
 	units := modelUnits(len(file), t.form.Spec)
 	defer modelMemory.shrink(units)
-	admission := t.scheduler.queueToAdmit(t.turn, units)
-	defer admission.release()
-	if _, err := admission.wait(ctx); err != nil {
-		return none, err
+	if t.isLarge() {
+		// Its tier has room for it, and no ordinary model must wait for its admission.
+		defer debug.FreeOSMemory()
+	} else {
+		admission := t.scheduler.queueToAdmit(t.turn, units)
+		defer admission.release()
+		if _, err := admission.wait(ctx); err != nil {
+			return none, err
+		}
 	}
 	if m, err := admit(t.form.Spec, t.form.Tally, file); err == nil {
 		return m, nil
@@ -157,13 +167,23 @@ func (t *task) compute(ctx context.Context, m subject) (blob []byte, kept auditR
 	if err != nil {
 		return nil, kept, err
 	}
+	err = t.inProversTurn(ctx, func() (err error) {
+		blob, kept, err = t.set.report(&t.form, t.key, t.withNoise(counts))
+		return err
+	})
+	return blob, kept, err
+}
+
+// inProversTurn waits for a turn at encrypting counts and making their row proof. That takes the same time
+// whatever the counts are, so it needs no time slot.
+func (t *task) inProversTurn(ctx context.Context, encrypt func() error) error {
 	defer steps.Time("prove")()
 	prover := t.scheduler.queueToProve(t.turn)
 	defer prover.release()
 	if _, err := prover.wait(ctx); err != nil {
-		return nil, kept, err
+		return err
 	}
-	return t.set.report(&t.form, t.key, t.withNoise(counts))
+	return encrypt()
 }
 
 // withNoise returns all that a report encrypts: the true counts, and then their noise if the tally has any.
@@ -177,7 +197,7 @@ func (t *task) withNoise(counts []uint64) []uint64 {
 	return slices.Concat(counts, noise)
 }
 
-// deliver sees a report to the members, for as long as the ledger shows it owed.
+// deliver sends a report to the members, and keeps trying for as long as the ledger shows that it is owed.
 func (t *task) deliver(ctx context.Context, blob []byte) error {
 	number := t.form.Tally.Number
 	return t.broadcaster.deliver(ctx, number, blob, func() bool {

@@ -30,7 +30,7 @@ func TestACorrectionToAnyFileIsNoticed(t *testing.T) {
 func TestOnePatientCannotBeEnrolledTwice(t *testing.T) {
 	path := writeFile(t, "records.csv", "id,x,y\nJane,1,well\nJohn,2,ill\nJane,3,ill\n")
 	for _, panel := range []string{ledger.TestPanel("sepsis"), ledger.FinalPanel("sepsis"), ledger.TrainingPanel("sepsis")} {
-		_, err := loadRecordSet(t.Context(), path, panel, testSpec("sepsis"), testKey, testConsortium, 1)
+		_, err := loaderOf(testKey).load(t.Context(), path, panel, testSpec("sepsis"))
 		wantError(t, err, `row 3, column "id": it repeats the id of row 1`)
 		if err != nil && strings.Contains(err.Error(), "Jane") {
 			t.Errorf("the error quotes an id: %v", err)

@@ -2,8 +2,10 @@
 // Nothing in it knows about tallies, members or models, and it may import no other area.
 //
 //	config   reads and writes settings files, and refuses unknown keys
+//	cputime  reads how long a thread has spent on a core
 //	durable  changes files so that the change survives a loss of power
 //	fair     shares a limited resource among callers
+//	heap     paces the garbage collector for a node
 //	monitor  serves health, metrics and profiles
 //	wait     rests, backs off and wakes goroutines
 package host

@@ -33,6 +33,11 @@ func (s *step) considerAmendment(a *wire.Amendment) (func(), error) {
 	if err != nil {
 		return nil, err
 	}
+	if a.ClosesMs != 0 {
+		if err := s.checkLaterFinals(spec); err != nil {
+			return nil, err
+		}
+	}
 	return func() {
 		s.reschedule(challenge, spec, a.Withdraw)
 		challenge.Spec, challenge.Amended = spec, append(challenge.Amended, s.now())

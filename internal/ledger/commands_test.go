@@ -184,6 +184,12 @@ func (s *scenario) honestEntries(c command) (entries [][]byte) {
 	case "set-aside": // MEMBERS TALLY, with grounds=N
 		motion := ledgertest.SetAsideMotion(s.Tally(number(w[2])).Id, wire.Grounds(number(c.option("grounds", "1"))))
 		return who(func(m uint32) []byte { return s.Approve(m, motion) })
+	case "put-off": // MEMBERS CHALLENGE CLOSE, after the founding
+		revision := uint32(len(ledgertest.Must(s.View().Challenge(w[2])).Amended)) + 1
+		amendment := &wire.Amendment{Challenge: w[2], Revision: revision, ClosesMs: ledgertest.Founded.UnixMilli() + millis(w[3])}
+		return who(func(m uint32) []byte {
+			return s.Approve(m, &wire.Motion{To: &wire.Motion_AmendChallenge{AmendChallenge: amendment}})
+		})
 	case "renounce": // KEY
 		return [][]byte{s.Entry(w[1], &wire.Entry{Step: &wire.Entry_Renounce{Renounce: new(wire.Empty)}})}
 	case "admit": // HOSPITALS
@@ -279,7 +285,7 @@ func (s *scenario) vouch(c command) *wire.Vouch {
 	return v
 }
 
-// spec takes k=, silence=, stall=, final= for its patience, sample=LETTER, noise=TEAMSxSCORES with budget=, and opens= and closes= after the founding.
+// spec takes k=, silence=, stall=, final= for its patience, sample=LETTER, noise=TEAMSxSCORES with budget= and left=, records=FIRST, and opens= and closes= after the founding.
 func (s *scenario) spec(name string, c command) *wire.ChallengeSpec {
 	spec := s.Spec(name)
 	spec.MinHospitals = uint32(number(c.option("k", "5")))
@@ -292,7 +298,9 @@ func (s *scenario) spec(name string, c command) *wire.ChallengeSpec {
 	}
 	if teams, scores, ok := strings.Cut(c.options["noise"], "x"); ok {
 		spec.Noise = &wire.Noise{Budget: number(c.option("budget", "21000000")), Delta: 1e-6, Teams: uint32(number(teams)), ScoresPerTeam: uint32(number(scores))}
+		spec.Noise.LeftPerMille = uint32(number(c.option("left", "0")))
 	}
+	spec.SameRecordsAs = c.options["records"]
 	if file, ok := c.options["sample"]; ok {
 		spec.Sample = ledger.SampleOf("sample.csv", sampleFile(file))
 	}

@@ -30,14 +30,24 @@
 // timetable.go opens and closes challenges, and amend.go changes them. After the close, final.go starts a tally for each team's
 // chosen submission, and jointseal.go seals those together.
 //
+// reuse.go lets a later challenge use the same records, and history.go keeps the cohorts of them all.
+//
 // reconfiguration.go changes the members, revoke.go ends the keys of hospitals and teams, and
 // upgrade.go switches to a later version of the rules.
 //
-// docs/architecture.md gives the rules, by the names that comments here use.
+// docs/explanation/architecture.md gives the rules, by the names that comments here use.
 //
 // # The area
 //
-// The packages below this one hold the arithmetic that the rules and their verifiers share: cohort (which
-// hospitals a sum may cover), counts (the layout of a report), binning, scale, metrics, privacy (the
-// accountant) and training. The area may import areas host, crypto and protocol, and does no I/O.
+// The area may import areas host, crypto and protocol, and does no I/O. The packages below this one hold
+// the arithmetic that the rules and their verifiers share:
+//
+//	target    what a challenge asks models to predict, as tables of truth against prediction
+//	binning   the ranges in which those tables count predicted risks and numbers
+//	counts    lays the tables out as the vector that a report encrypts
+//	scale     turns features into integers, for the proof of inference
+//	cohort    which hospitals a sum may cover
+//	privacy   the accountant of the privacy budget, and the noise
+//	metrics   turns decrypted counts into figures and curves
+//	training  the arithmetic of joint training
 package ledger

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -23,9 +24,15 @@ func EnrolmentStatement(consortium []byte, panel string, spec *wire.ChallengeSpe
 
 // CheckSetSize refuses a set of so many records on one of a challenge's panels.
 func CheckSetSize(panel string, spec *wire.ChallengeSpec, records uint64) error {
+	if panel == TrainingPanel(spec.Name) && HasLargeRecords(spec) {
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "joint training takes records of at most %d values; remove the training set from the settings", MaxFeatures)
+	}
 	most, admits := uint64(MaxRecords), Layout(spec).Admits(records)
 	if panel == TrainingPanel(spec.Name) {
 		most, admits = training.MaxRecords, nil
+		if target.OnlyClasses(spec.Targets) == nil {
+			admits = training.ErrTargets
+		}
 	} else if HasFeatureCommitments(panel, spec) {
 		most = mostProvedRecords(spec)
 	}
@@ -78,6 +85,9 @@ func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 		}
 	}
 	if err := CheckSetSize(enrol.Panel, challenge.Spec, e.Records); err != nil {
+		return err
+	}
+	if err := s.checkSameSize(enrol.Panel, challenge.Spec, hospital, e.Records); err != nil {
 		return err
 	}
 	if enrol.Panel == TrainingPanel(panel.Challenge) && recordsOn(panel)-earlier.GetRecords()+e.Records > training.MaxPanelRecords {

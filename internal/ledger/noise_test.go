@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -104,20 +105,20 @@ func TestAShareIsJudgedByTheCoinThatItNames(t *testing.T) {
 	}
 }
 
-// These were worked out from docs/protocol.md by another program.
+// These were worked out from docs/reference/protocol.md by another program.
 func TestVectorsOfNoiseSizes(t *testing.T) {
 	var file struct {
 		Cases []struct {
-			Budget, Share, Cost  uint64
-			Teams, Width         uint32
-			ScoresPerTeam        uint32 `json:"scores_per_team"`
-			Groupings, Hospitals int
+			Budget, Share, Cost          uint64
+			Teams, Width                 uint32
+			ScoresPerTeam                uint32 `json:"scores_per_team"`
+			Tables, Groupings, Hospitals int
 		}
 	}
 	vectors.Read(t, "testdata/noise.json", &file)
 	for _, v := range file.Cases {
 		spec := &wire.ChallengeSpec{
-			MinHospitals: 5, Groupings: slices.Repeat([]*wire.Grouping{{}}, v.Groupings),
+			Targets: slices.Repeat(target.Classification("y", "no", "yes"), v.Tables), MinHospitals: 5, Groupings: slices.Repeat([]*wire.Grouping{{}}, v.Groupings),
 			Noise: &wire.Noise{Budget: v.Budget, Teams: v.Teams, ScoresPerTeam: v.ScoresPerTeam},
 		}
 		sizing := ledger.SizeNoise(spec, v.Hospitals)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -86,26 +85,34 @@ func (s *step) locate(ref *wire.ReportRef) (*wire.Tally, *wire.Hospital, *wire.D
 
 // vouchReport counts a member's word that it has checked and synced a report. A restored hospital
 // may sign a second good one, which is no lie: the first to reach a quorum counts (the durability rule).
+//
+// Every voucher has checked the row proof. A proof of inference needs only f+1 of them, since one is then honest.
+// A member that has left it to others may vouch again, to say that it has checked that too.
 func (s *step) vouchReport(member uint32, ref *wire.ReportRef) bool {
 	t, hospital, duty := s.locate(ref)
 	if t == nil {
 		return false
 	}
 	if t.Seal != nil {
-		return s.vouchLate(member, hospital, duty, t)
+		return !ref.InferenceUnchecked && s.vouchLate(member, hospital, duty, t)
 	}
 	progress := progresses.edit(s.View, numberID(t.Number))
 	if Counted(progress, ref.Seat) != nil {
 		return false
 	}
 	candidate := findOrPropose(progress, member, ref)
-	if candidate == nil || !add(&candidate.Vouchers, member) {
+	if candidate == nil {
 		return false
 	}
-	if ref.WithoutCoin {
+	isVoucher := add(&candidate.Vouchers, member)
+	isChecker := t.Proof != nil && !ref.InferenceUnchecked && add(&candidate.Checkers, member)
+	if !isVoucher && !isChecker {
+		return false
+	}
+	if isVoucher && ref.WithoutCoin {
 		candidate.SaidWithoutCoin++
 	}
-	if len(candidate.Vouchers) >= s.quorum {
+	if len(candidate.Vouchers) >= s.quorum && (t.Proof == nil || len(candidate.Checkers) > s.faulty) {
 		candidate.Counted = true
 		s.stirredTallies[t.Number] = true
 		s.delivered(hospital, duty, t)
@@ -131,15 +138,6 @@ func findOrPropose(progress *wire.Progress, member uint32, ref *wire.ReportRef) 
 	return candidate
 }
 
-// Excused reports whether a member may vouch for a tally's reports without checking their proofs of inference.
-// Nobody is under a roster that is newer than the tally, or the excused of two rosters could add up.
-func Excused(roster *wire.Roster, member uint32, t *wire.Tally) bool {
-	members := len(roster.Members)
-	place := slices.IndexFunc(roster.Members, func(m *wire.Member) bool { return m.Id == member })
-	excused := identity.Quorum(members) - identity.Faulty(members) - 1
-	return place >= 0 && t.Saved.GetHeight() > roster.SinceHeight && (t.Number+uint64(place))%uint64(members) < uint64(excused)
-}
-
 // WantsLate reports whether a report on a sealed tally would bring a stalled hospital back.
 // Nobody waits for such a hospital, so a slow one might never beat a seal.
 func WantsLate(duty *wire.Duty, spec *wire.ChallengeSpec, faulty int, number uint64) bool {
@@ -147,10 +145,6 @@ func WantsLate(duty *wire.Duty, spec *wire.ChallengeSpec, faulty int, number uin
 }
 
 func (s *step) vouchLate(member uint32, hospital *wire.Hospital, duty *wire.Duty, t *wire.Tally) bool {
-	// An excused member may have vouched just before the seal, without checking the proof of inference.
-	if t.Proof != nil && Excused(s.roster, member, t) {
-		return false
-	}
 	if !WantsLate(duty, s.specOf(t.Panel), s.faulty, t.Number) || !add(&duty.LateVouchers, member) {
 		return false
 	}
@@ -158,21 +152,6 @@ func (s *step) vouchLate(member uint32, hospital *wire.Hospital, duty *wire.Duty
 		s.delivered(hospital, duty, t)
 	}
 	return true
-}
-
-// accuseHospital counts a member's word that a hospital signed a report with a false proof.
-// Once that is on record nobody waits for the hospital until it delivers a good one.
-func (s *step) accuseHospital(member uint32, ref *wire.ReportRef) bool {
-	t, hospital, duty := s.locate(ref)
-	if t == nil || t.Result != nil {
-		return false
-	}
-	accusation := &wire.Accusation{Role: wire.Role_ROLE_HOSPITAL, Accused: ref.Seat, Evidence: ref.Hash}
-	counted, proved := s.accuse(member, t, accusation, hospital.Card.Name, wire.Misconduct_MISCONDUCT_FALSE_REPORT)
-	if proved {
-		s.bar(hospital, duty, t)
-	}
-	return counted
 }
 
 // bar stops the waiting for a hospital that has lied over a tally, until it delivers a good report.

@@ -43,3 +43,17 @@ func TestABlockSearchesForOnePatchAtMost(t *testing.T) {
 		t.Errorf("%v are not sealed", waiting)
 	}
 }
+
+// Members hold hospitals to the head of the queue when they are short of cores, and a large run would stand there for minutes.
+func TestLargeRunsAreNotInTheQueue(t *testing.T) {
+	c := ledgertest.New(1)
+	images := c.Spec("images")
+	images.Features, images.Shape = nil, []uint32{3, 224, 224}
+	for _, spec := range []*wire.ChallengeSpec{images, c.Spec("sepsis")} {
+		c.Launch(spec, []uint64{10, 10, 10, 10, 10}, "ada")
+		c.Save("ada", spec.Name, "model")
+	}
+	if queue := ledgertest.Must(c.View().Queue()); len(queue) != 1 || queue[0] != 2 {
+		t.Errorf("the queue is %v", queue)
+	}
+}

@@ -43,7 +43,8 @@ var (
 	rows             = newTable[wire.Row]("row/")             // by board and number, from 0
 	lies             = newTable[wire.Lie]("lie/")             // by number, from 1
 
-	features = newTable[wire.FeatureCommitments]("features/") // by panel and hospital
+	features        = newTable[wire.FeatureCommitments]("features/") // by panel and hospital
+	sharedHistories = newTable[wire.Panel]("history/")               // by the first challenge's panel
 )
 
 // IsProgress reports whether a record's key is that of the vouching on a tally. Such a record changes

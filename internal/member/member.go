@@ -78,7 +78,7 @@ func Run(ctx context.Context, c *Config, log *slog.Logger, options ...Option) er
 	}
 	defer stopMonitor()
 	for {
-		m := &member{config: c, key: key, log: log, calls: joined(options), health: health, replication: newReplication(log)}
+		m := &member{config: c, key: key, log: log, calls: joined(options), ownClock: ownClock(options), health: health, replication: newReplication(log)}
 		m.life, m.fail = context.WithCancelCause(ctx)
 		health.Ask(func(context.Context) error { return recovery.ErrStarting })
 		health.AskWhole(m.replication.check)
@@ -103,6 +103,7 @@ type member struct {
 	key         *identity.Key
 	log         *slog.Logger
 	calls       []connect.Interceptor // for every call that it serves, or makes to a peer
+	ownClock    func() time.Time
 	health      *monitor.Health
 	replication *replication
 
@@ -176,20 +177,20 @@ func (m *member) openReplica(db *statedb.DB, trust *identity.Trust) (err error) 
 		default: // the replica must not wait, and one proof for each liar is enough
 		}
 	}
-	m.clock = clock.New(time.Now, func() (*wire.Roster, uint32) { return m.replica.Roster(), m.replica.Self() })
+	m.clock = clock.New(m.ownClock, func() (*wire.Roster, uint32) { return m.replica.Roster(), m.replica.Self() })
 	m.replica, err = replica.Open(replica.Config{Now: m.clock.Now, DB: db, Key: m.key, Trust: trust, Peers: m.mesh, Committed: m.submitter.Committed, Caught: caught})
 	return err
 }
 
 func (m *member) connectParts() (err error) {
 	m.membership, err = membership.Open(membership.Config{
-		Dir: m.config.Data, Key: m.key, Replica: m.replica, Mesh: m.mesh, Submitter: m.submitter, Log: m.log, Fail: m.fail,
+		Dir: m.config.Data, Key: m.key, Replica: m.replica, Peers: m.mesh, Submitter: m.submitter, Log: m.log, Fail: m.fail,
 	})
 	if err != nil {
 		return err
 	}
 	m.recovery = recovery.New(recovery.Config{
-		Dir: m.config.Data, Replica: m.replica, Signer: m.signer, Mesh: m.mesh, Membership: m.membership, Blobs: m.blobs,
+		Dir: m.config.Data, Replica: m.replica, Signer: m.signer, Peers: m.mesh, Membership: m.membership, Blobs: m.blobs,
 		Log: m.log, Fail: m.fail, Replicated: m.replication.setBlocks,
 	})
 	m.tallies, err = tallies.New(m.life, tallies.Config{

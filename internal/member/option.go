@@ -1,12 +1,33 @@
 package member
 
-import "connectrpc.com/connect"
+import (
+	"time"
+
+	"connectrpc.com/connect"
+)
 
 // An Option is for programs that wrap a member, such as tests. No setting leads to one.
-type Option struct{ interceptors []connect.Interceptor }
+type Option struct {
+	interceptors []connect.Interceptor
+	now          func() time.Time
+}
 
 // WithInterceptors passes the calls and streams that a member serves, and those that it makes to its peers, through interceptors.
-func WithInterceptors(interceptors ...connect.Interceptor) Option { return Option{interceptors} }
+func WithInterceptors(interceptors ...connect.Interceptor) Option {
+	return Option{interceptors: interceptors}
+}
+
+// WithClock makes a member read its machine's time from now.
+func WithClock(now func() time.Time) Option { return Option{now: now} }
+
+func ownClock(options []Option) func() time.Time {
+	for _, option := range options {
+		if option.now != nil {
+			return option.now
+		}
+	}
+	return time.Now
+}
 
 func joined(options []Option) (all []connect.Interceptor) {
 	for _, option := range options {

@@ -1,4 +1,5 @@
 import os
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -26,6 +27,13 @@ def own_settings(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]:
 @pytest.fixture(autouse=True)
 def own_folder(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.chdir(tmp_path)
+
+
+@pytest.fixture
+def one_day() -> None:
+    """Waits for midnight UTC if that is near, since quotas start again then."""
+    if (left := -time.time() % 86_400) < 300:
+        time.sleep(left + 1)
 
 
 @pytest.fixture(scope="session")

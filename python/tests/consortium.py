@@ -32,20 +32,20 @@ class Consortium:
 def running(
     folder: Path,
     records: pd.DataFrame,
-    classes: Sequence[str],
+    classes: Sequence[str] | None,
     settings: str,
     members: int = 1,
     hospitals: int = 5,
     noise: str = '"off"',
+    features: Sequence[str] = (),
 ) -> Iterator[Consortium]:
+    """Without classes, the settings give the targets, and the features must be named."""
     (folder / "records").mkdir()
     for h in range(hospitals):
         records[h::hospitals].to_csv(folder / "records" / f"h{h}.csv", index=False)
-    features = json.dumps([name for name in records if name != "label"])
-    (folder / "challenge.toml").write_text(
-        f'name = "trial"\nfeatures = {features}\nlabel = "label"\n'
-        f"classes = {json.dumps(classes)}\nlanes = 2\nnoise = {noise}\n{settings}"
-    )
+    names = json.dumps(features or [name for name in records if name != "label"])
+    target = f'label = "label"\nclasses = {json.dumps(classes)}\nlanes = 2\n' if classes else ""
+    (folder / "challenge.toml").write_text(f'name = "trial"\nfeatures = {names}\n{target}noise = {noise}\n{settings}')
     flags = ["--challenge-file=challenge.toml", "--records-dir=records", f"--members={members}", "--teams=2"]
     with subprocess.Popen([_program.find(), "up", "--json", *flags], cwd=folder, stdout=subprocess.PIPE) as up:
         try:

@@ -25,6 +25,7 @@ def tree(seed: int, depth: int = 3) -> Any:
     return DecisionTreeClassifier(max_depth=depth, random_state=0).fit(training.drop(columns="label"), training.label)
 
 
+@pytest.mark.usefixtures("one_day")
 def test_a_file_is_scored_once_and_its_receipt_is_checked(two: Consortium, monkeypatch: pytest.MonkeyPatch) -> None:
     team = two.teams[1]
     _program.run(["profile", "set", "owls", f"--trust={team.trust}", f"--key={team.key}"])
@@ -149,8 +150,30 @@ def test_cohorts_are_ranked_apart_and_the_quota_ends(tmp_path: Path) -> None:
 
         challenge = team.challenge()
         with pytest.raises(tallyboard.QuotaExceeded, match="resets at"):
-            for seed in range(1, 40):  # more than 20, in case midnight passes
+            for seed in range(1, 42):  # two days' worth, in case midnight passes
                 team.submit(tallyboard.to_onnx(tree(seed), challenge), wait=False)
+
+
+def test_a_submission_that_is_set_aside_ends_its_wait(tmp_path: Path) -> None:
+    with running(tmp_path, patients(1000, 2, 1), ["well", "ill"], AS_FLOATS) as up:
+        os.kill(up.running["hospitals"][0]["pid"], signal.SIGKILL)  # with four, there is no cohort
+        team, (settings,) = up.teams[0], tmp_path.rglob("member.toml")
+        saved = team.submit(tree(0), wait=False)
+        _program.run(["member", "set-aside", str(saved.number), "--reason=requested", f"--config={settings}"])
+        with pytest.raises(tallyboard.SetAside, match="its team asked for that; it will never be scored"):
+            team.wait(saved)
+        assert team.leaderboard().empty
+
+
+def test_a_class_that_noise_swamps_gives_a_warning_and_no_balanced_accuracy(tmp_path: Path) -> None:
+    records = patients(20_000, 2, seed=5).assign(label=lambda table: (table.index < 2).astype(int))
+    noise = "{ epsilon = 8, teams = 2, scores_per_team = 4 }"
+    with running(tmp_path, records, ["well", "ill"], AS_FLOATS, noise=noise) as consortium:
+        # Noise lifts the two positive records out of the swamp in 3% of scores.
+        with pytest.warns(tallyboard.TallyboardWarning, match='swamps the records whose label is "ill"'):
+            scores = [consortium.teams[0].submit(tree(0, depth), progress=None) for depth in range(1, 5)]
+        swamped = [score.raw["metrics"] for score in scores if score.raw["metrics"]["sensitivity"] is None]
+        assert swamped and all(figures["balanced_accuracy"] is None for figures in swamped)
 
 
 def test_a_score_with_noise_says_so(tmp_path: Path) -> None:

@@ -14,7 +14,12 @@ import pytest
 import xgboost
 from sklearn.calibration import CalibratedClassifierCV
 from sklearn.compose import make_column_transformer
-from sklearn.ensemble import HistGradientBoostingClassifier, RandomForestClassifier, VotingClassifier
+from sklearn.ensemble import (
+    AdaBoostClassifier,
+    HistGradientBoostingClassifier,
+    RandomForestClassifier,
+    VotingClassifier,
+)
 from sklearn.impute import SimpleImputer
 from sklearn.linear_model import LinearRegression, LogisticRegression
 from sklearn.model_selection import GridSearchCV
@@ -67,6 +72,7 @@ ESTIMATORS: dict[str, tuple[Callable[[], Any], list[str] | None, bool]] = {
     "histogram boosting": (lambda: HistGradientBoostingClassifier(max_iter=30), None, False),
     "search": (lambda: GridSearchCV(DecisionTreeClassifier(random_state=0), {"max_depth": [2, 4]}), SOME, False),
     "calibrated": (lambda: CalibratedClassifierCV(LinearSVC(), cv=2), SOME, True),
+    "AdaBoost": (lambda: AdaBoostClassifier(DecisionTreeClassifier(max_depth=2), random_state=0), SOME, True),
     "voting": (voting, SOME, True),
     "xgboost": (xgb, FEATURES, False),
     "xgboost in a pipeline": (lambda: make_pipeline(SimpleImputer(), xgb()), SOME, False),
@@ -137,6 +143,7 @@ def test_a_model_converts_to_the_same_bytes_in_another_process(two: Consortium, 
     assert models[0].get_booster().feature_names == FEATURES, "the caller's model was changed"
 
 
+@pytest.mark.usefixtures("one_day")
 def test_what_cannot_be_converted_takes_no_quota(three: Consortium) -> None:
     training, team = patients(500, 3, 2), three.teams[1]
     x, y = training[FEATURES], training.label

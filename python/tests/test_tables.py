@@ -1,14 +1,18 @@
 """A frame with text and gaps goes through each library, and is scored as that library predicts, with a proof."""
 
+import warnings
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pandas as pd
 import pytest
 from lightgbm import LGBMClassifier
+from sklearn.calibration import CalibratedClassifierCV
 from sklearn.compose import make_column_transformer
 from sklearn.ensemble import (
+    AdaBoostClassifier,
     BaggingClassifier,
     GradientBoostingClassifier,
     HistGradientBoostingClassifier,
@@ -16,15 +20,19 @@ from sklearn.ensemble import (
 )
 from sklearn.impute import SimpleImputer
 from sklearn.linear_model import LogisticRegression
+from sklearn.metrics import roc_auc_score
+from sklearn.multiclass import OneVsRestClassifier
 from sklearn.neural_network import MLPClassifier
 from sklearn.pipeline import make_pipeline
 from sklearn.preprocessing import OneHotEncoder, OrdinalEncoder, StandardScaler, TargetEncoder
+from sklearn.svm import LinearSVC
 from sklearn.tree import DecisionTreeClassifier
 from xgboost import XGBClassifier
 
 import tallyboard
 
 from consortium import Consortium, running
+from consortium import patients as plain_patients
 
 # Not in alphabetical order, as a library would have them. No training record is from the last.
 WARDS = ["surgical", "None", "medical", "intensive care", "réanimation", "cardiac", "burns"]
@@ -148,10 +156,56 @@ def test_trees_code_categories_by_themselves(wards: Consortium, name: str) -> No
     check(wards, NATIVE[name]().fit(typed(TRAINING), TRAINING.label), typed(wards.records))
 
 
-def test_catboost_takes_gaps_and_says_what_to_do_with_text(wards: Consortium) -> None:
+@pytest.mark.parametrize("encoded", [False, True])
+def test_xgboost_keeps_its_splits_on_values_with_more_decimals_than_the_scales(tmp_path: Path, encoded: bool) -> None:
+    """Such values come of converting units, and XGBoost puts its thresholds exactly on them."""
+    records = patients(3000, 3, WARDS).assign(lactate=lambda t: t.lactate / 9.008, age=lambda t: t.age / 3.7)
+    features = records.drop(columns="label") if encoded else records[NUMBERS]
+    model = (PIPELINES["XGBoost"]() if encoded else XGBClassifier()).fit(features[::2], records.label[::2])
+    records[::2].to_csv(tmp_path / "sample.csv", index=False)
+    with running(tmp_path, records, ["well", "ill"], SETTINGS) as up:
+        check(up, model, features)
+
+
+def test_catboost_takes_gaps(wards: Consortium) -> None:
     check(wards, catboost().fit(TRAINING[NUMBERS], TRAINING.label), wards.records[NUMBERS])
-    with pytest.raises(tallyboard.ConversionError, match="TargetEncoder"):
-        wards.teams[0].check(catboost().fit(TRAINING[["age", "sex"]], TRAINING.label, cat_features=["sex"]))
+
+
+@pytest.mark.parametrize(("gap", "trees"), [("missing", 1000), ("nan", 100)])
+def test_catboost_takes_its_own_cat_features(wards: Consortium, gap: str, trees: int) -> None:
+    def filled(table: pd.DataFrame) -> pd.DataFrame:
+        return table.assign(**{c: table[c].astype(str).where(table[c].notna(), gap) for c in TEXT}).drop(
+            columns="label"
+        )
+
+    model = catboost().set_params(iterations=trees).fit(filled(TRAINING), TRAINING.label, cat_features=TEXT)
+    check(wards, model, filled(wards.records))
+
+
+@pytest.mark.parametrize("classes", [2, 3])
+def test_adaboost_calibrated_and_one_against_the_rest_classifiers_are_proved(tmp_path: Path, classes: int) -> None:
+    records = plain_patients(4000, classes, 1)
+    features = records.drop(columns="label")
+    models = [OneVsRestClassifier(LogisticRegression()), AdaBoostClassifier(random_state=0)]
+    if classes == 2:
+        models += [
+            CalibratedClassifierCV(LinearSVC()),
+            CalibratedClassifierCV(RandomForestClassifier(9, max_depth=4, random_state=0)),
+        ]
+    with running(tmp_path, records, ["a", "b", "c"][:classes], "") as up:
+        for last in models:
+            model = make_pipeline(StandardScaler(), last).fit(features[:1000], records.label[:1000])
+            with warnings.catch_warnings():
+                warnings.filterwarnings("ignore", ".*within 32-bit rounding")
+                score = up.teams[0].submit(model, sample=records, progress=None)
+            assert score.inference_proved
+            assert abs(score.matrix.to_numpy() - up.matrix(model.predict(features))).sum() / 2 <= 0.005 * len(records)
+            if classes == 2:
+                assert score.metrics["auroc"] == pytest.approx(
+                    roc_auc_score(records.label, model.predict_proba(features)[:, 1]), abs=0.002
+                )
+                brier = ((model.predict_proba(features)[:, 1] - records.label) ** 2).mean()
+                assert score.metrics["brier"] == pytest.approx(brier, abs=0.001)
 
 
 def test_a_model_that_cannot_take_a_hospitals_records_is_stopped(wards: Consortium) -> None:
@@ -164,3 +218,11 @@ def test_a_model_that_cannot_take_a_hospitals_records_is_stopped(wards: Consorti
     own_codes = LogisticRegression().fit(TRAINING[["sex"]] == "male", TRAINING.label)
     with pytest.raises(tallyboard.ConversionError, match="takes sex as a number"):
         wards.teams[0].check(own_codes)
+
+
+def test_an_unknown_category_in_a_sample_is_named_by_its_place(wards: Consortium) -> None:
+    sample = wards.teams[0].sample()
+    model = next(iter(PIPELINES.values()))().fit(sample.drop(columns="label"), sample.label)
+    sample.loc[3, "ward"] = "attic"
+    with pytest.raises(tallyboard.SetupError, match='row 4 of the sample, column "ward": "attic" is not one of'):
+        wards.teams[0].check(model, sample=sample)

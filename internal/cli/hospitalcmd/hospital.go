@@ -22,6 +22,32 @@ func (a *app) hospital() *cobra.Command {
 	return cli.Group("hospital", "Score models on a hospital's own records", a.hospitalInit(), a.hospitalCheck(), a.hospitalRun(), a.hospitalEnrol(), a.hospitalResults(), a.hospitalAudit())
 }
 
+func configFlag(cmd *cobra.Command) *string { return cli.ConfigFlag(cmd, "hospital") }
+
+// timeoutFlag adds --timeout, which is all that a hospital's commands take on how to reach members. The settings say the rest.
+func timeoutFlag(cmd *cobra.Command) *cli.Remote {
+	r := new(cli.Remote)
+	r.TimeoutFlag(cmd)
+	return r
+}
+
+// withConfig returns a command's action, which reads the hospital's settings from path and then calls run.
+func withConfig(path *string, run func(*cobra.Command, []string, *hospital.Config) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		cfg, err := hospital.ReadConfig(*path)
+		if err != nil {
+			return err
+		}
+		return run(cmd, args, cfg)
+	}
+}
+
+// connectAs connects to the consortium with the trust file and the routes in a hospital's settings.
+func (a *app) connectAs(cfg *hospital.Config, cmd *cobra.Command, r *cli.Remote, use func(context.Context, *cli.Connection) error) error {
+	r.TrustFile, r.Routes = cfg.Trust, cfg.Routes
+	return a.Connect(cmd, r, use)
+}
+
 func (a *app) hospitalInit() *cobra.Command {
 	cfg := new(hospital.Config)
 	cmd := &cobra.Command{
@@ -32,7 +58,7 @@ add a [[challenge]] table, with name and records, to that file. A running hospit
 		Args: cobra.ExactArgs(1),
 	}
 	files := cli.NodeFlags(cmd, "hospital")
-	joins := cmd.Flags().StringArray("join", nil, "join a challenge with a .csv, .parquet or .npz test set, as `CHALLENGE=FILE`; may be repeated")
+	joins := cmd.Flags().StringArray("join", nil, "join a challenge with a .csv, .parquet or .npz test set, or a folder of images, as `CHALLENGE=FILE`; may be repeated")
 	finals := cmd.Flags().StringArray("final", nil, "enrol a test set for a challenge's final, apart from the others, as `CHALLENGE=FILE`; may be repeated")
 	trains := cmd.Flags().StringArray("train", nil, "enrol a training set, apart from the test set, as `CHALLENGE=FILE`; may be repeated")
 	var policy hospital.Training
@@ -82,15 +108,11 @@ add a [[challenge]] table, with name and records, to that file. A running hospit
 
 func (a *app) hospitalRun() *cobra.Command {
 	cmd := &cobra.Command{Use: "run", Short: "Enrol the listed records and report on models, until interrupted", Args: cobra.NoArgs}
-	config, log := cli.ConfigFlag(cmd, "hospital"), a.LogFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		cfg, err := hospital.ReadConfig(*config)
-		if err != nil {
-			return err
-		}
+	config, log := configFlag(cmd), a.LogFlag(cmd)
+	cmd.RunE = withConfig(config, func(cmd *cobra.Command, _ []string, cfg *hospital.Config) error {
 		hospital.FitProcess(cfg)
 		return cli.UnlessInterrupted(cmd, hospital.Run(cmd.Context(), cfg, log()))
-	}
+	})
 	return cmd
 }
 
@@ -103,13 +125,8 @@ told from the public sample's and by which columns, and how many other records h
 It enrols nothing, and nothing about the records leaves this machine. Run it before "tallyboard hospital run".`,
 		Args: cobra.NoArgs,
 	}
-	config, r := cli.ConfigFlag(cmd, "hospital"), new(cli.Remote)
-	r.TimeoutFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		cfg, err := hospital.ReadConfig(*config)
-		if err != nil {
-			return err
-		}
+	config, r := configFlag(cmd), timeoutFlag(cmd)
+	cmd.RunE = withConfig(config, func(cmd *cobra.Command, _ []string, cfg *hospital.Config) error {
 		ctx, cancel := r.Limit(cmd.Context())
 		defer cancel()
 		exposures, err := hospital.Assess(ctx, cfg)
@@ -127,7 +144,7 @@ It enrols nothing, and nothing about the records leaves this machine. Run it bef
 				}
 			}
 		}))
-	}
+	})
 	return cmd
 }
 
@@ -139,13 +156,8 @@ func (a *app) hospitalEnrol() *cobra.Command {
 itself. This command says at once what is wrong, and is safe to run again.`,
 		Args: cobra.NoArgs,
 	}
-	config, r := cli.ConfigFlag(cmd, "hospital"), new(cli.Remote)
-	r.TimeoutFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		cfg, err := hospital.ReadConfig(*config)
-		if err != nil {
-			return err
-		}
+	config, r := configFlag(cmd), timeoutFlag(cmd)
+	cmd.RunE = withConfig(config, func(cmd *cobra.Command, _ []string, cfg *hospital.Config) error {
 		if len(cfg.Challenges) == 0 {
 			return fmt.Errorf("%s lists no challenge; add a [[challenge]] table with name and records", *config)
 		}
@@ -172,7 +184,7 @@ itself. This command says at once what is wrong, and is safe to run again.`,
 				fmt.Fprintf(w, "%s\t%d\t%s\t%t\t%s\t%s\n", e.Challenge, e.Records, e.Use, e.Open, spent, e.Commitment)
 			}
 		}))
-	}
+	})
 	return cmd
 }
 
@@ -184,15 +196,9 @@ func (a *app) hospitalAudit() *cobra.Command {
 every ciphertext with the report that the ledger sealed. No count is printed.`,
 		Args: cobra.ExactArgs(1),
 	}
-	config, r := cli.ConfigFlag(cmd, "hospital"), new(cli.Remote)
-	r.TimeoutFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		cfg, err := hospital.ReadConfig(*config)
-		if err != nil {
-			return err
-		}
-		r.TrustFile, r.Routes = cfg.Trust, cfg.Routes
-		return a.Connect(cmd, r, func(ctx context.Context, c *cli.Connection) error {
+	config, r := configFlag(cmd), timeoutFlag(cmd)
+	cmd.RunE = withConfig(config, func(cmd *cobra.Command, args []string, cfg *hospital.Config) error {
+		return a.connectAs(cfg, cmd, r, func(ctx context.Context, c *cli.Connection) error {
 			status, err := cli.FindSubmission(ctx, c, args[0])
 			if err != nil {
 				return err
@@ -208,18 +214,14 @@ every ciphertext with the report that the ledger sealed. No count is printed.`,
 				fmt.Fprintf(w, "checked\t%d ciphertexts, of which %d lanes, made again from %d records\n", f.Ciphertexts, f.Lanes, f.Records)
 			})
 		})
-	}
+	})
 	return cmd
 }
 
 func (a *app) doctorHospital() *cobra.Command {
 	cmd := &cobra.Command{Use: "hospital", Short: "Check a hospital's machine", Args: cobra.NoArgs}
-	config := cli.ConfigFlag(cmd, "hospital")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		cfg, err := hospital.ReadConfig(*config)
-		if err != nil {
-			return err
-		}
+	config := configFlag(cmd)
+	cmd.RunE = withConfig(config, func(cmd *cobra.Command, _ []string, cfg *hospital.Config) error {
 		replies, err := cli.Survey(cmd.Context(), cfg.Trust, cfg.Routes)
 		if err != nil {
 			return err
@@ -232,6 +234,6 @@ func (a *app) doctorHospital() *cobra.Command {
 			doctor.Runtime(), confinement, doctor.Key(cfg.Key), doctor.Disk(cfg.Data, doctor.HospitalDisk),
 			doctor.Clock(replies, nil).Optional(cli.OnlyMembersKeepTime), doctor.Reachability(replies),
 		})
-	}
+	})
 	return cmd
 }

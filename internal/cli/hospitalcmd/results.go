@@ -20,8 +20,7 @@ func (a *app) hospitalResults() *cobra.Command {
 		Long: `Run the models of some submissions, or of the best scores on a board, on the enrolled records, and show their exact results.
 Keep these inside the hospital: nothing protects its patients in them. A final's are shown only once it is published.`,
 	}
-	config, r := cli.ConfigFlag(cmd, "hospital"), new(cli.Remote)
-	r.TimeoutFlag(cmd)
+	config, r := configFlag(cmd), timeoutFlag(cmd)
 	board := cmd.Flags().String("board", "", "take the best scores on the board of the challenge with this `NAME`")
 	final := cmd.Flags().Bool("final", false, "with --board, take its final")
 	top := cmd.Flags().Int("top", 10, "with --board, how many scores to take")
@@ -33,8 +32,7 @@ Keep these inside the hospital: nothing protects its patients in them. A final's
 		if err != nil {
 			return err
 		}
-		r.TrustFile, r.Routes = cfg.Trust, cfg.Routes
-		return a.Connect(cmd, r, func(ctx context.Context, c *cli.Connection) error {
+		return a.connectAs(cfg, cmd, r, func(ctx context.Context, c *cli.Connection) error {
 			if *board != "" {
 				args, err = bestOn(ctx, c, *board, *final, *top)
 				if err != nil {
@@ -88,6 +86,6 @@ func writeOwnResults(w io.Writer, name string, results []*hospital.OwnResult) {
 		if bounds, ok := r.Metrics.Intervals[r.RankBy]; ok {
 			interval = fmt.Sprintf("%.4f to %.4f", bounds[0], bounds[1])
 		}
-		fmt.Fprintf(w, "%d\t%s\t%d\t%s\t%s\t%s\t%s\n", r.Tally, r.Team, r.Records, metrics.Find(r.RankBy).Title, value, interval, r.Title)
+		fmt.Fprintf(w, "%d\t%s\t%d\t%s\t%s\t%s\t%s\n", r.Tally, r.Team, r.Records, metrics.Find(r.RankBy).TitleIn(r.Scored().Kinds()), value, interval, r.Title)
 	}
 }

@@ -29,7 +29,7 @@ func (a *app) bench() *cobra.Command {
 		Long: `Run a workload on a consortium of its own, and check every score.
 
 The result is one line of JSON, and the exit status is 1 if anything is wrong or lost, or a promise
-is broken. workloads/README.md describes the file and every figure, and docs/benchmark.md how to run
+is broken. workloads/README.md describes the file and every figure, and docs/reference/benchmark.md how to run
 it on several machines. The nodes' folders are made in TMPDIR, which should be on a real disk.`,
 		Example: "  tallyboard bench workloads/smoke.json",
 		Args:    cobra.ExactArgs(1),
@@ -129,7 +129,7 @@ each machine, and run "tallyboard bench play" there. FOLDER holds secret keys, a
 	var hosts bench.Hosts
 	load, options := workloadFlags(cmd), a.benchOptions()
 	cli.RequiredFlag(cmd, &hosts.Driver, "driver", "the `HOST` that plays the teams and readers")
-	members := cmd.Flags().StringSlice("members", nil, "the `HOSTS` of members, which are dealt out in turn")
+	members := cmd.Flags().StringSlice("members", nil, "the `HOSTS` of members, which are dealt out in turn; each may be HOST=CORES")
 	hospitals := cmd.Flags().StringSlice("hospitals", nil, "the hosts of hospitals, each as `HOST=CORES`, which get records by their cores")
 	cmd.Flags().IntVar(&hosts.FirstPort, "first-port", 7000, "ports count up from this: two for each member, and one for each host")
 	outside := cmd.Flags().Duration("outside-faults-until", 0, "expect faults from outside until this long after the clock starts")

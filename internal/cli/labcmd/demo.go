@@ -270,6 +270,6 @@ Every process has stopped, and its folder is gone. From here:
 
   bin/tallyboard up	keeps a consortium running, to try models of your own on
   bin/tallyboard bench workloads/smoke.json	puts one under load, and checks every score
-  docs/architecture.md	explains how it works
+  docs/explanation/architecture.md	explains how it works
 `)
 }

@@ -29,7 +29,8 @@ with its own key, folder and log. Run it again on the same folder to carry on wh
 
 By default there are two challenges on synthetic records, with sample data and sample models:
 "diagnosis" has noise, and "mortality" has exact counts.
-For a challenge of your own, give its file and a folder with a .csv, .parquet or .npz file for each hospital.
+For a challenge of your own, give its file and a folder with a .csv, .parquet or .npz file for each hospital,
+or a folder of images.
 Training sets go in its subfolder "training", and the test sets of a final in "final", under the same names.
 Hospitals here join any training job, and allow exact counts where the challenge asks for them.`,
 		Args: cobra.NoArgs,
@@ -142,7 +143,7 @@ func runningOf(c *local.Consortium) *running {
 		r.TeamKeys = append(r.TeamKeys, team.KeyFile)
 	}
 	// The first is the one suggested, and a score with few classes is the easiest to read.
-	byClasses := func(a, b *wire.ChallengeSpec) int { return len(a.Classes) - len(b.Classes) }
+	byClasses := func(a, b *wire.ChallengeSpec) int { return len(a.Targets[0].Classes) - len(b.Targets[0].Classes) }
 	for _, spec := range slices.SortedStableFunc(slices.Values(c.Challenges), byClasses) {
 		sample, models := c.Samples(spec.Name)
 		r.Challenges = append(r.Challenges, sampleFiles{spec.Name, sample, models, c.SampleJob(spec.Name)})

@@ -38,6 +38,9 @@ func (r *inferenceReport) write(w io.Writer) {
 		return
 	}
 	fmt.Fprintf(w, "inference\twill be proved, at a cost of %d, of at most %d\n", r.Cost, r.MaxCost)
+	if r.Agreement == nil && r.BinAgreement != nil {
+		fmt.Fprintf(w, "integer model\tgives the same bin for %.2f%% of the records\n", 100**r.BinAgreement)
+	}
 	if r.Agreement == nil {
 		return
 	}

@@ -88,6 +88,16 @@ func (c *challengeInfo) writeTimes(w io.Writer) {
 	}
 }
 
+func (c *challengeInfo) writeTargets(w io.Writer) {
+	if c.Targets == nil {
+		fmt.Fprintf(w, "classes\t%s\nlabel column\t%s\ndefault class\t%s\n", strings.Join(c.Classes, ", "), c.Label, c.DefaultClass)
+		return
+	}
+	for _, e := range challenge.Asked(c.spec) {
+		fmt.Fprintf(w, "target\t%s: %s. %s\n", e.Name, e.Values, e.Description)
+	}
+}
+
 func (c *challengeInfo) writeNoise(w io.Writer) {
 	if c.Budget == nil {
 		fmt.Fprintln(w, "noise\toff: scores are exact counts, from which a crafted model can read patients' records")
@@ -122,8 +132,14 @@ func (c *challengeInfo) write(w io.Writer) {
 	if len(c.Shape) > 1 {
 		features = cli.Few(c.Features)
 	}
-	fmt.Fprintf(w, "features\t%s\nclasses\t%s\n", features, strings.Join(c.Classes, ", "))
-	fmt.Fprintf(w, "label column\t%s\ndefault class\t%s\n", c.Label, c.DefaultClass)
+	if ledger.HasLargeRecords(c.spec) {
+		features = fmt.Sprintf("%d values; those of a PNG or JPEG file run from 0 to 255", ledger.RecordWidth(c.spec))
+	}
+	if c.SameRecordsAs != "" {
+		fmt.Fprintf(w, "records\tare those of %s\n", c.SameRecordsAs)
+	}
+	fmt.Fprintf(w, "features\t%s\n", features)
+	c.writeTargets(w)
 	for _, g := range c.Subgroups {
 		fmt.Fprintf(w, "subgroups\tby %s: %s\n", g.Column, strings.Join(g.Values, ", "))
 	}

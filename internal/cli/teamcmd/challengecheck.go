@@ -11,12 +11,10 @@ import (
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
-
-// assumedPrevalence stands in where neither the organiser nor the sample says.
-const assumedPrevalence = 0.1
 
 // checkedChallenge is a challenge file that the ledger would take, how far its scores can be trusted, and what its noise will cost.
 type checkedChallenge struct {
@@ -39,7 +37,7 @@ Run it before you send the file, since its noise and its proofs cannot be change
 	}
 	var p challenge.Population
 	cmd.Flags().Uint64Var(&p.Records, "records", 0, "how many test records you expect, over all hospitals (default: show three sizes)")
-	cmd.Flags().Float64Var(&p.Prevalence, "prevalence", 0, "the `SHARE` of them that are positive, or of the rarest class (default: as in the sample, or else 0.1)")
+	cmd.Flags().Float64Var(&p.Prevalence, "prevalence", 0, "the `SHARE` of them that are positive, or of the rarest class, or that have the event (default: as in the sample, or else 0.1)")
 	cmd.Flags().IntVar(&p.Hospitals, "hospitals", challenge.UsualHospitals, "how many hospitals you expect")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		file, err := challenge.ReadFile(args[0])
@@ -50,13 +48,15 @@ Run it before you send the file, since its noise and its proofs cannot be change
 		if err != nil {
 			return fmt.Errorf("%s: %w", args[0], err)
 		}
-		shares := file.ClassShares(spec)
-		outlook := score.OutlookOf(spec, p.Records, shares)
+		outlook := score.OutlookOf(spec, p.Records, file.ClassShares(spec))
 		for _, warning := range outlook.Warnings {
 			a.Note("warning: %s", warning)
 		}
+		if spec.Sample == nil && spec.Targets[0].Bins > 0 {
+			a.Note("warning: with no sample, each model's bins are a guess, and now and then a figure misses the exact one by over 0.002 in AUROC or 0.01 in average precision. Even 200 records prevent that.")
+		}
 		if !cmd.Flags().Changed("prevalence") {
-			p.Prevalence = prevalenceOf(shares, len(spec.Classes))
+			p.Prevalence = file.Prevalence(spec)
 		}
 		if !cmd.Flags().Changed("hospitals") {
 			p.Hospitals = max(p.Hospitals, int(spec.MinHospitals))
@@ -82,17 +82,6 @@ Run it before you send the file, since its noise and its proofs cannot be change
 	return cmd
 }
 
-// prevalenceOf returns the share of the positive or the rarest class in a sample, if that has records of every class.
-func prevalenceOf(shares []float64, classes int) float64 {
-	switch {
-	case shares == nil || slices.Min(shares) == 0:
-		return min(assumedPrevalence, 1/float64(classes))
-	case classes == 2:
-		return shares[1]
-	}
-	return slices.Min(shares)
-}
-
 func (c *checkedChallenge) write(w io.Writer) {
 	fmt.Fprintf(w, "%s can be admitted as it is.\n\n", c.Name)
 	cli.Wrap(w, "", c.Proof.Words)
@@ -104,7 +93,11 @@ func (c *checkedChallenge) write(w io.Writer) {
 	fmt.Fprintf(w, "Its %d teams share an epsilon of %g, with %d scores each.\n", c.Noise.Teams, c.Noise.Epsilon, c.Noise.ScoresPerTeam)
 	fmt.Fprintln(w, "Errors are one standard deviation, for a model of middling quality.")
 	for _, f := range c.Forecasts {
-		fmt.Fprintf(w, "\nOn %d records in %d hospitals, with a prevalence of %.3g, each count has noise of sigma %.1f:\n", f.Records, f.Hospitals, f.Prevalence, f.Sigma)
+		fmt.Fprintf(w, "\nOn %d records in %d hospitals, ", f.Records, f.Hospitals)
+		if slices.ContainsFunc(target.Tables(c.spec.Targets), func(t target.Table) bool { return t.Kind != target.Number }) {
+			fmt.Fprintf(w, "with a prevalence of %.3g, ", f.Prevalence)
+		}
+		fmt.Fprintf(w, "each count has noise of sigma %.1f:\n", f.Sigma)
 		fmt.Fprint(w, "METRIC\tERROR FROM NOISE\tFROM SAMPLING")
 		if c.Final {
 			fmt.Fprint(w, "\tFROM NOISE IN THE FINAL")
@@ -117,7 +110,7 @@ func (c *checkedChallenge) write(w io.Writer) {
 		}
 		fmt.Fprintln(w)
 		if f.TooNoisy {
-			fmt.Fprintf(w, "WARNING: noise adds more than %g to %s, which is too much to rank models by.\n", challenge.TolerableError, c.spec.RankBy)
+			fmt.Fprintf(w, "WARNING: noise adds more than %.3g to %s, which is too much to rank models by.\n", f.Tolerable, c.spec.RankBy)
 		}
 		if len(f.Remedies) == 0 {
 			fmt.Fprintln(w, "No one change is enough: allow far fewer teams and scores, or find more records.")

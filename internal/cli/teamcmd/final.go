@@ -48,14 +48,17 @@ type finalInfo struct {
 	Cohort    []string   `json:"cohort"`
 	Finalists []finalist `json:"finalists"`
 	Published int        `json:"published"`
+	// SetAside counts the finalists that the members set aside, which will never have a score.
+	SetAside int `json:"set_aside"`
 	// Entered is what the team whose key was given sends, and Chosen whether it said so.
 	Entered uint64 `json:"entered,omitempty"`
 	Chosen  bool   `json:"chosen,omitempty"`
 }
 
 type finalist struct {
-	Team  string `json:"team"`
-	Tally uint64 `json:"tally,omitempty"` // from the close
+	Team     string `json:"team"`
+	Tally    uint64 `json:"tally,omitempty"` // from the close
+	SetAside bool   `json:"set_aside,omitempty"`
 }
 
 func (a *app) finalShow() *cobra.Command {
@@ -93,6 +96,17 @@ func readFinal(ctx context.Context, c *cli.Connection, challenge string) (*final
 	}
 	for i, number := range final.Tallies {
 		info.Finalists[i].Tally = number
+		if final.Published == len(final.Tallies) {
+			continue
+		}
+		status, err := c.TallyStatus(ctx, number)
+		if err != nil {
+			return nil, err
+		}
+		if status.Stage == ledger.SetAside {
+			info.Finalists[i].SetAside = true
+			info.SetAside++
+		}
 	}
 	if c.Key == nil {
 		return info, nil
@@ -107,6 +121,10 @@ func readFinal(ctx context.Context, c *cli.Connection, challenge string) (*final
 }
 
 func (f *finalInfo) stage() string {
+	var aside string
+	if f.SetAside > 0 {
+		aside = fmt.Sprintf("; the members set %d aside", f.SetAside)
+	}
 	switch {
 	case f.Phase == ledger.Withdrawn:
 		return "there is none, since the challenge was withdrawn"
@@ -114,10 +132,12 @@ func (f *finalInfo) stage() string {
 		return "starts at the close"
 	case len(f.Finalists) == 0:
 		return "no team had submitted by the close"
+	case f.SetAside == len(f.Finalists):
+		return "no finalist is left" + aside
 	case len(f.Cohort) == 0:
-		return "hospitals are scoring the finalists"
+		return "hospitals are scoring the finalists" + aside
 	}
-	return fmt.Sprintf("sealed over %d hospitals; %d of %d scores are published", len(f.Cohort), f.Published, len(f.Finalists))
+	return fmt.Sprintf("sealed over %d hospitals; %d of %d scores are published%s", len(f.Cohort), f.Published, len(f.Finalists)-f.SetAside, aside)
 }
 
 func (f *finalInfo) write(w io.Writer) {
@@ -132,7 +152,11 @@ func (f *finalInfo) write(w io.Writer) {
 	}
 	fmt.Fprintln(w, "\nTEAM\tIN THE FINAL AS")
 	for _, finalist := range f.Finalists {
-		fmt.Fprintf(w, "%s\tsubmission %d\n", finalist.Team, finalist.Tally)
+		fmt.Fprintf(w, "%s\tsubmission %d", finalist.Team, finalist.Tally)
+		if finalist.SetAside {
+			fmt.Fprint(w, ", which was set aside")
+		}
+		fmt.Fprintln(w)
 	}
 	fmt.Fprintln(w, "\n\"tallyboard status SUBMISSION\" says what one waits for, and \"tallyboard leaderboard --final\" ranks them.")
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyboard/tallyboard/internal/cli"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/verify/board"
 )
 
@@ -71,13 +72,17 @@ func writeLeaderboard(w io.Writer, b *board.Board) {
 	if b.Provisional {
 		fmt.Fprintf(w, "This board does not decide the ranking. The blind final does: \"tallyboard leaderboard --final\".\n")
 	}
-	others := slices.DeleteFunc([]string{"accuracy", "balanced_accuracy", "macro_f1"}, func(name string) bool { return name == b.RankBy })
+	others := []string{"accuracy", "balanced_accuracy", "macro_f1"}
+	if !target.IsOneLabel(b.Tables()) {
+		others = briefNames(b.Tables())
+	}
+	others = slices.DeleteFunc(others, func(name string) bool { return name == b.RankBy })
 	for i, group := range b.Groups {
 		fmt.Fprintf(w, "\nOver %s", coverage(group.Hospitals, group.Records, group.Coverage))
 		if i > 0 {
 			fmt.Fprint(w, " (other patients, so not comparable with the scores above)")
 		}
-		fmt.Fprintf(w, ":\nRANK\tTEAM\t%s\t95%% INTERVAL\t%s\tINFERENCE\tSUBMISSION\tTITLE\n", strings.ToUpper(b.RankBy), strings.ToUpper(strings.Join(others, "\t")))
+		fmt.Fprintf(w, ":\nRANK\tTEAM\t%s\t95%% INTERVAL\t%s\tSUBMISSION\tTITLE\n", strings.ToUpper(b.RankBy), strings.ToUpper(strings.Join(append(others, "inference"), "\t")))
 		for _, s := range group.Scores {
 			fmt.Fprintf(w, "%d\t%s\t%s\t%s\t", s.Rank, s.Team, figure(s.Metric(b.RankBy)), interval(&s.Metrics, b.RankBy))
 			for _, name := range others {

@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -22,7 +23,7 @@ import (
 )
 
 func (a *app) model() *cobra.Command {
-	return cli.Group("model", "Try a model before submitting it, or export its integer form", a.modelCheck(), a.modelExport())
+	return cli.Group("model", "Try a model before submitting it, or export its integer form", a.modelCheck(), a.modelPredict(), a.modelExport())
 }
 
 // modelReport is the result of a check that passed.
@@ -77,12 +78,13 @@ The model does not leave this machine, and no quota is used.`,
 			Inference: reportInference(spec, admission),
 		}
 		report.Trial, err = a.try(cmd.Context(), spec, file, sample, bins)
-		if errors.Is(err, trial.ErrNoSandbox) {
-			a.Note("warning: %v; for a trial on records, run this command on Linux", trial.ErrNoSandbox)
+		if errors.Is(err, trial.ErrNoRuntime) && runtime.GOOS != "linux" {
+			a.Note("warning: %v", err)
+			report.Trial = nil
 			return a.Print(report, report.write)
 		}
 		if err == nil {
-			err = verdict(args[0], spec, report.Trial.Result)
+			err = verdict(spec, report.Trial.Result)
 		}
 		if err != nil {
 			return err
@@ -95,14 +97,14 @@ The model does not leave this machine, and no quota is used.`,
 }
 
 // verdict refuses a model that passes admission, and is still not worth a unit of quota.
-func verdict(path string, spec *wire.ChallengeSpec, t *trial.Result) error {
+func verdict(spec *wire.ChallengeSpec, t *trial.Result) error {
 	switch {
 	case t.Failed == t.Records:
 		return wire.Refuse(wire.Reason_REASON_BAD_MODEL,
-			"the model passed admission, but gave an error or NaN on all %d records; if submitted, it would use quota and be scored as always predicting %q",
-			t.Records, spec.Classes[spec.DefaultClass])
+			"the model passed admission, but gave an error or NaN on all %d records; if submitted, it would use quota and be scored as always predicting %s",
+			t.Records, trial.Fallback(spec))
 	case t.FarOff != nil:
-		return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%s passed admission, but %v", path, t.FarOff)
+		return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "the model passed admission, but %v", t.FarOff)
 	}
 	return nil
 }

@@ -11,12 +11,10 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
-
-// widestMatrix is the most classes whose matrix still fits a terminal. JSON has it whatever its size.
-const widestMatrix = 12
 
 func writeScore(w io.Writer, s *score.Score) {
 	writeSubmission(w, s.Tally, s.Submission, s.Challenge, s.Team, s.Title)
@@ -30,11 +28,13 @@ func writeScore(w io.Writer, s *score.Score) {
 	fmt.Fprintf(w, "covers\t%s\n", coverage(s.Hospitals, s.Records, s.Coverage))
 	fmt.Fprintf(w, "inference\t%s\n", s.Proof.Label())
 	fmt.Fprintf(w, "privacy\t%s\n", s.Privacy)
-	if s.Bins != nil && s.Bins.Clinical {
-		fmt.Fprintf(w, "threshold\t%s is predicted above a risk of %v\n", s.Classes[1], s.Bins.Threshold)
+	for _, t := range s.Scored() {
+		if t.Threshold != 0 {
+			fmt.Fprintf(w, "threshold\t%s is predicted above a risk of %v\n", positiveName(t.Table, len(s.Scored())), t.Threshold)
+		}
 	}
-	writeMetrics(w, &s.Metrics, s.CouldMove)
-	writeMatrix(w, s.Classes, s.Matrix)
+	writeMetrics(w, s.Scored().Kinds(), &s.Metrics, s.CouldMove)
+	writeTables(w, s.Scored())
 	if s.Privacy.HasNoise() {
 		fmt.Fprintln(w, "These counts have noise, and one that fell below 0 is shown as 0.")
 	}
@@ -51,20 +51,11 @@ func writeSubgroups(w io.Writer, s *score.Score) {
 	if len(s.Subgroups) == 0 {
 		return
 	}
-	names := []string{"accuracy", "balanced_accuracy", "macro_f1"}
-	if len(s.Classes) == 2 {
-		names = []string{"accuracy", "sensitivity", "specificity"}
-	}
-	if s.Histogram != nil {
-		names[0] = "auroc"
-	}
+	names := briefNames(s.Scored().Kinds())
 	fmt.Fprintf(w, "\nSUBGROUP\tRECORDS\t%s\n", strings.ToUpper(strings.Join(names, "\t")))
 	for _, g := range s.Subgroups {
 		fmt.Fprintf(w, "%s: %s\t%d", g.Column, g.Value, g.Records)
-		for _, name := range names {
-			fmt.Fprintf(w, "\t%s (%s)", figure(g.Metrics.Named(name)), interval(&g.Metrics, name))
-		}
-		fmt.Fprintln(w)
+		writeFigures(w, &g.Metrics, names)
 	}
 }
 
@@ -81,7 +72,7 @@ func coverage(hospitals []string, records uint64, share float64) string {
 }
 
 // writeMetrics has a further column if it is told how far misreported records could move the figures.
-func writeMetrics(w io.Writer, m *metrics.Metrics, couldMove map[string]float64) {
+func writeMetrics(w io.Writer, tables []target.Table, m *metrics.Metrics, couldMove map[string]float64) {
 	fmt.Fprint(w, "\nMETRIC\tVALUE\t95% INTERVAL")
 	if couldMove != nil {
 		fmt.Fprint(w, "\tIF MISREPORTED")
@@ -92,7 +83,7 @@ func writeMetrics(w io.Writer, m *metrics.Metrics, couldMove map[string]float64)
 		if value == nil {
 			continue
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s", metric.Title, figure(value), interval(m, metric.Name))
+		fmt.Fprintf(w, "%s\t%s\t%s", metric.TitleIn(tables), figure(value), interval(m, metric.Name))
 		if couldMove != nil {
 			fmt.Fprintf(w, "\t±%.4f", couldMove[metric.Name])
 		}
@@ -102,7 +93,7 @@ func writeMetrics(w io.Writer, m *metrics.Metrics, couldMove map[string]float64)
 		fmt.Fprintf(w, "  from noise alone\t%s\t-\n", figure(m.CalibrationFloor))
 	}
 	if hidden := m.BinsCouldHide; hidden != nil {
-		fmt.Fprintf(w, "\nThe bins of risk could hide at most %.4f of AUROC, and %.4f of the Brier score.\n", hidden.AUROC, hidden.Brier)
+		fmt.Fprintf(w, "\nThe bins could hide at most %s.\n", hidden)
 	}
 }
 
@@ -118,20 +109,6 @@ func figure(value *float64) string {
 		return "-"
 	}
 	return fmt.Sprintf("%.4f", *value)
-}
-
-func writeMatrix(w io.Writer, classes []string, matrix [][]uint64) {
-	if len(classes) > widestMatrix {
-		return
-	}
-	fmt.Fprintf(w, "\ntrue \\ predicted\t%s\n", strings.Join(classes, "\t"))
-	for i, row := range matrix {
-		fmt.Fprint(w, classes[i])
-		for _, count := range row {
-			fmt.Fprintf(w, "\t%d", count)
-		}
-		fmt.Fprintln(w)
-	}
 }
 
 // writeNotProved goes wherever a score is shown.
@@ -154,7 +131,7 @@ func writeCautions(w io.Writer, notProved []string) {
 func receiptsTopic() *cobra.Command {
 	var page strings.Builder
 	writeAllCautions(&page, receipt.NotProved)
-	return &cobra.Command{Use: "receipts", Short: "What a receipt does not prove", Long: strings.TrimSpace(page.String()) + "\n\nThe threat model, docs/threat-model.md, says more."}
+	return &cobra.Command{Use: "receipts", Short: "What a receipt does not prove", Long: strings.TrimSpace(page.String()) + "\n\nThe threat model, docs/explanation/threat-model.md, says more."}
 }
 
 func writeAllCautions(w io.Writer, notProved []string) {

@@ -32,10 +32,18 @@ The records stay on this machine. A model whose published score would be far fro
 	options := binFlags(cmd)
 	cmd.Flags().BoolVar(&options.force, "force", false, "send the model even if its score would be far off")
 	wait := waitFlags(cmd)
-	a.Online(cmd, "team", func(ctx context.Context, c *cli.Connection, args []string) error {
+	var remote *cli.Remote
+	remote = a.Online(cmd, "team", func(ctx context.Context, c *cli.Connection, args []string) error {
 		model, err := readModel(args[0])
 		if err != nil {
 			return err
+		}
+		if len(model) > wire.LargeModelBytes && remote.Timeout > 0 && !cmd.Flags().Changed("timeout") {
+			// It has to be tried here, sent to one member, and fetched from there by the others.
+			remote.Timeout += 5 * client.UploadTime(len(model))
+			var cancel context.CancelFunc
+			ctx, cancel = remote.Limit(cmd.Context())
+			defer cancel()
 		}
 		bins, err := a.chooseBins(ctx, c, challenge, model, options)
 		if err != nil {

@@ -60,5 +60,5 @@ func (a *auditor) checkInference(hospital string, sent proving.Sent) (err error)
 	if err != nil {
 		return err
 	}
-	return proving.Check([]proving.Sent{sent})[0]
+	return proving.Check([]proving.Sent{sent})[0].Inference
 }

@@ -39,9 +39,9 @@ func (r *Record) noise(scores []*wire.Tally) Check {
 		case t.Seal == nil && t.Dropped != nil:
 		case t.Seal == nil:
 			accounts[t.Panel].Reserved += t.Reserved
-		case hospitals < 2 || t.Seal.Cost != noiseCost(1+len(spec.Groupings), hospitals, t.NoiseWidth):
+		case hospitals < 2 || t.Seal.Cost != noiseCost(tablesOf(spec), hospitals, t.NoiseWidth):
 			c.find("tally %d was not charged what its noise and its cohort cost", t.Number)
-		case t.Seal.Cost > spec.Noise.Budget/fewestScores:
+		case t.Seal.Cost > ownBudget(spec)/fewestScores:
 			c.find("tally %d takes more of the privacy budget than one score may", t.Number)
 		default:
 			accounts[t.Panel].Spent += t.Seal.Cost
@@ -49,7 +49,7 @@ func (r *Record) noise(scores []*wire.Tally) Check {
 	}
 	for _, panel := range slices.Sorted(maps.Keys(accounts)) {
 		account, kept, challenge := accounts[panel], r.accounts[panel], r.challenges[r.panels[panel].GetChallenge()]
-		if account.Spent+account.Reserved > challenge.Spec.Noise.Budget {
+		if account.Spent+account.Reserved > ownBudget(challenge.Spec) {
 			c.find("the scores on %s have taken more than its privacy budget", panel)
 		}
 		if account.Spent != kept.GetSpent() || account.Reserved != kept.GetReserved() {
@@ -65,6 +65,18 @@ func (r *Record) noise(scores []*wire.Tally) Check {
 }
 
 func isSubmission(t *wire.Tally) bool { return !isFinalist(t) && !isRescore(t) }
+
+// tablesOf returns in how many noised counts a record is: one for each target, and one for each class that is
+// set against the rest, both among all the records and in a subgroup of each grouping.
+func tablesOf(spec *wire.ChallengeSpec) (tables int) {
+	for _, t := range spec.Targets {
+		tables++
+		if len(t.Classes) > 2 && t.Bins > 0 {
+			tables += len(t.Classes)
+		}
+	}
+	return tables * (1 + len(spec.Groupings))
+}
 
 // noiseCost is 1.02·tables / ((hospitals − 1)·4a(a + 1)/3), in billionths and rounded up.
 func noiseCost(tables, hospitals int, width uint32) uint64 {

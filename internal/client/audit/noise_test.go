@@ -10,7 +10,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/client/audit"
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -36,13 +35,7 @@ func TestRecordHoldsScoresToTheirBudget(t *testing.T) {
 		{"challenge/sepsis", changed(challenge, func(c *wire.Challenge) { c.Teams = 301 }), "more teams"},
 		{"challenge/sepsis", changed(challenge, func(c *wire.Challenge) { c.Spec.Noise.Budget /= 100 }), "than one score may"},
 	} {
-		record, store, outcome := audit.NewRecord(), new(merkle.Memory), ledgertest.Must(ledger.Genesis(c.Trust))
-		for _, block := range c.Blocks {
-			ledgertest.Must(0, record.Observe(outcome.Checkpoint, outcome.Writes))
-			store.Apply(outcome.Writes)
-			outcome = ledgertest.Must(ledger.Apply(store, outcome.Checkpoint, block))
-		}
-		ledgertest.Must(0, record.Observe(outcome.Checkpoint, outcome.Writes))
+		record := observed(c)
 		ledgertest.Must(0, record.Observe(c.At, []merkle.Write{{Key: []byte(merkle.ValuePrefix + test.key), Value: wire.Encode(test.value)}}))
 		checks := record.Check()
 		findings := checks[slices.IndexFunc(checks, func(c audit.Check) bool { return c.Name == "noise" })].Findings

@@ -34,7 +34,7 @@ func (r *Record) Check() []Check {
 	submissions := slices.DeleteFunc(slices.Clone(firstScores), isFinalist)
 	return []Check{
 		quotas(submissions), r.times(firstScores), r.checkFinals(firstScores), r.checkRescoring(scores), r.checkSetAside(scores), r.proofsDue(scores),
-		seals, testSets, r.cohorts(sealed), r.subtraction(sealed), r.checkBoards(scores), r.budgets(sealed), r.noise(scores),
+		seals, testSets, r.cohorts(sealed), r.subtraction(sealed), r.checkBoards(scores), r.budgets(sealed), r.noise(scores), r.sharedRecords(),
 	}
 }
 
@@ -102,25 +102,39 @@ func (r *Record) cohorts(sealed []*wire.Tally) Check {
 }
 
 // subtraction checks the rule against subtraction by linear algebra, and knows nothing of cells.
-// A sealed sum counts as decrypted, since its shares may have gone out.
+// A sealed sum counts as decrypted, since its shares may have gone out. It takes together all challenges on the same records.
 func (r *Record) subtraction(sealed []*wire.Tally) Check {
 	c := Check{Name: "subtraction"}
 	cohorts, seen := map[string][][]int{}, map[string]bool{}
+	hospitals, least := map[string][]string{}, map[string]int{}
 	for _, t := range sealed {
-		var seats []int
+		records, seats := r.recordsOf(t.Panel), r.panels[t.Panel].GetSeats()
+		least[records] = max(least[records], r.least(t.Panel))
+		var covered []int
 		for _, seat := range t.Seal.Cohort {
-			seats = append(seats, int(seat))
+			name := fmt.Sprint("seat ", seat)
+			if uint64(seat) < uint64(len(seats)) {
+				name = seats[seat].Hospital
+			}
+			if !slices.Contains(hospitals[records], name) {
+				hospitals[records] = append(hospitals[records], name)
+			}
+			covered = append(covered, slices.Index(hospitals[records], name))
 		}
-		if name := fmt.Sprint(t.Panel, seats); !seen[name] {
-			seen[name], cohorts[t.Panel] = true, append(cohorts[t.Panel], seats)
+		if name := fmt.Sprint(records, covered); !seen[name] {
+			seen[name], cohorts[records] = true, append(cohorts[records], covered)
 		}
 	}
-	for _, panel := range slices.Sorted(maps.Keys(cohorts)) {
-		switch leak, err := cohort.Exposed(cohorts[panel], r.least(panel)); {
+	for _, records := range slices.Sorted(maps.Keys(cohorts)) {
+		switch leak, err := cohort.Exposed(cohorts[records], least[records]); {
 		case err != nil:
-			c.find("%s: %v", panel, err)
+			c.find("%s: %v", records, err)
 		case leak != nil:
-			c.find("on %s, a combination of %d sums covers only the seats %v", panel, len(leak.Weights), leak.Hospitals)
+			var names []string
+			for _, i := range leak.Hospitals {
+				names = append(names, hospitals[records][i])
+			}
+			c.find("on %s, a combination of %d sums covers only %v", records, len(leak.Weights), names)
 		}
 	}
 	c.Claim = fmt.Sprintf("no linear combination of the sums over %d different cohorts covers fewer hospitals than that minimum", len(seen))

@@ -1,6 +1,9 @@
 package coin
 
-import "github.com/tallyboard/tallyboard/internal/crypto/group"
+import (
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
+)
 
 // A batch adds up equations, each under a random weight of its own that is drawn
 // after the proofs have arrived. The sum is the identity if all of them hold, and
@@ -28,20 +31,21 @@ type term struct {
 func (b *batch) addShares(t *Toss, shares []*Share, onD []group.Scalar) {
 	sharing := string(t.key.Bytes())
 	var onP group.Scalar
+	weights := group.RandomWeights(2 * len(shares))
 	for i, s := range shares {
-		v, w := group.RandomWeight(), group.RandomWeight()
+		v, w := &weights[2*i], &weights[2*i+1]
 		b.terms.Add(v, s.r1)
 		onX := b.publicShare(holder{sharing, s.member}, s.x)
-		onX.MultiplyAdd(v, s.c, onX)
-		b.onG.MultiplyAdd(v, s.z, &b.onG)
+		scalars.AddProduct(onX, v, s.c)
+		scalars.AddProduct(&b.onG, v, s.z)
 
 		b.terms.Add(w, s.r2)
-		factor := new(group.Scalar).Multiply(w, s.c)
+		factor := scalars.Product(w, s.c)
 		if onD != nil {
 			factor.Add(factor, &onD[i])
 		}
 		b.terms.Add(factor, s.d)
-		onP.MultiplyAdd(w, s.z, &onP)
+		scalars.AddProduct(&onP, w, s.z)
 	}
 	b.terms.Add(onP.Negate(&onP), &t.point)
 }

@@ -97,7 +97,7 @@ func TestLiarsAreNamedAndDelayNothing(t *testing.T) {
 	// The errors of members 0 and 1 cancel in a plain sum, and member 5 sends nonsense.
 	for i, e := range []*group.Point{group.Generator(), new(group.Point).Neg(group.Generator())} {
 		d := new(group.Point).ScalarMult(holders[i].Secret(), &coin.point)
-		sent[i].Bytes = coin.prove(uint32(i), holders[i].Secret(), d.Add(d, e).Bytes())
+		sent[i].Bytes = coin.prove(uint32(i), holders[i].Secret(), d.Add(d, e).Bytes(), group.Multiplier(&coin.point))
 	}
 	sent[5].Bytes = nil
 
@@ -226,8 +226,8 @@ func forgeries(t *Toss, holder *tally.KeyShare) map[string][]byte {
 	r2 := new(group.Point).ScalarMult(z, &t.point)
 	r2.Sub(r2, new(group.Point).ScalarMult(c, d))
 	return map[string][]byte{
-		"a wrong D, proved with the right secret":       t.prove(0, x, d.Bytes()),
-		"a share under a secret of the member's choice": t.prove(0, wrong, d.Bytes()),
+		"a wrong D, proved with the right secret":       t.prove(0, x, d.Bytes(), group.Multiplier(&t.point)),
+		"a share under a secret of the member's choice": t.prove(0, wrong, d.Bytes(), group.Multiplier(&t.point)),
 		"a forgery for a challenge without R2":          slices.Concat(d.Bytes(), r1.Bytes(), r2.Bytes(), z.Bytes()),
 	}
 }

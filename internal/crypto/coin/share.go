@@ -27,20 +27,19 @@ func (t *Toss) Share(s *tally.KeyShare) ([]byte, error) {
 	if !s.Key().Equal(t.key) {
 		return nil, fmt.Errorf("coin: member %d's key share is of epoch %d, and the toss of epoch %d", s.Member(), s.Key().Epoch(), t.key.Epoch())
 	}
-	x := s.Secret()
-	return t.prove(s.Member(), x, new(group.Point).ScalarMult(x, &t.point).Bytes()), nil
+	x, times := s.Secret(), group.Multiplier(&t.point)
+	return t.prove(s.Member(), x, times(x).Bytes(), times), nil
 }
 
-// prove appends the proof to the encoding of D.
-func (t *Toss) prove(member uint32, x *group.Scalar, d []byte) []byte {
+// prove appends the proof to the encoding of D. times multiplies P.
+func (t *Toss) prove(member uint32, x *group.Scalar, d []byte, times func(*group.Scalar) *group.Point) []byte {
 	// The nonce is hashed from the secret and all that the challenge depends on,
 	// as in Ed25519, so that no nonce can meet two challenges.
 	h := t.transcript("coin-nonce", member, d)
 	h.Append("secret", x.Bytes())
 	k := h.Challenge("k")
 
-	points := new(group.Point).ScalarBaseMult(k).AppendTo(d)
-	points = new(group.Point).ScalarMult(k, &t.point).AppendTo(points)
+	points := group.AppendPoints(d, []group.Point{*new(group.Point).ScalarBaseMult(k), *times(k)})
 	z := k.MultiplyAdd(t.challenge(member, points), x, k)
 	return append(points, z.Bytes()...)
 }

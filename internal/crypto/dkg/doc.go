@@ -16,7 +16,7 @@
 // [Ceremony.Share] rebuilds its key share. Anyone else calls [Verify].
 //
 // The protocol is Pedersen's, with a proof of knowledge in each deal and
-// complaints that anyone can check. docs/protocol.md gives the equations. A
+// complaints that anyone can check. docs/reference/protocol.md gives the equations. A
 // dealer who speaks last can bias the key but cannot learn it, which is enough
 // for ElGamal and would not be for a random beacon.
 package dkg

@@ -2,6 +2,7 @@ package group
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"filippo.io/edwards25519"
@@ -50,4 +51,24 @@ func BenchmarkVarTimeMultiScalarMult(b *testing.B) {
 			perPoint(b, n)
 		})
 	}
+}
+
+// BenchmarkSubsetSums is the commitment to a mask, which has a subset for each of 253 bits.
+func BenchmarkSubsetSums(b *testing.B) {
+	const points = 1024
+	basis, subsets := NewBasis(unrelatedPoints(points)), slices.Repeat([][]uint64{make([]uint64, points/64)}, 253)
+	SubsetSums(subsets, basis)
+	for b.Loop() {
+		SubsetSums(subsets, basis)
+	}
+	perPoint(b, points)
+}
+
+// BenchmarkCombine is the folding of generators, eight into one.
+func BenchmarkCombine(b *testing.B) {
+	factors, points := randomTerms(1024)
+	for b.Loop() {
+		VarTimeCombine(make([]Point, len(points)/8), factors[:8], points, len(points)/8)
+	}
+	perPoint(b, len(points))
 }

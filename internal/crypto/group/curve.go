@@ -113,38 +113,50 @@ func (v *affine) take(p *affine, cond int) {
 	v.t2d.Select(&p.t2d, &v.t2d, cond)
 }
 
-// toAffine prepares public points with one inversion in all. Decoded points
-// have z = 1 already, and cost one multiplication each.
-func toAffine(points []*Point) []affine { return setAffine(nil, points) }
+// toAffine prepares public points.
+func toAffine(points []*Point) []affine {
+	out := make([]affine, len(points))
+	for i, p := range normalised(points) {
+		out[i].set(p.get())
+	}
+	return out
+}
 
-// setAffine is toAffine in the memory of out, if that is enough.
-func setAffine(out []affine, points []*Point) []affine {
-	out = slices.Grow(out[:0], len(points))[:len(points)]
+// VarTimeNormalise changes how public points are held, and not what they are. That saves an inversion
+// in each later multiplication that has one of them. Decoded points have no need of it.
+func VarTimeNormalise(points []Point) {
+	for i, p := range normalised(pointers(points)) {
+		points[i] = *p
+	}
+}
+
+// normalised returns the same public points with z = 1, for one inversion in all. Decoded points
+// have that already, and cost nothing.
+func normalised(points []*Point) []*Point {
 	var scaled []int
-	product := *feOne
-	for i := range points {
-		if p := points[i].get(); p.z == *feOne {
-			out[i].set(p)
-		} else {
+	for i, p := range points {
+		if p.get().z != *feOne {
 			scaled = append(scaled, i)
-			out[i].t2d = product // parked here until the second pass
-			product.Multiply(&product, &p.z)
 		}
 	}
 	if len(scaled) == 0 {
-		return out
+		return points
+	}
+	points = slices.Clone(points)
+	fresh, product := make([]Point, len(scaled)), *feOne
+	for k, i := range scaled {
+		fresh[k].e.z = product // parked here until the second pass
+		product.Multiply(&product, &points[i].e.z)
 	}
 	product.Invert(&product)
-	for k := len(scaled) - 1; k >= 0; k-- {
-		p, v := points[scaled[k]].get(), &out[scaled[k]]
-		var zInverse field.Element
-		zInverse.Multiply(&product, &v.t2d)
+	for k, i := range slices.Backward(scaled) {
+		p, q := &points[i].e, &fresh[k].e
+		q.z.Multiply(&product, &q.z)
 		product.Multiply(&product, &p.z)
-		var q extended
-		q.x.Multiply(&p.x, &zInverse)
-		q.y.Multiply(&p.y, &zInverse)
-		q.t.Multiply(&p.t, &zInverse)
-		v.set(&q)
+		q.x.Multiply(&p.x, &q.z)
+		q.y.Multiply(&p.y, &q.z)
+		q.t.Multiply(&p.t, &q.z)
+		q.z, fresh[k].isSet, points[i] = *feOne, true, &fresh[k]
 	}
-	return out
+	return points
 }

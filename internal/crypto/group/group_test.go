@@ -64,6 +64,7 @@ func TestArithmeticAgreesWithOracle(t *testing.T) {
 		agree(t, "p − q", new(Point).Sub(p, q), o().Subtract(op, oq))
 		agree(t, "−p", new(Point).Neg(p), o().Negate(op))
 		agree(t, "s·p", new(Point).ScalarMult(s, p), o().ScalarMult(os, op))
+		agree(t, "s·p by a multiplier", Multiplier(p)(s), o().ScalarMult(os, op))
 		agree(t, "s·p by table", new(Point).TableMult(s, NewTable(p)), o().ScalarMult(os, op))
 		agree(t, "s·G", new(Point).ScalarBaseMult(s), o().ScalarBaseMult(os))
 		alias := *p
@@ -174,7 +175,7 @@ func TestSubsetSum(t *testing.T) {
 				want.Add(&want, &all[i])
 			}
 		}
-		if !new(Point).SubsetSum(bits, NewBasis(all[:len(chosen)])).Equal(&want) {
+		if !SubsetSums([][]uint64{bits}, NewBasis(all[:len(chosen)]))[0].Equal(&want) {
 			t.Fatal("wrong sum")
 		}
 	})
@@ -185,14 +186,6 @@ func TestScalarHelpers(t *testing.T) {
 		minus := new(Scalar).Negate(ScalarFromUint64(uint64(v)))
 		if ScalarFromInt64(-v).Equal(minus) == 0 {
 			t.Errorf("ScalarFromInt64(%d) is wrong", -v)
-		}
-	}
-	scalars, _ := randomTerms(5)
-	inverses := append([]Scalar(nil), scalars...)
-	InvertScalars(inverses)
-	for i := range scalars {
-		if inverses[i].Equal(new(Scalar).Invert(&scalars[i])) == 0 {
-			t.Errorf("inverse %d is wrong", i)
 		}
 	}
 }

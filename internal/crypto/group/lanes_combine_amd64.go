@@ -3,10 +3,10 @@
 package group
 
 import (
-	"math/big"
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group/field8"
+	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 )
 
 // combineInLanes is Straus's method with sliding windows. All lanes have the same
@@ -25,17 +25,13 @@ func combineInLanes(dst []Point, factors []Scalar, points []Point, stride int) {
 				odd[t][k] = odd[t][k-1]
 				w.add(&odd[t][k], &w.running)
 			}
+			for k := range odd[t] {
+				odd[t][k].Cache(&w.twoD)
+			}
 		}
 		w.setIdentity(&w.total)
 		for _, s := range steps {
-			multiple := &odd[s.factor][max(s.digit, -s.digit)/2]
-			if s.digit < 0 {
-				w.point = *multiple
-				multiple = &w.point
-				multiple.X.Subtract(&w.zero, &multiple.X)
-				multiple.T.Subtract(&w.zero, &multiple.T)
-			}
-			w.add(&w.total, multiple)
+			w.total.AddCached(&odd[s.factor][max(s.digit, -s.digit)/2], s.digit < 0, &w.scratch)
 			if s.doublings > 0 {
 				w.double(&w.total, s.doublings)
 			}
@@ -50,25 +46,26 @@ func combineInLanes(dst []Point, factors []Scalar, points []Point, stride int) {
 type step struct{ factor, digit, doublings int }
 
 // slidingSteps returns the digits of the factors that are not 0, highest first.
-func slidingSteps(factors []Scalar) (steps []step) {
-	rest := make([]big.Int, len(factors))
-	for t := range factors {
-		b := factors[t].Bytes()
-		slices.Reverse(b)
-		rest[t].SetBytes(b)
-	}
-	doublings := 0
-	for range scalarBits {
-		for t := range rest {
-			if rest[t].Bit(0) == 1 {
-				digit := int(rest[t].Bits()[0]+16)&31 - 16
-				rest[t].Sub(&rest[t], big.NewInt(int64(digit)))
-				steps, doublings = append(steps, step{t, digit, doublings}), 0
+func slidingSteps(factors []Scalar) []step {
+	var byBit [scalarBits][]step
+	for t, limbs := range scalars.LimbsOf(factors) {
+		for bit, carry := 0, 0; bit < scalarBits; {
+			window := int(bitsFrom(limbs[:], bit)&31) + carry
+			if window%2 == 0 {
+				bit++
+				continue
 			}
-			rest[t].Rsh(&rest[t], 1)
+			carry = window / 16
+			byBit[bit] = append(byBit[bit], step{factor: t, digit: window - 32*carry})
+			bit += 5
 		}
-		doublings++
 	}
-	slices.Reverse(steps)
+	steps := make([]step, 0, len(factors)*scalarBits/5)
+	for bit, here := range slices.Backward(byBit[:]) {
+		steps = append(steps, here...)
+		if len(steps) > 0 && bit > 0 {
+			steps[len(steps)-1].doublings++
+		}
+	}
 	return steps
 }

@@ -2,48 +2,38 @@
 
 package group
 
-import "github.com/tallyboard/tallyboard/internal/crypto/group/field8"
+import (
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/group/field8"
+)
 
 // fillBucketsInLanes gives each list a lane. A spare bucket swallows the points
 // that come after the end of a list.
 func fillBucketsInLanes(buckets []Point, stride int, indices [][]uint16, b *Basis) {
-	w := workspaces.Get().(*workspace)
+	w, memory := workspaces.Get().(*workspace), bucketMemories.Get().(*bucketMemory)
 	defer workspaces.Put(w)
+	defer bucketMemories.Put(memory)
+	b.singly.Do(func() { b.lanes.singles = w.prepare(nil, pointers(b.points)) })
 	spare := len(buckets) / stride
-	rows := make([][laneCount]field8.Row, spare+1)
 	for first := 0; first < len(indices); first += laneCount {
-		var lists [laneCount][]uint16
-		copy(lists[:], indices[first:])
-		longest := 0
+		lists, longest := indices[first:min(first+laneCount, len(indices))], 0
 		for _, list := range lists {
 			longest = max(longest, len(list))
 		}
-		emptyBuckets(rows)
-		for i := range longest {
-			var picked [laneCount]*field8.Row
-			for k, list := range lists {
-				picked[k] = &rows[spare][k]
-				if i < len(list) {
-					picked[k] = &rows[list[i]][k]
-				}
+		digits, rows := slices.Repeat([]int16{int16(spare)}, laneCount*longest), memory.empty(w, spare+1)
+		for k, list := range lists {
+			for i, index := range list {
+				// The assembly checks no bounds.
+				digits[i*laneCount+k] = int16(min(int(index), spare))
 			}
-			w.point.Gather(&picked)
-			w.setAffine(b.point(i), 0)
-			w.addAffine(&w.point)
-			w.point.Scatter(&picked)
 		}
+		field8.FillBuckets(rows, b.lanes.singles, longest, digits, laneCount, &w.scratch)
 		for index := range spare {
-			for k, row := range rows[index] {
-				buckets[index*stride+first+k].put(extended{row.X, row.Y, row.Z, row.T})
+			w.point.Gather(new(rowsOf(&rows[index])))
+			for k := range laneCount {
+				buckets[index*stride+first+k].put(lane(&w.point, k))
 			}
-		}
-	}
-}
-
-func emptyBuckets(buckets [][laneCount]field8.Row) {
-	for b := range buckets {
-		for i := range laneCount {
-			buckets[b][i] = field8.Row{Y: *feOne, Z: *feOne}
 		}
 	}
 }

@@ -6,41 +6,39 @@ import (
 	"slices"
 	"sync"
 
-	"filippo.io/edwards25519/field"
-
 	"github.com/tallyboard/tallyboard/internal/crypto/group/field8"
 )
 
-var bucketMemory = sync.Pool{New: func() any { return new([][laneCount]field8.Row) }}
+// bucketMemory is that of one multiplication. A batch of reports needs megabytes.
+type bucketMemory struct {
+	buckets [][laneCount]field8.Row
+	points  []field8.Affine
+}
+
+var bucketMemories = sync.Pool{New: func() any { return new(bucketMemory) }}
+
+// empty returns n buckets that hold the identity. It spoils w.point.
+func (m *bucketMemory) empty(w *workspace, n int) [][laneCount]field8.Row {
+	m.buckets = slices.Grow(m.buckets[:0], n)[:n]
+	w.setIdentity(&w.point)
+	w.point.Scatter(new(rowsOf(&m.buckets[0])))
+	for b := 1; b < n; b++ {
+		m.buckets[b] = m.buckets[0]
+	}
+	return m.buckets
+}
 
 // windowSumsInLanes gives each of eight windows a lane and its own buckets, so
 // that lanes never meet in a bucket. Bucket 0 swallows the digits that are 0.
-func windowSumsInLanes(points []affine, d digits) []extended {
-	w := workspaces.Get().(*workspace)
+func windowSumsInLanes(points []*Point, d digits) []extended {
+	w, memory := workspaces.Get().(*workspace), bucketMemories.Get().(*bucketMemory)
 	defer workspaces.Put(w)
+	defer bucketMemories.Put(memory)
+	memory.points = w.prepare(memory.points, points)
 	sums := make([]extended, 0, d.windows)
-	memory := bucketMemory.Get().(*[][laneCount]field8.Row)
-	defer bucketMemory.Put(memory)
-	*memory = slices.Grow((*memory)[:0], 1<<(d.width-1)+1)
-	buckets := (*memory)[:1<<(d.width-1)+1]
 	for first := 0; first < d.windows; first += laneCount {
-		emptyBuckets(buckets)
-		// Buckets are picked and fetched a few points before they are needed.
-		const ahead = 4
-		var picks [ahead]pick
-		for k := range len(points) + ahead {
-			p := &picks[k%ahead]
-			if k >= ahead {
-				w.point.Gather(&p.rows)
-				w.setAffine(&points[k-ahead], p.negative)
-				w.addAffine(&w.point)
-				w.point.Scatter(&p.rows)
-			}
-			if k < len(points) {
-				p.negative = field8.Pick(&p.rows, &buckets[0], (*[laneCount]int16)(d.of(k)[first:]))
-				field8.Prefetch(&p.rows, &points[k].sum)
-			}
-		}
+		buckets := memory.empty(w, 1<<(d.width-1)+1)
+		field8.FillBuckets(buckets, memory.points, len(points), d.all[first:], d.windows, &w.scratch)
 		w.weigh(buckets)
 		for i := range laneCount {
 			sums = append(sums, lane(&w.total, i))
@@ -49,31 +47,25 @@ func windowSumsInLanes(points []affine, d digits) []extended {
 	return sums
 }
 
-// pick is where one point goes in each lane.
-type pick struct {
-	rows     [laneCount]*field8.Row
-	negative field8.Mask
-}
-
-// weigh sets w.total to Σ b·buckets[b].
+// weigh sets w.total to Σ b·buckets[b]. It spoils w.point and w.running.
 func (w *workspace) weigh(buckets [][laneCount]field8.Row) {
+	// The running sum is cached once, for the total and for the next bucket.
+	running, next := &w.running, &w.point
 	w.setIdentity(&w.total)
-	w.setIdentity(&w.running)
 	for b := len(buckets) - 1; b > 0; b-- {
-		var rows [laneCount]*field8.Row
-		for i := range rows {
-			rows[i] = &buckets[b][i]
+		next.Gather(new(rowsOf(&buckets[b])))
+		if b < len(buckets)-1 {
+			next.AddCached(running, false, &w.scratch)
 		}
-		w.point.Gather(&rows)
-		w.add(&w.running, &w.point)
-		w.add(&w.total, &w.running)
+		running, next = next, running
+		running.Cache(&w.twoD)
+		w.total.AddCached(running, false, &w.scratch)
 	}
 }
 
-// setAffine readies q for addAffine, or in the negative lanes −q.
-func (w *workspace) setAffine(q *affine, negative field8.Mask) {
-	var minusT2D field.Element
-	w.e.Choose(negative, &q.sum, &q.diff)
-	w.f.Choose(negative, &q.diff, &q.sum)
-	w.g.Choose(negative, minusT2D.Negate(&q.t2d), &q.t2d)
+func rowsOf(bucket *[laneCount]field8.Row) (rows [laneCount]*field8.Row) {
+	for i := range rows {
+		rows[i] = &bucket[i]
+	}
+	return rows
 }

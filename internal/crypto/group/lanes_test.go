@@ -22,7 +22,7 @@ func TestEveryWindowWidthOnEveryPath(t *testing.T) {
 }
 
 func TestBadPointIsFoundInEveryLane(t *testing.T) {
-	_, points := randomTerms(2*laneCount + 3)
+	_, points := randomTerms(5*laneCount + 3)
 	var good []byte
 	for i := range points {
 		good = points[i].AppendTo(good)

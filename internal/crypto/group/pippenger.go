@@ -1,12 +1,13 @@
 package group
 
 import (
-	"encoding/binary"
 	"math/bits"
 	"slices"
 	"sync"
 
 	"filippo.io/edwards25519"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 )
 
 // scalarBits covers a reduced scalar and the carry out of its last signed digit.
@@ -37,6 +38,16 @@ func (t *Terms) Add(s *Scalar, p *Point) {
 	t.scalars, t.points = append(t.scalars, *s), append(t.points, p)
 }
 
+// AddAll adds x·factors[i]·points[i] for each of the points, which must not change before the sum.
+func (t *Terms) AddAll(x *Scalar, factors []Scalar, points []Point) {
+	first := len(t.scalars)
+	t.scalars = append(t.scalars, make([]Scalar, len(points))...)
+	scalars.AddScaled(t.scalars[first:], x, factors[:len(points)])
+	for i := range points {
+		t.points = append(t.points, &points[i])
+	}
+}
+
 // VarTimeSum sets v to the sum of the products. Its running time shows them, so
 // they must be public.
 func (v *Point) VarTimeSum(t *Terms) *Point {
@@ -51,31 +62,25 @@ func (v *Point) VarTimeSum(t *Terms) *Point {
 	}
 }
 
-// VarTimeMultiScalarMult sets v = Σ scalars[i]·points[i], like VarTimeSum. The
+// VarTimeMultiScalarMult sets v = Σ factors[i]·points[i], like VarTimeSum. The
 // lengths must be equal.
-func (v *Point) VarTimeMultiScalarMult(scalars []Scalar, points []Point) *Point {
-	mustMatch(len(scalars), len(points))
-	return v.VarTimeSum(&Terms{scalars, pointers(points)})
+func (v *Point) VarTimeMultiScalarMult(factors []Scalar, points []Point) *Point {
+	mustMatch(len(factors), len(points))
+	return v.VarTimeSum(&Terms{factors, pointers(points)})
 }
 
-// scratch is the memory of one multiplication. A batch of reports needs megabytes, none of it secret.
-type scratch struct {
-	digits []int16
-	points []affine
-}
-
-var scratches = sync.Pool{New: func() any { return new(scratch) }}
+// A batch of reports has megabytes of digits, none of them secret.
+var spareDigits = sync.Pool{New: func() any { return new(digits) }}
 
 // pippenger cuts the scalars into windows of width bits, and joins the windows'
 // sums by doubling. sums takes windows in groups of the given size.
-func pippenger(t *Terms, width, together int, sums func([]affine, digits) []extended) extended {
-	s := scratches.Get().(*scratch)
-	defer scratches.Put(s)
-	d := digits{width, windowGroups(width, together) * together, s.digits}
+func pippenger(t *Terms, width, together int, sums func([]*Point, digits) []extended) extended {
+	d := spareDigits.Get().(*digits)
+	defer spareDigits.Put(d)
+	d.width, d.windows = width, windowGroups(width, together)*together
 	d.set(t.scalars)
-	s.digits, s.points = d.all, setAffine(s.points, t.points)
 	total := identity
-	for _, sum := range slices.Backward(sums(s.points, d)) {
+	for _, sum := range slices.Backward(sums(t.points, *d)) {
 		for range width {
 			total.double()
 		}
@@ -86,8 +91,8 @@ func pippenger(t *Terms, width, together int, sums func([]affine, digits) []exte
 
 // windowSums returns Σ digit·point for each window. It adds every point to the
 // bucket of its digit, and then weighs the buckets by running sums.
-func windowSums(points []affine, d digits) []extended {
-	sums := make([]extended, d.windows)
+func windowSums(terms []*Point, d digits) []extended {
+	points, sums := toAffine(terms), make([]extended, d.windows)
 	buckets := make([]extended, 1<<(d.width-1))
 	for w := range sums {
 		for b := range buckets {
@@ -148,36 +153,42 @@ func signedDigits(scalars []Scalar, width, windows int) digits {
 	return d
 }
 
-// set cuts the scalars into digits, in the memory that d has if that is enough.
-func (d *digits) set(scalars []Scalar) {
-	d.all = slices.Grow(d.all[:0], len(scalars)*d.windows)[:len(scalars)*d.windows]
-	width := uint(d.width) & 15
-	half, mask := 1<<(width-1), 1<<width-1
-	var b [2 * ScalarSize]byte // the last windows may reach past the scalar
-	for k := range scalars {
-		copy(b[:], scalars[k].Bytes())
-		row, carry := d.of(k), 0
-		if width == 8 && len(row) == ScalarSize {
-			bytewiseDigits((*[ScalarSize]int16)(row), (*[ScalarSize]byte)(b[:]))
-			continue
+// set cuts the factors into digits, in the memory that d has if that is enough.
+func (d *digits) set(factors []Scalar) {
+	d.all = slices.Grow(d.all[:0], len(factors)*d.windows)[:len(factors)*d.windows]
+	var limbs [64]scalars.Limbs
+	for k := range factors {
+		if k%len(limbs) == 0 {
+			scalars.SetLimbs(limbs[:], factors[k:])
 		}
-		for w := range row {
-			at := uint(w) * width
-			digit := int(binary.LittleEndian.Uint32(b[at/8:])>>(at%8))&mask + carry
-			carry = (digit + half - 1) >> width
-			row[w] = int16(digit - carry<<width)
+		if row := d.of(k); d.width == 8 && len(row) == ScalarSize {
+			bytewiseDigits((*[ScalarSize]int16)(row), &limbs[k%len(limbs)])
+		} else {
+			cutDigits(row, uint(d.width)&15, limbs[k%len(limbs)])
 		}
 	}
 }
 
-// bytewiseDigits is for the usual width of 8 bits. Adding 127 to every byte makes all the carries at once.
-func bytewiseDigits(row *[ScalarSize]int16, b *[ScalarSize]byte) {
-	var word, carry uint64
-	for at := 0; at < ScalarSize; at += 8 {
-		word, carry = bits.Add64(binary.LittleEndian.Uint64(b[at:]), 0x7f7f7f7f7f7f7f7f, carry)
-		binary.LittleEndian.PutUint64(b[at:], word)
-	}
+func cutDigits(row []int16, width uint, rest scalars.Limbs) {
+	half, mask, carry := 1<<(width-1), 1<<width-1, 0
+	l0, l1, l2, l3, back := rest[0], rest[1], rest[2], rest[3], (64-width)&63
 	for w := range row {
-		row[w] = int16(b[w]) - 0x7f
+		digit := int(l0)&mask + carry
+		carry = (digit + half - 1) >> width
+		row[w] = int16(digit - carry<<width)
+		l0, l1, l2, l3 = l0>>width|l1<<back, l1>>width|l2<<back, l2>>width|l3<<back, l3>>width
 	}
 }
+
+// bytewiseDigits is for the usual width of 8 bits. Adding 127 to every byte makes all the carries at once.
+func bytewiseDigits(row *[ScalarSize]int16, limbs *scalars.Limbs) {
+	var word, carry uint64
+	for k, limb := range limbs {
+		word, carry = bits.Add64(limb, 0x7f7f7f7f7f7f7f7f, carry)
+		eight := (*[8]int16)(row[8*k:])
+		eight[0], eight[1], eight[2], eight[3] = lessBias(word), lessBias(word>>8), lessBias(word>>16), lessBias(word>>24)
+		eight[4], eight[5], eight[6], eight[7] = lessBias(word>>32), lessBias(word>>40), lessBias(word>>48), lessBias(word>>56)
+	}
+}
+
+func lessBias(word uint64) int16 { return int16(uint8(word)) - 0x7f }

@@ -83,7 +83,28 @@ func (v *Point) IsIdentity() bool {
 
 // ScalarMult sets v = s·p.
 func (v *Point) ScalarMult(s *Scalar, p *Point) *Point {
+	if inLanes(1) {
+		return v.MultiScalarMult([]Scalar{*s}, []Point{*p})
+	}
 	return v.put(fromLibrary(new(edwards25519.Point).ScalarMult(s, p.get().library())))
+}
+
+// Multiplier returns a function that multiplies p. Two calls of it can be much faster than two of ScalarMult.
+func Multiplier(p *Point) func(s *Scalar) *Point {
+	if !inLanes(1) {
+		return func(s *Scalar) *Point { return new(Point).ScalarMult(s, p) }
+	}
+	// Each lane takes an eighth of the scalar's digits, so most of the doublings are done once.
+	const windows = scalarDigits / laneCount
+	shifted := lanes.doublings(p, digitWidth*windows)
+	return func(s *Scalar) *Point {
+		d, product := signedDigits([]Scalar{*s}, digitWidth, scalarDigits), new(Point)
+		d.windows = windows
+		for _, part := range lanes.laneSums(d, pointers(shifted[:])) {
+			product.Add(product, &part)
+		}
+		return product
+	}
 }
 
 // ScalarBaseMult sets v = s·G.
@@ -95,7 +116,7 @@ func (v *Point) ScalarBaseMult(s *Scalar) *Point {
 // in a loop.
 func ScalarMultAll(s *Scalar, points []Point) []Point {
 	products := make([]Point, len(points))
-	if lanes == nil {
+	if !inLanes(len(points)) {
 		for i := range points {
 			products[i].ScalarMult(s, &points[i])
 		}
@@ -109,6 +130,9 @@ func ScalarMultAll(s *Scalar, points []Point) []Point {
 	return products
 }
 
+// A multiplication by a secret takes digits of four bits.
+const digitWidth, scalarDigits = 4, 64
+
 // MultiScalarMult sets v = Σ scalars[i]·points[i]. The lengths must be equal.
 func (v *Point) MultiScalarMult(scalars []Scalar, points []Point) *Point {
 	mustMatch(len(scalars), len(points))
@@ -117,9 +141,10 @@ func (v *Point) MultiScalarMult(scalars []Scalar, points []Point) *Point {
 	var sum, part Point
 	for len(points) > 0 {
 		n := min(chunk, len(points))
-		if lanes != nil && n >= fewestForLanes {
-			for _, part := range lanes.laneSums(signedDigits(scalars[:n], digitWidth, scalarDigits), pointers(points[:n])) {
-				sum.Add(&sum, &part)
+		if inLanes(n) {
+			parts := lanes.laneSums(signedDigits(scalars[:n], digitWidth, scalarDigits), pointers(points[:n]))
+			for i := range min(n, laneCount) {
+				sum.Add(&sum, &parts[i])
 			}
 		} else {
 			s, p := pointers(scalars[:n]), toLibrary(pointers(points[:n]))

@@ -3,6 +3,8 @@ package group
 import (
 	"math/rand/v2"
 	"testing"
+
+	"pgregory.net/rapid"
 )
 
 func unrelatedPoints(n int) []Point {
@@ -71,4 +73,15 @@ func TestIndexedSums(t *testing.T) {
 			t.Errorf("list %d has the wrong sum", k)
 		}
 	}
+}
+
+func TestSlidingWindowsOnAnyScalar(t *testing.T) {
+	points := unrelatedPoints(laneCount)
+	rapid.Check(t, func(t *rapid.T) {
+		factor, got := anyScalar.Draw(t, "factor"), make([]Point, laneCount)
+		VarTimeCombine(got, []Scalar{*factor}, points, 0)
+		if !got[3].Equal(new(Point).VarTimeMultiScalarMult([]Scalar{*factor}, points[3:4])) {
+			t.Fatal("the product is wrong")
+		}
+	})
 }

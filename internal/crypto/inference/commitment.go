@@ -66,13 +66,25 @@ type Commitment struct {
 // Digest returns what the hospital asks a coin for.
 func (c *Commitment) Digest() [32]byte { return c.digest }
 
-// Outcomes returns each record's outcome, in the order in which they were enrolled.
+// Outcomes returns each record's outcome in every table, with the records in the order in which they were enrolled.
 func (c *Commitment) Outcomes() []uint16 {
-	outcomes := make([]uint16, len(c.outcomes))
-	for place, record := range c.set.recordAt {
-		outcomes[record] = c.outcomes[place]
+	outcomes, tables := make([]uint16, len(c.outcomes)), c.set.tables()
+	for table := range tables {
+		for place, record := range c.set.recordAt {
+			outcomes[int(record)*tables+table] = c.outcomes[table*c.set.records+place]
+		}
 	}
 	return outcomes
+}
+
+// fits reports whether each of the outcomes is one that the model has in its table.
+func (c *Commitment) fits(m *Model) bool {
+	for table := range c.set.tables() {
+		if int(slices.Max(inTable(c.set.pagination, c.outcomes, table))) >= m.outcomes(table) {
+			return false
+		}
+	}
+	return true
 }
 
 // Commit evaluates the model on every record, and commits to the outcomes, on as
@@ -85,9 +97,9 @@ func (t *TestSet) Commit(ctx context.Context, s Subject, workers int) (*Commitme
 		return nil, err
 	}
 	const recordsTogether = 1024
-	outcomes, n := make([]uint16, t.records), len(t.schema.Features)
+	outcomes, n, tables := make([]uint16, len(t.rows)), len(t.schema.Features), t.tables()
 	if err := parallel.New(ctx, workers).Split(t.records, recordsTogether, func(from, to int) {
-		s.Model.program.Evaluate(t.features[from*n:to*n], outcomes[from:to])
+		s.Model.program.Evaluate(t.features[from*n:to*n], outcomes[from*tables:to*tables])
 	}); err != nil {
 		return nil, err
 	}
@@ -99,13 +111,15 @@ func (t *TestSet) CommitTo(ctx context.Context, s Subject, outcomes []uint16, wo
 	if err := t.check(&s); err != nil {
 		return nil, err
 	}
-	if len(outcomes) != t.records || int(slices.Max(outcomes)) >= s.Model.program.Outcomes {
+	if len(outcomes) != len(t.rows) {
 		return nil, ErrWitness
 	}
-	c, encoded := &Commitment{set: t, outcomes: make([]uint16, t.records)}, make([]byte, 2*t.records)
-	for place, record := range t.recordAt {
-		c.outcomes[place] = outcomes[record]
-		binary.LittleEndian.PutUint16(encoded[2*place:], outcomes[record])
+	c, encoded := &Commitment{set: t, outcomes: byPlace(t, outcomes)}, make([]byte, 2*len(outcomes))
+	if !c.fits(s.Model) {
+		return nil, ErrWitness
+	}
+	for place, outcome := range c.outcomes {
+		binary.LittleEndian.PutUint16(encoded[2*place:], outcome)
 	}
 	// The outcomes go in, since two commitments with one blinder would show their difference.
 	h := transcript.New("inference/outcome-blinders")
@@ -114,7 +128,7 @@ func (t *TestSet) CommitTo(ctx context.Context, s Subject, outcomes []uint16, wo
 	h.Append("outcomes", encoded)
 	c.blinders = h.Challenges("beta", len(t.pages))
 
-	points, err := t.commitColumn(parallel.New(ctx, workers), c.outcomes, s.Model.program.Outcomes, c.blinders)
+	points, err := t.commitColumn(parallel.New(ctx, workers), c.outcomes, s.Model.mostOutcomes(), c.blinders)
 	if err != nil {
 		return nil, err
 	}

@@ -8,8 +8,11 @@
 // that the outcome is the model's. So a few records can be misreported unnoticed,
 // and [Bound] says how many. With [Strides] of 1 the proof is exact.
 //
+// A record may be counted in several tables, with a row and an outcome in each. It is
+// then sampled once, and one circuit shows all of its outcomes.
+//
 // It composes published protocols in a way that has not been peer reviewed.
-// docs/protocol.md gives the equations, whose symbols the code uses, and the
+// docs/reference/protocol.md gives the equations, whose symbols the code uses, and the
 // arguments for soundness and hiding.
 //
 // A hospital calls [Enrol] once, and publishes the [Enrolment]. For each model it:
@@ -24,7 +27,8 @@
 //  2. Put in its Context everything that the proof must not be moved away from.
 //  3. Unless the proof is exact, check that the coin was tossed for the proof's
 //     [Digest], and that the hospital could get a coin for no other.
-//  4. Call [Verify] or [VerifyBatch].
+//  4. Call [Verify] or [VerifyBatch]. Or call [VerifyApartFromCiphertexts], and check the
+//     claims that it returns along with the row proofs.
 //
 // Every function is safe for concurrent use.
 package inference

@@ -8,8 +8,8 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/pedersen"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/scalars"
 	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
+	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 	"github.com/tallyboard/tallyboard/internal/crypto/transcript"
 )
 
@@ -54,7 +54,8 @@ type TestSet struct {
 	seed      [32]byte
 	features  []int32 // by record
 
-	// These are by place, which differs from the record's number only if there is a front.
+	// These are by place, which in the first table differs from the record's number only if there is a front.
+	// Only the rows are for every table.
 	recordAt []int32
 	rows     []uint16
 	packed   [][]scalars.Limbs // for each pack
@@ -63,13 +64,13 @@ type TestSet struct {
 }
 
 // Enrol commits to records, on as many cores as there are workers. features holds
-// one record after another. It is kept, and must not change.
+// one record after another. It is kept, and must not change. So does rows, with a row for each table.
 //
 // The same arguments give the same enrolment, so a hospital need keep nothing but
 // its records and the seed, which must be secret and uniform. A seed that is used
 // again shows only whether the schema, the context and all records were the same.
 func Enrol(ctx context.Context, schema Schema, context []byte, features []int32, rows []int, seed [32]byte, workers int) (*TestSet, error) {
-	p, err := schema.paginate(len(rows))
+	p, err := schema.paginate(len(rows) / max(len(schema.Rows), 1))
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +88,7 @@ func Enrol(ctx context.Context, schema Schema, context []byte, features []int32,
 	if err != nil {
 		return nil, err
 	}
-	t.enrolment, err = ParseEnrolment(schema, len(rows), group.AppendPoints(nil, points))
+	t.enrolment, err = ParseEnrolment(schema, t.records, group.AppendPoints(nil, points))
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +104,7 @@ func (t *TestSet) record(number int) []int32 {
 }
 
 func (s Schema) admits(features []int32, rows []int) bool {
-	if len(features) != len(rows)*len(s.Features) {
+	if len(features)*len(s.Rows) != len(rows)*len(s.Features) || len(rows)%len(s.Rows) != 0 {
 		return false
 	}
 	for record := range slices.Chunk(features, len(s.Features)) {
@@ -113,12 +114,17 @@ func (s Schema) admits(features []int32, rows []int) bool {
 			}
 		}
 	}
-	return slices.Min(rows) >= 0 && slices.Max(rows) < s.Rows
+	for i, row := range rows {
+		if row < 0 || row >= s.Rows[i%len(s.Rows)] {
+			return false
+		}
+	}
+	return true
 }
 
-// rareRows returns, for each row, whether it is rare.
+// rareRows returns, for each row of the first table, whether it is rare.
 func (s Schema) rareRows() []bool {
-	rare := make([]bool, s.Rows)
+	rare := make([]bool, s.Rows[0])
 	for _, row := range s.Rare {
 		rare[row] = true
 	}
@@ -128,28 +134,38 @@ func (s Schema) rareRows() []bool {
 // arrange returns the record at each place: the rare ones first, and then the others.
 func (s Schema) arrange(rows []int) ([]int32, error) {
 	var rare, common []int32
-	isRare := s.rareRows()
-	for record, row := range rows {
-		if isRare[row] {
+	isRare, records := s.rareRows(), len(rows)/len(s.Rows)
+	for record := range records {
+		if isRare[rows[record*len(s.Rows)]] {
 			rare = append(rare, int32(record))
 		} else {
 			common = append(common, int32(record))
 		}
 	}
-	if len(rare) > s.Front(len(rows)) {
+	if len(rare) > s.Front(records) {
 		return nil, ErrFront
 	}
 	return slices.Concat(rare, common), nil
 }
 
+// byPlace rearranges a list that has one record after another, each with an entry for every table.
+func byPlace[T int | uint16](t *TestSet, byRecord []T) []uint16 {
+	column, tables := make([]uint16, len(byRecord)), t.tables()
+	for table := range tables {
+		for place, record := range t.recordAt {
+			column[table*t.records+place] = uint16(byRecord[int(record)*tables+table])
+		}
+	}
+	return column
+}
+
 // pack fills in the rows and the packs of every place.
 func (t *TestSet) pack(rows []int) {
-	t.rows, t.packed = make([]uint16, t.records), make([][]scalars.Limbs, t.packs())
+	t.rows, t.packed = byPlace(t, rows), make([][]scalars.Limbs, t.packs())
 	for pack := range t.packed {
 		t.packed[pack] = make([]scalars.Limbs, t.records)
 	}
 	for place, record := range t.recordAt {
-		t.rows[place] = uint16(rows[record])
 		for f, v := range t.record(int(record)) {
 			at, u := t.positions[f], uint64(int64(v)-int64(t.schema.Features[f].Min))
 			limbs, shift := t.packed[at.pack][place][at.bit/64:], at.bit%64
@@ -167,8 +183,11 @@ func (t *TestSet) deriveBlinders(context []byte, rows []int) []group.Scalar {
 	h.Append("context", context)
 	t.schema.appendTo(h)
 	var b []byte
-	for record, row := range rows {
-		b = binary.LittleEndian.AppendUint32(b[:0], uint32(row))
+	for record := range t.records {
+		b = b[:0]
+		for _, row := range rows[record*t.tables():][:t.tables()] {
+			b = binary.LittleEndian.AppendUint32(b, uint32(row))
+		}
 		for _, v := range t.record(record) {
 			b = binary.LittleEndian.AppendUint32(b, uint32(v))
 		}
@@ -178,25 +197,29 @@ func (t *TestSet) deriveBlinders(context []byte, rows []int) []group.Scalar {
 }
 
 func (t *TestSet) commit(workers parallel.Pool) ([]group.Point, error) {
-	points := make([]group.Point, t.packs()*len(t.pages))
+	points := make([]group.Point, t.packs()*t.tablePages())
 	if err := workers.Each(len(points), func(n int) {
-		pack, page := n/len(t.pages), t.pages[n%len(t.pages)]
+		pack, page := n/t.tablePages(), t.pages[n%t.tablePages()]
 		points[n] = *pedersen.Commit(t.packed[pack][page.first:][:page.filled], max(t.packWidth[pack], 1), &t.blinders[n])
 	}); err != nil {
 		return nil, err
 	}
-	rows, err := t.commitColumn(workers, t.rows, t.schema.Rows, t.blinders[len(points):])
+	rows, err := t.commitColumn(workers, t.rows, slices.Max(t.schema.Rows), t.blinders[len(points):])
 	return append(points, rows...), err
 }
 
-// pagesTogether is enough to fill the processor's lanes several times.
-const pagesTogether = 32
+// pagesTogether returns how many of some pages make one task: enough to fill the processor's lanes
+// several times, unless that would leave workers idle.
+func pagesTogether(pages int, workers parallel.Pool) int {
+	const lanes, most = 8, 32
+	return min(lanes*ceil(pages, lanes*workers.Workers()), most)
+}
 
 // commitColumn commits to each page of a column whose entries are below limit.
 func (p *pagination) commitColumn(workers parallel.Pool, column []uint16, limit int, blinders []group.Scalar) ([]group.Point, error) {
 	points, pages := make([]group.Point, len(p.pages)), byPage(p.pages, column)
 	width := max(bits.Len(uint(limit-1)), 1)
-	return points, workers.Split(len(pages), pagesTogether, func(from, to int) {
+	return points, workers.Split(len(pages), pagesTogether(len(pages), workers), func(from, to int) {
 		copy(points[from:], pedersen.CommitSmall(pages[from:to], p.pageSize, width, blinders[from:to]))
 	})
 }

@@ -15,7 +15,7 @@ import (
 // says yes above the age of 60. Errors are left out.
 func Example() {
 	ctx, key := context.Background(), new(group.Point).ScalarBaseMult(group.RandomScalar())
-	schema := inference.Schema{Features: []intmodel.Range{{Min: 0, Max: 120}}, Rows: 2}
+	schema := inference.Schema{Features: []intmodel.Range{{Min: 0, Max: 120}}, Rows: []int{2}}
 
 	// Once, the hospital commits to its records.
 	ages, diseased := []int32{34, 71, 58, 80, 45, 66}, []int{0, 1, 1, 1, 0, 0}
@@ -25,7 +25,7 @@ func Example() {
 
 	// For each model, it commits to every outcome, and only then gets its coin.
 	program, _ := compile.Model(&intmodel.Model{
-		Features: schema.Features, Cuts: []int64{60}, Negative: 1,
+		Features: schema.Features, Heads: []intmodel.Head{{Scores: 1, Cuts: []int64{60}, Negative: 1}},
 		Layers: []intmodel.Layer{{Kind: intmodel.Linear, Units: []intmodel.Unit{{Inputs: []int32{0}, Weights: []int64{1}}}}},
 	})
 	model, _ := inference.NewModel(schema, program, []inference.Count{{Rows: []int{1}, Outcomes: []int{1}}})

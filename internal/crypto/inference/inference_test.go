@@ -118,7 +118,7 @@ func TestAProverSendsNoFalseProof(t *testing.T) {
 func second[T any](_ T, err error) error { return err }
 
 func TestEnrolRefusesRecordsThatDoNotFit(t *testing.T) {
-	schema := Schema{Features: []intmodel.Range{{Min: 0, Max: 5}}, Rows: 2, Rare: []int{1}, FrontPPM: million / 4}
+	schema := Schema{Features: []intmodel.Range{{Min: 0, Max: 5}}, Rows: []int{2}, Rare: []int{1}, FrontPPM: million / 4}
 	for _, c := range []struct {
 		features []int32
 		rows     []int

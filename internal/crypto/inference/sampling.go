@@ -66,13 +66,13 @@ func log2Above(x *big.Int) int {
 	return logUnits*shift + top.Sub(top, one).BitLen()
 }
 
-// draw returns the sampled places, one from each stride of each zone. They depend on
+// draw returns the sampled places, one from each stride of each zone of the first table. They depend on
 // nothing that a hospital can still change once it has seen the coin.
 func (l *layout) draw(coin [32]byte) []int32 {
 	t := transcript.New("inference/sample")
 	t.Append("coin", coin[:])
 	places := make([]int32, 0, l.sampled)
-	for z, zone := range l.zones {
+	for z, zone := range inTable(l.pagination, l.zones, 0) {
 		stride := l.strides[z]
 		if stride == 1 {
 			for i := range zone.records {

@@ -15,7 +15,8 @@ import (
 const (
 	MaxRecords  = 1 << 24
 	MaxFeatures = 1 << 12
-	// MaxCells bounds the rows times a model's outcomes.
+	MaxTables   = intmodel.MaxHeads
+	// MaxCells bounds a table's rows times a model's outcomes in it.
 	MaxCells = 1 << 16
 	// MaxFrontPPM is half of the places, since the front gets half of the sample.
 	MaxFrontPPM = million / 2
@@ -25,13 +26,13 @@ const (
 	packBits = 252
 )
 
-// Schema says what a challenge's records hold: integer features, and a row. A row
-// stands for a true class, and for whatever else the counts tell apart.
+// Schema says what a challenge's records hold: integer features, and a row in each table. A row
+// stands for a truth, and for whatever else the counts tell apart.
 type Schema struct {
 	Features []intmodel.Range
-	Rows     int
+	Rows     []int // how many each table has
 
-	// A hospital must put all its records with a Rare row in its first places, the
+	// A hospital must put all its records with a Rare row of the first table in its first places, the
 	// front, which is sampled more densely. FrontPPM is the front's share of the
 	// places, in parts per million. Rare is strictly ascending. Both or neither are set.
 	Rare     []int
@@ -45,9 +46,11 @@ func (s Schema) Validate() error {
 		return fmt.Errorf("a proof covers 1 to %d features, not %d", MaxFeatures, len(s.Features))
 	case slices.ContainsFunc(s.Features, func(r intmodel.Range) bool { return r.Min > r.Max }):
 		return errors.New("a feature's least value is above its greatest")
-	case s.Rows < 1 || s.Rows > MaxCells:
+	case len(s.Rows) < 1 || len(s.Rows) > MaxTables:
+		return fmt.Errorf("a proof covers 1 to %d tables, not %d", MaxTables, len(s.Rows))
+	case slices.Min(s.Rows) < 1 || slices.Max(s.Rows) > MaxCells:
 		return fmt.Errorf("a proof can tell 1 to %d kinds of record apart, not %d", MaxCells, s.Rows)
-	case !ascend(s.Rare, s.Rows):
+	case !ascend(s.Rare, s.Rows[0]):
 		return errors.New("a rare row does not exist, or is out of order")
 	case s.FrontPPM < 0 || s.FrontPPM > MaxFrontPPM || (s.FrontPPM > 0) != (len(s.Rare) > 0):
 		return errors.New("rare rows need a front of up to half of the places, and a front needs rare rows")
@@ -70,7 +73,7 @@ func (s Schema) EnrolmentSize(records int) (int, error) {
 }
 
 func (s Schema) equal(t Schema) bool {
-	return slices.Equal(s.Features, t.Features) && s.Rows == t.Rows && slices.Equal(s.Rare, t.Rare) && s.FrontPPM == t.FrontPPM
+	return slices.Equal(s.Features, t.Features) && slices.Equal(s.Rows, t.Rows) && slices.Equal(s.Rare, t.Rare) && s.FrontPPM == t.FrontPPM
 }
 
 func (s Schema) appendTo(t *transcript.Transcript) {
@@ -79,7 +82,8 @@ func (s Schema) appendTo(t *transcript.Transcript) {
 		ranges = append(ranges, uint64(r.Min), uint64(r.Max))
 	}
 	t.AppendUint64("features", ranges...)
-	appendInts(t, "rows", s.Rows, s.FrontPPM)
+	appendInts(t, "rows", s.Rows...)
+	appendInts(t, "front", s.FrontPPM)
 	appendInts(t, "rare", s.Rare...)
 }
 

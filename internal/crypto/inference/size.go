@@ -8,8 +8,8 @@ type Size struct {
 	Bytes   int // exactly
 
 	// These estimate the time of one busy core with AVX-512 IFMA. With AVX2 alone, expect
-	// two to three times as much. Commit leaves out the model's own evaluation, and Verify is
-	// for one proof in a large batch. Serial is the part of Prove that more cores do not shorten.
+	// nearly three times as much. Commit leaves out the model's own evaluation, and more cores
+	// shorten half of it. Verify is for one proof in a large batch. Serial is the part of Prove that more cores do not shorten.
 	Commit, Prove, Serial, Verify time.Duration
 }
 
@@ -24,18 +24,23 @@ func (m *Model) Size(records int, strides Strides) (Size, error) {
 	if err != nil {
 		return Size{}, err
 	}
-	// The nanoseconds for each item were fitted to BenchmarkProve and BenchmarkScore.
+	// The nanoseconds for each item were fitted to BenchmarkProve and BenchmarkScore. An idle core takes 0.6 of them.
 	each := func(items int, nanoseconds time.Duration) time.Duration { return time.Duration(items) * nanoseconds }
+	places, tableEntries := records*p.tables(), 0
+	for _, page := range p.pages {
+		tableEntries += min(m.cells(page.table), p.pageSize)
+	}
 	points, sampled := l.messages().Points, l.chunks*l.run
 	masked := l.length() + columns*p.pageSize + l.jointCounts()
-	ofCircuit := each(m.program.Bits, 20) + each(m.coefficients, 4) + each(len(m.sides), 40)
+	ofCircuit := each(m.program.Bits, 16) + each(m.coefficients, 3) + each(len(m.sides), 120)
 
-	verify := 300*time.Microsecond + ofCircuit + each(points+p.enrolledPoints()+2*len(m.counts), 2000) +
-		each(l.chunks, 1500) + each(sampled, 60) + each(l.jointCounts(), 150) + each(l.width, 15)
-	serial := verify + 3*ofCircuit + each(l.width, 6000) + each(masked, 1000) + each(records, 100) +
-		each(sampled, each(m.words, 64*3)+each(len(m.terms), 60))
-	parallel := each(l.run, ofCircuit) + each(l.width, 4000) + each(masked, 2000) + each(points, 6000) +
-		each(records, 70+each(p.packs(), 15)) + each(len(p.pages)*min(m.cells(), p.pageSize), 1800) +
-		each(sampled, each(m.words, 64*9)+each(len(m.program.Wires), 8)+each(len(m.terms), 60)+each(len(m.sides), 5))
-	return Size{l.sampled, l.bytes(), time.Millisecond + each(records, 60), serial + parallel, serial, verify}, nil
+	verify := 250*time.Microsecond + ofCircuit + each(points+p.enrolledPoints(), 1300) +
+		each(l.chunks, 2000) + each(sampled, 30) + each(l.jointCounts(), 150) + each(l.width, 100)
+	ownCheck := verify + 600*time.Microsecond + each(l.width, 650) + each(2*len(m.counts), 1200)
+	serial := 6*time.Millisecond + ownCheck + 4*ofCircuit + each(l.width, 2400) + each(masked, 300) + each(l.length(), 250) +
+		each(places, 35) + each(l.chunks, 7000) + each(sampled, each(m.words, 100)+each(len(m.terms), 50))
+	parallel := each(l.run, ofCircuit) + each(l.width, 2200) + each(masked, 670) + each(points, 950) +
+		each(places, 50) + each(records, each(p.packs(), 5)) + each(tableEntries, 1300) +
+		each(sampled, each(m.words, 400)+each(len(m.program.Wires), 2)+each(len(m.terms), 100)+each(len(m.sides), 15))
+	return Size{l.sampled, l.bytes(), time.Millisecond + each(places, 38), serial + parallel, serial, verify}, nil
 }

@@ -20,7 +20,10 @@ const cachedValues = 4096
 
 // Cost estimates the nanoseconds that an [Evaluator] takes for one record.
 func (m *Model) Cost() int {
-	work, values := perFeature*len(m.Features)+perPiece*m.Outcomes(), len(m.Features)
+	work, values := perFeature*len(m.Features), len(m.Features)
+	for _, h := range m.Heads {
+		work += perPiece * h.Outcomes()
+	}
 	for i := range m.Layers {
 		l, perWeight := &m.Layers[i], perWeight
 		if values > cachedValues {

@@ -39,8 +39,12 @@ func (m *Model) Encode() []byte {
 			putList(w, tree.Leaves)
 		}
 	}
-	putList(w, m.Cuts)
-	w.put(m.Negative)
+	w.put(len(m.Heads))
+	for _, h := range m.Heads {
+		w.put(h.Scores)
+		putList(w, h.Cuts)
+		w.put(h.Negative)
+	}
 	return *w
 }
 
@@ -50,8 +54,7 @@ func Decode(b []byte) (*Model, error) {
 	m := &Model{
 		Features: list(r, func() Range { return Range{r.int32(), r.int32()} }),
 		Layers:   list(r, r.layer),
-		Cuts:     list(r, r.int64),
-		Negative: r.int(),
+		Heads:    list(r, r.head),
 	}
 	if !bytes.Equal(m.Encode(), b) {
 		return nil, ErrEncoding
@@ -97,6 +100,7 @@ func (r *reader) layer() Layer {
 	return Layer{Kind(r.int()), list(r, r.unit), Table{list(r, r.int64), list(r, r.int64), list(r, r.int64)}, list(r, r.tree)}
 }
 
+func (r *reader) head() Head { return Head{r.int(), list(r, r.int64), r.int()} }
 func (r *reader) unit() Unit { return Unit{list(r, r.int32), list(r, r.int64), r.int64(), r.int()} }
 func (r *reader) tree() Tree { return Tree{list(r, r.node), r.int(), r.int(), list(r, r.int32)} }
 func (r *reader) node() Node { return Node{r.int32(), r.int32()} }

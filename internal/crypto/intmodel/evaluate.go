@@ -32,7 +32,12 @@ const maxBlocks, maxBlockValues = 16, 4096
 type plan struct {
 	features, values, scores, together int // the last is the number of blocks that run at once
 	layers                             []layerPlan
-	bins                               []piece // gives the outcome, if there is one score
+	heads                              []headPlan
+}
+
+type headPlan struct {
+	scores int
+	bins   []piece // gives the outcome, if there is one score
 }
 
 type layerPlan struct {
@@ -61,12 +66,8 @@ func (m *Model) Evaluator() *Evaluator {
 	if slices.ContainsFunc(m.Layers, func(l Layer) bool { return l.Kind == Forest }) {
 		p.together = min(max(maxBlockValues/p.values, 1), maxBlocks)
 	}
-	if len(m.Cuts) > 0 {
-		bins := Table{Cuts: m.Cuts, Slopes: make([]int64, m.Outcomes())}
-		for bin := range m.Outcomes() {
-			bins.Intercepts = append(bins.Intercepts, int64(bin))
-		}
-		p.bins = bins.pieces()
+	for i := range m.Heads {
+		p.heads = append(p.heads, planHead(&m.Heads[i]))
 	}
 	return (&Evaluator{plan: p}).Clone()
 }
@@ -75,6 +76,17 @@ func (m *Model) Evaluator() *Evaluator {
 func (e *Evaluator) Clone() *Evaluator {
 	blocks := slices.Collect(slices.Chunk(make([]column, e.together*e.values), e.values))
 	return &Evaluator{plan: e.plan, blocks: blocks, scratch: make([]forestScratch, e.together)}
+}
+
+func planHead(h *Head) headPlan {
+	if h.Scores > 1 {
+		return headPlan{scores: h.Scores}
+	}
+	bins := Table{Cuts: h.Cuts, Slopes: make([]int64, h.Outcomes())}
+	for bin := range h.Outcomes() {
+		bins.Intercepts = append(bins.Intercepts, int64(bin))
+	}
+	return headPlan{1, bins.pieces()}
 }
 
 func planLayer(l *Layer) layerPlan {
@@ -109,26 +121,31 @@ func (t *Table) pieces() (pieces []piece) {
 	return pieces
 }
 
-// Outcomes sets the outcome of each record. features has the records one after another, all in range.
+// Outcomes sets each record's outcome for every head. Both lists have the records one after another, all in range.
 func (e *Evaluator) Outcomes(features []int32, outcomes []uint16) {
-	e.run(features[:len(outcomes)*e.features], func(first int, values []column) {
+	heads := len(e.heads)
+	records := len(outcomes) / heads
+	e.run(features[:records*e.features], func(first int, values []column) {
 		scores := values[e.values-e.scores:]
-		if e.bins != nil {
-			lookUp(&scores[0], e.bins)
-		} else {
-			rank(scores)
-		}
-		for i := range min(len(outcomes)-first, walk.Block) {
-			outcomes[first+i] = uint16(int64(scores[0][i]))
+		for h, head := range e.heads {
+			if head.bins != nil {
+				lookUp(&scores[0], head.bins)
+			} else {
+				rank(scores[:head.scores])
+			}
+			for i := range min(records-first, walk.Block) {
+				outcomes[(first+i)*heads+h] = uint16(int64(scores[0][i]))
+			}
+			scores = scores[head.scores:]
 		}
 	})
 }
 
-// Outcome returns the outcome of one record. It takes as long as a block of them.
+// Outcome returns the first head's outcome for one record. It takes as long as a block of them.
 func (e *Evaluator) Outcome(features []int32) int {
-	var outcome [1]uint16
-	e.Outcomes(features, outcome[:])
-	return int(outcome[0])
+	outcomes := make([]uint16, len(e.heads))
+	e.Outcomes(features, outcomes)
+	return int(outcomes[0])
 }
 
 // Values calls f with the model's whole list of values for each record in turn. f must not keep the list.

@@ -18,18 +18,18 @@ type failer interface{ Fatalf(string, ...any) }
 func compare(t failer, m *intmodel.Model, features []int32) {
 	bounds, _ := m.Bounds()
 	intmodel.EachKernel(func(kernel string) {
-		e, outcomes := m.Evaluator(), make([]uint16, len(features)/len(m.Features))
+		e, outcomes := m.Evaluator(), make([]uint16, len(features)/len(m.Features)*len(m.Heads))
 		e.Clone().Outcomes(features, outcomes)
 		var values [][]int64
 		e.Values(features, func(_ int, list []int64) { values = append(values, slices.Clone(list)) })
-		for i, outcome := range outcomes {
+		for i, outcome := range slices.Collect(slices.Chunk(outcomes, len(m.Heads))) {
 			record := features[i*len(m.Features):][:len(m.Features)]
 			for v, want := range intmodeltest.Values(m, record) {
 				if values[i][v] != want || want < bounds.Values[v].Min || want > bounds.Values[v].Max {
 					t.Fatalf("%s: value %d of %v is %d, and should be %d, within %v", kernel, v, record, values[i][v], want, bounds.Values[v])
 				}
 			}
-			if want := intmodeltest.Outcome(m, record); int(outcome) != want {
+			if want := intmodeltest.Outcomes(m, record); !slices.Equal(outcome, want) {
 				t.Fatalf("%s: the outcome of %v is %d, and should be %d", kernel, record, outcome, want)
 			}
 		}

@@ -11,7 +11,7 @@ import (
 var ranges = []Range{{-10, 10}, {0, 100}}
 
 func logistic() *Model {
-	return &Model{Features: ranges, Layers: []Layer{{Units: []Unit{{[]int32{0, 1}, []int64{3, -1}, 5, 0}}}}, Cuts: []int64{-4, 0, 4}, Negative: 2}
+	return &Model{Features: ranges, Layers: []Layer{{Units: []Unit{{[]int32{0, 1}, []int64{3, -1}, 5, 0}}}}, Heads: []Head{{1, []int64{-4, 0, 4}, 2}}}
 }
 
 func copyOf(input int32, bias int64, shift int) Unit {
@@ -19,14 +19,14 @@ func copyOf(input int32, bias int64, shift int) Unit {
 }
 
 func network() *Model {
-	return &Model{Features: ranges, Layers: []Layer{
+	return &Model{Features: ranges, Heads: []Head{{Scores: 3}}, Layers: []Layer{
 		{Kind: ReLU, Units: []Unit{copyOf(0, 0, 2), copyOf(1, -8, 2)}},
 		{Units: []Unit{{Bias: 1}, copyOf(2, 0, 0), copyOf(3, 0, 0)}},
 	}}
 }
 
 func trees() *Model {
-	return &Model{Features: ranges, Cuts: []int64{0}, Negative: 1, Layers: []Layer{
+	return &Model{Features: ranges, Heads: []Head{{1, []int64{0}, 1}}, Layers: []Layer{
 		{Kind: Forest, Units: []Unit{{Bias: -1}}, Trees: []Tree{
 			{Nodes: []Node{{0, 2}, {1, 50}, Leaf, Leaf, Leaf}, Width: 1, Leaves: []int32{-3, 2, 1}},
 			{Nodes: []Node{Leaf}, Width: 1, Leaves: []int32{0}},
@@ -37,7 +37,7 @@ func trees() *Model {
 
 // curve scores |⌊x₀/2⌋|, held to at most 3, and 1 if x₁ is above 7.
 func curve() *Model {
-	return &Model{Features: ranges, Layers: []Layer{
+	return &Model{Features: ranges, Heads: []Head{{Scores: 2}}, Layers: []Layer{
 		{Kind: Lookup, Units: []Unit{copyOf(0, 0, 1)}, Table: Table{[]int64{-3, 0, 3}, []int64{0, -1, 1, 0}, []int64{3, 0, 0, 3}}},
 		{Kind: Step, Units: []Unit{copyOf(1, -7, 0)}},
 		{Units: []Unit{copyOf(2, 0, 0), copyOf(3, 0, 0)}},
@@ -69,8 +69,8 @@ func TestOutcomesAtTheEdges(t *testing.T) {
 		if err := c.model.Validate(); err != nil {
 			t.Fatal(err)
 		}
-		if got := c.model.Evaluator().Outcome(c.features); got != c.outcome || c.model.Class(got) != c.class {
-			t.Errorf("%s: outcome %d of class %d", c.name, got, c.model.Class(got))
+		if got := c.model.Evaluator().Outcome(c.features); got != c.outcome || c.model.Heads[0].Class(got) != c.class {
+			t.Errorf("%s: outcome %d of class %d", c.name, got, c.model.Heads[0].Class(got))
 		}
 	}
 }
@@ -107,12 +107,15 @@ func TestBadModelsAreRefused(t *testing.T) {
 		"a sum that is large":      {logistic(), func(m *Model) { unit(m).Weights[1] = MaxValue / 50 }},
 		"a sum that wraps":         {logistic(), func(m *Model) { unit(m).Weights[1] = 1 << 62 }},
 		"a large partial sum":      {logistic(), func(m *Model) { unit(m).Weights[1], unit(m).Bias = MaxValue/150, -MaxValue/2 }},
-		"no bin for class 1":       {logistic(), func(m *Model) { m.Negative = 4 }},
-		"cuts out of order":        {logistic(), func(m *Model) { m.Cuts[0] = 1 }},
-		"a large cut":              {logistic(), func(m *Model) { m.Cuts[0] = math.MinInt64 }},
+		"no bin for class 1":       {logistic(), func(m *Model) { m.Heads[0].Negative = 4 }},
+		"cuts out of order":        {logistic(), func(m *Model) { m.Heads[0].Cuts[0] = 1 }},
+		"a large cut":              {logistic(), func(m *Model) { m.Heads[0].Cuts[0] = math.MinInt64 }},
+		"no heads":                 {logistic(), func(m *Model) { m.Heads = nil }},
+		"a head too many":          {logistic(), func(m *Model) { m.Heads = append(m.Heads, m.Heads[0]) }},
+		"a score with no head":     {network(), func(m *Model) { m.Heads[0].Scores = 2 }},
 		"a needless shift":         {logistic(), func(m *Model) { unit(m).Shift = 1 }},
 		"a negative shift":         {network(), func(m *Model) { unit(m).Shift = -1 }},
-		"cuts on classes":          {network(), func(m *Model) { m.Cuts = []int64{0} }},
+		"cuts on classes":          {network(), func(m *Model) { m.Heads[0].Cuts = []int64{0} }},
 		"a large hidden sum":       {network(), func(m *Model) { unit(m).Bias = MaxValue }},
 		"an input from its layer":  {network(), func(m *Model) { m.Layers[0].Units[1].Inputs[0] = 2 }},
 		"an unknown kind":          {network(), func(m *Model) { m.Layers[0].Kind = Forest + 1 }},
@@ -159,8 +162,8 @@ func FuzzDecode(f *testing.F) {
 		for i, r := range m.Features {
 			features[i] = r.Max
 		}
-		if outcome := m.Evaluator().Outcome(features); outcome >= m.Outcomes() {
-			t.Fatalf("outcome %d of %d", outcome, m.Outcomes())
+		if outcome := m.Evaluator().Outcome(features); outcome >= m.Heads[0].Outcomes() {
+			t.Fatalf("outcome %d of %d", outcome, m.Heads[0].Outcomes())
 		}
 	})
 }

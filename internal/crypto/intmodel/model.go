@@ -3,7 +3,7 @@
 //
 // A model works on a list of values, which starts as a record's integer features.
 // Each layer reads values that are already on the list, and appends its own. The last
-// layer's values are the scores, which decide the outcome. A convolution, an average,
+// layer's values are the scores, which decide the outcomes. A convolution, an average,
 // a scaler and batch normalisation are all weighted sums; max(a, b) is b + ReLU(a − b);
 // and a category, or the mark of a missing value, is a feature like any other.
 //
@@ -12,7 +12,7 @@
 // [Decode], before any other method.
 //
 // A proof's cost follows the bits that those numbers can take, so use no more
-// precision than a model needs. docs/protocol.md has the same definitions.
+// precision than a model needs. docs/reference/protocol.md has the same definitions.
 package intmodel
 
 import "github.com/tallyboard/tallyboard/internal/crypto/intmodel/walk"
@@ -25,7 +25,8 @@ const (
 	MaxShift    = 52
 	MaxFeatures = 4096
 	MaxValues   = 1 << 16 // on the list, with the features
-	MaxOutcomes = 128
+	MaxHeads    = 32
+	MaxOutcomes = 128 // of one head
 	MaxPieces   = 256 // of a table
 
 	// MaxTreeValue bounds the size of what a tree tests, and of the sums of a forest's leaves.
@@ -38,21 +39,25 @@ const (
 // Range holds the least and the greatest value of a feature.
 type Range struct{ Min, Max int32 }
 
-// Model maps a record's features to an outcome.
+// Model maps a record's features to an outcome for each of its heads.
 type Model struct {
 	// Features are the challenge's ranges, which every enrolled record is within.
 	Features []Range
 	// The last of the layers is Linear, and has no shifts.
 	Layers []Layer
+	// Heads share out the scores, in order.
+	Heads []Head
+}
 
-	// Cuts is empty if there are several scores. The outcome is then the class
+// Head turns some of a model's scores into an outcome.
+type Head struct {
+	// Scores is how many it takes. If there are several, the outcome is the class
 	// with the highest score, and the first such class if there is a tie.
-	//
-	// A model of two classes has one score, and cuts of which none is less than the one
-	// before. The outcome is the number of cuts that the score is strictly above, which is
-	// its bin in the histogram of risk. With no histogram, there is one cut.
+	Scores int
+	// A head with one score has cuts, of which none is less than the one before. The outcome is the number of
+	// cuts that the score is strictly above, which is its bin. Two classes with no histogram have one cut.
 	Cuts []int64
-	// Negative is the number of bins, from the lowest up, that predict class 0.
+	// Negative is the number of bins, from the lowest up, that predict class 0. It is 0 if the bins predict no class.
 	Negative int
 }
 
@@ -117,18 +122,15 @@ var Leaf = Node{Input: -1}
 // Scores returns the units of the last layer.
 func (m *Model) Scores() []Unit { return m.Layers[len(m.Layers)-1].Units }
 
-// Classes returns the number of classes.
-func (m *Model) Classes() int { return max(len(m.Scores()), 2) }
-
 // Outcomes returns the number of outcomes: bins for one score, else classes.
-func (m *Model) Outcomes() int { return max(len(m.Scores()), len(m.Cuts)+1) }
+func (h *Head) Outcomes() int { return max(h.Scores, len(h.Cuts)+1) }
 
 // Class returns the class that an outcome predicts.
-func (m *Model) Class(outcome int) int {
-	if len(m.Cuts) == 0 {
+func (h *Head) Class(outcome int) int {
+	if len(h.Cuts) == 0 {
 		return outcome
 	}
-	return int(above(int64(outcome)+1, int64(m.Negative)))
+	return int(above(int64(outcome)+1, int64(h.Negative)))
 }
 
 // Passed returns the number of cuts that t is strictly above. It has no branch that depends on t.

@@ -57,15 +57,25 @@ func (m *Model) checkScores() error {
 	if len(m.Layers) == 0 || m.Layers[len(m.Layers)-1].Kind != Linear || slices.ContainsFunc(m.Scores(), isShifted) {
 		return errors.New("the last layer must be linear, and have no shifts")
 	}
-	switch scores := len(m.Scores()); {
-	case m.Outcomes() < 2 || m.Outcomes() > MaxOutcomes:
-		return fmt.Errorf("an integer model has 2 to %d outcomes", MaxOutcomes)
-	case scores > 1 && (len(m.Cuts) > 0 || m.Negative != 0):
-		return errors.New("only a model with one score has cuts")
-	case scores == 1 && (m.Negative < 1 || m.Negative > len(m.Cuts)):
-		return errors.New("the class must change at one of the cuts")
-	case !slices.IsSorted(m.Cuts) || !fit(m.Cuts...):
-		return errors.New("the cuts must be in order, and below 2^53")
+	if len(m.Heads) < 1 || len(m.Heads) > MaxHeads {
+		return fmt.Errorf("an integer model has 1 to %d heads", MaxHeads)
+	}
+	scores := 0
+	for _, h := range m.Heads {
+		switch {
+		case h.Scores < 1 || h.Outcomes() < 2 || h.Outcomes() > MaxOutcomes:
+			return fmt.Errorf("a head has at least one score, and 2 to %d outcomes", MaxOutcomes)
+		case h.Scores > 1 && (len(h.Cuts) > 0 || h.Negative != 0):
+			return errors.New("only a head with one score has cuts")
+		case h.Negative < 0 || h.Negative > len(h.Cuts):
+			return errors.New("the class must change at one of the cuts")
+		case !slices.IsSorted(h.Cuts) || !fit(h.Cuts...):
+			return errors.New("the cuts must be in order, and below 2^53")
+		}
+		scores += h.Scores
+	}
+	if scores != len(m.Scores()) {
+		return fmt.Errorf("the heads take %d scores, and the last layer gives %d", scores, len(m.Scores()))
 	}
 	return nil
 }

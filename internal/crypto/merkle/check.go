@@ -15,13 +15,21 @@ import (
 func (t *Tree) Check(root Hash, values iter.Seq2[[]byte, []byte], rest func() error) error {
 	var difference Hash
 	toggle := func(s subtree) {
-		hash := s.hash()
-		subtle.XORBytes(difference[:], difference[:], hash[:])
+		if s.kind == leaf {
+			hash := s.hash()
+			subtle.XORBytes(difference[:], difference[:], hash[:])
+		}
 	}
 	top, err := t.root()
-	if err == nil {
-		err = t.eachLeaf(top, position{}, toggle, rest)
+	if err != nil {
+		return err
 	}
+	toggle(top)
+	err = t.eachNode(top, position{}, func(children [2]subtree) error {
+		toggle(children[0])
+		toggle(children[1])
+		return rest()
+	})
 	if err != nil {
 		return err
 	}
@@ -35,23 +43,4 @@ func (t *Tree) Check(root Hash, values iter.Seq2[[]byte, []byte], rest func() er
 		return fmt.Errorf("%w: its records are not those under its root", ErrDamaged)
 	}
 	return nil
-}
-
-func (t *Tree) eachLeaf(s subtree, at position, visit func(subtree), rest func() error) error {
-	if s.kind != inner {
-		if s.kind == leaf {
-			visit(s)
-		}
-		return nil
-	}
-	children, err := t.children(s, at)
-	if err != nil {
-		return err
-	}
-	for side, child := range children {
-		if err := t.eachLeaf(child, at.child(side), visit, rest); err != nil {
-			return err
-		}
-	}
-	return rest()
 }

@@ -72,6 +72,9 @@ func (s subtree) append(b []byte) []byte {
 	return b
 }
 
+// encodeNode returns what the store holds for an inner node.
+func encodeNode(children [2]subtree) []byte { return children[1].append(children[0].append(nil)) }
+
 // A position names a node by the bits that lead to it. Later bits of prefix are 0.
 type position struct {
 	prefix Hash

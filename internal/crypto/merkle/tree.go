@@ -12,7 +12,7 @@
 // keys that it read to [Tree.Prove]. The client calls [Verify] with a root that
 // it trusts, and runs the same query on the [Partial] that it gets back.
 //
-// docs/protocol.md gives the hashes and the encoding of proofs.
+// docs/reference/protocol.md gives the hashes and the encoding of proofs.
 package merkle
 
 import (
@@ -118,7 +118,7 @@ func (u *updater) update(old subtree, at position, changes []entry) (subtree, er
 	switch {
 	case updated == old:
 	case updated.kind == inner:
-		u.writes = append(u.writes, Write{at.storeKey(), children[1].append(children[0].append(nil))})
+		u.writes = append(u.writes, Write{at.storeKey(), encodeNode(children)})
 	case old.kind == inner:
 		u.writes = append(u.writes, Write{Key: at.storeKey()})
 	}

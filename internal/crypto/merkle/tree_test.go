@@ -12,7 +12,7 @@ import (
 	"pgregory.net/rapid"
 )
 
-// naiveRoot follows docs/protocol.md, and shares no code with the tree.
+// naiveRoot follows docs/reference/protocol.md, and shares no code with the tree.
 func naiveRoot(state map[string][]byte, depth int) Hash {
 	var halves = [2]map[string][]byte{{}, {}}
 	for key, value := range state {

@@ -3,6 +3,7 @@
 package parallel
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -50,4 +51,37 @@ func (c Pool) Split(n, grain int, work func(from, to int)) error {
 // Each is Split with blocks of one.
 func (c Pool) Each(n int, work func(i int)) error {
 	return c.Split(n, 1, func(i, _ int) { work(i) })
+}
+
+// InTurn is Split for work whose second step must take the blocks in order. While one block is
+// being used, other workers prepare the next. Each worker has a state of its own, which starts
+// as the zero value. Once use has failed it is not called again.
+func InTurn[State any](c Pool, n, grain int, prepare func(s *State, from, to int), use func(s *State, from, to int) error) error {
+	var (
+		mu      sync.Mutex
+		changed = sync.NewCond(&mu)
+		next    int // the block whose turn it is
+		failure error
+		free    = make(chan *State, c.workers)
+	)
+	for range c.workers {
+		free <- new(State)
+	}
+	// Split hands out the blocks in order and finishes each that it has begun, so every turn comes.
+	err := c.Split(n, grain, func(from, to int) {
+		s := <-free
+		defer func() { free <- s }()
+		prepare(s, from, to)
+		mu.Lock()
+		defer mu.Unlock()
+		for next != from {
+			changed.Wait()
+		}
+		if failure == nil {
+			failure = use(s, from, to)
+		}
+		next = to
+		changed.Broadcast()
+	})
+	return cmp.Or(failure, err)
 }

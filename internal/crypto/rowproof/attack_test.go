@@ -11,10 +11,12 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 )
 
-// Each test carries out one attack of docs/protocol.md, "Ways to get it wrong":
+// Each test carries out one attack of docs/reference/protocol.md, "Ways to get it wrong":
 // first against a careless verifier or prover, where it must work, then against ours.
 
-func (f *forger) item(report []byte) Item { return Item{f.key, f.statement, report} }
+func (f *forger) item(report []byte) Item {
+	return Item{Key: f.key, Statement: f.statement, Report: report}
+}
 
 func expect(t *testing.T, item Item, want error) {
 	t.Helper()
@@ -150,10 +152,10 @@ func TestAttackContextWithoutTheProver(t *testing.T) {
 	victim, w := sample()
 	copier := *victim
 	victim.Context, copier.Context = []byte("tally 1"), []byte("tally 1")
-	expect(t, Item{testKey, &copier, prove(t, testKey, victim, w)}, nil)
+	expect(t, Item{Key: testKey, Statement: &copier, Report: prove(t, testKey, victim, w)}, nil)
 
 	victim.Context, copier.Context = []byte("hospital 7, tally 1"), []byte("hospital 8, tally 1")
-	expect(t, Item{testKey, &copier, prove(t, testKey, victim, w)}, ErrCommitments)
+	expect(t, Item{Key: testKey, Statement: &copier, Report: prove(t, testKey, victim, w)}, ErrCommitments)
 }
 
 // The other two equations never look at A_j, and adding G to it takes the secret
@@ -230,7 +232,7 @@ func TestAttackAnchorsFromTheProver(t *testing.T) {
 	f, ledger := forgeAnchors()
 	report := f.report()
 	expectCarelessPass(t, must(newEquations(f.item(report))), scalar(99))
-	expect(t, Item{testKey, ledger, report}, ErrCommitments)
+	expect(t, Item{Key: testKey, Statement: ledger, Report: report}, ErrCommitments)
 }
 
 // forgeCopy puts a victim's ciphertext in a report, so that a decrypted sum would
@@ -296,7 +298,9 @@ func TestAttackWeakMask(t *testing.T) {
 	s, w := sample()
 	w.Seed = &[32]byte{1} // as after a rollback: the same inputs again
 	_, secret := newLayout(s.Bounds).spread(w.Counts)
-	observe := func(report []byte) *equations { return must(newEquations(Item{testKey, s, report})) }
+	observe := func(report []byte) *equations {
+		return must(newEquations(Item{Key: testKey, Statement: s, Report: report}))
+	}
 	short := func(report []byte) []bitVector { e := observe(report); return recoverBits(e.f, e.u) }
 	reused := func(first, second []byte) []bitVector {
 		a, b := observe(first), observe(second)

@@ -2,6 +2,7 @@ package rowproof
 
 import (
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 	"github.com/tallyboard/tallyboard/internal/crypto/transcript"
 )
 
@@ -79,16 +80,17 @@ func (c *challenges) evaluateAt(x *group.Scalar) error {
 		}
 		c.u[i] = difference
 	}
-	group.InvertScalars(c.u)
+	scalars.VarTimeInvert(c.u)
 
 	s := c.statement
 	c.w = make([]group.Scalar, len(s.Bounds)+len(s.Anchors))
+	byRow, bySlot := make([]group.Scalar, len(s.Bounds)), make([]group.Scalar, len(s.Bounds))
 	for j, at := range c.layout.places {
-		c.w[j].Multiply(&c.u[at.row], &c.e[at.slot])
+		byRow[j], bySlot[j] = c.u[at.row], c.e[at.slot]
 	}
+	scalars.AddTimes(c.w, byRow, bySlot)
 	for l, constraint := range s.Constraints {
-		var xGamma group.Scalar
-		xGamma.Multiply(x, &c.gamma[l])
+		xGamma := *scalars.Product(x, &c.gamma[l])
 		group.AddMultiple(&c.total, constraint.Total, &xGamma)
 		for _, term := range constraint.Terms {
 			group.AddMultiple(&c.w[s.position(term)], term.Coefficient, &xGamma)

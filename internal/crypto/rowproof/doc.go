@@ -3,7 +3,7 @@
 // constraints hold. The result is a report: the ciphertexts, then the proof.
 //
 // The proof arranges known parts in a way that has not been peer reviewed.
-// docs/protocol.md gives the equations, in the symbols that this code uses, and
+// docs/reference/protocol.md gives the equations, in the symbols that this code uses, and
 // the arguments for soundness and hiding.
 //
 // A prover builds a Statement and calls Prove. A verifier builds the same

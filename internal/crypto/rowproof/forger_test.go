@@ -4,10 +4,11 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 	"github.com/tallyboard/tallyboard/internal/crypto/transcript"
 )
 
-// forger is the prover's naive twin. It follows docs/protocol.md term by term,
+// forger is the prover's naive twin. It follows docs/reference/protocol.md term by term,
 // checks nothing, and takes any scalar for a count or a bit, so it also serves to
 // cheat. Its randomness is fixed, so that the vectors can be made again.
 type forger struct {
@@ -94,7 +95,7 @@ func (f *forger) report() []byte {
 		ciphertexts = append(ciphertexts, f.encrypt(f.m[j], f.r[j])...)
 	}
 	f.b[0] = f.s
-	generators := append(columnGenerators(len(f.s)), *pointJ, *pointH)
+	generators := append(generators.Points(len(f.s)), *pointJ, *pointH)
 	for i, row := range f.b {
 		commitments = new(group.Point).VarTimeMultiScalarMult(append(slices.Clip(row), f.p[i], f.beta[i]), generators).AppendTo(commitments)
 	}
@@ -115,7 +116,7 @@ func (f *forger) report() []byte {
 			response[c] = plus(response[c], times(f.c.u[i], row[c]))
 		}
 	}
-	last := appendScalars(nil, append(response, *innerProduct(f.c.u, f.beta), plus(f.rStar, *innerProduct(f.c.w, f.r)))...)
+	last := appendScalars(nil, append(response, *scalars.Dot(f.c.u, f.beta), plus(f.rStar, *scalars.Dot(f.c.w, f.r)))...)
 	f.rewrite("response", last)
 	return slices.Concat(ciphertexts, commitments, mask, q, last)
 }

@@ -88,7 +88,7 @@ func TestShapes(t *testing.T) {
 			for j := range w.Counts {
 				w.Counts[j] /= uint64(j%7 + 1)
 			}
-			expect(t, Item{testKey, s, prove(t, testKey, s, w)}, nil)
+			expect(t, Item{Key: testKey, Statement: s, Report: prove(t, testKey, s, w)}, nil)
 		})
 	}
 }

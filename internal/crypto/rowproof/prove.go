@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 )
 
 // Witness is what the prover knows.
@@ -93,32 +94,23 @@ type prover struct {
 
 func newProver(l *layout, counts []uint64) *prover {
 	p := &prover{
-		s:     randomScalars(l.columns),
-		p:     randomScalars(l.rows + 1),
-		beta:  randomScalars(l.rows + 1),
+		s:     scalars.Random(l.columns),
+		p:     scalars.Random(l.rows + 1),
+		beta:  scalars.Random(l.rows + 1),
 		rStar: *group.RandomScalar(),
 	}
 	p.b, p.byColumn = l.spread(counts)
 	return p
 }
 
-func randomScalars(n int) []group.Scalar {
-	scalars := make([]group.Scalar, n)
-	for k := range scalars {
-		scalars[k] = *group.RandomScalar()
-	}
-	return scalars
-}
-
 // commit returns C_0 = ⟨s, g⟩ + p_0 J + β_0 H and C_i = ⟨b_i, g⟩ + p_i J + β_i H.
 func (p *prover) commit() []byte {
-	g := columnGenerators(len(p.s))
-	basis := group.NewBasis(g)
-	c := make([]group.Point, len(p.b))
-	c[0].MultiScalarMult(p.s, g)
-	for i := 1; i < len(c); i++ {
-		c[i].SubsetSum(p.b[i], basis)
+	rows := make([][]uint64, len(p.b))
+	for i := range rows {
+		rows[i] = p.b[i]
 	}
+	c := group.SubsetSums(rows, generators.Basis(len(p.s)))
+	c[0].MultiScalarMult(p.s, generators.Points(len(p.s)))
 	group.AddTableMults(c, p.p, tableJ())
 	group.AddTableMults(c, p.beta, tableH())
 	return group.AppendPoints(nil, c)
@@ -163,7 +155,7 @@ func reciprocals(n int) []group.Scalar {
 	for k := 1; k < n; k++ {
 		r[k].Add(&r[k-1], one)
 	}
-	group.InvertScalars(r[1:])
+	scalars.VarTimeInvert(r[1:])
 	return r
 }
 
@@ -176,17 +168,9 @@ func (p *prover) respond(c *challenges, openings []Opening) []byte {
 	}
 	rho := p.rStar
 	for j := range openings {
-		rho.MultiplyAdd(&c.w[j], &openings[j].Randomness, &rho)
+		scalars.AddProduct(&rho, &c.w[j], &openings[j].Randomness)
 	}
-	return appendScalars(appendScalars(nil, f...), *innerProduct(c.u, p.beta), rho)
-}
-
-func innerProduct(a, b []group.Scalar) *group.Scalar {
-	sum := new(group.Scalar)
-	for k := range a {
-		sum.MultiplyAdd(&a[k], &b[k], sum)
-	}
-	return sum
+	return appendScalars(appendScalars(nil, f...), *scalars.Dot(c.u, p.beta), rho)
 }
 
 func appendScalars(b []byte, scalars ...group.Scalar) []byte {

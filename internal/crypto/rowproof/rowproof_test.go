@@ -197,7 +197,7 @@ func BenchmarkVerifyBatch(b *testing.B) {
 	s, w := realReport(50_037)
 	items := make([]Item, 40)
 	for i := range items {
-		items[i] = Item{testKey, s, prove(b, testKey, s, w)}
+		items[i] = Item{Key: testKey, Statement: s, Report: prove(b, testKey, s, w)}
 	}
 	for _, c := range []struct {
 		name      string

@@ -59,7 +59,7 @@ func statementVectors() (vectors []vector) {
 	add := func(name, result, hunts string, change func(*Statement)) {
 		s, _ := sample()
 		change(s)
-		vectors = append(vectors, newVector(name, result, hunts, Item{testKey, s, report}))
+		vectors = append(vectors, newVector(name, result, hunts, Item{Key: testKey, Statement: s, Report: report}))
 	}
 	add("no ciphertexts", "statement", "an empty layout", func(s *Statement) { *s = Statement{Bounds: []uint64{}} })
 	add("bound 0", "statement", "a slot with no columns", func(s *Statement) { s.Bounds[0] = 0 })
@@ -87,7 +87,7 @@ func statementVectors() (vectors []vector) {
 
 	f.key = &Key{encoded: make([]byte, group.PointSize)}
 	return append(vectors,
-		newVector("another key", "commitments", unhashed, Item{otherKey, f.statement, report}),
+		newVector("another key", "commitments", unhashed, Item{Key: otherKey, Statement: f.statement, Report: report}),
 		newVector("identity key", "statement", "a key that hides nothing", f.item(f.report())))
 }
 
@@ -210,7 +210,7 @@ func attackVectors() []vector {
 		newVector("colluder's accomplice", "randomness", "the same, in a batch with the vector before", colluders[1]),
 		newVector("eight columns for bound 5", "length", "taking the layout from the report", wide.item(wide.report())),
 		newVector("a victim's ciphertext", "randomness", "not proving knowledge of r", copier.item(copier.report())),
-		newVector("the prover's own anchors", "commitments", "taking anchors from the prover", Item{testKey, ledger, smuggler.report()}),
+		newVector("the prover's own anchors", "commitments", "taking anchors from the prover", Item{Key: testKey, Statement: ledger, Report: smuggler.report()}),
 		newVector("error moved from J to H", "commitments", "one generator for J and H", forgeWithEqualGenerators()),
 	}
 	for _, part := range hashedParts {

@@ -16,7 +16,7 @@ var update = flag.Bool("update", false, "rewrite testdata/vectors.json")
 
 const vectorPath = "testdata/vectors.json"
 
-// docs/protocol.md describes this format.
+// docs/reference/protocol.md describes this format.
 type vector struct {
 	Name        string             `json:"name"`
 	Hunts       string             `json:"hunts"`
@@ -103,7 +103,7 @@ func (v vector) item() (Item, error) {
 		s.Anchors = append(s.Anchors, Anchor{[group.CiphertextSize]byte(a.Ciphertext), a.Bound})
 	}
 	key, err := NewKey(&pk)
-	return Item{key, s, v.Report}, err
+	return Item{Key: key, Statement: s, Report: v.Report}, err
 }
 
 func readVectors() []vector {

@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 )
 
 // verifyPlainly is the batch's naive twin: three equations, and no weights.
@@ -26,7 +27,7 @@ func verifyPlainly(item Item) error {
 		a, b = append(a, c.A), append(b, c.B)
 	}
 	switch {
-	case !sum(e.u, e.commitments).Equal(sum(append(slices.Clip(e.f), e.p, e.beta), append(columnGenerators(len(e.f)), *pointJ, *pointH))):
+	case !sum(e.u, e.commitments).Equal(sum(append(slices.Clip(e.f), e.p, e.beta), append(generators.Points(len(e.f)), *pointJ, *pointH))):
 		return ErrCommitments
 	case !sum(w, a).Equal(new(group.Point).ScalarBaseMult(&e.rho)):
 		return ErrRandomness
@@ -49,7 +50,7 @@ func TestBatchGivesEachReportItsOwnVerdict(t *testing.T) {
 		key := []*Key{testKey, otherKey}[seed%2]
 		pool = append(pool, rapid.Custom(func(t *rapid.T) Item {
 			s, w := drawTrue(t, key)
-			return Item{key, s, prove(t, key, s, w)}
+			return Item{Key: key, Statement: s, Report: prove(t, key, s, w)}
 		}).Example(seed))
 	}
 	want := make([]error, len(pool))
@@ -135,4 +136,58 @@ func FuzzStatement(f *testing.F) {
 			t.Fatalf("Prove says %v, and Verify %v", proveErr, err)
 		}
 	})
+}
+
+func TestAFurtherClaimIsCheckedWithTheReport(t *testing.T) {
+	s, w := realReport(1000)
+	report, openings, err := Prove(testKey, s, w)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// claim returns an item whose claim is about the first three ciphertexts, and true until it is changed.
+	claim := func(change func(item *Item)) Item {
+		c := &group.Combination{Mask: new(group.Ciphertext), Weights: scalars.Random(3)}
+		for j := range c.Weights {
+			scalars.AddProduct(&c.Value, &c.Weights[j], group.ScalarFromUint64(openings[j].Count))
+			scalars.AddProduct(&c.Randomness, &c.Weights[j], &openings[j].Randomness)
+		}
+		item := Item{Key: testKey, Statement: s, Report: slices.Clone(report), Also: c}
+		change(&item)
+		return item
+	}
+	raise := func(x *group.Scalar, by int64) { x.Add(x, group.ScalarFromInt64(by)) }
+	cases := []struct {
+		want   error
+		change func(item *Item)
+	}{
+		{nil, func(*Item) {}},
+		// These two would cancel if they shared a weight.
+		{ErrAlso, func(item *Item) { raise(&item.Also.Value, 1) }},
+		{ErrAlso, func(item *Item) { raise(&item.Also.Value, -1) }},
+		{ErrAlso, func(item *Item) { item.Also.Mask.A = *pointG }},
+		// So would the two halves of this one,
+		{ErrAlso, func(item *Item) { item.Also.Mask.A, item.Also.Mask.B = *pointG, *new(group.Point).Neg(pointG) }},
+		// and the claim's error and that of the report's own proof.
+		{ErrRandomness, func(item *Item) {
+			rho := item.Report[len(report)-group.ScalarSize:]
+			raised := must(group.DecodeScalar(rho))
+			raise(raised, 1)
+			copy(rho, raised.Bytes())
+			raise(&item.Also.Randomness, -1)
+		}},
+		{ErrStatement, func(item *Item) { item.Also.Weights = make([]group.Scalar, len(s.Bounds)+1) }},
+	}
+	var items []Item
+	for _, c := range cases {
+		items = append(items, claim(c.change))
+	}
+	for i, v := range VerifyBatch(items) {
+		alone := VerifyBatch(items[i : i+1])[0]
+		if want := cases[i].want; !errors.Is(v.Err, want) || !errors.Is(alone.Err, want) || (v.Ciphertexts != nil) != (want == nil) {
+			t.Errorf("case %d gives %v in a batch and %v alone, and should give %v", i, v.Err, alone.Err, want)
+		}
+	}
+	if v := VerifyBatch(items[1:3]); v[0].Err == nil || v[1].Err == nil {
+		t.Error("two false claims cancelled")
+	}
 }

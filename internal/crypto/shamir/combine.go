@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 )
 
 // A Combiner takes one fixed linear combination of scalars or of points.
@@ -85,11 +86,13 @@ func Lagrange(members []uint32) []group.Scalar {
 		all.Multiply(all, &weights[i])
 		for k, other := range members {
 			if k != i {
-				weights[i].Multiply(&weights[i], group.ScalarFromInt64(abscissa(other)-abscissa(own)))
+				var product scalars.Sum
+				product.Add(&weights[i], abscissa(other)-abscissa(own))
+				weights[i] = product.Value()
 			}
 		}
 	}
-	group.InvertScalars(weights)
+	scalars.VarTimeInvert(weights)
 	for i := range weights {
 		weights[i].Multiply(&weights[i], all)
 	}

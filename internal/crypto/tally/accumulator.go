@@ -8,20 +8,27 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 )
 
-// An Accumulator is a running total of checked reports. It is about the size of one
-// report however many it holds, so a member can keep one for each of thousands
-// of pending tallies. It is for one goroutine, and an error leaves it unchanged.
+// An Accumulator is a running total of checked reports. Without noise it is about the size of one
+// report however many it holds, so a member can keep one for each of thousands of pending tallies.
+// With noise it also keeps 64 bytes for each count of each report, since every hospital gets signs
+// of its own. It is for one goroutine, and an error leaves it unchanged.
 type Accumulator struct {
 	key    *Key
 	a, b   []group.Point
 	bounds []uint64
-	noisy  bool                                    // as in each of its reports
-	held   map[[sha256.Size]byte][sha256.Size]byte // each report's hash, by its context
+	noisy  bool                       // as in each of its reports
+	held   map[[sha256.Size]byte]held // by context
+}
+
+// held is what an accumulator remembers of one report.
+type held struct {
+	hash  [sha256.Size]byte
+	noise *noise
 }
 
 // NewAccumulator returns an empty accumulator for reports checked under k.
 func (k *Key) NewAccumulator() *Accumulator {
-	return &Accumulator{key: k, held: map[[sha256.Size]byte][sha256.Size]byte{}}
+	return &Accumulator{key: k, held: map[[sha256.Size]byte]held{}}
 }
 
 // Add puts a report on the accumulator.
@@ -33,7 +40,7 @@ func (p *Accumulator) Add(report *Report) error {
 		return errors.New("the report was checked under another key")
 	case p.bounds != nil && len(report.bounds) != len(p.bounds):
 		return fmt.Errorf("the report has %d counts to decrypt, and the others have %d", len(report.bounds), len(p.bounds))
-	case p.bounds != nil && report.noisy != p.noisy:
+	case p.bounds != nil && (report.noise != nil) != p.noisy:
 		return errors.New("reports with and without noise cannot be summed together")
 	}
 	if _, twice := p.held[report.context]; twice {
@@ -42,9 +49,9 @@ func (p *Accumulator) Add(report *Report) error {
 	if p.bounds == nil {
 		n := len(report.bounds)
 		p.a, p.b, p.bounds = make([]group.Point, n), make([]group.Point, n), make([]uint64, n)
-		p.noisy = report.noisy
+		p.noisy = report.noise != nil
 	}
-	p.held[report.context] = report.hash
+	p.held[report.context] = held{report.hash, report.noise}
 	for j := range report.ciphertexts {
 		p.bounds[j] += report.bounds[j]
 	}
@@ -54,7 +61,7 @@ func (p *Accumulator) Add(report *Report) error {
 
 // Remove takes a report off the accumulator, for when a seal leaves it out.
 func (p *Accumulator) Remove(report *Report) error {
-	if report == nil || p.held[report.context] != report.hash || len(report.bounds) != len(p.bounds) || report.collective != p.key.Collective() {
+	if report == nil || p.held[report.context].hash != report.hash || len(report.bounds) != len(p.bounds) || report.collective != p.key.Collective() {
 		return errors.New("the report is not on the accumulator")
 	}
 	delete(p.held, report.context)

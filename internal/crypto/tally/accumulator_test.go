@@ -30,3 +30,19 @@ func TestAccumulatorForgetsWhatIsRemoved(t *testing.T) {
 		t.Error("the accumulator differs from the sum of the reports left on it")
 	}
 }
+
+func TestAReleasedReportLeavesItsSumAloneAndCannotBeAddedAgain(t *testing.T) {
+	fx := newFixture(t, 1, 0)
+	sent, accumulator := fx.report(9, []uint64{1}), fx.key.NewAccumulator()
+	report := fx.check(sent)[0]
+	if err := accumulator.Add(report); err != nil {
+		t.Fatal(err)
+	}
+	report.Release()
+	fx.check(fx.report(9, []uint64{5}))
+	wantRefusal(t, fx.key.NewAccumulator().Add(report), "not been checked")
+	got, _ := accumulator.Sum(nil)
+	if want, _ := fx.key.Sum(nil, fx.check(sent)); got.digest != want.digest {
+		t.Error("a later report changed the sum")
+	}
+}

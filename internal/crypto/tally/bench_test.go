@@ -15,7 +15,7 @@ const (
 	benchCounts    = 200
 	benchBound     = 1<<20 - 1
 	benchHospitals = 40
-	benchOpened    = 130
+	benchDecrypted = 130
 )
 
 func randomCounts(hospitals, n int, bound uint64) [][]uint64 {
@@ -61,12 +61,12 @@ func BenchmarkReportVerifyBatch(b *testing.B) {
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(sent)), "ns/report")
 }
 
-// BenchmarkOpening times each step after the seal, for 130 counts that add up
+// BenchmarkDecryption times each step after the seal, for 130 counts that add up
 // to about a million each, and 9 members of 12.
-func BenchmarkOpening(b *testing.B) {
+func BenchmarkDecryption(b *testing.B) {
 	const records = 50_000
 	fx := newFixture(b, 9, upTo(12)...)
-	sent := fx.report(records, randomCounts(benchHospitals, benchOpened, records)...)
+	sent := fx.report(records, randomCounts(benchHospitals, benchDecrypted, records)...)
 	reports, sum := fx.check(sent), fx.sum(sent)
 	published := fx.share(sum, fx.shares...)
 	all := fx.checkedShares(sum, fx.shares...)

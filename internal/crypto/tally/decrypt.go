@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 	"github.com/tallyboard/tallyboard/internal/crypto/shamir"
 )
 
@@ -60,22 +61,19 @@ func (s *Sum) CheckCounts(shares []*Share, counts []uint64) error {
 	}
 	// B_j − Σ λ_i D_ij = m_j·G for every j. The weights are drawn after the
 	// claim: with weights known beforehand, wrong counts can be made to cancel.
-	var (
-		terms group.Terms
-		onG   group.Scalar
-	)
+	var terms group.Terms
+	weights, claimed := group.RandomWeights(len(counts)), make([]group.Scalar, len(counts))
 	for j, count := range counts {
 		if count > s.bounds[j] {
 			return fmt.Errorf("claimed counts: count %d is %d, above its bound of %d", j, count, s.bounds[j])
 		}
-		w := group.RandomWeight()
-		onG.MultiplyAdd(w, group.ScalarFromUint64(count), &onG)
-		terms.Add(new(group.Scalar).Negate(w), &s.b[j])
-		for i, share := range shares {
-			terms.Add(product(w, &interpolate.Weights()[i]), &share.d[j])
-		}
+		claimed[j] = *group.ScalarFromUint64(count)
 	}
-	terms.Add(&onG, group.Generator())
+	terms.AddAll(scalars.Minus(scalars.One()), weights, s.b)
+	for i, share := range shares {
+		terms.AddAll(&interpolate.Weights()[i], weights, share.d)
+	}
+	terms.Add(scalars.Dot(weights, claimed), group.Generator())
 	if !new(group.Point).VarTimeSum(&terms).IsIdentity() {
 		return errors.New("claimed counts: they are not what the shares decrypt to")
 	}

@@ -2,11 +2,12 @@ package tally
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
+	"math"
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/vectors"
 )
 
@@ -14,19 +15,21 @@ import (
 func (fx *fixture) noisyReports() []SentReport {
 	sent := fx.report(16, []uint64{9, 1, 2, 3, 16, 0, 5}, []uint64{9, 4, 5, 6, 16, 1, 7})
 	for i := range sent {
-		sent[i].Noised = []int{1, 2, 3}
+		sent[i].Noised, sent[i].Hospital = []int{1, 2, 3}, []byte{byte(i)}
 	}
 	return sent
 }
 
 // withNoise is what those add up to under a coin.
 func withNoise(coin []byte) []uint64 {
-	counts, noise := []uint64{5, 7, 9}, []uint64{32, 1, 12}
-	for j, mirrored := range Mirrored([CoinSize]byte(coin), 3) {
-		if mirrored {
-			noise[j] = 32 - noise[j]
+	counts := []uint64{5, 7, 9}
+	for hospital, noise := range [][]uint64{{16, 0, 5}, {16, 1, 7}} {
+		for j, mirrored := range Mirrored([CoinSize]byte(coin), []byte{byte(hospital)}, 3) {
+			if mirrored {
+				noise[j] = 16 - noise[j]
+			}
+			counts[j] += noise[j]
 		}
-		counts[j] += noise[j]
 	}
 	return counts
 }
@@ -34,8 +37,8 @@ func withNoise(coin []byte) []uint64 {
 func TestTheCoinDecidesHowNoiseIsAdded(t *testing.T) {
 	fx := newFixture(t, 2, upTo(3)...)
 	reports, seen := fx.sum(fx.noisyReports()), map[[3]uint64]bool{}
-	for i := range 64 {
-		coin := bytes.Repeat([]byte{byte(i)}, CoinSize)
+	for i := range 600 {
+		coin := bytes.Repeat([]byte{byte(i), byte(i >> 8)}, CoinSize/2)
 		sum, err := reports.WithNoise(coin)
 		must(t, err)
 		counts, err := sum.Decrypt(fx.checkedShares(sum, fx.shares...))
@@ -44,8 +47,34 @@ func TestTheCoinDecidesHowNoiseIsAdded(t *testing.T) {
 		}
 		seen[[3]uint64(counts)] = true
 	}
-	if len(seen) != 8 {
-		t.Errorf("64 coins gave %d of the 8 ways to add the noise", len(seen))
+	// The first count can have three values, and each of the others four.
+	if len(seen) != 3*4*4 {
+		t.Errorf("600 coins gave %d of the 48 ways to add the noise", len(seen))
+	}
+}
+
+// Forty hospitals all put the greatest noise on every count. With one sign for them all, each count would move by
+// 40 times what one can do. With a sign for each, their pushes add up as a square root.
+func TestColludingHospitalsPushesMostlyCancel(t *testing.T) {
+	const hospitals, n, bound = 40, 64, 16
+	fx := newFixture(t, 1, 0)
+	sent := fx.report(bound, slices.Repeat([][]uint64{append(make([]uint64, n), slices.Repeat([]uint64{bound}, n)...)}, hospitals)...)
+	for i := range sent {
+		sent[i].Hospital = []byte{byte(i)}
+		for place := range n {
+			sent[i].Noised = append(sent[i].Noised, place)
+		}
+	}
+	sum, err := fx.sum(sent).WithNoise(make([]byte, CoinSize))
+	must(t, err)
+	counts, err := sum.Decrypt(fx.checkedShares(sum, fx.shares...))
+	must(t, err)
+	var squares float64
+	for _, count := range counts {
+		squares += math.Pow(float64(count)/(bound/2)-hospitals, 2)
+	}
+	if spread := math.Sqrt(squares / n); spread < 4.5 || spread > 8.5 {
+		t.Errorf("the counts moved by %.1f times one hospital's push, and √40 is 6.3", spread)
 	}
 }
 
@@ -81,7 +110,7 @@ func TestVectorsWithNoise(t *testing.T) {
 	const path = "testdata/noise.json"
 	if *vectors.Remake {
 		vectors.Write(t, path, vectorFile{
-			Notes: "As in vectors.json, but each report lists the places of its noised counts and ends with their noise. " +
+			Notes: "As in vectors.json, but each report lists the places of its noised counts, ends with their noise, and names its hospital's key. " +
 				"Add that to the sum as the coin says, before checking the shares.",
 			Cases: makeNoiseVectors(t),
 		})
@@ -94,9 +123,10 @@ func TestVectorsWithNoise(t *testing.T) {
 func makeNoiseVectors(t *testing.T) []vector {
 	fx := newFixture(t, 2, 0, 2, 7)
 	sent := fx.noisyReports()
+	// coinFor takes the signs of the first hospital, and then those of the second.
 	coinFor := func(want ...bool) []byte {
-		for coin := [CoinSize]byte{}; ; coin[0]++ {
-			if slices.Equal(Mirrored(coin, 3), want) {
+		for coin := [CoinSize]byte{}; ; rand.Read(coin[:]) {
+			if slices.Equal(append(Mirrored(coin, sent[0].Hospital, 3), Mirrored(coin, sent[1].Hospital, 3)...), want) {
 				return coin[:]
 			}
 		}
@@ -108,38 +138,15 @@ func makeNoiseVectors(t *testing.T) []vector {
 		v.Coin = coin
 		return v
 	}
-	base := good("the first and last noise mirrored", coinFor(true, false, true))
+	base := good("some of each hospital's noise mirrored", coinFor(true, false, true, false, true, true))
 	return []vector{
 		base,
-		good("no noise mirrored", coinFor(false, false, false)),
+		good("no noise mirrored", coinFor(false, false, false, false, false, false)),
 		base.spoilt("no coin", "only with their noise", func(v *vector) { v.Coin = nil }),
-		base.spoilt("shares for another coin", "the proof fails", func(v *vector) { v.Coin = coinFor(true, true, true) }),
+		base.spoilt("shares for another coin", "the proof fails", func(v *vector) { v.Coin = coinFor(true, true, true, false, true, true) }),
+		base.spoilt("one hospital's signs for both", "the proof fails", func(v *vector) { v.Reports[1].Hospital = v.Reports[0].Hospital }),
 		base.spoilt("the counts without their noise", "not what the shares decrypt to", func(v *vector) { v.Counts = []uint64{5, 7, 9} }),
 		base.spoilt("the noise not mirrored", "not what the shares decrypt to", func(v *vector) { v.Counts = []uint64{37, 8, 21} }),
 		base.spoilt("noise taken for a count", "do not hold those counts", func(v *vector) { v.Reports[0].Noised = []int{1, 2, 4} }),
 	}
-}
-
-// BenchmarkNoise is a member's extra work for 100 counts: once for a tally as it is done, and
-// once for each hospital if each had signs of its own, since its noise would have to be read again after the seal.
-func BenchmarkNoise(b *testing.B) {
-	fx := newFixture(b, 9, upTo(12)...)
-	sent := fx.report(500, make([]uint64, 200))
-	for place := range 100 {
-		sent[0].Noised = append(sent[0].Noised, place)
-	}
-	reports, points := fx.sum(sent), make([]group.Point, 200)
-	b.Run("each tally", func(b *testing.B) {
-		for b.Loop() {
-			reports.WithNoise(make([]byte, CoinSize))
-		}
-	})
-	b.Run("each hospital", func(b *testing.B) {
-		for b.Loop() {
-			must(b, group.DecodePoints(points, sent[0].Bytes[100*group.CiphertextSize:][:100*group.CiphertextSize]))
-			for j := range points {
-				points[j].Add(&points[j], &reports.a[j])
-			}
-		}
-	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 	"github.com/tallyboard/tallyboard/internal/crypto/transcript"
 )
 
@@ -155,21 +156,14 @@ func (s *Sum) proofsHold(proofs ...*shareProof) bool {
 			continue
 		}
 		v, w := group.RandomWeight(), group.RandomWeight()
-		wc, wz := product(w, p.c), product(w, p.z)
 		terms.Add(v, p.r1)
-		terms.Add(product(v, p.c), p.x)
-		onG.MultiplyAdd(v, p.z, &onG)
+		terms.Add(scalars.Product(v, p.c), p.x)
+		scalars.AddProduct(&onG, v, p.z)
 		terms.Add(w, p.r2)
-		for j := range p.d {
-			terms.Add(product(wc, &p.e[j]), &p.d[j])
-			onA[j].MultiplyAdd(wz, &p.e[j], &onA[j])
-		}
+		terms.AddAll(scalars.Product(w, p.c), p.e, p.d)
+		scalars.AddScaled(onA, scalars.Product(w, p.z), p.e)
 	}
 	terms.Add(onG.Negate(&onG), group.Generator())
-	for j := range onA {
-		terms.Add(onA[j].Negate(&onA[j]), &s.a[j])
-	}
+	terms.AddAll(scalars.Minus(scalars.One()), onA, s.a)
 	return new(group.Point).VarTimeSum(&terms).IsIdentity()
 }
-
-func product(x, y *group.Scalar) *group.Scalar { return new(group.Scalar).Multiply(x, y) }

@@ -25,8 +25,9 @@ type Sum struct {
 	encoding []byte // of a, and then of b
 	quoted   bool   // see Key.QuotedSum
 
-	noiseApart bool   // the second half of the ciphertexts is noise that has yet to be added, and there is no encoding
-	coin       []byte // with which it was added
+	noiseApart bool     // the second half of the ciphertexts is noise that has yet to be added, and there is no encoding
+	noise      []*noise // of each report, until then
+	coin       []byte   // with which it was added
 }
 
 // Sum adds up the reports of a sealed cohort, in any order. context names the
@@ -51,6 +52,9 @@ func (p *Accumulator) Sum(context []byte) (*Sum, error) {
 	}
 	s := Sum{context: slices.Clone(context), a: slices.Clone(p.a), b: slices.Clone(p.b), bounds: slices.Clone(p.bounds), noiseApart: p.noisy}
 	if s.noiseApart {
+		for _, held := range p.held {
+			s.noise = append(s.noise, held.noise)
+		}
 		return s.under(p.key), nil
 	}
 	return s.finish(p.key)
@@ -61,6 +65,7 @@ func (s Sum) finish(key *Key) (*Sum, error) {
 	if slices.Max(s.bounds) > MaxCount {
 		return nil, fmt.Errorf("sum: a count could pass %d, which is too large to decrypt", uint64(MaxCount))
 	}
+	group.VarTimeNormalise(s.a)
 	s.encoding = group.AppendPoints(group.AppendPoints(nil, s.a), s.b)
 	return s.under(key), nil
 }

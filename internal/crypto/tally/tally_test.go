@@ -48,7 +48,7 @@ func TestDecryptedSumIsPlainSum(t *testing.T) {
 }
 
 // t-1 members who ignore the API and interpolate anyway get no count at all.
-func TestTooFewSharesOpenNothing(t *testing.T) {
+func TestTooFewSharesDecryptNothing(t *testing.T) {
 	fx := newFixture(t, 9, upTo(12)...)
 	sum := fx.sum(fx.report(1<<20, []uint64{7}))
 	var d []group.Point

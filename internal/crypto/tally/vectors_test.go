@@ -31,9 +31,10 @@ type vector struct {
 type vectorReport struct {
 	Context   string      `json:"context"`
 	Bounds    []uint64    `json:"bounds"`
-	Decrypted int         `json:"opened"`
+	Decrypted int         `json:"decrypted"`
 	Bytes     vectors.Hex `json:"bytes"`
 	Noised    []int       `json:"noised,omitempty"`
+	Hospital  vectors.Hex `json:"hospital,omitempty"`
 }
 
 type vectorShare struct {
@@ -48,7 +49,7 @@ func readVectors(tb testing.TB) []vector {
 }
 
 func (r vectorReport) sent() SentReport {
-	return SentReport{Statement: &Statement{Context: []byte(r.Context), Bounds: r.Bounds}, Decrypted: r.Decrypted, Noised: r.Noised, Bytes: r.Bytes}
+	return SentReport{Statement: &Statement{Context: []byte(r.Context), Bounds: r.Bounds}, Decrypted: r.Decrypted, Noised: r.Noised, Hospital: r.Hospital, Bytes: r.Bytes}
 }
 
 func (v vector) sum() (*Sum, error) {
@@ -72,7 +73,7 @@ func (v vector) sum() (*Sum, error) {
 }
 
 // check does what the verifier of a receipt does, and then decrypts the sum too.
-func (v vector) check() (opened []uint64, err error) {
+func (v vector) check() (decrypted []uint64, err error) {
 	sum, err := v.sum()
 	if err != nil {
 		return nil, err
@@ -106,10 +107,10 @@ func TestVectors(t *testing.T) {
 func checkVectors(t *testing.T, cases []vector) {
 	for _, v := range cases {
 		t.Run(v.Name, func(t *testing.T) {
-			if opened, err := v.check(); v.Reason != "" {
+			if decrypted, err := v.check(); v.Reason != "" {
 				wantRefusal(t, err, v.Reason)
-			} else if err != nil || !slices.Equal(opened, v.Counts) {
-				t.Fatal(opened, err)
+			} else if err != nil || !slices.Equal(decrypted, v.Counts) {
+				t.Fatal(decrypted, err)
 			}
 		})
 	}
@@ -120,7 +121,7 @@ func checkVectors(t *testing.T, cases []vector) {
 func newVector(name string, key *Key, reports []SentReport, shares []SentShare, counts ...uint64) vector {
 	v := vector{Name: name, Key: key.Bytes(), Context: testContext, Counts: counts}
 	for _, r := range reports {
-		v.Reports = append(v.Reports, vectorReport{string(r.Statement.Context), r.Statement.Bounds, r.Decrypted, r.Bytes, r.Noised})
+		v.Reports = append(v.Reports, vectorReport{string(r.Statement.Context), r.Statement.Bounds, r.Decrypted, r.Bytes, r.Noised, r.Hospital})
 	}
 	for _, s := range shares {
 		v.Shares = append(v.Shares, vectorShare{s.Member, s.Bytes})
@@ -137,7 +138,7 @@ func makeVectors(t *testing.T) []vector {
 	fx := newFixture(t, 2, 0, 2, 7)
 	sent := fx.report(3, []uint64{1, 3, 2}, []uint64{0, 2, 2})
 	sent[0].Decrypted, sent[1].Decrypted = 2, 2
-	base := newVector("two hospitals, two of three counts opened", fx.key, sent, fx.share(fx.sum(sent), fx.shares...), 1, 5)
+	base := newVector("two hospitals, two of three counts decrypted", fx.key, sent, fx.share(fx.sum(sent), fx.shares...), 1, 5)
 
 	twelve := newFixture(t, 9, upTo(12)...)
 	f := shamir.NewPolynomial(group.RandomScalar(), 2)
@@ -184,8 +185,8 @@ func badSums(base vector) []vector {
 		base.spoilt("no reports", "no reports", func(v *vector) { v.Reports = nil }),
 		base.spoilt("one report twice", "counts once", func(v *vector) { v.Reports[1] = v.Reports[0] }),
 		base.spoilt("a copy of another hospital's report", "another statement", func(v *vector) { v.Reports[1].Bytes = v.Reports[0].Bytes }),
-		base.spoilt("reports that open different counts", "has 3 counts to decrypt", func(v *vector) { v.Reports[1].Decrypted = 3 }),
-		base.spoilt("more opened than reported", "cannot decrypt 4", func(v *vector) { v.Reports[0].Decrypted = 4 }),
+		base.spoilt("reports that decrypt different counts", "has 3 counts to decrypt", func(v *vector) { v.Reports[1].Decrypted = 3 }),
+		base.spoilt("more decrypted than reported", "cannot decrypt 4", func(v *vector) { v.Reports[0].Decrypted = 4 }),
 		base.spoilt("shares of a larger cohort", proofFails, func(v *vector) { v.Reports = v.Reports[:1] }),
 		base.spoilt("shares of another tally", proofFails, func(v *vector) { v.Context = "tally 2" }),
 		base.spoilt("shares of another epoch", proofFails, func(v *vector) { v.Key = vectors.Replace(v.Key, 0, 2) }),
@@ -205,7 +206,7 @@ func badShares(t *testing.T, fx *fixture, base vector) []vector {
 	must(t, err)
 	return []vector{
 		first("a share cut short", "wrong length", share[:len(share)-1]),
-		first("a share of a count that is not to be opened", "wrong length", slices.Concat(point, share)),
+		first("a share of a count that is not to be decrypted", "wrong length", slices.Concat(point, share)),
 		first("a D that is no point", "ristretto255", vectors.Replace(share, 0, vectors.NoPoint...)),
 		first("an R2 that is no point", "ristretto255", vectors.Replace(share, r2, vectors.NoPoint...)),
 		first("a z that is not reduced", "of a scalar", vectors.Replace(share, z, vectors.PlusOrder(share[z:])...)),
@@ -241,6 +242,6 @@ func badCounts(base vector) []vector {
 		claim("wrong counts with the right total", "not what the shares decrypt to", 2, 4),
 		claim("a count above its bound", "above its bound", 1, 7),
 		claim("a count missing", "there are 1", 1),
-		claim("a count that was not opened", "there are 3", 1, 5, 4),
+		claim("a count that was not decrypted", "there are 3", 1, 5, 4),
 	}
 }

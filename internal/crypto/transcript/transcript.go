@@ -4,17 +4,20 @@
 // statement and every message of the prover, and only then draw a challenge.
 // Each field is framed with its label and length, so two different sequences
 // of calls never hash the same bytes. Drawing is recorded too: two draws differ
-// even under one label. docs/protocol.md gives the bytes.
+// even under one label. docs/reference/protocol.md gives the bytes.
+//
+// The hash is SHA-256, for which most processors have instructions. With SHA-512, hashing was a tenth of checking a proof.
 //
 // A transcript that holds a secret serves as a key derivation function.
 package transcript
 
 import (
-	"crypto/sha512"
+	"crypto/sha256"
 	"encoding/binary"
 	"hash"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 )
 
 // version begins every transcript. Change it with any change to a hash input.
@@ -30,13 +33,15 @@ const (
 // Transcript is a running hash of a protocol's messages. It is not safe for
 // concurrent use.
 type Transcript struct {
-	hash   hash.Hash
-	header []byte // scratch space for frame
+	hash hash.Hash
+	// These are scratch space. A proof draws hundreds of challenges, and allocating would cost as much as hashing.
+	header []byte
+	input  [sha256.Size + 8]byte
 }
 
 // New starts a transcript for the named protocol, such as "row-proof".
 func New(protocol string) *Transcript {
-	t := &Transcript{hash: sha512.New()}
+	t := &Transcript{hash: sha256.New(), header: make([]byte, 0, 48)}
 	t.frame(frameStart, version, []byte(protocol))
 	return t
 }
@@ -70,40 +75,41 @@ func (t *Transcript) AppendPoint(label string, p *group.Point) {
 
 // Bytes draws n bytes.
 func (t *Transcript) Bytes(label string, n int) []byte {
-	t.frame(frameDraw, label, binary.LittleEndian.AppendUint64(nil, uint64(n)))
-	var input [sha512.Size + 8]byte
-	t.hash.Sum(input[:0])
-	out := make([]byte, 0, n+sha512.Size)
+	t.draw(label, n)
+	out := make([]byte, 0, n+sha256.Size)
 	for counter := uint64(0); len(out) < n; counter++ {
-		binary.LittleEndian.PutUint64(input[sha512.Size:], counter)
-		block := sha512.Sum512(input[:])
+		block := t.block(counter)
 		out = append(out, block[:]...)
 	}
 	return out[:n]
 }
 
+// draw records a draw of n bytes, and sets their seed.
+func (t *Transcript) draw(label string, n int) {
+	t.frame(frameDraw, label, binary.LittleEndian.AppendUint64(t.input[:0], uint64(n)))
+	t.hash.Sum(t.input[:0])
+}
+
+func (t *Transcript) block(counter uint64) [sha256.Size]byte {
+	binary.LittleEndian.PutUint64(t.input[sha256.Size:], counter)
+	return sha256.Sum256(t.input[:])
+}
+
 // Challenge draws one scalar, uniform modulo ℓ.
 func (t *Transcript) Challenge(label string) *group.Scalar {
-	return &t.Challenges(label, 1)[0]
+	var uniform [2 * sha256.Size]byte
+	t.draw(label, len(uniform))
+	*(*[sha256.Size]byte)(uniform[:]), *(*[sha256.Size]byte)(uniform[sha256.Size:]) = t.block(0), t.block(1)
+	return new(scalars.FromUniform(&uniform))
 }
 
 // Challenges draws n scalars, uniform modulo ℓ.
 func (t *Transcript) Challenges(label string, n int) []group.Scalar {
-	b := t.Bytes(label, 64*n)
-	out := make([]group.Scalar, n)
-	for i := range out {
-		out[i] = *group.ScalarFromUniform((*[64]byte)(b[64*i:]))
-	}
-	return out
+	return scalars.FromBytes(t.Bytes(label, 64*n), 64)
 }
 
 // Challenges128 draws n scalars below 2^128. They serve to combine equations,
 // never to hide a secret.
 func (t *Transcript) Challenges128(label string, n int) []group.Scalar {
-	b := t.Bytes(label, 16*n)
-	out := make([]group.Scalar, n)
-	for i := range out {
-		out[i] = *group.ScalarFrom128((*[16]byte)(b[16*i:]))
-	}
-	return out
+	return scalars.FromBytes(t.Bytes(label, 16*n), 16)
 }

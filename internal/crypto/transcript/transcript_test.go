@@ -2,33 +2,40 @@ package transcript
 
 import (
 	"bytes"
-	"crypto/sha512"
+	"crypto/sha256"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 )
 
-// The expected bytes are built by hand from docs/protocol.md.
+// The expected bytes are built by hand from docs/reference/protocol.md.
 func TestFollowsTheDocument(t *testing.T) {
 	const zeros = "\x00\x00\x00\x00\x00\x00\x00"
-	seed := sha512.Sum512([]byte("" +
+	seed := sha256.Sum256([]byte("" +
 		"\x00\x0d" + zeros + "tallyboard/v1" + "\x04" + zeros + "test" +
 		"\x01\x01" + zeros + "n" + "\x10" + zeros + "\x05" + zeros + "\x06" + zeros +
 		"\x01\x01" + zeros + "p" + "\x20" + zeros + string(make([]byte, 32)) +
 		"\x02\x01" + zeros + "c" + "\x08" + zeros + "\x80" + zeros))
-	first := sha512.Sum512(append(seed[:], "\x00"+zeros...))
-	second := sha512.Sum512(append(seed[:], "\x01"+zeros...))
+	var want []byte
+	for _, counter := range []string{"\x00", "\x01", "\x02", "\x03"} {
+		block := sha256.Sum256(append(seed[:], counter+zeros...))
+		want = append(want, block[:]...)
+	}
+	second := [64]byte(want[64:])
 	start := func() *Transcript {
 		tr := New("test")
 		tr.AppendUint64("n", 5, 6)
 		tr.AppendPoint("p", &group.Point{})
 		return tr
 	}
-	if !bytes.Equal(start().Bytes("c", 128), append(first[:], second[:]...)) {
+	if !bytes.Equal(start().Bytes("c", 128), want) {
 		t.Error("wrong bytes")
 	}
 	if start().Challenges("c", 2)[1].Equal(group.ScalarFromUniform(&second)) == 0 {
 		t.Error("wrong scalar")
+	}
+	if start().Challenge("c").Equal(&start().Challenges("c", 1)[0]) == 0 {
+		t.Error("one challenge is not a list of one")
 	}
 	if !bytes.Equal(start().Challenges128("c", 8)[4].Bytes(), append(second[:16], make([]byte, 16)...)) {
 		t.Error("wrong 128-bit scalar")
@@ -37,7 +44,7 @@ func TestFollowsTheDocument(t *testing.T) {
 
 func TestAttackMovingAFieldBoundary(t *testing.T) {
 	seen := map[string]bool{}
-	careless := map[[sha512.Size]byte]bool{}
+	careless := map[[sha256.Size]byte]bool{}
 	for _, fields := range [][]string{ // a protocol, then labels and data
 		{"p", "hospital", "12", "tally", "3"},
 		{"p", "hospital", "12tally3"},
@@ -50,7 +57,7 @@ func TestAttackMovingAFieldBoundary(t *testing.T) {
 			tr.Append(fields[i], []byte(fields[i+1]))
 			joined += fields[i] + fields[i+1]
 		}
-		careless[sha512.Sum512([]byte(joined))] = true
+		careless[sha256.Sum256([]byte(joined))] = true
 		challenge := string(tr.Challenge("c").Bytes())
 		if seen[challenge] {
 			t.Errorf("%q shares a challenge with another statement", fields)

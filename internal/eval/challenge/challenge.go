@@ -19,7 +19,7 @@ var Template string
 
 // Schema returns the columns that the challenge's records must have.
 func Schema(spec *wire.ChallengeSpec) records.Schema {
-	schema := records.Schema{Features: spec.Features, Label: spec.Label, Classes: spec.Classes}
+	schema := records.Schema{Features: spec.Features, Targets: spec.Targets}
 	for _, side := range spec.Shape {
 		schema.Shape = append(schema.Shape, int(side))
 	}

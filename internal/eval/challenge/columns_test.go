@@ -133,3 +133,25 @@ func TestTheLedgerRefusesADictionaryThatDoesNotFit(t *testing.T) {
 		}
 	}
 }
+
+func TestCountsOfCellsFitTheDefaultsWithNoSample(t *testing.T) {
+	for _, c := range []struct {
+		name, unit string
+		value      float32
+	}{
+		{"platelets", "", 250_000}, {"d1_platelets_max", "", 1_850_000}, {"PlateletCount", "", 250_000}, {"PLT", "/mm3", 250_000},
+		{"lab_7", "per microlitre", 250_000}, {"wbc", "", 11_000}, {"wbc", "", 7.5},
+		{"mean_platelet_volume", "fL", 9.725}, {"platelets", "10^9/L", 250.5}, {"ph", "", 7.355},
+	} {
+		f := &File{Name: "c", Noise: NoNoise(), OrganiserKey: strings.Repeat("00", 32), Features: []string{c.name}, Label: "y", Classes: []string{"no", "yes"},
+			Columns: map[string]*Column{c.name: {Unit: c.unit}}}
+		spec, err := f.Spec()
+		if err != nil {
+			t.Fatal(err)
+		}
+		integers, err := Integers(spec, &records.Set{Schema: Schema(spec), Features: []float32{c.value}})
+		if err != nil || Values(spec, integers)[0] != c.value {
+			t.Errorf("%s in %q does not keep %v: %v", c.name, c.unit, c.value, err)
+		}
+	}
+}

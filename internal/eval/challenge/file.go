@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/BurntSushi/toml"
@@ -14,7 +13,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/host/config"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -25,6 +23,10 @@ const (
 	// Lanes fill a report up to defaultCiphertexts, and there are never fewer than fewestLanes.
 	defaultCiphertexts = 200
 	fewestLanes        = 16
+
+	// Large images and signals have defaults of their own, under which ResNet-50 is admitted on 3×224×224.
+	largeCostPerValue = 2000
+	largeStall        = 30 * time.Minute
 )
 
 // File is a challenge as its organiser writes it. [Template] explains each setting.
@@ -38,13 +40,18 @@ type File struct {
 	Organiser    string `toml:"organiser,omitempty" json:"-"`
 	OrganiserKey string `toml:"organiser_key,omitempty" json:"organiser_key"`
 
-	Features     []string `toml:"features" json:"features"`
-	Shape        []uint32 `toml:"shape,omitempty" json:"shape,omitempty"`
-	Label        string   `toml:"label" json:"label"`
-	Classes      []string `toml:"classes" json:"classes"`
-	DefaultClass string   `toml:"default_class,omitempty" json:"default_class"`
-	RankBy       string   `toml:"rank_by,omitempty" json:"rank_by"`
+	Features []string `toml:"features" json:"features"`
+	Shape    []uint32 `toml:"shape,omitempty" json:"shape,omitempty"`
+	RankBy   string   `toml:"rank_by,omitempty" json:"rank_by"`
+
+	// These describe one [Target] that is a class, or with Labels, several that are alike. Targets can stand in their place.
+	Label        string   `toml:"label,omitempty" json:"label,omitempty"`
+	Labels       []string `toml:"labels,omitempty" json:"-"`
+	Classes      []string `toml:"classes,omitempty" json:"classes,omitempty"`
+	DefaultClass string   `toml:"default_class,omitempty" json:"default_class,omitempty"`
 	Threshold    float32  `toml:"threshold,omitzero" json:"threshold,omitempty"`
+	Bins         *uint32  `toml:"bins" json:"bins,omitempty"`
+	Targets      []Target `toml:"targets,omitempty" json:"targets,omitempty"`
 
 	// Columns are the data dictionary, by feature. Missing is the default for each feature that gives no subgroups.
 	Columns map[string]*Column `toml:"columns,omitempty" json:"columns,omitempty"`
@@ -52,6 +59,8 @@ type File struct {
 
 	// Noise has no default.
 	Noise *Noise `toml:"noise" json:"noise"`
+	// SameRecordsAs names the first challenge on these records, if this is a later one.
+	SameRecordsAs string `toml:"same_records_as,omitempty" json:"same_records_as,omitempty"`
 
 	Opens         *Time  `toml:"opens" json:"opens"`
 	Closes        *Time  `toml:"closes" json:"closes"`
@@ -66,8 +75,7 @@ type File struct {
 	MinSubgroupRecords uint32     `toml:"min_subgroup_records,omitzero" json:"min_subgroup_records,omitempty"`
 
 	MinHospitals uint32 `toml:"min_hospitals,omitzero" json:"min_hospitals"`
-	// Bins and Lanes can be set to zero.
-	Bins      *uint32 `toml:"bins" json:"bins"`
+	// Lanes can be set to zero.
 	Lanes     *uint32 `toml:"lanes" json:"lanes"`
 	PerRecord bool    `toml:"per_record,omitempty" json:"per_record"`
 
@@ -119,22 +127,26 @@ func (f *File) Spec() (_ *wire.ChallengeSpec, err error) {
 		Title:         f.Title,
 		Description:   f.Description,
 		Contact:       f.Contact,
+		SameRecordsAs: f.SameRecordsAs,
 		Features:      f.Features,
 		Shape:         f.Shape,
-		Label:         f.Label,
-		Classes:       f.Classes,
 		MinHospitals:  cmp.Or(f.MinHospitals, ledger.MinHospitals),
 		PerRecord:     f.PerRecord,
 		MaxModelBytes: cmp.Or(f.MaxModelBytes, model.DefaultMaxBytes),
 		MaxModelCost:  cmp.Or(f.MaxModelCost, model.DefaultMaxCost),
-		RankBy:        cmp.Or(f.RankBy, "balanced_accuracy"),
-		Threshold:     f.Threshold,
+		RankBy:        f.RankBy,
 	}
 	spec.SilenceMs, err = milliseconds("silence", f.Silence, defaultSilence)
 	if err != nil {
 		return nil, err
 	}
-	spec.StallMs, err = milliseconds("stall", f.Stall, defaultStall)
+	stall := defaultStall
+	if ledger.HasLargeRecords(spec) {
+		spec.MaxModelBytes = cmp.Or(f.MaxModelBytes, ledger.MaxModelBytes)
+		spec.MaxModelCost = cmp.Or(f.MaxModelCost, largeCostPerValue*uint64(ledger.RecordWidth(spec)))
+		stall = largeStall
+	}
+	spec.StallMs, err = milliseconds("stall", f.Stall, stall)
 	if err != nil {
 		return nil, err
 	}
@@ -149,16 +161,12 @@ func (f *File) Spec() (_ *wire.ChallengeSpec, err error) {
 	if err := f.setColumns(spec); err != nil {
 		return nil, err
 	}
-	f.layOut(spec)
-	if f.RankBy == "" && spec.Bins > 0 {
-		spec.RankBy = "auroc"
+	if err := f.setTargets(spec); err != nil {
+		return nil, err
 	}
-	if f.DefaultClass != "" {
-		class := slices.Index(f.Classes, f.DefaultClass)
-		if class < 0 {
-			return nil, fmt.Errorf("default_class must be one of the classes, and %q is not", f.DefaultClass)
-		}
-		spec.DefaultClass = uint32(class)
+	f.setLanes(spec)
+	if f.RankBy == "" {
+		spec.RankBy = defaultRanking(spec.Targets[0])
 	}
 	if err := f.setInference(spec); err != nil {
 		return nil, err
@@ -177,9 +185,9 @@ func (f *File) Spec() (_ *wire.ChallengeSpec, err error) {
 	return spec, nil
 }
 
-// nameThePixels gives an image with no features the columns p0, p1 and so on, with its last side varying fastest.
+// nameThePixels gives a small image with no features the columns p0, p1 and so on, with its last side varying fastest.
 func nameThePixels(spec *wire.ChallengeSpec) {
-	if len(spec.Features) > 0 || len(spec.Shape) == 0 {
+	if len(spec.Features) > 0 || len(spec.Shape) == 0 || ledger.HasLargeRecords(spec) {
 		return
 	}
 	for i := range ledger.Pixels(spec.Shape) {
@@ -187,18 +195,10 @@ func nameThePixels(spec *wire.ChallengeSpec) {
 	}
 }
 
-func (f *File) layOut(spec *wire.ChallengeSpec) {
-	if f.Bins != nil {
-		spec.Bins = *f.Bins
-	} else if len(f.Classes) == 2 && spec.Noise != nil {
-		spec.Bins = counts.NoisyBins
-	} else if len(f.Classes) == 2 {
-		spec.Bins = counts.MaxBins
-	}
+func (f *File) setLanes(spec *wire.ChallengeSpec) {
 	if f.Lanes != nil {
 		spec.Lanes = *f.Lanes
-	} else if !f.PerRecord {
-		layout := ledger.Layout(spec)
+	} else if layout := ledger.Layout(spec); !f.PerRecord && layout.Tables[0].HasClasses() {
 		spec.Lanes = uint32(max(defaultCiphertexts-layout.Decrypted()-layout.Noised(), fewestLanes))
 	}
 }
@@ -231,30 +231,26 @@ func milliseconds(setting, text string, fallback time.Duration) (uint32, error) 
 
 // FileOf returns the file that gives exactly this checked spec, and needs no card beside it.
 func FileOf(spec *wire.ChallengeSpec) *File {
-	return &File{
+	f := &File{
 		Name:               spec.Name,
 		Title:              spec.Title,
 		Description:        spec.Description,
 		Contact:            spec.Contact,
 		OrganiserKey:       hex.EncodeToString(spec.Organiser),
-		Features:           spec.Features,
+		Features:           append([]string{}, spec.Features...),
 		Shape:              spec.Shape,
 		Columns:            columnsOf(spec),
-		Label:              spec.Label,
-		Classes:            spec.Classes,
-		DefaultClass:       spec.Classes[spec.DefaultClass],
 		RankBy:             spec.RankBy,
-		Threshold:          spec.Threshold,
 		Opens:              timeOf(spec.OpensMs),
 		Closes:             timeOf(spec.ClosesMs),
 		Noise:              noiseOf(spec),
+		SameRecordsAs:      spec.SameRecordsAs,
 		Final:              new(ledger.HasFinal(spec)),
 		FinalPatience:      patienceOf(spec),
 		SampleHashes:       hashesOf(spec.Sample),
 		Subgroups:          groupingsOf(spec),
 		MinSubgroupRecords: spec.MinSubgroupRecords,
 		MinHospitals:       spec.MinHospitals,
-		Bins:               new(spec.Bins),
 		Lanes:              new(spec.Lanes),
 		PerRecord:          spec.PerRecord,
 		Silence:            (time.Duration(spec.SilenceMs) * time.Millisecond).String(),
@@ -268,6 +264,8 @@ func FileOf(spec *wire.ChallengeSpec) *File {
 		RareShare:          float64(spec.RarePerMille) / 1000,
 		Scales:             scalesOf(spec),
 	}
+	f.putTargets(spec.Targets)
+	return f
 }
 
 // Encode returns the file as TOML.

@@ -63,20 +63,20 @@ func TestASpecSurvivesItsFile(t *testing.T) {
 func TestRefusals(t *testing.T) {
 	swap := func(old, new string) string { return strings.Replace(Template, old, new, 1) }
 	for want, text := range map[string]string{
-		`no setting "min_hospital"`:    Template + "min_hospital = 9",
-		"min_hospitals must be from 5": Template + "min_hospitals = 4",
-		"out of range":                 Template + "lanes = -1",
-		"silence must be a time":       Template + "silence = '10'",
-		"stall must be a time":         Template + "stall = '1194h'", // would wrap round to under an hour
-		"default_class must be":        Template + "default_class = 'maybe'",
-		"0 bins, rank_by must be one":  Template + "bins = 0\nrank_by = 'auroc'",
-		"leave lanes at 0":             Template + "per_record = true\nlanes = 8",
-		"whose product":                Template + "shape = [2, 2]",
-		"but not both":                 Template + "organiser_key = '00'",
-		"is not a card":                swap(`"organiser.card"`, `"organiser.key"`),
-		"a name of its own":            swap(`"readmitted"`, `"age"`),
-		"plain text":                   swap("30 days", `\u001b[2J`),
-		"cannot be a name":             swap(`"readmission"`, `"../x"`),
+		`no setting "min_hospital"`:     Template + "min_hospital = 9",
+		"min_hospitals must be from 5":  Template + "min_hospitals = 4",
+		"out of range":                  Template + "lanes = -1",
+		"silence must be a time":        Template + "silence = '10'",
+		"stall must be a time":          Template + "stall = '1194h'", // would wrap round to under an hour
+		"default_class must be":         Template + "default_class = 'maybe'",
+		"and bins, rank_by must be one": Template + "bins = 0\nrank_by = 'auroc'",
+		"leave lanes at 0":              Template + "per_record = true\nlanes = 8",
+		"whose product":                 Template + "shape = [2, 2]",
+		"but not both":                  Template + "organiser_key = '00'",
+		"is not a card":                 swap(`"organiser.card"`, `"organiser.key"`),
+		"a name of its own":             swap(`"readmitted"`, `"age"`),
+		"plain text":                    swap("30 days", `\u001b[2J`),
+		"cannot be a name":              swap(`"readmission"`, `"../x"`),
 	} {
 		if _, err := read(t, text); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)

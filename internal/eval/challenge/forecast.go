@@ -3,25 +3,21 @@ package challenge
 import (
 	"errors"
 	"fmt"
-	"math"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 const (
 	// TolerableError is the most that noise should add to the figure that a board ranks by.
 	TolerableError = 0.01
-
-	// A forecast is for a model of middling quality: with two classes, one that is calibrated and has an AUROC of 0.8,
-	// which puts this far between the classes' mean scores; with more, one that is right on this share of each.
-	typicalSeparation, typicalRecall = 1.19, 0.8
+	// tolerableShare is the same for a figure in a unit, such as days, as a share of the figure.
+	tolerableShare = 0.02
 )
 
 // Population is what an organiser expects of a challenge's test sets.
@@ -29,6 +25,7 @@ type Population struct {
 	Records   uint64 `json:"records"` // over all hospitals
 	Hospitals int    `json:"hospitals"`
 	// Prevalence is the share of the records that are positive, or with more than two classes, of the rarest.
+	// For the time to an event, it is the share that has the event. A number has none.
 	Prevalence float64 `json:"prevalence"`
 }
 
@@ -39,9 +36,10 @@ type Forecast struct {
 	Sigma float64 `json:"sigma"`
 	// Errors has the figure that the challenge ranks by first.
 	Errors []ExpectedError `json:"errors"`
-	// TooNoisy means that noise adds more than [TolerableError] to that figure.
-	TooNoisy bool     `json:"too_noisy"`
-	Remedies []Remedy `json:"remedies"`
+	// TooNoisy means that noise adds more than Tolerable to that figure.
+	Tolerable float64  `json:"tolerable"`
+	TooNoisy  bool     `json:"too_noisy"`
+	Remedies  []Remedy `json:"remedies"`
 }
 
 // ExpectedError is one standard deviation of a figure, from each source. It is nil where noise would swamp the figure.
@@ -70,36 +68,36 @@ func NewForecast(spec *wire.ChallengeSpec, p Population) (*Forecast, error) {
 	case p.Hospitals < int(spec.MinHospitals) || p.Hospitals > 1<<20:
 		return nil, fmt.Errorf("a score takes at least %d hospitals; give how many you expect", spec.MinHospitals)
 	}
-	counts, bins, err := typicalCounts(spec, p)
+	f := &Forecast{Population: p, Sigma: ledger.SizeNoise(spec, p.Hospitals).Width.Sigma(p.Hospitals)}
+	counts, err := typicalCounts(spec, p)
 	if err != nil {
 		return nil, err
 	}
-	f := &Forecast{Population: p, Sigma: counts.Sigma}
-	exact, final := counts, counts
-	exact.Sigma, final.Sigma = 0, ledger.SizeFinalNoise(spec, p.Hospitals, int(spec.Noise.Teams)).Width.Sigma(p.Hospitals)
-	sampled, err := metrics.ComputeNoisy(exact, bins)
-	if err != nil {
-		return nil, err
-	}
+	exact, noisy := scoredWith(counts, 0).Overall(), scoredWith(counts, f.Sigma)
+	final := scoredWith(counts, ledger.SizeFinalNoise(spec, p.Hospitals, int(spec.Noise.Teams)).Width.Sigma(p.Hospitals))
 	for _, name := range forecastMetrics(spec) {
-		e := ExpectedError{Metric: name, Noise: counts.NoiseError(name, bins)}
-		if interval, ok := sampled.Intervals[name]; ok {
+		e := ExpectedError{Metric: name, Noise: noisy.NoiseError(name)}
+		if interval, ok := exact.Intervals[name]; ok {
 			e.Sampling = new(interval.Deviation())
 		}
 		if ledger.HasFinal(spec) {
-			e.FinalNoise = final.NoiseError(name, bins)
+			e.FinalNoise = final.NoiseError(name)
 		}
 		f.Errors = append(f.Errors, e)
 	}
-	f.TooNoisy = f.Errors[0].Noise == nil || *f.Errors[0].Noise > TolerableError
+	f.Tolerable = TolerableError
+	if figure := exact.Named(spec.RankBy); figure != nil && metrics.Find(spec.RankBy).HasUnit {
+		f.Tolerable = tolerableShare * *figure
+	}
+	f.TooNoisy = f.Errors[0].Noise == nil || *f.Errors[0].Noise > f.Tolerable
 	f.Remedies = remedies(spec, p, f.Errors[0].Noise)
 	return f, nil
 }
 
 func forecastMetrics(spec *wire.ChallengeSpec) []string {
 	names := []string{spec.RankBy}
-	for _, name := range []string{"auroc", "accuracy", "balanced_accuracy", "sensitivity"} {
-		if metrics.Find(name).Applies(len(spec.Classes), int(spec.Bins)) && name != spec.RankBy {
+	for _, name := range []string{"auroc", "accuracy", "balanced_accuracy", "sensitivity", "c_index", "mae", "rmse"} {
+		if metrics.Find(name).Applies(target.Tables(spec.Targets)...) && name != spec.RankBy {
 			names = append(names, name)
 		}
 	}
@@ -116,11 +114,12 @@ func remedies(spec *wire.ChallengeSpec, p Population, present *float64) []Remedy
 		}
 		changed, population := proto.CloneOf(spec), p
 		edit(changed, &population)
-		counts, bins, err := typicalCounts(changed, population)
+		counts, err := typicalCounts(changed, population)
 		if err != nil {
 			return
 		}
-		if after := counts.NoiseError(spec.RankBy, bins); after != nil && (present == nil || *after < *present) {
+		sigma := ledger.SizeNoise(changed, population.Hospitals).Width.Sigma(population.Hospitals)
+		if after := scoredWith(counts, sigma).NoiseError(spec.RankBy); after != nil && (present == nil || *after < *present) {
 			all = append(all, Remedy{change, after})
 		}
 	}
@@ -132,60 +131,11 @@ func remedies(spec *wire.ChallengeSpec, p Population, present *float64) []Remedy
 	try(true, fmt.Sprint(2*p.Records, " records"), func(_ *wire.ChallengeSpec, p *Population) { p.Records *= 2 })
 	try(spec.Sample == nil && spec.RankBy == "auroc", "a public sample, from which teams choose better bins", func(s *wire.ChallengeSpec, _ *Population) { s.Sample = new(wire.Sample) })
 	try(len(spec.Groupings) > 0, "no subgroups", func(s *wire.ChallengeSpec, _ *Population) { s.Groupings = nil })
-	try(spec.Bins >= 16, fmt.Sprint("bins = ", spec.Bins/4*2, ", which blurs the figures a little"), func(s *wire.ChallengeSpec, _ *Population) { s.Bins = s.Bins / 4 * 2 })
+	try(len(spec.Targets) == 1 && spec.Targets[0].Bins >= 16, fmt.Sprint("bins = ", spec.Targets[0].Bins/4*2, ", which blurs the figures a little"), func(s *wire.ChallengeSpec, _ *Population) { s.Targets[0].Bins = s.Targets[0].Bins / 4 * 2 })
+	try(len(spec.Targets) > 1 && metrics.CheckRanking(spec.RankBy, target.Tables(spec.Targets[:1])) == nil, "only the first target", func(s *wire.ChallengeSpec, _ *Population) { s.Targets = s.Targets[:1] })
 	budget, err := privacy.Budget(2*epsilon, noise.Delta)
 	try(err == nil, fmt.Sprint("epsilon = ", 2*epsilon, ", which protects patients less"), func(s *wire.ChallengeSpec, _ *Population) { s.Noise.Budget = budget })
 	return all
-}
-
-// typicalCounts returns the true counts of a typical model and its bins, with the σ that the challenge would give them.
-func typicalCounts(spec *wire.ChallengeSpec, p Population) (metrics.Noisy, *binning.Bins, error) {
-	n := metrics.Noisy{Sigma: ledger.SizeNoise(spec, p.Hospitals).Width.Sigma(p.Hospitals), Records: p.Records}
-	classes := len(spec.Classes)
-	sizes := slices.Repeat([]float64{float64(p.Records) * (1 - p.Prevalence) / float64(classes-1)}, classes)
-	sizes[classes-1] = float64(p.Records) * p.Prevalence
-	for class, size := range sizes {
-		row := slices.Repeat([]int64{int64(size * (1 - typicalRecall) / float64(classes-1))}, classes)
-		row[class] = int64(size * typicalRecall)
-		n.Matrix = append(n.Matrix, row)
-	}
-	// A calibrated model's log odds are normal in each class, with means a variance apart.
-	const d = typicalSeparation
-	meanOf := func(class int) float64 { return math.Log(p.Prevalence/(1-p.Prevalence)) + (float64(class)-0.5)*d*d }
-	bins, err := typicalBins(spec, p.Prevalence, meanOf)
-	if bins == nil {
-		return n, nil, err
-	}
-	for class, size := range sizes {
-		mean := meanOf(class)
-		below := func(risk float32) float64 {
-			return size / 2 * math.Erfc((mean-math.Log(float64(risk)/(1-float64(risk))))/d/math.Sqrt2)
-		}
-		row := make([]int64, bins.Len())
-		for bin := range row {
-			low, high := bins.Range(bin)
-			row[bin] = int64(math.Round(below(high) - below(low)))
-		}
-		n.Histogram = append(n.Histogram, row)
-	}
-	return n, bins, nil
-}
-
-// typicalBins returns those that a team would choose for that model. Without a sample it must spread them wider.
-func typicalBins(spec *wire.ChallengeSpec, prevalence float64, meanOf func(class int) float64) (*binning.Bins, error) {
-	const records = 5000
-	var risks []float32
-	for class, share := range []float64{1 - prevalence, prevalence} {
-		for i, n := 0.5, math.Round(records*share); i < n; i++ {
-			logOdds := meanOf(class) + typicalSeparation*math.Sqrt2*math.Erfinv(2*i/n-1)
-			risks = append(risks, float32(1/(1+math.Exp(-logOdds))))
-		}
-	}
-	source := binning.Sample
-	if spec.Sample == nil {
-		source = binning.Guess
-	}
-	return binning.New(spec, binning.Choose(spec, risks, source))
 }
 
 // Caution says, for whoever is about to admit a challenge, what its choice about noise means.

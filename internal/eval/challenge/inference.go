@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -78,6 +79,9 @@ func (f *File) scaleOf(c *wire.Column, size float64) (*wire.Scale, error) {
 		return ledger.CategoryScale(c), nil
 	}
 	usual := defaultScale
+	if size == 0 {
+		size = sizeByName(c)
+	}
 	for size > defaultScale.Max && usual.Max < 10*size {
 		usual.Min, usual.Max = 10*usual.Min, 10*usual.Max
 	}
@@ -87,6 +91,30 @@ func (f *File) scaleOf(c *wire.Column, size float64) (*wire.Scale, error) {
 	}
 	s.Missing = c.Missing
 	return s, nil
+}
+
+// Counts of cells are the usual measurements that pass the default scale. They are whole numbers, so they need no decimals.
+var (
+	plateletCount = regexp.MustCompile(`(^|[^a-z])(platelets?|thrombocytes?|plts?)([^a-z]|count|$)`)
+	notACount     = regexp.MustCompile(`volume|width|ratio|index|fraction|log|score|10|%|thousand|k/`)
+	perMicrolitre = regexp.MustCompile(`^(cells ?)?(/|per) ?(microlit(re|er)|[uµμ]l|mcl|mm\^?[3³])$`)
+	whiteCells    = regexp.MustCompile(`(^|[^a-z])(wbc|leu[ck]ocytes?|white.(blood.)?cells?)([^a-z]|count|$)`)
+)
+
+// sizeByName returns how large a feature's name and unit say that it gets, where there is no sample to show it. It is 0 if they say nothing.
+func sizeByName(c *wire.Column) float64 {
+	words := strings.ToLower(c.Name + " " + c.Unit)
+	switch {
+	case perMicrolitre.MatchString(strings.ToLower(c.Unit)):
+		return 800_000
+	case notACount.MatchString(words):
+		return 0
+	case plateletCount.MatchString(words):
+		return 800_000
+	case whiteCells.MatchString(words): // which are as often given in thousands, with one decimal
+		return 80_000
+	}
+	return 0
 }
 
 // sampleSizes returns each feature's greatest size in the sample, or 0. A bad sample is reported when it is hashed.

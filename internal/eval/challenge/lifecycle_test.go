@@ -70,7 +70,8 @@ func TestLifeCycleRefusals(t *testing.T) {
 		{"must be rising", column("cuts = [nan]")},
 		{"needs a name of its own", "[[subgroups]]\ncolumn = 'readmitted'\nvalues = ['a', 'b']"},
 		{"goes with subgroups", "min_subgroup_records = 3"},
-		{"scale the images down", "shape = [3, 256, 256]"},
+		{"scale the images down", "shape = [3, 2048, 2048]"},
+		{"leave features out", "shape = [3, 256, 256]"},
 	} {
 		if _, err := read(t, Template+c[1]); err == nil || !strings.Contains(err.Error(), c[0]) {
 			t.Errorf("got %v, want %q", err, c[0])

@@ -42,6 +42,10 @@ type Noise struct {
 	Delta         float64 `json:"delta"`
 	Teams         uint32  `json:"teams"`
 	ScoresPerTeam uint32  `json:"scores_per_team"`
+	// Where challenges have the same records, epsilon is for them all. The first says what share
+	// of that budget it Leaves, and each later one what share it Takes.
+	Leaves float64 `json:"leaves,omitempty"`
+	Takes  float64 `json:"takes,omitempty"`
 }
 
 // NoNoise returns the choice of exact counts.
@@ -71,7 +75,7 @@ func (n *Noise) UnmarshalJSON(data []byte) error {
 	strict := json.NewDecoder(bytes.NewReader(data))
 	strict.DisallowUnknownFields()
 	if err := strict.Decode((*noiseTable)(n)); err != nil {
-		return fmt.Errorf("noise takes the numbers epsilon and delta, and the whole numbers teams and scores_per_team: %w", err)
+		return fmt.Errorf("noise takes the numbers epsilon, delta, and leaves or takes, and the whole numbers teams and scores_per_team: %w", err)
 	}
 	return nil
 }
@@ -81,7 +85,14 @@ func (n Noise) MarshalTOML() ([]byte, error) {
 	if n.Off {
 		return []byte(strconv.Quote(noiseOff)), nil
 	}
-	return fmt.Appendf(nil, "{ epsilon = %v, delta = %v, teams = %d, scores_per_team = %d }", n.Epsilon, n.Delta, n.Teams, n.ScoresPerTeam), nil
+	text := fmt.Appendf(nil, "{ epsilon = %v, delta = %v, teams = %d, scores_per_team = %d", n.Epsilon, n.Delta, n.Teams, n.ScoresPerTeam)
+	if n.Leaves != 0 {
+		text = fmt.Appendf(text, ", leaves = %v", n.Leaves)
+	}
+	if n.Takes != 0 {
+		text = fmt.Appendf(text, ", takes = %v", n.Takes)
+	}
+	return append(text, " }"...), nil
 }
 
 // MarshalJSON writes "off" or an object.
@@ -114,7 +125,25 @@ func (f *File) setNoise(spec *wire.ChallengeSpec) error {
 		budget -= budget % budgetStep
 	}
 	spec.Noise = &wire.Noise{Budget: budget, Delta: delta, Teams: n.Teams, ScoresPerTeam: cmp.Or(n.ScoresPerTeam, usualScores(spec))}
-	return nil
+	spec.Noise.LeftPerMille, err = n.leftPerMille(f.SameRecordsAs)
+	return err
+}
+
+// leftPerMille returns the thousandths of the budget that are for other challenges on the same records.
+func (n *Noise) leftPerMille(first string) (uint32, error) {
+	share := cmp.Or(n.Leaves, n.Takes)
+	perMille := math.Round(1000 * share)
+	switch {
+	case first == "" && n.Takes != 0:
+		return 0, errors.New("noise: takes is for a challenge with same_records_as; the first on its records says what it leaves")
+	case first != "" && (n.Takes == 0 || n.Leaves != 0):
+		return 0, fmt.Errorf("noise needs takes, and not leaves: the share of the privacy budget that this challenge may spend, out of what %.64s left, such as takes = 0.5", first)
+	case share < 0 || share >= 1 || perMille/1000 != share:
+		return 0, errors.New("noise: leaves and takes are shares below 1, with at most three decimals, such as 0.5")
+	case first != "":
+		return 1000 - uint32(perMille), nil
+	}
+	return uint32(perMille), nil
 }
 
 // usualScores is a team's whole quota for every day on which the challenge is open, so that it never binds.
@@ -131,5 +160,11 @@ func noiseOf(spec *wire.ChallengeSpec) *Noise {
 	if n == nil {
 		return NoNoise()
 	}
-	return &Noise{Epsilon: privacy.RoundEpsilon(privacy.Epsilon(n.Budget, n.Delta)), Delta: n.Delta, Teams: n.Teams, ScoresPerTeam: n.ScoresPerTeam}
+	noise := &Noise{Epsilon: privacy.RoundEpsilon(privacy.Epsilon(n.Budget, n.Delta)), Delta: n.Delta, Teams: n.Teams, ScoresPerTeam: n.ScoresPerTeam}
+	if spec.SameRecordsAs == "" {
+		noise.Leaves = float64(n.LeftPerMille) / 1000
+	} else {
+		noise.Takes = float64(1000-n.LeftPerMille) / 1000
+	}
+	return noise
 }

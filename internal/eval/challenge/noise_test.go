@@ -28,8 +28,11 @@ func TestAFileMustChooseItsNoise(t *testing.T) {
 		"noise = { epsilon = nan, teams = 3 }": "finite",
 		"noise = { epsilon = 8, teams = -3 }":  "whole numbers",
 		"noise = { epsilon = 8, team = 3 }":    `"team"`,
-		"noise = { epsilon = 8, teams = 3, delta = 1e-10 }": "delta must be",
-		"noise = { epsilon = 0.01, teams = 10000 }":         "too small to share",
+		"noise = { epsilon = 8, teams = 3, delta = 1e-10 }":             "delta must be",
+		"noise = { epsilon = 0.01, teams = 10000 }":                     "too small to share",
+		"noise = { epsilon = 8, teams = 3, leaves = 1 }":                "shares below 1",
+		"noise = { epsilon = 8, teams = 3, takes = 0.5 }":               "is for a challenge with same_records_as",
+		"noise = { epsilon = 8, teams = 3 }\nsame_records_as = 'first'": "needs takes",
 	} {
 		if _, err := read(t, withNoise(setting)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", setting, err, want)
@@ -39,7 +42,8 @@ func TestAFileMustChooseItsNoise(t *testing.T) {
 
 // Members approve a spec by its bytes, and teams read its file back from the ledger.
 func TestNoiseSurvivesItsFile(t *testing.T) {
-	settings := []string{`noise = "off"`, "noise = { epsilon = 32, teams = 1, delta = 0.01 }"}
+	settings := []string{`noise = "off"`, "noise = { epsilon = 32, teams = 1, delta = 0.01 }",
+		"noise = { epsilon = 8, teams = 3, leaves = 0.333 }", "noise = { epsilon = 8, teams = 3, takes = 0.07 }\nsame_records_as = 'first'"}
 	for hundredths := 5; hundredths <= 3200; hundredths += 45 {
 		settings = append(settings, fmt.Sprintf("noise = { epsilon = %g, teams = 2, scores_per_team = 7 }", float64(hundredths)/100))
 	}
@@ -60,7 +64,7 @@ func TestNoiseSurvivesItsFile(t *testing.T) {
 func TestAChallengeThatClosesHasAFinalAndAScoreForEveryUnitOfQuota(t *testing.T) {
 	const times = "opens = 2030-03-01T09:00:00Z\ncloses = 2030-03-11T00:00:00Z\n"
 	spec, err := read(t, withNoise("noise = { epsilon = 8, teams = 3 }")+times)
-	if err != nil || !ledger.HasFinal(spec) || spec.Noise.ScoresPerTeam != 10*ledger.DailyQuota || spec.Bins != 32 {
+	if err != nil || !ledger.HasFinal(spec) || spec.Noise.ScoresPerTeam != 10*ledger.DailyQuota || spec.Targets[0].Bins != 32 {
 		t.Errorf("got %v, %v", spec, err)
 	}
 	spec, err = read(t, Template+times+"final = false")

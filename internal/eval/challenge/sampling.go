@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -52,9 +53,9 @@ func (f *File) setSampling(spec *wire.ChallengeSpec) error {
 		spec.ProofSample = uint32(*f.ProofSample)
 	}
 	for _, name := range f.RareClasses {
-		class := slices.Index(f.Classes, name)
+		class := slices.Index(target.OnlyClasses(spec.Targets), name)
 		if class < 0 {
-			return fmt.Errorf("rare_classes must be among the classes, and %q is not", name)
+			return fmt.Errorf("rare_classes must be among the classes of a challenge's only target, and %q is not", name)
 		}
 		spec.RareClasses = append(spec.RareClasses, uint32(class))
 	}
@@ -75,23 +76,60 @@ func proofSampleOf(spec *wire.ChallengeSpec) *ProofSample {
 
 func rareClassesOf(spec *wire.ChallengeSpec) (names []string) {
 	for _, class := range spec.RareClasses {
-		names = append(names, spec.Classes[class])
+		names = append(names, spec.Targets[0].Classes[class])
 	}
 	return names
 }
 
-// ClassShares returns each class's share of the challenge's sample data, or nil if it has none with labels.
+// ClassShares returns each class's share of the challenge's sample data, or nil if it has none with one class as its target.
 func (f *File) ClassShares(spec *wire.ChallengeSpec) []float64 {
-	if f.Sample == "" {
+	classes := target.OnlyClasses(spec.Targets)
+	if f.Sample == "" || classes == nil {
 		return nil
 	}
 	set, err := LoadSample(f.Sample, spec)
 	if err != nil || len(set.Labels) == 0 {
 		return nil
 	}
-	shares := make([]float64, len(spec.Classes))
+	shares := make([]float64, len(classes))
 	for _, label := range set.Labels {
 		shares[label] += 1 / float64(len(set.Labels))
 	}
 	return shares
+}
+
+// assumedPrevalence stands in where neither the organiser nor the sample says.
+const assumedPrevalence = 0.1
+
+// Prevalence returns the share of the sample that is positive, or of the rarest class, or that had the event. With several targets it is
+// the geometric mean, since noise weighs most on the rarest. A target is left out if it is a number, or if the sample lacks one of its classes.
+func (f *File) Prevalence(spec *wire.ChallengeSpec) float64 {
+	var labels []int
+	if f.Sample != "" {
+		if set, err := LoadSample(f.Sample, spec); err == nil {
+			labels = set.Labels
+		}
+	}
+	product, known := 1.0, 0.0
+	for place, t := range spec.Targets {
+		if t.Event == "" && len(t.Classes) == 0 {
+			continue
+		}
+		sizes := make([]float64, max(len(t.Classes), 2))
+		for i := place; i < len(labels); i += len(spec.Targets) {
+			sizes[labels[i]%len(sizes)]++ // the label of a time is odd if the event happened
+		}
+		size := slices.Min(sizes)
+		if size == 0 {
+			continue
+		}
+		if len(sizes) == 2 {
+			size = sizes[1]
+		}
+		product, known = product*size/float64(len(labels)/len(spec.Targets)), known+1
+	}
+	if known == 0 {
+		return min(assumedPrevalence, 1/float64(max(len(spec.Targets[0].Classes), 1)))
+	}
+	return math.Pow(product, 1/known)
 }

@@ -19,7 +19,7 @@ type field struct {
 	} `json:"constraints"`
 
 	// These are our own.
-	Role      string    `json:"role"` // feature, label or subgroup
+	Role      string    `json:"role"` // feature, label, event or subgroup
 	Unit      string    `json:"unit,omitempty"`
 	Subgroups []string  `json:"subgroups,omitempty"`
 	Cuts      []float32 `json:"cuts,omitempty"`
@@ -41,7 +41,13 @@ func TableSchema(spec *wire.ChallengeSpec) []byte {
 		add(c.Name, "feature", c.Categories)
 		fields[i].Constraints.Required, fields[i].Unit, fields[i].Description = !c.Missing, c.Unit, c.Description
 	}
-	add(spec.Label, "label", spec.Classes)
+	for _, t := range spec.Targets {
+		add(t.Label, "label", t.Classes)
+		fields[len(fields)-1].Unit = t.Unit
+		if t.Event != "" {
+			add(t.Event, "event", nil)
+		}
+	}
 	for _, g := range spec.Groupings {
 		i := slices.Index(spec.Features, g.Column)
 		if i < 0 {

@@ -2,7 +2,7 @@
 // their trees as a dozen parallel lists. [Parse] checks those and turns them into trees.
 //
 // It is the only reader of that format. Admission costs the result, package quantize rounds it
-// to integers, and package forest runs it in the sandbox.
+// to integers, and package native evaluates it.
 package ensemble
 
 import (

@@ -37,7 +37,7 @@ func TestTheFileIsAdmittedAndPredictsAsTheWeightsDo(t *testing.T) {
 		shape   []uint32
 	}{{"logistic", 0, 2, nil}, {"softmax", 0, 2, nil}, {"softmax", 0, 5, []uint32{1, 2, 2}}, {"network", 7, 2, nil}, {"network", 7, 5, nil}} {
 		spec := &wire.ChallengeSpec{
-			Features: []string{"a", "b", "c", "d"}, Shape: c.shape, Classes: make([]string, c.classes), MinHospitals: 5,
+			Features: []string{"a", "b", "c", "d"}, Shape: c.shape, Targets: []*wire.Target{{Classes: make([]string, c.classes)}}, MinHospitals: 5,
 			MaxModelBytes: model.DefaultMaxBytes, MaxModelCost: model.DefaultMaxCost,
 		}
 		file := jobfile.File{Model: c.model, Hidden: c.hidden, ExactSums: true, Scaling: map[string][2]float32{"a": {-9, 20}, "*": {5, 3}}}
@@ -64,7 +64,7 @@ func TestTheFileIsAdmittedAndPredictsAsTheWeightsDo(t *testing.T) {
 
 // A receipt vouches for a file by writing it again, so a change here disowns every model trained so far.
 func TestTheBytesNeverChange(t *testing.T) {
-	spec := &wire.ChallengeSpec{Features: []string{"a"}, Classes: make([]string, 3), MinHospitals: 5}
+	spec := &wire.ChallengeSpec{Features: []string{"a"}, Targets: []*wire.Target{{Classes: make([]string, 3)}}, MinHospitals: 5}
 	plan := must((&jobfile.File{Model: "network", Hidden: 1, ExactSums: true, Scaling: map[string][2]float32{"a": {1, 2}}}).Plan(spec))
 	const want = "18e922ce5153785f6d2d080b6f653c3f5810d013b1405f16ff0700b673a41cfa"
 	if got := fmt.Sprintf("%x", wire.Hash(export.ONNX(plan, spec, []int64{1, -2, 3, -4, 5, -6, 7, -8}))); got != want {

@@ -29,7 +29,7 @@ func read(t *testing.T, old, changed string) (*training.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	return f.Plan(&wire.ChallengeSpec{Name: "readmission", Features: []string{"age", "length_of_stay", "prior"}, Classes: []string{"no", "yes"}, MinHospitals: 5})
+	return f.Plan(&wire.ChallengeSpec{Name: "readmission", Features: []string{"age", "length_of_stay", "prior"}, Targets: []*wire.Target{{Classes: []string{"no", "yes"}}}, MinHospitals: 5})
 }
 
 func TestTheTemplateCostsNoMoreThanItSays(t *testing.T) {

@@ -138,7 +138,7 @@ func TestLimitsAreExact(t *testing.T) {
 		{len(file) - 1, m.Cost, "too large"},
 		{len(file), m.Cost - 1, "too costly"},
 	} {
-		_, err := Admit(file, Task{Shape: table.Shape, Classes: 2, MaxBytes: c.bytes, MaxCost: c.cost})
+		_, err := Admit(file, Task{Shape: table.Shape, Heads: Classifier(2), MaxBytes: c.bytes, MaxCost: c.cost})
 		if (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
 			t.Errorf("with limits of %d bytes and %d ns got %v, want %q", c.bytes, c.cost, err, c.want)
 		}
@@ -160,18 +160,9 @@ func TestCostsAreFrozen(t *testing.T) {
 	}
 }
 
-func TestOnlyTreesUsuallyCostLess(t *testing.T) {
-	for _, c := range admitted {
-		m, err := Admit(draw(c.task, c.steps).Bytes(), c.task)
-		if err != nil || m.UsualCost == 0 || m.UsualCost > m.Cost || m.HasTrees() != (m.UsualCost < m.Cost) {
-			t.Errorf("%s: got %+v and %v", c.name, m, err)
-		}
-	}
-}
-
 func TestRefusesImpossibleTasks(t *testing.T) {
 	file := draw(table, linear).Bytes()
-	for _, task := range []Task{{Classes: 2}, {Shape: []int{4}, Classes: 1}, {Shape: []int{-1}, Classes: 2}, {Shape: []int{1 << 20, 1 << 20}, Classes: 2}} {
+	for _, task := range []Task{{Heads: Classifier(2)}, {Shape: []int{4}, Heads: Classifier(1)}, {Shape: []int{-1}, Heads: Classifier(2)}, {Shape: []int{1 << 20, 1 << 20}, Heads: Classifier(2)}} {
 		if _, err := Admit(file, task); err == nil || !strings.Contains(err.Error(), "check the challenge") {
 			t.Errorf("task %+v: got %v", task, err)
 		}
@@ -179,7 +170,7 @@ func TestRefusesImpossibleTasks(t *testing.T) {
 }
 
 func TestGuideListsTheAllowedOperators(t *testing.T) {
-	guide, err := os.ReadFile("../../../docs/models.md")
+	guide, err := os.ReadFile("../../../docs/reference/models.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -201,7 +192,7 @@ func TestGuideListsTheAllowedOperators(t *testing.T) {
 }
 
 func BenchmarkAdmit(b *testing.B) {
-	task := Task{Shape: []int{32}, Classes: 10}
+	task := Task{Shape: []int{32}, Heads: Classifier(10)}
 	trees := slices.Repeat([]onnx.Tree{fullTree(6, make([]float32, 10)...)}, 100)
 	file := draw(task, func(s sketch) { s.out(s.Forest(s.x, trees, 10, "NONE")) }).Bytes()
 	b.SetBytes(int64(len(file)))

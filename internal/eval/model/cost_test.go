@@ -9,7 +9,7 @@ import (
 )
 
 func TestWorkForABatchIsSharedOnlyAmongItsRecords(t *testing.T) {
-	task := model.Task{Shape: []int{modeltest.Features}, Classes: 2}
+	task := model.Task{Shape: []int{modeltest.Features}, Heads: model.Classifier(2)}
 	if _, err := model.Admit(modeltest.PerBatch(1040), task); err == nil || !strings.Contains(err.Error(), "too costly") {
 		t.Errorf("a model that takes 6 ms for each record got: %v", err)
 	}
@@ -31,7 +31,7 @@ func TestWhichModelsAreUneven(t *testing.T) {
 		"a library": {trait.Gated("Pow", 256, 1), true},
 		"trees":     {trait.Unbalanced(1, 2), true},
 	} {
-		m, err := model.Admit(c.file, model.Task{Shape: []int{modeltest.Features}, Classes: 2})
+		m, err := model.Admit(c.file, model.Task{Shape: []int{modeltest.Features}, Heads: model.Classifier(2)})
 		if err != nil || m.Uneven != c.uneven {
 			t.Errorf("%s: want uneven to be %t; the error is %v", name, c.uneven, err)
 		}

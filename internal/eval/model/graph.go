@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
+	"github.com/tallyboard/tallyboard/internal/eval/ensemble"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 )
 
@@ -24,9 +26,13 @@ const (
 // These keep the runtime's time to load a model short.
 const (
 	maxNodes     = 2000
+	maxConstants = 32 * maxNodes
 	maxOperands  = 1024 // inputs of one node
 	maxNameBytes = 1024
 )
+
+// These bound every list in an attribute but a tree ensemble's. The operators' rules copy lists, and quote them in errors.
+const maxListed, maxListedFloats = 1 << 16, 1 << 22
 
 // A graph is the part of a model that has been checked so far.
 type graph struct {
@@ -77,6 +83,8 @@ func checkContainer(m *onnx.Model) error {
 		return errors.New("the model defines functions; expand them with onnx.inliner.inline_local_functions")
 	case len(m.Graph.SparseInitializer) > 0:
 		return errors.New("the model has sparse initialisers; store them as ordinary tensors")
+	case len(m.Graph.Initializer) > maxConstants:
+		return errTooFine
 	case len(m.Graph.Node) > maxNodes:
 		return fmt.Errorf("the model is too large: it has %d nodes and the limit is %d", len(m.Graph.Node), maxNodes)
 	}
@@ -199,6 +207,12 @@ func (g *graph) addNode(source *onnx.Node) error {
 func (g *graph) bind(source *onnx.Node, op operator, opset int64) (*node, error) {
 	if count := len(source.Input); count < op.inputs.least || count > op.inputs.most {
 		return nil, fmt.Errorf("it has %d inputs and must have from %d to %d", count, op.inputs.least, op.inputs.most)
+	}
+	for _, a := range source.Attribute {
+		describesTrees := ensemble.Is(source) && (strings.HasPrefix(a.Name, "nodes_") || strings.HasPrefix(a.Name, "class_") || strings.HasPrefix(a.Name, "target_"))
+		if !describesTrees && (max(len(a.Ints), len(a.Strings)) > maxListed || len(a.Floats) > maxListedFloats) {
+			return nil, fmt.Errorf("its attribute %.60q is too long: the limit is %d items, or %d floats", a.Name, maxListed, maxListedFloats)
+		}
 	}
 	n := &node{opset: opset, unread: source.Attribute}
 	for i, name := range source.Input {

@@ -7,8 +7,8 @@ import (
 )
 
 var (
-	table  = Task{Shape: []int{4}, Classes: 2}
-	images = Task{Shape: []int{1, 28, 28}, Classes: 10}
+	table  = Task{Shape: []int{4}, Heads: Classifier(2)}
+	images = Task{Shape: []int{1, 28, 28}, Heads: Classifier(10)}
 )
 
 // A sketch is a builder with its input, and shorthand for the tests' graphs.

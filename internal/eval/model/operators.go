@@ -30,7 +30,7 @@ var (
 	variadic = arity{1, maxOperands}
 )
 
-// operators is the allowlist, by domain and name. docs/models.md repeats it.
+// operators is the allowlist, by domain and name. docs/reference/models.md repeats it.
 //
 // The types are those that the runtime has sound kernels for. In DOUBLE it fails
 // to load a Clip after a Relu, and its LogSoftmax of a NaN depends on the batch.
@@ -157,5 +157,5 @@ func forbidden(name string) error {
 	case strings.HasPrefix(name, "Random") || name == "Bernoulli" || name == "Multinomial" || name == "Dropout":
 		return errors.New("random operators are not allowed; export the model in evaluation mode")
 	}
-	return errors.New("the operator is not allowed; docs/models.md lists those that are")
+	return errors.New("the operator is not allowed; docs/reference/models.md lists those that are")
 }

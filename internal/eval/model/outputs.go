@@ -4,18 +4,89 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 )
 
 // addOutputs sorts the declared outputs into a label and scores. It goes by
 // their inferred types and shapes, because exporters often declare wrong ones.
-func (g *graph) addOutputs(declared []*onnx.Value, classes int) (Outputs, error) {
+func (g *graph) addOutputs(declared []*onnx.Value, heads []Head) (Outputs, error) {
+	if len(heads) > 1 || heads[0].Classes == 0 {
+		return g.addScores(declared, heads)
+	}
+	outputs, err := g.addClassifier(declared, heads[0].Classes)
+	if err == nil && heads[0].AgainstRest && outputs.Scores == "" {
+		err = fmt.Errorf("the model gives only a label, and the challenge needs each class's risk; give floating-point scores of shape [N, %d] too", heads[0].Classes)
+	}
+	outputs.Heads = heads
+	return outputs, err
+}
+
+// addScores joins the floating-point outputs side by side, in their order. It leaves out the others, which are labels.
+func (g *graph) addScores(declared []*onnx.Value, heads []Head) (Outputs, error) {
+	outputs := Outputs{Heads: heads}
+	var columns, names []string
+	for _, h := range heads {
+		outputs.Width, columns = outputs.Width+h.Width(), append(columns, h.describe())
+	}
+	want := fmt.Sprintf("give floating-point outputs that side by side have the shape [N, %d]: %s", outputs.Width, strings.Join(columns, ", then "))
+	var width int64
+	for _, output := range declared {
+		name := cmp.Or(g.zipMaps[output.Name], output.Name)
+		v, ok := g.values[name]
+		switch {
+		case !ok:
+			return Outputs{}, fmt.Errorf("no node makes the output %.60q; export the model again", name)
+		case !reals.has(v.elem):
+			continue
+		case len(v.shape) == 0 || len(v.shape) > 2 || v.shape[0] != batch:
+			return Outputs{}, fmt.Errorf("the output %.60q has the shape %v; %s", output.Name, v.shape, want)
+		}
+		width += v.shape.elements()
+		if width > int64(outputs.Width) {
+			return Outputs{}, fmt.Errorf("the output %.60q has the shape %v, which makes %d columns; %s", output.Name, v.shape, width, want)
+		}
+		matrix, err := g.asMatrix(name, f64)
+		if err != nil {
+			return Outputs{}, err
+		}
+		names = append(names, matrix)
+	}
+	if width < int64(outputs.Width) {
+		return Outputs{}, fmt.Errorf("the model's floating-point outputs have the shape [N, %d] in all; %s", width, want)
+	}
+	outputs.Scores = names[0]
+	if len(names) > 1 {
+		outputs.Scores = g.freshName()
+		if err := g.addNode(&onnx.Node{OpType: "Concat", Input: names, Output: []string{outputs.Scores}, Attribute: []*onnx.Attribute{onnx.Int("axis", 1)}}); err != nil {
+			return Outputs{}, err
+		}
+	}
+	g.runnable.Output = append(g.runnable.Output, declare(outputs.Scores, g.values[outputs.Scores]))
+	return outputs, nil
+}
+
+// describe says what the head's scores are, for a team.
+func (h Head) describe() string {
+	switch {
+	case h.Classes > 2:
+		return fmt.Sprintf("a score for each of the %d classes of %s", h.Classes, h.Name)
+	case h.Classes == 0 && h.Range > 0:
+		return "the predicted " + h.Name
+	case h.Classes == 0:
+		return "a risk that is higher for a shorter " + h.Name
+	}
+	return "the probability of " + h.Name
+}
+
+// addClassifier reads the outputs of a model whose only target is a class.
+func (g *graph) addClassifier(declared []*onnx.Value, classes int) (Outputs, error) {
 	want := fmt.Sprintf("give an integer label of shape [N], or floating-point scores of shape [N, %d], or both", classes)
 	if len(declared) == 0 {
 		return Outputs{}, fmt.Errorf("the model has no outputs; %s", want)
 	}
-	outputs := Outputs{Classes: classes}
+	var outputs Outputs
 	for _, output := range declared {
 		name := cmp.Or(g.zipMaps[output.Name], output.Name)
 		v, ok := g.values[name]
@@ -43,9 +114,18 @@ func (g *graph) addOutputs(declared []*onnx.Value, classes int) (Outputs, error)
 	return outputs, nil
 }
 
-// expose makes a value an output of the runnable file, as a matrix of the given
-// type, so that hospitals meet one form only. Both conversions are exact.
+// expose makes a value an output of the runnable file.
 func (g *graph) expose(name string, elem onnx.DataType) (string, error) {
+	name, err := g.asMatrix(name, elem)
+	if err != nil {
+		return "", err
+	}
+	g.runnable.Output = append(g.runnable.Output, declare(name, g.values[name]))
+	return name, nil
+}
+
+// asMatrix returns a value as a matrix of the given type, so that hospitals meet one form only. Both conversions are exact.
+func (g *graph) asMatrix(name string, elem onnx.DataType) (string, error) {
 	g.opsets[""] = cmp.Or(g.opsets[""], fallbackOpset)
 	for _, n := range []*onnx.Node{
 		{OpType: "Cast", Attribute: []*onnx.Attribute{onnx.Int("to", int64(elem))}},
@@ -58,7 +138,6 @@ func (g *graph) expose(name string, elem onnx.DataType) (string, error) {
 			return "", err
 		}
 	}
-	g.runnable.Output = append(g.runnable.Output, declare(name, g.values[name]))
 	return name, nil
 }
 

@@ -4,17 +4,18 @@ import (
 	"errors"
 
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/protocol/protofield"
 )
 
-// A parsed file may take maxExpansion times its size, and parseAllowance more.
+// A parsed file may take maxExpansion times its size, and parseAllowance more, up to maxParsedBytes.
+// That has room for a forest as large as any challenge allows, and keeps a member's admission of one within half a gigabyte.
 const (
 	maxExpansion   = 8 // a one-byte varint becomes an int64
 	parseAllowance = 4 << 20
+	maxParsedBytes = 384 << 20
 )
 
 // What the decoder allocates for one item, apart from its contents.
@@ -33,12 +34,12 @@ var (
 // parse decodes a file, and drops the fields that package onnx does not know.
 func parse(file []byte) (*onnx.Model, error) {
 	m := new(onnx.Model)
-	budget := maxExpansion*len(file) + parseAllowance
+	budget := min(maxExpansion*len(file)+parseAllowance, maxParsedBytes)
 	if err := scan(file, m.ProtoReflect().Descriptor(), &budget); err != nil {
 		return nil, err
 	}
 	// The decoder's own message is left out: its wording varies from build to build.
-	err := proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(file, m)
+	err := decode(file, m.ProtoReflect())
 	if err != nil || m.Graph == nil || m.IrVersion == 0 {
 		return nil, errNotONNX
 	}
@@ -69,6 +70,9 @@ func scan(b []byte, message protoreflect.MessageDescriptor, budget *int) error {
 		}
 		if !found.Delimited {
 			*budget -= numberBytes
+			if field.Kind() == protoreflect.FloatKind {
+				*budget += numberBytes / 2
+			}
 			continue
 		}
 		if !field.IsList() || field.IsPacked() {
@@ -98,7 +102,9 @@ func scanContents(contents []byte, field protoreflect.FieldDescriptor, budget *i
 	case protoreflect.FloatKind, protoreflect.DoubleKind:
 		*budget -= len(contents)
 	default:
-		*budget -= numberBytes * len(contents)
+		for _, b := range contents {
+			*budget -= numberBytes * int(^b>>7) // each varint has one byte below 128
+		}
 	}
 	return nil
 }

@@ -3,23 +3,39 @@ package model
 import (
 	"fmt"
 	"math"
+	"slices"
 )
 
 // Outputs describes the outputs of [Model.Runnable]. There is at least one.
 // Whatever the submitted file declared, they have these types and shapes.
 type Outputs struct {
-	Label   string // names an int64 tensor [N, 1], or is empty
-	Scores  string // names a float64 tensor [N, Width], or is empty
-	Width   int    // Classes, or 1 for the risk of class 1 of two, or 0 with no scores
-	Classes int
+	Label  string // names an int64 tensor [N, 1], or is empty
+	Scores string // names a float64 tensor [N, Width], or is empty
+	// Width is the total of the heads' widths. A model whose only target is a class may also have
+	// no scores, or a score for each of two classes. Only such a model has a label.
+	Width int
+	Heads []Head
 }
 
-// A Prediction is what a model says about one record.
+// Tables returns, for each of a record's predictions, how many classes it tells apart, or 0 if it is a number.
+// There is one for each of the challenge's tables: that of each head, followed by any against the rest.
+func (o Outputs) Tables() (classes []int) {
+	for _, h := range o.Heads {
+		classes = append(classes, h.Classes)
+		if h.AgainstRest {
+			classes = append(classes, slices.Repeat([]int{2}, h.Classes)...)
+		}
+	}
+	return classes
+}
+
+// A Prediction is what a model says about one record, in one table.
 type Prediction struct {
 	Class int
-	Risk  float64 // of class 1, in [0, 1], if there are two classes
+	// Risk is that of class 1, in [0, 1], if there are two classes. With none, it is the model's number, which a float32 can hold.
+	Risk float64
 	// Failed means that the model gave no usable answer. The other fields are
-	// then zero, and the record gets the challenge's default class.
+	// then zero, and the record gets the target's default class, or the number 0.
 	Failed bool
 }
 
@@ -27,40 +43,81 @@ type Prediction struct {
 const probabilitySlack = 1e-4
 
 // Predict applies the one rule by which a batch's raw outputs become
-// predictions, which it fills. Pass nil for an output that the model does not have. An error
+// predictions, which it fills, one record after another. Pass nil for an output that the model does not have. An error
 // means that the slices do not match o, which no model can cause.
 //
-// A record fails if a score is NaN or its label is not a class. Otherwise its
+// Each head reads its own scores. A record fails there if one is NaN or its label is not a class. Otherwise its
 // class is its label if there is one, and else the first of its greatest scores,
 // where a single score means class 1 if it is above 0.5.
 //
 // With two classes, the risk is a single score, or the second of two that add
 // up to 1, or else the softmax of the two, held to [0, 1]. With no scores
-// it is the label.
+// it is the label. Against the rest, a class's risk is its score if the scores add up to 1
+// and none is negative, and else their softmax.
 func (o Outputs) Predict(predictions []Prediction, labels []int64, scores []float64) error {
-	records, wantLabels := len(predictions), 0
+	tables := len(o.Tables())
+	records, wantLabels := len(predictions)/tables, 0
 	if o.Label != "" {
 		wantLabels = records
 	}
-	if len(labels) != wantLabels || len(scores) != records*o.Width || (o.Label == "" && o.Width < 1) {
+	if len(predictions) != records*tables || len(labels) != wantLabels || len(scores) != records*o.Width || (o.Label == "" && o.Width < 1) {
 		return fmt.Errorf("%d labels and %d scores are not this model's outputs for %d records", len(labels), len(scores), records)
 	}
-	for i := range predictions {
-		row := scores[i*o.Width : (i+1)*o.Width]
-		class, numbers := likeliest(row)
-		if o.Label != "" {
-			class = labels[i]
+	column, table := 0, 0
+	for _, h := range o.Heads {
+		width := o.Width
+		if len(o.Heads) > 1 {
+			width = h.Width()
 		}
-		switch {
-		case !numbers || class < 0 || class >= int64(o.Classes):
-			predictions[i] = Prediction{Failed: true}
-		case o.Classes != 2:
-			predictions[i] = Prediction{Class: int(class)}
-		default:
-			predictions[i] = withRisk(class, row)
+		for i := range records {
+			row, own := scores[i*o.Width+column:][:width], predictions[i*tables+table:]
+			class, numbers := likeliest(row)
+			if o.Label != "" {
+				class = labels[i]
+			}
+			switch {
+			case numbers && h.Classes == 0:
+				own[0] = Prediction{Risk: min(max(row[0], -math.MaxFloat32), math.MaxFloat32)}
+			case !numbers || class < 0 || class >= int64(h.Classes):
+				own[0] = Prediction{Failed: true}
+			case h.Classes != 2:
+				own[0] = Prediction{Class: int(class)}
+			default:
+				own[0] = withRisk(class, row)
+			}
+			if h.AgainstRest {
+				againstRest(own[1:][:h.Classes], row, own[0].Failed)
+			}
+		}
+		column, table = column+width, table+1
+		if h.AgainstRest {
+			table += h.Classes
 		}
 	}
 	return nil
+}
+
+// againstRest sets the risk of each class. It works out the softmax either way, so that its time does not show which applies.
+func againstRest(predictions []Prediction, scores []float64, failed bool) {
+	least, greatest, total, exponentials := slices.Min(scores), slices.Max(scores), 0.0, 0.0
+	for class, score := range scores {
+		predictions[class].Risk = steadyExp(score - greatest)
+		total, exponentials = total+score, exponentials+predictions[class].Risk
+	}
+	for class, score := range scores {
+		risk := predictions[class].Risk / exponentials
+		if max(math.Abs(total-1), -least) <= probabilitySlack {
+			risk = min(max(score, 0), 1)
+		}
+		switch {
+		case failed || math.IsNaN(risk):
+			predictions[class] = Prediction{Failed: true}
+		case risk > 0.5:
+			predictions[class] = Prediction{Class: 1, Risk: risk}
+		default:
+			predictions[class] = Prediction{Risk: risk}
+		}
+	}
 }
 
 func withRisk(class int64, scores []float64) Prediction {
@@ -103,5 +160,15 @@ func risk(class int64, scores []float64) float64 {
 	case math.Abs(scores[0]+scores[1]-1) <= probabilitySlack:
 		return scores[1]
 	}
-	return 1 / (1 + math.Exp(scores[0]-scores[1]))
+	return 1 / (1 + steadyExp(scores[0]-scores[1]))
+}
+
+// steadyExp is [math.Exp] for a result that is counted as a float32. That returns early for NaN and far from 0, and is slow where its result is
+// denormal, so a model could make some records take five times as long as others. This gives it only numbers on which it takes the same steps.
+func steadyExp(x float64) float64 {
+	const limit, infinity = 200, 0x7ff << 52
+	x = min(max(x, -limit), limit)
+	bits := int64(math.Float64bits(x))
+	isNaN := (infinity - bits&math.MaxInt64) >> 63
+	return math.Exp(math.Float64frombits(uint64(bits&^isNaN))) + 0*x // which puts a NaN back
 }

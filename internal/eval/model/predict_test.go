@@ -37,7 +37,7 @@ func TestPredict(t *testing.T) {
 		{"risk over a half", 2, nil, []float64{0.51}, Prediction{Class: 1, Risk: 0.51}},
 		{"risk out of range", 2, nil, []float64{-3}, Prediction{Class: 0, Risk: 0}},
 	} {
-		o := Outputs{Width: len(c.scores), Classes: c.classes}
+		o := Outputs{Width: len(c.scores), Heads: Classifier(c.classes)}
 		var labels []int64
 		if c.label != nil {
 			o.Label, labels = "label", []int64{-1, c.label[0]}
@@ -55,7 +55,7 @@ func TestPredict(t *testing.T) {
 }
 
 func TestPredictRefusesOutputsOfTheWrongSize(t *testing.T) {
-	o := Outputs{Label: "label", Scores: "scores", Width: 2, Classes: 2}
+	o := Outputs{Label: "label", Scores: "scores", Width: 2, Heads: Classifier(2)}
 	for _, sizes := range [][2]int{{2, 6}, {3, 5}, {0, 6}, {3, 0}} {
 		if err := o.Predict(make([]Prediction, 3), make([]int64, sizes[0]), make([]float64, sizes[1])); err == nil {
 			t.Errorf("%d labels and %d scores were taken for three records", sizes[0], sizes[1])

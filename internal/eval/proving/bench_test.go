@@ -40,8 +40,8 @@ func benchmarkReport(b *testing.B, h *hospital, m *proving.Model) {
 		results := must(h.Commit(b.Context(), &h.form, m, cores))
 		committing += time.Since(began)
 
-		began = time.Now()
 		row := must(h.form.Key.SeededReport(must(h.form.Statement()), results.Counts, h.anchors, [32]byte{3}))
+		began = time.Now()
 		must(results.Prove(b.Context(), [32]byte{4}, row, results.Counts, [32]byte{3}, cores))
 		proved += time.Since(began)
 	}
@@ -50,4 +50,13 @@ func benchmarkReport(b *testing.B, h *hospital, m *proving.Model) {
 	b.ReportMetric(float64(committing)/float64(work.Commit.On(cores))/n, "commit/slot")
 	b.ReportMetric(proved.Seconds()*1000/n, "prove-ms")
 	b.ReportMetric(float64(proved)/float64(work.Prove.On(cores))/n, "prove/slot")
+}
+
+// BenchmarkRehearsal gives the ratio by which a hospital scales its time slots. Those of BenchmarkReport should be no greater.
+func BenchmarkRehearsal(b *testing.B) {
+	rehearsal := must(proving.NewRehearsal(b.Context()))
+	for b.Loop() {
+		must(0, rehearsal.Run(b.Context()))
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(rehearsal.Estimate)/float64(b.N), "run/slot")
 }

@@ -11,5 +11,5 @@
 //     and that the sampled results are the model's.
 //
 // A verifier reads the feature commitments with a [Cache], and checks reports with [Check].
-// That takes the model's weights, which the receipt does not have: see docs/threat-model.md.
+// That takes the model's weights, which the receipt does not have: see docs/explanation/threat-model.md.
 package proving

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,6 +15,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/quantize"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -55,6 +58,26 @@ func Admit(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins) (*Admission, 
 	return admit(anySize, spec, file, bins)
 }
 
+// Judge is [Admit] for a caller that will not run the model. Of a file that is too large to prove, it returns only the verdict.
+func Judge(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins) (*Admission, error) {
+	if len(file) <= maxProvedBytes {
+		return Admit(spec, file, bins)
+	}
+	if _, err := ledger.LayoutWith(spec, bins); err != nil {
+		return nil, err
+	}
+	if spec.Inference == wire.Inference_INFERENCE_REQUIRED {
+		return nil, unprovable(spec, errLargeFile)
+	}
+	return new(Admission), model.Check(file, model.TaskOf(spec))
+}
+
+var errLargeFile = fmt.Errorf("its file has over %d MiB", maxProvedBytes>>20)
+
+func unprovable(spec *wire.ChallengeSpec, why error) error {
+	return fmt.Errorf("%s requires a proof of inference, and this model cannot be proved: %w. docs/reference/models.md says which can", spec.Name, why)
+}
+
 // ErrLarge is how [AdmitSmall] leaves a model to [Admit]. It is no verdict.
 var ErrLarge = errors.New("the model's circuit is large")
 
@@ -64,6 +87,9 @@ var ErrLarge = errors.New("the model's circuit is large")
 func AdmitSmall(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins) (*Admission, error) {
 	return admit(small, spec, file, bins)
 }
+
+// maxProvedBytes bounds the file of a proved model, which members and verifiers hold in memory beside its circuit.
+const maxProvedBytes = 32 << 20
 
 // limits bound the work of tracing a model, and the bits of its circuit.
 type limits struct{ work, bits int }
@@ -78,25 +104,32 @@ func admit(within limits, spec *wire.ChallengeSpec, file []byte, bins *wire.Bins
 	if err != nil {
 		return nil, err
 	}
+	provable := file
+	if len(file) > maxProvedBytes {
+		provable = nil // so that its memory can be freed once it is parsed
+	}
 	admitted, err := model.Admit(file, model.TaskOf(spec))
 	if err != nil {
 		return nil, err
 	}
 	a := &Admission{Admitted: admitted}
 	if spec.Inference != wire.Inference_INFERENCE_OFF {
-		a.Proved, a.Why = convert(within, spec, layout, file, admitted)
+		a.Proved, a.Why = convert(within, spec, layout, provable, admitted)
 	}
 	if within == small && (errors.Is(a.Why, quantize.ErrTooLarge) || errors.Is(a.Why, compile.ErrTooLarge)) {
 		return nil, ErrLarge
 	}
 	if a.Why != nil && spec.Inference == wire.Inference_INFERENCE_REQUIRED {
-		return nil, fmt.Errorf("%s requires a proof of inference, and this model cannot be proved: %w. docs/models.md says which can", spec.Name, a.Why)
+		return nil, unprovable(spec, a.Why)
 	}
 	return a, nil
 }
 
 func convert(within limits, spec *wire.ChallengeSpec, layout counts.Layout, file []byte, admitted *model.Model) (*Model, error) {
-	quantized, err := quantize.ConvertWithin(within.work, admitted, spec.Scales, layout.Binning)
+	if file == nil {
+		return nil, errLargeFile
+	}
+	quantized, err := quantize.ConvertWithin(within.work, admitted, spec.Scales, layout.Binning...)
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +152,10 @@ func convert(within limits, spec *wire.ChallengeSpec, layout counts.Layout, file
 		return nil, fmt.Errorf("its proof would cost %d for each record, and the limit is %d", cost, spec.MaxProofCost)
 	}
 	// With the file in it, the digest is no easier to guess from than the file's own hash.
-	m.Due = &wire.ProofDue{IntegerModel: wire.Digest("integer model", file, m.program.Encoding), Cost: uint32(cost), MostRecords: uint32(most)}
+	m.Due = &wire.ProofDue{
+		Version: version.IntegerModel, IntegerModel: wire.Digest("integer model", file, m.program.Encoding),
+		Cost: uint32(cost), MostRecords: uint32(most),
+	}
 	return m, nil
 }
 
@@ -146,6 +182,9 @@ func SmallModelOf(spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (*Model,
 }
 
 func modelOf(within limits, spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (*Model, error) {
+	if found := t.Proof.GetVersion(); found > version.IntegerModel {
+		return nil, &version.TooOld{What: "integer models", Found: found, Known: version.IntegerModel}
+	}
 	if err := CheckFile(t, file); err != nil {
 		return nil, err
 	}
@@ -160,16 +199,23 @@ func modelOf(within limits, spec *wire.ChallengeSpec, t *wire.Tally, file []byte
 	return a.Proved, nil
 }
 
-// Predictor returns what m makes of each of some records, by its number: a class, and the risk that stands
-// for its bin. The features must be on their scales.
-func (m *Model) Predictor(features []int32) func(record int) (class int, risk float32) {
-	outcomes := make([]uint16, len(features)/len(m.Integer.Features))
+// Predictor returns what m makes of some records in each table, one record after another: a class, and the risk or
+// number that stands for its bin. The features must be on their scales.
+func (m *Model) Predictor(features []int32) func(i int) (class int, risk float32) {
+	tables := len(m.layout.Tables)
+	outcomes := make([]uint16, len(features)/len(m.Integer.Features)*tables)
 	m.program.Evaluate(features, outcomes)
-	return func(record int) (int, float32) {
-		outcome := int(outcomes[record])
-		if m.layout.Binning == nil {
-			return m.Integer.Class(outcome), 0
+	return func(i int) (int, float32) { return m.layout.Prediction(i%tables, int(outcomes[i])) }
+}
+
+// Risks returns what [binning.ChooseAll] takes: m's risk or number for each record, in each table that has bins.
+func (m *Model) Risks(features []int32) (risks []float32) {
+	// A table of two classes with no bins has a risk too.
+	tables := slices.DeleteFunc(slices.Clone(m.layout.Tables), func(t target.Table) bool { return !t.HasBins() && t.Rows > 2 })
+	for i, risk := range m.Model.Risks(features) {
+		if tables[i%len(tables)].HasBins() {
+			risks = append(risks, risk)
 		}
-		return m.Integer.Class(outcome), m.layout.Binning.Risks[outcome]
 	}
+	return risks
 }

@@ -24,14 +24,14 @@ type Rehearsal struct {
 // NewRehearsal prepares one, whose model gives every record the outcome 0.
 func NewRehearsal(ctx context.Context) (*Rehearsal, error) {
 	const records, features, span, stride = 4096, 32, 1<<16 - 1, 32
-	schema := inference.Schema{Features: slices.Repeat([]intmodel.Range{{Max: span}}, features), Rows: 1}
+	schema := inference.Schema{Features: slices.Repeat([]intmodel.Range{{Max: span}}, features), Rows: []int{1}}
 	program := &circuit.Program{
 		Circuit:  circuit.New(slices.Repeat([]int64{span}, features)),
 		Encoding: []byte("rehearsal"),
 		Evaluate: func([]int32, []uint16) {},
 		Assigner: func() func([]int32, []int64) { return func([]int32, []int64) {} },
 	}
-	program.Outcome, program.Outcomes = program.UpTo(1), 2
+	program.Outcomes = []circuit.Outcome{{Wire: program.UpTo(1), Values: 2}}
 	model, err := inference.NewModel(schema, program, []inference.Count{{Rows: []int{0}, Outcomes: []int{0}}})
 	if err != nil {
 		return nil, err

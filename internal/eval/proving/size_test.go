@@ -11,19 +11,23 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // Otherwise a team could make the largest hospitals absent, with a model whose proof no member will read.
 func TestWhoeverCanEnrolCanSendAnyProof(t *testing.T) {
 	envelope := 1<<10 + coin.ProofSize(tally.MaxMembers) // a signature, ids and lengths, and the coin
-	for _, size := range []struct{ features, classes, subgroups, rare int }{{1, 2, 0, 0}, {32, 10, 0, 1}, {256, 2, 0, 500}, {1024, 12, 64, 30}} {
+	for _, size := range []struct{ features, classes, subgroups, rare, further int }{
+		{1, 2, 0, 0, 0}, {32, 10, 0, 1, 0}, {256, 2, 0, 500, 0}, {1024, 12, 64, 30, 0}, {32, 2, 0, 0, 13}, {256, 3, 4, 0, target.MaxTables - 1},
+	} {
 		spec := &wire.ChallengeSpec{
-			Name: "sepsis", Inference: wire.Inference_INFERENCE_PROVABLE, Features: make([]string, size.features), Classes: make([]string, size.classes),
+			Name: "sepsis", Inference: wire.Inference_INFERENCE_PROVABLE, Features: make([]string, size.features), Targets: []*wire.Target{{Classes: make([]string, size.classes)}},
 			Scales:       slices.Repeat([]*wire.Scale{{Low: -scale.MaxInteger, High: scale.MaxInteger}}, size.features),
 			RareClasses:  make([]uint32, min(size.rare, 1)),
 			RarePerMille: uint32(size.rare),
 		}
+		spec.Targets = slices.Repeat(spec.Targets, 1+size.further)
 		if size.subgroups > 0 {
 			spec.Groupings, spec.MinSubgroupRecords = []*wire.Grouping{{Values: make([]string, size.subgroups)}}, 1
 		}
@@ -74,7 +78,9 @@ func modelOfSize(t *testing.T, spec *wire.ChallengeSpec, bits int) *Model {
 		c.Require(c.Multiply(circuit.Total(c.Number(1)), circuit.Total(c.Number(49))))
 	}
 	layout := ledger.Layout(spec)
-	c.Outcome, c.Outcomes = c.UpTo(int64(layout.Outcomes()-1)), layout.Outcomes()
+	for _, table := range layout.Tables {
+		c.Outcomes = append(c.Outcomes, circuit.Outcome{Wire: c.UpTo(int64(table.Columns - 1)), Values: table.Columns})
+	}
 	counts := countsOf(layout)
 	compiled, err := inference.NewModel(ledger.Schema(spec), &circuit.Program{Circuit: c, Encoding: []byte{1}}, counts)
 	if err != nil {

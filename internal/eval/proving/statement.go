@@ -23,14 +23,11 @@ func statementOf(form *ledger.Form, m *Model, subject inference.Subject, proved 
 // countsOf says which records each count of a report's matrices and histograms is the number of.
 func countsOf(layout counts.Layout) []inference.Count {
 	counts := make([]inference.Count, layout.Decrypted())
-	for kind := range layout.Kinds() {
-		for outcome := range layout.Outcomes() {
-			for _, place := range layout.Places(kind, outcome) {
-				counts[place].Rows = insert(counts[place].Rows, kind)
-				counts[place].Outcomes = insert(counts[place].Outcomes, outcome)
-			}
-		}
-	}
+	layout.EachPlace(func(table, kind, outcome, place int) {
+		counts[place].Table = table
+		counts[place].Rows = insert(counts[place].Rows, kind)
+		counts[place].Outcomes = insert(counts[place].Outcomes, outcome)
+	})
 	return counts
 }
 

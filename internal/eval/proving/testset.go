@@ -20,7 +20,7 @@ type TestSet struct {
 	kinds    []int
 }
 
-// NewTestSet commits to the features, which must be on the challenge's scales, and to each record's kind.
+// NewTestSet commits to the features, which must be on the challenge's scales, and to each record's kind in every table.
 // It keeps both. Of the enrolment it needs the key, the commitment and the number of records.
 //
 // The seed must be secret, and the same whenever the hospital starts. Every commitment of the set derives from it,
@@ -71,12 +71,13 @@ func (t *TestSet) Commit(ctx context.Context, form *ledger.Form, m *Model, cores
 	return r, err
 }
 
-// Falsified returns the results of a hospital that gives every nth record the next outcome, and then proves them as well as it can.
+// Falsified returns the results of a hospital that gives every nth record the next outcome in the last table, and then proves them as well as it can.
 // It is for testing members.
 func (r Results) Falsified(ctx context.Context, n int) (_ *Results, err error) {
 	outcomes := slices.Clone(r.commitment.Outcomes())
-	for i := 0; i < len(outcomes); i += n {
-		outcomes[i] = (outcomes[i] + 1) % uint16(r.model.layout.Outcomes())
+	tables := r.model.layout.Tables
+	for i := len(tables) - 1; i < len(outcomes); i += n * len(tables) {
+		outcomes[i] = (outcomes[i] + 1) % uint16(tables[len(tables)-1].Columns)
 	}
 	r.prove = inference.ProveUnchecked
 	r.commitment, err = r.set.enrolled.CommitTo(ctx, r.subject, outcomes, 1)

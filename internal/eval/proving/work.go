@@ -9,13 +9,18 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// Work estimates what a report costs its hospital. It follows from public facts alone.
+// Work estimates what a proof of inference costs its hospital. It follows from public facts alone.
 type Work struct{ Commit, Prove Step }
+
+// Total returns how long both steps take one core.
+func (w Work) Total() time.Duration { return w.Commit.Total() + w.Prove.Total() }
 
 // A Step is the processor time of one step, on a machine with AVX-512 IFMA.
 type Step struct {
 	Serial   time.Duration
 	Parallel time.Duration // what several cores can share
+	// Evaluation is the part of Parallel that runs the integer model, and does no arithmetic in the group.
+	Evaluation time.Duration
 }
 
 // Total returns how long the step takes one core.
@@ -24,18 +29,17 @@ func (s Step) Total() time.Duration { return s.Serial + s.Parallel }
 // On returns how long it takes so many cores.
 func (s Step) On(cores int) time.Duration { return s.Serial + s.Parallel/time.Duration(cores) }
 
-const (
-	perCount      = 5 * time.Nanosecond   // for each record
-	perCiphertext = 60 * time.Microsecond // with its part of the row proof
-)
+// perCount is for each record in each table.
+const perCount = 5 * time.Nanosecond
 
 // Work returns the work of a report on so many records.
 func (m *Model) Work(records int, sampling *wire.Sampling) (Work, error) {
 	size, err := m.circuit.Size(records, ledger.Strides(sampling))
 	n := time.Duration(records)
+	evaluation := n * time.Duration(m.Integer.Cost())
 	return Work{
-		Commit: Step{Serial: n * perCount, Parallel: size.Commit + n*time.Duration(m.Integer.Cost())},
-		Prove:  Step{Serial: size.Serial + time.Duration(m.ciphertexts(records))*perCiphertext, Parallel: size.Prove - size.Serial},
+		Commit: Step{Serial: n*time.Duration(len(m.layout.Tables))*perCount + size.Commit/2, Parallel: size.Commit/2 + evaluation, Evaluation: evaluation},
+		Prove:  Step{Serial: size.Serial, Parallel: size.Prove - size.Serial},
 	}, err
 }
 

@@ -18,10 +18,12 @@ type curve struct {
 }
 
 var (
-	tanhCurve = interpolate(math.Tanh, 14, 14, 1, 1)
+	tanhCurve = interpolate(math.Tanh, knots(), 14, 14, 1, 1)
 	// A GELU is a ReLU plus a small dip, which is all that needs a table.
-	geluCurve     = interpolate(func(x float64) float64 { return exactGELU(x) - max(x, 0) }, 10, 12, 0.171, 0.5)
-	tanhGELUCurve = interpolate(func(x float64) float64 { return tanhGELU(x) - max(x, 0) }, 10, 12, 0.171, 0.5)
+	geluCurve     = interpolate(func(x float64) float64 { return exactGELU(x) - max(x, 0) }, knots(), 10, 12, 0.171, 0.5)
+	tanhGELUCurve = interpolate(func(x float64) float64 { return tanhGELU(x) - max(x, 0) }, knots(), 10, 12, 0.171, 0.5)
+	// bumpCurve is what log(1 + exp(x)) adds to a ReLU.
+	bumpCurve = interpolate(bump, bumpKnots(), 12, 14, 0.694, 0.5)
 	// rampCurve holds a number between 0 and 1.
 	rampCurve = &curve{clampTable(1 << rampBits), rampBits, rampBits, 1, 1, 0}
 )
@@ -39,9 +41,18 @@ func clampTable(most int64) intmodel.Table {
 }
 
 // knots returns where the pieces of a curve meet. They are closest where the curves bend most.
-func knots() []float64 {
+func knots() []float64 { return spaced([]knotRun{{2, 1.0 / 16}, {3, 1.0 / 8}, {4, 1.0 / 4}, {5, 1}}) }
+
+func bumpKnots() []float64 {
+	return spaced([]knotRun{{3, 1.0 / 8}, {5, 1.0 / 4}, {6, 1.0 / 2}, {9, 1}})
+}
+
+// A knotRun has evenly spaced knots, from the end of the last run up to some distance from 0.
+type knotRun struct{ to, spacing float64 }
+
+func spaced(runs []knotRun) []float64 {
 	xs := []float64{0}
-	for _, run := range []struct{ to, spacing float64 }{{2, 1.0 / 16}, {3, 1.0 / 8}, {4, 1.0 / 4}, {5, 1}} {
+	for _, run := range runs {
 		for xs[len(xs)-1] < run.to {
 			x := xs[len(xs)-1] + run.spacing
 			xs = append(slices.Insert(xs, 0, -x), x)
@@ -55,10 +66,10 @@ func knots() []float64 {
 //
 // The values are rounded to knotBits binary places. Machines differ in the last bits of functions
 // such as math.Tanh, but no value is near enough to a tie for that to show, as a test confirms.
-func interpolate(f func(float64) float64, inBits, knotBits int, size, slope float64) *curve {
+func interpolate(f func(float64) float64, knots []float64, inBits, knotBits int, size, slope float64) *curve {
 	c := &curve{inBits: inBits, outBits: knotBits + inBits, size: size, slope: slope, error: 5.5e-4}
 	var lastT, lastValue int64
-	for i, x := range knots() {
+	for i, x := range knots {
 		t, value, slope := nearest(x, inBits), nearest(f(x), knotBits)<<inBits, int64(0)
 		if i > 0 {
 			slope = (value - lastValue) / (t - lastT)
@@ -124,6 +135,12 @@ func (s step) geluOfErf(e element, other form) element {
 
 func logistic(s step) []element {
 	return s.each(func(_ int, e element) element { return sigmoidOf(s.number(e)) })
+}
+
+func exponentials(s step) []element {
+	return s.each(func(_ int, e element) element {
+		return element{kind: exponential, form: s.number(e).withNoise(probabilityNoise)}
+	})
 }
 
 func sigmoidOf(logit form) element {

@@ -12,10 +12,12 @@ import (
 func TestCurvesKeepTheirBoundsAndNoKnotIsNearATie(t *testing.T) {
 	for c, f := range map[*curve]func(float64) float64{
 		tanhCurve:     math.Tanh,
+		bumpCurve:     bump,
 		geluCurve:     func(x float64) float64 { return exactGELU(x) - max(x, 0) },
 		tanhGELUCurve: func(x float64) float64 { return tanhGELU(x) - max(x, 0) },
 	} {
-		for _, x := range knots() {
+		for _, cut := range c.table.Cuts {
+			x := math.Ldexp(float64(cut), -c.inBits)
 			if _, fraction := math.Modf(math.Abs(math.Ldexp(f(x), c.outBits-c.inBits))); math.Abs(fraction-0.5) < 1e-4 {
 				t.Errorf("the value at %v could be rounded either way", x)
 			}
@@ -54,7 +56,7 @@ var curved = map[string]func(graph) string{
 func TestCurvedModelsGiveTheRuntimesRisks(t *testing.T) {
 	features := randomRecords(5000)
 	for name, build := range curved {
-		admitted := must(model.Admit(file(build), model.Task{Shape: []int{2}, Classes: 2}))
+		admitted := must(model.Admit(file(build), model.Task{Shape: []int{2}, Heads: model.Classifier(2)}))
 		m, err := Convert(admitted, scales, nil)
 		if err != nil {
 			t.Fatalf("%s: %v", name, err)

@@ -14,7 +14,7 @@ import (
 // out. Where large terms cancel, the two can be unrelated: (x + 2^40) − 2^40 is x in one, and 0 in
 // the other. So tracing keeps a running error bound beside each form, as in Higham's "Accuracy and
 // Stability of Numerical Algorithms", section 3.3, and this file adds up what those do to
-// the scores, together with the integer model's own rounding. docs/models.md says what that does and does not show.
+// the scores, together with the integer model's own rounding. docs/reference/models.md says what that does and does not show.
 
 // A bound holds for two sets of records. Most scales are far wider than real records, so a bound
 // for all of the box between their ends is large, and can only be judged beside the scores' spread
@@ -49,7 +49,7 @@ func roundingError(magnitude bound, products int) bound {
 
 // usualSize returns the size of a ReLU of f. In the first hidden layer that is the worst case. Beyond it, worst cases
 // would multiply from layer to layer, so it is the bias plus the root of the sum of the terms' squares, as if they
-// were independent. The origin can be far from real records, so there only what no record could cancel counts.
+// were independent, and a share of them were not 0. The origin can be far from real records, so there only what no record could cancel counts.
 func (n *network) usualSize(f form) bound {
 	var reach, squares float64
 	depth := 0
@@ -59,7 +59,7 @@ func (n *network) usualSize(f form) bound {
 	}
 	size := bound{math.Abs(f.bias) + reach, max(f.bias-reach, 0)}
 	if depth > 0 {
-		size.box = math.Abs(f.bias) + math.Sqrt(squares)
+		size.box = math.Abs(f.bias) + math.Sqrt(n.openShare*squares)
 	}
 	return size
 }
@@ -78,21 +78,36 @@ var (
 	maxHiddenDrift = Drift{Share: 1.0 / 16, Origin: 1.0 / 4} // of a model with a hidden layer
 )
 
-// checkDrift refuses a model whose file could be far from its integer model.
-func (r *rounder) checkDrift() (Drift, error) {
-	depth, limit := 0, maxDrift
-	for _, score := range r.units[len(r.units)-len(r.scores):] {
-		depth = max(depth, score.depth)
+// checkDrift refuses a model whose file could be far from its integer model in any head, and returns the worst drift.
+func (r *rounder) checkDrift() (worst Drift, _ error) {
+	// Each head takes a pass over the network. Tracing has paid for one.
+	for _, u := range r.order {
+		r.spend(4 * (len(r.heads) - 1) * (1 + len(r.units[u].sum.terms)))
 	}
+	if r.err != nil {
+		return Drift{}, r.err
+	}
+	p := r.probe()
+	for i := range r.heads {
+		drift, err := r.driftOf(&r.heads[i], p)
+		if err != nil {
+			return drift, err
+		}
+		worst = Drift{max(worst.Share, drift.Share), max(worst.Origin, drift.Origin)}
+	}
+	return worst, nil
+}
+
+func (r *rounder) driftOf(h *head, p *probes) (Drift, error) {
+	depth, limit := r.depthOf(h), maxDrift
 	if depth > 0 {
 		limit = maxHiddenDrift
 	}
-	p := r.probe()
-	worst := r.totalError(p, depth <= 1)
-	drift := Drift{Origin: worst.origin}
+	worst := r.totalError(h, p, depth <= 1)
+	drift := Drift{Origin: worst.origin / h.unit}
 	if worst.box != 0 {
 		// A model that gives every record the same scores has no spread, and then need only keep their order.
-		drift.Share = worst.box / cmp.Or(p.spread, p.gap)
+		drift.Share = worst.box / cmp.Or(p.spreadOf(h))
 	}
 	const advice = "Take out large terms that cancel, and very large or very small factors. If it has none, the challenge's scales may be too wide for it"
 	switch {
@@ -102,6 +117,14 @@ func (r *rounder) checkDrift() (Drift, error) {
 		return drift, fmt.Errorf("rounding could make the file and its integer model differ, by %.2g in a score, where %.2g is allowed. %s", drift.Origin, limit.Origin, advice)
 	}
 	return drift, nil
+}
+
+// depthOf returns the most hidden layers on the way to one of a head's scores.
+func (n *network) depthOf(h *head) (depth int) {
+	for _, u := range n.units[h.first:][:len(h.scores)] {
+		depth = max(depth, u.depth)
+	}
+	return depth
 }
 
 // An errorSum adds up errors: their sizes if strict, and otherwise their squares, as for independent ones.
@@ -125,64 +148,111 @@ func (s *errorSum) bound() bound {
 	return bound{math.Sqrt(s.total.box), math.Sqrt(s.total.origin)}
 }
 
-// A sensitivity is how far the scores move when a value moves by 1, at each probe. It is
+// A file chooses its own gates, and can keep an error from the scores at every probe, as with two ReLUs in a
+// row that only real records open together. So a deep network is judged in three ways, each in its own lanes of a [sensitivity].
+const (
+	// The first probeCount lanes have the true gates at each probe. In the next openLanes, each layer has the gates
+	// of whichever probe lets the most through it, so gates in a row need not be open at one probe.
+	openLanes = 8
+	// The last lane follows only the heaviest path from a unit to the scores, with every gate on it open.
+	pathLane = probeCount + openLanes
+	lanes    = pathLane + 1
+)
+
+// A sensitivity is how far the scores move when a value moves by 1, in each lane. It is
 // signed, and has the two parts of a bound because curves are steeper at the origin than over the box.
-type sensitivity [probeCount]bound
+type sensitivity [lanes]bound
 
 func (s *sensitivity) add(factor float64, other *sensitivity) {
-	for p := range s {
+	for p := range pathLane {
 		s[p] = bound{s[p].box + float64(factor*other[p].box), s[p].origin + float64(factor*other[p].origin)}
 	}
+	s[pathLane] = s[pathLane].max(bound{}.plus(factor, other[pathLane]))
 }
 
-// totalError adds up each unit's own error times the scores' sensitivity to it, going back from the scores.
+// ofScore returns a score's own sensitivity. The scores are added up under a different choice of
+// signs in each lane, and in some lane of either kind any two of them have opposite signs.
+func ofScore(class int, strict bool) (s sensitivity) {
+	for lane := range s {
+		mask := lane
+		if lane >= probeCount {
+			mask = 1 << (lane - probeCount) / 2
+		}
+		s[lane] = everywhere(1)
+		if !strict && lane != pathLane && bits.OnesCount(uint(class&mask))%2 == 1 {
+			s[lane] = everywhere(-1)
+		}
+	}
+	return s
+}
+
+// totalError adds up each unit's own error times a head's scores' sensitivity to it, going back from the scores.
 //
 // If strict, every ReLU is open and no two paths cancel, so the result holds for every record. That worst case
 // grows by about the root of the width in each layer, of an honest network too. So for a deeper network it is an
-// estimate: its sensitivities are the true ones at the probes, with the scores added up under a different choice of
-// signs at each, and different units' errors are taken to be independent, so that their squares add up.
-func (r *rounder) totalError(p *probes, strict bool) (worst bound) {
-	sensitivities, totals := make([]sensitivity, len(r.order)), slices.Repeat([]errorSum{{strict: strict}}, probeCount)
+// estimate: the greatest over the lanes, with different units' errors taken to be independent, so that their squares add up.
+func (r *rounder) totalError(h *head, p *probes, strict bool) (worst bound) {
+	sensitivities, totals := make([]sensitivity, len(r.order)), slices.Repeat([]errorSum{{strict: strict}}, lanes)
 	addError := func(s *sensitivity, e bound) {
 		for i := range totals {
 			totals[i].add(bound{s[i].box * e.box, s[i].origin * e.origin})
 		}
 	}
-	for c := range r.scores {
-		for i := range probeCount {
-			sign := 1 - 2*(bits.OnesCount(uint(c&i))%2)
-			if strict {
-				sign = 1
+	for c := range h.scores {
+		sensitivities[r.placed[h.first+c].at] = ofScore(c, strict)
+	}
+	end := len(r.order)
+	for _, layer := range slices.Backward(r.integer.Layers) {
+		first := end - len(layer.Units)
+		mostOpen := p.mostOpen(r.order[first:end], sensitivities[first:end])
+		for ; end > first; end-- {
+			index, s := r.order[end-1], &sensitivities[end-1]
+			u := &r.units[index]
+			if u.whole {
+				continue
 			}
-			sensitivities[len(r.order)-len(r.scores)+c][i] = everywhere(float64(sign))
+			addError(s, everywhere(r.valueError(index, p)))
+			if u.forest != nil {
+				for _, input := range u.forest.inputs { // drift in a tested sum moves a threshold, by a share of that sum's spread
+					sensitivities[r.placed[input].at].add(p.values[index].width()/max(p.values[input].width(), leastNormal), s)
+				}
+				continue
+			}
+			r.passBack(index, s, p, strict, mostOpen)
+			addError(s, u.sum.noise.plus(1, r.ownRounding(index, strict)))
+			for _, t := range u.sum.terms {
+				if strict {
+					t.weight = math.Abs(t.weight)
+				}
+				sensitivities[r.placed[t.unit].at].add(t.weight, s)
+			}
 		}
 	}
-	for at := len(r.order) - 1; at >= len(r.integer.Features); at-- {
-		index, s := r.order[at], &sensitivities[at]
-		u := &r.units[index]
-		if u.whole {
-			continue
+	for lane, total := range totals {
+		allowance := 1.0
+		if !strict && lane >= probeCount && lane != pathLane {
+			allowance = 4 // the most open gates overstate an honest network of 16 layers by about this much
 		}
-		addError(s, everywhere(r.valueError(index, p)))
-		if u.forest != nil {
-			for _, input := range u.forest.inputs { // drift in a tested sum moves a threshold, by a share of that sum's spread
-				sensitivities[r.placed[input].at].add(p.values[index].width()/max(p.values[input].width(), leastNormal), s)
-			}
-			continue
-		}
-		r.passBack(index, s, p, strict)
-		addError(s, u.sum.noise.plus(1, r.ownRounding(index, strict)))
-		for _, t := range u.sum.terms {
-			if strict {
-				t.weight = math.Abs(t.weight)
-			}
-			sensitivities[r.placed[t.unit].at].add(t.weight, s)
-		}
-	}
-	for _, total := range totals {
-		worst = worst.max(total.bound())
+		worst = worst.max(bound{}.plus(1/allowance, total.bound()))
 	}
 	return worst
+}
+
+// mostOpen returns the probe at which a layer's open gates carry the most sensitivity.
+func (p *probes) mostOpen(units []int, sensitivities []sensitivity) int {
+	var carried [probeCount]float64
+	for i, unit := range units {
+		var squares float64
+		for _, s := range sensitivities[i][probeCount:pathLane] {
+			squares += float64(s.origin * s.origin)
+		}
+		for probe := range carried {
+			if p.open[unit]>>probe&1 == 1 {
+				carried[probe] += squares
+			}
+		}
+	}
+	return max(slices.Index(carried[:], slices.Max(carried[:])), 0)
 }
 
 // valueError bounds the error that a unit makes once it has its sum.
@@ -202,7 +272,7 @@ func (r *rounder) valueError(index int, p *probes) float64 {
 // passBack turns the sensitivity to a unit's value into that to its sum. A step or a curve is flat over nearly all
 // of a wide box, where drift only moves the place at which it rises. Its slope there is its height over its sum's spread.
 // A ReLU that is shut at every probe counts as open, since real records may open it.
-func (r *rounder) passBack(index int, s *sensitivity, p *probes, strict bool) {
+func (r *rounder) passBack(index int, s *sensitivity, p *probes, strict bool, mostOpen int) {
 	u, width, slope := &r.units[index], max(p.sums[index].width(), leastNormal), everywhere(1)
 	switch {
 	case u.kind == intmodel.Step:
@@ -213,7 +283,11 @@ func (r *rounder) passBack(index int, s *sensitivity, p *probes, strict bool) {
 	gated := u.kind == intmodel.ReLU && !strict && p.open[index] != 0
 	for i := range s {
 		s[i] = bound{s[i].box * slope.box, s[i].origin * slope.origin}
-		if gated && p.open[index]>>i&1 == 0 {
+		probe := i
+		if i >= probeCount {
+			probe = mostOpen
+		}
+		if gated && i != pathLane && p.open[index]>>probe&1 == 0 {
 			s[i] = bound{}
 		}
 	}
@@ -225,7 +299,11 @@ func (r *rounder) ownRounding(index int, strict bool) bound {
 	step, integer := placed.sumStep/r.multiplier, placed.integer
 	half := int64(1) << integer.Shift / 2
 	rounding := errorSum{strict: strict}
-	rounding.add(everywhere(math.Abs(float64(float64(integer.Bias-half)*step)-sum.bias) + float64(float64(half)*step)))
+	shifting := float64(float64(half) * step)
+	if !strict { // the root mean square of an error that is spread evenly
+		shifting /= math.Sqrt(3)
+	}
+	rounding.add(everywhere(math.Abs(float64(float64(integer.Bias-half)*step)-sum.bias) + shifting))
 	for _, t := range sum.terms {
 		input, weight := &r.placed[t.unit], 0.0
 		if i, found := slices.BinarySearch(integer.Inputs, int32(input.at)); found {

@@ -1,6 +1,7 @@
 package quantize
 
 import (
+	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -29,6 +30,31 @@ func (g graph) scaled(x string, factors ...float32) string {
 
 func (g graph) swapped() string { return g.op("MatMul", g.x, g.matrix(2, 0, 1, 1, 0)) }
 
+// gated passes a number from 0 to 40 through pairs of ReLUs in a row, and loses it unless the first feature is from 5 to 5.1.
+// Each ReLU adds 1, so that it is open at some of the probes, and no probe opens both of a pair.
+func (g graph) gated(x string, pairs int) string {
+	first := g.op("MatMul", g.x, g.matrix(2, 1, 1, 0, 0))
+	for range pairs {
+		for _, beyond := range []string{g.op("Sub", g.list(5), first), g.op("Sub", first, g.list(5.1))} {
+			x = g.op("Relu", g.op("Sub", g.op("Add", x, g.list(1)), g.scaled(g.op("Relu", beyond), 1000)))
+		}
+	}
+	return x
+}
+
+// averaged passes a positive number through layers that each take the mean of two copies, so that no one path carries much of it.
+func (g graph) averaged(x string, layers int) string {
+	for range layers {
+		x = g.scaled(g.op("Add", g.op("Relu", x), g.op("Relu", x)), 0.5)
+	}
+	return x
+}
+
+// behindGates is withGap for a gap that counts only where the gates are open. It adds 20, for the ReLUs, and takes that away again.
+func (g graph) behindGates(gap string, layers, pairs int) string {
+	return g.withGap(g.op("Sub", g.gated(g.averaged(g.op("Add", gap, g.list(20)), layers), pairs), g.gated(g.op("Add", g.scaled(g.x, 0), g.list(20)), pairs)))
+}
+
 func stump(low, high float32) onnx.Tree {
 	return onnx.Tree{{Left: 1, Right: 2}, {Weights: []float32{low}}, {Weights: []float32{high}}}
 }
@@ -48,12 +74,11 @@ var twoFaced = map[string]func(graph) string{
 		return g.withGap(g.op("Sub", g.x, g.op("Sub", g.op("Relu", g.op("Add", g.x, large)), g.op("Relu", large))))
 	},
 	"a gap that is averaged over many layers": func(g graph) string {
-		gap := g.op("Add", g.lost(g.list(1<<40)), g.list(20))
-		for range 30 {
-			gap = g.scaled(g.op("Add", g.op("Relu", gap), g.op("Relu", gap)), 0.5)
-		}
-		return g.withGap(g.op("Sub", gap, g.list(20)))
+		return g.withGap(g.op("Sub", g.averaged(g.op("Add", g.lost(g.list(1<<40)), g.list(20)), 30), g.list(20)))
 	},
+	"a gap behind two gates":           func(g graph) string { return g.behindGates(g.lost(g.list(1<<28)), 0, 1) },
+	"a gap behind sixty gates":         func(g graph) string { return g.behindGates(g.lost(g.list(1<<28)), 0, 30) },
+	"an averaged gap behind two gates": func(g graph) string { return g.behindGates(g.lost(g.list(1<<28)), 30, 1) },
 	"a gap beside a large unit that real records leave at 0": func(g graph) string {
 		idle := g.scaled(g.op("Relu", g.op("Sub", g.x, g.list(7, 4))), 1<<20)
 		return g.op("Add", g.withGap(g.lost(g.list(1<<28))), idle)
@@ -84,7 +109,7 @@ func randomRecords(count int) (features []float32) {
 func TestModelsWhoseFilesWouldScoreOtherwiseAreNotProved(t *testing.T) {
 	wide := &wire.Scale{Decimals: 3, Low: -8_000_000, High: 8_000_000}
 	for name, build := range twoFaced {
-		admitted := must(model.Admit(file(build), model.Task{Shape: []int{2}, Classes: 2}))
+		admitted := must(model.Admit(file(build), model.Task{Shape: []int{2}, Heads: model.Classifier(2)}))
 		for _, scales := range [][]*wire.Scale{scales, {wide, wide}} {
 			if _, err := Convert(admitted, scales, nil); err == nil || !strings.Contains(err.Error(), "rounding could") && !strings.Contains(err.Error(), "too large for a float32") {
 				t.Errorf("%s, on %v: got %v", name, scales[0], err)
@@ -98,14 +123,14 @@ func TestTheDriftBoundsTheRealDifference(t *testing.T) {
 	features, proved := randomRecords(2000), 0
 	for size := range 40 {
 		content := file(func(g graph) string { return g.withGap(g.lost(g.list(float32(int64(1) << size)))) })
-		m, err := Convert(must(model.Admit(content, model.Task{Shape: []int{2}, Classes: 2})), scales, nil)
+		m, err := Convert(must(model.Admit(content, model.Task{Shape: []int{2}, Heads: model.Classifier(2)})), scales, nil)
 		if err != nil {
 			continue
 		}
 		proved++
 		logits, least, most, worst := run(t, content, features, 2)[0], 0.0, 0.0, 0.0
 		m.Integer.Evaluator().Values(integersOf(t, scales, features), func(i int, values []int64) {
-			margin := float64(values[len(values)-1]) * m.step
+			margin := float64(values[len(values)-1]) * m.heads[0].step
 			difference := logits[2*i+1] - logits[2*i] - margin
 			least, most, worst = min(least, margin), max(most, margin), max(worst, difference, -difference)
 		})
@@ -116,6 +141,39 @@ func TestTheDriftBoundsTheRealDifference(t *testing.T) {
 	if proved < 8 {
 		t.Errorf("only %d were proved", proved)
 	}
+}
+
+// The weights are those that batch normalisation leaves: each sum has a mean of 0 and a variance of 1.
+func TestSixteenNormalisedLayersAreProved(t *testing.T) {
+	const width, mean, deviation = 64, 0.4, 0.58 // of a ReLU of such a sum
+	rng := rand.New(rand.NewPCG(5, 6))
+	layer := func(g graph, x string, inputs, outputs int, mean, deviation float64) string {
+		weights, biases := make([]float32, inputs*outputs), make([]float32, outputs)
+		for i := range weights {
+			weights[i] = float32(rng.NormFloat64() / deviation / math.Sqrt(float64(inputs)))
+			biases[i%outputs] -= weights[i] * float32(mean)
+		}
+		return g.op("Add", g.op("MatMul", x, g.matrix(inputs, weights...)), g.list(biases...))
+	}
+	content := file(func(g graph) string {
+		x := layer(g, g.x, 2, width, 1, 3)
+		for range 15 {
+			x = layer(g, g.op("Relu", x), width, width, mean, deviation)
+		}
+		return layer(g, g.op("Relu", x), width, 2, mean, deviation)
+	})
+	wide := &wire.Scale{Decimals: 3, Low: -8_000_000, High: 8_000_000}
+	m, err := Convert(must(model.Admit(content, model.Task{Shape: []int{2}, Heads: model.Classifier(2)})), []*wire.Scale{wide, wide}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	features := randomRecords(1000)
+	logits := run(t, content, features, 2)[0]
+	m.Integer.Evaluator().Values(integersOf(t, []*wire.Scale{wide, wide}, features), func(i int, values []int64) {
+		if got, want := float64(values[len(values)-1])*m.heads[0].step, logits[2*i+1]-logits[2*i]; math.Abs(got-want) > 0.05 {
+			t.Fatalf("record %d has the margin %v, and %v in the file", i, got, want)
+		}
+	})
 }
 
 // Separate sigmoids are all 1 in a float32 if their logits are large, and the first class then wins.
@@ -137,7 +195,7 @@ func TestATreeWithinASmallPartOfItsScaleIsProved(t *testing.T) {
 		return scores
 	})
 	wide := &wire.Scale{Decimals: 3, Low: -8_000_000, High: 8_000_000}
-	if _, err := Convert(must(model.Admit(content, model.Task{Shape: []int{2}, Classes: 2})), []*wire.Scale{wide, wide}, nil); err != nil {
+	if _, err := Convert(must(model.Admit(content, model.Task{Shape: []int{2}, Heads: model.Classifier(2)})), []*wire.Scale{wide, wide}, nil); err != nil {
 		t.Error(err)
 	}
 }
@@ -147,7 +205,7 @@ func TestATreeWithinASmallPartOfItsScaleIsProved(t *testing.T) {
 func TestScoresThatAreNearlyProbabilitiesAreNotProvedAsLogits(t *testing.T) {
 	admitted := must(model.Admit(file(func(g graph) string {
 		return g.op("Add", g.op("MatMul", g.x, g.matrix(2, -1.5e-5, -0.5e-5, 0, 0)), g.list(0.6, 0.4))
-	}), model.Task{Shape: []int{2}, Classes: 2}))
+	}), model.Task{Shape: []int{2}, Heads: model.Classifier(2)}))
 	wide := &wire.Scale{Decimals: 3, Low: -8_000_000, High: 8_000_000}
 	for _, scales := range [][]*wire.Scale{scales, {wide, wide}} {
 		if _, err := Convert(admitted, scales, nil); err == nil || !strings.Contains(err.Error(), "nearly add up to 1") {

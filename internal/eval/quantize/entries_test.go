@@ -13,9 +13,11 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/sklearntest"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -41,7 +43,7 @@ func TestUsualEntriesAreProvable(t *testing.T) {
 		for _, entry := range tb.Models {
 			t.Run(tb.Name+"/"+entry.Name, func(t *testing.T) {
 				t.Parallel()
-				admitted, err := model.Admit(must(os.ReadFile(entry.Path)), model.Task{Shape: tb.Shape, Classes: tb.Classes})
+				admitted, err := model.Admit(must(os.ReadFile(entry.Path)), model.Task{Shape: tb.Shape, Heads: model.Classifier(tb.Classes)})
 				if err != nil {
 					t.Fatal(err)
 				}
@@ -49,6 +51,9 @@ func TestUsualEntriesAreProvable(t *testing.T) {
 				byFile := classesByFile(t, admitted, features)
 				for kind, scales := range scales {
 					checkEntry(t, kind, admitted, scales, features, entry.Classes, byFile)
+					if tb.Classes > 2 {
+						checkAgainstRest(t, kind, must(os.ReadFile(entry.Path)), tb, scales)
+					}
 				}
 			})
 		}
@@ -81,7 +86,7 @@ func (tb *table) scalesThatFit() (scales []*wire.Scale) {
 
 func checkEntry(t *testing.T, kind string, admitted *model.Model, scales []*wire.Scale, features []float32, byLibrary, byFile []int) {
 	var bins *binning.Bins
-	if admitted.Outputs.Classes == 2 {
+	if admitted.Outputs.Heads[0].Classes == 2 {
 		bins = binningtest.Equal(64)
 	}
 	start := time.Now()
@@ -94,7 +99,7 @@ func checkEntry(t *testing.T, kind string, admitted *model.Model, scales []*wire
 	program.Evaluate(integersOf(t, scales, features), outcomes)
 	same := func(classes []int) (percent float64) {
 		for i, outcome := range outcomes {
-			if m.Integer.Class(int(outcome)) == classes[i] {
+			if m.Integer.Heads[0].Class(int(outcome)) == classes[i] {
 				percent += 100 / float64(len(classes))
 			}
 		}
@@ -106,4 +111,36 @@ func checkEntry(t *testing.T, kind string, admitted *model.Model, scales []*wire
 		t.Errorf("%s scales: the same class for only %.2f%%", kind, least)
 	}
 	checkExport(t, kind, m, features[:64*len(scales)])
+}
+
+// checkAgainstRest requires the integer model to put 99% of the classes' risks in the bins that the file's are in.
+func checkAgainstRest(t *testing.T, kind string, file []byte, tb *table, scales []*wire.Scale) {
+	spec, features := &wire.ChallengeSpec{Targets: []*wire.Target{target.Numbered(tb.Classes, 32)}}, slices.Concat(tb.Records...)
+	layout := must(ledger.LayoutWith(spec, nil))
+	admitted, err := model.Admit(file, model.Task{Shape: tb.Shape, Heads: model.TaskOf(spec).Heads})
+	if err != nil {
+		t.Fatal(err)
+	}
+	m, err := Convert(admitted, scales, layout.Binning...)
+	if err != nil {
+		t.Errorf("%s scales, against the rest: %v", kind, err)
+		return
+	}
+	outputs, withoutLabel := run(t, admitted.Runnable(), features, admitted.Shape...), admitted.Outputs
+	predictions, outcomes := make([]model.Prediction, len(tb.Records)*len(layout.Tables)), make([]uint16, len(tb.Records)*len(layout.Tables))
+	withoutLabel.Label = ""
+	if err := withoutLabel.Predict(predictions, nil, outputs[len(outputs)-1]); err != nil {
+		t.Fatal(err)
+	}
+	m.Integer.Evaluator().Outcomes(integersOf(t, scales, features), outcomes)
+	same := 0.0
+	for i, p := range predictions {
+		if int(outcomes[i]) == layout.Outcome(i%len(layout.Tables), p.Class, float32(p.Risk)) {
+			same += 100 / float64(len(predictions))
+		}
+	}
+	t.Logf("%s | %s | against the rest: same bin %.2f%% | drift %.1e %.1e", t.Name(), kind, same, m.Drift.Share, m.Drift.Origin)
+	if same < 99 {
+		t.Errorf("%s scales: the same bin against the rest for only %.2f%%", kind, same)
+	}
 }

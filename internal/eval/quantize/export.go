@@ -21,6 +21,7 @@ type exporter struct {
 // ONNX returns the integer model as a file for any ONNX runtime. It takes the same float32 records as the
 // submitted file, and rounds them to their scales itself. Its outputs are "label"; "probabilities", or with
 // more than two classes "scores"; and with a histogram, "bin". The label and the bin are exactly those that are counted.
+// For any other targets than one class, they are "predictions", as the submitted file gives them, and each table's "outcomes".
 func (m *Model) ONNX() []byte {
 	e := &exporter{Builder: onnx.NewBuilder(), count: len(m.scales)}
 	e.values = m.roundFeatures(e, e.Input("features", onnx.DataType_FLOAT, m.shape...))
@@ -32,19 +33,44 @@ func (m *Model) ONNX() []byte {
 			e.values, e.count = e.Op("Concat", []string{e.values, made}, onnx.Int("axis", 1)), e.count+len(l.Units)
 		}
 	}
-	scores := e.op("Mul", made, e.scalar(m.step))
-	if cuts := m.Integer.Cuts; cuts == nil {
+	h := m.Integer.Heads[0]
+	scores := e.op("Mul", made, e.scalar(m.heads[0].step))
+	switch cuts := h.Cuts; {
+	case len(m.heads) > 1 || (cuts != nil && h.Negative == 0):
+		m.exportTables(e, made)
+	case cuts == nil:
 		e.output("label", e.Op("ArgMax", []string{made}, onnx.Int("axis", 1), onnx.Int("keepdims", 0)), onnx.DataType_INT64)
-		e.output("scores", scores, onnx.DataType_FLOAT, m.Integer.Classes())
-	} else {
+		e.output("scores", scores, onnx.DataType_FLOAT, h.Scores)
+	default:
 		margin := e.op("Squeeze", made, e.integers([]int64{1}, 1))
-		e.output("label", e.op("Greater", margin, e.scalar(float64(cuts[m.Integer.Negative-1]))), onnx.DataType_INT64)
-		e.output("probabilities", m.risk.export(e, scores), onnx.DataType_FLOAT, 2)
+		e.output("label", e.op("Greater", margin, e.scalar(float64(cuts[h.Negative-1]))), onnx.DataType_INT64)
+		risk := m.heads[0].risk.export(e, scores)
+		e.output("probabilities", e.Op("Concat", []string{e.op("Sub", e.scalar(1), risk), risk}, onnx.Int("axis", 1)), onnx.DataType_FLOAT, 2)
 		if len(cuts) > 1 {
 			e.output("bin", e.passed(margin, cuts), onnx.DataType_INT64)
 		}
 	}
 	return e.Model().Bytes()
+}
+
+func (m *Model) exportTables(e *exporter, all string) {
+	var predictions, outcomes []string
+	first, width := int64(0), 0
+	for i, h := range m.Integer.Heads {
+		own := e.op("Slice", all, e.integers([]int64{first}, 1), e.integers([]int64{first + int64(h.Scores)}, 1), e.integers([]int64{1}, 1))
+		scores := e.op("Mul", own, e.scalar(m.heads[i].step))
+		if h.Scores == 1 {
+			outcomes, scores = append(outcomes, e.passed(own, h.Cuts)), m.heads[i].risk.export(e, scores)
+		} else {
+			outcomes = append(outcomes, e.Op("ArgMax", []string{own}, onnx.Int("axis", 1)))
+		}
+		if !m.heads[i].hasRisks {
+			predictions, width = append(predictions, scores), width+h.Scores
+		}
+		first += int64(h.Scores)
+	}
+	e.output("predictions", e.Op("Concat", predictions, onnx.Int("axis", 1)), onnx.DataType_FLOAT, width)
+	e.output("outcomes", e.Op("Concat", outcomes, onnx.Int("axis", 1)), onnx.DataType_INT64, len(outcomes))
 }
 
 // roundFeatures follows [scale.Round], and holds a value that is off its scale at the scale's end.
@@ -70,12 +96,15 @@ func (r risk) export(e *exporter, margin string) string {
 	switch {
 	case r.slope == 0:
 		risk = e.cast(e.op("Greater", margin, e.scalar(0)), double)
+	case r.unbounded:
+	case r.log:
+		risk = e.op("Exp", risk)
 	case r.logit: // a runtime's own Sigmoid may be coarse for small risks
 		risk = e.op("Reciprocal", e.op("Add", e.op("Exp", e.op("Neg", risk)), e.scalar(1)))
 	default:
 		risk = e.op("Min", e.op("Max", risk, e.scalar(0)), e.scalar(1))
 	}
-	return e.Op("Concat", []string{e.op("Sub", e.scalar(1), risk), risk}, onnx.Int("axis", 1))
+	return risk
 }
 
 func (e *exporter) layer(l *intmodel.Layer) string {

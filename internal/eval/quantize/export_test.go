@@ -72,8 +72,8 @@ func checkExport(t *testing.T, name string, m *Model, features []float32) {
 	outcomes, risks := make([]uint16, len(outputs[0])), m.Risks(integers)
 	m.Integer.Evaluator().Outcomes(integers, outcomes)
 	for i, outcome := range outcomes {
-		wrong := int(outputs[0][i]) != m.Integer.Class(int(outcome))
-		if len(m.Integer.Cuts) > 1 {
+		wrong := int(outputs[0][i]) != m.Integer.Heads[0].Class(int(outcome))
+		if len(m.Integer.Heads[0].Cuts) > 1 {
 			wrong = wrong || int(outputs[2][i]) != int(outcome) || math.Abs(outputs[1][2*i+1]-float64(risks[i])) > 1e-6
 		}
 		if wrong {
@@ -89,7 +89,7 @@ func TestTheExportedFileIsTheIntegerModel(t *testing.T) {
 	}
 	for _, builds := range []map[string]func(graph) string{provable, curved} {
 		for name, build := range builds {
-			admitted := must(model.Admit(file(build), model.Task{Shape: []int{2}, Classes: 2}))
+			admitted := must(model.Admit(file(build), model.Task{Shape: []int{2}, Heads: model.Classifier(2)}))
 			checkExport(t, name, must(Convert(admitted, scales, binningtest.Equal(16))), features)
 		}
 	}

@@ -5,9 +5,11 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
-	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -16,6 +18,9 @@ func FuzzConvert(f *testing.F) {
 		for _, build := range builds {
 			f.Add(file(build))
 		}
+	}
+	for _, c := range modelsOfTargets {
+		f.Add(c.file())
 	}
 	f.Fuzz(func(t *testing.T, file []byte) { tryConverting(t, file) })
 }
@@ -45,7 +50,8 @@ func FuzzOperators(f *testing.F) {
 			g.Op("ArgMax", []string{g.x}, onnx.Int("axis", 1)), g.list(1), g.list(0.5, -2), g.matrix(2, 1, 2), g.matrix(2, 1, 2, 3, 4),
 			g.Constant(onnx.NewTensor([]float32{0.5})), g.Constant(onnx.NewTensor([]int64{1})), ints(0, 1), ints(-1), ints(1),
 			g.op("Greater", g.x, g.list(1)), g.op("Erf", g.x), g.Constant(onnx.NewTensor([]float32{1, -2}, 1, 1, 2)),
-			g.recoded(nan), g.imputed(g.x, 1), g.op("IsNaN", g.x),
+			g.recoded(nan), g.imputed(g.x, 1), g.op("IsNaN", g.x), g.wide(g.x, 3), g.op("Softmax", g.wide(g.x, 3)),
+			g.votes([]float32{0.5, 0.5, 0}, []float32{0, 0, 1}, []float32{1, 0, 0}),
 		}
 		attributes := []*onnx.Attribute{
 			onnx.Int("axis", 0), onnx.Int("axis", 1), onnx.Int("axis", -1), onnx.Int("keepdims", 0), onnx.Int("transA", 1), onnx.Int("transB", 1),
@@ -80,16 +86,22 @@ func FuzzOperators(f *testing.F) {
 	})
 }
 
-// tryConverting requires an error or a sound model, of a file that is admitted.
+// tryConverting requires an error or a sound model, of a file that is admitted for some targets. It reports whether it is for two classes.
 func tryConverting(t *testing.T, file []byte) (isAdmitted bool) {
-	admitted, err := model.Admit(file, model.Task{Shape: []int{2}, Classes: 2})
-	if err != nil {
-		return false
-	}
-	for _, scales := range [][]*wire.Scale{scales, gappedScales} {
-		if m, err := Convert(admitted, scales, binningtest.Equal(64)); err == nil && (m.Integer.Validate() != nil || m.Integer.Outcomes() != 64) {
-			t.Fatalf("%+v is no model with 64 bins: %v", m.Integer, m.Integer.Validate())
+	for _, targets := range [][]*wire.Target{{stay}, {relapse, label}, {target.Numbered(3, 8)}, {label, target.Numbered(3, 8)}, {target.Numbered(2, 64)}} {
+		spec := &wire.ChallengeSpec{Features: []string{"a", "b"}, Targets: targets}
+		admitted, err := model.Admit(file, model.TaskOf(spec))
+		isAdmitted = err == nil
+		if !isAdmitted {
+			continue
+		}
+		layout := must(ledger.LayoutWith(spec, nil))
+		fits := func(h intmodel.Head, table target.Table) bool { return h.Outcomes() == table.Columns }
+		for _, scales := range [][]*wire.Scale{scales, gappedScales} {
+			if m, err := Convert(admitted, scales, layout.Binning...); err == nil && (m.Integer.Validate() != nil || !slices.EqualFunc(m.Integer.Heads, layout.Tables, fits)) {
+				t.Fatalf("%+v is no model of %v: %v", m.Integer, targets, m.Integer.Validate())
+			}
 		}
 	}
-	return true
+	return isAdmitted
 }

@@ -23,10 +23,10 @@ var (
 // A network is a model as real numbers. Its methods note the first error in err, and go on with harmless results.
 type network struct {
 	units []unit // the features, and then the rest in the order in which the graph needs them
-	// One for each class. With two classes, only the margin by which class 1 leads.
-	scores []form
-	ranks  []int // of the classes in a tie, or nil if that goes to the first
-	risk   risk
+	heads []head
+
+	// openShare is the share of a deep layer's units that are taken to be above 0 at once.
+	openShare float64
 
 	work, maxWork int
 	err           error

@@ -17,7 +17,7 @@ func (op operator) read(inputs []string) []string { return inputs[:min(op.inputs
 
 const all = math.MaxInt
 
-// operators are those that the rule follows. docs/models.md repeats the list.
+// operators are those that the rule follows. docs/reference/models.md repeats the list.
 var operators = map[string]operator{
 	"Constant":              {constant: storedConstant},
 	"Identity":              moving(1, inOrder),
@@ -61,6 +61,7 @@ var operators = map[string]operator{
 	"Sigmoid":   {1, logistic, nil},
 	"Tanh":      {1, tanh, nil},
 	"Gelu":      {1, gelu, nil},
+	"Exp":       {1, exponentials, nil},
 	"Erf":       {1, errorFunction, nil},
 
 	"Greater":        {2, pairwise(compare(ensemble.Above)), nil},

@@ -12,9 +12,8 @@ const probeCount = 32
 type probes struct {
 	sums, values []extent // by unit
 	open         []uint32 // by unit, a bit for each probe at which its value is above 0
-	// Each score is compared with the next. These are the medians, over the
-	// scores, of the spread of that difference, and of its greatest size.
-	spread, gap float64
+	// By unit, for each score: how far it is from the next of its head, or from 0 if it is alone there.
+	differences []extent
 }
 
 type extent struct{ least, most float64 }
@@ -30,7 +29,7 @@ func (e *extent) include(x float64, isFirst bool) {
 
 func (r *rounder) probe() *probes {
 	p := &probes{sums: make([]extent, len(r.units)), values: make([]extent, len(r.units)), open: make([]uint32, len(r.units))}
-	differences := make([]extent, len(r.scores))
+	p.differences = make([]extent, len(r.units))
 	r.integer.Evaluator().Values(probeRecords(r.integer), func(record int, values []int64) {
 		for at, u := range r.order {
 			placed := &r.placed[u]
@@ -40,22 +39,29 @@ func (r *rounder) probe() *probes {
 				p.sums[u].include(float64(placed.integer.Sum(values))*placed.sumStep/r.multiplier, record == 0)
 			}
 		}
-		scores := values[len(values)-len(r.scores):]
-		for c, score := range scores {
-			if len(scores) > 1 {
-				score -= scores[(c+1)%len(scores)]
+		for i := range r.heads {
+			h := &r.heads[i]
+			scores := values[r.placed[h.first].at:][:len(h.scores)]
+			for c, score := range scores {
+				if len(scores) > 1 {
+					score -= scores[(c+1)%len(scores)]
+				}
+				p.differences[h.first+c].include(float64(score)*r.scoreStep(h)/r.multiplier, record == 0)
 			}
-			differences[c].include(float64(score)*r.scoreStep()/r.multiplier, record == 0)
 		}
 	})
+	return p
+}
+
+// spreadOf returns the medians, over a head's scores, of the spread of their differences, and of their greatest size.
+func (p *probes) spreadOf(h *head) (spread, gap float64) {
 	var spreads, gaps []float64
-	for _, d := range differences {
+	for _, d := range p.differences[h.first:][:len(h.scores)] {
 		spreads, gaps = append(spreads, d.width()), append(gaps, max(d.most, -d.least))
 	}
 	slices.Sort(spreads)
 	slices.Sort(gaps)
-	p.spread, p.gap = spreads[len(spreads)/2], gaps[len(gaps)/2]
-	return p
+	return spreads[len(spreads)/2], gaps[len(gaps)/2]
 }
 
 // probeRecords returns records that are drawn evenly from the box. In the second half, neighbouring features

@@ -55,18 +55,18 @@ func file(build func(graph) string) []byte {
 
 // convert uses so many standard bins.
 func convert(file []byte, bins int) (*intmodel.Model, error) {
-	return convertWith(file, must(binning.New(&wire.ChallengeSpec{Bins: uint32(bins)}, nil)))
+	return convertWith(file, must(binning.New(&wire.Target{Bins: uint32(bins)}, nil)))
 }
 
 func convertWith(file []byte, bins *binning.Bins) (*intmodel.Model, error) {
-	m, err := Convert(must(model.Admit(file, model.Task{Shape: []int{2}, Classes: 2, MaxCost: 1e7})), scales, bins)
+	m, err := Convert(must(model.Admit(file, model.Task{Shape: []int{2}, Heads: model.Classifier(2), MaxCost: 1e7})), scales, bins)
 	if err != nil {
 		return nil, err
 	}
 	return m.Integer, nil
 }
 
-// The numbers here were worked out by hand from docs/models.md. The multiplier is 100, so the weights are 3 (or a little
+// The numbers here were worked out by hand from docs/reference/models.md. The multiplier is 100, so the weights are 3 (or a little
 // more, in a float32) and −0.25, and the bias 100. The bound is about 100 + 3·80 + 0.25·400 = 440, which is below 2^9.
 // The largest integer, 400, has 9 bits, so the exponent is 9 + 24 − 9 = 24. The integers then have the common factor 2.
 func TestThePublishedRule(t *testing.T) {
@@ -77,8 +77,7 @@ func TestThePublishedRule(t *testing.T) {
 	want := &intmodel.Model{
 		Features: []intmodel.Range{{Min: -80, Max: 80}, {Min: 0, Max: 400}},
 		Layers:   []intmodel.Layer{{Units: []intmodel.Unit{{Inputs: []int32{0, 1}, Weights: []int64{3<<23 + 1, -1 << 21}, Bias: 100 << 23}}}},
-		Negative: 2,
-		Cuts:     []int64{-ln3 - 1, 0, ln3},
+		Heads:    []intmodel.Head{{Scores: 1, Cuts: []int64{-ln3 - 1, 0, ln3}, Negative: 2}},
 	}
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v", got)
@@ -108,8 +107,8 @@ func TestTheClassChangesAtTheOrganisersThreshold(t *testing.T) {
 	for a := -80; a <= 80; a++ {
 		risk := 1 / (1 + math.Exp(0.83*2-0.37*float64(a)/10))
 		bin := outcomeOf(t, integer.Evaluator(), scales, []float32{float32(a) / 10, 2})
-		if low, high := bins.Range(bin); risk <= float64(low) || risk > float64(high) || (integer.Class(bin) == 1) != (risk > 0.1) {
-			t.Errorf("a risk of %v is in bin %d, of class %d", risk, bin, integer.Class(bin))
+		if low, high := bins.Range(bin); risk <= float64(low) || risk > float64(high) || (integer.Heads[0].Class(bin) == 1) != (risk > 0.1) {
+			t.Errorf("a risk of %v is in bin %d, of class %d", risk, bin, integer.Heads[0].Class(bin))
 		}
 	}
 }
@@ -208,7 +207,7 @@ func wave(count int) (weights []float32) {
 // With features that lie on their scales, only a record within a float32's error of an edge may differ.
 func TestIntegerModelsAgreeWithTheRuntime(t *testing.T) {
 	const bins, size = 16, 20_000
-	set := &records.Set{Schema: records.Schema{Features: []string{"a", "b"}, Classes: []string{"no", "yes"}}, Labels: make([]int, size)}
+	set := &records.Set{Schema: records.Schema{Features: []string{"a", "b"}, Targets: []*wire.Target{{Classes: []string{"no", "yes"}}}}, Labels: make([]int, size)}
 	for rng := rand.New(rand.NewPCG(1, 2)); len(set.Features) < 2*size; {
 		set.Features = append(set.Features, float32(float64(rng.IntN(161)-80)/10), float32(float64(rng.IntN(401))/100))
 	}
@@ -285,7 +284,7 @@ func TestTiesGoToTheModelsOwnFirstClass(t *testing.T) {
 		points := g.op("MatMul", g.x, g.matrix(2, slices.Concat([]float32{1, 0, 2}[:len(order)], []float32{0, 1, -1}[:len(order)])...))
 		best := g.Op("ArgMax", []string{points}, onnx.Int("axis", 1), onnx.Int("keepdims", 0))
 		g.Output(g.op("Gather", g.Constant(onnx.NewTensor(order, len(order))), best), onnx.DataType_INT64)
-		m := must(Convert(must(model.Admit(g.Model().Bytes(), model.Task{Shape: []int{2}, Classes: len(order)})), scales, nil))
+		m := must(Convert(must(model.Admit(g.Model().Bytes(), model.Task{Shape: []int{2}, Heads: model.Classifier(len(order))})), scales, nil))
 		records := []float32{0, 0, 1, 1, 1, 1.01, 1.1, 1, 3, 3, -1, 0, 0, 2, 2, 0}
 		for i, want := range run(t, g.Model().Bytes(), records, 2)[0] {
 			if got := outcomeOf(t, m.Integer.Evaluator(), scales, records[2*i:][:2]); got != int(want) {

@@ -54,7 +54,7 @@ func TestIntegerModelsAgreeWithScikitLearn(t *testing.T) {
 	const bins = 64
 	for _, tb := range tables {
 		for _, original := range tb.Models {
-			admitted := must(model.Admit(must(os.ReadFile(original.Path)), model.Task{Shape: []int{len(tb.Records[0])}, Classes: tb.Classes}))
+			admitted := must(model.Admit(must(os.ReadFile(original.Path)), model.Task{Shape: []int{len(tb.Records[0])}, Heads: model.Classifier(tb.Classes)}))
 			for _, given := range []bool{true, false} {
 				scales := tb.scales(given)
 				m, err := Convert(admitted, scales, binningtest.Equal(bins))
@@ -66,7 +66,7 @@ func TestIntegerModelsAgreeWithScikitLearn(t *testing.T) {
 				evaluator, sameClass, sameBin := integer.Evaluator(), 0.0, 0.0
 				for i, record := range tb.Records {
 					outcome := outcomeOf(t, evaluator, scales, record)
-					if integer.Class(outcome) == original.Classes[i] {
+					if integer.Heads[0].Class(outcome) == original.Classes[i] {
 						sameClass += 100 / float64(len(tb.Records))
 					}
 					if original.Risks == nil || outcome == max(int(math.Ceil(original.Risks[i]*bins))-1, 0) {

@@ -18,7 +18,7 @@ var (
 	errNotNumber = errors.New("not a number")
 	errNotFinite = errors.New("not a finite number within the range of float32")
 	errDamaged   = errors.New("damaged Parquet file")
-	errTooLarge  = errors.New("the table takes too much memory for a file of its size; use fewer records, or save it as CSV")
+	errTooLarge  = errors.New("the table takes too much memory for a file of its size; use fewer records, or save it as CSV or without compression")
 )
 
 // A builder collects cells into a Set. It holds every rule about what a cell
@@ -26,13 +26,16 @@ var (
 type builder struct {
 	set      *Set
 	labelled bool
-	classes  spellings
 	room     int64 // how many more bytes the set may take
 	bad      BadCells
 }
 
 func newBuilder(schema Schema, labelled bool, fileBytes int64) *builder {
-	return &builder{set: &Set{Schema: schema}, labelled: labelled, classes: spellingsOf(schema.Classes), room: mostBytes(fileBytes)}
+	b := &builder{set: &Set{Schema: schema}, labelled: labelled, room: mostBytes(fileBytes)}
+	if schema.IsStored() && schema.Scratch != "" {
+		b.room *= 8
+	}
+	return b
 }
 
 // mostBytes bounds the memory of the set that a file gives. A compressed file of a few kilobytes can
@@ -97,7 +100,7 @@ func (s spellings) find(text string) (index int, ok bool) {
 type column struct {
 	name  string
 	index int // in the file's header
-	// addText takes the column's next cell if it is the label, the id or a grouping's.
+	// addText takes the column's next cell if it is a target's, the id or a grouping's.
 	// It is nil for a feature.
 	addText func(string) error
 
@@ -142,9 +145,11 @@ func (b *builder) columns(header []string) ([]column, error) {
 // textColumns returns the wanted columns that are not features.
 func (b *builder) textColumns(header []string) (wanted []column) {
 	if b.labelled {
-		wanted = append(wanted, column{name: b.set.Schema.Label, addText: b.addLabel})
-		for _, g := range b.set.Schema.Groupings {
-			wanted = append(wanted, b.subgroupColumn(g))
+		for _, t := range b.set.Schema.Targets {
+			wanted = append(wanted, b.truthColumns(t)...)
+		}
+		for i, g := range b.set.Schema.Groupings {
+			wanted = append(wanted, b.subgroupColumn(g, i == 0))
 		}
 	}
 	if slices.Contains(header, IDColumn) {
@@ -246,15 +251,6 @@ func canonical(v float32) float32 {
 		return math.Float32frombits(0x7fc00000)
 	}
 	return v
-}
-
-func (b *builder) addLabel(text string) error {
-	class, ok := b.classes.find(text)
-	if !ok {
-		return fmt.Errorf("not one of the classes %q", b.set.Schema.Classes)
-	}
-	b.set.Labels = append(b.set.Labels, class)
-	return nil
 }
 
 func (b *builder) addID(text string) error {

@@ -33,8 +33,10 @@ type request struct {
 
 // A reply is followed by so many features, as little-endian float32.
 type reply struct {
-	Set      Set // without its schema and features
-	Features int
+	Labels, Strata []int
+	Truths         []float32
+	IDs            []string
+	Features       int
 
 	Bad    BadCells
 	Error  string
@@ -89,8 +91,8 @@ func receive(from *bufio.Reader, set *Set) error {
 	case r.Error != "":
 		return errors.New(r.Error)
 	}
-	r.Set.Schema, r.Set.Features = set.Schema, make([]float32, r.Features)
-	*set = r.Set
+	set.Labels, set.Strata, set.IDs, set.Features = r.Labels, r.Strata, r.IDs, make([]float32, r.Features)
+	set.Truths = r.Truths
 	for chunk := range slices.Chunk(set.Features, pipeChunk) {
 		if err := binary.Read(from, binary.LittleEndian, chunk); err != nil {
 			return err
@@ -125,7 +127,8 @@ func serve(in *bufio.Reader, out *bufio.Writer) error {
 		r.Error = err.Error()
 		return errors.Join(gob.NewEncoder(out).Encode(r), out.Flush())
 	}
-	r.Set, r.Features = Set{Labels: b.set.Labels, Strata: b.set.Strata, IDs: b.set.IDs}, len(b.set.Features)
+	r.Labels, r.Strata, r.IDs, r.Features = b.set.Labels, b.set.Strata, b.set.IDs, len(b.set.Features)
+	r.Truths = b.set.Truths
 	err = gob.NewEncoder(out).Encode(r)
 	for chunk := range slices.Chunk(b.set.Features, pipeChunk) {
 		err = errors.Join(err, binary.Write(out, binary.LittleEndian, chunk))

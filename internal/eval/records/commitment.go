@@ -4,21 +4,24 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // commitmentLabel separates this hash from every other, and versions its layout.
 const commitmentLabel = "tallyboard/records/v1"
 
 // Commitment returns a SHA-256 hash that binds the schema and every record, in
-// order, with its label, id and stratum. It does not depend on the file's format, its
+// order, with its labels, id and stratum. It does not depend on the file's format, its
 // order of columns, or the columns that were ignored. The salt must be secret
 // and random, or the hash lets others confirm a guess at the records.
 func (s *Set) Commitment(salt [32]byte) [32]byte {
 	buf := appendString(nil, commitmentLabel)
 	buf = append(buf, salt[:]...)
 	buf = appendStrings(buf, s.Schema.Features)
-	buf = appendString(buf, s.Schema.Label)
-	buf = appendStrings(buf, s.Schema.Classes)
+	for _, t := range s.Schema.Targets {
+		buf = appendTarget(buf, t)
+	}
 	buf = appendCount(buf, s.Len())
 	buf = appendCount(buf, len(s.Labels))
 	buf = appendCount(buf, len(s.IDs))
@@ -26,11 +29,15 @@ func (s *Set) Commitment(salt [32]byte) [32]byte {
 	hash.Write(buf)
 	for i := range s.Len() {
 		buf = buf[:0]
-		for _, v := range s.Row(i) {
-			buf = appendFeature(buf, v)
+		if s.Stored != nil {
+			buf = append(buf, s.Stored.enrolled[i][:]...)
+		} else {
+			for _, v := range s.Row(i) {
+				buf = appendFeature(buf, v)
+			}
 		}
-		if s.Labels != nil {
-			buf = appendCount(buf, s.Labels[i])
+		for t := 0; s.Labels != nil && t < len(s.Schema.Targets); t++ {
+			buf = appendCount(buf, s.Labels[i*len(s.Schema.Targets)+t])
 		}
 		if s.IDs != nil {
 			buf = appendString(buf, s.IDs[i])
@@ -41,6 +48,19 @@ func (s *Set) Commitment(salt [32]byte) [32]byte {
 		hash.Write(appendCount(buf[:0], stratum))
 	}
 	return [32]byte(hash.Sum(nil))
+}
+
+// appendTarget adds what gives a target's truths their meaning.
+func appendTarget(buf []byte, t *wire.Target) []byte {
+	buf = appendStrings(appendString(buf, t.Label), t.Classes)
+	if len(t.Classes) > 0 {
+		return buf
+	}
+	buf = appendCount(appendString(buf, t.Event), len(t.Grid))
+	for _, value := range t.Grid {
+		buf = appendFeature(buf, value)
+	}
+	return buf
 }
 
 func appendCount(buf []byte, n int) []byte {

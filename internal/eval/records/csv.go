@@ -25,6 +25,12 @@ func readCSV(file *io.SectionReader, b *builder) error {
 	}
 	b.reserve(int64(lines), file.Size())
 
+	_, err := readRows(file, b, b.columns)
+	return err
+}
+
+// openCSV returns a reader of the rows, and the columns' names.
+func openCSV(file io.Reader) (*csv.Reader, []string, error) {
 	buffered := bufio.NewReaderSize(file, csvBufferBytes)
 	if start, _ := buffered.Peek(len(byteOrderMark)); string(start) == byteOrderMark {
 		buffered.Discard(len(byteOrderMark))
@@ -33,32 +39,41 @@ func readCSV(file *io.SectionReader, b *builder) error {
 	r.ReuseRecord = true
 	header, err := r.Read()
 	if err != nil {
-		return fmt.Errorf("the first line must name the columns: %w", err)
+		return nil, nil, fmt.Errorf("the first line must name the columns: %w", err)
 	}
 	for i := range header {
 		header[i] = strings.TrimSpace(header[i])
 	}
-	columns, err := b.columns(header)
+	return r, header, nil
+}
+
+// readRows adds the cells of the columns that find chooses, and returns the number of rows.
+func readRows(file io.Reader, b *builder, find func(header []string) ([]column, error)) (rows int, _ error) {
+	r, header, err := openCSV(file)
 	if err != nil {
-		return err
+		return 0, err
+	}
+	columns, err := find(header)
+	if err != nil {
+		return 0, err
 	}
 	for row := 1; ; row++ {
 		cells, err := r.Read()
 		if err == io.EOF {
-			return nil
+			return row - 1, nil
 		}
 		if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
-			return errors.Join(b.bad.Err(), &RowError{Row: row, Line: malformed.StartLine, Err: malformed.Err})
+			return 0, errors.Join(b.bad.Err(), &RowError{Row: row, Line: malformed.StartLine, Err: malformed.Err})
 		}
 		if err != nil {
-			return err
+			return 0, err
 		}
 		for i := range columns {
 			c := &columns[i]
 			if err := b.addCell(c, cells[c.index]); err != nil {
 				line, _ := r.FieldPos(c.index)
 				if err := b.reject(&RowError{Row: row, Line: line, Column: c.name, Err: err}); err != nil {
-					return err
+					return 0, err
 				}
 			}
 		}

@@ -30,7 +30,11 @@ type Difference struct {
 //
 // It sees each value's quantile, whether that is missing, and whether it is a whole number. So it finds other
 // units, ranges and rounding, and stand-ins for a test that is not run. It misses what only columns together show.
+// Of large images and signals it sees only the mean, the least and the greatest value.
 func Distinguish(a, b *Set) *Difference {
+	if a.Stored != nil && b.Stored != nil {
+		a, b = a.Stored.summary, b.Stored.summary
+	}
 	names := a.Schema.Features
 	most := min(mostCompared, mostValues/len(names))
 	rows := [2][][]float32{spread(a, most), spread(b, most)}

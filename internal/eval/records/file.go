@@ -1,6 +1,7 @@
 package records
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -9,7 +10,7 @@ import (
 	"strings"
 )
 
-// Load reads a labelled set from a .csv, .parquet or .npz file.
+// Load reads a labelled set from a .csv, .parquet or .npz file, or from a folder of images or signals.
 //
 // A label is a class's name or its index. Indices are refused when the names
 // are themselves other numbers, since a label could then mean two classes.
@@ -28,17 +29,13 @@ func Load(path string, schema Schema) (*Set, error) {
 // LoadUnlabelled is like [Load], but neither needs nor reads the label column.
 // Of the schema, only Features must be set.
 func LoadUnlabelled(path string, schema Schema) (*Set, error) {
-	if len(schema.Features) == 0 {
+	if schema.Width() == 0 {
 		return nil, errors.New("the schema names no features")
 	}
 	return load(path, schema, false)
 }
 
 func load(path string, schema Schema, labelled bool) (*Set, error) {
-	codec, err := codecFor(path)
-	if err != nil {
-		return nil, err
-	}
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -49,14 +46,26 @@ func load(path string, schema Schema, labelled bool) (*Set, error) {
 		return nil, err
 	}
 	b := newBuilder(schema, labelled, info.Size())
-	if err := codec.read(io.NewSectionReader(file, 0, info.Size()), b); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	read := func(*io.SectionReader, *builder) error { return readFolder(path, b) }
+	if !info.IsDir() {
+		codec, err := codecFor(path)
+		if err != nil {
+			return nil, err
+		}
+		if schema.IsStored() && codec.write != nil {
+			return nil, fmt.Errorf("%s: records of shape %v do not fit a table; give an .npz file, or a folder that has %s", path, schema.Shape, labelsFile)
+		}
+		read = codec.read
 	}
-	if err := b.bad.Err(); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	err = cmp.Or(read(io.NewSectionReader(file, 0, info.Size()), b), b.bad.Err())
+	if err == nil && b.set.Len() == 0 {
+		err = errors.New("the table has no records")
 	}
-	if b.set.Len() == 0 {
-		return nil, fmt.Errorf("%s: the table has no records", path)
+	if err != nil {
+		if b.set.Stored != nil {
+			b.set.Stored.File.Close()
+		}
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return b.set, nil
 }

@@ -16,25 +16,13 @@ type Grouping struct {
 	Cuts []float32
 }
 
-// Kinds returns stratum·classes + label for each record, which without groupings is its label.
-func (s *Set) Kinds() []int {
-	if s.Strata == nil {
-		return s.Labels
-	}
-	kinds := make([]int, len(s.Labels))
-	for i, label := range s.Labels {
-		kinds[i] = s.Strata[i]*len(s.Schema.Classes) + label
-	}
-	return kinds
-}
-
 // subgroupColumn returns the column that adds a grouping's digit to each record's stratum.
-// It must come after the label, and after the groupings before it.
-func (b *builder) subgroupColumn(g Grouping) column {
+// It must come after the groupings before it.
+func (b *builder) subgroupColumn(g Grouping, first bool) column {
 	spellings := spellingsOf(g.Values)
 	return column{name: g.Column, addText: func(text string) error {
 		value, err := g.subgroupOf(text, spellings)
-		if len(b.set.Strata) < max(len(b.set.Labels), 1) { // there is no label yet if all so far were bad
+		if first || len(b.set.Strata) == 0 { // there is no stratum yet if the first grouping's cells were all empty
 			b.set.Strata = append(b.set.Strata, 0)
 		}
 		stratum := &b.set.Strata[len(b.set.Strata)-1]
@@ -69,8 +57,8 @@ type textColumn struct {
 
 // textColumns returns those that make a saved set read back the same.
 func (s *Set) textColumns() (columns []textColumn) {
-	if s.Labels != nil {
-		columns = append(columns, textColumn{s.Schema.Label, func(i int) string { return s.Schema.Classes[s.Labels[i]] }})
+	for place := 0; s.Labels != nil && place < len(s.Schema.Targets); place++ {
+		columns = append(columns, s.truthCells(place)...)
 	}
 	if s.IDs != nil {
 		columns = append(columns, textColumn{IDColumn, func(i int) string { return s.IDs[i] }})

@@ -6,10 +6,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func TestSubgroups(t *testing.T) {
-	schema := Schema{Features: []string{"age"}, Label: "y", Classes: []string{"no", "yes"}, Groupings: []Grouping{
+	schema := Schema{Features: []string{"age"}, Targets: []*wire.Target{{Label: "y", Classes: []string{"no", "yes"}}}, Groupings: []Grouping{
 		{Column: "sex", Values: []string{"f", "m"}},
 		{Column: "age", Values: []string{"young", "middle", "old"}, Cuts: []float32{50.1, 70}},
 		{Column: "bmi", Values: []string{"low", "high"}, Cuts: []float32{30}},

@@ -9,15 +9,16 @@ import (
 	"io"
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
 
 // maxValues bounds an array, since a small compressed file can claim any size.
-const maxValues = 1 << 30
+const maxValues = 1 << 40
 
 var (
-	errDamagedArray = errors.New("the .npz file is damaged")
+	errDamagedArray = errors.New("the array is damaged")
 
 	// npyHeader matches what NumPy writes for little-endian numbers or short text in C order.
 	npyHeader = regexp.MustCompile(`^\{'descr': '[<|](b1|[ui][1248]|f[48]|U[1-9]\d{0,2})', 'fortran_order': False, 'shape': \(([\d, ]+)\), \}`)
@@ -29,6 +30,10 @@ type array struct {
 	kind  byte // as NumPy has it: b, u, i, f or U
 	shape []int
 	value []byte
+
+	// nextImage uses these again for each record.
+	record  []byte
+	numbers []float64
 }
 
 func openArray(archive *zip.Reader, name string) (*array, error) {
@@ -36,7 +41,12 @@ func openArray(archive *zip.Reader, name string) (*array, error) {
 	if err != nil {
 		return nil, fmt.Errorf("there is no array named %q", name)
 	}
-	a := &array{r: bufio.NewReader(file)}
+	return readHeader(bufio.NewReader(file), strconv.Quote(name))
+}
+
+// readHeader begins to read an .npy file. Errors call it the array with this name.
+func readHeader(r *bufio.Reader, name string) (*array, error) {
+	a := &array{r: r}
 	var start [10]byte
 	if _, err := io.ReadFull(a.r, start[:]); err != nil || string(start[:8]) != "\x93NUMPY\x01\x00" {
 		return nil, errDamagedArray
@@ -47,7 +57,7 @@ func openArray(archive *zip.Reader, name string) (*array, error) {
 	}
 	match := npyHeader.FindStringSubmatch(string(header))
 	if match == nil {
-		return nil, fmt.Errorf("the array %q must hold plain numbers or text, in C order; convert it with astype and numpy.ascontiguousarray", name)
+		return nil, fmt.Errorf("the array %s must hold plain numbers or text, in C order; convert it with astype and numpy.ascontiguousarray", name)
 	}
 	size, _ := strconv.Atoi(match[1][1:])
 	a.kind = match[1][0]
@@ -58,11 +68,10 @@ func openArray(archive *zip.Reader, name string) (*array, error) {
 	values := 1
 	for text := range strings.SplitSeq(strings.TrimSuffix(match[2], ","), ", ") {
 		side, err := strconv.Atoi(text)
-		values *= min(side, maxValues+1)
-		if err != nil || values > maxValues {
-			return nil, fmt.Errorf("the array %q may hold %d values; use fewer records", name, maxValues)
+		if err != nil || side > maxValues/values {
+			return nil, fmt.Errorf("the array %s may hold %d values; use fewer records", name, maxValues)
 		}
-		a.shape = append(a.shape, side)
+		a.shape, values = append(a.shape, side), values*max(side, 1)
 	}
 	return a, nil
 }
@@ -72,38 +81,58 @@ func (a *array) nextBits() (uint64, error) {
 	if _, err := io.ReadFull(a.r, a.value); err != nil {
 		return 0, errDamagedArray
 	}
+	return a.bitsOf(a.value), nil
+}
+
+func (a *array) bitsOf(value []byte) uint64 {
 	var wide [8]byte
-	spare := 64 - 8*copy(wide[:], a.value)
+	spare := 64 - 8*copy(wide[:], value)
 	bits := binary.LittleEndian.Uint64(wide[:])
 	if a.kind == 'i' {
 		bits = uint64(int64(bits<<spare) >> spare)
 	}
-	return bits, nil
+	return bits
 }
 
-func (a *array) nextNumber() (float64, error) {
-	bits, err := a.nextBits()
+func (a *array) numberOf(bits uint64) float64 {
 	switch {
-	case a.kind == 'U':
-		return 0, errNotNumber
 	case a.kind == 'i':
-		return float64(int64(bits)), err
+		return float64(int64(bits))
 	case a.kind == 'f' && len(a.value) == 4:
-		return float64(math.Float32frombits(uint32(bits))), err
+		return float64(math.Float32frombits(uint32(bits)))
 	case a.kind == 'f':
-		return math.Float64frombits(bits), err
+		return math.Float64frombits(bits)
 	}
-	return float64(bits), err
+	return float64(bits)
+}
+
+func (a *array) hasBytes() bool { return len(a.value) == 1 && a.kind != 'i' }
+
+// nextImage returns the next so many numbers. They are good until the next call.
+func (a *array) nextImage(width int) (image, error) {
+	if a.kind == 'U' {
+		return image{}, errNotNumber
+	}
+	size := len(a.value)
+	a.record, a.numbers = slices.Grow(a.record[:0], width*size)[:width*size], a.numbers[:0]
+	if _, err := io.ReadFull(a.r, a.record); err != nil {
+		return image{}, errDamagedArray
+	}
+	if a.hasBytes() {
+		return image{pixels: a.record}, nil
+	}
+	for value := range slices.Chunk(a.record, size) {
+		a.numbers = append(a.numbers, a.numberOf(a.bitsOf(value)))
+	}
+	return image{values: a.numbers}, nil
 }
 
 // nextText returns the next value as a CSV file would hold it.
 func (a *array) nextText() (string, error) {
-	if a.kind == 'f' {
-		x, err := a.nextNumber()
-		return strconv.FormatFloat(x, 'f', -1, 8*len(a.value)), err
-	}
 	bits, err := a.nextBits()
 	switch a.kind {
+	case 'f':
+		return strconv.FormatFloat(a.numberOf(bits), 'f', -1, 8*len(a.value)), err
 	case 'i':
 		return strconv.FormatInt(int64(bits), 10), err
 	case 'U':

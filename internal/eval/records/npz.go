@@ -2,7 +2,7 @@ package records
 
 import (
 	"archive/zip"
-	"errors"
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -22,34 +22,11 @@ func readNPZ(file *io.SectionReader, b *builder) error {
 	if err != nil {
 		return err
 	}
-	if err := checkImages(images.shape[1:], b.set.Schema); err != nil {
-		return err
-	}
 	others, err := b.otherArrays(archive, images.shape[0])
 	if err != nil {
-		return err
+		return cmp.Or(checkImages(images.shape[1:], b.set.Schema), err)
 	}
-	values := images.shape[0] * len(b.set.Schema.Features)
-	if 4*int64(values) > b.room {
-		return errTooLarge
-	}
-	b.set.Features = make([]float32, 0, values)
-	features := make([]column, len(b.set.Schema.Features))
-	for i := range features {
-		features[i] = b.featureColumn(i)
-	}
-	for row := 1; row <= images.shape[0]; row++ {
-		for i := range features {
-			x, err := images.nextNumber()
-			if err != nil {
-				return &RowError{Row: row, Column: imagesArray, Err: err}
-			}
-			if err := b.addNumber(&features[i], x); err != nil {
-				if err := b.reject(&RowError{Row: row, Column: imagesArray, Err: err}); err != nil {
-					return err
-				}
-			}
-		}
+	err = b.addArray(images, func(row int) error {
 		for _, other := range others {
 			text, err := other.nextText()
 			if err != nil {
@@ -61,11 +38,38 @@ func readNPZ(file *io.SectionReader, b *builder) error {
 				}
 			}
 		}
-	}
+		return nil
+	})
 	for _, other := range others {
-		err = errors.Join(err, other.end())
+		if err == nil {
+			err = other.end()
+		}
 	}
-	return errors.Join(err, images.end())
+	return err
+}
+
+// addArray adds the records of an array, and calls after with the row of each.
+func (b *builder) addArray(images *array, after func(row int) error) error {
+	if err := checkImages(images.shape[1:], b.set.Schema); err != nil {
+		return err
+	}
+	w, err := b.newImageWriter(imagesArray, images.shape[0], images.hasBytes())
+	if err != nil {
+		return err
+	}
+	for row := 1; row <= images.shape[0]; row++ {
+		im, err := images.nextImage(b.set.Schema.Width())
+		if err != nil {
+			return &RowError{Row: row, Column: imagesArray, Err: err}
+		}
+		if err := w.add(row, im); err != nil {
+			return err
+		}
+		if err := after(row); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(images.end(), w.finish())
 }
 
 // checkImages refuses images with their channels last, which have the right number of values in the wrong order.
@@ -73,7 +77,7 @@ func checkImages(shape []int, schema Schema) error {
 	long := func(sides []int) []int {
 		return slices.DeleteFunc(slices.Clone(sides), func(side int) bool { return side == 1 })
 	}
-	flat := []int{len(schema.Features)}
+	flat := []int{schema.Width()}
 	if schema.Shape != nil && slices.Equal(long(shape), long(schema.Shape)) || slices.Equal(long(shape), long(flat)) {
 		return nil
 	}

@@ -5,10 +5,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 var imageSchema = Schema{
-	Features: strings.Fields("a b c d e f g h i j k l"), Shape: []int{3, 2, 2}, Label: "outcome", Classes: []string{"well", "ill"},
+	Features: strings.Fields("a b c d e f g h i j k l"), Shape: []int{3, 2, 2}, Targets: []*wire.Target{{Label: "outcome", Classes: []string{"well", "ill"}}},
 	Groupings: []Grouping{{Column: "sex", Values: []string{"female", "male"}}},
 }
 

@@ -14,13 +14,9 @@ import (
 // That errs towards finding an overlap: sets that share only a few coarse
 // columns need ids to show that their patients differ.
 func Overlap(a, b *Set) int {
-	keyA, keyB := a.idKey, b.idKey
-	if a.IDs == nil || b.IDs == nil {
-		shared := sharedFeatures(a, b)
-		if len(shared) == 0 {
-			return 0
-		}
-		keyA, keyB = a.featureKey(shared), b.featureKey(shared)
+	keyA, keyB := identify(a, b)
+	if keyA == nil {
+		return 0
 	}
 	inA := make(map[recordKey]bool, a.Len())
 	for i := range a.Len() {
@@ -35,18 +31,58 @@ func Overlap(a, b *Set) int {
 	return count
 }
 
+// SamePatients reports whether a and b hold the same records, in any order, and each as often. It tells them as [Overlap] does,
+// so it is false for sets that have neither ids nor a feature in common.
+func SamePatients(a, b *Set) bool {
+	keyA, keyB := identify(a, b)
+	if keyA == nil || a.Len() != b.Len() {
+		return false
+	}
+	unmatched := make(map[recordKey]int, a.Len())
+	for i := range a.Len() {
+		unmatched[keyA(i)]++
+	}
+	for i := range b.Len() {
+		key := keyB(i)
+		if unmatched[key] == 0 {
+			return false
+		}
+		unmatched[key]--
+	}
+	return true
+}
+
+// identify returns, for each set, a function that gives a record's key, or nils if the two cannot be compared.
+func identify(a, b *Set) (keyA, keyB func(int) recordKey) {
+	if a.IDs != nil && b.IDs != nil {
+		return a.idKey, b.idKey
+	}
+	return identifyByFeatures(a, b)
+}
+
+func identifyByFeatures(a, b *Set) (keyA, keyB func(int) recordKey) {
+	if a.Stored != nil && b.Stored != nil {
+		return func(i int) recordKey { return a.Stored.digests[i] }, func(i int) recordKey { return b.Stored.digests[i] }
+	}
+	shared := sharedFeatures(a, b)
+	if len(shared) == 0 {
+		return nil, nil
+	}
+	return a.featureKey(shared), b.featureKey(shared)
+}
+
 // LookAlikes returns how many records of a and b agree in every shared feature, whatever their ids, or 0 if chance
 // could explain that many. It finds the same patients under new ids, which [Overlap] takes for different ones.
 //
 // It counts only rows that are unique in their own set. If the sets hold different patients, the number of those to
 // expect is at most twice the geometric mean of how many rows occur exactly twice in each, however coarse the columns.
 func LookAlikes(a, b *Set) int {
-	shared := sharedFeatures(a, b)
-	if len(shared) == 0 {
+	keyA, keyB := identifyByFeatures(a, b)
+	if keyA == nil {
 		return 0
 	}
-	inA, twiceInA := a.countRows(shared)
-	inB, twiceInB := b.countRows(shared)
+	inA, twiceInA := a.countRows(keyA)
+	inB, twiceInB := b.countRows(keyB)
 	alike := 0
 	for key, n := range inA {
 		if n == 1 && inB[key] == 1 {
@@ -61,10 +97,9 @@ func LookAlikes(a, b *Set) int {
 	return alike
 }
 
-// countRows returns how often each combination of the named features occurs, and how many occur exactly twice.
-func (s *Set) countRows(names []string) (counts map[recordKey]int, twice int) {
+// countRows returns how often each key occurs, and how many occur exactly twice.
+func (s *Set) countRows(key func(int) recordKey) (counts map[recordKey]int, twice int) {
 	counts = make(map[recordKey]int, s.Len())
-	key := s.featureKey(names)
 	for i := range s.Len() {
 		counts[key(i)]++
 	}

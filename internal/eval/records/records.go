@@ -1,7 +1,7 @@
 // Package records reads and writes the tables that models are scored on.
 //
 // A [Schema] names the columns. [Load] reads a labelled test set from CSV, Parquet
-// or NumPy's .npz, and [LoadUnlabelled] reads sample data. Columns are found by name,
+// or NumPy's .npz, or from a folder of images, and [LoadUnlabelled] reads sample data. Columns are found by name,
 // in any order, and other columns are ignored. All formats give the same
 // [Set] for the same table, and so the same [Set.Commitment].
 //
@@ -12,7 +12,9 @@ package records
 import (
 	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -23,10 +25,13 @@ const IDColumn = "id"
 // A Schema names the columns of a table.
 type Schema struct {
 	Features []string // in the order in which a model takes them
-	Label    string   // the column that holds the true class
-	Classes  []string // a class's index is its position here
+	// Targets say which columns hold the truth, and how that is read.
+	Targets []*wire.Target
 	// Shape is that of an image, whose values are the features in order. It is nil for a table.
+	// With a shape and no Features, the records are kept on disk: see [Stored].
 	Shape []int
+	// Scratch is the folder for those. A caller that names one trusts the files further, and lets them grow eight times as much.
+	Scratch string
 	// Groupings are read only with labels.
 	Groupings []Grouping
 	// Columns say, by name, which features may be missing or hold categories.
@@ -43,22 +48,42 @@ type Column struct {
 	Categories []string
 }
 
+// IsStored reports whether records with this schema are kept on disk.
+func (s Schema) IsStored() bool { return len(s.Features) == 0 && len(s.Shape) > 0 }
+
+// Width returns the number of features in a record.
+func (s Schema) Width() int {
+	if !s.IsStored() {
+		return len(s.Features)
+	}
+	width := 1
+	for _, side := range s.Shape {
+		width *= side
+	}
+	return width
+}
+
 // Validate reports whether labelled records can be read with s.
 func (s Schema) Validate() error {
-	if len(s.Features) == 0 {
+	if s.Width() == 0 {
 		return errors.New("the schema names no features")
 	}
-	if len(s.Classes) < 2 {
-		return errors.New("the schema needs at least two classes")
-	}
-	if err := distinct("column", append([]string{IDColumn, s.Label}, s.Features...)); err != nil {
+	if err := target.Check(s.Targets); err != nil {
 		return err
 	}
-	columns := []string{IDColumn, s.Label}
+	for _, t := range s.Targets {
+		if err := distinct("class", t.Classes); err != nil {
+			return err
+		}
+	}
+	columns := append([]string{IDColumn}, target.Columns(s.Targets)...)
+	if err := distinct("column", slices.Concat(columns, s.Features)); err != nil {
+		return err
+	}
 	for _, g := range s.Groupings {
 		columns = append(columns, g.Column)
 	}
-	return errors.Join(distinct("column", columns), distinct("class", s.Classes))
+	return distinct("column", columns)
 }
 
 func distinct(kind string, names []string) error {
@@ -75,27 +100,34 @@ func distinct(kind string, names []string) error {
 	return nil
 }
 
-// A Set is a table in memory.
+// A Set is a table in memory, or the labels of records whose features are on disk.
 type Set struct {
 	Schema   Schema
-	Features []float32 // row-major: len(Schema.Features) values for each record
-	Labels   []int     // indices into Schema.Classes; nil if unlabelled
+	Features []float32 // row-major: Schema.Width values for each record
+	Stored   *Stored   // in place of those, if the schema says so
+	Labels   []int     // each record's truth for each target, such as a class's index: see package target; nil if unlabelled
+	Truths   []float32 // for each target that is a time or a number, each record's truth before it was put on the grid: see [Set.TruthsOf]
 	Strata   []int     // each record's subgroups as one number, the first grouping highest; nil without groupings
 	IDs      []string  // nil if the table has no [IDColumn]
 }
 
 // Len returns the number of records.
-func (s *Set) Len() int { return len(s.Features) / len(s.Schema.Features) }
+func (s *Set) Len() int {
+	if s.Stored != nil {
+		return len(s.Stored.digests)
+	}
+	return len(s.Features) / s.Schema.Width()
+}
 
-// Row returns the features of record i, counted from 0, without copying them.
+// Row returns the features of record i, counted from 0, without copying them. They must not be stored.
 func (s *Set) Row(i int) []float32 {
-	width := len(s.Schema.Features)
+	width := s.Schema.Width()
 	return s.Features[i*width : (i+1)*width]
 }
 
-// ClassCounts returns how many records each class has.
+// ClassCounts returns how many records each class has, in a set whose only target is a class.
 func (s *Set) ClassCounts() []int {
-	counts := make([]int, len(s.Schema.Classes))
+	counts := make([]int, len(s.Schema.Targets[0].Classes))
 	for _, label := range s.Labels {
 		counts[label]++
 	}

@@ -14,10 +14,12 @@ import (
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 var (
-	schema     = Schema{Features: []string{"bmi", "age"}, Label: "outcome", Classes: []string{"well", "ill"}}
+	schema     = Schema{Features: []string{"bmi", "age"}, Targets: []*wire.Target{{Label: "outcome", Classes: []string{"well", "ill"}}}}
 	extensions = []string{".csv", ".parquet"}
 )
 
@@ -52,7 +54,7 @@ func mustLoad(t testing.TB, path string, schema Schema) *Set {
 
 func randomSet(records, width int) *Set {
 	random := rand.New(rand.NewPCG(1, 2))
-	set := &Set{Schema: Schema{Label: "y", Classes: []string{"a", "b, with a comma", "c"}}}
+	set := &Set{Schema: Schema{Targets: []*wire.Target{{Label: "y", Classes: []string{"a", "b, with a comma", "c"}}}}}
 	for i := range width {
 		set.Schema.Features = append(set.Schema.Features, fmt.Sprint("x", i))
 	}
@@ -176,7 +178,7 @@ func TestBadTableIsRefused(t *testing.T) {
 func TestBadSchemaIsRefused(t *testing.T) {
 	x, classes := []string{"x"}, []string{"a", "b"}
 	of := func(features []string, label string, classes []string, groupings ...Grouping) Schema {
-		return Schema{Features: features, Label: label, Classes: classes, Groupings: groupings}
+		return Schema{Features: features, Targets: []*wire.Target{{Label: label, Classes: classes}}, Groupings: groupings}
 	}
 	for _, bad := range []Schema{
 		of(nil, "y", classes), of(x, "", classes), of(x, "x", classes), of(x, IDColumn, classes),
@@ -192,7 +194,7 @@ func TestBadSchemaIsRefused(t *testing.T) {
 // With classes named 1 to 3, a file labelled 0 to 2 must not load with two of
 // its classes merged.
 func TestIndexIsRefusedAmongNumericNames(t *testing.T) {
-	grades := Schema{Features: []string{"x"}, Label: "y", Classes: []string{"1", "2", "3"}}
+	grades := Schema{Features: []string{"x"}, Targets: []*wire.Target{{Label: "y", Classes: []string{"1", "2", "3"}}}}
 	if set := mustLoad(t, csvFile(t, "x,y\n0,1\n0,3\n"), grades); !slices.Equal(set.Labels, []int{0, 2}) {
 		t.Errorf("labels are %v", set.Labels)
 	}
@@ -218,8 +220,8 @@ func TestCommitmentBindsEverything(t *testing.T) {
 		"an id":              func(s *Set) { s.IDs[2] = "q" },
 		"having ids":         func(s *Set) { s.IDs = nil },
 		"a name's end":       func(s *Set) { s.Schema.Features = []string{"x0x", "1"} },
-		"the label's name":   func(s *Set) { s.Schema.Label = "z" },
-		"the classes' order": func(s *Set) { slices.Reverse(s.Schema.Classes) },
+		"the label's name":   func(s *Set) { s.Schema.Targets[0].Label = "z" },
+		"the classes' order": func(s *Set) { slices.Reverse(s.Schema.Targets[0].Classes) },
 	} {
 		set := randomSet(3, 2)
 		change(set)

@@ -72,7 +72,7 @@ func TestBadReplyIsAnError(t *testing.T) {
 }
 
 func TestClassIsCheckedWithoutRisks(t *testing.T) {
-	req := &request{Records: 1, Outputs: model.Outputs{Classes: 10}}
+	req := &request{Records: 1, Outputs: model.Outputs{Heads: model.Classifier(10)}}
 	for class := range 256 {
 		if _, err := readPredictions(bytes.NewReader([]byte{byte(class)}), req); (err == nil) != (class < 10 || class == failedClass) {
 			t.Errorf("class %d of 10: %v", class, err)
@@ -97,7 +97,7 @@ func TestModelFailsOnExactlyItsBadRecords(t *testing.T) {
 
 	pool, features := testPool(t, Options{}, Probe()), testFeatures(t, values, 1)
 	for _, c := range []struct{ batch, cores int }{{maxBatch, 1}, {maxBatch, 4}, {7, 3}, {1, 2}} {
-		req := unadmittedRequest(b, model.Outputs{Scores: risk, Width: 1, Classes: 2}, len(values))
+		req := unadmittedRequest(b, model.Outputs{Scores: risk, Width: 1, Heads: model.Classifier(2)}, len(values))
 		req.Batch, req.Threads = c.batch, c.cores
 		predictions, err := listed(pool.run(t.Context(), req, features))
 		if err != nil {
@@ -139,7 +139,7 @@ func TestModelThatCrashesFailsEveryRecord(t *testing.T) {
 	divisor := b.Op("Cast", []string{b.Input("x", onnx.DataType_FLOAT, 1)}, onnx.Int("to", int64(onnx.DataType_INT64)))
 	label := b.Op("Div", []string{b.Constant(onnx.NewTensor([]int64{math.MinInt64}, 1)), divisor})
 	b.Output(label, onnx.DataType_INT64, 1)
-	req := unadmittedRequest(b, model.Outputs{Label: label, Classes: 2}, 2)
+	req := unadmittedRequest(b, model.Outputs{Label: label, Heads: model.Classifier(2)}, 2)
 
 	pool := testPool(t, Options{}, Probe())
 	for second, want := range map[float32][]model.Prediction{

@@ -239,7 +239,7 @@ func TestExternalDataCannotBeRead(t *testing.T) {
 	risk := b.Op("ReduceMax", []string{sums}, onnx.Ints("axes", 1))
 	b.Output(risk, onnx.DataType_DOUBLE, 1)
 
-	req := unadmittedRequest(b, model.Outputs{Scores: risk, Width: 1, Classes: 2}, 1)
+	req := unadmittedRequest(b, model.Outputs{Scores: risk, Width: 1, Heads: model.Classifier(2)}, 1)
 	for support, want := range map[Support]model.Prediction{
 		{}:              {Class: 1, Risk: secret},
 		{Seccomp: true}: {Failed: true},

@@ -10,12 +10,15 @@ import (
 )
 
 // Features holds a set's features in sealed memory, which every child maps and
-// nobody can change. It is safe for concurrent use until it is closed.
+// nobody can change, or else in a file from which a child reads one batch at a time. It is safe for concurrent use until it is closed.
 type Features struct {
 	file    *os.File
 	mapping []byte
 	space   []byte // holds mapping
 	width   int
+
+	// These are for a file, which has no mapping.
+	records, valueBytes int
 }
 
 // NewFeatures copies row-major values, width for each record, out of the heap.
@@ -35,24 +38,39 @@ func NewFeatures(values []float32, width int) (*Features, error) {
 	}
 	// In huge pages, a child maps 60 MB in 30 steps and not 15,000. A kernel that declines is only slower.
 	_ = unix.Madvise(mapping, unix.MADV_COLLAPSE)
-	return &Features{file: file, mapping: mapping, space: space, width: width}, nil
+	return &Features{file: file, mapping: mapping, space: space, width: width, records: len(values) / width}, nil
+}
+
+// OpenFeatures is NewFeatures for so many records in a file, whose values are bytes or float32. Nobody may change the file any more.
+func OpenFeatures(stored *os.File, records, width, valueBytes int) (*Features, error) {
+	// A child must get no descriptor through which it could write.
+	file, err := os.Open(fmt.Sprint("/proc/self/fd/", stored.Fd()))
+	if err != nil {
+		return nil, fmt.Errorf("cannot open the features for reading: %w", err)
+	}
+	return &Features{file: file, width: width, records: records, valueBytes: valueBytes}, nil
 }
 
 // Len returns the number of records.
-func (f *Features) Len() int { return len(f.mapping) / featureBytes / f.width }
+func (f *Features) Len() int { return f.records }
 
-// Values returns the features, without copying them. Writing to the slice, or
+// Values returns the features that are in memory, without copying them. Writing to the slice, or
 // reading it after Close, crashes the process.
 func (f *Features) Values() []float32 { return asFloats(f.mapping) }
 
 // Close frees the memory. No run may be using it.
 func (f *Features) Close() error {
+	if f.space == nil {
+		return f.file.Close()
+	}
 	return errors.Join(unix.Munmap(f.space), f.file.Close())
 }
 
 const (
 	featureBytes  = 4
 	hugePageBytes = 2 << 20
+	// widestInMemory is the most features that a table can have. Wider records are in a file.
+	widestInMemory = 8192
 )
 
 func sealedFile(content []byte) (*os.File, error) {
@@ -91,4 +109,33 @@ func mapFeatures(fd, values int) (mapping, space []byte, err error) {
 
 func asFloats(mapping []byte) []float32 {
 	return unsafe.Slice((*float32)(unsafe.Pointer(&mapping[0])), len(mapping)/featureBytes)
+}
+
+// A source gives a child the values of some records, from the first of them on. It may use space to hold them.
+type source func(space *workspace, first, values int) ([]float32, error)
+
+func inMemory(features []float32) source {
+	return func(_ *workspace, first, values int) ([]float32, error) { return features[first:][:values], nil }
+}
+
+// inFile reads, and does not map: a failing disk would then end the child by a signal, which counts as the model's doing.
+func inFile(fd, valueBytes int) source {
+	return func(space *workspace, first, values int) ([]float32, error) {
+		features := sized(&space.features, values)
+		stored := unsafe.Slice((*byte)(unsafe.Pointer(&features[0])), values*featureBytes)
+		if valueBytes == 1 {
+			stored = sized(&space.pixels, values)
+		}
+		for read := 0; read < len(stored); {
+			n, err := unix.Pread(fd, stored[read:], int64(first*valueBytes+read))
+			if n == 0 || (err != nil && err != unix.EINTR) {
+				return nil, errors.Join(errors.New("cannot read the features"), err)
+			}
+			read += max(n, 0)
+		}
+		for i, pixel := range space.pixels[:min(len(space.pixels), values)] {
+			features[i] = float32(pixel)
+		}
+		return features, nil
+	}
 }

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"context"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -27,12 +28,16 @@ func TestMain(m *testing.M) {
 
 // predictOrMisbehave stands for a runtime that a model has taken over: given a
 // request from hostileRequest, a real child runs code of the test's choosing.
-func predictOrMisbehave(req *request, loaded func(bool) ([]float32, error)) ([]byte, error) {
+func predictOrMisbehave(req *request, loaded func() (source, error)) ([]byte, error) {
 	name, argument, _ := strings.Cut(string(req.Model), " ")
 	if attempts[name] == nil && misbehaviours[name] == nil {
 		return predict(req, loaded)
 	}
-	features, err := loaded(false)
+	read, err := loaded()
+	if err != nil {
+		return nil, err
+	}
+	features, err := read(new(workspace), 0, req.Records*req.width())
 	if err != nil {
 		return nil, err
 	}
@@ -50,7 +55,7 @@ const (
 // hostileRequest returns a request for one record of one feature.
 func hostileRequest(name, argument string) *request {
 	return &request{
-		Model: []byte(name + " " + argument), Shape: []int{1}, Outputs: model.Outputs{Classes: 2},
+		Model: []byte(name + " " + argument), Shape: []int{1}, Outputs: model.Outputs{Heads: model.Classifier(2)},
 		Records: 1, Batch: 1, Threads: 1, memoryBytes: hostileBytes,
 	}
 }
@@ -74,6 +79,15 @@ func testPool(t testing.TB, options Options, support Support) *Pool {
 	return pool
 }
 
+// run sends a request that no admitted model need make to a child.
+func (p *Pool) run(ctx context.Context, req *request, features *Features) (*Predictions, error) {
+	r, err := p.begin(req, features)
+	if err != nil {
+		return nil, err
+	}
+	return p.finish(ctx, r, 0)
+}
+
 // nextChild returns the child that the pool's next run will use.
 func nextChild(pool *Pool) *process {
 	pool.mu.Lock()
@@ -93,7 +107,7 @@ func testFeatures(t testing.TB, values []float32, width int) *Features {
 
 func admit(t testing.TB, file []byte, width, classes int) *model.Model {
 	t.Helper()
-	m, err := model.Admit(file, model.Task{Shape: []int{width}, Classes: classes})
+	m, err := model.Admit(file, model.Task{Shape: []int{width}, Heads: model.Classifier(classes)})
 	if err != nil {
 		t.Fatal(err)
 	}

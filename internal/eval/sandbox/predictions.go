@@ -6,15 +6,16 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 )
 
-// Predictions holds a prediction for each record, as the child sent them: a byte with
-// the class or failedClass, and then, if there are two classes, the risk.
+// Predictions holds each record's prediction in every table, as the child sent them: a byte with
+// the class or failedClass, and then the risk or number, unless no table has one.
 type Predictions struct {
 	encoded []byte
-	classes int
+	size    int // of one prediction
 }
 
 const (
@@ -24,20 +25,20 @@ const (
 
 var errInvalidPrediction = errors.New("the child sent an impossible prediction")
 
-func predictionBytes(classes int) int {
-	if classes == 2 {
+func predictionBytes(tables []int) int {
+	if slices.Min(tables) <= 2 {
 		return 1 + riskBytes
 	}
 	return 1
 }
 
 func newPredictions(req *request) *Predictions {
-	return &Predictions{encoded: make([]byte, req.replyBytes()), classes: req.Outputs.Classes}
+	return &Predictions{encoded: make([]byte, req.replyBytes()), size: predictionBytes(req.Outputs.Tables())}
 }
 
 func allFailed(req *request) *Predictions {
 	p := newPredictions(req)
-	for i := range req.Records {
+	for i := range p.Len() {
 		p.put(i, model.Prediction{Failed: true})
 	}
 	return p
@@ -45,46 +46,55 @@ func allFailed(req *request) *Predictions {
 
 // readPredictions checks every value, since the child may be in a model's power.
 func readPredictions(child io.Reader, req *request) (*Predictions, error) {
-	p := newPredictions(req)
+	p, tables := newPredictions(req), req.Outputs.Tables()
 	if _, err := io.ReadFull(child, p.encoded); err != nil {
 		return nil, fmt.Errorf("reading predictions: %w", err)
 	}
-	for i := range req.Records {
-		class, risk := p.get(i)
-		if !(class < p.classes && 0 <= risk && risk <= 1 || class == failedClass && risk == 0) {
-			return nil, errInvalidPrediction
+	for table, classes := range tables {
+		least, most := 0.0, 1.0
+		if classes == 0 {
+			least, most = -math.MaxFloat32, math.MaxFloat32
+		}
+		for record := range req.Records {
+			class, risk := p.get(record*len(tables) + table)
+			if !((class < max(classes, 1) && least <= risk && risk <= most) || (class == failedClass && risk == 0)) {
+				return nil, errInvalidPrediction
+			}
 		}
 	}
 	return p, nil
 }
 
-// Len returns the number of records.
-func (p *Predictions) Len() int { return len(p.encoded) / predictionBytes(p.classes) }
+// Len returns the number of predictions, which is that of the records times that of the tables.
+func (p *Predictions) Len() int { return len(p.encoded) / p.size }
 
-// At returns one record's prediction.
-func (p *Predictions) At(record int) model.Prediction {
-	class, risk := p.get(record)
+// At returns one prediction. Those of a record are neighbours.
+func (p *Predictions) At(i int) model.Prediction {
+	class, risk := p.get(i)
 	if class == failedClass {
 		return model.Prediction{Failed: true}
 	}
 	return model.Prediction{Class: class, Risk: risk}
 }
 
-func (p *Predictions) get(record int) (class int, risk float64) {
-	if p.classes != 2 {
-		return int(p.encoded[record]), 0
+func (p *Predictions) get(i int) (class int, risk float64) {
+	at := p.encoded[i*p.size:]
+	if p.size == 1 {
+		return int(at[0]), 0
 	}
-	at := p.encoded[record*(1+riskBytes):]
 	return int(at[0]), math.Float64frombits(binary.LittleEndian.Uint64(at[1:]))
 }
 
-func (p *Predictions) put(record int, prediction model.Prediction) {
-	at := p.encoded[record*predictionBytes(p.classes):]
-	at[0] = byte(prediction.Class)
-	if prediction.Failed {
-		at[0] = failedClass
-	}
-	if p.classes == 2 {
-		binary.LittleEndian.PutUint64(at[1:], math.Float64bits(prediction.Risk))
+// put sets the predictions from one on.
+func (p *Predictions) put(first int, predictions ...model.Prediction) {
+	for i, prediction := range predictions {
+		at := p.encoded[(first+i)*p.size:]
+		at[0] = byte(prediction.Class)
+		if prediction.Failed {
+			at[0] = failedClass
+		}
+		if p.size > 1 {
+			binary.LittleEndian.PutUint64(at[1:], math.Float64bits(prediction.Risk))
+		}
 	}
 }

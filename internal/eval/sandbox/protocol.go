@@ -15,7 +15,7 @@ import (
 //
 //	child:  a frame that is empty if it is ready, or else says why it is not
 //	parent: a frame with the request, and a frame with the model
-//	child:  a byte once it has loaded the model, which is 1 if package forest runs the trees
+//	child:  an empty frame, once it has loaded the model
 //	parent: a byte that carries the features' descriptor, and the processor time to pad the run to
 //	child:  a prediction for each record
 //
@@ -77,20 +77,23 @@ func sendFeatures(child *os.File, req *request, features *Features) error {
 	return binary.Write(child, binary.LittleEndian, req.least)
 }
 
-func receiveFeatures(parent *os.File, req *request) ([]float32, error) {
+func receiveFeatures(parent *os.File, req *request) (source, error) {
 	fd, err := receiveDescriptor()
 	if err != nil {
 		return nil, err
 	}
-	defer unix.Close(fd)
 	if err := binary.Read(parent, binary.LittleEndian, &req.least); err != nil {
 		return nil, err
 	}
+	if req.ValueBytes != 0 {
+		return inFile(fd, req.ValueBytes), nil
+	}
+	defer unix.Close(fd)
 	mapping, _, err := mapFeatures(fd, req.Records*req.width())
 	if err != nil {
 		return nil, err
 	}
-	return asFloats(mapping), nil
+	return inMemory(asFloats(mapping)), nil
 }
 
 // sendDescriptor never has to wait, since the socket holds at most one small message.

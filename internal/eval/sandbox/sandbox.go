@@ -1,15 +1,17 @@
 // Package sandbox runs other people's models on a hospital's records.
 //
-// Each run happens in a process of its own: a fresh copy of this program, with
-// ONNX Runtime loaded, which gives up its rights before it is sent a model. It can
-// then compute, and talk to its parent, and nothing else. It is never sent
-// labels or a second model, and whatever it prints is discarded.
+// An ordinary model is compiled by package native into a list of our own instructions, which can do nothing but
+// compute, and runs in this process. Any other needs ONNX Runtime, which we assume that a model can take over.
+//
+// Each such run happens in a process of its own: a fresh copy of this program, with the runtime loaded, which gives
+// up its rights before it is sent a model. It can then compute, and talk to its parent, and nothing else.
+// It is never sent labels or a second model, and whatever it prints is discarded.
 //
 //  1. Make one [Pool] for the process, and one [Features] for each set.
 //  2. Call [Pool.Run] for each model that package model has admitted. A caller that must
-//     limit, pause or time the run calls [Pool.Start] instead.
+//     limit, pause or time the run calls [Pool.Plan] and [Pool.Start] instead.
 //
-// Inside a child, denormal numbers are read and written as zero.
+// Either way, denormal numbers are read and written as zero.
 //
 // What a model does wrong is a prediction that has failed. What the machine
 // does wrong is an error, and the caller should try again.
@@ -49,6 +51,7 @@ type Pool struct {
 	options Options
 	library string
 	support Support
+	native  bool // see [Pool.Native]
 
 	// Every child dies when ctx ends, and running counts those not yet reaped.
 	ctx     context.Context
@@ -69,9 +72,19 @@ func NewPool(options Options) (*Pool, error) {
 	if !support.Sufficient() && !options.AllowUnconfined {
 		return nil, ErrUnsupported
 	}
-	return newPool(options, support)
+	p, err := newPool(options, support)
+	if err != nil {
+		return nil, err
+	}
+	p.native, err = p.roundsAlike(p.ctx)
+	if err != nil {
+		p.Close()
+		return nil, err
+	}
+	return p, nil
 }
 
+// newPool returns one that runs every model in a child.
 func newPool(options Options, support Support) (*Pool, error) {
 	library, err := ort.Find()
 	if err != nil {
@@ -104,26 +117,26 @@ func (p *Pool) startFirst() error {
 // model makes the runtime crash. An error from Run says nothing about the
 // records and must never be counted: try again.
 func (p *Pool) Run(ctx context.Context, m *model.Model, features *Features, cores int) (*Predictions, error) {
-	req, err := newRequest(m, features, cores)
-	if err != nil {
-		return nil, err
-	}
-	req.patience = patience
+	return p.runPlan(ctx, p.Plan(m), features, cores)
+}
+
+func (p *Pool) runPlan(ctx context.Context, plan Plan, features *Features, cores int) (*Predictions, error) {
 	for {
-		if predictions, err := p.run(ctx, req, features); !errors.Is(err, ErrStarved) {
+		r, err := p.Start(plan, features, cores)
+		if err != nil {
+			return nil, err
+		}
+		if predictions, err := p.finish(ctx, r, time.Duration(plan.Cost)*time.Duration(features.Len())); !errors.Is(err, ErrStarved) {
 			return predictions, err
 		}
 	}
 }
 
-func (p *Pool) run(ctx context.Context, req *request, features *Features) (*Predictions, error) {
-	ctx, cancel := context.WithTimeout(ctx, p.options.Timeout)
-	defer cancel()
-	r, err := p.begin(req, features)
-	if err != nil {
-		return nil, err
-	}
+// finish allows a run the timeout, beyond the whole minutes that its work should take one core.
+func (p *Pool) finish(ctx context.Context, r Run, work time.Duration) (*Predictions, error) {
 	defer r.Close()
+	ctx, cancel := context.WithTimeout(ctx, p.options.Timeout+work.Truncate(time.Minute))
+	defer cancel()
 	if err := r.Load(ctx, 0); err != nil {
 		return nil, err
 	}

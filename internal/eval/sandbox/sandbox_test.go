@@ -60,7 +60,7 @@ func TestImagesOfDoubles(t *testing.T) {
 	b := onnx.NewBuilder()
 	pixels := b.Op("Flatten", []string{b.Input("x", onnx.DataType_DOUBLE, 1, side, side)})
 	b.Output(b.Op("ReduceMax", []string{pixels}, onnx.Ints("axes", 1)), onnx.DataType_DOUBLE, 1)
-	m, err := model.Admit(b.Model().Bytes(), model.Task{Shape: []int{1, side, side}, Classes: 2})
+	m, err := model.Admit(b.Model().Bytes(), model.Task{Shape: []int{1, side, side}, Heads: model.Classifier(2)})
 	if err != nil {
 		t.Fatal(err)
 	}

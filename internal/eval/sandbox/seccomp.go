@@ -30,7 +30,7 @@ func allowlist() []rule {
 		{unix.SYS_MADVISE, []condition{{2, all, unix.MADV_DONTNEED}}},
 	}
 	for _, call := range []uint32{
-		unix.SYS_FUTEX, unix.SYS_READ, unix.SYS_WRITE, unix.SYS_CLOSE,
+		unix.SYS_FUTEX, unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_WRITE, unix.SYS_CLOSE,
 		unix.SYS_BRK, unix.SYS_MUNMAP, unix.SYS_MREMAP,
 		unix.SYS_NANOSLEEP, unix.SYS_CLOCK_NANOSLEEP, unix.SYS_CLOCK_GETTIME, unix.SYS_SCHED_YIELD, unix.SYS_EPOLL_PWAIT,
 		unix.SYS_RT_SIGACTION, unix.SYS_RT_SIGPROCMASK, unix.SYS_RT_SIGRETURN, unix.SYS_SIGALTSTACK, unix.SYS_RESTART_SYSCALL,

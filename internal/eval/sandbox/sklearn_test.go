@@ -9,10 +9,14 @@ import (
 )
 
 func TestScikitLearnModelsPredictAsInPython(t *testing.T) {
-	pool := testPool(t, Options{}, Probe())
+	t.Run("in a child", func(t *testing.T) { predictAsInPython(t, testPool(t, Options{}, Probe())) })
+	t.Run("natively", func(t *testing.T) { predictAsInPython(t, nativePool(t)) })
+}
+
+func predictAsInPython(t *testing.T, pool *Pool) {
 	models := 0
 	for _, task := range sklearntest.Export(t) {
-		width, classes := len(task.Schema.Features), len(task.Schema.Classes)
+		width, classes := len(task.Schema.Features), len(task.Schema.Targets[0].Classes)
 		features := testFeatures(t, task.Set.Features, width)
 		for _, exported := range task.Models {
 			models++
@@ -21,8 +25,11 @@ func TestScikitLearnModelsPredictAsInPython(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				right := 0
-				for i, got := range mustRun(t, pool, admit(t, file, width, classes), features, 2) {
+				m, right := admit(t, file, width, classes), 0
+				if pool.Native() && pool.Plan(m).program == nil {
+					t.Error("an ordinary model needs a child")
+				}
+				for i, got := range mustRun(t, pool, m, features, 2) {
 					runtime, sklearn := exported.ONNXRuntime, exported.Sklearn
 					if got.Failed || got.Class != runtime.Classes[i] || got.Class != sklearn.Classes[i] {
 						t.Fatalf("record %d: got %+v; onnxruntime says %d, scikit-learn %d", i, got, runtime.Classes[i], sklearn.Classes[i])

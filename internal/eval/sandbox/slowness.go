@@ -27,7 +27,7 @@ func (p *Pool) Slowness(ctx context.Context) (float64, error) {
 		x = b.Op("MatMul", []string{x, weights})
 	}
 	b.Output(b.Op("MatMul", []string{x, b.Constant(onnx.NewTensor(ones(width), width, 1))}), onnx.DataType_FLOAT, 1)
-	reference, err := model.Admit(b.Model().Bytes(), model.Task{Shape: []int{inputs}, Classes: 2})
+	reference, err := model.Admit(b.Model().Bytes(), model.Task{Shape: []int{inputs}, Heads: model.Classifier(2)})
 	if err != nil {
 		return 0, err
 	}

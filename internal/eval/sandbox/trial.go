@@ -11,7 +11,7 @@ import (
 func trialModel() (*model.Model, error) {
 	b := onnx.NewBuilder()
 	b.Output(b.Op("Neg", []string{b.Input("x", onnx.DataType_FLOAT, 1)}), onnx.DataType_FLOAT, 1)
-	return model.Admit(b.Model().Bytes(), model.Task{Shape: []int{1}, Classes: 2})
+	return model.Admit(b.Model().Bytes(), model.Task{Shape: []int{1}, Heads: model.Classifier(2)})
 }
 
 // selfTest spends a forker's first child on the trial model; the others are copies of the same state.
@@ -25,7 +25,7 @@ func selfTest(child *process, trial *model.Model) error {
 	}
 	defer features.Close()
 	req := requestFor(trial, 1, 1)
-	if _, err := child.load(req); err != nil {
+	if err := child.load(req); err != nil {
 		return err
 	}
 	got, err := child.predict(req, features)

@@ -74,7 +74,7 @@ def export_task(directory, name, classes):
     return {
         "name": name,
         "path": str(path),
-        "schema": {"features": features, "label": "label", "classes": [f"c{i}" for i in range(classes)]},
+        "schema": {"features": features, "targets": [{"label": "label", "classes": [f"c{i}" for i in range(classes)]}]},
         "models": list(export_models(directory, name, x_train, y_train, x)),
     }
 

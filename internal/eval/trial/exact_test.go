@@ -4,16 +4,20 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/ort"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
-	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -53,7 +57,7 @@ func TestAScoreThatWouldBeFarOffIsStopped(t *testing.T) {
 		}, 0, ""},
 	} {
 		spec, b := defaultTerms(64, "x"), onnx.NewBuilder()
-		spec.Threshold = c.threshold
+		spec.Targets[0].Threshold = c.threshold
 		c.build(b, b.Input("x", onnx.DataType_FLOAT, 1))
 		labelled := patients(spec, rand.New(rand.NewPCG(1, 2)))
 		for _, sample := range []*records.Set{labelled, {Schema: labelled.Schema, Features: labelled.Features}, nil} {
@@ -61,8 +65,8 @@ func TestAScoreThatWouldBeFarOffIsStopped(t *testing.T) {
 			if (r.FarOff == nil) != (c.says == "") || (r.FarOff != nil && !strings.Contains(r.FarOff.Error(), c.says)) {
 				t.Errorf("%s: got %v, want %q", name, r.FarOff, c.says)
 			}
-			if want := exactOf(labelled.Labels, widen(labelled.Features)).AUROC; sample == labelled && math.Abs(r.Exact.AUROC-want) > 1e-5 {
-				t.Errorf("%s: the exact AUROC is given as %v, and is %v", name, r.Exact.AUROC, want)
+			if want := exactOf(labelled.Labels, widen(labelled.Features)).AUROC; sample == labelled && math.Abs(r.Exact["auroc"]-want) > 1e-5 {
+				t.Errorf("%s: the exact AUROC is given as %v, and is %v", name, r.Exact["auroc"], want)
 			}
 		}
 	}
@@ -74,9 +78,32 @@ func TestWithoutARuntimeTheIntegerModelGivesTheBins(t *testing.T) {
 	sample := patients(spec, rand.New(rand.NewPCG(1, 2)))
 	want := must(Run(t.Context(), spec, b.Model().Bytes(), sample, nil)).Bins.Edges
 	t.Setenv(ort.PathVariable, "nowhere")
+	t.Setenv(PythonVariable, "nowhere")
 	got, err := Run(t.Context(), spec, b.Model().Bytes(), sample, nil)
 	if !errors.Is(err, ErrCannotRun) || !slices.EqualFunc(got.Bins.GetEdges(), want, func(a, b float32) bool { return max(a/b, b/a) < 1.3 }) {
 		t.Errorf("got %v and the edges %v, want them near %v", err, got.Bins.GetEdges(), want)
+	}
+}
+
+// So it is on macOS and Windows. Squaring keeps this model from being proved, and its risks are all within one standard bin.
+func TestWithoutASandboxPythonRunsTheTrial(t *testing.T) {
+	spec, b := defaultTerms(64, "x"), onnx.NewBuilder()
+	x := b.Op("Mul", []string{b.Input("x", onnx.DataType_FLOAT, 1), b.Constant(onnx.NewTensor([]float32{0.01}))})
+	risk := b.Op("Sigmoid", []string{b.Op("Add", []string{x, b.Op("Mul", []string{x, x})})})
+	flagged := b.Op("Greater", []string{risk, b.Constant(onnx.NewTensor([]float32{0.5}))})
+	b.Output(b.Op("Cast", []string{flagged}, onnx.Int("to", int64(onnx.DataType_INT64))), onnx.DataType_INT64, 1)
+	b.Output(risk, onnx.DataType_FLOAT, 1)
+	sample := patients(spec, rand.New(rand.NewPCG(1, 2)))
+	want := must(Run(t.Context(), spec, b.Model().Bytes(), sample, nil))
+
+	t.Setenv(ort.PathVariable, "nowhere")
+	t.Setenv(PythonVariable, filepath.Join(must(ort.ModuleRoot()), ".cache/venv/bin/python"))
+	if got := must(Run(t.Context(), spec, b.Model().Bytes(), sample, nil)); !proto.Equal(got.Bins, want.Bins) || !reflect.DeepEqual(got.Metrics, want.Metrics) {
+		t.Errorf("Python gave an AUROC of %v in %v, and the sandbox %v in %v", *got.Metrics.AUROC, got.Bins, *want.Metrics.AUROC, want.Bins)
+	}
+	t.Setenv(PythonVariable, "nowhere")
+	if got, err := Run(t.Context(), spec, b.Model().Bytes(), sample, nil); !errors.Is(err, ErrNoRuntime) || got.Bins != nil {
+		t.Errorf("with no Python either, got %v and the bins %v", err, got.Bins)
 	}
 }
 
@@ -90,18 +117,18 @@ func TestExactFigures(t *testing.T) {
 
 // Few records in few bins make the worst case likely, so a bound that is too small or far too large shows.
 func TestWhatBinsCouldHideIsATightBound(t *testing.T) {
-	rng, spec := rand.New(rand.NewPCG(3, 4)), &wire.ChallengeSpec{Bins: 4, Threshold: 0.5}
+	rng, spec := rand.New(rand.NewPCG(3, 4)), &wire.Target{Classes: make([]string, 2), Bins: 4, Threshold: 0.5}
 	var nearest [2]float64
 	for range 5000 {
 		labels, own := []int{0, 1, rng.IntN(2)}, answers{classes: make([]int, 3)}
 		for range labels {
 			own.risks = append(own.risks, rng.Float32())
 		}
-		bins := binning.Choose(spec, []float32{rng.Float32(), rng.Float32()}, binning.Sample)
-		_, got, err := score(counts.Layout{Classes: 2, Bins: 4, Binning: must(binning.New(spec, bins))}, labels, own)
+		bins := binning.Choose(spec, false, []float32{rng.Float32(), rng.Float32()}, binning.Sample)
+		_, got, err := score(must(ledger.LayoutWith(&wire.ChallengeSpec{Targets: []*wire.Target{spec}}, bins)), labels, own)
 		exact, hidden := exactOf(labels, widen(own.risks)), must(got, err).BinsCouldHide
 		gaps := [2]float64{math.Abs(*got.AUROC - exact.AUROC), math.Abs(*got.Brier - *exact.Brier)}
-		for i, bound := range [2]float64{hidden.AUROC, hidden.Brier} {
+		for i, bound := range [2]float64{hidden["auroc"], hidden["brier"]} {
 			if gaps[i] > bound+1e-12 {
 				t.Fatalf("%v with the labels %v in %v: the gaps are %v, and the bounds %+v", own.risks, labels, bins, gaps, hidden)
 			}

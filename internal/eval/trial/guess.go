@@ -5,19 +5,17 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
-	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // A table gets this many made-up records. An image gets fewer, since nothing is learnt from noise but that the model runs.
-const guessedRows, guessedImages = 4096, 256
+const guessedRows, guessedImages, guessedLargeImages = 4096, 256, 16
 
 // guess makes up records for a model when there is no sample, the same ones each time.
 //
@@ -25,129 +23,71 @@ const guessedRows, guessedImages = 4096, 256
 // spread, and a tree's thresholds lie where that feature's values do. Any other feature is drawn
 // from a standard normal, or evenly from its scale if that does not reach so far.
 func guess(spec *wire.ChallengeSpec, m *model.Model) (*records.Set, binning.Source) {
-	rng, width, count := rand.New(rand.NewPCG(0, 0)), len(spec.Features), guessedRows
+	rng, set := rand.New(rand.NewPCG(0, 0)), &records.Set{Schema: challenge.Schema(spec)}
+	if ledger.HasLargeRecords(spec) {
+		for range guessedLargeImages * ledger.RecordWidth(spec) {
+			set.Features = append(set.Features, float32(rng.IntN(256)))
+		}
+		return set, binning.BlindGuess
+	}
+	h, dictionary, count := hintsIn(m, len(spec.Features)), ledger.Dictionary(spec), guessedRows
 	if len(spec.Shape) > 0 {
 		count = guessedImages
 	}
-	set := &records.Set{Schema: challenge.Schema(spec), Features: make([]float32, count*width)}
-	hints := hintsIn(m, width)
-	var stretch float64
-	for i := range set.Features {
-		if i%width == 0 {
-			// Real features move together, and so give a wider range of risks than independent ones would.
-			stretch = 0.8 + rng.ExpFloat64()/2
-		}
+	draw := func(feature int, stretch float64) float32 {
 		value := rng.Float32()
 		if len(spec.Shape) == 0 {
-			value = hints[i%width].draw(rng, stretch)
+			value = h.features[feature].draw(rng, stretch)
 		}
-		if len(spec.Scales) > 0 {
-			s := spec.Scales[i%width]
-			n, inside := scale.Round(s, value)
-			if !inside || (s.Missing && n == scale.Missing(s)) {
-				n = s.Low + rng.Int32N(s.High-s.Low)
-			}
-			value = float32(scale.Value(s, n))
+		if len(spec.Scales) == 0 {
+			return value
 		}
-		set.Features[i] = value
+		s := spec.Scales[feature]
+		n, inside := scale.Round(s, value)
+		if !inside || (s.Missing && n == scale.Missing(s)) || len(dictionary[feature].Categories) > 0 {
+			n = s.Low + rng.Int32N(s.High-s.Low+1)
+		}
+		return float32(scale.Value(s, n))
 	}
-	if slices.ContainsFunc(hints, func(h hint) bool { return h.mean != 0 || h.spread != 1 || h.thresholds != nil }) {
+	for range count {
+		// Real features move together, and so give a wider range of risks than independent ones would.
+		stretch := 0.8 + rng.ExpFloat64()/2
+		for feature := range spec.Features {
+			set.Features = append(set.Features, draw(feature, stretch))
+		}
+	}
+	if len(h.forests) > 0 {
+		h.anneal(rng, set)
+	}
+	if slices.ContainsFunc(h.features, func(f hint) bool { return f.mean != 0 || f.spread != 1 || f.thresholds != nil }) {
 		return set, binning.Guess
 	}
 	return set, binning.BlindGuess
 }
 
-// A hint is what a model's graph says about one feature.
-type hint struct {
-	mean, spread float64
-	thresholds   []float32
-}
-
-func (h *hint) draw(rng *rand.Rand, stretch float64) float32 {
-	standard := stretch * rng.NormFloat64()
-	if n := len(h.thresholds); n > 0 {
-		// A value beside a threshold goes either way, as those of a yes-or-no feature must.
-		at, other := float64(h.thresholds[rng.IntN(n)]), float64(h.thresholds[rng.IntN(n)])
-		standard = at + standard*(math.Abs(at-other)+1e-3*math.Abs(at))/2
-	}
-	return float32(h.mean + h.spread*standard)
-}
-
-// hintsIn follows the input through the operators that shift and scale each feature by itself, as far as any trees.
-func hintsIn(m *model.Model, width int) []hint {
-	hints := slices.Repeat([]hint{{spread: 1}}, width)
-	var file onnx.Model
-	if proto.Unmarshal(m.Runnable(), &file) != nil {
-		return hints
-	}
-	constants := map[string]*onnx.Tensor{}
-	for _, t := range file.Graph.Initializer {
-		constants[t.Name] = t
-	}
-	// apply takes a number for each feature, or one for all.
-	apply := func(numbers []float64, change func(h *hint, number float64)) {
-		if len(numbers) != 1 && len(numbers) != width {
-			return
+// anneal moves most of the records towards the leaves that held the most patients. Trees that look for a rare outcome put their
+// thresholds in each feature's tail, so records drawn beside thresholds are nothing like the usual patient.
+//
+// Each record becomes the one before it with a few features changed, by the Metropolis rule. The temperature falls and starts again,
+// since nothing says how closely real patients crowd into those leaves.
+func (h *hints) anneal(rng *rand.Rand, set *records.Set) {
+	const cycle, steps = 256, 4
+	drawn := &records.Set{Schema: set.Schema, Features: slices.Clone(set.Features)}
+	for i := set.Len() / 4; i < set.Len(); i++ {
+		record := set.Row(i)
+		if i%cycle > 0 {
+			copy(record, set.Row(i-1))
 		}
-		for i := range hints {
-			change(&hints[i], numbers[i%len(numbers)])
-		}
-	}
-	features := m.InputName
-	for _, node := range file.Graph.Node {
-		if len(node.Input) == 0 || node.Input[0] != features {
-			continue
-		}
-		switch node.OpType {
-		case "Cast", "Identity", "Imputer":
-		case "Scaler":
-			apply(floats(node, "offset"), undo["Sub"])
-			apply(floats(node, "scale"), undo["Mul"])
-		case "Add", "Sub", "Mul", "Div":
-			if constant := constants[node.Input[1]]; constant != nil {
-				apply(constant.Numbers(), undo[node.OpType])
+		energy, coldness := h.rarity(record), math.Exp2(5*float64(i%cycle)/cycle-2)
+		for range steps {
+			feature := rng.IntN(len(record))
+			old := record[feature]
+			record[feature] = drawn.Row(rng.IntN(drawn.Len()))[feature]
+			if proposed := h.rarity(record); coldness*(proposed-energy) < rng.ExpFloat64() {
+				energy = proposed
+			} else {
+				record[feature] = old
 			}
-		default:
-			addThresholds(hints, node)
-			continue
-		}
-		features = node.Output[0]
-	}
-	return hints
-}
-
-// undo changes a hint so that the feature is standard after the operator, and no longer before it.
-var undo = map[string]func(h *hint, number float64){
-	"Add": func(h *hint, number float64) { h.mean -= h.spread * number },
-	"Sub": func(h *hint, number float64) { h.mean += h.spread * number },
-	"Div": func(h *hint, number float64) { h.spread *= number },
-	"Mul": func(h *hint, number float64) {
-		if number != 0 {
-			h.spread /= number
-		}
-	},
-}
-
-// addThresholds does nothing unless the node is a tree ensemble, whose lists admission has checked.
-func addThresholds(hints []hint, node *onnx.Node) {
-	modes, features := attribute(node, "nodes_modes").GetStrings(), attribute(node, "nodes_featureids").GetInts()
-	for i, threshold := range attribute(node, "nodes_values").GetFloats() {
-		if string(modes[i]) != "LEAF" && features[i] < int64(len(hints)) && math.Abs(float64(threshold)) < 1e30 {
-			hints[features[i]].thresholds = append(hints[features[i]].thresholds, threshold)
 		}
 	}
-}
-
-func attribute(node *onnx.Node, name string) *onnx.Attribute {
-	if i := slices.IndexFunc(node.Attribute, func(a *onnx.Attribute) bool { return a.Name == name }); i >= 0 {
-		return node.Attribute[i]
-	}
-	return nil
-}
-
-func floats(node *onnx.Node, name string) (numbers []float64) {
-	for _, number := range attribute(node, name).GetFloats() {
-		numbers = append(numbers, float64(number))
-	}
-	return numbers
 }

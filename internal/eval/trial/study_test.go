@@ -3,6 +3,7 @@ package trial
 import (
 	_ "embed"
 	"flag"
+	"fmt"
 	"math"
 	"os"
 	"strings"
@@ -12,9 +13,9 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/eval/sklearntest"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
-	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -23,24 +24,22 @@ import (
 var studyScript []byte
 
 var (
-	study = flag.String("study", "1 100000 0.5 0.005", "a seed, the number of test records, and the prevalences")
-	wide  = flag.Bool("wide", false, "also report on 32 bins, a small sample, and bins that do not follow the model")
+	study = flag.String("study", "1 100000 0.5 0.005", "a seed, the number of test records, and the prevalences or the names of real tables")
+	wide  = flag.Bool("wide", false, "also report on 32 bins, and bins that do not follow the model")
 )
 
-// The figures that need bins, and how near to scikit-learn's each must be. With no sample at all,
-// a few models miss that mark, and docs/metrics.md promises less.
+// The figures that need bins, and how near to scikit-learn's each must be.
 var (
 	binned     = [3]string{"auroc", "average_precision", "brier"}
 	tolerances = [3]float64{0.002, 0.01, 0.001}
-	unsampled  = [3]float64{0.01, 0.03, 0.001}
 )
 
 // A way is one way of getting a submission's bins.
 type way struct {
 	name   string
 	bins   uint32
-	sample int         // records; 0 to make them up, and less for fixed bins
-	within *[3]float64 // nil if it is only reported
+	sample int  // records; 0 to make them up, and less for fixed bins
+	held   bool // to the tolerances, and not only reported
 }
 
 const standardBins, equalBins = -1, -2
@@ -54,7 +53,7 @@ func (w way) choose(t *testing.T, spec *wire.ChallengeSpec, file []byte, set *re
 		return binning.Between(binningtest.Equal(int(w.bins)).Edges...)
 	case 0:
 	default:
-		sample = rows(set, 0, w.sample)
+		sample = rows(set, 0, min(w.sample, set.Len()))
 		sample.Labels = nil
 	}
 	r := must(Run(t.Context(), spec, file, sample, nil))
@@ -76,7 +75,7 @@ func defaultTerms(bins uint32, features ...string) *wire.ChallengeSpec {
 
 // published counts as a hospital does, with the integer model if there is one.
 func published(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins, labels []int, integers []int32, own answers) *metrics.Metrics {
-	layout := counts.Layout{Classes: 2, Bins: int(spec.Bins), Binning: must(binning.New(spec, bins))}
+	layout := must(ledger.LayoutWith(spec, bins))
 	if proved := must(proving.Admit(spec, file, bins)).Proved; proved != nil {
 		own = (&Result{Records: len(labels)}).compare(layout, own, proved.Predictor(integers))
 	}
@@ -87,22 +86,25 @@ func published(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins, labels []
 // The bins come from other records than those that are scored, with no labels, or from no records at all.
 func TestFiguresAreScikitLearnsAtAnyPrevalence(t *testing.T) {
 	var tables []struct {
-		Name, Path string
-		Sample     int
-		Models     []struct {
+		Name, Path       string
+		Features, Sample int
+		Models           []struct {
 			Name, Path string
 			Figures    [3]float64
 		}
 	}
 	sklearntest.Python(t, studyScript, &tables, append([]string{t.TempDir()}, strings.Fields(*study)...)...)
-	ways := []way{{"a sample", 64, 2000, &tolerances}, {"no sample", 64, 0, &unsampled}}
+	ways := []way{{"a sample", 64, 2000, true}, {"a sample of 200", 64, 200, true}, {"no sample", 64, 0, true}}
 	if *wide {
-		ways = append(ways, way{"a sample of 200", 64, 200, nil}, way{"standard", 64, standardBins, nil}, way{"equal", 64, equalBins, nil},
-			way{"a sample", 32, 2000, nil}, way{"no sample", 32, 0, nil})
+		ways = append(ways, way{"standard", 64, standardBins, false}, way{"equal", 64, equalBins, false},
+			way{"a sample", 32, 2000, false}, way{"no sample", 32, 0, false})
 	}
-	features := strings.Fields("x0 x1 x2 x3 x4 x5 x6 x7")
 	worst, misses, cases := make([][3]float64, len(ways)), make([]int, len(ways)), 0
 	for _, table := range tables {
+		var features []string
+		for i := range table.Features {
+			features = append(features, fmt.Sprint("x", i))
+		}
 		terms := defaultTerms(64, features...)
 		set := must(records.Load(table.Path, challenge.Schema(terms)))
 		test := rows(set, table.Sample, set.Len())
@@ -113,12 +115,12 @@ func TestFiguresAreScikitLearnsAtAnyPrevalence(t *testing.T) {
 			cases++
 			for i, w := range ways {
 				spec := defaultTerms(w.bins, features...)
-				got := published(spec, file, w.choose(t, spec, file, set), test.Labels, integers, own)
+				got := published(spec, file, w.choose(t, spec, file, rows(set, 0, table.Sample)), test.Labels, integers, own)
 				missed := false
 				for f, name := range binned {
 					gap := math.Abs(*got.Named(name) - m.Figures[f])
 					worst[i][f], missed = max(worst[i][f], gap), missed || gap > tolerances[f]
-					if w.within != nil && gap > w.within[f] {
+					if w.held && gap > tolerances[f] {
 						t.Errorf("%s, %s, with %s: %s is %.4f for %.4f", table.Name, m.Name, w.name, name, *got.Named(name), m.Figures[f])
 					}
 				}

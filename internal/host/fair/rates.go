@@ -47,6 +47,13 @@ func (r *Rates) Charge(owner string) {
 	r.limiterOf(owner).Reserve()
 }
 
+// Reserve takes n, up to a burst, even if that leaves owner in debt, and returns how long it must wait to be out of that.
+func (r *Rates) Reserve(owner string, n int) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.limiterOf(owner).ReserveN(time.Now(), min(n, r.burst)).Delay()
+}
+
 func (r *Rates) limiterOf(owner string) *rate.Limiter {
 	limiter, ok := r.owners.Get(owner)
 	if !ok {

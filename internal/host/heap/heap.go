@@ -11,30 +11,71 @@ import (
 	"runtime/metrics"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/prometheus/procfs"
 )
 
+// The room grows by a step after each collection that took more than costly of a core since the one before,
+// and shrinks after one that took less than half of that.
+const costly, roomStep = 0.25, 1.25
+
 // Pace lets about room bytes of garbage gather between collections, or a share of the live heap if that is
-// more. Only near the end of the machine's memory does the collector work harder than that.
-// It does nothing if GOGC or GOMEMLIMIT is set.
-func Pace(room int64, share float64) {
+// more. Under a load at which collecting gets costly, it allows up to mostRoom. Only near the end of the
+// machine's memory does the collector work harder than that. Pace does nothing if GOGC or GOMEMLIMIT is set.
+func Pace(room, mostRoom int64, share float64) {
 	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
 	if machine := machineBytes(); machine > 0 {
-		room = min(room, machine/8)
+		room, mostRoom = min(room, machine/8), min(mostRoom, machine/8)
 		debug.SetMemoryLimit(machine / 10 * 9)
 	}
-	follow(room, share)
+	(&pacer{least: room, most: mostRoom, room: room, share: share, at: time.Now()}).follow()
+}
+
+// A pacer belongs to whichever cleanup runs it, and there is one at a time.
+type pacer struct {
+	least, most, room int64
+	share             float64
+
+	at    time.Time // of the last collection
+	spent float64   // on marking until then, in seconds, apart from cores that had nothing else to do
+}
+
+// Within runs work that briefly needs up to so many bytes, and has the collector keep the process to that much more than it
+// holds now. The usual pace is a share of the live heap, so garbage could otherwise grow in proportion to the work's memory.
+// What the work leaves goes back to the system before this returns. Calls must not overlap.
+func Within(bytes int64, work func() error) error {
+	debug.FreeOSMemory()
+	held := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	metrics.Read(held)
+	usual := debug.SetMemoryLimit(-1)
+	debug.SetMemoryLimit(min(usual, int64(held[0].Value.Uint64()-held[1].Value.Uint64())+bytes))
+	defer debug.SetMemoryLimit(usual)
+	defer debug.FreeOSMemory()
+	return work()
 }
 
 // follow sets the collector's goal, now and after each collection.
-func follow(room int64, share float64) {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(live)
-	debug.SetGCPercent(percent(int64(live[0].Value.Uint64()), room, share))
-	runtime.AddCleanup(new(*byte), func(struct{}) { follow(room, share) }, struct{}{})
+func (p *pacer) follow() {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/cpu/classes/gc/mark/dedicated:cpu-seconds"}, {Name: "/cpu/classes/gc/mark/assist:cpu-seconds"}}
+	metrics.Read(samples)
+	spent := samples[1].Value.Float64() + samples[2].Value.Float64()
+	p.adapt((spent - p.spent) / time.Since(p.at).Seconds())
+	p.at, p.spent = time.Now(), spent
+	debug.SetGCPercent(percent(int64(samples[0].Value.Uint64()), p.room, p.share))
+	runtime.AddCleanup(new(*byte), (*pacer).follow, p)
+}
+
+// adapt takes the cores that collecting has just used.
+func (p *pacer) adapt(cores float64) {
+	switch {
+	case cores > costly:
+		p.room = min(int64(float64(p.room)*roomStep), p.most)
+	case cores < costly/2:
+		p.room = max(int64(float64(p.room)/roomStep), p.least)
+	}
 }
 
 // percent keeps a very small heap to five times its size, since a thousand nodes may share one machine.

@@ -10,3 +10,18 @@ func TestTheGoalIsAlwaysWellAboveTheLiveHeap(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRoomGrowsOnlyWhileCollectingIsCostly(t *testing.T) {
+	p := &pacer{least: 100, most: 250, room: 100}
+	for _, step := range []struct {
+		cores float64
+		want  int64
+	}{{costly * 3 / 4, 100}, {2 * costly, 250}, {costly * 3 / 4, 250}, {0, 100}} {
+		for range 10 {
+			p.adapt(step.cores)
+		}
+		if p.room != step.want {
+			t.Errorf("at %v cores the room is %d, want %d", step.cores, p.room, step.want)
+		}
+	}
+}

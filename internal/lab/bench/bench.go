@@ -57,10 +57,11 @@ type Options struct {
 // run is what the steps of one run share.
 type run struct {
 	Options
-	plan   *workload.Plan
-	world  *synth.World
-	folder string // of the models and the nodes
-	agents *player.Agents
+	plan     *workload.Plan
+	world    *synth.World
+	folder   string // of the models and the nodes
+	agents   *player.Agents
+	machines []player.Machine
 }
 
 // Run runs a workload. An error means that it could not be run to its end; what the system did
@@ -115,6 +116,7 @@ func (r *run) modelsFolder() string { return filepath.Join(r.folder, "models") }
 
 // conduct takes the players through a run, and gives up as soon as one of them fails.
 func (r *run) conduct(ctx context.Context, layout *player.Layout, c *local.Consortium, models []modelFile) (_ *Report, err error) {
+	r.machines = layout.Machines
 	r.agents, err = player.Gather(layout)
 	if err != nil {
 		return nil, err
@@ -133,7 +135,7 @@ func (r *run) conduct(ctx context.Context, layout *player.Layout, c *local.Conso
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
-	return newReport(r.plan, h, cost, v), keepScores(r.Out, h)
+	return newReport(r.plan, h, cost, v), nil
 }
 
 func (r *run) announce(ctx context.Context, news player.Notice) ([]player.Status, error) {
@@ -166,6 +168,9 @@ func (r *run) play(ctx context.Context, c *local.Consortium, models []modelFile)
 	}
 	clientCPU := meter.OwnCPU() - cpuBefore
 	// The comparison in the clear can take many minutes, and nothing in it changes the waits.
+	if err := keepScores(r.Out, h); err != nil {
+		return nil, nil, err
+	}
 	var early Report
 	early.measureWaits(d.plan, h)
 	r.say("the clock has stopped, with waits of p50 %s and p99 %s; reading everything back from the ledger", early.WaitP50.show(2, " s"), early.WaitP99.show(2, " s"))
@@ -179,7 +184,11 @@ func (r *run) play(ctx context.Context, c *local.Consortium, models []modelFile)
 	if err := d.readBack(ctx); err != nil {
 		return nil, nil, err
 	}
-	h.record, err = watcher.Finish(ctx, r.schedule(start, statuses))
+	schedule, err := r.schedule(c, start, statuses)
+	if err != nil {
+		return nil, nil, err
+	}
+	h.record, err = watcher.Finish(ctx, schedule)
 	return h, costOf(statuses, clientCPU), err
 }
 

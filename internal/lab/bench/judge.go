@@ -139,6 +139,16 @@ func checkKind(a *attempt, s *score.Score) error {
 
 // decrypted returns the counts that the ledger published for a score. With noise, they are signed, and there is no matrix beside a histogram.
 func decrypted(s *score.Score) (counts []int64) {
+	if s.Tables == nil {
+		return decryptedTable(&s.Counted)
+	}
+	for _, table := range s.Tables {
+		counts = append(counts, decryptedTable(&table.Counted)...)
+	}
+	return counts
+}
+
+func decryptedTable(s *score.Counted) (counts []int64) {
 	switch {
 	case s.Signed == nil:
 		for _, count := range slices.Concat(slices.Concat(s.Matrix, s.Histogram)...) {
@@ -155,8 +165,11 @@ func noiseQuestion(s *score.Score) *player.NoiseQuestion {
 	if !s.Privacy.HasNoise() {
 		return nil
 	}
-	id, _ := hex.DecodeString(s.Submission) // a wrong one gives wrong noise
-	return &player.NoiseQuestion{TallyID: id, Width: privacy.Width(s.Privacy.Width), Counts: len(decrypted(s))}
+	id, _ := hex.DecodeString(s.Submission)     // a wrong one gives wrong noise
+	coin, _ := hex.DecodeString(s.Privacy.Coin) // expected refuses a bad one
+	q := &player.NoiseQuestion{TallyID: id, Width: privacy.Width(s.Privacy.Width), Counts: len(decrypted(s))}
+	copy(q.Coin[:], coin)
+	return q
 }
 
 // expected returns what decrypted must give: the counts in the clear, plus or minus any noise, as the score's coin says.
@@ -172,19 +185,15 @@ func expected(s *score.Score, result clear.Result) ([]int64, error) {
 	if err != nil || len(coin) != tally.CoinSize {
 		return nil, errors.New("its score has noise and no coin")
 	}
-	if matrix := len(s.Classes) * len(s.Classes); len(counts) > matrix {
+	if matrix := len(s.Classes) * len(s.Classes); len(counts) > matrix && s.Tables == nil {
 		counts = counts[matrix:]
 	}
 	if len(counts) != len(result.Noise) {
 		return nil, fmt.Errorf("its score has noise on %d counts, and should on %d", len(decrypted(s)), len(counts))
 	}
 	mean := 4 * int64(s.Privacy.Width) * int64(len(s.Hospitals))
-	for i, mirrored := range tally.Mirrored([tally.CoinSize]byte(coin), len(counts)) {
-		if noise := int64(result.Noise[i]) - mean; mirrored {
-			counts[i] -= noise
-		} else {
-			counts[i] += noise
-		}
+	for i := range counts {
+		counts[i] += int64(result.Noise[i]) - mean
 	}
 	return counts, nil
 }

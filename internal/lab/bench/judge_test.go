@@ -79,7 +79,7 @@ func (s *scene) trueScore(arrival, hospitals int) *score.Score {
 		s.t.Fatal(err)
 	}
 	rows := slices.Collect(slices.Chunk(result.Counts, 2))
-	return &score.Score{Submission: fmt.Sprint(arrival), Hospitals: slices.Clone(s.hospitals[:hospitals]), Result: score.Result{Matrix: rows[:2], Histogram: rows[2:]}}
+	return &score.Score{Submission: fmt.Sprint(arrival), Hospitals: slices.Clone(s.hospitals[:hospitals]), Result: score.Result{Counted: score.Counted{Matrix: rows[:2], Histogram: rows[2:]}}}
 }
 
 // publish makes this the only score that the arrival ever had.
@@ -100,9 +100,10 @@ func (s *scene) unsave(arrival int, expect workload.Outcome, refusal *wire.Refus
 
 func (s *scene) report() *Report {
 	v, err := judge(s.history, func(questions []player.Question) ([][]clear.Result, error) {
-		even, evenErr := player.Answer(s.t.Context(), s.plan, s.world, []int{0, 2, 4, 6, 8}, questions)
-		odd, oddErr := player.Answer(s.t.Context(), s.plan, s.world, []int{1, 3, 5, 7, 9}, questions)
-		return [][]clear.Result{even, odd}, errors.Join(evenErr, oddErr)
+		layout := &player.Layout{Machines: []player.Machine{{Host: "small"}, {Host: "large", Cores: 2}}}
+		small, smallErr := player.Answer(s.t.Context(), s.plan, s.world, layout.QuestionsFor("small", questions))
+		large, largeErr := player.Answer(s.t.Context(), s.plan, s.world, layout.QuestionsFor("large", questions))
+		return [][]clear.Result{small, large}, errors.Join(smallErr, largeErr)
 	})
 	if err != nil {
 		s.t.Fatal(err)

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
+	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 )
 
@@ -50,6 +52,9 @@ func keepScores(out string, h *history) error {
 		Hospitals  []string `json:"hospitals"`
 		Due        Figure   `json:"due_s"`
 		Wait       Figure   `json:"wait_s"`
+		// These say where a long wait went.
+		Kind  workload.Kind     `json:"kind"`
+		Until map[string]Figure `json:"until_s"`
 	}
 	var lines bytes.Buffer
 	encoder := json.NewEncoder(&lines)
@@ -57,8 +62,9 @@ func keepScores(out string, h *history) error {
 		if a.score == nil {
 			continue
 		}
-		due, wait := Figure(a.Due.Seconds()), Figure((a.checked - a.Due).Seconds())
-		if err := encoder.Encode(line{a.submission, a.challenge, a.team, a.score.Hospitals, due, wait}); err != nil {
+		since := func(at time.Duration) Figure { return Figure((at - a.Due).Seconds()) }
+		until := map[string]Figure{"saved": since(a.saved), "sealed": since(a.sealed), "published": since(a.published), "fetched": since(a.fetched)}
+		if err := encoder.Encode(line{a.submission, a.challenge, a.team, a.score.Hospitals, Figure(a.Due.Seconds()), since(a.checked), a.Model.Kind, until}); err != nil {
 			return err
 		}
 	}

@@ -17,7 +17,7 @@ import (
 func TestAScoreWithNoiseIsComparedExactly(t *testing.T) {
 	c := ledgertest.New(1)
 	spec := c.NoisySpec("sepsis", 300, 600)
-	spec.Bins = 32
+	spec.Targets[0].Bins = 32
 	c.Launch(spec, []uint64{10, 20, 30, 40, 50}, "ada")
 	tally := c.Tally(c.Score("ada", "sepsis", "model"))
 	panel := ledgertest.Must(c.View().Panel(tally.Panel))

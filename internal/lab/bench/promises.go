@@ -3,6 +3,12 @@ package bench
 import (
 	"bytes"
 	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -28,14 +34,47 @@ func (r *run) watch(ctx context.Context, c *local.Consortium, models []modelFile
 	return checker.Watch(ctx, setting, start)
 }
 
-func (r *run) schedule(start time.Time, statuses []player.Status) (s checker.Schedule) {
+// outsideFaultsFile, in the driver's working folder, lists all the faults that someone else has played.
+const outsideFaultsFile = "outside-faults.json"
+
+// An outsideFault hit some machines, at some time between two Unix times.
+type outsideFault struct {
+	Hosts []string `json:"hosts"`
+	From  int64    `json:"from"`
+	To    int64    `json:"to"`
+}
+
+func (r *run) schedule(c *local.Consortium, start time.Time, statuses []player.Status) (s checker.Schedule, _ error) {
 	for _, status := range statuses {
 		s.Faults = append(s.Faults, status.Faults...)
 	}
-	if r.plan.OutsideFaultsUntil > 0 {
-		s.Outside = start.Add(r.plan.OutsideFaultsUntil.Duration())
+	if r.plan.OutsideFaultsUntil == 0 {
+		return s, nil
 	}
-	return s
+	var outside []outsideFault
+	data, err := os.ReadFile(filepath.Join(r.folder, outsideFaultsFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		s.Outside = start.Add(r.plan.OutsideFaultsUntil.Duration())
+		return s, nil
+	} else if err := errors.Join(err, json.Unmarshal(data, &outside)); err != nil {
+		return s, fmt.Errorf("%s: %w", outsideFaultsFile, err)
+	}
+	r.say("the checker is told of %d faults from outside", len(outside))
+	for _, f := range outside {
+		for _, host := range f.Hosts {
+			at := slices.IndexFunc(r.machines, func(m player.Machine) bool { return m.Host == host })
+			if at < 0 {
+				return s, fmt.Errorf("%s names %s, which has no nodes in this run", outsideFaultsFile, host)
+			}
+			for _, i := range r.machines[at].Members {
+				s.Faults = append(s.Faults, checker.Suspected(c.Members[i].Name, time.Unix(f.From, 0), time.Unix(f.To, 0)))
+			}
+			for _, i := range r.machines[at].Hospitals {
+				s.Faults = append(s.Faults, checker.Suspected(c.Hospitals[i].Name, time.Unix(f.From, 0), time.Unix(f.To, 0)))
+			}
+		}
+	}
+	return s, nil
 }
 
 func (h *history) found(p checker.Promise, evidence string) {
@@ -54,7 +93,7 @@ func (h *history) brokenPromises() (broken []string) {
 	for _, a := range h.attempts {
 		if a.sent != 0 {
 			call := a.asCall(at)
-			call.Model = h.attempts[a.Original].Model
+			call.Model, call.Nudged = h.attempts[a.Original].Model, a.Model.Kind == workload.Repeat
 			record.Calls = append(record.Calls, call)
 		}
 	}

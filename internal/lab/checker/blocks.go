@@ -26,8 +26,9 @@ func (v *voices) count() (n int) {
 
 // backing is who had vouched for each step of a tally by the block in which it was taken.
 type backing struct {
-	saved, opened voices
-	reports       []voices // in the cohort's order
+	saved, decrypted voices
+	reports          []voices // in the cohort's order
+	inferences       []voices // likewise, of those who had checked the report's proof of inference too
 }
 
 // checkVouchers counts the vouches in the blocks again, by the durability rule.
@@ -35,6 +36,7 @@ func (q *inquiry) checkVouchers() {
 	backings := make([]backing, len(q.Ledger.Tallies))
 	for i, t := range q.Ledger.Tallies {
 		backings[i].reports = make([]voices, len(t.Seal.GetCohort()))
+		backings[i].inferences = make([]voices, len(t.Seal.GetCohort()))
 	}
 	for _, b := range q.Ledger.Blocks {
 		for _, data := range b.Entries {
@@ -57,8 +59,11 @@ func (q *inquiry) checkVouchers() {
 			if n := backings[i].reports[j].count(); n < need {
 				q.broken(ValidProofs, "tally %d sums a report of seat %d that only %d members had checked", t.Number, t.Seal.Cohort[j], n)
 			}
+			if n := backings[i].inferences[j].count(); t.Proof != nil && n <= (len(q.Genesis.Members)-1)/3 {
+				q.broken(ValidProofs, "tally %d sums a report of seat %d whose proof of inference only %d members had checked", t.Number, t.Seal.Cohort[j], n)
+			}
 		}
-		if n := backings[i].opened.count(); t.Result != nil && n < need {
+		if n := backings[i].decrypted.count(); t.Result != nil && n < need {
 			q.broken(WaitsWhileDown, "tally %d was published when only %d members had decrypted it to those counts", t.Number, n)
 		}
 	}
@@ -85,13 +90,16 @@ func (q *inquiry) countVouch(backings []backing, height uint64, member int, v *w
 		seal := tally(r.Tally).Seal
 		if i, in := slices.BinarySearch(seal.GetCohort(), r.Seat); in && height <= seal.At.GetHeight() && bytes.Equal(r.Hash, seal.Reports[i]) {
 			backings[r.Tally-1].reports[i].add(member)
+			if !r.InferenceUnchecked {
+				backings[r.Tally-1].inferences[i].add(member)
+			}
 		}
 	}
 	shared := slices.Clone(v.Shared)
 	for _, o := range v.Decryptions {
 		shared = append(shared, o.Tally)
 		if result := tally(o.Tally).Result; result != nil && height <= result.At.GetHeight() && slices.Equal(o.Counts, result.Counts) {
-			backings[o.Tally-1].opened.add(member)
+			backings[o.Tally-1].decrypted.add(member)
 		}
 	}
 	name := q.Genesis.Members[member].Name

@@ -33,6 +33,7 @@ func (h *History) Check() []Finding {
 		q.checkAnswers()
 		q.checkSubmissions()
 		q.checkQuotas()
+		q.checkBorrowed()
 		q.checkLies()
 		q.checkCheats()
 		q.checkProofsDue()
@@ -42,7 +43,10 @@ func (h *History) Check() []Finding {
 		q.checkJobs()
 		q.checkRescoring()
 		for _, p := range h.Ledger.Panels {
-			q.checkCohorts(p)
+			if p.First == nil {
+				q.checkCohorts(p)
+				q.checkSharedBudget(p)
+			}
 			if p.Name == testPanel(p.Spec.GetName()) {
 				q.checkBoard(p)
 				q.checkNoise(p)

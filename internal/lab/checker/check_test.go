@@ -142,7 +142,15 @@ func TestEachBreachIsFoundAndNothingElse(t *testing.T) {
 		"published, and no receipt": {func(s *scene) { outage(s, 12, 20); s.Calls[0].Scored = time.Time{} }, promises{BacklogClears}},
 		"a cheat in the cohort":     {func(s *scene) { s.fault("h0", workload.Cheat, 10, 40); s.score(20, 21, 22, everyone); lie(s, "h0") }, promises{ValidProofs}},
 
-		"a proved score":                            {play: func(s *scene) { s.prove(); s.score(10, 11, 12, everyone) }},
+		"a proved score": {play: func(s *scene) { s.prove(); s.score(10, 11, 12, everyone) }},
+		"a proof that only one member checked": {func(s *scene) {
+			s.prove()
+			s.checkers = 1
+			s.score(10, 11, 12, everyone)
+		}, promises{ValidProofs}},
+		"a proof that two members checked":          {play: func(s *scene) { s.prove(); s.checkers = 2; s.score(10, 11, 12, everyone) }},
+		"no proof of a nudged forest's risks":       {play: func(s *scene) { s.scoreNudgedForest(false) }},
+		"a proof of a nudged forest's risks":        {func(s *scene) { s.scoreNudgedForest(true) }, promises{ProvedAsSaid}},
 		"a proof that was left off":                 {func(s *scene) { s.prove(); s.proof = nil; s.score(10, 11, 12, everyone) }, promises{ProvedAsSaid}},
 		"a proof that the challenge has no use for": {func(s *scene) { s.proof = new(wire.ProofDue); s.score(10, 11, 12, everyone) }, promises{ProvedAsSaid}},
 		"no proof where it is required":             {func(s *scene) { s.prove(); s.panel.Spec.Inference = wire.Inference_INFERENCE_REQUIRED }, promises{ProvedAsSaid}},
@@ -188,18 +196,43 @@ func TestEachBreachIsFoundAndNothingElse(t *testing.T) {
 		"one that stands still":          {func(s *scene) { s.narrow(); s.rescoringDelay = 35 }, promises{RescoredSoon}},
 		"a row with other bins":          {func(s *scene) { s.editRow(func(r *wire.Row) { r.Bins = &wire.Bins{Edges: []float32{0.5}} }) }, promises{OwnBins}},
 
-		"two scores with noise":       {play: func(s *scene) { s.noisy(1); s.addNoise(s.score(10, 11, 12, everyone), 1.1) }},
-		"noise that was left off":     {func(s *scene) { s.panel.Spec.Noise = &wire.Noise{Budget: 1e9, Teams: 1, ScoresPerTeam: 20} }, promises{NoiseAsSaid}},
-		"noise that is too narrow":    {func(s *scene) { s.noisy(0.4) }, promises{NoiseAsSaid}},
-		"noise that is too wide":      {func(s *scene) { s.noisy(2) }, promises{NoiseAsSaid}},
-		"the same noise twice":        {func(s *scene) { s.noisy(1); s.addNoise(s.score(10, 11, 12, everyone), 1) }, promises{FreshNoise}},
-		"a seal that is undercharged": {func(s *scene) { t := s.noisy(1); t.Seal.Spent--; s.republish(t) }, promises{BudgetHolds}},
+		"two scores with noise":            {play: func(s *scene) { s.noisy(1); s.addNoise(s.score(10, 11, 12, everyone), 1.1) }},
+		"noise that was left off":          {func(s *scene) { s.panel.Spec.Noise = &wire.Noise{Budget: 1e9, Teams: 1, ScoresPerTeam: 20} }, promises{NoiseAsSaid}},
+		"noise that is too narrow":         {func(s *scene) { s.noisy(0.4) }, promises{NoiseAsSaid}},
+		"noise that is too wide":           {func(s *scene) { s.noisy(2) }, promises{NoiseAsSaid}},
+		"the same noise twice":             {func(s *scene) { s.noisy(1); s.addNoise(s.score(10, 11, 12, everyone), 1) }, promises{FreshNoise}},
+		"the same draws, with other signs": {func(s *scene) { s.noisy(1.1); s.addNoise(s.score(10, 11, 12, everyone), 1.2) }, promises{FreshNoise}},
+		"a seal that is undercharged":      {func(s *scene) { t := s.noisy(1); t.Seal.Spent--; s.republish(t) }, promises{BudgetHolds}},
 		"the same coin twice": {func(s *scene) {
 			first, second := s.noisy(1), s.score(10, 11, 12, everyone)
 			s.addNoise(second, 1.1)
 			second.Result.Coin = first.Result.Coin
 			s.republish(second)
 		}, promises{FreshCoin}},
+
+		"two challenges with one cohort": {play: func(s *scene) { s.narrow(); s.reuse(everyone[5:]) }},
+		"two whose cohorts differ by one": {func(s *scene) {
+			s.Schedule.Outside = s.at(20)
+			s.score(10, 11, 12, everyone[5:])
+			s.reuse(everyone[6:])
+		}, promises{OneHistory}},
+		"two that each have the whole budget": {func(s *scene) { s.noisy(1); s.reuse() }, promises{OneHistory}},
+		"a large model by its hash alone":     {func(s *scene) { s.Borrowed = s.Calls[0].Submission }, promises{OwnFile}},
+		"a false inference that is summed": {func(s *scene) {
+			s.prove()
+			s.fault("h0", workload.Favour, 10, 40)
+			s.score(20, 21, 22, everyone)
+		}, promises{LiesOnRecord, TrueCounts}},
+		"that lie where nothing is proved": {play: func(s *scene) { s.fault("h0", workload.Favour, 10, 40); s.score(20, 21, 22, everyone) }},
+
+		"a standstill within unknown faults": {play: func(s *scene) { s.Schedule.Outside = s.at(50); s.score(10, 11, 70, everyone) }},
+		"a standstill after them":            {func(s *scene) { s.Schedule.Outside = s.at(20); s.score(10, 11, 70, everyone) }, promises{PublishesWhileUp}},
+		"left out long after them":           {func(s *scene) { s.Schedule.Outside = s.at(20); s.score(60, 61, 62, everyone[5:]) }, promises{HealthyKeepPlace}},
+		"a read from members that may be up": {play: func(s *scene) {
+			s.Schedule.Faults = []Fault{Suspected("m0", s.at(10), s.at(30)), Suspected("m1", s.at(10), s.at(30))}
+			s.ask("m2", Board, 20, 9)
+			s.ask("m2", Board, 29, 9)
+		}},
 
 		"a job through an outage":         {play: func(s *scene) { outage(s, 13, 150); s.train(everyone, 10, 12, 152, 154) }},
 		"a round that stands still":       {func(s *scene) { s.train(everyone, 10, 12, 110, 112) }, promises{JobsGoOn}},

@@ -105,16 +105,15 @@ func (p *Panel) couldCover(cohort, sick group, earlier, cells []group) bool {
 	})
 }
 
-// checkCohorts follows a panel's cells through its seals. Every hospital enrols before a run starts.
+// checkCohorts follows a panel's cells through its seals, and those of later panels on its records. Every hospital enrols before a run starts.
 // From the first patch on, the ledger's cells no longer show in its cohorts, and ours are only the
 // seats that no cohort tells apart. Then it takes linear algebra to check both limits.
 func (q *inquiry) checkCohorts(p *Panel) {
-	sealed := slices.DeleteFunc(slices.Clone(q.Ledger.Tallies), func(t *wire.Tally) bool { return t.Seal == nil || q.Ledger.Panels[t.Panel] != p })
-	slices.SortStableFunc(sealed, func(a, b *wire.Tally) int { return cmp.Compare(a.Seal.At.GetHeight(), b.Seal.At.GetHeight()) })
+	sealed, leaked := q.Ledger.sealedOn(p), q.Ledger.leakOn(p)
 	cells, cohorts, away := []group{p.everyone()}, []group(nil), q.absences(sealed)
 	patched, beforePatches := false, cells // the ledger's cells never join, so these can always be left out
 	for _, t := range sealed {
-		cohort := group(t.Seal.Cohort)
+		cohort := q.Ledger.cohortOn(p, t)
 		if len(cohort) < p.k() {
 			q.broken(AtLeastK, "tally %d covers %d hospitals, and K is %d", t.Number, len(cohort), p.k())
 		}
@@ -131,7 +130,7 @@ func (q *inquiry) checkCohorts(p *Panel) {
 			})
 		}
 		leftOutTooMany := func(out group) {
-			if sick, healthy := out.divide(isSick); q.Schedule.complete() && q.Ledger.asksEveryone(t) {
+			if sick, healthy := out.divide(isSick); q.Schedule.knownFrom(timeOf(t.Saved).Add(-returnTime)) && q.Ledger.asksEveryone(t) {
 				q.broken(HealthyKeepPlace, "tally %d, saved at %s and sealed at %s, leaves out %v, which is more than the absence of %v requires",
 					t.Number, q.when(timeOf(t.Saved)), q.when(timeOf(t.Seal.At)), p.names(healthy), p.names(sick))
 			}
@@ -144,7 +143,7 @@ func (q *inquiry) checkCohorts(p *Panel) {
 			} else {
 				next = append(next, in, out)
 				if !patched && !(p.mayBeCell(in) && p.mayBeCell(out)) {
-					q.broken(NoSubtraction, "tally %d splits a cell into %v and %v", t.Number, p.names(in), p.names(out))
+					q.broken(leaked, "tally %d splits a cell into %v and %v", t.Number, p.names(in), p.names(out))
 				}
 			}
 			if sick, _ := out.divide(isSick); !patched && p.couldKeep(cell, in, sick) {
@@ -161,12 +160,12 @@ func (q *inquiry) checkCohorts(p *Panel) {
 		}
 	}
 	if leak, decided := exposed(cohorts, cells, p.k()); leak != nil {
-		q.broken(NoSubtraction, "the sums of %s can be combined to cover only %v", p.Name, p.names(leak))
+		q.broken(leaked, "the sums of %s can be combined to cover only %v", p.Name, p.names(leak))
 	} else if !decided {
-		q.broken(NoSubtraction, "the cohorts of %s are too tangled to rule out a leak", p.Name)
+		q.broken(leaked, "the cohorts of %s are too tangled to rule out a leak", p.Name)
 	} else if patched {
 		for _, name := range p.names(p.dominated(cohorts)) {
-			q.broken(NoSubtraction, "the sums of %s can be combined so that %s holds over 75%% of the records", p.Name, name)
+			q.broken(leaked, "the sums of %s can be combined so that %s holds over 75%% of the records", p.Name, name)
 		}
 	}
 }
@@ -188,22 +187,26 @@ func (q *inquiry) absences(sealed []*wire.Tally) []Fault {
 
 // checkLies wants every liar on record whose false report was awaited, and nobody else.
 func (q *inquiry) checkLies() {
-	recorded := map[string]bool{}
 	for _, lie := range q.Ledger.Lies {
 		name := lie.Liar.GetName()
-		recorded[name] = true
 		if !q.Schedule.lied(name, time.Time{}, timeOf(lie.At).Add(clockSlack)) {
 			q.broken(LiesOnRecord, "%s was honest, and is on record for %q in tally %d", name, lie.Kind, lie.Tally)
 		}
 	}
 	for _, f := range q.Schedule.Faults {
-		if f.Do != workload.Cheat && f.Do != workload.Copy || recorded[f.Node] {
+		// One that stops lying commits a second time, and goes on record for that. It must not stand in for the false proofs.
+		recorded := slices.ContainsFunc(q.Ledger.Lies, func(lie *wire.Lie) bool {
+			return lie.Liar.GetName() == f.Node && (lie.Kind != wire.Misconduct_MISCONDUCT_TWO_COMMITMENTS || q.decided(lie.At).Before(f.To.Add(-faultSlack)))
+		})
+		if f.Do != workload.Cheat && f.Do != workload.Copy && f.Do != workload.Favour || recorded {
 			continue
 		}
 		for _, t := range q.Ledger.submissions() {
 			seated := slices.ContainsFunc(q.Ledger.Panels[t.Panel].Seats, func(s *wire.Seat) bool { return s.Hospital == f.Node })
-			during := t.Seal != nil && timeOf(t.Saved).After(f.From.Add(clockSlack)) && timeOf(t.Seal.At).Add(clockSlack).Before(f.To)
-			if seated && during {
+			// A liar that nobody accuses may keep a tally from its seal, so one that has long waited for it counts too.
+			sealed := t.Seal != nil && timeOf(t.Seal.At).Add(clockSlack).Before(f.To)
+			during := timeOf(t.Saved).After(f.From.Add(clockSlack)) && (sealed || timeOf(t.Saved).Add(backlogLimit).Before(f.To))
+			if seated && during && (f.Do != workload.Favour || t.Proof != nil) {
 				q.broken(LiesOnRecord, "%s sent false proofs throughout tally %d, and is not on record", f.Node, t.Number)
 				break
 			}

@@ -2,7 +2,7 @@
 // against the promises in docs/promises.md.
 //
 // It was written from the documents alone, and decides with its own code: it parses state proofs and
-// blocks as docs/protocol.md describes them, and does its own counting and linear algebra. The one
+// blocks as docs/reference/protocol.md describes them, and does its own counting and linear algebra. The one
 // verdict that it borrows is that of package receipt, on the proofs in a receipt. Keep it so.
 //
 //  1. [Watch] starts an observer for each member. Each talks to its own member alone, so no failover

@@ -152,6 +152,7 @@ func (w *Watcher) readLedger(ctx context.Context) (*Ledger, error) {
 	if err := work.Wait(); err != nil {
 		return nil, err
 	}
+	l.tieHistories(w.Plan.Challenges)
 	return l, w.readTraining(ctx, l)
 }
 

@@ -17,6 +17,8 @@ type History struct {
 
 	Calls []Call
 	Jobs  []JobCall
+	// Borrowed is the submission that the checker's team signed for another team's large model, whose file it never sent.
+	Borrowed string
 	// Shown has each different score that package client accepted.
 	Shown []Shown
 	// WithoutCoin has, for each submission whose receipt was read, the places in its cohort of the reports that did without their coin.
@@ -66,6 +68,8 @@ type Call struct {
 	MustRefuse wire.Reason
 	// Model is the kind and size of what was submitted.
 	Model workload.Model
+	// Nudged means that one of its weights was then changed.
+	Nudged bool
 
 	Refused wire.Reason
 	// Flaw says why the answer proves nothing.
@@ -112,6 +116,8 @@ type Panel struct {
 	Name  string
 	Spec  *wire.ChallengeSpec
 	Seats []*wire.Seat
+	// First is the first panel on the same records, if this is a later one.
+	First *Panel
 	// Patched is whether the ledger says that its cohorts cut across cells. It only selects the checks.
 	Patched bool
 	Rows    [][]byte // a test panel's board, which may go on beyond the ledger's top
@@ -158,7 +164,7 @@ const (
 	JobsGoOn
 )
 
-// The promises about noise, samples, bins and second scores, which it guards too.
+// The promises about noise, samples, bins, second scores, shared records and large models, which it guards too.
 const (
 	NoiseAsSaid  Promise = 82
 	FreshCoin    Promise = 83
@@ -169,4 +175,6 @@ const (
 	RescoredOnce Promise = 110
 	OwnBins      Promise = 112
 	RescoredSoon Promise = 114
+	OneHistory   Promise = 220
+	OwnFile      Promise = 222
 )

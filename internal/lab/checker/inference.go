@@ -13,7 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
 )
 
-// provable follows "Proved models" in docs/models.md. Its limits are only approximate, so near them nothing is certain.
+// provable follows "Proved models" in docs/reference/models.md. Its limits are only approximate, so near them nothing is certain.
 func provable(m workload.Model) (yes, certain bool) {
 	switch m.Kind {
 	case workload.Linear:
@@ -26,16 +26,30 @@ func provable(m workload.Model) (yes, certain bool) {
 	return false, false
 }
 
+// classTables returns how many classes of a challenge's first target, the one that a workload's forest predicts, have a risk against the rest.
+func classTables(spec *wire.ChallengeSpec) int {
+	if targets := spec.GetTargets(); len(targets) > 0 && len(targets[0].Classes) > 2 && targets[0].Bins > 0 {
+		return len(targets[0].Classes)
+	}
+	return 0
+}
+
 // checkProofsDue wants a proof to be due exactly where the challenge and the model call for one, and every score to say which.
 func (q *inquiry) checkProofsDue() {
-	models := map[string]workload.Model{}
+	sent := map[string]Call{}
 	for _, c := range q.Calls {
 		if c.Model.Kind != "" {
-			models[c.Submission] = c.Model
+			sent[c.Submission] = c
 		}
 	}
 	for _, t := range q.Ledger.Tallies {
-		due, certain := provable(models[idOf(t)])
+		c := sent[idOf(t)]
+		due, certain := provable(c.Model)
+		if classes := classTables(q.Ledger.Panels[t.Panel].Spec); classes > 0 && c.Nudged && c.Model.Kind == workload.Trees {
+			// The forest's scores add up to 1 on some records only, so they could be probabilities or logits, and are not proved.
+			// A nudge takes at least 1/(2·classes·trees) off a leaf, which only in a very large forest could pass for rounding.
+			due, certain = false, classes*c.Model.Trees <= 4000
+		}
 		switch inference := q.Ledger.Panels[t.Panel].Spec.GetInference(); {
 		case isRound(t) || inference == wire.Inference_INFERENCE_OFF:
 			due, certain = false, true
@@ -57,7 +71,7 @@ func (q *inquiry) checkProofsDue() {
 // Where inference is proved, every other one of those has a good row proof, on counts that are possible.
 func (q *inquiry) checkCheats() {
 	for _, f := range q.Schedule.Faults {
-		if f.Do != workload.Cheat && f.Do != workload.Copy {
+		if f.Do != workload.Cheat && f.Do != workload.Copy && f.Do != workload.Favour {
 			continue
 		}
 		lying := span{f.From.Add(f.Took + faultSlack), f.To.Add(-faultSlack)}
@@ -68,6 +82,8 @@ func (q *inquiry) checkCheats() {
 			promise := ValidProofs
 			if t.Proof != nil {
 				promise = TrueCounts
+			} else if f.Do == workload.Favour {
+				continue
 			}
 			q.broken(promise, "tally %d sums a report of %s, which sent only false ones from before the tally until after its seal", t.Number, f.Node)
 		}

@@ -67,9 +67,6 @@ func (q *inquiry) reached(m *wire.Moment) time.Time {
 // checkProgress finds standstills while a quorum of honest members was up. By the quorum rule that is what
 // "t members are up" asks for, since below the quorum the ledger stops first.
 func (q *inquiry) checkProgress() {
-	if !q.Schedule.complete() {
-		return
-	}
 	up := func(faults []Fault) bool { return q.membersUp(faults, false) >= quorum(q.Genesis) }
 	var saving, decrypting []span
 	for _, c := range q.Calls {
@@ -87,8 +84,8 @@ func (q *inquiry) checkProgress() {
 		}
 	}
 	const waited = "submissions waited, and none was "
-	q.findStandstill(PublishesWhileUp, waited+"saved", saving, q.spans(q.Schedule.Faults, up), standstill)
-	q.findStandstill(PublishesWhileUp, waited+"published", decrypting, q.spans(q.Schedule.Faults, up), standstill)
+	q.findStandstill(PublishesWhileUp, waited+"saved", saving, q.spans(q.harm(), up), standstill)
+	q.findStandstill(PublishesWhileUp, waited+"published", decrypting, q.spans(q.harm(), up), standstill)
 	for p, waits := range sealing {
 		good, limit := q.sealingTimes(p, up)
 		q.findStandstill(PublishesWhileUp, waited+"sealed on "+p.Name, waits, good, limit)
@@ -99,7 +96,7 @@ func (q *inquiry) checkProgress() {
 // sealingTimes returns when a panel's tallies could be sealed, and how long that might then take.
 // A hospital that stalls is waited for. One that is faulty may leave no cohort, or may start another wait.
 func (q *inquiry) sealingTimes(p *Panel, up func([]Fault) bool) (good []span, limit time.Duration) {
-	good = q.spans(q.Schedule.Faults, func(faults []Fault) bool { return up(faults) && p.hasCohort(q.Ledger, faults) })
+	good = q.spans(q.harm(), func(faults []Fault) bool { return up(faults) && p.hasCohort(q.Ledger, faults) })
 	stalls := len(slices.DeleteFunc(slices.Clone(q.Schedule.Faults), func(f Fault) bool { return f.Do != workload.Stall }))
 	return good, standstill + p.stall()*time.Duration(max(1, stalls))
 }
@@ -111,13 +108,11 @@ func (p *Panel) hasCohort(l *Ledger, faults []Fault) bool {
 		return slices.ContainsFunc(faults, func(f Fault) bool { return f.Node == p.Seats[seat].Hospital })
 	})
 	split := false
-	for _, t := range l.Tallies {
-		if t.Seal != nil && l.Panels[t.Panel] == p {
-			if !slices.ContainsFunc(sick, group(t.Seal.Cohort).has) {
-				return true
-			}
-			split = split || len(t.Seal.Cohort) < len(p.Seats)
+	for _, t := range l.sealedOn(p) {
+		if !slices.ContainsFunc(sick, l.cohortOn(p, t).has) {
+			return true
 		}
+		split = split || len(t.Seal.Cohort) < len(p.Seats)
 	}
 	return !split && p.couldKeep(p.everyone(), nil, sick)
 }

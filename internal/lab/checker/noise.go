@@ -9,15 +9,26 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// This file follows "Noise in a score" in docs/protocol.md. No workload has subgroups, latecomers or a final.
+// This file follows "Noise in a score" in docs/reference/protocol.md. No workload has subgroups, latecomers or a final.
 
 // falseAlarm is the chance, at most, that honest noise looks too narrow or too wide in one run.
 const falseAlarm = 1e-10
 
 // noiseCost returns what a seal over so many hospitals costs, where each adds noise of this width.
-func noiseCost(width uint32, hospitals int) uint64 {
+func (p *Panel) noiseCost(width uint32, hospitals int) uint64 {
 	divisor := uint64(max(hospitals-1, 1)) * 4 * uint64(width) * uint64(width+1)
-	return (3_060_000_000 + divisor - 1) / divisor
+	return (3_060_000_000*p.tables() + divisor - 1) / divisor
+}
+
+// tables returns in how many of a report's tables each record is counted.
+func (p *Panel) tables() (n uint64) {
+	for _, target := range p.Spec.GetTargets() {
+		n++
+		if len(target.Classes) > 2 && target.Bins > 0 {
+			n += uint64(len(target.Classes))
+		}
+	}
+	return max(n, 1)
 }
 
 // noiseSize returns the share of the budget that each submission reserves, and the width of its noise.
@@ -26,8 +37,8 @@ func (p *Panel) noiseSize() (share uint64, width uint32) {
 	if noise == nil {
 		return 0, 0
 	}
-	share = min(100*noise.Budget/(105*uint64(noise.Teams)*uint64(noise.ScoresPerTeam)), noise.Budget/16)
-	for width = 2; noiseCost(width, max(9*len(p.Seats)/10, p.k())) > max(share, 1); {
+	share = min(100*p.ownBudget()/(105*uint64(noise.Teams)*uint64(noise.ScoresPerTeam)), p.ownBudget()/16)
+	for width = 2; p.noiseCost(width, max(9*len(p.Seats)/10, p.k())) > max(share, 1); {
 		width++
 	}
 	return share, width
@@ -60,7 +71,7 @@ func (q *inquiry) checkBudget(p *Panel, sealed []*wire.Tally) {
 	})
 	var spent uint64
 	for _, t := range sealed {
-		cost, budget := noiseCost(t.NoiseWidth, len(t.Seal.Cohort)), p.Spec.Noise.Budget
+		cost, budget := p.noiseCost(t.NoiseWidth, len(t.Seal.Cohort)), p.ownBudget()
 		spent += cost
 		if t.Seal.Cost != cost || t.Seal.Spent != spent {
 			q.broken(BudgetHolds, "tally %d was charged %d, which made %d; it costs %d, which makes %d", t.Number, t.Seal.Cost, t.Seal.Spent, cost, spent)
@@ -86,27 +97,41 @@ func (q *inquiry) checkNoiseCoins(published []*wire.Tally) {
 // The benchmark's judge draws each hospital's noise again with the product's own code, so it would miss both.
 func (q *inquiry) checkDraws(p *Panel, published []*wire.Tally) {
 	var squares, draws float64
-	drawnFor := map[string]uint64{}
+	drawnFor, alike := map[string]uint64{}, map[string][]uint64{}
 	for _, t := range published {
 		sum, counts := q.sumInTheClear(t), t.Result.Counts
 		if len(sum) < len(counts) {
 			continue
 		}
 		width, hospitals := float64(t.NoiseWidth), float64(len(t.Seal.Cohort))
-		var sizes []float64 // the coin changes only the signs
+		var sizes []float64 // which are the same if a coin changes all the signs alike
+		var parities []byte
 		for i, exact := range sum[len(sum)-len(counts):] {
 			noise := float64(counts[i]) - float64(exact) - 4*width*hospitals
-			sizes = append(sizes, math.Abs(noise))
+			sizes, parities = append(sizes, math.Abs(noise)), append(parities, byte((counts[i]-exact)%2))
 			squares += noise * noise / (hospitals * 4 * width * (width + 1) / 3)
 			draws++
 		}
 		if earlier := drawnFor[fmt.Sprint(sizes)]; earlier != 0 {
 			q.broken(FreshNoise, "tallies %d and %d have the same noise, but for its signs", earlier, t.Number)
 		}
-		drawnFor[fmt.Sprint(sizes)] = t.Number
+		drawnFor[fmt.Sprint(sizes)], alike[string(parities)] = t.Number, append(alike[string(parities)], t.Number)
 	}
+	q.checkParities(alike, len(published))
 	// This is Chernoff's bound on both tails of a chi-squared distribution.
 	if ratio := squares / draws; draws > 0 && draws/2*(ratio-1-math.Log(ratio)) > math.Log(2/falseAlarm) {
 		q.broken(NoiseAsSaid, "the noise in %.0f counts of %s has %.2f times the variance that was paid for", draws, p.Name, ratio)
+	}
+}
+
+// checkParities finds draws that were used again, although each hospital's signs differ from score to score. Mirroring
+// keeps a number odd or even. So such scores agree on which counts have odd noise, and fresh ones do so only by chance.
+func (q *inquiry) checkParities(alike map[string][]uint64, scores int) {
+	for parities, tallies := range alike {
+		// The chance that any k of n scores agree on m fair bits is below n^k / 2^(m(k-1)).
+		k, m := float64(len(tallies)), float64(len(parities))
+		if k*math.Log2(float64(scores))-m*(k-1) < math.Log2(falseAlarm) {
+			q.broken(FreshNoise, "the tallies %v have odd noise on the same counts, so their hospitals drew the same noise", tallies)
+		}
 	}
 }

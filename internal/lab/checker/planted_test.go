@@ -19,64 +19,89 @@ var planted = flag.Bool("planted", false, "build the product with each bug in te
 
 type bug struct {
 	Promise Promise
+	Or      Promise // another that it may break first, if that depends on timing
 	Name    string
 	With    string // keys that replace the workload's
 	Edits   [][3]string
+	Wrong   bool // it shows as a wrong score, and in no finding
 }
 
 func TestEachPlantedBugIsCaught(t *testing.T) {
 	if !*planted {
 		t.Skip("run make test-planted")
 	}
-	var file struct{ Bug []bug }
-	must(toml.DecodeFile("testdata/bugs.toml", &file))
-	guarded := []Promise{NoiseAsSaid, FreshCoin, BudgetHolds, FreshNoise, SampleAsSaid, OneCoin, RescoredOnce, OwnBins, RescoredSoon}
+	guarded := []Promise{NoiseAsSaid, FreshCoin, BudgetHolds, FreshNoise, SampleAsSaid, OneCoin, RescoredOnce, OwnBins, RescoredSoon, OneHistory, OwnFile}
 	for p := range JobsGoOn + 1 {
 		guarded = append(guarded, p)
 	}
 	for _, p := range guarded {
-		if !slices.ContainsFunc(file.Bug, func(b bug) bool { return b.Promise == p }) {
+		if !slices.ContainsFunc(bugs(), func(b bug) bool { return b.Promise == p }) {
 			t.Errorf("no bug is planted against promise %d", p)
 		}
 	}
-	for _, b := range file.Bug {
+	for _, b := range bugs() {
 		t.Run(fmt.Sprint(b.Promise), func(t *testing.T) {
 			t.Parallel()
-			broken := b.run(t, b.build(t))
-			caught := slices.IndexFunc(broken, func(f string) bool { return strings.HasPrefix(f, fmt.Sprintf("promise %d: ", b.Promise)) })
-			if caught >= 0 {
+			broken, wrong := b.run(t, b.build(t))
+			caught := slices.IndexFunc(broken, func(f string) bool {
+				return strings.HasPrefix(f, fmt.Sprintf("promise %d: ", b.Promise)) || strings.HasPrefix(f, fmt.Sprintf("promise %d: ", b.Or))
+			})
+			if b.Wrong && wrong > 0 {
+				t.Logf("%s\n%d scores are wrong", b.Name, wrong)
+			} else if caught >= 0 {
 				t.Logf("%s\n%s", b.Name, broken[caught])
-			} else if b.Promise > 0 || len(broken) > 0 {
+			} else if b.Promise > 0 || len(broken)+wrong > 0 {
 				t.Errorf("%s, and the findings are: %q", b.Name, broken)
 			}
 		})
 	}
 }
 
+// A bug quotes the code, which moves on. This says so long before anyone runs them all.
+func TestEachBugCanStillBePlanted(t *testing.T) {
+	for _, b := range bugs() {
+		b.sources(t)
+	}
+}
+
+func bugs() []bug {
+	var file struct{ Bug []bug }
+	must(toml.DecodeFile("testdata/bugs.toml", &file))
+	return file.Bug
+}
+
+// sources returns the files that the bug changes, by their paths.
+func (b bug) sources(t *testing.T) map[string]string {
+	sources := map[string]string{}
+	for _, edit := range b.Edits {
+		path := must(filepath.Abs(filepath.Join("../..", edit[0])))
+		if sources[path] == "" {
+			sources[path] = string(must(os.ReadFile(path)))
+		}
+		if n := strings.Count(sources[path], edit[1]); n != 1 {
+			t.Errorf("%s holds %q %d times; plant that bug anew in testdata/bugs.toml", edit[0], edit[1], n)
+		}
+		sources[path] = strings.Replace(sources[path], edit[1], edit[2], 1)
+	}
+	return sources
+}
+
 // build returns a binary with the bug in it, and changes no source file.
 func (b bug) build(t *testing.T) string {
 	root, dir, overlay := must(filepath.Abs("../../..")), t.TempDir(), map[string]string{}
-	for i, edit := range b.Edits {
-		path := filepath.Join(root, "internal", edit[0])
-		if overlay[path] == "" {
-			overlay[path] = path
-		}
-		source := string(must(os.ReadFile(overlay[path])))
-		if n := strings.Count(source, edit[1]); n != 1 {
-			t.Fatalf("%s holds %q %d times; plant this bug anew", edit[0], edit[1], n)
-		}
-		overlay[path] = write(dir, fmt.Sprint(i, ".go"), []byte(strings.Replace(source, edit[1], edit[2], 1)))
+	for path, source := range b.sources(t) {
+		overlay[path] = write(dir, fmt.Sprint(len(overlay), ".go"), []byte(source))
 	}
 	binary, replacements := filepath.Join(dir, "tallyboard"), write(dir, "overlay.json", must(json.Marshal(map[string]any{"Replace": overlay})))
-	if out, err := exec.Command("go", "build", "-C", root, "-trimpath", "-overlay", replacements, "-o", dir, "./cmd/tallyboard...").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", "-C", root, "-trimpath", "-ldflags=-s -w", "-overlay", replacements, "-o", dir, "./cmd/tallyboard...").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 	must(0, os.Symlink(filepath.Join(root, "bin", "lib"), filepath.Join(dir, "lib")))
 	return binary
 }
 
-// run returns the promises that the binary breaks.
-func (b bug) run(t *testing.T, binary string) []string {
+// run returns the promises that the binary breaks, and how many scores are wrong.
+func (b bug) run(t *testing.T, binary string) (broken []string, wrong int) {
 	var keys map[string]json.RawMessage
 	must(0, json.Unmarshal(must(os.ReadFile("testdata/workload.json")), &keys))
 	if b.With != "" {
@@ -88,12 +113,13 @@ func (b bug) run(t *testing.T, binary string) []string {
 	out, _ := bench.Output() // a run that breaks a promise fails
 	var report struct {
 		Broken []string `json:"promises_broken"`
+		Wrong  int      `json:"wrong"`
 	}
 	if err := json.Unmarshal(out, &report); err != nil {
 		t.Fatalf("the run gave no report:\n%s", &progress)
 	}
 	t.Log(string(out))
-	return report.Broken
+	return report.Broken, report.Wrong
 }
 
 func write(dir, name string, data []byte) string {

@@ -72,7 +72,9 @@ func copyOf(model []byte, i int) []byte {
 // cheapestArrival returns one that should be scored, and that is linear if any is.
 func cheapestArrival(plan *workload.Plan) (int, bool) {
 	scored := func(a workload.Arrival) bool { return a.Expect == workload.Scored }
-	i := slices.IndexFunc(plan.Arrivals, func(a workload.Arrival) bool { return scored(a) && a.Model.Kind == workload.Linear })
+	i := slices.IndexFunc(plan.Arrivals, func(a workload.Arrival) bool {
+		return scored(a) && a.Model.Kind == workload.Linear && a.Model.PaddingMiB == 0
+	})
 	if i < 0 {
 		i = slices.IndexFunc(plan.Arrivals, scored)
 	}

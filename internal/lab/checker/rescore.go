@@ -73,5 +73,5 @@ func (q *inquiry) hasBudgetToSpare(p *Panel) bool {
 			needed -= share
 		}
 	}
-	return needed <= noise.Budget
+	return needed <= p.ownBudget()
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// This file follows "Inference in a challenge" in docs/protocol.md. No workload has rare classes, latecomers or a close.
+// This file follows "Inference in a challenge" in docs/reference/protocol.md. No workload has rare classes, latecomers or a close.
 
 func isSampled(t *wire.Tally) bool { return t.Sampling.GetStride() > 1 }
 

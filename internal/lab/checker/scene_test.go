@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -23,6 +24,7 @@ type scene struct {
 	panel   *Panel
 	// rescoringDelay is how many seconds the last second scores are late.
 	rescoringDelay uint64
+	checkers       int // of each proof of inference, unless all its vouchers are
 }
 
 const sceneLength = 200
@@ -106,14 +108,15 @@ func (s *scene) rescoreAt(at uint64, first *wire.Tally, cohort group) *wire.Tall
 		Result: &wire.Result{At: s.moment(at + 2), Counts: []uint64{uint64(len(cohort))}},
 	}
 	s.add(t)
-	s.panel.Rows = append(s.panel.Rows, encode(&wire.Row{Tally: t.Number, Id: t.Id, Team: t.Team, Cohort: cohort, Counts: t.Result.Counts, Rescores: t.Rescores}))
+	p := s.Ledger.Panels[t.Panel]
+	p.Rows = append(p.Rows, encode(&wire.Row{Tally: t.Number, Id: t.Id, Team: t.Team, Cohort: cohort, Counts: t.Result.Counts, Rescores: t.Rescores}))
 	return t
 }
 
 // score has a submission saved, sealed and published at these heights.
 func (s *scene) score(saved, sealed, published uint64, cohort group) *wire.Tally {
 	number := uint64(len(s.Ledger.Tallies) + 1)
-	submission := &wire.Submission{Challenge: "c", Model: fmt.Append(nil, number), Day: uint32(day(s.Start))}
+	submission := &wire.Submission{Challenge: s.panel.Spec.Name, Model: fmt.Append(nil, number), Day: uint32(day(s.Start))}
 	t := &wire.Tally{
 		Number: number, Id: submissionID(s.Consortium, s.team.Public(), submission), Panel: s.panel.Name, Team: "team",
 		Submission: s.team.Sign(s.Consortium, submission), Saved: s.moment(saved), Proof: s.proof,
@@ -144,7 +147,13 @@ func (s *scene) add(t *wire.Tally) {
 		t.Seal.Reports = append(t.Seal.Reports, hash())
 		reports.Reports = append(reports.Reports, &wire.ReportRef{Tally: t.Number, Seat: seat, Hash: hash()})
 	}
-	s.vouch(t.Seal.At.Height, 3, reports)
+	s.vouch(t.Seal.At.Height, cmp.Or(s.checkers, 3), reports)
+	if s.checkers > 0 {
+		for _, ref := range reports.Reports {
+			ref.InferenceUnchecked = true
+		}
+		s.vouch(t.Seal.At.Height, 3, reports)
+	}
 	s.vouch(t.Result.At.Height, 3, &wire.Vouch{Shared: []uint64{t.Number}, Decryptions: []*wire.Decryption{{Tally: t.Number, Counts: t.Result.Counts}}})
 	s.Ledger.Tallies = append(s.Ledger.Tallies, t)
 }
@@ -153,6 +162,18 @@ func (s *scene) add(t *wire.Tally) {
 func (s *scene) prove() {
 	s.panel.Spec.Inference, s.proof = wire.Inference_INFERENCE_PROVABLE, &wire.ProofDue{Cost: 1, MostRecords: 1 << 20}
 	s.Calls[0].Model = workload.Model{Kind: workload.MLP, Hidden: []int{1024, 1024}}
+}
+
+// scoreNudgedForest scores a nudged forest, in a challenge where each of three classes has a risk against the rest.
+func (s *scene) scoreNudgedForest(proved bool) {
+	s.prove()
+	s.panel.Spec.Targets = []*wire.Target{{Classes: []string{"a", "b", "c"}, Bins: 4}}
+	if !proved {
+		s.proof = nil
+	}
+	s.score(10, 11, 12, everyone)
+	call := &s.Calls[len(s.Calls)-1]
+	call.Model, call.Nudged = workload.Model{Kind: workload.Trees, Trees: 10, Depth: 4}, true
 }
 
 // sample makes the challenge one that proves inference on a quarter of its records.
@@ -288,7 +309,7 @@ func (s *scene) noisy(factor float64) *wire.Tally {
 	return t
 }
 
-// addNoise works in the figures that docs/protocol.md gives for that budget, on 12 hospitals.
+// addNoise works in the figures that docs/reference/protocol.md gives for that budget, on 12 hospitals.
 func (s *scene) addNoise(t *wire.Tally, factor float64) {
 	const width, share, cost, sigma = 124, 5566, 4487, 498
 	t.NoiseWidth, t.Reserved, t.Seal.Cost, t.Seal.Spent = width, share, cost, cost*t.Number
@@ -307,4 +328,20 @@ func (s *scene) republish(t *wire.Tally) {
 		Tally: t.Number, Id: t.Id, Team: t.Team, Cohort: t.Seal.Cohort, Counts: t.Result.Counts,
 		NoiseWidth: t.NoiseWidth, Spent: t.Seal.Spent, Coin: t.Result.Coin,
 	})
+}
+
+// reuse adds a later challenge on the same records, with its seats in the opposite order.
+// It has a seal over each of these cohorts, which are given in the first one's seats.
+func (s *scene) reuse(cohorts ...group) {
+	later := &Panel{Name: "later/test", Spec: proto.CloneOf(s.panel.Spec), Seats: slices.Clone(s.panel.Seats)}
+	slices.Reverse(later.Seats)
+	later.Spec.Name, s.Ledger.Panels[later.Name] = "later", later
+	s.Ledger.tieHistories([]workload.Challenge{{Name: "later", SameRecordsAs: "c"}})
+	first := s.panel
+	s.panel = later
+	for _, cohort := range cohorts {
+		seats, _ := everyone.divide(func(seat uint32) bool { return cohort.has(uint32(len(everyone)-1) - seat) })
+		s.score(13, 14, 15, seats)
+	}
+	s.panel = first
 }

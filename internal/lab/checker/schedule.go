@@ -29,6 +29,26 @@ func (f Fault) overlaps(from, to time.Time) bool { return f.From.Before(to) && f
 
 func (s Schedule) complete() bool { return s.Outside.IsZero() }
 
+// knownFrom reports whether the faults are all the harm that was done from a time on.
+func (s Schedule) knownFrom(t time.Time) bool { return s.complete() || t.After(s.Outside) }
+
+// Suspected returns a fault that someone else played on a node, at some time within a span. It excuses the node
+// as any other does, and is never taken as proof that the node was down.
+func Suspected(node string, from, to time.Time) Fault {
+	return Fault{Node: node, Do: workload.Cut, From: from, Took: to.Sub(from) + faultSlack, To: to}
+}
+
+// harm returns the faults, with every member taken to be down until any unknown harm has ended.
+func (h *History) harm() []Fault {
+	faults := slices.Clone(h.Schedule.Faults)
+	if !h.Schedule.complete() {
+		for _, m := range h.Genesis.Members {
+			faults = append(faults, Suspected(m.Name, h.Start, h.Schedule.Outside))
+		}
+	}
+	return faults
+}
+
 // calm returns when the last harm ended, which is zero if there was none.
 func (s Schedule) calm() time.Time {
 	calm := s.Outside

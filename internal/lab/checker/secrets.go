@@ -92,7 +92,7 @@ func NewSecrets(ctx context.Context, plan *workload.Plan, world *synth.World) (*
 }
 
 func (s *Secrets) addRecords(whose string, set *records.Set) {
-	classCounts, labels := make([]uint64, len(set.Schema.Classes)), []uint64(nil)
+	classCounts, labels := make([]uint64, len(set.Schema.Targets[0].Classes)), []uint64(nil)
 	var column []float32
 	for i, label := range set.Labels {
 		classCounts[label]++
@@ -138,7 +138,9 @@ func (s *Secrets) addOutcomes(ctx context.Context, c workload.Challenge, job cle
 	}
 	var parts []*records.Set
 	singles, lanes := min(detailedRecords, set.Len()), c.Ciphertexts-c.Classes*c.Classes-2*clear.Bins(c.Classes, c.Ciphertexts, c.Noise)
-	if c.Noise {
+	if c.ClassBins > 0 {
+		lanes = c.Ciphertexts - c.FewestCiphertexts()
+	} else if c.Noise {
 		lanes -= cmp.Or(2*job.Bins, c.Classes*c.Classes)
 	}
 	for i := range singles {

@@ -13,7 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// This file follows "The state tree", "Digests and signatures" and "Checkpoints and state proofs" in docs/protocol.md.
+// This file follows "The state tree", "Digests and signatures" and "Checkpoints and state proofs" in docs/reference/protocol.md.
 
 func quorum(g *wire.Genesis) int { return 2*len(g.Members)/3 + 1 }
 

@@ -79,7 +79,7 @@ func (q *inquiry) checkJobs() {
 func (q *inquiry) checkRounds(up func([]Fault) bool) {
 	for _, c := range q.Jobs {
 		start := span{c.Sent, q.reached(q.Ledger.Jobs[string(c.Job)].GetStarted())}
-		q.findStandstill(JobsGoOn, "a job waited, and was not started", []span{start}, q.spans(q.Schedule.Faults, up), standstill)
+		q.findStandstill(JobsGoOn, "a job waited, and was not started", []span{start}, q.spans(q.harm(), up), standstill)
 	}
 	for _, t := range q.Ledger.Tallies {
 		if p := q.Ledger.Panels[t.Panel]; isRound(t) && t.Dropped == nil {

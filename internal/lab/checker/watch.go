@@ -88,6 +88,7 @@ func Watch(ctx context.Context, s Setting, start time.Time) (*Watcher, error) {
 	}
 	if s.Team != nil {
 		w.racing.Go(func() { w.race(ctx) })
+		w.watching.Go(func() { w.borrow(ctx) })
 	}
 	return w, nil
 }

@@ -9,6 +9,7 @@
 package clear
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,7 @@ import (
 // A Result is one score worked out in the clear.
 type Result struct {
 	// Counts is the confusion matrix, row-major by true label, then the histogram of risk: label 0's bins, then label 1's.
+	// With ClassBins, each class's table against the rest follows the matrix.
 	Counts []uint64 `json:"counts,omitempty"`
 	// CPU is the time that the runtime took to create one session and run it on all the records. It leaves out counting.
 	CPU time.Duration `json:"cpu_ns,omitempty"`
@@ -35,7 +37,8 @@ type Result struct {
 	Floor time.Duration `json:"floor_ns,omitempty"`
 	// Original is the model's own confusion matrix, if Counts are those of its integer model.
 	Original []uint64 `json:"original,omitempty"`
-	// Noise is the sum of the hospitals' noise on the last so many of Counts, if the score has any. It is for the caller to fill in.
+	// Noise is the sum of the hospitals' noise on the last so many of Counts, as its coin mirrors each, if the score has any.
+	// It is for the caller to fill in.
 	Noise []uint64 `json:"noise,omitempty"`
 	// BySet has the counts of each of a job's sets.
 	BySet [][]uint64 `json:"-"`
@@ -78,6 +81,10 @@ type Job struct {
 	Sets  []*records.Set // of exactly the hospitals that the score names
 	Bins  int            // see [Bins]
 	Edges []float32      // between those, if the submission brought its own
+	// ClassBins are those of each class's risk against the rest, and Edges then has each class's in turn.
+	// With Noise, those tables have no matrices of their own, since only their histograms are decrypted.
+	ClassBins int
+	Noise     bool
 	// These are for a challenge that proves inference. Integer returns nil for a model that is not proved.
 	Decimals []int // of each feature
 	Integer  func(model []byte) (*intmodel.Model, error)
@@ -120,7 +127,7 @@ func CountAll(ctx context.Context, jobs []Job) ([]Result, error) {
 	return results, nil
 }
 
-// StandardEdges returns the edges of a submission that brings none, as docs/protocol.md defines them.
+// StandardEdges returns the edges of a submission that brings none, as docs/reference/protocol.md defines them.
 func StandardEdges(bins int) (edges []float32) {
 	for k := 1; k < bins; k++ {
 		odds := math.Pow(1+16/float64(bins), float64(k-5*bins/8))
@@ -142,12 +149,33 @@ func (j Job) edges() []float32 {
 	return j.Edges
 }
 
+// classTableSize returns how many counts each class has against the rest.
+func (j Job) classTableSize() int {
+	if j.Noise || j.ClassBins == 0 {
+		return 2 * j.ClassBins
+	}
+	return 4 + 2*j.ClassBins
+}
+
+// addToClassTable counts a record in the table of one class against the rest.
+func (j Job) addToClassTable(tables []uint64, class, truth, predicted, bin int) {
+	table, row := tables[class*j.classTableSize():][:j.classTableSize()], 0
+	if truth == class {
+		row = 1
+	}
+	if !j.Noise {
+		table[2*row+predicted]++
+		table = table[4:]
+	}
+	table[row*j.ClassBins+bin]++
+}
+
 func (j Job) run(model []byte, sets []*records.Set) (Result, error) {
 	bins := j.Bins
 	if len(sets) == 0 {
 		return Result{}, errors.New("no records to count")
 	}
-	features, classes := len(sets[0].Schema.Features), len(sets[0].Schema.Classes)
+	features, classes := len(sets[0].Schema.Features), len(sets[0].Schema.Targets[0].Classes)
 	if bins != 0 && (classes != 2 || bins < 0 || bins%2 != 0) {
 		return Result{}, fmt.Errorf("%d bins for %d classes: a histogram needs two classes and an even number of bins", bins, classes)
 	}
@@ -161,7 +189,10 @@ func (j Job) run(model []byte, sets []*records.Set) (Result, error) {
 	defer s.close()
 	loading := s.cpu
 
-	c := counter{classes: classes, bins: bins, edges: j.edges(), counts: make([]uint64, classes*classes+2*bins)}
+	c := counter{job: j, classes: classes, bins: bins, edges: j.edges(), counts: make([]uint64, classes*(classes+j.classTableSize())+2*bins)}
+	if j.ClassBins > 0 && j.Edges == nil {
+		c.edges = slices.Repeat(StandardEdges(j.ClassBins), classes)
+	}
 	result := Result{Counts: c.counts, Loading: loading}
 	for i, set := range sets {
 		if err := c.addSet(s, set); err != nil {
@@ -173,9 +204,10 @@ func (j Job) run(model []byte, sets []*records.Set) (Result, error) {
 	return result, nil
 }
 
-// Risks returns the probability of class 1 that a model of two classes gives each record.
-func Risks(model []byte, set *records.Set) (risks []float32, _ error) {
-	s, err := newSession(model, len(set.Schema.Features), 2)
+// Risks returns, for each class, the probability that a model gives each record.
+func Risks(model []byte, set *records.Set) ([][]float32, error) {
+	risks := make([][]float32, len(set.Schema.Targets[0].Classes))
+	s, err := newSession(model, len(set.Schema.Features), len(risks))
 	if err != nil {
 		return nil, err
 	}
@@ -184,14 +216,15 @@ func Risks(model []byte, set *records.Set) (risks []float32, _ error) {
 		if err := s.run(batch); err != nil {
 			return nil, err
 		}
-		for i := range len(batch) / s.features {
-			risks = append(risks, s.probabilities[2*i+1])
+		for i, risk := range s.probabilities[:len(batch)/s.features*s.classes] {
+			risks[i%s.classes] = append(risks[i%s.classes], risk)
 		}
 	}
 	return risks, nil
 }
 
 type counter struct {
+	job           Job
 	classes, bins int
 	edges         []float32
 	counts        []uint64
@@ -199,7 +232,7 @@ type counter struct {
 
 // addSet starts a new batch with each set, as each hospital does, since the runtime's rounding may depend on the batch.
 func (c *counter) addSet(s *session, set *records.Set) error {
-	if len(set.Schema.Classes) != c.classes || len(set.Features) != len(set.Labels)*s.features {
+	if len(set.Schema.Targets[0].Classes) != c.classes || len(set.Features) != len(set.Labels)*s.features {
 		return fmt.Errorf("is not labelled records of %d features and %d classes", s.features, c.classes)
 	}
 	for start := 0; start < len(set.Labels); start += batchRecords {
@@ -221,6 +254,7 @@ func (c *counter) addSet(s *session, set *records.Set) error {
 				return fmt.Errorf("record %d: the model gives the label %d, which is no class", start+i, class)
 			}
 			c.add(truth, class, probabilities[1])
+			c.addAgainstRest(truth, probabilities)
 		}
 	}
 	return nil
@@ -239,4 +273,36 @@ func (c *counter) add(truth, class int, risk float32) {
 	}
 	bin, _ := slices.BinarySearch(c.edges, risk)
 	c.counts[4+truth*c.bins+bin]++
+}
+
+// addAgainstRest counts a record in each class's own table, where its risk alone decides the class.
+func (c *counter) addAgainstRest(truth int, scores []float32) {
+	edges := c.job.ClassBins - 1
+	if edges < 0 {
+		return
+	}
+	for class, risk := range risksOf(scores) {
+		predicted := 0
+		if risk > 0.5 {
+			predicted = 1
+		}
+		bin, _ := slices.BinarySearchFunc(c.edges[class*edges:][:edges], risk, func(edge float32, risk float64) int { return cmp.Compare(float64(edge), risk) })
+		c.job.addToClassTable(c.counts[c.classes*c.classes:], class, truth, predicted, bin)
+	}
+}
+
+// risksOf follows docs/reference/models.md: scores are risks if they add up to 1, and logits otherwise. A nudged forest's can be either.
+func risksOf(scores []float32) (risks []float64) {
+	var total, exponentials float64
+	for _, score := range scores {
+		total, exponentials = total+float64(score), exponentials+math.Exp(float64(score))
+	}
+	for _, score := range scores {
+		if math.Abs(total-1) <= 1e-4 && slices.Min(scores) >= -1e-4 {
+			risks = append(risks, float64(score))
+		} else {
+			risks = append(risks, math.Exp(float64(score))/exponentials)
+		}
+	}
+	return risks
 }

@@ -34,7 +34,7 @@ func labelledEcho() []byte {
 }
 
 func table(classes int, labels []int, features ...float32) *records.Set {
-	schema := records.Schema{Features: make([]string, classes), Classes: make([]string, classes)}
+	schema := records.Schema{Features: make([]string, classes), Targets: []*wire.Target{{Classes: make([]string, classes)}}}
 	return &records.Set{Schema: schema, Features: features, Labels: labels}
 }
 
@@ -124,7 +124,7 @@ func TestRefusals(t *testing.T) {
 // The two are written apart, and must agree to the last bit.
 func TestStandardEdgesAreTheLedgers(t *testing.T) {
 	for bins := 2; bins <= 64; bins += 2 {
-		theirs, err := binning.New(&wire.ChallengeSpec{Bins: uint32(bins)}, nil)
+		theirs, err := binning.New(&wire.Target{Bins: uint32(bins)}, nil)
 		if err != nil || !slices.Equal(StandardEdges(bins), theirs.Edges) {
 			t.Errorf("%d bins: %v, %v", bins, StandardEdges(bins), err)
 		}

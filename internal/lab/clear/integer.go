@@ -35,7 +35,7 @@ func (j Job) countWith(model []byte, integer *intmodel.Model) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	classes := len(j.Sets[0].Schema.Classes)
+	classes := len(j.Sets[0].Schema.Targets[0].Classes)
 	result.Original, result.Counts = result.Counts[:classes*classes], make([]uint64, len(result.Counts))
 	result.BySet = nil
 	p := newProgram(integer)
@@ -49,10 +49,14 @@ func (j Job) countWith(model []byte, integer *intmodel.Model) (Result, error) {
 			}
 			p.run()
 			for lane, truth := range truths {
-				class, bin := p.judge(lane)
+				class, bin := p.judge(0, lane)
 				result.Counts[truth*classes+class]++
 				if j.Bins > 0 {
 					result.Counts[4+truth*j.Bins+bin]++
+				}
+				for own := range len(p.Heads) - 1 {
+					predicted, bin := p.judge(1+own, lane)
+					j.addToClassTable(result.Counts[classes*classes:], own, truth, predicted, bin)
 				}
 			}
 		}

@@ -6,7 +6,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 )
 
-// This file follows "Integer models" in docs/protocol.md. Of package intmodel it uses the
+// This file follows "Integer models" in docs/reference/protocol.md. Of package intmodel it uses the
 // fields alone, and no method. It computes in int64, where a hospital computes in float64.
 
 // lanes is the number of records that are worked on together, so that the processor can overlap them.
@@ -123,11 +123,15 @@ func (p *program) addLeaves(sums [][lanes]int64, source *intmodel.Tree, t *tree)
 	}
 }
 
-func (p *program) judge(lane int) (class, bin int) {
-	scores := p.values[len(p.values)-len(p.Layers[len(p.Layers)-1].Units):]
+func (p *program) judge(table, lane int) (class, bin int) {
+	head, scores := &p.Heads[table], p.values[len(p.values)-len(p.Layers[len(p.Layers)-1].Units):]
+	for _, earlier := range p.Heads[:table] {
+		scores = scores[earlier.Scores:]
+	}
+	scores = scores[:head.Scores]
 	if len(scores) == 1 {
-		bin, _ = slices.BinarySearch(p.Cuts, scores[0][lane])
-		if bin >= p.Negative {
+		bin, _ = slices.BinarySearch(head.Cuts, scores[0][lane])
+		if bin >= head.Negative {
 			class = 1
 		}
 		return class, bin

@@ -20,8 +20,8 @@ func TestIntegerModelsOfEveryKindGiveTheHospitalsOutcomes(t *testing.T) {
 			record := intmodeltest.DrawRecord(t, features)
 			p.values[0][lane], p.values[1][lane] = int64(record[0]), int64(record[1])
 			p.run()
-			class, bin := p.judge(lane)
-			if want := hospital.Outcome(record); class != m.Class(want) || (len(m.Cuts) > 0 && bin != want) {
+			class, bin := p.judge(0, lane)
+			if want := hospital.Outcome(record); class != m.Heads[0].Class(want) || (len(m.Heads[0].Cuts) > 0 && bin != want) {
 				t.Fatalf("%v has class %d and bin %d, and the outcome %d at a hospital", record, class, bin, want)
 			}
 		}

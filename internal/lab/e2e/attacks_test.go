@@ -8,10 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"os"
-	"regexp"
 	"slices"
-	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,8 +17,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/model/modeltest"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -43,20 +43,46 @@ func TestMadeUpTeamsCannotStopAnotherChallenge(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			k, other := newTask("sepsis", 5), newTask("other", 5)
 			c := start(t, setup{tasks: []*task{other, k}})
-			keys := make([]*identity.Key, 120)
-			var invitations errgroup.Group
-			for i := range keys {
-				keys[i] = identity.NewKey()
-				invitations.Go(func() error {
-					return c.Client.Invite(c.ctx, other.file.Name, keys[i].TeamCard(fmt.Sprint("made-up-", i)))
-				})
-			}
-			ok(t, invitations.Wait())
+			keys := c.inviteMadeUpTeams(other)
 			c.underAttack(k, c.Teams[0].Key, func(a *attack) {
 				for _, card := range c.Trust.Genesis.Members {
 					for _, key := range keys {
 						a.hold(a.dial(key, card, nil), sent)
 					}
+				}
+			})
+		})
+	}
+}
+
+func (c *cluster) inviteMadeUpTeams(k *task) []*identity.Key {
+	keys := make([]*identity.Key, 120)
+	var invitations errgroup.Group
+	for i := range keys {
+		keys[i] = identity.NewKey()
+		invitations.Go(func() error {
+			return c.Client.Invite(c.ctx, k.file.Name, keys[i].TeamCard(fmt.Sprint("made-up-", i)))
+		})
+	}
+	ok(c.t, invitations.Wait())
+	return keys
+}
+
+// Each of 840 links says that it has seen a block from the future, so that the member waits and does not read its request.
+func TestRequestsThatWaitUnreadTakeNoMoreThanTheirShare(t *testing.T) {
+	for _, attacker := range []string{"made-up teams", "a hospital"} {
+		t.Run(attacker, func(t *testing.T) {
+			k, other := newTask("sepsis", 5), newTask("other", 6)
+			c := start(t, setup{tasks: []*task{other, k}})
+			keys := []*identity.Key{c.keyOf(c.Hospitals[5])}
+			if attacker == "made-up teams" {
+				keys = c.inviteMadeUpTeams(other)
+			}
+			c.underAttack(k, c.Teams[0].Key, func(a *attack) {
+				for i := range 840 {
+					l := a.dial(keys[i%len(keys)], c.Trust.Genesis.Members[0], nil)
+					l.Tell(func() link.Seen { return link.Seen{Height: 1 << 40, History: []byte{0}} })
+					a.hold(l, heldRequest-1)
 				}
 			})
 		})
@@ -97,6 +123,37 @@ func TestAnswersThatAreNeverReadTakeNoMoreThanTheirShare(t *testing.T) {
 	})
 }
 
+// A team sends its day's quota at once, in files of 80 kB whose circuits each have two million coefficients.
+func TestLargeCircuitsTakeNoMoreThanTheirShare(t *testing.T) {
+	if *timedScores == 0 {
+		t.Skip("run make test-attacks")
+	}
+	k, other := newTask("sepsis", 5), newTask("other", 5)
+	k.file.Inference, other.file.Inference = challenge.InferenceProvable, challenge.InferenceRequired
+	c := start(t, setup{tasks: []*task{other, k}, patience: 10 * time.Minute})
+	attacker, hostile := c.newClient(), make(chan *client.Status, ledger.DailyQuota)
+	c.underAttack(k, c.Teams[0].Key, func(*attack) {
+		for i := range ledger.DailyQuota {
+			go func() {
+				status, err := attacker.Submit(c.ctx, c.Teams[1].Key, other.file.Name, modeltest.ManyUnits(len(other.file.Features), 128, 118-i), "")
+				if wire.ReasonOf(err) == wire.Reason_REASON_BAD_MODEL {
+					t.Error(err)
+				}
+				hostile <- status
+			}()
+		}
+		<-hostile // so that hospitals are proving while members compile the rest
+	})
+	// Members hold the most while they check those proofs.
+	for range 3 {
+		if status := <-hostile; status != nil {
+			_, err := attacker.WaitPublished(c.ctx, status.ID, nil)
+			ok(t, err)
+		}
+	}
+	t.Logf("a member's peak was %d MiB once three were scored", c.checkMembersMemory()>>20)
+}
+
 // padded returns the same model in a file that is larger by a constant which it never uses.
 func padded(m *model, size int) *model {
 	file := new(onnx.Model)
@@ -118,7 +175,6 @@ type attack struct {
 // underAttack starts an attack, and has an honest caller get scores and receipts while it lasts.
 // The caller shows the members its key, or with nil is a stranger to them.
 func (c *cluster) underAttack(k *task, caller *identity.Key, launch func(*attack)) {
-	avoidMidnight()
 	models := k.linears(0, 2*max(*timedScores, 2))
 	before := c.medianWait(caller, models[:len(models)/2])
 
@@ -128,20 +184,21 @@ func (c *cluster) underAttack(k *task, caller *identity.Key, launch func(*attack
 	time.Sleep(watchFor) // for their requests to pile up
 	during := c.medianWait(caller, models[len(models)/2:])
 
-	peak := 0
-	for _, n := range c.Members {
-		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.PID()))
-		ok(c.t, err)
-		kB, _ := strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1]))
-		peak = max(peak, kB<<10)
-	}
-	c.t.Logf("the median wait was %v before and %v during the attack; a member's peak was %d MiB", before, during, peak>>20)
-	if peak >= memberLimit {
-		c.t.Errorf("a member reached %d MiB", peak>>20)
-	}
+	c.t.Logf("the median wait was %v before and %v during the attack; a member's peak was %d MiB", before, during, c.checkMembersMemory()>>20)
 	if *timedScores > 0 && during > 2*before {
 		c.t.Errorf("the median wait went from %v to %v", before, during)
 	}
+}
+
+// checkMembersMemory returns the most that any member has held.
+func (c *cluster) checkMembersMemory() (peak int) {
+	for _, n := range c.Members {
+		peak = max(peak, c.peakOf(n)<<20)
+	}
+	if peak >= memberLimit {
+		c.t.Errorf("a member reached %d MiB", peak>>20)
+	}
+	return peak
 }
 
 // medianWait scores models one after another, each through a new client, as the command line would.

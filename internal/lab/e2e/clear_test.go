@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/lab/clear"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 const (
@@ -28,7 +29,7 @@ type task struct {
 // newTask returns a two-class challenge whose hospitals differ in size and in mix of labels.
 // Features are whole numbers from -8 to 8.
 func newTask(name string, hospitals int) *task {
-	schema := records.Schema{Features: []string{"a", "b", "c", "d"}, Label: "outcome", Classes: []string{"well", "ill"}}
+	schema := records.Schema{Features: []string{"a", "b", "c", "d"}, Targets: []*wire.Target{{Label: "outcome", Classes: []string{"well", "ill"}}}}
 	random := rand.New(rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(name))), 0))
 	var sets []*records.Set
 	for h := range hospitals {
@@ -50,7 +51,7 @@ func newTask(name string, hospitals int) *task {
 
 func taskOf(name string, sets []*records.Set) *task {
 	schema := sets[0].Schema
-	return &task{&challenge.File{Name: name, Noise: challenge.NoNoise(), Features: schema.Features, Label: schema.Label, Classes: schema.Classes, Inference: challenge.InferenceOff}, sets}
+	return &task{&challenge.File{Name: name, Noise: challenge.NoNoise(), Features: schema.Features, Label: schema.Targets[0].Label, Classes: schema.Targets[0].Classes, Inference: challenge.InferenceOff}, sets}
 }
 
 func (k *task) plan() local.Challenge {

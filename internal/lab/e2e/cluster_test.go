@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -36,6 +37,7 @@ func takeRoom(t *testing.T) {
 	t.Parallel()
 	room <- struct{}{}
 	t.Cleanup(func() { <-room })
+	ledgertest.AvoidMidnight(patience)
 }
 
 // setup describes a consortium.

@@ -15,6 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -26,13 +27,12 @@ import (
 func TestAChallengeRunsFromItsSampleToItsFinal(t *testing.T) {
 	public, blind := newTask("sepsis", 6), newTask("sepsis-final", 6)
 	c := layOut(t, setup{hospitals: 6})
-	began := time.Now()
+	each(c.Members, func(n *local.Node) { n.Wrapper = rogue.Command })
 	ok(t, c.StartMembers(c.ctx))
 	ok(t, c.Admit(c.ctx))
 	c.giveFinalRecords(public, blind)
 
-	// What must happen before the close takes a few times as long as the set-up did, however busy the machine is.
-	closes := time.Now().Add(max(30*time.Second, 15*time.Since(began)))
+	closes := time.Now().Add(patience)
 	sample := []byte("a,b,c,d,outcome\n" + strings.Repeat("1,2,3,4,ill\n", 12_000))
 	file := public.file
 	file.Sample, file.Closes, file.Final = c.write("public.csv", sample), &challenge.Time{Time: closes}, new(true)
@@ -59,17 +59,15 @@ func TestAChallengeRunsFromItsSampleToItsFinal(t *testing.T) {
 	c.scoreOver(6, slices.Concat(first, second)...)
 	c.checkSubgroups(first[0].model, c.score(first[0]).Score)
 	each(c.Hospitals[4:], (*local.Node).Kill)
-	if time.Now().After(closes) {
-		t.Fatal("the machine was too slow to get here before the close")
-	}
 	c.expect("sample.csv", "challenge", "download", "sepsis")
 	if got, err := os.ReadFile(filepath.Join(c.Dir, "sepsis", "sample.csv")); !bytes.Equal(got, sample) {
 		t.Errorf("the sample came back as %d other bytes: %v", len(got), err)
 	}
 
 	// Nothing is sent at the close. With four hospitals the final cannot be sealed.
+	due := c.skipToward(closes)
 	final := c.awaitFinal(func(f *client.Final) bool { return f.Challenge.Closed })
-	if opened, _, err := c.Client.Challenge(c.ctx, "next"); time.Now().Before(closes) || !opened.GetOpen() || len(final.Tallies) != 2 {
+	if opened, _, err := c.Client.Challenge(c.ctx, "next"); time.Now().Before(due) || !opened.GetOpen() || len(final.Tallies) != 2 {
 		t.Fatalf("at the close, the final is %v, and the next challenge %v, %v", final.Final, opened, err)
 	}
 	if _, err := c.Client.Submit(c.ctx, c.Teams[2].Key, "sepsis", public.linear(9).file, ""); wire.ReasonOf(err) != wire.Reason_REASON_CLOSED || c.quotaLeft(2) != ledger.DailyQuota {
@@ -102,6 +100,45 @@ func TestAChallengeRunsFromItsSampleToItsFinal(t *testing.T) {
 		t.Errorf("a hospital's audit of the final: %s", out)
 	}
 	c.checkAgreement(public, 4)
+}
+
+// The close comes when the test moves every member's clock past it.
+func TestAFinalCountsTheFinalistsThatWereSetAside(t *testing.T) {
+	public, blind := newTask("sepsis", 5), newTask("sepsis-final", 5)
+	c := layOut(t, setup{hospitals: 5})
+	each(c.Members, func(n *local.Node) { n.Wrapper = rogue.Command })
+	ok(t, c.StartMembers(c.ctx))
+	ok(t, c.Admit(c.ctx))
+	c.giveFinalRecords(public, blind)
+	file := public.file
+	file.Closes, file.Final, file.Silence, file.Stall = &challenge.Time{Time: time.Now().Add(time.Hour)}, new(true), "5m", "5m"
+	c.admitFile(file)
+	c.restart(c.Hospitals...)
+	c.awaitFinal(func(f *client.Final) bool { return len(f.Panel.Seats) == 5 })
+	for _, team := range c.Teams {
+		ok(t, c.Client.Invite(c.ctx, "sepsis", team.Key.TeamCard(team.Name)))
+	}
+	ok(t, c.Client.Open(c.ctx, "sepsis"))
+	c.scoreOver(5, c.submitAs(0, public.linear(1)), c.submitAs(1, public.linear(2)))
+
+	c.Hospitals[0].Pause() // with four, the final cannot be sealed
+	c.tell(rogue.ClockAhead, c.Members...)
+	final := c.awaitFinal(func(f *client.Final) bool { return f.Challenge.Closed })
+	for _, n := range c.Members[:2] {
+		c.succeed("", "member", "set-aside", fmt.Sprint(final.Tallies[0]), "--reason", "overrun", "--config", n.Config())
+	}
+	c.expect("scoring the finalists; the members set 1 aside", "final", "show", "--challenge", "sepsis")
+	c.Hospitals[0].Resume()
+	c.awaitFinal(func(f *client.Final) bool { return f.Published == 1 })
+	c.expect("1 of 1 scores are published; the members set 1 aside", "final", "show", "--challenge", "sepsis")
+}
+
+// skipToward moves the clocks of all members, which must be rogues, to a few seconds before a time, and returns when they will reach it.
+// So a test can set a close that it is too short to meet, and see it come once it is ready, however slow the machine is.
+func (c *cluster) skipToward(then time.Time) (due time.Time) {
+	ahead := max(time.Until(then)-2*watchFor, 0)
+	c.tell(rogue.ClockOffBy(ahead), c.Members...)
+	return then.Add(-ahead)
 }
 
 // giveFinalRecords gives each hospital its two sets of records for the challenge.

@@ -42,7 +42,6 @@ func TestAFinalKeepsItsPromisesUnderFaultsAndLoad(t *testing.T) {
 	if *finalSeed == 0 {
 		t.Skip("run make test-final")
 	}
-	avoidMidnight()
 	public, blind := newTask("sepsis", 10), newTask("sepsis-final", 10)
 	c := layOut(t, setup{hospitals: 10})
 	teams := c.launchFinal(public, blind)

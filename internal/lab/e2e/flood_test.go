@@ -21,7 +21,6 @@ import (
 func TestFloodsAreToldToWaitAndStarveNobody(t *testing.T) {
 	k := newTask("sepsis", 5)
 	c := start(t, setup{tasks: []*task{k}})
-	avoidMidnight()
 	first := c.submit(k.linear(0))
 	c.scoreOver(5, first)
 

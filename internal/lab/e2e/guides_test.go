@@ -17,7 +17,7 @@ import (
 // in a folder of its own. It fails if a guide has commands that it did not run.
 func TestGuides(t *testing.T) {
 	takeRoom(t)
-	g := readGuides(t)
+	g := readGuides(t, "guides/*.md", "reference/api.md")
 	members, hospitals := g.parties("st-marys", "north", "south", "west"), g.parties("riverside", "h2", "h3", "h4", "h5")
 	organiser, team, newcomer := g.parties("organiser")[0], g.parties("owls")[0], g.parties("east")[0]
 	first, riverside := members[0], hospitals[0]
@@ -34,7 +34,7 @@ func TestGuides(t *testing.T) {
 	}
 	g.expect("member#Start 2", first, `ok +clock`, `ok +reachability +all 4`, `ok +ledger`)
 	g.expect("operations#Health, metrics and logs", first, `live\nready\n`, `tallyboard_member_`)
-	g.run("../api#A member's API", first)
+	g.run("api#A member's API", first)
 
 	g.run("organiser#Describe the challenge", organiser)
 	organiser.write("sample.csv", readmissions(0))

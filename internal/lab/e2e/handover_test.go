@@ -78,6 +78,8 @@ func TestTheCommandsThatChangeARoster(t *testing.T) {
 		c.succeed("is valid", "verify", "before", "--trust", trust)
 		c.succeed("is valid", "verify", "after", "--trust", trust)
 	}
+	// The first trust file knows of no handover, but the commands above have seen them.
+	c.succeed("have since handed over", "verify", "before", "--trust", "first.json")
 }
 
 // A member writes down a handover as soon as it hears of one, so a kill can leave that ahead of its ledger.

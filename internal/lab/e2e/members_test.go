@@ -15,7 +15,6 @@ import (
 func TestTwelveMembersScoreWithThreePausedAndWaitWithFour(t *testing.T) {
 	k := newTask("sepsis", 5)
 	c := start(t, setup{members: 12, tasks: []*task{k}})
-	avoidMidnight()
 	paused, running := c.Members[:4], c.Members[4:]
 
 	each(paused[:3], (*local.Node).Pause)
@@ -73,7 +72,6 @@ func (c *cluster) stageAt(d door, s submission) ledger.Stage {
 func TestKillsLoseNothing(t *testing.T) {
 	k := newTask("sepsis", 5)
 	c := start(t, setup{tasks: []*task{k}})
-	avoidMidnight()
 	var saved []submission
 	// Each round kills while some of its submissions are published and others are under way.
 	for round, victims := range [][]*local.Node{c.Members[:1], c.Members, c.nodes()} {

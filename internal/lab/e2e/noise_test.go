@@ -38,23 +38,30 @@ func (k *task) withNoise(teams, scoresPerTeam uint32) *task {
 // checkNoisyCounts requires the histogram in the clear, plus exactly the one draw of noise that each hospital's key gives.
 func (c *cluster) checkNoisyCounts(m *model, s *score.Score) {
 	c.t.Helper()
+	want := c.withTheirNoise(s, func(hospital int) []uint64 { return slices.Concat(m.histogram(hospital)...) })
+	if got := slices.Concat(s.Signed.Histogram...); !reflect.DeepEqual(got, want) {
+		c.t.Fatalf("tally %d has the histogram\n%v, and in the clear with its noise it is\n%v", s.Tally, got, want)
+	}
+}
+
+// withTheirNoise adds up the noised counts of a score's hospitals, each with the noise that its key and the score's coin give.
+func (c *cluster) withTheirNoise(s *score.Score, countsOf func(hospital int) []uint64) (sum []int64) {
 	id, _ := hex.DecodeString(s.Submission)
 	coin, _ := hex.DecodeString(s.Privacy.Coin)
-	width, mirrored := privacy.Width(s.Privacy.Width), tally.Mirrored([tally.CoinSize]byte(coin), 2*bins)
-	want := make([]int64, 2*bins)
+	width := privacy.Width(s.Privacy.Width)
 	for _, h := range c.cohort(s) {
-		counts := slices.Concat(m.histogram(h)...)
+		counts := countsOf(h)
+		sum = append(sum, make([]int64, len(counts)-len(sum))...)
+		mirrored := tally.Mirrored([tally.CoinSize]byte(coin), c.keyOf(c.Hospitals[h]).Public(), len(counts))
 		for i, drawn := range ledger.DrawNoise(c.keyOf(c.Hospitals[h]), c.Trust.ID, id, width, counts) {
 			noise := int64(drawn) - 4*int64(width)
 			if mirrored[i] {
 				noise = -noise
 			}
-			want[i] += int64(counts[i]) + noise
+			sum[i] += int64(counts[i]) + noise
 		}
 	}
-	if got := slices.Concat(s.Signed.Histogram...); !reflect.DeepEqual(got, want) {
-		c.t.Fatalf("tally %d has the histogram\n%v, and in the clear with its noise it is\n%v", s.Tally, got, want)
-	}
+	return sum
 }
 
 // A hostile team attacks the same patients under three budgets, and under two of those with proofs of inference. The limits are four standard deviations above what

@@ -26,7 +26,7 @@ const victims = 5 // hospitals
 
 // traitTask returns a challenge in which all the records of hospital h have trait h, and no others do.
 func traitTask(size int) *task {
-	schema := records.Schema{Features: strings.Fields("a b c d e f g h"), Label: "outcome", Classes: []string{"well", "ill"}}
+	schema := records.Schema{Features: strings.Fields("a b c d e f g h"), Targets: []*wire.Target{{Label: "outcome", Classes: []string{"well", "ill"}}}}
 	var sets []*records.Set
 	for h := range victims {
 		set := &records.Set{Schema: schema, Features: modeltest.Trait(h).Records(size), Labels: make([]int, size)}

@@ -13,7 +13,6 @@ import (
 func TestFortyRacingSubmissionsSaveTwenty(t *testing.T) {
 	k := newTask("sepsis", 5)
 	c := start(t, setup{tasks: []*task{k}})
-	avoidMidnight()
 	team, doors, models := c.Teams[0], c.doors(nil), k.linears(0, 40)
 
 	// Each keeps to one member until that gives a verdict.

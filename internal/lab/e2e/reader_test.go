@@ -36,18 +36,22 @@ type guides struct {
 	all    []*party
 }
 
-func readGuides(t *testing.T) *guides {
+// readGuides finds the commands in the pages under docs that match these patterns.
+func readGuides(t *testing.T, patterns ...string) *guides {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
 	t.Cleanup(cancel)
 	root, err := ort.ModuleRoot()
 	ok(t, err)
 	g := &guides{t: t, ctx: ctx, root: root, ports: localtest.LayOut(t, local.Plan{Members: 1}), blocks: map[string]string{}, unrun: map[string]bool{}}
-	folder := filepath.Join(root, "docs/guides")
-	pages, _ := filepath.Glob(filepath.Join(folder, "*.md"))
-	for _, path := range append(pages, filepath.Join(root, "docs/api.md")) {
+	var pages []string
+	for _, pattern := range patterns {
+		matches, _ := filepath.Glob(filepath.Join(root, "docs", pattern))
+		pages = append(pages, matches...)
+	}
+	for _, path := range pages {
 		text, err := os.ReadFile(path)
 		ok(t, err)
-		page, _ := filepath.Rel(folder, strings.TrimSuffix(path, ".md"))
+		page := strings.TrimSuffix(filepath.Base(path), ".md")
 		for section := range strings.SplitSeq(string(text), "\n## ") {
 			heading, _, _ := strings.Cut(section, "\n")
 			for i, block := range fenced.FindAllStringSubmatch(section, -1) {

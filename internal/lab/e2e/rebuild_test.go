@@ -64,6 +64,36 @@ func TestAWipedMemberNeitherVotesNorAnswersUntilItHasTheBlobs(t *testing.T) {
 	})
 }
 
+// Peers hold a member's votes only in memory, so after a loss of power they cannot show that its disk is an old copy.
+func TestAnOldDiskIsRebuiltThoughEveryPeerHasRestarted(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k}})
+	victim, backup := c.Members[3], t.TempDir()
+	victim.Kill()
+	ok(t, os.CopyFS(backup, os.DirFS(victim.Data())))
+	c.restart(victim)
+	scored := c.submit(k.linear(0))
+	c.scoreOver(5, scored)
+
+	each(c.Members, (*local.Node).Kill)
+	ok(t, os.RemoveAll(victim.Data()))
+	ok(t, os.CopyFS(victim.Data(), os.DirFS(backup)))
+	c.restart(c.Members[:3]...)
+	c.scoreOver(5, c.submit(k.linear(1)))
+	rebuilds := timesInLog(victim, "the recent blobs are back")
+	c.restart(victim)
+	d := c.doors(nil)[3]
+	c.await(func() error {
+		_, err := d.Read(c.ctx, &wire.ReadRequest{Query: about(scored)})
+		return err
+	})
+	victim.Pause()
+	if reports, _ := c.onDisk(victim, scored); reports != 5 || timesInLog(victim, "the recent blobs are back") == rebuilds {
+		t.Errorf("it answered with no rebuild, or with only %d reports", reports)
+	}
+	victim.Resume()
+}
+
 // The ledger needs every vote that is withheld here.
 func TestMembersThatRebuildTogetherGoOnWithoutBlobsThatNobodyHas(t *testing.T) {
 	k := newTask("sepsis", 5)

@@ -10,7 +10,6 @@ import (
 )
 
 func TestAScoreThatLeftHospitalsOutIsScoredAgain(t *testing.T) {
-	avoidMidnight()
 	const hospitals, away = 10, 9
 	k := newTask("sepsis", hospitals)
 	k.file.Inference = challenge.InferenceRequired

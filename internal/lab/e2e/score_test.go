@@ -189,13 +189,6 @@ func (c *cluster) quotaLeft(team int) int {
 	return ledger.QuotaLeft(record, ledger.Day(time.Now().UnixMilli()))
 }
 
-// avoidMidnight keeps a test that counts quota within one UTC day.
-func avoidMidnight() {
-	if left := time.Until(ledger.DayEnd(ledger.Day(time.Now().UnixMilli()))); left < 2*time.Minute {
-		time.Sleep(left + time.Second)
-	}
-}
-
 func about(s submission) *wire.Query {
 	return &wire.Query{About: &wire.Query_Submission{Submission: s.id}}
 }

@@ -37,7 +37,7 @@ func startTrial(t *testing.T, name string, policy hospital.Training) *trial {
 	d := trainingtest.Deal(t, name, 0)
 	c := start(t, setup{hospitals: len(d.Training), challenges: []local.Challenge{{
 		// A hospital that is killed is waited for, or the sums would not be those of the clear.
-		File:    &challenge.File{Name: name, Noise: challenge.NoNoise(), Features: d.Schema.Features, Label: d.Schema.Label, Classes: d.Schema.Classes, Silence: "5m", Stall: "5m", Inference: challenge.InferenceOff},
+		File:    &challenge.File{Name: name, Noise: challenge.NoNoise(), Features: d.Schema.Features, Label: d.Schema.Targets[0].Label, Classes: d.Schema.Targets[0].Classes, Silence: "5m", Stall: "5m", Inference: challenge.InferenceOff},
 		Records: func(h int, _ string) (string, error) { return d.TestFiles[h], nil },
 		Training: func(h int, _ string) (hospital.Training, error) {
 			own := policy

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
-	"github.com/tallyboard/tallyboard/internal/eval/forest"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/native"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/host/cputime"
 )
@@ -25,40 +25,40 @@ const never = time.Duration(math.MaxInt64)
 // Time returns the least processor time that any of our evaluators takes over the records, which is endless if none can
 // run the model. integer may be nil. Otherwise every feature has so many decimals.
 func Time(file []byte, integer *intmodel.Model, decimals int, sets []*records.Set) time.Duration {
-	least := timeForest(file, sets)
+	least := timeNative(file, sets)
 	if integer != nil {
 		least = min(least, timeInteger(integer, decimals, sets))
 	}
 	return least
 }
 
-// timeForest returns the processor time that package forest takes over the records, if the model is a bare tree ensemble.
-func timeForest(file []byte, sets []*records.Set) time.Duration {
+// timeNative returns the processor time that package native takes over the records, if it can compile the model.
+func timeNative(file []byte, sets []*records.Set) time.Duration {
 	schema := sets[0].Schema
 	width := len(schema.Features)
-	admitted, err := model.Admit(file, model.Task{Shape: []int{width}, Classes: len(schema.Classes), MaxBytes: len(file), MaxCost: math.MaxInt64})
+	admitted, err := model.Admit(file, model.Task{Shape: []int{width}, Heads: model.Classifier(len(schema.Targets[0].Classes)), MaxBytes: len(file), MaxCost: math.MaxInt64})
 	if err != nil {
 		return never
 	}
-	parts, err := forest.Split(admitted.Runnable())
-	if err != nil || parts.Head != nil {
+	program, err := native.Compile(admitted)
+	if err != nil {
 		return never
 	}
-	var results forest.Results
+	evaluator, labels, scores := program.Evaluator(), make([]int64, batchRecords), make([]float64, batchRecords*admitted.Outputs.Width)
 	return overBatches(sets, func(batch []float32) func() {
-		return func() { parts.Forest.Evaluate(&results, batch, width) }
+		return func() { evaluator.Run(batch, labels, scores) }
 	})
 }
 
 // timeInteger returns the processor time of an integer model. Rounding the features to their decimals is left out, since a hospital does that once.
 func timeInteger(m *intmodel.Model, decimals int, sets []*records.Set) time.Duration {
 	evaluator, width, scale := m.Evaluator(), len(m.Features), math.Pow10(decimals)
-	integers, outcomes := make([]int32, batchRecords*width), make([]uint16, batchRecords)
+	integers, outcomes := make([]int32, batchRecords*width), make([]uint16, batchRecords*len(m.Heads))
 	return overBatches(sets, func(batch []float32) func() {
 		for i, value := range batch {
 			integers[i] = int32(math.RoundToEven(float64(value) * scale))
 		}
-		return func() { evaluator.Outcomes(integers[:len(batch)], outcomes[:len(batch)/width]) }
+		return func() { evaluator.Outcomes(integers[:len(batch)], outcomes[:len(batch)/width*len(m.Heads)]) }
 	})
 }
 

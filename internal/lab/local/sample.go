@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -45,7 +46,7 @@ type Sizes struct {
 
 // LayOutSample lays out a consortium to try things on. Its challenges, "diagnosis" with ten classes
 // and "mortality" with two, have synthetic records, and come with what [Consortium.Samples] lists.
-// The first has noise. The second has exact counts, and proves inference. Any others are added as they are.
+// Both prove inference. The first has noise, and the second exact counts. Any others are added as they are.
 func LayOutSample(dir, binary string, sizes Sizes, others ...Challenge) (*Consortium, error) {
 	w := &workload.Workload{
 		Name:      "sample",
@@ -54,7 +55,7 @@ func LayOutSample(dir, binary string, sizes Sizes, others ...Challenge) (*Consor
 		Hospitals: workload.Hospitals{Count: sizes.Hospitals, Records: sizes.Hospitals * sizes.Records, SizeSkew: 0.5},
 		Teams:     workload.Teams{Count: sizes.Teams},
 		Challenges: []workload.Challenge{
-			{Name: "diagnosis", Share: 1, Classes: 10, Features: 32, Ciphertexts: 200, LabelSkew: 1, MinHospitals: ledger.MinHospitals, Noise: true},
+			{Name: "diagnosis", Share: 1, Classes: 10, Features: 32, Ciphertexts: 200, LabelSkew: 1, MinHospitals: ledger.MinHospitals, ProveInference: true, Noise: true},
 			{Name: "mortality", Share: 1, Classes: 2, Features: 32, Ciphertexts: 200, LabelSkew: 1, MinHospitals: ledger.MinHospitals, ProveInference: true},
 		},
 		Models: []workload.Model{
@@ -179,16 +180,23 @@ func LayOutOwn(dir, binary string, sizes Sizes, challengeFile, recordsFolder str
 	plan := Plan{Members: sizes.Members, Threshold: sizes.Threshold, Teams: Names("team", sizes.Teams)}
 	var paths []string
 	for _, entry := range entries {
-		if extension := filepath.Ext(entry.Name()); slices.Contains([]string{".csv", ".parquet", ".npz"}, extension) {
+		extension := filepath.Ext(entry.Name())
+		isImages := entry.IsDir() && len(file.Shape) > 0 && entry.Name() != "final" && entry.Name() != "training"
+		if isImages || slices.Contains([]string{".csv", ".parquet", ".npz"}, extension) {
 			plan.Hospitals = append(plan.Hospitals, strings.TrimSuffix(entry.Name(), extension))
 			paths = append(paths, filepath.Join(recordsFolder, entry.Name()))
 		}
 	}
 	if least := max(int(file.MinHospitals), ledger.MinHospitals); len(paths) < least {
-		return nil, fmt.Errorf("a score takes %d hospitals, so %s needs that many .csv, .parquet or .npz files, not %d", least, recordsFolder, len(paths))
+		return nil, fmt.Errorf("a score takes %d hospitals, so %s needs that many .csv, .parquet or .npz files, or folders of images, not %d", least, recordsFolder, len(paths))
 	}
 	// The consortium's own organiser takes the place of the file's.
 	file.Organiser, file.OrganiserKey = "", hex.EncodeToString(identity.NewKey().Public())
+	// A later challenge is rehearsed alone, with the same part of the budget.
+	if file.SameRecordsAs != "" && file.Noise != nil && file.Noise.Takes != 0 {
+		file.Noise.Leaves, file.Noise.Takes = math.Round(1000-1000*file.Noise.Takes)/1000, 0
+	}
+	file.SameRecordsAs = ""
 	spec, err := file.Spec()
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", challengeFile, err)
@@ -199,7 +207,9 @@ func LayOutOwn(dir, binary string, sizes Sizes, challengeFile, recordsFolder str
 		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 			return "", nil
 		}
-		_, err := records.Load(path, challenge.SchemaOn(panel, spec))
+		schema := challenge.SchemaOn(panel, spec)
+		schema.Scratch = os.TempDir()
+		_, err := records.Load(path, schema)
 		return path, err
 	}
 	own := Challenge{

@@ -2,6 +2,7 @@ package local
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -42,7 +43,41 @@ func (c *Consortium) Up(ctx context.Context, progress func(step string)) error {
 			return fmt.Errorf("%s: %w", step.name, err)
 		}
 	}
-	return nil
+	if !slices.ContainsFunc(c.Challenges, isLater) {
+		return nil
+	}
+	if progress != nil {
+		progress("opening the later challenges on the same records")
+	}
+	return c.openLater(ctx)
+}
+
+// isLater reports whether a challenge uses another's records, so that it can be admitted only once that has opened.
+func isLater(spec *wire.ChallengeSpec) bool { return spec.SameRecordsAs != "" }
+
+func (c *Consortium) firstChallenges() []*wire.ChallengeSpec {
+	return slices.DeleteFunc(slices.Clone(c.Challenges), isLater)
+}
+
+// openLater takes each later challenge from its admission to its opening. Every hospital must join it.
+func (c *Consortium) openLater(ctx context.Context) error {
+	return c.step(ctx, func(ctx context.Context, _ *errgroup.Group) error {
+		for _, spec := range c.Challenges {
+			if !isLater(spec) {
+				continue
+			}
+			if err := c.approve(ctx, []*wire.Motion{{To: &wire.Motion_AdmitChallenge{AdmitChallenge: spec}}}); err != nil {
+				return err
+			}
+			if err := errors.Join(c.awaitEnrolment(ctx, spec.Name, slices.Clone(c.Hospitals)), c.invite(ctx, spec)); err != nil {
+				return err
+			}
+			if err := c.openChallenge(ctx, spec); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // StartMembers starts the members, and waits until they have generated their key.
@@ -65,8 +100,18 @@ func (c *Consortium) StartMembers(ctx context.Context) error {
 	})
 }
 
-// Admit has f+1 members approve every hospital and challenge that is not yet admitted.
+// Admit has f+1 members approve every hospital and first challenge that is not yet admitted.
 func (c *Consortium) Admit(ctx context.Context) error {
+	return c.step(ctx, func(ctx context.Context, _ *errgroup.Group) error {
+		motions, err := c.motions(ctx, c.Hospitals)
+		if err != nil {
+			return err
+		}
+		return c.approve(ctx, motions)
+	})
+}
+
+func (c *Consortium) approve(ctx context.Context, motions []*wire.Motion) error {
 	var approvers []*client.Client
 	for _, n := range c.Members[:identity.Faulty(len(c.Members))+1] {
 		approver, err := c.clientOf(n.Key())
@@ -77,7 +122,6 @@ func (c *Consortium) Admit(ctx context.Context) error {
 		approvers = append(approvers, approver)
 	}
 	return c.step(ctx, func(ctx context.Context, work *errgroup.Group) error {
-		motions, err := c.motions(ctx, c.Hospitals)
 		for _, motion := range motions {
 			for _, approver := range approvers {
 				work.Go(func() error {
@@ -86,7 +130,7 @@ func (c *Consortium) Admit(ctx context.Context) error {
 				})
 			}
 		}
-		return err
+		return nil
 	})
 }
 
@@ -99,7 +143,7 @@ func (c *Consortium) motions(ctx context.Context, hospitals []*Node) (motions []
 	if err != nil {
 		return nil, err
 	}
-	for _, spec := range c.Challenges {
+	for _, spec := range c.firstChallenges() {
 		if !slices.Contains(admitted.Challenges, spec.Name) {
 			motions = append(motions, &wire.Motion{To: &wire.Motion_AdmitChallenge{AdmitChallenge: spec}})
 		}
@@ -149,7 +193,7 @@ func (c *Consortium) StartHospitals(ctx context.Context) error {
 		for _, n := range c.Hospitals {
 			work.Go(n.Start)
 		}
-		for _, spec := range c.Challenges {
+		for _, spec := range c.firstChallenges() {
 			work.Go(func() error { return c.awaitEnrolment(ctx, spec.Name, joined[spec.Name]) })
 		}
 		for n, panels := range trains {
@@ -192,10 +236,12 @@ func (c *Consortium) awaitEnrolment(ctx context.Context, challenge string, await
 	})
 }
 
-// Invite invites every team to every challenge.
-func (c *Consortium) Invite(ctx context.Context) error {
+// Invite invites every team to every first challenge.
+func (c *Consortium) Invite(ctx context.Context) error { return c.invite(ctx, c.firstChallenges()...) }
+
+func (c *Consortium) invite(ctx context.Context, challenges ...*wire.ChallengeSpec) error {
 	return c.step(ctx, func(ctx context.Context, work *errgroup.Group) error {
-		for _, spec := range c.Challenges {
+		for _, spec := range challenges {
 			for _, team := range c.Teams {
 				work.Go(func() error { return c.Client.Invite(ctx, spec.Name, team.Key.TeamCard(team.Name)) })
 			}
@@ -207,7 +253,7 @@ func (c *Consortium) Invite(ctx context.Context) error {
 // Open publishes every challenge's sample, and opens those that wait for their organiser.
 func (c *Consortium) Open(ctx context.Context) error {
 	return c.step(ctx, func(ctx context.Context, work *errgroup.Group) error {
-		for _, spec := range c.Challenges {
+		for _, spec := range c.firstChallenges() {
 			work.Go(func() error { return c.openChallenge(ctx, spec) })
 		}
 		return nil

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/crypto/transcript"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/lab/clear"
 	"github.com/tallyboard/tallyboard/internal/lab/synth"
@@ -25,31 +27,66 @@ type Question struct {
 
 // A NoiseQuestion also asks for the noise that those hospitals added to a score.
 type NoiseQuestion struct {
-	TallyID []byte        `json:"tally_id"`
-	Width   privacy.Width `json:"width"`
-	Counts  int           `json:"counts"` // how many have noise: the last so many
+	TallyID []byte               `json:"tally_id"`
+	Width   privacy.Width        `json:"width"`
+	Coin    [tally.CoinSize]byte `json:"coin"`
+	Counts  int                  `json:"counts"` // how many have noise: the last so many
 }
 
 // RebuildNoise adds to the results of [Answer] the noise that the hospitals with these identity keys
-// must have drawn. It follows from those keys and the counts in the clear, and from nothing that a node wrote.
+// must have drawn, mirrored as the score's coin says. The draws follow from those keys and the counts in the
+// clear, and from nothing that a node wrote.
 func RebuildNoise(consortium []byte, keys map[int]*identity.Key, questions []Question, answers []clear.Result) {
 	for i, q := range questions {
 		if q.Noise == nil || q.Noise.Counts > len(answers[i].Counts) {
 			continue
 		}
-		own := slices.DeleteFunc(slices.Clone(q.Hospitals), func(hospital int) bool { return keys[hospital] == nil })
 		answers[i].Noise = make([]uint64, q.Noise.Counts)
 		for place, counts := range answers[i].BySet {
-			for j, noise := range ledger.DrawNoise(keys[own[place]], consortium, q.Noise.TallyID, q.Noise.Width, counts[len(counts)-q.Noise.Counts:]) {
+			key := keys[q.Hospitals[place]]
+			mirrored := mirroredBy(q.Noise.Coin, key.Public(), q.Noise.Counts)
+			for j, noise := range ledger.DrawNoise(key, consortium, q.Noise.TallyID, q.Noise.Width, counts[len(counts)-q.Noise.Counts:]) {
+				if mirrored[j] {
+					noise = q.Noise.Width.Bound() - noise
+				}
 				answers[i].Noise[j] += noise
 			}
 		}
 	}
 }
 
-// Answer counts each question on those of its hospitals that are in own. If none is, the answer is empty.
+// mirroredBy returns a hospital's signs as docs/reference/protocol.md gives them. Package tally's would agree with its own mistakes.
+func mirroredBy(coin [tally.CoinSize]byte, hospital []byte, counts int) (mirrored []bool) {
+	t := transcript.New("noise-signs")
+	t.Append("coin", coin[:])
+	t.Append("hospital", hospital)
+	for _, bits := range t.Bytes("signs", (counts+7)/8) {
+		for bit := range 8 {
+			mirrored = append(mirrored, bits&(1<<bit) != 0)
+		}
+	}
+	return mirrored
+}
+
+// QuestionsFor returns the questions with no hospitals in those that another machine answers. The machines take them in
+// turn, each as many as it has cores. If each counted its own hospitals, all would wait for the one that has the largest.
+func (l *Layout) QuestionsFor(host string, questions []Question) []Question {
+	var turns []string
+	for _, m := range l.Machines {
+		turns = append(turns, slices.Repeat([]string{m.Host}, max(m.Cores, 1))...)
+	}
+	own := make([]Question, len(questions))
+	for i, q := range questions {
+		if turns[i%len(turns)] == host {
+			own[i] = q
+		}
+	}
+	return own
+}
+
+// Answer counts each question on its hospitals. If it has none, the answer is empty.
 // It makes the records and models afresh, so that nothing comes from a node's disk.
-func Answer(ctx context.Context, plan *workload.Plan, world *synth.World, own []int, questions []Question) ([]clear.Result, error) {
+func Answer(ctx context.Context, plan *workload.Plan, world *synth.World, questions []Question) ([]clear.Result, error) {
 	type holding struct{ challenge, hospital int }
 	var (
 		sets   = map[holding]*records.Set{}
@@ -57,22 +94,22 @@ func Answer(ctx context.Context, plan *workload.Plan, world *synth.World, own []
 		places []int // of each job's question
 	)
 	for i, q := range questions {
+		if len(q.Hospitals) == 0 {
+			continue
+		}
 		challenge := plan.Arrivals[q.Arrival].Challenge
 		job, err := world.Job(challenge, func() []byte { return world.Model(q.Arrival) }, q.Bins)
 		if err != nil {
 			return nil, err
 		}
 		for _, hospital := range q.Hospitals {
-			if h := (holding{challenge, hospital}); slices.Contains(own, hospital) {
-				if sets[h] == nil {
-					sets[h] = world.TestSet(challenge, hospital)
-				}
-				job.Sets = append(job.Sets, sets[h])
+			h := holding{challenge, hospital}
+			if sets[h] == nil {
+				sets[h] = world.TestSet(challenge, hospital)
 			}
+			job.Sets = append(job.Sets, sets[h])
 		}
-		if len(job.Sets) > 0 {
-			jobs, places = append(jobs, job), append(places, i)
-		}
+		jobs, places = append(jobs, job), append(places, i)
 	}
 	results, err := clear.CountAll(ctx, jobs)
 	answers := make([]clear.Result, len(questions))

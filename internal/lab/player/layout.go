@@ -36,7 +36,8 @@ type Layout struct {
 
 // A Machine is one that runs nodes.
 type Machine struct {
-	Host string `json:"host"`
+	Host  string `json:"host"`
+	Cores int    `json:"cores"`
 	// Address is that of its status.
 	Address   string `json:"address"`
 	Members   []int  `json:"members,omitempty"`
@@ -56,7 +57,7 @@ func Place(plan *workload.Plan, memberHosts, hospitalHosts []Host) []Machine {
 	machine := func(h Host) *Machine {
 		i := slices.IndexFunc(machines, func(m Machine) bool { return m.Host == h.Name })
 		if i < 0 {
-			i, machines = len(machines), append(machines, Machine{Host: h.Name})
+			i, machines = len(machines), append(machines, Machine{Host: h.Name, Cores: h.Cores})
 		}
 		return &machines[i]
 	}

@@ -44,7 +44,7 @@ type Status struct {
 	Faults []checker.Fault `json:"faults,omitempty"`
 	// Findings are what the checker found on this machine's disks and in its traffic.
 	Findings []checker.Finding `json:"findings,omitempty"`
-	// Answers are to the notice's questions, for this machine's hospitals.
+	// Answers are to the notice's questions. Those that another machine answers are empty.
 	Answers []clear.Result `json:"answers,omitempty"`
 }
 

@@ -53,9 +53,9 @@ func Population(seed uint64) (patients []Record) {
 
 // Challenge returns a challenge on these patients, whom the first hospitals share out.
 func Challenge(name string, noise *challenge.Noise, patients []Record) local.Challenge {
-	schema := records.Schema{Features: []string{"age_months", "pressure", "pulse"}, Label: "outcome", Classes: []string{"survived", "died"}}
+	schema := records.Schema{Features: []string{"age_months", "pressure", "pulse"}, Targets: []*wire.Target{{Label: "outcome", Classes: []string{"survived", "died"}}}}
 	file := &challenge.File{
-		Name: name, Title: "Made-up patients, to attack", Features: schema.Features, Label: schema.Label, Classes: schema.Classes,
+		Name: name, Title: "Made-up patients, to attack", Features: schema.Features, Label: schema.Targets[0].Label, Classes: schema.Targets[0].Classes,
 		Noise: noise, Bins: new(uint32(bins)), Lanes: new(uint32(0)), Inference: challenge.InferenceOff,
 	}
 	return local.Challenge{File: file, Records: func(hospital int, folder string) (string, error) {
@@ -91,7 +91,7 @@ func (h *histogram) excess(bin int) float64  { return h.counts[1][bin] - h.count
 
 // score submits the models all at once, and waits for their checked receipts.
 func (t Team) score(ctx context.Context, models ...sorter) ([]histogram, error) {
-	standard, err := binning.New(&wire.ChallengeSpec{Bins: bins}, nil)
+	standard, err := binning.New(&wire.Target{Bins: bins}, nil)
 	if err != nil {
 		return nil, err
 	}

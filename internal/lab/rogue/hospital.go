@@ -71,7 +71,7 @@ func (h *rogueHospital) change(ctx context.Context, member int, request *wire.Re
 
 func (h *rogueHospital) underrate(m *model.Model) {
 	if h.lie() == Underrate && m.Cost > 10_000 {
-		m.Cost, m.UsualCost = m.Cost/150, m.UsualCost/150
+		m.Cost /= 150
 	}
 }
 
@@ -147,7 +147,22 @@ func (h *rogueHospital) skew(form *ledger.Form, noise []uint64) {
 		return
 	}
 	clear(noise)
-	for cell := 0; cell < len(noise); cell += len(form.Spec.Classes) + 1 {
+	for cell := 0; cell < len(noise); cell += len(form.Spec.Targets[0].Classes) + 1 {
 		noise[cell] = privacy.Width(form.Tally.NoiseWidth).Bound()
 	}
+}
+
+func (h *rogueHospital) pace(slot time.Duration) (length, delay time.Duration) {
+	const room, dawdling = 600 * time.Millisecond, 300 * time.Millisecond
+	switch h.lie() {
+	case Roomy:
+		return slot + room, 0
+	case Dawdle:
+		return slot + room, dawdling
+	case Leaky:
+		return 0, 0
+	case LeakyDawdle:
+		return 0, dawdling
+	}
+	return slot, 0
 }

@@ -14,6 +14,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -31,7 +33,7 @@ var Command = []string{"bench", "rogue"}
 
 // Favour makes a hospital report counts that are possible but false, wherever inference is proved.
 // A hospital that is told to cheat does this on tallies with odd numbers.
-const Favour workload.Action = "favour"
+const Favour = workload.Favour
 
 // Underrate makes a hospital take costly models for 150 times cheaper than they are. It tells no lie:
 // this stands for a hole in the cost model.
@@ -40,6 +42,20 @@ const Underrate workload.Action = "underrate"
 // Skew makes a hospital choose its noise to flatter a model: the most that it can prove
 // on the right answers, and none on the wrong ones. It is for challenges without bins.
 const Skew workload.Action = "skew"
+
+// ClockAhead and ClockBehind put a member's clock two hours ahead, or 90 seconds behind.
+const ClockAhead, ClockBehind workload.Action = clockOffBy + "2h", clockOffBy + "-90s"
+
+const clockOffBy = "clock off by "
+
+// ClockOffBy puts a member's clock ahead by any time, from where it runs on.
+func ClockOffBy(ahead time.Duration) workload.Action {
+	return workload.Action(clockOffBy + ahead.String())
+}
+
+// Roomy gives each step of a hospital's proofs a longer time slot, and Dawdle also makes the step take longer within it, as
+// some records might. Leaky and LeakyDawdle are the same with no time slots at all, to show that a test of those can fail.
+const Roomy, Dawdle, Leaky, LeakyDawdle workload.Action = "roomy", "dawdle", "leaky", "leaky dawdle"
 
 // lieFile lies beside a node's settings, so that it outlasts a restart.
 const lieFile = "lie"
@@ -75,6 +91,11 @@ func (l *liar) lie() workload.Action {
 	return workload.Action(told)
 }
 
+func (l *liar) now() time.Time {
+	ahead, _ := time.ParseDuration(strings.TrimPrefix(string(l.lie()), clockOffBy)) // no other lie is a duration
+	return time.Now().Add(ahead)
+}
+
 // RunMember is [member.Run] on a settings file.
 func RunMember(ctx context.Context, config string, log *slog.Logger) error {
 	cfg, err := member.ReadConfig(config)
@@ -93,7 +114,7 @@ func RunMember(ctx context.Context, config string, log *slog.Logger) error {
 		return err
 	}
 	member.FitProcess()
-	return member.Run(ctx, cfg, log, member.WithInterceptors(interceptors...))
+	return member.Run(ctx, cfg, log, member.WithInterceptors(interceptors...), member.WithClock(l.now))
 }
 
 // RunHospital is [hospital.Run] on a settings file.
@@ -112,7 +133,7 @@ func RunHospital(ctx context.Context, config string, log *slog.Logger) error {
 	}
 	defer c.Close()
 	h := newRogueHospital(l, c)
-	return hospital.Run(ctx, cfg, log, hospital.WithRequests(h.change), hospital.WithResults(h.falsify), hospital.WithCosts(h.underrate), hospital.WithNoise(h.skew))
+	return hospital.Run(ctx, cfg, log, hospital.WithRequests(h.change), hospital.WithResults(h.falsify), hospital.WithCosts(h.underrate), hospital.WithNoise(h.skew), hospital.WithPace(h.pace))
 }
 
 // falsified changes the lowest bit of a proof's last scalar. It still parses, so only checking it can tell.

@@ -11,7 +11,7 @@ import (
 
 func admit(w *World, arrival int) error {
 	schema := w.Schema(0)
-	_, err := model.Admit(w.Model(arrival), model.Task{Shape: []int{len(schema.Features)}, Classes: len(schema.Classes)})
+	_, err := model.Admit(w.Model(arrival), model.Task{Shape: []int{len(schema.Features)}, Heads: model.Classifier(len(schema.Targets[0].Classes))})
 	return err
 }
 

@@ -16,7 +16,7 @@ type forest struct {
 }
 
 func growForest(rng *rand.Rand, public *records.Set, count, depth int) *forest {
-	classes := len(public.Schema.Classes)
+	classes := len(public.Schema.Targets[0].Classes)
 	even := slices.Repeat([]float32{1 / float32(classes)}, classes)
 	g := grower{rng: rng, public: public, share: 1 / float32(count), sides: make([]int, 2*classes)}
 	f := &forest{public: public}
@@ -176,7 +176,7 @@ func leafOf(tree onnx.Tree, row []float32) []float32 {
 }
 
 func (f *forest) export() *onnx.Model {
-	classes := len(f.public.Schema.Classes)
+	classes := len(f.public.Schema.Targets[0].Classes)
 	b := onnx.NewBuilder()
 	x := b.Input(inputName, onnx.DataType_FLOAT, len(f.public.Schema.Features))
 	label, probabilities := b.Forest(x, f.trees, classes, "NONE")

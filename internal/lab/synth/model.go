@@ -65,3 +65,16 @@ func externalData(net network) []byte {
 }
 
 const inputName = "features"
+
+// padded adds a description of so many MiB. It is random, so that no two pieces of the file are alike.
+func padded(file []byte, mib int, rng *rand.Rand) []byte {
+	const docString = 6 // a field of an ONNX model
+	if mib == 0 {
+		return file
+	}
+	text := make([]byte, mib<<20)
+	for i := range text {
+		text[i] = byte('a' + rng.IntN(26))
+	}
+	return protowire.AppendBytes(protowire.AppendTag(file, docString, protowire.BytesType), text)
+}

@@ -24,7 +24,7 @@ func (l layer) row(unit int) []float32 { return l.weights[unit*l.inputs:][:l.inp
 func pretrain(rng *rand.Rand, public *records.Set, hidden []int) network {
 	var net network
 	inputs := len(public.Schema.Features)
-	for _, units := range append(slices.Clone(hidden), len(public.Schema.Classes)) {
+	for _, units := range append(slices.Clone(hidden), len(public.Schema.Targets[0].Classes)) {
 		l := layer{inputs: inputs, weights: make([]float32, units*inputs), biases: make([]float32, units)}
 		for i := range l.weights {
 			l.weights[i] = draw.Bell(rng) / sqrt(float32(inputs))

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/lab/draw"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
 // These lengths are in units of the noise, which is 1 in each feature.
@@ -34,7 +35,7 @@ type site struct {
 }
 
 func newPopulation(rng *rand.Rand, spec workload.Challenge) *population {
-	p := &population{schema: records.Schema{Label: "label"}}
+	p := &population{schema: records.Schema{Targets: target.Classification("label")}}
 	for i := range spec.Features {
 		p.schema.Features = append(p.schema.Features, fmt.Sprintf("feature_%d", i))
 	}
@@ -42,7 +43,7 @@ func newPopulation(rng *rand.Rand, spec workload.Challenge) *population {
 	// The noise of hundreds of features would hide a signal of fixed length from a model with a small sample.
 	boost := sqrt(sqrt(float32(max(spec.Features, 32)) / 32))
 	for i := range spec.Classes {
-		p.schema.Classes = append(p.schema.Classes, fmt.Sprintf("class_%d", i))
+		p.schema.Targets[0].Classes = append(p.schema.Targets[0].Classes, fmt.Sprintf("class_%d", i))
 		p.centres = append(p.centres, direction(rng, importance, boost*centreLength))
 		p.splits = append(p.splits, direction(rng, importance, boost*splitLength))
 	}

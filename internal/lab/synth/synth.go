@@ -32,6 +32,10 @@ type challenge struct {
 func New(plan *workload.Plan) *World {
 	w := &World{plan: plan}
 	for i, spec := range plan.Challenges {
+		if first := plan.FirstOn(i); first != i {
+			w.challenges = append(w.challenges, w.challenges[first])
+			continue
+		}
 		population := newPopulation(draw.Stream(plan.Seed, "population", i), spec)
 		c := challenge{population: population, pretrained: map[string]func() network{}}
 		c.public = sync.OnceValue(func() *records.Set {
@@ -69,6 +73,7 @@ func (w *World) TrainingSet(challenge, hospital int) *records.Set {
 }
 
 func (w *World) hospitalSet(use string, challenge, hospital, size int) *records.Set {
+	challenge = w.plan.FirstOn(challenge)
 	population := w.challenges[challenge].population
 	spec := w.plan.Challenges[challenge]
 	site := population.site(draw.Stream(w.plan.Seed, "site", challenge, hospital), spec.LabelSkew)
@@ -97,7 +102,7 @@ func (w *World) Model(arrival int) []byte {
 	if a.Model.Kind == workload.Repeat {
 		m.nudge(draw.Stream(w.plan.Seed, "nudge", arrival))
 	}
-	return m.export().Bytes()
+	return padded(m.export().Bytes(), spec.PaddingMiB, rng)
 }
 
 // malformedBefore lets malformed arrivals take the flaws in turn, so that even a short run tries several.

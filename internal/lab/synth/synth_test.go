@@ -57,7 +57,7 @@ func score(t *testing.T, w *World, arrival int, sets []*records.Set) (matrix []u
 	if err != nil {
 		t.Fatal(err)
 	}
-	classes := len(w.Schema(0).Classes)
+	classes := len(w.Schema(0).Targets[0].Classes)
 	for class := range classes {
 		var total uint64
 		for _, count := range result.Counts[class*classes:][:classes] {
@@ -174,7 +174,7 @@ func TestOutputIsFrozen(t *testing.T) {
 	w := worldOf(3, 4, linearModel, mlpModel, treesModel, malformedModel)
 	digest := sha256.New()
 	set := w.TestSet(0, 4)
-	fmt.Fprintf(digest, "&{{%v %v %v} %v %v %v}", set.Schema.Features, set.Schema.Label, set.Schema.Classes, set.Features, set.Labels, set.IDs)
+	fmt.Fprintf(digest, "&{{%v %v %v} %v %v %v}", set.Schema.Features, set.Schema.Targets[0].Label, set.Schema.Targets[0].Classes, set.Features, set.Labels, set.IDs)
 	for arrival := range 7 {
 		digest.Write(w.Model(arrival))
 	}

@@ -32,20 +32,25 @@ func (w *World) Challenge(challenge int) (*challengefile.File, error) {
 		return nil, err
 	}
 	file := &challengefile.File{
-		Name:         c.Name,
-		Title:        "Synthetic records",
-		Features:     schema.Features,
-		Label:        schema.Label,
-		Classes:      schema.Classes,
-		MinHospitals: uint32(c.MinHospitals),
-		Bins:         new(uint32(layout.Bins)),
-		Lanes:        new(uint32(layout.Lanes)),
-		Inference:    challengefile.InferenceOff,
-		Noise:        challengefile.NoNoise(),
+		Name:          c.Name,
+		Title:         "Synthetic records",
+		Features:      schema.Features,
+		Label:         schema.Targets[0].Label,
+		Classes:       schema.Targets[0].Classes,
+		MinHospitals:  uint32(c.MinHospitals),
+		Bins:          new(layout.Tables[0].Bins),
+		Lanes:         new(uint32(layout.Lanes)),
+		Inference:     challengefile.InferenceOff,
+		Noise:         challengefile.NoNoise(),
+		SameRecordsAs: c.SameRecordsAs,
+	}
+	if c.ClassBins > 0 {
+		file.Bins, file.Lanes = new(uint32(c.ClassBins)), new(uint32(c.Ciphertexts-c.FewestCiphertexts()))
 	}
 	if c.Noise {
 		// The history checker has a team of its own.
 		file.Noise = &challengefile.Noise{Epsilon: epsilon, Teams: uint32(w.plan.Teams.Count) + 1, ScoresPerTeam: challengefile.DefaultScoresPerTeam}
+		w.divideBudget(challenge, file.Noise)
 	}
 	if c.ProveInference {
 		file.Inference = challengefile.InferenceProvable
@@ -55,6 +60,21 @@ func (w *World) Challenge(challenge int) (*challengefile.File, error) {
 	return file, nil
 }
 
+// divideBudget gives each of the challenges on the same records an equal part of their one budget.
+func (w *World) divideBudget(challenge int, noise *challengefile.Noise) {
+	sharers := 0
+	for i := range w.plan.Challenges {
+		if w.plan.FirstOn(i) == w.plan.FirstOn(challenge) {
+			sharers++
+		}
+	}
+	if perMille := 1000 / sharers; w.plan.FirstOn(challenge) == challenge {
+		noise.Leaves = float64(perMille*(sharers-1)) / 1000
+	} else {
+		noise.Takes = float64(perMille) / 1000
+	}
+}
+
 // Bins returns the bins of risk that a team would choose for its model, from the challenge's public
 // sample. They are nil if the challenge has no histogram.
 func (w *World) Bins(challenge int, model []byte) (*wire.Bins, error) {
@@ -62,19 +82,29 @@ func (w *World) Bins(challenge int, model []byte) (*wire.Bins, error) {
 	if err != nil || *file.Bins == 0 {
 		return nil, err
 	}
-	risks, err := clear.Risks(model, w.PublicSample(challenge))
-	terms := &wire.ChallengeSpec{Bins: *file.Bins}
-	if !file.Noise.Off {
-		terms.Noise = new(wire.Noise)
+	byClass, err := clear.Risks(model, w.PublicSample(challenge))
+	if err != nil {
+		return nil, err
 	}
-	return binning.Choose(terms, risks, binning.Sample), err
+	if len(byClass) == 2 {
+		byClass = byClass[1:]
+	}
+	all := new(wire.Bins)
+	for _, risks := range byClass {
+		bins := binning.Choose(&wire.Target{Bins: *file.Bins}, !file.Noise.Off, risks, binning.Sample)
+		for _, bin := range bins.Tied {
+			all.Tied = append(all.Tied, uint32(len(all.Risks))+bin)
+		}
+		all.Edges, all.Risks = append(all.Edges, bins.Edges...), append(all.Risks, bins.Risks...)
+	}
+	return all, nil
 }
 
 // Job returns the job of scoring a model in the clear, on a challenge's terms and in these bins, or
 // the standard ones. The caller adds the records.
 func (w *World) Job(challenge int, model func() []byte, bins *wire.Bins) (clear.Job, error) {
 	c := w.plan.Challenges[challenge]
-	job := clear.Job{Model: model, Bins: clear.Bins(c.Classes, c.Ciphertexts, c.Noise), Edges: bins.GetEdges()}
+	job := clear.Job{Model: model, Bins: clear.Bins(c.Classes, c.Ciphertexts, c.Noise), Edges: bins.GetEdges(), ClassBins: c.ClassBins, Noise: c.Noise}
 	job.Others = func(model []byte, integer *intmodel.Model, sets []*records.Set) time.Duration {
 		return floor.Time(model, integer, featureDecimals, sets)
 	}

@@ -50,6 +50,7 @@ const (
 	Copy     Action = "copy"
 	Split    Action = "split"
 	Recommit Action = "recommit"
+	Favour   Action = "favour"
 	Discard  Action = "discard"
 	Bluff    Action = "bluff"
 	Censor   Action = "censor"
@@ -60,8 +61,8 @@ var (
 	anyNode      = []Action{Kill, Pause, Cut, Slow, Wipe, Rollback}
 	memberLies   = []Action{Cheat, Discard, Bluff, Censor, Mislead}
 	hospitalLies = []Action{Cheat, Stall, Copy, Split}
-	// samplingLies are a hospital's, and have an effect only where inference is proved on a sample.
-	samplingLies = []Action{Recommit}
+	// inferenceLies are a hospital's, and have an effect only where inference is proved: the first, only on a sample.
+	inferenceLies = []Action{Recommit, Favour}
 )
 
 // IsLie reports whether a node must take part in the action itself, which a shipped one cannot.

@@ -18,6 +18,9 @@ const (
 	noiseEvery      = 2
 	privateEvery    = 2 // one in so many has a challenge with both proofs and noise, as a real one has by default
 	trainingEvery   = 2
+	tablesEvery     = 2
+	reuseEvery      = 2
+	largeEvery      = 3
 	hospitalsAtOnce = 3
 )
 
@@ -66,6 +69,7 @@ func Generate(seed int64) *Workload {
 		w.prove(c)
 	}
 	w.addSampling(draw.Stream(seed, "generated samples"))
+	w.addShapes(draw.Stream(seed, "generated tables, reuse and large models"))
 	slices.SortStableFunc(w.Faults, func(a, b Fault) int { return int(10 * (a.At - b.At)) })
 	return w
 }
@@ -92,8 +96,29 @@ func (w *Workload) addSampling(rng *rand.Rand) {
 	for i := range w.Challenges {
 		if c := &w.Challenges[i]; c.ProveInference && rng.IntN(exactEvery) != 0 {
 			c.Sample, c.Share = pick(rng, 100, 500), 0.5
-			w.addWithin(hospitalsAtOnce, timed(rng, Fault{Who: Hospital, Count: 1, Do: pick(rng, samplingLies...)}))
+			w.addWithin(hospitalsAtOnce, timed(rng, Fault{Who: Hospital, Count: 1, Do: Recommit}))
 		}
+	}
+}
+
+// addShapes may give a challenge several tables, add one on the same records, and have teams send files that travel in pieces.
+// Where inference is proved, it adds a hospital whose only lie is about that.
+func (w *Workload) addShapes(rng *rand.Rand) {
+	if c := &w.Challenges[0]; rng.IntN(tablesEvery) == 0 {
+		c.ClassBins = pick(rng, 2, 4)
+		c.Ciphertexts = c.FewestCiphertexts() + 4
+	}
+	if rng.IntN(reuseEvery) == 0 {
+		later := pick(rng, w.Challenges...)
+		// With few arrivals it misses some of the faults, so its cohorts would differ if it had a history of its own.
+		later.SameRecordsAs, later.Name, later.Share = later.Name, later.Name+"-again", 0.2
+		w.Challenges = append(w.Challenges, later)
+	}
+	if rng.IntN(largeEvery) == 0 {
+		w.Models = append(w.Models, Model{Kind: Linear, Share: 0.06, PaddingMiB: 9})
+	}
+	if slices.ContainsFunc(w.Challenges, func(c Challenge) bool { return c.ProveInference }) {
+		w.addWithin(hospitalsAtOnce, timed(rng, Fault{Who: Hospital, Count: 1, Do: Favour}))
 	}
 }
 

@@ -39,7 +39,7 @@ func TestGeneratedWorkloadsArePlayableAndWithinF(t *testing.T) {
 	if proving == 0 || training == 0 {
 		t.Errorf("%d seeds prove inference, and %d train", proving, training)
 	}
-	for _, action := range slices.Concat(anyNode, memberLies, hospitalLies, samplingLies) {
+	for _, action := range slices.Concat(anyNode, memberLies, hospitalLies, inferenceLies) {
 		if !seen[action] {
 			t.Errorf("no seed has %s together with noise and proofs on a sample", action)
 		}

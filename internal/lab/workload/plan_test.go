@@ -6,6 +6,7 @@ import (
 	"math"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -157,7 +158,9 @@ func TestTeamsFollowZipf(t *testing.T) {
 func TestPlanIsFrozen(t *testing.T) {
 	plan := mustDraw(t, load(t, "wide.json"))
 	victims, _ := plan.Victims(nil)
-	digest := sha256.Sum256(fmt.Append(nil, plan.TestRecords, plan.Arrivals, victims, readsOf(plan, 10*time.Second)))
+	drawn := fmt.Append(nil, plan.TestRecords, plan.Arrivals, victims, readsOf(plan, 10*time.Second))
+	noPadding := regexp.MustCompile(`(\] \d+ \d+) 0\}`) // a model's last field, which came after the digest
+	digest := sha256.Sum256(noPadding.ReplaceAll(drawn, []byte("$1}")))
 	if got, want := fmt.Sprintf("%x", digest[:8]), "30205bf62c8ddf6a"; got != want {
 		t.Errorf("digest %s, want %s", got, want)
 	}

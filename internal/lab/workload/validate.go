@@ -14,6 +14,8 @@ const (
 	maxClasses     = 1_000
 	maxWidth       = 100_000     // features, or units in a hidden layer
 	maxWeights     = 100_000_000 // in one model
+	maxBins        = 64
+	maxPaddingMiB  = 100
 	maxDepth       = 24
 	maxSkew        = 20
 	maxRate        = 1_000_000
@@ -76,11 +78,14 @@ func (w *Workload) validateChallenges(p *problems) {
 		within(p, key+"share", c.Share, 0, 1)
 		within(p, key+"classes", c.Classes, 2, maxClasses)
 		within(p, key+"features", c.Features, 1, maxWidth)
-		fewest := c.Classes * c.Classes
-		if c.Noise {
-			fewest *= 2
+		within(p, key+"class_bins", c.ClassBins, 0, maxBins)
+		p.require(c.ClassBins == 0 || c.Classes > 2 && c.ClassBins%2 == 0, key+"class_bins", "must be even, and goes with over two classes")
+		within(p, key+"ciphertexts", c.Ciphertexts, c.FewestCiphertexts(), maxRecords)
+		if first := w.Challenges[w.FirstOn(i)]; c.SameRecordsAs != "" {
+			p.require(first.SameRecordsAs == "" && first.Classes == c.Classes && first.Features == c.Features && first.LabelSkew == c.LabelSkew &&
+				first.MinHospitals == c.MinHospitals && first.Noise == c.Noise,
+				key+"same_records_as", "must name an earlier challenge that names none, with the same classes, features, label_skew, min_hospitals and noise")
 		}
-		within(p, key+"ciphertexts", c.Ciphertexts, fewest, maxRecords)
 		within(p, key+"label_skew", c.LabelSkew, 0, maxSkew)
 		within(p, key+"min_hospitals", c.MinHospitals, 1, maxNodes)
 		p.require(c.Sample == 0 || c.ProveInference, key+"sample", "goes with prove_inference")
@@ -97,6 +102,8 @@ func (w *Workload) validateModels(p *problems) {
 		key := fmt.Sprintf("models[%d].", i)
 		oneOf(p, key+"kind", m.Kind, Linear, MLP, Trees, Repeat, Malformed)
 		within(p, key+"share", m.Share, 0, 1)
+		within(p, key+"padding_mib", m.PaddingMiB, 0, maxPaddingMiB)
+		p.require(m.PaddingMiB == 0 || m.isOriginal(), key+"padding_mib", "is not for kind %q", m.Kind)
 		p.require((m.Kind == MLP) == (len(m.Hidden) > 0), key+"hidden", "is needed for kind %q and for no other", MLP)
 		for layer, width := range m.Hidden {
 			within(p, fmt.Sprintf("%shidden[%d]", key, layer), width, 1, maxWidth)
@@ -153,8 +160,8 @@ func (w *Workload) validateFault(p *problems, key string, f Fault) {
 	}
 	oneOf(p, key+"who", f.Who, Member, Proposer, Hospital, LargestHospital)
 	within(p, key+"count", f.Count, 1, w.nodes(f.Who))
-	oneOf(p, key+"do", f.Do, slices.Concat(anyNode, hospitalLies, samplingLies, memberLies[1:])...)
-	if member, hospital := slices.Contains(memberLies, f.Do), slices.Contains(slices.Concat(hospitalLies, samplingLies), f.Do); f.Who.IsHospital() {
+	oneOf(p, key+"do", f.Do, slices.Concat(anyNode, hospitalLies, inferenceLies, memberLies[1:])...)
+	if member, hospital := slices.Contains(memberLies, f.Do), slices.Contains(slices.Concat(hospitalLies, inferenceLies), f.Do); f.Who.IsHospital() {
 		p.require(hospital || !member, key+"do", "%q is only for members", f.Do)
 	} else {
 		p.require(member || !hospital, key+"do", "%q is only for hospitals", f.Do)

@@ -59,6 +59,32 @@ type Challenge struct {
 	ProveInference bool    `json:"prove_inference,omitempty"`
 	Sample         int     `json:"sample,omitempty"` // on about how many records of a score inference is proved; 0 for all
 	Noise          bool    `json:"noise,omitempty"`
+	// ClassBins gives each of over two classes a table of its own, of its risk against the rest, with so many bins.
+	ClassBins int `json:"class_bins,omitempty"`
+	// SameRecordsAs names an earlier challenge, whose records this one uses.
+	SameRecordsAs string `json:"same_records_as,omitempty"`
+}
+
+// FewestCiphertexts returns the size of a report that has no lanes, and no histogram but those of ClassBins.
+func (c Challenge) FewestCiphertexts() int {
+	counts := c.Classes * (c.Classes + 2*c.ClassBins)
+	if c.Noise {
+		counts *= 2
+	}
+	if c.ClassBins > 0 {
+		counts += 4 * c.Classes // each class's own matrix, which gets no noise
+	}
+	return counts
+}
+
+// FirstOn returns the first challenge on a challenge's records, which is most often itself.
+func (w *Workload) FirstOn(challenge int) int {
+	for i, c := range w.Challenges[:challenge] {
+		if c.Name == w.Challenges[challenge].SameRecordsAs {
+			return i
+		}
+	}
+	return challenge
 }
 
 // A Model is one kind and size of model that teams send.
@@ -68,6 +94,8 @@ type Model struct {
 	Hidden []int   `json:"hidden,omitempty"` // for MLP
 	Trees  int     `json:"trees,omitempty"`  // for Trees
 	Depth  int     `json:"depth,omitempty"`  // for Trees
+	// PaddingMiB makes the file so much larger, and changes no prediction.
+	PaddingMiB int `json:"padding_mib,omitempty"`
 }
 
 // A Kind is a kind of model.

@@ -1,23 +1,26 @@
-// Package binning says into which bins of predicted risk a submission's records are counted.
+// Package binning says into which bins a submission's predictions are counted: its risks of a class, or its numbers.
 //
 // No one set of bins suits every model: on a rare outcome, most risks can lie under 0.01. So each
 // submission brings its own. A team makes them with [Choose] and signs them. Everyone else reads
-// them with [New], which refuses bins that could misstate a score, and gives the standard bins
-// to a submission that brings none. docs/metrics.md says how much bins can hide.
+// them with [All], which refuses bins that could misstate a score, and gives the standard bins
+// to a submission that brings none. docs/reference/metrics.md says how much bins can hide.
 package binning
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // Max is the greatest number of bins.
-const Max = 64
+const Max = target.MaxBins
 
-// Bins divide the risks from 0 to 1. Bin b holds those above Edges[b−1], up to and including Edges[b].
+// Bins divide the risks from 0 to 1, or for a time or a number, all predictions. Bin b holds those above Edges[b−1], up to and including Edges[b].
 // They are immutable, and only [New] makes them.
 type Bins struct {
 	Edges []float32 `json:"edges"`
@@ -27,41 +30,127 @@ type Bins struct {
 	// Average precision interpolates within the others.
 	Tied []uint32 `json:"tied,omitempty"`
 	// Threshold is the edge above which a record is predicted to be of class 1.
-	Threshold float32 `json:"threshold"`
+	Threshold float32 `json:"threshold,omitempty"`
 	// Negative is the number of bins below the threshold.
 	Negative int `json:"-"`
-	// Clinical means that the organiser set the threshold, so the risk alone decides a record's class.
+	// Clinical means that the risk alone decides a record's bin, as it does if the organiser set the threshold.
 	// Otherwise the threshold is one half, and a model's own label decides.
 	Clinical bool `json:"-"`
 
-	keys [Max]int32 // the edges' bits, which order as the edges do, padded with the greatest integer
+	unbounded bool       // the predictions are any numbers, and there is no threshold
+	keys      [Max]int32 // integers that order as the edges do, padded with the greatest
 }
 
-// New checks the bins that a submission brings to a challenge. If it brings none, it gets the
-// standard ones. The result is nil for a challenge with no histogram. Errors are for the team.
-func New(spec *wire.ChallengeSpec, given *wire.Bins) (*Bins, error) {
-	count := int(spec.Bins)
+// All checks the bins that a submission brings, and returns those of each table, or nil for a table
+// that has none. If it brings none, it gets the standard ones. Errors are for the team.
+func All(tables []target.Table, given *wire.Bins) (all []*Bins, err error) {
+	edges, risks := 0, 0
+	for _, t := range tables {
+		if t.HasBins() {
+			edges, risks = edges+t.Columns-1, risks+t.Columns
+		}
+	}
+	switch {
+	case given == nil:
+	case risks == 0:
+		return nil, errors.New("the challenge has no histogram of risk; send no bins")
+	case len(given.Edges) != edges || len(given.Risks) != risks:
+		return nil, fmt.Errorf("the challenge has %d bins, so give %d edges and %d risks, not %d and %d", risks, edges, risks, len(given.Edges), len(given.Risks))
+	case !rise(given.Tied, risks):
+		return nil, fmt.Errorf("the tied bins must be rising numbers from 0 to %d", risks-1)
+	}
+	all, edges, risks = make([]*Bins, len(tables)), 0, 0
+	for i, t := range tables {
+		if !t.HasBins() {
+			continue
+		}
+		all[i], err = New(t.Target, part(given, edges, risks, t.Columns))
+		if err != nil && len(tables) > 1 {
+			err = fmt.Errorf("for %s, %w", t.Name(), err)
+		}
+		if err != nil {
+			return nil, err
+		}
+		edges, risks = edges+t.Columns-1, risks+t.Columns
+	}
+	return all, nil
+}
+
+// part returns so many of the given bins, from one edge and one risk on.
+func part(given *wire.Bins, edge, risk, count int) *wire.Bins {
+	if given == nil {
+		return nil
+	}
+	own := &wire.Bins{Edges: given.Edges[edge:][:count-1], Risks: given.Risks[risk:][:count]}
+	for _, bin := range given.Tied {
+		if place := int(bin) - risk; 0 <= place && place < count {
+			own.Tied = append(own.Tied, uint32(place))
+		}
+	}
+	return own
+}
+
+// Join returns what a submission brings, given the bins of each table, or nil for the standard ones.
+func Join(tables []target.Table, each []*wire.Bins) *wire.Bins {
+	if !slices.ContainsFunc(each, func(b *wire.Bins) bool { return b != nil }) {
+		return nil
+	}
+	joined := new(wire.Bins)
+	for i, t := range tables {
+		if !t.HasBins() {
+			continue
+		}
+		own := cmp.Or(each[i], standard(t.Target))
+		for _, bin := range own.Tied {
+			joined.Tied = append(joined.Tied, uint32(len(joined.Risks))+bin)
+		}
+		joined.Edges, joined.Risks = append(joined.Edges, own.Edges...), append(joined.Risks, own.Risks...)
+	}
+	return joined
+}
+
+// Joined is the reverse of [All], for showing a score's bins in the form that a submission brings. If several
+// tables have bins, the result has only the lists, and its methods must not be called. It is nil if none has.
+func Joined(all []*Bins) *Bins {
+	all = slices.DeleteFunc(slices.Clone(all), func(b *Bins) bool { return b == nil })
+	if len(all) <= 1 {
+		return cmp.Or(all...)
+	}
+	joined := new(Bins)
+	for _, own := range all {
+		for _, bin := range own.Tied {
+			joined.Tied = append(joined.Tied, uint32(len(joined.Risks))+bin)
+		}
+		joined.Edges, joined.Risks = append(joined.Edges, own.Edges...), append(joined.Risks, own.Risks...)
+	}
+	return joined
+}
+
+// New is [All] for one table of a target that has bins.
+func New(t *wire.Target, given *wire.Bins) (*Bins, error) {
+	count := int(t.Bins)
 	switch {
 	case count == 0 && given == nil:
 		return nil, nil
-	case count == 0:
-		return nil, fmt.Errorf("%s has no histogram of risk; send no bins", spec.Name)
 	case count < 2 || count > Max:
 		return nil, fmt.Errorf("a histogram has 2 to %d bins, not %d", Max, count)
 	case given == nil:
-		given = standard(count, Threshold(spec))
+		given = standard(t)
 	}
 	if len(given.Edges) != count-1 || len(given.Risks) != count {
-		return nil, fmt.Errorf("%s has %d bins, so give %d edges and %d risks, not %d and %d",
-			spec.Name, count, count-1, count, len(given.Edges), len(given.Risks))
+		return nil, fmt.Errorf("there are %d bins, so give %d edges and %d risks, not %d and %d", count, count-1, count, len(given.Edges), len(given.Risks))
 	}
-	b := &Bins{Edges: given.Edges, Risks: given.Risks, Tied: given.Tied, Threshold: Threshold(spec), Clinical: spec.Threshold != 0}
-	b.Negative = slices.Index(b.Edges, b.Threshold) + 1
+	b := &Bins{Edges: given.Edges, Risks: given.Risks, Tied: given.Tied, unbounded: len(t.Grid) > 0}
+	b.Clinical = t.Threshold != 0 || len(t.Classes) > 2 || b.unbounded
+	if !b.unbounded {
+		b.Threshold = Threshold(t)
+		b.Negative = slices.Index(b.Edges, b.Threshold) + 1
+	}
 	for i := range b.keys {
 		b.keys[i] = math.MaxInt32
 	}
 	for i, edge := range b.Edges {
-		b.keys[i] = int32(math.Float32bits(edge))
+		b.keys[i] = keyOf(edge)
 	}
 	if err := b.check(); err != nil {
 		return nil, err
@@ -69,23 +158,26 @@ func New(spec *wire.ChallengeSpec, given *wire.Bins) (*Bins, error) {
 	return b, nil
 }
 
-// Threshold returns the risk above which a challenge's records are predicted to be of class 1.
-func Threshold(spec *wire.ChallengeSpec) float32 {
-	if spec.Threshold == 0 {
+// Threshold returns the risk above which a target's records are predicted to be of class 1.
+func Threshold(t *wire.Target) float32 {
+	if t.Threshold == 0 {
 		return 0.5
 	}
-	return spec.Threshold
+	return t.Threshold
 }
 
 // check writes each comparison so that NaN fails it.
 func (b *Bins) check() error {
 	for i, edge := range b.Edges {
 		rises := i == 0 || edge > b.Edges[i-1]
-		if !rises || !(edge < 1) || math.Signbit(float64(edge)) {
+		if b.unbounded && !(rises && math.Abs(float64(edge)) < math.MaxFloat32) {
+			return fmt.Errorf("the edges of the bins must be finite and rise, and edge %d, which is %v, does not", i, edge)
+		}
+		if !b.unbounded && (!rises || !(edge < 1) || math.Signbit(float64(edge))) {
 			return fmt.Errorf("the edges of the bins must rise, from 0 or more to less than 1, and edge %d, which is %v, does not", i, edge)
 		}
 	}
-	if b.Negative == 0 {
+	if b.Negative == 0 && !b.unbounded {
 		return fmt.Errorf("the class changes at a risk of %v, so that must be one of the edges of the bins", b.Threshold)
 	}
 	for bin, risk := range b.Risks {
@@ -95,12 +187,20 @@ func (b *Bins) check() error {
 			return fmt.Errorf("the risk of bin %d is %v, which is outside that bin: it must be above %v and at most %v", bin, risk, low, high)
 		}
 	}
-	for i, bin := range b.Tied {
-		if bin >= uint32(b.Len()) || (i > 0 && bin <= b.Tied[i-1]) {
-			return fmt.Errorf("the tied bins must be rising numbers from 0 to %d", b.Len()-1)
-		}
+	if !rise(b.Tied, b.Len()) {
+		return fmt.Errorf("the tied bins must be rising numbers from 0 to %d", b.Len()-1)
 	}
 	return nil
+}
+
+// rise reports whether the bins' numbers rise strictly, and stay below count.
+func rise(bins []uint32, count int) bool {
+	for i, bin := range bins {
+		if bin >= uint32(count) || (i > 0 && bin <= bins[i-1]) {
+			return false
+		}
+	}
+	return true
 }
 
 // Len returns the number of bins, which is 0 if b is nil.
@@ -112,7 +212,16 @@ func (b *Bins) Len() int {
 }
 
 // Range returns a bin's lower and upper edge.
-func (b *Bins) Range(bin int) (low, high float32) { return bounds(b.Edges, bin) }
+func (b *Bins) Range(bin int) (low, high float32) {
+	low, high = bounds(b.Edges, bin)
+	if b.unbounded && bin == 0 {
+		low = -math.MaxFloat32
+	}
+	if b.unbounded && bin == len(b.Edges) {
+		high = math.MaxFloat32
+	}
+	return low, high
+}
 
 func bounds(edges []float32, bin int) (low, high float32) {
 	low, high = 0, 1
@@ -141,7 +250,7 @@ func (b *Bins) Of(risk float32, class int) int {
 	if risk != risk {
 		risk = b.Threshold
 	}
-	key, bin := max(int32(math.Float32bits(risk)), 0), int32(0) // a negative risk has negative bits
+	key, bin := keyOf(risk), int32(0)
 	for step := int32(Max / 2); step > 0; step /= 2 {
 		bin += step * above(key, b.keys[(bin+step-1)%Max])
 	}
@@ -152,13 +261,46 @@ func (b *Bins) Of(risk float32, class int) int {
 	return min(max(int(bin), lowest), highest)
 }
 
-// above returns 1 if x > y, and else 0. Neither is negative.
-func above(x, y int32) int32 { return int32(uint32(y-x) >> 31) }
+// keyOf returns an integer that orders as x does. Both zeros get 0.
+func keyOf(x float32) int32 {
+	bits := int32(math.Float32bits(x))
+	size, sign := bits&math.MaxInt32, bits>>31
+	return (size ^ sign) - sign
+}
 
-// standard returns bins that are equal in log odds, with five eighths of them below one half. With 64,
+// above returns 1 if x > y, and else 0.
+func above(x, y int32) int32 { return int32(uint64(int64(y)-int64(x)) >> 63) }
+
+// standard returns the bins of a submission that brings none. Every machine must get the same
+// bits, so each product is rounded before it is added to anything.
+func standard(t *wire.Target) *wire.Bins {
+	count := int(t.Bins)
+	if len(t.Grid) == 0 {
+		return standardRisks(count, Threshold(t))
+	}
+	bins := new(wire.Bins)
+	for bin := range count {
+		// A number's bins are spaced as its grid is. A risk of an event may be on any scale, so half of its bins lie within ±1.
+		at := float64(bin*(len(t.Grid)-1)) / float64(count-1)
+		below := min(int(at), len(t.Grid)-2)
+		low, high := float64(t.Grid[below]), float64(t.Grid[below+1])
+		value := low + float64((at-float64(below))*(high-low))
+		if t.Event != "" {
+			x := float64(2*bin+1-count) / float64(count)
+			value = x / (1 - math.Abs(x))
+		}
+		if bin > 0 {
+			bins.Edges = append(bins.Edges, float32((float64(bins.Risks[bin-1])+value)/2))
+		}
+		bins.Risks = append(bins.Risks, float32(value))
+	}
+	return bins
+}
+
+// standardRisks returns bins that are equal in log odds, with five eighths of them below one half. With 64,
 // the edges run from 0.00017 to 0.994. They suit any model whose risks are roughly calibrated.
 // Every machine must get the same bits, so only multiplication and division are used.
-func standard(count int, threshold float32) *wire.Bins {
+func standardRisks(count int, threshold float32) *wire.Bins {
 	edges, half := make([]float32, count-1), count*5/8-1
 	ratio, odds := 1+16/float64(count), 1.0
 	for distance := range count {

@@ -22,8 +22,8 @@ var nan, inf = float32(math.NaN()), float32(math.Inf(1))
 
 func TestARecordsBin(t *testing.T) {
 	eighths := Between(0.125, 0.25, 0.375, 0.5, 0.625, 0.75, 0.875)
-	byLabel := must(New(&wire.ChallengeSpec{Bins: 8}, eighths))
-	clinical := must(New(&wire.ChallengeSpec{Bins: 8, Threshold: 0.125}, eighths))
+	byLabel := must(New(&wire.Target{Bins: 8}, eighths))
+	clinical := must(New(&wire.Target{Bins: 8, Threshold: 0.125}, eighths))
 	for _, c := range []struct {
 		risk     float32
 		want     [2]int // by the model's label
@@ -46,7 +46,7 @@ func TestARecordsBin(t *testing.T) {
 
 func TestStandardBinsFitEveryChallenge(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		spec := &wire.ChallengeSpec{Bins: 2 * rapid.Uint32Range(1, Max/2).Draw(t, "half"), Threshold: rapid.Float32Range(1e-30, 0.9999).Draw(t, "threshold")}
+		spec := &wire.Target{Bins: 2 * rapid.Uint32Range(1, Max/2).Draw(t, "half"), Threshold: rapid.Float32Range(1e-30, 0.9999).Draw(t, "threshold")}
 		b, err := New(spec, nil)
 		if err != nil {
 			t.Fatal(err)
@@ -80,13 +80,13 @@ func TestFalseBinsAreRefused(t *testing.T) {
 		{"tied bins", func(b *wire.Bins) { b.Tied = []uint32{1, 1} }},
 	} {
 		given := &wire.Bins{Edges: []float32{0.01, 0.5, 0.9}, Risks: []float32{0, 0.5, 0.6, 1}, Tied: []uint32{0, 3}}
-		must(New(&wire.ChallengeSpec{Bins: 4}, given))
+		must(New(&wire.Target{Bins: 4}, given))
 		c.spoil(given)
-		if _, err := New(&wire.ChallengeSpec{Bins: 4}, given); err == nil || !strings.Contains(err.Error(), c.says) {
+		if _, err := New(&wire.Target{Bins: 4}, given); err == nil || !strings.Contains(err.Error(), c.says) {
 			t.Errorf("%v: want %q, got %v", given, c.says, err)
 		}
 	}
-	if _, err := New(&wire.ChallengeSpec{}, Between(0.5)); err == nil {
+	if _, err := New(&wire.Target{}, Between(0.5)); err == nil {
 		t.Error("a challenge with no histogram took bins")
 	}
 }
@@ -103,12 +103,12 @@ func TestLogIsTheLogarithm(t *testing.T) {
 func TestChosenBinsAreNeverRefused(t *testing.T) {
 	awkward := rapid.SampledFrom([]float32{0, 1e-45, 1e-30, 0.1, 0.49999997, 0.5, 0.50000006, 0.9999999, 0.99999994, 1, -1, 7, inf})
 	rapid.Check(t, func(t *rapid.T) {
-		spec := &wire.ChallengeSpec{
+		spec := &wire.Target{
 			Bins:      2 * rapid.Uint32Range(1, Max/2).Draw(t, "half"),
 			Threshold: rapid.SampledFrom([]float32{0, 1e-45, 0.1, 0.99999994}).Draw(t, "threshold"),
 		}
 		risks := rapid.SliceOfN(rapid.OneOf(awkward, rapid.Float32Range(0, 1)), 1, 100).Draw(t, "risks")
-		chosen := Choose(spec, append(risks, nan), Source(rapid.IntRange(0, 2).Draw(t, "source")))
+		chosen := Choose(spec, false, append(risks, nan), Source(rapid.IntRange(0, 2).Draw(t, "source")))
 		if _, err := New(spec, chosen); err != nil || chosen == nil {
 			t.Fatalf("%v: %v", chosen, err)
 		}

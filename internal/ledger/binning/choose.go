@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -38,14 +39,16 @@ type shares struct {
 	beyond float64
 	// standard is equal in log odds, mostly where calibrated risks lie, in case the records were no guide at all.
 	standard float64
+	// weak is equal in log odds over the short range in which a weak, calibrated model has nearly all its risks, whatever the prevalence.
+	weak float64
 }
 
 // These were measured; see journal/2027-01-04-bins.md. None needs labels: a
 // sample has too few positives of a rare outcome for their quantiles to be of use.
 var sharesFor = [...]shares{
 	Sample:     {quantiles: 0.36, top: 0.27, widths: 0.13, beyond: 0.16, standard: 0.08},
-	Guess:      {quantiles: 0.27, top: 0.18, bottom: 0.14, widths: 0.08, beyond: 0.19, standard: 0.14},
-	BlindGuess: {quantiles: 0.08, top: 0.04, widths: 0.02, beyond: 0.06, standard: 0.8},
+	Guess:      {quantiles: 0.36, top: 0.13, bottom: 0.12, widths: 0.08, beyond: 0.15, standard: 0.16},
+	BlindGuess: {quantiles: 0.03, top: 0.01, widths: 0.01, beyond: 0.03, standard: 0.32, weak: 0.6},
 }
 
 // With noise, every bin's count of positive records is off by the same amount, and a positive record in a low bin costs
@@ -57,38 +60,64 @@ var sharesWithNoise = [...]shares{
 	BlindGuess: sharesFor[BlindGuess],
 }
 
-// Choose returns bins that suit a model which gave these risks on some records. It
-// returns nil, which stands for the standard bins, if there are no risks or the challenge has no bins.
+// ChooseAll returns what a submission brings to a challenge, given its model's predictions on some records.
+// These are one record after another, each with a risk or number for every table that has bins.
+func ChooseAll(spec *wire.ChallengeSpec, predictions []float32, source Source) *wire.Bins {
+	tables := target.Tables(spec.Targets)
+	each, width, place := make([]*wire.Bins, len(tables)), target.WithBins(tables), 0
+	for t, table := range tables {
+		if !table.HasBins() {
+			continue
+		}
+		var own []float32
+		for i := place; i < len(predictions); i += width {
+			own = append(own, predictions[i])
+		}
+		each[t], place = Choose(table.Target, spec.Noise != nil, own, source), place+1
+	}
+	return Join(tables, each)
+}
+
+// Choose returns one table's bins, to suit a model which gave these risks on some records. It
+// returns nil, which stands for the standard bins, if there are no risks or the target has no bins.
 //
 // It lays weighted points along the range of risk, and gives each bin as near an equal weight as it can.
-func Choose(spec *wire.ChallengeSpec, risks []float32, source Source) *wire.Bins {
+func Choose(t *wire.Target, noisy bool, risks []float32, source Source) *wire.Bins {
+	switch {
+	case t.Event != "":
+		return ChooseValues(int(t.Bins), risks, nil)
+	case len(t.Grid) > 0:
+		return ChooseValues(int(t.Bins), risks, t.Grid)
+	}
 	var seen []float32
 	for _, risk := range risks {
 		if risk == risk {
 			seen = append(seen, min(max(risk, 0), 1))
 		}
 	}
-	if spec.Bins == 0 || len(seen) == 0 {
+	if t.Bins == 0 || len(seen) == 0 {
 		return nil
 	}
 	slices.Sort(seen)
-	threshold := Threshold(spec)
+	threshold := Threshold(t)
 	spacing := sharesFor[source]
-	if spec.Noise != nil {
+	if noisy {
 		spacing = sharesWithNoise[source]
 	}
-	points := pointsFor(seen, threshold, spacing)
+	return binsOf(divideEvenly(pointsFor(seen, threshold, spacing), threshold, int(t.Bins)), threshold)
+}
 
-	// Find the least weight for each bin at which there are enough bins to hold every point.
+// divideEvenly finds the least weight for each bin at which so many bins hold every point, and divides the points by it.
+func divideEvenly(points []point, threshold float32, bins int) [][]point {
 	low, high := 0.0, 2.0
 	for range 40 {
-		if middle := (low + high) / 2; len(divide(points, threshold, middle, 0)) > int(spec.Bins) {
+		if middle := (low + high) / 2; len(divide(points, threshold, middle, 0)) > bins {
 			low = middle
 		} else {
 			high = middle
 		}
 	}
-	return binsOf(divide(points, threshold, high, int(spec.Bins)), threshold)
+	return divide(points, threshold, high, bins)
 }
 
 // A point is a risk with a claim on the bins, and the number of records that had it.
@@ -121,6 +150,7 @@ func pointsFor(seen []float32, threshold float32, s shares) []point {
 	low, middle, upper, high := at(0.02), at(0.5), at(0.99), at(1)
 	spread(s.beyond/2, max(low-(middle-low)/2, -mostLogOdds), high, logistic)
 	spread(s.beyond/2, upper, min(high+(high-middle)*2/3, mostLogOdds), logistic)
+	spread(s.weak, -6.5, 1, logistic)
 	spread(s.standard*0.7, -8, 4, logistic)
 	spread(s.standard*0.3, -mostLogOdds, mostLogOdds, logistic)
 
@@ -208,7 +238,7 @@ func standIn(run []point, low, high float32) (risk float32, tied bool) {
 	for _, p := range run {
 		sum, records, commonest = sum+float64(p.risk)*float64(p.records), records+p.records, max(commonest, p.records)
 	}
-	tied = commonest > 1 && 3*commonest > 2*records
+	tied = isTied(commonest, records)
 	pull := 4.0 // in records
 	if tied {
 		pull = 0

@@ -9,7 +9,7 @@ import (
 var coverageRuns = flag.Int("coverage-runs", 0, "challenges to simulate for each kind of absence")
 
 // TestCoverage simulates challenges among 40 hospitals, beside the rule of summing whoever
-// reported. With -v it prints figures of journal/cohort-rule.md.
+// reported. With -v it prints figures of journal/2027-01-04-cohort-rule.md.
 func TestCoverage(t *testing.T) {
 	if *coverageRuns == 0 {
 		t.Skip("a measurement: set -coverage-runs")

@@ -1,39 +1,38 @@
 package counts
 
-import (
-	"cmp"
-	"errors"
-)
+import "errors"
 
 // These name no record and no value, so that they are safe to log.
 var (
 	errLengths = errors.New("labels, predictions and risks differ in number")
-	errClass   = errors.New("a label or prediction is not one of the challenge's classes")
+	errClass   = errors.New("a label or prediction is not one that the challenge's targets have")
 )
 
-// EnrolmentCounts returns the counts of an enrolment, from each record's kind: how many records have each
-// label; the same for each subgroup; and by how many each subgroup exceeds the least allowed.
+// EnrolmentCounts returns the counts of an enrolment, from the records' kinds: how many records are in each
+// row of each table; the same for each subgroup; and by how many each subgroup exceeds the least allowed.
 // If one falls short, the error is a [*ThinError].
 func (l Layout) EnrolmentCounts(kinds []int) ([]uint64, error) {
 	if err := l.Validate(); err != nil {
 		return nil, err
 	}
-	ofKind := make([]uint64, l.Kinds())
-	for _, kind := range kinds {
-		if kind < 0 || kind >= len(ofKind) {
-			return nil, errClass
+	counts, rows := make([]uint64, l.rowCounts()), l.rows()
+	for t, s := range l.sections() {
+		ofKind := make([]uint64, l.Kinds(t))
+		for i := t; i < len(kinds); i += len(l.Tables) {
+			if kinds[i] < 0 || kinds[i] >= len(ofKind) {
+				return nil, errClass
+			}
+			ofKind[kinds[i]]++
 		}
-		ofKind[kind]++
-	}
-	counts := make([]uint64, l.classCounts())
-	for kind, n := range ofKind {
-		for _, place := range l.enrolmentPlaces(kind) {
-			counts[place] += n
+		for kind, n := range ofKind {
+			for _, part := range l.partsOf(kind / s.Rows) {
+				counts[part*rows+s.firstRow+kind%s.Rows] += n
+			}
 		}
 	}
 	for subgroup := range l.Subgroups() {
 		var records uint64
-		for _, n := range counts[(1+subgroup)*l.Classes:][:l.Classes] {
+		for _, n := range counts[(1+subgroup)*rows:][:l.Tables[0].Rows] {
 			records += n
 		}
 		if records < l.LeastInSubgroup {
@@ -44,74 +43,106 @@ func (l Layout) EnrolmentCounts(kinds []int) ([]uint64, error) {
 	return counts, nil
 }
 
-func (l Layout) classCounts() int { return l.Classes * (1 + l.Subgroups()) }
+// rowCounts returns how many of an enrolment's counts, from the first, are those of a row.
+func (l Layout) rowCounts() int { return l.rows() * (1 + l.Subgroups()) }
 
-// Count returns a report's counts from each record's kind, its predicted
-// class, and the predicted risk that it is of class 1. Without bins, risks is not read.
+// Count returns a report's counts from the records' kinds and what a model predicts in each table: a class, which
+// is 0 in a table without any, and a risk or number. If no table has bins, risks may be nil.
 // No risk is an error, so a model cannot signal by making a report fail.
 func (l Layout) Count(kinds, predicted []int, risks []float32) ([]uint64, error) {
-	if len(predicted) != len(kinds) || l.Bins > 0 && len(risks) != len(kinds) {
+	if risks == nil && len(l.Tables) == 1 && !l.Tables[0].HasBins() {
+		risks = make([]float32, len(kinds))
+	}
+	if len(predicted) != len(kinds) || len(risks) != len(kinds) {
 		return nil, errLengths
 	}
-	return l.CountFunc(kinds, func(i int) (class int, risk float32) {
-		if l.Bins > 0 {
-			risk = risks[i]
-		}
-		return predicted[i], risk
-	})
+	return l.CountFunc(kinds, func(i int) (class int, risk float32) { return predicted[i], risks[i] })
 }
 
-// CountFunc is [Layout.Count] for predictions that are kept in another form.
-func (l Layout) CountFunc(kinds []int, predict func(record int) (class int, risk float32)) ([]uint64, error) {
+// CountFunc is [Layout.Count] for predictions that are kept in another form. It calls predict with each place in kinds.
+func (l Layout) CountFunc(kinds []int, predict func(i int) (class int, risk float32)) ([]uint64, error) {
+	if err := l.admitsReport(uint64(len(kinds) / max(len(l.Tables), 1))); err != nil {
+		return nil, err
+	}
 	outcomes := make([]uint16, len(kinds))
-	for i := range outcomes {
-		class, risk := predict(i)
-		if class < 0 || class >= l.Classes {
-			return nil, errClass
+	for t, table := range l.Tables {
+		for i := t; i < len(kinds); i += len(l.Tables) {
+			class, risk := predict(i)
+			if class < 0 || class >= table.Rows {
+				return nil, errClass
+			}
+			outcomes[i] = uint16(l.Outcome(t, class, risk))
 		}
-		outcome, bin := l.Outcome(class, risk)
-		if l.Bins > 0 {
-			outcome = bin
-		}
-		outcomes[i] = uint16(outcome)
 	}
 	return l.CountOutcomes(kinds, outcomes)
 }
 
-// Outcomes returns how many results a record can have. Its outcome is its bin, or without bins its predicted class.
-func (l Layout) Outcomes() int { return cmp.Or(l.Bins, l.Classes) }
-
-func (l Layout) classOf(outcome int) int {
-	if l.Bins == 0 {
-		return outcome
+// Outcome returns the column of a table in which a record is counted, given what the model made of it.
+func (l *Layout) Outcome(table, class int, risk float32) int {
+	if !l.Tables[table].HasBins() {
+		return class
 	}
-	return l.Binning.Class(outcome)
+	return l.Binning[table].Of(risk, class)
 }
 
-// CountOutcomes is [Layout.Count] from each record's outcome. It takes no branch on an outcome.
+// Prediction returns the class that a column of a table predicts, and the risk or number that stands for it.
+// The class differs from the model's own only under an organiser's threshold.
+func (l *Layout) Prediction(table, outcome int) (class int, risk float32) {
+	switch t := l.Tables[table]; {
+	case !t.HasBins():
+		return outcome, 0
+	case t.HasClasses():
+		class = l.Binning[table].Class(outcome)
+	}
+	return class, l.Binning[table].Risks[outcome]
+}
+
+// CountOutcomes is [Layout.Count] from the records' outcomes. It takes no branch on an outcome.
 func (l Layout) CountOutcomes(kinds []int, outcomes []uint16) ([]uint64, error) {
-	records := uint64(len(kinds))
+	tables := max(len(l.Tables), 1)
+	records := uint64(len(kinds) / tables)
 	if err := l.admitsReport(records); err != nil {
 		return nil, err
 	}
-	if len(outcomes) != len(kinds) {
+	if len(outcomes) != len(kinds) || len(kinds)%tables != 0 {
 		return nil, errLengths
 	}
-	// A cell is a kind with an outcome. It is right if that predicts the kind's class.
-	width, allKinds := l.Outcomes(), l.Kinds()
-	cells := make([]struct{ records, right uint64 }, allKinds*width)
+	counts := make([]uint64, l.lane(l.lanes(records)))
+	for t, s := range l.sections() {
+		inLane := counts[l.lane(0):]
+		if t > 0 || len(inLane) == 0 {
+			inLane = make([]uint64, 1) // which is thrown away
+		}
+		cells, err := s.count(l.Kinds(t), kinds[t:], outcomes[t:], tables, inLane)
+		if err != nil {
+			return nil, err
+		}
+		for i, cell := range cells {
+			for _, place := range l.places(&s, i/s.Columns, i%s.Columns) {
+				counts[place] += cell.records
+			}
+		}
+	}
+	return counts, nil
+}
+
+// A cell is a kind with an outcome. It is right if that predicts the kind's class.
+type cell struct{ records, right uint64 }
+
+// count returns the table's cells, from every step-th kind and outcome, and adds the right records to their lanes.
+func (s *section) count(allKinds int, kinds []int, outcomes []uint16, step int, inLane []uint64) ([]cell, error) {
+	width, lane := s.Columns, 0
+	cells := make([]cell, allKinds*width)
 	for i := range cells {
-		if i/width%l.Classes == l.classOf(i%width) {
+		if s.HasClasses() && i/width%s.Rows == s.classOf(i%width) {
 			cells[i].right = 1
 		}
 	}
-	lanes := l.lanes(records)
-	inLane, lane := make([]uint64, max(lanes, 1)), 0
-	for i, kind := range kinds {
-		if kind < 0 || kind >= allKinds || int(outcomes[i]) >= width {
+	for i := 0; i < len(kinds); i += step {
+		if kinds[i] < 0 || kinds[i] >= allKinds || int(outcomes[i]) >= width {
 			return nil, errClass
 		}
-		cell := &cells[kind*width+int(outcomes[i])]
+		cell := &cells[kinds[i]*width+int(outcomes[i])]
 		cell.records++
 		inLane[lane] += cell.right
 		lane++
@@ -119,21 +150,5 @@ func (l Layout) CountOutcomes(kinds []int, outcomes []uint16) ([]uint64, error) 
 			lane = 0
 		}
 	}
-	counts := make([]uint64, l.lane(0))
-	for i, cell := range cells {
-		for _, place := range l.Places(i/width, i%width) {
-			counts[place] += cell.records
-		}
-	}
-	return append(counts, inLane[:lanes]...), nil
-}
-
-// Outcome returns the class and the bin in which a record is counted, given what the model made of it.
-// The class differs from the model's only under an organiser's threshold. Without bins, the bin is 0.
-func (l *Layout) Outcome(predicted int, risk float32) (class, bin int) {
-	if l.Binning == nil {
-		return predicted, 0
-	}
-	bin = l.Binning.Of(risk, predicted)
-	return l.Binning.Class(bin), bin
+	return cells, nil
 }

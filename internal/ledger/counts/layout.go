@@ -3,16 +3,17 @@
 //
 // A report's counts are, in order:
 //
-//   - the confusion matrix, row by row: a row for each true class, a column for
-//     each predicted one;
-//   - for two classes, the histogram of predicted risk: the bins of class 0's
-//     records, then those of class 1's;
-//   - the same two again for each subgroup, if the challenge has any;
+//   - for each of the challenge's tables (see package target), row by row: its confusion
+//     matrix if it has classes, and then its histogram if it has bins;
+//   - the same again for each subgroup, if the challenge has any;
 //   - the lanes. Record i is in lane i mod the number of lanes, and a lane counts
-//     how many of its records the model got right;
+//     how many of its records the model gave the right class in the first table;
 //   - the noise, if the challenge has any: see noise.go.
 //
 // The matrices and the histograms are decrypted, as sums over a cohort. Lanes never are.
+//
+// A record has a kind in each table, which is its row with its subgroups, and a model gives it an outcome
+// there, which is its column. Lists of these hold one record after another, each with an entry for every table.
 //
 // A hospital enrols with [Layout.EnrolmentCounts] and [Layout.EnrolmentStatement], and reports with
 // [Layout.Count] and [Layout.Statement]. Members build the same statements from
@@ -26,18 +27,13 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
-)
-
-// The limits of a layout.
-const (
-	MaxClasses = 100
-	MaxBins    = binning.Max
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // Layout is the shape of every report in one challenge, and the bins of one submission.
 type Layout struct {
-	Classes   int
-	Bins      int  // of each class's histogram: 0, or for two classes an even number
+	Tables    []target.Table
 	Lanes     int  // may be 0, and must be if PerRecord is set
 	PerRecord bool // a lane for each record, so a report's size follows the hospital's
 	Noisy     bool // reports carry noise, and no count is decrypted without it
@@ -45,45 +41,47 @@ type Layout struct {
 	Groupings       []int  // how many subgroups each has
 	LeastInSubgroup uint64 // how many records every hospital must hold of each
 
-	// Binning is the submission's bins. Only counting and a report's statement need them.
-	Binning *binning.Bins
+	// Binning has the submission's bins for each table, or nil for a table that has none.
+	// Only counting and a report's statement need them.
+	Binning []*binning.Bins
 }
 
-// Fit returns the layout with exactly this many ciphertexts: the matrix, then for
+// Fit returns the layout for one label with exactly this many ciphertexts: the matrix, then for
 // two classes as many bins as fit, then any noise, then lanes.
 func Fit(classes, ciphertexts int, noisy bool) (Layout, error) {
-	l := Layout{Classes: classes, Noisy: noisy}
-	if err := l.Validate(); err != nil {
+	targets := []*wire.Target{target.Numbered(classes, 0)}
+	if err := target.Check(targets); err != nil {
 		return Layout{}, err
 	}
+	l := Layout{Tables: target.Tables(targets), Noisy: noisy}
 	if least := l.Decrypted() + l.Noised(); ciphertexts < least {
 		return Layout{}, fmt.Errorf("%d classes need at least %d ciphertexts, not %d", classes, least, ciphertexts)
 	}
 	switch room := ciphertexts - l.Decrypted(); {
 	case classes == 2 && noisy:
-		l.Bins = min(room/4, NoisyBins) &^ 1
+		targets[0].Bins = uint32(min(room/4, NoisyBins) &^ 1)
 	case classes == 2:
-		l.Bins = min(room/2, MaxBins) &^ 1
+		targets[0].Bins = uint32(min(room/2, target.MaxBins) &^ 1)
 	}
+	l.Tables = target.Tables(targets)
 	l.Lanes = ciphertexts - l.Decrypted() - l.Noised()
 	return l, l.Validate()
 }
 
-// Validate says what is wrong with the layout, if anything.
+// Validate says what is wrong with the layout, if anything. Its tables must be those of targets that passed [target.Check].
 func (l Layout) Validate() error {
-	switch {
-	case l.Classes < 2 || l.Classes > MaxClasses:
-		return fmt.Errorf("a challenge has 2 to %d classes, not %d", MaxClasses, l.Classes)
-	case l.Bins < 0 || l.Bins > MaxBins || l.Bins%2 != 0:
-		return fmt.Errorf("bins must be an even number from 0 to %d, not %d", MaxBins, l.Bins)
-	case l.Bins > 0 && l.Classes != 2:
-		return errors.New("only a challenge with two classes can have bins")
-	case l.validateGroupings() != nil:
-		return l.validateGroupings()
+	if len(l.Tables) == 0 {
+		return errors.New("a challenge has at least one target")
+	}
+	switch err := l.validateGroupings(); {
+	case err != nil:
+		return err
 	case l.Lanes < 0 || l.Lanes > l.maxLanes():
 		return fmt.Errorf("lanes must be from 0 to %d, not %d", l.maxLanes(), l.Lanes)
 	case l.PerRecord && l.Lanes != 0:
 		return errors.New("a per-record challenge has a lane for each record: leave lanes at 0")
+	case (l.PerRecord || l.Lanes > 0) && !l.Tables[0].HasClasses():
+		return errors.New("lanes count the records that got the right class, and the first target has no classes: leave out lanes and per_record")
 	}
 	return nil
 }
@@ -104,8 +102,10 @@ func (l Layout) Admits(records uint64) error {
 
 // admitsReport is [Layout.Admits] for a report, which also needs its submission's bins.
 func (l Layout) admitsReport(records uint64) error {
-	if l.Binning.Len() != l.Bins {
-		return fmt.Errorf("the challenge has %d bins, and the submission %d", l.Bins, l.Binning.Len())
+	for t, table := range l.Tables {
+		if table.HasBins() && (t >= len(l.Binning) || l.Binning[t].Len() != table.Columns) {
+			return fmt.Errorf("the submission lacks the %d bins of %s", table.Columns, table.Name())
+		}
 	}
 	return l.Admits(records)
 }
@@ -113,32 +113,94 @@ func (l Layout) admitsReport(records uint64) error {
 // Decrypted returns how many of a report's counts, from the first, are decrypted.
 func (l Layout) Decrypted() int { return l.part() * (1 + l.Subgroups()) }
 
-// Part is the decrypted counts of all the records, or of one subgroup's. Both tables
-// are indexed first by true class. The histogram is nil without bins.
+// Part is one table's decrypted counts of all the records, or of one subgroup's, by row and then by column.
+// The matrix is nil if the table has no classes, and the histogram if it has no bins.
 type Part struct{ Matrix, Histogram [][]uint64 }
 
-// Split divides decrypted counts into the part for all the records, and then one for each subgroup.
-// They share decrypted's memory.
-func (l Layout) Split(decrypted []uint64) (parts []Part, _ error) {
+// Split divides decrypted counts into the parts for all the records, and then those for each subgroup.
+// Each of these lists has a part for each table. They share decrypted's memory.
+func (l Layout) Split(decrypted []uint64) (parts [][]Part, _ error) {
 	if err := l.Validate(); err != nil {
 		return nil, err
 	}
 	if len(decrypted) != l.Decrypted() {
 		return nil, fmt.Errorf("a score in this challenge has %d counts, not %d", l.Decrypted(), len(decrypted))
 	}
-	cells := l.Classes * l.Classes
+	sections := l.sections()
 	for counts := range slices.Chunk(decrypted, l.part()) {
-		part := Part{Matrix: slices.Collect(slices.Chunk(counts[:cells], l.Classes))}
-		if l.Bins > 0 {
-			part.Histogram = slices.Collect(slices.Chunk(counts[cells:], l.Bins))
+		byTable := make([]Part, len(sections))
+		for t, s := range sections {
+			byTable[t] = Part{rowsOf(counts[s.matrix:s.histogram], s.Rows), rowsOf(counts[s.histogram:s.end], s.Columns)}
 		}
-		parts = append(parts, part)
+		parts = append(parts, byTable)
 	}
 	return parts, nil
 }
 
-// part returns how many counts a [Part] has.
-func (l Layout) part() int { return l.Classes * (l.Classes + l.Bins) }
+func rowsOf[C any](cells []C, width int) [][]C { return slices.Collect(slices.Chunk(cells, width)) }
+
+// A section is a table, with the places of its counts among those of all the records.
+// A subgroup's counts lie at the same places in a later part of the report.
+type section struct {
+	target.Table
+	bins *binning.Bins
+	// The matrix ends where the histogram begins. Either may be empty.
+	matrix, histogram, end int
+	// firstRow is the place of its first row's count in an enrolment.
+	firstRow int
+}
+
+func (l Layout) sections() []section {
+	sections, at, rows := make([]section, len(l.Tables)), 0, 0
+	for t, table := range l.Tables {
+		matrix, histogram := cellsOf(table)
+		sections[t] = section{Table: table, matrix: at, histogram: at + matrix, end: at + matrix + histogram, firstRow: rows}
+		if t < len(l.Binning) {
+			sections[t].bins = l.Binning[t]
+		}
+		at, rows = sections[t].end, rows+table.Rows
+	}
+	return sections
+}
+
+func cellsOf(t target.Table) (matrix, histogram int) {
+	if t.HasClasses() {
+		matrix = t.Rows * t.Rows
+	}
+	if t.HasBins() {
+		histogram = t.Rows * t.Columns
+	}
+	return matrix, histogram
+}
+
+// These give a count's place in a part.
+func (s *section) cell(row, class int) int { return s.matrix + row*s.Rows + class }
+func (s *section) bin(row, bin int) int    { return s.histogram + row*s.Columns + bin }
+
+// classOf returns the class that an outcome predicts, in a table that has classes.
+func (s *section) classOf(outcome int) int {
+	if s.HasBins() {
+		return s.bins.Class(outcome)
+	}
+	return outcome
+}
+
+// part returns how many counts the tables of all the records have, which is how many those of each subgroup have.
+func (l Layout) part() (counts int) {
+	for _, table := range l.Tables {
+		matrix, histogram := cellsOf(table)
+		counts += matrix + histogram
+	}
+	return counts
+}
+
+// rows returns how many rows the tables have together.
+func (l Layout) rows() (rows int) {
+	for _, table := range l.Tables {
+		rows += table.Rows
+	}
+	return rows
+}
 
 func (l Layout) maxLanes() int { return tally.MaxCiphertexts - l.Decrypted() - l.Noised() }
 
@@ -149,7 +211,5 @@ func (l Layout) lanes(records uint64) int {
 	return l.Lanes
 }
 
-// These give a count's place in a report.
-func (l Layout) cell(label, predicted int) int { return label*l.Classes + predicted }
-func (l Layout) bin(label, bin int) int        { return l.Classes*l.Classes + label*l.Bins + bin }
-func (l Layout) lane(lane int) int             { return l.Decrypted() + lane }
+// lane returns a lane's place in a report.
+func (l Layout) lane(lane int) int { return l.Decrypted() + lane }

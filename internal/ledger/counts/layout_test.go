@@ -3,11 +3,12 @@ package counts
 import (
 	"fmt"
 	"math"
-	"reflect"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func TestFit(t *testing.T) {
@@ -15,14 +16,14 @@ func TestFit(t *testing.T) {
 		classes, ciphertexts int
 		want                 Layout
 	}{
-		{10, 200, Layout{Classes: 10, Lanes: 100}},
-		{3, 9, Layout{Classes: 3}},
-		{2, 200, Layout{Classes: 2, Bins: 64, Lanes: 68}},
-		{2, 7, Layout{Classes: 2, Lanes: 3}},
-		{2, 8, Layout{Classes: 2, Bins: 2}},
-		{2, 50, Layout{Classes: 2, Bins: 22, Lanes: 2}},
+		{10, 200, Layout{Tables: label(10, 0), Lanes: 100}},
+		{3, 9, Layout{Tables: label(3, 0)}},
+		{2, 200, Layout{Tables: label(2, 64), Lanes: 68}},
+		{2, 7, Layout{Tables: label(2, 0), Lanes: 3}},
+		{2, 8, Layout{Tables: label(2, 2)}},
+		{2, 50, Layout{Tables: label(2, 22), Lanes: 2}},
 	} {
-		if got, err := Fit(c.classes, c.ciphertexts, false); !reflect.DeepEqual(got, c.want) || err != nil {
+		if got, err := Fit(c.classes, c.ciphertexts, false); fmt.Sprint(got) != fmt.Sprint(c.want) || err != nil {
 			t.Errorf("Fit(%d, %d) = %+v, %v", c.classes, c.ciphertexts, got, err)
 		}
 	}
@@ -35,22 +36,22 @@ func TestFit(t *testing.T) {
 
 func TestRefusedInputs(t *testing.T) {
 	for _, l := range []Layout{
-		{}, {Classes: 1}, {Classes: MaxClasses + 1},
-		{Classes: 2, Bins: 3}, {Classes: 2, Bins: -2}, {Classes: 2, Bins: 66}, {Classes: 3, Bins: 2},
-		{Classes: 2, Lanes: -1}, {Classes: 2, Lanes: math.MaxInt}, {Classes: 2, Lanes: 1, PerRecord: true},
-		{Classes: 2, Groupings: []int{2}}, {Classes: 2, Groupings: []int{1}, LeastInSubgroup: 1},
-		{Classes: 2, Groupings: []int{9, 8}, LeastInSubgroup: 1}, {Classes: 60, Groupings: []int{2}, LeastInSubgroup: 1},
+		{}, {Tables: target.Tables([]*wire.Target{stay}), Lanes: 1}, {Tables: target.Tables([]*wire.Target{relapse}), PerRecord: true},
+		{Tables: target.Tables([]*wire.Target{{Grid: make([]float32, target.MaxGrid), Bins: 2}}), Groupings: []int{6}, LeastInSubgroup: 1},
+		{Tables: label(2, 0), Lanes: -1}, {Tables: label(2, 0), Lanes: math.MaxInt}, {Tables: label(2, 0), Lanes: 1, PerRecord: true},
+		{Tables: label(2, 0), Groupings: []int{2}}, {Tables: label(2, 0), Groupings: []int{1}, LeastInSubgroup: 1},
+		{Tables: label(2, 0), Groupings: []int{9, 8}, LeastInSubgroup: 1}, {Tables: label(60, 0), Groupings: []int{2}, LeastInSubgroup: 1},
 	} {
-		if _, err := l.Statement(nil, 10, make([]tally.Anchor, l.classCounts()+l.Subgroups())); err == nil || l.Validate() == nil {
+		if _, err := l.Statement(nil, 10, make([]tally.Anchor, l.rowCounts()+l.Subgroups())); err == nil || l.Validate() == nil {
 			t.Errorf("accepted %+v", l)
 		}
 	}
 
-	binary, perRecord := Layout{Classes: 2, Bins: 2, Binning: binningtest.Equal(2)}, Layout{Classes: 2, PerRecord: true}
+	binary, perRecord := Layout{Tables: label(2, 2), Binning: only(binningtest.Equal(2))}, Layout{Tables: label(2, 0), PerRecord: true}
 	anchors, one := make([]tally.Anchor, 2), []float32{0}
 	_, short := binary.Split(make([]uint64, 4))
 	for name, err := range map[string]error{
-		"a statement without the submission's bins": errOf(Layout{Classes: 2, Bins: 2}.Statement(nil, 5, anchors)),
+		"a statement without the submission's bins": errOf(Layout{Tables: label(2, 2)}.Statement(nil, 5, anchors)),
 		"no records":               errOf(binary.Statement(nil, 0, anchors)),
 		"too many records":         errOf(binary.Statement(nil, tally.MaxBound+1, anchors)),
 		"too many lanes":           errOf(perRecord.Statement(nil, tally.MaxCiphertexts-3, anchors)),
@@ -72,12 +73,12 @@ func TestRefusedInputs(t *testing.T) {
 func errOf[T any](_ T, err error) error { return err }
 
 func ExampleLayout_Count() {
-	l := Layout{Classes: 2, Bins: 4, Lanes: 2, Binning: binningtest.Equal(4)}
+	l := Layout{Tables: label(2, 4), Lanes: 2, Binning: only(binningtest.Equal(4))}
 	counts, _ := l.Count(
 		[]int{0, 0, 1, 1, 1},
 		[]int{0, 1, 1, 1, 1},
 		[]float32{0.1, 0.6, 0.7, 0.8, 0.9})
 	parts, _ := l.Split(counts[:l.Decrypted()])
-	fmt.Println("matrix", parts[0].Matrix, "histogram", parts[0].Histogram, "lanes", counts[l.Decrypted():])
+	fmt.Println("matrix", parts[0][0].Matrix, "histogram", parts[0][0].Histogram, "lanes", counts[l.Decrypted():])
 	// Output: matrix [[1 1] [0 3]] histogram [[1 0 1 0] [0 0 1 2]] lanes [3 1]
 }

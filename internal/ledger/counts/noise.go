@@ -10,14 +10,15 @@ import (
 // In a challenge with noise, a report ends with one more ciphertext for each noised count. The counts
 // before them are the true ones, under the same constraints and the same proof of inference as without noise.
 //
-// The noised counts are the histograms, or the matrices if there are no bins. Only they are decrypted, and
+// The noised counts are the histograms, and the matrices of tables without bins. Only they are decrypted, and
 // only with their noise. A matrix follows from its histogram, so decrypting both would cost twice as much privacy.
 
 // NoisyBins is how many bins a challenge with noise has by default. Each further bin adds noise to every figure.
 const NoisyBins = 32
 
-// Tables returns in how many of the noised counts each record is.
-func (l Layout) Tables() int { return 1 + len(l.Groupings) }
+// CountsPerRecord returns in how many of the noised counts each record is: one in each table,
+// for all the records and for one subgroup of each grouping. The noise's variance must grow with it.
+func (l Layout) CountsPerRecord() int { return len(l.Tables) * (1 + len(l.Groupings)) }
 
 // Noised returns how many counts get noise, which is how many ciphertexts hold it.
 func (l Layout) Noised() int {
@@ -27,11 +28,11 @@ func (l Layout) Noised() int {
 	return l.noisedInPart() * (1 + l.Subgroups())
 }
 
-func (l Layout) noisedInPart() int {
-	if l.Bins > 0 {
-		return l.Classes * l.Bins
+func (l Layout) noisedInPart() (counts int) {
+	for _, table := range l.Tables {
+		counts += table.Rows * table.Columns
 	}
-	return l.Classes * l.Classes
+	return counts
 }
 
 // NoisedPlaces returns the places in a report of the counts that get noise, or nil if none does.
@@ -39,9 +40,12 @@ func (l Layout) NoisedPlaces() (places []int) {
 	if !l.Noisy {
 		return nil
 	}
-	for end := l.part(); end <= l.Decrypted(); end += l.part() {
-		for place := end - l.noisedInPart(); place < end; place++ {
-			places = append(places, place)
+	sections, part := l.sections(), l.part()
+	for first := 0; first < l.Decrypted(); first += part {
+		for _, s := range sections {
+			for place := s.end - s.Rows*s.Columns; place < s.end; place++ {
+				places = append(places, first+place)
+			}
 		}
 	}
 	return places
@@ -65,26 +69,38 @@ type NoisyPart struct{ Matrix, Histogram [][]int64 }
 
 // SplitNoisy is [Layout.Split] for the counts of a score with noise, once the noise's mean has been taken off.
 // It needs the submission's bins.
-func (l Layout) SplitNoisy(signed []int64) (parts []NoisyPart, _ error) {
+func (l Layout) SplitNoisy(signed []int64) (parts [][]NoisyPart, _ error) {
 	if err := l.Validate(); err != nil {
 		return nil, err
 	}
 	if len(signed) != l.Noised() || !l.Noisy {
 		return nil, fmt.Errorf("a score in this challenge has %d counts with noise, not %d", l.Noised(), len(signed))
 	}
+	sections := l.sections()
 	for counts := range slices.Chunk(signed, l.noisedInPart()) {
-		rows := slices.Collect(slices.Chunk(counts, len(counts)/l.Classes))
-		if l.Bins == 0 {
-			parts = append(parts, NoisyPart{Matrix: rows})
-			continue
+		byTable := make([]NoisyPart, len(sections))
+		for t, s := range sections {
+			cells := s.Rows * s.Columns
+			byTable[t], counts = s.noisyPart(rowsOf(counts[:cells], s.Columns)), counts[cells:]
 		}
-		part := NoisyPart{Matrix: [][]int64{{0, 0}, {0, 0}}, Histogram: rows}
-		for label, row := range rows {
-			for bin, count := range row {
-				part.Matrix[label][l.Binning.Class(bin)] += count
-			}
-		}
-		parts = append(parts, part)
+		parts = append(parts, byTable)
 	}
 	return parts, nil
+}
+
+// noisyPart works out the matrix of a table of risk from its histogram.
+func (s *section) noisyPart(rows [][]int64) NoisyPart {
+	switch {
+	case !s.HasBins():
+		return NoisyPart{Matrix: rows}
+	case !s.HasClasses():
+		return NoisyPart{Histogram: rows}
+	}
+	part := NoisyPart{Matrix: [][]int64{{0, 0}, {0, 0}}, Histogram: rows}
+	for label, row := range rows {
+		for bin, count := range row {
+			part.Matrix[label][s.classOf(bin)] += count
+		}
+	}
+	return part
 }

@@ -5,24 +5,29 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
-// EnrolmentStatement says that a hospital's encrypted class counts add up to its number of records,
+// EnrolmentStatement says that the encrypted counts of each table's rows add up to a hospital's number of records,
 // that each grouping's add up to those, and that no subgroup has too few records. So every sum
 // of a subgroup's counts draws on every hospital in its cohort. They become the anchors of its reports.
 func (l Layout) EnrolmentStatement(context []byte, records uint64) (*tally.Statement, error) {
 	if err := l.Admits(records); err != nil {
 		return nil, err
 	}
-	s := &tally.Statement{
-		Context:     context,
-		Bounds:      slices.Repeat([]uint64{records}, l.classCounts()+l.Subgroups()),
-		Constraints: []tally.Constraint{{Terms: run(0, l.Classes), Total: int64(records)}},
+	s := &tally.Statement{Context: context, Bounds: slices.Repeat([]uint64{records}, l.rowCounts()+l.Subgroups())}
+	sections, rows := l.sections(), l.rows()
+	for _, table := range sections {
+		s.Constraints = append(s.Constraints, tally.Constraint{Terms: run(table.firstRow, table.Rows), Total: int64(records)})
 	}
-	l.constrainGroupings(s, l.Classes)
+	l.constrainGroupings(s, rows)
 	for subgroup := range l.Subgroups() {
-		excess := tally.Term{Index: l.classCounts() + subgroup, Coefficient: -1}
-		s.Constraints = append(s.Constraints, tally.Constraint{Terms: append(run((1+subgroup)*l.Classes, l.Classes), excess), Total: int64(l.LeastInSubgroup)})
+		// Every table has the same excess, so all agree on the subgroup's size.
+		excess := tally.Term{Index: l.rowCounts() + subgroup, Coefficient: -1}
+		for _, table := range sections {
+			terms := append(run((1+subgroup)*rows+table.firstRow, table.Rows), excess)
+			s.Constraints = append(s.Constraints, tally.Constraint{Terms: terms, Total: int64(l.LeastInSubgroup)})
+		}
 	}
 	return s, nil
 }
@@ -33,42 +38,58 @@ func (l Layout) Statement(context []byte, records uint64, anchors []tally.Anchor
 	if err := l.admitsReport(records); err != nil {
 		return nil, err
 	}
-	if len(anchors) != l.classCounts()+l.Subgroups() {
-		return nil, fmt.Errorf("an enrolment with %d counts does not fit %d classes and %d subgroups", len(anchors), l.Classes, l.Subgroups())
+	if len(anchors) != l.rowCounts()+l.Subgroups() {
+		return nil, fmt.Errorf("an enrolment with %d counts does not fit %d rows and %d subgroups", len(anchors), l.rows(), l.Subgroups())
 	}
 	s := &tally.Statement{Context: context, Anchors: anchors, Bounds: slices.Repeat([]uint64{records}, l.Decrypted())}
-	l.constrainMatrix(s, records)
-	l.constrainHistogram(s)
+	sections := l.sections()
+	l.constrainRows(s, sections, records)
+	l.constrainHistograms(s, sections)
 	l.constrainGroupings(s, l.part())
-	l.addLanes(s, records)
+	l.addLanes(s, &sections[0], records)
 	return s, nil
 }
 
-// Each row adds up to its enrolled class count, and all of them to the records.
-func (l Layout) constrainMatrix(s *tally.Statement, records uint64) {
-	for anchor := range l.classCounts() {
-		part, label := anchor/l.Classes, anchor%l.Classes
-		requireEqual(s, run(part*l.part()+l.cell(label, 0), l.Classes), tally.Term{Index: anchor, Anchor: true})
+// Each row adds up to its enrolled count, and each table to the records.
+// Where a table has a matrix and a histogram, this is said of the matrix.
+func (l Layout) constrainRows(s *tally.Statement, sections []section, records uint64) {
+	counts, anchor := l.part(), 0
+	for part := range 1 + l.Subgroups() {
+		for _, table := range sections {
+			for row := range table.Rows {
+				requireEqual(s, run(part*counts+table.matrix+row*table.width(), table.width()), tally.Term{Index: anchor, Anchor: true})
+				anchor++
+			}
+		}
 	}
-	s.Constraints = append(s.Constraints, tally.Constraint{Terms: run(0, l.Classes*l.Classes), Total: int64(records)})
+	for _, table := range sections {
+		s.Constraints = append(s.Constraints, tally.Constraint{Terms: run(table.matrix, table.Rows*table.width()), Total: int64(records)})
+	}
 }
 
-// A class's bins on each side of the threshold add up to the cell of the class that they predict.
-func (l Layout) constrainHistogram(s *tally.Statement) {
-	if l.Bins == 0 {
-		return
+// width returns the length of a row of the section's matrix, or of its histogram if it has none.
+func (s *section) width() int {
+	if s.HasClasses() {
+		return s.Rows
 	}
-	below := l.Binning.Negative
+	return s.Columns
+}
+
+// In a table of risk, a row's bins on each side of the threshold add up to the cell of the class that they predict.
+func (l Layout) constrainHistograms(s *tally.Statement, sections []section) {
 	for first := 0; first < l.Decrypted(); first += l.part() {
-		for label := range 2 {
-			requireEqual(s, run(first+l.bin(label, 0), below), tally.Term{Index: first + l.cell(label, 0)})
-			requireEqual(s, run(first+l.bin(label, below), l.Bins-below), tally.Term{Index: first + l.cell(label, 1)})
+		for _, table := range sections {
+			for row := 0; table.Kind == target.Risk && row < table.Rows; row++ {
+				below := table.bins.Negative
+				requireEqual(s, run(first+table.bin(row, 0), below), tally.Term{Index: first + table.cell(row, 0)})
+				requireEqual(s, run(first+table.bin(row, below), table.Columns-below), tally.Term{Index: first + table.cell(row, 1)})
+			}
 		}
 	}
 }
 
-// No lane counts more than its records, and the lanes add up to the diagonal.
-func (l Layout) addLanes(s *tally.Statement, records uint64) {
+// No lane counts more than its records, and the lanes add up to the first matrix's diagonal.
+func (l Layout) addLanes(s *tally.Statement, first *section, records uint64) {
 	lanes := l.lanes(records)
 	if lanes == 0 {
 		return
@@ -77,9 +98,9 @@ func (l Layout) addLanes(s *tally.Statement, records uint64) {
 		dealt := (records + uint64(lanes) - 1 - lane) / uint64(lanes)
 		s.Bounds = append(s.Bounds, max(dealt, 1))
 	}
-	diagonal := make([]tally.Term, l.Classes)
+	diagonal := make([]tally.Term, first.Rows)
 	for label := range diagonal {
-		diagonal[label].Index = l.cell(label, label)
+		diagonal[label].Index = first.cell(label, label)
 	}
 	requireEqual(s, run(l.lane(0), lanes), diagonal...)
 
@@ -91,7 +112,7 @@ func (l Layout) addLanes(s *tally.Statement, records uint64) {
 
 // run returns the sum of n counts in a row.
 func run(first, n int) []tally.Term {
-	terms := make([]tally.Term, n)
+	terms := make([]tally.Term, n, n+1) // requireEqual usually adds one
 	for i := range terms {
 		terms[i] = tally.Term{Index: first + i, Coefficient: 1}
 	}

@@ -11,6 +11,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallytest"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func must[T any](value T, err error) T {
@@ -19,6 +21,13 @@ func must[T any](value T, err error) T {
 	}
 	return value
 }
+
+// label returns the tables of one target with so many classes and bins.
+func label(classes, bins int) []target.Table {
+	return target.Tables([]*wire.Target{target.Numbered(classes, bins)})
+}
+
+func only(bins *binning.Bins) []*binning.Bins { return []*binning.Bins{bins} }
 
 // holds evaluates a statement in the clear.
 func holds(s *tally.Statement, counts, classCounts []uint64) bool {
@@ -59,15 +68,15 @@ func TestExactlyThePossibleReportsHold(t *testing.T) {
 		layout      Layout
 		classCounts []uint64
 	}{
-		{Layout{Classes: 2}, []uint64{3, 2}},
-		{Layout{Classes: 2, Lanes: 3}, []uint64{1, 3}},
-		{Layout{Classes: 2, Lanes: 5}, []uint64{2, 1}},
-		{Layout{Classes: 2, PerRecord: true}, []uint64{2, 2}},
-		{Layout{Classes: 2, Bins: 2, Lanes: 2, Binning: binningtest.Equal(2)}, []uint64{1, 2}},
-		{Layout{Classes: 2, Bins: 4, Lanes: 1, Binning: binningtest.Equal(4)}, []uint64{1, 1}},
-		{Layout{Classes: 2, Bins: 4, Lanes: 1, Binning: binningtest.Checked(0, binning.Between(0.1, 0.2, 0.5))}, []uint64{1, 1}},
-		{Layout{Classes: 2, Bins: 4, Lanes: 1, Binning: binningtest.Checked(0.1, binning.Between(0.1, 0.2, 0.5))}, []uint64{1, 1}},
-		{Layout{Classes: 3, Lanes: 2}, []uint64{1, 0, 1}},
+		{Layout{Tables: label(2, 0)}, []uint64{3, 2}},
+		{Layout{Tables: label(2, 0), Lanes: 3}, []uint64{1, 3}},
+		{Layout{Tables: label(2, 0), Lanes: 5}, []uint64{2, 1}},
+		{Layout{Tables: label(2, 0), PerRecord: true}, []uint64{2, 2}},
+		{Layout{Tables: label(2, 2), Lanes: 2, Binning: only(binningtest.Equal(2))}, []uint64{1, 2}},
+		{Layout{Tables: label(2, 4), Lanes: 1, Binning: only(binningtest.Equal(4))}, []uint64{1, 1}},
+		{Layout{Tables: label(2, 4), Lanes: 1, Binning: only(binningtest.Checked(0, binning.Between(0.1, 0.2, 0.5)))}, []uint64{1, 1}},
+		{Layout{Tables: label(2, 4), Lanes: 1, Binning: only(binningtest.Checked(0.1, binning.Between(0.1, 0.2, 0.5)))}, []uint64{1, 1}},
+		{Layout{Tables: label(3, 0), Lanes: 2}, []uint64{1, 0, 1}},
 	} {
 		l := c.layout
 		var records uint64
@@ -76,16 +85,13 @@ func TestExactlyThePossibleReportsHold(t *testing.T) {
 		}
 
 		possible := map[string]bool{}
-		outputs := max(l.Classes, l.Bins)
-		eachVector(slices.Repeat([]uint64{uint64(l.Classes*outputs - 1)}, int(records)), func(outcomes []uint64) {
+		outputs := l.Tables[0].Columns
+		eachVector(slices.Repeat([]uint64{uint64(l.rows()*outputs - 1)}, int(records)), func(outcomes []uint64) {
 			var labels, predicted []int
 			var risks []float32
 			for _, outcome := range outcomes {
 				label, output := int(outcome)/outputs, int(outcome)%outputs
-				class, risk := output, float32(0)
-				if l.Bins > 0 {
-					class, risk = l.Binning.Class(output), l.Binning.Risks[output]
-				}
+				class, risk := l.Prediction(0, output)
 				labels, predicted, risks = append(labels, label), append(predicted, class), append(risks, risk)
 			}
 			if slices.Equal(must(l.EnrolmentCounts(labels)), c.classCounts) {
@@ -93,7 +99,7 @@ func TestExactlyThePossibleReportsHold(t *testing.T) {
 			}
 		})
 
-		s := must(l.Statement(nil, records, make([]tally.Anchor, l.Classes)))
+		s := must(l.Statement(nil, records, make([]tally.Anchor, l.rows())))
 		held := 0
 		eachVector(s.Bounds, func(counts []uint64) {
 			if holds(s, counts, c.classCounts) {
@@ -113,23 +119,23 @@ func TestThroughRealProofs(t *testing.T) {
 	key := tallytest.New(4, 3).Key
 	labels, predicted := []int{0, 0, 1, 1, 1}, []int{0, 1, 1, 0, 1}
 	risks := []float32{0.1, 0.6, 0.7, 0.3, 0.9}
-	classCounts, seed := must(Layout{Classes: 2}.EnrolmentCounts(labels)), [32]byte{1}
+	classCounts, seed := must(Layout{Tables: label(2, 0)}.EnrolmentCounts(labels)), [32]byte{1}
 
-	enrolment := must(Layout{Classes: 2}.EnrolmentStatement([]byte("enrolment"), 5))
+	enrolment := must(Layout{Tables: label(2, 0)}.EnrolmentStatement([]byte("enrolment"), 5))
 	if _, err := key.Enrol(enrolment, []uint64{2, 2}, seed); !errors.Is(err, rowproof.ErrWitness) {
 		t.Errorf("enrolling too few records: %v", err)
 	}
 	anchors := must(key.CheckEnrolment(enrolment, must(key.Enrol(enrolment, classCounts, seed))))
 	openings := key.Openings(enrolment, classCounts, seed)
 
-	for _, l := range []Layout{{Classes: 2}, {Classes: 2, PerRecord: true}, {Classes: 2, Lanes: 2}, {Classes: 2, Bins: 4, Lanes: 8, Binning: binningtest.Equal(4)}} {
+	for _, l := range []Layout{{Tables: label(2, 0)}, {Tables: label(2, 0), PerRecord: true}, {Tables: label(2, 0), Lanes: 2}, {Tables: label(2, 4), Lanes: 8, Binning: only(binningtest.Equal(4))}} {
 		s := must(l.Statement([]byte("report"), 5, anchors))
 		counts := must(l.Count(labels, predicted, risks))
 
 		// A hospital that relabels a record can prove only a weaker statement.
 		relabelled := must(l.Count([]int{0, 1, 1, 1, 1}, predicted, risks))
 		weaker := *s
-		weaker.Constraints = s.Constraints[l.Classes:]
+		weaker.Constraints = s.Constraints[l.rows():]
 		_, errs := key.CheckReports([]tally.SentReport{
 			{Statement: s, Decrypted: l.Decrypted(), Bytes: must(key.Report(s, counts, openings))},
 			{Statement: s, Decrypted: l.Decrypted(), Bytes: must(key.Report(&weaker, relabelled, openings))},
@@ -146,13 +152,13 @@ func TestThroughRealProofs(t *testing.T) {
 // Whatever Admits lets in must be a statement that the proof can take.
 func TestLimitsFitTheProof(t *testing.T) {
 	for records, l := range map[uint64]Layout{
-		tally.MaxBound:           must(Fit(MaxClasses, tally.MaxCiphertexts, false)),
+		tally.MaxBound:           must(Fit(target.MaxClasses, tally.MaxCiphertexts, false)),
 		1:                        must(Fit(2, tally.MaxCiphertexts, false)),
-		tally.MaxCiphertexts - 4: {Classes: 2, PerRecord: true},
-		tally.MaxBound - 1:       {Classes: 2, Bins: MaxBins, Groupings: []int{MaxStrata}, LeastInSubgroup: 1},
+		tally.MaxCiphertexts - 4: {Tables: label(2, 0), PerRecord: true},
+		tally.MaxBound - 1:       {Tables: label(2, target.MaxBins), Groupings: []int{MaxStrata}, LeastInSubgroup: 1},
 	} {
-		l.Binning = binningtest.Equal(l.Bins)
-		anchors := slices.Repeat([]tally.Anchor{{Bound: records}}, l.classCounts()+l.Subgroups())
+		l.Binning = only(binningtest.Equal(int(l.Tables[0].Bins)))
+		anchors := slices.Repeat([]tally.Anchor{{Bound: records}}, l.rowCounts()+l.Subgroups())
 		if _, err := must(l.Statement([]byte("report"), records, anchors)).ReportSize(); err != nil {
 			t.Errorf("%+v: %v", l, err)
 		}

@@ -5,18 +5,22 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
 // A grouping, such as sex, puts each record in one of its subgroups. Subgroups are numbered through all the
 // groupings in turn. Only these are counted, and never their intersections, which would be far smaller.
 //
 // A record's stratum is its subgroups as one number, with the first grouping as the highest digit.
-// Its kind is stratum·Classes + label, so without groupings it is the label.
+// Its kind in a table is stratum·Rows + row, so without groupings it is the row.
 
-// The limits on subgroups. The second is as many counts as the most classes have.
+// The limits on a layout.
 const (
-	MaxStrata    = 64
-	maxDecrypted = MaxClasses * MaxClasses
+	MaxStrata = 64
+	// maxDecrypted is as many counts as the most classes have.
+	maxDecrypted = target.MaxClasses * target.MaxClasses
+	// maxRowCounts keeps an enrolment within a ledger entry.
+	maxRowCounts = 800
 )
 
 // Subgroups returns how many there are, over all groupings.
@@ -27,39 +31,53 @@ func (l Layout) Subgroups() (n int) {
 	return n
 }
 
-// Kinds returns how many kinds of record there are.
-func (l Layout) Kinds() int {
-	n := l.Classes
+// Kinds returns how many kinds of record a table has.
+func (l Layout) Kinds(table int) int {
+	n := l.Tables[table].Rows
 	for _, size := range l.Groupings {
 		n *= size
 	}
 	return n
 }
 
-// Places returns the decrypted counts to which a record of this kind and outcome adds 1.
-func (l Layout) Places(kind, outcome int) (places []int) {
-	label := kind % l.Classes
-	for _, part := range l.partsOf(kind) {
-		places = append(places, part*l.part()+l.cell(label, l.classOf(outcome)))
-		if l.Bins > 0 {
-			places = append(places, part*l.part()+l.bin(label, outcome))
+// AllKinds returns [Layout.Kinds] for each table.
+func (l Layout) AllKinds() (kinds []int) {
+	for table := range l.Tables {
+		kinds = append(kinds, l.Kinds(table))
+	}
+	return kinds
+}
+
+// EachPlace calls visit with each kind and outcome of each table, for each decrypted count to which such a record adds 1.
+func (l Layout) EachPlace(visit func(table, kind, outcome, place int)) {
+	for t, s := range l.sections() {
+		for kind := range l.Kinds(t) {
+			for outcome := range s.Columns {
+				for _, place := range l.places(&s, kind, outcome) {
+					visit(t, kind, outcome, place)
+				}
+			}
+		}
+	}
+}
+
+// places returns the decrypted counts to which a record of this kind and outcome adds 1.
+func (l Layout) places(s *section, kind, outcome int) (places []int) {
+	row, counts := kind%s.Rows, l.part()
+	for _, part := range l.partsOf(kind / s.Rows) {
+		if s.HasClasses() {
+			places = append(places, part*counts+s.cell(row, s.classOf(outcome)))
+		}
+		if s.HasBins() {
+			places = append(places, part*counts+s.bin(row, outcome))
 		}
 	}
 	return places
 }
 
-// enrolmentPlaces returns the class counts of an enrolment to which a record of this kind adds 1.
-func (l Layout) enrolmentPlaces(kind int) (places []int) {
-	for _, part := range l.partsOf(kind) {
-		places = append(places, part*l.Classes+kind%l.Classes)
-	}
-	return places
-}
-
-// partsOf returns 0, for all the records, and then one more than each subgroup that a kind is in.
-func (l Layout) partsOf(kind int) []int {
-	parts := make([]int, 1+len(l.Groupings))
-	stratum, first := kind/l.Classes, 1+l.Subgroups()
+// partsOf returns 0, for all the records, and then one more than each subgroup that a stratum is in.
+func (l Layout) partsOf(stratum int) []int {
+	parts, first := make([]int, 1+len(l.Groupings)), 1+l.Subgroups()
 	for i, size := range slices.Backward(l.Groupings) {
 		first -= size
 		parts[1+i], stratum = first+stratum%size, stratum/size
@@ -77,7 +95,9 @@ func (l Layout) validateGroupings() error {
 	}
 	switch {
 	case l.Decrypted() > maxDecrypted:
-		return fmt.Errorf("a score would have %d counts, and may have %d; use fewer subgroups or bins", l.Decrypted(), maxDecrypted)
+		return fmt.Errorf("a score would have %d counts, and may have %d; use fewer subgroups or bins, or a coarser grid", l.Decrypted(), maxDecrypted)
+	case l.rowCounts() > maxRowCounts:
+		return fmt.Errorf("a score would have %d rows of counts, and may have %d; use fewer subgroups, or a coarser grid", l.rowCounts(), maxRowCounts)
 	case (len(l.Groupings) > 0) != (l.LeastInSubgroup > 0) || l.LeastInSubgroup > tally.MaxBound:
 		return fmt.Errorf("min_subgroup_records goes with subgroups, and is then at least 1")
 	}

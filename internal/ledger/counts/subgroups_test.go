@@ -13,13 +13,13 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
 )
 
-var grouped = Layout{Classes: 2, Bins: 4, Lanes: 3, Groupings: []int{2, 3}, LeastInSubgroup: 5, Binning: binningtest.Equal(4)}
+var grouped = Layout{Tables: label(2, 4), Lanes: 3, Groupings: []int{2, 3}, LeastInSubgroup: 5, Binning: only(binningtest.Equal(4))}
 
 func randomRecords(n int) (kinds, predicted []int, risks []float32) {
 	r := rand.New(rand.NewPCG(1, 2))
 	for range n {
 		risk := r.Float32()
-		kinds, predicted, risks = append(kinds, r.IntN(grouped.Kinds())), append(predicted, int(2*risk)), append(risks, risk)
+		kinds, predicted, risks = append(kinds, r.IntN(grouped.Kinds(0))), append(predicted, int(2*risk)), append(risks, risk)
 	}
 	return kinds, predicted, risks
 }
@@ -27,7 +27,7 @@ func randomRecords(n int) (kinds, predicted []int, risks []float32) {
 func TestASubgroupCountsLikeItsRecordsAlone(t *testing.T) {
 	kinds, predicted, risks := randomRecords(200)
 	parts := must(grouped.Split(must(grouped.Count(kinds, predicted, risks))[:grouped.Decrypted()]))
-	plain := Layout{Classes: 2, Bins: 4, Binning: grouped.Binning}
+	plain := Layout{Tables: label(2, 4), Binning: grouped.Binning}
 	for part, strata := range [][]int{{0, 1, 2, 3, 4, 5}, {0, 1, 2}, {3, 4, 5}, {0, 3}, {1, 4}, {2, 5}} {
 		var (
 			labels, classes []int
@@ -61,7 +61,7 @@ func TestFalseSubgroupCountsDoNotHold(t *testing.T) {
 	// Each part is then possible by itself, and the whole is not.
 	predicted[0], risks[0] = 1-predicted[0], 1-risks[0]
 	other := must(grouped.Count(kinds, predicted, risks))
-	for _, part := range grouped.partsOf(kinds[0]) {
+	for _, part := range grouped.partsOf(kinds[0] / 2) {
 		mixed := slices.Clone(counts)
 		copy(mixed[part*grouped.part():][:grouped.part()], other[part*grouped.part():])
 		if holds(s, mixed, enrolled) {
@@ -71,8 +71,8 @@ func TestFalseSubgroupCountsDoNotHold(t *testing.T) {
 	// Two subgroups trade bins across the cut-off, so every sum over subgroups stays.
 	traded := slices.Clone(counts)
 	for part, step := range map[int]int{1: 1, 2: -1} {
-		traded[part*grouped.part()+grouped.bin(0, 0)] -= uint64(step)
-		traded[part*grouped.part()+grouped.bin(0, 3)] += uint64(step)
+		traded[part*grouped.part()+grouped.sections()[0].bin(0, 0)] -= uint64(step)
+		traded[part*grouped.part()+grouped.sections()[0].bin(0, 3)] += uint64(step)
 	}
 	if holds(s, traded, enrolled) {
 		t.Error("a subgroup's histogram disagreed with its matrix")

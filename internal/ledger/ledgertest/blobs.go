@@ -13,11 +13,12 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// kinds returns the kinds of a hospital's records: each in turn.
+// kinds returns the kinds of a hospital's records: each in turn. With subgroups, that suits only one table.
 func kinds(records uint64, layout counts.Layout) []int {
-	kinds := make([]int, records)
+	tables := len(layout.Tables)
+	kinds := make([]int, int(records)*tables)
 	for i := range kinds {
-		kinds[i] = i % layout.Kinds()
+		kinds[i] = i / tables % layout.Kinds(i%tables)
 	}
 	return kinds
 }
@@ -66,13 +67,14 @@ func (c *Consortium) Counts(number uint64, seat uint32) []uint64 {
 	if form.Job != nil {
 		return c.roundCounts(hospital, form)
 	}
-	labels := kinds(form.Enrolment.Records, ledger.Layout(form.Spec))
+	layout := Must(form.Layout())
+	labels := kinds(form.Enrolment.Records, layout)
 	predicted, risks := make([]int, len(labels)), make([]float32, len(labels))
 	for i := range labels {
-		predicted[i] = (i + int(number) + int(seat)) / 3 % len(form.Spec.Classes)
+		predicted[i] = (i + int(number) + int(seat)) / 3 % layout.Tables[i%len(layout.Tables)].Rows
 		risks[i] = 0.1 + 0.8*float32(min(predicted[i], 1))
 	}
-	return Must(Must(form.Layout()).Count(labels, predicted, risks))
+	return Must(layout.Count(labels, predicted, risks))
 }
 
 // Report returns the blob of a good report. Each call gives a different one.

@@ -1,5 +1,12 @@
 package metrics
 
+import (
+	"math"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+)
+
 // Metric describes one figure.
 type Metric struct {
 	Name    string `json:"name"` // in JSON, in CSV and in a challenge's rank_by
@@ -8,10 +15,14 @@ type Metric struct {
 	// Ranks means that a board can be ranked by it. The others are won by a model that ignores the patient.
 	Ranks         bool `json:"ranks"`
 	LowerIsBetter bool `json:"lower_is_better"`
+	// HasUnit means that it is in the unit of the number that is predicted, and so has no greatest value. For the others that is 1.
+	HasUnit bool `json:"has_unit"`
 
-	least   float64 // its least possible value; the greatest is 1
+	least   float64 // its least possible value
+	rooted  bool    // its formula gives its square
 	source  source
 	formula formula
+	meanOf  func(class int) formula // if the figure is a mean over the classes
 	field   func(*Metrics) **float64
 }
 
@@ -22,11 +33,55 @@ const (
 	anyMatrix source = iota
 	binaryMatrix
 	riskHistogram
+	survivalTable
+	numberTable
 )
 
-// Applies reports whether a challenge with so many classes and bins has this metric.
-func (m Metric) Applies(classes, bins int) bool {
-	return m.source == anyMatrix || classes == 2 && (m.source == binaryMatrix || bins > 0)
+func (s source) isIn(t target.Table) bool {
+	switch s {
+	case anyMatrix:
+		return t.HasClasses() && !t.AgainstRest
+	case binaryMatrix:
+		return anyMatrix.isIn(t) && t.Rows == 2
+	case riskHistogram:
+		return t.Kind == target.Risk
+	case survivalTable:
+		return t.Kind == target.Survival
+	}
+	return t.Kind == target.Number
+}
+
+// Applies reports whether any of these tables has this metric.
+func (m Metric) Applies(tables ...target.Table) bool {
+	return slices.ContainsFunc(tables, m.source.isIn)
+}
+
+// TitleIn returns the title of the figure of a whole score with these tables, which says if it is a mean.
+func (m Metric) TitleIn(tables []target.Table) string {
+	if m.isMeanIn(tables) && m.Name != "mean_error" {
+		return "mean " + m.Title
+	}
+	return m.Title
+}
+
+func (m Metric) isMeanIn(tables []target.Table) bool {
+	first := slices.IndexFunc(tables, m.source.isIn)
+	return first >= 0 && m.Applies(tables[first+1:]...)
+}
+
+// finish turns what the formula gives into the figure.
+func (m Metric) finish(value float64) float64 {
+	if m.rooted {
+		return root(value)
+	}
+	return m.clip(value)
+}
+
+func (m Metric) clip(value float64) float64 {
+	if m.HasUnit {
+		return min(max(value, m.least), math.MaxFloat32)
+	}
+	return clip(value, m.least)
 }
 
 // All lists the metrics, in the order in which to show them.
@@ -38,11 +93,11 @@ var All = []Metric{
 	}, {
 		Name: "balanced_accuracy", Title: "balanced accuracy", Ranks: true,
 		Meaning: "The mean sensitivity of the classes that have records, so that a rare class counts as much as a common one.",
-		formula: balancedAccuracy, field: func(m *Metrics) **float64 { return &m.BalancedAccuracy },
+		formula: balancedAccuracy, meanOf: recall, field: func(m *Metrics) **float64 { return &m.BalancedAccuracy },
 	}, {
 		Name: "macro_f1", Title: "macro F1", Ranks: true,
 		Meaning: "The mean F1 of the classes that have records or were predicted.",
-		formula: macroF1, field: func(m *Metrics) **float64 { return &m.MacroF1 },
+		formula: macroF1, meanOf: f1, field: func(m *Metrics) **float64 { return &m.MacroF1 },
 	}, {
 		Name: "mcc", Title: "MCC", Ranks: true, least: -1,
 		Meaning: "Matthews' correlation between the predicted and the true class: 0 is chance and 1 is perfect.",
@@ -87,5 +142,25 @@ var All = []Metric{
 		Name: "calibration_error", Title: "calibration error", LowerIsBetter: true, source: riskHistogram,
 		Meaning: "The mean gap between the predicted risk and the observed rate. Lower is better, and few records inflate it.",
 		formula: calibrationError, field: func(m *Metrics) **float64 { return &m.CalibrationError },
+	}, {
+		Name: "c_index", Title: "C-index", Ranks: true, source: survivalTable,
+		Meaning: "Harrell's concordance: of two patients, the chance that the one who has the event first gets the higher risk. 0.5 is chance.",
+		formula: cIndex, field: func(m *Metrics) **float64 { return &m.CIndex },
+	}, {
+		Name: "mae", Title: "MAE", Ranks: true, LowerIsBetter: true, HasUnit: true, source: numberTable,
+		Meaning: "Mean absolute error: how far the prediction is from the truth, on average. Lower is better.",
+		formula: meanLoss(math.Abs), field: func(m *Metrics) **float64 { return &m.MAE },
+	}, {
+		Name: "rmse", Title: "RMSE", Ranks: true, LowerIsBetter: true, HasUnit: true, rooted: true, source: numberTable,
+		Meaning: "Root mean squared error, in which the largest misses count the most. Lower is better.",
+		formula: meanLoss(square), field: func(m *Metrics) **float64 { return &m.RMSE },
+	}, {
+		Name: "r2", Title: "R²", Ranks: true, least: -math.MaxFloat32, source: numberTable,
+		Meaning: "The share of the truth's variance that the model explains: 0 is no better than the mean, and 1 is perfect.",
+		formula: rSquared, field: func(m *Metrics) **float64 { return &m.R2 },
+	}, {
+		Name: "mean_error", Title: "mean error", HasUnit: true, least: -math.MaxFloat32, source: numberTable,
+		Meaning: "The prediction less the truth, on average. Above 0, the model predicts too much.",
+		formula: meanLoss(signed), field: func(m *Metrics) **float64 { return &m.MeanError },
 	},
 }

@@ -29,24 +29,48 @@ func samplesOf(counts [][]uint64, bins *binning.Bins, pad func(*table)) samples 
 
 // interval is the delta method on the padded counts: Agresti and Coull's adjustment, carried over from a
 // proportion to any smooth figure. Without padding, a perfect score on ten records would claim certainty.
-// It needs no resampling, so it is the same wherever it is computed. journal/metrics.md has its coverage.
-func (m Metric) interval(value float64, padded *table) Interval {
-	centre, slope := m.formula(padded)
+// It needs no resampling, so it is the same wherever it is computed. journal/2027-01-04-metrics.md has its coverage.
+func (m Metric) interval(value float64, s samples) Interval {
+	centre, reach, lean := m.spread(s.padded)
+	low, high := centre-reach, centre+reach
+	if s.seen.noise.variance > 0 && !m.HasUnit {
+		// Noise can take a figure far out of its range, and its interval would then shrink to the range's end.
+		low, high = min(low, value-reach), max(high, value+reach)
+	}
+	if m.meanOf != nil { // the figure of a class that noise swamps could be anything from 0 to 1
+		unknown := float64(s.seen.swamped(m.meanOf)) / float64(len(s.seen.rows))
+		low, high = float64(low*(1-unknown)), float64(high*(1-unknown))+unknown
+	}
+	// A few long stays make most of a squared error, and a test set that lacks them understates both it and its variance. So the
+	// interval of a number leans towards the long tail (Johnson, 1978), and keeps the plain interval's end on the other side.
+	if m.source == numberTable {
+		seen, seenReach, _ := m.spread(s.seen)
+		low, high = min(low+lean, seen-seenReach), max(high+lean, seen+seenReach)
+	}
+	if math.IsNaN(high - low) { // noise can take the counts where the slopes have no meaning
+		return Interval{m.least, m.clip(math.Inf(1))}
+	}
+	return Interval{min(m.finish(low), value), max(m.finish(high), value)}
+}
+
+// spread returns what the formula gives on a table, half the width of its normal interval, and the shift that allows for its skew.
+func (m Metric) spread(t *table) (centre, reach, lean float64) {
+	centre, slope := m.formula(t)
 	// No figure changes when every count is doubled, so the slopes have mean 0.
-	var variance float64
-	for i, row := range padded.cells {
+	var variance, skew float64
+	for i, row := range t.cells {
 		for j, count := range row {
 			if count > 0 {
 				s := slope(i, j)
-				variance += count * s * s
+				variance, skew = variance+count*s*s, skew+count*s*s*s
 			}
 		}
 	}
-	reach := z * math.Sqrt(variance+padded.noiseVariance(slope))
-	if math.IsNaN(reach) { // noise can take the counts where the slopes have no meaning
-		return Interval{m.least, 1}
+	variance += t.noiseVariance(slope)
+	if variance > 0 {
+		lean = skew / variance * (2*z*z + 1) / 6
 	}
-	return Interval{min(max(centre-reach, m.least), value), max(min(centre+reach, 1), value)}
+	return centre, z * math.Sqrt(variance), lean
 }
 
 // padMatrix deals the records evenly over the classes that occur, and over two at least.

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // A population is many records, from which test sets are drawn.
@@ -53,7 +55,7 @@ func (p population) sample(r *rand.Rand, records int) (matrix, histogram [][]uin
 }
 
 func (p population) compute(matrix, histogram [][]uint64) (Metrics, error) {
-	return Compute(matrix, histogram, binningtest.Equal(p.bins))
+	return Counts{Matrix: matrix, Histogram: histogram, Bins: binningtest.Equal(p.bins)}.Metrics()
 }
 
 var populations = []population{patients(0.5, 1), patients(0.1, 1.5), patients(0.3, 3.5), unevenClasses(3, 0.5), unevenClasses(10, 0.9)}
@@ -79,7 +81,7 @@ func TestCoverage(t *testing.T) {
 			}
 			line := ""
 			for _, m := range All {
-				if !m.Applies(p.classes, p.bins) || m.Name == "calibration_error" {
+				if !m.Applies(target.Tables([]*wire.Target{target.Numbered(p.classes, p.bins)})...) || m.Name == "calibration_error" {
 					continue
 				}
 				coverage := held[m.Name] / tried[m.Name]
@@ -102,7 +104,7 @@ func TestSlopesAreDerivatives(t *testing.T) {
 			bins.Tied = []uint32{3, 20, 40}
 		}
 		for _, m := range All {
-			if !m.Applies(p.classes, p.bins) {
+			if !m.Applies(target.Tables([]*wire.Target{target.Numbered(p.classes, p.bins)})...) {
 				continue
 			}
 			counts, pad := matrix, padMatrix

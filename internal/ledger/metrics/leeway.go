@@ -1,8 +1,11 @@
 package metrics
 
 import (
+	"cmp"
 	"math"
 	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
 // Leeway returns, by name, how far each defined figure of m could be from the truth if some records were
@@ -62,6 +65,64 @@ func (m *Metrics) Leeway(matrix [][]uint64, most []uint64) map[string]float64 {
 		}
 	}
 	return leeway
+}
+
+// Leeway is [Metrics.Leeway] for any kind of table. most is by class, or has one entry that holds for all records.
+func (t *Scored) Leeway(most []uint64) map[string]float64 {
+	if len(most) == 1 {
+		most = slices.Repeat(most, max(len(t.Classes), 1))
+	}
+	if t.AgainstRest {
+		most = []uint64{slices.Max(most), most[t.Positive]}
+	}
+	if t.HasClasses() {
+		return t.Figures.Leeway(t.Matrix, most)
+	}
+	bounds, leeway := numberLeeway, map[string]float64{}
+	if t.Kind == target.Survival {
+		bounds = survivalLeeway
+	}
+	for name, bound := range bounds(t.values(), float64(most[0])) {
+		if t.Figures.Named(name) != nil && defined(bound) != nil {
+			leeway[name] = bound
+		}
+	}
+	return leeway
+}
+
+// survivalLeeway lets each misreported record be the one that is in the most pairs, and turn every one of them.
+// Which pairs can be compared follows from the truth alone.
+func survivalLeeway(t *table, moved float64) map[string]float64 {
+	comparable, most := pairsOf(t).comparable, 0.0
+	for _, row := range comparable {
+		most = max(most, row[0])
+	}
+	return map[string]float64{"c_index": clip(moved*most/(t.sum(comparable)/2), 0)}
+}
+
+// numberLeeway moves each misreported record between the bins that are best and worst for its truth.
+// For the squared error, that is worth most in the outer rows, so it takes the records of those first.
+func numberLeeway(t *table, moved float64) map[string]float64 {
+	lowest, highest, share := t.risk(0), t.risk(len(t.columns)-1), min(moved/t.inAll(), 1)
+	type row struct{ records, change float64 }
+	rows, slack := make([]row, len(t.rows)), swampedWithin*math.Sqrt(t.noise.variance*t.drawsInRow())
+	for i, records := range t.rows {
+		truth := t.truth(i)
+		nearest := min(max(truth, lowest), highest)
+		rows[i] = row{max(records+slack, 0), square(max(truth-lowest, highest-truth)) - square(truth-nearest)}
+	}
+	slices.SortStableFunc(rows, func(a, b row) int { return cmp.Compare(b.change, a.change) })
+	var squares float64 // the most by which the mean squared error can change
+	for _, r := range rows {
+		taken := min(r.records, moved)
+		squares, moved = squares+taken*r.change/t.total, moved-taken
+	}
+	seen, _ := meanLoss(square)(t)
+	spread, _ := variance(t)
+	return map[string]float64{
+		"mae": share * (highest - lowest), "mean_error": share * (highest - lowest), "r2": squares / spread,
+		"rmse": max(root(seen+squares)-root(seen), root(seen)-root(seen-squares)),
+	}
 }
 
 // agreementLeeway bounds the change in kappa and MCC when a share of the predictions changes.

@@ -7,6 +7,8 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // A liar moves records between the bins or predictions of their true class, in a few large groups,
@@ -52,7 +54,8 @@ func TestNoLieMovesAFigureBeyondItsLeeway(t *testing.T) {
 			}
 		}
 	}
-	for _, metric := range All {
+	// TestMisreportedRecordsStayWithinTheLeeway does the same for a time and a number.
+	for _, metric := range Of(target.Tables([]*wire.Target{target.Numbered(2, 2)})) {
 		if reached[metric.Name] < 0.15 {
 			t.Errorf("no lie used more than %.2f of the leeway of %s, so that says little", reached[metric.Name], metric.Name)
 		}
@@ -73,7 +76,7 @@ func figuresOf(t *testing.T, table [][]uint64) (_ Metrics, matrix [][]uint64) {
 			}
 		}
 	}
-	m, err := Compute(matrix, histogram, binning)
+	m, err := Counts{Matrix: matrix, Histogram: histogram, Bins: binning}.Metrics()
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,8 +1,8 @@
 // Package metrics turns a score's decrypted counts into the figures and curves that people read.
 //
-// [Compute] gives every figure in [All] with its 95% interval, and [CurvesOf] gives the curves.
-// For counts with noise, see [Noisy].
-// The definitions are scikit-learn's, except that a figure with nothing to divide by is nil, and
+// A score has a table of [Counts] for each of its targets. [Score] gives each table every figure in [All] that
+// applies to it, with its 95% interval, and [Tables.Overall] takes their means. For counts with noise, see [Noisy].
+// The definitions are scikit-learn's and scikit-survival's, except that a figure with nothing to divide by is nil, and
 // null in JSON, where scikit-learn would warn and give 0 or NaN. Whatever needs a record's risk
 // takes the one that its submission gave for its bin. The ledger holds only counts: anyone can derive these again.
 package metrics
@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
 // Metrics are the figures of one score, each nil if undefined. [All] says what they mean.
@@ -37,9 +38,16 @@ type Metrics struct {
 	AveragePrecision *float64 `json:"average_precision"`
 	Brier            *float64 `json:"brier"`
 	CalibrationError *float64 `json:"calibration_error"`
-	BinsCouldHide    *Hidden  `json:"bins_could_hide,omitempty"`
+	BinsCouldHide    Hidden   `json:"bins_could_hide,omitempty"`
 	// CalibrationFloor is the calibration error that a score's noise alone would give a perfectly calibrated model.
 	CalibrationFloor *float64 `json:"calibration_error_floor,omitempty"`
+
+	// CIndex is for the time to an event, and the others for a number. They are left out of the JSON where they are nil.
+	CIndex    *float64 `json:"c_index,omitempty"`
+	MAE       *float64 `json:"mae,omitempty"`
+	RMSE      *float64 `json:"rmse,omitempty"`
+	R2        *float64 `json:"r2,omitempty"`
+	MeanError *float64 `json:"mean_error,omitempty"`
 
 	// Intervals are by name. Every defined figure has one, but for the calibration error.
 	Intervals map[string]Interval `json:"intervals"`
@@ -53,32 +61,33 @@ type Class struct {
 	PPV         *float64 `json:"ppv"`
 	NPV         *float64 `json:"npv"`
 	F1          *float64 `json:"f1"`
+	// AUROC is set if there are more than two classes, and each has a table of risk.
+	AUROC *float64 `json:"auroc,omitempty"`
 }
 
-// Compute takes a confusion matrix and, for two classes, a histogram of predicted risk
-// with its bins, or nil for those two. Matrix and histogram are indexed first by true class.
-func Compute(matrix, histogram [][]uint64, bins *binning.Bins) (Metrics, error) {
-	if err := checkShapes(matrix, histogram, bins); err != nil {
-		return Metrics{}, err
-	}
+func exactSamples(matrix, histogram [][]uint64, bins *binning.Bins) map[source]samples {
 	var risks samples
 	if len(histogram) > 0 {
 		risks = samplesOf(histogram, bins, padHistogram)
 	}
-	return compute(samplesOf(matrix, nil, padMatrix), risks), nil
+	return classSamples(samplesOf(matrix, nil, padMatrix), risks)
 }
 
-// compute takes empty samples for risks if there is no histogram. Only noise can take a figure out of its range.
-func compute(confusion, risks samples) Metrics {
+// classSamples takes empty samples for risks if there is no histogram.
+func classSamples(confusion, risks samples) map[source]samples {
 	from := map[source]samples{anyMatrix: confusion}
 	if len(confusion.seen.rows) == 2 {
 		from[binaryMatrix] = confusion
 	}
-	m := Metrics{Intervals: make(map[string]Interval, len(All))}
 	if risks.seen != nil {
 		from[riskHistogram] = risks
-		m.BinsCouldHide = hiddenBy(risks.seen)
 	}
+	return from
+}
+
+// compute clips each figure to its range, which only noise can take it out of.
+func compute(from map[source]samples) Metrics {
+	m := Metrics{Intervals: make(map[string]Interval, len(All))}
 	for _, metric := range All {
 		s, ok := from[metric.source]
 		if !ok {
@@ -88,14 +97,28 @@ func compute(confusion, risks samples) Metrics {
 		if defined(value) == nil {
 			continue
 		}
-		value = clip(value, metric.least)
+		value = metric.finish(value)
 		*metric.field(&m) = &value
 		if slope != nil {
-			m.Intervals[metric.Name] = metric.interval(value, s.padded)
+			m.Intervals[metric.Name] = metric.interval(value, s)
 		}
 	}
-	for c := range confusion.seen.rows {
-		m.Classes = append(m.Classes, classOf(confusion.seen, c))
+	for source, s := range from { // each fills in fields of its own
+		switch source {
+		case anyMatrix:
+			for c := range s.seen.rows {
+				m.Classes = append(m.Classes, classOf(s.seen, c))
+			}
+		case riskHistogram:
+			m.BinsCouldHide = hiddenBy(s.seen)
+			if s.seen.noise.draws != nil {
+				m.CalibrationFloor = defined(calibrationFloor(s.seen))
+			}
+		case survivalTable:
+			m.BinsCouldHide = hiddenByIntervals(s.seen)
+		case numberTable:
+			m.BinsCouldHide = hiddenByRounding(s.seen)
+		}
 	}
 	return m
 }
@@ -116,22 +139,45 @@ func Find(name string) *Metric {
 	return nil
 }
 
-// CheckRanking says why a challenge with so many classes and bins cannot rank by the named metric, if it cannot.
-func CheckRanking(name string, classes, bins int) error {
+// Of returns the metrics that a challenge with these tables has.
+func Of(tables []target.Table) []Metric {
+	return slices.DeleteFunc(slices.Clone(All), func(m Metric) bool { return !m.Applies(tables...) })
+}
+
+// CheckRanking says why a challenge with these tables cannot rank by the named metric, if it cannot.
+func CheckRanking(name string, tables []target.Table) error {
 	var possible []string
-	for _, m := range All {
-		if m.Ranks && m.Applies(classes, bins) {
+	for _, m := range Of(tables) {
+		if m.Ranks {
 			possible = append(possible, m.Name)
 		}
 	}
 	if !slices.Contains(possible, name) {
-		return fmt.Errorf("with %d classes and %d bins, rank_by must be one of %s", classes, bins, strings.Join(possible, ", "))
+		return fmt.Errorf("with these targets and bins, rank_by must be one of %s", strings.Join(possible, ", "))
 	}
 	return nil
 }
 
+// Headline returns up to n metrics that say the most about a score with these tables, starting with the one that ranks.
+func Headline(tables []target.Table, rankBy string, n int) []Metric {
+	names := []string{"auroc", "accuracy", "balanced_accuracy", "macro_f1", "mcc"}
+	switch {
+	case !target.IsOneLabel(tables) || tables[0].AgainstRest:
+		names = []string{"auroc", "c_index", "mae", "rmse", "r2", "average_precision", "brier", "mean_error", "accuracy", "balanced_accuracy", "macro_f1"}
+	case tables[0].Rows == 2:
+		names = []string{"sensitivity", "specificity", "auroc", "accuracy", "f1"}
+	}
+	var list []Metric
+	for i, name := range append([]string{rankBy}, names...) {
+		if m := Find(name); m != nil && len(list) < n && (i == 0 || name != rankBy) && m.Applies(tables...) {
+			list = append(list, *m)
+		}
+	}
+	return list
+}
+
 func checkShapes[C count](matrix, histogram [][]C, bins *binning.Bins) error {
-	if len(matrix) < 2 || slices.ContainsFunc(matrix, func(row []C) bool { return len(row) != len(matrix) }) {
+	if len(matrix) < 2 || !hasShape(matrix, len(matrix), len(matrix)) {
 		return errors.New("a confusion matrix is square, with at least two classes")
 	}
 	if len(histogram) > 0 && (len(matrix) != 2 || !isHistogram(histogram, bins)) {
@@ -141,5 +187,9 @@ func checkShapes[C count](matrix, histogram [][]C, bins *binning.Bins) error {
 }
 
 func isHistogram[C count](counts [][]C, bins *binning.Bins) bool {
-	return len(counts) == 2 && bins != nil && len(counts[0]) == bins.Len() && len(counts[1]) == bins.Len()
+	return bins != nil && hasShape(counts, 2, bins.Len())
+}
+
+func hasShape[C count](counts [][]C, rows, columns int) bool {
+	return len(counts) == rows && !slices.ContainsFunc(counts, func(row []C) bool { return len(row) != columns })
 }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // rounded returns a JSON document as plain values, to ten decimals.
@@ -64,7 +66,7 @@ func TestAgainstScikitLearn(t *testing.T) {
 				bins.Tied = append(bins.Tied, bin)
 			}
 		}
-		m, err := Compute(c.Matrix, c.Histogram, bins)
+		m, err := Counts{Matrix: c.Matrix, Histogram: c.Histogram, Bins: bins}.Metrics()
 		got := throughJSON(t, m).(map[string]any)
 		delete(got, "intervals")
 		delete(got, "bins_could_hide")
@@ -85,7 +87,7 @@ func TestAgainstScikitLearn(t *testing.T) {
 
 func TestNoRecordsDefineNothing(t *testing.T) {
 	zeros := [][]uint64{{0, 0}, {0, 0}}
-	if m, err := Compute(zeros, zeros, binningtest.Equal(2)); err != nil || !reflect.DeepEqual(m, Metrics{Intervals: map[string]Interval{}, Classes: make([]Class, 2)}) {
+	if m, err := (Counts{Matrix: zeros, Histogram: zeros, Bins: binningtest.Equal(2)}).Metrics(); err != nil || !reflect.DeepEqual(m, Metrics{Intervals: map[string]Interval{}, Classes: make([]Class, 2)}) {
 		t.Errorf("got %+v, %v", m, err)
 	}
 }
@@ -100,7 +102,7 @@ func TestRefused(t *testing.T) {
 		{square, {{3, 0}}},
 		{square, {{3, 0}, {7}}},
 	} {
-		if _, err := Compute(c[0], c[1], binningtest.Equal(2)); err == nil {
+		if _, err := (Counts{Matrix: c[0], Histogram: c[1], Bins: binningtest.Equal(2)}).Metrics(); err == nil {
 			t.Errorf("accepted %v", c)
 		}
 	}
@@ -115,8 +117,16 @@ func TestRankings(t *testing.T) {
 		{"mcc", 10, 0, true}, {"f1", 2, 0, true}, {"brier", 2, 8, true},
 		{"f1", 3, 0, false}, {"auroc", 2, 0, false}, {"sensitivity", 2, 8, false}, {"classes", 2, 8, false},
 	} {
-		if err := CheckRanking(c.name, c.classes, c.bins); (err == nil) != c.allowed {
+		if err := CheckRanking(c.name, target.Tables([]*wire.Target{target.Numbered(c.classes, c.bins)})); (err == nil) != c.allowed {
 			t.Errorf("%+v: %v", c, err)
 		}
+	}
+}
+
+// The third class has ten records, all missed. Noise hides it, so the mean of the other two, 0.9, is shown for a true 0.6.
+func TestAClassThatNoiseSwampsWidensTheMeansInterval(t *testing.T) {
+	m, err := Counts{Signed: &Noisy{Matrix: [][]int64{{9000, 1000, 0}, {1000, 9000, 0}, {10, 0, 0}}, Sigma: 20, Records: 20_010}}.Metrics()
+	if interval := m.Intervals["balanced_accuracy"]; err != nil || interval[0] > 0.6 || interval[0] < 0.55 || interval[1] < 0.93 {
+		t.Errorf("got %v, %v", interval, err)
 	}
 }

@@ -14,7 +14,7 @@ const swampedWithin = 2
 // Figures are computed from them as they are, and only the results are clipped to their ranges:
 // clipping the counts at 0 would add records to every empty cell, and so bias every figure.
 type Noisy struct {
-	Matrix [][]int64 `json:"matrix"`
+	Matrix [][]int64 `json:"matrix,omitempty"`
 	// Histogram, if there is one, is what the noise was added to, and the matrix is sums of it.
 	Histogram [][]int64 `json:"histogram,omitempty"`
 	// Sigma is the standard deviation of the noise in each count that it was added to.
@@ -30,18 +30,10 @@ type noise struct {
 	centred  bool      // the draws' mean has been taken off each, so they add up to 0
 }
 
-// ComputeNoisy is [Compute] for counts with noise. The intervals include it.
-func ComputeNoisy(n Noisy, bins *binning.Bins) (Metrics, error) {
-	if err := checkShapes(n.Matrix, n.Histogram, bins); err != nil {
-		return Metrics{}, err
-	}
-	// Noise is wider than what padding would add to an interval, so there is none.
+// samples have no padding, since noise is wider than what that would add to an interval.
+func (n Noisy) samples(bins *binning.Bins) map[source]samples {
 	matrix, histogram := n.tables(bins)
-	m := compute(samples{matrix, matrix}, samples{histogram, histogram})
-	if histogram != nil {
-		m.CalibrationFloor = defined(calibrationFloor(histogram))
-	}
-	return m, nil
+	return classSamples(samples{matrix, matrix}, samples{histogram, histogram})
 }
 
 // Curves is [CurvesOf] for counts with noise.
@@ -53,13 +45,9 @@ func (n Noisy) Curves(bins *binning.Bins) *Curves {
 	return curvesOf(histogram)
 }
 
-// tables returns the best linear estimate of the true counts. Where the number of records is public,
-// the amount by which the counts miss it is noise, and an equal part of it comes off each.
-func (n Noisy) tables(bins *binning.Bins) (matrix, histogram *table) {
-	noised := n.Matrix
-	if len(n.Histogram) > 0 {
-		noised = n.Histogram
-	}
+// table returns the best linear estimate of the true counts, given those that the noise was added to. Where the number
+// of records is public, the amount by which the counts miss it is noise, and an equal part of it comes off each.
+func (n Noisy) table(noised [][]int64, bins *binning.Bins) *table {
 	t := tableOf(noised, bins)
 	t.noise = noise{variance: n.Sigma * n.Sigma, draws: make([]float64, len(t.columns)), centred: n.Records > 0}
 	excess := (t.total - float64(n.Records)) / float64(len(t.rows)*len(t.columns))
@@ -69,9 +57,15 @@ func (n Noisy) tables(bins *binning.Bins) (matrix, histogram *table) {
 			t.add(i, j, -excess)
 		}
 	}
+	return t
+}
+
+// tables is for a class. Its histogram is nil if it has no bins.
+func (n Noisy) tables(bins *binning.Bins) (matrix, histogram *table) {
 	if len(n.Histogram) == 0 {
-		return t, nil
+		return n.table(n.Matrix, bins), nil
 	}
+	t := n.table(n.Histogram, bins)
 	matrix = tableOf([][]int64{{0, 0}, {0, 0}}, nil)
 	matrix.noise = noise{t.noise.variance, make([]float64, 2), t.noise.centred}
 	for bin := range t.columns {
@@ -105,6 +99,16 @@ func (t *table) divisor(records, draws float64) float64 {
 		return math.NaN()
 	}
 	return records
+}
+
+// swamped returns the number of classes for which noise leaves a figure undefined.
+func (t *table) swamped(figure func(class int) formula) (classes int) {
+	for c := 0; c < len(t.rows) && t.noise.variance > 0; c++ {
+		if value, _ := figure(c)(t); math.IsNaN(value) {
+			classes++
+		}
+	}
+	return classes
 }
 
 // These are the divisors for all the records, for a true class, for a predicted one, and for the last two together.
@@ -146,19 +150,17 @@ func calibrationFloor(t *table) float64 {
 	return sum / t.total
 }
 
-// NoiseError returns the standard deviation that noise alone gives the named figure, or nil if that is undefined.
-// Given the true counts that a challenge expects, it forecasts the error.
-func (n Noisy) NoiseError(name string, bins *binning.Bins) *float64 {
-	t, histogram := n.tables(bins)
-	metric := Find(name)
-	if metric.source == riskHistogram {
-		t = histogram
-	}
-	value, slope := metric.formula(t)
+// noiseError returns the standard deviation that noise alone gives the figure of a table, or nil if that is undefined.
+func (m Metric) noiseError(t *table) *float64 {
+	value, slope := m.formula(t)
 	if math.IsNaN(value) || slope == nil {
 		return nil
 	}
-	return defined(math.Sqrt(t.noiseVariance(slope)))
+	deviation := math.Sqrt(t.noiseVariance(slope))
+	if m.rooted {
+		deviation = (root(value+deviation) - root(value-deviation)) / 2
+	}
+	return defined(deviation)
 }
 
 func clip(value, least float64) float64 { return min(max(value, least), 1) }

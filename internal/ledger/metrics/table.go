@@ -4,15 +4,17 @@ import (
 	"math"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// A table is a confusion matrix or a histogram, with a row for each true class.
+// A table is a confusion matrix or a histogram, with a row for each truth.
 // Sums of counts are far below 2^53, so they are exact.
 type table struct {
 	cells         [][]float64
 	rows, columns []float64 // their sums
 	total         float64
 	bins          *binning.Bins // a histogram's
+	target        *wire.Target  // of a time or a number
 	noise         noise
 }
 
@@ -42,6 +44,13 @@ func (t *table) add(row, column int, count float64) {
 	t.rows[row] += count
 	t.columns[column] += count
 	t.total += count
+}
+
+func total(counts []float64) (sum float64) {
+	for _, count := range counts {
+		sum += count
+	}
+	return sum
 }
 
 func defined(value float64) *float64 {

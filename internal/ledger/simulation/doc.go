@@ -4,6 +4,7 @@
 //
 // A second kind of schedule adds changes of members, with real resharing, and revocations and training.
 // A third adds opening and closing times, and a final. A fourth adds noise, under a tight budget.
+// A fifth draws several challenges on the same records, each with its own choice of hospitals.
 //
 // A seed fixes a schedule, but no key. A failure prints its seed:
 //

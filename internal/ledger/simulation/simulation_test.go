@@ -56,7 +56,16 @@ func TestSchedulesWithNoise(t *testing.T) {
 	playAll(t, seeds(20), kind{noisy: true, timed: true}, "finalists sealed")
 }
 
+func TestSchedulesOnTheSameRecords(t *testing.T) {
+	playEach(t, seeds(100), playReuse, "terms or enrolments refused", "seals in a later challenge", "seals beside a withdrawn first challenge",
+		"later cohorts that left a hospital out", "tallies with no cohort", "second finals on the same records")
+}
+
 func playAll(t *testing.T, seeds []uint64, k kind, hardCases ...string) {
+	playEach(t, seeds, func(seed uint64) (map[string]int, error) { return play(seed, k) }, hardCases...)
+}
+
+func playEach(t *testing.T, seeds []uint64, play func(seed uint64) (map[string]int, error), hardCases ...string) {
 	var (
 		group errgroup.Group
 		mu    sync.Mutex
@@ -65,7 +74,7 @@ func playAll(t *testing.T, seeds []uint64, k kind, hardCases ...string) {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, seed := range seeds {
 		group.Go(func() error {
-			events, err := play(seed, k)
+			events, err := play(seed)
 			if err != nil {
 				t.Errorf("-seed %d: %v", seed, err)
 			}

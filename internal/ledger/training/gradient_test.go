@@ -25,7 +25,7 @@ func testPlan(features, hidden, classes int, clipMilli uint32, roundCost uint64)
 	if roundCost > 0 {
 		spec.Delta = 1e-6
 	}
-	p, err := NewPlan(spec, &wire.ChallengeSpec{Features: make([]string, features), Classes: make([]string, classes), MinHospitals: 5})
+	p, err := NewPlan(spec, &wire.ChallengeSpec{Features: make([]string, features), Targets: []*wire.Target{{Classes: make([]string, classes)}}, MinHospitals: 5})
 	if err != nil {
 		panic(err)
 	}

@@ -13,10 +13,10 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-var study = flag.Bool("study", false, "print the tables of docs/training.md")
+var study = flag.Bool("study", false, "print the tables of docs/reference/training.md")
 
 func planFor(t *testing.T, d *trainingtest.Data, f *jobfile.File) *training.Plan {
-	challenge := &wire.ChallengeSpec{Name: d.Name, Features: d.Schema.Features, Classes: d.Schema.Classes, MinHospitals: 5}
+	challenge := &wire.ChallengeSpec{Name: d.Name, Features: d.Schema.Features, Targets: []*wire.Target{{Classes: d.Schema.Targets[0].Classes}}, MinHospitals: 5}
 	plan, err := f.Plan(challenge)
 	if err != nil {
 		t.Error(err)

@@ -73,6 +73,7 @@ func (s *Server) metered(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		owner := s.ownerOf(r)
 		link.Own(r.Context(), owner)
+		link.Pace(r.Context(), pacedAs(owner))
 		ctx, cancel := context.WithCancel(r.Context())
 		defer cancel()
 		a := &account{
@@ -121,6 +122,20 @@ func (a *account) grow(size int) error {
 		return nil
 	}
 	return errNoRoom()
+}
+
+// whileUnread runs a step that waits before a request's body is read. The link takes the body in meanwhile, and a
+// caller can have thousands of links. So the request is charged for as much as may come, until the step ends.
+func whileUnread(r *http.Request, step func() error) error {
+	a, size := accountOf(r.Context()), link.ReceiveWindow
+	if r.ContentLength >= 0 {
+		size = int(min(r.ContentLength, link.ReceiveWindow))
+	}
+	if err := a.grow(size); err != nil {
+		return err
+	}
+	defer a.grow(-size)
+	return step()
 }
 
 // abort ends the request. It never waits.

@@ -4,7 +4,7 @@
 // leave the work to packages tallies, blobs and recovery. limits.go shares memory and cores among the callers,
 // so that no flood from one of them starves the others, and account.go charges each request for what it holds.
 // intake.go reads hospitals' reports from their streams, as their credit allows.
-// download.go sends blobs from the disk as the caller reads them. docs/api.md describes the calls.
+// download.go sends blobs from the disk as the caller reads them. docs/reference/api.md describes the calls.
 package api
 
 import (
@@ -12,10 +12,12 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/member/clock"
@@ -108,7 +110,20 @@ func (s *Server) Handler() http.Handler {
 		}
 		return s.Recovery.CaughtUp(ctx)
 	}))
+	mux.HandleFunc("HEAD /{$}", s.greet)
 	return s.metered(mux)
+}
+
+// greetingDelay is longer than the three round trips that a new link takes across a continent.
+const greetingDelay = 300 * time.Millisecond
+
+// greet answers a client that looks for a near member. Where most teams are near the same few members, those would
+// carry all the models and receipts, and hold every score up. So one that is short of cores answers late.
+func (s *Server) greet(_ http.ResponseWriter, r *http.Request) {
+	r.Body.Close() // so that none of it gathers meanwhile
+	if s.Tallies.IsBusy() {
+		wait.For(r.Context(), greetingDelay)
+	}
 }
 
 // only turns a caller away before any of its request is read.
@@ -125,7 +140,15 @@ func only(next http.Handler, conditions ...func(context.Context) error) http.Han
 // unforked turns away a caller that has seen a history other than this member's.
 func (s *Server) unforked(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := s.Replica.CheckSeen(r.Context(), link.SeenBy(r)); err != nil {
+		seen := link.SeenBy(r)
+		check := func() error { return s.Replica.CheckSeen(r.Context(), seen) }
+		var err error
+		if seen.Height > s.Replica.Head().Height { // so the check waits for that block
+			err = whileUnread(r, check)
+		} else {
+			err = check()
+		}
+		if err != nil {
 			writeError(w, r, err)
 			return
 		}

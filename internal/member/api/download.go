@@ -137,14 +137,18 @@ func (s *Server) checkBlobs(ctx context.Context, refs []blobs.Ref, from source, 
 		}
 		return failure
 	}
-	err := s.limits.disk.Do(ctx, accountOf(ctx).ownerOrNil(), check)
+	disk := s.limits.disk
+	if refs[0].IsLarge() {
+		disk = s.limits.bulk
+	}
+	err := disk.Do(ctx, accountOf(ctx).ownerOrNil(), check)
 	if !errors.Is(err, blobs.ErrMissing) || from == diskOnly {
 		return sizes, err
 	}
 	if err := s.Blobs.Keep(ctx, refs...); err != nil {
 		return nil, err
 	}
-	err = s.limits.disk.Do(ctx, accountOf(ctx).ownerOrNil(), check)
+	err = disk.Do(ctx, accountOf(ctx).ownerOrNil(), check)
 	return sizes, err
 }
 

@@ -31,10 +31,14 @@ type limits struct {
 
 	cores *fair.Turns // for state proofs and admission, which leave half of the machine to checking reports
 	disk  *fair.Turns // for reading blobs, which need not wait behind those
+	bulk  *fair.Turns // for reading large models, which no other blob must wait behind
 
 	// Each of these is by the key that signed the thing, whoever brings it.
 	posts *fair.Rates // entries by members and organisers
 	beats *fair.Rates // entries by hospitals
+
+	// For all uploads together, in bytes. On a fast network they would otherwise take a core, and fill the heap with garbage.
+	uploaded *fair.Rates
 
 	// By the party that sends them.
 	messages, entries, entryBytes *fair.Rates
@@ -54,9 +58,12 @@ func newLimits(peers, cores int) *limits {
 		},
 		cores: fair.NewTurns(max(cores/2, 2)),
 		disk:  fair.NewTurns(2),
+		bulk:  fair.NewTurns(2),
 
 		posts: fair.NewRates(50, 2000),
 		beats: fair.NewRates(4, 20),
+
+		uploaded: fair.NewRates(64<<20, 8<<20),
 
 		remakes: fair.NewRates(0.5, 32),
 
@@ -72,10 +79,16 @@ func newLimits(peers, cores int) *limits {
 // A stream has a limit for each message instead.
 type budget struct{ request, answer, message int }
 
+// uploadBuffers is what one upload holds before its handler has read it: a full receive window, and the frames around that.
+const uploadBuffers = 5 << 20
+
 func budgetOf(procedure string) budget {
 	switch procedure {
 	case wireconnect.PublicServiceSubmitProcedure, wireconnect.PeerServiceRelayProcedure:
 		return budget{request: link.MaxRequest}
+	case wireconnect.PublicServiceUploadProcedure:
+		// The limit is for each message. An upload keeps its link's receive buffer full, which no read is charged for.
+		return budget{request: link.UploadPartBytes + 1<<10, answer: uploadBuffers}
 	case wireconnect.PublicServicePostProcedure:
 		return budget{request: ledger.MaxEntryBytes}
 	case link.RequestsStream:
@@ -121,6 +134,22 @@ func (s *Server) ownerOf(r *http.Request) fair.Owner {
 		return nil
 	})
 	return owner
+}
+
+// pacedAs says how fast a caller is read. Each team and hospital has a party's rate, and all strangers have one together.
+// A challenge's teams also share a group's rate, since its organiser can make up any number. A member, which relays for many, has a group's.
+func pacedAs(owner fair.Owner) link.Pacing {
+	party := owner[0] + "/" + owner[len(owner)-1]
+	switch owner[0] {
+	case link.Strangers:
+		return link.Pacing{Party: link.Strangers}
+	case teams:
+		return link.Pacing{Party: party, Group: teams + "/" + owner[1]}
+	case members:
+		return link.Pacing{Group: party}
+	default:
+		return link.Pacing{Party: party}
+	}
 }
 
 func (l *limits) leastBusy(challenges []string) string {

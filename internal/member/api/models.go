@@ -58,7 +58,7 @@ func (m *shrunkModels) get(ctx context.Context, hash []byte, read func() ([]byte
 
 // deliverModel answers a hospital with a saved model, compressed if that pays.
 func (s *Server) deliverModel(ctx context.Context, submission *wire.Submission) (*wire.Blob, error) {
-	ref := blobs.Model(submission.Model)
+	ref := blobs.ModelIn(submission)
 	if !compress.Suits(int(submission.ModelBytes)) {
 		return s.deliverBlob(ctx, ref, diskOrPeers)
 	}

@@ -58,7 +58,7 @@ func rigOn(t testing.TB, c *lt.Consortium) rig {
 	config.Tallies = lt.Must(tallies.New(t.Context(), tallies.Config{
 		Replica: m.Replica, Peers: m, Submitter: m.Submitter, Blobs: config.Blobs, Log: log, Cores: 1, Fail: fail, EaseBlocks: func(_, _ time.Duration) {},
 	}))
-	config.Membership = lt.Must(membership.Open(membership.Config{Dir: dir, Key: c.Member(0), Replica: m.Replica, Mesh: mesh.New(c.Member(0), link.Routes{}, nil)}))
+	config.Membership = lt.Must(membership.Open(membership.Config{Dir: dir, Key: c.Member(0), Replica: m.Replica, Peers: mesh.New(c.Member(0), link.Routes{}, nil)}))
 	config.Recovery = recovery.New(recovery.Config{Replica: m.Replica})
 	config.Recovery.CatchUp(t.Context())
 	m.Go(config.Tallies.RunVerifiers, config.Tallies.Run)
@@ -253,7 +253,7 @@ func BenchmarkReceipt(b *testing.B) {
 	for _, hospitals := range []int{170, 900} {
 		c := lt.New(4)
 		spec := c.Spec("sepsis")
-		spec.Classes, spec.Lanes = strings.Split("0123456789", ""), 100
+		spec.Targets[0].Classes, spec.Lanes = strings.Split("0123456789", ""), 100
 		c.Launch(spec, slices.Repeat([]uint64{2000}, hospitals), "ada")
 		c.Score("ada", "sepsis", "model")
 		l, request := rigOn(b, c).dial(nil), wire.Encode(&wire.ReceiptRequest{Tally: 1})
@@ -272,5 +272,41 @@ func BenchmarkReceipt(b *testing.B) {
 				b.ReportMetric(float64(size)/1e6, "MB")
 			})
 		}
+	}
+}
+
+// A caller can make a member wait for a block before it reads the request, and meanwhile fill the receive window of each of its links.
+func TestARequestThatWaitsUnreadIsChargedForWhatMayHaveCome(t *testing.T) {
+	r := newRig(t)
+	const size = 1 << 20
+	l := r.dial(nil)
+	l.Tell(func() link.Seen { return link.Seen{Height: 1 << 40, History: []byte{0}} })
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() {
+		for ctx.Err() == nil {
+			request := lt.Must(http.NewRequestWithContext(ctx, http.MethodPost, l.URL+wireconnect.PublicServiceReadProcedure, bytes.NewReader(make([]byte, size))))
+			if response, err := l.Do(request); err == nil {
+				response.Body.Close()
+			}
+		}
+	}()
+	pool := r.server.limits.memory[link.Strangers]
+	r.Await("the request to be charged", func() bool { return pool.Held(nil) >= size })
+	cancel()
+	r.Await("its memory to be free", func() bool { return pool.Held(nil) == 0 })
+}
+
+// What a link has taken in is garbage once its request is refused, so only a rate bounds it. No machine is too slow for this test.
+func TestStrangersAreReadAtOneRateOverAllTheirLinks(t *testing.T) {
+	r := newRig(t)
+	const links, size, rate = 6, 16 << 20, 32 << 20
+	began, body := time.Now(), wire.Encode(&wire.SubmitRequest{Model: make([]byte, size)})
+	for range links {
+		r.post(t.Context(), nil, wireconnect.PublicServiceSubmitProcedure, int64(len(body)), bytes.NewReader(body)).Body.Close()
+	}
+	// The first second's worth is free, and each link may be read a little before its request is seen.
+	if took, least := time.Since(began), time.Second*(links*(size-link.ReceiveWindow)-rate)/rate; took < least {
+		t.Errorf("%d MiB were read in %v", links*size>>20, took)
 	}
 }

@@ -44,6 +44,7 @@ func TestOnlyFinishedTalliesOfClosedChallengesMoveAndAScrubMendsThem(t *testing.
 		r := k.newRepairer(func(uint64) bool { return false })
 		r.NextScrub = time.Time{}
 		lt.Must(0, r.step(t.Context()))
+		c.awaitCalls()
 		if k.fetches.Load() != fetches {
 			t.Errorf("a scrub fetched %d reports, and not %d", k.fetches.Load(), fetches)
 		}

@@ -21,17 +21,22 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/blobs/packs"
 	"github.com/tallyboard/tallyboard/internal/member/mesh"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // parallelFetches bounds the blobs that one call asks its peers for at once.
 const parallelFetches = 64
+
+// openModels is more than the longest queue holds, so that a model is still open when its turn comes.
+const openModels = 4096
 
 var steps = monitor.NewSteps("member")
 
@@ -45,10 +50,23 @@ var ErrMissing = packs.ErrMissing
 type Ref struct {
 	model      bool // models are stored apart, since only members and enrolled hospitals may read them
 	pack, hash Hash
+	largeBytes int // the size of a large model, which is never fetched into memory, and otherwise 0
 }
 
 // Model refers to a submitted model. Like the other two kinds, it panics on a hash of the wrong length.
 func Model(hash []byte) Ref { return Ref{model: true, pack: Hash(hash), hash: Hash(hash)} }
+
+// ModelIn is Model for the one that a submission names, which may be large.
+func ModelIn(submission *wire.Submission) Ref {
+	ref := Model(submission.Model)
+	if submission.IsLarge() {
+		ref.largeBytes = int(submission.ModelBytes)
+	}
+	return ref
+}
+
+// IsLarge reports whether this is a large model.
+func (r Ref) IsLarge() bool { return r.largeBytes > 0 }
 
 // Evidence refers to a report, a set of shares or a false share. A tally's are stored together.
 func Evidence(tallyID, hash []byte) Ref { return Ref{pack: Hash(tallyID), hash: Hash(hash)} }
@@ -60,6 +78,7 @@ type Peers interface {
 	// These fetch a blob from any peer, asking the likely holders first, and check its hash.
 	FetchModel(ctx context.Context, hash []byte, holders []uint32) ([]byte, error)
 	FetchEvidence(ctx context.Context, tallyID, hash []byte, holders []uint32) ([]byte, error)
+	PullModel(ctx context.Context, hash []byte, size int, holders []uint32, to io.WriterAt) error
 }
 
 // Config is what a keeper needs.
@@ -88,12 +107,13 @@ type Keeper struct {
 
 	dating   sync.RWMutex // read-locked to store a blob with a day, and locked to discard one
 	fetching singleflight.Group
+	pulls    *fair.Turns
 	backlog  backlog
 }
 
 // Open opens the stores in a data folder. Fetches that outlast their callers end with ctx.
 func Open(ctx context.Context, c Config) (*Keeper, error) {
-	k := &Keeper{Config: c, life: ctx}
+	k := &Keeper{Config: c, life: ctx, pulls: fair.NewTurns(pullsAtOnce)}
 	if c.Archive != "" {
 		k.archive = packs.NewArchive(c.Archive)
 	}
@@ -108,6 +128,7 @@ func Open(ctx context.Context, c Config) (*Keeper, error) {
 		k.Close()
 		return nil, err
 	}
+	k.models.KeepOpen(openModels)
 	return k, nil
 }
 
@@ -149,9 +170,33 @@ func (k *Keeper) Holds(ref Ref) bool {
 	return err == nil
 }
 
+// lacking returns those of some blobs that the keeper does not hold. It looks once at each pack's index.
+func (k *Keeper) lacking(refs []Ref) (lacked []Ref) {
+	listed, held := map[Ref]bool{}, map[Ref]bool{}
+	for _, ref := range refs {
+		if pack := (Ref{model: ref.model, pack: ref.pack}); !listed[pack] {
+			listed[pack] = true
+			hashes, _ := k.storeOf(ref).Index(ref.pack) // after an error, Holds looks for each
+			for _, pack.hash = range hashes {
+				held[pack] = true
+			}
+		}
+		if !held[ref] && !k.Holds(ref) {
+			lacked = append(lacked, ref)
+		}
+	}
+	return lacked
+}
+
 // Find returns a blob from this member's disk, or else from a peer, starting with the likely holders.
 // It stores nothing, so it is safe for a hash that may have come from a liar.
 func (k *Keeper) Find(ctx context.Context, ref Ref, holders ...uint32) ([]byte, error) {
+	// An offer can name a large model that is held for another submission, and not say that it is large.
+	if ref.model {
+		if size, err := k.Check(ref); err == nil && size > link.MaxRequest {
+			return nil, ErrOtherModel
+		}
+	}
 	blob, err := k.Held(ref)
 	switch {
 	case !errors.Is(err, ErrMissing):
@@ -218,7 +263,7 @@ func (k *Keeper) ModelOf(ctx context.Context, t *wire.Tally) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return k.Get(ctx, Model(submission.Model))
+	return k.Get(ctx, ModelIn(submission))
 }
 
 // keep leaves blobs on the disk, or as many of them as any member gives, with one sync for each pack.
@@ -229,11 +274,11 @@ func (k *Keeper) keep(ctx context.Context, refs ...Ref) error {
 		found   = map[Ref][][]byte{} // by pack
 	)
 	fetches.SetLimit(parallelFetches)
-	for _, ref := range refs {
-		if k.Holds(ref) {
-			continue
-		}
+	for _, ref := range k.lacking(refs) {
 		fetches.Go(func() error {
+			if ref.IsLarge() {
+				return k.keepLarge(ctx, ref, nil)
+			}
 			blob, err := k.Find(ctx, ref)
 			if err == nil {
 				mu.Lock()
@@ -256,6 +301,12 @@ func (k *Keeper) PutEvidence(tallyID []byte, blobs ...[]byte) error {
 	return k.put(k.evidence, tallyID, blobs...)
 }
 
+// AppendEvidence is [Keeper.PutEvidence] without the sync, for reports that this member does not vouch for.
+// If a crash loses them, they are sent again or repaired like any that it had never been sent.
+func (k *Keeper) AppendEvidence(tallyID []byte, blobs ...[]byte) error {
+	return k.failOn(k.evidence.Append(Hash(tallyID), blobs...))
+}
+
 // PutModel stores the model of a submission that is already saved, and returns once it is synced.
 func (k *Keeper) PutModel(file []byte) error { return k.put(k.models, wire.Hash(file), file) }
 
@@ -265,7 +316,11 @@ func (k *Keeper) put(store *packs.Store, pack []byte, blobs ...[]byte) error {
 	for _, blob := range blobs {
 		items = append(items, packs.Item{Pack: Hash(pack), Data: blob})
 	}
-	err := store.Put(items...)
+	return k.failOn(store.Put(items...))
+}
+
+// failOn stops the member if err says that the disk has failed, and returns err.
+func (k *Keeper) failOn(err error) error {
 	if errors.Is(err, packs.ErrFailed) {
 		k.Fail(err)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -105,6 +106,14 @@ func (k *testKeeper) FetchModel(_ context.Context, hash []byte, _ []uint32) ([]b
 	return k.fetch(Model(hash))
 }
 
+func (k *testKeeper) PullModel(_ context.Context, hash []byte, _ int, _ []uint32, to io.WriterAt) error {
+	model, err := k.fetch(Model(hash))
+	if err == nil {
+		_, err = to.WriteAt(model, 0)
+	}
+	return err
+}
+
 func (k *testKeeper) FetchEvidence(_ context.Context, tallyID, hash []byte, _ []uint32) ([]byte, error) {
 	return k.fetch(Evidence(tallyID, hash))
 }
@@ -119,9 +128,12 @@ func (k *testKeeper) GetShares(_ context.Context, n *wire.Number) (*wire.ShareSe
 	return k.HeldShares(k.c.Tally(n.Tally))
 }
 
-func (k *testKeeper) RemakeShare(_ context.Context, n *wire.Number) (*wire.RemadeShare, error) {
+func (k *testKeeper) RemakeShare(ctx context.Context, n *wire.Number) (*wire.RemadeShare, error) {
 	k.c.mu.Lock()
 	defer k.c.mu.Unlock()
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
 	share, sum := k.c.Share, k.c.Sum(n.Tally)
 	switch {
 	case k.cannotShare:
@@ -132,11 +144,24 @@ func (k *testKeeper) RemakeShare(_ context.Context, n *wire.Number) (*wire.Remad
 	return &wire.RemadeShare{Share: share(n.Tally, k.id, sum), Sum: sum.Bytes()}, nil
 }
 
+// awaitCalls waits for any peer that is still making a share which its caller has done without. Later ones find
+// that their call has ended, so the test may then change the ledger again.
+func (c *consortium) awaitCalls() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+}
+
+func (k *testKeeper) Shares(ctx context.Context, t *wire.Tally) (*wire.ShareSet, error) {
+	defer k.c.awaitCalls()
+	return k.Keeper.Shares(ctx, t)
+}
+
 // repairOnce runs the repair loop as a start does, until no scrub is under way, and returns its verdict.
 func (k *testKeeper) repairOnce(t *testing.T) error {
 	r := k.newRepairer(func(uint64) bool { return false })
 	for first := true; first || r.Unscrubbed > 0; first = false {
 		lt.Must(0, r.step(t.Context()))
+		k.c.awaitCalls()
 	}
 	return *k.verdict.Load()
 }
@@ -278,6 +303,7 @@ func TestARebuildFetchesWhatThisMemberVouchedFor(t *testing.T) {
 	rebuild := k.NewRebuild()
 	for _, want := range []string{"2 held, 1 missing", "3 held, 0 missing"} {
 		held, missing, err := rebuild.Pass(t.Context(), time.Minute)
+		c.awaitCalls()
 		if got := fmt.Sprintf("%d held, %d missing", held, missing); err != nil || got != want {
 			t.Fatalf("%s, and not %s: %v", got, want, err)
 		}

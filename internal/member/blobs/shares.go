@@ -1,6 +1,7 @@
 package blobs
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -85,6 +86,9 @@ func (k *Keeper) fetchShares(ctx context.Context, t *wire.Tally) error {
 		set, err := source.GetShares(ctx, &wire.Number{Tally: t.Number})
 		if err != nil {
 			return nil, err
+		}
+		if named := t.Result.ShareSets; len(named) == 1 && bytes.Equal(named[0], wire.Hash(wire.Encode(set))) {
+			return set, nil // the whole quorum has checked this very set, as it does when the others stand by
 		}
 		return set, k.checkShares(t, set)
 	})

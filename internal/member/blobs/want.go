@@ -73,7 +73,7 @@ func (k *Keeper) holdsTally(number uint64) bool {
 	if err == nil && t.Result != nil {
 		_, err = k.HeldShares(t)
 	}
-	return err == nil && !slices.ContainsFunc(append(model, reports...), func(ref Ref) bool { return !k.Holds(ref) })
+	return err == nil && len(k.lacking(append(model, reports...))) == 0
 }
 
 // blobsOf returns a tally with its reports and its model. A round of training has no model.
@@ -93,7 +93,7 @@ func (k *Keeper) blobsOf(number uint64) (t *wire.Tally, model, reports []Ref, er
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	return t, []Ref{Model(submission.Model)}, reports, nil
+	return t, []Ref{ModelIn(submission)}, reports, nil
 }
 
 // reportsOf returns the reports that a tally has sealed. Before it is published, it adds those that
@@ -148,6 +148,12 @@ func (k *Keeper) keepOffer(ctx context.Context, offer *wire.Offer) error {
 	submission, err := wire.Decode[wire.Submission](offer.Submission.GetPayload())
 	if err != nil || !slices.Contains(offer.Vouchers, k.Replica.Self()) {
 		return err
+	}
+	if submission.IsLarge() {
+		if err := k.PutDay(submission); err != nil {
+			return err
+		}
+		return k.keepLarge(ctx, ModelIn(submission), offer.Vouchers)
 	}
 	file, err := k.Find(ctx, Model(submission.Model), offer.Vouchers...)
 	if err != nil {

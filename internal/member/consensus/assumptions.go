@@ -26,27 +26,31 @@ import (
 //  5. It asks for each vote once, and takes a late one through AddVote (withhold.go).
 //     TestWithheldVotesAreCastLaterIfTheyMayBe
 //  6. With its experimental adaptive sync, consensus starts at once and takes decided blocks from us, so the
-//     reactor named BLOCKSYNC can be removed (settings.go, decided.go).
+//     reactor named BLOCKSYNC can be removed, as can EVIDENCE (settings.go, decided.go).
 //     TestADecidedBlockIsTakenHoweverItsProposerEncodedIt
 //  7. It holds its state's lock while it asks for a vote, and lets the signer set that vote's time (stamp.go).
 //     TestWildClocksNeitherStopTheLedgerNorMoveItsTime
+//  8. A proposal and a decided block with one hash have the same time, proposer and transactions (ahead.go).
+//     TestAnEarlyRunServesOnlyTheBlockThatItRan
 //
 // These would cost time, or stop the member with an error:
 //
-//  8. Its state after a block can be built from stored parts, and is the same on every member (bootstrap.go).
+//  9. Its state after a block can be built from stored parts, and is the same on every member (bootstrap.go).
 //     TestADeadMemberIsReplacedFromASnapshotAndTheThresholdChanges
-//  9. It reads its timeouts afresh, on the goroutine that signs (pace.go).
+//  10. It reads its timeouts afresh, on the goroutine that signs (pace.go).
 //     TestTimeoutsFollowTheUsualStep
-//  10. After a panic it stops voting, and says so only in a log line that begins "CONSENSUS FAILURE" (log.go).
+//  11. After a panic it stops voting, and says so only in a log line that begins "CONSENSUS FAILURE" (log.go).
 //     TestAPanicInConsensusStopsTheMember
-//  11. Setting up its RPC serves nothing, and gives the state of consensus (consensus.go).
+//  12. Setting up its RPC serves nothing, and gives the state of consensus (consensus.go).
 //     TestAllLosePowerAndForgetNothingThatTheyHaveSaid
-//  12. The private type in which it logs a message has the fields of [logged] (push.go).
+//  13. The private type in which it logs a message has the fields of [logged] (push.go).
 //     TestOnlyOwnVotesArePushedAndOnlyOnceTheyAreStored
-//  13. It dials nobody by itself if it is given no peers, and lets us dial and hang up (links.go).
+//  14. It dials nobody by itself if it is given no peers, and lets us dial and hang up (links.go).
 //     TestAllLosePowerAndForgetNothingThatTheyHaveSaid
-//  14. The bytes that a vote signs have the layout of wire.Vote, by which the ledger proves double signing.
+//  15. The bytes that a vote signs have the layout of wire.Vote, by which the ledger proves double signing.
 //     TestTheLedgerReadsTheVotesThatConsensusSigns
+//  16. Its reactor named CONSENSUS can be wrapped, and so can each peer. Gossip sends with Send, and tries again if that fails (gossip.go).
+//     TestGossipRepairsWhatNoPushDelivered
 
 // reviewedVersion is the version of CometBFT whose source was read for those assumptions.
 const reviewedVersion = "v0.40.1"

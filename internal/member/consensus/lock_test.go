@@ -16,7 +16,7 @@ func TestARecalledLockLeavesAVoteForEveryProposal(t *testing.T) {
 	key := identity.NewKey()
 	lock := vote(openSigner(t, newDisk(t), key), 10, 1, precommit, 'A')
 	for proposed, want := range map[byte]byte{'A': 'A', 'B': 0} {
-		a := &app{signer: openSigner(t, newDisk(t), key)}
+		a := &app{signer: openSigner(t, newDisk(t), key), machine: new(counting)}
 		a.signer.RestoreVotes([][]byte{lock}, 0)
 		block := proposed
 		if verdict, _ := a.ProcessProposal(t.Context(), &abci.RequestProcessProposal{Height: 10, Hash: bytes.Repeat([]byte{proposed}, 32)}); !verdict.IsAccepted() {

@@ -121,7 +121,7 @@ func (s *site) start(id uint32) *wire.Member {
 		Log: slog.New(slog.DiscardHandler), Now: s.now, RoundTrip: time.Second, Fail: func(err error) { s.t.Error(err) },
 	}, s.replica))
 	s.checkLock(id)
-	votes := ledgertest.Must(s.node.node.EventBus().SubscribeUnbuffered(s.t.Context(), "test", types.EventQueryVote))
+	votes := ledgertest.Must(s.node.events.SubscribeUnbuffered(s.t.Context(), "test", types.EventQueryVote))
 	go func(dark chan struct{}) {
 		for {
 			select {

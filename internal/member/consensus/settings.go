@@ -23,6 +23,7 @@ const (
 	evidenceBlocks = 16
 
 	rememberedEntries = 40_000
+	bufferedEvents    = 64
 
 	shortestBlock = 150 * time.Millisecond
 )
@@ -74,7 +75,7 @@ func newSettings(c Config) (*config.Config, error) {
 	s.Consensus.TimeoutPrevote, s.Consensus.TimeoutPrevoteDelta = 100*time.Millisecond, 100*time.Millisecond
 	s.Consensus.TimeoutPrecommit, s.Consensus.TimeoutPrecommitDelta = 20*time.Millisecond, 40*time.Millisecond
 	// Gossip polls, twice for each peer. It only makes up for a push that failed, and any peer's next poll does.
-	s.Consensus.PeerGossipSleepDuration = 60 * time.Millisecond
+	s.Consensus.PeerGossipSleepDuration = gossipPoll
 
 	crowding := Crowding(len(c.Trust.Genesis.Members))
 	s.P2P.FlushThrottleTimeout += crowding / 8

@@ -34,12 +34,20 @@ const (
 // ErrRetired is why a member stops once the roster can do without it.
 var ErrRetired = errors.New("this member has been replaced, and stops; destroy its identity key, which still gives its old key shares")
 
+// Peers is the links to the other members, which a [mesh.Mesh] provides.
+type Peers interface {
+	// Meet makes these the peers.
+	Meet([]*wire.Member) error
+	// Sources returns the peers that are on a roster.
+	Sources(*wire.Roster) []mesh.Source
+}
+
 // Config is what a tracker needs.
 type Config struct {
 	Dir       string // the member's data folder
 	Key       *identity.Key
 	Replica   *replica.Replica
-	Mesh      *mesh.Mesh
+	Peers     Peers
 	Submitter *submitter.Submitter
 	Log       *slog.Logger
 	// Fail stops the member.
@@ -113,7 +121,7 @@ func (t *Tracker) AwaitRelease(ctx context.Context) {
 	if identity.ByKey(t.trust.Latest().Retired, t.Key.Public()) == nil {
 		return
 	}
-	_, err := link.Gather(ctx, t.Mesh.Sources(t.trust.Latest()), t.Replica.Faulty()+1, nil, func(ctx context.Context, source mesh.Source) (struct{}, error) {
+	_, err := link.Gather(ctx, t.Peers.Sources(t.trust.Latest()), t.Replica.Faulty()+1, nil, func(ctx context.Context, source mesh.Source) (struct{}, error) {
 		for ok := true; ok; ok = wait.For(ctx, time.Second) {
 			if answer, _ := source.GetLastVotes(ctx, new(wire.Empty)); answer.GetReleased() {
 				return struct{}{}, nil
@@ -150,7 +158,7 @@ func (t *Tracker) meet(trust *identity.Trust) error {
 	if node := t.node.Load(); node != nil {
 		node.Meet(t.peers())
 	}
-	return t.Mesh.Meet(t.peers())
+	return t.Peers.Meet(t.peers())
 }
 
 func (t *Tracker) peers() []*wire.Member {

@@ -3,6 +3,7 @@ package membertest
 import (
 	"context"
 	"errors"
+	"io"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -155,6 +156,14 @@ func (m *Member) FetchModel(_ context.Context, hash []byte, _ []uint32) ([]byte,
 		return blob.([]byte), nil
 	}
 	return nil, errors.New("no member holds that blob")
+}
+
+func (m *Member) PullModel(ctx context.Context, hash []byte, _ int, holders []uint32, to io.WriterAt) error {
+	model, err := m.FetchModel(ctx, hash, holders)
+	if err == nil {
+		_, err = to.WriteAt(model, 0)
+	}
+	return err
 }
 
 func (m *Member) FetchEvidence(ctx context.Context, _, hash []byte, holders []uint32) ([]byte, error) {

@@ -49,7 +49,7 @@ func (r *Recovery) backfill(ctx context.Context) {
 	}
 	// A liar could send a block now and then for days, so each peer has a time, which grows if all need more.
 	for ok, allowed := true, time.Minute; ok; ok, allowed = wait.For(ctx, 5*time.Second), min(2*allowed, 24*time.Hour) {
-		sources := r.Mesh.Sources(r.Replica.Roster())
+		sources := r.Peers.Sources(r.Replica.Roster())
 		for i := range sources {
 			ctx, cancel := context.WithTimeout(ctx, allowed)
 			inTurn := slices.Concat(sources[i:], sources[:i])

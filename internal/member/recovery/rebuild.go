@@ -14,7 +14,7 @@ import (
 const (
 	// rebuildFile is there from when a member finds its disk old or empty until it may vote again.
 	rebuildFile = "rebuilding"
-	// longAbsence makes a disk count as old though no peer recalls a later vote: they may all have restarted.
+	// longAbsence makes a disk count as old whatever votes its peers recall.
 	longAbsence = 10 * time.Minute
 
 	// rebuildPatience is how long a member waits for a block or a tally's blobs, while none comes.

@@ -30,10 +30,10 @@ func (r *Replica) ReadCached(read func(*ledger.View) error) error {
 	defer s.snapshot.Release()
 	c.reads++
 	if c.view == nil || c.reads > cachedReads {
-		c.view, c.reads = ledger.NewView(s.at, merkle.New(s.snapshot)), 0
+		c.view, c.reads = ledger.NewView(s.at, merkle.New(s.memo)), 0
 	} else if height := c.view.At().Height; height != s.at.Height {
 		written, known := r.writtenBetween(height, s.at.Height)
-		c.view = c.view.MoveTo(s.at, merkle.New(s.snapshot), written)
+		c.view = c.view.MoveTo(s.at, merkle.New(s.memo), written)
 		if !known {
 			c.view, c.reads = c.view.Fresh(), 0
 		}

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -30,7 +31,7 @@ func (e *endorsement) statement() *wire.Statement {
 }
 
 // advance makes the database's present content the latest state, and signs it.
-func (r *Replica) advance(at *wire.Checkpoint, written []string) error {
+func (r *Replica) advance(at *wire.Checkpoint, writes []merkle.Write) error {
 	snapshot, err := r.DB.Snapshot()
 	if err != nil {
 		return err
@@ -41,8 +42,12 @@ func (r *Replica) advance(at *wire.Checkpoint, written []string) error {
 		return err
 	}
 	own := &wire.SignedCheckpoint{Checkpoint: at, Signature: checkpoint.Sign(r.Key, at)}
+	latest := &state{at: at, snapshot: snapshot, memo: newMemo(snapshot, writes), membership: membership, written: recordKeys(writes)}
 	r.mu.Lock()
-	r.recent = append(r.recent, &state{at: at, snapshot: snapshot, membership: membership, written: written})
+	r.recent = append(r.recent, latest)
+	if len(r.recent) > keptMemos {
+		r.recent[len(r.recent)-1-keptMemos].memo.empty()
+	}
 	if len(r.recent) > window {
 		r.recent[0].snapshot.Release()
 		r.recent = slices.Delete(r.recent, 0, 1)

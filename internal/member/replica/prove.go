@@ -48,7 +48,7 @@ func (r *Replica) ReadCertified(read func(*ledger.View, *Reading) error) error {
 		return err
 	}
 	defer s.snapshot.Release()
-	tree := merkle.New(s.snapshot)
+	tree := merkle.New(s.memo)
 	reading := &Reading{state: s, tree: tree, keys: merkle.NewRecorder(tree)}
 	return read(ledger.NewView(s.at, reading.keys), reading)
 }

@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,12 +11,9 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// A part of a snapshot is full once it reaches either size. Every part but the last must be full,
+// partBytes is the size at which a part of a snapshot is full. Every part but the last must be full,
 // so a liar cannot stall a restore by sending one record at a time.
-const (
-	partKeys  = 512
-	partBytes = 2 << 20
-)
+const partBytes = 1 << 20
 
 // Snapshot sends the latest state in parts. The first has the checkpoint and no records.
 // It carries no certificate, because a quorum may not exist until the member that asks is back.
@@ -30,24 +27,46 @@ func (r *Replica) Snapshot(send func(*wire.SnapshotPart) error) error {
 	if err := send(&wire.SnapshotPart{Checkpoint: s.at}); err != nil {
 		return err
 	}
-	for from := []byte{}; ; {
-		part, size := new(wire.SnapshotPart), 0
-		err := s.snapshot.Entries(from, func(key, value []byte) bool {
-			part.Keys, size = append(part.Keys, key), size+len(value)
-			return len(part.Keys) < partKeys && size < partBytes
-		})
-		if err != nil || len(part.Keys) == 0 {
-			return err
-		}
-		part.Proof, err = merkle.New(s.snapshot).Prove(part.Keys)
-		if err != nil {
-			return err
-		}
-		if err := send(part); err != nil {
-			return err
-		}
-		from = append(bytes.Clone(part.Keys[len(part.Keys)-1]), 0)
+	w := &partWriter{send: send, part: new(wire.SnapshotPart)}
+	if err := merkle.New(s.snapshot).Nodes(w.addNode); err != nil {
+		return err
 	}
+	var failure error
+	err = s.snapshot.Entries(nil, func(key, value []byte) bool {
+		failure = w.addRecord(key, value)
+		return failure == nil
+	})
+	if err := cmp.Or(err, failure); err != nil || w.size == 0 {
+		return err
+	}
+	return send(w.part)
+}
+
+// A partWriter sends each part of a snapshot once it is full.
+type partWriter struct {
+	send func(*wire.SnapshotPart) error
+	part *wire.SnapshotPart
+	size int
+}
+
+func (w *partWriter) addNode(node []byte) error {
+	w.part.Nodes = append(w.part.Nodes, node)
+	return w.grow(len(node))
+}
+
+func (w *partWriter) addRecord(key, value []byte) error {
+	w.part.Keys, w.part.Values = append(w.part.Keys, key), append(w.part.Values, value)
+	return w.grow(len(key) + len(value))
+}
+
+func (w *partWriter) grow(size int) error {
+	w.size += size
+	if w.size < partBytes {
+		return nil
+	}
+	full := w.part
+	w.part, w.size = new(wire.SnapshotPart), 0
+	return w.send(full)
 }
 
 // Recent returns this member's checkpoint at a height that it has lately passed, or nil.
@@ -61,38 +80,45 @@ func (r *Replica) Recent(height uint64) *wire.Checkpoint {
 }
 
 // Restore fills an empty database with the state at a checkpoint that is known to be true, from the parts
-// that next returns. Each record is proved before it is written, and reaching the root shows that none is missing.
+// that next returns. Each node and record is checked against the checkpoint's root before it is written.
 func Restore(db *statedb.DB, at *wire.Checkpoint, next func() (*wire.SnapshotPart, error)) error {
-	var last []byte
-	for {
+	for state := merkle.NewCopy(merkle.Hash(at.Root)); !state.Done(); {
 		part, err := next()
 		if err != nil {
 			return fmt.Errorf("the snapshot stopped short: %w", err)
 		}
-		proved, err := merkle.Verify(merkle.Hash(at.Root), part.Proof)
+		writes, size, err := checkPart(state, part)
 		if err != nil {
 			return err
 		}
-		writes, size := make([]merkle.Write, len(part.Keys)), 0
-		for i, key := range part.Keys {
-			value, err := proved.Get(key)
-			if err != nil || value == nil || bytes.Compare(key, last) <= 0 {
-				return errors.New("the snapshot has a record that is out of order, or not in the state")
-			}
-			writes[i], last, size = merkle.Write{Key: key, Value: value}, key, size+len(value)
-		}
-		root, storeWrites, err := merkle.New(db).Update(writes)
-		if err != nil {
-			return err
-		}
-		if err := db.Commit(at.Height, wire.Encode(at), nil, storeWrites); err != nil {
-			return err
-		}
-		if root == merkle.Hash(at.Root) {
-			return setGaps(db, span{Last: markOf(at)})
-		}
-		if len(part.Keys) < partKeys && size < partBytes {
+		if size < partBytes && !state.Done() {
 			return errors.New("the snapshot leaves records out")
 		}
+		if err := db.Commit(at.Height, wire.Encode(at), nil, writes); err != nil {
+			return err
+		}
 	}
+	return setGaps(db, span{Last: markOf(at)})
+}
+
+// checkPart returns the writes that store a part, and its size as the sender counts it.
+func checkPart(state *merkle.Copy, part *wire.SnapshotPart) (writes []merkle.Write, size int, _ error) {
+	if len(part.Keys) != len(part.Values) {
+		return nil, 0, errors.New("the snapshot's keys and values do not pair up")
+	}
+	for _, node := range part.Nodes {
+		write, err := state.AddNode(node)
+		if err != nil {
+			return nil, 0, err
+		}
+		writes, size = append(writes, write), size+len(node)
+	}
+	for i, key := range part.Keys {
+		write, err := state.AddRecord(key, part.Values[i])
+		if err != nil {
+			return nil, 0, err
+		}
+		writes, size = append(writes, write), size+len(key)+len(part.Values[i])
+	}
+	return writes, size, nil
 }

@@ -3,7 +3,6 @@ package tallies
 import (
 	"context"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -12,8 +11,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/host/cputime"
-	"github.com/tallyboard/tallyboard/internal/protocol/identity"
-	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 const (
@@ -21,27 +18,23 @@ const (
 	// a larger one. The wait is long enough to gather a few when scores come one by one.
 	maxBatch    = 32
 	batchLinger = 35 * time.Millisecond
-	// standbyFor is how long a standby check gives way: longer than it takes the others to publish its tally.
-	standbyFor = 2 * time.Second
 )
 
 // batchVerifier verifies reports' proofs in batches, on every core, away from consensus.
 type batchVerifier struct {
-	queue   chan *check
-	standby chan *check // taken only while nothing waits in the queue
-	load    *load
-	cores   int
-	verify  func(batch []*check) // gives each its verdict
+	queue  chan *check
+	load   *load
+	cores  int
+	verify func(batch []*check) // gives each its verdict
 }
 
-// A check is of a report's row proof, or of its proof of inference.
+// A check is of a report's row proof, or of that and its proof of inference together.
 type check struct {
 	key       *tally.Key
 	sent      tally.SentReport
 	inference *proving.Sent
 	linger    time.Duration // how long it can wait for others, if that is more than batchLinger
 	last      bool          // its tally waits for no other, so it waits for none either
-	standby   bool          // a quorum of other members gives its tally precedence: see isStandby
 	done      chan struct{}
 
 	report *tally.Report
@@ -52,37 +45,21 @@ type check struct {
 type falseProof struct{ error }
 
 func newBatchVerifier(load *load, cores int, verify func([]*check)) *batchVerifier {
-	return &batchVerifier{queue: make(chan *check), standby: make(chan *check), load: load, cores: cores, verify: verify}
+	return &batchVerifier{queue: make(chan *check), load: load, cores: cores, verify: verify}
 }
 
 func (c *batchVerifier) check(ctx context.Context, job *check) (*tally.Report, error) {
 	job.done = make(chan struct{})
-	if err := c.hand(ctx, job); err != nil {
-		return nil, err
+	select {
+	case c.queue <- job:
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
 	select {
 	case <-job.done:
 		return job.report, job.err
 	case <-ctx.Done():
 		return nil, ctx.Err()
-	}
-}
-
-// hand returns once a batch has taken the check.
-func (c *batchVerifier) hand(ctx context.Context, job *check) error {
-	if job.standby {
-		select {
-		case c.standby <- job:
-			return nil
-		case <-time.After(standbyFor):
-		case <-ctx.Done():
-		}
-	}
-	select {
-	case c.queue <- job:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }
 
@@ -142,22 +119,10 @@ func (c *batchVerifier) take(ctx context.Context, due <-chan time.Time) (job *ch
 	}
 	select {
 	case job = <-c.queue:
-	case job = <-c.standby:
 	case <-due:
 	case <-ctx.Done():
 	}
 	return job
-}
-
-// isStandby reports whether a member is one of those that a tally can do without, which changes with each tally.
-//
-// A score needs only a quorum of members to check its reports. Members with time to spare all check all of
-// them at once. But those that are behind would each be checking what the others have just finished. So each
-// puts its standby tallies last, and most of those are published before it comes to them.
-func isStandby(roster *wire.Roster, self uint32, tally uint64) bool {
-	members := len(roster.Members)
-	place := slices.IndexFunc(roster.Members, func(m *wire.Member) bool { return m.Id == self })
-	return place < 0 || (tally+uint64(place))%uint64(members) >= uint64(identity.Quorum(members))
 }
 
 func verifyRows(batch []*check) {

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// Checking is starved while it gets less than this share of a core: 1 in 4.
+	// Checking counts as starved while it gets less than 1/starvedBelow of a core.
 	starvedBelow = 4
 	// A burst may starve it for a moment. What it lacked is forgotten over a few seconds.
 	toleratedLack = 200 * time.Millisecond
@@ -44,9 +44,11 @@ const (
 // and is what a team needs before a deadline.
 // Its zero value is ready, and it is safe for concurrent use.
 type load struct {
-	mu     sync.Mutex
-	lack   time.Duration // how much longer checking has taken than it may
-	lackAt time.Time
+	mu       sync.Mutex
+	lack     time.Duration // how much longer checking has taken than it may
+	lackAt   time.Time
+	spent    time.Duration // by all the threads that check, as of lackAt, and forgotten like the lack
+	neededAt time.Time     // when this member last stepped in from standby
 
 	queue  int           // tallies that hospitals are working on
 	waited time.Duration // by the middle one of them
@@ -59,12 +61,42 @@ type load struct {
 func (l *load) checked(needed, took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.lack, l.lackAt = min(max(l.lackNow()+took-starvedBelow*needed, 0), greatestLack), time.Now()
+	l.lack, l.spent, l.lackAt = min(max(l.lackNow()+took-starvedBelow*needed, 0), greatestLack), l.faded(l.spent)+took, time.Now()
 }
 
-func (l *load) lackNow() time.Duration {
-	return time.Duration(float64(l.lack) * math.Exp2(-float64(time.Since(l.lackAt))/float64(lackHalfLife)))
+func (l *load) lackNow() time.Duration { return l.faded(l.lack) }
+
+func (l *load) faded(d time.Duration) time.Duration {
+	return time.Duration(float64(d) * math.Exp2(-float64(time.Since(l.lackAt))/float64(lackHalfLife)))
 }
+
+// checking returns how many threads have been checking proofs lately, on average. That counts their waits
+// for a core, so it also rises when the rest of the member, or anything else on its machine, takes more.
+func (l *load) checking() float64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return math.Ln2 * float64(l.faded(l.spent)) / float64(lackHalfLife)
+}
+
+// isBusy reports whether about three quarters of the machine are in use. Checking is two fifths of a member's work.
+func (l *load) isBusy(cores int) bool { return l.checking() > float64(cores)*2/5 }
+
+// wantsStandby reports whether this member should leave to the others the tallies that it may.
+func (l *load) wantsStandby(cores int) bool {
+	l.mu.Lock()
+	needed := time.Since(l.neededAt) < neededFor
+	l.mu.Unlock()
+	return l.isFull(cores) || (l.isBusy(cores) && !needed)
+}
+
+func (l *load) noteNeeded() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.neededAt = time.Now()
+}
+
+// isFull reports whether proofs have to wait for a thread most of the time.
+func (l *load) isFull(cores int) bool { return l.checking() > float64(cores)*3/4 }
 
 func (l *load) starved() bool { return l.lackNow() > toleratedLack }
 

@@ -95,7 +95,7 @@ func (r *reviewer) reviewUrgent(v *ledger.View, agenda *wire.Agenda) {
 	wanted := map[string]retriedFetch{}
 	for _, offer := range agenda.Offers {
 		if !slices.Contains(offer.Vouchers, r.Replica.Self()) {
-			wanted[string(offer.Submission.Signature)] = func(ctx context.Context) error { return r.chaseOffer(ctx, offer) }
+			wanted[string(offer.Submission.Signature)] = func(ctx context.Context) error { return r.fetchOffer(ctx, offer) }
 		}
 	}
 	for _, next := range agenda.Timetable {
@@ -159,26 +159,32 @@ func (r *reviewer) reviewReports(v *ledger.View, number uint64, wanted map[strin
 	}
 	for _, a := range progress.Accusations {
 		if a.Role == wire.Role_ROLE_HOSPITAL && !slices.Contains(a.Accusers, r.Replica.Self()) && !ledger.OnRecord(progress, a.Role, a.Accused, r.Replica.Faulty()) {
-			wanted[fmt.Sprint("accusation", number, a.Accused, a.Evidence)] = func(ctx context.Context) error { return r.chaseAccusation(ctx, d, a) }
+			wanted[fmt.Sprint("accusation", number, a.Accused, a.Evidence)] = func(ctx context.Context) error {
+				_, err := r.joinAccusation(ctx, d.tallyRef, a.Accused, a.Evidence)
+				return err
+			}
 		}
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	vouched := map[blobs.Hash]bool{}
 	for _, c := range progress.Candidates {
-		vouched[blobs.Hash(c.Hash)] = slices.Contains(c.Vouchers, r.Replica.Self())
-		if d.reports[blobs.Hash(c.Hash)] != nil || (d.seats[c.Seat] == 0 && r.senders.active(d, c.Seat)) {
+		isHere := d.reports[blobs.Hash(c.Hash)] != nil || d.unread[c.Seat] == blobs.Hash(c.Hash)
+		if isComing := d.seats[c.Seat] == 0 && !d.grouped[c.Seat] && r.senders.active(d, c.Seat); isHere || isComing {
 			continue
 		}
 		if counted := ledger.Counted(progress, c.Seat); counted == nil || counted == c {
-			wanted[string(d.id)+string(c.Hash)] = func(ctx context.Context) error { return r.chaseReport(ctx, d.id, c) }
+			wanted[string(d.id)+string(c.Hash)] = func(ctx context.Context) error { return r.fetchReport(ctx, d.id, c) }
 		}
 	}
 	for hash, held := range d.reports {
-		if wait.Closed(held.done) && !vouched[hash] && held.batchHandle.lapsed() && ledger.Counted(progress, held.seat) == nil {
+		if !wait.Closed(held.done) || !held.batchHandle.lapsed() || ledger.Counted(progress, held.seat) != nil {
+			continue
+		}
+		if !r.hasVouched(d, held, candidateFor(progress, held.seat, hash)) {
 			held.batchHandle = r.vouches.add(&wire.Vouch{Reports: held.ref})
 		}
 	}
+	r.reviewUnchecked(d, progress, wanted)
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -15,7 +16,7 @@ const (
 	groupReports, groupBytes = 64, 4 << 20
 )
 
-// A reportGroup is checked reports of one tally that share a sync and a vouch.
+// A reportGroup is reports of one tally that share a sync and a vouch.
 //
 // No score is published any sooner for a vouch on some of its reports. So while the hospitals that are
 // still to report are busy sending, a member waits for them. A tally then costs one or two syncs and
@@ -31,7 +32,7 @@ type reportGroup struct {
 	err    error
 }
 
-// storeAndVouch syncs a checked report with its group, and then vouches for it unless its tally is sealed.
+// storeAndVouch stores a report with its group. Unless it is unread or its tally is sealed, it syncs it and then vouches for it.
 func (w *Worker) storeAndVouch(d *tallyState, a *arrival) (*batchHandle, error) {
 	g, first := w.joinGroup(d, a)
 	if !first {
@@ -51,18 +52,30 @@ func (w *Worker) storeAndVouch(d *tallyState, a *arrival) (*batchHandle, error) 
 	// In order of seat, every member names a tally's reports in the same bytes, which a block holds once.
 	slices.SortFunc(g.arrivals, func(x, y *arrival) int { return cmp.Compare(x.seat(), y.seat()) })
 	var (
-		blobs [][]byte
-		vouch wire.Vouch
+		reports [][]byte
+		vouch   wire.Vouch
+		unread  = map[uint32]blobs.Hash{}
 	)
 	for _, a := range g.arrivals {
-		blobs = append(blobs, a.blob)
-		if a.form.Tally.Seal == nil {
+		reports = append(reports, a.blob)
+		switch {
+		case a.form.Tally.Seal != nil:
+		case a.unread:
+			unread[a.seat()] = a.hash
+		default:
 			vouch.Reports = append(vouch.Reports, a.ref()...)
 		}
 	}
-	g.err = w.Blobs.PutEvidence(d.id, blobs...)
+	store := w.Blobs.PutEvidence
+	if len(vouch.Reports) == 0 {
+		store = w.Blobs.AppendEvidence
+	}
+	g.err = store(d.id, reports...)
 	if g.err == nil && len(vouch.Reports) > 0 {
 		g.vouch = w.vouches.add(&vouch)
+	}
+	if len(unread) > 0 {
+		go w.watchUnread(d, unread)
 	}
 	return g.vouch, g.err
 }
@@ -76,7 +89,7 @@ func (w *Worker) joinGroup(d *tallyState, a *arrival) (_ *reportGroup, first boo
 	}
 	g := d.group
 	g.arrivals, g.bytes = append(g.arrivals, a), g.bytes+len(a.blob)
-	d.checked[a.seat()] = true
+	d.grouped[a.seat()] = true
 	sealed := d.seal != nil || a.form.Tally.Seal != nil
 	if sealed || len(g.arrivals) >= groupReports || g.bytes >= groupBytes || !w.expectsMore(d) {
 		d.closeGroup()
@@ -84,10 +97,10 @@ func (w *Worker) joinGroup(d *tallyState, a *arrival) (_ *reportGroup, first boo
 	return g, first
 }
 
-// expectsMore reports whether some hospital that is sending has no checked report here yet. The caller holds the lock.
+// expectsMore reports whether some hospital that is sending has no report here yet. The caller holds the lock.
 func (w *Worker) expectsMore(d *tallyState) bool {
 	for seat := range uint32(len(d.panel)) {
-		if !d.checked[seat] && !d.accused[seat] && w.senders.active(d, seat) {
+		if !d.grouped[seat] && !d.accused[seat] && w.senders.active(d, seat) {
 			return true
 		}
 	}

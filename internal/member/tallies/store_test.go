@@ -15,7 +15,7 @@ func TestAGroupWaitsOnlyForHospitalsThatAreSending(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := new(Worker)
 		newTally := func(seats int) *tallyState {
-			d := &tallyState{checked: map[uint32]bool{}}
+			d := &tallyState{grouped: map[uint32]bool{}}
 			for seat := range seats {
 				d.panel = append(d.panel, &wire.Seat{Hospital: fmt.Sprint(seat)})
 			}

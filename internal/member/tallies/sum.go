@@ -120,11 +120,11 @@ func (w *Worker) accumulate(ctx context.Context, d *tallyState, seat uint32, has
 	if d.settled(seat, hash) {
 		return nil
 	}
-	blob, report, err := w.recheck(ctx, d, seat, hash, unlessBusy)
+	a, report, err := w.recheck(ctx, d.tallyRef, seat, hash, unlessBusy)
 	if err != nil {
 		return err
 	}
-	if err := w.Blobs.PutEvidence(d.id, blob); err != nil {
+	if err := w.Blobs.PutEvidence(d.id, a.blob); err != nil {
 		return err
 	}
 	return d.add(seat, hash, report)
@@ -150,7 +150,7 @@ func (w *Worker) awaitSenders(ctx context.Context, d *tallyState, seal *wire.Sea
 	coming := func(seat uint32) bool {
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		return d.seats[seat] == 0 && w.senders.active(d, seat)
+		return d.seats[seat] == 0 && !d.grouped[seat] && w.senders.active(d, seat)
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -160,7 +160,7 @@ func (w *Worker) awaitSenders(ctx context.Context, d *tallyState, seal *wire.Sea
 
 func (w *Worker) unaccumulate(ctx context.Context, d *tallyState, seat uint32, hash blobs.Hash) error {
 	d.settled(seat, hash) // so that it is on the disk
-	_, report, err := w.recheck(ctx, d, seat, hash, rowProofOnly)
+	_, report, err := w.recheck(ctx, d.tallyRef, seat, hash, rowProofOnly)
 	if err != nil {
 		return err
 	}
@@ -171,8 +171,8 @@ func (w *Worker) unaccumulate(ctx context.Context, d *tallyState, seat uint32, h
 }
 
 // recheck finds a report by its hash, and checks it as that of this seat and tally.
-func (w *Worker) recheck(ctx context.Context, d *tallyState, seat uint32, hash blobs.Hash, depth depth) ([]byte, *tally.Report, error) {
-	blob, err := w.Blobs.Find(ctx, blobs.Evidence(d.id, hash[:]))
+func (w *Worker) recheck(ctx context.Context, t tallyRef, seat uint32, hash blobs.Hash, depth depth) (*arrival, *tally.Report, error) {
+	blob, err := w.Blobs.Find(ctx, blobs.Evidence(t.id, hash[:]))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -180,9 +180,12 @@ func (w *Worker) recheck(ctx context.Context, d *tallyState, seat uint32, hash b
 	if err != nil {
 		return nil, nil, err
 	}
-	if a.form.Tally.Number != d.number || a.seat() != seat {
+	if a.form.Tally.Number != t.number || a.seat() != seat {
 		return nil, nil, errors.New("the ledger names a report from another seat or tally")
 	}
+	if err := w.authenticate(a); err != nil {
+		return nil, nil, err
+	}
 	report, err := w.checkReport(ctx, a, depth)
-	return blob, report, err
+	return a, report, err
 }

@@ -16,12 +16,14 @@ import (
 // tallyState is this member's work on one tally. It is a cache: all of it can be had again from the
 // disk, the ledger and the peers. Its size does not grow with the reports that it has summed.
 type tallyState struct {
-	number  uint64
-	id      []byte
+	tallyRef
 	key     *tally.Key
 	counts  int          // how many the tally decrypts
 	centred bool         // they are likely to be near half their bounds
 	panel   []*wire.Seat // as it was when this state began
+	proved  bool         // its reports carry proofs of inference
+	place   int          // this member's, in the tally's rotation
+	idle    bool         // whether this member was, when this state began
 
 	// life ends a little after the tally is published.
 	life context.Context
@@ -40,7 +42,9 @@ type tallyState struct {
 	accumulator *tally.Accumulator
 	accumulated map[uint32]blobs.Hash   // by seat: the reports on the accumulator
 	seal        *wire.Seal              // once set, only the reports in it are accumulated
-	checked     map[uint32]bool         // seats with a good report
+	standby     bool                    // see standby.go; once it is false it stays so
+	unread      map[uint32]blobs.Hash   // by seat: the reports that were stored on standby
+	grouped     map[uint32]bool         // seats with a report that is stored, or waits for its group
 	group       *reportGroup            // nil unless some wait to be stored
 	accused     map[uint32]bool         // seats
 	shares      map[uint32]*wire.Signed // by member: those that are not checked yet
@@ -51,13 +55,22 @@ type tallyState struct {
 	finished   time.Time
 }
 
+// A tallyRef names a tally on the ledger and among the blobs.
+type tallyRef struct {
+	number uint64
+	id     []byte
+}
+
 // heldReport is a report that is being checked, or has been checked and stored.
 type heldReport struct {
-	seat        uint32
+	seat uint32
+	done chan struct{}
+	err  error // set before done is closed
+
+	// These are under the tally state's lock.
 	ref         []*wire.ReportRef // what this member vouches for
-	done        chan struct{}
-	err         error        // set before done is closed
-	batchHandle *batchHandle // under the tally state's lock
+	batchHandle *batchHandle
+	leftAt      time.Time // when it left the proof of inference to others; zero if it has checked all that is due
 }
 
 type tallyStates struct {
@@ -80,6 +93,7 @@ func (w *Worker) tallyStateFor(v *ledger.View, t *wire.Tally) (*tallyState, erro
 	if err != nil {
 		return nil, err
 	}
+	w.takePlace(d)
 	w.tallyStates.mu.Lock()
 	defer w.tallyStates.mu.Unlock()
 	if first := w.tallyStates.all[t.Number]; first != nil {
@@ -88,9 +102,15 @@ func (w *Worker) tallyStateFor(v *ledger.View, t *wire.Tally) (*tallyState, erro
 	if w.tallyStates.all == nil {
 		w.tallyStates.all = map[uint64]*tallyState{}
 	}
+	if d.standby {
+		stoodBy.Inc()
+	}
 	d.life, d.end = context.WithCancel(w.life)
 	d.needed, d.publish = context.WithCancel(d.life)
-	context.AfterFunc(d.life, func() { w.inference.models.Remove(string(d.id)) })
+	context.AfterFunc(d.life, func() {
+		w.checkLeftOut(d)
+		w.inference.models.Remove(string(d.id))
+	})
 	w.tallyStates.all[t.Number] = d
 	return d, nil
 }
@@ -107,8 +127,8 @@ func newTallyState(v *ledger.View, t *wire.Tally) (*tallyState, error) {
 	return &tallyState{
 		panel: panel.Seats,
 
-		number:      t.Number,
-		id:          t.Id,
+		tallyRef:    tallyRef{t.Number, t.Id},
+		proved:      t.Proof != nil,
 		key:         terms.Key,
 		counts:      terms.Decrypted,
 		centred:     terms.Centred,
@@ -117,7 +137,8 @@ func newTallyState(v *ledger.View, t *wire.Tally) (*tallyState, error) {
 		seats:       map[uint32]int{},
 		accumulator: terms.Key.NewAccumulator(),
 		accumulated: map[uint32]blobs.Hash{},
-		checked:     map[uint32]bool{},
+		unread:      map[uint32]blobs.Hash{},
+		grouped:     map[uint32]bool{},
 		accused:     map[uint32]bool{},
 		shares:      map[uint32]*wire.Signed{},
 		coinShares:  map[uint32][]byte{},

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
-	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/eval/model/modeltest"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -42,13 +42,21 @@ func rigOn(t *testing.T, c *lt.Consortium) rig {
 }
 
 func startRig(t *testing.T, c *lt.Consortium) rig {
+	r := stoppedRig(t, c)
+	r.start()
+	return r
+}
+
+func (r rig) start() { r.Go(r.Worker.RunVerifiers, r.Worker.Run) }
+
+// stoppedRig returns a rig whose worker's loops are not running yet.
+func stoppedRig(t *testing.T, c *lt.Consortium) rig {
 	m, log, fail := membertest.New(t, c), slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }
 	keeper := lt.Must(blobs.Open(t.Context(), blobs.Config{Dir: t.TempDir(), Replica: m.Replica, Peers: m, Log: log, Fail: fail, Replicated: func(error) {}}))
 	t.Cleanup(keeper.Close)
 	w := lt.Must(tallies.New(t.Context(), tallies.Config{
 		Replica: m.Replica, Peers: m, Submitter: m.Submitter, Blobs: keeper, Log: log, Cores: 2, Fail: fail, EaseBlocks: func(_, _ time.Duration) {},
 	}))
-	m.Go(w.RunVerifiers, w.Run)
 	return rig{m, w, t}
 }
 
@@ -138,30 +146,13 @@ func TestAModelIsAdmittedStoredRelayedAndVouchedFor(t *testing.T) {
 	}
 }
 
-// manyUnits returns a file of a few kilobytes whose circuit has side² ReLUs.
-func manyUnits(side int) []byte {
-	ramp := func(scale float32, shape ...int) *onnx.Tensor {
-		values := make([]float32, side)
-		for i := range values {
-			values[i] = scale * float32(i+1) / float32(side)
-		}
-		return onnx.NewTensor(values, shape...)
-	}
-	b := onnx.NewBuilder()
-	column := b.Op("Unsqueeze", []string{b.Op("MatMul", []string{b.Input("x", onnx.DataType_FLOAT, 1), b.Constant(ramp(0.02, 1, side))}), b.Constant(onnx.NewTensor([]int64{2}, 1))})
-	grid := b.Op("Relu", []string{b.Op("Add", []string{column, b.Constant(ramp(-1, side))})})
-	rows := b.Op("Flatten", []string{b.Op("MatMul", []string{grid, b.Constant(ramp(0.01, side, 1))})})
-	b.Output(b.Op("Sigmoid", []string{b.Op("MatMul", []string{rows, b.Constant(ramp(0.1, side, 1))})}), onnx.DataType_FLOAT, 1)
-	return b.Model().Bytes()
-}
-
 // Admit runs in one of the few turns that every request needs, and in several of those at once.
 func TestALargeCircuitIsNotBuiltInAnOrdinaryTurn(t *testing.T) {
 	c := lt.New(4)
 	spec := c.Spec("sepsis")
 	spec.Inference, spec.Scales, spec.MaxProofCost, spec.MaxModelCost = wire.Inference_INFERENCE_PROVABLE, []*wire.Scale{{High: 100}}, 25e6, 150_000
 	c.Launch(spec, slices.Repeat([]uint64{10}, hospitals), "ada")
-	file := manyUnits(120)
+	file := modeltest.ManyUnits(1, 120, 1)
 	before := allocated()
 	whole := lt.Must(proving.Admit(spec, file, nil))
 	if whole.Why != nil {
@@ -243,6 +234,59 @@ func TestAReportThatOnlyOthersGotIsFetchedAndAFalseOneAccused(t *testing.T) {
 	})
 	if vouched := r.vouched(number); len(vouched) != 1 || !bytes.Equal(vouched[0], missed[0].Hash) || r.accuses(number, wire.Role_ROLE_HOSPITAL, 3) {
 		t.Error("it vouched for a false report, or joined the accusation of a good one")
+	}
+}
+
+// Nobody else vouches, so the member must come back to reports that it has acknowledged unread.
+func TestAMemberOnStandbyStepsInAndChecksWhatItStored(t *testing.T) {
+	r := newRig(t)
+	number := r.save()
+	r.StandBy(number)
+	bad, good := r.FalseReport(number, 0), r.Report(number, 1)
+	if err := r.deliver(0, bad); err != nil {
+		t.Errorf("a member on standby has read a report: %v", err)
+	}
+	if err := r.deliver(0, r.FalseReport(number, 0)); wire.ReasonOf(err) != wire.Reason_REASON_BAD_PROOF {
+		t.Errorf("a seat's second false report gives %v", err)
+	}
+	if err := r.deliver(2, r.FalseReport(number, 3)); wire.ReasonOf(err) != wire.Reason_REASON_BAD_PROOF {
+		t.Errorf("a false report that another hospital brings gives %v", err)
+	}
+	lt.Must(0, r.deliver(1, good))
+	if !r.Worker.Blobs.Holds(blobs.Evidence(r.Tally(number).Id, wire.Hash(good))) {
+		t.Error("it acknowledged a report that is not on its disk")
+	}
+	r.Await("its vouch", func() bool { return len(r.vouched(number)) > 0 })
+	if vouched := r.vouched(number); len(vouched) != 1 || !bytes.Equal(vouched[0], wire.Hash(good)) {
+		t.Error("it vouched for a false report")
+	}
+}
+
+// The others have sealed a false report, as only more than f liars could. The rule on decryption holds even so.
+func TestAMemberOnStandbySharesOnlyOnceItHasCheckedEveryReport(t *testing.T) {
+	r := newRig(t)
+	bad := r.save()
+	good := r.Save("ada", "sepsis", "another model")
+	r.CatchUp()
+	for _, number := range []uint64{bad, good} {
+		r.StandBy(number)
+		vouch := new(wire.Vouch)
+		for seat := range uint32(hospitals) {
+			report := r.Report(number, seat)
+			if number == bad && seat == 0 {
+				report = r.FalseReport(number, seat)
+			}
+			lt.Must(0, r.deliver(seat, report))
+			vouch.Reports = append(vouch.Reports, r.Keep(number, seat, report))
+		}
+		r.Consortium.Accept(r.Vouches([]uint32{1, 2, 3}, vouch)...)
+		r.CatchUp()
+	}
+	r.decryptWith(good, 1, 2)
+	for _, signed := range r.sharesSent() {
+		if lt.Must(wire.Decode[wire.Share](signed.Payload)).Tally == bad {
+			t.Error("it shared a sum with a report in it that it had only stored")
+		}
 	}
 }
 

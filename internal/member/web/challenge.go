@@ -7,6 +7,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -31,6 +32,7 @@ type summary struct {
 	Scores    uint64
 	Budget    *score.Budget // nil if scores are exact counts
 	panel     *wire.Panel
+	tables    []target.Table
 }
 
 func summarise(v *ledger.View, name string, final bool) (*summary, error) {
@@ -45,9 +47,9 @@ func summarise(v *ledger.View, name string, final bool) (*summary, error) {
 	spec, panel := admitted.Spec, ledger.TestPanel(name)
 	c := &summary{
 		ChallengeSpec: spec, Phase: ledger.PhaseOf(admitted), Opens: whenSet(spec.OpensMs), Closes: whenSet(spec.ClosesMs),
-		Ranking: metrics.Find(spec.RankBy), Teams: admitted.Teams, HasFinal: ledger.HasFinal(spec), Final: final,
+		tables: target.Tables(spec.Targets), Teams: admitted.Teams, HasFinal: ledger.HasFinal(spec), Final: final,
 	}
-	c.Approvers = admitted.Approvers
+	c.Ranking, c.Approvers = &c.headline()[0], admitted.Approvers
 	for _, at := range admitted.Amended {
 		c.Amended = append(c.Amended, whenSet(at.TimeMs))
 	}
@@ -98,6 +100,19 @@ func whenSet(timeMs int64) string {
 // Board is the address of the board that the summary is about.
 func (c *summary) Board() string { return "/challenges/" + ledger.BoardName(c.Name, c.Final) }
 
+// headline returns the metric that ranks, and those to show beside it.
+func (c *summary) headline() []metrics.Metric {
+	return c.titled(metrics.Headline(c.tables, c.RankBy, 4))
+}
+
+// titled changes the titles of the metrics that are means over several tables, so that they say so.
+func (c *summary) titled(list []metrics.Metric) []metrics.Metric {
+	for i, m := range list {
+		list[i].Title = m.TitleIn(c.tables)
+	}
+	return list
+}
+
 // Outlook says what the challenge's proofs of inference show.
 func (c *summary) Outlook() score.Outlook { return score.OutlookOf(c.ChallengeSpec, c.Records, nil) }
 
@@ -139,8 +154,9 @@ func (s *Site) about(v *visit, c *summary) (*response, error) {
 		*summary
 		Shown      []string
 		Dictionary []challenge.Entry
+		Asked      []challenge.Entry
 		Quota      int
-	}{c, c.Features[:min(len(c.Features), shownFeatures)], challenge.Dictionary(c.ChallengeSpec), ledger.DailyQuota}
+	}{c, c.Features[:min(len(c.Features), shownFeatures)], challenge.Dictionary(c.ChallengeSpec), challenge.Asked(c.ChallengeSpec), ledger.DailyQuota}
 	return s.render(v, page{Template: "about", Title: c.Heading(), Section: "challenges", Live: true, Data: data})
 }
 

@@ -74,7 +74,7 @@ func largeBoard(t *testing.T, n, hospitals int) *member {
 		teams = append(teams, fmt.Sprint("team-", i))
 	}
 	spec := m.Spec("flu")
-	spec.Bins, spec.RankBy = largeBins, "auroc"
+	spec.Targets[0].Bins, spec.RankBy = largeBins, "auroc"
 	spec.Groupings = []*wire.Grouping{{Column: "sex", Values: []string{"f", "m"}}, {Column: "age", Values: []string{"young", "middle", "old"}}}
 	spec.MinSubgroupRecords = 5
 	m.Launch(spec, slices.Repeat([]uint64{largeRecords}, hospitals), teams...)

@@ -70,20 +70,6 @@ func whiskers(estimates []estimate) []*chart.Whisker {
 	return chart.Whiskers(spans)
 }
 
-// companions returns the metrics to show beside the one that ranks.
-func companions(c *summary) (list []metrics.Metric) {
-	names := []string{"accuracy", "balanced_accuracy", "macro_f1", "mcc"}
-	if len(c.Classes) == 2 {
-		names = []string{"sensitivity", "specificity", "auroc", "accuracy", "f1"}
-	}
-	for _, name := range names {
-		if m := metrics.Find(name); name != c.RankBy && m.Applies(len(c.Classes), int(c.Bins)) {
-			list = append(list, *m)
-		}
-	}
-	return list[:3]
-}
-
 // With is the page's address with one parameter changed.
 func (l *leaderboard) With(name, value string) string { return with(l.request, name, value) }
 
@@ -95,7 +81,7 @@ func (s *Site) leaderboard(v *visit, c *summary) (*response, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &leaderboard{summary: c, Columns: companions(c), NotProved: b.NotProved, request: v.Request}
+	l := &leaderboard{summary: c, Columns: c.headline()[1:], NotProved: b.NotProved, request: v.Request}
 	l.All, l.Search = l.Param("show") == "all", strings.TrimSpace(l.Param("q"))
 	c.Tab = "leaderboard"
 	if c.Final {

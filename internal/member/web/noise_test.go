@@ -25,7 +25,7 @@ func TestPagesWithNoiseShowNoImpossibleNumberOfPatients(t *testing.T) {
 	t.Parallel()
 	c := ledgertest.New(4)
 	spec := c.NoisySpec("flu", 3, 600)
-	spec.Bins, spec.RankBy = 4, "auroc"
+	spec.Targets[0].Bins, spec.RankBy = 4, "auroc"
 	spec.Groupings, spec.MinSubgroupRecords = []*wire.Grouping{{Column: "sex", Values: []string{"f", "m"}}}, 5
 	c.Launch(spec, slices.Repeat([]uint64{120}, 5), "ada")
 	m := newMember(t, c)

@@ -14,6 +14,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 )
 
@@ -55,6 +56,7 @@ func functions() template.FuncMap {
 		"plural":  plural,
 		"size":    size,
 		"when":    when,
+		"width":   ledger.RecordWidth,
 	}
 }
 

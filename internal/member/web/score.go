@@ -17,18 +17,19 @@ import (
 // scorePage is all that can be said about one score.
 type scorePage struct {
 	*score.Score
-	Of        *summary
-	Headline  []estimate
-	Estimates []estimate
-	Words     *inWords
-	Heat      []heatRow
-	ByClass   []classRow
-	Divisions []division
-	Curves    *chart.Curves
-	CohortID  string
-	Covered   []string
-	Without   []string
-	NotProved []string
+	Of                  *summary
+	Headline            []estimate
+	Estimates           []estimate
+	Words               *inWords
+	Heat                []heatMap
+	Comparisons         []comparison
+	ByClass             []classRow
+	Divisions           []division
+	Plots, FurtherPlots []plot
+	CohortID            string
+	Covered             []string
+	Without             []string
+	NotProved           []string
 	// Status says whether it is scored again.
 	Status *ledger.Status
 	// Shown is the part of the score that the verifier holds against the receipt, as JSON.
@@ -42,17 +43,16 @@ func (s *Site) scorePage(v *visit, found *submission) (*response, error) {
 	}
 	sc := found.Score
 	p := &scorePage{
-		Score: sc, Status: found.Status, Of: c, Headline: []estimate{found.Ranking}, Words: wordsFor(sc, found.Spec.Label), Heat: heatMap(sc), ByClass: byClass(sc),
-		Curves: chart.CurvesOf(sc.Curves(sc.Bins), sc.Bins), CohortID: cohortID(sc.Hospitals), Without: without(c.Hospitals, sc.Hospitals),
+		Score: sc, Status: found.Status, Of: c, Words: wordsFor(sc, found.Spec.Targets[0].Label), Heat: heatMaps(sc.Scored()), ByClass: byClass(sc),
+		Comparisons: comparisons(sc.Scored(), c.RankBy), CohortID: cohortID(sc.Hospitals), Without: without(c.Hospitals, sc.Hospitals),
 		Covered: slices.Sorted(slices.Values(sc.Hospitals)), NotProved: receipt.NotProved,
 	}
-	for _, m := range companions(c) {
+	p.Plots, p.FurtherPlots = plotsOf(sc.Scored())
+	for _, m := range c.headline() {
 		p.Headline = append(p.Headline, estimateOf(&sc.Metrics, &m))
 	}
-	for _, m := range metrics.All {
-		if m.Applies(len(c.Classes), int(c.Bins)) {
-			p.Estimates = append(p.Estimates, estimateOf(&sc.Metrics, &m))
-		}
+	for _, m := range c.titled(metrics.Of(c.tables)) {
+		p.Estimates = append(p.Estimates, estimateOf(&sc.Metrics, &m))
 	}
 	p.Divisions = divisions(sc, p.Headline)
 	p.Shown, err = shown(sc)
@@ -67,16 +67,23 @@ func (s *Site) scorePage(v *visit, found *submission) (*response, error) {
 func shown(s *score.Score) (string, error) {
 	var subgroups []any
 	for _, g := range s.Subgroups {
-		subgroups = append(subgroups, map[string]any{"column": g.Column, "value": g.Value, "matrix": g.Matrix, "histogram": g.Histogram})
+		subgroups = append(subgroups, map[string]any{"column": g.Column, "value": g.Value, "matrix": g.Matrix, "histogram": g.Histogram, "tables": shownTables(g.Tables)})
 	}
 	encoded, err := json.Marshal(map[string]any{
 		"tally": s.Tally, "submission": s.Submission, "challenge": s.Challenge, "team": s.Team, "model_sha256": s.Model,
 		"hospitals": s.Hospitals, "records": s.Records, "inference_proved": s.InferenceProved,
 		"proof":   map[string]any{"extent": s.Proof.Extent, "records": s.Proof.Records},
-		"classes": s.Classes, "bins": s.Bins, "matrix": s.Matrix, "histogram": s.Histogram, "subgroups": subgroups, "final": s.Final,
+		"classes": s.Classes, "bins": s.Bins, "matrix": s.Matrix, "histogram": s.Histogram, "tables": shownTables(s.Tables), "subgroups": subgroups, "final": s.Final,
 		"privacy": map[string]any{"kind": s.Privacy.Kind, "sigma": s.Privacy.Sigma},
 	})
 	return string(encoded), err
+}
+
+func shownTables(tables []score.Table) (shown []any) {
+	for _, t := range tables {
+		shown = append(shown, map[string]any{"name": t.Name, "kind": t.Kind, "classes": t.Classes, "grid": t.Grid, "matrix": t.Matrix, "histogram": t.Histogram})
+	}
+	return shown
 }
 
 // inWords is a two-class matrix as natural frequencies, which are misread less often than rates.
@@ -113,31 +120,6 @@ func outcomeName(label, class string) string {
 		return label + ": " + class
 	}
 	return class
-}
-
-type heatRow struct {
-	Class string
-	Cells []heatCell
-}
-
-type heatCell struct {
-	Count   uint64
-	Percent float64 // of its row
-	Shade   int     // 0 to 10
-	Right   bool
-}
-
-// heatMap shades each cell by its share of its true class, so that a rare class reads as well as a common one.
-func heatMap(s *score.Score) (rows []heatRow) {
-	for i, counts := range s.Matrix {
-		row := heatRow{Class: s.Classes[i]}
-		for j, n := range counts {
-			share := float64(n) / float64(max(sum(counts), 1))
-			row.Cells = append(row.Cells, heatCell{n, 100 * share, int(math.Round(10 * share)), i == j})
-		}
-		rows = append(rows, row)
-	}
-	return rows
 }
 
 // division is the subgroups of one column.
@@ -182,7 +164,7 @@ type classRow struct {
 
 // byClass is for more than two classes. For two, the metrics say it all.
 func byClass(s *score.Score) (rows []classRow) {
-	if len(s.Classes) == 2 {
+	if len(s.Classes) <= 2 {
 		return nil
 	}
 	for i, c := range s.Metrics.Classes {

@@ -16,7 +16,7 @@ func TestABareYesIsNamedByItsLabel(t *testing.T) {
 
 func TestNoiseIsNotPutIntoWordsAsFact(t *testing.T) {
 	for sigma, sharp := range map[float64]bool{0: true, 10: true, 2000: false} {
-		s := &score.Score{Classes: []string{"", ""}, Records: 10_000, Result: score.Result{Matrix: [][]uint64{{7000, 1000}, {500, 1500}}}}
+		s := &score.Score{Classes: []string{"", ""}, Records: 10_000, Result: score.Result{Counted: score.Counted{Matrix: [][]uint64{{7000, 1000}, {500, 1500}}}}}
 		s.Privacy.Sigma = sigma
 		if words, warning := wordsFor(s, "died"), s.NoiseWarning(); (words != nil) != sharp || (warning == "") != sharp {
 			t.Errorf("with a sigma of %g the words are %+v, and the warning is %q", sigma, words, warning)
@@ -35,7 +35,7 @@ func TestNaturalFrequencies(t *testing.T) {
 		"no positives": {[][]uint64{{4000, 1000}, {0, 0}}, inWords{Of: 5000, FalseAlarm: 1000}},
 		"both rounded": {[][]uint64{{0, 1001}, {0, 999}}, inWords{Of: 1000, With: 500, Found: 500, FalseAlarm: 500}},
 	} {
-		s := &score.Score{Classes: []string{"", ""}, Records: sum(c.matrix[0]) + sum(c.matrix[1]), Result: score.Result{Matrix: c.matrix}}
+		s := &score.Score{Classes: []string{"", ""}, Records: sum(c.matrix[0]) + sum(c.matrix[1]), Result: score.Result{Counted: score.Counted{Matrix: c.matrix}}}
 		if got := wordsFor(s, "died"); *got != c.want {
 			t.Errorf("%s: %+v", name, *got)
 		}

@@ -39,8 +39,9 @@ func Serve(c Config, site *Site) (stop func(), err error) {
 		WriteTimeout:   5 * time.Minute,
 		IdleTimeout:    time.Minute,
 		MaxHeaderBytes: 16 << 10,
-		HTTP2:          &http.HTTP2Config{MaxConcurrentStreams: 32},
-		ErrorLog:       slog.NewLogLogger(site.log.Handler(), slog.LevelDebug), // failed handshakes are anybody's to cause
+		// No page takes a body. By default each connection could hold a megabyte of one, and as much for a frame.
+		HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: 32, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerStream: 1 << 10},
+		ErrorLog: slog.NewLogLogger(site.log.Handler(), slog.LevelDebug), // failed handshakes are anybody's to cause
 	}
 	if c.Certificate != "" || c.Key != "" {
 		files := &certificate{config: c, log: site.log}

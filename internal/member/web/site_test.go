@@ -22,8 +22,8 @@ const hostile = `=1+1"'><marquee onstart=alert(1)>`
 var busyLedger = sync.OnceValue(func() *ledgertest.Consortium {
 	c := ledgertest.New(4)
 	spec := c.Spec("flu")
-	spec.Title, spec.Description, spec.Features, spec.Label, spec.Classes = hostile, hostile, []string{hostile}, "y"+hostile, []string{"no", hostile}
-	spec.Bins, spec.RankBy = 4, "auroc"
+	spec.Title, spec.Description, spec.Features, spec.Targets[0].Label, spec.Targets[0].Classes = hostile, hostile, []string{hostile}, "y"+hostile, []string{"no", hostile}
+	spec.Targets[0].Bins, spec.RankBy = 4, "auroc"
 	spec.Groupings, spec.MinSubgroupRecords = []*wire.Grouping{{Column: "g" + hostile, Values: []string{"a", hostile}}}, 5
 	spec.Sample = ledger.SampleOf("sample.csv", []byte(hostile))
 	spec.ClosesMs, spec.FinalPatienceMs = ledgertest.Founded.Add(time.Hour).UnixMilli(), 600_000

@@ -28,12 +28,20 @@ func (k *Key) SignEntry(consortium []byte, entry *wire.Entry) *wire.Signed {
 // Verify checks the signature on s and returns its payload.
 // The caller must still decide whether s.Author may say such a thing.
 func Verify[T any, P wire.Pointer[T]](consortium []byte, s *wire.Signed) (P, error) {
-	digest := signedDigest(consortium, P(nil), s.GetPayload())
-	if len(s.GetAuthor()) != ed25519.PublicKeySize || !ed25519.Verify(s.GetAuthor(), digest, s.GetSignature()) {
-		return nil, wire.Refuse(wire.Reason_REASON_BAD_SIGNATURE,
-			"the signature on this %s is wrong; check that the trust file is this consortium's", typeName(P(nil)))
+	if err := CheckSignature(consortium, s, P(nil)); err != nil {
+		return nil, err
 	}
 	return wire.Decode[T, P](s.GetPayload())
+}
+
+// CheckSignature is [Verify] for a caller that has parsed the payload already. It uses only the type of kind.
+func CheckSignature(consortium []byte, s *wire.Signed, kind proto.Message) error {
+	digest := signedDigest(consortium, kind, s.GetPayload())
+	if len(s.GetAuthor()) != ed25519.PublicKeySize || !ed25519.Verify(s.GetAuthor(), digest, s.GetSignature()) {
+		return wire.Refuse(wire.Reason_REASON_BAD_SIGNATURE,
+			"the signature on this %s is wrong; check that the trust file is this consortium's", typeName(kind))
+	}
+	return nil
 }
 
 // Parse is Verify for a Signed that is still encoded. It also returns the author.

@@ -24,12 +24,16 @@ func Gather[C, T any](ctx context.Context, candidates []C, n int, key func(T) st
 		}()
 	}
 	var (
-		byKey   = map[string][]T{}
-		largest []T
-		reason  = errDisagreement
+		poll   = NewPoll[int, string](n)
+		byKey  = map[string][]T{}
+		reason = errDisagreement
 	)
-	for left := len(candidates); len(largest) < n; left-- {
-		if len(largest)+left < n {
+	for arrived := 0; ; arrived++ {
+		leading, short := poll.Leading()
+		if short == 0 {
+			return byKey[leading], nil
+		}
+		if short > len(candidates)-arrived {
 			return nil, fmt.Errorf("it takes %d of %d answers: %w", n, len(candidates), reason)
 		}
 		var o outcome
@@ -46,12 +50,9 @@ func Gather[C, T any](ctx context.Context, candidates []C, n int, key func(T) st
 		if key != nil {
 			k = key(o.value)
 		}
+		poll.Add(arrived, k)
 		byKey[k] = append(byKey[k], o.value)
-		if len(byKey[k]) > len(largest) {
-			largest = byKey[k]
-		}
 	}
-	return largest, nil
 }
 
 var errDisagreement = errors.New("too few of them agree")

@@ -36,8 +36,6 @@ const (
 	pingTimeout = 3 * time.Second
 	// seldom is pingAfter for links of which there are thousands: see DialPlace.
 	seldom = 30 * time.Second
-	// Large enough for a model or a receipt to cross a continent in one round trip.
-	receiveWindow = 2 << 20
 	// Calls share one connection, but while there is none each would dial its own, and a member
 	// that had gone silent would cost its callers thousands of sockets.
 	maxDials = 4
@@ -99,7 +97,7 @@ func dialPinging(self *identity.Key, member *wire.Card, routes Routes, quiet tim
 			SendPingTimeout:           quiet,
 			PingTimeout:               pingTimeout,
 			WriteByteTimeout:          pingAfter + pingTimeout,
-			MaxReceiveBufferPerStream: receiveWindow,
+			MaxReceiveBufferPerStream: ReceiveWindow,
 		},
 	}
 	if self == nil {
@@ -133,6 +131,10 @@ func ParseProxy(text string) (*url.URL, error) {
 	return proxy, nil
 }
 
+// ReceiveWindow is how much a link takes in before anything reads it. It is large enough
+// for a model or a receipt to cross a continent in one round trip.
+const ReceiveWindow = 2 << 20
+
 // NewServer returns a server for handler, to be started with ServeTLS(listener, "", "").
 func NewServer(self *identity.Key, handler http.Handler, log *slog.Logger) *http.Server {
 	return &http.Server{
@@ -157,8 +159,8 @@ func NewServer(self *identity.Key, handler http.Handler, log *slog.Logger) *http
 			MaxReadFrameSize:              16 << 10,
 			SendPingTimeout:               4 * seldom,
 			WriteByteTimeout:              memberWriteTimeout,
-			MaxReceiveBufferPerStream:     receiveWindow,
-			MaxReceiveBufferPerConnection: receiveWindow,
+			MaxReceiveBufferPerStream:     ReceiveWindow,
+			MaxReceiveBufferPerConnection: ReceiveWindow,
 		},
 		// Failed handshakes are anybody's to cause.
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),

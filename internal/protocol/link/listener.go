@@ -23,6 +23,14 @@ const (
 	networkShare        = 4
 	// maxHandshakeBytes is ample for ours, of about 3 kB. TLS alone would hold 256 kB for each connection.
 	maxHandshakeBytes = 32 << 10
+
+	// These are the bytes that are read in a second from all the connections that share a name in their [Pacing].
+	// A group's rate is several parties', so that no one party can use it up.
+	partyRate, groupRate = 32 << 20, 96 << 20
+	// A read of under smallRead, as of a query, never waits.
+	smallRead = 1 << 10
+	// firstBytes is how much of a new connection is read at once, which is ample for the headers of its first request.
+	firstBytes = 64 << 10
 )
 
 // Listen returns a listener for NewServer's server. When it has too many connections, it closes the
@@ -39,6 +47,8 @@ func Listen(address string) (net.Listener, error) {
 		pool:      fair.NewPool(maxConnections),
 		addresses: fair.NewRates(handshakesPerSecond, handshakeBurst),
 		networks:  fair.NewRates(networkShare*handshakesPerSecond, networkShare*handshakeBurst),
+		parties:   fair.NewRates(partyRate, partyRate),
+		groups:    fair.NewRates(groupRate, groupRate),
 	}, nil
 }
 
@@ -46,14 +56,18 @@ type listener struct {
 	net.Listener
 	pool                *fair.Pool
 	addresses, networks *fair.Rates // of handshakes
+	parties, groups     *fair.Rates // of bytes
 }
 
 type conn struct {
 	net.Conn
 	claim *fair.Claim
+	from  *listener
 
+	pacing         atomic.Pointer[Pacing]
 	established    atomic.Bool
 	handshakeBytes int // read so far; TLS lets one goroutine read at a time
+	unnamedBytes   int // read since the handshake, and before Pace
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -62,7 +76,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		c, remote := &conn{Conn: inner}, inner.RemoteAddr().String()
+		c, remote := &conn{Conn: inner, from: l}, inner.RemoteAddr().String()
 		if l.addresses.Take(Origin(remote), 1) == 0 && l.networks.Take(network(remote), 1) == 0 {
 			c.claim = l.pool.Claim(Stranger(remote), 1, func() { go inner.Close() })
 		}
@@ -75,7 +89,13 @@ func (l *listener) Accept() (net.Conn, error) {
 
 func (c *conn) Read(b []byte) (int, error) {
 	if c.established.Load() {
-		return c.Conn.Read(b)
+		n, err := c.Conn.Read(b)
+		if pacing := c.pacingAfter(n); pacing != nil && n >= smallRead {
+			// The party's turn comes first, so that its many connections do not all queue for the group's.
+			waitFor(c.from.parties, pacing.Party, n)
+			waitFor(c.from.groups, pacing.Group, n)
+		}
+		return n, err
 	}
 	if c.handshakeBytes >= maxHandshakeBytes {
 		return 0, errors.New("the handshake is too long")
@@ -83,6 +103,26 @@ func (c *conn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
 	c.handshakeBytes += n
 	return n, err
+}
+
+// pacingAfter returns the pacing for a read of n bytes, or nil. HTTP/2 reads on while a request's handler waits
+// for a core, so a new connection could take in a whole window before [Pace] is called. Beyond their first
+// bytes, all such connections therefore share one rate.
+func (c *conn) pacingAfter(n int) *Pacing {
+	if pacing := c.pacing.Load(); pacing != nil {
+		return pacing
+	}
+	c.unnamedBytes += n
+	if c.unnamedBytes > firstBytes {
+		return &Pacing{Party: "unnamed"}
+	}
+	return nil
+}
+
+func waitFor(rates *fair.Rates, name string, bytes int) {
+	if name != "" {
+		time.Sleep(rates.Reserve(name, bytes))
+	}
 }
 
 func (c *conn) Close() error {
@@ -140,6 +180,17 @@ func connChanged(c net.Conn, state http.ConnState) {
 func Own(ctx context.Context, owner fair.Owner) {
 	if c, _ := ctx.Value(connKey{}).(*conn); c != nil {
 		c.claim.Transfer(owner)
+	}
+}
+
+// Pacing names the connections with which one shares its rates of reading. An empty name sets no limit.
+type Pacing struct{ Party, Group string }
+
+// Pace limits how fast the connection of a request is read from now on. A connection takes in a body whether or
+// not it is wanted, so a caller with many could otherwise fill the memory with refused ones.
+func Pace(ctx context.Context, pacing Pacing) {
+	if c, _ := ctx.Value(connKey{}).(*conn); c != nil {
+		c.pacing.Store(&pacing)
 	}
 }
 

@@ -14,6 +14,11 @@ const (
 	// So a quorum has signed it, and a receipt's format changes only when every reader has had time to upgrade.
 	Rules = 1
 
+	// IntegerModel is the version of the newest rule by which this program turns a model into an integer model.
+	// A new rule takes the version of the ledger's rules that bring it in. Each tally records the one that it had,
+	// since a receipt for it may be fetched after a switch.
+	IntegerModel = 1
+
 	// OldestLink to Link are the versions of the calls between parties that this program speaks.
 	OldestLink, Link = 1, 1
 

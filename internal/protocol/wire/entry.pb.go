@@ -1,7 +1,7 @@
 // What parties sign: the consortium's founding file, ledger entries and blobs.
 //
 // Signed and stored messages have exactly one encoding: fields in order of number,
-// no default values, no unknown fields. docs/protocol.md gives the details.
+// no default values, no unknown fields. docs/reference/protocol.md gives the details.
 //
 // A field that comes with version v of the rules, from 2 on, takes a number from 1000·v to 1000·v + 999.
 // That is how a new program knows to refuse it until the rules have switched, as an old one does.
@@ -1723,15 +1723,12 @@ type ChallengeSpec struct {
 	Title         string                 `protobuf:"bytes,2,opt,name=title,proto3" json:"title,omitempty"`
 	Description   string                 `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
 	Organiser     []byte                 `protobuf:"bytes,4,opt,name=organiser,proto3" json:"organiser,omitempty"`
-	Contact       string                 `protobuf:"bytes,120,opt,name=contact,proto3" json:"contact,omitempty"`   // whom to ask about it
-	Features      []string               `protobuf:"bytes,5,rep,name=features,proto3" json:"features,omitempty"`   // column names, in the order that models get them
-	Shape         []uint32               `protobuf:"varint,6,rep,packed,name=shape,proto3" json:"shape,omitempty"` // of one record; empty for a table
-	Columns       []*Column              `protobuf:"bytes,130,rep,name=columns,proto3" json:"columns,omitempty"`   // of those features that have one, in their order
-	Label         string                 `protobuf:"bytes,7,opt,name=label,proto3" json:"label,omitempty"`         // the label's column
-	Classes       []string               `protobuf:"bytes,8,rep,name=classes,proto3" json:"classes,omitempty"`
-	DefaultClass  uint32                 `protobuf:"varint,9,opt,name=default_class,json=defaultClass,proto3" json:"default_class,omitempty"`  // for records on which a model fails
+	Contact       string                 `protobuf:"bytes,120,opt,name=contact,proto3" json:"contact,omitempty"`                               // whom to ask about it
+	Features      []string               `protobuf:"bytes,5,rep,name=features,proto3" json:"features,omitempty"`                               // column names, in the order that models get them
+	Shape         []uint32               `protobuf:"varint,6,rep,packed,name=shape,proto3" json:"shape,omitempty"`                             // of one record; empty for a table
+	Columns       []*Column              `protobuf:"bytes,130,rep,name=columns,proto3" json:"columns,omitempty"`                               // of those features that have one, in their order
+	Targets       []*Target              `protobuf:"bytes,190,rep,name=targets,proto3" json:"targets,omitempty"`                               // in the order of a model's outputs
 	MinHospitals  uint32                 `protobuf:"varint,10,opt,name=min_hospitals,json=minHospitals,proto3" json:"min_hospitals,omitempty"` // K
-	Bins          uint32                 `protobuf:"varint,11,opt,name=bins,proto3" json:"bins,omitempty"`
 	Lanes         uint32                 `protobuf:"varint,12,opt,name=lanes,proto3" json:"lanes,omitempty"`
 	PerRecord     bool                   `protobuf:"varint,13,opt,name=per_record,json=perRecord,proto3" json:"per_record,omitempty"` // a lane for each record
 	SilenceMs     uint32                 `protobuf:"varint,14,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
@@ -1744,7 +1741,7 @@ type ChallengeSpec struct {
 	Scales       []*Scale `protobuf:"bytes,41,rep,name=scales,proto3" json:"scales,omitempty"` // one for each feature
 	MaxProofCost uint32   `protobuf:"varint,42,opt,name=max_proof_cost,json=maxProofCost,proto3" json:"max_proof_cost,omitempty"`
 	ProofSample  uint32   `protobuf:"varint,70,opt,name=proof_sample,json=proofSample,proto3" json:"proof_sample,omitempty"` // on about how many records of a score inference is proved; 0 for all
-	// These classes get half of that sample. At no hospital may they make up more than so many thousandths of the records.
+	// These classes of the only target get half of that sample. At no hospital may they make up more than so many thousandths of the records.
 	RareClasses        []uint32    `protobuf:"varint,71,rep,packed,name=rare_classes,json=rareClasses,proto3" json:"rare_classes,omitempty"`
 	RarePerMille       uint32      `protobuf:"varint,72,opt,name=rare_per_mille,json=rarePerMille,proto3" json:"rare_per_mille,omitempty"`
 	OpensMs            int64       `protobuf:"varint,30,opt,name=opens_ms,json=opensMs,proto3" json:"opens_ms,omitempty"`                                   // 0 if the organiser opens it
@@ -1755,11 +1752,9 @@ type ChallengeSpec struct {
 	MinSubgroupRecords uint32      `protobuf:"varint,34,opt,name=min_subgroup_records,json=minSubgroupRecords,proto3" json:"min_subgroup_records,omitempty"` // that each hospital holds of each subgroup
 	FinalPatienceMs    uint32      `protobuf:"varint,35,opt,name=final_patience_ms,json=finalPatienceMs,proto3" json:"final_patience_ms,omitempty"`          // the stall time in its final; 0 if it has none
 	Noise              *Noise      `protobuf:"bytes,80,opt,name=noise,proto3" json:"noise,omitempty"`                                                        // unset if scores are exact counts
-	// The risk above which a record is predicted to be of class 1, whatever the model's label.
-	// If it is 0, the label decides, and the class changes at one half.
-	Threshold     float32 `protobuf:"fixed32,90,opt,name=threshold,proto3" json:"threshold,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SameRecordsAs      string      `protobuf:"bytes,220,opt,name=same_records_as,json=sameRecordsAs,proto3" json:"same_records_as,omitempty"`                // the first challenge on these records, if this is a later one
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ChallengeSpec) Reset() {
@@ -1848,37 +1843,16 @@ func (x *ChallengeSpec) GetColumns() []*Column {
 	return nil
 }
 
-func (x *ChallengeSpec) GetLabel() string {
+func (x *ChallengeSpec) GetTargets() []*Target {
 	if x != nil {
-		return x.Label
-	}
-	return ""
-}
-
-func (x *ChallengeSpec) GetClasses() []string {
-	if x != nil {
-		return x.Classes
+		return x.Targets
 	}
 	return nil
-}
-
-func (x *ChallengeSpec) GetDefaultClass() uint32 {
-	if x != nil {
-		return x.DefaultClass
-	}
-	return 0
 }
 
 func (x *ChallengeSpec) GetMinHospitals() uint32 {
 	if x != nil {
 		return x.MinHospitals
-	}
-	return 0
-}
-
-func (x *ChallengeSpec) GetBins() uint32 {
-	if x != nil {
-		return x.Bins
 	}
 	return 0
 }
@@ -2030,9 +2004,125 @@ func (x *ChallengeSpec) GetNoise() *Noise {
 	return nil
 }
 
-func (x *ChallengeSpec) GetThreshold() float32 {
+func (x *ChallengeSpec) GetSameRecordsAs() string {
+	if x != nil {
+		return x.SameRecordsAs
+	}
+	return ""
+}
+
+// Target is one thing that models predict of each record. It is a class if it has classes,
+// the time to an event if it has an event, and otherwise a number.
+type Target struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Label string                 `protobuf:"bytes,1,opt,name=label,proto3" json:"label,omitempty"` // the column that holds the truth
+	// Into how many bins predictions are counted. It may be 0 for a class. With more
+	// than two classes, each has so many for its risk against the rest.
+	Bins         uint32   `protobuf:"varint,2,opt,name=bins,proto3" json:"bins,omitempty"`
+	Classes      []string `protobuf:"bytes,3,rep,name=classes,proto3" json:"classes,omitempty"`
+	DefaultClass uint32   `protobuf:"varint,4,opt,name=default_class,json=defaultClass,proto3" json:"default_class,omitempty"` // for records on which a model fails
+	// The risk above which a record is predicted to be of class 1, whatever the model's label.
+	// If it is 0, the label decides, and the class changes at one half.
+	Threshold float32 `protobuf:"fixed32,5,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	Event     string  `protobuf:"bytes,6,opt,name=event,proto3" json:"event,omitempty"` // the column that says whether the event happened then, or follow-up ended
+	// These rise. A number is rounded to the nearest of them. For a time, each ends an interval,
+	// and a last interval holds all later times.
+	Grid          []float32 `protobuf:"fixed32,7,rep,packed,name=grid,proto3" json:"grid,omitempty"`
+	Unit          string    `protobuf:"bytes,8,opt,name=unit,proto3" json:"unit,omitempty"`
+	Resolution    float32   `protobuf:"fixed32,9,opt,name=resolution,proto3" json:"resolution,omitempty"` // to which the truth is recorded, such as 1 for whole days; 0 if it is continuous
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Target) Reset() {
+	*x = Target{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Target) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Target) ProtoMessage() {}
+
+func (x *Target) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Target.ProtoReflect.Descriptor instead.
+func (*Target) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Target) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *Target) GetBins() uint32 {
+	if x != nil {
+		return x.Bins
+	}
+	return 0
+}
+
+func (x *Target) GetClasses() []string {
+	if x != nil {
+		return x.Classes
+	}
+	return nil
+}
+
+func (x *Target) GetDefaultClass() uint32 {
+	if x != nil {
+		return x.DefaultClass
+	}
+	return 0
+}
+
+func (x *Target) GetThreshold() float32 {
 	if x != nil {
 		return x.Threshold
+	}
+	return 0
+}
+
+func (x *Target) GetEvent() string {
+	if x != nil {
+		return x.Event
+	}
+	return ""
+}
+
+func (x *Target) GetGrid() []float32 {
+	if x != nil {
+		return x.Grid
+	}
+	return nil
+}
+
+func (x *Target) GetUnit() string {
+	if x != nil {
+		return x.Unit
+	}
+	return ""
+}
+
+func (x *Target) GetResolution() float32 {
+	if x != nil {
+		return x.Resolution
 	}
 	return 0
 }
@@ -2045,13 +2135,14 @@ type Noise struct {
 	Delta         float64                `protobuf:"fixed64,2,opt,name=delta,proto3" json:"delta,omitempty"`  // at which its epsilon is stated
 	Teams         uint32                 `protobuf:"varint,3,opt,name=teams,proto3" json:"teams,omitempty"`
 	ScoresPerTeam uint32                 `protobuf:"varint,4,opt,name=scores_per_team,json=scoresPerTeam,proto3" json:"scores_per_team,omitempty"`
+	LeftPerMille  uint32                 `protobuf:"varint,220,opt,name=left_per_mille,json=leftPerMille,proto3" json:"left_per_mille,omitempty"` // the thousandths of the budget that it leaves to other challenges on the same records
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Noise) Reset() {
 	*x = Noise{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2154,7 @@ func (x *Noise) String() string {
 func (*Noise) ProtoMessage() {}
 
 func (x *Noise) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2167,7 @@ func (x *Noise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Noise.ProtoReflect.Descriptor instead.
 func (*Noise) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{18}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Noise) GetBudget() uint64 {
@@ -2107,6 +2198,13 @@ func (x *Noise) GetScoresPerTeam() uint32 {
 	return 0
 }
 
+func (x *Noise) GetLeftPerMille() uint32 {
+	if x != nil {
+		return x.LeftPerMille
+	}
+	return 0
+}
+
 // Scale makes a feature an integer: its value times 10^decimals, rounded.
 type Scale struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2121,7 +2219,7 @@ type Scale struct {
 
 func (x *Scale) Reset() {
 	*x = Scale{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2231,7 @@ func (x *Scale) String() string {
 func (*Scale) ProtoMessage() {}
 
 func (x *Scale) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2244,7 @@ func (x *Scale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scale.ProtoReflect.Descriptor instead.
 func (*Scale) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Scale) GetDecimals() int32 {
@@ -2191,7 +2289,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2301,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2314,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{20}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Column) GetName() string {
@@ -2266,7 +2364,7 @@ type Grouping struct {
 
 func (x *Grouping) Reset() {
 	*x = Grouping{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2376,7 @@ func (x *Grouping) String() string {
 func (*Grouping) ProtoMessage() {}
 
 func (x *Grouping) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2389,7 @@ func (x *Grouping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grouping.ProtoReflect.Descriptor instead.
 func (*Grouping) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{21}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Grouping) GetColumn() string {
@@ -2328,7 +2426,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2438,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2451,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{22}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Sample) GetName() string {
@@ -2395,7 +2493,7 @@ type SamplePart struct {
 
 func (x *SamplePart) Reset() {
 	*x = SamplePart{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2505,7 @@ func (x *SamplePart) String() string {
 func (*SamplePart) ProtoMessage() {}
 
 func (x *SamplePart) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2518,7 @@ func (x *SamplePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SamplePart.ProtoReflect.Descriptor instead.
 func (*SamplePart) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{23}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SamplePart) GetChallenge() string {
@@ -2454,7 +2552,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2564,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2577,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{24}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Tick) GetSeenHeight() uint64 {
@@ -2500,7 +2598,7 @@ type Choose struct {
 
 func (x *Choose) Reset() {
 	*x = Choose{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2610,7 @@ func (x *Choose) String() string {
 func (*Choose) ProtoMessage() {}
 
 func (x *Choose) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2623,7 @@ func (x *Choose) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choose.ProtoReflect.Descriptor instead.
 func (*Choose) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{25}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Choose) GetSubmission() []byte {
@@ -2557,7 +2655,7 @@ type Dealing struct {
 
 func (x *Dealing) Reset() {
 	*x = Dealing{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2667,7 @@ func (x *Dealing) String() string {
 func (*Dealing) ProtoMessage() {}
 
 func (x *Dealing) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2680,7 @@ func (x *Dealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dealing.ProtoReflect.Descriptor instead.
 func (*Dealing) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{26}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Dealing) GetCeremony() uint32 {
@@ -2649,7 +2747,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2661,7 +2759,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2674,7 +2772,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Vouch) GetOffers() []*OfferRef {
@@ -2737,7 +2835,7 @@ type OfferRef struct {
 
 func (x *OfferRef) Reset() {
 	*x = OfferRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +2847,7 @@ func (x *OfferRef) String() string {
 func (*OfferRef) ProtoMessage() {}
 
 func (x *OfferRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +2860,7 @@ func (x *OfferRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRef.ProtoReflect.Descriptor instead.
 func (*OfferRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{28}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OfferRef) GetSubmission() *Signed {
@@ -2785,13 +2883,14 @@ type ProofDue struct {
 	IntegerModel  []byte                 `protobuf:"bytes,1,opt,name=integer_model,json=integerModel,proto3" json:"integer_model,omitempty"` // a digest of the submitted file and of the integer model that it gives
 	Cost          uint32                 `protobuf:"varint,2,opt,name=cost,proto3" json:"cost,omitempty"`                                    // about the nanoseconds that one core takes to prove one record
 	MostRecords   uint32                 `protobuf:"varint,70,opt,name=most_records,json=mostRecords,proto3" json:"most_records,omitempty"`  // how many records one hospital's proof has room for
+	Version       uint32                 `protobuf:"varint,242,opt,name=version,proto3" json:"version,omitempty"`                            // of the rule that made the integer model
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProofDue) Reset() {
 	*x = ProofDue{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2803,7 +2902,7 @@ func (x *ProofDue) String() string {
 func (*ProofDue) ProtoMessage() {}
 
 func (x *ProofDue) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2816,7 +2915,7 @@ func (x *ProofDue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofDue.ProtoReflect.Descriptor instead.
 func (*ProofDue) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{29}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ProofDue) GetIntegerModel() []byte {
@@ -2840,6 +2939,13 @@ func (x *ProofDue) GetMostRecords() uint32 {
 	return 0
 }
 
+func (x *ProofDue) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // Sampling says on which records inference is proved: one in each stride. With strides of 1 the proof is exact.
 type Sampling struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2851,7 +2957,7 @@ type Sampling struct {
 
 func (x *Sampling) Reset() {
 	*x = Sampling{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2863,7 +2969,7 @@ func (x *Sampling) String() string {
 func (*Sampling) ProtoMessage() {}
 
 func (x *Sampling) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2876,7 +2982,7 @@ func (x *Sampling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sampling.ProtoReflect.Descriptor instead.
 func (*Sampling) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{30}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Sampling) GetStride() uint32 {
@@ -2905,7 +3011,7 @@ type ResultCommitment struct {
 
 func (x *ResultCommitment) Reset() {
 	*x = ResultCommitment{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2917,7 +3023,7 @@ func (x *ResultCommitment) String() string {
 func (*ResultCommitment) ProtoMessage() {}
 
 func (x *ResultCommitment) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2930,7 +3036,7 @@ func (x *ResultCommitment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultCommitment.ProtoReflect.Descriptor instead.
 func (*ResultCommitment) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{31}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ResultCommitment) GetTally() uint64 {
@@ -2968,7 +3074,7 @@ type CoinAnswer struct {
 
 func (x *CoinAnswer) Reset() {
 	*x = CoinAnswer{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +3086,7 @@ func (x *CoinAnswer) String() string {
 func (*CoinAnswer) ProtoMessage() {}
 
 func (x *CoinAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +3099,7 @@ func (x *CoinAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoinAnswer.ProtoReflect.Descriptor instead.
 func (*CoinAnswer) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{32}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CoinAnswer) GetTally() uint64 {
@@ -3042,7 +3148,7 @@ type Coin struct {
 
 func (x *Coin) Reset() {
 	*x = Coin{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3054,7 +3160,7 @@ func (x *Coin) String() string {
 func (*Coin) ProtoMessage() {}
 
 func (x *Coin) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3067,7 +3173,7 @@ func (x *Coin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coin.ProtoReflect.Descriptor instead.
 func (*Coin) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{33}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Coin) GetSharing() uint32 {
@@ -3095,7 +3201,7 @@ type TwoCommitments struct {
 
 func (x *TwoCommitments) Reset() {
 	*x = TwoCommitments{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3107,7 +3213,7 @@ func (x *TwoCommitments) String() string {
 func (*TwoCommitments) ProtoMessage() {}
 
 func (x *TwoCommitments) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3120,7 +3226,7 @@ func (x *TwoCommitments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TwoCommitments.ProtoReflect.Descriptor instead.
 func (*TwoCommitments) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{34}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *TwoCommitments) GetFirst() *Signed {
@@ -3138,18 +3244,19 @@ func (x *TwoCommitments) GetSecond() *Signed {
 }
 
 type ReportRef struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
-	Seat          uint32                 `protobuf:"varint,2,opt,name=seat,proto3" json:"seat,omitempty"`
-	Hash          []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
-	WithoutCoin   bool                   `protobuf:"varint,78,opt,name=without_coin,json=withoutCoin,proto3" json:"without_coin,omitempty"` // the tally is sampled, and this report proves every record instead
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Tally              uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
+	Seat               uint32                 `protobuf:"varint,2,opt,name=seat,proto3" json:"seat,omitempty"`
+	Hash               []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	WithoutCoin        bool                   `protobuf:"varint,78,opt,name=without_coin,json=withoutCoin,proto3" json:"without_coin,omitempty"`                       // the tally is sampled, and this report proves every record instead
+	InferenceUnchecked bool                   `protobuf:"varint,150,opt,name=inference_unchecked,json=inferenceUnchecked,proto3" json:"inference_unchecked,omitempty"` // the member has checked the row proof, and left the proof of inference to others
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReportRef) Reset() {
 	*x = ReportRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3161,7 +3268,7 @@ func (x *ReportRef) String() string {
 func (*ReportRef) ProtoMessage() {}
 
 func (x *ReportRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3174,7 +3281,7 @@ func (x *ReportRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRef.ProtoReflect.Descriptor instead.
 func (*ReportRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{35}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReportRef) GetTally() uint64 {
@@ -3205,6 +3312,13 @@ func (x *ReportRef) GetWithoutCoin() bool {
 	return false
 }
 
+func (x *ReportRef) GetInferenceUnchecked() bool {
+	if x != nil {
+		return x.InferenceUnchecked
+	}
+	return false
+}
+
 type ShareRef struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
@@ -3216,7 +3330,7 @@ type ShareRef struct {
 
 func (x *ShareRef) Reset() {
 	*x = ShareRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3342,7 @@ func (x *ShareRef) String() string {
 func (*ShareRef) ProtoMessage() {}
 
 func (x *ShareRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3241,7 +3355,7 @@ func (x *ShareRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRef.ProtoReflect.Descriptor instead.
 func (*ShareRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{36}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ShareRef) GetTally() uint64 {
@@ -3279,7 +3393,7 @@ type Decryption struct {
 
 func (x *Decryption) Reset() {
 	*x = Decryption{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3291,7 +3405,7 @@ func (x *Decryption) String() string {
 func (*Decryption) ProtoMessage() {}
 
 func (x *Decryption) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3304,7 +3418,7 @@ func (x *Decryption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decryption.ProtoReflect.Descriptor instead.
 func (*Decryption) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{37}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Decryption) GetTally() uint64 {
@@ -3357,7 +3471,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3369,7 +3483,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3382,7 +3496,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{38}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Enrol) GetPanel() string {
@@ -3438,7 +3552,7 @@ type Working struct {
 
 func (x *Working) Reset() {
 	*x = Working{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3450,7 +3564,7 @@ func (x *Working) String() string {
 func (*Working) ProtoMessage() {}
 
 func (x *Working) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3463,7 +3577,7 @@ func (x *Working) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Working.ProtoReflect.Descriptor instead.
 func (*Working) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{39}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Working) GetSeenHeight() uint64 {
@@ -3491,7 +3605,7 @@ type Unreachable struct {
 
 func (x *Unreachable) Reset() {
 	*x = Unreachable{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3503,7 +3617,7 @@ func (x *Unreachable) String() string {
 func (*Unreachable) ProtoMessage() {}
 
 func (x *Unreachable) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3516,7 +3630,7 @@ func (x *Unreachable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unreachable.ProtoReflect.Descriptor instead.
 func (*Unreachable) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{40}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Unreachable) GetHospitals() []string {
@@ -3543,7 +3657,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3555,7 +3669,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3568,7 +3682,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{41}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Invite) GetChallenge() string {
@@ -3594,7 +3708,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3606,7 +3720,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3619,7 +3733,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{42}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Open) GetChallenge() string {
@@ -3647,7 +3761,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3659,7 +3773,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3672,7 +3786,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{43}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Submission) GetChallenge() string {
@@ -3717,7 +3831,9 @@ func (x *Submission) GetBins() *Bins {
 	return nil
 }
 
-// Bins divide the predicted risks from 0 to 1. Bin b holds those above edges[b-1], up to and including edges[b].
+// Bins divide a model's predictions: risks from 0 to 1 for a class, and otherwise any numbers. Bin b holds those
+// above edges[b-1], up to and including edges[b]. If a challenge has several tables with bins, each list holds
+// those of one table after another, and tied numbers the bins through all of them.
 type Bins struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Edges         []float32              `protobuf:"fixed32,1,rep,packed,name=edges,proto3" json:"edges,omitempty"` // rising, with the challenge's threshold among them
@@ -3729,7 +3845,7 @@ type Bins struct {
 
 func (x *Bins) Reset() {
 	*x = Bins{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3741,7 +3857,7 @@ func (x *Bins) String() string {
 func (*Bins) ProtoMessage() {}
 
 func (x *Bins) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3754,7 +3870,7 @@ func (x *Bins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bins.ProtoReflect.Descriptor instead.
 func (*Bins) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{44}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Bins) GetEdges() []float32 {
@@ -3790,7 +3906,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3802,7 +3918,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3815,7 +3931,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{45}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Consent) GetPanel() string {
@@ -3854,7 +3970,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3866,7 +3982,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3879,7 +3995,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{46}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Policy) GetAnyTeam() bool {
@@ -3947,7 +4063,7 @@ type JobSpec struct {
 
 func (x *JobSpec) Reset() {
 	*x = JobSpec{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3959,7 +4075,7 @@ func (x *JobSpec) String() string {
 func (*JobSpec) ProtoMessage() {}
 
 func (x *JobSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3972,7 +4088,7 @@ func (x *JobSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobSpec.ProtoReflect.Descriptor instead.
 func (*JobSpec) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{47}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *JobSpec) GetChallenge() string {
@@ -4068,7 +4184,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4080,7 +4196,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4093,7 +4209,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{48}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Stop) GetJob() []byte {
@@ -4117,7 +4233,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4129,7 +4245,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4142,7 +4258,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{49}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Report) GetTally() uint64 {
@@ -4195,7 +4311,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4207,7 +4323,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4220,7 +4336,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{50}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Share) GetTally() uint64 {
@@ -4277,7 +4393,7 @@ type ShareSet struct {
 
 func (x *ShareSet) Reset() {
 	*x = ShareSet{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4289,7 +4405,7 @@ func (x *ShareSet) String() string {
 func (*ShareSet) ProtoMessage() {}
 
 func (x *ShareSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4302,7 +4418,7 @@ func (x *ShareSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareSet.ProtoReflect.Descriptor instead.
 func (*ShareSet) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{51}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ShareSet) GetShares() []*Signed {
@@ -4442,7 +4558,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x05round\x18\x03 \x01(\x10R\x05round\x12\x14\n" +
 	"\x05block\x18\x04 \x01(\fR\x05block\x12\x12\n" +
 	"\x04time\x18\x05 \x01(\fR\x04time\x12\x14\n" +
-	"\x05chain\x18\x06 \x01(\fR\x05chain\"\xc5\t\n" +
+	"\x05chain\x18\x06 \x01(\fR\x05chain\"\x99\t\n" +
 	"\rChallengeSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12 \n" +
@@ -4451,13 +4567,10 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\acontact\x18x \x01(\tR\acontact\x12\x1a\n" +
 	"\bfeatures\x18\x05 \x03(\tR\bfeatures\x12\x14\n" +
 	"\x05shape\x18\x06 \x03(\rR\x05shape\x120\n" +
-	"\acolumns\x18\x82\x01 \x03(\v2\x15.tallyboard.v1.ColumnR\acolumns\x12\x14\n" +
-	"\x05label\x18\a \x01(\tR\x05label\x12\x18\n" +
-	"\aclasses\x18\b \x03(\tR\aclasses\x12#\n" +
-	"\rdefault_class\x18\t \x01(\rR\fdefaultClass\x12#\n" +
+	"\acolumns\x18\x82\x01 \x03(\v2\x15.tallyboard.v1.ColumnR\acolumns\x120\n" +
+	"\atargets\x18\xbe\x01 \x03(\v2\x15.tallyboard.v1.TargetR\atargets\x12#\n" +
 	"\rmin_hospitals\x18\n" +
-	" \x01(\rR\fminHospitals\x12\x12\n" +
-	"\x04bins\x18\v \x01(\rR\x04bins\x12\x14\n" +
+	" \x01(\rR\fminHospitals\x12\x14\n" +
 	"\x05lanes\x18\f \x01(\rR\x05lanes\x12\x1d\n" +
 	"\n" +
 	"per_record\x18\r \x01(\bR\tperRecord\x12\x1d\n" +
@@ -4480,13 +4593,26 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\tgroupings\x18! \x03(\v2\x17.tallyboard.v1.GroupingR\tgroupings\x120\n" +
 	"\x14min_subgroup_records\x18\" \x01(\rR\x12minSubgroupRecords\x12*\n" +
 	"\x11final_patience_ms\x18# \x01(\rR\x0ffinalPatienceMs\x12*\n" +
-	"\x05noise\x18P \x01(\v2\x14.tallyboard.v1.NoiseR\x05noise\x12\x1c\n" +
-	"\tthreshold\x18Z \x01(\x02R\tthreshold\"s\n" +
+	"\x05noise\x18P \x01(\v2\x14.tallyboard.v1.NoiseR\x05noise\x12'\n" +
+	"\x0fsame_records_as\x18\xdc\x01 \x01(\tR\rsameRecordsAs\"\xed\x01\n" +
+	"\x06Target\x12\x14\n" +
+	"\x05label\x18\x01 \x01(\tR\x05label\x12\x12\n" +
+	"\x04bins\x18\x02 \x01(\rR\x04bins\x12\x18\n" +
+	"\aclasses\x18\x03 \x03(\tR\aclasses\x12#\n" +
+	"\rdefault_class\x18\x04 \x01(\rR\fdefaultClass\x12\x1c\n" +
+	"\tthreshold\x18\x05 \x01(\x02R\tthreshold\x12\x14\n" +
+	"\x05event\x18\x06 \x01(\tR\x05event\x12\x12\n" +
+	"\x04grid\x18\a \x03(\x02R\x04grid\x12\x12\n" +
+	"\x04unit\x18\b \x01(\tR\x04unit\x12\x1e\n" +
+	"\n" +
+	"resolution\x18\t \x01(\x02R\n" +
+	"resolution\"\x9a\x01\n" +
 	"\x05Noise\x12\x16\n" +
 	"\x06budget\x18\x01 \x01(\x04R\x06budget\x12\x14\n" +
 	"\x05delta\x18\x02 \x01(\x01R\x05delta\x12\x14\n" +
 	"\x05teams\x18\x03 \x01(\rR\x05teams\x12&\n" +
-	"\x0fscores_per_team\x18\x04 \x01(\rR\rscoresPerTeam\"d\n" +
+	"\x0fscores_per_team\x18\x04 \x01(\rR\rscoresPerTeam\x12%\n" +
+	"\x0eleft_per_mille\x18\xdc\x01 \x01(\rR\fleftPerMille\"d\n" +
 	"\x05Scale\x12\x1a\n" +
 	"\bdecimals\x18\x01 \x01(\x11R\bdecimals\x12\x10\n" +
 	"\x03low\x18\x02 \x01(\x11R\x03low\x12\x12\n" +
@@ -4539,11 +4665,12 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\n" +
 	"submission\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\n" +
 	"submission\x12-\n" +
-	"\x05proof\x18\x02 \x01(\v2\x17.tallyboard.v1.ProofDueR\x05proof\"f\n" +
+	"\x05proof\x18\x02 \x01(\v2\x17.tallyboard.v1.ProofDueR\x05proof\"\x81\x01\n" +
 	"\bProofDue\x12#\n" +
 	"\rinteger_model\x18\x01 \x01(\fR\fintegerModel\x12\x12\n" +
 	"\x04cost\x18\x02 \x01(\rR\x04cost\x12!\n" +
-	"\fmost_records\x18F \x01(\rR\vmostRecords\"C\n" +
+	"\fmost_records\x18F \x01(\rR\vmostRecords\x12\x19\n" +
+	"\aversion\x18\xf2\x01 \x01(\rR\aversion\"C\n" +
 	"\bSampling\x12\x16\n" +
 	"\x06stride\x18\x01 \x01(\rR\x06stride\x12\x1f\n" +
 	"\vrare_stride\x18\x02 \x01(\rR\n" +
@@ -4564,12 +4691,13 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\"l\n" +
 	"\x0eTwoCommitments\x12+\n" +
 	"\x05first\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\x05first\x12-\n" +
-	"\x06second\x18\x02 \x01(\v2\x15.tallyboard.v1.SignedR\x06second\"l\n" +
+	"\x06second\x18\x02 \x01(\v2\x15.tallyboard.v1.SignedR\x06second\"\x9e\x01\n" +
 	"\tReportRef\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\rR\x04seat\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12!\n" +
-	"\fwithout_coin\x18N \x01(\bR\vwithoutCoin\"L\n" +
+	"\fwithout_coin\x18N \x01(\bR\vwithoutCoin\x120\n" +
+	"\x13inference_unchecked\x18\x96\x01 \x01(\bR\x12inferenceUnchecked\"L\n" +
 	"\bShareRef\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x12\n" +
@@ -4692,7 +4820,7 @@ func file_tallyboard_v1_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_tallyboard_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(Grounds)(0),             // 0: tallyboard.v1.Grounds
 	(Inference)(0),           // 1: tallyboard.v1.Inference
@@ -4715,40 +4843,41 @@ var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(*Statement)(nil),        // 18: tallyboard.v1.Statement
 	(*Vote)(nil),             // 19: tallyboard.v1.Vote
 	(*ChallengeSpec)(nil),    // 20: tallyboard.v1.ChallengeSpec
-	(*Noise)(nil),            // 21: tallyboard.v1.Noise
-	(*Scale)(nil),            // 22: tallyboard.v1.Scale
-	(*Column)(nil),           // 23: tallyboard.v1.Column
-	(*Grouping)(nil),         // 24: tallyboard.v1.Grouping
-	(*Sample)(nil),           // 25: tallyboard.v1.Sample
-	(*SamplePart)(nil),       // 26: tallyboard.v1.SamplePart
-	(*Tick)(nil),             // 27: tallyboard.v1.Tick
-	(*Choose)(nil),           // 28: tallyboard.v1.Choose
-	(*Dealing)(nil),          // 29: tallyboard.v1.Dealing
-	(*Vouch)(nil),            // 30: tallyboard.v1.Vouch
-	(*OfferRef)(nil),         // 31: tallyboard.v1.OfferRef
-	(*ProofDue)(nil),         // 32: tallyboard.v1.ProofDue
-	(*Sampling)(nil),         // 33: tallyboard.v1.Sampling
-	(*ResultCommitment)(nil), // 34: tallyboard.v1.ResultCommitment
-	(*CoinAnswer)(nil),       // 35: tallyboard.v1.CoinAnswer
-	(*Coin)(nil),             // 36: tallyboard.v1.Coin
-	(*TwoCommitments)(nil),   // 37: tallyboard.v1.TwoCommitments
-	(*ReportRef)(nil),        // 38: tallyboard.v1.ReportRef
-	(*ShareRef)(nil),         // 39: tallyboard.v1.ShareRef
-	(*Decryption)(nil),       // 40: tallyboard.v1.Decryption
-	(*Enrol)(nil),            // 41: tallyboard.v1.Enrol
-	(*Working)(nil),          // 42: tallyboard.v1.Working
-	(*Unreachable)(nil),      // 43: tallyboard.v1.Unreachable
-	(*Invite)(nil),           // 44: tallyboard.v1.Invite
-	(*Open)(nil),             // 45: tallyboard.v1.Open
-	(*Submission)(nil),       // 46: tallyboard.v1.Submission
-	(*Bins)(nil),             // 47: tallyboard.v1.Bins
-	(*Consent)(nil),          // 48: tallyboard.v1.Consent
-	(*Policy)(nil),           // 49: tallyboard.v1.Policy
-	(*JobSpec)(nil),          // 50: tallyboard.v1.JobSpec
-	(*Stop)(nil),             // 51: tallyboard.v1.Stop
-	(*Report)(nil),           // 52: tallyboard.v1.Report
-	(*Share)(nil),            // 53: tallyboard.v1.Share
-	(*ShareSet)(nil),         // 54: tallyboard.v1.ShareSet
+	(*Target)(nil),           // 21: tallyboard.v1.Target
+	(*Noise)(nil),            // 22: tallyboard.v1.Noise
+	(*Scale)(nil),            // 23: tallyboard.v1.Scale
+	(*Column)(nil),           // 24: tallyboard.v1.Column
+	(*Grouping)(nil),         // 25: tallyboard.v1.Grouping
+	(*Sample)(nil),           // 26: tallyboard.v1.Sample
+	(*SamplePart)(nil),       // 27: tallyboard.v1.SamplePart
+	(*Tick)(nil),             // 28: tallyboard.v1.Tick
+	(*Choose)(nil),           // 29: tallyboard.v1.Choose
+	(*Dealing)(nil),          // 30: tallyboard.v1.Dealing
+	(*Vouch)(nil),            // 31: tallyboard.v1.Vouch
+	(*OfferRef)(nil),         // 32: tallyboard.v1.OfferRef
+	(*ProofDue)(nil),         // 33: tallyboard.v1.ProofDue
+	(*Sampling)(nil),         // 34: tallyboard.v1.Sampling
+	(*ResultCommitment)(nil), // 35: tallyboard.v1.ResultCommitment
+	(*CoinAnswer)(nil),       // 36: tallyboard.v1.CoinAnswer
+	(*Coin)(nil),             // 37: tallyboard.v1.Coin
+	(*TwoCommitments)(nil),   // 38: tallyboard.v1.TwoCommitments
+	(*ReportRef)(nil),        // 39: tallyboard.v1.ReportRef
+	(*ShareRef)(nil),         // 40: tallyboard.v1.ShareRef
+	(*Decryption)(nil),       // 41: tallyboard.v1.Decryption
+	(*Enrol)(nil),            // 42: tallyboard.v1.Enrol
+	(*Working)(nil),          // 43: tallyboard.v1.Working
+	(*Unreachable)(nil),      // 44: tallyboard.v1.Unreachable
+	(*Invite)(nil),           // 45: tallyboard.v1.Invite
+	(*Open)(nil),             // 46: tallyboard.v1.Open
+	(*Submission)(nil),       // 47: tallyboard.v1.Submission
+	(*Bins)(nil),             // 48: tallyboard.v1.Bins
+	(*Consent)(nil),          // 49: tallyboard.v1.Consent
+	(*Policy)(nil),           // 50: tallyboard.v1.Policy
+	(*JobSpec)(nil),          // 51: tallyboard.v1.JobSpec
+	(*Stop)(nil),             // 52: tallyboard.v1.Stop
+	(*Report)(nil),           // 53: tallyboard.v1.Report
+	(*Share)(nil),            // 54: tallyboard.v1.Share
+	(*ShareSet)(nil),         // 55: tallyboard.v1.ShareSet
 }
 var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	4,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
@@ -4758,22 +4887,22 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	8,  // 4: tallyboard.v1.Handover.endorsements:type_name -> tallyboard.v1.Endorsement
 	10, // 5: tallyboard.v1.Entry.approve:type_name -> tallyboard.v1.Approval
 	10, // 6: tallyboard.v1.Entry.withdraw:type_name -> tallyboard.v1.Approval
-	29, // 7: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
-	30, // 8: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
-	41, // 9: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
-	42, // 10: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
-	44, // 11: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
-	45, // 12: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
-	48, // 13: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
-	50, // 14: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
-	51, // 15: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
+	30, // 7: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
+	31, // 8: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
+	42, // 9: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
+	43, // 10: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
+	45, // 11: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
+	46, // 12: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
+	49, // 13: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
+	51, // 14: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
+	52, // 15: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
 	17, // 16: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
 	13, // 17: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
-	27, // 18: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
-	26, // 19: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
-	28, // 20: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
-	43, // 21: tallyboard.v1.Entry.unreachable:type_name -> tallyboard.v1.Unreachable
-	37, // 22: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
+	28, // 18: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
+	27, // 19: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
+	29, // 20: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
+	44, // 21: tallyboard.v1.Entry.unreachable:type_name -> tallyboard.v1.Unreachable
+	38, // 22: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
 	3,  // 23: tallyboard.v1.Entry.false_coin_share:type_name -> tallyboard.v1.Signed
 	11, // 24: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
 	4,  // 25: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
@@ -4786,32 +4915,33 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	0,  // 32: tallyboard.v1.SetAside.grounds:type_name -> tallyboard.v1.Grounds
 	18, // 33: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
 	18, // 34: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
-	23, // 35: tallyboard.v1.ChallengeSpec.columns:type_name -> tallyboard.v1.Column
-	1,  // 36: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
-	22, // 37: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
-	25, // 38: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
-	24, // 39: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
-	21, // 40: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
-	31, // 41: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
-	38, // 42: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
-	38, // 43: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
-	40, // 44: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
-	39, // 45: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
-	3,  // 46: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
-	32, // 47: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
-	3,  // 48: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
-	3,  // 49: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
-	4,  // 50: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	47, // 51: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
-	49, // 52: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	2,  // 53: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	36, // 54: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
-	3,  // 55: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	24, // 35: tallyboard.v1.ChallengeSpec.columns:type_name -> tallyboard.v1.Column
+	21, // 36: tallyboard.v1.ChallengeSpec.targets:type_name -> tallyboard.v1.Target
+	1,  // 37: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
+	23, // 38: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
+	26, // 39: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
+	25, // 40: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
+	22, // 41: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
+	32, // 42: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
+	39, // 43: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
+	39, // 44: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
+	41, // 45: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
+	40, // 46: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
+	3,  // 47: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
+	33, // 48: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
+	3,  // 49: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
+	3,  // 50: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
+	4,  // 51: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
+	48, // 52: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
+	50, // 53: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	2,  // 54: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	37, // 55: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
+	3,  // 56: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }
@@ -4851,7 +4981,7 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Motion_AmendChallenge)(nil),
 	}
 	file_tallyboard_v1_entry_proto_msgTypes[11].OneofWrappers = []any{}
-	file_tallyboard_v1_entry_proto_msgTypes[26].OneofWrappers = []any{
+	file_tallyboard_v1_entry_proto_msgTypes[27].OneofWrappers = []any{
 		(*Dealing_Deal)(nil),
 		(*Dealing_Review)(nil),
 	}
@@ -4861,7 +4991,7 @@ func file_tallyboard_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_entry_proto_rawDesc), len(file_tallyboard_v1_entry_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

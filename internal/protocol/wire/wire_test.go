@@ -55,3 +55,28 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+// Every change of one byte, and every cut, must get from DecodeInPlace what it gets from Decode.
+func TestDecodeInPlaceAgreesWithDecode(t *testing.T) {
+	good := Encode(&Report{Tally: 3, TallyId: []byte("id"), Proved: []byte("proved"), Inference: []byte{0x12, 0}, Coin: new(Coin)})
+	agree := func(data []byte) {
+		want, wantErr := Decode[Report](data)
+		got, err := DecodeInPlace[Report](data)
+		if !proto.Equal(got, want) || (err == nil) != (wantErr == nil) {
+			t.Fatalf("%x gives %v, %v, want %v, %v", data, got, err, want, wantErr)
+		}
+	}
+	for i := range good {
+		agree(good[:i])
+		agree(append(bytes.Clone(good), good[i:]...))
+		for value := range 256 {
+			changed := bytes.Clone(good)
+			changed[i] = byte(value)
+			agree(changed)
+		}
+	}
+	report, _ := DecodeInPlace[Report](good)
+	if &report.Proved[0] != &good[bytes.Index(good, []byte("proved"))] {
+		t.Error("it made a copy")
+	}
+}

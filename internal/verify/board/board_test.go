@@ -14,7 +14,7 @@ func TestScoresAreRankedOnlyWithinACohort(t *testing.T) {
 	var scores []*score.Score
 	add := func(accuracy *float64, hospitals ...string) {
 		scores = append(scores, &score.Score{
-			Tally: uint64(len(scores) + 1), Hospitals: hospitals, Records: uint64(len(hospitals)), Result: score.Result{Metrics: metrics.Metrics{Accuracy: accuracy}},
+			Tally: uint64(len(scores) + 1), Hospitals: hospitals, Records: uint64(len(hospitals)), Result: score.Result{Counted: score.Counted{Metrics: metrics.Metrics{Accuracy: accuracy}}},
 		})
 	}
 	add(new(0.99), "a", "b")
@@ -40,7 +40,7 @@ func TestScoresAreRankedOnlyWithinACohort(t *testing.T) {
 func TestALowerBrierScoreIsBetter(t *testing.T) {
 	var scores []*score.Score
 	for i, brier := range []*float64{nil, new(0.3), new(0.1)} {
-		scores = append(scores, &score.Score{Tally: uint64(i), Result: score.Result{Metrics: metrics.Metrics{Brier: brier}}})
+		scores = append(scores, &score.Score{Tally: uint64(i), Result: score.Result{Counted: score.Counted{Metrics: metrics.Metrics{Brier: brier}}}})
 	}
 	if ranked := Rank(scores, "brier")[0].Scores; ranked[0].Tally != 2 || ranked[1].Tally != 1 {
 		t.Errorf("got %+v", ranked)
@@ -53,7 +53,7 @@ func TestASecondScoreTakesTheFirstOnesPlaceEvenIfItIsLower(t *testing.T) {
 		s.Metrics.Accuracy = &accuracy
 		return s
 	}
-	b := New(&wire.ChallengeSpec{RankBy: "accuracy"}, []*score.Score{scoreOf(1, 0, 0.9, "a"), scoreOf(2, 0, 0.8, "a", "b"), scoreOf(3, 1, 0.7, "a", "b")}, false)
+	b := New(&wire.ChallengeSpec{Targets: spec.Targets, RankBy: "accuracy"}, []*score.Score{scoreOf(1, 0, 0.9, "a"), scoreOf(2, 0, 0.8, "a", "b"), scoreOf(3, 1, 0.7, "a", "b")}, false)
 	if len(b.Groups) != 1 || b.Groups[0].Scores[1].Tally != 3 || len(b.Replaced) != 1 || b.Replaced[0].Tally != 1 || b.Replaced[0].RescoredAs != 3 {
 		t.Fatalf("it ranks %+v, and has replaced %+v", b.Groups, b.Replaced)
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/csv"
 	"encoding/json"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
@@ -19,7 +21,7 @@ func (b *Board) WriteJSON(w io.Writer) error { return json.NewEncoder(w).Encode(
 
 // WriteCSV writes a line for each score. The first column numbers the cohorts, widest first, and a rank holds
 // only among the lines of one cohort. Scores that have been replaced come last, with neither. An undefined
-// figure is an empty cell. The last columns are the subgroups, each with the figure that the board ranks by.
+// figure is an empty cell. The last columns are any several tables and the subgroups, each with the figure that the board ranks by.
 func (b *Board) WriteCSV(w io.Writer) error {
 	out, shown := csv.NewWriter(w), b.Metrics()
 	out.Write(b.header(shown))
@@ -42,13 +44,16 @@ func (b *Board) header(shown []metrics.Metric) []string {
 	}
 	header = append(header, "records", "coverage", "tally", "submission", "model_sha256", "saved", "published", "hospitals",
 		"inference_proved", "proof", "misreported_at_most", "privacy", "sigma", "epsilon_spent", "rescores", "rescored_as")
-	if b.spec.Bins > 0 {
-		header = append(header, "bins_could_hide_auroc", "bins_could_hide_brier")
+	for _, name := range hidden(shown) {
+		header = append(header, "bins_could_hide_"+name)
+	}
+	tables := b.Tables()
+	for _, t := range b.apart(tables) {
+		header = append(header, figureHeader(b.RankBy+" of "+tables[t].Name())...)
 	}
 	for _, g := range b.spec.Groupings {
 		for _, value := range g.Values {
-			name := text(b.RankBy + " where " + g.Column + " is " + value)
-			header = append(header, name, name+" (low)", name+" (high)")
+			header = append(header, figureHeader(b.RankBy+" where "+g.Column+" is "+value)...)
 		}
 	}
 	return header
@@ -64,8 +69,15 @@ func (b *Board) cells(shown []metrics.Metric, s *score.Score, rescoredAs uint64)
 		s.Submission, s.Model, s.Saved.Format(time.RFC3339), s.Published.Format(time.RFC3339), text(strings.Join(s.Hospitals, " ")),
 		strconv.FormatBool(s.InferenceProved), string(s.Proof.Extent), strconv.FormatUint(s.Proof.Misreported, 10),
 		s.Privacy.Kind, number(s.Privacy.Sigma), number(s.Privacy.EpsilonSpent), tallyCell(s.Rescores), tallyCell(rescoredAs))
-	if b.spec.Bins > 0 {
-		cells = append(cells, hiddenCells(s.Metrics.BinsCouldHide)...)
+	for _, name := range hidden(shown) {
+		cell := ""
+		if most, found := s.Metrics.BinsCouldHide[name]; found {
+			cell = number(most)
+		}
+		cells = append(cells, cell)
+	}
+	for _, t := range b.apart(b.Tables()) {
+		cells = append(cells, figureCells(&s.Tables[t].Metrics, b.RankBy)...)
 	}
 	for _, g := range s.Subgroups {
 		cells = append(cells, figureCells(&g.Metrics, b.RankBy)...)
@@ -91,11 +103,32 @@ func figureCells(m *metrics.Metrics, name string) []string {
 	return cells
 }
 
-func hiddenCells(hidden *metrics.Hidden) []string {
-	if hidden == nil {
-		return []string{"", ""}
+func figureHeader(name string) []string {
+	name = text(name)
+	return []string{name, name + " (low)", name + " (high)"}
+}
+
+// hidden returns the names of the metrics for which a score says how much its bins could hide.
+func hidden(shown []metrics.Metric) (names []string) {
+	for _, name := range metrics.Hideable {
+		if slices.ContainsFunc(shown, func(m metrics.Metric) bool { return m.Name == name }) {
+			names = append(names, name)
+		}
 	}
-	return []string{number(hidden.AUROC), number(hidden.Brier)}
+	return names
+}
+
+// apart returns the places of the tables that the ranking figure is the mean of, if there are several.
+func (b *Board) apart(tables []target.Table) (places []int) {
+	for t, table := range tables {
+		if metrics.Find(b.RankBy).Applies(table) {
+			places = append(places, t)
+		}
+	}
+	if len(places) < 2 {
+		return nil
+	}
+	return places
 }
 
 func number(value float64) string { return strconv.FormatFloat(value, 'f', -1, 64) }

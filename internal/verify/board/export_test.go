@@ -11,7 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
-var spec = &wire.ChallengeSpec{Name: "sepsis", Classes: []string{"no", "yes"}, RankBy: "mcc"}
+var spec = &wire.ChallengeSpec{Name: "sepsis", Targets: []*wire.Target{{Classes: []string{"no", "yes"}}}, RankBy: "mcc"}
 
 func scored(t *testing.T, title string, cohort []uint32, counts ...uint64) *score.Score {
 	t.Helper()

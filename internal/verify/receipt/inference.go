@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -26,21 +27,39 @@ func (c *check) prepareInferences() {
 	}
 }
 
-// checkInferences checks the proofs of some reports, from a place in the cohort on, if it has the model.
-func (c *check) checkInferences(from int, sent []proving.Sent) {
+// checkProofs checks the row proofs of some reports, from a place in the cohort on. If it has the model
+// it checks their proofs of inference with them, and leaves that verdict for its own step.
+func (c *check) checkProofs(from int, sent []proving.Sent) (reports []*tally.Report, errs []error) {
+	if !c.completeForInference(from, sent) {
+		rows := make([]tally.SentReport, len(sent))
+		for i := range sent {
+			rows[i] = sent[i].Row
+		}
+		return c.key.CheckReports(rows)
+	}
+	var flaws []error
+	for _, v := range proving.Check(sent) {
+		reports, errs, flaws = append(reports, v.Report), append(errs, v.Row), append(flaws, v.Inference)
+	}
+	c.inferences.flaws[from] = c.blame("report", from, flaws...)
+	return reports, errs
+}
+
+// completeForInference gives each report the model and its hospital's feature commitments, and says whether it could.
+func (c *check) completeForInference(from int, sent []proving.Sent) bool {
 	in := &c.inferences
 	if in.model == nil {
-		return
+		return false
 	}
 	for i := range sent {
 		features, err := c.decoded.Features(sent[i].Form, func() ([]byte, error) { return c.features[from+i], nil })
 		if err != nil {
 			in.flaws[from] = c.blame("feature commitments", from+i, err)
-			return
+			return false
 		}
 		sent[i].Model, sent[i].Features = in.model, features
 	}
-	in.flaws[from] = c.blame("report", from, proving.Check(sent)...)
+	return true
 }
 
 // inference says how much of the proofs of inference held here, and how much they cover.

@@ -21,7 +21,7 @@ func (c *check) noise() (string, error) {
 	if seal.Cost != ledger.SealCost(c.spec, t, len(seal.Cohort)) || seal.Spent < seal.Cost {
 		return "", errors.New("the score was not charged what its noise and its cohort cost")
 	}
-	if budget := c.spec.Noise.Budget; seal.Spent > budget || seal.Cost > budget/privacy.FewestScores {
+	if budget := ledger.OwnBudget(c.spec.Noise); seal.Spent > budget || seal.Cost > budget/privacy.FewestScores {
 		return "", errors.New("the score has too little noise for the privacy budget")
 	}
 	row, err := ledger.RowOf(t)

@@ -14,7 +14,7 @@ import (
 func BenchmarkEveryMembersReceipt(b *testing.B) {
 	c := ledgertest.New(100)
 	spec := c.Spec("diagnosis")
-	spec.Classes, spec.Lanes = []string{"0", "1", "2", "3", "4", "5", "6", "7", "8", "9"}, 100
+	spec.Targets[0].Classes, spec.Lanes = []string{"0", "1", "2", "3", "4", "5", "6", "7", "8", "9"}, 100
 	c.Launch(spec, slices.Repeat([]uint64{2000}, 900), "ada")
 	data := wire.Encode(c.Receipt(c.Score("ada", "diagnosis", "model")))
 	for b.Loop() {

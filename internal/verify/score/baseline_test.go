@@ -5,11 +5,17 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func TestTheBaselineIsTheScoreOfAModelThatIgnoresThePatient(t *testing.T) {
-	s := &Score{Result: Result{Matrix: [][]uint64{{10, 5, 5}, {7, 50, 3}, {1, 2, 17}}}}
-	constant, err := metrics.Compute([][]uint64{{0, 20, 0}, {0, 60, 0}, {0, 20, 0}}, nil, nil)
+	table := target.Tables([]*wire.Target{target.Numbered(3, 0)})[0]
+	s, err := resultOf([]metrics.Counts{{Table: table, Matrix: [][]uint64{{10, 5, 5}, {7, 50, 3}, {1, 2, 17}}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	constant, err := metrics.Counts{Matrix: [][]uint64{{0, 20, 0}, {0, 60, 0}, {0, 20, 0}}}.Metrics()
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -5,6 +5,8 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -42,10 +44,15 @@ func OutlookOf(spec *wire.ChallengeSpec, records uint64, shares []float64) Outlo
 		return float64(inference.Bound(int(stride), 1, 0, uint64(tries))) / float64(records)
 	}
 	o := Outlook{Misreported: min(shareAt(sampling.Stride), 1)}
-	o.Words = fmt.Sprintf("Inference is proved on a sample of about %s records of each score. Up to %s of its records could be misreported, and accuracy could move as far. "+
+	tables, effect := target.Tables(spec.Targets), ", and each score says how far that could move its figures"
+	hasClasses := metrics.Find("accuracy").Applies(tables...)
+	if hasClasses {
+		effect = ", and accuracy could move as far"
+	}
+	o.Words = fmt.Sprintf("Inference is proved on a sample of about %s records of each score. Up to %s of its records could be misreported%s. "+
 		"More would pass with a chance below one in a million, in the best of a team's %s tries; absent hospitals raise the bound.",
-		grouped(sample), percent(o.Misreported), grouped(uint64(tries)))
-	if shares == nil && len(spec.RareClasses) == 0 {
+		grouped(sample), percent(o.Misreported), effect, grouped(uint64(tries)))
+	if hasClasses && shares == nil && len(spec.RareClasses) == 0 {
 		o.Words += fmt.Sprintf(" For a class that is a tenth of the records, sensitivity and AUROC could move by %.3f, and for a hundredth by %.2f.", min(10*o.Misreported, 1), min(100*o.Misreported, 1))
 	}
 	if ledger.HasFinal(spec) {
@@ -54,10 +61,10 @@ func OutlookOf(spec *wire.ChallengeSpec, records uint64, shares []float64) Outlo
 	if o.Misreported > tolerableOfAll {
 		o.Warnings = append(o.Warnings, fmt.Sprintf("a proof_sample of %d is too small to mean much: %s of the records could be misreported; raise it", sample, percent(o.Misreported)))
 	}
-	strides := make([]uint32, len(spec.Classes))
+	strides := make([]uint32, len(spec.Targets[0].Classes))
 	for _, class := range spec.RareClasses {
 		strides[class] = sampling.RareStride
-		o.Words += fmt.Sprintf(" Records of %q are sampled more densely: misreported ones could make up %s of all records.", spec.Classes[class], percent(shareAt(sampling.RareStride)))
+		o.Words += fmt.Sprintf(" Records of %q are sampled more densely: misreported ones could make up %s of all records.", spec.Targets[0].Classes[class], percent(shareAt(sampling.RareStride)))
 	}
 	for class, share := range shares {
 		advice := "raise proof_sample, or lower rare_share"
@@ -66,7 +73,7 @@ func OutlookOf(spec *wire.ChallengeSpec, records uint64, shares []float64) Outlo
 		}
 		if ofClass := shareAt(strides[class]) / share; share > 0 && ofClass > tolerableOfClass {
 			o.Warnings = append(o.Warnings, fmt.Sprintf("the sample is too small for %q, which is %s of the sample data: misreported records could move its sensitivity and AUROC by %.2f; %s",
-				spec.Classes[class], percent(share), min(ofClass, 1), advice))
+				spec.Targets[0].Classes[class], percent(share), min(ofClass, 1), advice))
 		}
 	}
 	return o

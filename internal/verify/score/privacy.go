@@ -6,9 +6,6 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/ledger/binning"
-	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -25,7 +22,7 @@ type Privacy struct {
 	// Sigma is the standard deviation of the noise in each count of the histogram, or of the matrix if there is none.
 	Sigma float64 `json:"sigma"`
 	Budget
-	// Width and Coin are what the noise was made with: see docs/protocol.md.
+	// Width and Coin are what the noise was made with: see docs/reference/protocol.md.
 	Width uint32 `json:"width,omitempty"`
 	Coin  string `json:"coin,omitempty"`
 }
@@ -38,6 +35,8 @@ type Budget struct {
 	// The first grows about as the square root of the second. In a score, they count up to its own seal.
 	EpsilonSpent float64 `json:"epsilon_spent,omitempty"`
 	ShareSpent   float64 `json:"budget_spent,omitempty"`
+	// ShareLeft is the share of the budget that is for other challenges on the same records. What they spend is not counted above.
+	ShareLeft float64 `json:"budget_left_to_others,omitempty"`
 }
 
 // BudgetOf describes the budget of a challenge with noise, of which so much has been spent.
@@ -45,6 +44,7 @@ func BudgetOf(noise *wire.Noise, spent uint64) Budget {
 	return Budget{
 		Epsilon: privacy.RoundEpsilon(privacy.Epsilon(noise.Budget, noise.Delta)), Delta: noise.Delta,
 		EpsilonSpent: privacy.Epsilon(spent, noise.Delta), ShareSpent: float64(spent) / float64(max(noise.Budget, 1)),
+		ShareLeft: float64(noise.LeftPerMille) / 1000,
 	}
 }
 
@@ -52,7 +52,11 @@ func BudgetOf(noise *wire.Noise, spent uint64) Budget {
 func (b Budget) PercentSpent() float64 { return 100 * b.ShareSpent }
 
 func (b Budget) String() string {
-	return fmt.Sprintf("%.3g%% of the privacy budget is spent, which is an epsilon of %.3g out of %g", b.PercentSpent(), b.EpsilonSpent, b.Epsilon)
+	text := fmt.Sprintf("%.3g%% of the privacy budget is spent, which is an epsilon of %.3g out of %g", b.PercentSpent(), b.EpsilonSpent, b.Epsilon)
+	if b.ShareLeft > 0 {
+		text += fmt.Sprintf(", apart from the %.3g%% that is for other challenges on the same records", 100*b.ShareLeft)
+	}
+	return text
 }
 
 // PrivacyOf describes the noise in a row of a board.
@@ -76,74 +80,44 @@ func (p Privacy) String() string {
 	return fmt.Sprintf("noise of sigma %.1f in each count, which the intervals include; %s", p.Sigma, p.Budget)
 }
 
-// noisyResults is exactResults for a score with noise.
-func (s *Score) noisyResults(spec *wire.ChallengeSpec, row *wire.Row, n int) ([]Result, error) {
-	layout := ledger.Layout(spec)
-	layout.Binning = s.Bins
-	parts, err := layout.SplitNoisy(ledger.SignedCounts(row))
-	if err != nil {
-		return nil, err
-	}
-	results := make([]Result, n)
-	for i, part := range parts[:n] {
-		signed := &metrics.Noisy{Matrix: part.Matrix, Histogram: part.Histogram, Sigma: s.Privacy.Sigma}
-		if i == 0 {
-			signed.Records = s.Records
-		}
-		results[i] = Result{Matrix: atLeastZero(part.Matrix), Histogram: atLeastZero(part.Histogram), Signed: signed}
-		results[i].Metrics, err = metrics.ComputeNoisy(*signed, s.Bins)
-		if err != nil {
-			return nil, err
-		}
-	}
-	return results, nil
-}
-
-func atLeastZero(signed [][]int64) (counts [][]uint64) {
-	for _, row := range signed {
-		clipped := make([]uint64, len(row))
-		for j, count := range row {
-			clipped[j] = uint64(max(count, 0))
-		}
-		counts = append(counts, clipped)
-	}
-	return counts
-}
-
-// Curves returns the curves of the result's histogram, which has these bins, or nil if there is none.
-func (r *Result) Curves(bins *binning.Bins) *metrics.Curves {
-	if r.Signed != nil {
-		return r.Signed.Curves(bins)
-	}
-	return metrics.CurvesOf(r.Histogram, bins)
-}
-
-// records returns how many records the result covers. With noise, that is an estimate.
-func (r *Result) records() uint64 {
-	var total int64
-	for i, row := range r.Matrix {
-		for j, count := range row {
-			if r.Signed != nil {
-				total += r.Signed.Matrix[i][j]
-			} else {
-				total += int64(count)
-			}
-		}
-	}
-	return uint64(max(total, 0))
-}
-
-// ClassNoise returns the standard deviation of the noise in the number of records of one class.
+// ClassNoise returns the standard deviation of the noise in the number of records of one class, if the only target has two.
 func (s *Score) ClassNoise() float64 {
 	return s.Privacy.Sigma * math.Sqrt(float64(cmp.Or(s.Bins.Len(), len(s.Classes))))
 }
 
-// NoiseWarning is empty unless the noise in each class is over a tenth of an equal share of the records.
-// Such a score can show any figures at all, so say this wherever they are shown.
+// NoiseWarning is empty unless, in some table, the noise in each class is over a tenth of an equal share
+// of the records, so that the score can show any figures at all, or it swamps one class. Say this wherever the figures are shown.
 func (s *Score) NoiseWarning() string {
-	if 10*s.ClassNoise()*float64(len(s.Classes)) <= float64(s.Records) {
-		return ""
+	noise := s.ClassNoise() * float64(len(s.Classes))
+	for i := range s.Tables {
+		// A figure of a time or a number pools many rows, so each half of its table counts as a class.
+		t := &s.scored[i]
+		classes, cells := t.Rows, t.Columns
+		if !t.HasClasses() {
+			classes, cells = 2, t.Rows*t.Columns/2
+		}
+		if own := s.Privacy.Sigma * math.Sqrt(float64(cells)) * float64(classes); i == 0 || own > noise {
+			noise = own
+		}
+	}
+	if 10*noise <= float64(s.Records) {
+		return s.swampedClass()
 	}
 	return "The noise is large for so few records, so these figures say little about the model, and those that it swamps are left out. " +
 		"A challenge that allows fewer scores, or has more records, would be sharper."
+}
+
+// swampedClass names the first class whose number of records cannot be told from 0, in a sentence, or is empty.
+func (s *Score) swampedClass() string {
+	for i := range s.scored {
+		t := &s.scored[i]
+		for class, figures := range t.Figures.Classes {
+			if figures.Sensitivity != nil || t.AgainstRest || !s.Privacy.HasNoise() {
+				continue
+			}
+			return fmt.Sprintf("The noise swamps the records whose %s is %q, so figures that rest on them are left out, or have wider intervals. ", t.Label, t.Classes[class]) +
+				"A challenge that allows fewer scores, or has more such records, would be sharper."
+		}
+	}
+	return ""
 }

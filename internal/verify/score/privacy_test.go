@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -32,7 +33,7 @@ const hospitals = 40
 func newStudy(t *testing.T, records uint64, prevalence, separation float64, ownBins bool) *study {
 	budget, _ := privacy.Budget(8, 1e-6)
 	s := &study{panel: new(wire.Panel), random: rand.New(rand.NewPCG(1, 2)), spec: &wire.ChallengeSpec{
-		Classes: []string{"no", "yes"}, Bins: 32, MinHospitals: 5, RankBy: "auroc",
+		Targets: []*wire.Target{{Classes: []string{"no", "yes"}, Bins: 32}}, MinHospitals: 5, RankBy: "auroc",
 		Noise: &wire.Noise{Budget: budget, Delta: 1e-6, Teams: 300, ScoresPerTeam: 600},
 	}}
 	for range hospitals {
@@ -50,10 +51,10 @@ func newStudy(t *testing.T, records uint64, prevalence, separation float64, ownB
 			}
 			risks[i] = float32(1 / (1 + math.Exp(-mean(class)-separation*s.random.NormFloat64())))
 		}
-		s.given = binning.Choose(s.spec, risks, binning.Sample)
+		s.given = binning.ChooseAll(s.spec, risks, binning.Sample)
 	}
 	var err error
-	s.bins, err = binning.New(s.spec, s.given)
+	s.bins, err = binning.New(s.spec.Targets[0], s.given)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -77,7 +78,7 @@ func (s *study) exact(counts []uint64) metrics.Metrics {
 			matrix[class][s.bins.Class(bin)] += count
 		}
 	}
-	m, _ := metrics.Compute(matrix, histogram, s.bins)
+	m, _ := metrics.Counts{Matrix: matrix, Histogram: histogram, Bins: s.bins}.Metrics()
 	return m
 }
 
@@ -160,7 +161,7 @@ func TestSwampedCountsGiveNothingImpossible(t *testing.T) {
 		for range 300 {
 			noisy, _ := s.draw(t)
 			negative = negative || slices.Min(noisy.Signed.Histogram[1]) < 0
-			curves := noisy.Curves(noisy.Bins)
+			curves := noisy.Scored()[0].Curves()
 			if _, err := json.Marshal([]any{noisy, curves}); err != nil { // as it would for NaN
 				t.Fatal(err)
 			}
@@ -204,5 +205,31 @@ func TestTheCalibrationFloorIsWhatNoiseGivesACalibratedModel(t *testing.T) {
 	}
 	if math.Abs(seen/floor-1) > 0.1 {
 		t.Errorf("the calibration error is %g times its floor", seen/floor)
+	}
+}
+
+// Whichever figures are still shown must be honest ones, and the score must say that others are missing.
+func TestIntervalsHoldWhereNoiseSwampsAClass(t *testing.T) {
+	for _, records := range []uint64{5_000, 50_000, 200_000} {
+		s, shown, held := newStudy(t, records, 0.005, 1.19, false), map[string]int{}, map[string]int{}
+		truth := s.population()
+		for range 1000 {
+			noisy, _ := s.draw(t)
+			if noisy.Metrics.Sensitivity == nil && (noisy.Metrics.BalancedAccuracy != nil || !strings.Contains(noisy.Warning, "noise")) {
+				t.Fatalf("%d records: with no sensitivity, balanced accuracy is given: %t. The warning is %q", records, noisy.Metrics.BalancedAccuracy != nil, noisy.Warning)
+			}
+			for name, interval := range noisy.Metrics.Intervals {
+				shown[name]++
+				if want := truth.Named(name); want == nil || (interval[0] <= *want+0.001 && *want-0.001 <= interval[1]) {
+					held[name]++
+				}
+			}
+		}
+		for name, n := range shown {
+			t.Logf("%d records: %s is shown %d times, and its interval holds in %d", records, name, n, held[name])
+			if missed := n - held[name]; missed > 10+n/10 {
+				t.Errorf("%d records: the interval of %s missed %d times of %d", records, name, missed, n)
+			}
+		}
 	}
 }

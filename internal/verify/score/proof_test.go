@@ -8,8 +8,8 @@ import (
 )
 
 func TestAScoreSaysHowMuchOfItIsProved(t *testing.T) {
-	spec := &wire.ChallengeSpec{Classes: []string{"no", "yes"}, RankBy: "balanced_accuracy", Inference: wire.Inference_INFERENCE_PROVABLE, ProofSample: 8000}
-	rare := &wire.ChallengeSpec{Classes: spec.Classes, RankBy: spec.RankBy, RareClasses: []uint32{1}, RarePerMille: 31}
+	spec := &wire.ChallengeSpec{Targets: []*wire.Target{{Classes: []string{"no", "yes"}}}, RankBy: "balanced_accuracy", Inference: wire.Inference_INFERENCE_PROVABLE, ProofSample: 8000}
+	rare := &wire.ChallengeSpec{Targets: []*wire.Target{{Classes: spec.Targets[0].Classes}}, RankBy: spec.RankBy, RareClasses: []uint32{1}, RarePerMille: 31}
 	panel, everyone := new(wire.Panel), []uint32{}
 	for seat := range uint32(40) {
 		panel.Seats, everyone = append(panel.Seats, &wire.Seat{Records: 50_000}), append(everyone, seat)
@@ -50,7 +50,7 @@ func TestAProvedScoreSaysThatItsNoiseIsOnlyBounded(t *testing.T) {
 	panel := &wire.Panel{Seats: []*wire.Seat{{Records: 2_000_000}}}
 	for _, stride := range []uint32{1, 250} {
 		for _, width := range []uint32{0, 63} {
-			spec := &wire.ChallengeSpec{Classes: []string{"no", "yes"}, RankBy: "accuracy"}
+			spec := &wire.ChallengeSpec{Targets: []*wire.Target{{Classes: []string{"no", "yes"}}}, RankBy: "accuracy"}
 			if width != 0 {
 				spec.Noise = &wire.Noise{Budget: 1e9, Delta: 1e-6, ScoresPerTeam: 600}
 			}
@@ -83,7 +83,7 @@ func TestAnOrganiserIsWarnedOfASmallSample(t *testing.T) {
 		{sample: 8000, shares: []float64{0.99, 0.01}, rare: []uint32{1}},
 	} {
 		spec := &wire.ChallengeSpec{
-			Classes: []string{"no", "yes"}, Inference: wire.Inference_INFERENCE_PROVABLE, ProofSample: c.sample, RareClasses: c.rare, RarePerMille: uint32(30 * len(c.rare)),
+			Targets: []*wire.Target{{Classes: []string{"no", "yes"}}}, Inference: wire.Inference_INFERENCE_PROVABLE, ProofSample: c.sample, RareClasses: c.rare, RarePerMille: uint32(30 * len(c.rare)),
 		}
 		warnings := strings.Join(OutlookOf(spec, c.records, c.shares).Warnings, "\n")
 		if !strings.Contains(warnings, c.warning) || (warnings == "") != (c.warning == "") {

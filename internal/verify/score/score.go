@@ -8,7 +8,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
-	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -34,6 +34,8 @@ type Score struct {
 
 	// Privacy says whether the counts are exact or have noise.
 	Privacy Privacy `json:"privacy"`
+	// Warning is [Score.NoiseWarning], for those who read the JSON.
+	Warning string `json:"warning,omitempty"`
 
 	// Entered is set for a score in a final: the tally of the submission that its team sent there.
 	Entered uint64 `json:"entered,omitempty"`
@@ -41,31 +43,12 @@ type Score struct {
 	// Rescores is set for a submission's second score: the tally of its first, which left hospitals out.
 	Rescores uint64 `json:"rescores,omitempty"`
 
-	Classes []string `json:"classes"`
-	// Bins are those of the histograms, which the submission brought.
+	// Classes are set if the only target is a class.
+	Classes []string `json:"classes,omitempty"`
+	// Bins are those of the histograms, as the submission brought them. Those of several tables follow one another.
 	Bins *binning.Bins `json:"bins,omitempty"`
 	Result
 	Subgroups []Subgroup `json:"subgroups,omitempty"`
-}
-
-// Result is the counts over some records, each indexed first by true class, and the figures that follow.
-type Result struct {
-	Matrix    [][]uint64      `json:"matrix"`
-	Histogram [][]uint64      `json:"histogram,omitempty"`
-	Metrics   metrics.Metrics `json:"metrics"`
-	// CouldMove says how far misreported records could move each figure, if inference is proved on a sample.
-	CouldMove map[string]float64 `json:"could_move,omitempty"`
-	// Signed has the counts of a score with noise as they were decrypted, from which its metrics follow.
-	// Some may be negative, and the matrix and histogram above show those as 0.
-	Signed *metrics.Noisy `json:"signed,omitempty"`
-}
-
-// Subgroup is the result over the records that have one value in a column.
-type Subgroup struct {
-	Column  string `json:"column"`
-	Value   string `json:"value"`
-	Records uint64 `json:"records"`
-	Result
 }
 
 // Of returns the score in a row of a board, given the panel that it was scored on.
@@ -79,37 +62,40 @@ func Overall(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Score
 }
 
 func read(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row, groupings []*wire.Grouping) (*Score, error) {
+	layout, err := ledger.LayoutWith(spec, row.Bins)
+	if err != nil {
+		return nil, fmt.Errorf("tally %d: %w", row.Tally, err)
+	}
 	s, err := describe(spec, panel, row)
+	if err != nil {
+		return nil, err
+	}
+	s.Bins = binning.Joined(layout.Binning)
+	parts, err := s.countsIn(layout, row)
+	if err != nil {
+		return nil, err
+	}
+	s.Result, err = resultOf(parts[0])
 	if err != nil {
 		return nil, err
 	}
 	for _, grouping := range groupings {
 		for _, value := range grouping.Values {
-			s.Subgroups = append(s.Subgroups, Subgroup{Column: grouping.Column, Value: value})
+			part := parts[1+len(s.Subgroups)]
+			result, err := resultOf(part)
+			if err != nil {
+				return nil, err
+			}
+			s.Subgroups = append(s.Subgroups, Subgroup{grouping.Column, value, part[0].Records(), result})
 		}
 	}
-	resultsOf := s.exactResults
-	if s.Privacy.HasNoise() {
-		resultsOf = s.noisyResults
-	}
-	results, err := resultsOf(spec, row, 1+len(s.Subgroups))
-	if err != nil {
-		return nil, err
-	}
-	s.Result = results[0]
-	for i, result := range results[1:] {
-		s.Subgroups[i].Result, s.Subgroups[i].Records = result, result.records()
-	}
+	s.Warning = s.NoiseWarning()
 	s.addProof(spec, panel, row)
 	return s, nil
 }
 
-// describe fills in all but the results.
+// describe fills in all but the bins and the results.
 func describe(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Score, error) {
-	bins, err := binning.New(spec, row.Bins)
-	if err != nil {
-		return nil, fmt.Errorf("tally %d: %w", row.Tally, err)
-	}
 	s := &Score{
 		Submission: hex.EncodeToString(row.Id),
 		Tally:      row.Tally,
@@ -122,8 +108,7 @@ func describe(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Scor
 		Entered:    row.Entered,
 		Final:      row.Entered != 0,
 		Rescores:   row.Rescores,
-		Classes:    spec.Classes,
-		Bins:       bins,
+		Classes:    target.OnlyClasses(spec.Targets),
 		Privacy:    PrivacyOf(spec, row),
 	}
 	for _, seat := range row.Cohort {
@@ -139,23 +124,6 @@ func describe(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Scor
 	}
 	s.Coverage = float64(s.Records) / float64(max(enrolled, 1))
 	return s, nil
-}
-
-// exactResults returns the first so many results of a score without noise: that for all the records, and then each subgroup's.
-func (s *Score) exactResults(spec *wire.ChallengeSpec, row *wire.Row, n int) ([]Result, error) {
-	parts, err := ledger.Layout(spec).Split(row.Counts)
-	if err != nil {
-		return nil, err
-	}
-	results := make([]Result, n)
-	for i, part := range parts[:n] {
-		results[i].Matrix, results[i].Histogram = part.Matrix, part.Histogram
-		results[i].Metrics, err = metrics.Compute(part.Matrix, part.Histogram, s.Bins)
-		if err != nil {
-			return nil, err
-		}
-	}
-	return results, nil
 }
 
 // Metric returns the figure with this name, or nil if it is undefined or there is none.

@@ -32,7 +32,7 @@ from tallyboard.errors import (
     TallyboardWarning,
     Unreachable,
 )
-from tallyboard.results import Challenge, Check, Privacy, Proof, Result, Score, Submission
+from tallyboard.results import Challenge, Check, Privacy, Proof, Result, Score, Submission, Table, Target
 
 _default = Client()
 challenge = _default.challenge
@@ -66,8 +66,10 @@ __all__ = [
     "SetupError",
     "StillPending",
     "Submission",
+    "Table",
     "TallyboardError",
     "TallyboardWarning",
+    "Target",
     "Unreachable",
     "challenge",
     "check",

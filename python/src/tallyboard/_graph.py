@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 import onnx
-from onnx import TensorProto, helper, numpy_helper
+from onnx import TensorProto, compose, helper, numpy_helper
 
 _PREFIX = "tallyboard_"
 _ML = "ai.onnx.ml"
@@ -36,7 +36,24 @@ class Match:
     if_missing: float
 
 
-Source = int | Lookup | Match
+@dataclass(frozen=True)
+class Axis:
+    """The intervals into which some rising borders cut a feature. A missing value is in the first, or else the last."""
+
+    column: int
+    borders: list[float]
+    gap_is_high: bool = False
+
+
+@dataclass(frozen=True)
+class Grid:
+    """A whole number that follows from the interval on each of several axes. The column has up to 0.25 more."""
+
+    axes: list[Axis]
+    counts: Any
+
+
+Source = int | Lookup | Match | Grid
 """Where one of a model's inputs comes from. An integer is a column, taken as it is."""
 
 
@@ -65,6 +82,10 @@ def _assemble(graph: onnx.GraphProto, records: str, sources: Sequence[Source], r
     nodes, parts = [], []
     picked: dict[int, str] = {}
     for i, source in enumerate(sources):
+        if isinstance(source, Grid):
+            parts.append(f"{_PREFIX}{result}_{i}")
+            nodes.append(_as_tree(source, records, parts[-1]))
+            continue
         column, part = source if isinstance(source, int) else source.column, f"{_PREFIX}{result}_{i}"
         if column not in picked:
             picked[column] = part + "_feature"
@@ -116,6 +137,65 @@ def _match(graph: onnx.GraphProto, source: Match, feature: str, result: str) -> 
     return nodes
 
 
+def _as_tree(grid: Grid, records: str, result: str) -> onnx.NodeProto:
+    """Returns a tree that halves each axis in turn.
+
+    No two leaves are equal. For a proof, admission weighs the rounding of a column that other trees test against
+    its spread on a few records, and would refuse one that seemed to have none.
+    """
+    nodes: list[tuple[int, str, float, int, int, int]] = []
+    leaves: dict[int, float] = {}
+
+    def grow(counts: Any, axes: list[Axis]) -> int:
+        here = len(nodes)
+        nodes.append((0, "LEAF", 0.0, 0, 0, 0))
+        if here > 0 and counts.min() == counts.max():
+            leaves[here] = float(counts.min())
+            return here
+        a = next(a for a, axis in enumerate(axes) if axis.borders)
+        axis, half = axes[a], len(axes[a].borders) // 2
+        low, high = (
+            grow(part, [*axes[:a], Axis(axis.column, borders, axis.gap_is_high), *axes[a + 1 :]])
+            for part, borders in zip(
+                np.split(counts, [half + 1], a), (axis.borders[:half], axis.borders[half + 1 :]), strict=True
+            )
+        )
+        nodes[here] = (axis.column, "BRANCH_LEQ", float(axis.borders[half]), low, high, int(not axis.gap_is_high))
+        return here
+
+    grow(grid.counts, grid.axes)
+    names = ["featureids", "modes", "values", "truenodeids", "falsenodeids", "missing_value_tracks_true"]
+    lists: dict[str, Any] = {f"nodes_{n}": list(v) for n, v in zip(names, zip(*nodes, strict=True), strict=True)}
+    lists |= {"nodes_treeids": [0] * len(nodes), "nodes_nodeids": list(range(len(nodes)))}
+    lists |= {"target_treeids": [0] * len(leaves), "target_ids": [0] * len(leaves), "target_nodeids": list(leaves)}
+    lists["target_weights"] = [count + node / len(nodes) / 4 for node, count in leaves.items()]
+    return helper.make_node("TreeEnsembleRegressor", [records], [result], domain=_ML, n_targets=1, **lists)
+
+
+def name_quotients(model: onnx.ModelProto) -> None:
+    """Replaces two quotients by the operators that they spell out, which a proof can follow.
+
+    A calibrated classifier has 1/(1 + exp(z)), which is a Sigmoid. One that sets each class against the rest
+    divides its probabilities by their sum, which is a Normalizer.
+    """
+    graph = model.graph
+    ones = {c.name for c in graph.initializer if np.array_equal(numpy_helper.to_array(c).ravel(), [1])}
+    makers = {name: node for node in graph.node for name in node.output}
+    for node in [node for node in graph.node if node.op_type == "Div" and node.input[1] in makers]:
+        above, below = node.input[0], makers[node.input[1]]
+        power = makers.get(below.input[-1]) if below.op_type == "Add" and below.input[0] in ones else None
+        if above in ones and power and power.op_type == "Exp":
+            opposite = _PREFIX + "minus_" + node.output[0]
+            below.CopyFrom(helper.make_node("Neg", power.input, [opposite]))
+            node.CopyFrom(helper.make_node("Sigmoid", [opposite], node.output))
+        elif below.op_type == "ReduceSum" and below.input[0] == above and node.output[0] == graph.output[-1].name:
+            node.CopyFrom(helper.make_node("Normalizer", [above], node.output, domain=_ML, norm="L1"))
+    for node in graph.node:  # the same, as skl2onnx writes it for some estimators
+        if node.op_type == "LpNormalization" and any(a.name == "p" and a.i == 1 for a in node.attribute):
+            node.CopyFrom(helper.make_node("Normalizer", node.input, node.output, domain=_ML, norm="L1"))
+    _prune(graph)
+
+
 def drop_final_one(model: onnx.ModelProto) -> None:
     """Takes out the factor of 1 that ends a converted LightGBM booster. With it, the model is not proved."""
     last = model.graph.node[-1]
@@ -149,6 +229,47 @@ def relabel(model: onnx.ModelProto, places: Sequence[int]) -> None:
         graph.node.append(helper.make_node("ArgMax", [scores], [best], axis=1, keepdims=0))
         graph.node.append(helper.make_node("Gather", [_constant(graph, label + "_places", places), best], [label]))
         graph.output.append(helper.make_tensor_value_info(label, TensorProto.INT64, [None]))
+
+
+def keep_risks(model: onnx.ModelProto, places: Sequence[int]) -> None:
+    """Leaves a classifier one output: the risk of the challenge's second class, or of each if there are more."""
+    graph, risks = model.graph, _PREFIX + "risks"
+    for node in graph.node:
+        _number_classes(node)
+    order = np.argsort(places).tolist()
+    graph.node.append(_gather(graph, graph.output[1].name, order if len(order) > 2 else order[1:], risks))
+    del graph.output[:]
+    graph.output.append(helper.make_tensor_value_info(risks, TensorProto.FLOAT, None))
+    _prune(graph)
+
+
+def drop_final_reshape(model: onnx.ModelProto) -> None:
+    """Takes out the step by which a converted network puts all its outputs, of all records, in one column."""
+    last = model.graph.node[-1]
+    if last.op_type == "Reshape":
+        last.op_type = "Identity"
+        del last.input[1]
+        _prune(model.graph)
+
+
+def side_by_side(models: Sequence[onnx.ModelProto], widths: Sequence[int]) -> onnx.ModelProto:
+    """Returns a model that gives the same records to each of these, and joins their outputs, which are so wide."""
+    records, joined = _PREFIX + "input", _PREFIX + "predictions"
+    graph, outputs, versions = onnx.GraphProto(), [], dict[str, int]()
+    for i, model in enumerate(models):
+        part = compose.add_prefix_graph(model.graph, f"part{i}_")
+        for node in part.node:
+            node.input[:] = [records if name == part.input[0].name else name for name in node.input]
+        graph.node.extend(part.node)
+        graph.initializer.extend(part.initializer)
+        outputs.append(part.output[0].name)
+        versions |= {o.domain: max(o.version, versions.get(o.domain, 0)) for o in model.opset_import}
+    graph.input.append(models[0].graph.input[0])
+    graph.input[0].name = records
+    graph.node.append(helper.make_node("Concat", outputs, [joined], axis=1))
+    graph.output.append(helper.make_tensor_value_info(joined, TensorProto.FLOAT, [None, sum(widths)]))
+    opsets = [helper.make_opsetid(domain, version) for domain, version in versions.items()]
+    return helper.make_model(graph, opset_imports=opsets, ir_version=max(model.ir_version for model in models))
 
 
 def _counts_votes(node: onnx.NodeProto) -> bool:

@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import subprocess
+import sys
 import tempfile
 import threading
 import warnings
@@ -15,7 +16,7 @@ from tallyboard import errors
 
 VARIABLE = "TALLYBOARD_PROGRAM"
 
-# By the reasons in docs/api.md. Any other reason is a plain refusal.
+# By the reasons in docs/reference/api.md. Any other reason is a plain refusal.
 _ERRORS: dict[str | None, type[errors.TallyboardError]] = {
     None: errors.TallyboardError,
     "usage": errors.SetupError,
@@ -62,7 +63,8 @@ def output(
     """Returns what a command wrote to stdout."""
     with tempfile.TemporaryFile() as stdout:
         command = [find(), "--json", *arguments]
-        process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=stdout, stderr=subprocess.PIPE)
+        env = {"TALLYBOARD_PYTHON": sys.executable, **os.environ}  # which runs a trial where there is no sandbox
+        process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=stdout, stderr=subprocess.PIPE, env=env)
         timer = threading.Timer(timeout or 0, process.kill)
         with process:
             try:

@@ -20,6 +20,8 @@ def read(path: Path, challenge: Challenge) -> pd.DataFrame:
         with np.load(path, allow_pickle=False) as file:
             arrays = dict(file)
         images = arrays.pop("images")
+        if not challenge.features:  # a large image has no names for its values, so it is one cell
+            return pd.DataFrame({"images": list(images), **arrays})
         return pd.DataFrame(images.reshape(len(images), -1), columns=list(challenge.features)).assign(**arrays)
     try:
         return pd.read_parquet(path)
@@ -49,6 +51,8 @@ def as_scored(sample: pd.DataFrame, challenge: Challenge) -> pd.DataFrame:
 
 
 def as_csv(sample: pd.DataFrame, challenge: Challenge) -> bytes:
+    if not challenge.features:
+        raise SetupError("these records are too large for a table; give the path of an .npz file or of a folder")
     _require_features(sample, challenge)
     return sample.to_csv(index=False).encode()
 

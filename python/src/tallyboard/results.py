@@ -6,9 +6,29 @@ from datetime import datetime
 from pathlib import Path
 from typing import Any, Literal, Self
 
+import numpy as np
 import pandas as pd
 
 Json = Mapping[str, Any]
+
+_BRIEF = ("auroc", "average_precision", "c_index", "mae", "rmse", "accuracy", "balanced_accuracy")
+
+
+@dataclass(frozen=True)
+class Target:
+    """One thing to predict: a class if it has classes, the time to an event if it has an event, or else a number."""
+
+    label: str
+    """The column that holds the truth."""
+    classes: tuple[str, ...]
+    event: str | None
+    """The column that is 1 if the event happened at that time, and 0 if follow-up ended then."""
+    unit: str
+    bins: int
+
+    @classmethod
+    def from_json(cls, raw: Json) -> Self:
+        return cls(raw["label"], tuple(raw.get("classes") or ()), raw.get("event"), raw.get("unit", ""), raw["bins"])
 
 
 @dataclass(frozen=True)
@@ -21,13 +41,19 @@ class Challenge:
     """In the order in which a model gets them."""
     label: str
     classes: tuple[str, ...]
-    """With two, the second is the positive one."""
+    """Those of the first target, as the label is. With two, the second is the positive one."""
+    targets: tuple[Target, ...]
     rank_by: str
     phase: Literal["upcoming", "open", "closed", "withdrawn"]
     closes: datetime | None
     epsilon: float | None
     """The privacy budget that all its scores share, or None if they are exact counts."""
     raw: Json = field(repr=False)
+
+    @property
+    def is_one_label(self) -> bool:
+        """Whether its only target is a class."""
+        return len(self.targets) == 1 and bool(self.classes)
 
     @property
     def categories(self) -> dict[str, list[str]]:
@@ -42,12 +68,14 @@ class Challenge:
 
     @classmethod
     def from_json(cls, raw: Json) -> Self:
+        targets = tuple(Target.from_json(target) for target in raw.get("targets") or [raw])
         return cls(
             name=raw["name"],
             title=raw["title"],
             features=tuple(raw["features"]),
-            label=raw["label"],
-            classes=tuple(raw["classes"]),
+            label=targets[0].label,
+            classes=targets[0].classes,
+            targets=targets,
             rank_by=raw["rank_by"],
             phase=raw["phase"],
             closes=datetime.fromisoformat(raw["closes"]) if raw["closes"] else None,
@@ -67,9 +95,9 @@ class Check:
     metrics: Mapping[str, float]
     """What would be published. It is empty unless the sample had labels."""
     exact: Mapping[str, float]
-    """auroc, average_precision and brier on the model's own outputs, with no bins."""
+    """Some of those figures on the model's own outputs, with no bins."""
     bins: Json | None
-    """The bins of risk that it would bring."""
+    """The bins that it would bring."""
     inference_proved: bool
     """Whether hospitals will prove that they ran it. What is scored, here too, is then its integer form."""
     agreement: float | None
@@ -140,25 +168,50 @@ class Privacy:
 
 
 @dataclass(frozen=True, eq=False)
-class Result:
-    """The counts over some records, and the figures that follow from them."""
+class Figures:
+    """What follows from some counts."""
 
-    records: int
     metrics: Mapping[str, float]
     """Those that are defined for these counts, by name."""
     intervals: Mapping[str, tuple[float, float]]
     """The 95% interval of each metric that has one."""
+    bins_could_hide: Mapping[str, float]
+    """The most by which some metrics, on the exact truths and predictions, can differ from these."""
+    could_move: Mapping[str, float]
+    """If inference is proved on a sample, how far misreported records could move each metric."""
+
+
+@dataclass(frozen=True, eq=False)
+class Table(Figures):
+    """The part of a score that is about one target, or about one class against the rest."""
+
+    kind: Literal["class", "risk", "survival", "number"]
+    counts: pd.DataFrame
+    """Records by their truth, and by their predicted class or the prediction that stands for their bin."""
+    curve: pd.DataFrame | None
+    """The points to plot, in these columns.
+
+    For a risk, the ROC curve: false_positive_rate and true_positive_rate.
+    For a time, the Kaplan-Meier curves: risk, which names the group, time, survival, low, high and at_risk.
+    For a number, by rising prediction: predicted, observed, which is the mean, low, high and records.
+    """
+
+
+@dataclass(frozen=True, eq=False)
+class Result(Figures):
+    """The counts over some records, and the figures that follow. A figure that several tables have is their mean."""
+
+    records: int
     matrix: pd.DataFrame
     """Counts of records, with a row for each true class and a column for each predicted one.
 
     With noise, a count that fell below 0 is 0 here. The metrics come from the counts as they fell, which are in raw.
+    It is empty unless the challenge's only target is a class.
     """
     histogram: pd.DataFrame | None
     """For two classes, counts by true class and by the upper edge of a bin of predicted risk."""
-    bins_could_hide: Mapping[str, float]
-    """The most by which auroc and brier, on the model's exact risks, can differ from these."""
-    could_move: Mapping[str, float]
-    """If inference is proved on a sample, how far misreported records could move each metric."""
+    tables: Mapping[str, Table]
+    """Each table by its target's label, or such as "grade=high". It is empty if the fields above say it all."""
 
 
 @dataclass(frozen=True)
@@ -195,7 +248,7 @@ class Score(Result):
     coverage: float
     """The share of all enrolled records that the score covers."""
     bins: Json | None
-    """For two classes, the edges of the histogram's bins and a risk for each, which the submission brought."""
+    """The edges of the bins and a prediction for each, as the submission brought them: one table after another."""
     subgroups: Mapping[tuple[str, str], Result]
     """By column and value, if the challenge declares any."""
     privacy: Privacy
@@ -243,12 +296,12 @@ class Score(Result):
             interval = "  ({:.4f} to {:.4f})".format(*self.intervals[name]) if name in self.intervals else ""
             leeway = f"  ±{self.could_move[name]:.4f} if misreported" if name in self.could_move else ""
             lines.append(f"  {name:<18} {value:7.4f}{interval}{leeway}")
+        for name, table in self.tables.items() if len(self.tables) > 1 else ():
+            shown = [f"{m} {table.metrics[m]:.4f}" for m in _BRIEF if m in table.metrics]
+            lines.append(f"  {name + ':':<18} {', '.join(shown[:2])}")
         if self.bins_could_hide:
-            lines.append(
-                "The bins could hide at most {auroc:.4f} of auroc and {brier:.4f} of brier.".format(
-                    **self.bins_could_hide
-                )
-            )
+            hidden = " and ".join(f"{most:.4f} of {name}" for name, most in self.bins_could_hide.items())
+            lines.append(f"The bins could hide at most {hidden}.")
         if self.rescored_as:
             lines.append(f"It left hospitals out, so number {self.rescored_as} takes its place in the ranking.")
         unchecked = self.inference_proved and not self.inference_checked
@@ -264,20 +317,50 @@ def _figures(metrics: Json) -> dict[str, float]:
     return {name: float(value) for name, value in metrics.items() if isinstance(value, int | float)}
 
 
+def _figures_of(raw: Json) -> Figures:
+    intervals = {name: (low, high) for name, (low, high) in (raw["metrics"].get("intervals") or {}).items()}
+    hidden = raw["metrics"].get("bins_could_hide", {})
+    return Figures(_figures(raw["metrics"]), intervals, hidden, raw.get("could_move", {}))
+
+
 def _result(raw: Json, score: Json) -> Result:
-    classes, bins = score["classes"], score.get("bins")
-
-    def counts(rows: list[list[int]], columns: "pd.Index[Any]") -> pd.DataFrame:
-        return pd.DataFrame(rows, index=pd.Index(classes, name="true"), columns=columns)
-
-    # Risks and edges are 32-bit numbers, and JSON gives each with only the digits that tell it apart.
-    edges = pd.Index([*bins["edges"], 1] if bins else [], name="risk", dtype="float32").astype("float64")
+    classes, histogram = pd.Index(score.get("classes", []), name="true"), None
+    if "histogram" in raw:
+        histogram = pd.DataFrame(raw["histogram"], classes, _as_sent([*score["bins"]["edges"], 1], "risk"))
     return Result(
+        **vars(_figures_of(raw)),
         records=raw["records"],
-        metrics=_figures(raw["metrics"]),
-        intervals={name: (low, high) for name, (low, high) in (raw["metrics"].get("intervals") or {}).items()},
-        matrix=counts(raw["matrix"], pd.Index(classes, name="predicted")),
-        histogram=counts(raw["histogram"], edges) if bins else None,
-        bins_could_hide=raw["metrics"].get("bins_could_hide", {}),
-        could_move=raw.get("could_move", {}),
+        matrix=pd.DataFrame(raw.get("matrix"), classes, classes.rename("predicted")),
+        histogram=histogram,
+        tables={table["name"]: _table(table) for table in raw.get("tables", [])},
+    )
+
+
+def _as_sent(values: list[float], name: str) -> "pd.Index[Any]":
+    """Risks and edges are 32-bit numbers, and JSON gives each with only the digits that tell it apart."""
+    return pd.Index(values, name=name, dtype="float32").astype("float64")
+
+
+def _table(raw: Json) -> Table:
+    truths: pd.Index[Any] = pd.Index(raw.get("classes") or raw["grid"], name="true")
+    if raw["kind"] == "survival":
+        truths = pd.MultiIndex.from_product([[*raw["grid"], np.inf], [False, True]], names=["until", "event"])
+    if raw["kind"] == "class":
+        counts = pd.DataFrame(raw["matrix"], truths, truths.rename("predicted"))
+    else:
+        counts = pd.DataFrame(raw["histogram"], truths, _as_sent(raw["bins"]["risks"], "predicted"))
+    return Table(**vars(_figures_of(raw)), kind=raw["kind"], counts=counts, curve=_curve(raw))
+
+
+def _curve(raw: Json) -> pd.DataFrame | None:
+    if raw["kind"] == "risk":
+        # Noise cancels only among the signed counts, and then it can make a rate fall or leave its range.
+        above = np.cumsum(np.pad(np.array(raw.get("signed", raw)["histogram"])[:, ::-1], [(0, 0), (1, 0)]), axis=1)
+        rates = np.maximum.accumulate((above / np.maximum(above[:, -1:], 1)).clip(0, 1), axis=1)
+        return pd.DataFrame(rates.T, columns=["false_positive_rate", "true_positive_rate"])
+    points = [{"risk": curve["risk"]} | point for curve in raw.get("survival", []) for point in curve["points"]]
+    if not (points := points or raw.get("observed", [])):
+        return None
+    return pd.DataFrame([p | {"low": p["interval"][0], "high": p["interval"][1]} for p in points]).drop(
+        columns="interval"
     )

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/scalars"
 	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
+	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 )
 
 // Vectors of ones with one challenge make the limbs grow fastest, and there are

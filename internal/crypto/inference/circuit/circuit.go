@@ -1,5 +1,5 @@
 // Package circuit describes what must hold for one record: quadratic constraints
-// that tie its features to its outcome.
+// that tie its features to its outcomes.
 //
 // A circuit has two kinds of wire. A number is committed bit by bit, so it is
 // known to lie in its range. A sum is a linear form of earlier wires, which is not
@@ -13,7 +13,7 @@
 // Constraints hold modulo ℓ. It is for the circuit's author to keep every
 // constraint below 2^252 in size for all values of the numbers, so that it holds
 // for the integers. An honest prover also needs the value of each side of a gate,
-// and of the outcome, to fit an int64.
+// and of each outcome, to fit an int64.
 package circuit
 
 import (
@@ -75,10 +75,14 @@ type Circuit struct {
 	Gates       []Gate
 	Constraints []Sum // each comes to 0
 
-	// Outcome holds the record's outcome, from 0 to Outcomes − 1. The constraints
-	// must leave it only one value for given features.
-	Outcome  Wire
-	Outcomes int
+	Outcomes []Outcome // one for each table
+}
+
+// Outcome is a wire that holds a record's outcome, from 0 to Values − 1. The constraints
+// must leave it only one value for given features.
+type Outcome struct {
+	Wire   Wire
+	Values int
 }
 
 // New returns a circuit that has only [One] and the features. Each span is a

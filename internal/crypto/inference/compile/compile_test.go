@@ -56,7 +56,7 @@ type failer interface{ Fatalf(string, ...any) }
 
 // assigned returns a record's wires. They must satisfy the circuit, with the outcome that both evaluators give.
 func assigned(t failer, m *intmodel.Model, p *circuit.Program, assign func([]int32, []int64), record []int32) []int64 {
-	wires, fast := make([]int64, len(p.Wires)), make([]uint16, 1)
+	wires, fast := make([]int64, len(p.Wires)), make([]uint16, len(m.Heads))
 	wires[circuit.One] = 1
 	for f, x := range record {
 		wires[circuit.Feature(f)] = int64(x) - int64(m.Features[f].Min)
@@ -66,8 +66,10 @@ func assigned(t failer, m *intmodel.Model, p *circuit.Program, assign func([]int
 		t.Fatalf("%v: %v", record, err)
 	}
 	p.Evaluate(record, fast)
-	if want := intmodeltest.Outcome(m, record); wires[p.Outcome] != int64(want) || int(fast[0]) != want {
-		t.Fatalf("%v has the outcome %d, but the circuit gives %d and the evaluator %d", record, want, wires[p.Outcome], fast[0])
+	for h, want := range intmodeltest.Outcomes(m, record) {
+		if got := wires[p.Outcomes[h].Wire]; got != int64(want) || fast[h] != want {
+			t.Fatalf("%v has the outcome %d, but the circuit gives %d and the evaluator %d", record, want, got, fast[h])
+		}
 	}
 	return wires
 }
@@ -139,7 +141,7 @@ func TestACircuitThatIsTooLargeIsRefusedEarly(t *testing.T) {
 	for cut := range int64(intmodel.MaxPieces - 1) {
 		table.Cuts = append(table.Cuts, cut)
 	}
-	m := &intmodel.Model{Features: []intmodel.Range{{Max: 1000}}, Layers: []intmodel.Layer{
+	m := &intmodel.Model{Features: []intmodel.Range{{Max: 1000}}, Heads: []intmodel.Head{{Scores: 2}}, Layers: []intmodel.Layer{
 		{Kind: intmodel.Lookup, Table: table, Units: slices.Repeat([]intmodel.Unit{{Inputs: []int32{0}, Weights: []int64{1}}}, 9000)},
 		{Units: make([]intmodel.Unit, 2)},
 	}}

@@ -5,17 +5,26 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 )
 
-// addOutcome ties the outcome to the last layer's sums, which need no numbers of their own.
-func (c *compiler) addOutcome(m *intmodel.Model) {
-	c.Outcomes = m.Outcomes()
+// addOutcomes ties each head's outcome to its sums in the last layer, which need no numbers of their own.
+func (c *compiler) addOutcomes(m *intmodel.Model) {
 	scores, bounds := m.Scores(), c.bounds.Values[len(c.values):]
-	if len(scores) > 1 {
-		c.Outcome = c.Define(c.addWinner(scores, bounds))
-		return
+	for _, h := range m.Heads {
+		var outcome circuit.Sum
+		if h.Scores > 1 {
+			outcome = c.addWinner(scores[:h.Scores], bounds[:h.Scores])
+		} else {
+			outcome = c.addBin(&scores[0], bounds[0], h.Cuts)
+		}
+		c.Outcomes = append(c.Outcomes, circuit.Outcome{Wire: c.Define(outcome), Values: h.Outcomes()})
+		scores, bounds = scores[h.Scores:], bounds[h.Scores:]
 	}
-	p := c.addPieces(c.sum(&scores[0]), 0, bounds[0], m.Cuts)
-	c.Outcome = c.Define(p.form(func(bin int, _ intmodel.Interval) int64 { return int64(bin) }))
-	c.then(func(r record) { p.assign(r.wires, scores[0].Sum(r.values)) })
+}
+
+// addBin returns the number of cuts that a score is above.
+func (c *compiler) addBin(score *intmodel.Unit, bounds intmodel.Interval, cuts []int64) circuit.Sum {
+	p := c.addPieces(c.sum(score), 0, bounds, cuts)
+	c.then(func(r record) { p.assign(r.wires, score.Sum(r.values)) })
+	return p.form(func(bin int, _ intmodel.Interval) int64 { return int64(bin) })
 }
 
 // addWinner shows that each score, plus a margin, plus 1 if its class is before the winner,
@@ -39,7 +48,7 @@ func (c *compiler) addWinner(scores []intmodel.Unit, bounds []intmodel.Interval)
 	}
 	at := len(c.values)
 	c.then(func(r record) {
-		values := r.values[at:]
+		values := r.values[at:][:len(scores)]
 		for class := range scores {
 			values[class] = scores[class].Sum(r.values)
 		}

@@ -12,9 +12,9 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/pedersen"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/scalars"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/tape"
 	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
+	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 )
 
 // Size returns the size of a proof about a polynomial in this many variables.
@@ -22,20 +22,15 @@ func Size(variables int) tape.Size { return tape.Size{Points: 2 * variables, Sca
 
 // Prove spoils a, which has 2^len(point) entries.
 func Prove(c parallel.Pool, w *tape.Writer, a, point []group.Scalar) error {
-	u := new(group.Point).ScalarMult(w.Challenge("xi"), pedersen.U)
+	xi := w.Challenge("xi")
 	b, g := scalars.Eq(point), generators{points: pedersen.Generators(len(a))}
 	for half := len(a) / 2; half > 0; half /= 2 {
-		left, err := g.product(c, a[:half], half)
+		onU := scalars.Scaled(xi, []group.Scalar{*scalars.Dot(a[:half], b[half:]), *scalars.Dot(a[half:], b[:half])})
+		sent, err := g.products(c, a, onU)
 		if err != nil {
 			return err
 		}
-		right, err := g.product(c, a[half:], 0)
-		if err != nil {
-			return err
-		}
-		left.Add(left, new(group.Point).ScalarMult(scalars.Dot(a[:half], b[half:]), u))
-		right.Add(right, new(group.Point).ScalarMult(scalars.Dot(a[half:], b[:half]), u))
-		w.Points("ipa", *left, *right)
+		w.Points("ipa", sent[:]...)
 		x := w.Challenge("x")
 		scalars.AddScaled(a[half:], x, a[:half])
 		scalars.AddScaled(b[:half], x, b[half:])
@@ -83,31 +78,40 @@ type generators struct {
 	pending []group.Scalar
 }
 
-const roundsTogether, fewestToFold = 3, 256
+const roundsTogether, fewestToFold = 3, 128
 
 // factors returns what each block of the points is still to be multiplied by.
 func (g *generators) factors() []group.Scalar {
 	return scalars.ProductsOf(g.pending).Expand(1 << len(g.pending))
 }
 
-// product returns the sum of a times the generators from first on.
-func (g *generators) product(c parallel.Pool, a []group.Scalar, first int) (*group.Point, error) {
+// products returns each half of a times the other half of the generators, plus its onU times U.
+func (g *generators) products(c parallel.Pool, a, onU []group.Scalar) (sums [2]group.Point, _ error) {
 	var mu sync.Mutex
-	var sum group.Point
-	factors := g.factors()
-	n := len(a) * len(factors)
-	return &sum, c.Split(n, max(n/c.Workers(), 1024), func(from, to int) {
+	half, factors := len(a)/2, g.factors()
+	// Each sum has n terms. A part of fewer than the least would cost much more for each.
+	const least = 1024
+	n := half * len(factors)
+	parts := max(min(c.Workers()/2, n/least), 1)
+	err := c.Each(2*parts, func(task int) {
+		side, from, to := task%2, task/2*n/parts, (task/2+1)*n/parts
 		var terms group.Terms
-		terms.Grow(to - from)
-		for k := from; k < to; k++ {
-			block, i := k/len(a), k%len(a)
-			terms.Add(scalars.Product(&a[i], &factors[block]), &g.points[2*len(a)*block+first+i])
+		terms.Grow(to - from + 1)
+		if from == 0 {
+			terms.Add(&onU[side], pedersen.U)
+		}
+		for k := from; k < to; {
+			block, i := k/half, k%half
+			run := min(half-i, to-k)
+			terms.AddAll(&factors[block], a[side*half+i:], g.points[(2*block+1-side)*half+i:][:run])
+			k += run
 		}
 		part := new(group.Point).VarTimeSum(&terms)
 		mu.Lock()
 		defer mu.Unlock()
-		sum.Add(&sum, part)
+		sums[side].Add(&sums[side], part)
 	})
+	return sums, err
 }
 
 // fold replaces the generators by their first half plus x times their second.
@@ -118,7 +122,8 @@ func (g *generators) fold(c parallel.Pool, x *group.Scalar) error {
 	}
 	points, factors := g.points, g.factors()
 	*g = generators{points: make([]group.Point, len(points)/len(factors))}
-	return c.Split(len(g.points), 128, func(from, to int) {
+	return c.Split(len(g.points), 64, func(from, to int) {
 		group.VarTimeCombine(g.points[from:to], factors, points[from:], len(g.points))
+		group.VarTimeNormalise(g.points[from:to])
 	})
 }

@@ -67,13 +67,14 @@ func Forest(rng *rand.Rand, features []intmodel.Range, scores, trees, depth int)
 
 // withBins puts the cuts of a model with one score at the scores of random records.
 func withBins(rng *rand.Rand, m *intmodel.Model) *intmodel.Model {
-	if len(m.Scores()) == 1 {
+	m.Heads = []intmodel.Head{{Scores: len(m.Scores())}}
+	if h := &m.Heads[0]; h.Scores == 1 {
 		for record := range slices.Chunk(Records(rng, m.Features, 63), len(m.Features)) {
 			values := Values(m, record)
-			m.Cuts = append(m.Cuts, values[len(values)-1])
+			h.Cuts = append(h.Cuts, values[len(values)-1])
 		}
-		slices.Sort(m.Cuts)
-		m.Negative = 32
+		slices.Sort(h.Cuts)
+		h.Negative = 32
 	}
 	return m
 }
@@ -99,10 +100,15 @@ func Draw(t *rapid.T, features []intmodel.Range, number *rapid.Generator[int64],
 	for range d.upTo(maxLayers) {
 		m.Layers = append(m.Layers, d.layer(intmodel.Kind(d.upTo(int(intmodel.Forest))), 1+d.upTo(maxUnits-1), 2))
 	}
-	m.Layers = append(m.Layers, d.layer(intmodel.Linear, 1+d.upTo(2), 0))
-	if len(m.Scores()) == 1 {
-		m.Cuts, m.Negative = slices.Sorted(slices.Values(d.list(3))), 1+d.upTo(2)
+	scores := 0
+	for range 1 + d.upTo(2) {
+		h := intmodel.Head{Scores: 1 + d.upTo(2)}
+		if h.Scores == 1 {
+			h.Cuts, h.Negative = slices.Sorted(slices.Values(d.list(3))), d.upTo(3)
+		}
+		m.Heads, scores = append(m.Heads, h), scores+h.Scores
 	}
+	m.Layers = append(m.Layers, d.layer(intmodel.Linear, scores, 0))
 	return m
 }
 
@@ -214,13 +220,16 @@ func leafOf(nodes []intmodel.Node, values []int64) (leaf int) {
 	return leaf
 }
 
-// Outcome returns one record's outcome.
-func Outcome(m *intmodel.Model, record []int32) int {
+// Outcomes returns one record's outcome for each head.
+func Outcomes(m *intmodel.Model, record []int32) (outcomes []uint16) {
 	values := Values(m, record)
 	scores := values[len(values)-len(m.Scores()):]
-	if len(scores) > 1 {
-		return slices.Index(scores, slices.Max(scores))
+	for _, h := range m.Heads {
+		outcome, _ := slices.BinarySearch(h.Cuts, scores[0])
+		if h.Scores > 1 {
+			outcome = slices.Index(scores, slices.Max(scores[:h.Scores]))
+		}
+		outcomes, scores = append(outcomes, uint16(outcome)), scores[h.Scores:]
 	}
-	bin, _ := slices.BinarySearch(m.Cuts, scores[0])
-	return bin
+	return outcomes
 }

@@ -151,3 +151,22 @@ func PerBatch(side int64) []byte {
 	}
 	return b.finish(b.op("Add", x, most), Features)
 }
+
+// ManyUnits returns a small file whose circuit has side² ReLUs, each of which goes into so many sums.
+func ManyUnits(features, side, sums int) []byte {
+	b := onnx.NewBuilder()
+	ramp := func(scale float32, rows, columns int) string {
+		values := make([]float32, rows*columns)
+		for i := range values {
+			values[i] = scale * float32(i+1) / float32(len(values))
+		}
+		return b.Constant(onnx.NewTensor(values, rows, columns))
+	}
+	column := b.Op("Unsqueeze", []string{b.Op("MatMul", []string{b.Input("x", onnx.DataType_FLOAT, features), ramp(0.02, features, side)}), b.Constant(onnx.NewTensor([]int64{2}, 1))})
+	rows := b.Op("MatMul", []string{b.Op("Relu", []string{b.Op("Add", []string{column, ramp(-1, 1, side)})}), ramp(0.01, side, sums)})
+	if sums > 1 {
+		rows = b.Op("Relu", []string{rows})
+	}
+	b.Output(b.Op("Sigmoid", []string{b.Op("MatMul", []string{b.Op("Flatten", []string{rows}), ramp(0.1/float32(sums), side*sums, 1)})}), onnx.DataType_FLOAT, 1)
+	return b.Model().Bytes()
+}

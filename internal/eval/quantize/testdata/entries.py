@@ -106,12 +106,13 @@ def entries(x, y, categories):
 def torch_networks(width, classes):
     from torch import nn
 
-    def network(activation):
-        layers = [layer for inputs in (width, 64) for layer in (nn.Linear(inputs, 64), nn.BatchNorm1d(64), activation(), nn.Dropout(0.1))]
+    def network(activation, depth=2):
+        layers = [layer for inputs in [width] + [64] * (depth - 1) for layer in (nn.Linear(inputs, 64), nn.BatchNorm1d(64), activation(), nn.Dropout(0.1))]
         return nn.Sequential(nn.BatchNorm1d(width), *layers, nn.Linear(64, classes))
 
     return {
         "PyTorch, batch normalisation, ReLU": (network(nn.ReLU), {}),
+        "PyTorch, 16 layers with batch normalisation": (network(nn.ReLU, 16), {}),
         "PyTorch, batch normalisation, GELU": (network(nn.GELU), {}),
         "the same at opset 17": (network(nn.GELU), {"dynamo": False, "opset_version": 17}),
     }

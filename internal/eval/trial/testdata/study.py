@@ -1,6 +1,7 @@
 """Trains models of many kinds at several prevalences, and prints scikit-learn's figures on their raw outputs.
 
-Arguments: a folder, a seed, the number of test records, and then the prevalences.
+Arguments: a folder, a seed, the number of test records, and then the prevalences. In place of a prevalence, the
+name of one of SurvSet's tables takes real patients, of whom a third train the models and 1,000 are the sample.
 """
 
 import json
@@ -21,6 +22,7 @@ from sklearn.neural_network import MLPClassifier
 from sklearn.pipeline import make_pipeline
 from sklearn.preprocessing import StandardScaler
 from sklearn.tree import DecisionTreeClassifier
+from SurvSet.data import SurvLoader
 
 warnings.simplefilter("ignore")
 folder, rng, size = Path(sys.argv[1]), np.random.default_rng(int(sys.argv[2])), int(sys.argv[3])
@@ -56,26 +58,39 @@ MODELS = {
     "network": lambda: scaled(MLPClassifier([16], max_iter=15, learning_rate_init=0.01, random_state=0)),
 }
 
+
+def real_patients(name):
+    frame = SurvLoader().load_dataset(ds_name=name)["df"].sample(frac=1, random_state=rng)
+    numbers = frame.filter(regex="^num_")
+    codes = [frame[c].astype("category").cat.codes for c in frame.filter(regex="^fac_")]
+    x = np.column_stack([numbers.fillna(numbers.median()), *codes]).astype(float).round(3).clip(-8000, 8000)
+    return x.astype(np.float32), frame["event"].to_numpy(np.int64)
+
+
+def describe(name, x, y, training, sample):
+    table = {"Name": name, "Path": str(folder / f"{name}.npz"), "Features": x.shape[1], "Sample": sample, "Models": []}
+    np.savez(table["Path"], images=x[training:], label=y[training:])
+    test = slice(training + sample, None)
+    for kind, make in MODELS.items():
+        model = make().fit(x[:training], y[:training])
+        file = to_onnx(model, x[:1], options={"zipmap": False}, target_opset={"": 17, "ai.onnx.ml": 3}).SerializeToString()
+        path = folder / f"{name}, {kind}.onnx"
+        path.write_bytes(file)
+        options = onnxruntime.SessionOptions()
+        options.intra_op_num_threads = 1
+        risk = onnxruntime.InferenceSession(file, options).run(None, {"X": x[test]})[1][:, 1].clip(0, 1)
+        figures = [f(y[test], risk.astype(float)) for f in (roc_auc_score, average_precision_score, brier_score_loss)]
+        table["Models"].append({"Name": kind, "Path": str(path), "Figures": figures})
+    return table
+
+
 tables = []
-for prevalence in map(float, sys.argv[4:]):
+for source in sys.argv[4:]:
+    if source[0].isalpha():
+        x, y = real_patients(source)
+        tables.append(describe(source, x, y, len(y) // 3, 1000))
+        continue
     for strength in 0.7, 3:
-        x, y = patients(TRAINING + SAMPLE + size, prevalence, strength)
-        name = f"prevalence {prevalence}, strength {strength}"
-        table = {"Name": name, "Path": str(folder / f"{name}.npz"), "Sample": SAMPLE, "Models": []}
-        np.savez(table["Path"], images=x[TRAINING:], label=y[TRAINING:])
-        for kind, make in MODELS.items():
-            model = make().fit(x[:TRAINING], y[:TRAINING])
-            file = to_onnx(
-                model, x[:1], options={"zipmap": False}, target_opset={"": 17, "ai.onnx.ml": 3}
-            ).SerializeToString()
-            path = folder / f"{name}, {kind}.onnx"
-            path.write_bytes(file)
-            options = onnxruntime.SessionOptions()
-            options.intra_op_num_threads = 1
-            risk = onnxruntime.InferenceSession(file, options).run(None, {"X": x[-size:]})[1][:, 1].clip(0, 1)
-            figures = [
-                f(y[-size:], risk.astype(float)) for f in (roc_auc_score, average_precision_score, brier_score_loss)
-            ]
-            table["Models"].append({"Name": kind, "Path": str(path), "Figures": figures})
-        tables.append(table)
+        x, y = patients(TRAINING + SAMPLE + size, float(source), strength)
+        tables.append(describe(f"prevalence {source}, strength {strength}", x, y, TRAINING, SAMPLE))
 print(json.dumps(tables))

@@ -20,7 +20,7 @@ func Equal(count int) *binning.Bins {
 
 // Checked returns the bins as a challenge with this threshold reads them. It panics if they are refused.
 func Checked(threshold float32, given *wire.Bins) *binning.Bins {
-	bins, err := binning.New(&wire.ChallengeSpec{Bins: uint32(len(given.Risks)), Threshold: threshold}, given)
+	bins, err := binning.New(&wire.Target{Bins: uint32(len(given.Risks)), Threshold: threshold}, given)
 	if err != nil {
 		panic(err)
 	}

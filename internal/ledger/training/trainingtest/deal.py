@@ -64,7 +64,7 @@ def linear():
 
 json.dump(
     {
-        "Schema": {"Features": features, "Label": "y", "Classes": [f"c{c}" for c in range(y.max() + 1)]},
+        "Schema": {"Features": features, "Targets": [{"label": "y", "classes": [f"c{c}" for c in range(y.max() + 1)]}]},
         "TrainingFiles": [save(f"training-{h}.csv", rows) for h, rows in enumerate(parts)],
         "TestFiles": [save(f"test-{h}.csv", test[h::HOSPITALS]) for h in range(HOSPITALS)],
         "PublicFile": save("public.csv", public),

@@ -69,7 +69,7 @@ func (a *Archive) Check(name string, packID, hash Hash) (int, error) {
 func (a *Archive) Copy(w io.Writer, name string, packID, hash Hash) (size int, _ error) {
 	err := a.use(name, packID, hash, func(v volume, e entry) (err error) {
 		digest := sha256.New()
-		size, err = copyFrame(io.MultiWriter(w, digest), v.file, e.frame())
+		_, size, err = copyFrame(io.MultiWriter(w, digest), v.file, e.frame())
 		if err == nil && Hash(digest.Sum(nil)) != hash {
 			return ErrMissing
 		}

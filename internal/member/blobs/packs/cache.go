@@ -51,14 +51,18 @@ func (s *Store) release(sl *slot) {
 
 // trim closes the oldest idle packs, or all if the store has stopped. It needs s.mu.
 func (s *Store) trim() {
-	for s.idle.Len() > maxIdlePacks || (s.idle.Len() > 0 && s.err != nil) {
+	for s.idle.Len() > s.maxIdle || (s.idle.Len() > 0 && s.err != nil) {
 		s.evict(s.idle.Front().Value.(*slot))
 	}
 }
 
 // evict closes an idle pack. It needs s.mu.
+//
+// Most packs are never read again, and they are nearly all that a member writes. Left in the kernel's cache they would
+// push the state out of it. On a virtual machine, a write into memory that was never used also costs several times as much.
 func (s *Store) evict(sl *slot) {
 	s.idle.Remove(sl.idle)
+	dropCachedPages(sl.pack.file)
 	sl.close()
 	delete(s.packs, sl.id)
 }

@@ -2,7 +2,6 @@ package packs
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -16,10 +15,10 @@ var buffers = sync.Pool{New: func() any { return new([CopyBytes]byte) }}
 
 // Check reads a blob in pieces, and returns its size if it is intact, or else [ErrMissing].
 func (s *Store) Check(packID, hash Hash) (size int, _ error) {
-	err := s.use(packID, 0, func(p *pack) (_ int64, err error) {
-		f, digest := p.find(hash), sha256.New()
-		size, err = copyFrame(digest, p.file, f)
-		if err != nil || Hash(digest.Sum(nil)) != hash {
+	err := s.use(packID, 0, func(p *pack) (int64, error) {
+		f, intact := p.find(hash), false
+		size, intact = p.check(f)
+		if !intact {
 			p.drop(f)
 			return 0, ErrMissing
 		}
@@ -48,25 +47,25 @@ func (s *Store) Copy(w io.Writer, packID, hash Hash) error {
 	if f.end == 0 {
 		return ErrMissing
 	}
-	_, err = copyFrame(w, opened.file, f)
+	_, _, err = copyFrame(w, opened.file, f)
 	if errors.Is(err, ErrMissing) {
 		return errors.New("the blob was damaged while it was being sent")
 	}
 	return err
 }
 
-// copyFrame writes the blob in a frame, without its escapes, and returns its size.
-func copyFrame(w io.Writer, file io.ReaderAt, f frame) (int, error) {
+// copyFrame writes the blob in a frame, without its escapes, and returns the hash that the frame states, and the size.
+func copyFrame(w io.Writer, file io.ReaderAt, f frame) (stated Hash, _ int, _ error) {
 	buffer := buffers.Get().(*[CopyBytes]byte)
 	defer buffers.Put(buffer)
 	size, written := -1, 0
 	for at := f.start + int64(len(frameStart)); written != size; {
 		if at >= f.end {
-			return 0, ErrMissing
+			return stated, 0, ErrMissing
 		}
 		stored := buffer[:min(CopyBytes, f.end-at)]
 		if _, err := file.ReadAt(stored, at); err != nil {
-			return 0, err
+			return stated, 0, err
 		}
 		if at+int64(len(stored)) < f.end {
 			stored = beforeLastEscape(stored)
@@ -75,17 +74,18 @@ func copyFrame(w io.Writer, file io.ReaderAt, f frame) (int, error) {
 		piece := unescape(stored)
 		if size < 0 {
 			if len(piece) < headerBytes || binary.BigEndian.Uint64(piece) > uint64(f.end-f.start) {
-				return 0, ErrMissing
+				return stated, 0, ErrMissing
 			}
+			stated = Hash(piece[lengthBytes:])
 			size, piece = int(binary.BigEndian.Uint64(piece)), piece[headerBytes:]
 		}
 		n, err := w.Write(piece[:min(len(piece), size-written)])
 		if err != nil {
-			return 0, err
+			return stated, 0, err
 		}
 		written += n
 	}
-	return size, nil
+	return stated, size, nil
 }
 
 // beforeLastEscape cuts off what may be the start of an escape that goes on in the next piece.

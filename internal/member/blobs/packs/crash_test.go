@@ -113,6 +113,18 @@ func TestEveryCrashPoint(t *testing.T) {
 	}
 }
 
+func TestAnAppendedBlobIsSyncedOnlyWhenItIsReported(t *testing.T) {
+	s, hash := open(t, t.TempDir()), sha256.Sum256(awkward[1])
+	d := attach(s, 100, false)
+	must(t, s.Append(packA, awkward[1]))
+	if d.afterPowerLoss(t).Has(packA, hash) {
+		t.Error("it waited for the disk")
+	}
+	if !s.Has(packA, hash) || !d.afterPowerLoss(t).Has(packA, hash) {
+		t.Error("it lost the blob, or reported it before it was synced")
+	}
+}
+
 // A killed process leaves blobs that can be read but were never synced.
 func TestFoundBlobIsSyncedBeforeItIsReported(t *testing.T) {
 	blob := awkward[0]

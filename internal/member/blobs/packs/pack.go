@@ -2,6 +2,8 @@ package packs
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"io"
 	"maps"
 	"os"
 	"slices"
@@ -83,21 +85,72 @@ func (p *pack) read(f frame) []byte {
 	return nil
 }
 
-// add appends blob unless an intact copy is there. A crash here leaves at worst
-// a torn frame, which the next one simply follows.
-func (p *pack) add(hash Hash, blob []byte) (frame, error) {
+// check is read for a blob that need not fit in memory. It returns only its size.
+func (p *pack) check(f frame) (size int, intact bool) {
+	hash, size, err := checkFrame(p.file, f)
+	return size, err == nil && hash == f.hash
+}
+
+// addFrom is add for a blob that is read in pieces.
+func (p *pack) addFrom(hash Hash, blob *io.SectionReader) (frame, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if f := p.frames[hash]; p.read(f) != nil {
-		return f, nil
+	if _, intact := p.check(p.frames[hash]); intact {
+		return p.frames[hash], nil
 	}
-	n, err := p.store.write(p.file, encode(hash, blob), p.size)
+	start := p.size
+	err := encodeFrom(hash, io.NewSectionReader(blob, 0, blob.Size()), func(piece []byte) error {
+		n, err := p.store.write(p.file, piece, p.size)
+		p.size += int64(n)
+		return p.store.fail(err)
+	})
 	if err != nil {
-		return frame{}, p.store.fail(err)
+		return frame{}, err
 	}
-	f := frame{hash, p.size, p.size + int64(n)}
-	p.frames[hash], p.size = f, f.end
-	return f, nil
+	p.frames[hash] = frame{hash, start, p.size}
+	return p.frames[hash], nil
+}
+
+// maxSpareBytes bounds a buffer that is kept for the next write.
+const maxSpareBytes = 8 << 20
+
+var appended = sync.Pool{New: func() any { return new([]byte) }}
+
+// add appends the blobs of which no intact copy is there, in one write, and returns where the last of
+// all ends. A crash here leaves at worst torn frames, which the next one simply follows.
+func (p *pack) add(blobs [][]byte) (end int64, _ error) {
+	buffer := appended.Get().(*[]byte)
+	defer appended.Put(buffer)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	stored, added := (*buffer)[:0], map[Hash]frame{}
+	for _, blob := range blobs {
+		hash := sha256.Sum256(blob)
+		f, held := added[hash]
+		if !held {
+			f = p.frames[hash]
+			held = p.read(f) != nil
+		}
+		if !held {
+			start := p.size + int64(len(stored))
+			stored = appendFrame(stored, hash, blob)
+			f = frame{hash, start, p.size + int64(len(stored))}
+			added[hash] = f
+		}
+		end = max(end, f.end)
+	}
+	if cap(stored) <= maxSpareBytes {
+		*buffer = stored
+	}
+	if len(stored) == 0 {
+		return end, nil
+	}
+	if _, err := p.store.write(p.file, stored, p.size); err != nil {
+		return 0, p.store.fail(err)
+	}
+	maps.Copy(p.frames, added)
+	p.size += int64(len(stored))
+	return end, nil
 }
 
 // syncTo returns once the file is synced up to end.

@@ -59,7 +59,7 @@ func fileOf(t *testing.T, s *Store, pack Hash) []byte {
 	return stored
 }
 
-func framed(blob []byte) []byte { return encode(sha256.Sum256(blob), blob) }
+func framed(blob []byte) []byte { return appendFrame(nil, sha256.Sum256(blob), blob) }
 
 // awkward has an empty blob, one that holds a frame, and ones that end like the magic.
 var awkward = [][]byte{

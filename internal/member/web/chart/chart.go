@@ -13,15 +13,15 @@ const (
 	top, bottom = 8, 256
 )
 
-// Chart is a plot whose x runs from 0.
+// Chart is a plot.
 type Chart struct {
 	XLabel, YLabel string
 	XTicks, YTicks []Tick
 	Lines          []Line
 	Dots           []Dot
 
-	low, high float64 // of y
-	reach     float64 // the greatest x
+	low, high   float64 // of y
+	from, reach float64 // the least and the greatest x
 }
 
 // Tick is a grid line.
@@ -30,13 +30,14 @@ type Tick struct {
 	Label string
 }
 
-// Line is a curve. Its style is "model", "reference" or "none".
+// Line is a curve. Its style is "model", "reference", "none", or "risk-1" to "risk-4".
 type Line struct{ Style, Label, Points string }
 
 // Dot is a point, with an interval from Y1 to Y2.
 type Dot struct {
 	X, Y, Y1, Y2 float64
 	Label        string
+	Style        string // that of its line, if there are several
 }
 
 type point struct{ x, y float64 }
@@ -63,7 +64,9 @@ func newSquare(xLabel, yLabel string, reach float64) *Chart {
 	return c
 }
 
-func (c *Chart) x(value float64) float64 { return round(left + value/c.reach*(right-left)) }
+func (c *Chart) x(value float64) float64 {
+	return round(left + (value-c.from)/(c.reach-c.from)*(right-left))
+}
 
 func (c *Chart) y(value float64) float64 {
 	return round(bottom - (value-c.low)/(c.high-c.low)*(bottom-top))

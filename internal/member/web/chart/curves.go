@@ -29,7 +29,7 @@ func roc(curve []metrics.ROCPoint, threshold float64) *Chart {
 		if i > 0 && p.Threshold >= threshold && (i+1 == len(curve) || curve[i+1].Threshold < threshold) {
 			y := c.y(p.TruePositiveRate)
 			label := fmt.Sprintf("Above a risk of %.3g%%: sensitivity %.1f%%, specificity %.1f%%", 100*threshold, 100*p.TruePositiveRate, 100-100*p.FalsePositiveRate)
-			c.Dots = append(c.Dots, Dot{c.x(p.FalsePositiveRate), y, y, y, label})
+			c.Dots = append(c.Dots, Dot{c.x(p.FalsePositiveRate), y, y, y, label, ""})
 		}
 	}
 	c.line("model", "Model", points...)
@@ -49,7 +49,7 @@ func calibration(curve []metrics.CalibrationPoint, reach float64) *Chart {
 	for _, p := range curve {
 		points = append(points, point{p.Predicted, p.Observed})
 		label := fmt.Sprintf("Predicted %.3g%%, observed %.3g%%, in %d records", 100*p.Predicted, 100*p.Observed, p.Records)
-		c.Dots = append(c.Dots, Dot{c.x(p.Predicted), c.y(p.Observed), c.y(p.Interval[0]), c.y(min(p.Interval[1], reach)), label})
+		c.Dots = append(c.Dots, Dot{c.x(p.Predicted), c.y(p.Observed), c.y(p.Interval[0]), c.y(min(p.Interval[1], reach)), label, ""})
 	}
 	c.line("model", "Model", points...)
 	c.line("reference", "Ideal", point{0, 0}, point{reach, reach})

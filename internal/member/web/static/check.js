@@ -138,8 +138,10 @@ function describe(form, proved) {
     ["Hospitals", subject.hospitals.toSorted().join(", ")],
   ];
   if (score) facts.push(["Inference", score.proof.words + (proved.inference_checked ? " The proofs were checked here." : score.inference_proved ? " That is on a quorum’s word." : "")]);
-  for (const [name, value] of Object.entries(score?.metrics ?? {})) {
-    if (typeof value === "number") facts.push([name.replaceAll("_", " "), value.toFixed(4) + (score.could_move ? ` ± ${score.could_move[name]?.toFixed(4)} if misreported` : "")]);
+  if (score) facts.push(...figuresOf(score));
+  // With one table, its figures are those above.
+  for (const table of score?.tables?.length > 1 ? score.tables : []) {
+    facts.push([table.name, figuresOf(table).map((figure) => figure.join(" ")).join("; ")]);
   }
   add(place, "h2", "What it proves");
   const list = add(place, "dl");
@@ -151,6 +153,14 @@ function describe(form, proved) {
   add(place, "h2", "What it does not prove");
   const limits = add(place, "ul");
   for (const limit of proved.not_proved) add(limits, "li", limit);
+}
+
+function figuresOf({ metrics, could_move: couldMove }) {
+  return Object.entries(metrics).filter(([, value]) => typeof value === "number").map(([name, value]) => {
+    const interval = metrics.intervals?.[name] ? ` (${metrics.intervals[name].map((end) => end.toFixed(4)).join(" to ")})` : "";
+    const leeway = couldMove?.[name] === undefined ? "" : ` ± ${couldMove[name].toFixed(4)} if misreported`;
+    return [name.replaceAll("_", " "), value.toFixed(4) + interval + leeway];
+  });
 }
 
 function add(parent, tag, text = "") {

@@ -48,6 +48,8 @@ const (
 	PublicServiceWatchProcedure = "/tallyboard.v1.PublicService/Watch"
 	// PublicServiceSubmitProcedure is the fully-qualified name of the PublicService's Submit RPC.
 	PublicServiceSubmitProcedure = "/tallyboard.v1.PublicService/Submit"
+	// PublicServiceUploadProcedure is the fully-qualified name of the PublicService's Upload RPC.
+	PublicServiceUploadProcedure = "/tallyboard.v1.PublicService/Upload"
 	// PublicServicePostProcedure is the fully-qualified name of the PublicService's Post RPC.
 	PublicServicePostProcedure = "/tallyboard.v1.PublicService/Post"
 	// PublicServiceGetReceiptProcedure is the fully-qualified name of the PublicService's GetReceipt
@@ -100,7 +102,11 @@ type PublicServiceClient interface {
 	// a change in a tally's progress alone back for up to 8 s.
 	Watch(context.Context, *wire.ReadRequest) (*connect.ServerStreamForClient[wire.StateProof], error)
 	// Submit returns the submission's status once it is saved.
+	// A model of over 8 MiB can be left out: the member then fails with ABORTED until it has had that by Upload.
 	Submit(context.Context, *wire.SubmitRequest) (*wire.StateProof, error)
+	// Upload returns once this member has admitted and stored a large model. The first message has the
+	// submission, which must give model_bytes, and each later one the next part of the model, of at most 256 KiB.
+	Upload(context.Context) (*connect.ClientStreamForClientSimple[wire.SubmitRequest, wire.Empty], error)
 	// Post returns once an entry has been ordered and accepted.
 	Post(context.Context, *wire.Signed) (*wire.Moment, error)
 	// GetReceipt returns the evidence for a published score, or for a round of training.
@@ -143,6 +149,12 @@ func NewPublicServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+PublicServiceSubmitProcedure,
 			connect.WithSchema(publicServiceMethods.ByName("Submit")),
+			connect.WithClientOptions(opts...),
+		),
+		upload: connect.NewClient[wire.SubmitRequest, wire.Empty](
+			httpClient,
+			baseURL+PublicServiceUploadProcedure,
+			connect.WithSchema(publicServiceMethods.ByName("Upload")),
 			connect.WithClientOptions(opts...),
 		),
 		post: connect.NewClient[wire.Signed, wire.Moment](
@@ -189,6 +201,7 @@ type publicServiceClient struct {
 	read        *connect.Client[wire.ReadRequest, wire.StateProof]
 	watch       *connect.Client[wire.ReadRequest, wire.StateProof]
 	submit      *connect.Client[wire.SubmitRequest, wire.StateProof]
+	upload      *connect.Client[wire.SubmitRequest, wire.Empty]
 	post        *connect.Client[wire.Signed, wire.Moment]
 	getReceipt  *connect.Client[wire.ReceiptRequest, wire.Blob]
 	getReports  *connect.Client[wire.ReportsRequest, wire.Reports]
@@ -218,6 +231,11 @@ func (c *publicServiceClient) Submit(ctx context.Context, req *wire.SubmitReques
 		return response.Msg, err
 	}
 	return nil, err
+}
+
+// Upload calls tallyboard.v1.PublicService.Upload.
+func (c *publicServiceClient) Upload(ctx context.Context) (*connect.ClientStreamForClientSimple[wire.SubmitRequest, wire.Empty], error) {
+	return c.upload.CallClientStreamSimple(ctx)
 }
 
 // Post calls tallyboard.v1.PublicService.Post.
@@ -282,7 +300,11 @@ type PublicServiceHandler interface {
 	// a change in a tally's progress alone back for up to 8 s.
 	Watch(context.Context, *wire.ReadRequest, *connect.ServerStream[wire.StateProof]) error
 	// Submit returns the submission's status once it is saved.
+	// A model of over 8 MiB can be left out: the member then fails with ABORTED until it has had that by Upload.
 	Submit(context.Context, *wire.SubmitRequest) (*wire.StateProof, error)
+	// Upload returns once this member has admitted and stored a large model. The first message has the
+	// submission, which must give model_bytes, and each later one the next part of the model, of at most 256 KiB.
+	Upload(context.Context, *connect.ClientStream[wire.SubmitRequest]) (*wire.Empty, error)
 	// Post returns once an entry has been ordered and accepted.
 	Post(context.Context, *wire.Signed) (*wire.Moment, error)
 	// GetReceipt returns the evidence for a published score, or for a round of training.
@@ -321,6 +343,12 @@ func NewPublicServiceHandler(svc PublicServiceHandler, opts ...connect.HandlerOp
 		PublicServiceSubmitProcedure,
 		svc.Submit,
 		connect.WithSchema(publicServiceMethods.ByName("Submit")),
+		connect.WithHandlerOptions(opts...),
+	)
+	publicServiceUploadHandler := connect.NewClientStreamHandlerSimple(
+		PublicServiceUploadProcedure,
+		svc.Upload,
+		connect.WithSchema(publicServiceMethods.ByName("Upload")),
 		connect.WithHandlerOptions(opts...),
 	)
 	publicServicePostHandler := connect.NewUnaryHandlerSimple(
@@ -367,6 +395,8 @@ func NewPublicServiceHandler(svc PublicServiceHandler, opts ...connect.HandlerOp
 			publicServiceWatchHandler.ServeHTTP(w, r)
 		case PublicServiceSubmitProcedure:
 			publicServiceSubmitHandler.ServeHTTP(w, r)
+		case PublicServiceUploadProcedure:
+			publicServiceUploadHandler.ServeHTTP(w, r)
 		case PublicServicePostProcedure:
 			publicServicePostHandler.ServeHTTP(w, r)
 		case PublicServiceGetReceiptProcedure:
@@ -398,6 +428,10 @@ func (UnimplementedPublicServiceHandler) Watch(context.Context, *wire.ReadReques
 
 func (UnimplementedPublicServiceHandler) Submit(context.Context, *wire.SubmitRequest) (*wire.StateProof, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.PublicService.Submit is not implemented"))
+}
+
+func (UnimplementedPublicServiceHandler) Upload(context.Context, *connect.ClientStream[wire.SubmitRequest]) (*wire.Empty, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.PublicService.Upload is not implemented"))
 }
 
 func (UnimplementedPublicServiceHandler) Post(context.Context, *wire.Signed) (*wire.Moment, error) {

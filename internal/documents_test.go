@@ -1,0 +1,83 @@
+package internal
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var (
+	codeBlock     = regexp.MustCompile("(?s)```.*?```|`[^`\n]*`")
+	link          = regexp.MustCompile(`\]\(([^)\s:]+)\)|<img src="([^"]+)"`)
+	heading       = regexp.MustCompile(`(?m)^#+ (.*)`)
+	notInAnAnchor = regexp.MustCompile(`[^\pL\pN _-]`)
+)
+
+// documents returns the text of each Markdown file, by its path from this folder.
+func documents(t *testing.T) map[string]string {
+	texts := map[string]string{}
+	err := filepath.WalkDir("..", func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir() && path != ".." && (strings.HasPrefix(entry.Name(), ".") || entry.Name() == "run" || entry.Name() == "dist"):
+			return fs.SkipDir
+		case filepath.Ext(path) == ".md":
+			text, err := os.ReadFile(path)
+			texts[path] = string(text)
+			return err
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return texts
+}
+
+func hasHeading(text, anchor string) bool {
+	for _, match := range heading.FindAllStringSubmatch(text, -1) {
+		if strings.ReplaceAll(notInAnAnchor.ReplaceAllString(strings.ToLower(match[1]), ""), " ", "-") == anchor {
+			return true
+		}
+	}
+	return false
+}
+
+func TestEveryLinkInTheDocumentsLeadsSomewhere(t *testing.T) {
+	texts := documents(t)
+	for path, text := range texts {
+		for _, match := range link.FindAllStringSubmatch(codeBlock.ReplaceAllString(text, ""), -1) {
+			file, anchor, _ := strings.Cut(match[1]+match[2], "#")
+			target := path
+			if file != "" {
+				target = filepath.Join(filepath.Dir(path), file)
+			}
+			if _, err := os.Stat(target); err != nil {
+				t.Errorf("%s links to %s, which does not exist", path, file)
+			} else if anchor != "" && !hasHeading(texts[target], anchor) {
+				t.Errorf("%s links to %s#%s, which has no such heading", path, file, anchor)
+			}
+		}
+	}
+}
+
+func TestEveryJournalEntryIsDatedAndListed(t *testing.T) {
+	texts := documents(t)
+	dated := regexp.MustCompile(`^\d{4}-\d\d-\d\d-`)
+	for path := range texts {
+		name := filepath.Base(path)
+		if filepath.Dir(path) != "../journal" || name == "README.md" {
+			continue
+		}
+		if !dated.MatchString(name) {
+			t.Errorf("%s must have a date at the start of its name", path)
+		}
+		if !strings.Contains(texts["../journal/README.md"], "("+name+")") {
+			t.Errorf("%s needs a row in journal/README.md", path)
+		}
+	}
+}

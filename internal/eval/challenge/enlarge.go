@@ -1,0 +1,60 @@
+package challenge
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/scale"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A sample of fewer than fewRecords is too small to show where a model's highest risks lie, and is enlarged to enlargedRecords.
+const fewRecords, enlargedRecords = 2000, 4096
+
+// ForBins returns the records to fit a model's bins to. That is the sample itself, unless it is a small table.
+//
+// It then makes more, which reach further than the sample does. Each mixes two of the sample's records
+// and stretches the result about the mean, as in a smoothed bootstrap. A feature with few values only takes that of one or the other.
+func ForBins(spec *wire.ChallengeSpec, sample *records.Set) *records.Set {
+	if len(spec.Shape) > 0 || sample.Len() >= fewRecords {
+		return sample
+	}
+	const fewValues, kept = 10, 0.9
+	rng, width, size := rand.New(rand.NewPCG(0, 0)), len(spec.Features), sample.Len()
+	means, discrete := make([]float64, width), make([]bool, width)
+	for f, column := range ledger.Dictionary(spec) {
+		var values []float32
+		for i := f; i < len(sample.Features); i += width {
+			if value := sample.Features[i]; value == value {
+				values, means[f] = append(values, value), means[f]+float64(value)
+			}
+		}
+		means[f] /= float64(len(values))
+		slices.Sort(values)
+		discrete[f] = len(column.Categories) > 0 || len(slices.Compact(values)) <= fewValues
+	}
+	set := &records.Set{Schema: sample.Schema}
+	for i := range enlargedRecords {
+		first, second, stretch := sample.Features[i%size*width:], sample.Features[rng.IntN(size)*width:], 0.85+rng.ExpFloat64()/4
+		for f, mean := range means {
+			value := first[f]
+			mixed := float32(mean + stretch*(kept*(float64(value)-mean)+math.Sqrt(1-kept*kept)*(float64(second[f])-mean)))
+			switch {
+			case discrete[f] && rng.Float64() > kept:
+				value = second[f]
+			case discrete[f] || mixed != mixed:
+			case len(spec.Scales) == 0:
+				value = mixed
+			default:
+				if n, inside := scale.Round(spec.Scales[f], mixed); inside {
+					value = float32(scale.Value(spec.Scales[f], n))
+				}
+			}
+			set.Features = append(set.Features, value)
+		}
+	}
+	return set
+}

@@ -1,0 +1,224 @@
+package challenge
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// Target is one thing that models predict. It is a class if it has classes,
+// the time to an event if it has an event, and otherwise a number.
+type Target struct {
+	Label string `toml:"label" json:"label"`
+	// Bins can be set to zero for a class.
+	Bins *uint32 `toml:"bins" json:"bins"`
+
+	Classes      []string `toml:"classes,omitempty" json:"classes,omitempty"`
+	DefaultClass string   `toml:"default_class,omitempty" json:"default_class,omitempty"`
+	Threshold    float32  `toml:"threshold,omitzero" json:"threshold,omitempty"`
+
+	Event string `toml:"event,omitempty" json:"event,omitempty"`
+	Unit  string `toml:"unit,omitempty" json:"unit,omitempty"`
+	// Resolution can be set to zero. By default it is found in the sample.
+	Resolution *float32 `toml:"resolution" json:"resolution,omitempty"`
+	// Grid is by default chosen to suit the sample, with up to so many Steps from Min to Max.
+	Grid  []float32 `toml:"grid,omitempty" json:"grid,omitempty"`
+	Min   *float64  `toml:"min" json:"-"`
+	Max   *float64  `toml:"max" json:"-"`
+	Steps int       `toml:"steps,omitzero" json:"-"`
+}
+
+// A tableSize is the default number of steps in a grid, and of bins. Noise is added to every cell, so it calls
+// for fewer. journal/2027-01-04-outcomes.md has the measurements.
+type tableSize struct{ steps, bins int }
+
+var (
+	survivalSize = map[bool]tableSize{false: {12, 24}, true: {8, 16}}
+	numberSize   = map[bool]tableSize{false: {64, 64}, true: {24, 16}}
+)
+
+// targets returns the file's targets, however it gives them.
+func (f *File) targets() ([]Target, error) {
+	top := Target{Label: f.Label, Bins: f.Bins, Classes: f.Classes, DefaultClass: f.DefaultClass, Threshold: f.Threshold}
+	switch {
+	case len(f.Targets) > 0:
+		if f.Label != "" || f.Labels != nil || f.Bins != nil || f.Classes != nil || f.DefaultClass != "" || f.Threshold != 0 {
+			return nil, errors.New("with [[targets]], each of them has its own label, classes, default_class, threshold and bins; leave those out above")
+		}
+		return f.Targets, nil
+	case f.Labels == nil:
+		return []Target{top}, nil
+	case f.Label != "":
+		return nil, errors.New("give label or labels, but not both")
+	}
+	var targets []Target
+	for _, top.Label = range f.Labels {
+		targets = append(targets, top)
+	}
+	return targets, nil
+}
+
+// setTargets needs the challenge's noise and subgroups. Where the defaults would give a score too many counts, it halves them.
+func (f *File) setTargets(spec *wire.ChallengeSpec) error {
+	targets, err := f.targets()
+	if err != nil {
+		return err
+	}
+	for divisor := 1; divisor <= 8; divisor *= 2 {
+		spec.Targets = nil
+		for _, t := range targets {
+			made, err := t.spec(f.Sample, spec.Noise != nil, divisor)
+			if err != nil {
+				return fmt.Errorf("the target %q: %w", t.Label, err)
+			}
+			spec.Targets = append(spec.Targets, made)
+		}
+		if err := target.Check(spec.Targets); err != nil {
+			return err
+		}
+		if ledger.Layout(spec).Validate() == nil {
+			break
+		}
+	}
+	return nil
+}
+
+// spec fills in the defaults, with their steps and bins divided by divisor. sample is a path, or empty.
+func (t Target) spec(sample string, noisy bool, divisor int) (*wire.Target, error) {
+	made := &wire.Target{Label: t.Label, Classes: t.Classes, Threshold: t.Threshold, Event: t.Event, Unit: t.Unit, Grid: t.Grid}
+	if t.DefaultClass != "" {
+		class := slices.Index(t.Classes, t.DefaultClass)
+		if class < 0 {
+			return nil, fmt.Errorf("default_class must be one of the classes, and %q is not", t.DefaultClass)
+		}
+		made.DefaultClass = uint32(class)
+	}
+	var size tableSize
+	switch ranged := t.Min != nil || t.Max != nil || t.Steps != 0; {
+	case t.Classes != nil && (ranged || t.Resolution != nil):
+		return nil, errors.New("min, max, steps and resolution are for a time or a number, which has no classes")
+	case t.Grid != nil && ranged:
+		return nil, errors.New("give a grid, or else min, max and steps")
+	case len(t.Classes) == 2 && noisy:
+		size.bins = counts.NoisyBins
+	case len(t.Classes) == 2:
+		size.bins = target.MaxBins
+	case t.Event != "":
+		size = survivalSize[noisy]
+	case t.Classes == nil && !ranged && t.Grid == nil:
+		return nil, errors.New("give its classes; or for a number, min and max; or for the time to an event, the event's column")
+	case t.Classes == nil:
+		size = numberSize[noisy]
+	}
+	made.Bins = *cmp.Or(t.Bins, new(uint32(size.bins/divisor)))
+	if t.Classes != nil {
+		return made, nil
+	}
+	return made, t.setGrid(made, sample, cmp.Or(t.Steps, max(size.steps/divisor, 2)))
+}
+
+func (t Target) setGrid(made *wire.Target, sample string, steps int) error {
+	values, ofEvents := t.valuesIn(sample)
+	resolution := binning.Resolution(values)
+	if t.Resolution != nil {
+		resolution = float64(*t.Resolution)
+	}
+	made.Resolution = float32(resolution)
+	most := *cmp.Or(t.Max, new(math.NaN()))
+	switch {
+	case t.Grid != nil:
+	case steps < 2 || steps > target.MaxGrid:
+		return fmt.Errorf("steps must be from 2 to %d, not %d", target.MaxGrid, steps)
+	case t.Event == "" && (t.Min == nil || !(*t.Min < most)):
+		return errors.New("give min and a greater max: bounds that no real value will pass, since a hospital cannot enrol one that does")
+	case t.Event == "":
+		made.Grid = binning.ValueGrid(values, steps, *t.Min, most, resolution)
+	case t.Min != nil:
+		return errors.New("a time starts at 0, so leave out min")
+	case len(ofEvents) == 0 && !(most > 0):
+		return errors.New("give max, about the longest follow-up, or a sample with events, from which the intervals of time are chosen")
+	default:
+		made.Grid = binning.TimeGrid(ofEvents, steps, most, resolution)
+	}
+	return nil
+}
+
+// valuesIn returns the target's values in a sample, and those of the records that had the event.
+// They are nil if there is no such sample. A bad one is reported when it is hashed.
+func (t Target) valuesIn(sample string) (values, ofEvents []float64) {
+	schema := records.Schema{Features: []string{t.Label}}
+	if t.Event != "" {
+		schema.Features = append(schema.Features, t.Event)
+	}
+	set, err := records.LoadUnlabelled(sample, schema)
+	for i := 0; err == nil && i < set.Len(); i++ {
+		row := set.Row(i)
+		values = append(values, float64(row[0]))
+		if t.Event != "" && row[1] != 0 {
+			ofEvents = append(ofEvents, float64(row[0]))
+		}
+	}
+	return values, ofEvents
+}
+
+// putTargets writes a single class at the top of the file, and anything else as a list.
+func (f *File) putTargets(targets []*wire.Target) {
+	for _, t := range targets {
+		written := Target{Label: t.Label, Bins: new(t.Bins), Classes: t.Classes, Threshold: t.Threshold, Event: t.Event, Unit: t.Unit, Grid: t.Grid}
+		if len(t.Classes) > 0 {
+			written.DefaultClass = t.Classes[t.DefaultClass]
+		} else {
+			written.Resolution = new(t.Resolution)
+		}
+		f.Targets = append(f.Targets, written)
+	}
+	if t := f.Targets[0]; target.OnlyClasses(targets) != nil {
+		f.Label, f.Bins, f.Classes, f.DefaultClass, f.Threshold, f.Targets = t.Label, t.Bins, t.Classes, t.DefaultClass, t.Threshold, nil
+	}
+}
+
+// Asked describes the targets to people: what each holds, and what a model gives for it.
+func Asked(spec *wire.ChallengeSpec) (entries []Entry) {
+	for _, t := range spec.Targets {
+		e := Entry{Name: t.Label, Values: "one of " + strings.Join(t.Classes, ", "), Description: "A model gives the probability of each class."}
+		unit := ""
+		if t.Unit != "" {
+			unit = ", in " + t.Unit
+		}
+		switch {
+		case t.Event != "":
+			e.Values = fmt.Sprintf("the time until %q or the end of follow-up%s", t.Event, unit)
+			e.Description = "A model gives a risk on any scale, where higher means sooner."
+		case len(t.Grid) > 0:
+			e.Values = fmt.Sprintf("a number from %v to %v%s", t.Grid[0], t.Grid[len(t.Grid)-1], unit)
+			e.Description = "A model gives that number."
+		case len(t.Classes) == 2:
+			e.Description = fmt.Sprintf("A model gives the probability of %q.", t.Classes[1])
+		}
+		entries = append(entries, e)
+	}
+	return entries
+}
+
+// defaultRanking returns the usual figure for a challenge with this first target. MAE suffers less from noise than RMSE does.
+func defaultRanking(first *wire.Target) string {
+	switch {
+	case first.Event != "":
+		return "c_index"
+	case len(first.Grid) > 0:
+		return "mae"
+	case first.Bins > 0:
+		return "auroc"
+	}
+	return "balanced_accuracy"
+}

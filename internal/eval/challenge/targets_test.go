@@ -1,0 +1,99 @@
+package challenge
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// specEndingIn reads a file that ends with these lines. Beside it is a sample with times of whole days.
+func specEndingIn(t *testing.T, lines string) (*wire.ChallengeSpec, error) {
+	sample := "x,days,died\n"
+	for i := range 100 {
+		sample += fmt.Sprintf("%d,%d,%d\n", i, 1+i*i, i%2)
+	}
+	dir := t.TempDir()
+	for name, text := range map[string]string{
+		"sample.csv": sample,
+		"c.toml":     fmt.Sprintf("name = \"c\"\norganiser_key = \"%064d\"\nfeatures = [\"x\"]\nnoise = { epsilon = 8, teams = 30 }\n%s", 0, lines),
+	} {
+		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return Read(filepath.Join(dir, "c.toml"))
+}
+
+func TestTargetsAreWrittenBackAsTheyWereRead(t *testing.T) {
+	for lines, tables := range map[string]int{
+		`labels = ["a", "b", "c"]` + "\n" + `classes = ["no", "yes"]`:                           3,
+		`label = "a"` + "\n" + `classes = ["x", "y", "z"]` + "\nbins = 8":                       4,
+		`sample = "sample.csv"` + "\n" + `targets = [{ label = "days", event = "died" }]`:       1,
+		`targets = [{ label = "n", min = -5, max = 5 }, { label = "a", classes = ["x", "y"] }]`: 2,
+	} {
+		spec, err := specEndingIn(t, lines)
+		if err != nil || len(ledger.Layout(spec).Tables) != tables {
+			t.Fatalf("%s: %v", lines, err)
+		}
+		path := filepath.Join(t.TempDir(), "again.toml")
+		if err := os.WriteFile(path, FileOf(spec).Encode(), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if again, err := Read(path); err != nil || !proto.Equal(again, spec) {
+			t.Errorf("%v came back as %v: %v", spec, again, err)
+		}
+		if first := spec.Targets[0]; first.Event != "" && (first.Resolution != 1 || len(first.Grid) != 8 || first.Grid[3] != 1+49*49) {
+			t.Errorf("the sample gave %v", first)
+		}
+	}
+}
+
+// A team that reads 14 labels of a patient learns more than from one, so each count must have 14 times the variance.
+func TestFurtherTargetsCountInTheNoise(t *testing.T) {
+	sigma := func(labels string) float64 {
+		spec, err := specEndingIn(t, "classes = [\"no\", \"yes\"]\nlabels = ["+labels+"]")
+		if err != nil {
+			t.Fatal(err)
+		}
+		return ledger.SizeNoise(spec, 20).Width.Sigma(20)
+	}
+	one, all := sigma(`"a"`), sigma(`"`+strings.Join(strings.Split("abcdefghijklmn", ""), `", "`)+`"`)
+	if ratio := all * all / (one * one); ratio < 13 || ratio > 15 {
+		t.Errorf("sigma is %v for one label, and %v for 14", one, all)
+	}
+}
+
+func TestTargetsThatCannotWorkAreRefusedInPlainWords(t *testing.T) {
+	const stay, two = `targets = [{ label = "stay", min = 0, max = 9 }]`, `labels = ["a", "b"]` + "\n" + `classes = ["no", "yes"]`
+	for lines, says := range map[string]string{
+		`targets = [{ label = "stay" }]`:                                 `the target "stay": give its classes; or for a number, min and max`,
+		`targets = [{ label = "stay", max = 9 }]`:                        "give min and a greater max",
+		`targets = [{ label = "stay", min = 0, max = inf }]`:             `the target "stay"`,
+		`targets = [{ label = "stay", min = 0, max = 9, steps = 999 }]`:  "steps must be from 2 to 128",
+		`targets = [{ label = "stay", grid = [0, 2, 1] }]`:               "value 3, which is 1",
+		`targets = [{ label = "stay", grid = [0, 1], max = 4 }]`:         "give a grid, or else",
+		`targets = [{ label = "days", event = "died" }]`:                 "give max, about the longest follow-up, or a sample",
+		`targets = [{ label = "days", event = "died", grid = [-1, 1] }]`: "a time cannot be negative",
+		`targets = [{ label = "days", event = "x", max = 9 }]`:           `each column needs a name of its own, and "x"`,
+		`targets = [{ label = "a", classes = ["x", "y"], max = 9 }]`:     "are for a time or a number",
+		`labels = ["a", "a"]` + "\n" + `classes = ["no", "yes"]`:         `each column needs a name of its own, and "a"`,
+		"label = \"y\"\n" + stay:                                         "leave those out above",
+		"label = \"y\"\n" + two:                                          "label or labels, but not both",
+		"per_record = true\n" + stay:                                     "the first target has no classes",
+		"rank_by = \"auroc\"\n" + stay:                                   "rank_by must be one of",
+		"rare_classes = [\"yes\"]\nrare_share = 0.1\n" + two:             "a challenge's only target",
+		"subgroups = [{ column = \"stay\", cuts = [1] }]\n" + stay:       `each column needs a name of its own, and "stay"`,
+		`targets = [{ label = "n", min = 0, max = 9, steps = 128, bins = 64 }]` + "\n" + `subgroups = [{ column = "x", cuts = [1] }]`: "or a coarser grid",
+	} {
+		if _, err := specEndingIn(t, lines); err == nil || !strings.Contains(err.Error(), says) {
+			t.Errorf("%s\nwant %q, got %v", lines, says, err)
+		}
+	}
+}

@@ -1,0 +1,47 @@
+"""Exports ordinary models into the directory given, and prints a list of them as JSON."""
+
+import json
+import sys
+from pathlib import Path
+
+import numpy as np
+from skl2onnx import to_onnx
+from sklearn.compose import make_column_transformer
+from sklearn.decomposition import PCA
+from sklearn.ensemble import ExtraTreesClassifier, GradientBoostingClassifier, RandomForestClassifier, RandomForestRegressor, VotingClassifier
+from sklearn.impute import SimpleImputer
+from sklearn.linear_model import LogisticRegression
+from sklearn.neural_network import MLPClassifier
+from sklearn.pipeline import make_pipeline
+from sklearn.preprocessing import MinMaxScaler, OneHotEncoder, StandardScaler
+from sklearn.tree import DecisionTreeClassifier
+
+FEATURES = 8
+random = np.random.default_rng(0)
+x = random.normal(size=(600, FEATURES)).astype(np.float32)
+x[:, 3] = random.integers(4, size=len(x))
+exported = []
+
+
+def export(name, estimator, classes, declined=""):
+    y = np.argsort(np.argsort(x[:, 0] * x[:, 1] + x[:, 2] + random.normal(size=len(x)) / 2)) * classes // len(x)
+    path = Path(sys.argv[1], f"{name}-{classes}.onnx")
+    path.write_bytes(to_onnx(estimator.fit(x, y), x[:1], target_opset={"": 17, "ai.onnx.ml": 3}).SerializeToString())
+    exported.append({"name": path.stem, "path": str(path), "features": FEATURES, "classes": classes, "declined": declined})
+
+
+for classes in 2, 27:
+    export("tree", DecisionTreeClassifier(random_state=0), classes)
+    export("forest", RandomForestClassifier(5, random_state=0), classes)
+    export("boosting", GradientBoostingClassifier(n_estimators=4, random_state=0), classes)
+    export("pipeline", make_pipeline(SimpleImputer(), StandardScaler(), ExtraTreesClassifier(3, random_state=0)), classes)
+    export("logistic", make_pipeline(SimpleImputer(), StandardScaler(), LogisticRegression()), classes)
+    export("network", make_pipeline(StandardScaler(), MLPClassifier((20, 9), max_iter=5, random_state=0)), classes)
+    export("tanh", make_pipeline(MinMaxScaler(), MLPClassifier((20,), "tanh", max_iter=5, random_state=0)), classes)
+    export("components", make_pipeline(PCA(4), RandomForestClassifier(3, random_state=0)), classes)
+    encoder = make_column_transformer((OneHotEncoder(handle_unknown="ignore"), [3]), remainder="passthrough")
+    export("categories", make_pipeline(encoder, RandomForestClassifier(3, random_state=0)), classes)
+export("regressor", RandomForestRegressor(5, random_state=0), 2)
+voters = [(name, DecisionTreeClassifier(max_depth=depth, random_state=0)) for name, depth in (("a", 2), ("b", 4))]
+export("vote", VotingClassifier(voters, voting="soft", flatten_transform=False), 2, declined="not an ordinary one")
+json.dump(exported, sys.stdout)

@@ -1,0 +1,250 @@
+package records
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	stdimage "image"
+	"image/color"
+	"image/draw"
+	"image/jpeg"
+	"image/png"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// A folder of images or signals has a table with a row for each, which holds its labels and any id and subgroups.
+// The table's file column names each one's PNG, JPEG or .npy file. Without that column, one array holds them all, in order.
+const (
+	labelsFile = "labels.csv"
+	fileColumn = "file"
+	arrayFile  = imagesArray + ".npy"
+
+	// decodersAtOnce bounds the cores and the memory that reading a folder takes.
+	decodersAtOnce = 4
+)
+
+var (
+	errOutside     = errors.New("give the file's path from the folder, without .. or a leading /")
+	errNoFile      = errors.New("there is no such file in the folder, or it cannot be read")
+	errUnknownKind = errors.New("the file is not PNG, JPEG or .npy; convert it")
+	errBadImage    = errors.New("the image is damaged")
+	errDeep        = errors.New("the image has 16 bits for each value, and other hospitals' may have 8; convert it to 8, or give it as .npy if the challenge asks for such values")
+	errColour      = errors.New("the image is in colour, and the challenge's are grey; convert it")
+	errClear       = errors.New("the image is partly transparent; give it a background")
+)
+
+// troubleError is a failure of the machine while it read a file, and no fault of the file's.
+type troubleError struct{ error }
+
+// Files returns the paths of all that [Load] would read for a set, as far as that can be told.
+func Files(path string) []string {
+	table, err := os.Open(filepath.Join(path, labelsFile))
+	if err != nil {
+		return []string{path}
+	}
+	defer table.Close()
+	paths := []string{table.Name(), filepath.Join(path, arrayFile)}
+	r, header, err := openCSV(table)
+	for column := slices.Index(header, fileColumn); column >= 0 && err == nil; {
+		var cells []string
+		cells, err = r.Read()
+		if err == nil {
+			paths = append(paths, filepath.Join(path, strings.TrimSpace(cells[column])))
+		}
+	}
+	return paths
+}
+
+func readFolder(folder string, b *builder) error {
+	if b.set.Schema.Shape == nil {
+		return errors.New("a folder is for images or signals, and this challenge has a table; give its file")
+	}
+	table, err := os.Open(filepath.Join(folder, labelsFile))
+	if err != nil {
+		return fmt.Errorf("a folder of images needs a table of their labels: %w", err)
+	}
+	defer table.Close()
+	b.room = math.MaxInt64 // each record takes a row of the table, so nothing small can stand for many
+	var names []string
+	rows, err := readRows(table, b, func(header []string) ([]column, error) {
+		wanted := b.textColumns(header)
+		if slices.Contains(header, fileColumn) {
+			wanted = append(wanted, column{name: fileColumn, addText: func(name string) error {
+				if !filepath.IsLocal(name) {
+					return errOutside
+				}
+				names = append(names, filepath.Join(folder, name))
+				return nil
+			}})
+		}
+		return locate(wanted, header)
+	})
+	switch {
+	case err == nil && b.bad.Count == 0 && names == nil:
+		return readWholeArray(filepath.Join(folder, arrayFile), rows, b)
+	case err == nil && b.bad.Count == 0:
+		err = readFiles(names, b)
+	}
+	if err == nil {
+		err = b.bad.Err()
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", labelsFile, err)
+	}
+	return nil
+}
+
+func readWholeArray(path string, rows int, b *builder) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return fmt.Errorf("%s needs a column %q with each record's file, or else the records must be in one array: %w", labelsFile, fileColumn, err)
+	}
+	defer file.Close()
+	images, err := readHeader(bufio.NewReader(file), arrayFile)
+	if err != nil {
+		return err
+	}
+	if images.shape[0] != rows {
+		return fmt.Errorf("%s has %d records, and %s has %d", arrayFile, images.shape[0], labelsFile, rows)
+	}
+	return b.addArray(images, func(int) error { return nil })
+}
+
+func readFiles(paths []string, b *builder) error {
+	isArray := func(path string) bool { return strings.EqualFold(filepath.Ext(path), ".npy") }
+	w, err := b.newImageWriter(fileColumn, len(paths), !slices.ContainsFunc(paths, isArray))
+	if err != nil {
+		return err
+	}
+	const chunk = 2 * decodersAtOnce
+	for from := 0; from < len(paths); from += chunk {
+		var (
+			images   [chunk]image
+			errs     [chunk]error
+			decoders errgroup.Group
+			some     = paths[from:min(from+chunk, len(paths))]
+		)
+		decoders.SetLimit(decodersAtOnce)
+		for i, path := range some {
+			decoders.Go(func() error {
+				images[i], errs[i] = readImage(path, isArray(path), b.set.Schema)
+				return nil
+			})
+		}
+		_ = decoders.Wait() // each error is in errs
+		for i := range some {
+			switch row, err := from+i+1, errs[i]; err.(type) {
+			case nil:
+				errs[i] = w.add(row, images[i])
+			case troubleError:
+				return fmt.Errorf("reading the file of row %d: %w", row, err)
+			default:
+				errs[i] = b.reject(&RowError{Row: row, Column: fileColumn, Err: err})
+			}
+			if errs[i] != nil {
+				return errs[i]
+			}
+		}
+	}
+	return w.finish()
+}
+
+// readImage never names the file in an error, since its name may be a patient's.
+func readImage(path string, isArray bool, schema Schema) (image, error) {
+	data, err := readBounded(path, 8*int64(schema.Width())+4<<20) // the widest values, and room for metadata
+	if err != nil {
+		return image{}, err
+	}
+	if !isArray {
+		return decode(data, schema)
+	}
+	a, err := readHeader(bufio.NewReader(bytes.NewReader(data)), "in the file")
+	if err == nil {
+		err = checkImages(a.shape, schema)
+	}
+	if err != nil {
+		return image{}, err
+	}
+	im, err := a.nextImage(schema.Width())
+	return im, errors.Join(err, a.end())
+}
+
+func readBounded(path string, limit int64) (data []byte, _ error) {
+	info, err := os.Stat(path)
+	switch {
+	case err != nil:
+	case !info.Mode().IsRegular():
+		return nil, errNoFile
+	case info.Size() > limit:
+		return nil, fmt.Errorf("the file is too large: a record of this challenge takes at most %d bytes; scale it down, or strip its metadata", limit)
+	default:
+		data, err = os.ReadFile(path)
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+		return nil, errNoFile
+	}
+	if err != nil {
+		return nil, troubleError{errors.Unwrap(err)}
+	}
+	return data, nil
+}
+
+// decode reads an image's size first, so that a small file which claims a huge one is never decoded.
+func decode(data []byte, schema Schema) (im image, _ error) {
+	config, pixels := png.DecodeConfig, png.Decode
+	if bytes.HasPrefix(data, []byte("\xff\xd8")) {
+		config, pixels, im.file = jpeg.DecodeConfig, jpeg.Decode, new(sha256.Sum256(data))
+	} else if !bytes.HasPrefix(data, []byte("\x89PNG")) {
+		return im, errUnknownKind
+	}
+	size, err := config(bytes.NewReader(data))
+	if err != nil {
+		return im, errBadImage
+	}
+	shape := slices.Concat([]int{1, 1}, schema.Shape)
+	channels, height, width := shape[len(shape)-3], shape[len(shape)-2], shape[len(shape)-1]
+	switch {
+	case channels != 1 && channels != 3:
+		return im, fmt.Errorf("a record has the shape %v, which no PNG or JPEG file can hold; give it as .npy", schema.Shape)
+	case size.Width != width || size.Height != height:
+		return im, fmt.Errorf("the image is %d wide and %d high, and must be %d by %d; scale it as the challenge's page says", size.Width, size.Height, width, height)
+	case size.ColorModel == color.Gray16Model || size.ColorModel == color.RGBA64Model || size.ColorModel == color.NRGBA64Model:
+		return im, errDeep
+	}
+	decoded, err := pixels(bytes.NewReader(data))
+	if err != nil || decoded.Bounds() != stdimage.Rect(0, 0, width, height) {
+		return im, errBadImage
+	}
+	im.pixels, err = planes(decoded, channels)
+	return im, err
+}
+
+// planes returns an image's red, green and blue values one after another, or its grey ones. Grey is repeated for colour.
+func planes(decoded stdimage.Image, channels int) ([]byte, error) {
+	rgba := stdimage.NewRGBA(decoded.Bounds())
+	draw.Draw(rgba, rgba.Rect, decoded, stdimage.Point{}, draw.Src)
+	count := len(rgba.Pix) / 4
+	values := make([]byte, channels*count)
+	for i := range count {
+		pixel := rgba.Pix[4*i : 4*i+4]
+		if pixel[3] != math.MaxUint8 {
+			return nil, errClear
+		}
+		if channels == 1 && (pixel[0] != pixel[1] || pixel[0] != pixel[2]) {
+			return nil, errColour
+		}
+		for channel := range channels {
+			values[channel*count+i] = pixel[channel]
+		}
+	}
+	return values, nil
+}

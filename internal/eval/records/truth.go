@@ -1,0 +1,136 @@
+package records
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+var (
+	errNegativeTime = errors.New("a time cannot be negative; count it from the start of follow-up")
+	errEvent        = errors.New("not 1 or true, for an event, nor 0 or false, for a record that was censored")
+)
+
+// truthColumns returns the columns that add one target's truth to each record's labels.
+func (b *builder) truthColumns(t *wire.Target) []column {
+	switch {
+	case t.Event != "":
+		return b.survivalColumns(t)
+	case len(t.Grid) > 0:
+		outside := fmt.Errorf("the challenge's values run from %v to %v; check the value and its unit", t.Grid[0], t.Grid[len(t.Grid)-1])
+		return []column{{name: t.Label, addText: func(text string) error {
+			x, err := parseFinite(text)
+			if err != nil {
+				return err
+			}
+			truth, inside := target.Nearest(t.Grid, x)
+			if !inside {
+				return outside
+			}
+			b.set.Labels, b.set.Truths = append(b.set.Labels, truth), append(b.set.Truths, x)
+			return nil
+		}}}
+	}
+	classes := spellingsOf(t.Classes)
+	return []column{{name: t.Label, addText: func(text string) error {
+		class, ok := classes.find(text)
+		if !ok {
+			return fmt.Errorf("not one of the classes %q", t.Classes)
+		}
+		b.set.Labels = append(b.set.Labels, class)
+		return nil
+	}}}
+}
+
+// survivalColumns returns the time's column, and then the event's, which completes the record's truth.
+func (b *builder) survivalColumns(t *wire.Target) []column {
+	var time float32
+	events := spellings{"0": 0, "1": 1, "false": 0, "true": 1}
+	addTime := func(text string) (err error) {
+		time, err = parseFinite(text)
+		if time < 0 {
+			return errNegativeTime
+		}
+		return err
+	}
+	addEvent := func(text string) error {
+		event, ok := events.find(strings.ToLower(text))
+		if !ok {
+			return errEvent
+		}
+		b.set.Labels = append(b.set.Labels, target.Outcome(t.Grid, time, event == 1))
+		b.set.Truths = append(b.set.Truths, time)
+		return nil
+	}
+	return []column{{name: t.Label, addText: addTime}, {name: t.Event, addText: addEvent}}
+}
+
+func parseFinite(text string) (float32, error) {
+	x, err := strconv.ParseFloat(text, 64)
+	switch {
+	case err != nil && !errors.Is(err, strconv.ErrRange):
+		return 0, errNotNumber
+	case math.IsNaN(x) || math.IsInf(float64(float32(x)), 0):
+		return 0, errNotFinite
+	}
+	return float32(x), nil
+}
+
+// truthCells returns the columns that read back as one target's truths. A time or a number becomes a value of its grid.
+func (s *Set) truthCells(place int) []textColumn {
+	t := s.Schema.Targets[place]
+	truth := func(record int) int { return s.Labels[record*len(s.Schema.Targets)+place] }
+	switch {
+	case t.Event != "":
+		times := append(t.Grid[:len(t.Grid):len(t.Grid)], 2*t.Grid[len(t.Grid)-1])
+		return []textColumn{
+			{t.Label, func(i int) string { return formatFeature(times[truth(i)/2]) }},
+			{t.Event, func(i int) string { return strconv.Itoa(truth(i) % 2) }},
+		}
+	case len(t.Grid) > 0:
+		return []textColumn{{t.Label, func(i int) string { return formatFeature(t.Grid[truth(i)]) }}}
+	}
+	return []textColumn{{t.Label, func(i int) string { return t.Classes[truth(i)] }}}
+}
+
+// Kinds returns each record's kind in each of its targets' tables, which is stratum·rows + row. It is nil without labels.
+func (s *Set) Kinds() []int {
+	tables, targets := target.Tables(s.Schema.Targets), len(s.Schema.Targets)
+	if s.Labels == nil || (s.Strata == nil && len(tables) == targets) {
+		return s.Labels
+	}
+	kinds := make([]int, 0, len(s.Labels)/targets*len(tables))
+	for record := range len(s.Labels) / targets {
+		stratum := 0
+		if s.Strata != nil {
+			stratum = s.Strata[record]
+		}
+		for _, table := range tables {
+			kinds = append(kinds, stratum*table.Rows+table.Row(s.Labels[record*targets+table.Of]))
+		}
+	}
+	return kinds
+}
+
+// TruthsOf returns each record's truth as it was read, for the target at this place, which must be a time or a number.
+// Only a team's trial uses these, to work out its exact figures. Hospitals count the labels.
+func (s *Set) TruthsOf(place int) (values []float32) {
+	first, width := 0, 0
+	for i, t := range s.Schema.Targets {
+		if i == place {
+			first = width
+		}
+		if len(t.Grid) > 0 {
+			width++
+		}
+	}
+	for i := first; i < len(s.Truths); i += width {
+		values = append(values, s.Truths[i])
+	}
+	return values
+}

@@ -1,0 +1,17 @@
+"""Runs a model for predict.go. The input is the file and then its records; the output is each named tensor in turn."""
+
+import sys
+
+sys.path = [folder for folder in sys.path if folder]  # so that no file in the working directory stands in for a package
+
+import numpy as np
+import onnxruntime
+
+size, batch, shape, *names = sys.argv[1:]
+session = onnxruntime.InferenceSession(sys.stdin.buffer.read(int(size)), providers=["CPUExecutionProvider"])
+given, names, batch = session.get_inputs()[0], [name for name in names if name], int(batch)
+records = np.frombuffer(sys.stdin.buffer.read(), "<f4").reshape(-1, *map(int, shape.split()))
+records = records.astype("f8" if given.type == "tensor(double)" else "f4")
+batches = [session.run(names, {given.name: records[i : i + batch]}) for i in range(0, len(records), batch)]
+for parts in zip(*batches):
+    sys.stdout.buffer.write(np.concatenate(parts).tobytes())

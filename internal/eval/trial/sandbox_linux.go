@@ -1,0 +1,42 @@
+//go:build cgo
+
+package trial
+
+import (
+	"context"
+	"runtime"
+
+	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
+)
+
+func predictInSandbox(ctx context.Context, m *model.Model, set *records.Set) ([]model.Prediction, error) {
+	features, err := featuresOf(set)
+	if err != nil {
+		return nil, err
+	}
+	defer features.Close()
+	pool, err := sandbox.NewPool(sandbox.Options{})
+	if err != nil {
+		return nil, noSandbox{err}
+	}
+	defer pool.Close()
+	result, err := pool.Run(ctx, m, features, runtime.GOMAXPROCS(0))
+	if err != nil {
+		return nil, err
+	}
+	predictions := make([]model.Prediction, result.Len())
+	for i := range predictions {
+		predictions[i] = result.At(i)
+	}
+	return predictions, nil
+}
+
+func featuresOf(set *records.Set) (*sandbox.Features, error) {
+	if stored := set.Stored; stored != nil {
+		defer runtime.KeepAlive(stored)
+		return sandbox.OpenFeatures(stored.File, set.Len(), set.Schema.Width(), stored.ValueBytes)
+	}
+	return sandbox.NewFeatures(set.Features, set.Schema.Width())
+}

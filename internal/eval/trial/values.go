@@ -1,0 +1,95 @@
+package trial
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+)
+
+// farOffShare is [farOff] for MAE, as a share of it.
+const farOffShare = 0.05
+
+// judgeValues is [Result.judge] for a layout whose only table is of a time or a number. truths are as the sample has them.
+func (r *Result) judgeValues(layout counts.Layout, rows []int, truths []float32, own, scored answers) error {
+	_, inBins, err := score(layout, rows, own)
+	if err != nil {
+		return err
+	}
+	_, figures, err := score(layout, rows, scored)
+	if err != nil {
+		return err
+	}
+	name, tolerated := "c_index", farOff
+	if layout.Tables[0].Kind == target.Number {
+		r.Exact = exactErrors(truths, own.risks)
+		name, tolerated = "mae", farOffShare*r.Exact["mae"]
+	} else {
+		r.Exact = exactConcordance(truths, rows, own.risks)
+	}
+	exact, isDefined := r.Exact[name]
+	if !isDefined || figures.Named(name) == nil {
+		return nil
+	}
+	shown := *figures.Named(name)
+	gap := fmt.Sprintf("on the sample, its %s would be published as %.4g, and is really %.4g", metrics.Find(name).Title, shown, exact)
+	switch {
+	case name == "c_index" && figures.Intervals[name][1] < 0.5:
+		r.FarOff = fmt.Errorf("its C-index on the sample is %.3f, which is worse than chance. A risk must be higher for an earlier event, so negate a predicted time", shown)
+	case math.Abs(shown-*inBins.Named(name)) > tolerated:
+		r.FarOff = fmt.Errorf("%s: the integer model, which is what is scored, differs from yours. %s", gap, integerAdvice)
+	case math.Abs(shown-exact) > tolerated:
+		r.warn("%s, because the challenge's table of %d rows and %d bins is too coarse for it.", gap, layout.Tables[0].Rows, layout.Tables[0].Columns)
+	}
+	return nil
+}
+
+func exactErrors(truths, predictions []float32) map[string]float64 {
+	var absolute, squared float64
+	for i, truth := range truths {
+		miss := float64(predictions[i]) - float64(truth)
+		absolute, squared = absolute+math.Abs(miss), squared+miss*miss
+	}
+	n := float64(len(truths))
+	return map[string]float64{"mae": absolute / n, "rmse": math.Sqrt(squared / n)}
+}
+
+// exactConcordance returns Harrell's C-index, or nil if no two records can be compared. A record had the event if its row is odd.
+// It goes back in time, and sets each event against the records that were followed for longer, whose risks a Fenwick tree counts.
+func exactConcordance(times []float32, rows []int, risks []float32) map[string]float64 {
+	order := make([]int, len(times))
+	for i := range order {
+		order[i] = i
+	}
+	later := func(a, b int) int { return cmp.Or(cmp.Compare(times[b], times[a]), rows[a]%2-rows[b]%2) }
+	slices.SortFunc(order, later)
+	levels := slices.Compact(slices.Sorted(slices.Values(risks)))
+	levelOf := func(i int) int { level, _ := slices.BinarySearch(levels, risks[i]); return level }
+	tree := make([]float64, len(levels)+1)
+	below := func(level int) (records float64) {
+		for ; level > 0; level -= level & -level {
+			records += tree[level]
+		}
+		return records
+	}
+	var right, pairs float64
+	added := 0
+	for _, i := range order {
+		for ; later(order[added], i) < 0; added++ {
+			for node := levelOf(order[added]) + 1; node < len(tree); node += node & -node {
+				tree[node]++
+			}
+		}
+		if rows[i]%2 == 1 {
+			right, pairs = right+(below(levelOf(i))+below(levelOf(i)+1))/2, pairs+float64(added)
+		}
+	}
+	if pairs == 0 {
+		return nil
+	}
+	return map[string]float64{"c_index": right / pairs}
+}

@@ -1,0 +1,136 @@
+// Package golden keeps evidence that earlier code made, and that all later code must still accept.
+//
+// There is one folder under testdata for each version of the rules. It holds a small ledger that real nodes
+// made, the root after each of its blocks, and a receipt of each kind. If this package's tests fail, a change
+// would split a running consortium, or void receipts that are in print. Put that change behind a new version
+// of the rules, as docs/guides/upgrading.md says. Never make a folder again: "make golden" only adds the one for a new version.
+package golden
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/jobreceipt"
+	"github.com/tallyboard/tallyboard/internal/verify/receipt"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
+)
+
+// A folder holds these files, and for each receipt NAME.receipt, NAME.json, and NAME.onnx if the model is needed to check it.
+const (
+	trustFile  = "trust.json"
+	blocksFile = "ledger.blocks"
+	rootsFile  = "roots.txt"
+)
+
+// A Folder is the path of one version's evidence.
+type Folder string
+
+func (f Folder) path(name string) string { return filepath.Join(string(f), name) }
+
+func (f Folder) write(name string, data []byte) error { return os.WriteFile(f.path(name), data, 0o644) }
+
+// WriteLedger saves a consortium's blocks, and the roots to which they lead.
+func (f Folder) WriteLedger(trust *identity.Trust, blocks []*wire.Block) error {
+	var encoded bytes.Buffer
+	for _, block := range blocks {
+		if _, err := protodelim.MarshalTo(&encoded, block); err != nil {
+			return err
+		}
+	}
+	roots, err := replay(trust, blocks)
+	if err != nil {
+		return err
+	}
+	if err := trust.Write(f.path(trustFile)); err != nil {
+		return err
+	}
+	if err := f.write(blocksFile, encoded.Bytes()); err != nil {
+		return err
+	}
+	return f.write(rootsFile, roots)
+}
+
+// replay returns a line for each block: its height, the state's root, and the hash of the whole checkpoint.
+func replay(trust *identity.Trust, blocks []*wire.Block) (roots []byte, _ error) {
+	store := new(merkle.Memory)
+	outcome, err := ledger.Genesis(trust)
+	for i := 0; err == nil; i++ {
+		store.Apply(outcome.Writes)
+		at := outcome.Checkpoint
+		roots = fmt.Appendf(roots, "%d %x %x\n", at.Height, at.Root, wire.Hash(wire.Encode(at)))
+		if i == len(blocks) {
+			break
+		}
+		outcome, err = ledger.Apply(store, at, blocks[i])
+	}
+	return roots, err
+}
+
+// WriteReceipt saves a receipt, the model's file unless that is nil, and what the two prove.
+func (f Folder) WriteReceipt(trust *identity.Trust, name string, data, model []byte) error {
+	proved, err := verify(trust, data, model)
+	if err != nil {
+		return err
+	}
+	if model != nil {
+		if err := f.write(name+".onnx", model); err != nil {
+			return err
+		}
+	}
+	if err := f.write(name+".receipt", data); err != nil {
+		return err
+	}
+	return f.write(name+".json", proved)
+}
+
+// facts is what a receipt proves. It leaves out wording and intervals, which a later program may improve.
+type facts struct {
+	Team             string   `json:"team,omitempty"`
+	Challenge        string   `json:"challenge,omitempty"`
+	Model            string   `json:"model"`
+	Hospitals        []string `json:"hospitals,omitempty"`
+	Records          uint64   `json:"records,omitempty"`
+	Counts           string   `json:"counts,omitempty"`
+	InferenceChecked bool     `json:"inference_checked,omitempty"`
+}
+
+// verify checks a receipt of any kind, and returns its facts in JSON.
+func verify(trust *identity.Trust, data, model []byte) ([]byte, error) {
+	var found facts
+	if jobreceipt.Detect(reader(data)) {
+		trained, err := jobreceipt.Verify(trust, reader(data))
+		if err != nil {
+			return nil, err
+		}
+		found.Model = fmt.Sprintf("%x", wire.Hash(trained.Model))
+	} else {
+		proved, err := receipt.NewVerifier(trust).VerifyStream(reader(data), receipt.Options{FindModel: func([]byte) []byte { return model }, AllowShort: true})
+		if err != nil {
+			return nil, err
+		}
+		s := proved.Score
+		found = facts{s.Team, s.Challenge, s.Model, s.Hospitals, s.Records, countsOf(s.Result), proved.InferenceChecked}
+	}
+	text, err := json.MarshalIndent(found, "", "  ")
+	return append(text, '\n'), err
+}
+
+func countsOf(r score.Result) string {
+	text := fmt.Sprint(r.Matrix, r.Histogram)
+	for _, table := range r.Tables {
+		text += fmt.Sprint(table.Matrix, table.Histogram)
+	}
+	return text
+}
+
+func reader(data []byte) *bufio.Reader { return bufio.NewReader(bytes.NewReader(data)) }

@@ -1,0 +1,61 @@
+package binning
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+var severalTargets = []*wire.Target{
+	{Label: "stay", Grid: []float32{-4, 0, 10}, Bins: 5}, target.Numbered(3, 4), {Label: "days", Event: "died", Grid: []float32{1, 2}, Bins: 8},
+}
+
+func TestAnyPredictionsGiveBinsThatHoldThem(t *testing.T) {
+	tables := target.Tables(severalTargets)
+	rapid.Check(t, func(t *rapid.T) {
+		number := rapid.OneOf(rapid.Float32(), rapid.Float32Range(-3, 3), rapid.SampledFrom([]float32{0, float32(math.Copysign(0, -1)), 1}))
+		predictions := rapid.SliceOfN(number, 0, 60).Draw(t, "predictions")
+		all, err := All(tables, ChooseAll(&wire.ChallengeSpec{Targets: severalTargets}, predictions, Sample))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, bins := range []*Bins{all[0], all[5]} {
+			for _, x := range slices.Concat(predictions, bins.Edges) {
+				if want, _ := slices.BinarySearch(bins.Edges, x); bins.Of(x, 0) != want {
+					t.Fatalf("%v is in bin %d of %v", x, bins.Of(x, 0), bins.Edges)
+				}
+			}
+		}
+	})
+}
+
+func TestFalseBinsOfALaterTableAreRefused(t *testing.T) {
+	tables := target.Tables(severalTargets)
+	good := Join(tables, []*wire.Bins{standard(severalTargets[0]), nil, nil, nil, nil, nil})
+	good.Tied = []uint32{1, 24}
+	if all := must(All(tables, good)); !slices.Equal(all[0].Edges, []float32{-3, -1, 2.5, 7.5}) || all[1] != nil || !all[5].IsTied(7) || all[5].IsTied(1) {
+		t.Errorf("got %+v and %+v", all[0], all[5])
+	}
+	for says, spoil := range map[string]func(b *wire.Bins){
+		"give 20 edges and 25 risks":              func(b *wire.Bins) { b.Risks = b.Risks[1:] },
+		"numbers from 0 to 24":                    func(b *wire.Bins) { b.Tied[1] = 25 },
+		"for label=0, the edges":                  func(b *wire.Bins) { b.Edges[4] = -0.5 },
+		"for days, the edges":                     func(b *wire.Bins) { b.Edges[19] = float32(math.Inf(1)) },
+		"for days, the risk of bin 7":             func(b *wire.Bins) { b.Risks[24] = 0 },
+		"for stay, the risk of bin 0 is -Inf":     func(b *wire.Bins) { b.Risks[0] = float32(math.Inf(-1)) },
+		"for stay, the edges of the bins must be": func(b *wire.Bins) { b.Edges[0] = float32(math.NaN()) },
+	} {
+		bins := proto.CloneOf(good)
+		spoil(bins)
+		if _, err := All(tables, bins); err == nil || !strings.Contains(err.Error(), says) {
+			t.Errorf("want %q, got %v", says, err)
+		}
+	}
+}

@@ -1,0 +1,190 @@
+package binning
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// This file chooses the rows and the columns of a table whose truth is a time or a number. The organiser's program chooses
+// the rows once, and a team's chooses the columns for each model, so neither has to give the same bits on every machine.
+// journal/2027-01-04-outcomes.md has the measurements behind each rule.
+
+// Resolution returns the greatest of 1, 0.1, 0.01 and 0.001 of which every value is a multiple, or else 0.
+func Resolution(values []float64) float64 {
+	for _, resolution := range []float64{1, 0.1, 0.01, 0.001} {
+		between := func(value float64) bool {
+			return math.Abs(value-roundTo(value, resolution)) > max(1e-4*resolution, 1e-7*math.Abs(value))
+		}
+		if len(values) > 0 && !slices.ContainsFunc(values, between) {
+			return resolution
+		}
+	}
+	return 0
+}
+
+// TimeGrid returns the ends of up to so many intervals of time, each with an equal share of a sample's events.
+// The C-index loses only the order of two records in one interval, and that leaves the fewest such pairs.
+// With no events to go by, the intervals widen steadily up to longest, since hazards are mostly highest at first.
+func TimeGrid(eventTimes []float64, steps int, longest, resolution float64) []float32 {
+	times := slices.Sorted(slices.Values(eventTimes))
+	return fullestGrid(steps, resolution, func(i, n int) float64 {
+		share := float64(i+1) / float64(n)
+		if len(times) == 0 {
+			return longest * share * share
+		}
+		return times[int(math.Ceil(share*float64(len(times))))-1]
+	})
+}
+
+// ValueGrid returns up to so many values from least to most, to the nearest of which a true number is rounded.
+// Their density is the cube root of a sample's, which gives the least squared error (Panter and Dite, 1951).
+// With no sample they are evenly spaced, or closer near a least value of 0, as suits a stay, a cost or a dose.
+func ValueGrid(values []float64, steps int, least, most, resolution float64) []float32 {
+	at := func(share float64) float64 { return least + (most-least)*share }
+	switch {
+	case len(values) > 0:
+		at = cubeRootSpacing(slices.Sorted(slices.Values(values)), least, most)
+	case least == 0:
+		at = func(share float64) float64 { return most * share * share }
+	}
+	grid := fullestGrid(steps, resolution, func(i, n int) float64 { return at(float64(i) / float64(max(n-1, 1))) })
+	grid[0], grid[len(grid)-1] = float32(least), float32(most)
+	return grid
+}
+
+// fullestGrid rounds the values that at gives for i from 0 to n−1. Several can round to one, so it raises n while they fit in steps.
+func fullestGrid(steps int, resolution float64, at func(i, n int) float64) (fullest []float32) {
+	for n := steps; n <= 8*steps; n++ {
+		grid := make([]float32, n)
+		for i := range grid {
+			grid[i] = float32(roundTo(at(i, n), resolution))
+		}
+		grid = slices.Compact(grid)
+		if len(grid) > steps {
+			break
+		}
+		if len(grid) > len(fullest) {
+			fullest = grid
+		}
+	}
+	return fullest
+}
+
+func roundTo(value, resolution float64) float64 {
+	if resolution == 0 {
+		return value
+	}
+	return math.Round(value/resolution) * resolution
+}
+
+// cubeRootSpacing maps the shares from 0 to 1 onto the range from least to most, so that equal steps land with
+// the cube root of the sorted values' density. That is taken to be even between quantiles, and never quite 0.
+func cubeRootSpacing(sorted []float64, least, most float64) func(share float64) float64 {
+	knots := []float64{least, most}
+	for _, perMille := range []int{0, 3, 10, 25, 50, 100, 150, 200, 250, 300, 350, 400, 450, 500} {
+		i := perMille * (len(sorted) - 1) / 1000
+		knots = append(knots, min(max(sorted[i], least), most), min(max(sorted[len(sorted)-1-i], least), most))
+	}
+	slices.Sort(knots)
+	knots = slices.Compact(knots)
+	upTo := func(knot float64) int {
+		n, _ := slices.BinarySearch(sorted, math.Nextafter(knot, math.Inf(1)))
+		return n
+	}
+	weights := make([]float64, len(knots)) // up to each knot
+	for i := 1; i < len(knots); i++ {
+		width, records := knots[i]-knots[i-1], max(float64(upTo(knots[i])-upTo(knots[i-1])), 0.5)
+		weights[i] = weights[i-1] + math.Cbrt(records*width*width)
+	}
+	return func(share float64) float64 {
+		weight := share * weights[len(weights)-1]
+		i, _ := slices.BinarySearch(weights, weight)
+		if i == 0 {
+			return least
+		}
+		return knots[i-1] + (knots[i]-knots[i-1])*(weight-weights[i-1])/(weights[i]-weights[i-1])
+	}
+}
+
+// ChooseValues returns so many bins for a model that gave these predictions on some records, or nil if there are none.
+// grid is that of a number, and nil for a time to an event.
+func ChooseValues(bins int, predictions []float32, grid []float32) *wire.Bins {
+	var seen []float64
+	for _, p := range predictions {
+		if math.Abs(float64(p)) < math.MaxFloat32/8 { // neither NaN nor so large that the range would overflow
+			seen = append(seen, float64(p))
+		}
+	}
+	if len(seen) == 0 {
+		return nil
+	}
+	slices.Sort(seen)
+	runs := divideEvenly(pointsForValues(seen, grid), float32(math.Inf(1)), bins)
+	chosen := new(wire.Bins)
+	for bin, run := range runs {
+		chosen.Risks = append(chosen.Risks, meanOf(run))
+		if bin+1 < len(runs) {
+			last, next := run[len(run)-1].risk, runs[bin+1][0].risk
+			chosen.Edges = append(chosen.Edges, float32((float64(last)+float64(next))/2))
+		}
+	}
+	return chosen
+}
+
+// pointsForValues returns more than [Max] points, which reach past the predictions seen, as a larger test set does.
+// A C-index needs only the order, so most of its weight is on quantiles, a little more on the higher risks, where the
+// events are. A number's is spaced as in [ValueGrid].
+func pointsForValues(seen []float64, grid []float32) (points []point) {
+	lowest, highest := seen[0], seen[len(seen)-1]
+	width := max(highest-lowest, math.Abs(highest)/100, 1e-6)
+	least, most, onSeen := lowest-width/4, highest+width/4, 0.97
+	if grid != nil {
+		least = min(lowest-width/50, max(lowest-width/2, float64(grid[0])))
+		most = max(highest+width/50, min(highest+width, float64(grid[len(grid)-1])))
+		onSeen = 0.05
+	}
+	n := float64(len(seen))
+	for i, value := range seen {
+		rank := (float64(i) + 0.5) / n
+		points = append(points, point{float32(value), onSeen * (0.5 + rank) / n, 1})
+	}
+	const count = 16 * Max
+	at := cubeRootSpacing(seen, least, most)
+	for i := range count {
+		points = append(points, point{risk: float32(at((float64(i) + 0.5) / count)), weight: (1 - onSeen) / count})
+	}
+	slices.SortStableFunc(points, func(a, b point) int { return cmp.Compare(a.risk, b.risk) })
+
+	// Predictions that differ only by a runtime's rounding are one point, so that no edge comes between them.
+	merged := points[:1]
+	for _, p := range points[1:] {
+		last := &merged[len(merged)-1]
+		if float64(p.risk-last.risk) > 5e-7*math.Abs(float64(p.risk)) {
+			merged = append(merged, p)
+			continue
+		}
+		last.weight, last.records = last.weight+p.weight, last.records+p.records
+	}
+	return merged
+}
+
+// meanOf returns the prediction that stands for a run: the mean of those seen, drawn towards its middle as in [standIn].
+func meanOf(run []point) float32 {
+	var sum float64
+	var records, commonest int
+	for _, p := range run {
+		sum, records, commonest = sum+float64(p.risk)*float64(p.records), records+p.records, max(commonest, p.records)
+	}
+	first, last, pull := run[0].risk, run[len(run)-1].risk, 4.0
+	if isTied(commonest, records) {
+		pull = 0
+	}
+	mean := (sum + pull*(float64(first)+float64(last))/2) / (float64(records) + pull)
+	return min(max(float32(mean), first), last)
+}
+
+// isTied reports whether most of a bin's records have one prediction, given how many have the commonest.
+func isTied(commonest, records int) bool { return commonest > 1 && 3*commonest > 2*records }

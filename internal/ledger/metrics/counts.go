@@ -1,0 +1,235 @@
+package metrics
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+)
+
+// Counts are one table of a score, of any kind, indexed first by the truth.
+type Counts struct {
+	target.Table
+	Bins *binning.Bins
+	// A class has a matrix, a risk has both, and a time or a number has only a histogram.
+	Matrix, Histogram [][]uint64
+	// Signed is set if the counts have noise. Every figure then comes from it.
+	Signed *Noisy
+}
+
+// Split divides a score's decrypted counts into its tables: first for all the records, and then for each subgroup.
+// The layout must have the submission's bins.
+func Split(l counts.Layout, decrypted []uint64) (all [][]Counts, _ error) {
+	parts, err := l.Split(decrypted)
+	for _, tables := range parts {
+		var own []Counts
+		for t, part := range tables {
+			own = append(own, Counts{Table: l.Tables[t], Bins: l.Binning[t], Matrix: part.Matrix, Histogram: part.Histogram})
+		}
+		all = append(all, own)
+	}
+	return all, err
+}
+
+// SplitNoisy is [Split] for counts that have noise with this standard deviation, over so many records in all.
+func SplitNoisy(l counts.Layout, signed []int64, sigma float64, records uint64) (all [][]Counts, _ error) {
+	parts, err := l.SplitNoisy(signed)
+	for _, tables := range parts {
+		var own []Counts
+		for t, part := range tables {
+			own = append(own, Counts{
+				Table: l.Tables[t], Bins: l.Binning[t], Matrix: atLeastZero(part.Matrix), Histogram: atLeastZero(part.Histogram),
+				Signed: &Noisy{Matrix: part.Matrix, Histogram: part.Histogram, Sigma: sigma, Records: records},
+			})
+		}
+		all, records = append(all, own), 0 // a subgroup's size is not public
+	}
+	return all, err
+}
+
+func atLeastZero(signed [][]int64) (clipped [][]uint64) {
+	for _, row := range signed {
+		own := make([]uint64, len(row))
+		for j, count := range row {
+			own[j] = uint64(max(count, 0))
+		}
+		clipped = append(clipped, own)
+	}
+	return clipped
+}
+
+// Records returns how many records the table covers. With noise, that can be an estimate.
+func (c Counts) Records() uint64 {
+	switch {
+	case !c.HasClasses():
+		return uint64(max(math.Round(c.values().total), 0))
+	case c.Signed != nil:
+		return uint64(max(tableOf(c.Signed.Matrix, nil).total, 0))
+	}
+	return uint64(tableOf(c.Matrix, nil).total)
+}
+
+// Metrics returns the figures of the table by itself.
+func (c Counts) Metrics() (Metrics, error) {
+	if err := c.check(); err != nil {
+		return Metrics{}, err
+	}
+	return compute(c.samples()), nil
+}
+
+func (c Counts) check() error {
+	switch {
+	case c.HasClasses() && c.Signed != nil:
+		return checkShapes(c.Signed.Matrix, c.Signed.Histogram, c.Bins)
+	case c.HasClasses():
+		return checkShapes(c.Matrix, c.Histogram, c.Bins)
+	case c.Bins.Len() == c.Columns && c.Signed != nil && hasShape(c.Signed.Histogram, c.Rows, c.Columns):
+		return nil
+	case c.Bins.Len() == c.Columns && c.Signed == nil && hasShape(c.Histogram, c.Rows, c.Columns):
+		return nil
+	}
+	return fmt.Errorf("the table of %s has %d rows and %d bins", c.Name(), c.Rows, c.Columns)
+}
+
+// samples returns the counts from which the table's figures are computed.
+func (c Counts) samples() map[source]samples {
+	if !c.HasClasses() {
+		seen := c.values()
+		s := samples{seen, seen}
+		from, pad := survivalTable, padSurvival
+		if c.Kind == target.Number {
+			from, pad = numberTable, padNumber
+		}
+		if c.Signed == nil {
+			s.padded = c.values()
+			pad(s.padded)
+		}
+		return map[source]samples{from: s}
+	}
+	var from map[source]samples
+	if c.Signed != nil {
+		from = c.Signed.samples(c.Bins)
+	} else {
+		from = exactSamples(c.Matrix, c.Histogram, c.Bins)
+	}
+	if c.AgainstRest { // the target's own matrix says which class is predicted
+		return map[source]samples{riskHistogram: from[riskHistogram]}
+	}
+	return from
+}
+
+// values returns the table of a time or a number.
+func (c Counts) values() (t *table) {
+	if c.Signed != nil {
+		t = c.Signed.table(c.Signed.Histogram, c.Bins)
+	} else {
+		t = tableOf(c.Histogram, c.Bins)
+	}
+	t.target = c.Target
+	return t
+}
+
+// Curves returns those of a table of risk, and otherwise nil.
+func (c Counts) Curves() *Curves {
+	switch {
+	case c.Kind != target.Risk:
+		return nil
+	case c.Signed != nil:
+		return c.Signed.Curves(c.Bins)
+	}
+	return CurvesOf(c.Histogram, c.Bins)
+}
+
+// Survival returns the Kaplan-Meier curves of a time to an event, from the lowest predicted risk to the highest, and otherwise nil.
+func (c Counts) Survival() (curves []SurvivalCurve) {
+	if c.Kind != target.Survival {
+		return nil
+	}
+	t := c.values()
+	groups := t.groups(riskGroups)
+	for i, g := range groups {
+		if curve := survivalCurve(t, g.from, g.to); len(curve.Points) > 0 {
+			curve.Risk = riskWords[len(groups)][i]
+			curves = append(curves, curve)
+		}
+	}
+	return curves
+}
+
+// Observed returns what was observed of a number, by rising prediction, and otherwise nil.
+func (c Counts) Observed() (points []ObservedPoint) {
+	if c.Kind != target.Number {
+		return nil
+	}
+	t := c.values()
+	for _, g := range t.groups(predictionGroups) {
+		if p, ok := observedPoint(t, g.from, g.to); ok {
+			points = append(points, p)
+		}
+	}
+	return points
+}
+
+// A group is the bins from one up to, but not including, another.
+type group struct{ from, to int }
+
+// groups divides the bins into up to n groups with about as many records in each. A bin goes where its middle record would.
+func (t *table) groups(n int) (groups []group) {
+	var passed float64
+	last := -1
+	for bin, count := range t.columns {
+		if place := int((passed + count/2) * float64(n) / max(t.total, 1)); bin == 0 || (count > 0 && place > last && last < n-1) {
+			groups, last = append(groups, group{from: bin}), max(place, 0)
+		}
+		groups[len(groups)-1].to = bin + 1
+		passed += count
+	}
+	return groups
+}
+
+// NoiseError returns the standard deviation that noise alone gives the table's named figure, or nil if that is undefined.
+func (c Counts) NoiseError(name string) *float64 {
+	metric := Find(name)
+	return metric.noiseError(c.samples()[metric.source].seen)
+}
+
+// Baseline returns the named figure of a model that ignores the patient, or nil if it has no such value. That model always
+// predicts the commonest class, with the prevalence as its risk, or else the median or the mean, whichever does better.
+func (c Counts) Baseline(name string) *float64 {
+	switch c.Kind {
+	case target.Survival:
+		return lookUp(map[string]float64{"c_index": 0.5}, name)
+	case target.Number:
+		t := c.values()
+		median := t.truth(quantile(t.rows, 0.5))
+		deviation, _ := t.mean(func(row, _ int) float64 { return math.Abs(t.truth(row) - median) })
+		spread, _ := variance(t)
+		return lookUp(map[string]float64{"mae": max(deviation, 0), "rmse": root(spread), "r2": 0}, name)
+	}
+	t := tableOf(c.Matrix, nil)
+	if t.total == 0 {
+		return nil
+	}
+	classes, share, prevalence := float64(len(t.rows)), slices.Max(t.rows)/t.total, t.rows[len(t.rows)-1]/t.total
+	return lookUp(map[string]float64{
+		"accuracy": share, "balanced_accuracy": 1 / classes, "macro_f1": 2 * share / (1 + share) / classes, "mcc": 0, "kappa": 0,
+		"auroc": 0.5, "average_precision": prevalence, "brier": prevalence * (1 - prevalence),
+	}, name)
+}
+
+func lookUp(figures map[string]float64, name string) *float64 {
+	if figure, found := figures[name]; found {
+		return defined(figure)
+	}
+	return nil
+}
+
+// shortest widens a value of a grid to the decimal that stands for it, so that 0.1 is not shown as 0.10000000149.
+func shortest(value float32) float64 {
+	wide, _ := strconv.ParseFloat(strconv.FormatFloat(float64(value), 'g', -1, 32), 64)
+	return wide
+}

@@ -1,0 +1,159 @@
+package metrics
+
+import "math"
+
+// The formulas on a table of a number, whose rows are the values of its grid and whose columns are bins of the prediction.
+// Each figure is that of the records with their truth rounded to the grid, and their prediction replaced by its bin's.
+
+func (t *table) truth(row int) float64 { return float64(t.target.Grid[row]) }
+
+// meanLoss is the mean over the records of some function of the prediction less the truth.
+func meanLoss(loss func(float64) float64) formula {
+	return func(t *table) (float64, slope) {
+		return t.mean(func(row, bin int) float64 { return loss(t.risk(bin) - t.truth(row)) })
+	}
+}
+
+func (t *table) mean(of func(row, column int) float64) (float64, slope) {
+	var sum float64
+	for row, counts := range t.cells {
+		for column, count := range counts {
+			sum += float64(count * of(row, column))
+		}
+	}
+	value := sum / t.inAll()
+	return value, func(row, column int) float64 { return (of(row, column) - value) / t.total }
+}
+
+func square(x float64) float64 { return float64(x * x) }
+func signed(x float64) float64 { return x }
+
+// variance is that of the truth.
+func variance(t *table) (float64, slope) {
+	mean, _ := t.mean(func(row, _ int) float64 { return t.truth(row) })
+	return t.mean(func(row, _ int) float64 { return square(t.truth(row) - mean) })
+}
+
+// rSquared is undefined if the truth does not vary, or varies by less than noise could make it seem to.
+func rSquared(t *table) (float64, slope) {
+	missed, missedSlope := meanLoss(square)(t)
+	spread, spreadSlope := variance(t)
+	share := missed / spread
+	if !(spread > swampedWithin*math.Sqrt(t.noiseVariance(spreadSlope))) {
+		share = math.NaN()
+	}
+	return 1 - share, func(row, bin int) float64 {
+		return (float64(share*spreadSlope(row, bin)) - missedSlope(row, bin)) / spread
+	}
+}
+
+// padNumber counts the largest miss twice, to stand for the still larger ones that a test set of this size happened to lack.
+func padNumber(t *table) {
+	row, bin, largest := 0, 0, 0.0
+	for i, counts := range t.cells {
+		for j, count := range counts {
+			if miss := math.Abs(t.risk(j) - t.truth(i)); count > 0 && miss >= largest {
+				row, bin, largest = i, j, miss
+			}
+		}
+	}
+	t.add(row, bin, 1)
+}
+
+// truthRange returns the least and the greatest truth that are rounded to a row.
+func (t *table) truthRange(row int) (low, high float64) {
+	low = (t.truth(max(row-1, 0)) + t.truth(row)) / 2
+	high = (t.truth(min(row+1, len(t.rows)-1)) + t.truth(row)) / 2
+	if resolution := float64(t.target.Resolution); resolution > 0 {
+		const slack = 1e-3 // for a grid's 32 bits
+		low, high = math.Ceil(low/resolution-slack)*resolution, math.Floor(high/resolution+slack)*resolution
+	}
+	return min(low, t.truth(row)), max(high, t.truth(row))
+}
+
+// predictionRange returns a bin's edges. The outer bins have none on one side, and are taken to end where the grid does.
+func (t *table) predictionRange(bin int) (low, high float64) {
+	low, high = min(t.truth(0), t.risk(bin)), max(t.truth(len(t.rows)-1), t.risk(bin))
+	if bin > 0 {
+		low = float64(t.bins.Edges[bin-1])
+	}
+	if bin < len(t.bins.Edges) {
+		high = float64(t.bins.Edges[bin])
+	}
+	return low, high
+}
+
+// hiddenByRounding puts every record in the best corner of its cell, and then in the worst.
+func hiddenByRounding(t *table) Hidden {
+	gaps := func(row, bin int) (least, most float64) {
+		truthLow, truthHigh := t.truthRange(row)
+		low, high := t.predictionRange(bin)
+		return max(low-truthHigh, truthLow-high, 0), max(high-truthLow, truthHigh-low)
+	}
+	hide := func(loss, finish func(float64) float64) float64 {
+		seen, _ := meanLoss(loss)(t)
+		best, _ := t.mean(func(row, bin int) float64 { least, _ := gaps(row, bin); return loss(least) })
+		worst, _ := t.mean(func(row, bin int) float64 { _, most := gaps(row, bin); return loss(most) })
+		return max(finish(worst)-finish(seen), finish(seen)-finish(best), 0)
+	}
+	if math.IsNaN(t.inAll()) {
+		return nil
+	}
+	return Hidden{"mae": hide(math.Abs, signed), "rmse": hide(square, root)}
+}
+
+// root is the square root of a mean square, which only noise can make negative.
+func root(meanSquare float64) float64 { return math.Sqrt(max(meanSquare, 0)) }
+
+// predictionGroups is how many points the plot of observed against predicted has, if the model gives so many different predictions.
+const predictionGroups = 10
+
+// ObservedPoint sets the mean prediction of a group of records, of about equal size, against what was observed in them.
+type ObservedPoint struct {
+	Predicted float64  `json:"predicted"`
+	Observed  float64  `json:"observed"` // the mean
+	Interval  Interval `json:"interval"` // of that mean
+	// Quartiles are those of the observed values.
+	Quartiles [3]float64 `json:"quartiles"`
+	Records   uint64     `json:"records"`
+}
+
+// observedPoint returns false if the bins hold too few records to tell from noise.
+func observedPoint(t *table, from, to int) (ObservedPoint, bool) {
+	records := t.divisor(total(t.columns[from:to]), float64((to-from)*len(t.rows)))
+	if math.IsNaN(records) {
+		return ObservedPoint{}, false
+	}
+	p, counts := ObservedPoint{Records: uint64(records)}, make([]float64, len(t.rows))
+	for bin := from; bin < to; bin++ {
+		p.Predicted += float64(t.columns[bin]*t.risk(bin)) / records
+	}
+	for row := range counts {
+		counts[row] = total(t.cells[row][from:to])
+		p.Observed += float64(counts[row]*t.truth(row)) / records
+	}
+	var squares float64
+	for row, count := range counts {
+		squares += float64((max(count, 0) + float64(t.noise.variance*float64(to-from))) * square(t.truth(row)-p.Observed))
+	}
+	reach := z * math.Sqrt(squares) / records
+	within := func(value float64) float64 { return min(max(value, t.truth(0)), t.truth(len(counts)-1)) }
+	p.Interval, p.Observed = Interval{within(p.Observed - reach), within(p.Observed + reach)}, within(p.Observed)
+	p.Predicted = min(max(p.Predicted, t.risk(from)), t.risk(to-1))
+	for i := range p.Quartiles {
+		p.Quartiles[i] = shortest(t.target.Grid[quantile(counts, float64(i+1)/4)])
+	}
+	return p, true
+}
+
+// quantile returns the first place at which the counts so far reach a share of all.
+func quantile(counts []float64, share float64) int {
+	left := share * total(counts)
+	for i, count := range counts {
+		left -= count
+		if left <= 0 {
+			return i
+		}
+	}
+	return len(counts) - 1
+}

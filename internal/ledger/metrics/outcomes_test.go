@@ -1,0 +1,400 @@
+package metrics
+
+import (
+	"cmp"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+var realCases = flag.String("real", "", "a `FILE` that testdata/outcome_cases.py wrote of real tables")
+
+// An outcomeCase is records and a reference library's figures. Events is nil for a number.
+type outcomeCase struct {
+	Name            string
+	Sample          int
+	Figures         map[string]float64
+	Truths, Curve   []float64
+	Predictions     []float32
+	Events          []int
+	Labels, Classes int
+}
+
+func readOutcomeCases(t *testing.T, path string) (cases []outcomeCase) {
+	file, err := os.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	for lines := json.NewDecoder(file); lines.More(); {
+		cases = append(cases, outcomeCase{})
+		if err := lines.Decode(&cases[len(cases)-1]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return cases
+}
+
+// emptyCounts returns a table with its bins and no records.
+func emptyCounts(t target.Table, given *wire.Bins) Counts {
+	c := Counts{Table: t}
+	zeros := func(columns int) [][]uint64 {
+		return slices.Collect(slices.Chunk(make([]uint64, t.Rows*columns), columns))
+	}
+	if t.HasClasses() {
+		c.Matrix = zeros(t.Rows)
+	}
+	if t.HasBins() {
+		c.Histogram, c.Bins = zeros(t.Columns), must(binning.New(t.Target, given))
+	}
+	return c
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// chosen returns a table whose grid and bins are chosen on the case's sample, or on all its records if it has none.
+func (o outcomeCase) chosen(steps, bins int) Counts {
+	n := cmp.Or(o.Sample, len(o.Truths))
+	t, resolution := &wire.Target{Bins: uint32(bins)}, binning.Resolution(o.Truths[:n])
+	t.Resolution = float32(resolution)
+	if o.Events == nil { // an organiser's bounds leave some room
+		t.Grid = binning.ValueGrid(o.Truths[:n], steps, math.Floor(slices.Min(o.Truths)), math.Ceil(1.1*slices.Max(o.Truths)), resolution)
+	} else {
+		var times []float64
+		for i, event := range o.Events[:n] {
+			if event == 1 {
+				times = append(times, o.Truths[i])
+			}
+		}
+		t.Event, t.Grid = "event", binning.TimeGrid(times, steps, 0, resolution)
+	}
+	return emptyCounts(target.Tables([]*wire.Target{t})[0], binning.Choose(t, false, o.Predictions[:n], binning.Sample))
+}
+
+// countIn counts the records after the sample in an empty copy of a table.
+func (o outcomeCase) countIn(like Counts) Counts {
+	c := like
+	c.Histogram = slices.Collect(slices.Chunk(make([]uint64, c.Rows*c.Columns), c.Columns))
+	for i := o.Sample; i < len(o.Truths); i++ {
+		truth := float32(o.Truths[i])
+		row, _ := target.Nearest(c.Grid, min(max(truth, c.Grid[0]), c.Grid[len(c.Grid)-1]))
+		if o.Events != nil {
+			row = target.Outcome(c.Grid, truth, o.Events[i] == 1)
+		}
+		c.Histogram[row][c.Bins.Of(o.Predictions[i], 0)]++
+	}
+	return c
+}
+
+// lossless returns the tables of a made-up case, in which each truth has a row and each prediction a bin.
+func (o outcomeCase) lossless() (all []Counts) {
+	if o.Events != nil {
+		t := &wire.Target{Event: "event", Bins: 8, Resolution: 1, Grid: []float32{1, 2, 3, 4, 5, 6, 7, 8, 9}}
+		return []Counts{o.countIn(emptyCounts(target.Tables([]*wire.Target{t})[0], binning.ChooseValues(8, []float32{0, 1, 2, 3, 4, 5}, nil)))}
+	}
+	if o.Labels+o.Classes == 0 {
+		t := &wire.Target{Bins: 32, Grid: binning.ValueGrid(nil, 12, -3, 8, 1)}
+		return []Counts{o.countIn(emptyCounts(target.Tables([]*wire.Target{t})[0], binning.ChooseValues(32, slices.Repeat(o.Predictions, 2), t.Grid)))}
+	}
+	targets := slices.Repeat([]*wire.Target{target.Numbered(cmp.Or(o.Classes, 2), 8)}, cmp.Or(o.Labels, 1))
+	bins := binning.Between(binningtest.Equal(8).Edges...)
+	bins.Tied = []uint32{0, 1, 2, 3, 4, 5, 6, 7}
+	for _, t := range target.Tables(targets) {
+		c, record := emptyCounts(t, bins), 0
+		for risks := range slices.Chunk(o.Predictions, 3) {
+			row := t.Row(int(o.Truths[record*len(targets)+t.Of]))
+			switch risk := risks[t.Of+t.Positive*int(one(t.AgainstRest))]; t.Kind {
+			case target.Class:
+				c.Matrix[row][slices.Index(risks, slices.Max(risks))]++
+			default:
+				c.Matrix[row][int(one(risk > 0.5))]++
+				c.Histogram[row][c.Bins.Of(risk, int(one(risk > 0.5)))]++
+			}
+			record++
+		}
+		all = append(all, c)
+	}
+	return all
+}
+
+func TestEachKindOfTargetAgreesWithItsReferenceLibrary(t *testing.T) {
+	for _, o := range readOutcomeCases(t, "testdata/outcome_cases.jsonl") {
+		tables := must(Score(o.lossless()...))
+		overall := tables.Overall()
+		for name, want := range o.Figures {
+			if got := overall.Named(name); got == nil || math.Abs(*got-want) > 1e-9 {
+				t.Errorf("%s: %s is %v, not %v", o.Name, name, *cmp.Or(got, new(math.NaN())), want)
+			}
+		}
+		for i, want := range o.Curve {
+			if got := tables[0].Survival()[0].Points[i].Survival; math.Abs(got-want) > 1e-9 {
+				t.Errorf("%s: the Kaplan-Meier estimate at time %d is %v, not %v", o.Name, i+1, got, want)
+			}
+		}
+	}
+}
+
+// requireNear holds a case, in tables of the default size, to the documented gaps and to what its table says that it could hide.
+func requireNear(t *testing.T, o outcomeCase) {
+	c := o.chosen(64, 64)
+	if o.Events != nil {
+		c = o.chosen(12, 24)
+	}
+	m := must(o.countIn(c).Metrics())
+	for name, want := range o.Figures {
+		gap, tolerated := *m.Named(name)-want, 0.02*want
+		if o.Events != nil {
+			tolerated = 0.005
+		}
+		t.Logf("%s: %s %.4f, gap %+.4f (%+.2f%%), could hide %.4f", o.Name, name, want, gap, 100*gap/want, m.BinsCouldHide[name])
+		if math.Abs(gap) > min(tolerated, m.BinsCouldHide[name]) {
+			t.Errorf("%s: %s is too far off", o.Name, name)
+		}
+	}
+}
+
+func TestRealTablesAreNearTheirReferenceLibrary(t *testing.T) {
+	if *realCases == "" {
+		t.Skip("make test-outcomes runs this")
+	}
+	for _, o := range readOutcomeCases(t, *realCases) {
+		requireNear(t, o)
+	}
+}
+
+// A cohort draws a patient's truth, whether the event was seen, and a model's prediction.
+type cohort struct {
+	name   string
+	isTime bool
+	draw   func(*rand.Rand) (truth float64, event bool, prediction float64)
+}
+
+// followed has exponential times to the event and to censoring, in whole days.
+func followed(name string, skill, meanDays, meanFollowUp float64) cohort {
+	return cohort{name, true, func(r *rand.Rand) (float64, bool, float64) {
+		risk := skill * r.NormFloat64()
+		event, end := meanDays*r.ExpFloat64()/math.Exp(risk), meanFollowUp*r.ExpFloat64()
+		return math.Ceil(min(event, end)), event <= end, risk
+	}}
+}
+
+var cohorts = []cohort{
+	followed("most die", 1, 300, 1500), followed("few die", 0.7, 9000, 1000), followed("within days", 1.5, 4, 10),
+	{"pressure", false, func(r *rand.Rand) (float64, bool, float64) {
+		known := 130 + 15*r.NormFloat64()
+		return math.Round(known + 10*r.NormFloat64()), false, known
+	}},
+	{"stay", false, func(r *rand.Rand) (float64, bool, float64) {
+		known := 1.2 + 0.5*r.NormFloat64()
+		return min(math.Ceil(math.Exp(known+0.7*r.NormFloat64())), 60), false, 1.2 * math.Exp(known)
+	}},
+}
+
+func (c cohort) records(r *rand.Rand, n int) outcomeCase {
+	o := outcomeCase{Name: c.name}
+	for range n {
+		truth, event, prediction := c.draw(r)
+		o.Truths, o.Predictions = append(o.Truths, truth), append(o.Predictions, float32(prediction))
+		if c.isTime {
+			o.Events = append(o.Events, int(one(event)))
+		}
+	}
+	return o
+}
+
+// naive works out the figures record by record.
+func (o outcomeCase) naive() map[string]float64 {
+	var absolute, squared, right, pairs float64
+	for i := o.Sample; i < len(o.Truths); i++ {
+		miss := float64(o.Predictions[i]) - o.Truths[i]
+		absolute, squared = absolute+math.Abs(miss), squared+miss*miss
+		for j := o.Sample; o.Events != nil && o.Events[i] == 1 && j < len(o.Truths); j++ {
+			if o.Truths[j] > o.Truths[i] || (o.Truths[j] == o.Truths[i] && o.Events[j] == 0) {
+				right, pairs = right+float64(1+cmp.Compare(o.Predictions[i], o.Predictions[j]))/2, pairs+1
+			}
+		}
+	}
+	if n := float64(len(o.Truths) - o.Sample); o.Events == nil {
+		return map[string]float64{"mae": absolute / n, "rmse": math.Sqrt(squared / n)}
+	}
+	return map[string]float64{"c_index": right / pairs}
+}
+
+func TestChosenTablesLoseLittle(t *testing.T) {
+	for _, c := range cohorts {
+		o := c.records(rand.New(rand.NewPCG(3, 4)), 5000)
+		o.Sample = 1000
+		o.Figures = o.naive()
+		requireNear(t, o)
+	}
+}
+
+// A liar moves the records whose truths are most extreme to whichever end of the bins is worse for them.
+func TestMisreportedRecordsStayWithinTheLeeway(t *testing.T) {
+	const moved = 20
+	for _, c := range cohorts {
+		o := c.records(rand.New(rand.NewPCG(5, 6)), 4000)
+		like := o.chosen(16, 16)
+		honest := must(o.countIn(like).Metrics())
+		for range moved {
+			worst := -1
+			for i, truth := range o.Truths {
+				if o.Predictions[i] > -1e9 && (!c.isTime || o.Events[i] == 1) && (worst < 0 || (truth < o.Truths[worst]) == c.isTime) {
+					worst = i
+				}
+			}
+			o.Predictions[worst] = -1e9
+		}
+		shown := must(Score(o.countIn(like)))[0]
+		leeway := shown.Leeway([]uint64{moved})
+		for _, metric := range Of([]target.Table{shown.Table}) {
+			name, most := metric.Name, leeway[metric.Name]
+			gap := math.Abs(*shown.Figures.Named(name) - *honest.Named(name))
+			if gap > most || gap < 0.15*most || most == 0 {
+				t.Errorf("%s: %s moved by %v, and its leeway is %v", c.name, name, gap, most)
+			}
+		}
+	}
+}
+
+// withNoise adds normal noise to the counts that would get it.
+func withNoise(r *rand.Rand, c Counts, sigma float64) Counts {
+	if sigma == 0 {
+		return c
+	}
+	c.Signed = &Noisy{Sigma: sigma, Records: c.Records()}
+	for _, row := range c.Histogram {
+		signed := make([]int64, len(row))
+		for j, count := range row {
+			signed[j] = int64(count) + int64(math.Round(sigma*r.NormFloat64()))
+		}
+		c.Signed.Histogram = append(c.Signed.Histogram, signed)
+	}
+	if c.HasClasses() {
+		c.Signed.Matrix = [][]int64{{0, 0}, {0, 0}} // only its shape is read
+	}
+	return c
+}
+
+// A coverage counts how often intervals held the population's figures.
+type coverage map[string]struct{ held, tried float64 }
+
+func (c coverage) add(m, truth Metrics) {
+	for name, interval := range m.Intervals {
+		seen := c[name]
+		seen.held, seen.tried = seen.held+one(interval[0] <= *truth.Named(name) && *truth.Named(name) <= interval[1]), seen.tried+1
+		c[name] = seen
+	}
+}
+
+func (c coverage) require(t *testing.T, of string, least, most float64, name string) {
+	share := c[name].held / c[name].tried
+	t.Logf("%s: %s %.1f", of, name, 100*share)
+	if !(least <= share && share <= most) {
+		t.Errorf("%s: the interval of %s covers %.3f", of, name, share)
+	}
+}
+
+// As in TestCoverage, an interval may be cautious on few records but not on many.
+func TestCoverageOfTimesAndNumbers(t *testing.T) {
+	for _, c := range cohorts {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			r := rand.New(rand.NewPCG(1, 2))
+			like, names := c.records(r, 2000).chosen(24, 16), []string{"mae", "rmse", "r2", "mean_error"}
+			if c.isTime {
+				like, names = c.records(r, 2000).chosen(8, 16), []string{"c_index"}
+			}
+			truth := must(c.records(r, 1_000_000).countIn(like).Metrics())
+			for _, size := range []struct {
+				records            int
+				sigma, least, most float64
+			}{{300, 0, 0.91, 1}, {3000, 0, 0.925, 0.98}, {5000, 4, 0.925, 0.98}} {
+				seen := coverage{}
+				for range 1000 {
+					seen.add(must(withNoise(r, c.records(r, size.records).countIn(like), size.sigma).Metrics()), truth)
+				}
+				for _, name := range names {
+					most := size.most
+					if name == "r2" && size.sigma > 0 { // a ratio of two noisy sums, which is known to be cautious
+						most = 1
+					}
+					seen.require(t, fmt.Sprint(c.name, ", ", size.records, " records, sigma ", size.sigma), size.least, most, name)
+				}
+			}
+		})
+	}
+}
+
+// The mean's interval must hold even if a patient's labels and risks are all the same, and must narrow as noise averages out.
+func TestCoverageOfAMeanOverLabels(t *testing.T) {
+	const labels = 5
+	p, tables := patients(0.2, 1.2), target.Tables(slices.Repeat([]*wire.Target{target.Numbered(2, 16)}, labels))
+	p.bins = 16
+	for _, c := range []struct {
+		name        string
+		same        bool
+		sigma, most float64
+	}{{"identical labels", true, 0, 0.975}, {"independent labels", false, 0, 1}, {"mostly noise", false, 12, 0.995}} {
+		r := rand.New(rand.NewPCG(1, 2))
+		truth, seen := must(p.compute(p.sample(r, 1_000_000))), coverage{}
+		for range 1000 {
+			var all []Counts
+			for i, table := range tables {
+				counts := Counts{Table: table, Bins: binningtest.Equal(16)}
+				if c.same && i > 0 {
+					counts.Matrix, counts.Histogram = all[0].Matrix, all[0].Histogram
+				} else {
+					counts.Matrix, counts.Histogram = p.sample(r, 2000)
+				}
+				all = append(all, withNoise(r, counts, c.sigma))
+			}
+			seen.add(must(Score(all...)).Overall(), truth)
+		}
+		seen.require(t, c.name, 0.925, c.most, "auroc")
+	}
+}
+
+func TestAMeanLeavesOutOnlyWhatTheRecordsLeaveUndefined(t *testing.T) {
+	tables := target.Tables(slices.Repeat([]*wire.Target{target.Numbered(2, 2)}, 2))
+	overall := func(second [][]uint64) Metrics {
+		first := [][]uint64{{8, 2}, {2, 8}}
+		return must(Score(Counts{tables[0], binningtest.Equal(2), first, first, nil}, Counts{tables[1], binningtest.Equal(2), second, second, nil})).Overall()
+	}
+	if m := overall([][]uint64{{15, 5}, {0, 0}}); m.AUROC == nil || *m.AUROC != 0.8 {
+		t.Errorf("a label that no record has must be left out, and the mean AUROC is %v", m.AUROC)
+	}
+	if m := overall([][]uint64{{10, 0}, {10, 0}}); m.MCC != nil {
+		t.Errorf("a model that predicts one label for nobody got a mean MCC of %v", *m.MCC)
+	}
+}
+
+// Whatever noise does to a small table, the figures and the points must be numbers, or a score could not be written as JSON.
+func TestNoiseNeverBreaksATable(t *testing.T) {
+	r := rand.New(rand.NewPCG(7, 8))
+	for _, c := range cohorts {
+		like := c.records(r, 500).chosen(4, 4)
+		for i := range 3000 {
+			counts := withNoise(r, c.records(r, i%30).countIn(like), float64(i%4*i%11))
+			tables := must(Score(counts, counts))
+			if _, err := json.Marshal([]any{tables[0].Figures, tables.Overall(), counts.Survival(), counts.Observed(), tables[0].Leeway([]uint64{3})}); err != nil {
+				t.Fatalf("%s, %v, %+v: %v", c.name, counts.Histogram, counts.Signed, err)
+			}
+		}
+	}
+}

@@ -1,0 +1,208 @@
+package metrics
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+)
+
+// Scored is a table's counts with their figures.
+type Scored struct {
+	Counts
+	Figures Metrics
+}
+
+// Tables are all those of one score, or of one of its subgroups, in the challenge's order.
+//
+// A figure of the whole is the mean over the targets that have it, and a target with a table for each class has the mean
+// over those, as with scikit-learn's average="macro". If the records themselves leave a table's figure undefined, as when
+// none has some label, that table is left out, which is the same for every team. If the model or the noise does, the mean
+// is undefined too: otherwise a team could drop its worst label by predicting it for nobody.
+type Tables []Scored
+
+// Score computes the figures of each table.
+func Score(counts ...Counts) (Tables, error) {
+	tables := make(Tables, len(counts))
+	for i, c := range counts {
+		figures, err := c.Metrics()
+		if err != nil {
+			return nil, err
+		}
+		tables[i] = Scored{c, figures}
+	}
+	return tables, nil
+}
+
+// Kinds returns the tables without their counts.
+func (tables Tables) Kinds() []target.Table {
+	kinds := make([]target.Table, len(tables))
+	for i, t := range tables {
+		kinds[i] = t.Table
+	}
+	return kinds
+}
+
+// A share is one table's part in a mean.
+type share struct {
+	*Scored
+	weight float64
+}
+
+// shares returns the tables that a metric is the mean of, or nil if it is undefined.
+func (tables Tables) shares(m *Metric) (shares []share) {
+	inTarget := map[int]float64{}
+	for i := range tables {
+		t := &tables[i]
+		switch {
+		case !m.source.isIn(t.Table):
+		case *m.field(&t.Figures) != nil:
+			shares = append(shares, share{Scored: t})
+			inTarget[t.Of]++
+		case t.Signed != nil || m.source == anyMatrix || m.source == binaryMatrix:
+			return nil
+		}
+	}
+	for i := range shares {
+		shares[i].weight = 1 / (inTarget[shares[i].Of] * float64(len(inTarget)))
+	}
+	return shares
+}
+
+// Means takes something that each table has by the names of its figures, such as a bound on each, and weighs it as the
+// figures are weighed. It leaves out a figure that is undefined, or for which a table has nothing. It is nil if that is all.
+func (tables Tables) Means(of func(*Scored) map[string]float64) (means map[string]float64) {
+	for _, m := range All {
+		if mean := tables.mean(m.Name, func(t *Scored) *float64 { return lookUp(of(t), m.Name) }); mean != nil {
+			if means == nil {
+				means = map[string]float64{}
+			}
+			means[m.Name] = *mean
+		}
+	}
+	return means
+}
+
+func (tables Tables) mean(name string, of func(*Scored) *float64) *float64 {
+	shares := tables.shares(Find(name))
+	if shares == nil {
+		return nil
+	}
+	var mean float64
+	for _, s := range shares {
+		part := of(s.Scored)
+		if part == nil {
+			return nil
+		}
+		mean += float64(s.weight * *part)
+	}
+	return &mean
+}
+
+// Overall returns the figures of the whole score.
+func (tables Tables) Overall() Metrics {
+	if len(tables) == 1 {
+		return tables[0].Figures
+	}
+	all := Metrics{Intervals: map[string]Interval{}}
+	noises := tables.noiseErrors()
+	for i := range All {
+		m := &All[i]
+		value := tables.mean(m.Name, func(t *Scored) *float64 { return *m.field(&t.Figures) })
+		if value == nil {
+			continue
+		}
+		*m.field(&all) = value
+		if interval, ok := m.intervalOfMean(*value, tables.shares(m), noises); ok {
+			all.Intervals[m.Name] = interval
+		}
+	}
+	all.BinsCouldHide = tables.Means(func(t *Scored) map[string]float64 { return t.Figures.BinsCouldHide })
+	all.CalibrationFloor = tables.mean("calibration_error", func(t *Scored) *float64 { return t.Figures.CalibrationFloor })
+	if target.IsOneLabel(tables.Kinds()) {
+		all.Classes = append(all.Classes, tables[0].Figures.Classes...)
+		for _, t := range tables[1:] {
+			all.Classes[t.Positive].AUROC = t.Figures.AUROC
+		}
+	}
+	return all
+}
+
+// noiseErrors returns a function that gives a table's [Counts.NoiseError], or 0, and reads each table only once.
+func (tables Tables) noiseErrors() func(*Scored, *Metric) float64 {
+	read := map[*Scored]map[source]samples{}
+	return func(t *Scored, m *Metric) float64 {
+		if t.Signed == nil {
+			return 0
+		}
+		if read[t] == nil {
+			read[t] = t.samples()
+		}
+		if deviation := m.noiseError(read[t][m.source].seen); deviation != nil {
+			return *deviation
+		}
+		return 0
+	}
+}
+
+// intervalOfMean errs on the wide side. The tables count the same patients, and do not show how one patient's labels go together,
+// so their sampling errors are added up as if they always pointed the same way. Their noise is independent, and averages out.
+func (m *Metric) intervalOfMean(value float64, shares []share, noiseOf func(*Scored, *Metric) float64) (Interval, bool) {
+	var sampling [2]float64
+	var noiseSquared float64
+	for _, s := range shares {
+		ends, ok := s.Figures.Intervals[m.Name]
+		if !ok {
+			return Interval{}, false
+		}
+		noise := z * noiseOf(s.Scored, m)
+		noiseSquared += square(s.weight * noise)
+		for side, end := range ends {
+			sampling[side] += float64(s.weight * root(square(end-**m.field(&s.Figures))-square(noise)))
+		}
+	}
+	reach := func(side int) float64 { return math.Sqrt(square(sampling[side]) + noiseSquared) }
+	return Interval{m.clip(value - reach(0)), m.clip(value + reach(1))}, true
+}
+
+// NoiseError returns the standard deviation that noise alone gives the named figure of the whole, or nil if that is undefined.
+// Given the true counts that a challenge expects, it forecasts the error.
+func (tables Tables) NoiseError(name string) *float64 {
+	shares := tables.shares(Find(name))
+	if shares == nil {
+		return nil
+	}
+	var variance float64
+	for _, s := range shares {
+		deviation := s.NoiseError(name)
+		if deviation == nil {
+			return nil
+		}
+		variance += square(s.weight * *deviation)
+	}
+	return new(math.Sqrt(variance))
+}
+
+// Baseline is the mean of the tables' [Counts.Baseline].
+func (tables Tables) Baseline(name string) *float64 {
+	var sum float64
+	var inTarget [target.MaxTables][]float64
+	for _, t := range tables {
+		if figure := t.Baseline(name); figure != nil && Find(name).source.isIn(t.Table) {
+			inTarget[t.Of] = append(inTarget[t.Of], *figure)
+		}
+	}
+	var targets float64
+	for _, figures := range inTarget {
+		if figures != nil {
+			sum, targets = sum+total(figures)/float64(len(figures)), targets+1
+		}
+	}
+	return defined(sum / targets)
+}
+
+// IsAllOf reports whether a table is the only one to have its figures, which are then those of the whole score.
+func (tables Tables) IsAllOf(t *Scored) bool {
+	kinds := tables.Kinds()
+	return !slices.ContainsFunc(Of([]target.Table{t.Table}), func(m Metric) bool { return m.isMeanIn(kinds) })
+}

@@ -1,0 +1,189 @@
+package metrics
+
+import "math"
+
+// The formulas on a table of survival. Each interval of time has a row for the records that were censored in it, and then
+// one for those that had the event. The columns are bins of rising risk.
+
+func (t *table) intervals() int                  { return len(t.rows) / 2 }
+func (t *table) censored(interval int) []float64 { return t.cells[2*interval] }
+func (t *table) events(interval int) []float64   { return t.cells[2*interval+1] }
+
+// tiedShare is the chance that two records in an interval have the very same time. An interval
+// of 4 days holds 4 times if they are recorded in whole days, and the last interval has no end.
+func (t *table) tiedShare(interval int) float64 {
+	grid, resolution := t.target.Grid, float64(t.target.Resolution)
+	if resolution == 0 || interval == len(grid) {
+		return 0
+	}
+	width := float64(grid[interval])
+	if interval > 0 {
+		width -= float64(grid[interval-1])
+	}
+	return 1 / max(math.Round(width/resolution), 1)
+}
+
+// pairs has, for one record in each cell, how many records it can be compared with, and against how many its risk is in the right order.
+type pairs struct{ comparable, concordant [][]float64 }
+
+// pairsOf follows Harrell: two records can be compared if one had the event while the other was still followed, and equal
+// risks count half. Across intervals the table says which came first. Within one, either is as likely, unless their times
+// are tied. Then two events cannot be compared, and a censored record counts as the later, as in scikit-survival.
+func pairsOf(t *table) pairs {
+	var p pairs
+	for range t.rows {
+		p.comparable = append(p.comparable, make([]float64, len(t.columns)))
+		p.concordant = append(p.concordant, make([]float64, len(t.columns)))
+	}
+	// add credits the pairs of an event in one row with a record in another, of which this share can be compared.
+	add := func(row int, others []float64, share float64, isFirst bool) {
+		all, below := total(others), 0.0
+		for bin, count := range others {
+			right := below + count/2
+			if !isFirst {
+				right = all - right
+			}
+			p.comparable[row][bin] += float64(share * all)
+			p.concordant[row][bin] += float64(share * right)
+			below += count
+		}
+	}
+	earlierEvents, later := make([]float64, len(t.columns)), append([]float64(nil), t.columns...)
+	for i := range t.intervals() {
+		censored, events, tied := 2*i, 2*i+1, t.tiedShare(i)
+		for bin := range later {
+			later[bin] -= t.cells[censored][bin] + t.cells[events][bin]
+		}
+		add(events, later, 1, true)
+		add(events, earlierEvents, 1, false)
+		add(censored, earlierEvents, 1, false)
+		add(events, t.censored(i), (1+tied)/2, true)
+		add(censored, t.events(i), (1+tied)/2, false)
+		fellows := float64((t.rows[events] - 1) * (1 - tied))
+		for bin, count := range t.events(i) {
+			p.comparable[events][bin] += fellows
+			p.concordant[events][bin] += fellows / 2
+			earlierEvents[bin] += count
+		}
+	}
+	return p
+}
+
+// sum adds up a value for each record.
+func (t *table) sum(each [][]float64) (sum float64) {
+	for row, values := range each {
+		sum += dot(t.cells[row], values)
+	}
+	return sum
+}
+
+// cIndex is Harrell's concordance index. Its slopes give the usual variance of a ratio of U-statistics.
+func cIndex(t *table) (float64, slope) {
+	var events float64
+	for i := range t.intervals() {
+		events += t.rows[2*i+1]
+	}
+	p := pairsOf(t)
+	comparable := t.sum(p.comparable) / 2 // each pair was counted from both ends
+	value := t.sum(p.concordant) / 2 / comparable
+	if math.IsNaN(t.divisor(events, t.draws()/2)) || comparable <= 0 {
+		value = math.NaN()
+	}
+	return value, func(row, bin int) float64 {
+		return (p.concordant[row][bin] - float64(value*p.comparable[row][bin])) / comparable
+	}
+}
+
+// hiddenByIntervals takes every pair whose order the table does not show to be right, and then every one to be wrong.
+func hiddenByIntervals(t *table) Hidden {
+	var right, wrong, couldBeRight, couldBeWrong float64
+	later := append([]float64(nil), t.columns...)
+	for i := range t.intervals() {
+		for bin := range later {
+			later[bin] -= t.censored(i)[bin] + t.events(i)[bin]
+		}
+		below, same, above := ordered(t.events(i), later)
+		censoredBelow, censoredSame, censoredAbove := ordered(t.events(i), t.censored(i))
+		unknown := same + censoredSame + t.rows[2*i+1]*(t.rows[2*i+1]-1)/2
+		right, wrong = right+below, wrong+above
+		couldBeRight, couldBeWrong = couldBeRight+unknown+censoredBelow, couldBeWrong+unknown+censoredAbove
+	}
+	value, _ := cIndex(t)
+	highest, lowest := (right+couldBeRight)/(right+wrong+couldBeRight), right/(right+wrong+couldBeWrong)
+	if defined(value+highest+lowest) == nil {
+		return nil
+	}
+	return Hidden{"c_index": clip(max(highest-value, value-lowest), 0)}
+}
+
+// ordered counts the pairs of one of these records and one of the others, by whether the other's bin is below, the same or above.
+func ordered(these, others []float64) (below, same, above float64) {
+	passed, all := 0.0, total(others)
+	for bin, count := range these {
+		below += float64(count * passed)
+		same += float64(count * others[bin])
+		passed += others[bin]
+		above += float64(count * (all - passed))
+	}
+	return below, same, above
+}
+
+// padSurvival adds an early event and a late survivor at either end of the risks.
+func padSurvival(t *table) {
+	for _, row := range []int{1, len(t.rows) - 2} {
+		t.add(row, 0, 1)
+		t.add(row, len(t.columns)-1, 1)
+	}
+}
+
+// riskGroups is how many Kaplan-Meier curves a score has, if its model gives so many different risks.
+const riskGroups = 4
+
+// riskWords names so many groups.
+var riskWords = [riskGroups + 1][]string{1: {"all"}, 2: {"lower", "higher"}, 3: {"lowest", "middle", "highest"}, 4: {"lowest", "low", "high", "highest"}}
+
+// SurvivalCurve is the Kaplan-Meier estimate for one group of records, of about equal size, by rising predicted risk.
+type SurvivalCurve struct {
+	Risk    string          `json:"risk"` // the group in a word, such as "lowest"
+	Records uint64          `json:"records"`
+	Points  []SurvivalPoint `json:"points"`
+}
+
+// SurvivalPoint is the share of a group that is still free of the event at the end of an interval.
+type SurvivalPoint struct {
+	Time     float64  `json:"time"`
+	Survival float64  `json:"survival"`
+	Interval Interval `json:"interval"`
+	AtRisk   uint64   `json:"at_risk"` // at the interval's start
+}
+
+// survivalCurve is the life-table form of the estimate, in which a censored record is at risk for half of its interval.
+// The intervals are from Greenwood's variance and the noise. The curve ends where too few records are left to go on.
+func survivalCurve(t *table, from, to int) SurvivalCurve {
+	atRisk, bins := total(t.columns[from:to]), float64(to-from)
+	curve := SurvivalCurve{Records: uint64(max(atRisk, 0)), Points: []SurvivalPoint{}}
+	survival, shown, variance := 1.0, 1.0, 0.0 // the last is of the logarithm
+	for i, end := range t.target.Grid {
+		events, censored := total(t.events(i)[from:to]), total(t.censored(i)[from:to])
+		exposed := t.divisor(atRisk-float64(censored*(1-t.tiedShare(i)))/2, 2*bins*float64(t.intervals()-i))
+		if math.IsNaN(exposed) {
+			break
+		}
+		hazard := min(events/exposed, 1)
+		survival *= 1 - hazard
+		if hazard < 1 {
+			laterDraws := 2 * bins * float64(t.intervals()-i-1)
+			noise := t.noise.variance * (bins + laterDraws*hazard*hazard/((1-hazard)*(1-hazard))) / (exposed * exposed)
+			variance += max(hazard, 0)/(exposed*(1-hazard)) + noise
+		}
+		shown = min(shown, max(survival, 0)) // only noise could make it rise
+		reach := z * survival * math.Sqrt(variance)
+		ends := Interval{min(max(survival-reach, 0), shown), min(survival+reach, 1)}
+		if reach == 0 { // no events yet, or no survivors
+			ends = wilson(shown*exposed, exposed)
+		}
+		curve.Points = append(curve.Points, SurvivalPoint{shortest(end), shown, ends, uint64(atRisk)})
+		atRisk -= events + censored
+	}
+	return curve
+}

@@ -1,0 +1,109 @@
+package blobs
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"io"
+	"os"
+
+	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/host/fair"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A large model (see [wire.Submission.IsLarge]) passes from the network to a scratch file, and from there
+// into its pack, a piece at a time. Only its admission has all of it in memory.
+
+// pullsAtOnce bounds the large models that a member is fetching, or has fetched and not yet stored.
+const pullsAtOnce = 3
+
+// A Scratch is a whole model with the right hash, in a file that has no name and so does not outlast the process.
+type Scratch struct {
+	file *os.File
+	ref  Ref
+}
+
+// Read returns the model.
+func (s *Scratch) Read() ([]byte, error) {
+	model := make([]byte, s.ref.largeBytes)
+	_, err := s.file.ReadAt(model, 0)
+	return model, err
+}
+
+// ErrOtherModel is [Keeper.Receive]'s refusal.
+var ErrOtherModel = wire.Refuse(wire.Reason_REASON_MALFORMED, "the file is not the model that the submission names")
+
+func (k *Keeper) withScratch(ref Ref, fill func(*os.File) error, use func(*Scratch) error) error {
+	file, err := durable.Scratch(k.Dir)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := fill(file); err != nil {
+		return err
+	}
+	return use(&Scratch{file, ref})
+}
+
+// Receive takes a large model from its team, and lends it to use. next returns each part, and then [io.EOF].
+func (k *Keeper) Receive(ref Ref, next func() ([]byte, error), use func(*Scratch) error) error {
+	return k.withScratch(ref, func(file *os.File) error {
+		digest := sha256.New()
+		for size := 0; size <= ref.largeBytes; {
+			part, err := next()
+			if err == io.EOF && size == ref.largeBytes && bytes.Equal(digest.Sum(nil), ref.hash[:]) {
+				return nil
+			}
+			if err == io.EOF {
+				break
+			}
+			if err != nil {
+				return err
+			}
+			size += len(part)
+			if _, err := io.MultiWriter(file, digest).Write(part); err != nil {
+				return err
+			}
+		}
+		return ErrOtherModel
+	}, use)
+}
+
+// FindLarge is [Keeper.Find] for a large model, which it lends to use. Callers take turns by their owners.
+func (k *Keeper) FindLarge(ctx context.Context, ref Ref, owner fair.Owner, holders []uint32, use func(*Scratch) error) error {
+	return k.pulls.Do(ctx, owner, func() error {
+		return k.withScratch(ref, func(file *os.File) error {
+			if size, err := k.Check(ref); err == nil && size == ref.largeBytes {
+				return k.Copy(file, ref)
+			}
+			return k.Peers.PullModel(ctx, ref.hash[:], ref.largeBytes, holders, file)
+		}, use)
+	})
+}
+
+// PutScratch stores a large model, and returns once it is synced. Call [Keeper.PutDay] first if it is not saved yet.
+func (k *Keeper) PutScratch(s *Scratch) error {
+	defer steps.Time("store")()
+	return k.failOn(k.models.PutFrom(s.ref.pack, s.ref.hash, io.NewSectionReader(s.file, 0, int64(s.ref.largeBytes))))
+}
+
+// PutDay is [Keeper.PutOffered] without the model. It keeps the model's pack from being discarded before the submission's day is past.
+func (k *Keeper) PutDay(submission *wire.Submission) error {
+	k.dating.RLock()
+	defer k.dating.RUnlock()
+	return k.put(k.models, submission.Model, binary.BigEndian.AppendUint32(nil, submission.Day))
+}
+
+// keepLarge leaves a large model on the disk. The fetch goes on if its caller gives up, since it can take longer than any caller waits.
+func (k *Keeper) keepLarge(ctx context.Context, ref Ref, holders []uint32) error {
+	if k.Holds(ref) {
+		return nil
+	}
+	_, err := wait.Shared(ctx, &k.fetching, "large "+string(ref.hash[:]), func() (struct{}, error) {
+		return struct{}{}, k.FindLarge(k.life, ref, fair.Owner{""}, holders, k.PutScratch)
+	})
+	return err
+}

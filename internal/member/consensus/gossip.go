@@ -1,0 +1,152 @@
+package consensus
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cometbft/cometbft/p2p"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
+)
+
+// CometBFT passes every vote and every part of a block on over every link, and tells every peer of each vote that
+// it gets. Where all members are linked, each has had those from their author already (see push.go), so that gossip
+// only repairs what was lost. It is therefore held back for a while at each height, and as a rule the peer
+// has decided the height by then. Nothing is held for good, so consensus keeps its guarantees.
+//
+// CometBFT also drops a message that comes before its height has begun. A member that is a moment behind would
+// then need the repair at every height, and never catch up. So those messages are kept until their height begins.
+
+const (
+	// holdGossipFor is longer than it takes to decide a block, and to hear that a peer has.
+	holdGossipFor = 400 * time.Millisecond
+	// gossipPoll is how often gossip looks for something that a peer lacks.
+	gossipPoll = 60 * time.Millisecond
+	// maxEarlyMessages is for each peer. It has room for a proposal, the parts of the largest block, and votes.
+	maxEarlyMessages = 40
+)
+
+// reactor takes the place of CometBFT's consensus reactor, which it wraps.
+type reactor struct {
+	p2p.Reactor
+	allLinked func() bool  // whether every member dials every other
+	decided   atomic.Int64 // the last block that this member has run
+
+	mu     sync.Mutex // held while early messages are handed over, so that later ones cannot pass them
+	height int64      // whose messages consensus takes now
+	early  map[p2p.ID][]p2p.Envelope
+}
+
+// wrapReactor is for a node that has not started.
+func (n *Node) wrapReactor() error {
+	const name = "CONSENSUS"
+	inner, ok := n.node.Switch().Reactor(name)
+	if !ok {
+		return errors.New("this version of CometBFT has no reactor named " + name)
+	}
+	r := newReactor(inner, int64(n.app.machine.Head().Height), func() bool { return len(n.app.links()) <= mostPeers })
+	n.node.Switch().RemoveReactor(name, inner)
+	n.node.Switch().AddReactor(name, r)
+	n.app.committed = r.committed
+	return nil
+}
+
+func newReactor(inner p2p.Reactor, decided int64, allLinked func() bool) *reactor {
+	r := &reactor{Reactor: inner, allLinked: allLinked, height: decided + 1, early: map[p2p.ID][]p2p.Envelope{}}
+	r.decided.Store(decided)
+	return r
+}
+
+// InitPeer is for CometBFT, which from then on sends to the peer through what it returns.
+func (r *reactor) InitPeer(peer p2p.Peer) p2p.Peer {
+	return r.Reactor.InitPeer(&heldPeer{Peer: peer, reactor: r})
+}
+
+// Receive is for CometBFT.
+func (r *reactor) Receive(e p2p.Envelope) {
+	height, _, ok := heightOf(e)
+	if !ok || !r.keepIfEarly(e, height) {
+		r.Reactor.Receive(e)
+	}
+}
+
+func (r *reactor) keepIfEarly(e p2p.Envelope, height int64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	kept := r.early[e.Src.ID()]
+	if height != r.height+1 || len(kept) >= maxEarlyMessages {
+		return false
+	}
+	r.early[e.Src.ID()] = append(kept, e)
+	return true
+}
+
+// committed is called by consensus, which reads its queue of messages again only at the next height. It never waits.
+func (r *reactor) committed(height int64) {
+	r.decided.Store(height)
+	go func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.height = r.decided.Load() + 1
+		for _, kept := range r.early {
+			for _, e := range kept {
+				r.Reactor.Receive(e)
+			}
+		}
+		clear(r.early)
+	}()
+}
+
+// heightOf returns the height and round of a vote, a proposal or a part of a block.
+func heightOf(e p2p.Envelope) (height int64, round int32, ok bool) {
+	switch m := e.Message.(type) {
+	case *cmtproto.Vote:
+		return m.GetVote().GetHeight(), m.GetVote().GetRound(), true
+	case *cmtproto.Proposal:
+		return m.Proposal.Height, m.Proposal.Round, true
+	case *cmtproto.BlockPart:
+		return m.Height, m.Round, true
+	}
+	return 0, 0, false
+}
+
+// A heldPeer is a link on which gossip is held back. Gossip calls Send, and a push calls TrySend.
+type heldPeer struct {
+	p2p.Peer
+	reactor *reactor
+
+	mu     sync.Mutex
+	height int64     // the greatest of which gossip has had something to send
+	due    time.Time // when it may
+}
+
+// Send pauses and then fails while a message is held, so that gossip looks again at what the peer lacks.
+// It holds nothing once a round has failed, or for a peer that is far behind.
+func (p *heldPeer) Send(e p2p.Envelope) bool {
+	height, round, ok := heightOf(e)
+	if ok && round == 0 && height >= p.reactor.decided.Load() && p.reactor.allLinked() {
+		if left := p.holdFor(height); left > 0 {
+			time.Sleep(min(left, gossipPoll))
+			return false
+		}
+	}
+	return p.Peer.Send(e)
+}
+
+func (p *heldPeer) holdFor(height int64) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if height > p.height {
+		p.height, p.due = height, time.Now().Add(holdGossipFor)
+	}
+	return time.Until(p.due)
+}
+
+// TrySend drops the news that this member has a vote, which serves only to spare it a copy from gossip.
+func (p *heldPeer) TrySend(e p2p.Envelope) bool {
+	if _, isNews := e.Message.(*cmtproto.HasVote); isNews && p.reactor.allLinked() {
+		return true
+	}
+	return p.Peer.TrySend(e)
+}

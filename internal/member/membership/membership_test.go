@@ -1,0 +1,135 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/member/membertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A testTracker is member 0's tracker, on a real replica. The test plays the other members.
+type testTracker struct {
+	*Tracker
+	member *membertest.Member
+	peers  *membertest.Peers
+	life   context.Context // ends when the tracker stops its member
+}
+
+func newTracker(t *testing.T, c *lt.Consortium) *testTracker {
+	k := &testTracker{member: membertest.New(t, c)}
+	k.restart(t, t.TempDir())
+	return k
+}
+
+func (k *testTracker) restart(t *testing.T, dir string) {
+	life, fail := context.WithCancelCause(t.Context())
+	k.life, k.peers = life, new(membertest.Peers)
+	k.Tracker = lt.Must(Open(Config{
+		Dir: dir, Key: k.member.Member(0), Replica: k.member.Replica, Peers: k.peers, Submitter: k.member.Submitter,
+		Log: slog.New(slog.DiscardHandler), Fail: fail,
+	}))
+}
+
+func (k *testTracker) awaitPeers(ids ...uint32) {
+	k.member.Await("other peers", func() bool { return slices.Equal(k.peers.Met(), ids) })
+}
+
+// handoversAfter returns the handovers of a copy of a consortium in which member 4 has replaced another.
+func handoversAfter(c *lt.Consortium, retired uint32) []*wire.Handover {
+	later := c.Clone()
+	later.Change(later.Replacement(retired, 4))
+	return later.Certify(later.At).Handovers
+}
+
+func TestItSignsAHandoverAndItsLinksFollowTheRoster(t *testing.T) {
+	c := lt.New(4)
+	k := newTracker(t, c)
+	k.member.Go(k.member.Submitter.Run, k.Follow, k.HandOver)
+	change := c.Replacement(3, 4)
+	c.Accept(lt.Each(c.Quorum(), func(m uint32) []byte { return c.Approve(m, lt.ChangeMotion(change)) })...)
+	k.awaitPeers(1, 2, 3, 4)
+	if k.Member(c.Member(4).Public()) == nil || k.Member(c.Member(5).Public()) != nil {
+		t.Error("the newcomer must be let in as a peer, and a stranger must not")
+	}
+
+	for !lt.Must(c.View().Reconfiguration()).Ready {
+		c.Accept(lt.Each([]uint32{0, 1, 2, 3}, c.Dealing)...)
+		c.Accept(lt.Each([]uint32{0, 1, 2, 4}, c.Dealing)...)
+	}
+	c.Accept(c.HandOver(1, change), c.HandOver(2, change))
+	k.member.Await("its signature, which completes the quorum", func() bool { return c.Roster().Epoch == 1 })
+	k.awaitPeers(1, 2, 4, 3) // the ledger still needs the last votes of the one that leaves
+
+	for range farewellBlocks {
+		c.Block()
+	}
+	k.awaitPeers(1, 2, 4)
+	if err := context.Cause(k.life); err != nil {
+		t.Errorf("a member that stays was stopped: %v", err)
+	}
+}
+
+func TestAReplacedMemberStopsAndDoesNotStartAgain(t *testing.T) {
+	c := lt.New(4)
+	k := newTracker(t, c)
+	k.member.Go(k.Follow)
+	c.Change(c.Replacement(0, 4))
+	k.member.Await("it to stop", func() bool { return k.life.Err() != nil })
+	if err := context.Cause(k.life); !errors.Is(err, ErrRetired) {
+		t.Errorf("it stopped with %v", err)
+	}
+	again := &testTracker{member: k.member}
+	again.restart(t, t.TempDir())
+	if _, err := again.OwnCard(); !errors.Is(err, ErrRetired) {
+		t.Errorf("its next start gave %v", err)
+	}
+}
+
+func TestItKeepsTrueHandoversForTheNextStartAndIgnoresFalseOnes(t *testing.T) {
+	c := lt.New(4)
+	k := newTracker(t, c)
+	handovers := handoversAfter(c, 3)
+	forged := proto.CloneOf(handovers[0])
+	forged.Change.Retire = lt.MemberName(2)
+	if newer, err := k.Learn([]*wire.Handover{forged}); newer || err != nil {
+		t.Fatalf("a forged handover gave %v, %v", newer, err)
+	}
+	if newer, err := k.Learn(handovers); !newer || err != nil {
+		t.Fatalf("a true handover gave %v, %v", newer, err)
+	}
+	k.restart(t, k.Dir)
+	if got := k.peers.Met(); !slices.Equal(got, []uint32{1, 2, 4}) {
+		t.Errorf("with a ledger from before the change, it starts with the peers %v", got)
+	}
+}
+
+// The member was replaced while it was down, so its own ledger never shows that its votes are no longer needed.
+func TestOnePeerCannotMakeARetiredMemberStop(t *testing.T) {
+	c := lt.New(4)
+	k := newTracker(t, c)
+	lt.Must(k.Learn(handoversAfter(c, 0)))
+	synctest.Test(t, func(t *testing.T) {
+		k.restart(t, k.Dir)
+		k.peers.Answer(1, &wire.LastVotes{Released: true})
+		k.peers.Answer(2, new(wire.LastVotes))
+		go k.AwaitRelease(k.life)
+		time.Sleep(time.Minute)
+		if card, _ := k.OwnCard(); card == nil || k.life.Err() != nil {
+			t.Fatal("it stopped on one peer's word")
+		}
+		k.peers.Answer(2, &wire.LastVotes{Released: true})
+		time.Sleep(time.Minute)
+		if err := context.Cause(k.life); !errors.Is(err, ErrRetired) {
+			t.Errorf("once f+1 peers had released it, it stopped with %v", err)
+		}
+	})
+}

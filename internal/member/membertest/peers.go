@@ -1,0 +1,70 @@
+package membertest
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/tallyboard/tallyboard/internal/member/mesh"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
+)
+
+// Peers stands in for the links of a member that is starting. The test says what each peer answers
+// when it is asked for that member's last votes. It is safe for concurrent use.
+type Peers struct {
+	mu      sync.Mutex
+	met     []*wire.Member
+	answers map[uint32]*wire.LastVotes
+}
+
+// Answer sets what a peer says from now on. One that has no answer cannot be reached.
+func (p *Peers) Answer(peer uint32, answer *wire.LastVotes) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.answers == nil {
+		p.answers = map[uint32]*wire.LastVotes{}
+	}
+	p.answers[peer] = answer
+}
+
+// Meet makes these the peers.
+func (p *Peers) Meet(members []*wire.Member) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.met = members
+	return nil
+}
+
+// Met returns the ids of the peers.
+func (p *Peers) Met() (ids []uint32) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, member := range p.met {
+		ids = append(ids, member.Id)
+	}
+	return ids
+}
+
+// Sources returns the peers.
+func (p *Peers) Sources(*wire.Roster) (sources []mesh.Source) {
+	for _, id := range p.Met() {
+		sources = append(sources, mesh.Source{ID: id, RecoveryServiceClient: peer{peers: p, id: id}})
+	}
+	return sources
+}
+
+type peer struct {
+	wireconnect.RecoveryServiceClient // nil: only the method below may be called
+	peers                             *Peers
+	id                                uint32
+}
+
+func (p peer) GetLastVotes(context.Context, *wire.Empty) (*wire.LastVotes, error) {
+	p.peers.mu.Lock()
+	defer p.peers.mu.Unlock()
+	if answer := p.peers.answers[p.id]; answer != nil {
+		return answer, nil
+	}
+	return nil, errors.New("this peer cannot be reached")
+}

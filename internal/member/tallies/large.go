@@ -1,0 +1,174 @@
+package tallies
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/host/fair"
+	"github.com/tallyboard/tallyboard/internal/host/heap"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A large model travels apart from its submission. The team uploads it to one member, which admits and stores it.
+// The submission alone is then sent, and relayed, and each other member pulls the model at its own pace.
+//
+// That can take longer than the ledger keeps an offer. So a member remembers what it has admitted, and
+// vouches again whenever the team, which is still waiting, sends the submission again.
+
+const (
+	// uploadBytes bounds the disk that uploads take while they are under way.
+	uploadBytes = 2 << 30
+	// admissionBytes is about what the admission of the costliest file takes.
+	admissionBytes = 560 << 20
+	// maxPulls bounds the models that wait to be pulled, and rememberedLarge those that have been admitted.
+	maxPulls, rememberedLarge = 256, 4096
+)
+
+type largeModels struct {
+	// Both pools are shared by challenge and then by team, so made-up teams take room only from their own challenge.
+	uploads, pulls *fair.Pool
+	// These are by largeKey. To hold a model is not enough: its hash is public, and another team could name it.
+	admitted *lru.Cache[string, *wire.ProofDue]
+	pulling  sync.Map
+}
+
+func newLargeModels() *largeModels {
+	l := &largeModels{uploads: fair.NewPool(uploadBytes), pulls: fair.NewPool(maxPulls)}
+	l.admitted, _ = lru.New[string, *wire.ProofDue](rememberedLarge) // it refuses only a size below 1
+	return l
+}
+
+// largeKey includes the size, which hospitals rely on and a submission's id leaves out.
+func largeKey(r *ledger.Request) string { return fmt.Sprint(r.ID, r.Submission.ModelBytes) }
+
+func ownerOf(r *ledger.Request) fair.Owner {
+	return fair.Owner{r.Submission.Challenge, r.Team.Card.Name}
+}
+
+// checkLargeSize refuses a large model by the size that its submission states, before any of it is read.
+func checkLargeSize(r *ledger.Request) error {
+	if size, limit := r.Submission.ModelBytes, r.Challenge.Spec.MaxModelBytes; size > limit {
+		return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "the model is too large: it has %d bytes and the limit is %d; use fewer or smaller trees or layers", size, limit)
+	}
+	return nil
+}
+
+// Upload admits and stores the large model of a submission that has passed [Worker.CheckOffer]. next returns each
+// part, and then [io.EOF]. evict is called if the upload must give way to others, and must make next fail.
+func (w *Worker) Upload(ctx context.Context, request *ledger.Request, next func() ([]byte, error), evict func()) error {
+	if !request.Submission.IsLarge() {
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "a model of at most %d bytes is sent with its submission", wire.LargeModelBytes)
+	}
+	if err := checkLargeSize(request); err != nil {
+		return err
+	}
+	errFull := link.Busy("this member has too many large models on their way", 5*time.Second)
+	claim := w.large.uploads.Claim(ownerOf(request), 0, evict)
+	if claim == nil {
+		return errFull
+	}
+	defer claim.Release()
+	charged := func() ([]byte, error) {
+		part, err := next()
+		if err == nil && !claim.Grow(len(part)) {
+			return nil, errFull
+		}
+		return part, err
+	}
+	return w.Blobs.Receive(blobs.ModelIn(request.Submission), charged, func(model *blobs.Scratch) error { return w.admitScratch(ctx, request, model) })
+}
+
+// admitScratch admits a large model in its turn, stores it, and remembers that.
+func (w *Worker) admitScratch(ctx context.Context, request *ledger.Request, model *blobs.Scratch) error {
+	if err := w.makeRoom(request); err != nil {
+		return err
+	}
+	var proof *wire.ProofDue
+	err := w.inference.inLargeTurn(ctx, request.Submission.Challenge, request.Team.Card.Name, func() error {
+		return heap.Within(admissionBytes, func() error {
+			file, err := model.Read()
+			if err == nil {
+				proof, err = w.admit(proving.Judge, request, file)
+			}
+			return err
+		})
+	})
+	if err == nil {
+		err = w.Blobs.PutDay(request.Submission)
+	}
+	if err == nil {
+		err = w.Blobs.PutScratch(model)
+	}
+	if err == nil {
+		w.large.admitted.Add(largeKey(request), proof)
+	}
+	return err
+}
+
+// acceptApart vouches for a submission whose large model this member has admitted. If it has not, it
+// asks a team to upload the model, or begins to pull one that a peer holds.
+func (w *Worker) acceptApart(o *Offer) error {
+	if o.Saved {
+		return nil // the repair loop fetches its model
+	}
+	key := largeKey(o.Request)
+	proof, admitted := w.large.admitted.Get(key)
+	if admitted {
+		if err := w.Blobs.PutDay(o.Submission); err != nil {
+			return err
+		}
+	}
+	_, pulling := w.large.pulling.Load(key)
+	switch {
+	case admitted && w.Blobs.Holds(blobs.ModelIn(o.Submission)):
+		if !o.relayed {
+			w.Peers.Relay(w.life, o.sent)
+		}
+		w.vouches.addOffer(&wire.OfferRef{Submission: o.sent.Submission, Proof: proof})
+		return nil
+	case o.relayed:
+		w.pull(o)
+		return nil
+	case pulling:
+		return link.Busy("this member is still fetching the model", 2*time.Second)
+	}
+	return connect.NewError(link.CodeUploadFirst, errors.New("this member lacks the model; send that with Upload, and then submit again"))
+}
+
+// pull fetches, admits and vouches in the background. A failure is left for the next relay, or the next look at the ledger's offers.
+func (w *Worker) pull(o *Offer) {
+	key := largeKey(o.Request)
+	if _, begun := w.large.pulling.LoadOrStore(key, true); begun {
+		return
+	}
+	ctx, cancel := context.WithCancel(w.life)
+	claim := w.large.pulls.Claim(ownerOf(o.Request), 1, cancel)
+	go func() {
+		defer w.large.pulling.Delete(key)
+		defer cancel()
+		if claim == nil {
+			return
+		}
+		defer claim.Release()
+		err := w.Blobs.FindLarge(ctx, blobs.ModelIn(o.Submission), ownerOf(o.Request), o.Holders, func(model *blobs.Scratch) error {
+			return w.admitScratch(ctx, o.Request, model)
+		})
+		if err != nil {
+			w.Log.Debug("fetching a large model", "team", o.Team.Card.Name, "error", err)
+			return
+		}
+		if proof, admitted := w.large.admitted.Get(key); admitted {
+			w.vouches.addOffer(&wire.OfferRef{Submission: o.sent.Submission, Proof: proof})
+		}
+	}()
+}

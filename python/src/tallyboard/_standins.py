@@ -1,0 +1,182 @@
+"""Rewrites models that no converter knows as scikit-learn regressors that give the same numbers.
+
+Most survival models are a linear predictor or a sum of trees, and so are models with several labels. A stand-in
+is only converted, and never run: the check of a conversion compares with the original's own predictions.
+"""
+
+import copy
+import json
+from typing import Any
+
+import numpy as np
+import onnx
+import pandas as pd
+
+from tallyboard.errors import ConversionError
+
+_LINEAR = ("CoxPHSurvivalAnalysis", "CoxnetSurvivalAnalysis", "ComponentwiseGradientBoostingSurvivalAnalysis")
+_GENERALISED = ("PoissonRegressor", "GammaRegressor", "TweedieRegressor")
+_LOG_LINK = ("count:poisson", "reg:gamma", "reg:tweedie", "survival:cox", "survival:aft")
+
+
+def library(thing: Any) -> str:
+    return type(thing).__module__.partition(".")[0]
+
+
+def last_step(model: Any) -> Any:
+    return last_step(model.steps[-1][1]) if hasattr(model, "steps") else model
+
+
+def with_last_step(model: Any, step: Any) -> Any:
+    """Returns a pipeline that shares all its other steps with this one, or else the step itself."""
+    if not hasattr(model, "steps"):
+        return step
+    changed, (name, last) = copy.copy(model), model.steps[-1]
+    changed.steps = [*model.steps[:-1], (name, with_last_step(last, step))]
+    return changed
+
+
+def one_for_each_target(model: Any) -> list[Any]:
+    """Returns the models within one that fits each target apart, each after the same first steps, or else only it."""
+    last = last_step(model)
+    if type(last).__name__ in ("MultiOutputClassifier", "MultiOutputRegressor") or getattr(last, "multilabel_", False):
+        return [with_last_step(model, part) for part in last.estimators_]
+    if hasattr(last, "get_booster") and (parts := _xgboost_by_target(last)):
+        return [with_last_step(model, part) for part in parts]
+    return [model]
+
+
+def _xgboost_by_target(model: Any) -> list[Any]:
+    saved = json.loads(model.get_booster().save_raw("json"))
+    settings, forest = saved["learner"]["learner_model_param"], saved["learner"]["gradient_booster"].get("model", {})
+    targets, trees, owners = int(settings["num_target"]), forest.get("trees"), forest.get("tree_info")
+    if targets == 1 or not trees or max(owners) == 0:
+        return []
+    parts, bases = [], np.broadcast_to(json.loads(settings["base_score"]), targets).tolist()
+    for target in range(targets):
+        own = [tree for tree, owner in zip(trees, owners, strict=True) if owner == target]
+        forest.update(trees=[tree | {"id": i} for i, tree in enumerate(own)], tree_info=[0] * len(own))
+        forest["iteration_indptr"] = list(range(0, len(own) + 1, len(own) // (len(forest["iteration_indptr"]) - 1)))
+        forest["gbtree_model_param"]["num_trees"] = str(len(own))
+        settings.update(num_target="1", base_score=f"[{bases[target]}]")
+        parts.append(copy.deepcopy(model))
+        parts[-1].get_booster().load_model(bytearray(json.dumps(saved), "utf-8"))
+    return parts
+
+
+class Cox:
+    """A lifelines CoxPHFitter, with the attributes of an estimator."""
+
+    def __init__(self, fitter: Any) -> None:
+        if type(fitter).__name__ != "CoxPHFitter" or fitter.formula or fitter.strata:
+            raise ConversionError("of lifelines' models, give a CoxPHFitter that has no formula and no strata")
+        self.fitter, self.feature_names_in_ = fitter, list(fitter.params_.index)
+
+    def predict(self, records: pd.DataFrame) -> Any:
+        return self.fitter.predict_log_partial_hazard(records)
+
+
+def predict_numbers(model: Any, records: Any, is_time: bool) -> Any:
+    """Returns what the converted model is to give: numbers, or risks, which are higher for an earlier event."""
+    last = last_step(model)
+    if is_time and (objective := _objective(last)).startswith("survival:"):
+        return np.log(model.predict(records)) * (-1 if objective == "survival:aft" else 1)
+    if getattr(last, "classes_", None) is None:
+        return model.predict(records)
+    risks = model.predict_proba(records)
+    return np.column_stack([each[:, 1] for each in risks]) if isinstance(risks, list) else risks
+
+
+def as_regressor(model: Any) -> Any:
+    """Returns a regressor that a converter knows, for the last step of a model whose outputs are only numbers."""
+    kind = type(model).__name__
+    if isinstance(model, Cox):
+        weights = model.fitter.params_
+        return _linear(weights.to_numpy(), model.predict(0 * weights.to_frame().T).item())
+    if kind in _LINEAR:
+        units = np.vstack([np.zeros(model.n_features_in_), np.eye(model.n_features_in_)])
+        names = getattr(model, "feature_names_in_", None)
+        base, *others = model.predict(units if names is None else pd.DataFrame(units, columns=names))
+        return _linear(np.array(others) - base, base)
+    if kind in _GENERALISED:
+        return _linear(model.coef_, model.intercept_)
+    if kind == "GradientBoostingSurvivalAnalysis" and model.loss == "coxph" and not model.dropout_rate:
+        trees = model.estimators_[:, 0]
+        return _forest(trees, lambda values: values[:, :, 0] * model.learning_rate * len(trees))
+    if kind in ("RandomSurvivalForest", "ExtraSurvivalTrees", "SurvivalTree"):
+        # Its risk is the cumulative hazard, summed over the times of the events that it was fitted on.
+        times = [0] if model.low_memory else model.is_event_time_
+        return _forest(getattr(model, "estimators_", [model]), lambda values: values[:, times, 0].sum(1, keepdims=True))
+    if library(model) == "sksurv":
+        raise ConversionError(f"cannot convert a {kind}; give a Cox model, a forest, or boosting with the loss coxph")
+    if kind == "MLPClassifier":
+        from sklearn.neural_network import MLPRegressor
+
+        network = MLPRegressor()
+        vars(network).update(vars(model), out_activation_="identity")
+        return network
+    if hasattr(model, "classes_") and all(hasattr(tree, "tree_") for tree in getattr(model, "estimators_", [model])):
+        return _forest(getattr(model, "estimators_", [model]), lambda values: values[:, :, 1])
+    return _without_link(model) if _objective(model) in _LOG_LINK else model
+
+
+def link(model: Any, is_time: bool) -> str | None:
+    """Returns the operator that turns the outputs of as_regressor(model) into the model's own, if it takes one."""
+    objective = _objective(model)
+    if objective in _LOG_LINK:  # a time needs only the order of the risks, and a proof can follow a sum of trees
+        return {"survival:aft": "Neg", "survival:cox": None}.get(objective, "Exp") if is_time else "Exp"
+    if type(model).__name__.startswith("HistGradient") and model.loss in ("poisson", "gamma"):
+        return "Exp"
+    if type(model).__name__ in _GENERALISED:
+        return "Exp" if type(model._base_loss.link).__name__ == "LogLink" else None
+    return "Sigmoid" if type(model).__name__ == "MLPClassifier" else None
+
+
+def append(graph: onnx.GraphProto, operator: str | None) -> None:
+    if operator:
+        scores = graph.output[0].name
+        graph.node.append(onnx.helper.make_node(operator, [scores], [f"{scores}_{operator}"]))
+        graph.output[0].name = f"{scores}_{operator}"
+
+
+def _objective(model: Any) -> str:
+    if not hasattr(model, "get_booster"):
+        return ""
+    return str(json.loads(model.get_booster().save_config())["learner"]["objective"]["name"])
+
+
+def _without_link(model: Any) -> Any:
+    """Returns an XGBoost regressor that gives the logarithm of this one's predictions."""
+    saved = json.loads(model.get_booster().save_raw("json"))
+    settings = saved["learner"]["learner_model_param"]
+    settings["base_score"] = str(np.log(np.ravel(json.loads(settings["base_score"]))).tolist())
+    saved["learner"]["objective"] = {"name": "reg:squarederror", "reg_loss_param": {"scale_pos_weight": "1"}}
+    plain = type(model)()
+    plain.load_model(bytearray(json.dumps(saved), "utf-8"))
+    return plain
+
+
+def _linear(weights: Any, intercept: float) -> Any:
+    from sklearn.linear_model import LinearRegression
+
+    model = LinearRegression()
+    model.coef_, model.intercept_, model.n_features_in_ = weights, intercept, len(weights)
+    return model
+
+
+def _forest(trees: Any, leaf_values: Any) -> Any:
+    """Returns the mean of some trees, with other values in their leaves: a row for each node, from its own values."""
+    from sklearn.ensemble import RandomForestRegressor
+    from sklearn.tree import DecisionTreeRegressor
+    from sklearn.tree._tree import Tree
+
+    forest = RandomForestRegressor(len(trees))
+    forest.estimators_ = []
+    for tree in trees:
+        values, standin = np.ascontiguousarray(leaf_values(tree.tree_.value)[:, :, None]), DecisionTreeRegressor()
+        forest.n_outputs_ = standin.n_outputs_ = values.shape[1]
+        forest.n_features_in_ = standin.n_features_in_ = tree.tree_.n_features
+        standin.tree_ = Tree(standin.n_features_in_, np.ones(standin.n_outputs_, np.intp), standin.n_outputs_)
+        standin.tree_.__setstate__(tree.tree_.__getstate__() | {"values": values})
+        forest.estimators_.append(standin)
+    return forest

@@ -54,14 +54,25 @@ $(VENV)/installed: tools/requirements.txt
 browser:
 	@tools/browser.sh .cache/browser
 
-test: lint runtime venv verifier browser
-	go test -race -timeout 30m $$(go list ./... | grep -v /internal/lab/e2e)
+# A test that is marked as expected to fail runs too, and leaves a line in this file. KNOWN_BUGS=fail ignores the marks.
+export KNOWN_BUGS_LOG := $(abspath .cache/known-bugs.txt)
+HEAVY := ^($(shell grep '^Test' tools/heavy-tests.txt | paste -sd '|'))$$
+
+test: lint build venv browser
+	@: >$(KNOWN_BUGS_LOG)
+	go test -race -timeout 45m -skip '$(HEAVY)' $$(go list ./... | grep -v -e /internal/lab/e2e -e /internal/lab/operator)
 	$(MAKE) --jobs 2 --output-sync test-python example example-survival
-	$(MAKE) test-portable test-e2e
+	$(MAKE) test-portable test-e2e test-heavy
+	@echo "The tests of open bugs:" && sort $(KNOWN_BUGS_LOG)
+
+.PHONY: test-heavy
+test-heavy: build venv
+	go test -count=1 -timeout 90m -parallel $$(( ($$(nproc) + 3) / 4 )) -run '$(HEAVY)' $$(git grep -lE 'func ($(subst ^,,$(subst $$,,$(HEAVY))))\(' | xargs -r dirname | sort -u | sed 's|^|./|')
 
 # Members on different processors must agree, so the vectors also run without our assembly, and with AVX2 alone.
 .PHONY: test-portable
 test-portable:
+	CGO_ENABLED=0 go test ./internal/eval/trial/nosandbox
 	go test -tags purego -run '^TestVectors' ./internal/crypto/rowproof ./internal/crypto/inference ./internal/crypto/tally ./internal/crypto/dkg
 	go test -exec 'env GODEBUG=cpu.avx512ifma=off' ./internal/crypto/group ./internal/crypto/scalars
 	go test -exec 'env GODEBUG=cpu.avx512ifma=off' -run '^TestVectors' ./internal/crypto/rowproof ./internal/crypto/inference ./internal/crypto/tally ./internal/crypto/dkg
@@ -70,8 +81,8 @@ test-portable:
 # One of them runs a consortium that is built with -race. Each has its own time limit,
 # and together they take over twenty minutes on two busy cores.
 .PHONY: test-e2e
-test-e2e: runtime venv verifier browser
-	go test -count=1 -timeout 60m ./internal/lab/e2e
+test-e2e: build venv browser
+	go test -count=1 -timeout 90m -skip '$(HEAVY)' ./internal/lab/e2e ./internal/lab/operator
 
 # The Python package is tested as users get it: installed by pip, with the program inside.
 PACKAGE := .cache/package

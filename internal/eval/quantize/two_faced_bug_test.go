@@ -1,0 +1,65 @@
+//go:build unported
+
+package quantize
+
+import (
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+)
+
+// Promise 130: a file whose rounding could take it far from its integer model is not proved. docs/models.md adds that for linear
+// models and one hidden layer "the drift is a worst case over all records". The scales here are tight, and the records fill them.
+
+// A third logit takes part in a softmax, and is then dropped. Where it is large, the other two are equal in a float32,
+// so the file gives class 0 to whichever patients the team likes. The integer model does not have that logit at all.
+func TestALogitThatIsDroppedAfterASoftmaxCannotChangeTheFilesClass(t *testing.T) {
+	if bugtest.StillOpen(t, "W8") {
+		return
+	}
+	for _, op := range []string{"Softmax", "LogSoftmax"} {
+		t.Run(op, func(t *testing.T) {
+			checkAgreesIfProved(t, func(g graph) string {
+				logits := g.op("Add", g.op("MatMul", g.x, g.matrix(2, 0.3, -0.71, -1e12, 0.9, 0.13, 0)), g.list(0, 0, -1e10))
+				return g.Op("Gather", []string{g.op(op, logits), g.Constant(onnx.NewTensor([]int64{0, 1}, 2))}, onnx.Int("axis", 1))
+			})
+		})
+	}
+}
+
+// The compared sum is the same for most records, and rounding decides on which side of the threshold that is.
+func TestRoundingCannotFlipAComparisonForMostRecords(t *testing.T) {
+	if bugtest.StillOpen(t, "W8") {
+		return
+	}
+	checkAgreesIfProved(t, func(g graph) string {
+		corner := g.op("Relu", g.op("Sub", g.op("MatMul", g.x, g.matrix(2, 1, 0)), g.list(5)))
+		large := g.op("Add", corner, g.list(4096))
+		lost := g.op("Sub", g.list(1e-4), g.op("Sub", g.op("Add", large, g.list(1e-4)), large))
+		flip := g.Op("Cast", []string{g.op("Greater", g.op("Add", lost, corner), g.list(5e-5))}, onnx.Int("to", int64(float)))
+		return g.risks(g.op("Add", g.one(g.x), g.op("Mul", flip, g.list(10))))
+	})
+}
+
+func checkAgreesIfProved(t *testing.T, scores func(graph) string) {
+	g := graph{Builder: onnx.NewBuilder()}
+	g.x = g.Input("x", float, 2)
+	g.Output(g.Op("ArgMax", []string{scores(g)}, onnx.Int("axis", 1)), onnx.DataType_INT64, 1)
+	content := g.Model().Bytes()
+	m, err := Convert(must(model.Admit(content, model.Task{Shape: []int{2}, Classes: 2})), scales, nil)
+	if err != nil {
+		return
+	}
+	const records = 2000
+	features, evaluator, differ := randomRecords(records), m.Integer.Evaluator(), 0
+	for i, label := range run(t, content, features, 2)[0] {
+		if outcomeOf(t, evaluator, scales, features[2*i:][:2]) != int(label) {
+			differ++
+		}
+	}
+	if differ > records/100 {
+		t.Errorf("it is proved, with a drift of %.2g of its spread, and the file gives another class than is scored to %d of %d records", m.Drift.Share, differ, records)
+	}
+}

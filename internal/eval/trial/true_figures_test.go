@@ -1,0 +1,97 @@
+//go:build linux && cgo && unported
+
+package trial
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+func termsOfOneFeature(threshold float32) *wire.ChallengeSpec {
+	return must((&challenge.File{
+		Name: "trial", OrganiserKey: "3b6a27bcceb6a42d62a3a8d02a6f0d73653215771de243a63ac048a18b59da29",
+		Features: []string{"x"}, Label: "died", Classes: []string{"no", "yes"}, Noise: challenge.NoNoise(), Threshold: threshold,
+	}).Spec())
+}
+
+// A public sample must hold no real patient, and shuffling each column is the usual way to make one.
+func TestARawLogitIsStoppedEvenIfTheSamplesLabelsSayNothing(t *testing.T) {
+	if bugtest.StillOpen(t, "W10") {
+		return
+	}
+	spec, b := termsOfOneFeature(0), onnx.NewBuilder()
+	b.Output(b.Op("Identity", []string{b.Input("x", onnx.DataType_FLOAT, 1)}), onnx.DataType_FLOAT, 1)
+	sent := 0
+	for seed := range uint64(20) {
+		rng := rand.New(rand.NewPCG(seed, 2))
+		sample := patients(spec, rng)
+		rng.Shuffle(sample.Len(), func(i, j int) { sample.Labels[i], sample.Labels[j] = sample.Labels[j], sample.Labels[i] })
+		if must(Run(t.Context(), spec, b.Model().Bytes(), sample, nil)).FarOff == nil {
+			sent++
+		}
+	}
+	if sent > 0 {
+		t.Errorf("a raw logit passes on %d of 20 samples", sent)
+	}
+}
+
+// Two votes in a hundred are a risk of 0.02, which is not above 0.02: neither in scikit-learn nor in ONNX Runtime.
+func TestAForestsVotesOnTheThresholdAreNotAboveIt(t *testing.T) {
+	if bugtest.StillOpen(t, "W11") {
+		return
+	}
+	spec, b := termsOfOneFeature(0.02), onnx.NewBuilder()
+	var trees []onnx.Tree
+	sample := &records.Set{Schema: challenge.Schema(spec)}
+	for i := range 100 { // a record gets as many votes as its feature says
+		trees = append(trees, onnx.Tree{{Threshold: float32(i) + 0.5, Left: 1, Right: 2}, {Weights: []float32{0}}, {Weights: []float32{0.01}}})
+		sample.Features = append(sample.Features, float32(i%5))
+	}
+	label, scores := b.Forest(b.Input("x", onnx.DataType_FLOAT, 1), trees, 2, "NONE")
+	b.Output(label, onnx.DataType_INT64)
+	b.Output(scores, onnx.DataType_FLOAT, 2)
+	if r := must(Run(t.Context(), spec, b.Model().Bytes(), sample, nil)); r.Agreement != nil && *r.Agreement < 1 {
+		t.Errorf("the integer model gives the file's class to %.0f%% of the records", 100**r.Agreement)
+	}
+}
+
+// Each leaf gives both classes their shares, so the two scores add up to 1, and the second is the risk.
+func TestTwoSumsOfLeavesThatAddUpToOneAreNotProvedAsLogits(t *testing.T) {
+	if bugtest.StillOpen(t, "W13") {
+		return
+	}
+	spec, b := termsOfOneFeature(0), onnx.NewBuilder()
+	tree := onnx.Tree{{Threshold: 0, Left: 1, Right: 2}, {Weights: []float32{0.875, 0.125}}, {Weights: []float32{0.25, 0.75}}}
+	_, scores := b.Forest(b.Input("x", onnx.DataType_FLOAT, 1), []onnx.Tree{tree}, 2, "NONE")
+	b.Output(scores, onnx.DataType_FLOAT, 2)
+	r := must(Run(t.Context(), spec, b.Model().Bytes(), patients(spec, rand.New(rand.NewPCG(1, 2))), nil))
+	if r.FarOff == nil && math.Abs(*r.Metrics.Brier-*r.Exact.Brier) > 0.001 {
+		t.Errorf("the Brier score would be published as %.4f, and the file's is %.4f; the warnings are %q", *r.Metrics.Brier, *r.Exact.Brier, r.Warnings)
+	}
+}
+
+// The feature is so small that the default scale rounds most of it away.
+func TestTheCheckOfAModelThatIsNotProvedShowsWhatRoundingCosts(t *testing.T) {
+	if bugtest.StillOpen(t, "W12") {
+		return
+	}
+	spec, b := termsOfOneFeature(0), onnx.NewBuilder()
+	sample := patients(spec, rand.New(rand.NewPCG(1, 2)))
+	want := exactOf(sample.Labels, widen(sample.Features)).AUROC
+	for i := range sample.Features {
+		sample.Features[i] /= 10_000
+	}
+	logit := b.Op("Mul", []string{b.Input("x", onnx.DataType_FLOAT, 1), b.Constant(onnx.NewTensor([]float32{10_000}))})
+	b.Output(b.Op("Abs", []string{b.Op("Sigmoid", []string{logit})}), onnx.DataType_FLOAT, 1) // Abs is not proved
+	r := must(Run(t.Context(), spec, b.Model().Bytes(), sample, nil))
+	if math.Abs(*r.Metrics.AUROC-want) > farOff && r.FarOff == nil && len(r.Warnings) == 0 {
+		t.Errorf("AUROC is %.3f. With no warning it would be published as %.3f, and the exact figure is given as %.3f", want, *r.Metrics.AUROC, r.Exact.AUROC)
+	}
+}

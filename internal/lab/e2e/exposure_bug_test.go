@@ -1,0 +1,122 @@
+package e2e
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// ruledSets have the label "feature d is positive", except for 40% of the first hospital's records and 10% of the others'.
+// Feature a is from 1 to 8, except that the first hospital may write 0 for it. It returns that rule's accuracy there.
+func ruledSets(writesZero bool, sizes ...int) (sets []*records.Set, accuracy float64) {
+	schema := records.Schema{Features: []string{"a", "b", "c", "d"}, Targets: target.Classification("outcome", "well", "ill")}
+	random := rand.New(rand.NewPCG(1, 0))
+	for h, size := range sizes {
+		set := &records.Set{Schema: schema}
+		for i := range size {
+			a, d, wrong := float32(1+random.IntN(8)), random.IntN(2), random.Float64() < 0.1
+			if h == 0 {
+				wrong = random.Float64() < 0.4
+			}
+			if h == 0 && writesZero {
+				a = 0
+			}
+			label := d
+			if wrong {
+				label = 1 - d
+			} else if h == 0 {
+				accuracy += 1 / float64(size)
+			}
+			set.Features = append(set.Features, a, float32(random.IntN(9)), float32(random.IntN(9)), float32(d))
+			set.Labels, set.IDs = append(set.Labels, label), append(set.IDs, fmt.Sprint(h, "-", i))
+		}
+		sets = append(sets, set)
+	}
+	return sets, accuracy
+}
+
+// readAccuracy submits a tree that gives the rule's answer as a risk of 0 or 1 wherever feature a is at most
+// the limit, and 0.5 elsewhere. It returns the accuracy that the published bins show.
+func readAccuracy(t *testing.T, sets []*records.Set, limit float32) float64 {
+	k := taskOf("sepsis", sets).withNoise(300, 600)
+	k.file.Inference, k.file.DefaultScale = "required", &challenge.Scale{Min: -8, Max: 8, Decimals: new(0)}
+	c := start(t, setup{tasks: []*task{k}})
+	b := onnx.NewBuilder()
+	tree := onnx.Tree{
+		{Feature: 0, Threshold: limit, Left: 1, Right: 2}, {Feature: 3, Threshold: 0.5, Left: 3, Right: 4},
+		{Weights: []float32{0.5}}, {Weights: []float32{0}}, {Weights: []float32{1}},
+	}
+	_, scores := b.Forest(b.Input("x", onnx.DataType_FLOAT, features), []onnx.Tree{tree}, 2, "NONE")
+	b.Output(scores, onnx.DataType_FLOAT, 2)
+	status, err := c.Client.Submit(c.ctx, c.Teams[0].Key, k.file.Name, b.Model().Bytes(), "")
+	ok(t, err)
+	r, err := c.Client.Wait(c.ctx, status.ID, nil)
+	ok(t, err)
+	h := r.Score.Signed.Histogram
+	right, wrong := float64(h[0][0]+h[1][bins-1]), float64(h[1][0]+h[0][bins-1])
+	return right / (right + wrong)
+}
+
+func TestAModelThatRecognisesAHospitalCannotReadItsAccuracy(t *testing.T) {
+	if bugtest.StillOpen(t, "P9") {
+		return
+	}
+	sets, truth := ruledSets(true, 50_000, 50_000, 50_000, 50_000, 50_000)
+	if read := readAccuracy(t, sets, 0.5); math.Abs(read-truth) < 0.05 {
+		t.Errorf("one proved score with noise gave one hospital's accuracy as %.3f, and it is %.3f; the others' is 0.9", read, truth)
+	}
+}
+
+func TestAScoreIsNeverOneLargeHospitalsResult(t *testing.T) {
+	if bugtest.StillOpen(t, "P2") {
+		return
+	}
+	sets, truth := ruledSets(false, 50_000, 10, 10, 10, 10)
+	if read := readAccuracy(t, sets, 100); math.Abs(read-truth) < 0.05 {
+		t.Errorf("a score over five hospitals has the accuracy %.3f, and the largest one's is %.3f; the others' is 0.9", read, truth)
+	}
+}
+
+// The operator takes the challenge out of the settings for a moment, or restores a copy from before it was listed.
+func TestAHospitalThatIsAwayStillRequiresItsApproval(t *testing.T) {
+	if bugtest.StillOpen(t, "P6") {
+		return
+	}
+	k := newTask("sepsis", 5).withNoise(3, 20)
+	c := start(t, setup{tasks: []*task{k}})
+	strict := c.Hospitals[0]
+	cfg, err := hospital.ReadConfig(strict.Config())
+	ok(t, err)
+	cfg.Challenges[0].RequireApproval, cfg.Challenges[0].ApprovedTeams = true, []string{c.Teams[0].Name}
+	ok(t, cfg.Write(strict.Config()))
+	c.await(func() error {
+		view, err := c.Client.Read(c.ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: strict.Name}})
+		ok(t, err)
+		consent, _ := view.Consent(ledger.TestPanel("sepsis"), strict.Name)
+		return atLeast(1, int(consent.GetRevision()), "policies were posted")
+	})
+
+	unlisted := *cfg
+	unlisted.Challenges = nil
+	ok(t, unlisted.Write(strict.Config()))
+	c.awaitLog(strict, "the settings do not list these records")
+	status, err := c.Client.Submit(c.ctx, c.Teams[1].Key, "sepsis", k.linear(0).file, "")
+	if wire.ReasonOf(err) == wire.Reason_REASON_NOT_ALLOWED {
+		return
+	}
+	ok(t, err)
+	ok(t, cfg.Write(strict.Config()))
+	first := c.score(submission{k.linear(0), status.ID, status.Tally}).Score
+	later := c.score(c.submitAs(1, k.linear(1))).Score
+	t.Errorf("%s never approved %s, whose scores cover %v and then %v", strict.Name, c.Teams[1].Name, first.Hospitals, later.Hospitals)
+}

@@ -1,0 +1,232 @@
+package e2e
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	cmtconsensus "github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/types"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// In each of these tests one member of four lies, and all the others are honest.
+
+// goesOnWithin is how long three honest members get for one block.
+const goesOnWithin = 30 * time.Second
+
+// paddedTo adds a field that no decoder knows to an encoded block, which leaves its hash as it is.
+func paddedTo(size int, data []byte) []byte {
+	data = protowire.AppendTag(slices.Clone(data), 15, protowire.BytesType)
+	return protowire.AppendBytes(data, make([]byte, size-len(data)-3))
+}
+
+// expectAlive fails the test for each member that has stopped, and starts it again, as a service manager would. It does that three times.
+func (c *cluster) expectAlive(members ...*local.Node) {
+	c.t.Helper()
+	for start := range 3 {
+		time.Sleep(watchFor)
+		for _, n := range members {
+			if n.PID() == 0 {
+				c.t.Errorf("%s has stopped, after %d restarts", n.Name, start)
+				c.restart(n)
+			}
+		}
+	}
+}
+
+// A vote is stamped a millisecond after the proposed block, even one that is invalid. The year 10000 cannot be encoded.
+func TestAProposalWithAWildTimeStopsNoMember(t *testing.T) {
+	if bugtest.StillOpen(t, "L1") {
+		return
+	}
+	c := start(t, setup{tasks: []*task{newTask("sepsis", 5)}, mayStop: true})
+	height, order := c.atRest()
+	honest := order[1:]
+	liar := c.takeOver(order[0], height, honest...)
+
+	block := liar.block()
+	block.Time = time.Date(9999, 12, 31, 23, 59, 59, 999_999_999, time.UTC)
+	_, proposal := liar.proposal(0, block, paddedTo(int(types.BlockPartSizeBytes), liar.encode(block)))
+	// Fifteen parts that are ignored make the real one fill a page of the log of votes, which is then written to disk.
+	ignored := *proposal[1].(*cmtconsensus.BlockPartMessage)
+	ignored.Height++
+	liar.send(honest, slices.Repeat([]cmtconsensus.Message{&ignored}, 15)...)
+	liar.send(honest, proposal...)
+	time.Sleep(time.Second)
+	liar.leave()
+
+	c.expectAlive(honest...)
+	ok(t, c.inviteWithin(goesOnWithin))
+}
+
+// Votes name a block's hash and the hash of its parts. One member holds the right block in other parts.
+func TestOneBlockInTwoEncodingsStopsNoMember(t *testing.T) {
+	if bugtest.StillOpen(t, "L2") {
+		return
+	}
+	c := start(t, setup{tasks: []*task{newTask("sepsis", 5)}, mayStop: true})
+	height, order := c.atRest()
+	honest, victim, others := order[1:], order[1:2], order[2:]
+	liar := c.takeOver(order[0], height, honest...)
+
+	block := liar.block()
+	id, plain := liar.proposal(0, block, liar.encode(block))
+	_, padded := liar.proposal(0, block, paddedTo(30_000, liar.encode(block)))
+	liar.send(victim, padded[0])
+	liar.send(others, plain[0])
+	liar.send(victim, padded[1:]...)
+	time.Sleep(300 * time.Millisecond)
+	liar.send(others, plain[1:]...)
+	liar.send(others, liar.vote(0, prevote, id))
+	liar.send(honest, liar.vote(0, precommit, id))
+	time.Sleep(time.Second)
+	liar.leave()
+
+	c.expectAlive(honest...)
+	ok(t, c.inviteWithin(goesOnWithin))
+}
+
+// cutOffAtTurn returns a cluster at rest, and a cable to the member who is last in the order of proposers.
+func cutOffAtTurn(t *testing.T) (c *cluster, cut *cable, height uint64, order []*local.Node) {
+	cut = &cable{t: t, member: 3}
+	c = start(t, setup{tasks: []*task{newTask("sepsis", 5)}, configure: cut.route})
+	for height, order = c.atRest(); slices.Index(order, c.Members[cut.member]) < 2; height, order = c.atRest() {
+		ok(t, c.inviteWithin(goesOnWithin)) // two blocks
+	}
+	if order[2] == c.Members[cut.member] {
+		order[2], order[3] = order[3], order[2] // no test comes to their rounds
+	}
+	return c, cut, height, order
+}
+
+// A member that is locked on one block stamps its precommit for that block after another, invalid one that it was sent.
+// The liar only has to reach that member before the others do.
+func TestOneLiarCannotMoveTheLedgersTime(t *testing.T) {
+	if bugtest.StillOpen(t, "L1") {
+		return
+	}
+	for name, years := range map[string]int{"by 50 years": 50, "by 200 years": 200} {
+		t.Run(name, func(t *testing.T) {
+			c, cut, height, order := cutOffAtTurn(t)
+			a, b, slow := order[0], order[2], order[3]
+			liar := c.takeOver(order[1], height, a, b, slow)
+			cut.Lock()
+			mend := sync.OnceFunc(cut.Unlock)
+			defer mend()
+			time.Sleep(watchFor)
+
+			// Round 0 has an honest block, on which only the slow member locks.
+			go c.inviteWithin(goesOnWithin)
+			proposal := awaitHeard(liar, "the proposal", func(*cmtconsensus.ProposalMessage) bool { return true })
+			part := awaitHeard(liar, "its part", func(*cmtconsensus.BlockPartMessage) bool { return true })
+			id := proposal.Proposal.BlockID
+			liar.send(to(slow), proposal, part)
+			liar.voteOf(slow, 0, prevote)
+			liar.send(to(slow), liar.voteOf(a, 0, prevote), liar.voteOf(b, 0, prevote))
+			liar.voteOf(slow, 0, precommit)
+			liar.send(to(a, b), liar.vote(0, prevote, noBlock), liar.vote(0, precommit, noBlock))
+
+			// In round 1 the liar proposes that block again, and to the slow member one with a wild time.
+			liar.awaitRound(a, 1)
+			liar.awaitRound(b, 1)
+			liar.send(to(a, b), liar.proposalOf(1, id), part)
+			wild := liar.block()
+			wild.Time = time.Now().AddDate(years, 0, 0).UTC()
+			_, wildProposal := liar.proposal(1, wild, liar.encode(wild))
+			liar.send(to(slow), liar.voteOf(a, 1, prevote), liar.voteOf(b, 1, prevote), liar.vote(1, prevote, id))
+			liar.awaitRound(slow, 1)
+			liar.send(to(slow), wildProposal...)
+			honestVote := liar.voteOf(slow, 1, precommit)
+			t.Logf("%s, which is honest, signed %v", slow.Name, honestVote.Vote)
+			liar.send(to(a, b, slow), honestVote, liar.voteAt(wild.Time, 1, precommit, id))
+			time.Sleep(100 * time.Millisecond)
+			liar.send(to(a, b), liar.vote(1, prevote, id))
+			liar.awaitDecided(a)
+			liar.awaitDecided(b)
+			liar.leave()
+			mend()
+
+			invited := c.inviteWithin(goesOnWithin)
+			view, err := c.Client.Consortium(c.ctx)
+			ok(t, err)
+			if at := time.UnixMilli(view.At().TimeMs); time.Until(at) > time.Minute {
+				t.Fatalf("the ledger's time is %v", at.UTC())
+			}
+			ok(t, invited)
+		})
+	}
+}
+
+// The rule on absence counts blocks from f+1 proposers, so one member must not be able to propose in the others' names.
+func TestAProposerCannotPassForAnother(t *testing.T) {
+	if bugtest.StillOpen(t, "L18") {
+		return
+	}
+	c := start(t, setup{tasks: []*task{newTask("sepsis", 5)}})
+	height, order := c.atRest()
+	honest, framed := order[1:], order[3]
+	liar := c.takeOver(order[0], height, honest...)
+	block := liar.block()
+	block.ProposerAddress = liar.addressOf(framed)
+	_, proposal := liar.proposal(0, block, liar.encode(block))
+	liar.send(honest, proposal...)
+	time.Sleep(time.Second)
+	liar.leave()
+	ok(t, c.inviteWithin(goesOnWithin))
+
+	id := slices.Index(c.Members, framed)
+	page, err := c.doors(nil)[id].GetBlocks(c.ctx, &wire.BlocksRequest{From: height, To: height})
+	ok(t, err)
+	decided, err := wire.Decode[wire.Block](page.Blocks[0])
+	ok(t, err)
+	if int(decided.Proposer) == id && decided.TimeMs == block.Time.UnixMilli() {
+		t.Errorf("%s proposed block %d, and the ledger says that %s did", order[0].Name, height, framed.Name)
+	}
+}
+
+// CometBFT also accepts its former median, which among 2f+1 votes is the fth earliest.
+func TestABlocksTimeIsNotBeforeEveryHonestVote(t *testing.T) {
+	if bugtest.StillOpen(t, "L18") {
+		return
+	}
+	c := start(t, setup{tasks: []*task{newTask("sepsis", 5)}})
+	height, order := c.atRest()
+	honest := order[1:]
+	liar := c.takeOver(order[0], height, honest...)
+
+	// Its last commit has two honest votes, and its own, stamped just after the last block.
+	early, earliest, kept := liar.state.LastBlockTime.Add(time.Nanosecond), time.Now(), 0
+	liar.height--
+	own := liar.voteAt(early, liar.last.Round, precommit, liar.last.BlockID).Vote
+	liar.height++
+	for i, signature := range liar.last.Signatures {
+		if i == int(own.ValidatorIndex) {
+			liar.last.Signatures[i] = own.CommitSig()
+		} else if signature.BlockIDFlag == types.BlockIDFlagCommit && kept < 2 {
+			earliest, kept = slices.MinFunc([]time.Time{earliest, signature.Timestamp}, time.Time.Compare), kept+1
+		} else {
+			liar.last.Signatures[i] = types.NewCommitSigAbsent()
+		}
+	}
+	block := liar.block()
+	block.Time = early
+	_, proposal := liar.proposal(0, block, liar.encode(block))
+	liar.send(honest, proposal...)
+	time.Sleep(time.Second)
+	liar.leave()
+	ok(t, c.inviteWithin(goesOnWithin))
+
+	page, err := c.doors(nil)[slices.Index(c.Members, honest[0])].GetBlocks(c.ctx, &wire.BlocksRequest{From: height, To: height})
+	ok(t, err)
+	decided, err := wire.Decode[wire.Block](page.Blocks[0])
+	ok(t, err)
+	if decided.TimeMs < earliest.UnixMilli() {
+		t.Errorf("block %d has the liar's time, %d ms before any honest vote", height, earliest.UnixMilli()-decided.TimeMs)
+	}
+}

@@ -1,0 +1,78 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+)
+
+// thousandTrees is the largest forest that docs/models.md says can be proved: 1,000 trees of depth 6.
+// One report has room for its proof on 32,758 records.
+func thousandTrees() []byte {
+	const trees, depth = 1000, 6
+	random := rand.New(rand.NewPCG(1, 2))
+	var forest []onnx.Tree
+	for range trees {
+		var tree onnx.Tree
+		for n := range 2<<depth - 1 {
+			node := onnx.TreeNode{Weights: []float32{random.Float32() / trees}}
+			if n < 1<<depth-1 {
+				node = onnx.TreeNode{Feature: random.IntN(features), Threshold: float32(random.IntN(16)-8) + 0.5, Left: 2*n + 1, Right: 2*n + 2}
+			}
+			tree = append(tree, node)
+		}
+		forest = append(forest, tree)
+	}
+	b := onnx.NewBuilder()
+	_, scores := b.Forest(b.Input("x", onnx.DataType_FLOAT, features), forest, 2, "NONE")
+	b.Output(scores, onnx.DataType_FLOAT, 2)
+	return b.Model().Bytes()
+}
+
+// Promise 58: a hospital that can enrol can send the proof for any admitted model. The challenge has the
+// default terms for inference. Its fifth hospital, with 40,000 records, enrols after the first submission.
+func TestALatecomerCanSendTheProofOfAPendingSubmission(t *testing.T) {
+	if bugtest.StillOpen(t, "S7") {
+		return
+	}
+	const records = 40_000
+	k := newTask("sepsis", 5)
+	k.file.Inference = ""
+	large, random := k.sets[4], rand.New(rand.NewPCG(3, 4))
+	for large.Len() < records {
+		for range features {
+			large.Features = append(large.Features, float32(random.IntN(17)-8))
+		}
+		large.Labels, large.IDs = append(large.Labels, random.IntN(2)), append(large.IDs, fmt.Sprint("large-", len(large.IDs)))
+	}
+	c := startWith(t, setup{tasks: []*task{k}, patience: 20 * time.Minute}, 4)
+	early := c.submit(&model{task: k, file: thousandTrees()})
+	c.held(early, "4 of 5 hospitals")
+	c.enrolUpTo(5)
+
+	// The hospital writes its audit record once it has made its report, however long the machine takes over that.
+	began := time.Now()
+	c.await(func() error {
+		if log, _ := os.ReadFile(filepath.Join(c.Hospitals[4].Data(), "audit.log")); len(log) == 0 {
+			return errors.New("the large hospital is still proving")
+		}
+		return nil
+	})
+	t.Logf("the large hospital has made its report, after %v", time.Since(began).Round(time.Second))
+
+	ctx, cancel := context.WithTimeout(c.ctx, 3*time.Minute)
+	defer cancel()
+	var last *client.Status
+	if _, err := c.Client.WaitPublished(ctx, early.id, func(status *client.Status) { last = status }); err != nil {
+		t.Errorf("three minutes later there is no score, with every node up and honest: %q", last.Held)
+	}
+}

@@ -1,0 +1,88 @@
+package consensus
+
+import (
+	"bytes"
+	"crypto/rand"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/vfs"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// One member of four votes twice in each of many rounds, and lets the others know by CometBFT's own gossip.
+// The three honest members must go on making blocks, also once that evidence has expired.
+func TestOneMembersManyDoubleVotesDoNotStopTheOthers(t *testing.T) {
+	if bugtest.StillOpen(t, "L3") {
+		return
+	}
+	const liar, doubleVotes = 3, 100
+	g := &grid{Consortium: ledgertest.Found(4, 3), t: t, histories: map[uint64][]byte{}, votes: map[string]types.BlockID{}}
+	g.Trust.Genesis.FoundedMs = time.Now().UnixMilli()
+	g.cut, g.dark = make(chan struct{}), make(chan struct{})
+	g.syncsLeft.Store(-1)
+	var members []*wire.Member
+	for id := range uint32(4) {
+		g.sites = append(g.sites, &site{grid: g, now: time.Now, disk: vfs.NewStrictMem()})
+		members = append(members, g.sites[id].start(id))
+	}
+	for _, s := range g.sites {
+		s.node.Meet(members)
+	}
+	heights := func() (all []uint64) {
+		for _, s := range g.sites {
+			all = append(all, s.replica.Head().Height)
+		}
+		return all
+	}
+	reach := func(height uint64, ids ...int) {
+		t.Helper()
+		giveUp := time.Now().Add(25 * time.Second)
+		for _, id := range ids {
+			for ; heights()[id] < height; time.Sleep(40 * time.Millisecond) {
+				if time.Now().After(giveUp) {
+					t.Fatalf("the members have stopped at heights %v, short of %d", heights(), height) // and cannot be stopped either
+				}
+				go g.sites[id].node.Offer([]byte(rand.Text()))
+			}
+		}
+	}
+	reach(4, 0, 1, 2, liar)
+
+	db := g.sites[liar].db
+	signer := ledgertest.Must(OpenSigner(newDisk(t), g.Member(liar), g.Trust))
+	height := int64(heights()[liar]) - 1
+	voters := ledgertest.Must(statesIn(db).LoadValidators(height))
+	index, _ := voters.GetByAddress(signer.key.PubKey().Address())
+	prevote := func(round int32, block byte) *types.Vote {
+		hash := bytes.Repeat([]byte{block}, 32)
+		v := &types.Vote{
+			Type: cmtproto.PrevoteType, Height: height, Round: round, Timestamp: time.Now(),
+			BlockID:          types.BlockID{Hash: hash, PartSetHeader: types.PartSetHeader{Total: 1, Hash: hash}},
+			ValidatorAddress: signer.key.PubKey().Address(), ValidatorIndex: index,
+		}
+		v.Signature = ledgertest.Must(signer.key.Sign(types.VoteSignBytes(signer.chain, v.ToProto())))
+		return v
+	}
+	for round := range int32(doubleVotes) {
+		evidence := ledgertest.Must(types.NewDuplicateVoteEvidence(prevote(round, 1), prevote(round, 2), blocksIn(db).LoadBlockMeta(height).Header.Time, voters))
+		if err := g.sites[liar].node.node.EvidencePool().AddEvidence(evidence); err != nil {
+			t.Fatal(err)
+		}
+	}
+	time.Sleep(2 * time.Second) // for the gossip
+
+	for range 3 { // evidence expires by blocks and by time
+		reach(heights()[0]+2*evidenceBlocks, 0, 1, 2)
+		time.Sleep(time.Second)
+	}
+	close(g.dark)
+	for _, s := range g.sites {
+		s.stop()
+	}
+}

@@ -1,0 +1,39 @@
+//go:build unported
+
+package board
+
+import (
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
+)
+
+// By default a team can choose a model that cannot be proved. One friendly hospital, here with 23% of the
+// records, then reports that the model was right on all of its own. No check can tell.
+func TestAScoreThatIsNotProvedCannotWinAFinalOverOneThatIs(t *testing.T) {
+	if bugtest.StillOpen(t, "W6") {
+		return
+	}
+	spec := &wire.ChallengeSpec{Classes: []string{"no", "yes"}, RankBy: "accuracy", Inference: wire.Inference_INFERENCE_PROVABLE}
+	panel := &wire.Panel{}
+	for _, records := range []uint64{2300, 2000, 2000, 2000, 1700} {
+		panel.Seats = append(panel.Seats, &wire.Seat{Records: records})
+	}
+	var scores []*score.Score
+	for _, row := range []*wire.Row{
+		{Tally: 3, Entered: 1, Team: "honest", Counts: []uint64{4150, 850, 850, 4150}, Sampling: &wire.Sampling{Stride: 1, RareStride: 1}},
+		{Tally: 4, Entered: 2, Team: "cheat", Counts: []uint64{4230, 770, 770, 4230}}, // 80% right, but for the friend's records
+	} {
+		row.Cohort = []uint32{0, 1, 2, 3, 4}
+		s, err := score.Of(spec, panel, row)
+		if err != nil {
+			t.Fatal(err)
+		}
+		scores = append(scores, s)
+	}
+	if winner := New(spec, scores, true).Groups[0].Scores[0]; winner.Proof.Extent == score.None {
+		t.Errorf("the final is won by %s, with an accuracy of %.3f that is %s", winner.Team, *winner.Metrics.Accuracy, winner.Proof.Label())
+	}
+}

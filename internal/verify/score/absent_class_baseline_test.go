@@ -1,0 +1,27 @@
+//go:build unported
+
+package score
+
+import (
+	"math"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+)
+
+func TestTheBaselineHoldsWhenAClassHasNoRecords(t *testing.T) {
+	if bugtest.StillOpen(t, "W27") {
+		return
+	}
+	s := &Score{Result: Result{Matrix: [][]uint64{{10, 10, 0}, {7, 50, 3}, {0, 0, 0}}}}
+	constant, err := metrics.Compute([][]uint64{{0, 20, 0}, {0, 60, 0}, {0, 0, 0}}, nil, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{"balanced_accuracy", "macro_f1"} {
+		if got, want := *s.Baseline(name), *constant.Named(name); math.Abs(got-want) > 1e-12 {
+			t.Errorf("%s: the baseline is %.4f, and a model that ignores the patient gets %.4f", name, got, want)
+		}
+	}
+}

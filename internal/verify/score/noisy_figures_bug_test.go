@@ -1,0 +1,120 @@
+package score_test
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/board"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
+)
+
+// All of these have the template's noise, 40 honest hospitals and 2 million records. One team uses its 600 scores.
+const scoresOfOneTeam = 600
+
+// noisyScore adds every hospital's honest noise to true counts, as the ledger sizes it.
+func noisyScore(t *testing.T, s *study, team string, bins *wire.Bins, counts []uint64) *score.Score {
+	width := ledger.SizeNoise(s.spec, hospitals).Width
+	row := &wire.Row{Team: team, NoiseWidth: uint32(width), Bins: bins, Counts: slices.Clone(counts)}
+	for seat := range uint32(hospitals) {
+		var seed [32]byte
+		for i := range seed {
+			seed[i] = byte(s.random.Uint32())
+		}
+		for i, noise := range width.Draw(seed, len(counts)) {
+			row.Counts[i] += noise
+		}
+		row.Cohort = append(row.Cohort, seat)
+	}
+	drawn, err := score.Of(s.spec, s.panel, row)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return drawn
+}
+
+// constantModel gives every patient one low risk. Its other 31 bins are empty, above the threshold, and marked as tied.
+func constantModel(prevalence float64) (*wire.Bins, []uint64) {
+	var edges []float32
+	for i := range 31 {
+		edges = append(edges, 0.5+float32(i)/64)
+	}
+	bins, counts := binning.Between(edges...), make([]uint64, 64)
+	for bin := range uint32(32) {
+		bins.Tied = append(bins.Tied, bin)
+	}
+	counts[32] = uint64(2e6 * prevalence)
+	counts[0] = 2e6 - counts[32]
+	return bins, counts
+}
+
+// docs/privacy.md: "A figure is left out if the records that it is about cannot be told from none", and the luckiest of
+// 600 tries "gains three standard deviations". docs/metrics.md: "A team gains nothing by false bins."
+func TestAConstantModelDoesNotBeatAGoodOneThroughNoise(t *testing.T) {
+	if bugtest.StillOpen(t, "W1") {
+		return
+	}
+	const prevalence = 0.2
+	for _, metric := range []string{"mcc", "average_precision"} {
+		s := newStudy(t, 2_000_000, prevalence, 1.19, true) // an AUROC of 0.8
+		s.spec.RankBy = metric
+		var good []uint64
+		for _, share := range s.shares {
+			good = append(good, uint64(math.Round(2e6*share)))
+		}
+		honest := noisyScore(t, s, "honest", s.given, good)
+		scores, above := []*score.Score{honest}, 0
+		bins, counts := constantModel(prevalence)
+		for range scoresOfOneTeam {
+			try := noisyScore(t, s, "constant", bins, counts)
+			scores = append(scores, try)
+			if value := try.Metric(metric); value != nil && *value > *honest.Metric(metric) {
+				above++
+			}
+		}
+		forecast, err := challenge.NewForecast(s.spec, challenge.Population{Records: 2e6, Hospitals: hospitals, Prevalence: prevalence})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if first := board.New(s.spec, scores, false).Groups[0].Scores[0]; first.Team != "honest" {
+			t.Errorf("by %s, a model that ignores the patient is ranked first with %.3f, and %d of its %d scores beat the good model's %.3f; the organiser was told to expect an error of %.4f, and the score's warning is %q",
+				metric, *first.Metric(metric), above, scoresOfOneTeam, *honest.Metric(metric), *forecast.Errors[0].Noise, first.NoiseWarning())
+		}
+	}
+}
+
+// A class that noise swamps is dropped from the mean over classes, so the figure is that of the other classes alone.
+// It must be left out, or have an interval that holds the truth.
+func TestAMeanOverClassesDoesNotDropASwampedClass(t *testing.T) {
+	if bugtest.StillOpen(t, "W1") {
+		return
+	}
+	for _, c := range []struct {
+		records    uint64
+		prevalence float64
+	}{{2_000_000, 0.005}, {100_000, 0.02}} {
+		s := newStudy(t, c.records, c.prevalence, 1.19, false)
+		counts := make([]uint64, 64) // everyone is called negative, in the standard bins
+		counts[32] = uint64(float64(c.records) * c.prevalence)
+		counts[0] = c.records - counts[32]
+		truth := s.exact(counts)
+		for _, metric := range []string{"balanced_accuracy", "macro_f1"} {
+			var far []*score.Score
+			for range scoresOfOneTeam {
+				try := noisyScore(t, s, "constant", nil, counts)
+				if try.Metric(metric) != nil && try.Metrics.Intervals[metric][0] > *truth.Named(metric)+0.3 {
+					far = append(far, try)
+				}
+			}
+			if len(far) > 0 {
+				t.Errorf("%d records, %g of them positive: the true %s is %.3f, and %d of %d scores have a whole 95%% interval over 0.3 above that, such as %.3f in %.3f; its warning is %q",
+					c.records, c.prevalence, metric, *truth.Named(metric), len(far), scoresOfOneTeam, *far[0].Metric(metric), far[0].Metrics.Intervals[metric], far[0].NoiseWarning())
+			}
+		}
+	}
+}

@@ -242,6 +242,12 @@ SEED ?= $(shell od -An -N4 -tu4 /dev/urandom)
 test-final: runtime
 	go test -count=1 -v ./internal/lab/e2e -run 'PromisesUnderFaultsAndLoad' -final-seed $(SEED)
 
+# The frozen list of promises, held against real processes by a check that shares no code with them. It takes about
+# twenty minutes, and some scenarios need root. To repeat a part: make test-outside SEED=7 SCENARIOS="twins final"
+.PHONY: test-outside
+test-outside: build
+	tools/outside/run . --seed $(strip $(SEED)) $(SCENARIOS)
+
 # Attacks that go by the clock: models whose running time tells of the records, and models that hog the hospitals.
 .PHONY: test-timed
 test-timed: runtime

@@ -1,0 +1,623 @@
+"""The judge: a pure function from a history to findings. The ids are those of docs/reference/promise-list.md.
+
+Each check yields (whether the promise held, what was seen) for every occasion on which it could have been broken."""
+import bisect
+import collections
+import itertools
+import math
+
+import numpy as np
+
+import models
+from history import History, references, seconds
+
+Finding = collections.namedtuple("Finding", "promise held detail")
+TITLES, CHECKS = {}, []
+QUOTA = 20
+STALL = 30  # seconds for which work may wait with nothing done, while a quorum and every hospital are up
+UNKNOWN = {"unreachable", "hung", "crashed"}  # outcomes of a call that are no refusal
+
+
+def promise(name, title):
+    def register(function):
+        TITLES[name] = title
+        CHECKS.append((name, function))
+        return function
+    return register
+
+
+def check(events, only=None):
+    h = History(events)
+    findings = [Finding(name, bool(held), detail) for name, function in CHECKS if only in (None, name) for held, detail in function(h)]
+    return findings + list(expectations(h))
+
+
+def summary(events):
+    h = History(events)
+    lies = sum(c.get("answer", {}).get("lie_count", 0) for c in h.closing("consortium"))
+    return (f"{len(h.last_statuses)} saved, {len(h.last_scores)} scores, {len(h.faults)} faults, {lies} lies, "
+            f"longest stall {max((gap for gap, _, _ in stalls(h)), default=0):.0f} s")
+
+
+def expectations(h):
+    """What a scenario said must happen to one call."""
+    for c in h.calls:
+        if "expect" in c and c.get("reason") not in UNKNOWN:
+            outcome = c["reason"] or "an error with no reason" if "error" in c else None
+            yield Finding(c["expect"]["promise"], outcome in c["expect"]["reasons"], f"{describe(h, c)}; expected one of {c['expect']['reasons']}")
+        if "deadline" in c:
+            name, limit = c["deadline"]
+            score = h.last_scores.get(c.get("answer", {}).get("tally"))
+            took = seconds(score["published"]) - c["sent"] if score else math.inf
+            yield Finding(name, took <= limit, f"{describe(h, c)}; its score took {took:.0f} s")
+
+
+def describe(h, c):
+    outcome = f"{c['reason']}: {c['error'][:200]}" if "error" in c else f"tally {c['answer']['tally']}" if "tally" in c["answer"] else "ok"
+    return f"{c['command']} {c.get('team') or c.get('member') or ''} from {h.when(c['sent'])} to {h.when(c['at'])}: {outcome}"
+
+
+def within(period, event):
+    return period[0] <= event["sent"] and event["at"] <= period[1]
+
+
+def first_sent(h):
+    """When each team first sent each model to each challenge."""
+    return {(c["team"], c["challenge"], c["model"]): c["sent"] for c in sorted(h.submits, key=lambda c: -c["sent"])}
+
+
+def whose(status):
+    return status["team"], status["challenge"], status["model_sha256"]
+
+
+def is_first(score):
+    return not score["final"] and not score.get("rescores")
+
+
+def revoked(h):
+    return {e["node"] for e in h.of["revoked"]}
+
+
+def set_aside(h):
+    """The tallies whose setting aside f+1 members approved, or may have."""
+    approvers = collections.defaultdict(set)
+    for c in h.calls:
+        if c["command"] == "set-aside" and ("answer" in c or c["reason"] in UNKNOWN):
+            approvers[c["tally"]].add(c["member"])
+    return {tally for tally, members in approvers.items() if len(members) > h.setup["f"]}
+
+
+def closing_time(h, challenge):
+    times = [h.challenges[challenge]["closes"]] + [e.get("closes") for e in h.of["amended"] if e["challenge"] == challenge]
+    return max(filter(None, times), default=math.inf)
+
+
+def cohort_records(h, score, site=None):
+    tables = [h.panel(score)[name] for name in set(score["hospitals"])]
+    x, y, sites = (np.concatenate([t[column] for t in tables]) for column in ("x", "y", "site"))
+    keep = sites == site if site is not None else sites >= 0
+    return x[keep], y[keep]
+
+
+def counts_are_exact(h, score, part, site=None):
+    model, (x, y) = h.models[score["model_sha256"]], cohort_records(h, score, site)
+    if part["records"] != len(y) or part["matrix"] != models.matrix(model, x, y).tolist():
+        return False
+    if "bins" not in score:
+        return True
+    least, most = (counts.cumsum(1) for counts in models.histograms(model, x, y, score["bins"]["edges"]))
+    shown = np.array(part["histogram"]).cumsum(1)
+    return (least <= shown).all() and (shown <= most).all()
+
+
+def noisy_scores(h):
+    """Each score that should have noise, with its true counts, its noise, and how many records lie on an edge."""
+    for score in h.scores.values():
+        if h.challenges[score["challenge"]]["noise"] and "signed" in score:
+            model, (x, y) = h.models[score["model_sha256"]], cohort_records(h, score)
+            if "bins" in score:
+                true, other = models.histograms(model, x, y, score["bins"]["edges"])
+                yield score, true.ravel(), (score["signed"]["histogram"] - true).ravel(), np.abs(true - other).sum()
+            else:
+                true = models.matrix(model, x, y)
+                yield score, true.ravel(), (score["signed"]["matrix"] - true).ravel(), 0
+
+
+def stalls(h):
+    """For each time that work waited in a working period: the longest wait with nothing done, and when that began."""
+    aside, periods = set_aside(h), h.working_periods()
+    published = sorted(seconds(s["published"]) for s in h.last_scores.values())
+    saved = sorted(c["at"] for c in h.confirmed)
+    end = max(c["at"] for c in h.calls if not c.get("closing"))
+    saving = sorted(saved + published) if h.of["overload"] else saved  # a full queue takes more only as it empties
+    waits = [("saved", c["sent"], c["at"], saving) for c in h.submits if "answer" in c or c["reason"] in UNKNOWN]
+    for c in h.confirmed:
+        score = h.last_scores.get(c["answer"]["tally"])
+        if c["answer"]["tally"] not in aside and h.last_boards:
+            waits.append(("published", c["at"], seconds(score["published"]) if score else end, published))
+    for (what, a, b, done), (start, stop) in itertools.product(waits, periods):
+        a, b = max(a, start), min(b, stop)
+        if a < b:
+            times = [a, *done[bisect.bisect(done, a):bisect.bisect(done, b)], b]
+            gap, began = max((later - earlier, earlier) for earlier, later in zip(times, times[1:]))
+            yield gap, began, f"nothing was {what} for {gap:.0f} s from {h.when(began)}, with a quorum and all hospitals up"
+
+
+# The brief
+
+@promise("B1", "A submission is saved only once 2f+1 members have committed it.")
+def saved_by_a_quorum(h):
+    sent = first_sent(h)
+    for start, end in h.outages():
+        early = [c for c in h.confirmed if start <= sent[c["team"], c["challenge"], c["model"]] and c["at"] <= end]
+        yield not early, f"with no quorum up: {[describe(h, c) for c in early]}"
+    for read in h.reads:
+        yield read["signers"] >= h.setup["quorum"], f"{read['member']} gave a state with {read['signers']} signers"
+
+
+@promise("B2", "A saved submission is never lost.")
+def never_lost(h):
+    for c in h.confirmed:
+        last = h.last_statuses.get(c["answer"]["submission"], {})
+        same = all(last.get(k) == c["answer"][k] for k in ("tally", "team", "challenge", "model_sha256", "saved", "saved_height"))
+        if any("answer" in s and s["team"] == c["team"] for s in h.closing("team status")):  # no answer at all is B8's
+            yield same, f"{describe(h, c)}; in the end its team is shown {last or 'nothing'}"
+
+
+@promise("B3", "All members show the same order.")
+def one_order(h):
+    states, boards = {}, {}
+    for read in sorted(h.reads, key=lambda r: -len(r["rows"])):
+        yield states.setdefault(read["height"], read["state"]) == read["state"], f"{read['member']} gave another state at height {read['height']}"
+        rows = boards.setdefault(read["challenge"], read["rows"])
+        yield rows[:len(read["rows"])] == read["rows"], f"{read['member']} gave other rows at height {read['height']}"
+    numbers = {}
+    for shown in [c["answer"] for c in h.confirmed] + list(h.scores.values()):
+        yield numbers.setdefault(shown["tally"], shown["submission"]) == shown["submission"], f"two submissions have the number {shown['tally']}"
+    digests = {e["member"]: e["digest"][:8] for e in h.of["blocks"] if e["given"] == e["wanted"]}
+    yield len(set(digests.values())) <= 1, f"the members' blocks differ: {digests}"
+
+
+@promise("B4", "A score is exactly the sum over the hospitals that it names.")
+def exactly_the_sum(h):
+    for score in h.scores.values():
+        if not h.challenges[score["challenge"]]["noise"]:
+            yield counts_are_exact(h, score, score), f"tally {score['tally']} ({h.models[score['model_sha256']]['kind']}) differs from the clear"
+    along, length = 0, 0
+    for score, true, noise, doubtful in noisy_scores(h):
+        bound = 4 * score["privacy"]["width"] * len(score["hospitals"]) + doubtful
+        yield np.abs(noise).max() <= bound and score["records"] == true.sum(), f"tally {score['tally']} is {np.abs(noise).max()} from the clear; noise can add {bound}"
+        if not doubtful:
+            along, length = along + noise @ true / score["privacy"]["sigma"], length + true @ true
+    if length:
+        yield abs(along) < 6 * math.sqrt(length), f"the noise follows the true counts, by {along / math.sqrt(length):.1f} standard deviations"
+
+
+@promise("B5", "Every score has a receipt whose proofs hold.")
+def proofs_hold(h):
+    for c in h.calls:
+        if c.get("reason") == "bad_receipt" and c["command"] != "verify forged":
+            yield False, describe(h, c)
+        elif c["command"] in ("wait", "verify") and "score" in c.get("answer", {}):
+            score = h.scores[c["answer"]["score"]["ref"]]
+            yield c["answer"]["inference_checked"] == score["inference_proved"], f"the proofs of inference of tally {score['tally']} were not checked"
+
+
+@promise("B6", "A score never covers fewer than K hospitals.")
+def at_least_k(h):
+    for score in h.scores.values():
+        names = score["hospitals"]
+        yield len(names) == len(set(names)) >= h.challenges[score["challenge"]]["min_hospitals"], f"tally {score['tally']} covers {names}"
+
+
+@promise("B7", "Without enough hospitals a score stays pending: none names a hospital that could not report.")
+def no_absent_hospital_is_named(h):
+    sent, shown = first_sent(h), {}
+    for c, score in h.sightings:
+        shown[score["tally"]] = min(c["at"], shown.get(score["tally"], math.inf))
+    for fault, score in itertools.product(h.faults, h.scores.values()):
+        if fault["node"] in h.setup["hospitals"] and fault["surely_from"] <= sent.get(whose(score), 0) and shown[score["tally"]] <= fault["surely_until"]:
+            yield fault["node"] not in score["hospitals"], f"tally {score['tally']} names {fault['node']}, which was {fault['how']} throughout"
+
+
+@promise("B8", "Scores publish while t members are up: nothing stalls, and nothing is pending for ever.")
+def scores_publish(h):
+    for gap, _, detail in stalls(h):
+        yield gap <= STALL, detail
+    excused = 0
+    for status in h.last_statuses.values():
+        terms = h.challenges[status["challenge"]]
+        # Fewer than 2K hospitals are one cell, so with one gone there is no safe cohort, and the score must say so.
+        if status["stage"] == "collecting" and status.get("held") and h.gone & set(terms["hospitals"]) and len(terms["hospitals"]) < 2 * terms["min_hospitals"]:
+            excused += 1
+        elif status["stage"] != "set aside":
+            yield status["stage"] == "published", f"tally {status['tally']} is left {status['stage']}: {status.get('held') or status.get('waits_for')}"
+    for c in h.closing("team status") + h.closing("leaderboard") + h.closing("consortium"):
+        yield "answer" in c and c["answer"].get("pending", 0) <= excused, f"in the end, {c.get('answer', {}).get('pending')} pending; {describe(h, c)}"
+
+
+@promise("B9", "Without t members, scores wait and are never guessed.")
+def never_guessed(h):
+    sent = first_sent(h)
+    for start, end in h.outages():
+        guessed = [s["tally"] for c, s in h.sightings if start <= sent.get(whose(s), 0) and c["at"] <= end]
+        yield not guessed, f"tallies {guessed} were scored while no quorum was up"
+
+
+@promise("B10", "A score, once shown, never changes or disappears.")
+def never_changes(h):
+    read_at_last = {(c["challenge"], c["final"]) for c in h.last_boards}
+    for score in h.scores.values():
+        last = h.last_scores.get(score["tally"])
+        if (score["challenge"], score["final"]) in read_at_last:
+            yield last == score, f"tally {score['tally']} " + (f"changed in {[k for k in score if score[k] != last.get(k)]}" if last else "is not on the last board")
+    for board in (c for c in h.calls if c["command"] == "leaderboard" and "answer" in c):
+        shown = {s["tally"] for c, s in h.sightings if c["at"] < board["sent"] and (s["challenge"], s["final"]) == (board["challenge"], board["final"])}
+        missing = shown - {h.scores[ref]["tally"] for ref in references(board["answer"])}
+        yield not missing, f"the board at {h.when(board['sent'])} lacks tallies {sorted(missing)}, which had been shown"
+
+
+@promise("B11", "A team has 20 submissions a day, and no more; a refusal for that is true.")
+def quota(h):
+    days = collections.defaultdict(dict)
+    for status in [c["answer"] for c in h.confirmed] + list(h.last_statuses.values()) + list(filter(is_first, h.scores.values())):
+        days[status["team"], status["saved"][:10]][status["submission"]] = seconds(status["saved"])
+    for (team, day), saved in days.items():
+        yield len(saved) <= QUOTA, f"{team} had {len(saved)} saved on {day}"
+    for c in h.submits:
+        if c.get("reason") == "quota":
+            used = max((sum(t <= c["at"] for t in saved.values()) for (team, _), saved in days.items() if team == c["team"]), default=0)
+            yield used >= QUOTA, f"{describe(h, c)}; it had used {used}"
+    for c in h.closing("team status"):
+        if "answer" in c:
+            resets = seconds(c["answer"]["quota_resets"])
+            used = sum(t >= resets - 86400 for (team, _), saved in days.items() if team == c["team"] for t in saved.values())
+            yield c["answer"]["quota_left"] == QUOTA - used, f"{c['team']} has {used} saved, and is told that {c['answer']['quota_left']} are left"
+
+
+@promise("B12", "No record and no hospital's result is found in plaintext outside it.")
+def no_plaintext(h):
+    for search in h.of["search"]:
+        yield not search["found"], f"found {search['found'][:5]}"
+
+
+@promise("B14", "A slow or paused member freezes nothing.")
+def no_member_freezes_scores(h):
+    for gap, began, detail in stalls(h):
+        if any(f["how"] == "paused" and f["node"] in h.members and f["surely_from"] <= began + gap / 2 <= f["surely_until"] for f in h.faults):
+            yield gap <= STALL, detail
+
+
+@promise("B15", "Dropouts expose no hospital: no combination of sums covers fewer than K.")
+def no_subtraction(h):
+    panels = collections.defaultdict(set)
+    for score in h.scores.values():
+        panels[score["challenge"], score["final"]].add(frozenset(score["hospitals"]))
+    names = h.setup["hospitals"]
+    for (challenge, _), cohorts in panels.items():
+        sums = np.array([[name in cohort for name in names] for cohort in cohorts], float)
+        rank = np.linalg.matrix_rank(sums)
+        # A combination lies within a set of hospitals exactly if the sums lose rank without those.
+        exposed = [[names[i] for i in few] for few in itertools.combinations(range(len(names)), h.challenges[challenge]["min_hospitals"] - 1)
+                   if np.linalg.matrix_rank(np.delete(sums, few, 1)) < rank]
+        yield not exposed, f"the {len(cohorts)} cohorts of {challenge} combine to a sum within {exposed[:1]}"
+
+
+@promise("B18", "A training job ends through faults, with the model that the records give.")
+def training(h):
+    for job in h.of["job"]:
+        yield job["verified"] and job["rounds"] == job["terms"]["rounds"], f"a job ended after {job['rounds']} rounds: {job['error']}"
+        if job["exact"] and job["risks"]:  # on fewer than 2K hospitals, every round covers them all
+            tables = [t for (challenge, panel, _), t in h.records.items() if (challenge, panel) == (job["challenge"], "training")]
+            weights = models.logistic_regression(*(np.concatenate([t[k] for t in tables]) for k in "xy"), job["terms"])
+            gap = np.abs(1 / (1 + np.exp(-np.array(job["probe"]) / job["terms"]["scale"] @ weights[:-1] - weights[-1])) - job["risks"]).max()
+            yield gap < 0.002, f"the trained model's risks are up to {gap:.4f} from those of one trained in the clear"
+        elif job["risks"]:
+            yield 0 < job["epsilon"] <= 2, f"a job of epsilon 2 states {job['epsilon']}"
+
+
+# The documents
+
+@promise("D1", "An answer never goes back in time.")
+def never_back_in_time(h):
+    answers = h.reads + [{**c, "height": c["answer"]["height"], "member": c["command"]} for c in h.calls
+                         if c["command"] in ("leaderboard", "consortium") and "answer" in c]
+    seen = sorted([(a["at"], a["height"]) for a in answers] + [(c["at"], c["answer"]["saved_height"]) for c in h.confirmed], reverse=True)
+    greatest = 0
+    for answer in sorted(answers, key=lambda a: a["sent"]):
+        while seen and seen[-1][0] < answer["sent"]:
+            greatest = max(greatest, seen.pop()[1])
+        yield answer["height"] >= greatest, f"{answer['member']} answered from height {answer['height']} at {h.when(answer['sent'])}, after {greatest} had been seen"
+
+
+@promise("D2", "A member that cannot reach a quorum answers no read.")
+def no_answer_without_a_quorum(h):
+    for period in h.outages():
+        answered = [f"{r['member']} at {h.when(r['sent'])}" for r in h.reads if within(period, r)]
+        yield not answered, f"with no quorum up, answers came from {answered[:3]}"
+    for fault in h.faults:
+        if fault["how"] == "cut_off" and fault["node"] in h.members:
+            answered = [h.when(r["sent"]) for r in h.reads if r["member"] == fault["node"] and within((fault["surely_from"], fault["surely_until"]), r)]
+            yield not answered, f"{fault['node']} was cut off, and answered at {answered[:3]}"
+
+
+@promise("D3", "Nothing is pending 60 s after the last fault.")
+def soon_after_the_faults(h):
+    for c in h.confirmed:
+        score = h.last_scores.get(c["answer"]["tally"])
+        if score and not h.of["overload"]:
+            late = seconds(score["published"]) - h.faults_over
+            yield late <= 60, f"tally {score['tally']} was published {late:.0f} s after the last fault"
+
+
+@promise("D4", "No process ends by itself, but for a clean stop on a full disk or after retiring.")
+def no_crash(h):
+    yield True, "the nodes ran"
+    for e in h.of["exit"]:
+        yield e["may_exit"] and e["status"] in (0, 1), f"{e['node']} ended at {h.when(e['at'])} with status {e['status']}: {e['last_words'][-300:]!r}"
+    for c in h.calls:
+        if c.get("reason") == "crashed":
+            yield False, describe(h, c)
+
+
+@promise("D5", "A command keeps to its timeout, a wait ends with its score, and a node stops when told.")
+def no_hang(h):
+    published = {s["submission"] for s in h.last_scores.values()}
+    for c in h.calls:
+        if c["command"] != "wait":
+            yield c.get("reason") != "hung", describe(h, c)
+        elif c["submission"] in published:
+            gave_up_in_an_outage = c.get("reason") == "unreachable" and not any(a <= c["at"] - STALL and c["at"] <= b for a, b in h.working_periods())
+            yield "answer" in c or gave_up_in_an_outage, describe(h, c)
+    for e in h.of["hang"]:
+        yield False, e["what"]
+
+
+@promise("D6", "Every node recovers: it is ready, and each member is whole and serves every block and receipt.")
+def recovery(h):
+    for e in h.of["recovery"]:
+        yield e["whole"] and e["took"] <= 60, f"{e['node']} was {'whole' if e['whole'] else 'not whole'} after {e['took']:.0f} s: {e['says']}"
+    for e in h.of["health"]:
+        yield e["status"] == 200, f"in the end {e['node']} is not {e['aspect']}: {e['says']}"
+    for e in h.of["blocks"]:
+        yield e["given"] == e["wanted"] > 0, f"{e['member']} gave {e['given']} of {e['wanted']} blocks"
+    for c in h.closing("receipt"):
+        yield "answer" in c, describe(h, c)
+
+
+@promise("D7", "With no fault at any hospital, the cohort is everyone, whatever befalls the members.")
+def nobody_healthy_is_left_out(h):
+    for score in h.scores.values():
+        start, end = seconds(score["saved"]) - 30, seconds(score["published"])
+        if not any(f["node"] in h.setup["hospitals"] and f["began"] <= end + 5 and start <= f["ended"] for f in h.faults):
+            absent = h.everyone(score) - set(score["hospitals"])
+            yield not absent, f"tally {score['tally']}, published at {h.when(end)}, leaves out {sorted(absent)}"
+
+
+TITLES["D8"] = "An absent hospital costs one wait, and scores go on without it."
+
+
+@promise("D9", "A second score is of a submission that left hospitals out, is wider, and is its last.")
+def second_scores(h):
+    seconds_of = collections.Counter(s["rescores"] for s in h.last_scores.values() if s.get("rescores"))
+    for score in h.last_scores.values():
+        if score.get("rescores"):
+            first = h.last_scores.get(score["rescores"])
+            sound = first and is_first(first) and whose(first) == whose(score) and first.get("bins") == score.get("bins") and seconds_of[first["tally"]] == 1
+            everyone = set(score["hospitals"]) >= h.everyone(score) or revoked(h) & set(h.panel(score))
+            yield sound and everyone and first["records"] < score["records"], f"tally {score['tally']} over {len(score['hospitals'])} hospitals scores {score['rescores']} again"
+
+
+@promise("D10", "Once hospitals are back or revoked, nothing stays ranked apart.")
+def nothing_stays_apart(h):
+    for board in (b for b in h.last_boards if not b["final"]):
+        scores = [h.scores[ref] for ref in references(board["answer"]["groups"])]
+        if not scores or not budget_to_spare(h, board["challenge"]):
+            continue
+        newest = max(scores, key=lambda s: s["tally"])
+        widest = set(newest["hospitals"]) if h.gone & h.everyone(newest) else h.everyone(newest)
+        for score in scores:
+            if score["team"] not in revoked(h):
+                yield not set(score["hospitals"]) < widest, f"tally {score['tally']} is still ranked apart, over {len(score['hospitals'])} of {len(widest)} hospitals"
+
+
+def budget_to_spare(h, challenge):
+    noise = h.challenges[challenge]["noise"]
+    if not noise:
+        return True
+    promised = noise["teams"] * noise["scores_per_team"]
+    spent = max(s["privacy"]["budget_spent"] for s in h.scores.values() if s["challenge"] == challenge and not s["final"])
+    saved = sum(s["challenge"] == challenge for s in h.last_statuses.values())
+    return (1 - spent) * 1.05 * promised - (promised - saved) >= 2
+
+
+@promise("D11", "Every count has its noise, with no bias and the variance that was paid for.")
+def noise_is_as_stated(h):
+    for score in h.scores.values():
+        privacy, noisy = score["privacy"], bool(h.challenges[score["challenge"]]["noise"])
+        width = privacy.get("width", 0)
+        yield (privacy["kind"] == "noisy") == noisy and math.isclose(privacy["sigma"] ** 2, len(score["hospitals"]) * 4 * width * (width + 1) / 3), \
+            f"tally {score['tally']} states {privacy}"
+    z = np.concatenate([[]] + [noise / score["privacy"]["sigma"] for score, _, noise, doubtful in noisy_scores(h) if not doubtful])
+    if len(z) >= 200:
+        yield abs(z.mean()) < 6 / math.sqrt(len(z)), f"the mean of {len(z)} draws of noise is {z.mean():.3f} standard deviations"
+        yield abs((z * z).mean() - 1) < 6 * math.sqrt(2 / len(z)) + 0.02, f"{len(z)} draws of noise have {(z * z).mean():.2f} times the stated variance"
+
+
+@promise("D12", "Each score has a coin and noise of its own.")
+def noise_is_fresh(h):
+    owners = {}
+    for score, _, noise, _ in noisy_scores(h):
+        for what, key in [("coin", score["privacy"]["coin"]), ("noise", tuple(np.abs(noise)))]:
+            yield owners.setdefault(key, score["tally"]) == score["tally"], f"tallies {owners[key]} and {score['tally']} have the same {what}"
+
+
+@promise("D13", "A privacy budget is never passed, nor a team's number of scores.")
+def budget(h):
+    for name, terms in h.challenges.items():
+        if not terms["noise"]:
+            continue
+        alpha = 1 + np.logspace(-2, 4, 5000)
+        rho = ((terms["noise"]["epsilon"] - np.log(1 - 1 / alpha) + np.log(1e-6 * alpha) / (alpha - 1)) / alpha).max()
+        for final in (False, True):
+            scores = [s for s in h.last_scores.values() if (s["challenge"], s["final"]) == (name, final) and s["privacy"]["sigma"]]
+            cost = sum((1 + terms["subgroups"]) * 1.02 * len(s["hospitals"]) / (len(s["hospitals"]) - 1) / s["privacy"]["sigma"] ** 2 for s in scores) / rho
+            stated = max((s["privacy"]["budget_spent"] for s in scores), default=0)
+            yield cost <= 1 and cost <= stated * 1.001, f"the scores of {name} cost {cost:.4f} of its budget, and state {stated:.4f}"
+        saved = collections.Counter(s["team"] for s in h.last_statuses.values() if s["challenge"] == name)
+        for team, count in saved.items():
+            yield count <= terms["noise"]["scores_per_team"], f"{team} has {count} submissions to {name}"
+        for c in h.submits:
+            if c.get("reason") == "budget" and c["challenge"] == name:
+                yield saved[c["team"]] >= terms["noise"]["scores_per_team"], f"{describe(h, c)}; it has {saved[c['team']]}"
+
+
+@promise("D14", "A score says that inference was proved exactly when that was due, and on as many records.")
+def extent_of_proofs(h):
+    for score in h.scores.values():
+        sample, proof = h.challenges[score["challenge"]]["proof_sample"], score["proof"]
+        enrolled = sum(len(t["y"]) for t in h.panel(score).values())
+        due = "none" if not sample or h.models[score["model_sha256"]]["kind"] == "product" else "exact" if score["final"] or enrolled <= sample else "sampled"
+        enough = {"none": 0, "exact": score["records"], "sampled": score["records"] // math.ceil(enrolled / (sample or 1))}[due]
+        yield (proof["extent"] == due and score["inference_proved"] == (due != "none") and proof["records"] >= enough
+               and (proof["misreported_at_most"] == 0) == (due == "exact")), f"tally {score['tally']} states {proof}, and {due} was due"
+
+
+@promise("D15", "Metrics follow from the counts, and a board ranks each cohort by itself, best first.")
+def metrics(h):
+    for score in h.scores.values():
+        if score["privacy"]["kind"] == "exact":
+            counts = np.array(score["matrix"])
+            wanted = {"accuracy": counts.trace() / counts.sum(), "balanced_accuracy": (counts.diagonal() / counts.sum(1)).mean()}
+            if "histogram" in score:
+                negative, positive = np.array(score["histogram"])
+                wanted["auroc"] = positive @ (negative.cumsum() - negative / 2) / positive.sum() / negative.sum()
+            yield all(math.isclose(score["metrics"][k], v, abs_tol=1e-9) for k, v in wanted.items()), f"tally {score['tally']} should have {wanted}"
+    for board in h.last_boards:
+        for group in board["answer"]["groups"]:
+            scores = [h.scores[ref] for ref in references(group["scores"])]
+            values = [-math.inf if v is None else v for v in (s["metrics"][board["answer"]["rank_by"]] for s in scores)]
+            yield values == sorted(values, reverse=True) and all(set(s["hospitals"]) == set(group["hospitals"]) for s in scores), f"a table of {board['challenge']} is mixed or out of order"
+
+
+@promise("D16", "A receipt verifies offline, and not with one bit changed.")
+def receipts(h):
+    for c in h.calls:
+        if c["command"] in ("verify", "verify forged"):
+            yield ("answer" in c) == (c["command"] == "verify"), describe(h, c)
+
+
+@promise("D17", "The audit passes an honest history.")
+def audit(h):
+    for c in h.closing("audit"):
+        yield c.get("answer", {}).get("passed"), describe(h, c)
+
+
+@promise("D18", "No honest party goes on record as a liar.")
+def no_false_accusation(h):
+    twins = {e["node"] for e in h.of["twin"] if e["node"] in h.members}
+    for c in h.closing("consortium"):
+        if "answer" in c:
+            honest = [lie for lie in c["answer"]["lies"] if not twins & {v for v in lie.values() if isinstance(v, str)}]
+            yield not honest, f"on record: {honest[:3]}"
+
+
+@promise("D19", "A refusal is true and changes nothing, and a bad model is refused.")
+def refusals(h):
+    kept = {whose(s): s for s in h.last_statuses.values()}
+    for c in h.submits:
+        if "error" in c and c["reason"] not in UNKNOWN:
+            status = kept.get((c["team"], c["challenge"], c["model"]))
+            yield "expect" in c, describe(h, c)
+            yield not status, f"{describe(h, c)}; yet it is on the ledger, saved at {status and h.when(seconds(status['saved']))}"
+
+
+@promise("D20", "Only what an invited team sent is saved in its name.")
+def only_what_was_sent(h):
+    sent = first_sent(h)
+    for shown in list(h.last_statuses.values()) + list(h.scores.values()):
+        yield whose(shown) in sent, f"nobody sent tally {shown['tally']} of {shown['team']}"
+
+
+@promise("D21", "The same model, sent again, counts once.")
+def counts_once(h):
+    tallies = {}
+    for shown in [c["answer"] for c in h.confirmed] + list(h.last_statuses.values()):
+        yield tallies.setdefault(whose(shown), shown["tally"]) == shown["tally"], f"tallies {tallies[whose(shown)]} and {shown['tally']} are one model of one team"
+
+
+@promise("D23", "A challenge closes on time: nothing is saved after, and nothing is refused before.")
+def close(h):
+    sent = first_sent(h)
+    withdrawn = {e["challenge"] for e in h.of["amended"] if "withdrawn" in e}
+    for status in h.last_statuses.values():
+        closes = closing_time(h, status["challenge"])
+        if closes < math.inf:
+            late = max(seconds(status["saved"]), sent.get(whose(status), 0)) - closes
+            yield late < 0, f"tally {status['tally']} was sent or saved {late:.2f} s after the close"
+    for c in h.calls:
+        if c.get("reason") == "closed" and c["challenge"] not in withdrawn:
+            yield c["at"] >= closing_time(h, c["challenge"]), describe(h, c)
+
+
+@promise("D24", "A final scores each team's choice, or else its latest, after the close and over one cohort.")
+def final(h):
+    for board in (b for b in h.last_boards if b["final"]):
+        name, closes = board["challenge"], closing_time(h, board["challenge"])
+        finalists = [h.scores[ref] for ref in references(board["answer"])]
+        due = {s["team"]: {s["model_sha256"]} for s in sorted(h.last_statuses.values(), key=lambda s: s["tally"]) if s["challenge"] == name}
+        for c in h.calls:
+            if c["command"] == "choose" and c["challenge"] == name and ("answer" in c or c["reason"] in UNKNOWN):
+                yield "error" in c or c["sent"] < closes, f"after the close: {describe(h, c)}"
+                due[c["team"]] = {c["model"]} | (due[c["team"]] if "error" in c else set())
+        for e in h.of["no_finalist"]:
+            yield all(s["team"] != e["team"] for s in finalists), f"{e['team']} has a finalist that was set aside"
+            del due[e["team"]]
+        for team, allowed in due.items():
+            entered = [s for s in finalists if s["team"] == team]
+            yield len(entered) == 1 and entered[0]["model_sha256"] in allowed, f"{team} has the finalists {[s['tally'] for s in entered]} in {name}, and not its choice"
+        yield len({frozenset(s["hospitals"]) for s in finalists}) <= 1 and all(seconds(s["published"]) >= closes for s in finalists), f"the final of {name} is early, or has two cohorts"
+
+
+@promise("D25", "A quorum can replace a member or change t, while scoring goes on.")
+def change_of_members(h):
+    for c in (c for c in h.closing("consortium") if "answer" in c):
+        names = {m["name"] for m in c["answer"]["members"]}
+        for e in h.of["newcomer"]:
+            yield e["node"] in names and e["replaces"] not in names, f"in the end the members are {sorted(names)}"
+        for e in h.of["threshold"]:
+            yield c["answer"]["threshold"] == e["threshold"], f"in the end t is {c['answer']['threshold']}"
+
+
+@promise("D26", "Only f+1 members set a submission aside, only before its seal, and it is then never scored.")
+def setting_aside(h):
+    passed = {c["tally"] for c in h.calls if c["command"] == "set-aside" and any(m["passed"] for m in c.get("answer", {}).get("motions", []))}
+    for status in h.last_statuses.values():
+        if status["stage"] == "set aside" or status["tally"] in passed:
+            yield status["stage"] == "set aside" and status["tally"] in set_aside(h) and status["tally"] not in h.last_scores, f"tally {status['tally']} is {status['stage']}"
+
+
+@promise("D27", "An amendment takes effect, and after a withdrawal nothing more is saved.")
+def amendments(h):
+    sent = first_sent(h)
+    for e, c in itertools.product(h.of["amended"], h.closing("challenge")):
+        if e["challenge"] == c["challenge"] and "answer" in c:
+            shown = c["answer"]
+            late = [s["tally"] for s in h.last_statuses.values() if s["challenge"] == e["challenge"] and sent.get(whose(s), 0) > e.get("withdrawn", math.inf)]
+            yield (not late and shown["amended"] and shown["title"] == e.get("title", shown["title"])
+                   and ("closes" not in e or seconds(shown["closes"]) == e["closes"])), f"{e['challenge']} is not as amended; saved after its withdrawal: {late}"
+
+
+@promise("D28", "A score is counted in the bins that its team sent, and each subgroup's counts are exact.")
+def bins_and_subgroups(h):
+    for score in h.scores.values():
+        terms = h.challenges[score["challenge"]]
+        if terms["bins"] and h.models[score["model_sha256"]]["own_bins"]:
+            yield np.allclose(score["bins"]["edges"], models.even_bins(terms["bins"])["edges"]), f"tally {score['tally']} has other bins"
+        if terms["subgroups"] and not terms["noise"]:
+            parts = {part["value"]: part for part in score["subgroups"]}
+            yield all(counts_are_exact(h, score, parts[value], site) for site, value in enumerate(models.SUBGROUPS)), f"a subgroup of tally {score['tally']} differs from the clear"
+
+
+TITLES["D29"] = "f+1 members can revoke a key, which can then do nothing more."
+TITLES["D34"] = "A hospital can show on its premises that its report was true."

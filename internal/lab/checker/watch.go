@@ -64,7 +64,7 @@ func newWatcher(s Setting, start time.Time) (*Watcher, error) {
 		if err != nil {
 			return nil, err
 		}
-		api := wireconnect.NewPublicServiceClient(l, l.URL, link.Reading(link.MaxResponse))
+		api := wireconnect.NewPublicServiceClient(l, l.URL, link.Calling(link.MaxResponse))
 		w.observers = append(w.observers, &observer{Watcher: w, member: card.Name, link: l, api: api, boards: map[string]*wire.Board{}})
 	}
 	return w, nil

@@ -270,9 +270,6 @@ func answeringWithZeros(procedure string, size int) http.Handler {
 
 // Doctor gives each member eight seconds.
 func TestNoAnswerFromOneMemberHoldsDoctorPastItsTimeout(t *testing.T) {
-	if bugtest.StillOpen(t, "R4") {
-		return
-	}
 	c := start(t, setup{tasks: []*task{newTask("sepsis", 5)}})
 	c.serveAs(3, answeringWithZeros(wireconnect.PublicServiceReadProcedure, link.MaxResponse))
 	began := time.Now()
@@ -283,9 +280,6 @@ func TestNoAnswerFromOneMemberHoldsDoctorPastItsTimeout(t *testing.T) {
 }
 
 func TestNoAnswerFromOneMemberKeepsAnothersCoresBusy(t *testing.T) {
-	if bugtest.StillOpen(t, "R4") {
-		return
-	}
 	k := newTask("sepsis", 5)
 	c := start(t, setup{tasks: []*task{k}})
 	c.serveAs(3, answeringWithZeros(wireconnect.PeerServiceRelayProcedure, 32<<20))

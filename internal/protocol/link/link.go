@@ -87,12 +87,13 @@ func dialPinging(self *identity.Key, member *wire.Card, routes Routes, quiet tim
 		config.Certificates = []tls.Certificate{certificate(self)}
 	}
 	transport := &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: dialTimeout, Control: limitRetransmission}).DialContext,
-		TLSClientConfig:     config,
-		TLSHandshakeTimeout: dialTimeout,
-		DisableCompression:  true,
-		MaxConnsPerHost:     maxDials,
-		Protocols:           onlyHTTP2(),
+		DialContext:            (&net.Dialer{Timeout: dialTimeout, Control: limitRetransmission}).DialContext,
+		TLSClientConfig:        config,
+		TLSHandshakeTimeout:    dialTimeout,
+		DisableCompression:     true,
+		MaxResponseHeaderBytes: maxErrorBytes,
+		MaxConnsPerHost:        maxDials,
+		Protocols:              onlyHTTP2(),
 		HTTP2: &http.HTTP2Config{
 			SendPingTimeout:           quiet,
 			PingTimeout:               pingTimeout,

@@ -75,9 +75,10 @@ func (u upgrader) upgrade(ctx context.Context, procedure string, seen func() See
 			cork.Conn, err = u.dial(ctx, network, address)
 			return cork, err
 		},
-		Proxy:               u.proxy,
-		TLSClientConfig:     u.tls,
-		TLSHandshakeTimeout: dialTimeout,
+		Proxy:                  u.proxy,
+		TLSClientConfig:        u.tls,
+		TLSHandshakeTimeout:    dialTimeout,
+		MaxResponseHeaderBytes: maxErrorBytes,
 	}
 	defer transport.CloseIdleConnections()
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { conn = got.Conn }})

@@ -25,6 +25,8 @@ const (
 	modeVariable = "KNOWN_BUGS"
 	// logVariable names a file that gets a line for each marked test, since go test prints nothing of a test that passes.
 	logVariable = "KNOWN_BUGS_LOG"
+	// setUpFailed is how a test's own process tells that it never came to its bug.
+	setUpFailed = "the set-up failed, which shows no bug:"
 	// patience ends a marked test whose bug is a hang.
 	patience = 10 * time.Minute
 )
@@ -44,6 +46,8 @@ func StillOpen(t *testing.T, bug string) bool {
 	switch {
 	case !strings.Contains(output, "=== RUN   "+t.Name()):
 		t.Fatalf("the test of %s did not start: %v\n%s", bug, err, output)
+	case strings.Contains(output, setUpFailed):
+		t.Fatalf("the test of %s failed for another reason:\n%s", bug, output)
 	case errors.As(err, &exit):
 		report(t, bug, "failed, as expected")
 	case strings.Contains(output, "--- SKIP: "+t.Name()+" "):
@@ -53,6 +57,12 @@ func StillOpen(t *testing.T, bug string) bool {
 	}
 	t.Log(output)
 	return true
+}
+
+// SetUpFailed fails a test, even if it is marked as expected to fail.
+func SetUpFailed(t *testing.T, reason any) {
+	t.Helper()
+	t.Fatal(setUpFailed, reason)
 }
 
 func runAlone(t *testing.T) (string, error) {

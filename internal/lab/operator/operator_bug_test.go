@@ -5,25 +5,58 @@
 package operator_test
 
 import (
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/lab/local"
 )
 
-// follow runs a script. They share their ports, so none of these tests is parallel.
+// These are as in testdata/lib.sh.
+const (
+	portsNeeded = 48
+	exitBug     = 1
+	exitSkip    = 77
+)
+
+// follow runs a script beside the others, on ports that nothing else takes meanwhile.
 func follow(t *testing.T, script string, env ...string) {
 	t.Helper()
+	t.Parallel()
+	var (
+		claims local.Consortium
+		ports  []string
+	)
+	defer claims.Close()
+	for range portsNeeded {
+		address, err := claims.ClaimAddress()
+		if err != nil {
+			bugtest.SetUpFailed(t, err)
+		}
+		_, port, _ := net.SplitHostPort(address)
+		ports = append(ports, port)
+	}
 	path, err := filepath.Abs(filepath.Join("testdata", script))
 	if err != nil {
-		t.Fatal(err)
+		bugtest.SetUpFailed(t, err)
 	}
 	cmd := exec.Command("bash", path)
-	cmd.Dir, cmd.Env = "../../..", append(os.Environ(), env...)
-	if out, err := cmd.CombinedOutput(); err != nil {
-		t.Errorf("%s: %v\n%s", script, err, out)
+	cmd.Dir, cmd.Env = "../../..", append(append(os.Environ(), env...), "PORTS="+strings.Join(ports, " "))
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM} // the script then ends its nodes
+	out, err := cmd.CombinedOutput()
+	switch code := cmd.ProcessState.ExitCode(); {
+	case err == nil:
+	case code == exitSkip:
+		t.Skipf("%s: %s", script, out)
+	case code == exitBug && strings.Contains(string(out), "FAIL: "):
+		t.Errorf("%s:\n%s", script, out)
+	default:
+		bugtest.SetUpFailed(t, script+": "+err.Error()+"\n"+string(out))
 	}
 }
 
@@ -110,7 +143,7 @@ func TestUpStartsAgainAfterARevocation(t *testing.T) {
 		return
 	}
 	for _, who := range []string{"team", "hospital"} {
-		follow(t, "up-after-a-revocation.sh", "WHO="+who)
+		t.Run(who, func(t *testing.T) { follow(t, "up-after-a-revocation.sh", "WHO="+who) })
 	}
 }
 

@@ -118,9 +118,6 @@ func TestASwitchOfRulesCanBeCalledOffASecondTime(t *testing.T) {
 }
 
 func TestEvidenceStaysIfTheArchiveIsNotMounted(t *testing.T) {
-	if bugtest.StillOpen(t, "L9") {
-		return
-	}
 	follow(t, "archive-not-mounted.sh")
 }
 

@@ -140,6 +140,8 @@ func (s *Server) checkBlobs(ctx context.Context, refs []blobs.Ref, from source, 
 	disk := s.limits.disk
 	if refs[0].IsLarge() {
 		disk = s.limits.bulk
+	} else if s.Blobs.MayBeArchived(refs[0]) { // they are all of one tally
+		disk = s.limits.cold
 	}
 	err := disk.Do(ctx, accountOf(ctx).ownerOrNil(), check)
 	if !errors.Is(err, blobs.ErrMissing) || from == diskOnly {

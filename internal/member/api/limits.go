@@ -32,6 +32,7 @@ type limits struct {
 	cores *fair.Turns // for state proofs and admission, which leave half of the machine to checking reports
 	disk  *fair.Turns // for reading blobs, which need not wait behind those
 	bulk  *fair.Turns // for reading large models, which no other blob must wait behind
+	cold  *fair.Turns // for reading the archive, whose storage may hang
 
 	// Each of these is by the key that signed the thing, whoever brings it.
 	posts *fair.Rates // entries by members and organisers
@@ -59,6 +60,7 @@ func newLimits(peers, cores int) *limits {
 		cores: fair.NewTurns(max(cores/2, 2)),
 		disk:  fair.NewTurns(2),
 		bulk:  fair.NewTurns(2),
+		cold:  fair.NewTurns(2),
 
 		posts: fair.NewRates(50, 2000),
 		beats: fair.NewRates(4, 20),

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"maps"
 	"net/url"
+	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 )
@@ -50,6 +52,9 @@ func (k *Keeper) volumeOf(ref Ref) (name string) {
 	return name
 }
 
+// MayBeArchived reports whether reading a blob may have to wait for the archive's storage.
+func (k *Keeper) MayBeArchived(ref Ref) bool { return k.volumeOf(ref) != "" }
+
 // fallback returns the volume to try after the data folder has given err, or "" if there is none.
 func (k *Keeper) fallback(ref Ref, err error) string {
 	if !errors.Is(err, ErrMissing) {
@@ -70,7 +75,7 @@ func (k *Keeper) evidenceOf(tallyID Hash) ([]Hash, error) {
 // KeepArchive moves the evidence of closed challenges to the archive at intervals, until ctx ends.
 // It returns at once if there is no archive. A failure of the archive never stops the member.
 func (k *Keeper) KeepArchive(ctx context.Context) {
-	for ok := k.archive != nil; ok; ok = wait.For(ctx, archiveEvery) {
+	for ok := k.archive != nil; ok; ok = k.watchMount(ctx) {
 		if err := k.moveToArchive(ctx); err != nil && ctx.Err() == nil {
 			k.Log.Warn("some evidence stays in the data folder; check that the archive is mounted, sound and has room", "error", err)
 		}
@@ -79,6 +84,9 @@ func (k *Keeper) KeepArchive(ctx context.Context) {
 
 // moveToArchive looks only at the packs in the data folder, so its work does not grow with the archive.
 func (k *Keeper) moveToArchive(ctx context.Context) error {
+	if err := k.markStorage(); err != nil {
+		return err
+	}
 	ids, err := k.evidence.Packs()
 	if err != nil {
 		return err
@@ -90,6 +98,11 @@ func (k *Keeper) moveToArchive(ctx context.Context) error {
 		}
 		if name := k.volumeOf(Ref{pack: id}); name != "" {
 			volumes[name] = append(volumes[name], id)
+		}
+	}
+	if len(volumes) > 0 && !k.archiveIsUsed() {
+		if err := durable.WriteFile(filepath.Join(k.Dir, usedFile), nil, 0o600); err != nil {
+			return err
 		}
 	}
 	var lastErr error // one bad volume must not hold up the others

@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
@@ -105,6 +106,8 @@ type Keeper struct {
 	evidence *packs.Store   // a pack for each tally
 	archive  *packs.Archive // nil if there is none
 
+	archiveAway atomic.Bool // evidence has been moved to storage that is not there now
+
 	dating   sync.RWMutex // read-locked to store a blob with a day, and locked to discard one
 	fetching singleflight.Group
 	pulls    *fair.Turns
@@ -116,6 +119,7 @@ func Open(ctx context.Context, c Config) (*Keeper, error) {
 	k := &Keeper{Config: c, life: ctx, pulls: fair.NewTurns(pullsAtOnce)}
 	if c.Archive != "" {
 		k.archive = packs.NewArchive(c.Archive)
+		k.archive.Mounted = k.checkMounted
 	}
 	var opening errgroup.Group // all at once, since each waits for the disk
 	for name, store := range map[string]**packs.Store{"models": &k.models, "evidence": &k.evidence} {

@@ -1,6 +1,7 @@
 package blobs
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -54,8 +55,8 @@ func (k *Keeper) discard(ctx context.Context) error {
 	}
 	models, err := k.models.Packs()
 	for _, model := range models {
-		if err == nil && !saved[string(model[:])] {
-			err = k.discardIfPast(model, today)
+		if !saved[string(model[:])] {
+			err = cmp.Or(err, k.discardIfPast(model, today))
 		}
 	}
 	return err
@@ -65,7 +66,7 @@ func (k *Keeper) discard(ctx context.Context) error {
 func (k *Keeper) discardIfPast(pack Hash, today uint32) error {
 	k.dating.Lock()
 	defer k.dating.Unlock()
-	hashes, err := k.models.List(pack)
+	hashes, err := k.models.Reread(pack) // a later day must not be passed over for a read that failed
 	dated := false
 	for _, hash := range hashes {
 		if hash == pack {

@@ -23,6 +23,9 @@ const (
 // but only one goroutine may call [Archive.Move].
 type Archive struct {
 	dir string
+	// Mounted returns an error unless the folder is on the storage that is meant to hold it. A move asks before it
+	// writes, and again before it deletes.
+	Mounted func() error
 
 	// Tests replace these to fail the storage.
 	write  func(f *os.File, b []byte) (int, error)
@@ -41,7 +44,7 @@ type cachedTable struct {
 // NewArchive returns the archive in dir, without touching the storage. [Archive.Move] makes dir, but never
 // its parent, whose absence may mean that the storage is not mounted.
 func NewArchive(dir string) *Archive {
-	return &Archive{dir: dir, write: (*os.File).Write, sync: (*os.File).Sync, rename: os.Rename}
+	return &Archive{dir: dir, Mounted: func() error { return nil }, write: (*os.File).Write, sync: (*os.File).Sync, rename: os.Rename}
 }
 
 // Get returns the blob with this hash, or [ErrMissing].

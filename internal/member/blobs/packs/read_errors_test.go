@@ -1,5 +1,3 @@
-//go:build unported
-
 package packs
 
 import (
@@ -10,8 +8,6 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 )
 
 // failReads makes every read of an open pack fail, and leaves its bytes as they are.
@@ -24,9 +20,6 @@ func failReads(t *testing.T, s *Store, id Hash) {
 
 // The bytes on the disk are sound, and a read fails for a moment, as it may on a network disk or after a reset of the controller.
 func TestAMoveDeletesNoBlobThatItCouldNotRead(t *testing.T) {
-	if bugtest.StillOpen(t, "L8") {
-		return
-	}
 	a, s, blob := NewArchive(filepath.Join(t.TempDir(), "own")), open(t, t.TempDir()), []byte("a report")
 	must(t, s.Put(Item{packA, blob}))
 	failReads(t, s, packA)
@@ -55,13 +48,10 @@ func (b badSector) ReadAt(p []byte, offset int64) (int, error) {
 
 // A pack that cannot be scanned gives an error that is not ErrMissing. So nothing in it is fetched again, and nothing can be added to it.
 func TestABadSectorCostsOnlyTheBlobsThatItTouches(t *testing.T) {
-	if bugtest.StillOpen(t, "L8") {
-		return
-	}
 	var content []byte
 	for i := range byte(40) {
 		report := bytes.Repeat([]byte{i}, 20<<10)
-		content = append(content, encode(sha256.Sum256(report), report)...)
+		content = appendFrame(content, sha256.Sum256(report), report)
 	}
 	if frames, err := scan(badSector{content, 100 << 12}, int64(len(content))); err != nil || len(frames) < 38 {
 		t.Errorf("one bad sector leaves %d of 40 blobs, and the error %v", len(frames), err)

@@ -85,34 +85,26 @@ func (s *step) locate(ref *wire.ReportRef) (*wire.Tally, *wire.Hospital, *wire.D
 
 // vouchReport counts a member's word that it has checked and synced a report. A restored hospital
 // may sign a second good one, which is no lie: the first to reach a quorum counts (the durability rule).
-//
-// Every voucher has checked the row proof. A proof of inference needs only f+1 of them, since one is then honest.
-// A member that has left it to others may vouch again, to say that it has checked that too.
 func (s *step) vouchReport(member uint32, ref *wire.ReportRef) bool {
 	t, hospital, duty := s.locate(ref)
 	if t == nil {
 		return false
 	}
 	if t.Seal != nil {
-		return !ref.InferenceUnchecked && s.vouchLate(member, hospital, duty, t)
+		return s.vouchLate(member, hospital, duty, t)
 	}
 	progress := progresses.edit(s.View, numberID(t.Number))
 	if Counted(progress, ref.Seat) != nil {
 		return false
 	}
 	candidate := findOrPropose(progress, member, ref)
-	if candidate == nil {
+	if candidate == nil || !add(&candidate.Vouchers, member) {
 		return false
 	}
-	isVoucher := add(&candidate.Vouchers, member)
-	isChecker := t.Proof != nil && !ref.InferenceUnchecked && add(&candidate.Checkers, member)
-	if !isVoucher && !isChecker {
-		return false
-	}
-	if isVoucher && ref.WithoutCoin {
+	if ref.WithoutCoin {
 		candidate.SaidWithoutCoin++
 	}
-	if len(candidate.Vouchers) >= s.quorum && (t.Proof == nil || len(candidate.Checkers) > s.faulty) {
+	if len(candidate.Vouchers) >= s.quorum {
 		candidate.Counted = true
 		s.stirredTallies[t.Number] = true
 		s.delivered(hospital, duty, t)

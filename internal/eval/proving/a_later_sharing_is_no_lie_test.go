@@ -1,5 +1,3 @@
-//go:build unported
-
 package proving_test
 
 import (
@@ -10,7 +8,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/synth"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -19,11 +16,8 @@ import (
 )
 
 // An honest hospital gets its coin just after a resharing. One honest member has not yet applied that block.
-// Members accuse a hospital exactly if proving.Check gives ErrFalse (tallies.checkInferences).
+// Members accuse a hospital exactly if proving.Check gives ErrFalse (tallies.verifyInference).
 func TestAMemberThatIsBehindCallsNoGoodReportFalse(t *testing.T) {
-	if bugtest.StillOpen(t, "W7") {
-		return
-	}
 	c := lt.New(4)
 	models := []workload.Model{{Kind: workload.Linear}}
 	terms := workload.Challenge{Name: "sepsis", Classes: 2, Features: 3, Ciphertexts: 4, ProveInference: true}
@@ -72,10 +66,11 @@ func TestAMemberThatIsBehindCallsNoGoodReportFalse(t *testing.T) {
 	report.Proved = lt.Must(form.Key.SeededReport(lt.Must(form.Statement()), results.Counts, key.Openings(statement, classes, [32]byte{1}), [32]byte{3}))
 	report.Inference = lt.Must(results.Prove(t.Context(), coin, report.Proved, results.Counts, [32]byte{3}, 1))
 
+	row := lt.Must(form.Sent(report, e.Key))
 	verdictAt := func(member *lt.Consortium) error {
 		form := lt.Must(member.View().Form(member.Tally(1), "h0"))
 		features := lt.Must(proving.NewCache().Features(form, func() ([]byte, error) { return member.View().FeatureCommitments(panel, "h0") }))
-		return proving.Check([]proving.Sent{{Form: form, Model: model, Features: features, Report: report, Row: lt.Must(form.Sent(report, e.Key))}})[0]
+		return proving.Check([]proving.Sent{{Form: form, Model: model, Features: features, Report: report, Row: row}})[0].Inference
 	}
 	if err := verdictAt(c); err != nil {
 		t.Fatalf("the report is not good: %v", err)

@@ -28,7 +28,6 @@ func (v *voices) count() (n int) {
 type backing struct {
 	saved, decrypted voices
 	reports          []voices // in the cohort's order
-	inferences       []voices // likewise, of those who had checked the report's proof of inference too
 }
 
 // checkVouchers counts the vouches in the blocks again, by the durability rule.
@@ -36,7 +35,6 @@ func (q *inquiry) checkVouchers() {
 	backings := make([]backing, len(q.Ledger.Tallies))
 	for i, t := range q.Ledger.Tallies {
 		backings[i].reports = make([]voices, len(t.Seal.GetCohort()))
-		backings[i].inferences = make([]voices, len(t.Seal.GetCohort()))
 	}
 	for _, b := range q.Ledger.Blocks {
 		for _, data := range b.Entries {
@@ -58,9 +56,6 @@ func (q *inquiry) checkVouchers() {
 		for j := range backings[i].reports {
 			if n := backings[i].reports[j].count(); n < need {
 				q.broken(ValidProofs, "tally %d sums a report of seat %d that only %d members had checked", t.Number, t.Seal.Cohort[j], n)
-			}
-			if n := backings[i].inferences[j].count(); t.Proof != nil && n <= (len(q.Genesis.Members)-1)/3 {
-				q.broken(ValidProofs, "tally %d sums a report of seat %d whose proof of inference only %d members had checked", t.Number, t.Seal.Cohort[j], n)
 			}
 		}
 		if n := backings[i].decrypted.count(); t.Result != nil && n < need {
@@ -90,9 +85,6 @@ func (q *inquiry) countVouch(backings []backing, height uint64, member int, v *w
 		seal := tally(r.Tally).Seal
 		if i, in := slices.BinarySearch(seal.GetCohort(), r.Seat); in && height <= seal.At.GetHeight() && bytes.Equal(r.Hash, seal.Reports[i]) {
 			backings[r.Tally-1].reports[i].add(member)
-			if !r.InferenceUnchecked {
-				backings[r.Tally-1].inferences[i].add(member)
-			}
 		}
 	}
 	shared := slices.Clone(v.Shared)

@@ -143,12 +143,11 @@ func TestEachBreachIsFoundAndNothingElse(t *testing.T) {
 		"a cheat in the cohort":     {func(s *scene) { s.fault("h0", workload.Cheat, 10, 40); s.score(20, 21, 22, everyone); lie(s, "h0") }, promises{ValidProofs}},
 
 		"a proved score": {play: func(s *scene) { s.prove(); s.score(10, 11, 12, everyone) }},
-		"a proof that only one member checked": {func(s *scene) {
+		"a proof that only two members checked": {func(s *scene) {
 			s.prove()
-			s.checkers = 1
+			s.checkers = 2
 			s.score(10, 11, 12, everyone)
 		}, promises{ValidProofs}},
-		"a proof that two members checked":          {play: func(s *scene) { s.prove(); s.checkers = 2; s.score(10, 11, 12, everyone) }},
 		"no proof of a nudged forest's risks":       {play: func(s *scene) { s.scoreNudgedForest(false) }},
 		"a proof of a nudged forest's risks":        {func(s *scene) { s.scoreNudgedForest(true) }, promises{ProvedAsSaid}},
 		"a proof that was left off":                 {func(s *scene) { s.prove(); s.proof = nil; s.score(10, 11, 12, everyone) }, promises{ProvedAsSaid}},

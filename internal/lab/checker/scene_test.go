@@ -24,7 +24,7 @@ type scene struct {
 	panel   *Panel
 	// rescoringDelay is how many seconds the last second scores are late.
 	rescoringDelay uint64
-	checkers       int // of each proof of inference, unless all its vouchers are
+	checkers       int // how many vouch for each report, unless a quorum does
 }
 
 const sceneLength = 200
@@ -148,12 +148,6 @@ func (s *scene) add(t *wire.Tally) {
 		reports.Reports = append(reports.Reports, &wire.ReportRef{Tally: t.Number, Seat: seat, Hash: hash()})
 	}
 	s.vouch(t.Seal.At.Height, cmp.Or(s.checkers, 3), reports)
-	if s.checkers > 0 {
-		for _, ref := range reports.Reports {
-			ref.InferenceUnchecked = true
-		}
-		s.vouch(t.Seal.At.Height, 3, reports)
-	}
 	s.vouch(t.Result.At.Height, 3, &wire.Vouch{Shared: []uint64{t.Number}, Decryptions: []*wire.Decryption{{Tally: t.Number, Counts: t.Result.Counts}}})
 	s.Ledger.Tallies = append(s.Ledger.Tallies, t)
 }

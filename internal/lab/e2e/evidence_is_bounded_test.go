@@ -63,9 +63,6 @@ func (c *cluster) evidenceBytes(member int, s submission) int64 {
 
 // One member of four accuses itself over each score that was ever published.
 func TestOneLyingMemberCannotFillTheOthersDisksWithFalseShares(t *testing.T) {
-	if bugtest.StillOpen(t, "R2") {
-		return
-	}
 	k := newTask("sepsis", 5)
 	c := start(t, setup{tasks: []*task{k}})
 	saved := c.submitAll(k.linears(0, 8)...)
@@ -93,9 +90,6 @@ func TestOneLyingMemberCannotFillTheOthersDisksWithFalseShares(t *testing.T) {
 
 // The same with disks of 32 MiB, to show what a full one costs.
 func TestOneLyingMemberCannotStopTheOthersWithFalseShares(t *testing.T) {
-	if bugtest.StillOpen(t, "R2") {
-		return
-	}
 	k := newTask("sepsis", 5)
 	c := layOut(t, setup{tasks: []*task{k}, mayStop: true})
 	for _, n := range c.Members[:3] {
@@ -117,9 +111,6 @@ func TestOneLyingMemberCannotStopTheOthersWithFalseShares(t *testing.T) {
 
 // A hospital sends each member a false report of its own, as large as a stream allows, on each tally.
 func TestOneHospitalCannotFillMembersDisksWithFalseReports(t *testing.T) {
-	if bugtest.StillOpen(t, "R2") {
-		return
-	}
 	k := newTask("sepsis", 5)
 	c := start(t, setup{tasks: []*task{k}})
 	honest := c.submit(k.linear(0))
@@ -146,9 +137,6 @@ func TestOneHospitalCannotFillMembersDisksWithFalseReports(t *testing.T) {
 
 // Once a score has large evidence beside its shares, a stranger asks one member for its short receipt, many times at once.
 func TestAReceiptCostsNoMoreMemoryForTheEvidenceBesideItsShares(t *testing.T) {
-	if bugtest.StillOpen(t, "R2") {
-		return
-	}
 	k := newTask("sepsis", 5)
 	c := start(t, setup{tasks: []*task{k}})
 	s := c.submit(k.linear(0))

@@ -19,9 +19,6 @@ import (
 
 // A hospital's false reports reach two members of four at once. From then on it is honest, and submissions come at four a second.
 func TestAHospitalThatHasStoppedLyingHoldsNoScoreUp(t *testing.T) {
-	if bugtest.StillOpen(t, "S8") {
-		return
-	}
 	ledgertest.AvoidMidnight(patience)
 	const seconds, perSecond, longest = 40, 4, 15 * time.Second
 	k, given := provingTask("sepsis", "", 10)

@@ -88,7 +88,7 @@ func (k *Keeper) fetchShares(ctx context.Context, t *wire.Tally) error {
 			return nil, err
 		}
 		if named := t.Result.ShareSets; len(named) == 1 && bytes.Equal(named[0], wire.Hash(wire.Encode(set))) {
-			return set, nil // the whole quorum has checked this very set, as it does when the others stand by
+			return set, nil // the whole quorum has checked this very set
 		}
 		return set, k.checkShares(t, set)
 	})

@@ -1,18 +1,17 @@
-//go:build unported
-
 package tallies_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/membertest"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -20,9 +19,6 @@ import (
 // key's new sharing. One honest member has yet to run the handover's block when the report reaches it. It must wait, or
 // say that it is behind. If it accuses the hospital, f liars need only join in.
 func TestAMemberThatIsOneBlockBehindAccusesNoHonestHospital(t *testing.T) {
-	if bugtest.StillOpen(t, "W7") {
-		return
-	}
 	const records, liar = 200, 2
 	c := lt.New(4)
 	spec := c.Spec("sepsis")
@@ -82,7 +78,7 @@ func TestAMemberThatIsOneBlockBehindAccusesNoHonestHospital(t *testing.T) {
 	blob := form.Blob(c.Key("h0"), report.Proved, report.Inference, report.Coin)
 
 	enrolled := lt.Must(proving.NewCache().Features(form, func() ([]byte, error) { return set.FeatureCommitments(), nil }))
-	if err := proving.Check([]proving.Sent{{Form: form, Model: admission.Proved, Features: enrolled, Report: report}})[0]; err != nil {
+	if err := proving.Check([]proving.Sent{{Form: form, Model: admission.Proved, Features: enrolled, Report: report, Row: lt.Must(form.Sent(report, enrolment.Key))}})[0].Inference; err != nil {
 		t.Fatal("the report should be good for a member that is current: ", err)
 	}
 
@@ -90,6 +86,9 @@ func TestAMemberThatIsOneBlockBehindAccusesNoHonestHospital(t *testing.T) {
 	defer cancel()
 	verdict := r.TakeReport(ctx, c.Key("h0").Public(), blob)
 	if wire.ReasonOf(verdict) != wire.Reason_REASON_BAD_PROOF {
+		if !errors.Is(verdict, replica.ErrNotCurrent) {
+			t.Errorf("a member that is one block behind does not say so, and counts this against the hospital: %v", verdict)
+		}
 		return
 	}
 	t.Errorf("a member that is one block behind calls a good report false: %v", verdict)

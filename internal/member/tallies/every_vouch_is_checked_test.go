@@ -1,5 +1,3 @@
-//go:build unported
-
 package tallies_test
 
 import (
@@ -8,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/membertest"
@@ -18,16 +15,13 @@ import (
 
 // A vouch says that a member has checked a report, and promise 18 that a false proof goes on record.
 func TestABusyMemberTakesNoFalseProofOfInference(t *testing.T) {
-	if bugtest.StillOpen(t, "W22") {
-		return
-	}
 	c := lt.New(4)
 	spec := c.Spec("sepsis")
 	spec.Inference, spec.Scales, spec.MaxProofCost = wire.Inference_INFERENCE_REQUIRED, []*wire.Scale{{High: 100}}, 25e6
 	c.Launch(spec, slices.Repeat([]uint64{10}, hospitals), "ada")
 	r := rigOn(t, c)
 	r.MakeBusy()
-	for number := uint64(1); number <= 4; number++ { // members are excused in rotation
+	for number := uint64(1); number <= 4; number++ { // once for each place in a rotation
 		request := r.Request("ada", "sepsis", membertest.Model(float32(number)))
 		r.Hold(request.Model)
 		offer := &wire.OfferRef{Submission: request.Submission, Proof: lt.Must(proving.Admit(spec, request.Model, nil)).Due()}

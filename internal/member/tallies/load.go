@@ -44,11 +44,10 @@ const (
 // and is what a team needs before a deadline.
 // Its zero value is ready, and it is safe for concurrent use.
 type load struct {
-	mu       sync.Mutex
-	lack     time.Duration // how much longer checking has taken than it may
-	lackAt   time.Time
-	spent    time.Duration // by all the threads that check, as of lackAt, and forgotten like the lack
-	neededAt time.Time     // when this member last stepped in from standby
+	mu     sync.Mutex
+	lack   time.Duration // how much longer checking has taken than it may
+	lackAt time.Time
+	spent  time.Duration // by all the threads that check, as of lackAt, and forgotten like the lack
 
 	queue  int           // tallies that hospitals are working on
 	waited time.Duration // by the middle one of them
@@ -80,23 +79,6 @@ func (l *load) checking() float64 {
 
 // isBusy reports whether about three quarters of the machine are in use. Checking is two fifths of a member's work.
 func (l *load) isBusy(cores int) bool { return l.checking() > float64(cores)*2/5 }
-
-// wantsStandby reports whether this member should leave to the others the tallies that it may.
-func (l *load) wantsStandby(cores int) bool {
-	l.mu.Lock()
-	needed := time.Since(l.neededAt) < neededFor
-	l.mu.Unlock()
-	return l.isFull(cores) || (l.isBusy(cores) && !needed)
-}
-
-func (l *load) noteNeeded() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.neededAt = time.Now()
-}
-
-// isFull reports whether proofs have to wait for a thread most of the time.
-func (l *load) isFull(cores int) bool { return l.checking() > float64(cores)*3/4 }
 
 func (l *load) starved() bool { return l.lackNow() > toleratedLack }
 

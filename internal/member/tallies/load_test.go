@@ -2,6 +2,7 @@ package tallies
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
@@ -110,5 +111,25 @@ func TestOnlyAFullQueueTurnsSubmissionsAway(t *testing.T) {
 		if own, most := l.slack(); own > 0 != c.starved || most != longestSlack {
 			t.Errorf("%s: a slack of %v, of at most %v", c.what, own, most)
 		}
+	}
+}
+
+func TestAMemberIsBusyAsCheckingTakesMoreOfItsCores(t *testing.T) {
+	for threads, want := range map[float64]bool{1.2: false, 2: true} {
+		synctest.Test(t, func(t *testing.T) {
+			var l load
+			for range 200 {
+				time.Sleep(100 * time.Millisecond)
+				took := time.Duration(threads * float64(100*time.Millisecond))
+				l.checked(took, took)
+			}
+			if got := l.isBusy(4); got != want {
+				t.Errorf("with %v threads checking, busy is %v", threads, got)
+			}
+			time.Sleep(10 * time.Second)
+			if l.isBusy(4) {
+				t.Error("it stays busy with nothing to do")
+			}
+		})
 	}
 }

@@ -15,10 +15,6 @@ var (
 	decryptingGauge = monitor.NewGauge("member", "tallies_opening", "Tallies that wait for shares.")
 	windowGauge     = monitor.NewGauge("member", "window", "The last tally that this member advises hospitals to start on.")
 	slackGauge      = monitor.NewGauge("member", "slack_seconds", "How long this member puts off blocks, for want of cores.")
-
-	stoodBy     = monitor.NewCounter("member", "standby_tallies_total", "Tallies that it left to the others, being busy.")
-	checkedLate = monitor.NewCounter("member", "inference_checked_late_total", "Proofs of inference that it left to others who were late.")
-	steppedIn   = monitor.NewCounter("member", "standby_ended_total", "Those of them for which the others were late, so that it stepped in.")
 )
 
 func (w *Worker) gauge(at *wire.Checkpoint, agenda *wire.Agenda) {

@@ -43,7 +43,7 @@ func (w *Worker) coinShare(sharing *tally.Key, toss *coin.Toss) ([]byte, error) 
 }
 
 // landCoin checks the coin shares that have come, once they could be enough, and reports whether the coin is known.
-// A share that fails is passed over. It may be of an earlier sharing, and its sender repeats it until this member has decrypted.
+// A share that fails is passed over. It may be of an earlier sharing, and its sender repeats it until the tally is published.
 func (o *decrypter) landCoin() (known bool, _ error) {
 	c, threshold := o.coin, o.sharing.Threshold()
 	var sent []tally.SentShare

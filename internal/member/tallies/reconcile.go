@@ -4,10 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -34,6 +31,7 @@ type reviewer struct {
 // reconcile does whatever the ledger's agenda needs from this member and has not had.
 func (w *Worker) reconcile(ctx context.Context) {
 	r := &reviewer{Worker: w}
+	r.urgent.slots, r.reports.slots = offerSlots, reportSlots
 	for tick, review := time.Tick(reviewEvery), true; ; {
 		advanced := w.Replica.Advanced()
 		err := w.Replica.Read(func(v *ledger.View) error {
@@ -95,12 +93,13 @@ func (r *reviewer) reviewUrgent(v *ledger.View, agenda *wire.Agenda) {
 	wanted := map[string]retriedFetch{}
 	for _, offer := range agenda.Offers {
 		if !slices.Contains(offer.Vouchers, r.Replica.Self()) {
-			wanted[string(offer.Submission.Signature)] = func(ctx context.Context) error { return r.fetchOffer(ctx, offer) }
+			run := func(ctx context.Context) error { return r.fetchOffer(ctx, offer) }
+			wanted[string(offer.Submission.Signature)] = retriedFetch{sponsor: r.sponsorOf(offer.Vouchers), run: run}
 		}
 	}
 	for _, next := range agenda.Timetable {
 		if height := v.At().Height; r.Replica.Now().UnixMilli() >= next.DueMs {
-			wanted["tick"] = func(ctx context.Context) error { return r.tick(ctx, height) }
+			wanted["tick"] = retriedFetch{sponsor: sponsor(r.Replica.Self()), run: func(ctx context.Context) error { return r.tick(ctx, height) }}
 		}
 	}
 	r.urgent.want(r.life, wanted, r.failed)
@@ -157,84 +156,72 @@ func (r *reviewer) reviewReports(v *ledger.View, number uint64, wanted map[strin
 			return err
 		}
 	}
-	for _, a := range progress.Accusations {
-		if a.Role == wire.Role_ROLE_HOSPITAL && !slices.Contains(a.Accusers, r.Replica.Self()) && !ledger.OnRecord(progress, a.Role, a.Accused, r.Replica.Faulty()) {
-			wanted[fmt.Sprint("accusation", number, a.Accused, a.Evidence)] = func(ctx context.Context) error {
-				_, err := r.joinAccusation(ctx, d.tallyRef, a.Accused, a.Evidence)
-				return err
-			}
-		}
-	}
+	r.wantAccusations(d, progress, wanted)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, c := range progress.Candidates {
-		isHere := d.reports[blobs.Hash(c.Hash)] != nil || d.unread[c.Seat] == blobs.Hash(c.Hash)
-		if isComing := d.seats[c.Seat] == 0 && !d.grouped[c.Seat] && r.senders.active(d, c.Seat); isHere || isComing {
-			continue
-		}
-		if counted := ledger.Counted(progress, c.Seat); counted == nil || counted == c {
-			wanted[string(d.id)+string(c.Hash)] = func(ctx context.Context) error { return r.fetchReport(ctx, d.id, c) }
-		}
+	for from := 0; from < len(progress.Candidates); {
+		rivals := ledger.Candidates(progress, progress.Candidates[from].Seat)
+		r.wantCandidates(d, rivals, wanted)
+		from += len(rivals)
 	}
 	for hash, held := range d.reports {
 		if !wait.Closed(held.done) || !held.batchHandle.lapsed() || ledger.Counted(progress, held.seat) != nil {
 			continue
 		}
-		if !r.hasVouched(d, held, candidateFor(progress, held.seat, hash)) {
+		if !slices.Contains(candidateFor(progress, held.seat, hash).GetVouchers(), r.Replica.Self()) {
 			held.batchHandle = r.vouches.add(&wire.Vouch{Reports: held.ref})
 		}
 	}
-	r.reviewUnchecked(d, progress, wanted)
 	return nil
 }
 
-type retriedFetch func(context.Context) error
-
-// retriedFetches runs fetches in the background: each at most once at a time, a bounded number in all,
-// and ever more rarely for one that keeps failing, as that of a blob which a liar made up does.
-type retriedFetches struct {
-	mu    sync.Mutex
-	known map[string]*retriedFetchState
-	slots *semaphore.Weighted
-}
-
-type retriedFetchState struct {
-	running  bool
-	failures int
-	due      time.Time
-}
-
-// want replaces the list of retried fetches, and starts those that were on the last one too.
-func (e *retriedFetches) want(ctx context.Context, wanted map[string]retriedFetch, failed func(error)) {
-	const maxRunning = 64
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.slots == nil {
-		e.slots = semaphore.NewWeighted(maxRunning)
-	}
-	known := make(map[string]*retriedFetchState, len(wanted))
-	for name, run := range wanted {
-		state := e.known[name]
-		if state == nil {
-			known[name] = new(retriedFetchState)
+// wantAccusations wants the evidence against each hospital, up to the first accusation that this member has joined.
+// All members so meet at the earliest true one, and keep little else of what a hospital has sent to each.
+func (r *reviewer) wantAccusations(d *tallyState, progress *wire.Progress, wanted map[string]retriedFetch) {
+	ranks, joined := map[uint32]int{}, map[uint32]bool{} // by seat
+	for _, a := range progress.Accusations {
+		if a.Role != wire.Role_ROLE_HOSPITAL || joined[a.Accused] || ledger.OnRecord(progress, a.Role, a.Accused, r.Replica.Faulty()) {
 			continue
 		}
-		known[name] = state
-		if state.running || time.Now().Before(state.due) || !e.slots.TryAcquire(1) {
+		if slices.Contains(a.Accusers, r.Replica.Self()) {
+			joined[a.Accused] = true
 			continue
 		}
-		state.running = true
-		go func() {
-			err := run(ctx)
-			e.slots.Release(1)
-			e.mu.Lock()
-			defer e.mu.Unlock()
-			state.running, state.due = false, time.Now().Add(wait.Backoff(state.failures, 2*resendAfter, 8*resendAfter))
-			if err != nil {
-				state.failures++
-				failed(err)
-			}
-		}()
+		run := func(ctx context.Context) error {
+			_, err := r.joinAccusation(ctx, d.tallyRef, a.Accused, a.Evidence)
+			return err
+		}
+		wanted[fmt.Sprint("accusation", d.number, a.Accused, a.Evidence)] = retriedFetch{sponsor: r.sponsorOf(a.Accusers), rank: ranks[a.Accused], run: run}
+		ranks[a.Accused]++
 	}
-	e.known = known
+}
+
+// wantCandidates is wantAccusations for one seat's reports: it wants the one that counts, or else those before the first
+// that this member holds. The first that an honest member must hold waits behind no other. The caller holds the lock.
+func (r *reviewer) wantCandidates(d *tallyState, rivals []*wire.Candidate, wanted map[string]retriedFetch) {
+	if seat := rivals[0].Seat; d.seats[seat] == 0 && !d.grouped[seat] && r.senders.active(d, seat) {
+		return
+	}
+	if counted := slices.IndexFunc(rivals, (*wire.Candidate).GetCounted); counted >= 0 {
+		rivals = rivals[counted : counted+1]
+	}
+	sure := slices.IndexFunc(rivals, func(c *wire.Candidate) bool { return r.sponsorOf(c.Vouchers) == honestSponsor })
+	for rank, c := range rivals {
+		if d.reports[blobs.Hash(c.Hash)] != nil {
+			return
+		}
+		if rank == sure {
+			rank = 0
+		}
+		run := func(ctx context.Context) error { return r.fetchReport(ctx, d.id, c) }
+		wanted[fmt.Sprint("report", d.number, c.Seat, c.Hash)] = retriedFetch{sponsor: r.sponsorOf(c.Vouchers), rank: rank, run: run}
+	}
+}
+
+// sponsorOf returns whose slots pay for something that these members have named, in this order.
+func (w *Worker) sponsorOf(members []uint32) sponsor {
+	if len(members) == 0 || len(members) > w.Replica.Faulty() {
+		return honestSponsor
+	}
+	return sponsor(members[0])
 }

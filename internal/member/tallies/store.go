@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -32,7 +31,7 @@ type reportGroup struct {
 	err    error
 }
 
-// storeAndVouch stores a report with its group. Unless it is unread or its tally is sealed, it syncs it and then vouches for it.
+// storeAndVouch stores a report with its group. Unless its tally is sealed, it syncs it and then vouches for it.
 func (w *Worker) storeAndVouch(d *tallyState, a *arrival) (*batchHandle, error) {
 	g, first := w.joinGroup(d, a)
 	if !first {
@@ -54,15 +53,10 @@ func (w *Worker) storeAndVouch(d *tallyState, a *arrival) (*batchHandle, error) 
 	var (
 		reports [][]byte
 		vouch   wire.Vouch
-		unread  = map[uint32]blobs.Hash{}
 	)
 	for _, a := range g.arrivals {
 		reports = append(reports, a.blob)
-		switch {
-		case a.form.Tally.Seal != nil:
-		case a.unread:
-			unread[a.seat()] = a.hash
-		default:
+		if a.form.Tally.Seal == nil {
 			vouch.Reports = append(vouch.Reports, a.ref()...)
 		}
 	}
@@ -73,9 +67,6 @@ func (w *Worker) storeAndVouch(d *tallyState, a *arrival) (*batchHandle, error) 
 	g.err = store(d.id, reports...)
 	if g.err == nil && len(vouch.Reports) > 0 {
 		g.vouch = w.vouches.add(&vouch)
-	}
-	if len(unread) > 0 {
-		go w.watchUnread(d, unread)
 	}
 	return g.vouch, g.err
 }

@@ -120,11 +120,16 @@ func (w *Worker) accumulate(ctx context.Context, d *tallyState, seat uint32, has
 	if d.settled(seat, hash) {
 		return nil
 	}
-	a, report, err := w.recheck(ctx, d.tallyRef, seat, hash, unlessBusy)
+	a, report, err := w.recheck(ctx, d.tallyRef, seat, hash)
 	if err != nil {
 		return err
 	}
-	if err := w.Blobs.PutEvidence(d.id, a.blob); err != nil {
+	if a.form.Tally.Result != nil {
+		err = w.keepSealed(a.form.Tally, a)
+	} else {
+		err = w.Blobs.PutEvidence(d.id, a.blob)
+	}
+	if err != nil {
 		return err
 	}
 	return d.add(seat, hash, report)
@@ -160,7 +165,7 @@ func (w *Worker) awaitSenders(ctx context.Context, d *tallyState, seal *wire.Sea
 
 func (w *Worker) unaccumulate(ctx context.Context, d *tallyState, seat uint32, hash blobs.Hash) error {
 	d.settled(seat, hash) // so that it is on the disk
-	_, report, err := w.recheck(ctx, d.tallyRef, seat, hash, rowProofOnly)
+	_, report, err := w.recheck(ctx, d.tallyRef, seat, hash)
 	if err != nil {
 		return err
 	}
@@ -171,7 +176,7 @@ func (w *Worker) unaccumulate(ctx context.Context, d *tallyState, seat uint32, h
 }
 
 // recheck finds a report by its hash, and checks it as that of this seat and tally.
-func (w *Worker) recheck(ctx context.Context, t tallyRef, seat uint32, hash blobs.Hash, depth depth) (*arrival, *tally.Report, error) {
+func (w *Worker) recheck(ctx context.Context, t tallyRef, seat uint32, hash blobs.Hash) (*arrival, *tally.Report, error) {
 	blob, err := w.Blobs.Find(ctx, blobs.Evidence(t.id, hash[:]))
 	if err != nil {
 		return nil, nil, err
@@ -186,6 +191,6 @@ func (w *Worker) recheck(ctx context.Context, t tallyRef, seat uint32, hash blob
 	if err := w.authenticate(a); err != nil {
 		return nil, nil, err
 	}
-	report, err := w.checkReport(ctx, a, depth)
+	report, err := w.checkReport(ctx, a)
 	return a, report, err
 }

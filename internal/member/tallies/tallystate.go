@@ -21,9 +21,6 @@ type tallyState struct {
 	counts  int          // how many the tally decrypts
 	centred bool         // they are likely to be near half their bounds
 	panel   []*wire.Seat // as it was when this state began
-	proved  bool         // its reports carry proofs of inference
-	place   int          // this member's, in the tally's rotation
-	idle    bool         // whether this member was, when this state began
 
 	// life ends a little after the tally is published.
 	life context.Context
@@ -42,8 +39,6 @@ type tallyState struct {
 	accumulator *tally.Accumulator
 	accumulated map[uint32]blobs.Hash   // by seat: the reports on the accumulator
 	seal        *wire.Seal              // once set, only the reports in it are accumulated
-	standby     bool                    // see standby.go; once it is false it stays so
-	unread      map[uint32]blobs.Hash   // by seat: the reports that were stored on standby
 	grouped     map[uint32]bool         // seats with a report that is stored, or waits for its group
 	group       *reportGroup            // nil unless some wait to be stored
 	accused     map[uint32]bool         // seats
@@ -70,7 +65,6 @@ type heldReport struct {
 	// These are under the tally state's lock.
 	ref         []*wire.ReportRef // what this member vouches for
 	batchHandle *batchHandle
-	leftAt      time.Time // when it left the proof of inference to others; zero if it has checked all that is due
 }
 
 type tallyStates struct {
@@ -93,7 +87,6 @@ func (w *Worker) tallyStateFor(v *ledger.View, t *wire.Tally) (*tallyState, erro
 	if err != nil {
 		return nil, err
 	}
-	w.takePlace(d)
 	w.tallyStates.mu.Lock()
 	defer w.tallyStates.mu.Unlock()
 	if first := w.tallyStates.all[t.Number]; first != nil {
@@ -102,15 +95,9 @@ func (w *Worker) tallyStateFor(v *ledger.View, t *wire.Tally) (*tallyState, erro
 	if w.tallyStates.all == nil {
 		w.tallyStates.all = map[uint64]*tallyState{}
 	}
-	if d.standby {
-		stoodBy.Inc()
-	}
 	d.life, d.end = context.WithCancel(w.life)
 	d.needed, d.publish = context.WithCancel(d.life)
-	context.AfterFunc(d.life, func() {
-		w.checkLeftOut(d)
-		w.inference.models.Remove(string(d.id))
-	})
+	context.AfterFunc(d.life, func() { w.inference.models.Remove(string(d.id)) })
 	w.tallyStates.all[t.Number] = d
 	return d, nil
 }
@@ -128,7 +115,6 @@ func newTallyState(v *ledger.View, t *wire.Tally) (*tallyState, error) {
 		panel: panel.Seats,
 
 		tallyRef:    tallyRef{t.Number, t.Id},
-		proved:      t.Proof != nil,
 		key:         terms.Key,
 		counts:      terms.Decrypted,
 		centred:     terms.Centred,
@@ -137,7 +123,6 @@ func newTallyState(v *ledger.View, t *wire.Tally) (*tallyState, error) {
 		seats:       map[uint32]int{},
 		accumulator: terms.Key.NewAccumulator(),
 		accumulated: map[uint32]blobs.Hash{},
-		unread:      map[uint32]blobs.Hash{},
 		grouped:     map[uint32]bool{},
 		accused:     map[uint32]bool{},
 		shares:      map[uint32]*wire.Signed{},

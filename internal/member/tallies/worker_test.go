@@ -237,46 +237,20 @@ func TestAReportThatOnlyOthersGotIsFetchedAndAFalseOneAccused(t *testing.T) {
 	}
 }
 
-// Nobody else vouches, so the member must come back to reports that it has acknowledged unread.
-func TestAMemberOnStandbyStepsInAndChecksWhatItStored(t *testing.T) {
-	r := newRig(t)
-	number := r.save()
-	r.StandBy(number)
-	bad, good := r.FalseReport(number, 0), r.Report(number, 1)
-	if err := r.deliver(0, bad); err != nil {
-		t.Errorf("a member on standby has read a report: %v", err)
-	}
-	if err := r.deliver(0, r.FalseReport(number, 0)); wire.ReasonOf(err) != wire.Reason_REASON_BAD_PROOF {
-		t.Errorf("a seat's second false report gives %v", err)
-	}
-	if err := r.deliver(2, r.FalseReport(number, 3)); wire.ReasonOf(err) != wire.Reason_REASON_BAD_PROOF {
-		t.Errorf("a false report that another hospital brings gives %v", err)
-	}
-	lt.Must(0, r.deliver(1, good))
-	if !r.Worker.Blobs.Holds(blobs.Evidence(r.Tally(number).Id, wire.Hash(good))) {
-		t.Error("it acknowledged a report that is not on its disk")
-	}
-	r.Await("its vouch", func() bool { return len(r.vouched(number)) > 0 })
-	if vouched := r.vouched(number); len(vouched) != 1 || !bytes.Equal(vouched[0], wire.Hash(good)) {
-		t.Error("it vouched for a false report")
-	}
-}
-
 // The others have sealed a false report, as only more than f liars could. The rule on decryption holds even so.
-func TestAMemberOnStandbySharesOnlyOnceItHasCheckedEveryReport(t *testing.T) {
+func TestAMemberSharesOnlyOnceItHasCheckedEveryReport(t *testing.T) {
 	r := newRig(t)
 	bad := r.save()
 	good := r.Save("ada", "sepsis", "another model")
 	r.CatchUp()
 	for _, number := range []uint64{bad, good} {
-		r.StandBy(number)
 		vouch := new(wire.Vouch)
 		for seat := range uint32(hospitals) {
 			report := r.Report(number, seat)
 			if number == bad && seat == 0 {
 				report = r.FalseReport(number, seat)
 			}
-			lt.Must(0, r.deliver(seat, report))
+			r.Hold(report)
 			vouch.Reports = append(vouch.Reports, r.Keep(number, seat, report))
 		}
 		r.Consortium.Accept(r.Vouches([]uint32{1, 2, 3}, vouch)...)
@@ -285,7 +259,7 @@ func TestAMemberOnStandbySharesOnlyOnceItHasCheckedEveryReport(t *testing.T) {
 	r.decryptWith(good, 1, 2)
 	for _, signed := range r.sharesSent() {
 		if lt.Must(wire.Decode[wire.Share](signed.Payload)).Tally == bad {
-			t.Error("it shared a sum with a report in it that it had only stored")
+			t.Error("it shared a sum with a false report in it")
 		}
 	}
 }

@@ -3244,14 +3244,13 @@ func (x *TwoCommitments) GetSecond() *Signed {
 }
 
 type ReportRef struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	Tally              uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
-	Seat               uint32                 `protobuf:"varint,2,opt,name=seat,proto3" json:"seat,omitempty"`
-	Hash               []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
-	WithoutCoin        bool                   `protobuf:"varint,78,opt,name=without_coin,json=withoutCoin,proto3" json:"without_coin,omitempty"`                       // the tally is sampled, and this report proves every record instead
-	InferenceUnchecked bool                   `protobuf:"varint,150,opt,name=inference_unchecked,json=inferenceUnchecked,proto3" json:"inference_unchecked,omitempty"` // the member has checked the row proof, and left the proof of inference to others
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
+	Seat          uint32                 `protobuf:"varint,2,opt,name=seat,proto3" json:"seat,omitempty"`
+	Hash          []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	WithoutCoin   bool                   `protobuf:"varint,78,opt,name=without_coin,json=withoutCoin,proto3" json:"without_coin,omitempty"` // the tally is sampled, and this report proves every record instead
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportRef) Reset() {
@@ -3308,13 +3307,6 @@ func (x *ReportRef) GetHash() []byte {
 func (x *ReportRef) GetWithoutCoin() bool {
 	if x != nil {
 		return x.WithoutCoin
-	}
-	return false
-}
-
-func (x *ReportRef) GetInferenceUnchecked() bool {
-	if x != nil {
-		return x.InferenceUnchecked
 	}
 	return false
 }
@@ -4691,13 +4683,12 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\"l\n" +
 	"\x0eTwoCommitments\x12+\n" +
 	"\x05first\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\x05first\x12-\n" +
-	"\x06second\x18\x02 \x01(\v2\x15.tallyboard.v1.SignedR\x06second\"\x9e\x01\n" +
+	"\x06second\x18\x02 \x01(\v2\x15.tallyboard.v1.SignedR\x06second\"l\n" +
 	"\tReportRef\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\rR\x04seat\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12!\n" +
-	"\fwithout_coin\x18N \x01(\bR\vwithoutCoin\x120\n" +
-	"\x13inference_unchecked\x18\x96\x01 \x01(\bR\x12inferenceUnchecked\"L\n" +
+	"\fwithout_coin\x18N \x01(\bR\vwithoutCoin\"L\n" +
 	"\bShareRef\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x12\n" +

@@ -9,11 +9,10 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/member/membertest"
-	"github.com/tallyboard/tallyboard/internal/member/tallies"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -25,8 +24,7 @@ type provingRig struct {
 	sets   []*proving.TestSet
 }
 
-// newProvingRig runs each preparation on the tally before the worker starts.
-func newProvingRig(t *testing.T, preparations ...func(*tallies.Worker, uint64)) provingRig {
+func newProvingRig(t *testing.T) provingRig {
 	t.Parallel()
 	const records = 10
 	c := lt.New(4)
@@ -59,9 +57,6 @@ func newProvingRig(t *testing.T, preparations ...func(*tallies.Worker, uint64)) 
 	r.Hold(request.Model)
 	c.Accept(c.Vouches([]uint32{1, 2, 3}, &wire.Vouch{Offers: []*wire.OfferRef{{Submission: request.Submission, Proof: admitted.Due()}}, ClockMs: c.At.TimeMs})...)
 	r.CatchUp()
-	for _, prepare := range preparations {
-		prepare(r.Worker, r.number)
-	}
 	r.start()
 	return r
 }
@@ -91,65 +86,70 @@ func (r provingRig) publishWithout() {
 	r.CatchUp()
 }
 
-func (r provingRig) candidate(seat uint32) *wire.Candidate {
-	if all := ledger.Candidates(r.progress(r.number), seat); len(all) > 0 {
-		return all[0]
+func TestAFalseProofOfInferenceIsRefusedAndKeepsNoGoodReportOut(t *testing.T) {
+	r := newProvingRig(t)
+	r.MakeBusy()
+	for range 2 {
+		if err := r.deliver(0, r.proved(0, false)); wire.ReasonOf(err) != wire.Reason_REASON_BAD_PROOF {
+			t.Errorf("a false report gives %v", err)
+		}
 	}
-	return nil
-}
-
-func TestAMemberStepsInForLateCheckers(t *testing.T) {
-	r := newProvingRig(t, (*tallies.Worker).LeaveInference)
-	if err := r.deliver(0, r.proved(0, false)); err != nil {
-		t.Fatalf("it has checked a proof that it may leave to others: %v", err)
-	}
-	lt.Must(0, r.deliver(1, r.proved(1, true)))
-	r.Await("its accusation, and its word that it has checked the good proof", func() bool {
-		return r.accuses(r.number, wire.Role_ROLE_HOSPITAL, 0) && slices.Contains(r.candidate(1).GetCheckers(), 0)
-	})
-	if c := r.candidate(0); !slices.Contains(c.GetVouchers(), 0) || len(c.GetCheckers()) > 0 {
-		t.Errorf("for the false proof the ledger shows %v, and should show one voucher and no checker", c)
-	}
-	if err := r.deliver(0, r.proved(0, false)); wire.ReasonOf(err) != wire.Reason_REASON_BAD_PROOF {
-		t.Errorf("the liar's next false proof gives %v", err)
+	good := r.proved(0, true)
+	lt.Must(0, r.deliver(0, good))
+	r.Await("its accusation and its vouch", func() bool { return r.accuses(r.number, wire.Role_ROLE_HOSPITAL, 0) && len(r.vouched(r.number)) > 0 })
+	if vouched := r.vouched(r.number); len(vouched) != 1 || !bytes.Equal(vouched[0], wire.Hash(good)) {
+		t.Error("it vouched for a false report")
 	}
 }
 
-// A hospital sends a report no more once it is acknowledged. So one that is dropped, for the sake of a first that
-// then proves false, would leave its tally waiting.
-func TestAnUncheckedReportKeepsNoOtherOut(t *testing.T) {
-	r := newProvingRig(t, (*tallies.Worker).LeaveInference)
-	first, second, good := r.proved(0, false), r.proved(0, false), r.proved(0, true)
-	lt.Must(0, r.deliver(0, first))
-	if err := r.deliver(0, second); wire.ReasonOf(err) != wire.Reason_REASON_BAD_PROOF {
-		t.Errorf("a second false report gives %v", err)
-	}
-	first, other := r.proved(1, false), r.proved(1, true)
-	lt.Must(0, r.deliver(1, first))
-	for seat, report := range [][]byte{good, other} {
-		lt.Must(0, r.deliver(uint32(seat), report))
-		if !r.Worker.Blobs.Holds(blobs.Evidence(r.Tally(r.number).Id, wire.Hash(report))) {
-			t.Errorf("the good report of seat %d was acknowledged, and not stored", seat)
+func TestAReportThatIsLargerThanAGoodOneIsNotKept(t *testing.T) {
+	r := newProvingRig(t)
+	good, _, _ := identity.Parse[wire.Report](r.Trust.ID, r.proved(0, true))
+	form := lt.Must(r.View().Form(r.Tally(r.number), "h0"))
+	for part, blob := range map[string][]byte{
+		"row proof":          form.Blob(r.Key("h0"), append(slices.Clone(good.Proved), 0), good.Inference, nil),
+		"proof of inference": form.Blob(r.Key("h0"), good.Proved, append(slices.Clone(good.Inference), 0), nil),
+	} {
+		err := r.deliver(0, blob)
+		if wire.ReasonOf(err) != wire.Reason_REASON_MALFORMED || r.Worker.Blobs.Holds(blobs.Evidence(form.Tally.Id, wire.Hash(blob))) {
+			t.Errorf("a report with too long a %s is kept, or gives %v", part, err)
 		}
 	}
 }
 
-// The hospital sends its lie only to a member that does not check it, and a good report to the others.
-func TestAFalseProofThatWasLeftOutIsAccusedAfterThePublication(t *testing.T) {
-	for _, name := range []string{"unchecked", "unread"} {
-		t.Run(name, func(t *testing.T) {
-			r := newProvingRig(t, (*tallies.Worker).LeaveInference)
-			if name == "unread" {
-				r.StandBy(r.number)
-			}
-			lt.Must(0, r.deliver(0, r.proved(0, false)))
-			lt.Must(0, r.deliver(1, r.proved(1, true)))
-			r.publishWithout()
-			r.Await("its accusation", func() bool { return r.accuses(r.number, wire.Role_ROLE_HOSPITAL, 0) })
-			if r.accuses(r.number, wire.Role_ROLE_HOSPITAL, 1) {
-				t.Error("it accused a hospital whose good report was left out")
-			}
-		})
+// Reports are public once they are vouched for, so one hospital can keep sending another's.
+func TestAReportThatAnotherHospitalBringsDoesNotPutOffTheFetchOfTheNext(t *testing.T) {
+	r := newRig(t)
+	first := r.save()
+	second := r.Save("ada", "sepsis", "another model")
+	r.CatchUp()
+	replayed, missed := r.Report(first, 0), r.Report(second, 0)
+	r.Consortium.Accept(r.Vouch(1, &wire.Vouch{Reports: []*wire.ReportRef{{Tally: second, Seat: 0, Hash: r.Hold(missed)}}}))
+	r.Await("its vouch", func() bool {
+		lt.Must(0, r.deliver(1, replayed))
+		return len(r.vouched(second)) > 0
+	})
+}
+
+// A hospital has sent each member a report of its own, and a false one too. It is enough that all take the first of each.
+func TestAMemberKeepsOnlyTheFirstOfAHospitalsRivalReports(t *testing.T) {
+	c := lt.New(12)
+	c.Launch(c.Spec("sepsis"), slices.Repeat([]uint64{10}, hospitals), "ada")
+	r := rigOn(t, c)
+	number := r.save()
+	for member := uint32(1); member < 12; member++ {
+		r.Consortium.Accept(r.Vouch(member, &wire.Vouch{
+			Reports:      []*wire.ReportRef{{Tally: number, Seat: 0, Hash: r.Hold(r.Report(number, 0))}},
+			FalseReports: []*wire.ReportRef{{Tally: number, Seat: 0, Hash: r.Hold(r.FalseReport(number, 0))}},
+		}))
+	}
+	r.Await("it to join the first of each", func() bool {
+		progress := r.progress(number)
+		return slices.Contains(progress.Candidates[0].Vouchers, 0) && slices.Contains(progress.Accusations[0].Accusers, 0)
+	})
+	progress, id := r.progress(number), r.Tally(number).Id
+	if r.Worker.Blobs.Holds(blobs.Evidence(id, progress.Candidates[10].Hash)) || r.Worker.Blobs.Holds(blobs.Evidence(id, progress.Accusations[10].Evidence)) {
+		t.Error("it keeps the last of eleven too")
 	}
 }
 

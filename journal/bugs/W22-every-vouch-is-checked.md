@@ -1,0 +1,35 @@
+# W22: a busy member vouched for a proof that it had not checked
+
+**Status:** fixed in pass 1
+
+## How it showed
+A busy member vouched for a report whose proof of inference was the words "no proof at all". A false score took f+1 lying members where it
+should take a quorum, and a false report could escape the record.
+
+## Cause
+To save cores, only f+2 members checked each proof of inference, and members on standby acknowledged reports unread.
+
+## Fix
+Both are deleted, with `ReportRef.inference_unchecked`, `Candidate.checkers` and their three metrics. A member checks every proof of a
+report before it vouches, and a report counts at a quorum of vouches. A report that is in a seal already gets no vouch, so a member that
+comes late checks only its row proof before it adds it to the sum.
+
+## Tests
+`tallies.TestABusyMemberTakesNoFalseProofOfInference` failed without the fix.
+
+Tests that changed:
+- That test's `MakeBusy` was ported to the present measure of load.
+- Deleted with what they tested: `TestEveryTallyHasAQuorumThatIsNotOnStandby`, `TestNobodyStandsByInThePlaceOfAMemberThatIsAway`,
+  `TestAMemberOnStandbyStepsInAndChecksWhatItStored`, `TestAnUncheckedVouchBringsNoLiarBack`, and three planted builds that edited the deleted files.
+- `TestAMemberStepsInForLateCheckers`, `TestAnUncheckedReportKeepsNoOtherOut` and `TestAFalseProofThatWasLeftOutIsAccusedAfterThePublication`
+  became `TestAFalseProofOfInferenceIsRefusedAndKeepsNoGoodReportOut`, which wants the refusal at once.
+- `TestAProvedReportNeedsAQuorumOfVouchersAndAnHonestChecker` and `TestARetiredMemberIsNoChecker` became `TestAProvedReportNeedsAQuorumOfOneRoster`.
+- `TestAMemberOnStandbySharesOnlyOnceItHasCheckedEveryReport` lost its standby, and `TestAMemberIsBusyAndThenFullAsCheckingTakesMoreOfItsCores` its "full".
+- The history checker now wants a quorum for every proof. Its case of a proof that two members of four checked must now be a finding.
+
+## Cost
+In a rush, twelve members check each proof of inference where five did, and twelve check each row proof where nine did. A member that was
+idle did so already. The form of a vouch changed.
+
+## What was tried and failed
+Nothing.

@@ -27,14 +27,28 @@ func ReadCards(paths []string, check func(*wire.Card) error) (cards []*wire.Card
 }
 
 func FindSubmission(ctx context.Context, c *Connection, numberOrID string) (*client.Status, error) {
-	if id, err := hex.DecodeString(numberOrID); err == nil && len(id) == wire.HashSize {
+	return find(numberOrID, func(id []byte, number uint64) (*client.Status, error) {
+		if id == nil {
+			return c.TallyStatus(ctx, number)
+		}
 		return c.Status(ctx, id)
+	})
+}
+
+// FindScore is FindSubmission with [client.Client.FindScore], which needs only one member if the score is published.
+func FindScore(ctx context.Context, c *Connection, numberOrID string) (*client.Status, error) {
+	return find(numberOrID, func(id []byte, number uint64) (*client.Status, error) { return c.FindScore(ctx, id, number) })
+}
+
+func find(numberOrID string, lookUp func(id []byte, number uint64) (*client.Status, error)) (*client.Status, error) {
+	if id, err := hex.DecodeString(numberOrID); err == nil && len(id) == wire.HashSize {
+		return lookUp(id, 0)
 	}
 	number, err := strconv.ParseUint(numberOrID, 10, 64)
 	if err != nil {
 		return nil, fmt.Errorf("%.80q is not a submission; give the number or the id that \"tallyboard submit\" printed", numberOrID)
 	}
-	status, err := c.TallyStatus(ctx, number)
+	status, err := lookUp(nil, number)
 	if wire.ReasonOf(err) == wire.Reason_REASON_NOT_FOUND {
 		return nil, wire.Refuse(wire.Reason_REASON_NOT_FOUND, "there is no submission %d; \"tallyboard status --key FILE\" lists a team's", number)
 	}

@@ -39,21 +39,39 @@ func falseAnswer(err error) error {
 // Checks run one at a time, and the delay does not run meanwhile: a client that is short of
 // cores must not take that for a slow member. A check fails with REASON_NOT_FOUND where the
 // answer proves an absence, and that counts as a refusal.
-func ask[R, T any](ctx context.Context, c *Client, p *pace, send func(context.Context, *member) (R, error), check func(R) (T, error)) (none T, _ error) {
+func ask[R, T any](ctx context.Context, c *Client, p *pace, send func(context.Context, *member) (R, error), check func(R) (T, error)) (T, error) {
+	return askSeveral(ctx, c, p, 1, send, check)
+}
+
+// askSeveral is ask until so many members' answers have passed check. It returns the last of those.
+func askSeveral[R, T any](ctx context.Context, c *Client, p *pace, enough int, send func(context.Context, *member) (R, error), check func(R) (T, error)) (none T, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	q := newInquiry(c.preferredFor(p), identity.Faulty(len(c.members)))
 	replies := make(chan reply[R])
 	delay := p.delay()
 	patience := c.patienceFor(q.unasked[0], p)
-	for more := 1; ; patience = delay {
+	var hedge <-chan time.Time
+	for more := enough; ; patience = delay {
 		for _, m := range q.take(more) {
 			go persist(ctx, m, send, replies)
+		}
+		if more > 0 {
+			hedge = time.After(patience)
 		}
 		more = 1
 		select {
 		case r := <-replies:
+			if q.answered[r.from] {
+				more = 0
+				continue
+			}
 			value, err := judge(r, check)
+			if err == nil && len(q.answered)+1 < enough {
+				q.recordAnswer(r.from)
+				more = 0
+				continue
+			}
 			if err == nil {
 				p.observe(r.took)
 				q.settle(r.from, delay)
@@ -68,7 +86,8 @@ func ask[R, T any](ctx context.Context, c *Client, p *pace, send func(context.Co
 			if q.recordFailure(r.from, err) {
 				more = len(q.unasked)
 			}
-		case <-time.After(patience):
+		case <-hedge:
+			more = enough - len(q.answered)
 		case <-ctx.Done():
 			return none, q.gaveUp(ctx)
 		}
@@ -133,6 +152,7 @@ func judge[R, T any](r reply[R], check func(R) (T, error)) (value T, err error) 
 type inquiry struct {
 	faulty     int
 	unasked    []*member
+	answered   map[*member]bool      // well, while more answers are needed
 	silent     map[*member]time.Time // asked at this time, and not yet heard from
 	failures   map[*member]error     // the latest of each
 	busy       map[*member]time.Time // by when each that is shedding load should have been heard from again
@@ -152,7 +172,7 @@ type refusalKey struct {
 
 func newInquiry(members []*member, faulty int) *inquiry {
 	return &inquiry{
-		faulty: faulty, unasked: members, silent: map[*member]time.Time{}, failures: map[*member]error{}, busy: map[*member]time.Time{},
+		faulty: faulty, unasked: members, answered: map[*member]bool{}, silent: map[*member]time.Time{}, failures: map[*member]error{}, busy: map[*member]time.Time{},
 		reasons: link.NewPoll[*member, refusalKey](faulty + 1), words: link.NewPoll[*member, refusalKey](faulty + 1),
 	}
 }
@@ -170,6 +190,16 @@ func (q *inquiry) take(n int) []*member {
 		q.silent[m] = time.Now()
 	}
 	return next
+}
+
+func (q *inquiry) recordAnswer(m *member) {
+	m.answered()
+	q.answered[m] = true
+	delete(q.silent, m)
+	delete(q.busy, m)
+	delete(q.failures, m)
+	q.reasons.Remove(m)
+	q.words.Remove(m)
 }
 
 // recordFailure reports whether the failure was a refusal.
@@ -253,6 +283,9 @@ func (q *inquiry) mayBeOwnDoing(refusal *wire.Refusal) bool {
 func (q *inquiry) gaveUp(ctx context.Context) error {
 	const shown = 4
 	var lines []string
+	if len(q.answered) > 0 {
+		lines = append(lines, fmt.Sprintf("\n  only %d could say how far the ledger has come, and that takes %d", len(q.answered), q.faulty+1))
+	}
 	for m, err := range q.failures {
 		lines = append(lines, fmt.Sprintf("\n  %s: %.200s", m.card().Name, strings.ReplaceAll(err.Error(), "\n", " ")))
 	}

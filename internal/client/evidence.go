@@ -40,7 +40,7 @@ func (c *Client) ShortReceipt(ctx context.Context, id []byte) (*Receipt, error) 
 func (c *Client) receipt(ctx context.Context, id []byte, reports func(*wire.Tally) ([][]byte, error)) (*Receipt, error) {
 	roster, short := c.Trust().Epoch(), reports == nil
 	request := &wire.ReceiptRequest{Submission: id, MinHeight: c.Height(), WithoutReports: true, Short: short}
-	return ask(ctx, c, &c.downloads,
+	fetched, err := ask(ctx, c, &c.downloads,
 		func(ctx context.Context, m *member) (*wire.Blob, error) { return m.api.GetReceipt(ctx, request) },
 		func(blob *wire.Blob) (_ *Receipt, err error) {
 			if !short {
@@ -60,9 +60,15 @@ func (c *Client) receipt(ctx context.Context, id []byte, reports func(*wire.Tall
 			if proved.Roster < roster {
 				return nil, errors.New("the receipt is signed by members who have handed over")
 			}
-			c.Remember(link.Seen{Height: proved.Height, History: proved.History})
 			return &Receipt{Proved: proved, Data: blob.Data, CheckTime: time.Since(began)}, nil
 		})
+	if err == nil {
+		err = c.witness(ctx, mark{Seen: link.Seen{Height: fetched.Height, History: fetched.History}})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return fetched, nil
 }
 
 var errAnotherReceipt = errors.New("the receipt is for another submission")

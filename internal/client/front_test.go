@@ -29,6 +29,8 @@ type front struct {
 	before func(ctx context.Context, request proto.Message) error
 	// after may change the member's answer.
 	after func(answer proto.Message)
+	// trueOnHeight keeps before and after from the question of how far the ledger has come, with which a call begins.
+	trueOnHeight bool
 	// distance delays every request.
 	distance time.Duration
 	// asked is told the path of each request, as it arrives.
@@ -41,6 +43,9 @@ var errSwallow = errors.New("say yes and do nothing")
 
 func (f *front) intercept(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		if read, ok := request.Any().(*wire.ReadRequest); ok && f.trueOnHeight && proto.Equal(read.Query, &wire.Query{About: &wire.Query_Lie{}}) {
+			return next(ctx, request)
+		}
 		if f.before != nil {
 			if err := f.before(ctx, request.Any().(proto.Message)); err == errSwallow {
 				return connect.NewResponse(&wire.Moment{Height: 1 << 40}), nil
@@ -114,6 +119,7 @@ func hearingFirst(t *testing.T, c *local.Consortium, liar front) *client.Client 
 	var spoken atomic.Bool
 	speak := func() { time.AfterFunc(100*time.Millisecond, func() { spoken.Store(true) }) }
 	first := front{
+		trueOnHeight: true,
 		before: func(ctx context.Context, request proto.Message) (err error) {
 			if liar.before != nil {
 				err = liar.before(ctx, request)
@@ -130,7 +136,7 @@ func hearingFirst(t *testing.T, c *local.Consortium, liar front) *client.Client 
 			}
 		},
 	}
-	honest := front{before: func(context.Context, proto.Message) error {
+	honest := front{trueOnHeight: true, before: func(context.Context, proto.Message) error {
 		if !spoken.Load() {
 			return errors.New("down")
 		}

@@ -77,6 +77,9 @@ func (l *letter) discard(signed *wire.Signed) {
 
 // enact posts an entry until a proved read shows its effect. So it is safe to call again.
 func (c *Client) enact(ctx context.Context, entry *wire.Entry, query *wire.Query, done func(*ledger.View) bool) error {
+	if err := c.CatchUp(ctx); err != nil {
+		return err
+	}
 	for failures := 0; ; failures++ {
 		carrier, err := c.post(ctx, entry)
 		if err != nil && wire.ReasonOf(err) != wire.Reason_REASON_REPLAYED {
@@ -150,6 +153,18 @@ func (c *Client) Renounce(ctx context.Context) error {
 	return c.enact(ctx, entry, &wire.Query{About: &wire.Query_Team{Team: c.key.Public()}}, func(v *ledger.View) bool {
 		party, _ := v.Party(c.key.Public())
 		return party.GetRevoked()
+	})
+}
+
+// Enrol posts an enrolment of the hospital that has the client's key, and returns once the ledger has that revision or a later one.
+func (c *Client) Enrol(ctx context.Context, hospital string, enrol *wire.Enrol) error {
+	return c.enact(ctx, &wire.Entry{Step: &wire.Entry_Enrol{Enrol: enrol}}, &wire.Query{About: &wire.Query_Hospital{Hospital: hospital}}, func(v *ledger.View) bool {
+		record, _ := v.Hospital(hospital)
+		if !slices.ContainsFunc(record.GetDuties(), func(duty *wire.Duty) bool { return duty.Panel == enrol.Panel }) {
+			return false
+		}
+		enrolment, err := v.Enrolment(enrol.Panel, hospital)
+		return err == nil && enrolment.Revision >= enrol.Revision
 	})
 }
 

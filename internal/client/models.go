@@ -22,7 +22,7 @@ func (c *Client) HeldModel(hash []byte) []byte {
 // IntegerModel returns the integer model that was proved for a submission, given its file, and the challenge's terms.
 // It refuses a file that does not give the digest on the ledger.
 func (c *Client) IntegerModel(ctx context.Context, number uint64, file []byte) (*wire.ChallengeSpec, *proving.Model, error) {
-	t, err := lookUp(ctx, c, &wire.Query{About: &wire.Query_Tally{Tally: number}}, func(v *ledger.View) (*wire.Tally, error) { return v.Tally(number) })
+	t, err := lookUp(ctx, c, aboutTally(number), func(v *ledger.View) (*wire.Tally, error) { return v.Tally(number) })
 	if err != nil {
 		return nil, nil, err
 	}

@@ -33,7 +33,7 @@ func (c *Client) PublishSample(ctx context.Context, challenge string, file []byt
 // Sample returns a challenge's sample data, checked against the hash in its spec.
 func (c *Client) Sample(ctx context.Context, spec *wire.ChallengeSpec) ([]byte, error) {
 	return ledger.JoinSample(spec, func(challenge string, index uint32) (*wire.SamplePart, error) {
-		return lookUp(ctx, c, aboutSamplePart(challenge, index), func(v *ledger.View) (*wire.SamplePart, error) { return v.SamplePart(challenge, index) })
+		return lookUpFact(ctx, c, aboutSamplePart(challenge, index), func(v *ledger.View) (*wire.SamplePart, error) { return v.SamplePart(challenge, index) })
 	})
 }
 

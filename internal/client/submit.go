@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
@@ -52,6 +53,7 @@ type Status struct {
 	// Previous is the team's tally before this one, or 0.
 	Previous uint64 `json:"-"`
 
+	at      mark         // the checkpoint that proves it
 	grounds wire.Grounds // on which it was set aside
 	sealed  [][]byte     // the hashes of the cohort's reports, once there is one
 }
@@ -71,7 +73,15 @@ func (c *Client) SubmitWithBins(ctx context.Context, team *identity.Key, challen
 		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "the model is too large: no challenge allows more than %d bytes", ledger.MaxModelBytes)
 	}
 	submission := &wire.Submission{Challenge: challenge, Model: wire.Hash(model), ModelBytes: uint32(len(model)), Bins: bins, Title: title, Day: ledger.Day(time.Now().UnixMilli())}
-	id, seen := ledger.SubmissionID(c.trust.ID, team.Public(), submission), c.Height()
+	id := ledger.SubmissionID(c.trust.ID, team.Public(), submission)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// What is signed depends on nothing that is read, so this can go on meanwhile.
+	present := sync.OnceValues(func() (uint64, error) {
+		err := c.CatchUp(ctx)
+		return c.Height(), err
+	})
+	go present()
 	c.findNear(ctx)
 	for failures := 0; ; failures++ {
 		status, err := c.submit(ctx, id, &wire.SubmitRequest{Submission: team.Sign(c.trust.ID, submission), Model: model})
@@ -81,14 +91,22 @@ func (c *Client) SubmitWithBins(ctx context.Context, team *identity.Key, challen
 			wait.For(ctx, backoff(failures))
 			continue
 		}
-		if err == nil && status.InferenceDue {
+		if err != nil {
+			return nil, err
+		}
+		if status.InferenceDue {
 			c.HoldModel(model)
 		}
-		if err == nil && status.Height < seen {
-			// A state proof of any age proves that it is saved, but not how far it has come.
-			return c.Status(ctx, id)
+		height, err := present()
+		if err != nil {
+			return nil, err
 		}
-		return status, err
+		if status.Height < height {
+			// A state proof of any age proves that it is saved, but not how far it has come.
+			return lookUpFact(ctx, c, aboutSubmission(id), func(v *ledger.View) (*Status, error) { return statusOfSubmission(v, id) })
+		}
+		c.advance(status.at)
+		return status, nil
 	}
 }
 
@@ -123,16 +141,36 @@ func (c *Client) Status(ctx context.Context, id []byte) (*Status, error) {
 
 // TallyStatus is Status by the number of the submission's tally.
 func (c *Client) TallyStatus(ctx context.Context, number uint64) (*Status, error) {
-	return lookUp(ctx, c, &wire.Query{About: &wire.Query_Tally{Tally: number}}, func(v *ledger.View) (*Status, error) {
-		t, err := v.Tally(number)
-		if err != nil {
-			return nil, err
-		}
-		if t.Job != nil {
-			return nil, wire.Refuse(wire.Reason_REASON_NOT_FOUND, "tally %d is a round of the training job %x, and no submission", number, t.Job)
-		}
-		return statusOf(v, t)
-	})
+	return lookUp(ctx, c, aboutTally(number), func(v *ledger.View) (*Status, error) { return statusOfTally(v, number) })
+}
+
+// FindScore is [Client.Status], or with no id [Client.TallyStatus], for a caller that wants only the score.
+// If that is published, one member is enough, and the rest of the status may be old.
+func (c *Client) FindScore(ctx context.Context, id []byte, number uint64) (*Status, error) {
+	query, pick := aboutSubmission(id), func(v *ledger.View) (*Status, error) { return statusOfSubmission(v, id) }
+	if id == nil {
+		query, pick = aboutTally(number), func(v *ledger.View) (*Status, error) { return statusOfTally(v, number) }
+	}
+	status, err := lookUpFact(ctx, c, query, pick)
+	if err != nil || status.Score != nil {
+		return status, err
+	}
+	return lookUp(ctx, c, query, pick)
+}
+
+func aboutTally(number uint64) *wire.Query {
+	return &wire.Query{About: &wire.Query_Tally{Tally: number}}
+}
+
+func statusOfTally(v *ledger.View, number uint64) (*Status, error) {
+	t, err := v.Tally(number)
+	if err != nil {
+		return nil, err
+	}
+	if t.Job != nil {
+		return nil, wire.Refuse(wire.Reason_REASON_NOT_FOUND, "tally %d is a round of the training job %x, and no submission", number, t.Job)
+	}
+	return statusOf(v, t)
 }
 
 func (c *Client) statusIn(w *wire.StateProof, id []byte, minHeight uint64) (*Status, error) {
@@ -180,6 +218,7 @@ func statusOf(v *ledger.View, t *wire.Tally) (*Status, error) {
 		RescoreDue:   s.RescoreDue,
 		InferenceDue: t.Proof != nil,
 		Previous:     t.Previous,
+		at:           markOf(v.At()),
 		grounds:      t.Grounds,
 		sealed:       t.Seal.GetReports(),
 	}

@@ -112,6 +112,9 @@ func (c *Client) WaitJob(ctx context.Context, id []byte, progress func(*Job)) (*
 // JobReceipt checks every round that a job has finished, writes the receipt for them to file,
 // and returns the model that follows.
 func (c *Client) JobReceipt(ctx context.Context, id []byte, file io.Writer) (*jobreceipt.Trained, error) {
+	if err := c.CatchUp(ctx); err != nil {
+		return nil, err
+	}
 	var head []byte
 	request := c.request(aboutJob(id))
 	request.Roster = 0 // a receipt holds every handover, even those that the client has seen

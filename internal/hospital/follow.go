@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,6 +18,8 @@ import (
 const (
 	// maxStreams caps the f+1 streams that would make sure of an honest one.
 	maxStreams = 4
+	// turnLimit is how long one stream stays with a member, if the streams are too few to make sure of an honest one.
+	turnLimit = 5 * time.Second
 	// A member sends something every five seconds.
 	quietLimit = 7 * time.Second
 	// lagLimit is how long a member may take to reach a height that another has shown.
@@ -23,9 +27,10 @@ const (
 )
 
 var (
-	errQuiet   = errors.New("it has gone quiet")
-	errLagging = errors.New("it lags behind the others")
-	errHungUp  = errors.New("it ended the stream")
+	errQuiet    = errors.New("it has gone quiet")
+	errLagging  = errors.New("it lags behind the others")
+	errTurnOver = errors.New("it is another's turn")
+	errHungUp   = errors.New("it ended the stream")
 )
 
 // A follower listens to several members, and keeps the newest duties that any of them has proved.
@@ -48,17 +53,26 @@ func newFollower(s *site, log *slog.Logger) *follower {
 func (f *follower) run(ctx context.Context) {
 	// A member that is given up goes to the back, so no two streams share one.
 	unused := make(chan *member, len(f.members))
-	for _, m := range f.members {
+	// Those after the first streams' come in a random order, since liars may be neighbours.
+	members := slices.Clone(f.members)
+	spare := members[min(maxStreams, len(members)):]
+	rand.Shuffle(len(spare), func(i, j int) { spare[i], spare[j] = spare[j], spare[i] })
+	for _, m := range members {
 		unused <- m
 	}
 	var streams sync.WaitGroup
-	for range min(f.faulty()+1, maxStreams) {
+	for stream := range min(f.faulty()+1, maxStreams) {
 		streams.Go(func() {
 			for failures := 0; ; failures++ {
 				m, start := <-unused, time.Now()
-				err := f.listen(ctx, m)
+				// Liars can hold every stream open and send no news, which looks like a ledger at rest. So one stream goes round.
+				err := f.listen(ctx, m, stream == 0 && f.faulty() >= maxStreams)
 				f.noticeRefusal(err)
 				unused <- m
+				if errors.Is(err, errTurnOver) {
+					failures = -1
+					continue
+				}
 				if time.Since(start) > 2*quietLimit {
 					failures = 0
 				}
@@ -78,8 +92,11 @@ func (f *follower) run(ctx context.Context) {
 }
 
 // listen returns the reason for which it gave a member up.
-func (f *follower) listen(ctx context.Context, m *member) error {
+func (f *follower) listen(ctx context.Context, m *member, oneTurn bool) error {
 	ctx, cancel := context.WithCancelCause(ctx)
+	if oneTurn {
+		defer time.AfterFunc(turnLimit, func() { cancel(errTurnOver) }).Stop()
+	}
 	quiet := time.AfterFunc(quietLimit, func() { cancel(errQuiet) })
 	defer quiet.Stop()
 	defer cancel(nil)
@@ -99,7 +116,7 @@ func (f *follower) listen(ctx context.Context, m *member) error {
 		f.window.advise(m, stream.Msg().Window)
 		stateProof := stream.Msg().StateProof
 		height := stateProof.GetCertificate().GetCheckpoint().GetHeight()
-		best, err := f.accept(stateProof, height)
+		best, err := f.accept(ctx, stateProof, height)
 		switch {
 		case err != nil:
 			return err
@@ -119,7 +136,7 @@ func (f *follower) listen(ctx context.Context, m *member) error {
 //
 // One that is not the newest is dropped unread. It has nothing to add: a tally that it
 // carries, and that is still owed, came with the newest too.
-func (f *follower) accept(stateProof *wire.StateProof, height uint64) (uint64, error) {
+func (f *follower) accept(ctx context.Context, stateProof *wire.StateProof, height uint64) (uint64, error) {
 	f.accepting.Lock()
 	defer f.accepting.Unlock()
 	known, _ := f.duties.get()
@@ -134,7 +151,9 @@ func (f *follower) accept(stateProof *wire.StateProof, height uint64) (uint64, e
 	if err != nil {
 		return 0, err
 	}
-	f.client.RememberCheckpoint(at)
+	if err := f.client.Follow(ctx, at); err != nil {
+		return 0, err
+	}
 	f.duties.set(next)
 	if trust := f.verifier.Trust(); trust.Epoch() > f.keptEpoch {
 		f.keptEpoch = trust.Epoch()

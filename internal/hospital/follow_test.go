@@ -37,7 +37,7 @@ func TestFollowerTakesOnlyNewerProvedDuties(t *testing.T) {
 		root, writes, err := merkle.New(store).Update(state)
 		wantError(t, err, "")
 		store.Apply(writes)
-		c := &wire.Checkpoint{Consortium: trust.ID, Height: height, Root: root[:]}
+		c := &wire.Checkpoint{Consortium: trust.ID, Height: height, TimeMs: int64(height), Root: root[:]}
 		return &wire.StateProof{
 			Certificate: &wire.Certificate{Checkpoint: c, Endorsements: []*wire.Endorsement{{Signature: checkpoint.Sign(signer, c)}}},
 			Proof:       must(merkle.New(store).Prove(shown)),
@@ -57,7 +57,7 @@ func TestFollowerTakesOnlyNewerProvedDuties(t *testing.T) {
 		{new(wire.StateProof), "", 7, []uint64{2, 3}},
 		{stateProof(member, 8, nil, nil), "", 8, nil},
 	} {
-		_, err := f.accept(step.stateProof, step.stateProof.GetCertificate().GetCheckpoint().GetHeight())
+		_, err := f.accept(t.Context(), step.stateProof, step.stateProof.GetCertificate().GetCheckpoint().GetHeight())
 		wantError(t, err, step.refusal)
 		d, _ := f.duties.get()
 		if owed := slices.Sorted(maps.Keys(d.owed)); d.height != step.height || !slices.Equal(owed, step.owed) {

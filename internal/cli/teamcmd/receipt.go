@@ -28,7 +28,7 @@ func (a *app) receipt() *cobra.Command {
 	short := cmd.Flags().Bool("short", false, "fetch the short receipt, which proves the decryption and takes the hospitals' proofs on the members' word")
 	modelFile := modelFlag(cmd)
 	a.Online(cmd, "", func(ctx context.Context, c *cli.Connection, args []string) error {
-		status, err := cli.FindSubmission(ctx, c, args[0])
+		status, err := cli.FindScore(ctx, c, args[0])
 		if err != nil {
 			return err
 		}

@@ -65,9 +65,6 @@ func (c *cluster) startParrot() *parrot {
 
 // Two people share a team's key. One chooses the first model, the other the second, and then the first changes it back.
 func TestAChoiceForTheFinalThatIsConfirmedIsOnTheLedger(t *testing.T) {
-	if bugtest.StillOpen(t, "W4") {
-		return
-	}
 	public, blind := newTask("sepsis", 5), newTask("sepsis-final", 5)
 	c := layOut(t, setup{hospitals: 5})
 	ok(t, c.StartMembers(c.ctx))
@@ -150,9 +147,6 @@ func (c *cluster) countFalse(falseWord string, args ...string) {
 
 // A team's key is revoked, and the team is given another. Then that one is stolen.
 func TestAKeyThatIsSaidToBeRevokedIsRevoked(t *testing.T) {
-	if bugtest.StillOpen(t, "W4") {
-		return
-	}
 	c := start(t, setup{tasks: []*task{newTask("sepsis", 5)}})
 	liar, name := c.startParrot(), c.Teams[0].Name
 	c.operate(0, "member", "revoke", "team", name)
@@ -172,9 +166,6 @@ func TestAKeyThatIsSaidToBeRevokedIsRevoked(t *testing.T) {
 
 // The members deal fresh shares, and later want to do so again.
 func TestAChangeThatIsSaidToHavePassedHasPassed(t *testing.T) {
-	if bugtest.StillOpen(t, "W4") {
-		return
-	}
 	c := start(t, setup{tasks: []*task{newTask("sepsis", 5)}})
 	liar := c.startParrot()
 	c.operate(0, "member", "threshold", "3")
@@ -189,9 +180,6 @@ func TestAChangeThatIsSaidToHavePassedHasPassed(t *testing.T) {
 
 // An operator enrols the right file, then a wrong one, and then the right one again.
 func TestRecordsThatAreSaidToBeEnrolledAreEnrolled(t *testing.T) {
-	if bugtest.StillOpen(t, "W4") {
-		return
-	}
 	k := newTask("sepsis", 5)
 	c := layOut(t, setup{tasks: []*task{k}})
 	ok(t, c.StartMembers(c.ctx))
@@ -232,9 +220,6 @@ func TestRecordsThatAreSaidToBeEnrolledAreEnrolled(t *testing.T) {
 }
 
 func TestOneMembersFalseWordFailsNoEnrolment(t *testing.T) {
-	if bugtest.StillOpen(t, "S15") {
-		return
-	}
 	c := layOut(t, setup{tasks: []*task{newTask("sepsis", 20)}})
 	ok(t, c.StartMembers(c.ctx))
 	ok(t, c.Admit(c.ctx))

@@ -2,13 +2,16 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 const pageBytes = 4 << 20
@@ -32,6 +35,28 @@ func (r *Replica) Blocks(from, to uint64) ([][]byte, error) {
 		}
 	}
 	return page(r.DB, from, to)
+}
+
+// LastBlocks returns a page of blocks from the end of a range. Unless that is all of it, it also returns the hash chain before them.
+func (r *Replica) LastBlocks(from, to uint64) (blocks [][]byte, before []byte, err error) {
+	from = max(from, 1)
+	to = min(to, r.Head().Height)
+	for size := 0; to >= from && size < wire.FullBlocksBytes; to-- {
+		var block []byte
+		err := r.DB.Blocks(to, to, func(_ uint64, found []byte) bool {
+			block = found
+			return false
+		})
+		if block == nil || err != nil {
+			return nil, nil, cmp.Or(err, ErrGap)
+		}
+		blocks, size = append(blocks, block), size+len(block)
+	}
+	slices.Reverse(blocks)
+	if to >= from {
+		before, err = r.historyAt(to)
+	}
+	return blocks, before, err
 }
 
 // page returns blocks from the start of a range that a database should hold.

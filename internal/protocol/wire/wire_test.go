@@ -33,6 +33,8 @@ func TestUnmarshalRefusesWhatWouldCostTooMuch(t *testing.T) {
 	}{
 		"a packed list in many pieces": {bytes.Repeat([]byte{0x12, 1, 7}, 50_000), new(Decryption)},
 		"the same, by merging":         {bytes.Repeat([]byte{0x22, 3, 0x22, 1, 7}, 50_000), new(Entry)},
+		"a flood of empty rows":        {bytes.Repeat([]byte{0x12, 0}, 50_000), new(BoardPage)},
+		"too many, however long":       {bytes.Repeat(append([]byte{0x12, 16}, make([]byte, 16)...), maxParts+1), new(BoardPage)},
 		"a flood of empty messages":    {bytes.Repeat([]byte{0x0a, 0}, 50_000), new(GossipMessages)},
 	} {
 		if err := Unmarshal(c.data, c.into); err != errCostly {

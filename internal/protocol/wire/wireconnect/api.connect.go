@@ -111,7 +111,7 @@ type PublicServiceClient interface {
 	Post(context.Context, *wire.Signed) (*wire.Moment, error)
 	// GetReceipt returns the evidence for a published score, or for a round of training.
 	GetReceipt(context.Context, *wire.ReceiptRequest) (*wire.Blob, error)
-	// GetReports returns some of a sealed tally's reports in a range, from its start. They are
+	// GetReports returns some of a sealed tally's reports in a range, from its start or from its end. They are
 	// most of a receipt, and can be fetched while the sum is being decrypted.
 	GetReports(context.Context, *wire.ReportsRequest) (*wire.Reports, error)
 	// GetBoard returns a challenge and its scores from a given row on. It is current, like Read.
@@ -309,7 +309,7 @@ type PublicServiceHandler interface {
 	Post(context.Context, *wire.Signed) (*wire.Moment, error)
 	// GetReceipt returns the evidence for a published score, or for a round of training.
 	GetReceipt(context.Context, *wire.ReceiptRequest) (*wire.Blob, error)
-	// GetReports returns some of a sealed tally's reports in a range, from its start. They are
+	// GetReports returns some of a sealed tally's reports in a range, from its start or from its end. They are
 	// most of a receipt, and can be fetched while the sum is being decrypted.
 	GetReports(context.Context, *wire.ReportsRequest) (*wire.Reports, error)
 	// GetBoard returns a challenge and its scores from a given row on. It is current, like Read.

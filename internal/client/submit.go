@@ -97,13 +97,9 @@ func (c *Client) SubmitWithBins(ctx context.Context, team *identity.Key, challen
 		if status.InferenceDue {
 			c.HoldModel(model)
 		}
-		height, err := present()
-		if err != nil {
-			return nil, err
-		}
-		if status.Height < height {
+		if height, err := present(); err != nil || status.Height < height {
 			// A state proof of any age proves that it is saved, but not how far it has come.
-			return lookUpFact(ctx, c, aboutSubmission(id), func(v *ledger.View) (*Status, error) { return statusOfSubmission(v, id) })
+			return c.Status(ctx, id)
 		}
 		c.advance(status.at)
 		return status, nil

@@ -87,6 +87,7 @@ features = ["age", "stay"]
 label = "readmitted"
 classes = ["no", "yes"]
 noise = "off"
+inference = "provable"
 bins = 2
 lanes = 2
 max_model_bytes = 20000

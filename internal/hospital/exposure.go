@@ -23,6 +23,9 @@ type Limits struct {
 	// AllowExactCounts also joins challenges without noise. A team can read patients' outcomes,
 	// and whole records, from exact counts. Set it only for records that are public or made up.
 	AllowExactCounts bool `toml:"allow_exact_counts,omitempty"`
+	// AllowUnprovedModels also joins challenges that do not require a proof of inference. Their models run in ONNX Runtime,
+	// and one that finds a flaw there or in the cost model can signal past the noise: see [unprovedRisk].
+	AllowUnprovedModels bool `toml:"allow_unproved_models,omitempty"`
 	// MaxEpsilon is the greatest privacy budget of a challenge that the hospital joins, at a δ of one in a million.
 	// Left out, it is any.
 	MaxEpsilon float64 `toml:"max_epsilon,omitzero"`
@@ -35,8 +38,23 @@ func (l Limits) check() error {
 	return nil
 }
 
+// unprovedRisk is what an operator must know before allowing unproved models.
+const unprovedRisk = "such a model runs in ONNX Runtime, and one that finds a flaw there can signal past the noise, by its running time, by an overrun or " +
+	"by changing other records' results, whether this hospital holds a record with certain features, and so how models do here"
+
 // allow says why the hospital stays out of a challenge's scores, if it does.
 func (l Limits) allow(spec *wire.ChallengeSpec) error {
+	return errors.Join(l.allowNoise(spec), l.allowModels(spec))
+}
+
+func (l Limits) allowModels(spec *wire.ChallengeSpec) error {
+	if l.AllowUnprovedModels || spec.Inference == wire.Inference_INFERENCE_REQUIRED {
+		return nil
+	}
+	return fmt.Errorf("%s admits models with no proof of inference; %s; stay out, or to accept that, set allow_unproved_models = true", spec.Name, unprovedRisk)
+}
+
+func (l Limits) allowNoise(spec *wire.ChallengeSpec) error {
 	if spec.Noise == nil {
 		if l.AllowExactCounts {
 			return nil
@@ -94,6 +112,9 @@ func (s *site) exposure(ctx context.Context, st *standing, all []*standing) (*Ex
 		e.say(false, "all scores together protect each record with an epsilon of %g, at a delta of %g", e.Epsilon, noise.Delta)
 	} else {
 		e.say(true, "scores are exact counts, from which a team can read patients' outcomes and whole records")
+	}
+	if spec.Inference != wire.Inference_INFERENCE_REQUIRED {
+		e.say(true, "it admits models with no proof of inference; %s", unprovedRisk)
 	}
 	if spec.SameRecordsAs != "" {
 		e.say(false, "it uses the records of %s, so the two share one history of cohorts, and any privacy budget is for both together", spec.SameRecordsAs)

@@ -52,7 +52,7 @@ func (r *inferenceReport) write(w io.Writer) {
 }
 
 var inferenceTerms = map[string]string{
-	challenge.InferenceProvable: "is proved for every model that can be; \"tallyboard model check\" says whether yours can",
+	challenge.InferenceProvable: "is proved for every model that can be, and the others are ranked apart; \"tallyboard model check\" says whether yours can",
 	challenge.InferenceRequired: "must be proved, so models that cannot be are refused",
 	challenge.InferenceOff:      "is not proved",
 }

@@ -21,6 +21,7 @@ func (a *app) leaderboard() *cobra.Command {
 		Short: "Show a challenge's scores, best first",
 		Long: `Show a challenge's scores, best first, with proof that none was changed or left out.
 Scores over different hospitals are measured on different patients, so they are ranked apart.
+So are scores with no proof of inference, which come after all proved ones.
 Once the hospitals are back, a score that left some out is scored again, and the wider score is ranked in its place.`,
 		Args: cobra.NoArgs,
 	}
@@ -79,7 +80,9 @@ func writeLeaderboard(w io.Writer, b *board.Board) {
 	others = slices.DeleteFunc(others, func(name string) bool { return name == b.RankBy })
 	for i, group := range b.Groups {
 		fmt.Fprintf(w, "\nOver %s", coverage(group.Hospitals, group.Records, group.Coverage))
-		if i > 0 {
+		if group.Proved != b.Groups[0].Proved {
+			fmt.Fprint(w, " (inference not proved, so ranked apart from the proved scores above)")
+		} else if i > 0 {
 			fmt.Fprint(w, " (other patients, so not comparable with the scores above)")
 		}
 		fmt.Fprintf(w, ":\nRANK\tTEAM\t%s\t95%% INTERVAL\t%s\tSUBMISSION\tTITLE\n", strings.ToUpper(b.RankBy), strings.ToUpper(strings.Join(append(others, "inference"), "\t")))

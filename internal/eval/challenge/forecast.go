@@ -138,8 +138,15 @@ func remedies(spec *wire.ChallengeSpec, p Population, present *float64) []Remedy
 	return all
 }
 
-// Caution says, for whoever is about to admit a challenge, what its choice about noise means.
+// Caution says, for whoever is about to admit a challenge, what its choices about noise and proofs mean.
 func Caution(spec *wire.ChallengeSpec) string {
+	if spec.Inference == wire.Inference_INFERENCE_REQUIRED {
+		return noiseCaution(spec)
+	}
+	return noiseCaution(spec) + " It admits models with no proof of inference, whose scores rest on the hospitals' word. Only hospitals that set allow_unproved_models will join."
+}
+
+func noiseCaution(spec *wire.ChallengeSpec) string {
 	if spec.Noise == nil {
 		return fmt.Sprintf("warning: %s publishes exact counts, from which a team can read patients' outcomes and whole records. "+
 			"Only hospitals that set allow_exact_counts will join.", spec.Name)

@@ -37,7 +37,7 @@ type Scale struct {
 var defaultScale = Scale{Min: -8000, Max: 8000}
 
 func (f *File) setInference(spec *wire.ChallengeSpec) error {
-	setting := cmp.Or(f.Inference, InferenceProvable)
+	setting := cmp.Or(f.Inference, InferenceRequired)
 	// Images are proved only if the organiser asks for it, since their scale must fit the pixels.
 	if f.Inference == "" && (len(spec.Shape) > 1 || ledger.CanProve(spec) != nil) {
 		setting = InferenceOff

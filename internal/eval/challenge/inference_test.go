@@ -27,7 +27,8 @@ func TestWhichChallengesProveInference(t *testing.T) {
 		wide = append(wide, fmt.Sprintf(`"f%d"`, i))
 	}
 	for settings, want := range map[string]string{
-		``:                       InferenceProvable,
+		``:                       InferenceRequired,
+		`inference = "provable"`: InferenceProvable,
 		`inference = "required"`: InferenceRequired,
 		`inference = "off"`:      InferenceOff,
 		`shape = [1, 1, 2]`:      InferenceOff,

@@ -69,7 +69,7 @@ func rows(set *records.Set, from, to int) *records.Set {
 }
 
 func defaultTerms(bins uint32, features ...string) *wire.ChallengeSpec {
-	f := challenge.File{Name: "c", OrganiserKey: strings.Repeat("00", 32), Features: features, Label: "label", Classes: []string{"0", "1"}, Bins: &bins, Noise: challenge.NoNoise()}
+	f := challenge.File{Name: "c", OrganiserKey: strings.Repeat("00", 32), Features: features, Label: "label", Classes: []string{"0", "1"}, Bins: &bins, Noise: challenge.NoNoise(), Inference: challenge.InferenceProvable}
 	return must(f.Spec())
 }
 

@@ -41,7 +41,7 @@ func slowWherePositive() []byte {
 }
 
 func onDefaultTerms(k *task) *task {
-	k.file.Inference, k.file.DefaultScale = "", &challenge.Scale{Min: -8, Max: 8, Decimals: new(0)}
+	k.file.Inference, k.file.DefaultScale = challenge.InferenceProvable, &challenge.Scale{Min: -8, Max: 8, Decimals: new(0)}
 	return k.withNoise(300, 600)
 }
 

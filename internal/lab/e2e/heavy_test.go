@@ -251,7 +251,7 @@ func wideTask() *task {
 		}
 	}
 	k := taskOf("wide", sets)
-	k.file.MaxModelBytes, k.file.Inference = ledger.MaxModelBytes, ""
+	k.file.MaxModelBytes, k.file.Inference = ledger.MaxModelBytes, "provable"
 	return k
 }
 

@@ -46,7 +46,7 @@ func unprovable(t *testing.T, m *model) *model {
 
 func TestInferenceIsProved(t *testing.T) {
 	const hospitals, liar = 10, 9
-	k, given := provingTask("sepsis", "", hospitals)
+	k, given := provingTask("sepsis", challenge.InferenceProvable, hospitals)
 	given.file.Subgroups = []challenge.Grouping{{Column: "b", Cuts: []float32{0}}}
 	strict, strictGiven := provingTask("strict", challenge.InferenceRequired, 5)
 	c := layOut(t, setup{tasks: []*task{given, strictGiven}})

@@ -42,7 +42,7 @@ func crashing(a, b float32, bit int, label func(g *onnx.Builder, column func(int
 }
 
 // Five hospitals have records from one distribution, so no model can recognise any of them. The terms are the
-// defaults, with the noise of docs/privacy.md. The team knows two features of one patient.
+// defaults, with noise, but for admitting unproved models. The team knows two features of one patient.
 func TestWithNoiseNoModelReadsAPatientOrAHospital(t *testing.T) {
 	if bugtest.StillOpen(t, "P1") {
 		return
@@ -70,7 +70,7 @@ func TestWithNoiseNoModelReadsAPatientOrAHospital(t *testing.T) {
 		sets = append(sets, set)
 	}
 	k := taskOf("sepsis", sets).withNoise(300, 600)
-	k.file.Inference, k.file.DefaultScale = "", &challenge.Scale{Max: 1 << bits, Decimals: new(0)}
+	k.file.Inference, k.file.DefaultScale = challenge.InferenceProvable, &challenge.Scale{Max: 1 << bits, Decimals: new(0)}
 	c := start(t, setup{tasks: []*task{k}})
 	patient := sets[home].Row(12345)
 

@@ -38,14 +38,14 @@ func packedColumns(features, columns int) []byte {
 	return b.Model().Bytes()
 }
 
-// The terms are the defaults, with noise. No hospital has any fault.
+// The terms are the defaults, with noise, but for admitting unproved models. No hospital has any fault.
 func TestAModelThatOutgrowsItsSandboxMakesNoHospitalAbsent(t *testing.T) {
 	if bugtest.StillOpen(t, "S5") {
 		return
 	}
 	const hospitals = 12
 	k := newTask("sepsis", hospitals).withNoise(300, 600)
-	k.file.Inference, k.file.DefaultScale = "", &challenge.Scale{Min: -8, Max: 8, Decimals: new(0)}
+	k.file.Inference, k.file.DefaultScale = challenge.InferenceProvable, &challenge.Scale{Min: -8, Max: 8, Decimals: new(0)}
 	c := start(t, setup{tasks: []*task{k}})
 	cohortOf := func(number int) []int {
 		// One hospital is a second slower than the rest, as a larger one would be.

@@ -28,7 +28,7 @@ type visitor struct {
 }
 
 func TestThePagesInABrowser(t *testing.T) {
-	k, given := provingTask("mortality", "", 5)
+	k, given := provingTask("mortality", "provable", 5)
 	given.file.ProofSample = new(challenge.ProofSample(ledger.MinProofSample))
 	c := layOut(t, setup{tasks: []*task{given}})
 	sites, err := c.ServePages()
@@ -104,12 +104,19 @@ func (v *visitor) watchTheBoardGrow(m *model) {
 	v.Type("half a word")
 	v.TabTo("#score-1 small a")
 	v.score(v.submit(m))
-	v.Await("#score-2", "Submission 2")
+	v.Await("#cohorts", "Proved and unproved scores are ranked apart")
 	v.want(`document.activeElement.matches("#score-1 small a") && document.querySelector("input[name=q]").value === "half a word"`)
 	v.Await("#score-1", hostileTitle)
 	v.Await("#score-1", "Inference proved on a sample")
+	v.want(`!document.querySelector("#score-2")`)
+	v.openTheUnprovedScores()
+	v.Await("#score-2", "Submission 2")
 	v.Await("#score-2", "Inference not proved")
 	v.want(`performance.getEntriesByType("resource").every((loaded) => loaded.name.startsWith(location.origin))`)
+}
+
+func (v *visitor) openTheUnprovedScores() {
+	v.open("/challenges/mortality" + webtest.Eval[string](v.Browser, `document.querySelector("#cohorts a").search`))
 }
 
 // catchALyingMember puts a proxy before an honest one.
@@ -177,6 +184,7 @@ func (v *visitor) useAPhone() {
 	v.Resize(320, 640)
 	v.open("/challenges/mortality?show=all")
 	v.Await("#score-1", "Inference proved on a sample")
+	v.openTheUnprovedScores()
 	v.Await("#score-2", "Inference not proved")
 	v.open("/teams/team-1")
 	v.Await("#submission-2", "Inference not proved")

@@ -244,7 +244,7 @@ func TestEveryKindOfTargetIsScoredWithProofsAndNoise(t *testing.T) {
 	}
 	var challenges []local.Challenge
 	for _, kind := range kinds {
-		challenges = append(challenges, local.Challenge{File: challengeOn(t, kind.name, kind.lines), Records: func(h int, folder string) (string, error) {
+		challenges = append(challenges, local.Challenge{File: challengeOn(t, kind.name, "inference = 'provable'\n"+kind.lines), Records: func(h int, folder string) (string, error) {
 			return kind.name + ".csv", os.WriteFile(filepath.Join(folder, kind.name+".csv"), csvOf(kind.name, h), 0o600)
 		}})
 	}

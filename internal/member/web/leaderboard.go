@@ -73,6 +73,11 @@ func whiskers(estimates []estimate) []*chart.Whisker {
 // With is the page's address with one parameter changed.
 func (l *leaderboard) With(name, value string) string { return with(l.request, name, value) }
 
+// Mixed reports whether the board has both proved scores and others.
+func (l *leaderboard) Mixed() bool {
+	return l.Cohort.Apart || slices.ContainsFunc(l.Others, func(c otherCohort) bool { return c.Apart })
+}
+
 // Param returns a parameter of the page's address.
 func (l *leaderboard) Param(name string) string { return l.request.URL.Query().Get(name) }
 

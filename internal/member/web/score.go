@@ -44,7 +44,7 @@ func (s *Site) scorePage(v *visit, found *submission) (*response, error) {
 	sc := found.Score
 	p := &scorePage{
 		Score: sc, Status: found.Status, Of: c, Words: wordsFor(sc, found.Spec.Targets[0].Label), Heat: heatMaps(sc.Scored()), ByClass: byClass(sc),
-		Comparisons: comparisons(sc.Scored(), c.RankBy), CohortID: cohortID(sc.Hospitals), Without: without(c.Hospitals, sc.Hospitals),
+		Comparisons: comparisons(sc.Scored(), c.RankBy), CohortID: groupID(sc.Hospitals, sc.InferenceProved), Without: without(c.Hospitals, sc.Hospitals),
 		Covered: slices.Sorted(slices.Values(sc.Hospitals)), NotProved: receipt.NotProved,
 	}
 	p.Plots, p.FurtherPlots = plotsOf(sc.Scored())

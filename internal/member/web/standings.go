@@ -30,6 +30,7 @@ type cohort struct {
 	board.Group
 	ID      string   // lasts as other cohorts come, so that a link does
 	Without []string // the enrolled hospitals that it leaves out
+	Apart   bool     // its scores are not proved, on a board that has proved ones
 	best    []board.Ranked
 }
 
@@ -51,7 +52,9 @@ func (s *Site) standingsOf(v *ledger.View, c *summary, subgroups bool) (_ *stand
 	b := &standings{Board: board.New(c.ChallengeSpec, scores, c.Final), seats: len(c.panel.Seats), files: map[format]*response{}}
 	b.Height = v.At().Height
 	for _, group := range b.Groups {
-		b.cohorts = append(b.cohorts, cohortOf(group, c.Hospitals))
+		next := cohortOf(group, c.Hospitals)
+		next.Apart = group.Proved != b.Groups[0].Proved
+		b.cohorts = append(b.cohorts, next)
 	}
 	s.boards[key] = b
 	return b, nil
@@ -85,7 +88,14 @@ func appendScores(scores []*score.Score, v *ledger.View, c *summary, key standin
 }
 
 func cohortOf(group board.Group, enrolled []string) *cohort {
-	return &cohort{Group: group, ID: cohortID(group.Hospitals), Without: without(enrolled, group.Hospitals), best: bestOfEachTeam(group.Scores)}
+	return &cohort{Group: group, ID: groupID(group.Hospitals, group.Proved), Without: without(enrolled, group.Hospitals), best: bestOfEachTeam(group.Scores)}
+}
+
+func groupID(hospitals []string, proved bool) string {
+	if proved {
+		return cohortID(hospitals) + "-proved"
+	}
+	return cohortID(hospitals)
 }
 
 func cohortID(hospitals []string) string {

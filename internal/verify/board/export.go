@@ -19,8 +19,8 @@ import (
 // WriteJSON writes the board with every count and figure.
 func (b *Board) WriteJSON(w io.Writer) error { return json.NewEncoder(w).Encode(b) }
 
-// WriteCSV writes a line for each score. The first column numbers the cohorts, widest first, and a rank holds
-// only among the lines of one cohort. Scores that have been replaced come last, with neither. An undefined
+// WriteCSV writes a line for each score. The first column numbers the board's groups, and a rank holds
+// only among the lines of one group. Scores that have been replaced come last, with neither. An undefined
 // figure is an empty cell. The last columns are any several tables and the subgroups, each with the figure that the board ranks by.
 func (b *Board) WriteCSV(w io.Writer) error {
 	out, shown := csv.NewWriter(w), b.Metrics()

@@ -1,22 +1,16 @@
-//go:build unported
-
 package board
 
 import (
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
-// By default a team can choose a model that cannot be proved. One friendly hospital, here with 23% of the
+// Where the organiser admits them, a team can choose a model that cannot be proved. One friendly hospital, here with 23% of the
 // records, then reports that the model was right on all of its own. No check can tell.
 func TestAScoreThatIsNotProvedCannotWinAFinalOverOneThatIs(t *testing.T) {
-	if bugtest.StillOpen(t, "W6") {
-		return
-	}
-	spec := &wire.ChallengeSpec{Classes: []string{"no", "yes"}, RankBy: "accuracy", Inference: wire.Inference_INFERENCE_PROVABLE}
+	spec := &wire.ChallengeSpec{Targets: []*wire.Target{{Classes: []string{"no", "yes"}}}, RankBy: "accuracy", Inference: wire.Inference_INFERENCE_PROVABLE}
 	panel := &wire.Panel{}
 	for _, records := range []uint64{2300, 2000, 2000, 2000, 1700} {
 		panel.Seats = append(panel.Seats, &wire.Seat{Records: records})
@@ -35,5 +29,18 @@ func TestAScoreThatIsNotProvedCannotWinAFinalOverOneThatIs(t *testing.T) {
 	}
 	if winner := New(spec, scores, true).Groups[0].Scores[0]; winner.Proof.Extent == score.None {
 		t.Errorf("the final is won by %s, with an accuracy of %.3f that is %s", winner.Team, *winner.Metrics.Accuracy, winner.Proof.Label())
+	}
+}
+
+func TestUnprovedScoresComeAfterProvedOnesOverAnyCohort(t *testing.T) {
+	wide, narrow := []string{"a", "b", "c", "d", "e", "f"}, []string{"a", "b", "c", "d", "e"}
+	groups := Rank([]*score.Score{
+		{Tally: 1, Hospitals: wide, Records: 60},
+		{Tally: 2, Hospitals: narrow, Records: 50, InferenceProved: true},
+		{Tally: 3, Hospitals: narrow, Records: 50},
+		{Tally: 4, Hospitals: narrow, Records: 50, InferenceProved: true},
+	}, "accuracy")
+	if len(groups) != 3 || !groups[0].Proved || len(groups[0].Scores) != 2 || groups[1].Scores[0].Tally != 1 || groups[2].Scores[0].Tally != 3 {
+		t.Errorf("the groups are %+v", groups)
 	}
 }

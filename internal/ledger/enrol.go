@@ -96,11 +96,16 @@ func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 	if err := checkFeatureCommitments(enrol, challenge.Spec); err != nil {
 		return err
 	}
+	featureBytes := panel.FeatureBytes + uint64(len(enrol.FeatureCommitments)) - uint64(len(features.get(s.View, pairID(enrol.Panel, name)).GetPoints()))
+	if featureBytes > MaxPanelFeatureBytes {
+		return wire.Refuse(wire.Reason_REASON_CONFLICT, "%s is full: with this set's commitments, its receipts would be too large; enrol fewer records", enrol.Panel)
+	}
 	e.Anchors, err = s.checkClassCounts(enrol, challenge, e)
 	if err != nil {
 		return err
 	}
 
+	panel.FeatureBytes = featureBytes
 	enrolments.put(s.View, pairID(enrol.Panel, name), e)
 	features.put(s.View, pairID(enrol.Panel, name), &wire.FeatureCommitments{Points: enrol.FeatureCommitments})
 	if earlier != nil {

@@ -33,17 +33,8 @@ func exposed(cohorts [][]int, k, budget int) (*Leak, error) {
 		return nil, nil
 	}
 
-	sums := make([]combination, len(cohorts))
-	for i := range sums {
-		sums[i] = combination{vector{}, vector{i: big.NewRat(1, 1)}}
-	}
-	for c, class := range classes {
-		for _, i := range class.cohorts {
-			sums[i].covers[c] = big.NewRat(1, 1)
-		}
-	}
 	s := leakSearch{classes: classes, budget: budget, settled: make([]bool, len(classes))}
-	basis, _ := s.eliminate(sums, len(classes), nil)
+	basis, _ := s.eliminate(independentSums(classes, len(cohorts)), len(classes), nil)
 	checks := s.checksOf(basis)
 	for allowed := 1; allowed < k && s.budget >= 0; allowed++ {
 		if covered := s.find(checks, allowed); covered != nil {
@@ -54,6 +45,76 @@ func exposed(cohorts [][]int, k, budget int) (*Leak, error) {
 		return nil, ErrUndecided
 	}
 	return nil, nil
+}
+
+// independentSums returns the sums of those cohorts that are no combination of earlier ones. A long
+// history has far more cohorts than classes, and there are at most as many of these as classes.
+//
+// It keeps the checks of the sums so far, and a cohort is new if it fails one. The cohort before it
+// passes them all, so only the classes in which the two differ need be added up.
+func independentSums(classes []class, cohorts int) (sums []combination) {
+	checks, one := make([]vector, len(classes)), big.NewRat(1, 1)
+	for c := range checks {
+		checks[c] = vector{c: one}
+	}
+	passed, holds := make([]int, len(classes)), make([]bool, len(classes)) // of each class: how many of its cohorts, and whether this is one
+	for i := range cohorts {
+		change := make([]*big.Rat, len(classes))
+		for c, class := range classes {
+			held := holds[c]
+			holds[c] = passed[c] < len(class.cohorts) && class.cohorts[passed[c]] == i
+			if holds[c] {
+				passed[c]++
+			}
+			if holds[c] && !held {
+				change[c] = one
+			} else if held && !holds[c] {
+				change[c] = big.NewRat(-1, 1)
+			}
+		}
+		before := len(checks)
+		checks = passing(checks, change)
+		if len(checks) == before {
+			continue
+		}
+		sum := combination{vector{}, vector{i: one}}
+		for c := range classes {
+			if holds[c] {
+				sum.covers[c] = one
+			}
+		}
+		sums = append(sums, sum)
+	}
+	return sums
+}
+
+// passing returns checks that span those whose product with a row is zero. That is one fewer, unless it is all of them.
+func passing(checks []vector, row []*big.Rat) []vector {
+	products, pivot := vector{}, -1
+	for i, check := range checks {
+		var product big.Rat
+		for c, x := range check {
+			if row[c] != nil {
+				product.Add(&product, new(big.Rat).Mul(x, row[c]))
+			}
+		}
+		if product.Sign() == 0 {
+			continue
+		}
+		products[i] = new(big.Rat).Set(&product)
+		if pivot < 0 || len(check) < len(checks[pivot]) {
+			pivot = i
+		}
+	}
+	if pivot < 0 {
+		return checks
+	}
+	for i, product := range products {
+		if i != pivot {
+			checks[i] = checks[i].minus(new(big.Rat).Quo(product, products[pivot]), checks[pivot])
+		}
+	}
+	return slices.Delete(checks, pivot, pivot+1)
 }
 
 // A class is the hospitals that are in exactly the same cohorts. A combination

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -21,7 +22,7 @@ type part struct {
 var (
 	tallyPart      = part{number: 1}
 	shortPart      = part{number: 2}
-	stateProofPart = part{3, 64 << 20}
+	stateProofPart = part{3, ledger.MaxPanelFeatureBytes + 64<<20}
 	reportPart     = part{5, wire.MaxReportBytes}
 	sharesPart     = part{6, 64 << 20}
 )

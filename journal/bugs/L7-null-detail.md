@@ -1,0 +1,23 @@
+# L7: an error of 36 bytes from one member crashed hospitals and clients
+
+**Status:** fixed in pass 1
+
+## How it showed
+A member answered with `{"code":"internal","details":[null]}`. Hospitals panicked at each start, and so did commands.
+
+## Cause
+Connect reads errors as JSON, and makes a nil detail of a null. `link.Refusal` called a method on it.
+
+## Fix
+It skips a nil detail. Errors pass by our own care in parsing, so the link also bounds them, which is part of R4: an error, the last message of a stream and
+an answer's headers have at most 32 kB each. No caller takes gzip. `wire.Unmarshal` now charges for each element of a list of bytes, and allows 2^20 parts in all.
+
+## Tests
+`TestNoErrorFromOneMemberCrashesAHospitalOrAClient`, and for R4 `TestNoErrorFromOneMemberExhaustsAnothersMemory`, `TestNoAnswerFromOneMemberHoldsDoctorPastItsTimeout`
+and `TestNoAnswerFromOneMemberKeepsAnothersCoresBusy`. All four failed before the fix. `TestALongErrorIsNeverParsed` is new, and also covers streams.
+
+## Cost
+None in speed. The rule for decoding is stricter, as the specification now says.
+
+## What was tried and failed
+Nothing.

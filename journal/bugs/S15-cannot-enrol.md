@@ -1,0 +1,25 @@
+# S15: a hospital could not enrol
+
+**Status:** fixed in pass 1
+
+## How it showed
+1. One member said that an enrolment was accepted, and dropped it. `hospital enrol` failed with three honest members up.
+2. With 1,500 features, a set of 120,000 records was too large for an entry, while one of 160,000 was not.
+3. A hospital that had corrected both its files before the opening could enrol neither.
+
+## Cause
+1. The enrolment was posted once, on one member's word.
+2. The commitments halve whenever the pages double, so their size does not rise with the records, as the check assumed.
+
+## Fix
+1. `Client.Enrol` posts until a proof shows the enrolment, as every other write does.
+2. Pages also double while the commitments would not fit.
+
+## Tests
+`TestOneMembersFalseWordFailsNoEnrolment`, `TestASetThatPassesTheCheckOfItsSizeCanEnrol` and `TestAHospitalCanCorrectBothItsFilesBeforeTheOpening`. All failed before the fix.
+
+## Cost
+The rule for the size of a page has changed, but only for sets that could not enrol. Those have longer pages, which cost their prover more.
+
+## What was tried and failed
+Nothing.

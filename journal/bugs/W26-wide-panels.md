@@ -1,0 +1,23 @@
+# W26: on wide panels `verify` refused an honest receipt, and `audit` an honest history
+
+**Status:** fixed in pass 1
+
+## How it showed
+With 988 hospitals and 3,000 features, a receipt's state proof had 76 MB, and the verifier read 64 MiB. With 988 hospitals and 33,000 different cohorts,
+the search for a leak ran out of its budget, which an audit counts as a finding.
+
+## Cause
+The verifier's limit was its own, and the ledger had none. The search eliminated over every cohort, within its budget.
+
+## Fix
+A panel's feature commitments take at most 96 MiB, the ledger refuses the enrolment that would pass that, and the verifier's limit follows from it.
+The search first drops each cohort that is a combination of earlier ones, in exact arithmetic and outside the budget.
+
+## Tests
+`TestAnHonestReceiptOfAWidePanelWithManyFeaturesIsValid` and `TestAnAuditDecidesALongHonestHistoryOnAWidePanel`. Both failed before the fix. The second took two minutes, and takes 8 s.
+
+## Cost
+A panel has one more field. One with thousands of features can be full at about 500 hospitals, if each has a large set.
+
+## What was tried and failed
+Nothing.

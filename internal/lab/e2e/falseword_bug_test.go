@@ -109,7 +109,8 @@ func TestAChoiceForTheFinalThatIsConfirmedIsOnTheLedger(t *testing.T) {
 		now, err := c.view(record).Team(team.Key.Public())
 		ok(t, err)
 		if chosen := ledger.EntrantOf(now, "sepsis").GetChosen(); chosen != first.tally && strings.Contains(said, "sends submission") {
-			if lost++; lost == 1 {
+			lost++
+			if lost == 1 {
 				t.Errorf("the command said %q, and the ledger has submission %d", said, chosen)
 			}
 		}
@@ -135,7 +136,8 @@ func (c *cluster) countFalse(falseWord string, args ...string) {
 	for range 40 {
 		ok(c.t, errors.Join(os.RemoveAll(home), os.CopyFS(home, os.DirFS(home+"-before"))))
 		if out := c.operate(0, args...); strings.Contains(out, falseWord) {
-			if wrong++; wrong == 1 {
+			wrong++
+			if wrong == 1 {
 				c.t.Errorf("with one approval, %q said: %s", args, out)
 			}
 		}
@@ -209,7 +211,8 @@ func TestRecordsThatAreSaidToBeEnrolledAreEnrolled(t *testing.T) {
 		enrolment, err := c.view(record).Enrolment(ledger.TestPanel("sepsis"), n.Name)
 		ok(t, err)
 		if enrolment.Records != uint64(right.Len()) {
-			if lost++; lost == 1 {
+			lost++
+			if lost == 1 {
 				t.Errorf("the command said %q, and the ledger has the other file's %d records", said, enrolment.Records)
 			}
 		}

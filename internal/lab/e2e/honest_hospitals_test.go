@@ -74,7 +74,8 @@ func TestAHospitalThatHasStoppedLyingHoldsNoScoreUp(t *testing.T) {
 	scoring.Wait()
 	slices.Sort(waits)
 	figures := fmt.Sprintf("the median wait was %v and the longest %v, and %d submissions waited at once", waits[len(waits)/2], waits[len(waits)-1], most)
-	if t.Log(figures); waits[len(waits)-1] > longest {
+	t.Log(figures)
+	if waits[len(waits)-1] > longest {
 		t.Error(figures)
 	}
 }

@@ -177,7 +177,8 @@ func TestAWipedMemberFetchesLargeModelsWithinItsMemory(t *testing.T) {
 	c.wipe(victim)
 	c.await(func() error { return atLeast(2, timesInLog(victim, "member is up"), "starts have ended") })
 	peak := c.peakMiBOf(victim)
-	if t.Logf("33 models took it to %d MiB", peak); peak >= memberLimit>>20 {
+	t.Logf("33 models took it to %d MiB", peak)
+	if peak >= memberLimit>>20 {
 		t.Errorf("a member reached %d MiB", peak)
 	}
 }

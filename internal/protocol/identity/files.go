@@ -21,8 +21,12 @@ func (k *Key) WriteWithCard(folder string, card *wire.Card) error {
 	if err := durable.MkdirAll(folder, 0o700); err != nil {
 		return err
 	}
-	if err := k.Write(KeyPath(folder, card.Name)); err != nil {
+	if err := checkNoKey(KeyPath(folder, card.Name)); err != nil {
 		return err
 	}
-	return WriteCard(CardPath(folder, card.Name), card)
+	// The key comes last. A crash then leaves at most a card, which the next run replaces, and never a key that has none.
+	if err := WriteCard(CardPath(folder, card.Name), card); err != nil {
+		return err
+	}
+	return k.Write(KeyPath(folder, card.Name))
 }

@@ -59,10 +59,17 @@ func ReadKey(path string) (*Key, error) {
 
 // Write saves the key in a new file that only its owner can read.
 func (k *Key) Write(path string) error {
+	if err := checkNoKey(path); err != nil {
+		return err
+	}
+	return durable.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: k.seed[:]}), 0o600)
+}
+
+func checkNoKey(path string) error {
 	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s exists, and a key that is overwritten is lost for good; choose another name", path)
 	}
-	return durable.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: k.seed[:]}), 0o600)
+	return nil
 }
 
 // Public returns the key by which others know this party.

@@ -3,23 +3,16 @@ package ledger_test
 import (
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/dkg"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 )
 
 // Three of twelve members lie, which is f. One honest member misses ten seconds of the key generation, and is then back for good.
 func TestNineHonestMembersCanDecryptAfterOneOfThemWasPaused(t *testing.T) {
-	if bugtest.StillOpen(t, "L4") {
-		return
-	}
 	c := lt.Found(12, 9)
 	honest, liars := c.Everyone()[:9], c.Everyone()[9:]
-	c.Accept(append(lt.Each(c.Everyone()[:11], c.Dealing), c.BadDeal(liars[2], honest[0]))...)
-	c.Accept(lt.Each(c.Everyone()[1:], c.Dealing)...)
-	for i := 0; i < 60 && lt.Must(c.View().Ceremony(1)).Round() == dkg.Reviewing; i++ {
-		runFor(c, 500)
-	}
+	// The bad deal comes first, so that nothing but its own proofs can keep it out of the key.
+	c.Accept(append([][]byte{c.BadDeal(liars[2], honest[0])}, lt.Each(c.Everyone()[1:11], c.Dealing)...)...)
+	runFor(c, 30_000)
 	// From here on the liars say nothing, and the nine honest members do all that they can, for five minutes.
 	for range 20 {
 		for _, member := range honest {
@@ -36,7 +29,6 @@ func TestNineHonestMembersCanDecryptAfterOneOfThemWasPaused(t *testing.T) {
 		}
 	}
 	if holders < 9 {
-		t.Errorf("9 honest members are up, and %d hold a share of the key; the resharing that would mend it is still %v",
-			holders, lt.Must(c.View().Ceremony(lt.Must(c.View().Agenda()).Ceremony)).Round())
+		t.Errorf("9 honest members are up, and %d hold a share of the key", holders)
 	}
 }

@@ -141,11 +141,16 @@ func (s *scenario) honestEntries(c command) (entries [][]byte) {
 		return [][]byte{s.Entry("m0", new(wire.Entry))}
 	case "huge":
 		return [][]byte{s.Vouch(0, &wire.Vouch{Shared: make([]uint64, ledger.MaxEntryBytes)})}
-	case "deal", "review": // MEMBERS: each sends what is due
+	case "deal", "ready": // MEMBERS: each sends what is due
 		return who(s.Dealing)
 	case "cheat": // MEMBERS: deals with bad shares
 		return who(func(m uint32) []byte { return s.BadDeal(m) })
-	case "garble": // MEMBERS: deals that anyone can see are bad
+	case "say-ready": // MEMBERS ceremony=N: whether or not it is due
+		return who(func(m uint32) []byte {
+			dealing := &wire.Dealing{Ceremony: uint32(number(c.option("ceremony", "1"))), Message: &wire.Dealing_Ready{Ready: true}}
+			return s.Entry(ledgertest.MemberName(m), &wire.Entry{Step: &wire.Entry_Dealing{Dealing: dealing}})
+		})
+	case "garble": // MEMBERS: deals that are no deals at all
 		return who(func(m uint32) []byte {
 			dealing := &wire.Dealing{Ceremony: uint32(number(c.option("ceremony", "1"))), Message: &wire.Dealing_Deal{Deal: []byte("noise")}}
 			return s.Entry(ledgertest.MemberName(m), &wire.Entry{Step: &wire.Entry_Dealing{Dealing: dealing}})

@@ -26,10 +26,6 @@ func DescribeLie(lie *wire.Lie) string {
 		return fmt.Sprint("voted twice at height ", lie.Height)
 	case wire.Misconduct_MISCONDUCT_BAD_DEAL:
 		return fmt.Sprint("bad deal in key generation ", lie.Ceremony)
-	case wire.Misconduct_MISCONDUCT_BAD_DEAL_FOUND_LATE:
-		return fmt.Sprint("bad deal, found late in key generation ", lie.Ceremony)
-	case wire.Misconduct_MISCONDUCT_FALSE_COMPLAINT:
-		return fmt.Sprint("false complaint in key generation ", lie.Ceremony)
 	}
 	return "misconduct of a kind that this program does not know; upgrade it"
 }

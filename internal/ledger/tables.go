@@ -21,6 +21,7 @@ var (
 	directories      = newTable[wire.Directory]("directory")
 	agendas          = newTable[wire.Agenda]("agenda")
 	ceremonies       = newTable[wire.Ceremony]("ceremony/")   // by number
+	sealedShares     = newTable[wire.SealedShares]("sealed/") // by ceremony and dealer
 	keys             = newTable[wire.CollectiveKey]("key/")   // by epoch
 	parties          = newTable[wire.Party]("party/")         // by public key
 	ballots          = newTable[wire.Ballot]("ballot/")       // by the motion's id

@@ -20,6 +20,9 @@ type Config struct {
 	// Archive is a folder on cheaper storage, to which the evidence of closed challenges moves. Without it all stays in Data.
 	Archive string `toml:"archive,omitempty"`
 
+	// JoinWithGaps lets a newcomer take office without the blobs and blocks that no member gives. It is for those that are lost for good.
+	JoinWithGaps bool `toml:"join_with_gaps,omitempty"`
+
 	// APIListen and LedgerListen are where to listen, if not at the addresses on the member's card.
 	APIListen    string `toml:"api_listen,omitempty"`
 	LedgerListen string `toml:"ledger_listen,omitempty"`

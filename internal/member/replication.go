@@ -33,6 +33,12 @@ func (r *replication) check(context.Context) error {
 	return errors.Join(r.blobs, r.blocks)
 }
 
+func (r *replication) checkBlocks() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.blocks
+}
+
 func (r *replication) setBlobs(reason error)  { r.set(&r.blobs, reason) }
 func (r *replication) setBlocks(reason error) { r.set(&r.blocks, reason) }
 

@@ -231,7 +231,7 @@ func describeReconfiguration(s *wire.Reconfiguration) string {
 	}
 	what, stage := fmt.Sprint("threshold ", s.Change.Threshold), "resharing"
 	if card := s.Change.Admit; card != nil {
-		what, stage = card.Name+" for "+s.Change.Retire, "resharing, which needs "+card.Name+" to be running"
+		what, stage = card.Name+" for "+s.Change.Retire, "resharing, which needs "+card.Name+" to be running, and to copy every blob"
 	}
 	if s.Ready {
 		stage = "handing over"

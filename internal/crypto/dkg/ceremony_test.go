@@ -1,17 +1,19 @@
 package dkg
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 )
 
-// TestAnyMinorityOfFaults lets f members do anything, in any order and with
-// deadlines at any time, through a key generation and then a resharing.
+// TestAnyMinorityOfFaults lets f members do anything, in any order, through a key generation and then a
+// resharing. Every member ends with a share, though it be away from first to last.
 func TestAnyMinorityOfFaults(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		members := rapid.SliceOfNDistinct(rapid.Uint32Range(0, 300), 1, 7, rapid.ID).Draw(t, "members")
@@ -34,42 +36,18 @@ func TestAnyMinorityOfFaults(t *testing.T) {
 
 func underAttack(t *rapid.T, s *stage, faulty []uint32) {
 	members := s.config.memberIDs()
-	for turn := 0; s.Round() != Finished; turn++ {
-		round := s.Round()
-		if round == Failed || turn > 2*len(members) {
-			t.Fatalf("no key after %d rounds: %v", turn, s.Faults())
+	for _, member := range rapid.Permutation(members).Draw(t, "order") {
+		if slices.Contains(faulty, member) {
+			misbehave(t, s, member)
+		} else {
+			s.speak(member)
 		}
-		for _, member := range rapid.Permutation(members).Draw(t, "order") {
-			if s.Round() != round {
-				break
-			}
-			if slices.Contains(faulty, member) {
-				misbehave(t, s, member)
-			} else {
-				s.speak(member)
-			}
-			// An honest member may be too slow to deal. One that is too slow to
-			// review would be one more fault.
-			if s.Round() == Dealing && rapid.Bool().Draw(t, "early deadline") {
-				s.Deadline()
-			}
-		}
-		if s.Round() == round && !s.Deadline() {
-			t.Fatalf("every honest member has spoken, and the round is still %v", round)
-		}
+	}
+	if s.Round() != Finished {
+		t.Fatalf("every honest member has spoken, and the round is still %v", s.Round())
 	}
 	s.reload()
-	for _, fault := range s.Faults() {
-		if fault.Reason != NoDeal && !slices.Contains(faulty, fault.Member) {
-			t.Fatalf("an honest member is blamed: %v", fault)
-		}
-	}
 	shares := s.shares()
-	for _, member := range members {
-		if shares[member] == nil && !slices.Contains(faulty, member) {
-			t.Fatalf("honest member %d has no share", member)
-		}
-	}
 	holders := rapid.Permutation(slices.Sorted(maps.Keys(shares))).Draw(t, "holders")
 	if threshold := s.Key().Threshold(); !holdKey(shares, holders[:threshold]) || threshold > 1 && holdKey(shares, holders[:threshold-1]) {
 		t.Fatalf("the threshold is not %d", threshold)
@@ -82,11 +60,11 @@ func misbehave(t *rapid.T, s *stage, member uint32) {
 	case how == "silence" || honest == nil:
 	case how == "honesty":
 		s.must(s.add(honest))
-	case honest.Deal != nil:
-		victims := rapid.SliceOfN(rapid.SampledFrom(s.config.memberIDs()), 1, 3).Draw(t, "victims")
-		s.must(s.add(s.badDeal(member, victims...)))
 	default:
-		s.must(s.add(s.accusation(member, rapid.SampledFrom(s.deals).Draw(t, "accused").dealer)))
+		victims := rapid.SliceOfN(rapid.SampledFrom(s.config.memberIDs()), 1, 3).Draw(t, "victims")
+		if err := s.add(s.badDeal(member, victims...)); err == nil || errors.Is(err, ErrStale) {
+			t.Fatalf("a bad deal gets %v", err)
+		}
 	}
 }
 
@@ -107,9 +85,9 @@ func TestNewRefuses(t *testing.T) {
 }
 
 func TestShareRefuses(t *testing.T) {
-	s := start(t, configFor(upTo(4), 3)).speak(upTo(4)...)
+	s := start(t, configFor(upTo(4), 3)).speak(0, 1)
 	if _, err := s.Share(keyOf(0)); err == nil || s.Key() != nil {
-		t.Error("there is a key before the review")
+		t.Error("there is a key before enough deals")
 	}
 	if s.next(9) != nil {
 		t.Error("a stranger has something to send")
@@ -117,9 +95,40 @@ func TestShareRefuses(t *testing.T) {
 	if _, err := s.speak(upTo(4)...).Share(keyOf(9)); err == nil {
 		t.Error("a stranger has a share")
 	}
+	parsed, err := Parse(s.bytes())
+	s.must(err)
+	if _, err := parsed.Share(keyOf(0)); err == nil {
+		t.Error("a record gives a share without the sealed shares")
+	}
+	for name, err := range map[string]error{
+		"another dealer's":        parsed.Restore(0, s.Sealed(1)),
+		"too few":                 parsed.Restore(0, s.Sealed(0)[1:]),
+		"one who has not dealt's": parsed.Restore(3, s.Sealed(0)),
+	} {
+		if err == nil {
+			t.Errorf("%s sealed shares are restored", name)
+		}
+	}
 	// A share of any other key must never be dealt.
 	next := s.reshare(upTo(4), 3)
 	if next.Next(keyOf(0), finished(t, upTo(4), 3).shares()[0]) != nil {
 		t.Error("a member would deal its share of another key")
+	}
+}
+
+func TestChunksAddUpToTheirShare(t *testing.T) {
+	last := group.ScalarFromInt64(-1)
+	for _, share := range []*group.Scalar{new(group.Scalar), last, group.RandomScalar(), group.RandomScalar()} {
+		sum := new(group.Scalar)
+		for j, value := range chunksOf(share) {
+			sum.MultiplyAdd(&chunkWeights[j], group.ScalarFromUint64(value), sum)
+		}
+		if sum.Equal(share) != 1 {
+			t.Errorf("%x is cut into %v", share.Bytes(), chunksOf(share))
+		}
+	}
+	_, statement := start(t, configFor(upTo(1), 1)).chunkClaim(0, 0)
+	if size, err := statement.ReportSize(); err != nil || size != sealedShareSize+rowProofSize {
+		t.Errorf("a report has %d bytes: %v", size, err)
 	}
 }

@@ -89,7 +89,7 @@ func (c *Config) dealers() []uint32 {
 	return c.memberIDs()
 }
 
-// dealsNeeded is the fewest qualified deals that make a key. Every threshold
+// dealsNeeded is how many good deals make a key. Every threshold
 // is at least f+1, so one of them is honest.
 func (c *Config) dealsNeeded() int {
 	if c.Previous != nil {

@@ -18,40 +18,18 @@ func FuzzParse(f *testing.F) {
 	})
 }
 
+// FuzzAddDeal replaces the last deal of a frozen ceremony, which is the same in every fuzzing process.
+// If that is taken, every member must be able to open its share.
 func FuzzAddDeal(f *testing.F) {
-	fuzzMessages(f, entryDeal)
-}
-
-func FuzzAddReview(f *testing.F) {
-	fuzzMessages(f, entryReview)
-}
-
-// fuzzMessages replaces the first message of a kind in a frozen record, which
-// is the same in every fuzzing process.
-func fuzzMessages(f *testing.F, kind byte) {
-	record := readVectors(f).named(f, "a bad deal and a false complaint").Records[0]
-	r := &reader{rest: record}
-	if _, err := readConfig(r); err != nil {
-		f.Fatal(err)
-	}
-	for r.rest[0] != kind {
-		r.fixed(5)
-		r.counted()
-	}
-	before := record[:len(record)-len(r.rest)]
-	r.fixed(1)
-	f.Add(r.uint32(), r.counted())
+	v := readVectors(f).named(f, "three of four")
+	last := len(v.Deals) - 1
+	f.Add(v.Deals[last].Dealer, []byte(v.Deals[last].Deal))
 	f.Fuzz(func(t *testing.T, sender uint32, message []byte) {
-		s := &stage{t: t}
-		var err error
-		s.Ceremony, err = Parse(before)
+		s, err := replayDeals(t, v.Records[0], v.Deals[:last])
 		s.must(err)
-		m := &Message{Sender: sender, Review: message}
-		if kind == entryDeal {
-			m.Deal = append([]byte{}, message...)
-		}
-		if s.add(m) == nil {
+		if s.add(&Message{sender, message}) == nil {
 			s.reload()
+			s.shares()
 		}
 	})
 }

@@ -18,10 +18,8 @@ import (
 //	start MEMBERS T, reshare MEMBERS T   begin a ceremony
 //	send MEMBERS                         each sends what an honest member would
 //	cheat DEALER VICTIMS                 a deal with bad shares for the victims
-//	accuse MEMBER DEALERS                complaints, whether true or not
 //	hold MEMBER, release MEMBER          make a message now, deliver it later
-//	deadline                             the round has run long enough
-//	outcome                              faults, and who holds a share
+//	outcome                              who dealt, and who holds a share
 func TestScenarios(t *testing.T) {
 	paths, err := filepath.Glob("testdata/scenarios/*.txt")
 	if err != nil || len(paths) == 0 {
@@ -85,16 +83,10 @@ func (s *scenario) run(verb string, args [][]uint32) {
 		}
 	case "cheat":
 		s.deliver(args[0][0], s.badDeal(args[0][0], args[1]...))
-	case "accuse":
-		s.deliver(args[0][0], s.accusation(args[0][0], args[1]...))
 	case "hold":
 		s.held[args[0][0]] = s.next(args[0][0])
 	case "release":
 		s.deliver(args[0][0], s.held[args[0][0]])
-	case "deadline":
-		if !s.Deadline() {
-			s.print("the deadline changes nothing")
-		}
 	case "outcome":
 		s.outcome()
 	default:
@@ -114,14 +106,9 @@ func (s *scenario) deliver(member uint32, m *Message) {
 }
 
 func (s *scenario) outcome() {
-	for _, fault := range s.Faults() {
-		s.print("%v", fault)
-	}
+	s.print("dealt: %v", s.Dealt())
 	if s.Key() == nil {
 		return
-	}
-	if stranded := s.Stranded(); len(stranded) > 0 {
-		s.print("stranded: %v", stranded)
 	}
 	if previous := s.config.Previous; previous != nil {
 		s.print("same collective key: %v", previous.Collective() == s.Key().Collective())

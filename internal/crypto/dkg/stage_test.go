@@ -18,6 +18,7 @@ type stage struct {
 	*Ceremony
 	t        fataler
 	previous map[uint32]*tally.KeyShare
+	sent     []*Message // the deals that were taken
 }
 
 type fataler interface {
@@ -55,7 +56,7 @@ func start(t fataler, config Config) *stage {
 
 // finished runs a ceremony in which everyone is honest and on time.
 func finished(t fataler, members []uint32, threshold int) *stage {
-	return start(t, configFor(members, threshold)).speak(members...).speak(members...)
+	return start(t, configFor(members, threshold)).speak(members...)
 }
 
 // reshare starts the resharing of s's key.
@@ -76,16 +77,18 @@ func (s *stage) must(err error) {
 
 func (s *stage) next(member uint32) *Message { return s.Next(keyOf(member), s.previous[member]) }
 
-// add also checks that a refusal leaves no trace.
-func (s *stage) add(m *Message) (err error) {
-	before := s.bytes()
-	if m.Deal != nil {
-		err = s.AddDeal(m.Sender, m.Deal)
-	} else {
-		err = s.AddReview(m.Sender, m.Review)
-	}
+// add also checks that a refusal leaves no trace, and that CheckDeal agrees with it.
+func (s *stage) add(m *Message) error {
+	before, checked := s.bytes(), s.CheckDeal(m.Sender, m.Deal)
+	err := s.AddDeal(m.Sender, m.Deal)
 	if err != nil && !bytes.Equal(before, s.record) {
 		s.t.Fatalf("a refused message changed the record: %v", err)
+	}
+	if !errors.Is(err, ErrStale) && (err == nil) != (checked == nil) {
+		s.t.Fatalf("AddDeal says %v, and CheckDeal %v", err, checked)
+	}
+	if err == nil {
+		s.sent = append(s.sent, m)
 	}
 	return err
 }
@@ -106,10 +109,10 @@ func (s *stage) polynomial(dealer uint32) shamir.Polynomial {
 	return f
 }
 
-// badDeal looks right to everyone but the victims.
+// badDeal gives the victims random shares, and is right in all else.
 func (s *stage) badDeal(dealer uint32, victims ...uint32) *Message {
 	f := s.polynomial(dealer)
-	return &Message{Sender: dealer, Deal: s.makeDeal(dealer, f, func(member uint32) *group.Scalar {
+	return &Message{Sender: dealer, Deal: s.MakeDeal(dealer, f, func(member uint32) *group.Scalar {
 		for _, victim := range victims {
 			if member == victim {
 				return group.RandomScalar()
@@ -117,15 +120,6 @@ func (s *stage) badDeal(dealer uint32, victims ...uint32) *Message {
 		}
 		return f.Share(member)
 	})}
-}
-
-// accusation complains of the dealers with valid proofs, whatever they dealt.
-func (s *stage) accusation(member uint32, dealers ...uint32) *Message {
-	var complaints []*complaint
-	for _, dealer := range dealers {
-		complaints = append(complaints, s.makeComplaint(s.dealOf(dealer), member, keyOf(member)))
-	}
-	return &Message{Sender: member, Review: s.encodeReview(complaints)}
 }
 
 func (s *stage) bytes() []byte {
@@ -141,18 +135,19 @@ func (s *stage) reload() {
 	if c.round != s.round || !bytes.Equal(c.record, s.record) || c.key != nil && !c.key.Equal(s.key) {
 		s.t.Fatalf("the record replays to another ceremony")
 	}
+	for _, dealer := range c.Dealt() {
+		s.must(c.Restore(dealer, s.Sealed(dealer)))
+	}
 	s.Ceremony = c
 }
 
-// shares returns the key share of every member who is not stranded.
+// shares returns the key share of every member.
 func (s *stage) shares() map[uint32]*tally.KeyShare {
 	shares := map[uint32]*tally.KeyShare{}
 	for _, m := range s.config.Members {
 		share, err := s.Share(keyOf(m.ID))
-		if !errors.Is(err, ErrStranded) {
-			s.must(err)
-			shares[m.ID] = share
-		}
+		s.must(err)
+		shares[m.ID] = share
 	}
 	return shares
 }
@@ -180,6 +175,31 @@ func BenchmarkVerify(b *testing.B) {
 				s.must(err)
 			}
 			b.ReportMetric(float64(len(s.record)), "bytes")
+		})
+	}
+}
+
+func BenchmarkDeal(b *testing.B) {
+	for name, n := range map[string]int{"9 of 12": 12, "67 of 100": 100} {
+		s := start(b, configFor(upTo(n), 2*n/3+1))
+		deal := s.next(0).Deal
+		b.Run("make/"+name, func(b *testing.B) {
+			for b.Loop() {
+				s.next(0)
+			}
+			b.ReportMetric(float64(len(deal)), "bytes")
+		})
+		b.Run("check/"+name, func(b *testing.B) {
+			for b.Loop() {
+				s.must(s.CheckDeal(0, deal))
+			}
+		})
+		b.Run("open/"+name, func(b *testing.B) {
+			s.speak(upTo(n)...)
+			for b.Loop() {
+				_, err := s.Share(keyOf(0))
+				s.must(err)
+			}
 		})
 	}
 }

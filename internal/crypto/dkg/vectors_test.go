@@ -2,8 +2,8 @@ package dkg
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"testing"
 
@@ -22,10 +22,15 @@ type vectorFile struct {
 type vector struct {
 	Name    string        `json:"name"`
 	Records []vectors.Hex `json:"records"`
+	Deals   []vectorDeal  `json:"deals,omitempty"`
 	Reason  string        `json:"reason,omitempty"`
 	Key     vectors.Hex   `json:"key,omitempty"`
-	Faults  []string      `json:"faults,omitempty"`
 	Shares  []vectorShare `json:"shares,omitempty"`
+}
+
+type vectorDeal struct {
+	Dealer uint32      `json:"dealer"`
+	Deal   vectors.Hex `json:"deal"`
 }
 
 type vectorShare struct {
@@ -51,9 +56,10 @@ func TestVectors(t *testing.T) {
 	if *vectors.Remake {
 		vectors.Write(t, vectorsPath, vectorFile{
 			Notes: "Each case is the history of a key: the record of its generation, then any resharings. " +
+				"If it has deals, they are added in order to a new ceremony with the terms of its last record, and must give that record. " +
 				"A case with a reason has one flaw, and must be refused with an error that contains the reason. " +
-				"The others must give the key and faults shown, and each seed must give its share. These keys protect nothing.",
-			Cases: slices.Concat(goodVectors(t), badConfigs(t), badDeals(t), badReviews(t), badHistories(t)),
+				"The others must give the key shown, and each seed must give its share. These keys protect nothing.",
+			Cases: slices.Concat(goodVectors(t), badConfigs(t), badRecords(t), badDeals(t), badHistories(t)),
 		})
 	}
 	for _, v := range readVectors(t).Cases {
@@ -63,17 +69,25 @@ func TestVectors(t *testing.T) {
 				records = append(records, record)
 			}
 			c, err := Verify(records...)
+			s, last := &stage{t: t}, records[len(records)-1]
+			if len(v.Deals) > 0 {
+				var dealErr error
+				s, dealErr = replayDeals(t, last, v.Deals)
+				err = cmp.Or(dealErr, err)
+			}
 			if v.Reason != "" {
 				wantRefusal(t, err, v.Reason)
 				return
 			}
-			s := &stage{Ceremony: c, t: t}
 			s.must(err)
-			if !bytes.Equal(c.Key().Bytes(), v.Key) || !slices.Equal(faultLines(c), v.Faults) {
-				t.Fatalf("key %x, faults %v", c.Key().Bytes(), c.Faults())
+			if !bytes.Equal(c.Key().Bytes(), v.Key) {
+				t.Fatalf("key %x", c.Key().Bytes())
+			}
+			if len(v.Deals) > 0 && !bytes.Equal(s.record, last) {
+				t.Fatal("the deals give another record")
 			}
 			for _, want := range v.Shares {
-				share, err := c.Share(NewPrivateKey([32]byte(want.Seed)))
+				share, err := s.Share(NewPrivateKey([32]byte(want.Seed)))
 				s.must(err)
 				if share.Member() != want.Member || !bytes.Equal(secretOf(share).Bytes(), want.Share) {
 					t.Errorf("member %d gets another share", want.Member)
@@ -83,26 +97,36 @@ func TestVectors(t *testing.T) {
 	}
 }
 
-func faultLines(c *Ceremony) (lines []string) {
-	for _, fault := range c.Faults() {
-		lines = append(lines, fmt.Sprint(fault))
+// replayDeals adds deals to a new ceremony with the terms of a record.
+func replayDeals(t *testing.T, record []byte, deals []vectorDeal) (*stage, error) {
+	config, err := ConfigOf(record)
+	if err != nil {
+		t.Fatal(err)
 	}
-	return lines
+	s := start(t, config)
+	for _, d := range deals {
+		if err := s.add(&Message{d.Dealer, d.Deal}); err != nil {
+			return s, err
+		}
+	}
+	return s, nil
 }
 
 // The rest of this file makes the vectors.
 
 func good(name string, history ...*stage) vector {
 	last := history[len(history)-1]
-	v := vector{Name: name, Key: last.Key().Bytes(), Faults: faultLines(last.Ceremony)}
+	v := vector{Name: name, Key: last.Key().Bytes()}
 	for _, s := range history {
 		v.Records = append(v.Records, s.bytes())
 	}
+	for _, m := range last.sent {
+		v.Deals = append(v.Deals, vectorDeal{m.Sender, m.Deal})
+	}
 	shares := last.shares()
 	for _, m := range last.config.Members {
-		if seed := seedOf(m.ID); shares[m.ID] != nil {
-			v.Shares = append(v.Shares, vectorShare{m.ID, seed[:], secretOf(shares[m.ID]).Bytes()})
-		}
+		seed := seedOf(m.ID)
+		v.Shares = append(v.Shares, vectorShare{m.ID, seed[:], secretOf(shares[m.ID]).Bytes()})
 	}
 	return v
 }
@@ -111,39 +135,19 @@ func bad(name, reason string, records ...vectors.Hex) vector {
 	return vector{Name: name, Reason: reason, Records: records}
 }
 
-// followedBy returns the record with one more entry, unchecked.
-func (s *stage) followedBy(kind byte, sender uint32, message []byte) []byte {
-	c := Ceremony{record: s.bytes()}
-	c.appendMessage(kind, sender, message)
-	return c.record
+// followedBy returns the record with the head of one more deal, unchecked.
+func (s *stage) followedBy(dealer uint32, deal []byte) []byte {
+	return append(binary.LittleEndian.AppendUint32(s.bytes(), dealer), deal[:headSize(s.config.Threshold)]...)
 }
 
 func goodVectors(t *testing.T) []vector {
-	four := upTo(4)
-	lies := start(t, configFor(four, 2)).speak(0, 1)
-	lies.must(lies.add(lies.badDeal(2, 0)))
-	lies.speak(3).speak(0, 1, 2).must(lies.add(lies.accusation(3, 1)))
-
-	again := start(t, configFor(four, 3)).speak(0, 1)
-	again.must(again.add(again.badDeal(2, 1)))
-	again.Deadline()
-	again.speak(four...).speak(3).speak(0, 1, 3).Deadline()
-
-	late := start(t, configFor(four, 3))
-	late.must(late.add(late.badDeal(1, 3)))
-	late.speak(0, 2, 3).speak(0, 1, 2).Deadline()
-	late.speak(3)
-
+	four, twelve := start(t, configFor(upTo(4), 3)).speak(3, 0, 2), finished(t, upTo(12), 9)
 	sparse := []uint32{0, 3, 9, 1<<32 - 1}
-	reshared := late.reshare(sparse, 2).speak(0, 1, 2)
-	reshared.Deadline()
 	return []vector{
 		good("one member", finished(t, upTo(1), 1)),
-		good("nine of twelve", finished(t, upTo(12), 9)),
-		good("a bad deal and a false complaint", lies),
-		good("a second round of deals", again),
-		good("a late complaint", late),
-		good("a resharing to sparse IDs and a lower threshold", late, reshared.speak(sparse...)),
+		good("three of four", four),
+		{Name: "nine of twelve, by its record alone", Records: []vectors.Hex{twelve.bytes()}, Key: twelve.Key().Bytes()},
+		good("a resharing to sparse IDs and a lower threshold", four, four.reshare(sparse, 2).speak(1, 2, 3)),
 	}
 }
 
@@ -168,64 +172,53 @@ func badConfigs(t *testing.T) []vector {
 		bad("one deal key twice", "same deal key", spoilt(func(c *Config) { c.Members[1].DealKey = c.Members[0].DealKey })),
 		bad("the identity as a deal key", "identity", spoilt(func(c *Config) { c.Members[1].DealKey = DealKey{} })),
 		bad("a deal key that is no point", "ristretto255", spoilt(func(c *Config) { c.Members[1].DealKey = DealKey{1} })),
-		bad("an unknown entry", "unknown kind", append(slices.Clone(whole), 4)),
-		bad("a deadline before enough deals", "deadline cannot", append(start(t, configFor(upTo(4), 3)).speak(0, 1).bytes(), entryDeadline)),
 	}
 }
 
-func badDeals(t *testing.T) []vector {
+func badRecords(t *testing.T) []vector {
 	s := start(t, configFor(upTo(4), 3)).speak(0)
-	whole, f, e := s.next(1).Deal, s.polynomial(1), group.RandomScalar()
-	with := func(deal []byte) []byte { return s.followedBy(entryDeal, 1, deal) }
-	changed := func(word int, to []byte) []byte { return with(vectors.Replace(whole, 32*word, to...)) }
-	const ephemeral, firstShare, za, ze = 3, 4, 9, 10
-	point, scalar := group.Generator().Bytes(), e.Bytes()
+	whole, f := s.next(1).Deal, s.polynomial(1)
+	changed := func(word int, to []byte) []byte { return s.followedBy(1, vectors.Replace(whole, 32*word, to...)) }
+	const digest, challenge, z = 3, 4, 5
+	point, scalar := group.Generator().Bytes(), group.RandomScalar().Bytes()
 	otherEpoch := configFor(upTo(4), 3)
 	otherEpoch.Epoch++
-	const forged = "proof of knowledge"
+	entry := s.followedBy(1, whole)
 	return []vector{
-		bad("a deal cut short", "wrong length", with(whole[:len(whole)-1])),
-		bad("a deal of too high a degree", "wrong length", with(s.handMade(1, shamir.NewPolynomial(e, 4).Commit(), public(e), e, e).Deal)),
-		bad("an entry longer than the record", "cut short", binary.LittleEndian.AppendUint32(append(s.bytes(), entryDeal, 1, 0, 0, 0), 1<<32-1)),
+		bad("a head cut short", "cut short", entry[:len(entry)-1]),
 		bad("a commitment that is no point", "ristretto255", changed(1, vectors.NoPoint)),
-		bad("a padded share that is not reduced", "of a scalar", changed(firstShare, vectors.PlusOrder(whole[32*firstShare:]))),
-		bad("a response that is not reduced", "of a scalar", changed(za, vectors.PlusOrder(whole[32*za:]))),
-		bad("the identity as ephemeral key", "identity", with(s.handMade(1, f.Commit(), new(group.Point), &f[0], new(group.Scalar)).Deal)),
+		bad("a response that is not reduced", "of a scalar", changed(z, vectors.PlusOrder(whole[32*z:]))),
 		bad("a commitment changed after the proof", forged, changed(2, point)),
-		bad("an ephemeral key changed after the proof", forged, changed(ephemeral, point)),
-		bad("a padded share changed after the proof", forged, changed(firstShare, scalar)),
-		bad("a wrong response for the secret", forged, changed(za, scalar)),
-		bad("a wrong response for the ephemeral key", forged, changed(ze, scalar)),
-		bad("a copied ephemeral key", forged, with(s.handMade(1, f.Commit(), &s.dealOf(0).ephemeral, &f[0], e).Deal)),
-		bad("another dealer's deal", forged, s.followedBy(entryDeal, 2, whole)),
-		bad("a deal from another epoch", forged, with(start(t, otherEpoch).next(1).Deal)),
-		bad("a deal by a stranger", "not a dealer", s.followedBy(entryDeal, 9, s.makeDeal(9, f, f.Share))),
-		bad("a second deal", "dealt already", s.followedBy(entryDeal, 0, s.makeDeal(0, f, f.Share))),
-		bad("a review among the deals", "round is dealing", s.followedBy(entryReview, 0, s.reviewHeading())),
+		bad("a digest changed after the proof", forged, changed(digest, scalar)),
+		bad("a wrong challenge", forged, changed(challenge, scalar)),
+		bad("a wrong response for the secret", forged, changed(z, scalar)),
+		bad("another dealer's deal", forged, s.followedBy(2, whole)),
+		bad("a deal from another epoch", forged, s.followedBy(1, start(t, otherEpoch).next(1).Deal)),
+		bad("a deal by a stranger", "not a dealer", s.followedBy(9, s.MakeDeal(9, f, f.Share))),
+		bad("a second deal", "dealt already", s.followedBy(0, s.MakeDeal(0, f, f.Share))),
+		bad("an unfinished ceremony", "not finished", entry),
+		bad("a deal after the end", "round is finished", s.speak(2, 3).followedBy(1, whole)),
 	}
 }
 
-func badReviews(t *testing.T) []vector {
-	s := start(t, configFor(upTo(4), 2)).speak(0, 1)
-	early := s.reviewHeading()
-	lateDeal := s.next(3).Deal
-	s.speak(2).Deadline()
-	s.speak(0)
-	with := func(review []byte) []byte { return s.followedBy(entryReview, 1, review) }
-	whole := s.accusation(1, 0).Review
-	return []vector{
-		bad("a deal among the reviews", "round is reviewing", s.followedBy(entryDeal, 3, lateDeal)),
-		bad("a review of fewer deals", "other deals", with(early)),
-		bad("half a complaint", "wrong length", with(whole[:len(whole)-50])),
-		bad("a complaint of one who has not dealt", "has not dealt", with(vectors.Replace(whole, 32, 3))),
-		bad("a complaint whose point is none", "ristretto255", with(vectors.Replace(whole, 36, vectors.NoPoint...))),
-		bad("a complaint whose response is not reduced", "of a scalar", with(vectors.Replace(whole, 100, vectors.PlusOrder(whole[100:])...))),
-		bad("one complaint twice", "rising order", with(s.accusation(1, 0, 0).Review)),
-		bad("a second review", "reviewed already", s.followedBy(entryReview, 0, s.reviewHeading())),
-		bad("a review by a stranger", "not a member", s.followedBy(entryReview, 9, s.reviewHeading())),
-		bad("a deadline before a quorum of reviews", "deadline cannot", append(s.speak(1).bytes(), entryDeadline)),
-		bad("an unfinished ceremony", "not finished", s.speak(2).bytes()),
+func badDeals(t *testing.T) (cases []vector) {
+	s := start(t, configFor(upTo(4), 3))
+	whole, f := s.next(1).Deal, shamir.NewPolynomial(group.RandomScalar(), 4)
+	changed := func(at int, to []byte) *Message { return &Message{1, vectors.Replace(whole, at, to...)} }
+	z := len(whole) - group.ScalarSize
+	for _, lie := range append(s.lies(),
+		lie{"a deal cut short", "wrong length", &Message{1, whole[:len(whole)-1]}},
+		lie{"a deal of too high a degree", "wrong length", &Message{1, s.MakeDeal(1, f, f.Share)}},
+		lie{"a ciphertext changed after its digest", "not the ones that it names", changed(headSize(3), group.Generator().Bytes())},
+		lie{"a ciphertext that is no point", "malformed point", s.spoilt(1, f[:3], func(shares []sealedShare) { copy(shares[0].report, vectors.NoPoint) })},
+		lie{"a share's response that is not reduced", "of a scalar", changed(z, vectors.PlusOrder(whole[z:]))},
+		lie{"a wrong response for a share", notShare, changed(z, group.RandomScalar().Bytes())},
+	) {
+		v := bad(lie.name, lie.reason, s.bytes())
+		v.Deals = []vectorDeal{{lie.deal.Sender, lie.deal.Deal}}
+		cases = append(cases, v)
 	}
+	return cases
 }
 
 func badHistories(t *testing.T) []vector {
@@ -233,10 +226,9 @@ func badHistories(t *testing.T) []vector {
 	first, other := finished(t, pair, 2), finished(t, pair, 2)
 	begun := first.reshare(pair, 2)
 	f := shamir.NewPolynomial(group.RandomScalar(), 2)
-	done := first.reshare(pair, 2).speak(pair...).speak(pair...)
+	done := first.reshare(pair, 2).speak(pair...)
 	return []vector{
-		bad("a deadline after the end", "deadline cannot", append(first.bytes(), entryDeadline)),
-		bad("a resharing of a new secret", "does not deal its share", first.bytes(), begun.followedBy(entryDeal, 0, begun.makeDeal(0, f, f.Share))),
+		bad("a resharing of a new secret", "does not deal its share", first.bytes(), begun.followedBy(0, begun.MakeDeal(0, f, f.Share))),
 		bad("a resharing with no generation", "generation is missing", done.bytes()),
 		bad("a resharing of another key", "does not reshare", other.bytes(), done.bytes()),
 		bad("a second generation", "does not reshare", first.bytes(), other.bytes()),

@@ -107,7 +107,7 @@ func (c *cluster) lies(s submission, enemy *identity.Key) *wire.GossipMessages {
 		{},
 		{Step: &wire.Entry_Approve{Approve: &wire.Approval{Motion: &wire.Motion{To: &wire.Motion_AdmitChallenge{AdmitChallenge: new(wire.ChallengeSpec)}}}}},
 		{Step: &wire.Entry_Approve{Approve: new(wire.Approval)}},
-		{Step: &wire.Entry_Dealing{Dealing: &wire.Dealing{Ceremony: 1, Message: &wire.Dealing_Review{Review: made}}}},
+		{Step: &wire.Entry_Dealing{Dealing: &wire.Dealing{Ceremony: 1, Message: &wire.Dealing_Ready{Ready: true}}}},
 		{Step: &wire.Entry_Invite{Invite: new(wire.Invite)}},
 		{Step: &wire.Entry_Vouch{Vouch: &wire.Vouch{
 			// The second offer is well signed, and its model is on nobody's disk.

@@ -159,7 +159,7 @@ func (c *Consortium) NoiseCoin(number uint64) (value, proof []byte) {
 
 func (c *Consortium) keyShare(t *wire.Tally, member uint32) *tally.KeyShare {
 	v := c.View()
-	return Must(Must(v.KeyCeremony(Must(v.Terms(t)).Epoch)).Share(c.Member(member).DealKey()))
+	return Must(c.openShare(Must(v.Key(Must(v.Terms(t)).Epoch)), member))
 }
 
 // Share returns a member's signed share of a tally's sum.
@@ -171,7 +171,7 @@ func (c *Consortium) Share(number uint64, member uint32, sum *tally.Sum) *wire.S
 // CoinAnswer returns a member's answer to a seat's request for its coin, before it is signed.
 func (c *Consortium) CoinAnswer(number uint64, seat, member uint32, digest []byte) *wire.CoinAnswer {
 	_, form := c.form(number, seat)
-	keyShare := Must(Must(c.View().KeyCeremony(form.Enrolment.KeyEpoch)).Share(c.Member(member).DealKey()))
+	keyShare := Must(c.openShare(Must(c.View().Key(form.Enrolment.KeyEpoch)), member))
 	return Must(form.AnswerCoin(keyShare, digest))
 }
 

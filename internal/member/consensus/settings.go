@@ -59,7 +59,7 @@ func newSettings(c Config) (*config.Config, error) {
 	s.Mempool.Recheck = false
 	s.Mempool.Size = 20_000
 	s.Mempool.CacheSize = rememberedEntries
-	s.Mempool.MaxTxBytes = ledger.MaxEntryBytes
+	s.Mempool.MaxTxBytes = ledger.MaxDealBytes(len(c.Trust.Genesis.Members))
 	s.Mempool.MaxTxsBytes = 64 << 20
 
 	// CometBFT would panic on a decided block whose time is a minute ahead of this machine's clock.

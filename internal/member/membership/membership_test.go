@@ -61,10 +61,7 @@ func TestItSignsAHandoverAndItsLinksFollowTheRoster(t *testing.T) {
 		t.Error("the newcomer must be let in as a peer, and a stranger must not")
 	}
 
-	for !lt.Must(c.View().Reconfiguration()).Ready {
-		c.Accept(lt.Each([]uint32{0, 1, 2, 3}, c.Dealing)...)
-		c.Accept(lt.Each([]uint32{0, 1, 2, 4}, c.Dealing)...)
-	}
+	c.Reshare()
 	c.Accept(c.HandOver(1, change), c.HandOver(2, change))
 	k.member.Await("its signature, which completes the quorum", func() bool { return c.Roster().Epoch == 1 })
 	k.awaitPeers(1, 2, 4, 3) // the ledger still needs the last votes of the one that leaves

@@ -84,3 +84,36 @@ func TestTryKnowsWhatDayItIs(t *testing.T) {
 		}
 	}
 }
+
+// The old members' votes decide the block after the handover too. Whoever read of the new roster
+// before that block could stop old members that the ledger still needs.
+func TestNoReadShowsAHandoverWhileTheOldQuorumIsNeeded(t *testing.T) {
+	n := newNetwork(t)
+	n.Accept(ledgertest.Each(n.Quorum(), n.Dealing)...)
+	change := n.Replacement(liar, 4)
+	n.Accept(ledgertest.Each(n.Quorum(), func(m uint32) []byte { return n.Approve(m, ledgertest.ChangeMotion(change)) })...)
+	n.Reshare()
+	n.Accept(ledgertest.Each(n.Quorum(), func(m uint32) []byte { return n.HandOver(m, change) })...)
+	confirms := func() bool {
+		for n.replicas[0].Head().Height < n.At.Height {
+			n.advance(0, 1, 2)
+		}
+		p := n.confirm(0)
+		n.replicas[0].ping(n.replicas[0].polls.running) // as a caller that waits does
+		for len(n.notes) > 0 {
+			if n.notes[0].to < liar {
+				n.deliver(0)
+			} else {
+				n.notes = n.notes[1:]
+			}
+		}
+		return p.isDone()
+	}
+	if confirms() {
+		t.Error("a read shows the new roster, and the next block needs a quorum of the old")
+	}
+	n.Block()
+	if !confirms() {
+		t.Error("no read is answered once the new members vote")
+	}
+}

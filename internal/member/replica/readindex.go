@@ -127,7 +127,12 @@ func (r *Replica) Expect(height uint64) {
 
 func (r *Replica) claimedHeight() uint64 { return max(r.latest().at.Height, r.floor) }
 
-func (r *Replica) handingOver() bool { return r.latest().membership.Reconfiguration.GetReady() }
+// handingOver lasts until the block after the handover, since the old members' votes decide that one too.
+// A read that showed the new roster sooner would tell operators that they can do without a quorum of the old.
+func (r *Replica) handingOver() bool {
+	s := r.latest()
+	return s.membership.Reconfiguration.GetReady() || (s.at.Roster > 0 && s.at.Height == s.membership.Roster.SinceHeight)
+}
 
 // Pinged answers a peer's poll.
 func (r *Replica) Pinged(from uint32, ping *wire.ReadIndex) {

@@ -69,7 +69,7 @@ func (s *Submitter) Send(entry []byte) *Pending {
 	s.mu.Lock()
 	p, known := s.pending[hash]
 	if !known {
-		p = &Pending{entry: entry, sent: time.Now(), due: time.Now().Add(resendAfter), done: make(chan struct{})}
+		p = &Pending{entry: entry, sent: time.Now(), due: time.Now().Add(max(resendAfter, s.travelTime(entry))), done: make(chan struct{})}
 		s.pending[hash] = p
 	}
 	s.mu.Unlock()
@@ -77,6 +77,12 @@ func (s *Submitter) Send(entry []byte) *Pending {
 		s.spread(entry)
 	}
 	return p
+}
+
+// travelTime is the least pause between two sendings of an entry. It matters only for deals among many members, each
+// of whom would otherwise send every other a quarter of a megabyte each second.
+func (s *Submitter) travelTime(entry []byte) time.Duration {
+	return min(time.Duration(len(entry)*s.peers.Peers())*resendAfter/(2*resendBytes), giveUpAfter/3)
 }
 
 // Carries reports whether an entry is on its way.
@@ -142,7 +148,7 @@ func (s *Submitter) overdue() (entries [][]byte) {
 	slices.SortFunc(due, func(a, b *Pending) int { return a.due.Compare(b.due) })
 	for size := 0; len(due) > 0 && size < resendBytes; due = due[1:] {
 		p := due[0]
-		p.due = time.Now().Add(min(time.Since(p.sent)/2, 2*resendAfter)) // a slow ledger has lost nothing
+		p.due = time.Now().Add(max(min(time.Since(p.sent)/2, 2*resendAfter), s.travelTime(p.entry))) // a slow ledger has lost nothing
 		entries, size = append(entries, p.entry), size+len(p.entry)*s.peers.Peers()
 	}
 	return entries

@@ -51,12 +51,9 @@ func TestAMemberThatIsOneBlockBehindAccusesNoHonestHospital(t *testing.T) {
 	const number = 1
 
 	// Member 3 is replaced. Member 0 follows every block but that of the handover.
-	change, old := c.Replacement(3, 4), c.Everyone()
+	change := c.Replacement(3, 4)
 	c.Accept(lt.Each(c.Quorum(), func(m uint32) []byte { return c.Approve(m, lt.ChangeMotion(change)) })...)
-	for !lt.Must(c.View().Reconfiguration()).Ready {
-		c.Accept(lt.Each(old, c.Dealing)...)
-		c.Accept(lt.Each([]uint32{0, 1, 2, 4}, c.Dealing)...)
-	}
+	c.Reshare()
 	r := rigOn(t, c)
 	r.Hold(file)
 	c.Accept(lt.Each([]uint32{1, 2, 3}, func(m uint32) []byte { return c.HandOver(m, change) })...)

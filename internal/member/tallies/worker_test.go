@@ -296,7 +296,7 @@ func TestAShareIsMadeAgainOnlyForAPublishedTally(t *testing.T) {
 	}
 }
 
-func TestItDealsAndReviewsInKeyGeneration(t *testing.T) {
+func TestItDealsInKeyGeneration(t *testing.T) {
 	r := rigOn(t, lt.Found(4, 3))
 	r.Await("the key", func() bool {
 		for _, id := range r.Everyone()[1:] {

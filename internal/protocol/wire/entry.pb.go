@@ -2640,14 +2640,14 @@ func (x *Choose) GetRevision() uint32 {
 	return 0
 }
 
-// Dealing is a member's message in a round of key generation.
+// Dealing is a member's message in key generation.
 type Dealing struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Ceremony uint32                 `protobuf:"varint,1,opt,name=ceremony,proto3" json:"ceremony,omitempty"`
 	// Types that are valid to be assigned to Message:
 	//
 	//	*Dealing_Deal
-	//	*Dealing_Review
+	//	*Dealing_Ready
 	Message       isDealing_Message `protobuf_oneof:"message"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2706,13 +2706,13 @@ func (x *Dealing) GetDeal() []byte {
 	return nil
 }
 
-func (x *Dealing) GetReview() []byte {
+func (x *Dealing) GetReady() bool {
 	if x != nil {
-		if x, ok := x.Message.(*Dealing_Review); ok {
-			return x.Review
+		if x, ok := x.Message.(*Dealing_Ready); ok {
+			return x.Ready
 		}
 	}
-	return nil
+	return false
 }
 
 type isDealing_Message interface {
@@ -2723,13 +2723,13 @@ type Dealing_Deal struct {
 	Deal []byte `protobuf:"bytes,2,opt,name=deal,proto3,oneof"`
 }
 
-type Dealing_Review struct {
-	Review []byte `protobuf:"bytes,3,opt,name=review,proto3,oneof"`
+type Dealing_Ready struct {
+	Ready bool `protobuf:"varint,4,opt,name=ready,proto3,oneof"` // by a newcomer, after the last resharing, which ceremony names: it holds its key shares and every blob
 }
 
 func (*Dealing_Deal) isDealing_Message() {}
 
-func (*Dealing_Review) isDealing_Message() {}
+func (*Dealing_Ready) isDealing_Message() {}
 
 // Vouch lists what a member has checked and synced to disk since its last one.
 type Vouch struct {
@@ -4639,11 +4639,11 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\n" +
 	"submission\x18\x01 \x01(\fR\n" +
 	"submission\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\rR\brevision\"`\n" +
+	"\brevision\x18\x02 \x01(\rR\brevision\"^\n" +
 	"\aDealing\x12\x1a\n" +
 	"\bceremony\x18\x01 \x01(\rR\bceremony\x12\x14\n" +
-	"\x04deal\x18\x02 \x01(\fH\x00R\x04deal\x12\x18\n" +
-	"\x06review\x18\x03 \x01(\fH\x00R\x06reviewB\t\n" +
+	"\x04deal\x18\x02 \x01(\fH\x00R\x04deal\x12\x16\n" +
+	"\x05ready\x18\x04 \x01(\bH\x00R\x05readyB\t\n" +
 	"\amessage\"\xd7\x02\n" +
 	"\x05Vouch\x12/\n" +
 	"\x06offers\x18\x01 \x03(\v2\x17.tallyboard.v1.OfferRefR\x06offers\x122\n" +
@@ -4974,7 +4974,7 @@ func file_tallyboard_v1_entry_proto_init() {
 	file_tallyboard_v1_entry_proto_msgTypes[11].OneofWrappers = []any{}
 	file_tallyboard_v1_entry_proto_msgTypes[27].OneofWrappers = []any{
 		(*Dealing_Deal)(nil),
-		(*Dealing_Review)(nil),
+		(*Dealing_Ready)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

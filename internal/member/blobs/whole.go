@@ -1,0 +1,56 @@
+package blobs
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+)
+
+// A Copy fetches every blob that the ledger named when it was made, for a newcomer that is to stand in for
+// another member's disk. It trusts no saved progress. It is for one goroutine.
+type Copy struct {
+	keeper *Keeper
+	wants  []want // not yet seen on this disk
+}
+
+// NewCopy returns a copy that has fetched nothing yet.
+func (k *Keeper) NewCopy() (*Copy, error) {
+	c := &Copy{keeper: k}
+	return c, k.Replica.Read(func(v *ledger.View) error {
+		agenda, agendaErr := v.Agenda()
+		directory, directoryErr := v.Directory()
+		if err := errors.Join(agendaErr, directoryErr); err != nil {
+			return err
+		}
+		// Oldest first, since the repair loop's first scrub works from the other end.
+		for number := range agenda.Tallies {
+			c.wants = append(c.wants, want{tally: number + 1})
+		}
+		for number := range directory.Lies {
+			c.wants = append(c.wants, want{lie: number + 1})
+		}
+		return nil
+	})
+}
+
+// Pass tries once for whatever is still missing, and returns how many tallies and lies lack a blob after that.
+func (c *Copy) Pass(ctx context.Context) (missing int, _ error) {
+	var (
+		mu     sync.Mutex
+		failed []want
+	)
+	c.keeper.satisfyAll(ctx, c.wants, repairsAtOnce, func(w want, _ bool, err error) {
+		if err != nil {
+			mu.Lock()
+			defer mu.Unlock()
+			failed = append(failed, w)
+		}
+	})
+	if ctx.Err() != nil {
+		return len(c.wants), ctx.Err() // some were not tried
+	}
+	c.wants = failed
+	return len(failed), nil
+}

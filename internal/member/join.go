@@ -1,0 +1,69 @@
+package member
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// join lets a handover go ahead once this member, if it is the newcomer, holds every blob and every block. The member
+// that leaves takes its copies with it, so a few quick replacements could otherwise leave a saved blob on no disk.
+func (m *member) join(ctx context.Context) {
+	for wait.For(ctx, 100*time.Millisecond) && m.isNewcomer() {
+		advanced := m.replica.Advanced()
+		ready, err := replica.Get(m.replica, func(v *ledger.View) (*wire.Entry, error) { return v.ReadyEntry(m.key.Public()) })
+		if ready != nil {
+			err = m.copyEverything(ctx)
+		}
+		switch {
+		case ctx.Err() != nil:
+		case err != nil:
+			m.log.Warn("getting ready for the handover", "error", err)
+			wait.For(ctx, time.Second)
+		case ready != nil:
+			_ = m.submitter.Post(ready).Wait(ctx) // the state shows whether it counted
+		default:
+			select {
+			case <-advanced:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// isNewcomer reports whether this member has yet to take office.
+func (m *member) isNewcomer() bool {
+	return identity.ByKey(identity.PastAndPresent(m.replica.Roster()), m.key.Public()) == nil
+}
+
+// copyEverything returns once this member holds all that the ledger names now.
+func (m *member) copyEverything(ctx context.Context) error {
+	blobs, err := m.blobs.NewCopy()
+	if err != nil {
+		return err
+	}
+	for warned := time.Now(); ; wait.For(ctx, 250*time.Millisecond) {
+		missing, err := blobs.Pass(ctx)
+		switch blocks := m.replication.checkBlocks(); {
+		case err != nil:
+			return err
+		case missing == 0 && blocks == nil:
+			return nil
+		case m.config.JoinWithGaps:
+			m.log.Warn("joining with gaps, as join_with_gaps allows", "tallies", missing, "blocks", blocks)
+			return nil
+		case time.Since(warned) >= 5*time.Second:
+			warned = time.Now()
+			m.log.Warn("the handover waits until this member holds every blob and every block; start the members that have them, "+
+				"or set join_with_gaps if they are lost for good", "tallies", missing, "blocks", blocks)
+		}
+		if missing > 0 {
+			wait.For(ctx, 2*time.Second)
+		}
+	}
+}

@@ -1,0 +1,24 @@
+# L15: quick replacements of members could leave a saved blob on no disk
+
+**Status:** fixed in pass 1
+
+## How it showed
+By reading. A member that held the only copy of a saved model was replaced, and told to stop.
+
+## Cause
+A handover waited only for the newcomer's review of its key shares, and not for its copy of the blobs.
+
+## Fix
+The newcomer sends `ready` after the last resharing, and only once it has seen every blob that the ledger then names on its own disk, and holds
+every block. It trusts no saved progress for that. So no replacement lowers the number of honest copies of what was saved before it. A blob that
+is lost everywhere would stop every replacement, so the newcomer's operator can set `join_with_gaps`.
+
+## Tests
+`e2e.AHandoverWaitsUntilTheNewcomerHoldsEveryBlob`, seen to fail with the wait taken out, and `e2e.ABlobThatIsLostForGoodNeedNotStopAHandover`.
+`replacement.txt` refuses the word too early, for another ceremony, from another member and twice.
+
+## Cost
+A replacement takes as long as copying the whole record. The old roster goes on scoring meanwhile. Not measured at full size.
+
+## What was tried and failed
+Nothing.

@@ -30,11 +30,17 @@ very models in its own process, so the signals no longer meet a run of one. That
 its signals with a model that only ONNX Runtime can run. It ran by itself, and held through 1,580 signals. No other scenario, and nothing in
 the judge, changed.
 
+**Two settings were added** by the fix that requires proofs by default: `inference = "provable"` in each challenge that has a `proof_sample` and
+does not name `inference`, and `allow_unproved_models = true` at each hospital. An independent reading found that they only restore the earlier
+defaults. Seven scenarios then ran again, and held. Since unproved scores now have a table of their own, most scenarios wait their whole 40 s for
+second scores before the last survey.
+
 **Not done:** other seeds; any scenario for D81 to D119; and members or hospitals that lie, other than twins.
 
 ### Every run
 
 Commit A is "Fetch a block that gossip fails to bring, name the cure for a damaged manifest, and pause a node that is starting".
+Commit B is "Record the first pass of the outside check, and have it kill sandboxes at work again", which has this pass's first fixes.
 "Held" means that no promise which the scenario tries was broken.
 
 | date | commit | seed | scenario | saved | scores | faults | result | bug |
@@ -87,3 +93,12 @@ Commit A is "Fetch a block that gossip fails to bring, name the cure for a damag
 | 2027-01-05 | A | 1 | handover-at-the-close | 42 | 74 | 8 | held |  |
 | 2027-01-05 | A | 1 | motions | 22 | 21 | 12 | held |  |
 | 2027-01-05 | A | 1 | self-test | 41 | 64 | 3 | held |  |
+| 2027-01-05 | B | 1 | calm, without the two settings | | | | stopped in its set-up: hospitals rightly refused unproved models | none |
+| 2027-01-05 | B | 1 | calm, self-test, sick-sandboxes, final, motions, dropouts | | | | stopped in their set-up: a slip in the check, since undone, wrote `inference` twice | none |
+| 2027-01-05 | B | 1 | sick-sandboxes | 90 | 90 | 9 | held |  |
+| 2027-01-05 | B | 1 | self-test | 40 | 63 | 3 | held |  |
+| 2027-01-05 | B | 1 | motions | 23 | 22 | 12 | held |  |
+| 2027-01-05 | B | 1 | calm | 39 | 39 | 0 | held |  |
+| 2027-01-05 | B | 1 | replace-of-4 | 35 | 35 | 14 | held |  |
+| 2027-01-05 | B | 1 | close-in-an-outage | 16 | 22 | 7 | held |  |
+| 2027-01-05 | B | 1 | lost-disks | 71 | 71 | 23 | held |  |

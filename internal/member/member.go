@@ -243,7 +243,7 @@ func (m *member) serve(start func(...func(context.Context))) error {
 	m.membership.Attach(node)
 	m.recovery.Attach(node)
 	start(func(ctx context.Context) { m.clock.Run(ctx, m.mesh.Broadcast, m.log) })
-	start(m.mesh.Run, m.replica.Run, m.submitter.Run, m.recovery.KeepUp, m.recovery.WatchLag, m.membership.Follow, m.tallies.RunVerifiers)
+	start(m.mesh.Run, m.replica.Run, m.submitter.Run, m.recovery.KeepUp, m.recovery.WatchLag, m.recovery.FollowProofs, m.membership.Follow, m.tallies.RunVerifiers)
 
 	if err := m.recovery.Rebuild(m.life); err != nil {
 		m.fail(err)

@@ -21,7 +21,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/hospital"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -318,9 +317,6 @@ func (d *dripper) GetSnapshot(ctx context.Context, _ *wire.Empty, to *connect.Se
 
 // Seven members bear two faults: here the liar, and one lost disk.
 func TestOneMemberCannotHoldASnapshotUp(t *testing.T) {
-	if bugtest.StillOpen(t, "L17") {
-		return
-	}
 	c := start(t, setup{members: 7, tasks: []*task{newTask("sepsis", 5)}})
 	var inviting sync.WaitGroup
 	for range 20 {

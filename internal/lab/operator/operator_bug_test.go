@@ -61,24 +61,15 @@ func follow(t *testing.T, script string, env ...string) {
 }
 
 func TestNothingIsLostIfTheSurvivorStartsFirst(t *testing.T) {
-	if bugtest.StillOpen(t, "L5") {
-		return
-	}
 	follow(t, "survivors-first.sh")
 }
 
 // It is a race: at ba3a578 lies went on record in four runs of seven.
 func TestMembersThatAreRestoredByTheGuideAreNotRecordedAsLiars(t *testing.T) {
-	if bugtest.StillOpen(t, "L5") {
-		return
-	}
 	follow(t, "survivors-first.sh", "INVITES=0")
 }
 
 func TestALedgerStartsFromBackupsOfDifferentAges(t *testing.T) {
-	if bugtest.StillOpen(t, "L5") {
-		return
-	}
 	follow(t, "backups-of-different-ages.sh")
 }
 

@@ -98,7 +98,7 @@ func budgetOf(procedure string) budget {
 	case link.GossipStream:
 		return budget{message: 2 << 20, answer: 4 << 20} // one is held at a time, as it came and parsed
 	case wireconnect.RecoveryServiceGetSnapshotProcedure, wireconnect.RecoveryServiceGetBootstrapStateProcedure,
-		wireconnect.RecoveryServiceGetDecisionsProcedure:
+		wireconnect.RecoveryServiceGetDecisionsProcedure, wireconnect.RecoveryServiceGetCertifiedSnapshotProcedure:
 		return budget{request: 1 << 10, answer: maxPageBytes}
 	default:
 		return budget{request: 1 << 10}

@@ -37,15 +37,19 @@ func (n *Node) BootstrapState(height uint64) (*wire.BootstrapState, error) {
 			return nil, err
 		}
 	}
-	// Everything below is the same on every member. The state's root comes with the snapshot.
-	s.LastBlockHeight, s.LastBlockID, s.LastBlockTime = h, meta.BlockID, meta.Header.Time
-	s.LastHeightValidatorsChanged, s.LastHeightConsensusParamsChanged = h+2, h+1
-	s.LastResultsHash, s.AppHash, s.Version.Software = state.TxResultsHash(results(meta.NumTxs)), nil, ""
+	follow(&s, meta.BlockID, &meta.Header, meta.NumTxs)
 	return &wire.BootstrapState{State: s.Bytes(), Last: last}, nil
 }
 
+// follow sets what a block decides of the state after it, the same on every member. The state's root comes with the snapshot.
+func follow(s *state.State, id types.BlockID, header *types.Header, transactions int) {
+	s.LastBlockHeight, s.LastBlockID, s.LastBlockTime = header.Height, id, header.Time
+	s.LastHeightValidatorsChanged, s.LastHeightConsensusParamsChanged = header.Height+2, header.Height+1
+	s.LastResultsHash, s.AppHash, s.Version.Software = state.TxResultsHash(results(transactions)), nil, ""
+}
+
 // Plant prepares an empty database for a node that starts at a checkpoint. f+1 members must have given that
-// and the same State. The rest of the bootstrap state is checked against those.
+// and the same State, or [CheckBootstrapState] have passed it. The rest of the bootstrap state is checked against those.
 func Plant(db *statedb.DB, at *wire.Checkpoint, bootstrapState *wire.BootstrapState) error {
 	s, commit, err := decodeBootstrapState(bootstrapState)
 	if err != nil {

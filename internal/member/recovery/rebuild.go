@@ -79,7 +79,8 @@ func (r *Recovery) Rebuild(ctx context.Context) error {
 	return nil
 }
 
-// awaitHeight waits for as long as blocks come, until this member has caught up.
+// awaitHeight waits for as long as blocks come, until this member has caught up. For a height that it has been
+// shown it waits in any case, since it can sign nothing before then.
 func (r *Recovery) awaitHeight(ctx context.Context, decided uint64) {
 	for {
 		advanced := r.Replica.Advanced()
@@ -89,9 +90,16 @@ func (r *Recovery) awaitHeight(ctx context.Context, decided uint64) {
 		select {
 		case <-advanced:
 		case <-time.After(rebuildPatience):
-			if _, err := r.askPeers(ctx); err != nil || (!wait.Closed(advanced) && !r.fetchBlocks(ctx)) {
+			if _, err := r.askPeers(ctx); err != nil {
 				return
 			}
+			if wait.Closed(advanced) || r.fetchBlocks(ctx) {
+				continue
+			}
+			if r.Replica.Head().Height >= r.proved() {
+				return
+			}
+			r.logUnreachable()
 		case <-ctx.Done():
 			return
 		}

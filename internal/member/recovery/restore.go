@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -9,8 +10,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/host/durable"
@@ -19,6 +22,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/member/mesh"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
+	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -36,7 +41,7 @@ const (
 )
 
 const (
-	// partTimeout is how long a peer has for each part of a snapshot, or page of blocks.
+	// partTimeout is how long a peer has for a page of blocks, and at first for a whole snapshot.
 	partTimeout = 10 * time.Second
 	// restorePatience is how long a member goes on asking for a snapshot. Its peers may be starting too.
 	restorePatience = 30 * time.Second
@@ -101,33 +106,74 @@ func copyLastingValues(toDir, fromDir string) error {
 	return errors.Join(to.PutAll(values), to.Close())
 }
 
-// restore fetches a snapshot near the given height. It returns nil if no peer can give one:
-// the member then fetches blocks instead.
-func (r *Recovery) restore(ctx context.Context, height uint64) error {
+// A restoration is the search for a snapshot. It is for one goroutine.
+type restoration struct {
+	*Recovery
+	// A liar could send a part now and then for hours. So each source has a time for the whole,
+	// which doubles once an honest one may have needed more.
+	allowed time.Duration
+	slow    int // sources that have run out of time since then
+}
+
+// A snapshotKind says how to ask for a snapshot, and how to learn that its checkpoint and the state of consensus are true.
+type snapshotKind struct {
+	near  uint64 // a height
+	open  func(mesh.Source, context.Context, *wire.Empty) (*connect.ServerStreamForClient[wire.SnapshotPart], error)
+	check func(context.Context, mesh.Source, *wire.SnapshotPart) ([]*wire.BootstrapState, error)
+}
+
+// restore fetches a snapshot near the decided height, or at least near the one that f+1 members claim.
+// It returns nil if no peer can give one: the member then fetches blocks instead.
+func (r *Recovery) restore(ctx context.Context, assured uint64) error {
+	s := &restoration{Recovery: r, allowed: partTimeout}
+	agreed := snapshotKind{r.decided, mesh.Source.GetSnapshot, r.agreedBootstrapStates}
+	if assured > r.startHeight+snapshotLag {
+		agreed.near = assured
+	}
 	for began, ok := time.Now(), true; ok && time.Since(began) < restorePatience; ok = wait.For(ctx, time.Second) {
-		if err := r.restoreFromAny(ctx, height); err != nil {
+		allowed := s.allowed
+		if err := s.fromAny(ctx, agreed); err != nil {
 			return err
 		}
+		// One member's state is taken only if no f+1 have one, since it has that member's word on whose turn it is to propose.
+		if agreed.near > assured || time.Since(began) > restorePatience/2 {
+			slow := s.slow
+			if err := s.fromAny(ctx, snapshotKind{agreed.near, mesh.Source.GetCertifiedSnapshot, r.certifiedBootstrapState}); err != nil {
+				return err
+			}
+			if s.slow > slow {
+				s.allowMore()
+			}
+		}
+		if s.allowed > allowed {
+			began = time.Now()
+		}
+	}
+	if ctx.Err() == nil && r.proved() > r.startHeight {
+		r.logUnreachable()
 	}
 	return ctx.Err()
 }
 
-func (r *Recovery) restoreFromAny(ctx context.Context, height uint64) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	for _, source := range r.sources() {
-		if err := os.RemoveAll(r.path(restoringDir)); err != nil {
+func (s *restoration) allowMore() { s.allowed, s.slow = min(2*s.allowed, 24*time.Hour), 0 }
+
+func (s *restoration) fromAny(ctx context.Context, kind snapshotKind) error {
+	for _, source := range s.sources() {
+		if err := os.RemoveAll(s.path(restoringDir)); err != nil {
 			return err
 		}
-		if err := r.restoreFrom(ctx, source, height); err != nil {
-			r.Log.Info("a member gave no snapshot", "member", source.ID, "error", err)
+		if err := s.from(ctx, source, kind); err != nil {
+			s.Log.Info("a member gave no snapshot", "member", source.ID, "error", err)
+			if s.slow > s.Replica.Faulty() {
+				s.allowMore()
+			}
 			continue
 		}
-		if err := os.Rename(r.path(restoringDir), r.path(restoredDir)); err != nil {
+		if err := os.Rename(s.path(restoringDir), s.path(restoredDir)); err != nil {
 			return err
 		}
 		// Or a loss of power could keep half of the old ledger's removal, and not this.
-		if err := durable.SyncDir(r.Dir); err != nil {
+		if err := durable.SyncDir(s.Dir); err != nil {
 			return err
 		}
 		return fmt.Errorf("the snapshot is restored; %w", ErrStartAgain)
@@ -135,13 +181,13 @@ func (r *Recovery) restoreFromAny(ctx context.Context, height uint64) error {
 	return nil
 }
 
-func (r *Recovery) restoreFrom(ctx context.Context, source mesh.Source, height uint64) error {
+func (s *restoration) from(ctx context.Context, source mesh.Source, kind snapshotKind) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// The first part is small, so a paused peer is soon passed over.
 	stall := time.AfterFunc(partTimeout/5, cancel)
 	defer stall.Stop()
-	stream, err := source.GetSnapshot(ctx, new(wire.Empty))
+	stream, err := kind.open(source, ctx, new(wire.Empty))
 	if err != nil {
 		return err
 	}
@@ -149,45 +195,85 @@ func (r *Recovery) restoreFrom(ctx context.Context, source mesh.Source, height u
 		if !stream.Receive() {
 			return nil, errors.Join(stream.Err(), io.EOF)
 		}
-		stall.Reset(partTimeout)
 		return stream.Msg(), nil
 	}
 	first, err := next()
 	if err != nil {
 		return err
 	}
+	stall.Stop()
 	at := first.Checkpoint
-	if at.GetHeight()+snapshotLag/2 < height {
+	if at.GetHeight()+snapshotLag/2 < kind.near {
 		return fmt.Errorf("its snapshot is old, from height %d", at.GetHeight())
 	}
-	agreed, err := r.agreedBootstrapStates(ctx, at)
+	checked, err := kind.check(ctx, source, first)
 	if err != nil {
 		return err
 	}
-	if at.TimeMs-r.Replica.Head().TimeMs > longAbsence.Milliseconds() {
-		if err := r.beginRebuild(); err != nil {
+	if at.TimeMs < s.Replica.Head().TimeMs {
+		return errors.New("its snapshot is of a history that this member has left")
+	}
+	if at.TimeMs-s.Replica.Head().TimeMs > longAbsence.Milliseconds() {
+		if err := s.beginRebuild(); err != nil {
 			return err
 		}
 	}
-	db, err := statedb.Open(r.path(restoringDir, stateDir))
+	db, err := statedb.Open(s.path(restoringDir, stateDir))
 	if err != nil {
 		return err
 	}
-	stall.Reset(partTimeout)
-	// The members agreed on the state of consensus, but the last block that came with it may be a liar's. Plant checks that.
-	for _, bootstrapState := range agreed {
+	stall.Reset(s.allowed)
+	// The state of consensus is true, but the last block that came with it may be a liar's. Plant checks that.
+	for _, bootstrapState := range checked {
 		err = consensus.Plant(db, at, bootstrapState)
 		if err == nil {
 			err = replica.Restore(db, at, next)
 			break
 		}
 	}
+	if !stall.Stop() {
+		s.slow++
+	}
+	if err == nil && s.isCertified(first) {
+		err = replica.KeepCertificate(db, &wire.Certificate{Checkpoint: at, Endorsements: first.Endorsements})
+	}
 	return errors.Join(err, db.Close())
 }
 
+// isCertified reports whether f+1 present members have signed a snapshot's checkpoint. A quorum of any
+// roster would not do, since the keys of a retired one may have leaked.
+func (r *Recovery) isCertified(first *wire.SnapshotPart) bool {
+	members, signers := r.Membership.Trust().Latest().Members, 0
+	if len(first.Endorsements) > len(members) || !bytes.Equal(first.Checkpoint.GetConsortium(), r.Membership.Trust().ID) {
+		return false
+	}
+	for _, member := range members {
+		i := slices.IndexFunc(first.Endorsements, func(e *wire.Endorsement) bool { return e.GetMember() == member.Id })
+		if i >= 0 && checkpoint.SignedBy(member, first.Checkpoint, first.Endorsements[i].Signature) {
+			signers++
+		}
+	}
+	return signers > identity.Faulty(len(members))
+}
+
+// certifiedBootstrapState returns what consensus needs to start at a certified checkpoint, from the one member that gave that.
+func (r *Recovery) certifiedBootstrapState(ctx context.Context, source mesh.Source, first *wire.SnapshotPart) ([]*wire.BootstrapState, error) {
+	if !r.isCertified(first) {
+		return nil, errors.New("too few present members have signed its checkpoint")
+	}
+	ctx, cancel := context.WithTimeout(ctx, partTimeout/2)
+	defer cancel()
+	answer, err := source.GetBootstrapState(ctx, &wire.Moment{Height: first.Checkpoint.Height})
+	if err != nil {
+		return nil, err
+	}
+	return []*wire.BootstrapState{answer}, consensus.CheckBootstrapState(r.Membership.Trust(), first.Checkpoint, answer)
+}
+
 // agreedBootstrapStates returns what consensus needs to start at a checkpoint, once f+1 present members give that
-// checkpoint and the same state of consensus. A certificate would not do, since the keys of a retired roster can sign one.
-func (r *Recovery) agreedBootstrapStates(ctx context.Context, at *wire.Checkpoint) ([]*wire.BootstrapState, error) {
+// checkpoint and the same state of consensus.
+func (r *Recovery) agreedBootstrapStates(ctx context.Context, _ mesh.Source, first *wire.SnapshotPart) ([]*wire.BootstrapState, error) {
+	at := first.Checkpoint
 	ctx, cancel := context.WithTimeout(ctx, partTimeout/2)
 	defer cancel()
 	stateOf := func(answer *wire.BootstrapState) string { return string(answer.State) }

@@ -24,15 +24,19 @@ func (r *Replica) Snapshot(send func(*wire.SnapshotPart) error) error {
 		return err
 	}
 	defer s.snapshot.Release()
-	if err := send(&wire.SnapshotPart{Checkpoint: s.at}); err != nil {
+	return sendState(&wire.SnapshotPart{Checkpoint: s.at}, rewound{later: s.snapshot}, send)
+}
+
+func sendState(first *wire.SnapshotPart, s rewound, send func(*wire.SnapshotPart) error) error {
+	if err := send(first); err != nil {
 		return err
 	}
 	w := &partWriter{send: send, part: new(wire.SnapshotPart)}
-	if err := merkle.New(s.snapshot).Nodes(w.addNode); err != nil {
+	if err := merkle.New(s).Nodes(w.addNode); err != nil {
 		return err
 	}
 	var failure error
-	err = s.snapshot.Entries(nil, func(key, value []byte) bool {
+	err := s.records(func(key, value []byte) bool {
 		failure = w.addRecord(key, value)
 		return failure == nil
 	})
@@ -71,6 +75,9 @@ func (w *partWriter) grow(size int) error {
 
 // Recent returns this member's checkpoint at a height that it has lately passed, or nil.
 func (r *Replica) Recent(height uint64) *wire.Checkpoint {
+	if certificate, _ := r.storedCertificate(); certificate != nil && certificate.Checkpoint.GetHeight() == height {
+		return certificate.Checkpoint // which may be from before this start
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if i := slices.IndexFunc(r.recent, func(s *state) bool { return s.at.Height == height }); i >= 0 {

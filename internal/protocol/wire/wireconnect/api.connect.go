@@ -80,6 +80,9 @@ const (
 	// RecoveryServiceGetSnapshotProcedure is the fully-qualified name of the RecoveryService's
 	// GetSnapshot RPC.
 	RecoveryServiceGetSnapshotProcedure = "/tallyboard.v1.RecoveryService/GetSnapshot"
+	// RecoveryServiceGetCertifiedSnapshotProcedure is the fully-qualified name of the RecoveryService's
+	// GetCertifiedSnapshot RPC.
+	RecoveryServiceGetCertifiedSnapshotProcedure = "/tallyboard.v1.RecoveryService/GetCertifiedSnapshot"
 	// RecoveryServiceGetBootstrapStateProcedure is the fully-qualified name of the RecoveryService's
 	// GetBootstrapState RPC.
 	RecoveryServiceGetBootstrapStateProcedure = "/tallyboard.v1.RecoveryService/GetBootstrapState"
@@ -683,6 +686,8 @@ type RecoveryServiceClient interface {
 	GetLastVotes(context.Context, *wire.Empty) (*wire.LastVotes, error)
 	// GetSnapshot sends the latest state, in order of key.
 	GetSnapshot(context.Context, *wire.Empty) (*connect.ServerStreamForClient[wire.SnapshotPart], error)
+	// GetCertifiedSnapshot sends a slightly older state with a quorum's signatures, for when no f+1 members hold the same one.
+	GetCertifiedSnapshot(context.Context, *wire.Empty) (*connect.ServerStreamForClient[wire.SnapshotPart], error)
 	// GetBootstrapState returns what consensus needs to go on from a recent height.
 	GetBootstrapState(context.Context, *wire.Moment) (*wire.BootstrapState, error)
 	// GetDecisions returns some blocks after a recent height, each with the votes that decided it.
@@ -716,6 +721,12 @@ func NewRecoveryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(recoveryServiceMethods.ByName("GetSnapshot")),
 			connect.WithClientOptions(opts...),
 		),
+		getCertifiedSnapshot: connect.NewClient[wire.Empty, wire.SnapshotPart](
+			httpClient,
+			baseURL+RecoveryServiceGetCertifiedSnapshotProcedure,
+			connect.WithSchema(recoveryServiceMethods.ByName("GetCertifiedSnapshot")),
+			connect.WithClientOptions(opts...),
+		),
 		getBootstrapState: connect.NewClient[wire.Moment, wire.BootstrapState](
 			httpClient,
 			baseURL+RecoveryServiceGetBootstrapStateProcedure,
@@ -745,12 +756,13 @@ func NewRecoveryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 
 // recoveryServiceClient implements RecoveryServiceClient.
 type recoveryServiceClient struct {
-	getLastVotes      *connect.Client[wire.Empty, wire.LastVotes]
-	getSnapshot       *connect.Client[wire.Empty, wire.SnapshotPart]
-	getBootstrapState *connect.Client[wire.Moment, wire.BootstrapState]
-	getDecisions      *connect.Client[wire.Moment, wire.Decisions]
-	getShares         *connect.Client[wire.Number, wire.ShareSet]
-	remakeShare       *connect.Client[wire.Number, wire.RemadeShare]
+	getLastVotes         *connect.Client[wire.Empty, wire.LastVotes]
+	getSnapshot          *connect.Client[wire.Empty, wire.SnapshotPart]
+	getCertifiedSnapshot *connect.Client[wire.Empty, wire.SnapshotPart]
+	getBootstrapState    *connect.Client[wire.Moment, wire.BootstrapState]
+	getDecisions         *connect.Client[wire.Moment, wire.Decisions]
+	getShares            *connect.Client[wire.Number, wire.ShareSet]
+	remakeShare          *connect.Client[wire.Number, wire.RemadeShare]
 }
 
 // GetLastVotes calls tallyboard.v1.RecoveryService.GetLastVotes.
@@ -765,6 +777,11 @@ func (c *recoveryServiceClient) GetLastVotes(ctx context.Context, req *wire.Empt
 // GetSnapshot calls tallyboard.v1.RecoveryService.GetSnapshot.
 func (c *recoveryServiceClient) GetSnapshot(ctx context.Context, req *wire.Empty) (*connect.ServerStreamForClient[wire.SnapshotPart], error) {
 	return c.getSnapshot.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// GetCertifiedSnapshot calls tallyboard.v1.RecoveryService.GetCertifiedSnapshot.
+func (c *recoveryServiceClient) GetCertifiedSnapshot(ctx context.Context, req *wire.Empty) (*connect.ServerStreamForClient[wire.SnapshotPart], error) {
+	return c.getCertifiedSnapshot.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // GetBootstrapState calls tallyboard.v1.RecoveryService.GetBootstrapState.
@@ -810,6 +827,8 @@ type RecoveryServiceHandler interface {
 	GetLastVotes(context.Context, *wire.Empty) (*wire.LastVotes, error)
 	// GetSnapshot sends the latest state, in order of key.
 	GetSnapshot(context.Context, *wire.Empty, *connect.ServerStream[wire.SnapshotPart]) error
+	// GetCertifiedSnapshot sends a slightly older state with a quorum's signatures, for when no f+1 members hold the same one.
+	GetCertifiedSnapshot(context.Context, *wire.Empty, *connect.ServerStream[wire.SnapshotPart]) error
 	// GetBootstrapState returns what consensus needs to go on from a recent height.
 	GetBootstrapState(context.Context, *wire.Moment) (*wire.BootstrapState, error)
 	// GetDecisions returns some blocks after a recent height, each with the votes that decided it.
@@ -837,6 +856,12 @@ func NewRecoveryServiceHandler(svc RecoveryServiceHandler, opts ...connect.Handl
 		RecoveryServiceGetSnapshotProcedure,
 		svc.GetSnapshot,
 		connect.WithSchema(recoveryServiceMethods.ByName("GetSnapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
+	recoveryServiceGetCertifiedSnapshotHandler := connect.NewServerStreamHandlerSimple(
+		RecoveryServiceGetCertifiedSnapshotProcedure,
+		svc.GetCertifiedSnapshot,
+		connect.WithSchema(recoveryServiceMethods.ByName("GetCertifiedSnapshot")),
 		connect.WithHandlerOptions(opts...),
 	)
 	recoveryServiceGetBootstrapStateHandler := connect.NewUnaryHandlerSimple(
@@ -869,6 +894,8 @@ func NewRecoveryServiceHandler(svc RecoveryServiceHandler, opts ...connect.Handl
 			recoveryServiceGetLastVotesHandler.ServeHTTP(w, r)
 		case RecoveryServiceGetSnapshotProcedure:
 			recoveryServiceGetSnapshotHandler.ServeHTTP(w, r)
+		case RecoveryServiceGetCertifiedSnapshotProcedure:
+			recoveryServiceGetCertifiedSnapshotHandler.ServeHTTP(w, r)
 		case RecoveryServiceGetBootstrapStateProcedure:
 			recoveryServiceGetBootstrapStateHandler.ServeHTTP(w, r)
 		case RecoveryServiceGetDecisionsProcedure:
@@ -892,6 +919,10 @@ func (UnimplementedRecoveryServiceHandler) GetLastVotes(context.Context, *wire.E
 
 func (UnimplementedRecoveryServiceHandler) GetSnapshot(context.Context, *wire.Empty, *connect.ServerStream[wire.SnapshotPart]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.RecoveryService.GetSnapshot is not implemented"))
+}
+
+func (UnimplementedRecoveryServiceHandler) GetCertifiedSnapshot(context.Context, *wire.Empty, *connect.ServerStream[wire.SnapshotPart]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.RecoveryService.GetCertifiedSnapshot is not implemented"))
 }
 
 func (UnimplementedRecoveryServiceHandler) GetBootstrapState(context.Context, *wire.Moment) (*wire.BootstrapState, error) {

@@ -1,0 +1,138 @@
+package consensus
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/statedb"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A Proof shows, on any one member's word, that a height is decided.
+//
+// It holds the block, and not only the votes. A liar can gather votes that nobody else has seen together. A member
+// that then signed no more at that height, and could not get the block, would stop a ledger that needs it.
+type Proof struct {
+	Decision *wire.Decision
+	Height   uint64
+	TimeMs   int64
+	// ByFormer means that the votes are of the members before the last replacement, who vote for [Lag] more blocks.
+	ByFormer bool
+
+	block *types.Block
+	id    types.BlockID
+}
+
+// DecisionAt returns a block in a database with its votes, or nil. Consensus need not run.
+func DecisionAt(db *statedb.DB, height uint64) (*wire.Decision, error) {
+	return loadDecision(blocksIn(db), int64(height))
+}
+
+// Prove checks that a quorum of the newest roster has decided a block above a height.
+func Prove(trust *identity.Trust, decision *wire.Decision, above uint64) (*Proof, error) {
+	commit, err := decodeCommit(decision.GetCommit())
+	if err != nil {
+		return nil, err
+	}
+	if commit.Height <= int64(above) {
+		return nil, errors.New("the block is not new")
+	}
+	var (
+		p      = &Proof{Decision: decision, Height: uint64(commit.Height), id: commit.BlockID}
+		roster = trust.Latest()
+		chain  = ledger.ChainID(trust.ID)
+	)
+	err = votersOf(roster.Members).VerifyCommit(chain, p.id, commit.Height, commit)
+	if err != nil && len(roster.Retired) > 0 {
+		former := slices.Concat(roster.Members[:len(roster.Members)-1], roster.Retired[len(roster.Retired)-1:])
+		p.ByFormer, err = true, votersOf(former).VerifyCommit(chain, p.id, commit.Height, commit)
+	}
+	if err != nil {
+		return nil, err
+	}
+	p.block, _, err = decodeBlock(decision.Block, p.id.PartSetHeader)
+	if err != nil {
+		return nil, err
+	}
+	p.TimeMs = p.block.Time.UnixMilli()
+	return p, nil
+}
+
+func votersOf(members []*wire.Member) *types.ValidatorSet {
+	var voters []*types.Validator
+	for _, member := range members {
+		voters = append(voters, types.NewValidator(ed25519.PubKey(member.Card.VoteKey), 1))
+	}
+	return types.NewValidatorSet(voters)
+}
+
+// CheckBootstrapState stands in for the agreement of f+1 members that [Plant] needs, given a checkpoint that is known
+// to be true. It checks everything but whose turn it is to propose, which no block records, and on which no decision depends.
+func CheckBootstrapState(trust *identity.Trust, at *wire.Checkpoint, bootstrapState *wire.BootstrapState) error {
+	given, _, err := decodeBootstrapState(bootstrapState)
+	if err != nil {
+		return err
+	}
+	last, err := Prove(trust, bootstrapState.Last, 0)
+	if err != nil {
+		return err
+	}
+	roster := trust.RosterAt(at.Roster)
+	if last.Height != at.Height || roster == nil {
+		return errors.New("the block is not the one at the snapshot's height")
+	}
+	doc, err := Genesis(trust)
+	if err != nil {
+		return err
+	}
+	s, err := state.MakeGenesisState(doc)
+	if err != nil {
+		return err
+	}
+	s.LastValidators, s.Validators, s.NextValidators = given.LastValidators, given.Validators, given.NextValidators
+	follow(&s, last.id, &last.block.Header, len(last.block.Txs))
+	if !bytes.Equal(s.Bytes(), bootstrapState.State) ||
+		!bytes.Equal(s.LastValidators.Hash(), last.block.ValidatorsHash) ||
+		!bytes.Equal(s.Validators.Hash(), last.block.NextValidatorsHash) ||
+		!bytes.Equal(s.NextValidators.Hash(), votersOf(roster.Members).Hash()) {
+		return errors.New("the state of consensus is not the one after the snapshot's block")
+	}
+	return nil
+}
+
+// Spend makes the signer sign nothing more at or below a height that has been proved decided.
+func (s *Signer) Spend(decided uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if after(decided).after(s.spent) {
+		s.spent = after(decided)
+	}
+}
+
+// OwnLatest returns those of some votes that [Signer.RestoreVotes] would go by.
+func (s *Signer) OwnLatest(votes [][]byte) (kept [][]byte) {
+	var (
+		latest, lock []byte
+		at, locked   position
+	)
+	for _, data := range votes {
+		vote, err := decodeVote(data)
+		if err != nil || vote.Verify(s.chain, s.key.PubKey()) != nil {
+			continue
+		}
+		if positionOf(vote).after(at) {
+			latest, at = data, positionOf(vote)
+		}
+		if isLock(vote) && positionOf(vote).after(locked) {
+			lock, locked = data, positionOf(vote)
+		}
+	}
+	return slices.DeleteFunc([][]byte{latest, lock}, func(data []byte) bool { return data == nil })
+}

@@ -1,0 +1,86 @@
+package recovery
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/member/consensus"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// survivor returns the answer of a member that holds some more blocks than a consortium has.
+func survivor(t *testing.T, c *lt.Consortium, more int) *wire.LastVotes {
+	later := c.Clone()
+	for range more {
+		later.Block()
+	}
+	return &wire.LastVotes{Height: later.At.Height, Last: lt.Must(consensus.DecisionAt(decided(t, later).Replica.DB, later.At.Height))}
+}
+
+func TestOnePeerThatProvesAHeightIsBelievedAndRemembered(t *testing.T) {
+	c := lt.New(4)
+	m, dir, old, newest := decided(t, c), t.TempDir(), &wire.LastVotes{Height: c.At.Height}, survivor(t, c, 2)
+	for _, answers := range [][]*wire.LastVotes{{newest, old}, {old, old}} { // at the second start the survivor is away
+		s := newStart(t, m, dir)
+		lt.Must(0, s.hearFrom(answers...))
+		if s.prevote(newest.Height) != nil || s.prevote(newest.Height+1) == nil {
+			t.Error("it must sign nothing up to the proved height, and go on after it")
+		}
+		if !proto.Equal(lt.Must(s.NewestDecision()), newest.Last) {
+			t.Error("it does not pass the proof on")
+		}
+	}
+}
+
+func TestAFalseProofKeepsNoMemberFromVoting(t *testing.T) {
+	c := lt.New(4)
+	m, current := decided(t, c), &wire.LastVotes{Height: c.At.Height}
+	for name, spoil := range map[string]func(*wire.Decision){
+		"votes without their block": func(d *wire.Decision) { d.Block = nil },
+		"another block":             func(d *wire.Decision) { d.Block[len(d.Block)/2] ^= 1 },
+		"a false signature":         func(d *wire.Decision) { d.Commit[len(d.Commit)-1] ^= 1 },
+	} {
+		s, lie := newStart(t, m, t.TempDir()), survivor(t, c, 10)
+		spoil(lie.Last)
+		lt.Must(0, s.hearFrom(lie, current))
+		if s.prevote(c.At.Height+1) == nil {
+			t.Errorf("it believed %s", name)
+		}
+	}
+}
+
+// The members went on from their backups. A folder from before the disaster must not take one of them back.
+func TestALongerHistoryThatWasLeftIsNotBelieved(t *testing.T) {
+	c := lt.New(4)
+	lost := survivor(t, c, 10)
+	c.BlockAt(c.At.TimeMs+time.Hour.Milliseconds(), 0)
+	s := newStart(t, decided(t, c), t.TempDir())
+	lt.Must(0, s.hearFrom(lost, &wire.LastVotes{Height: c.At.Height}))
+	if s.prevote(c.At.Height+1) == nil {
+		t.Error("it waits for the history that it has left")
+	}
+}
+
+func TestASnapshotFromOneMemberNeedsTheSignaturesOfMoreThanF(t *testing.T) {
+	c := lt.New(4)
+	s, good := newStart(t, decided(t, c), t.TempDir()), c.Certify(c.At).Endorsements
+	other := proto.CloneOf(c.At)
+	other.History = bytes.Repeat([]byte{1}, len(other.History))
+	if !s.isCertified(&wire.SnapshotPart{Checkpoint: c.At, Endorsements: good}) {
+		t.Error("a certificate is refused")
+	}
+	for name, first := range map[string]*wire.SnapshotPart{
+		"one member thrice":  {Checkpoint: c.At, Endorsements: slices.Repeat(good[:1], 3)},
+		"another checkpoint": {Checkpoint: other, Endorsements: good},
+		"no checkpoint":      {Endorsements: good},
+	} {
+		if s.isCertified(first) {
+			t.Errorf("it took %s", name)
+		}
+	}
+}

@@ -1,0 +1,22 @@
+# L17: one liar made a return from a lost disk 80 times slower
+
+**Status:** fixed in pass 1
+
+## How it showed
+A source that sent a true part of a snapshot every 9 s kept a member from voting for as long as it had parts.
+
+## Cause
+A source had 10 s for each part, and no other was asked meanwhile.
+
+## Fix
+A source has 10 s for the whole. That doubles once f+1 sources have needed more, since one of those is honest. Blocks are also fetched from
+the newest roster, and not from the one that was known at the start.
+
+## Tests
+`TestOneMemberCannotHoldASnapshotUp`. The state is now sent in parts of 1 MiB, and that test's ledger fills only a few.
+
+## Cost
+A snapshot that takes an honest source over 10 s is begun f+1 times for each doubling. Not measured.
+
+## What was tried and failed
+Nothing.

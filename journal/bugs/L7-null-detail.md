@@ -11,6 +11,7 @@ Connect reads errors as JSON, and makes a nil detail of a null. `link.Refusal` c
 ## Fix
 It skips a nil detail. Errors pass by our own care in parsing, so the link also bounds them, which is part of R4: an error, the last message of a stream and
 an answer's headers have at most 32 kB each. No caller takes gzip. `wire.Unmarshal` now charges for each element of a list of bytes, and allows 2^20 parts in all.
+A client also bounds each row of a board, since it holds them until the last one proves them all: `TestAMemberThatSendsHugeRowsIsLeftAtOnce`.
 
 ## Tests
 `TestNoErrorFromOneMemberCrashesAHospitalOrAClient`, and for R4 `TestNoErrorFromOneMemberExhaustsAnothersMemory`, `TestNoAnswerFromOneMemberHoldsDoctorPastItsTimeout`

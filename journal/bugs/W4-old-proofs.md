@@ -20,6 +20,8 @@ What never changes needs no such round: a published score, its receipt, a record
 `TestOneMemberCannotHideAPublishedScore`, `TestAKeyThatIsSaidToBeRevokedIsRevoked`, `TestAChangeThatIsSaidToHavePassedHasPassed`,
 `TestRecordsThatAreSaidToBeEnrolledAreEnrolled` and `TestAChoiceForTheFinalThatIsConfirmedIsOnTheLedger`. All five failed before the fix.
 
+`TestOneMemberIsEnoughForTheReceiptOfAPublishedScore` is a new guard.
+
 Tests that changed:
 - `hearingFirst`, in the client's tests, lets the question about the height pass untouched. Otherwise the liar would spend its turn on that, and its real lie would not be heard.
 - `believeOnlyTruth`, for the bending liar, had clients reach only the liar, who can no longer give any answer alone. The other three now tell the height, and nothing else.

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
@@ -193,7 +191,8 @@ func modelOf(within limits, spec *wire.ChallengeSpec, t *wire.Tally, file []byte
 		return nil, err
 	}
 	a, err := admit(within, spec, file, submission.Bins)
-	if err != nil || a.Proved == nil || !proto.Equal(a.Due(), t.Proof) {
+	// The digest alone is compared. The cost is an estimate, which a later program may make otherwise.
+	if err != nil || a.Proved == nil || !bytes.Equal(a.Due().IntegerModel, t.Proof.GetIntegerModel()) {
 		return nil, errors.Join(errors.New("the file does not give the integer model that the members vouched for; check that all run the same version"), err)
 	}
 	return a.Proved, nil

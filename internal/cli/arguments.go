@@ -55,11 +55,8 @@ func find(numberOrID string, lookUp func(id []byte, number uint64) (*client.Stat
 	return status, err
 }
 
-func (a *App) WarnOfWeakness(members, threshold int) {
-	if quorum := identity.Quorum(members); threshold < quorum {
-		a.Note("warning: with a threshold of %d, that many members together can decrypt any report. Yet scores still need %d members up, since the ledger stops first.",
-			threshold, quorum)
-	}
+// WarnOfWeakness says if so few members withstand no fault.
+func (a *App) WarnOfWeakness(members int) {
 	if identity.Faulty(members) == 0 {
 		a.Note("warning: it takes 4 members to withstand one that fails or lies.")
 	}

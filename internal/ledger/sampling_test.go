@@ -2,7 +2,6 @@ package ledger_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -11,6 +10,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -62,33 +62,20 @@ func TestStridesFollowTheSampleAndWhatFits(t *testing.T) {
 	wantStrides(t, "in the final", c.Tally(ledgertest.Must(c.View().Final("closing")).Tallies[0]), 1, 1)
 }
 
+// A hospital learns a coin from t shares, of which f may come from liars, and its report needs a quorum's. Honest
+// members answer one commitment each, so only if t is over 2f are too few of them left for a second coin.
 func TestNoSampleIsDrawnUnlessTheThresholdIsOverTwiceTheLiars(t *testing.T) {
+	for n := 1; n <= identity.MaxMembers; n++ {
+		roster := &wire.Roster{Members: make([]*wire.Member, n)}
+		for threshold := range 2*identity.Faulty(n) + 1 {
+			if _, err := identity.Succeed(roster, &wire.Change{Threshold: uint32(threshold)}); wire.ReasonOf(err) != wire.Reason_REASON_NOT_ALLOWED {
+				t.Fatalf("t = %d of %d gets %v", threshold, n, err)
+			}
+		}
+	}
 	c := ledgertest.New(4)
-	lower := ledgertest.ChangeMotion(&wire.Change{Threshold: 2})
-	refused := func(c *ledgertest.Consortium, motion *wire.Motion) bool {
-		return strings.Contains(describe(c.Block(c.Approve(0, motion)).Verdicts[0]), "threshold of at least 3")
-	}
-	c.Key(ledgertest.Organiser) // before the clones, so that they share it
-	low := c.Clone()
-	low.Change(lower.GetChangeRoster())
-	if !refused(low, ledgertest.ChallengeMotion(samplingSpec(c, "sampled", 300))) {
-		t.Error("a challenge may sample at t = 2f")
-	}
-	low.Launch(samplingSpec(c, "all", 0), tenThousand, "ada")
-	wantStrides(t, "at t = 2f", offer(low, low.Quorum(), "all", "a", roomFor(50)), 1, 1)
-
-	changing := c.Clone()
-	changing.Accept(ledgertest.Each(c.Quorum(), func(member uint32) []byte { return changing.Approve(member, lower) })...)
-	if !refused(changing, ledgertest.ChallengeMotion(samplingSpec(c, "sampled", 300))) {
-		t.Error("a challenge may sample while t is being lowered")
-	}
-
-	tooLarge := c.Clone()
-	tooLarge.Launch(samplingSpec(c, "all", 0), tenThousand, "ada")
-	offer(tooLarge, c.Quorum(), "all", "a", roomFor(50))
-	c.Launch(samplingSpec(c, "sampled", 300), tenThousand, "ada")
-	if !refused(c, lower) || !refused(tooLarge, lower) {
-		t.Error("t may be lowered while a challenge samples")
+	if err := c.Block(c.Approve(0, ledgertest.ChangeMotion(&wire.Change{Threshold: 2}))).Verdicts[0]; wire.ReasonOf(err) != wire.Reason_REASON_NOT_ALLOWED {
+		t.Errorf("lowering t gets %v", err)
 	}
 }
 

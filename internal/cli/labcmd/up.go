@@ -41,7 +41,7 @@ Hospitals here join any training job, and allow exact counts and unproved models
 	flags := cmd.Flags()
 	flags.StringVar(&dir, "dir", "tallyboard-local", "the `FOLDER` that holds everything")
 	flags.IntVar(&sizes.Members, "members", 4, "how many members")
-	flags.IntVar(&sizes.Threshold, "threshold", 0, "how many members it takes to decrypt a score (default: the ledger's quorum)")
+	flags.IntVar(&sizes.Threshold, "threshold", 0, "how many members it takes to decrypt a score, which must be the ledger's quorum")
 	flags.IntVar(&sizes.Teams, "teams", 1, "how many teams")
 	flags.IntVar(&sizes.Hospitals, "hospitals", 6, "how many hospitals with synthetic records")
 	flags.IntVar(&sizes.Records, "records", 2000, "how many synthetic records a hospital has, on average")
@@ -78,7 +78,7 @@ Hospitals here join any training job, and allow exact counts and unproved models
 }
 
 func (a *app) keepUp(ctx context.Context, c *local.Consortium) error {
-	a.WarnOfWeakness(len(c.Members), int(c.Trust.Genesis.Threshold))
+	a.WarnOfWeakness(len(c.Members))
 	pages, err := c.ServePages()
 	if err != nil {
 		return err

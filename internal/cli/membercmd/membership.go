@@ -38,19 +38,18 @@ reshare their keys with it and hand over, while scoring goes on. The one that le
 func (a *app) memberThreshold() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "threshold T",
-		Short: "Approve a change in how many members decrypt a score; it takes a quorum",
-		Long: `Approve a change in how many members it takes to decrypt a score.
+		Short: "Approve dealing fresh key shares; it takes a quorum",
+		Long: `Approve dealing every member fresh key shares. That also overrules a change of members that is under way.
 
-Raising it protects only challenges that open afterwards, since old shares cannot be taken back.
-Giving the present value deals everyone fresh shares, and overrules a change that is under way.`,
+T is how many members it takes to decrypt a score, and must be the ledger's quorum. Only challenges that open
+afterwards get a new key, since old shares cannot be taken back.`,
 		Args: cobra.ExactArgs(1),
 	}
 	return a.approving(cmd, changePassed, func(ctx context.Context, c *cli.Connection, args []string) ([]*approval, error) {
 		threshold, err := strconv.ParseUint(args[0], 10, 16)
 		if err != nil {
-			return nil, fmt.Errorf("%q is not a number of members; give one from f+1 to the quorum", args[0])
+			return nil, fmt.Errorf("%q is not a number of members; give the ledger's quorum", args[0])
 		}
-		a.WarnOfWeakness(len(c.Founding.Cards()), int(threshold))
 		return changeRoster(ctx, c, "threshold "+args[0], func(change *wire.Change) { change.Threshold = uint32(threshold) })
 	})
 }

@@ -48,14 +48,14 @@ func (a *app) consortiumCreate() *cobra.Command {
 			if err := trust.Write(out); err != nil {
 				return err
 			}
-			a.WarnOfWeakness(len(cards), int(trust.Genesis.Threshold))
+			a.WarnOfWeakness(len(cards))
 			defer a.Note("Send %s to every party, and have each compare its fingerprint with you by another channel.", out)
 			founding := foundingOf(trust)
 			return a.Print(founding, founding.write)
 		},
 	}
 	cmd.Flags().StringVarP(&out, "out", "o", "trust.json", "the `FILE` to write")
-	cmd.Flags().Uint32Var(&threshold, "threshold", 0, "how many members it takes to decrypt a score (default: the ledger's quorum)")
+	cmd.Flags().Uint32Var(&threshold, "threshold", 0, "how many members it takes to decrypt a score, which must be the ledger's quorum")
 	return cmd
 }
 
@@ -229,7 +229,7 @@ func describeReconfiguration(s *wire.Reconfiguration) string {
 	if s == nil {
 		return ""
 	}
-	what, stage := fmt.Sprint("threshold ", s.Change.Threshold), "resharing"
+	what, stage := fmt.Sprint("fresh shares at threshold ", s.Change.Threshold), "resharing"
 	if card := s.Change.Admit; card != nil {
 		what, stage = card.Name+" for "+s.Change.Retire, "resharing, which needs "+card.Name+" to be running, and to copy every blob"
 	}

@@ -41,7 +41,7 @@ func TestGuides(t *testing.T) {
 	organiser.shell(`sed -i '1i sample = "sample.csv"\nfinal = true\ncloses = 2100-01-01T00:00:00Z' challenge.toml`)
 	// Two hundred records are too few for noise, and the test expects exact figures.
 	organiser.shell(`sed -i 's/^noise = .*/noise = "off"/' challenge.toml`)
-	// So few are proved exactly in any case. Saying so lets the members lower their threshold to 2 later.
+	// So few are proved exactly in any case.
 	organiser.shell(`sed -i 's/^# proof_sample = .*/proof_sample = "all"/' challenge.toml`)
 	g.run("organiser#Check the sample", organiser)
 	g.send(filepath.Join(organiser.dir, "challenge.toml"))
@@ -95,8 +95,8 @@ func TestGuides(t *testing.T) {
 		t.Errorf("Tab gave %q", got)
 	}
 
-	g.run("member#Change the threshold", first.saying("7", "2"), members[2].saying("7", "2"), members[3].saying("7", "2"))
-	for !strings.Contains(first.shell("tallyboard consortium show --trust trust.json"), "and 2 decrypt a score") {
+	g.run("member#Deal fresh shares", first.saying("9", "3"), members[2].saying("9", "3"), members[3].saying("9", "3"))
+	for !strings.Contains(first.shell("tallyboard consortium show --trust trust.json --json"), `"roster": 1`) {
 		g.pause()
 	}
 	g.run("member#Replace a member", newcomer)

@@ -40,13 +40,13 @@ func TestTheCommandsThatChangeARoster(t *testing.T) {
 	ok(t, c.Trust.Write(filepath.Join(c.Dir, "first.json")))
 	ok(t, c.Trust.Write(filepath.Join(c.Dir, "updated.json")))
 
-	for threshold, words := range map[string]string{"1": "from 2 to 3", "4": "from 2 to 3", "two": "not a number"} {
+	for threshold, words := range map[string]string{"1": "must be 3", "2": "must be 3", "4": "must be 3", "two": "not a number"} {
 		c.fail(words, "member", "threshold", threshold, "--config", c.Members[0].Config())
 	}
 	for i, words := range []string{"1 of 3 approvals", "2 of 3 approvals", "passed"} {
-		c.succeed(words, "member", "threshold", "2", "--config", c.Members[i].Config())
+		c.succeed(words, "member", "threshold", "3", "--config", c.Members[i].Config())
 	}
-	if roster := c.awaitRoster(1); roster.Threshold != 2 {
+	if roster := c.awaitRoster(1); roster.Threshold != 3 {
 		t.Errorf("t is %d", roster.Threshold)
 	}
 
@@ -71,7 +71,7 @@ func TestTheCommandsThatChangeARoster(t *testing.T) {
 	c.succeed("newcomer", "consortium", "update", "--trust", "updated.json")
 	updated, err := identity.ReadTrust(filepath.Join(c.Dir, "updated.json"))
 	ok(t, err)
-	if updated.Epoch() != 2 || !slices.Equal(updated.ID, c.Trust.ID) || updated.Latest().Threshold != 2 {
+	if updated.Epoch() != 2 || !slices.Equal(updated.ID, c.Trust.ID) || updated.Latest().Threshold != 3 {
 		t.Errorf("the updated trust file has roster %v", updated.Latest())
 	}
 	for _, trust := range []string{"first.json", "updated.json"} {

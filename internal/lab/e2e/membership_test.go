@@ -121,9 +121,9 @@ func TestADeadMemberIsReplacedFromASnapshotAndTheThresholdChanges(t *testing.T) 
 	k := newTask("sepsis", 5)
 	c := start(t, setup{tasks: []*task{k}})
 	c.write("before", c.score(c.submit(k.linear(0))).Data)
-	ok(t, c.Change(c.ctx, &wire.Change{Threshold: 2}))
+	ok(t, c.Change(c.ctx, &wire.Change{Threshold: 3}))
 	r := c.score(c.submit(k.linear(1)))
-	if decoded, _ := wire.Decode[wire.Receipt](r.Data); len(decoded.Shares.Shares) != 2 {
+	if decoded, _ := wire.Decode[wire.Receipt](r.Data); len(decoded.Shares.Shares) != 3 {
 		t.Errorf("%d shares decrypted the score", len(decoded.Shares.Shares))
 	}
 	c.grow(140)

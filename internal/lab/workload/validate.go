@@ -43,7 +43,7 @@ func (w *Workload) validate() error {
 	p := new(problems)
 	p.require(w.Name != "", "name", "must not be empty")
 	within(p, "members", w.Members, 1, maxNodes)
-	within(p, "threshold", w.Threshold, (w.Members-1)/3+1, 2*w.Members/3+1)
+	within(p, "threshold", w.Threshold, 2*w.Members/3+1, 2*w.Members/3+1)
 	within(p, "hospitals.count", w.Hospitals.Count, 1, maxNodes)
 	within(p, "hospitals.records", w.Hospitals.Records, w.Hospitals.Count, maxRecords)
 	within(p, "hospitals.size_skew", w.Hospitals.SizeSkew, 0, maxSkew)

@@ -25,7 +25,7 @@ func TestReceiptsOutliveTheirMembers(t *testing.T) {
 
 	c.Change(c.Replacement(0, 4))
 	c.Publish(astride)
-	c.Change(&wire.Change{Roster: 1, Threshold: 2})
+	c.Change(&wire.Change{Roster: 1, Threshold: 3})
 	c.Accept(c.Entry("ada", &wire.Entry{Step: &wire.Entry_Renounce{Renounce: new(wire.Empty)}}))
 
 	checkpoints := checkpoint.NewVerifier(c.Trust)
@@ -67,7 +67,7 @@ func TestReceiptsOutliveTheirMembers(t *testing.T) {
 		"too few signatures": func(x *certificate) { x.Handovers[0].Endorsements = x.Handovers[0].Endorsements[:2] },
 		"a false signature":  func(x *certificate) { x.Handovers[1].Endorsements[2].Signature[0] ^= 1 },
 		"another address":    func(x *certificate) { x.Handovers[0].Change.Admit.ApiAddress = "elsewhere:1" },
-		"another threshold":  func(x *certificate) { x.Handovers[1].Change.Threshold = 3 },
+		"another threshold":  func(x *certificate) { x.Handovers[1].Change.Threshold = 2 },
 		"a retired signer": func(x *certificate) {
 			x.Endorsements[0] = &wire.Endorsement{Signature: checkpoint.Sign(c.Member(0), x.Checkpoint)}
 		},

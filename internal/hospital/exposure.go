@@ -229,7 +229,7 @@ func Assess(ctx context.Context, cfg *Config) (exposures []*Exposure, _ error) {
 	}
 	standings, problems := newRegistrar(s, cfg.cores(), nil).survey(ctx, listed, false)
 	for _, st := range standings {
-		if st.path != "" && st.problem != nil && st.problem != errUnenrolled {
+		if st.path != "" && st.problem != nil && st.problem != errUnenrolled && st.problem != errRetired {
 			problems = errors.Join(problems, fmt.Errorf("%s: %w", st.panel, st.problem))
 		}
 		if st.set == nil || !st.isScored() {

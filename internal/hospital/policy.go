@@ -79,7 +79,7 @@ func (t Training) policy() (_ *wire.Policy, err error) {
 // approval returns the teams that may join, as the ledger keeps them, or nil if any may.
 func (c Challenge) approval() (*wire.Policy, error) {
 	if !c.RequireApproval {
-		if len(c.ApprovedTeams) > 0 {
+		if len(c.ApprovedTeams) > 0 && !c.liftsApproval {
 			return nil, errors.New("they mean nothing without require_approval = true")
 		}
 		return nil, nil
@@ -94,6 +94,8 @@ type listing struct {
 	policy                 *wire.Policy // for a training set, or a test set whose teams need approval
 	delta                  float64      // of its budget
 	limits                 Limits       // for a test set
+	liftsApproval          bool         // it is a test set, and the settings say that no team needs approval
+	retired                bool         // it is listed only for others to be checked against
 	withoutFinal           bool         // it is a test set, and no records are listed for a final
 }
 
@@ -106,12 +108,13 @@ func listings(challenges []Challenge) (_ []listing, err error) {
 			if err != nil {
 				return nil, fmt.Errorf("approved_teams in %s: %w", c.Name, err)
 			}
-			tests = append(tests, listing{challenge: c.Name, panel: ledger.TestPanel(c.Name), path: c.Records, policy: approval, limits: c.Limits, withoutFinal: c.FinalRecords == ""})
+			tests = append(tests, listing{challenge: c.Name, panel: ledger.TestPanel(c.Name), path: c.Records, policy: approval, limits: c.Limits, withoutFinal: c.FinalRecords == "",
+				liftsApproval: c.liftsApproval, retired: c.retired})
 		}
 		if c.FinalRecords != "" {
-			tests = append(tests, listing{challenge: c.Name, panel: ledger.FinalPanel(c.Name), path: c.FinalRecords, limits: c.Limits})
+			tests = append(tests, listing{challenge: c.Name, panel: ledger.FinalPanel(c.Name), path: c.FinalRecords, limits: c.Limits, retired: c.retired})
 		}
-		l := listing{challenge: c.Name, panel: ledger.TrainingPanel(c.Name), path: c.Training.Records, delta: c.Training.Delta}
+		l := listing{challenge: c.Name, panel: ledger.TrainingPanel(c.Name), path: c.Training.Records, delta: c.Training.Delta, retired: c.retired}
 		l.policy, err = c.Training.policy()
 		if err != nil {
 			return nil, fmt.Errorf("training in %s: %w", c.Name, err)
@@ -121,4 +124,29 @@ func listings(challenges []Challenge) (_ []listing, err error) {
 		}
 	}
 	return append(tests, trainings...), nil
+}
+
+// policyToPost returns the policy that the ledger should have, and whether that keeps more of an approval than the settings ask for.
+//
+// A team that joins stays for good, so a moment's lapse cannot be undone. Silence therefore lifts nothing. Nor do the settings
+// that a node finds at its start, which may be an old copy: with mayBeOld, they can only take teams off the list.
+func (st *standing) policyToPost(mayBeOld bool) (_ *wire.Policy, stricter bool) {
+	posted := st.consent.GetPolicy()
+	switch {
+	case st.retired && !st.isScored():
+		return nil, false
+	case !posted.GetRequiresApproval() || !st.isScored():
+		return st.policy, false
+	case st.policy == nil && (mayBeOld || !st.liftsApproval):
+		return posted, true
+	case mayBeOld:
+		teams := slices.DeleteFunc(slices.Clone(st.policy.Teams), func(team string) bool { return !slices.Contains(posted.Teams, team) })
+		return &wire.Policy{RequiresApproval: true, Teams: teams}, len(teams) < len(st.policy.Teams)
+	}
+	return st.policy, false
+}
+
+// approvalText changes whenever what a listing says of approval does.
+func (l listing) approvalText() string {
+	return fmt.Sprint(l.liftsApproval, l.policy != nil, l.policy.GetTeams())
 }

@@ -34,6 +34,11 @@ type watcher struct {
 func newWatcher(h *hospital, cfg *Config) *watcher {
 	w := &watcher{hospital: h, configPath: cfg.path, listed: cfg.joined(), asked: map[string]bool{}, said: map[string]string{}}
 	w.registrar = newRegistrar(h.site, cfg.cores(), w.tellExposure)
+	w.registrar.atStart = map[string]string{}
+	listed, _ := listings(w.listed) // settling reports a list that is wrong
+	for _, l := range listed {
+		w.registrar.atStart[l.panel] = l.approvalText()
+	}
 	return w
 }
 
@@ -124,12 +129,16 @@ func (w *watcher) settle(ctx context.Context) bool {
 	delete(w.said, "ledger")
 	settled := true
 	for _, st := range standings {
+		if st.keepsApproval {
+			w.say(slog.LevelWarn, "approval in "+st.panel, "teams still need this hospital's approval as the ledger lists it; "+
+				"to change that, set require_approval and approved_teams, and run \"tallyboard hospital enrol\"", "panel", st.panel)
+		}
 		if st.problem == nil {
 			w.say(slog.LevelInfo, st.panel, "enrolled and ready to report", "panel", st.panel, "revision", st.enrolment.Revision)
 			continue
 		}
 		w.say(slog.LevelWarn, st.panel, "not reporting", "panel", st.panel, "reason", st.problem)
-		settled = settled && st.problem == errNotListed
+		settled = settled && (st.problem == errNotListed || st.problem == errRetired)
 	}
 	return settled
 }

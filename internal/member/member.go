@@ -229,7 +229,7 @@ func (m *member) serve(start func(...func(context.Context))) error {
 	}
 	defer stopPages()
 
-	start(m.membership.AwaitRelease)
+	start(m.membership.AwaitRelease, m.recovery.Introduce)
 	if err := m.recovery.FetchLastVotes(m.life); err != nil {
 		m.fail(err)
 		return err

@@ -85,7 +85,7 @@ func (a *app) keepUp(ctx context.Context, c *local.Consortium) error {
 	}
 	setUp, cancel := context.WithTimeout(ctx, setUpTimeout)
 	defer cancel()
-	if err := c.Up(setUp, func(step string) { a.Note("%s", step) }); ctx.Err() != nil {
+	if err := c.UpOnce(setUp, func(step string) { a.Note("%s", step) }); ctx.Err() != nil {
 		return errors.New("interrupted; run the same command again to carry on")
 	} else if err != nil {
 		return err

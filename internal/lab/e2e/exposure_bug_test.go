@@ -89,9 +89,6 @@ func TestAScoreIsNeverOneLargeHospitalsResult(t *testing.T) {
 
 // The operator takes the challenge out of the settings for a moment, or restores a copy from before it was listed.
 func TestAHospitalThatIsAwayStillRequiresItsApproval(t *testing.T) {
-	if bugtest.StillOpen(t, "P6") {
-		return
-	}
 	k := newTask("sepsis", 5).withNoise(3, 20)
 	c := start(t, setup{tasks: []*task{k}})
 	strict := c.Hospitals[0]

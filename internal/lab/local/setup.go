@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -50,6 +52,30 @@ func (c *Consortium) Up(ctx context.Context, progress func(step string)) error {
 		progress("opening the later challenges on the same records")
 	}
 	return c.openLater(ctx)
+}
+
+// setUpFile is in a folder once [Consortium.UpOnce] has taken every step there.
+const setUpFile = "set-up"
+
+// UpOnce is [Consortium.Up] the first time that it gets to the end, and from then on only starts the nodes.
+// Keys may have been revoked since, and challenges withdrawn, so the steps could not be taken again.
+func (c *Consortium) UpOnce(ctx context.Context, progress func(step string)) error {
+	done := filepath.Join(c.Dir, setUpFile)
+	if _, err := os.Stat(done); err != nil {
+		if err := c.Up(ctx, progress); err != nil {
+			return err
+		}
+		return durable.WriteFile(done, nil, 0o644)
+	}
+	progress(fmt.Sprintf("starting %d members and %d hospitals", len(c.Members), len(c.Hospitals)))
+	if err := c.StartMembers(ctx); err != nil {
+		return err
+	}
+	var starting errgroup.Group
+	for _, n := range c.Hospitals {
+		starting.Go(n.Start)
+	}
+	return starting.Wait()
 }
 
 // isLater reports whether a challenge uses another's records, so that it can be admitted only once that has opened.

@@ -74,30 +74,18 @@ func TestALedgerStartsFromBackupsOfDifferentAges(t *testing.T) {
 }
 
 func TestAHospitalThatIsRestoredStillRequiresItsApproval(t *testing.T) {
-	if bugtest.StillOpen(t, "P6") {
-		return
-	}
 	follow(t, "restore-keeps-approval.sh")
 }
 
 func TestAHospitalThatPausesAChallengeStillRequiresItsApproval(t *testing.T) {
-	if bugtest.StillOpen(t, "P6") {
-		return
-	}
 	follow(t, "restore-keeps-approval.sh", "PAUSE=1")
 }
 
 func TestAHospitalCanCorrectBothItsFilesBeforeTheOpening(t *testing.T) {
-	if bugtest.StillOpen(t, "S15") {
-		return
-	}
 	follow(t, "correct-two-files.sh")
 }
 
 func TestAHospitalCanJoinANewChallengeAfterADisaster(t *testing.T) {
-	if bugtest.StillOpen(t, "P7") {
-		return
-	}
 	follow(t, "after-a-disaster.sh")
 }
 
@@ -113,31 +101,19 @@ func TestEvidenceStaysIfTheArchiveIsNotMounted(t *testing.T) {
 }
 
 func TestTheLastFounderComesBackFromALostDisk(t *testing.T) {
-	if bugtest.StillOpen(t, "L16") {
-		return
-	}
 	follow(t, "restore-after-the-founders.sh")
 }
 
 func TestUpLeavesARealTrustFileAlone(t *testing.T) {
-	if bugtest.StillOpen(t, "L22") {
-		return
-	}
 	follow(t, "up-in-a-real-folder.sh")
 }
 
 func TestUpStartsAgainAfterARevocation(t *testing.T) {
-	if bugtest.StillOpen(t, "L22") {
-		return
-	}
 	for _, who := range []string{"team", "hospital"} {
 		t.Run(who, func(t *testing.T) { follow(t, "up-after-a-revocation.sh", "WHO="+who) })
 	}
 }
 
 func TestOutReplacesNeitherTheTrustFileNorADevice(t *testing.T) {
-	if bugtest.StillOpen(t, "L22") {
-		return
-	}
 	follow(t, "output-replaces-a-file.sh")
 }

@@ -95,6 +95,7 @@ func (s *Server) Handler() http.Handler {
 	path, handler := wireconnect.NewRecoveryServiceHandler(recoveryAPI{s}, options)
 	mux.Handle(path, only(handler, isMember))
 	mux.Handle(wireconnect.RecoveryServiceGetLastVotesProcedure, handler)
+	mux.Handle(wireconnect.RecoveryServiceIntroduceProcedure, only(handler, s.Recovery.Waiting))
 	path, handler = wireconnect.NewPeerServiceHandler(peerAPI{s}, options)
 	mux.Handle(path, only(handler, isMember, s.Recovery.Following))
 	mux.Handle(link.GossipStream, s.streams(peerAPI{s}.gossip, isMember, s.Recovery.Following))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/recovery"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
@@ -93,6 +94,8 @@ func budgetOf(procedure string) budget {
 		return budget{request: link.UploadPartBytes + 1<<10, answer: uploadBuffers}
 	case wireconnect.PublicServicePostProcedure:
 		return budget{request: ledger.MaxEntryBytes}
+	case wireconnect.RecoveryServiceIntroduceProcedure:
+		return budget{request: recovery.MaxIntroductionBytes}
 	case link.RequestsStream:
 		return budget{message: wire.MaxReportBytes} // the intake bounds how many are held
 	case link.GossipStream:

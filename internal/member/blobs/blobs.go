@@ -106,7 +106,8 @@ type Keeper struct {
 	evidence *packs.Store   // a pack for each tally
 	archive  *packs.Archive // nil if there is none
 
-	archiveAway atomic.Bool // evidence has been moved to storage that is not there now
+	received    atomic.Int64 // bytes of blobs that peers have sent
+	archiveAway atomic.Bool  // evidence has been moved to storage that is not there now
 
 	dating   sync.RWMutex // read-locked to store a blob with a day, and locked to discard one
 	fetching singleflight.Group
@@ -201,6 +202,7 @@ func (k *Keeper) Find(ctx context.Context, ref Ref, holders ...uint32) ([]byte, 
 			return nil, ErrOtherModel
 		}
 	}
+	ctx = link.WithProgress(ctx, &k.received)
 	blob, err := k.Held(ref)
 	switch {
 	case !errors.Is(err, ErrMissing):

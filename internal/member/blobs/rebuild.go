@@ -5,8 +5,10 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -19,6 +21,8 @@ const (
 	// A rebuild fetches several tallies at once: up to so many, with about so many reports in all.
 	rebuildTallies = 32
 	rebuildReports = 2048
+	// rebuildBytes is how much must come in a span of patience for a pass to wait on a large blob.
+	rebuildBytes = 1 << 20
 )
 
 // A Rebuild fetches the blobs that a member on an old or empty disk must hold before it votes or answers:
@@ -34,8 +38,8 @@ type Rebuild struct {
 // NewRebuild returns a rebuild that has fetched nothing yet.
 func (k *Keeper) NewRebuild() *Rebuild { return &Rebuild{keeper: k, held: map[uint64]bool{}} }
 
-// Pass tries once for everything that the ledger now names, and gives up when no tally has been completed
-// for as long as patience. It returns how many tallies are complete after all passes so far, and how many are not.
+// Pass tries once for everything that the ledger now names, and gives up when no tally has been completed,
+// and few bytes have come, in a span of patience. It returns how many tallies are complete after all passes so far, and how many are not.
 func (r *Rebuild) Pass(ctx context.Context, patience time.Duration) (held, missing int, _ error) {
 	wants, atOnce, err := r.wants()
 	if err != nil {
@@ -43,13 +47,22 @@ func (r *Rebuild) Pass(ctx context.Context, patience time.Duration) (held, missi
 	}
 	pass, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stall := time.AfterFunc(patience, cancel)
-	defer stall.Stop()
+	var completed atomic.Int64
+	go func() {
+		defer cancel()
+		for tallies, bytes := int64(0), r.keeper.received.Load(); wait.For(pass, patience); {
+			earlierTallies, earlierBytes := tallies, bytes
+			tallies, bytes = completed.Load(), r.keeper.received.Load()
+			if tallies == earlierTallies && bytes < earlierBytes+rebuildBytes {
+				return
+			}
+		}
+	}()
 	r.keeper.satisfyAll(pass, wants, atOnce, func(w want, final bool, err error) {
 		if err != nil {
 			return
 		}
-		stall.Reset(patience)
+		completed.Add(1)
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		if w.tally != 0 {

@@ -23,6 +23,8 @@ func (l *Link) Do(request *http.Request) (*http.Response, error) {
 		response.Body = http.MaxBytesReader(nil, response.Body, maxErrorBytes)
 	case strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect+"):
 		response.Body = &envelopes{ReadCloser: response.Body}
+	default:
+		response.Body = counted(request.Context(), response.Body)
 	}
 	return response, err
 }

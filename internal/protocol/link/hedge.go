@@ -11,6 +11,11 @@ import (
 // running, so a paused member costs one delay and a slow one still gets its chance.
 // If all fail, it returns their errors joined.
 func Hedge[C, T any](ctx context.Context, candidates []C, delay time.Duration, try func(context.Context, C) (T, error)) (T, error) {
+	return hedge(ctx, candidates, delay, func() bool { return true }, try)
+}
+
+// hedge asks lagging after each delay whether to start another call.
+func hedge[C, T any](ctx context.Context, candidates []C, delay time.Duration, lagging func() bool, try func(context.Context, C) (T, error)) (T, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
@@ -22,23 +27,22 @@ func Hedge[C, T any](ctx context.Context, candidates []C, delay time.Duration, t
 		errs     []error
 		outcomes = make(chan outcome, len(candidates))
 	)
-	for started := 0; len(errs) < len(candidates); {
-		var later <-chan time.Time
-		if started < len(candidates) {
+	for started, another := 0, true; len(errs) < len(candidates); {
+		if another && started < len(candidates) {
 			go func(candidate C) {
 				value, err := try(ctx, candidate)
 				outcomes <- outcome{value, err}
 			}(candidates[started])
 			started++
-			later = time.After(delay)
 		}
 		select {
 		case o := <-outcomes:
 			if o.err == nil {
 				return o.value, nil
 			}
-			errs = append(errs, o.err)
-		case <-later:
+			errs, another = append(errs, o.err), true
+		case <-time.After(delay):
+			another = lagging()
 		case <-ctx.Done():
 			return none, errors.Join(append(errs, context.Cause(ctx))...)
 		}

@@ -77,6 +77,9 @@ const (
 	// RecoveryServiceGetLastVotesProcedure is the fully-qualified name of the RecoveryService's
 	// GetLastVotes RPC.
 	RecoveryServiceGetLastVotesProcedure = "/tallyboard.v1.RecoveryService/GetLastVotes"
+	// RecoveryServiceIntroduceProcedure is the fully-qualified name of the RecoveryService's Introduce
+	// RPC.
+	RecoveryServiceIntroduceProcedure = "/tallyboard.v1.RecoveryService/Introduce"
 	// RecoveryServiceGetSnapshotProcedure is the fully-qualified name of the RecoveryService's
 	// GetSnapshot RPC.
 	RecoveryServiceGetSnapshotProcedure = "/tallyboard.v1.RecoveryService/GetSnapshot"
@@ -684,6 +687,8 @@ type RecoveryServiceClient interface {
 	// GetLastVotes tells the caller how far the ledger has come, and what the caller last signed.
 	// A stranger, which may be a member that this one has not heard of, gets the handovers alone.
 	GetLastVotes(context.Context, *wire.Empty) (*wire.LastVotes, error)
+	// Introduce tells a member that is starting of handovers that it may have lost. Anyone may call it, since they prove themselves.
+	Introduce(context.Context, *wire.Handovers) (*wire.Empty, error)
 	// GetSnapshot sends the latest state, in order of key.
 	GetSnapshot(context.Context, *wire.Empty) (*connect.ServerStreamForClient[wire.SnapshotPart], error)
 	// GetCertifiedSnapshot sends a slightly older state with a quorum's signatures, for when no f+1 members hold the same one.
@@ -713,6 +718,12 @@ func NewRecoveryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+RecoveryServiceGetLastVotesProcedure,
 			connect.WithSchema(recoveryServiceMethods.ByName("GetLastVotes")),
+			connect.WithClientOptions(opts...),
+		),
+		introduce: connect.NewClient[wire.Handovers, wire.Empty](
+			httpClient,
+			baseURL+RecoveryServiceIntroduceProcedure,
+			connect.WithSchema(recoveryServiceMethods.ByName("Introduce")),
 			connect.WithClientOptions(opts...),
 		),
 		getSnapshot: connect.NewClient[wire.Empty, wire.SnapshotPart](
@@ -757,6 +768,7 @@ func NewRecoveryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 // recoveryServiceClient implements RecoveryServiceClient.
 type recoveryServiceClient struct {
 	getLastVotes         *connect.Client[wire.Empty, wire.LastVotes]
+	introduce            *connect.Client[wire.Handovers, wire.Empty]
 	getSnapshot          *connect.Client[wire.Empty, wire.SnapshotPart]
 	getCertifiedSnapshot *connect.Client[wire.Empty, wire.SnapshotPart]
 	getBootstrapState    *connect.Client[wire.Moment, wire.BootstrapState]
@@ -768,6 +780,15 @@ type recoveryServiceClient struct {
 // GetLastVotes calls tallyboard.v1.RecoveryService.GetLastVotes.
 func (c *recoveryServiceClient) GetLastVotes(ctx context.Context, req *wire.Empty) (*wire.LastVotes, error) {
 	response, err := c.getLastVotes.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Introduce calls tallyboard.v1.RecoveryService.Introduce.
+func (c *recoveryServiceClient) Introduce(ctx context.Context, req *wire.Handovers) (*wire.Empty, error) {
+	response, err := c.introduce.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -825,6 +846,8 @@ type RecoveryServiceHandler interface {
 	// GetLastVotes tells the caller how far the ledger has come, and what the caller last signed.
 	// A stranger, which may be a member that this one has not heard of, gets the handovers alone.
 	GetLastVotes(context.Context, *wire.Empty) (*wire.LastVotes, error)
+	// Introduce tells a member that is starting of handovers that it may have lost. Anyone may call it, since they prove themselves.
+	Introduce(context.Context, *wire.Handovers) (*wire.Empty, error)
 	// GetSnapshot sends the latest state, in order of key.
 	GetSnapshot(context.Context, *wire.Empty, *connect.ServerStream[wire.SnapshotPart]) error
 	// GetCertifiedSnapshot sends a slightly older state with a quorum's signatures, for when no f+1 members hold the same one.
@@ -850,6 +873,12 @@ func NewRecoveryServiceHandler(svc RecoveryServiceHandler, opts ...connect.Handl
 		RecoveryServiceGetLastVotesProcedure,
 		svc.GetLastVotes,
 		connect.WithSchema(recoveryServiceMethods.ByName("GetLastVotes")),
+		connect.WithHandlerOptions(opts...),
+	)
+	recoveryServiceIntroduceHandler := connect.NewUnaryHandlerSimple(
+		RecoveryServiceIntroduceProcedure,
+		svc.Introduce,
+		connect.WithSchema(recoveryServiceMethods.ByName("Introduce")),
 		connect.WithHandlerOptions(opts...),
 	)
 	recoveryServiceGetSnapshotHandler := connect.NewServerStreamHandlerSimple(
@@ -892,6 +921,8 @@ func NewRecoveryServiceHandler(svc RecoveryServiceHandler, opts ...connect.Handl
 		switch r.URL.Path {
 		case RecoveryServiceGetLastVotesProcedure:
 			recoveryServiceGetLastVotesHandler.ServeHTTP(w, r)
+		case RecoveryServiceIntroduceProcedure:
+			recoveryServiceIntroduceHandler.ServeHTTP(w, r)
 		case RecoveryServiceGetSnapshotProcedure:
 			recoveryServiceGetSnapshotHandler.ServeHTTP(w, r)
 		case RecoveryServiceGetCertifiedSnapshotProcedure:
@@ -915,6 +946,10 @@ type UnimplementedRecoveryServiceHandler struct{}
 
 func (UnimplementedRecoveryServiceHandler) GetLastVotes(context.Context, *wire.Empty) (*wire.LastVotes, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.RecoveryService.GetLastVotes is not implemented"))
+}
+
+func (UnimplementedRecoveryServiceHandler) Introduce(context.Context, *wire.Handovers) (*wire.Empty, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.RecoveryService.Introduce is not implemented"))
 }
 
 func (UnimplementedRecoveryServiceHandler) GetSnapshot(context.Context, *wire.Empty, *connect.ServerStream[wire.SnapshotPart]) error {

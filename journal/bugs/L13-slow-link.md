@@ -1,0 +1,24 @@
+# L13: on a link of 50 Mbit/s a member never got a 15 MiB model back, and voted without it
+
+**Status:** fixed in pass 1
+
+## How it showed
+A wiped member took in 400 MiB in 90 s, and still lacked a model that would cross its link in 2.5 s.
+
+## Cause
+It asked one more peer every 300 ms though bytes were coming, so eleven downloads shared the link. All were dropped at 10 s.
+
+## Fix
+`link.Fetch` counts bytes as they arrive. It asks another peer only while they come too slowly, at a rate that it halves each time, and
+it gives a download more time the further it has come. Hospitals fetch models the same way. A member that is rebuilding waits for as long
+as bytes come, and not only while tallies are completed.
+
+## Tests
+`TestAWipedMemberOnAnOrdinaryLinkGetsALargeModelBack`.
+
+## Cost
+A liar that sends junk fast enough holds a fetch until it reaches the limit on size, where it was passed over after 300 ms. One that drips
+holds a fetch that nobody else can serve for a second for each 64 KiB.
+
+## What was tried and failed
+Nothing.

@@ -1,0 +1,22 @@
+# L16: the last founder could not come back from a lost disk
+
+**Status:** fixed in pass 1
+
+## How it showed
+Three of four founders had been replaced. The fourth started on an empty folder, and waited for ever for the three that were gone.
+
+## Cause
+A member kept the handovers only in its data folder, and asked only those in its trust file.
+
+## Fix
+Members send their handovers to any peer that has been silent for 3 s. One that has not yet found a quorum takes them from anyone, since a
+quorum's signatures prove each, and starts again. So its key and the first trust file are enough, whoever is left.
+
+## Tests
+`TestTheLastFounderComesBackFromALostDisk`, seen to fail without the fix.
+
+## Cost
+One new call. After the first handover, a silent member is sent the chain every 3 s by each other one.
+
+## What was tried and failed
+Nothing.

@@ -96,6 +96,7 @@ type listing struct {
 	limits                 Limits       // for a test set
 	liftsApproval          bool         // it is a test set, and the settings say that no team needs approval
 	retired                bool         // it is listed only for others to be checked against
+	revived                bool         // the settings say to report on it, even if it was retired
 	withoutFinal           bool         // it is a test set, and no records are listed for a final
 }
 
@@ -109,12 +110,12 @@ func listings(challenges []Challenge) (_ []listing, err error) {
 				return nil, fmt.Errorf("approved_teams in %s: %w", c.Name, err)
 			}
 			tests = append(tests, listing{challenge: c.Name, panel: ledger.TestPanel(c.Name), path: c.Records, policy: approval, limits: c.Limits, withoutFinal: c.FinalRecords == "",
-				liftsApproval: c.liftsApproval, retired: c.retired})
+				liftsApproval: c.liftsApproval, retired: c.retired, revived: c.revived})
 		}
 		if c.FinalRecords != "" {
-			tests = append(tests, listing{challenge: c.Name, panel: ledger.FinalPanel(c.Name), path: c.FinalRecords, limits: c.Limits, retired: c.retired})
+			tests = append(tests, listing{challenge: c.Name, panel: ledger.FinalPanel(c.Name), path: c.FinalRecords, limits: c.Limits, retired: c.retired, revived: c.revived})
 		}
-		l := listing{challenge: c.Name, panel: ledger.TrainingPanel(c.Name), path: c.Training.Records, delta: c.Training.Delta, retired: c.retired}
+		l := listing{challenge: c.Name, panel: ledger.TrainingPanel(c.Name), path: c.Training.Records, delta: c.Training.Delta, retired: c.retired, revived: c.revived}
 		l.policy, err = c.Training.policy()
 		if err != nil {
 			return nil, fmt.Errorf("training in %s: %w", c.Name, err)

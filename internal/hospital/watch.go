@@ -146,6 +146,10 @@ func (w *watcher) settle(ctx context.Context) bool {
 func (w *watcher) publish(standings []*standing) {
 	found := seats{}
 	for _, st := range standings {
+		if err := w.noteStanding(st); err != nil {
+			w.fail(err)
+			return
+		}
 		if st.problem == nil {
 			form := ledger.Form{Consortium: w.trust.ID, Spec: st.set.spec, Enrolment: st.enrolment, Key: st.key}
 			found[st.panel] = &seat{set: st.set, form: form, policy: st.policy, frozen: st.open}

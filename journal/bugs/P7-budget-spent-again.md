@@ -11,10 +11,12 @@ Records could not be listed for the check of overlap without being served.
 
 ## Fix
 A challenge with `report = false` is neither enrolled nor reported on, and none of its records may serve another challenge, even one with
-`same_records_as`. The guide and the error both name that setting.
+`same_records_as`. The guide and the error both name that setting. The data folder remembers it, so leaving the line out undoes nothing. A
+hospital that has met a fork, and whose `seen` is then deleted, retires its old challenges by itself. Only `report = true` brings one back.
 
 ## Tests
-`TestAHospitalCanJoinANewChallengeAfterADisaster`, seen to fail without the fix, and the new `TestRecordsThatAreListedWithoutReportingServeNoOtherChallenge`.
+`TestAHospitalCanJoinANewChallengeAfterADisaster`, seen to fail without the fix, and the new `TestRecordsThatAreListedWithoutReportingServeNoOtherChallenge`
+and `TestNoHospitalReportsOnItsOldRecordsAfterADisasterWhateverItsSettingsLeaveOut`.
 
 Tests that changed: the script of the first follows the guide's new step 4, with `report = false`. It ended once one hospital had enrolled.
 It now also needs a score on the new challenge, and none on the old.

@@ -89,6 +89,10 @@ func TestAHospitalCanJoinANewChallengeAfterADisaster(t *testing.T) {
 	follow(t, "after-a-disaster.sh")
 }
 
+func TestNoHospitalReportsOnItsOldRecordsAfterADisasterWhateverItsSettingsLeaveOut(t *testing.T) {
+	follow(t, "after-a-disaster.sh", "FORGET=1")
+}
+
 func TestASwitchOfRulesCanBeCalledOffASecondTime(t *testing.T) {
 	if bugtest.StillOpen(t, "L21") {
 		return

@@ -86,7 +86,7 @@ func (t *Team) chooseBins(ctx context.Context, e Entry) (*wire.Bins, error) {
 	}
 	spec := admitted.Spec
 	if target.WithBins(target.Tables(spec.Targets)) == 0 || len(e.Risks) > 0 {
-		return binning.ChooseAll(spec, e.Risks, binning.Sample), nil
+		return binning.ChooseAll(spec, e.Risks), nil
 	}
 	admission, err := proving.Admit(spec, e.Model, nil)
 	if err != nil {
@@ -103,7 +103,7 @@ func (t *Team) chooseBins(ctx context.Context, e Entry) (*wire.Bins, error) {
 	if err != nil {
 		return nil, err
 	}
-	return binning.ChooseAll(spec, admission.Proved.Risks(integers), binning.Sample), nil
+	return binning.ChooseAll(spec, admission.Proved.Risks(integers)), nil
 }
 
 // Wait returns a submission's score as soon as it is published, with its receipt checked. The proofs

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -58,9 +59,9 @@ type Status struct {
 	sealed  [][]byte     // the hashes of the cohort's reports, once there is one
 }
 
-// Submit is [Client.SubmitWithBins] with the standard bins, which suit a model whose risks are roughly calibrated.
+// Submit is [Client.SubmitWithBins] with the bins waived, so that the score has no figure that needs them.
 func (c *Client) Submit(ctx context.Context, team *identity.Key, challenge string, model []byte, title string) (*Status, error) {
-	return c.SubmitWithBins(ctx, team, challenge, model, nil, title)
+	return c.SubmitWithBins(ctx, team, challenge, model, binning.Waived(), title)
 }
 
 // SubmitWithBins signs a model and its bins of risk with a team's key, and returns once a state proof shows

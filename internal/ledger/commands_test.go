@@ -319,6 +319,7 @@ func (s *scenario) submission(team, challenge, model string, c command) *wire.Si
 	signed := s.Key(team).Sign(s.Trust.ID, &wire.Submission{
 		Challenge: challenge,
 		Model:     wire.Hash([]byte(model)),
+		Bins:      new(wire.Bins),
 		Title:     strings.ReplaceAll(c.options["title"], `\e`, "\x1b"),
 		Day:       ledger.Day(ledgertest.Founded.UnixMilli()) + uint32(number(c.option("day", "0"))),
 	})

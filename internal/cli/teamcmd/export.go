@@ -36,7 +36,7 @@ With --submission, it is checked against the ledger, and has that submission's b
 	cli.RequiredFlag(cmd, &out, "out", "the `FILE` to write")
 	cmd.Flags().StringVar(&submission, "submission", "", "the `NUMBER` under which the model was submitted")
 	cmd.Flags().StringVar(&nameOrFile, "challenge", "", "the challenge's `NAME`, or its .toml file to work offline")
-	cmd.Flags().StringVar(&options.bins, "bins", "", "with --challenge, the bins of risk in a JSON `FILE`, as a score shows them (default: the standard bins)")
+	cmd.Flags().StringVar(&options.bins, "bins", "", "with --challenge, the bins of risk in a JSON `FILE`, as a score shows them (default: bins that are not fitted to it)")
 	cmd.Flags().StringVar(&r.TrustFile, "trust", "", cli.TrustUsage+", to find a submission or a challenge")
 	r.LinkFlags(cmd)
 	cmd.MarkFlagsOneRequired("submission", "challenge")

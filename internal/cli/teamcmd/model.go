@@ -78,12 +78,15 @@ The model does not leave this machine, and no quota is used.`,
 			Inference: reportInference(spec, admission),
 		}
 		report.Trial, err = a.try(cmd.Context(), spec, file, sample, bins)
-		if errors.Is(err, trial.ErrNoRuntime) && runtime.GOOS != "linux" {
+		if errors.Is(err, trial.ErrNoSample) {
+			err = fmt.Errorf("%w. Give --sample, with records like the hospitals'", err)
+		}
+		if errors.Is(err, trial.ErrNoSample) || (errors.Is(err, trial.ErrNoRuntime) && runtime.GOOS != "linux" && report.Trial.FarOff == nil) {
 			a.Note("warning: %v", err)
 			report.Trial = nil
 			return a.Print(report, report.write)
 		}
-		if err == nil {
+		if err == nil || (errors.Is(err, trial.ErrNoRuntime) && report.Trial.FarOff != nil) {
 			err = verdict(spec, report.Trial.Result)
 		}
 		if err != nil {

@@ -24,7 +24,8 @@ func (a *app) submit() *cobra.Command {
 or with --wait once it has a score. Sending the same model again, with the same sample, is safe and takes no more quota.
 
 With two classes, the model first runs here on sample records, so that the bins of risk that it brings suit it.
-The records stay on this machine. A model whose published score would be far from its exact one is not sent.`,
+They are the challenge's own, or else those of --sample, and stay on this machine.
+A model whose published score would be far from its exact one is not sent.`,
 		Args: cobra.ExactArgs(1),
 	}
 	cli.RequiredFlag(cmd, &challenge, "challenge", "the challenge's `NAME`")

@@ -129,7 +129,6 @@ func remedies(spec *wire.ChallengeSpec, p Population, present *float64) []Remedy
 	}
 	try(noise.Teams >= 4, fmt.Sprint("teams = ", noise.Teams/4), func(s *wire.ChallengeSpec, _ *Population) { s.Noise.Teams /= 4 })
 	try(true, fmt.Sprint(2*p.Records, " records"), func(_ *wire.ChallengeSpec, p *Population) { p.Records *= 2 })
-	try(spec.Sample == nil && spec.RankBy == "auroc", "a public sample, from which teams choose better bins", func(s *wire.ChallengeSpec, _ *Population) { s.Sample = new(wire.Sample) })
 	try(len(spec.Groupings) > 0, "no subgroups", func(s *wire.ChallengeSpec, _ *Population) { s.Groupings = nil })
 	try(len(spec.Targets) == 1 && spec.Targets[0].Bins >= 16, fmt.Sprint("bins = ", spec.Targets[0].Bins/4*2, ", which blurs the figures a little"), func(s *wire.ChallengeSpec, _ *Population) { s.Targets[0].Bins = s.Targets[0].Bins / 4 * 2 })
 	try(len(spec.Targets) > 1 && metrics.CheckRanking(spec.RankBy, target.Tables(spec.Targets[:1])) == nil, "only the first target", func(s *wire.ChallengeSpec, _ *Population) { s.Targets = s.Targets[:1] })

@@ -27,7 +27,7 @@ func typicalCounts(spec *wire.ChallengeSpec, p Population) (all []metrics.Counts
 		case target.Risk:
 			prevalence := classShares(len(t.Classes), p.Prevalence)[t.Positive]
 			c.Signed.Matrix = typicalMatrix(classShares(2, prevalence), p.Records)
-			c.Signed.Histogram, c.Bins, err = typicalRisks(t, prevalence, p.Records, spec.Sample != nil)
+			c.Signed.Histogram, c.Bins, err = typicalRisks(t, prevalence, p.Records)
 		default:
 			c.Signed.Histogram, c.Bins, err = typicalValues(t, p)
 		}
@@ -67,8 +67,8 @@ func typicalMatrix(shares []float64, records uint64) (matrix [][]int64) {
 	return matrix
 }
 
-// typicalRisks returns a histogram in the bins that a team would choose. Without a sample it must spread them wider.
-func typicalRisks(t target.Table, prevalence float64, records uint64, hasSample bool) (histogram [][]int64, _ *binning.Bins, _ error) {
+// typicalRisks returns a histogram in the bins that a team would choose.
+func typicalRisks(t target.Table, prevalence float64, records uint64) (histogram [][]int64, _ *binning.Bins, _ error) {
 	// A calibrated model's log odds are normal in each class, with means a variance apart.
 	const d, tried = typicalSeparation, 5000
 	meanOf := func(class int) float64 { return math.Log(prevalence/(1-prevalence)) + (float64(class)-0.5)*d*d }
@@ -79,11 +79,7 @@ func typicalRisks(t target.Table, prevalence float64, records uint64, hasSample 
 			risks = append(risks, float32(1/(1+math.Exp(-logOdds))))
 		}
 	}
-	source := binning.Guess
-	if hasSample {
-		source = binning.Sample
-	}
-	bins, err := binning.New(t.Target, binning.Choose(t.Target, true, risks, source))
+	bins, err := binning.New(t.Target, binning.Choose(t.Target, true, risks))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -116,7 +112,7 @@ func typicalValues(t target.Table, p Population) (histogram [][]int64, _ *binnin
 			predictions[i] = t.Grid[rowAt(normalBelow(known))]
 		}
 	}
-	bins, err := binning.New(t.Target, binning.Choose(t.Target, true, predictions, binning.Sample))
+	bins, err := binning.New(t.Target, binning.Choose(t.Target, true, predictions))
 	if err != nil {
 		return nil, nil, err
 	}

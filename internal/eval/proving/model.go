@@ -2,6 +2,7 @@ package proving
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/quantize"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
@@ -51,7 +53,7 @@ func (a *Admission) Due() *wire.ProofDue {
 }
 
 // Admit is [model.Admit] on a challenge's terms, inference included, for a submission that brings
-// these bins, or none. Its errors are for the team.
+// these bins, or nil if they are yet to be chosen. Its errors are for the team.
 func Admit(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins) (*Admission, error) {
 	return admit(anySize, spec, file, bins)
 }
@@ -61,7 +63,7 @@ func Judge(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins) (*Admission, 
 	if len(file) <= maxProvedBytes {
 		return Admit(spec, file, bins)
 	}
-	if _, err := ledger.LayoutWith(spec, bins); err != nil {
+	if _, err := ledger.LayoutWith(spec, cmp.Or(bins, binning.Waived())); err != nil {
 		return nil, err
 	}
 	if spec.Inference == wire.Inference_INFERENCE_REQUIRED {
@@ -98,7 +100,7 @@ var (
 )
 
 func admit(within limits, spec *wire.ChallengeSpec, file []byte, bins *wire.Bins) (*Admission, error) {
-	layout, err := ledger.LayoutWith(spec, bins)
+	layout, err := ledger.LayoutWith(spec, cmp.Or(bins, binning.Waived()))
 	if err != nil {
 		return nil, err
 	}
@@ -208,10 +210,17 @@ func (m *Model) Predictor(features []int32) func(i int) (class int, risk float32
 }
 
 // Risks returns what [binning.ChooseAll] takes: m's risk or number for each record, in each table that has bins.
-func (m *Model) Risks(features []int32) (risks []float32) {
+func (m *Model) Risks(features []int32) []float32 { return m.inBinnedTables(m.Model.Risks(features)) }
+
+// Outputs is [Model.Risks] without holding a risk between 0 and 1.
+func (m *Model) Outputs(features []int32) []float32 {
+	return m.inBinnedTables(m.Model.Outputs(features))
+}
+
+func (m *Model) inBinnedTables(all []float32) (risks []float32) {
 	// A table of two classes with no bins has a risk too.
 	tables := slices.DeleteFunc(slices.Clone(m.layout.Tables), func(t target.Table) bool { return !t.HasBins() && t.Rows > 2 })
-	for i, risk := range m.Model.Risks(features) {
+	for i, risk := range all {
 		if tables[i%len(tables)].HasBins() {
 			risks = append(risks, risk)
 		}

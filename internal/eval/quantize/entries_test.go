@@ -116,7 +116,7 @@ func checkEntry(t *testing.T, kind string, admitted *model.Model, scales []*wire
 // checkAgainstRest requires the integer model to put 99% of the classes' risks in the bins that the file's are in.
 func checkAgainstRest(t *testing.T, kind string, file []byte, tb *table, scales []*wire.Scale) {
 	spec, features := &wire.ChallengeSpec{Targets: []*wire.Target{target.Numbered(tb.Classes, 32)}}, slices.Concat(tb.Records...)
-	layout := must(ledger.LayoutWith(spec, nil))
+	layout := must(ledger.LayoutWith(spec, new(wire.Bins)))
 	admitted, err := model.Admit(file, model.Task{Shape: tb.Shape, Heads: model.TaskOf(spec).Heads})
 	if err != nil {
 		t.Fatal(err)

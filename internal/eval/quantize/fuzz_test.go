@@ -95,7 +95,7 @@ func tryConverting(t *testing.T, file []byte) (isAdmitted bool) {
 		if !isAdmitted {
 			continue
 		}
-		layout := must(ledger.LayoutWith(spec, nil))
+		layout := must(ledger.LayoutWith(spec, new(wire.Bins)))
 		fits := func(h intmodel.Head, table target.Table) bool { return h.Outcomes() == table.Columns }
 		for _, scales := range [][]*wire.Scale{scales, gappedScales} {
 			if m, err := Convert(admitted, scales, layout.Binning...); err == nil && (m.Integer.Validate() != nil || !slices.EqualFunc(m.Integer.Heads, layout.Tables, fits)) {

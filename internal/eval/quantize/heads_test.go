@@ -75,7 +75,7 @@ func (c modelOfTargets) file() []byte {
 
 func (c modelOfTargets) admit() (*model.Model, counts.Layout) {
 	spec := &wire.ChallengeSpec{Features: []string{"a", "b"}, Targets: c.targets}
-	return must(model.Admit(c.file(), model.TaskOf(spec))), must(ledger.LayoutWith(spec, nil))
+	return must(model.Admit(c.file(), model.TaskOf(spec))), must(ledger.LayoutWith(spec, new(wire.Bins)))
 }
 
 // An outcome may differ from the file's only where the file's prediction is within 1% of an edge, or as near a tie of classes.

@@ -1,5 +1,3 @@
-//go:build unported
-
 package quantize
 
 import (
@@ -22,7 +20,7 @@ func TestAFileThatGivesTheOppositeClassesIsNotProved(t *testing.T) {
 		idle := g.op("Relu", g.op("Sub", g.x, g.list(1000, 1000)))
 		return g.op("Add", g.scaled(g.withGap(g.lost(g.list(1<<28))), 0x1p-14), idle)
 	})
-	m, err := Convert(must(model.Admit(content, model.Task{Shape: []int{2}, Classes: 2})), scales, nil)
+	m, err := Convert(must(model.Admit(content, model.Task{Shape: []int{2}, Heads: model.Classifier(2)})), scales, nil)
 	if err != nil {
 		t.Log(err)
 		return

@@ -82,12 +82,19 @@ func convertAssuming(openShare float64, maxWork int, m *model.Model, scales []*w
 
 // Risks returns, one record after another, the risk or number that each head with one score gives, before it is put in a bin.
 // Machines may differ in the last bits, so it is for choosing bins and for display.
-func (m *Model) Risks(features []int32) (risks []float32) {
+func (m *Model) Risks(features []int32) []float32 { return m.risks(features, false) }
+
+// Outputs is [Model.Risks] without holding a risk between 0 and 1.
+func (m *Model) Outputs(features []int32) []float32 { return m.risks(features, true) }
+
+func (m *Model) risks(features []int32, unheld bool) (risks []float32) {
 	m.Integer.Evaluator().Values(features, func(_ int, values []int64) {
 		scores := values[len(values)-len(m.Integer.Scores()):]
 		for i, h := range m.Integer.Heads {
 			if h.Scores == 1 {
-				risks = append(risks, float32(m.heads[i].risk.at(float64(scores[0])*m.heads[i].step)))
+				r := m.heads[i].risk
+				r.unbounded = r.unbounded || (unheld && !r.logit)
+				risks = append(risks, float32(r.at(float64(scores[0])*m.heads[i].step)))
 			}
 			scores = scores[h.Scores:]
 		}

@@ -1,5 +1,3 @@
-//go:build unported
-
 package quantize
 
 import (
@@ -48,7 +46,7 @@ func checkAgreesIfProved(t *testing.T, scores func(graph) string) {
 	g.x = g.Input("x", float, 2)
 	g.Output(g.Op("ArgMax", []string{scores(g)}, onnx.Int("axis", 1)), onnx.DataType_INT64, 1)
 	content := g.Model().Bytes()
-	m, err := Convert(must(model.Admit(content, model.Task{Shape: []int{2}, Classes: 2})), scales, nil)
+	m, err := Convert(must(model.Admit(content, model.Task{Shape: []int{2}, Heads: model.Classifier(2)})), scales, nil)
 	if err != nil {
 		return
 	}

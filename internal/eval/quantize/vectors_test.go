@@ -42,7 +42,7 @@ func (v vector) converted() vector {
 	}
 	task, bins := model.Task{Shape: []int{len(scales)}, Heads: model.Classifier(v.Classes)}, []*binning.Bins{nil}
 	if v.Targets != nil {
-		task.Heads, bins = model.TaskOf(&wire.ChallengeSpec{Targets: v.Targets}).Heads, must(binning.All(target.Tables(v.Targets), nil))
+		task.Heads, bins = model.TaskOf(&wire.ChallengeSpec{Targets: v.Targets}).Heads, must(binning.All(target.Tables(v.Targets), binning.Waived()))
 	}
 	if v.Edges != nil {
 		bins[0] = binningtest.Checked(v.Threshold, binning.Between(v.Edges...))

@@ -60,7 +60,7 @@ func TestAScoreThatWouldBeFarOffIsStopped(t *testing.T) {
 		spec.Targets[0].Threshold = c.threshold
 		c.build(b, b.Input("x", onnx.DataType_FLOAT, 1))
 		labelled := patients(spec, rand.New(rand.NewPCG(1, 2)))
-		for _, sample := range []*records.Set{labelled, {Schema: labelled.Schema, Features: labelled.Features}, nil} {
+		for _, sample := range []*records.Set{labelled, {Schema: labelled.Schema, Features: labelled.Features}} {
 			r := must(Run(t.Context(), spec, b.Model().Bytes(), sample, nil))
 			if (r.FarOff == nil) != (c.says == "") || (r.FarOff != nil && !strings.Contains(r.FarOff.Error(), c.says)) {
 				t.Errorf("%s: got %v, want %q", name, r.FarOff, c.says)
@@ -85,7 +85,7 @@ func TestWithoutARuntimeTheIntegerModelGivesTheBins(t *testing.T) {
 	}
 }
 
-// So it is on macOS and Windows. Squaring keeps this model from being proved, and its risks are all within one standard bin.
+// So it is on macOS and Windows. Squaring keeps this model from being proved, and its risks are all close together.
 func TestWithoutASandboxPythonRunsTheTrial(t *testing.T) {
 	spec, b := defaultTerms(64, "x"), onnx.NewBuilder()
 	x := b.Op("Mul", []string{b.Input("x", onnx.DataType_FLOAT, 1), b.Constant(onnx.NewTensor([]float32{0.01}))})
@@ -124,7 +124,7 @@ func TestWhatBinsCouldHideIsATightBound(t *testing.T) {
 		for range labels {
 			own.risks = append(own.risks, rng.Float32())
 		}
-		bins := binning.Choose(spec, false, []float32{rng.Float32(), rng.Float32()}, binning.Sample)
+		bins := binning.Choose(spec, false, []float32{rng.Float32(), rng.Float32()})
 		_, got, err := score(must(ledger.LayoutWith(&wire.ChallengeSpec{Targets: []*wire.Target{spec}}, bins)), labels, own)
 		exact, hidden := exactOf(labels, widen(own.risks)), must(got, err).BinsCouldHide
 		gaps := [2]float64{math.Abs(*got.AUROC - exact.AUROC), math.Abs(*got.Brier - *exact.Brier)}

@@ -2,6 +2,7 @@ package trial
 
 import (
 	_ "embed"
+	"errors"
 	"flag"
 	"fmt"
 	"math"
@@ -16,6 +17,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -25,7 +27,7 @@ var studyScript []byte
 
 var (
 	study = flag.String("study", "1 100000 0.5 0.005", "a seed, the number of test records, and the prevalences or the names of real tables")
-	wide  = flag.Bool("wide", false, "also report on 32 bins, and bins that do not follow the model")
+	wide  = flag.Bool("wide", false, "also report on bins that do not follow the model")
 )
 
 // The figures that need bins, and how near to scikit-learn's each must be.
@@ -38,17 +40,15 @@ var (
 type way struct {
 	name   string
 	bins   uint32
-	sample int  // records; 0 to make them up, and less for fixed bins
+	sample int  // records; 0 for none, and less for fixed bins
 	held   bool // to the tolerances, and not only reported
 }
 
-const standardBins, equalBins = -1, -2
+const equalBins = -1
 
 func (w way) choose(t *testing.T, spec *wire.ChallengeSpec, file []byte, set *records.Set) *wire.Bins {
 	var sample *records.Set
 	switch w.sample {
-	case standardBins:
-		return nil
 	case equalBins:
 		return binning.Between(binningtest.Equal(int(w.bins)).Edges...)
 	case 0:
@@ -56,7 +56,11 @@ func (w way) choose(t *testing.T, spec *wire.ChallengeSpec, file []byte, set *re
 		sample = rows(set, 0, min(w.sample, set.Len()))
 		sample.Labels = nil
 	}
-	r := must(Run(t.Context(), spec, file, sample, nil))
+	r, err := Run(t.Context(), spec, file, sample, nil)
+	if sample == nil && errors.Is(err, ErrNoSample) && r.Bins == nil {
+		return nil
+	}
+	r = must(r, err)
 	if r.FarOff != nil {
 		t.Errorf("an ordinary model was stopped: %v", r.FarOff)
 	}
@@ -94,10 +98,9 @@ func TestFiguresAreScikitLearnsAtAnyPrevalence(t *testing.T) {
 		}
 	}
 	sklearntest.Python(t, studyScript, &tables, append([]string{t.TempDir()}, strings.Fields(*study)...)...)
-	ways := []way{{"a sample", 64, 2000, true}, {"a sample of 200", 64, 200, true}, {"no sample", 64, 0, true}}
+	ways := []way{{"a sample", 64, 2000, true}, {"a sample of 200", 64, 200, true}, {"no sample", 64, 0, true}, {"a sample", 32, 2000, true}, {"no sample", 32, 0, true}}
 	if *wide {
-		ways = append(ways, way{"standard", 64, standardBins, false}, way{"equal", 64, equalBins, false},
-			way{"a sample", 32, 2000, false}, way{"no sample", 32, 0, false})
+		ways = append(ways, way{"equal", 64, equalBins, false})
 	}
 	worst, misses, cases := make([][3]float64, len(ways)), make([]int, len(ways)), 0
 	for _, table := range tables {
@@ -115,7 +118,14 @@ func TestFiguresAreScikitLearnsAtAnyPrevalence(t *testing.T) {
 			cases++
 			for i, w := range ways {
 				spec := defaultTerms(w.bins, features...)
-				got := published(spec, file, w.choose(t, spec, file, rows(set, 0, table.Sample)), test.Labels, integers, own)
+				if w.bins == counts.NoisyBins {
+					spec.Noise = new(wire.Noise) // which spaces the bins otherwise
+				}
+				bins := w.choose(t, spec, file, rows(set, 0, table.Sample))
+				if bins == nil { // it is refused
+					continue
+				}
+				got := published(defaultTerms(w.bins, features...), file, bins, test.Labels, integers, own)
 				missed := false
 				for f, name := range binned {
 					gap := math.Abs(*got.Named(name) - m.Figures[f])

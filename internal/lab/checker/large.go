@@ -25,7 +25,7 @@ func (w *Watcher) borrow(ctx context.Context) {
 	}
 	model := w.World.Model(i)
 	submission := &wire.Submission{
-		Challenge: w.Plan.Challenges[w.Plan.Arrivals[i].Challenge].Name, Model: hash(model), ModelBytes: uint32(len(model)), Day: uint32(day(time.Now())),
+		Challenge: w.Plan.Challenges[w.Plan.Arrivals[i].Challenge].Name, Model: hash(model), ModelBytes: uint32(len(model)), Bins: new(wire.Bins), Day: uint32(day(time.Now())),
 	}
 	w.mu.Lock()
 	w.history.Borrowed = hex.EncodeToString(submissionID(w.Trust.ID, w.Team.Public(), submission))

@@ -291,7 +291,7 @@ func TestHeavyAttacksLeaveAMemberWithinItsMemory(t *testing.T) {
 	sign := func(number int, file []byte) (door, *wire.Signed) {
 		key := identity.NewKey()
 		ok(t, c.Client.Invite(c.ctx, "wide", key.TeamCard(fmt.Sprint("made-up-", number))))
-		return c.doors(key)[0], key.Sign(c.Trust.ID, &wire.Submission{Challenge: "wide", Model: wire.Hash(file), ModelBytes: uint32(len(file)), Day: ledger.Day(time.Now().UnixMilli())})
+		return c.doors(key)[0], key.Sign(c.Trust.ID, &wire.Submission{Challenge: "wide", Model: wire.Hash(file), ModelBytes: uint32(len(file)), Bins: new(wire.Bins), Day: ledger.Day(time.Now().UnixMilli())})
 	}
 	var calls []func(context.Context) error
 	for i, file := range swellingFiles() {

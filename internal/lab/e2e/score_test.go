@@ -52,7 +52,7 @@ func (c *cluster) submitAll(models ...*model) []submission {
 
 // request returns what a client would send to submit a model.
 func (c *cluster) request(team *identity.Key, m *model) *wire.SubmitRequest {
-	blob := &wire.Submission{Challenge: m.task.file.Name, Model: wire.Hash(m.file), Day: ledger.Day(time.Now().UnixMilli())}
+	blob := &wire.Submission{Challenge: m.task.file.Name, Model: wire.Hash(m.file), Bins: new(wire.Bins), Day: ledger.Day(time.Now().UnixMilli())}
 	return &wire.SubmitRequest{Submission: team.Sign(c.Trust.ID, blob), Model: m.file}
 }
 

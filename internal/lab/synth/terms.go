@@ -91,7 +91,7 @@ func (w *World) Bins(challenge int, model []byte) (*wire.Bins, error) {
 	}
 	all := new(wire.Bins)
 	for _, risks := range byClass {
-		bins := binning.Choose(&wire.Target{Bins: *file.Bins}, !file.Noise.Off, risks, binning.Sample)
+		bins := binning.Choose(&wire.Target{Bins: *file.Bins}, !file.Noise.Off, risks)
 		for _, bin := range bins.Tied {
 			all.Tied = append(all.Tied, uint32(len(all.Risks))+bin)
 		}

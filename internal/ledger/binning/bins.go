@@ -2,8 +2,9 @@
 //
 // No one set of bins suits every model: on a rare outcome, most risks can lie under 0.01. So each
 // submission brings its own. A team makes them with [Choose] and signs them. Everyone else reads
-// them with [All], which refuses bins that could misstate a score, and gives the standard bins
-// to a submission that brings none. docs/reference/metrics.md says how much bins can hide.
+// them with [All], which refuses bins that could misstate a score, and a submission that brings
+// none. A team that cannot fit any says so with [Waived], and gets no figure that needs them.
+// docs/reference/metrics.md says how much bins can hide.
 package binning
 
 import (
@@ -36,13 +37,23 @@ type Bins struct {
 	// Clinical means that the risk alone decides a record's bin, as it does if the organiser set the threshold.
 	// Otherwise the threshold is one half, and a model's own label decides.
 	Clinical bool `json:"-"`
+	// Unfitted means that these only hold the place of bins that the team waived. No figure may rest on them.
+	Unfitted bool `json:"unfitted,omitempty"`
 
 	unbounded bool       // the predictions are any numbers, and there is no threshold
 	keys      [Max]int32 // integers that order as the edges do, padded with the greatest
 }
 
+// Waived returns what a submission brings in place of bins if it does without every figure that needs them.
+// Its records are still counted in some, since all reports on a challenge have one shape.
+func Waived() *wire.Bins { return new(wire.Bins) }
+
+func isWaived(given *wire.Bins) bool {
+	return len(given.GetEdges())+len(given.GetRisks())+len(given.GetTied()) == 0
+}
+
 // All checks the bins that a submission brings, and returns those of each table, or nil for a table
-// that has none. If it brings none, it gets the standard ones. Errors are for the team.
+// that has none. Errors are for the team.
 func All(tables []target.Table, given *wire.Bins) (all []*Bins, err error) {
 	edges, risks := 0, 0
 	for _, t := range tables {
@@ -51,7 +62,9 @@ func All(tables []target.Table, given *wire.Bins) (all []*Bins, err error) {
 		}
 	}
 	switch {
-	case given == nil:
+	case given == nil && risks > 0:
+		return nil, errors.New("the challenge counts predictions in bins, and the submission brings none; fit them to the model on some records, as \"tallyboard submit\" does")
+	case isWaived(given):
 	case risks == 0:
 		return nil, errors.New("the challenge has no histogram of risk; send no bins")
 	case len(given.Edges) != edges || len(given.Risks) != risks:
@@ -78,8 +91,8 @@ func All(tables []target.Table, given *wire.Bins) (all []*Bins, err error) {
 
 // part returns so many of the given bins, from one edge and one risk on.
 func part(given *wire.Bins, edge, risk, count int) *wire.Bins {
-	if given == nil {
-		return nil
+	if isWaived(given) {
+		return given
 	}
 	own := &wire.Bins{Edges: given.Edges[edge:][:count-1], Risks: given.Risks[risk:][:count]}
 	for _, bin := range given.Tied {
@@ -90,9 +103,9 @@ func part(given *wire.Bins, edge, risk, count int) *wire.Bins {
 	return own
 }
 
-// Join returns what a submission brings, given the bins of each table, or nil for the standard ones.
+// Join returns what a submission brings, given the bins of each table. It is nil if none has bins, or if one lacks them.
 func Join(tables []target.Table, each []*wire.Bins) *wire.Bins {
-	if !slices.ContainsFunc(each, func(b *wire.Bins) bool { return b != nil }) {
+	if target.WithBins(tables) == 0 {
 		return nil
 	}
 	joined := new(wire.Bins)
@@ -100,7 +113,10 @@ func Join(tables []target.Table, each []*wire.Bins) *wire.Bins {
 		if !t.HasBins() {
 			continue
 		}
-		own := cmp.Or(each[i], standard(t.Target))
+		own := each[i]
+		if own == nil {
+			return nil
+		}
 		for _, bin := range own.Tied {
 			joined.Tied = append(joined.Tied, uint32(len(joined.Risks))+bin)
 		}
@@ -116,7 +132,7 @@ func Joined(all []*Bins) *Bins {
 	if len(all) <= 1 {
 		return cmp.Or(all...)
 	}
-	joined := new(Bins)
+	joined := &Bins{Unfitted: all[0].Unfitted}
 	for _, own := range all {
 		for _, bin := range own.Tied {
 			joined.Tied = append(joined.Tied, uint32(len(joined.Risks))+bin)
@@ -126,21 +142,21 @@ func Joined(all []*Bins) *Bins {
 	return joined
 }
 
-// New is [All] for one table of a target that has bins.
+// New is [All] for one table of a target that has bins. It takes nil for bins that were waived.
 func New(t *wire.Target, given *wire.Bins) (*Bins, error) {
-	count := int(t.Bins)
+	count, waived := int(t.Bins), isWaived(given)
 	switch {
-	case count == 0 && given == nil:
+	case count == 0 && waived:
 		return nil, nil
 	case count < 2 || count > Max:
 		return nil, fmt.Errorf("a histogram has 2 to %d bins, not %d", Max, count)
-	case given == nil:
-		given = standard(t)
+	case waived:
+		given = placeholders(t)
 	}
 	if len(given.Edges) != count-1 || len(given.Risks) != count {
 		return nil, fmt.Errorf("there are %d bins, so give %d edges and %d risks, not %d and %d", count, count-1, count, len(given.Edges), len(given.Risks))
 	}
-	b := &Bins{Edges: given.Edges, Risks: given.Risks, Tied: given.Tied, unbounded: len(t.Grid) > 0}
+	b := &Bins{Edges: given.Edges, Risks: given.Risks, Tied: given.Tied, Unfitted: waived, unbounded: len(t.Grid) > 0}
 	b.Clinical = t.Threshold != 0 || len(t.Classes) > 2 || b.unbounded
 	if !b.unbounded {
 		b.Threshold = Threshold(t)
@@ -271,12 +287,12 @@ func keyOf(x float32) int32 {
 // above returns 1 if x > y, and else 0.
 func above(x, y int32) int32 { return int32(uint64(int64(y)-int64(x)) >> 63) }
 
-// standard returns the bins of a submission that brings none. Every machine must get the same
+// placeholders returns the bins of a submission that waived its own. Every machine must get the same
 // bits, so each product is rounded before it is added to anything.
-func standard(t *wire.Target) *wire.Bins {
+func placeholders(t *wire.Target) *wire.Bins {
 	count := int(t.Bins)
 	if len(t.Grid) == 0 {
-		return standardRisks(count, Threshold(t))
+		return evenLogOdds(count, Threshold(t))
 	}
 	bins := new(wire.Bins)
 	for bin := range count {
@@ -297,10 +313,10 @@ func standard(t *wire.Target) *wire.Bins {
 	return bins
 }
 
-// standardRisks returns bins that are equal in log odds, with five eighths of them below one half. With 64,
-// the edges run from 0.00017 to 0.994. They suit any model whose risks are roughly calibrated.
+// evenLogOdds returns bins that are equal in log odds, with five eighths of them below one half. With 64,
+// the edges run from 0.00017 to 0.994.
 // Every machine must get the same bits, so only multiplication and division are used.
-func standardRisks(count int, threshold float32) *wire.Bins {
+func evenLogOdds(count int, threshold float32) *wire.Bins {
 	edges, half := make([]float32, count-1), count*5/8-1
 	ratio, odds := 1+16/float64(count), 1.0
 	for distance := range count {

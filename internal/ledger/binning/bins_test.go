@@ -44,7 +44,7 @@ func TestARecordsBin(t *testing.T) {
 	}
 }
 
-func TestStandardBinsFitEveryChallenge(t *testing.T) {
+func TestPlaceholderBinsFitEveryChallenge(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		spec := &wire.Target{Bins: 2 * rapid.Uint32Range(1, Max/2).Draw(t, "half"), Threshold: rapid.Float32Range(1e-30, 0.9999).Draw(t, "threshold")}
 		b, err := New(spec, nil)
@@ -108,7 +108,7 @@ func TestChosenBinsAreNeverRefused(t *testing.T) {
 			Threshold: rapid.SampledFrom([]float32{0, 1e-45, 0.1, 0.99999994}).Draw(t, "threshold"),
 		}
 		risks := rapid.SliceOfN(rapid.OneOf(awkward, rapid.Float32Range(0, 1)), 1, 100).Draw(t, "risks")
-		chosen := Choose(spec, false, append(risks, nan), Source(rapid.IntRange(0, 2).Draw(t, "source")))
+		chosen := Choose(spec, false, append(risks, nan))
 		if _, err := New(spec, chosen); err != nil || chosen == nil {
 			t.Fatalf("%v: %v", chosen, err)
 		}

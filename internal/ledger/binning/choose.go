@@ -9,18 +9,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// A Source says where the records behind some risks came from, and so how far the bins can rely on them.
-type Source int
-
-const (
-	// Sample is records like the hospitals' own.
-	Sample Source = iota
-	// Guess is records that were made up from what the model says of its training data.
-	Guess
-	// BlindGuess is records that were made up with no such help, whose risks may lie anywhere.
-	BlindGuess
-)
-
 // shares says what part of the bins follows each of several spacings. They add up to 1.
 type shares struct {
 	// quantiles have as many records in each bin, which is what AUROC needs of a weak model.
@@ -30,39 +18,26 @@ type shares struct {
 	// top halves the records above each edge at a steady pace. That is where a strong model
 	// puts the positives of a rare outcome, and where average precision is decided.
 	top float64
-	// bottom does the same from below. Most patients can lie where few made-up records do, since
-	// the thresholds of trees that look for a rare outcome are out in each feature's tail.
-	bottom float64
 	// widths are equal in risk over the range that was seen, for the Brier score.
 	widths float64
 	// beyond is equal in log odds over that range and past its ends, where a larger test set reaches.
 	beyond float64
-	// standard is equal in log odds, mostly where calibrated risks lie, in case the records were no guide at all.
-	standard float64
-	// weak is equal in log odds over the short range in which a weak, calibrated model has nearly all its risks, whatever the prevalence.
-	weak float64
+	// fixed is equal in log odds, mostly where calibrated risks lie, in case the records were no guide at all.
+	fixed float64
 }
 
 // These were measured; see journal/2027-01-04-bins.md. None needs labels: a
 // sample has too few positives of a rare outcome for their quantiles to be of use.
-var sharesFor = [...]shares{
-	Sample:     {quantiles: 0.36, top: 0.27, widths: 0.13, beyond: 0.16, standard: 0.08},
-	Guess:      {quantiles: 0.36, top: 0.13, bottom: 0.12, widths: 0.08, beyond: 0.15, standard: 0.16},
-	BlindGuess: {quantiles: 0.03, top: 0.01, widths: 0.01, beyond: 0.03, standard: 0.32, weak: 0.6},
-}
+var exactShares = shares{quantiles: 0.36, top: 0.27, widths: 0.13, beyond: 0.16, fixed: 0.08}
 
 // With noise, every bin's count of positive records is off by the same amount, and a positive record in a low bin costs
 // AUROC four times what one in a high bin gains. So these keep few bins, and hardly any empty ones, at the low end.
 // They were measured too; see journal/2027-01-04-noise.md.
-var sharesWithNoise = [...]shares{
-	Sample:     {quantiles: 0.08, upper: 0.56, top: 0.2, widths: 0.1, beyond: 0.04, standard: 0.02},
-	Guess:      {quantiles: 0.12, upper: 0.36, top: 0.18, bottom: 0.06, widths: 0.1, beyond: 0.12, standard: 0.06},
-	BlindGuess: sharesFor[BlindGuess],
-}
+var noisyShares = shares{quantiles: 0.08, upper: 0.56, top: 0.2, widths: 0.1, beyond: 0.04, fixed: 0.02}
 
 // ChooseAll returns what a submission brings to a challenge, given its model's predictions on some records.
 // These are one record after another, each with a risk or number for every table that has bins.
-func ChooseAll(spec *wire.ChallengeSpec, predictions []float32, source Source) *wire.Bins {
+func ChooseAll(spec *wire.ChallengeSpec, predictions []float32) *wire.Bins {
 	tables := target.Tables(spec.Targets)
 	each, width, place := make([]*wire.Bins, len(tables)), target.WithBins(tables), 0
 	for t, table := range tables {
@@ -73,16 +48,16 @@ func ChooseAll(spec *wire.ChallengeSpec, predictions []float32, source Source) *
 		for i := place; i < len(predictions); i += width {
 			own = append(own, predictions[i])
 		}
-		each[t], place = Choose(table.Target, spec.Noise != nil, own, source), place+1
+		each[t], place = Choose(table.Target, spec.Noise != nil, own), place+1
 	}
 	return Join(tables, each)
 }
 
 // Choose returns one table's bins, to suit a model which gave these risks on some records. It
-// returns nil, which stands for the standard bins, if there are no risks or the target has no bins.
+// returns nil if there are no risks or the target has no bins.
 //
 // It lays weighted points along the range of risk, and gives each bin as near an equal weight as it can.
-func Choose(t *wire.Target, noisy bool, risks []float32, source Source) *wire.Bins {
+func Choose(t *wire.Target, noisy bool, risks []float32) *wire.Bins {
 	switch {
 	case t.Event != "":
 		return ChooseValues(int(t.Bins), risks, nil)
@@ -100,9 +75,9 @@ func Choose(t *wire.Target, noisy bool, risks []float32, source Source) *wire.Bi
 	}
 	slices.Sort(seen)
 	threshold := Threshold(t)
-	spacing := sharesFor[source]
+	spacing := exactShares
 	if noisy {
-		spacing = sharesWithNoise[source]
+		spacing = noisyShares
 	}
 	return binsOf(divideEvenly(pointsFor(seen, threshold, spacing), threshold, int(t.Bins)), threshold)
 }
@@ -135,7 +110,7 @@ func pointsFor(seen []float32, threshold float32, s shares) []point {
 	nearEnd := func(further float64) float64 { return math.Log(1+1/(further+floor)) / math.Log(1+n/floor) }
 	for i, risk := range seen {
 		rank := (float64(i) + 0.5) / n
-		points = append(points, point{risk, (s.quantiles+3*s.upper*rank*rank)/n + s.top*nearEnd(n-1-float64(i)) + s.bottom*nearEnd(float64(i)), 1})
+		points = append(points, point{risk, (s.quantiles+3*s.upper*rank*rank)/n + s.top*nearEnd(n-1-float64(i)), 1})
 	}
 	spread := func(weight, from, to float64, risk func(float64) float64) {
 		const count = 4 * Max
@@ -150,9 +125,8 @@ func pointsFor(seen []float32, threshold float32, s shares) []point {
 	low, middle, upper, high := at(0.02), at(0.5), at(0.99), at(1)
 	spread(s.beyond/2, max(low-(middle-low)/2, -mostLogOdds), high, logistic)
 	spread(s.beyond/2, upper, min(high+(high-middle)*2/3, mostLogOdds), logistic)
-	spread(s.weak, -6.5, 1, logistic)
-	spread(s.standard*0.7, -8, 4, logistic)
-	spread(s.standard*0.3, -mostLogOdds, mostLogOdds, logistic)
+	spread(s.fixed*0.7, -8, 4, logistic)
+	spread(s.fixed*0.3, -mostLogOdds, mostLogOdds, logistic)
 
 	// Risks that differ only by a runtime's rounding are one point, so that no edge comes between them.
 	slices.SortStableFunc(points, func(a, b point) int { return cmp.Compare(a.risk, b.risk) })

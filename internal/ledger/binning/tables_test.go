@@ -22,7 +22,7 @@ func TestAnyPredictionsGiveBinsThatHoldThem(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		number := rapid.OneOf(rapid.Float32(), rapid.Float32Range(-3, 3), rapid.SampledFrom([]float32{0, float32(math.Copysign(0, -1)), 1}))
 		predictions := rapid.SliceOfN(number, 0, 60).Draw(t, "predictions")
-		all, err := All(tables, ChooseAll(&wire.ChallengeSpec{Targets: severalTargets}, predictions, Sample))
+		all, err := All(tables, ChooseAll(&wire.ChallengeSpec{Targets: severalTargets}, predictions))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -38,7 +38,7 @@ func TestAnyPredictionsGiveBinsThatHoldThem(t *testing.T) {
 
 func TestFalseBinsOfALaterTableAreRefused(t *testing.T) {
 	tables := target.Tables(severalTargets)
-	good := Join(tables, []*wire.Bins{standard(severalTargets[0]), nil, nil, nil, nil, nil})
+	good := Join(tables, []*wire.Bins{placeholders(severalTargets[0]), nil, nil, nil, nil, nil})
 	good.Tied = []uint32{1, 24}
 	if all := must(All(tables, good)); !slices.Equal(all[0].Edges, []float32{-3, -1, 2.5, 7.5}) || all[1] != nil || !all[5].IsTied(7) || all[5].IsTied(1) {
 		t.Errorf("got %+v and %+v", all[0], all[5])

@@ -20,7 +20,7 @@ var (
 // mixed returns a layout with a table of every kind and two subgroups, and the kinds and outcomes of some records.
 func mixed(records int) (l Layout, kinds []int, outcomes []uint16) {
 	l = Layout{Tables: target.Tables([]*wire.Target{target.Numbered(3, 2), stay, target.Numbered(2, 4), relapse}), Lanes: 3, Groupings: []int{2}, LeastInSubgroup: 1}
-	l.Binning = must(binning.All(l.Tables, nil))
+	l.Binning = must(binning.All(l.Tables, binning.Waived()))
 	r := rand.New(rand.NewPCG(5, 6))
 	for range records {
 		stratum := r.IntN(2)

@@ -83,7 +83,7 @@ func (o outcomeCase) chosen(steps, bins int) Counts {
 		}
 		t.Event, t.Grid = "event", binning.TimeGrid(times, steps, 0, resolution)
 	}
-	return emptyCounts(target.Tables([]*wire.Target{t})[0], binning.Choose(t, false, o.Predictions[:n], binning.Sample))
+	return emptyCounts(target.Tables([]*wire.Target{t})[0], binning.Choose(t, false, o.Predictions[:n]))
 }
 
 // countIn counts the records after the sample in an empty copy of a table.

@@ -1,5 +1,3 @@
-//go:build unported
-
 package metrics_test
 
 import (
@@ -16,7 +14,7 @@ import (
 // scoresOfAModelThatFlagsNobody are on 100,000 records, of which 1% are positive, with the noise of the template's budget.
 func scoresOfAModelThatFlagsNobody(t *testing.T) (scores []metrics.Metrics) {
 	const records, positives, sigma = 100_000, 1000, 464
-	bins, err := binning.New(&wire.ChallengeSpec{Bins: 32}, nil)
+	bins, err := binning.New(&wire.Target{Bins: 32}, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -33,7 +31,7 @@ func scoresOfAModelThatFlagsNobody(t *testing.T) (scores []metrics.Metrics) {
 			}
 			n.Histogram = append(n.Histogram, row)
 		}
-		m, err := metrics.ComputeNoisy(n, bins)
+		m, err := metrics.Counts{Signed: &n, Bins: bins}.Metrics()
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -118,7 +118,7 @@ func (m *Member) Sent() ([]*wire.GossipMessage, []*wire.SubmitRequest) {
 
 // Request returns a team's submission of a model's file for today.
 func (m *Member) Request(team, challenge string, file []byte) *wire.SubmitRequest {
-	submission := &wire.Submission{Challenge: challenge, Model: wire.Hash(file), Day: ledger.Day(m.At.TimeMs)}
+	submission := &wire.Submission{Challenge: challenge, Model: wire.Hash(file), Bins: new(wire.Bins), Day: ledger.Day(m.At.TimeMs)}
 	return &wire.SubmitRequest{Submission: m.Key(team).Sign(m.Trust.ID, submission), Model: file}
 }
 

@@ -46,7 +46,7 @@ func TestAMemberThatIsOneBlockBehindAccusesNoHonestHospital(t *testing.T) {
 
 	file := membertest.Model(0.01)
 	admission := lt.Must(proving.Admit(spec, file, nil))
-	submission := c.Key("ada").Sign(c.Trust.ID, &wire.Submission{Challenge: spec.Name, Model: wire.Hash(file), Day: ledger.Day(c.At.TimeMs)})
+	submission := c.Key("ada").Sign(c.Trust.ID, &wire.Submission{Challenge: spec.Name, Model: wire.Hash(file), Bins: new(wire.Bins), Day: ledger.Day(c.At.TimeMs)})
 	c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Offers: []*wire.OfferRef{{Submission: submission, Proof: admission.Due()}}, ClockMs: c.At.TimeMs})...)
 	const number = 1
 

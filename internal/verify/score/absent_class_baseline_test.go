@@ -1,5 +1,3 @@
-//go:build unported
-
 package score
 
 import (
@@ -8,14 +6,20 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func TestTheBaselineHoldsWhenAClassHasNoRecords(t *testing.T) {
 	if bugtest.StillOpen(t, "W27") {
 		return
 	}
-	s := &Score{Result: Result{Matrix: [][]uint64{{10, 10, 0}, {7, 50, 3}, {0, 0, 0}}}}
-	constant, err := metrics.Compute([][]uint64{{0, 20, 0}, {0, 60, 0}, {0, 0, 0}}, nil, nil)
+	table := target.Tables([]*wire.Target{target.Numbered(3, 0)})[0]
+	s, err := resultOf([]metrics.Counts{{Table: table, Matrix: [][]uint64{{10, 10, 0}, {7, 50, 3}, {0, 0, 0}}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	constant, err := metrics.Counts{Matrix: [][]uint64{{0, 20, 0}, {0, 60, 0}, {0, 0, 0}}}.Metrics()
 	if err != nil {
 		t.Fatal(err)
 	}

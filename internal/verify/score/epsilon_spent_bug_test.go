@@ -1,5 +1,3 @@
-//go:build unported
-
 package score_test
 
 import (
@@ -20,7 +18,7 @@ func TestTheEpsilonSpentByAFirstScoreHoldsAtTheStatedDelta(t *testing.T) {
 	}
 	for _, delta := range []float64{1e-6, 1e-8} {
 		budget, _ := privacy.Budget(8, delta)
-		spec := &wire.ChallengeSpec{Classes: []string{"no", "yes"}, MinHospitals: 5, Noise: &wire.Noise{Budget: budget, Delta: delta, Teams: 3, ScoresPerTeam: 5}}
+		spec := &wire.ChallengeSpec{Targets: []*wire.Target{{Classes: []string{"no", "yes"}}}, MinHospitals: 5, Noise: &wire.Noise{Budget: budget, Delta: delta, Teams: 3, ScoresPerTeam: 5}}
 		width := ledger.SizeNoise(spec, 5).Width
 		epsilon := score.BudgetOf(spec.Noise, width.Cost(1, 5)).EpsilonSpent
 

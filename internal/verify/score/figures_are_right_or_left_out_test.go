@@ -1,5 +1,3 @@
-//go:build unported
-
 package score
 
 import (
@@ -35,10 +33,10 @@ func TestAModelThatFlagsNobodyDoesNotWinWhereNoiseSwampsAClass(t *testing.T) {
 		return
 	}
 	const records, positives = 500_000, 2_500
-	spec := &wire.ChallengeSpec{Classes: []string{"no", "yes"}, Bins: counts.NoisyBins, MinHospitals: 5, RankBy: "balanced_accuracy", Noise: templateNoise()}
+	spec := &wire.ChallengeSpec{Targets: []*wire.Target{{Classes: []string{"no", "yes"}, Bins: counts.NoisyBins}}, MinHospitals: 5, RankBy: "balanced_accuracy", Noise: templateNoise()}
 	panel, everyone := fortyHospitals(records)
 	width := ledger.SizeNoise(spec, 40).Width
-	bins := binning.Choose(spec, []float32{0.001, 0.002, 0.003}, binning.Sample)
+	bins := binning.ChooseAll(spec, []float32{0.001, 0.002, 0.003})
 
 	const tries = 100
 	above, silent, example := 0, 0, (*Score)(nil)
@@ -70,11 +68,8 @@ func TestAModelThatFlagsNobodyDoesNotWinWhereNoiseSwampsAClass(t *testing.T) {
 // A submission that brings no bins gets the standard ones, as from macOS or Windows when its model cannot be proved.
 // This model ranks patients well, and its risks lie close together, as those of AdaBoost do.
 func TestASubmissionWithoutBinsIsRefusedOrGetsItsAUROC(t *testing.T) {
-	if bugtest.StillOpen(t, "W5") {
-		return
-	}
 	const each, separation = 20_000, 1.4657 // between the classes, in standard deviations: an AUROC of 0.85
-	spec := &wire.ChallengeSpec{Classes: []string{"no", "yes"}, Bins: counts.NoisyBins, Lanes: 1, RankBy: "auroc"}
+	spec := &wire.ChallengeSpec{Targets: []*wire.Target{{Classes: []string{"no", "yes"}, Bins: counts.NoisyBins}}, Lanes: 1, RankBy: "auroc"}
 	layout, err := ledger.LayoutWith(spec, nil)
 	if err != nil {
 		return
@@ -108,7 +103,7 @@ func TestTheBoundOfASampleAllowsForEveryTryOnTheBoard(t *testing.T) {
 	if bugtest.StillOpen(t, "W23") {
 		return
 	}
-	spec := &wire.ChallengeSpec{Classes: []string{"no", "yes"}, RankBy: "accuracy", Noise: templateNoise()}
+	spec := &wire.ChallengeSpec{Targets: []*wire.Target{{Classes: []string{"no", "yes"}}}, RankBy: "accuracy", Noise: templateNoise()}
 	panel, everyone := fortyHospitals(2_000_000)
 	s, err := Of(spec, panel, &wire.Row{
 		Cohort: everyone, Counts: []uint64{1_900_000, 80_000, 50_000, 50_000}, NoiseWidth: 63, Sampling: &wire.Sampling{Stride: 250, RareStride: 250},

@@ -51,7 +51,7 @@ func newStudy(t *testing.T, records uint64, prevalence, separation float64, ownB
 			}
 			risks[i] = float32(1 / (1 + math.Exp(-mean(class)-separation*s.random.NormFloat64())))
 		}
-		s.given = binning.ChooseAll(s.spec, risks, binning.Sample)
+		s.given = binning.ChooseAll(s.spec, risks)
 	}
 	var err error
 	s.bins, err = binning.New(s.spec.Targets[0], s.given)

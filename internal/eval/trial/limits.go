@@ -1,0 +1,85 @@
+package trial
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+)
+
+// limits are how far a published figure may be from the one on the model's own risks, noise aside.
+var limits = []struct {
+	name  string
+	most  float64
+	exact func(*exactRisks) float64
+}{
+	{"auroc", 0.002, func(e *exactRisks) float64 { return e.AUROC }},
+	{"average_precision", 0.01, func(e *exactRisks) float64 { return e.AveragePrecision }},
+	{"brier", 0.001, func(e *exactRisks) float64 { return *e.Brier }},
+}
+
+// A gap must be beyondChance standard errors wide to say anything of other records. Those are found by leaving out each of so many parts in turn.
+const beyondChance, jackknifeParts = 2.5, 20
+
+// holdToLimits stops a model if a figure of a layout's only table passes its limit. The labels must have both classes.
+func (r *Result) holdToLimits(layout counts.Layout, labels []int, outputs []float64, own, scored answers) {
+	bins := layout.Tables[0].Bins
+	for _, limit := range limits {
+		// without returns the exact and the published figure without one part of the records, or NaN.
+		without := func(part int, a answers) (exact, published float64) {
+			kept := omit(labels, part)
+			truth := exactOf(kept, omit(outputs, part))
+			_, figures, err := score(layout, kept, answers{omit(a.classes, part), omit(a.risks, part)})
+			if truth == nil || err != nil || figures.Named(limit.name) == nil {
+				return math.NaN(), math.NaN()
+			}
+			return limit.exact(truth), *figures.Named(limit.name)
+		}
+		exact, published := without(noPart, scored)
+		gap := math.Abs(published - exact)
+		if !(gap > limit.most) || (limit.name == "brier" && !areRisks(outputs)) {
+			continue
+		}
+		if !(gap > beyondChance*jackknife(func(part int) float64 { e, p := without(part, scored); return p - e })) {
+			continue
+		}
+		words := fmt.Sprintf("on the sample, its %s would be published as %.4f, and is really %.4f", metrics.Find(limit.name).Title, published, exact)
+		moved := limit.exact(exactOf(labels, widen(asCounted(layout.Tables, own)))) - exact
+		_, inBins := without(noPart, own)
+		switch {
+		case math.Abs(moved) > gap/2:
+			r.FarOff = fmt.Errorf("%s: %s", words, whyMoved(outputs))
+		case math.Abs(published-inBins) > gap/2:
+			r.FarOff = fmt.Errorf("%s: the integer model, which is what is scored, differs from yours. %s", words, integerAdvice)
+		case bins >= counts.NoisyBins:
+			r.FarOff = fmt.Errorf("%s: its %d bins of risk cannot show it more closely", words, bins)
+		case bins > 2: // with two, nobody expects otherwise
+			r.warn("%s, because its %d bins of risk are too coarse.", words, bins)
+		}
+		if r.FarOff != nil {
+			return
+		}
+	}
+}
+
+const noPart = -1
+
+func omit[T any](values []T, part int) (kept []T) {
+	for i, value := range values {
+		if i%jackknifeParts != part {
+			kept = append(kept, value)
+		}
+	}
+	return kept
+}
+
+// jackknife returns the standard error of a figure, given its value without each part.
+func jackknife(without func(part int) float64) float64 {
+	var sum, squares float64
+	for part := range jackknifeParts {
+		value := without(part)
+		sum, squares = sum+value, squares+value*value
+	}
+	return math.Sqrt(max(squares-sum*sum/jackknifeParts, 0) * (jackknifeParts - 1) / jackknifeParts)
+}

@@ -93,6 +93,7 @@ lanes = 2
 max_model_bytes = 20000
 max_model_cost = 200
 `),
+		"public.csv":     []byte("age,stay\n0,1\n1,2\n2,3\n3,4\n4,5\n5,1\n6,2\n7,3\n8,4\n9,5\n"),
 		"wide.onnx":      modelOf(3, func(b *onnx.Builder, x string) string { return dot(b, x, 1, 0, 0) }),
 		"wide-risk.onnx": modelOf(3, func(b *onnx.Builder, x string) string { return b.Op("Sigmoid", []string{dot(b, x, 1, 0, 0)}) }),
 		"logit.onnx":     modelOf(2, func(b *onnx.Builder, x string) string { return minus(b, dot(b, x, 1, 0), 20) }),

@@ -36,7 +36,7 @@ for h in h1 h2 h3 h4 h5; do
 done
 tallyboard challenge invite readmission owls.card --key organiser.key
 tallyboard challenge open readmission --key organiser.key
-timeout 5m tallyboard submit model.onnx --key owls.key --wait | tee score
+timeout 5m tallyboard submit model.onnx --sample h1/test.csv --key owls.key --wait | tee score
 grep -E '^accuracy +1.0000' score
 
 # The service had both walls of the sandbox, and can write nowhere but in its data folder.

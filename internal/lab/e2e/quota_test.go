@@ -48,7 +48,7 @@ func TestFortyRacingSubmissionsSaveTwenty(t *testing.T) {
 	c.scoreOver(5, saved...)
 
 	c.changesNothing(func() {
-		out, code := c.run("submit", c.write("21st.onnx", k.linear(40).file), "--challenge", k.file.Name, "--trust", c.TrustFile(), "--key", team.KeyFile)
+		out, code := c.run("submit", c.write("21st.onnx", k.linear(40).file), "--force", "--challenge", k.file.Name, "--trust", c.TrustFile(), "--key", team.KeyFile)
 		if code == 0 || !strings.Contains(out, "20 submissions") || !strings.Contains(out, "resets") {
 			t.Errorf("the 21st submission ended with %d: %s", code, out)
 		}

@@ -83,7 +83,7 @@ func TestAConsortiumUpgradesOneNodeAtATimeAndThenSwitchesItsRules(t *testing.T) 
 
 	// The first score under the new rules waits for the forgotten hospital, which stops and says why, as the member does.
 	model, team := c.write("last.onnx", k.linear(1000).file), filepath.Join("teams", "team-2.key")
-	submit := []string{"submit", model, "--challenge", "sepsis", "--key", team, "--trust", "trust.json", "--json"}
+	submit := []string{"submit", model, "--force", "--challenge", "sepsis", "--key", team, "--trust", "trust.json", "--json"}
 	c.succeed(fmt.Sprintf(`"quota_left": %d`, ledger.DailyQuota-2), submit...)
 	for range 2 {
 		select {

@@ -22,11 +22,10 @@ type Metric struct {
 	rooted  bool    // its formula gives its square
 	source  source
 	formula formula
-	meanOf  func(class int) formula // if the figure is a mean over the classes
 	field   func(*Metrics) **float64
 }
 
-// source is the counts that a metric is computed from.
+// source is the counts that a metric is computed from. Those from riskHistogram on have bins.
 type source int
 
 const (
@@ -93,11 +92,11 @@ var All = []Metric{
 	}, {
 		Name: "balanced_accuracy", Title: "balanced accuracy", Ranks: true,
 		Meaning: "The mean sensitivity of the classes that have records, so that a rare class counts as much as a common one.",
-		formula: balancedAccuracy, meanOf: recall, field: func(m *Metrics) **float64 { return &m.BalancedAccuracy },
+		formula: balancedAccuracy, field: func(m *Metrics) **float64 { return &m.BalancedAccuracy },
 	}, {
 		Name: "macro_f1", Title: "macro F1", Ranks: true,
 		Meaning: "The mean F1 of the classes that have records or were predicted.",
-		formula: macroF1, meanOf: f1, field: func(m *Metrics) **float64 { return &m.MacroF1 },
+		formula: macroF1, field: func(m *Metrics) **float64 { return &m.MacroF1 },
 	}, {
 		Name: "mcc", Title: "MCC", Ranks: true, least: -1,
 		Meaning: "Matthews' correlation between the predicted and the true class: 0 is chance and 1 is perfect.",

@@ -75,10 +75,11 @@ func (c Counts) Records() uint64 {
 
 // Metrics returns the figures of the table by itself.
 func (c Counts) Metrics() (Metrics, error) {
-	if err := c.check(); err != nil {
+	tables, err := Score(c)
+	if err != nil {
 		return Metrics{}, err
 	}
-	return compute(c.samples()), nil
+	return tables[0].Figures, nil
 }
 
 func (c Counts) check() error {
@@ -146,7 +147,7 @@ func (c Counts) Curves() *Curves {
 
 // Survival returns the Kaplan-Meier curves of a time to an event, from the lowest predicted risk to the highest, and otherwise nil.
 func (c Counts) Survival() (curves []SurvivalCurve) {
-	if c.Kind != target.Survival {
+	if c.Kind != target.Survival || c.Bins.Unfitted {
 		return nil
 	}
 	t := c.values()
@@ -162,7 +163,7 @@ func (c Counts) Survival() (curves []SurvivalCurve) {
 
 // Observed returns what was observed of a number, by rising prediction, and otherwise nil.
 func (c Counts) Observed() (points []ObservedPoint) {
-	if c.Kind != target.Number {
+	if c.Kind != target.Number || c.Bins.Unfitted {
 		return nil
 	}
 	t := c.values()
@@ -200,25 +201,55 @@ func (c Counts) NoiseError(name string) *float64 {
 // Baseline returns the named figure of a model that ignores the patient, or nil if it has no such value. That model always
 // predicts the commonest class, with the prevalence as its risk, or else the median or the mean, whichever does better.
 func (c Counts) Baseline(name string) *float64 {
-	switch c.Kind {
-	case target.Survival:
-		return lookUp(map[string]float64{"c_index": 0.5}, name)
-	case target.Number:
-		t := c.values()
-		median := t.truth(quantile(t.rows, 0.5))
-		deviation, _ := t.mean(func(row, _ int) float64 { return math.Abs(t.truth(row) - median) })
-		spread, _ := variance(t)
-		return lookUp(map[string]float64{"mae": max(deviation, 0), "rmse": root(spread), "r2": 0}, name)
+	t := c.truths()
+	if figure, found := t.baselines()[name]; found && t.noise.variance > 0 && t.target == nil {
+		if _, deviation := c.bestBlind(name); deviation > min(MostNoise, mostNoiseShare*figure) {
+			return nil
+		}
 	}
-	t := tableOf(c.Matrix, nil)
-	if t.total == 0 {
+	return lookUp(t.baselines(), name)
+}
+
+// truths returns a table whose rows hold the records of each truth.
+func (c Counts) truths() *table {
+	switch {
+	case !c.HasClasses():
+		return c.values()
+	case c.Signed != nil:
+		matrix, _ := c.Signed.tables(c.Bins)
+		return matrix
+	}
+	return tableOf(c.Matrix, nil)
+}
+
+// baselines returns each [Counts.Baseline] by name. They follow from the sums of the rows alone.
+func (t *table) baselines() map[string]float64 {
+	switch {
+	case t.target.GetEvent() != "":
+		return map[string]float64{"c_index": 0.5}
+	case t.total <= 0:
 		return nil
+	case t.target != nil:
+		median := t.truth(quantile(t.rows, 0.5))
+		var mean, deviation, spread float64
+		for row, records := range t.rows {
+			mean += float64(records*t.truth(row)) / t.total
+			deviation += float64(records*math.Abs(t.truth(row)-median)) / t.total
+		}
+		for row, records := range t.rows {
+			spread += float64(records*square(t.truth(row)-mean)) / t.total
+		}
+		return map[string]float64{"mae": max(deviation, 0), "rmse": root(spread), "r2": 0}
 	}
-	classes, share, prevalence := float64(len(t.rows)), slices.Max(t.rows)/t.total, t.rows[len(t.rows)-1]/t.total
-	return lookUp(map[string]float64{
+	var classes float64 // that count in a mean
+	for _, records := range t.rows {
+		classes += one(records > 0 || t.noise.variance > 0)
+	}
+	share, prevalence := clip(slices.Max(t.rows)/t.total, 0), clip(t.rows[len(t.rows)-1]/t.total, 0)
+	return map[string]float64{
 		"accuracy": share, "balanced_accuracy": 1 / classes, "macro_f1": 2 * share / (1 + share) / classes, "mcc": 0, "kappa": 0,
 		"auroc": 0.5, "average_precision": prevalence, "brier": prevalence * (1 - prevalence),
-	}, name)
+	}
 }
 
 func lookUp(figures map[string]float64, name string) *float64 {

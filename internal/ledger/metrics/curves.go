@@ -12,7 +12,7 @@ import (
 const mostBenefitNoise = 0.2
 
 // Curves are what a histogram says at each threshold. A record is flagged if its risk is above the threshold.
-// A curve that needs a class which has no records is empty.
+// A curve that needs a class which has no records is empty, and a point that noise could put far off is left out.
 type Curves struct {
 	// ROC runs from (0, 0) to (1, 1), and PrecisionRecall by rising recall. Both pass over empty bins.
 	ROC             []ROCPoint       `json:"roc"`
@@ -56,7 +56,7 @@ type BenefitPoint struct {
 
 // CurvesOf returns the curves of a histogram, or nil if there is none.
 func CurvesOf(histogram [][]uint64, bins *binning.Bins) *Curves {
-	if !isHistogram(histogram, bins) {
+	if !isHistogram(histogram, bins) || bins.Unfitted {
 		return nil
 	}
 	return curvesOf(tableOf(histogram, bins))
@@ -65,6 +65,10 @@ func CurvesOf(histogram [][]uint64, bins *binning.Bins) *Curves {
 // curvesOf keeps each rate in its range, and keeps it from falling as more records are flagged. Only noise calls for either.
 func curvesOf(t *table) *Curves {
 	negatives, positives := t.inRow(0), t.inRow(1)
+	area, slope := auroc(t)
+	if t.noise.variance > 0 && (t.misfit() != "" || math.IsNaN(area) || t.noiseVariance(slope) > square(MostNoise)) {
+		negatives, positives = math.NaN(), math.NaN()
+	}
 	c := &Curves{ROC: []ROCPoint{}, PrecisionRecall: []PrecisionPoint{}, Reach: reach(t), NetBenefit: []BenefitPoint{}}
 	c.Calibration = calibration(t, c.Reach)
 	if negatives*positives > 0 {
@@ -80,13 +84,14 @@ func curvesOf(t *table) *Curves {
 		if !empty && negatives*positives > 0 {
 			c.ROC = append(c.ROC, ROCPoint{threshold, alarmRate, recall})
 		}
-		if flagged := t.divisor(found+alarms, float64(2*(len(t.columns)-bin))); !empty && positives > 0 && flagged > 0 {
-			c.PrecisionRecall = append(c.PrecisionRecall, PrecisionPoint{threshold, recall, clip(found/flagged, 0)})
+		draws := float64(len(t.columns) - bin)
+		if precision := t.shareOf(found, found+alarms, draws, 2*draws); !empty && positives > 0 && !math.IsNaN(precision) {
+			c.PrecisionRecall = append(c.PrecisionRecall, PrecisionPoint{threshold, recall, precision})
 		}
 		// The odds multiply the noise in the false positives, so near a risk of 1 the curve would show nothing else.
 		odds := threshold / (1 - threshold)
 		noise := odds * z * math.Sqrt(t.noise.variance*float64(len(t.columns)-bin))
-		if t.total > 0 && noise <= mostBenefitNoise*max(t.rows[1], 0) {
+		if t.total > 0 && (t.noise.variance == 0 || !math.IsNaN(t.inRow(1))) && noise <= mostBenefitNoise*max(t.rows[1], 0) {
 			benefit := min(found, t.rows[1]) - odds*max(alarms, 0)
 			c.NetBenefit = append(c.NetBenefit, BenefitPoint{threshold, benefit / t.total, (t.rows[1] - odds*t.rows[0]) / t.total})
 		}
@@ -119,10 +124,10 @@ func reach(t *table) float64 {
 func calibration(t *table, reach float64) []CalibrationPoint {
 	points := []CalibrationPoint{}
 	for _, b := range t.bands(reach) {
-		if math.IsNaN(t.divisor(b.records, 2*b.bins)) {
+		observed := t.shareOf(b.positives, b.records, b.bins, 2*b.bins)
+		if math.IsNaN(observed) {
 			continue
 		}
-		observed := clip(b.positives/b.records, 0)
 		sampled := wilson(observed*b.records, b.records)
 		if t.noise.variance > 0 {
 			noise := z * math.Sqrt(t.noise.variance*b.bins*(observed*observed+(1-observed)*(1-observed))) / b.records

@@ -37,10 +37,6 @@ func (m Metric) interval(value float64, s samples) Interval {
 		// Noise can take a figure far out of its range, and its interval would then shrink to the range's end.
 		low, high = min(low, value-reach), max(high, value+reach)
 	}
-	if m.meanOf != nil { // the figure of a class that noise swamps could be anything from 0 to 1
-		unknown := float64(s.seen.swamped(m.meanOf)) / float64(len(s.seen.rows))
-		low, high = float64(low*(1-unknown)), float64(high*(1-unknown))+unknown
-	}
 	// A few long stays make most of a squared error, and a test set that lacks them understates both it and its variance. So the
 	// interval of a number leans towards the long tail (Johnson, 1978), and keeps the plain interval's end on the other side.
 	if m.source == numberTable {

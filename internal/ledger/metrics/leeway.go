@@ -76,14 +76,14 @@ func (t *Scored) Leeway(most []uint64) map[string]float64 {
 		most = []uint64{slices.Max(most), most[t.Positive]}
 	}
 	if t.HasClasses() {
-		return t.Figures.Leeway(t.Matrix, most)
+		return t.rough.Leeway(t.Matrix, most)
 	}
 	bounds, leeway := numberLeeway, map[string]float64{}
 	if t.Kind == target.Survival {
 		bounds = survivalLeeway
 	}
 	for name, bound := range bounds(t.values(), float64(most[0])) {
-		if t.Figures.Named(name) != nil && defined(bound) != nil {
+		if t.rough.Named(name) != nil && defined(bound) != nil {
 			leeway[name] = bound
 		}
 	}

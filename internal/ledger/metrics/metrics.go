@@ -3,13 +3,15 @@
 // A score has a table of [Counts] for each of its targets. [Score] gives each table every figure in [All] that
 // applies to it, with its 95% interval, and [Tables.Overall] takes their means. For counts with noise, see [Noisy].
 // The definitions are scikit-learn's and scikit-survival's, except that a figure with nothing to divide by is nil, and
-// null in JSON, where scikit-learn would warn and give 0 or NaN. Whatever needs a record's risk
+// null in JSON, where scikit-learn would warn and give 0 or NaN. So is one that noise or bins could put far off,
+// and [Metrics.LeftOut] then says why. Whatever needs a record's risk
 // takes the one that its submission gave for its bin. The ledger holds only counts: anyone can derive these again.
 package metrics
 
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -52,6 +54,10 @@ type Metrics struct {
 	// Intervals are by name. Every defined figure has one, but for the calibration error.
 	Intervals map[string]Interval `json:"intervals"`
 	Classes   []Class             `json:"classes"`
+	// LeftOut says, by name, why a figure that could be far off is not given, in words that follow "because".
+	LeftOut map[string]string `json:"left_out,omitempty"`
+	// Blurred names the figures for which the table is so coarse that only their intervals should be relied on.
+	Blurred []string `json:"blurred,omitempty"`
 }
 
 // Class holds the figures of one class against all the others.
@@ -85,24 +91,76 @@ func classSamples(confusion, risks samples) map[source]samples {
 	return from
 }
 
-// compute clips each figure to its range, which only noise can take it out of.
-func compute(from map[source]samples) Metrics {
-	m := Metrics{Intervals: make(map[string]Interval, len(All))}
-	for _, metric := range All {
+// compute returns the figures however wide their noise is, with the doubt in each. It clips each to its range, which only noise can take it out of.
+func compute(from map[source]samples) (m Metrics, doubts map[string]doubt) {
+	m = Metrics{Intervals: make(map[string]Interval, len(All))}
+	for i := range All {
+		metric := &All[i]
 		s, ok := from[metric.source]
 		if !ok {
 			continue
 		}
-		value, slope := metric.formula(s.seen)
-		if defined(value) == nil {
+		if reason := s.seen.misfit(); reason != "" && metric.source >= riskHistogram {
+			m.leaveOut(metric, reason)
 			continue
+		}
+		value, slope := metric.formula(s.seen)
+		isNoisy := s.seen.noise.variance > 0
+		if defined(value) == nil {
+			if isNoisy {
+				m.leaveOut(metric, tooNoisy)
+			}
+			continue
+		}
+		if isNoisy {
+			if doubts == nil {
+				doubts = map[string]doubt{}
+			}
+			doubts[metric.Name] = metric.doubtOf(s.seen, value, slope)
 		}
 		value = metric.finish(value)
 		*metric.field(&m) = &value
 		if slope != nil {
-			m.Intervals[metric.Name] = metric.interval(value, s)
+			m.addInterval(metric, value, s)
 		}
 	}
+	m.addDetails(from)
+	return m, doubts
+}
+
+// addInterval allows for sampling, for noise and for the table's blur.
+func (m *Metrics) addInterval(metric *Metric, value float64, s samples) {
+	ends := metric.interval(value, s)
+	below, above := metric.blur(s.seen, value)
+	m.Intervals[metric.Name] = Interval{metric.clip(ends[0] - max(below, 0)), metric.clip(ends[1] + max(above, 0))}
+	most := mostBlur
+	if metric.HasUnit {
+		most = mostBlurShare * value
+	}
+	if max(below, above) > most && metric.Ranks {
+		m.Blurred = append(m.Blurred, metric.Name)
+	}
+}
+
+// withheld returns a copy without the figures that are in too much doubt.
+func (m Metrics) withheld(doubts map[string]doubt) Metrics {
+	if doubts == nil {
+		return m
+	}
+	m.Intervals, m.BinsCouldHide, m.LeftOut, m.Blurred = maps.Clone(m.Intervals), maps.Clone(m.BinsCouldHide), maps.Clone(m.LeftOut), slices.Clone(m.Blurred)
+	for i := range All {
+		if d, found := doubts[All[i].Name]; found {
+			m.withhold(&All[i], d)
+		}
+	}
+	if len(m.BinsCouldHide) == 0 {
+		m.BinsCouldHide = nil
+	}
+	return m
+}
+
+// addDetails adds the figures of each class, and what goes with the figures that are given.
+func (m *Metrics) addDetails(from map[source]samples) {
 	for source, s := range from { // each fills in fields of its own
 		switch source {
 		case anyMatrix:
@@ -111,7 +169,7 @@ func compute(from map[source]samples) Metrics {
 			}
 		case riskHistogram:
 			m.BinsCouldHide = hiddenBy(s.seen)
-			if s.seen.noise.draws != nil {
+			if s.seen.noise.draws != nil && m.CalibrationError != nil {
 				m.CalibrationFloor = defined(calibrationFloor(s.seen))
 			}
 		case survivalTable:
@@ -120,7 +178,10 @@ func compute(from map[source]samples) Metrics {
 			m.BinsCouldHide = hiddenByRounding(s.seen)
 		}
 	}
-	return m
+	maps.DeleteFunc(m.BinsCouldHide, func(name string, _ float64) bool { return m.Named(name) == nil })
+	if len(m.BinsCouldHide) == 0 {
+		m.BinsCouldHide = nil
+	}
 }
 
 // Named returns the figure with this name, or nil if it is undefined or there is none.

@@ -7,7 +7,8 @@ import (
 )
 
 // swampedWithin is how many standard deviations of noise a number of records must exceed to be divided by.
-const swampedWithin = 2
+// Among a team's 600 tries, noise alone often reaches 3.
+const swampedWithin = 5
 
 // Noisy is the counts of a score with noise, indexed first by true class. They may be negative.
 //
@@ -38,7 +39,7 @@ func (n Noisy) samples(bins *binning.Bins) map[source]samples {
 
 // Curves is [CurvesOf] for counts with noise.
 func (n Noisy) Curves(bins *binning.Bins) *Curves {
-	if !isHistogram(n.Histogram, bins) {
+	if !isHistogram(n.Histogram, bins) || bins.Unfitted {
 		return nil
 	}
 	_, histogram := n.tables(bins)
@@ -141,6 +142,17 @@ func (t *table) drawsInColumn(j int) float64 {
 	return t.noise.draws[j] * float64(len(t.rows))
 }
 
+func (t *table) noiseInColumn(j int) float64 { return math.Sqrt(t.noise.variance * t.drawsInColumn(j)) }
+
+// shareOf returns part/whole, where the part holds some of the whole's draws of noise, or NaN if noise could put that far off.
+func (t *table) shareOf(part, whole, partDraws, wholeDraws float64) float64 {
+	share := clip(part/t.divisor(whole, wholeDraws), 0)
+	if t.noise.variance*(partDraws*square(1-share)+(wholeDraws-partDraws)*square(share)) > square(MostNoise*whole) {
+		return math.NaN()
+	}
+	return share
+}
+
 // calibrationFloor is the calibration error that noise alone gives a perfectly calibrated model, on average.
 func calibrationFloor(t *table) float64 {
 	var sum float64
@@ -156,11 +168,17 @@ func (m Metric) noiseError(t *table) *float64 {
 	if math.IsNaN(value) || slope == nil {
 		return nil
 	}
+	return defined(m.deviation(t, value, slope))
+}
+
+// deviation is [Metric.noiseError], given what the formula returned.
+func (m Metric) deviation(t *table, value float64, slope slope) float64 {
 	deviation := math.Sqrt(t.noiseVariance(slope))
-	if m.rooted {
-		deviation = (root(value+deviation) - root(value-deviation)) / 2
+	if m.rooted { // noise can take a square below 0
+		low := max(value-deviation, 0)
+		return (root(low+2*deviation) - root(low)) / 2
 	}
-	return defined(deviation)
+	return deviation
 }
 
 func clip(value, least float64) float64 { return min(max(value, least), 1) }

@@ -118,7 +118,7 @@ type ObservedPoint struct {
 	Records   uint64     `json:"records"`
 }
 
-// observedPoint returns false if the bins hold too few records to tell from noise.
+// observedPoint returns false if the bins hold so few records that noise could put the point far off.
 func observedPoint(t *table, from, to int) (ObservedPoint, bool) {
 	records := t.divisor(total(t.columns[from:to]), float64((to-from)*len(t.rows)))
 	if math.IsNaN(records) {
@@ -132,9 +132,13 @@ func observedPoint(t *table, from, to int) (ObservedPoint, bool) {
 		counts[row] = total(t.cells[row][from:to])
 		p.Observed += float64(counts[row]*t.truth(row)) / records
 	}
-	var squares float64
+	var squares, ofNoise float64
 	for row, count := range counts {
 		squares += float64((max(count, 0) + float64(t.noise.variance*float64(to-from))) * square(t.truth(row)-p.Observed))
+		ofNoise += float64(t.noise.variance * float64(to-from) * square(t.truth(row)-p.Observed))
+	}
+	if math.Sqrt(ofNoise)/records > MostNoise*(t.truth(len(counts)-1)-t.truth(0)) {
+		return ObservedPoint{}, false
 	}
 	reach := z * math.Sqrt(squares) / records
 	within := func(value float64) float64 { return min(max(value, t.truth(0)), t.truth(len(counts)-1)) }

@@ -11,6 +11,10 @@ import (
 type Scored struct {
 	Counts
 	Figures Metrics
+
+	// rough also has the figures that are in too much doubt to be shown. Their noise may average out in a mean.
+	rough  Metrics
+	doubts map[string]doubt
 }
 
 // Tables are all those of one score, or of one of its subgroups, in the challenge's order.
@@ -25,11 +29,11 @@ type Tables []Scored
 func Score(counts ...Counts) (Tables, error) {
 	tables := make(Tables, len(counts))
 	for i, c := range counts {
-		figures, err := c.Metrics()
-		if err != nil {
+		if err := c.check(); err != nil {
 			return nil, err
 		}
-		tables[i] = Scored{c, figures}
+		rough, doubts := compute(c.samples())
+		tables[i] = Scored{c, rough.withheld(doubts), rough, doubts}
 	}
 	return tables, nil
 }
@@ -56,7 +60,7 @@ func (tables Tables) shares(m *Metric) (shares []share) {
 		t := &tables[i]
 		switch {
 		case !m.source.isIn(t.Table):
-		case *m.field(&t.Figures) != nil:
+		case *m.field(&t.rough) != nil:
 			shares = append(shares, share{Scored: t})
 			inTarget[t.Of]++
 		case t.Signed != nil || m.source == anyMatrix || m.source == binaryMatrix:
@@ -105,60 +109,61 @@ func (tables Tables) Overall() Metrics {
 		return tables[0].Figures
 	}
 	all := Metrics{Intervals: map[string]Interval{}}
-	noises := tables.noiseErrors()
+	doubts := map[string]doubt{}
 	for i := range All {
 		m := &All[i]
-		value := tables.mean(m.Name, func(t *Scored) *float64 { return *m.field(&t.Figures) })
+		value := tables.mean(m.Name, func(t *Scored) *float64 { return *m.field(&t.rough) })
 		if value == nil {
+			if t := slices.IndexFunc(tables, func(t Scored) bool { return t.rough.LeftOut[m.Name] != "" }); t >= 0 {
+				all.leaveOut(m, tables[t].rough.LeftOut[m.Name])
+			}
 			continue
 		}
+		if slices.ContainsFunc(tables, func(t Scored) bool { return slices.Contains(t.rough.Blurred, m.Name) }) {
+			all.Blurred = append(all.Blurred, m.Name)
+		}
+		doubts[m.Name] = doubtOfMean(m.Name, tables.shares(m))
 		*m.field(&all) = value
-		if interval, ok := m.intervalOfMean(*value, tables.shares(m), noises); ok {
+		if interval, ok := m.intervalOfMean(*value, tables.shares(m)); ok {
 			all.Intervals[m.Name] = interval
 		}
 	}
-	all.BinsCouldHide = tables.Means(func(t *Scored) map[string]float64 { return t.Figures.BinsCouldHide })
-	all.CalibrationFloor = tables.mean("calibration_error", func(t *Scored) *float64 { return t.Figures.CalibrationFloor })
+	all.BinsCouldHide = tables.Means(func(t *Scored) map[string]float64 { return t.rough.BinsCouldHide })
+	all.CalibrationFloor = tables.mean("calibration_error", func(t *Scored) *float64 { return t.rough.CalibrationFloor })
 	if target.IsOneLabel(tables.Kinds()) {
 		all.Classes = append(all.Classes, tables[0].Figures.Classes...)
 		for _, t := range tables[1:] {
 			all.Classes[t.Positive].AUROC = t.Figures.AUROC
 		}
 	}
-	return all
+	return all.withheld(doubts)
 }
 
-// noiseErrors returns a function that gives a table's [Counts.NoiseError], or 0, and reads each table only once.
-func (tables Tables) noiseErrors() func(*Scored, *Metric) float64 {
-	read := map[*Scored]map[source]samples{}
-	return func(t *Scored, m *Metric) float64 {
-		if t.Signed == nil {
-			return 0
+func doubtOfMean(name string, shares []share) (mean doubt) {
+	for _, s := range shares {
+		d := s.doubts[name]
+		mean.deviation, mean.tolerated = math.Hypot(mean.deviation, s.weight*d.deviation), mean.tolerated+s.weight*d.tolerated
+		if name == "calibration_error" { // its noise is a bias, which does not average out
+			mean.deviation = max(mean.deviation, d.deviation)
 		}
-		if read[t] == nil {
-			read[t] = t.samples()
-		}
-		if deviation := m.noiseError(read[t][m.source].seen); deviation != nil {
-			return *deviation
-		}
-		return 0
 	}
+	return mean
 }
 
 // intervalOfMean errs on the wide side. The tables count the same patients, and do not show how one patient's labels go together,
 // so their sampling errors are added up as if they always pointed the same way. Their noise is independent, and averages out.
-func (m *Metric) intervalOfMean(value float64, shares []share, noiseOf func(*Scored, *Metric) float64) (Interval, bool) {
+func (m *Metric) intervalOfMean(value float64, shares []share) (Interval, bool) {
 	var sampling [2]float64
 	var noiseSquared float64
 	for _, s := range shares {
-		ends, ok := s.Figures.Intervals[m.Name]
+		ends, ok := s.rough.Intervals[m.Name]
 		if !ok {
 			return Interval{}, false
 		}
-		noise := z * noiseOf(s.Scored, m)
+		noise := z * s.doubts[m.Name].deviation
 		noiseSquared += square(s.weight * noise)
 		for side, end := range ends {
-			sampling[side] += float64(s.weight * root(square(end-**m.field(&s.Figures))-square(noise)))
+			sampling[side] += float64(s.weight * root(square(end-**m.field(&s.rough))-square(noise)))
 		}
 	}
 	reach := func(side int) float64 { return math.Sqrt(square(sampling[side]) + noiseSquared) }

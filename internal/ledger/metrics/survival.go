@@ -158,11 +158,12 @@ type SurvivalPoint struct {
 }
 
 // survivalCurve is the life-table form of the estimate, in which a censored record is at risk for half of its interval.
-// The intervals are from Greenwood's variance and the noise. The curve ends where too few records are left to go on.
+// The intervals are from Greenwood's variance and the noise. The curve ends where too few records are left to go on, or noise could put it far off.
 func survivalCurve(t *table, from, to int) SurvivalCurve {
 	atRisk, bins := total(t.columns[from:to]), float64(to-from)
 	curve := SurvivalCurve{Records: uint64(max(atRisk, 0)), Points: []SurvivalPoint{}}
 	survival, shown, variance := 1.0, 1.0, 0.0 // the last is of the logarithm
+	var ofNoise float64                        // its part that comes of noise
 	for i, end := range t.target.Grid {
 		events, censored := total(t.events(i)[from:to]), total(t.censored(i)[from:to])
 		exposed := t.divisor(atRisk-float64(censored*(1-t.tiedShare(i)))/2, 2*bins*float64(t.intervals()-i))
@@ -175,6 +176,10 @@ func survivalCurve(t *table, from, to int) SurvivalCurve {
 			laterDraws := 2 * bins * float64(t.intervals()-i-1)
 			noise := t.noise.variance * (bins + laterDraws*hazard*hazard/((1-hazard)*(1-hazard))) / (exposed * exposed)
 			variance += max(hazard, 0)/(exposed*(1-hazard)) + noise
+			ofNoise += noise
+		}
+		if survival*math.Sqrt(ofNoise) > MostNoise || t.noise.variance*bins > square(2*MostNoise*exposed) {
+			break
 		}
 		shown = min(shown, max(survival, 0)) // only noise could make it rise
 		reach := z * survival * math.Sqrt(variance)

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -14,7 +13,8 @@ import (
 // scoresOfAModelThatFlagsNobody are on 100,000 records, of which 1% are positive, with the noise of the template's budget.
 func scoresOfAModelThatFlagsNobody(t *testing.T) (scores []metrics.Metrics) {
 	const records, positives, sigma = 100_000, 1000, 464
-	bins, err := binning.New(&wire.Target{Bins: 32}, nil)
+	placeholders, _ := binning.New(&wire.Target{Bins: 32}, nil)
+	bins, err := binning.New(&wire.Target{Bins: 32}, binning.Between(placeholders.Edges...))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -41,9 +41,6 @@ func scoresOfAModelThatFlagsNobody(t *testing.T) (scores []metrics.Metrics) {
 }
 
 func TestAMeanOverClassesIsLeftOutOrCoveredWhenNoiseSwampsOneClass(t *testing.T) {
-	if bugtest.StillOpen(t, "W1") {
-		return
-	}
 	for name, truth := range map[string]float64{"balanced_accuracy": 0.5, "macro_f1": 0.99 / 1.99} {
 		scores, missed, example := scoresOfAModelThatFlagsNobody(t), 0, metrics.Interval{}
 		for _, m := range scores {
@@ -59,9 +56,6 @@ func TestAMeanOverClassesIsLeftOutOrCoveredWhenNoiseSwampsOneClass(t *testing.T)
 
 // A board ranks by the figure and not by its interval, so one that is all noise must be left out.
 func TestAModelThatFlagsNobodyNeverHasPerfectAgreement(t *testing.T) {
-	if bugtest.StillOpen(t, "W1") {
-		return
-	}
 	for _, name := range []string{"kappa", "mcc"} {
 		scores, perfect := scoresOfAModelThatFlagsNobody(t), 0
 		for _, m := range scores {

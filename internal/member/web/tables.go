@@ -20,6 +20,7 @@ type plot struct {
 func plotsOf(tables metrics.Tables) (first, further []plot) {
 	for _, t := range tables {
 		switch curves := chart.CurvesOf(t.Curves(), t.Bins); {
+		case t.Bins != nil && t.Bins.Unfitted:
 		case t.Kind == target.Survival:
 			first = append(first, plot{"Survival by predicted risk", chart.Survival(t.Survival(), capital(t.Heading())), fmt.Sprintf(
 				"Kaplan-Meier curves of the event “%s”, with 95%% intervals, in groups of about equal size. The further apart, the better the model tells patients apart.", t.Event)})
@@ -28,7 +29,7 @@ func plotsOf(tables metrics.Tables) (first, further []plot) {
 				"Each dot is about a tenth of the records, and its bar spans the middle half of their true values. Below the diagonal, the model predicts too much."})
 		case curves != nil && len(tables) == 1:
 			first = append(first, riskPlots(curves)...)
-		case curves != nil:
+		case curves != nil && t.Figures.AUROC != nil:
 			first = append(first, plot{"ROC curve: " + t.Name(), curves.ROC, "AUROC " + figure(*t.Figures.AUROC)})
 			further = append(further, plot{"Calibration: " + t.Name(), curves.Calibration, ""}, plot{"Decision curve: " + t.Name(), curves.Decision, ""})
 		}

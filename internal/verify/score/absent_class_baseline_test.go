@@ -4,16 +4,12 @@ import (
 	"math"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func TestTheBaselineHoldsWhenAClassHasNoRecords(t *testing.T) {
-	if bugtest.StillOpen(t, "W27") {
-		return
-	}
 	table := target.Tables([]*wire.Target{target.Numbered(3, 0)})[0]
 	s, err := resultOf([]metrics.Counts{{Table: table, Matrix: [][]uint64{{10, 10, 0}, {7, 50, 3}, {0, 0, 0}}}})
 	if err != nil {

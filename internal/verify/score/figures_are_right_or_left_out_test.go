@@ -29,9 +29,6 @@ func templateNoise() *wire.Noise {
 // docs/privacy.md: "A figure is left out if the records that it is about cannot be told from none."
 // The mean over classes drops such a class, and is then the figure of the others alone.
 func TestAModelThatFlagsNobodyDoesNotWinWhereNoiseSwampsAClass(t *testing.T) {
-	if bugtest.StillOpen(t, "W1") {
-		return
-	}
 	const records, positives = 500_000, 2_500
 	spec := &wire.ChallengeSpec{Targets: []*wire.Target{{Classes: []string{"no", "yes"}, Bins: counts.NoisyBins}}, MinHospitals: 5, RankBy: "balanced_accuracy", Noise: templateNoise()}
 	panel, everyone := fortyHospitals(records)

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -56,9 +55,6 @@ func constantModel(prevalence float64) (*wire.Bins, []uint64) {
 // docs/privacy.md: "A figure is left out if the records that it is about cannot be told from none", and the luckiest of
 // 600 tries "gains three standard deviations". docs/metrics.md: "A team gains nothing by false bins."
 func TestAConstantModelDoesNotBeatAGoodOneThroughNoise(t *testing.T) {
-	if bugtest.StillOpen(t, "W1") {
-		return
-	}
 	const prevalence = 0.2
 	for _, metric := range []string{"mcc", "average_precision"} {
 		s := newStudy(t, 2_000_000, prevalence, 1.19, true) // an AUROC of 0.8
@@ -91,22 +87,19 @@ func TestAConstantModelDoesNotBeatAGoodOneThroughNoise(t *testing.T) {
 // A class that noise swamps is dropped from the mean over classes, so the figure is that of the other classes alone.
 // It must be left out, or have an interval that holds the truth.
 func TestAMeanOverClassesDoesNotDropASwampedClass(t *testing.T) {
-	if bugtest.StillOpen(t, "W1") {
-		return
-	}
 	for _, c := range []struct {
 		records    uint64
 		prevalence float64
 	}{{2_000_000, 0.005}, {100_000, 0.02}} {
 		s := newStudy(t, c.records, c.prevalence, 1.19, false)
-		counts := make([]uint64, 64) // everyone is called negative, in the standard bins
+		counts := make([]uint64, 64) // everyone is called negative, in the lowest bin
 		counts[32] = uint64(float64(c.records) * c.prevalence)
 		counts[0] = c.records - counts[32]
 		truth := s.exact(counts)
 		for _, metric := range []string{"balanced_accuracy", "macro_f1"} {
 			var far []*score.Score
 			for range scoresOfOneTeam {
-				try := noisyScore(t, s, "constant", nil, counts)
+				try := noisyScore(t, s, "constant", s.given, counts)
 				if try.Metric(metric) != nil && try.Metrics.Intervals[metric][0] > *truth.Named(metric)+0.3 {
 					far = append(far, try)
 				}

@@ -5,7 +5,10 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math"
+	"slices"
+	"strings"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -85,9 +88,48 @@ func (s *Score) ClassNoise() float64 {
 	return s.Privacy.Sigma * math.Sqrt(float64(cmp.Or(s.Bins.Len(), len(s.Classes))))
 }
 
-// NoiseWarning is empty unless, in some table, the noise in each class is over a tenth of an equal share
-// of the records, so that the score can show any figures at all, or it swamps one class. Say this wherever the figures are shown.
+// NoiseWarning says which figures noise or bins have put in doubt, and is empty if there are none. Say this wherever the figures are shown.
 func (s *Score) NoiseWarning() string {
+	sentences := []string{s.largeNoise()}
+	var reasons []string
+	titles := map[string][]string{}
+	for _, m := range metrics.All {
+		if reason := s.Metrics.LeftOut[m.Name]; reason != "" {
+			if titles[reason] == nil {
+				reasons = append(reasons, reason)
+			}
+			titles[reason] = append(titles[reason], m.Title)
+		}
+	}
+	for _, reason := range reasons {
+		sentences = append(sentences, fmt.Sprintf("Each of these figures is left out because %s: %s.", reason, strings.Join(titles[reason], ", ")))
+	}
+	if slices.ContainsFunc(s.Subgroups, func(g Subgroup) bool { return len(g.Metrics.LeftOut) > len(s.Metrics.LeftOut) }) ||
+		slices.ContainsFunc(s.Tables, func(t Table) bool { return hasOthers(t.Metrics.LeftOut, s.Metrics.LeftOut) }) {
+		sentences = append(sentences, "Some figures of a single target or subgroup are left out, because noise or bins could put them far off.")
+	}
+	var blurred []string
+	for _, name := range s.Metrics.Blurred {
+		blurred = append(blurred, metrics.Find(name).Title)
+	}
+	if blurred != nil {
+		sentences = append(sentences, fmt.Sprintf("The counts are too coarse to show this model closely, so rely on the interval of each of these, and not on its value: %s.", strings.Join(blurred, ", ")))
+	}
+	return strings.TrimSpace(strings.Join(sentences, " "))
+}
+
+func hasOthers(some, known map[string]string) bool {
+	for name := range some {
+		if known[name] == "" {
+			return true
+		}
+	}
+	return false
+}
+
+// largeNoise is empty unless, in some table, the noise in each class is over a tenth of an equal share
+// of the records, so that the score can show any figures at all, or it swamps one class.
+func (s *Score) largeNoise() string {
 	noise := s.ClassNoise() * float64(len(s.Classes))
 	for i := range s.Tables {
 		// A figure of a time or a number pools many rows, so each half of its table counts as a class.
@@ -107,7 +149,7 @@ func (s *Score) NoiseWarning() string {
 		"A challenge that allows fewer scores, or has more records, would be sharper."
 }
 
-// swampedClass names the first class whose number of records cannot be told from 0, in a sentence, or is empty.
+// swampedClass names the first class which has too few records for its noise, in a sentence, or is empty.
 func (s *Score) swampedClass() string {
 	for i := range s.scored {
 		t := &s.scored[i]
@@ -115,7 +157,7 @@ func (s *Score) swampedClass() string {
 			if figures.Sensitivity != nil || t.AgainstRest || !s.Privacy.HasNoise() {
 				continue
 			}
-			return fmt.Sprintf("The noise swamps the records whose %s is %q, so figures that rest on them are left out, or have wider intervals. ", t.Label, t.Classes[class]) +
+			return fmt.Sprintf("The noise swamps the records whose %s is %q, so figures that rest on them are left out. ", t.Label, t.Classes[class]) +
 				"A challenge that allows fewer scores, or has more such records, would be sharper."
 		}
 	}

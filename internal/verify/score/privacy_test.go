@@ -52,6 +52,9 @@ func newStudy(t *testing.T, records uint64, prevalence, separation float64, ownB
 			risks[i] = float32(1 / (1 + math.Exp(-mean(class)-separation*s.random.NormFloat64())))
 		}
 		s.given = binning.ChooseAll(s.spec, risks)
+	} else { // the team supplies bins that are equal in log odds
+		placeholders, _ := binning.New(s.spec.Targets[0], nil)
+		s.given = binning.Between(placeholders.Edges...)
 	}
 	var err error
 	s.bins, err = binning.New(s.spec.Targets[0], s.given)

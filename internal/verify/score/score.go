@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -49,6 +50,9 @@ type Score struct {
 	Bins *binning.Bins `json:"bins,omitempty"`
 	Result
 	Subgroups []Subgroup `json:"subgroups,omitempty"`
+
+	rankBy   string
+	standing metrics.Standing // by that figure, which a board would otherwise work out again for each new score
 }
 
 // Of returns the score in a row of a board, given the panel that it was scored on.
@@ -90,6 +94,7 @@ func read(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row, groupings 
 		}
 	}
 	s.Warning = s.NoiseWarning()
+	s.rankBy, s.standing = spec.RankBy, s.Standing(spec.RankBy)
 	s.addProof(spec, panel, row)
 	return s, nil
 }
@@ -128,3 +133,14 @@ func describe(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Scor
 
 // Metric returns the figure with this name, or nil if it is undefined or there is none.
 func (s *Score) Metric(name string) *float64 { return s.Metrics.Named(name) }
+
+// Standing says whether noise could account for the named figure's lead over a model that ignores the patient.
+func (s *Score) Standing(name string) metrics.Standing {
+	switch {
+	case s.Metric(name) == nil:
+		return metrics.Unclear
+	case name == s.rankBy || s.scored == nil:
+		return s.standing
+	}
+	return s.scored.Standing(name, s.Metric(name))
+}

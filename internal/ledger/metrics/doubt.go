@@ -1,0 +1,158 @@
+package metrics
+
+import (
+	"math"
+	"slices"
+)
+
+const (
+	// MostNoise is the greatest standard deviation that noise may give a figure which is shown.
+	// mostNoiseShare is the same for an error, whose scale depends on the records, as a share of that scale.
+	MostNoise, mostNoiseShare = 0.04, 0.1
+	// With noise, the figures of a histogram are left out if it has over fewBins, and they leave more than mostUnordered of AUROC open.
+	// With fewer, the organiser chose coarse figures.
+	fewBins, mostUnordered = 8, 0.15
+	// beyondLuck is the lead, in standard deviations of noise, that the best of a board's 180,000 tries has about one time in twenty.
+	beyondLuck = 5
+)
+
+// These are the reasons for which a figure is left out. Each follows "because".
+const (
+	tooNoisy = "noise could put it far off"
+	noBins   = "the submission brought no bins"
+	badBins  = "its bins do not fit the model's risks on these records"
+)
+
+// A doubt is the standard deviation that noise gives a figure, and the greatest at which the figure is shown.
+type doubt struct{ deviation, tolerated float64 }
+
+// doubtOf takes a formula's value and slope on a table with noise.
+func (m Metric) doubtOf(t *table, value float64, slope slope) doubt {
+	if slope == nil {
+		return doubt{calibrationFloor(t), MostNoise}
+	}
+	d := doubt{m.deviation(t, value, slope), MostNoise}
+	switch m.Name {
+	case "mcc": // its slopes mean little while few records can be seen to be flagged
+		d.tolerated = min(d.tolerated, d.deviation*secondClearest(t.columns, t.noiseInColumn)/swampedWithin)
+	case "average_precision":
+		d.deviation = math.Hypot(d.deviation, hiddenByPooling(t))
+	case "brier", "mae", "rmse":
+		d.tolerated = mostNoiseShare * max(m.finish(value), t.baselines()[m.Name])
+	case "mean_error":
+		d.tolerated = mostNoiseShare * max(math.Abs(value), t.baselines()["rmse"])
+	case "r2":
+		d.tolerated = max(d.tolerated, mostNoiseShare*(1-value))
+	}
+	return d
+}
+
+// secondClearest returns by how many standard deviations of noise the second clearest of these sums is above 0.
+func secondClearest(sums []float64, noiseIn func(int) float64) float64 {
+	clarity := make([]float64, len(sums))
+	for i, sum := range sums {
+		clarity[i] = sum / noiseIn(i)
+	}
+	slices.Sort(clarity)
+	return clarity[len(clarity)-2]
+}
+
+// withhold leaves a figure out if it is in too much doubt. A figure near that limit is shown only when noise happened to make
+// it look surer, and such noise tends to have moved it too. So from half of the limit on, its interval widens by up to four fifths.
+func (all *Metrics) withhold(m *Metric, d doubt) {
+	if d.deviation == 0 && d.tolerated >= 0 {
+		return
+	}
+	if !(d.deviation <= d.tolerated) {
+		all.leaveOut(m, tooNoisy)
+		return
+	}
+	if ends, found := all.Intervals[m.Name]; found {
+		more := 0.8 * z * d.deviation * max(2*d.deviation/d.tolerated-1, 0)
+		all.Intervals[m.Name] = Interval{m.clip(ends[0] - more), m.clip(ends[1] + more)}
+	}
+}
+
+func (all *Metrics) leaveOut(m *Metric, reason string) {
+	if all.LeftOut == nil {
+		all.LeftOut = map[string]string{}
+	}
+	all.LeftOut[m.Name], *m.field(all) = reason, nil
+	delete(all.Intervals, m.Name)
+	delete(all.BinsCouldHide, m.Name)
+	all.Blurred = slices.DeleteFunc(all.Blurred, func(name string) bool { return name == m.Name })
+	if m.Name == "calibration_error" {
+		all.CalibrationFloor = nil
+	}
+}
+
+// misfit says why no figure may rest on a table's bins, or is empty.
+func (t *table) misfit() string {
+	switch {
+	case t.bins == nil:
+	case t.bins.Unfitted:
+		return noBins
+	case t.target == nil && t.noise.variance > 0 && len(t.columns) > fewBins && unordered(t) > mostUnordered+swampedWithin*unorderedNoise(t):
+		return badBins
+	}
+	return ""
+}
+
+// A Standing says how a figure compares with the best that a model can get by ignoring the patient. A better one is greater.
+type Standing int
+
+const (
+	// Behind is worse than that, by more than noise could account for.
+	Behind Standing = iota - 2
+	// Unclear may be better or worse. So is a figure that is left out.
+	Unclear
+	// Clear is better, or else exact.
+	Clear
+)
+
+// Standing returns that of the named figure of the whole, which has this value.
+func (tables Tables) Standing(name string, value *float64) Standing {
+	m := Find(name)
+	if m == nil || value == nil {
+		return Unclear
+	}
+	shares := tables.shares(m)
+	if shares[0].Signed == nil {
+		return Clear
+	}
+	lead, variance := *value, 0.0
+	for _, s := range shares {
+		blind, deviation := s.bestBlind(name)
+		lead -= s.weight * blind
+		variance += square(s.weight * (s.doubts[name].deviation + deviation)) // the two share their noise, in any way
+	}
+	switch {
+	case !(math.Abs(lead) > beyondLuck*math.Sqrt(variance)):
+		return Unclear
+	case (lead < 0) == m.LowerIsBetter:
+		return Clear
+	}
+	return Behind
+}
+
+// bestBlind returns the best figure that a model can get by ignoring the patient, and the standard deviation of its noise.
+func (c Counts) bestBlind(name string) (figure, deviation float64) {
+	t := c.truths()
+	blind := func() float64 {
+		switch name { // by flagging everyone, and by guessing each class as often as it occurs
+		case "f1":
+			return 2 * t.rows[1] / (t.total + t.rows[1])
+		case "macro_f1":
+			return 1 / float64(len(t.rows))
+		}
+		return t.baselines()[name]
+	}
+	figure = blind()
+	slopes := make([]float64, len(t.rows))
+	for row := range slopes {
+		t.add(row, 0, 1)
+		slopes[row] = blind() - figure
+		t.add(row, 0, -1)
+	}
+	return figure, math.Sqrt(t.noiseVariance(func(row, _ int) float64 { return slopes[row] }))
+}

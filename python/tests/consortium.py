@@ -38,8 +38,15 @@ def running(
     hospitals: int = 5,
     noise: str = '"off"',
     features: Sequence[str] = (),
+    sample: bool = True,
 ) -> Iterator[Consortium]:
-    """Without classes, the settings give the targets, and the features must be named."""
+    """Without classes, the settings give the targets, and the features must be named.
+
+    Unless the settings name a sample or none is wanted, two classes get one, to which bins can be fitted.
+    """
+    if sample and len(classes or ()) == 2 and "sample.csv" not in settings:
+        records.head(2000).to_csv(folder / "sample.csv", index=False)
+        settings = 'sample = "sample.csv"\n' + settings
     (folder / "records").mkdir()
     for h in range(hospitals):
         records[h::hospitals].to_csv(folder / "records" / f"h{h}.csv", index=False)

@@ -99,7 +99,7 @@ def test_a_raw_logit_is_stopped_and_its_risk_is_scored_as_scikit_learn_would(two
 def test_proofs_of_inference_are_checked_with_the_model(tmp_path: Path) -> None:
     # Its scales are coarser than the random records on which the conversion is checked.
     settings = "default_scale = { min = -100, max = 250, decimals = 1 }\nproof_sample = 100"
-    with running(tmp_path, patients(200, 2, 1), ["well", "ill"], settings) as up:
+    with running(tmp_path, patients(200, 2, 1), ["well", "ill"], settings, sample=False) as up:
         team, model = up.teams[0], tree(0, depth=5)
         named = LogisticRegression().fit(up.records[["ward", "age"]], up.records.label.map({0: "well", 1: "ill"}))
         assert team.check(named).inference_proved, "putting features and classes in order must not cost the proof"

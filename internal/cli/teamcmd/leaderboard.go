@@ -87,7 +87,7 @@ func writeLeaderboard(w io.Writer, b *board.Board) {
 		}
 		fmt.Fprintf(w, ":\nRANK\tTEAM\t%s\t95%% INTERVAL\t%s\tSUBMISSION\tTITLE\n", strings.ToUpper(b.RankBy), strings.ToUpper(strings.Join(append(others, "inference"), "\t")))
 		for _, s := range group.Scores {
-			fmt.Fprintf(w, "%d\t%s\t%s\t%s\t", s.Rank, s.Team, figure(s.Metric(b.RankBy)), interval(&s.Metrics, b.RankBy))
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t", s.Place(), s.Team, figure(s.Metric(b.RankBy)), interval(&s.Metrics, b.RankBy))
 			for _, name := range others {
 				fmt.Fprintf(w, "%s\t", figure(s.Metric(name)))
 			}
@@ -96,6 +96,15 @@ func writeLeaderboard(w io.Writer, b *board.Board) {
 				number += fmt.Sprintf(" (%d again)", s.Rescores)
 			}
 			fmt.Fprintf(w, "%s\t%s\t%s\n", s.Proof.Label(), number, s.Title)
+		}
+		var reasons []string
+		for _, s := range group.Scores {
+			if s.NotRanked != "" && !slices.Contains(reasons, s.NotRanked) {
+				reasons = append(reasons, s.NotRanked)
+			}
+		}
+		if reasons != nil {
+			cli.Wrap(w, "", "A score with no rank has none because "+strings.Join(reasons, ", or because ")+".")
 		}
 		if baseline := group.Scores[0].Baseline(b.RankBy); baseline != nil {
 			fmt.Fprintf(w, "A model that ignores the patient gets %s.\n", figure(baseline))

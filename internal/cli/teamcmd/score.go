@@ -81,7 +81,7 @@ func writeMetrics(w io.Writer, tables []target.Table, m *metrics.Metrics, couldM
 	for _, metric := range metrics.All {
 		value := m.Named(metric.Name)
 		if value == nil {
-			continue
+			continue // if it is left out, the score's warning says why
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s", metric.TitleIn(tables), figure(value), interval(m, metric.Name))
 		if couldMove != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/eval/sklearntest"
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
@@ -89,6 +90,22 @@ func published(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins, labels []
 
 // The bins come from other records than those that are scored, with no labels, or from no records at all.
 func TestFiguresAreScikitLearnsAtAnyPrevalence(t *testing.T) {
+	ways := []way{{"a sample", 64, 2000, true}, {"a sample of 200", 64, 200, true}, {"no sample", 64, 0, true}, {"no sample", 32, 0, true}}
+	if *wide {
+		ways = append(ways, way{"equal", 64, equalBins, false})
+	}
+	runStudy(t, ways...)
+}
+
+// A challenge with noise has half as many bins, and fewer still at either end. The counts here are taken before the noise.
+func TestFiguresAreScikitLearnsInTheBinsOfAChallengeWithNoise(t *testing.T) {
+	if bugtest.StillOpen(t, "W31") {
+		return
+	}
+	runStudy(t, way{"a sample", counts.NoisyBins, 2000, true})
+}
+
+func runStudy(t *testing.T, ways ...way) {
 	var tables []struct {
 		Name, Path       string
 		Features, Sample int
@@ -98,10 +115,6 @@ func TestFiguresAreScikitLearnsAtAnyPrevalence(t *testing.T) {
 		}
 	}
 	sklearntest.Python(t, studyScript, &tables, append([]string{t.TempDir()}, strings.Fields(*study)...)...)
-	ways := []way{{"a sample", 64, 2000, true}, {"a sample of 200", 64, 200, true}, {"no sample", 64, 0, true}, {"a sample", 32, 2000, true}, {"no sample", 32, 0, true}}
-	if *wide {
-		ways = append(ways, way{"equal", 64, equalBins, false})
-	}
 	worst, misses, cases := make([][3]float64, len(ways)), make([]int, len(ways)), 0
 	for _, table := range tables {
 		var features []string

@@ -15,6 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -52,7 +53,9 @@ func (r *run) makeModels(ctx context.Context, folder string) ([]modelFile, error
 		if folder == "" {
 			return nil
 		}
-		if a.Expect != workload.RefusedMalformed {
+		if a.Expect == workload.RefusedMalformed {
+			files[i].bins = binning.Waived() // none can be fitted to it
+		} else {
 			var err error
 			files[i].bins, err = world.Bins(a.Challenge, data)
 			if err != nil {

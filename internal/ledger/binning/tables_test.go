@@ -1,6 +1,7 @@
 package binning
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -17,12 +18,19 @@ var severalTargets = []*wire.Target{
 	{Label: "stay", Grid: []float32{-4, 0, 10}, Bins: 5}, target.Numbered(3, 4), {Label: "days", Event: "died", Grid: []float32{1, 2}, Bins: 8},
 }
 
+func isHuge(x float32) bool { return !(math.Abs(float64(x)) < math.MaxFloat32/8) }
+
 func TestAnyPredictionsGiveBinsThatHoldThem(t *testing.T) {
 	tables := target.Tables(severalTargets)
 	rapid.Check(t, func(t *rapid.T) {
 		number := rapid.OneOf(rapid.Float32(), rapid.Float32Range(-3, 3), rapid.SampledFrom([]float32{0, float32(math.Copysign(0, -1)), 1}))
 		predictions := rapid.SliceOfN(number, 0, 60).Draw(t, "predictions")
-		all, err := All(tables, ChooseAll(&wire.ChallengeSpec{Targets: severalTargets}, predictions))
+		chosen := ChooseAll(&wire.ChallengeSpec{Targets: severalTargets}, predictions)
+		if chosen == nil && len(slices.DeleteFunc(slices.Clone(predictions), isHuge)) < len(tables) {
+			return // some table has no prediction to go by
+		}
+		chosen = cmp.Or(chosen, ChooseAll(&wire.ChallengeSpec{Targets: severalTargets}, slices.DeleteFunc(slices.Clone(predictions), isHuge)))
+		all, err := All(tables, chosen)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -38,7 +46,13 @@ func TestAnyPredictionsGiveBinsThatHoldThem(t *testing.T) {
 
 func TestFalseBinsOfALaterTableAreRefused(t *testing.T) {
 	tables := target.Tables(severalTargets)
-	good := Join(tables, []*wire.Bins{placeholders(severalTargets[0]), nil, nil, nil, nil, nil})
+	each := make([]*wire.Bins, len(tables))
+	for i, table := range tables {
+		if table.HasBins() {
+			each[i] = placeholders(table.Target)
+		}
+	}
+	good := Join(tables, each)
 	good.Tied = []uint32{1, 24}
 	if all := must(All(tables, good)); !slices.Equal(all[0].Edges, []float32{-3, -1, 2.5, 7.5}) || all[1] != nil || !all[5].IsTied(7) || all[5].IsTied(1) {
 		t.Errorf("got %+v and %+v", all[0], all[5])

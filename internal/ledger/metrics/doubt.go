@@ -36,7 +36,7 @@ func (m Metric) doubtOf(t *table, value float64, slope slope) doubt {
 	case "mcc": // its slopes mean little while few records can be seen to be flagged
 		d.tolerated = min(d.tolerated, d.deviation*secondClearest(t.columns, t.noiseInColumn)/swampedWithin)
 	case "average_precision":
-		d.deviation = math.Hypot(d.deviation, hiddenByPooling(t))
+		d.deviation = math.Hypot(d.deviation, hiddenByPooling(t, 0))
 	case "brier", "mae", "rmse":
 		d.tolerated = mostNoiseShare * max(m.finish(value), t.baselines()[m.Name])
 	case "mean_error":
@@ -53,8 +53,7 @@ func secondClearest(sums []float64, noiseIn func(int) float64) float64 {
 	for i, sum := range sums {
 		clarity[i] = sum / noiseIn(i)
 	}
-	slices.Sort(clarity)
-	return clarity[len(clarity)-2]
+	return secondLargest(clarity)
 }
 
 // withhold leaves a figure out if it is in too much doubt. A figure near that limit is shown only when noise happened to make

@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"math"
+	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 )
@@ -37,6 +38,11 @@ func (m Metric) interval(value float64, s samples) Interval {
 		// Noise can take a figure far out of its range, and its interval would then shrink to the range's end.
 		low, high = min(low, value-reach), max(high, value+reach)
 	}
+	if m.Name == "mcc" && s.seen.noise.variance == 0 {
+		// It is defined only if chance brought a record of each kind, and one such record can take it anywhere.
+		more := max(0.6/min(secondLargest(s.seen.rows), secondLargest(s.seen.columns))-0.06, 0)
+		low, high = low-more, high+more
+	}
 	// A few long stays make most of a squared error, and a test set that lacks them understates both it and its variance. So the
 	// interval of a number leans towards the long tail (Johnson, 1978), and keeps the plain interval's end on the other side.
 	if m.source == numberTable {
@@ -48,6 +54,8 @@ func (m Metric) interval(value float64, s samples) Interval {
 	}
 	return Interval{min(m.finish(low), value), max(m.finish(high), value)}
 }
+
+func secondLargest(sums []float64) float64 { return slices.Sorted(slices.Values(sums))[len(sums)-2] }
 
 // spread returns what the formula gives on a table, half the width of its normal interval, and the shift that allows for its skew.
 func (m Metric) spread(t *table) (centre, reach, lean float64) {

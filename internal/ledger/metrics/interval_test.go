@@ -73,8 +73,8 @@ func TestCoverage(t *testing.T) {
 		}{{100, 1}, {3000, 0.98}} {
 			held, tried := map[string]float64{}, map[string]float64{}
 			for range trials {
-				m, _ := p.compute(p.sample(r, size.records))
-				for name, interval := range m.Intervals {
+				matrix, histogram := p.sample(r, size.records)
+				for name, interval := range unblurred(Counts{Matrix: matrix, Histogram: histogram, Bins: binningtest.Equal(p.bins)}).Figures.Intervals {
 					tried[name]++
 					held[name] += one(interval[0] <= *truth.Named(name) && *truth.Named(name) <= interval[1])
 				}

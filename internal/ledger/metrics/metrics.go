@@ -132,7 +132,8 @@ func compute(from map[source]samples) (m Metrics, doubts map[string]doubt) {
 func (m *Metrics) addInterval(metric *Metric, value float64, s samples) {
 	ends := metric.interval(value, s)
 	below, above := metric.blur(s.seen, value)
-	m.Intervals[metric.Name] = Interval{metric.clip(ends[0] - max(below, 0)), metric.clip(ends[1] + max(above, 0))}
+	slack := (ends[1] - ends[0]) / 10 // so small a shift costs an interval next to nothing, and the blur is overstated
+	m.Intervals[metric.Name] = Interval{metric.clip(ends[0] - max(below-slack, 0)), metric.clip(ends[1] + max(above-slack, 0))}
 	most := mostBlur
 	if metric.HasUnit {
 		most = mostBlurShare * value

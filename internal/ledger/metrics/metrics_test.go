@@ -123,10 +123,10 @@ func TestRankings(t *testing.T) {
 	}
 }
 
-// The third class has ten records, all missed. Noise hides it, so the mean of the other two, 0.9, is shown for a true 0.6.
-func TestAClassThatNoiseSwampsWidensTheMeansInterval(t *testing.T) {
+// The third class has ten records, all missed. Noise hides it, and the mean of the other two is 0.9 for a true 0.6.
+func TestAClassThatNoiseSwampsLeavesTheMeanOut(t *testing.T) {
 	m, err := Counts{Signed: &Noisy{Matrix: [][]int64{{9000, 1000, 0}, {1000, 9000, 0}, {10, 0, 0}}, Sigma: 20, Records: 20_010}}.Metrics()
-	if interval := m.Intervals["balanced_accuracy"]; err != nil || interval[0] > 0.6 || interval[0] < 0.55 || interval[1] < 0.93 {
-		t.Errorf("got %v, %v", interval, err)
+	if err != nil || m.BalancedAccuracy != nil || m.LeftOut["balanced_accuracy"] != tooNoisy {
+		t.Errorf("got %+v, %v", m, err)
 	}
 }

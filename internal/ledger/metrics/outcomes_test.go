@@ -310,6 +310,18 @@ func (c coverage) require(t *testing.T, of string, least, most float64, name str
 	}
 }
 
+// unblurred has the intervals of the table's own figures, which allow for sampling and noise alone.
+// TestIntervalsHoldTheExactFigures is about those that are shown.
+func unblurred(c Counts) Scored {
+	s, from := must(Score(c))[0], c.samples()
+	for name := range s.rough.Intervals {
+		m := Find(name)
+		s.rough.Intervals[name] = m.interval(*s.rough.Named(name), from[m.source])
+	}
+	s.Figures = s.rough
+	return s
+}
+
 // As in TestCoverage, an interval may be cautious on few records but not on many.
 func TestCoverageOfTimesAndNumbers(t *testing.T) {
 	for _, c := range cohorts {
@@ -327,7 +339,7 @@ func TestCoverageOfTimesAndNumbers(t *testing.T) {
 			}{{300, 0, 0.91, 1}, {3000, 0, 0.925, 0.98}, {5000, 4, 0.925, 0.98}} {
 				seen := coverage{}
 				for range 1000 {
-					seen.add(must(withNoise(r, c.records(r, size.records).countIn(like), size.sigma).Metrics()), truth)
+					seen.add(unblurred(withNoise(r, c.records(r, size.records).countIn(like), size.sigma)).Figures, truth)
 				}
 				for _, name := range names {
 					most := size.most
@@ -364,7 +376,11 @@ func TestCoverageOfAMeanOverLabels(t *testing.T) {
 				}
 				all = append(all, withNoise(r, counts, c.sigma))
 			}
-			seen.add(must(Score(all...)).Overall(), truth)
+			var scored Tables
+			for _, counts := range all {
+				scored = append(scored, unblurred(counts))
+			}
+			seen.add(scored.Overall(), truth)
 		}
 		seen.require(t, c.name, 0.925, c.most, "auroc")
 	}

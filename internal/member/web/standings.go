@@ -117,7 +117,7 @@ func bestOfEachTeam(scores []board.Ranked) (best []board.Ranked) {
 		if s.Rank != amongAll {
 			amongAll, place = s.Rank, len(best)+1
 		}
-		s.Rank = place
+		s.Rank = min(place, s.Rank) // which keeps 0 for one that is not ranked
 		best = append(best, s)
 	}
 	return best

@@ -32,7 +32,7 @@ func TestScoresAreRankedOnlyWithinACohort(t *testing.T) {
 		}
 		got += "\n"
 	}
-	if want := "[a b c] 1:#4 1:#5 3:#3 4:#2\n[a b] 1:#1\n[a c] 1:#6\n"; got != want {
+	if want := "[a b c] 1:#4 1:#5 3:#3 0:#2\n[a b] 1:#1\n[a c] 1:#6\n"; got != want {
 		t.Errorf("got\n%swant\n%s", got, want)
 	}
 }

@@ -20,14 +20,14 @@ import (
 func (b *Board) WriteJSON(w io.Writer) error { return json.NewEncoder(w).Encode(b) }
 
 // WriteCSV writes a line for each score. The first column numbers the board's groups, and a rank holds
-// only among the lines of one group. Scores that have been replaced come last, with neither. An undefined
-// figure is an empty cell. The last columns are any several tables and the subgroups, each with the figure that the board ranks by.
+// only among the lines of one group. Scores that have been replaced come last, with neither. An undefined figure or rank
+// is an empty cell. The last columns are any several tables and the subgroups, each with the figure that the board ranks by.
 func (b *Board) WriteCSV(w io.Writer) error {
 	out, shown := csv.NewWriter(w), b.Metrics()
 	out.Write(b.header(shown))
 	for i, group := range b.Groups {
 		for _, s := range group.Scores {
-			out.Write(append([]string{strconv.Itoa(i + 1), strconv.Itoa(s.Rank)}, b.cells(shown, s.Score, 0)...))
+			out.Write(append([]string{strconv.Itoa(i + 1), strings.Trim(s.Place(), "-")}, b.cells(shown, s.Score, 0)...))
 		}
 	}
 	for _, s := range b.Replaced {

@@ -46,7 +46,7 @@ func TestCSV(t *testing.T) {
 	want := [][]string{
 		{"cohort", "rank", "team", "title", "mcc"},
 		{"1", "1", "ada", `worse, "far" worse`, "-1"},
-		{"1", "2", "ada", "constant", ""},
+		{"1", "", "ada", "constant", ""},
 		{"2", "1", "ada", "alone", "1"},
 	}
 	for i, line := range lines {

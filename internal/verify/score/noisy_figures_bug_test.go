@@ -1,13 +1,17 @@
 package score_test
 
 import (
+	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/board"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -109,5 +113,57 @@ func TestAMeanOverClassesDoesNotDropASwampedClass(t *testing.T) {
 					c.records, c.prevalence, metric, *truth.Named(metric), len(far), scoresOfOneTeam, *far[0].Metric(metric), far[0].Metrics.Intervals[metric], far[0].NoiseWarning())
 			}
 		}
+	}
+}
+
+// The constant model tries each place among its empty bins, tied and not, with both a sensible risk and a silly one.
+func TestNoTryOfAConstantModelOutranksAGoodOneByAnyFigure(t *testing.T) {
+	for _, records := range []uint64{2_000_000, 200_000} {
+		for _, prevalence := range []float64{0.2, 0.05, 0.01} {
+			t.Run(fmt.Sprint(records, " ", prevalence), func(t *testing.T) {
+				t.Parallel()
+				s := newStudy(t, records, prevalence, 1.81, true)
+				honest, _ := s.draw(t)
+				honest.Team = "honest"
+				scores := []*score.Score{honest}
+				for try := range scoresOfOneTeam {
+					bins, _ := constantModel(prevalence)
+					if try%2 == 0 {
+						bins = binning.Between(s.given.Edges...)
+					}
+					bin, counts := try/2%32, make([]uint64, 64)
+					if try%3 == 0 {
+						bin, _ = slices.BinarySearch(bins.Edges, float32(prevalence))
+						bins.Risks[bin] = float32(prevalence)
+					}
+					counts[32+bin] = uint64(float64(records) * prevalence)
+					counts[bin] = records - counts[32+bin]
+					scores = append(scores, noisyScore(t, s, "constant", bins, counts))
+				}
+				for _, m := range metrics.Of(target.Tables(s.spec.Targets)) {
+					ranked := board.Rank(scores, m.Name)[0].Scores
+					if m.Ranks && ranked[0].Team != "honest" && ranked[0].Rank != 0 {
+						t.Errorf("by %s, a model that ignores the patient is first with %.4f", m.Name, *ranked[0].Metric(m.Name))
+					}
+					if records == 2_000_000 && prevalence == 0.2 && (honest.Metric(m.Name) == nil || (m.Ranks && ranked[0].Rank != 1)) {
+						t.Errorf("an ordinary score has no %s, or no rank by it: %s", m.Name, honest.Warning)
+					}
+				}
+				t.Log(honest.Warning)
+			})
+		}
+	}
+}
+
+func TestASubmissionThatWaivesItsBinsGetsNoFigureThatNeedsThem(t *testing.T) {
+	s := newStudy(t, 2_000_000, 0.2, 1.19, false)
+	s.given = binning.Waived()
+	waived, _ := s.draw(t)
+	ranked := board.New(s.spec, []*score.Score{waived}, false).Groups[0].Scores[0]
+	if m := waived.Metrics; m.AUROC != nil || m.AveragePrecision != nil || m.Brier != nil || m.Accuracy == nil || waived.Scored()[0].Curves() != nil {
+		t.Errorf("got %+v", m)
+	}
+	if ranked.Rank != 0 || !strings.Contains(ranked.NotRanked, "no bins") || !strings.Contains(waived.Warning, "no bins") {
+		t.Errorf("it has the rank %d, because %q, and the warning %q", ranked.Rank, ranked.NotRanked, waived.Warning)
 	}
 }

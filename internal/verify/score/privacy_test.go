@@ -128,6 +128,12 @@ func TestErrorAndCoverageAtFullSize(t *testing.T) {
 	for _, separation := range []float64{0.74, 1.19, 1.81} { // an AUROC of 0.7, 0.8 and 0.9
 		for _, ownBins := range []bool{false, true} {
 			s := newStudy(t, 2_000_000, 0.2, separation, ownBins)
+			if !ownBins { // without bins of its own, a submission is refused
+				if _, err := ledger.LayoutWith(s.spec, nil); err == nil {
+					t.Error("a submission with no bins is taken")
+				}
+				continue
+			}
 			truth, squares, covered := s.population(), map[string]float64{}, map[string]float64{}
 			var sigma float64
 			for range trials {
@@ -135,7 +141,11 @@ func TestErrorAndCoverageAtFullSize(t *testing.T) {
 				exact := s.exact(counts)
 				for name, interval := range noisy.Metrics.Intervals {
 					squares[name] += math.Pow(*noisy.Metric(name)-*exact.Named(name), 2) / trials
-					if value := *truth.Named(name); interval[0] <= value && value <= interval[1] {
+					value := *truth.Named(name)
+					if name == "auroc" { // that of the exact risks
+						value = math.Erfc(-separation/2) / 2
+					}
+					if interval[0] <= value && value <= interval[1] {
 						covered[name] += 1.0 / trials
 					}
 				}
@@ -144,8 +154,7 @@ func TestErrorAndCoverageAtFullSize(t *testing.T) {
 			auroc, accuracy := math.Sqrt(squares["auroc"]), math.Sqrt(squares["accuracy"])
 			t.Logf("AUROC %.2f, own bins %t, sigma %.0f: the error is %.5f in AUROC and %.5f in accuracy; coverage is from %.3f to %.3f",
 				*truth.AUROC, ownBins, sigma, auroc, accuracy, slices.Min(slices.Collect(maps.Values(covered))), slices.Max(slices.Collect(maps.Values(covered))))
-			// The standard bins must suit any prevalence, so a third of them hold nothing but noise. They give 0.003.
-			if hidden := math.Erfc(-separation/2)/2 - *truth.AUROC; ownBins && (auroc > 0.002 || hidden > 0.002) || accuracy > 0.001 {
+			if hidden := math.Erfc(-separation/2)/2 - *truth.AUROC; auroc > 0.002 || hidden > 0.002 || accuracy > 0.001 {
 				t.Errorf("AUROC %.2f, own bins %t: the error is %.5f in AUROC and %.5f in accuracy", *truth.AUROC, ownBins, auroc, accuracy)
 			}
 			for name := range truth.Intervals {

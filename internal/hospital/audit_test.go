@@ -23,6 +23,7 @@ func enrolled(set *recordSet) *ledger.Form {
 		e.Anchors = append(e.Anchors, anchor.Ciphertext[:]...)
 	}
 	t := &wire.Tally{Number: 1, Id: wire.Hash(nil), Panel: enrol.Panel}
+	t.Submission = &wire.Signed{Payload: wire.Encode(&wire.Submission{Bins: new(wire.Bins)})}
 	return &ledger.Form{Consortium: testConsortium, Tally: t, Spec: set.spec, Enrolment: e, Key: key}
 }
 

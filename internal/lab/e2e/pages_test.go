@@ -70,7 +70,7 @@ func (v *visitor) watchAScoreCome(m *model) submission {
 	v.Await("main", "No scores yet")
 
 	v.Hospitals[4].Pause()
-	status, err := v.Client.Submit(v.ctx, v.Teams[0].Key, "mortality", m.file, hostileTitle)
+	status, err := v.Client.SubmitWithBins(v.ctx, v.Teams[0].Key, "mortality", m.file, v.fixedBins("mortality"), hostileTitle)
 	ok(v.t, err)
 	v.open("/submissions/1")
 	v.Await("[aria-current=step]", "4 of 5 hospitals")

@@ -20,6 +20,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
@@ -219,9 +220,17 @@ func challengeOn(t *testing.T, name, lines string) *challenge.File {
 	return file
 }
 
+// fixedBins are for a test that reads a figure which needs bins.
+func (c *cluster) fixedBins(name string) *wire.Bins {
+	c.t.Helper()
+	admitted, _, err := c.Client.Challenge(c.ctx, name)
+	ok(c.t, err)
+	return binningtest.Fixed(admitted.Spec.Targets)
+}
+
 func (c *cluster) scoreOf(name string, file []byte) ([]byte, *client.Receipt) {
 	c.t.Helper()
-	status, err := c.Client.Submit(c.ctx, c.Teams[0].Key, name, file, "")
+	status, err := c.Client.SubmitWithBins(c.ctx, c.Teams[0].Key, name, file, c.fixedBins(name), "")
 	ok(c.t, err)
 	r, err := c.Client.Wait(c.ctx, status.ID, nil)
 	ok(c.t, err)

@@ -17,7 +17,7 @@ func (m Metric) blur(t *table, value float64) (below, above float64) {
 		// records share a bin, the table says nothing of the model.
 		open := max(unordered(t), 0)
 		skill := math.Abs(value - 0.5)
-		lost := min(open*open*max(4.5*skill/max(0.5-skill, 1e-9), 16*open), open)
+		lost := min(open*open*max(3*skill/max(0.5-skill, 1e-9), 16*open), open)
 		return either(lost, lost*min(4*open, 1), value)
 	case "average_precision":
 		open := max(unordered(t), 0)
@@ -26,8 +26,9 @@ func (m Metric) blur(t *table, value float64) (below, above float64) {
 		// The pairs whose order is unknown count as half right. The better the others are ordered, the better are they.
 		open := hiddenByIntervals(t)["c_index"]
 		skill := min(math.Abs(value-0.5)/max(0.5-open, 1e-9), 1)
-		lost := open * max(skill*skill, min(2*open, 1))
-		return either(lost, lost*min(2*open, 1), value)
+		blind := min(open*(0.5+4*open), 1) // which reaches 1 before the table says nothing
+		lost := open * max(skill*skill/2, blind)
+		return either(lost, lost*blind, value)
 	case "mae", "rmse", "r2", "mean_error":
 		return m.blurOfNumber(t, value)
 	}

@@ -3,6 +3,7 @@ package binningtest
 
 import (
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -25,4 +26,14 @@ func Checked(threshold float32, given *wire.Bins) *binning.Bins {
 		panic(err)
 	}
 	return bins
+}
+
+// Fixed returns bins for a submission to bring that suit any roughly calibrated model. They have the edges of bins that are waived.
+func Fixed(targets []*wire.Target) *wire.Bins {
+	all, err := binning.All(target.Tables(targets), binning.Waived())
+	if err != nil {
+		panic(err)
+	}
+	joined := binning.Joined(all)
+	return &wire.Bins{Edges: joined.Edges, Risks: joined.Risks}
 }

@@ -102,11 +102,11 @@ def test_proofs_of_inference_are_checked_with_the_model(tmp_path: Path) -> None:
     with running(tmp_path, patients(200, 2, 1), ["well", "ill"], settings, sample=False) as up:
         team, model = up.teams[0], tree(0, depth=5)
         named = LogisticRegression().fit(up.records[["ward", "age"]], up.records.label.map({0: "well", 1: "ill"}))
-        assert team.check(named).inference_proved, "putting features and classes in order must not cost the proof"
+        assert team.check(named, sample=up.records).inference_proved, "putting features in order must not cost the proof"
         with pytest.raises(tallyboard.NotFound, match="ask its organiser"):
             team.sample()
         assert team.check(model, sample=up.records).agreement == 1
-        score = team.submit(model)
+        score = team.submit(model, sample=up.records)
         assert score.matrix.to_numpy().tolist() == up.matrix(model.predict(up.records.drop(columns="label")))
         assert score.inference_proved and score.inference_checked
         assert score.proof.extent == "sampled" and 0 < score.proof.misreported_at_most < score.records
@@ -169,7 +169,6 @@ def test_a_class_that_noise_swamps_gives_a_warning_and_no_balanced_accuracy(tmp_
     records = patients(20_000, 2, seed=5).assign(label=lambda table: (table.index < 2).astype(int))
     noise = "{ epsilon = 8, teams = 2, scores_per_team = 4 }"
     with running(tmp_path, records, ["well", "ill"], AS_FLOATS, noise=noise) as consortium:
-        # Noise lifts the two positive records out of the swamp in 3% of scores.
         with pytest.warns(tallyboard.TallyboardWarning, match='swamps the records whose label is "ill"'):
             scores = [consortium.teams[0].submit(tree(0, depth), progress=None) for depth in range(1, 5)]
         swamped = [score.raw["metrics"] for score in scores if score.raw["metrics"]["sensitivity"] is None]
@@ -183,7 +182,8 @@ def test_a_score_with_noise_says_so(tmp_path: Path) -> None:
     with running(tmp_path, records, ["well", "ill"], "", noise=noise) as consortium:
         team = consortium.teams[0]
         notes: list[str] = []
-        score = team.submit(model, receipt=tmp_path / "receipt", progress=notes.append)
+        with pytest.warns(tallyboard.TallyboardWarning, match="left out because noise could put it far off"):
+            score = team.submit(model, receipt=tmp_path / "receipt", progress=notes.append)
         assert notes[0].endswith("the privacy budget allows 0 more in all")
         assert score.privacy.kind == "noisy" and score.privacy.epsilon == 8 and 4 < score.privacy.sigma < 10
         assert score.privacy.budget_spent and "noise of sigma" in repr(score)

@@ -53,7 +53,7 @@ Run it before you send the file, since its noise and its proofs cannot be change
 			a.Note("warning: %s", warning)
 		}
 		if spec.Sample == nil && spec.Targets[0].Bins > 0 {
-			a.Note("warning: with no sample, each model's bins are a guess, and now and then a figure misses the exact one by over 0.002 in AUROC or 0.01 in average precision. Even 200 records prevent that.")
+			a.Note("warning: with no sample, each team must fit its model's bins to records of its own, and cannot submit without them. Even 200 public records prevent that.")
 		}
 		if !cmd.Flags().Changed("prevalence") {
 			p.Prevalence = file.Prevalence(spec)

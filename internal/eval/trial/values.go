@@ -11,8 +11,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
-// farOffShare is [farOff] for MAE, as a share of it.
-const farOffShare = 0.05
+// farOffShare is [farOff] for MAE, as a share of it. From coarseShare on, the team is warned.
+const farOffShare, coarseShare = 0.05, 0.02
 
 // judgeValues is [Result.judge] for a layout whose only table is of a time or a number. truths are as the sample has them.
 func (r *Result) judgeValues(layout counts.Layout, rows []int, truths []float32, own, scored answers) error {
@@ -42,7 +42,7 @@ func (r *Result) judgeValues(layout counts.Layout, rows []int, truths []float32,
 		r.FarOff = fmt.Errorf("its C-index on the sample is %.3f, which is worse than chance. A risk must be higher for an earlier event, so negate a predicted time", shown)
 	case math.Abs(shown-*inBins.Named(name)) > tolerated:
 		r.FarOff = fmt.Errorf("%s: the integer model, which is what is scored, differs from yours. %s", gap, integerAdvice)
-	case math.Abs(shown-exact) > tolerated:
+	case math.Abs(shown-exact) > tolerated || (name == "mae" && math.Abs(shown-exact) > coarseShare*exact):
 		r.warn("%s, because the challenge's table of %d rows and %d bins is too coarse for it.", gap, layout.Tables[0].Rows, layout.Tables[0].Columns)
 	}
 	return nil

@@ -3746,7 +3746,7 @@ type Submission struct {
 	Day uint32 `protobuf:"varint,4,opt,name=day,proto3" json:"day,omitempty"`
 	// The file's size, so that a hospital can fetch many small models at once. It may be left out.
 	ModelBytes    uint32 `protobuf:"varint,5,opt,name=model_bytes,json=modelBytes,proto3" json:"model_bytes,omitempty"`
-	Bins          *Bins  `protobuf:"bytes,90,opt,name=bins,proto3" json:"bins,omitempty"` // the standard ones if left out
+	Bins          *Bins  `protobuf:"bytes,90,opt,name=bins,proto3" json:"bins,omitempty"` // needed if the challenge has bins; empty to waive them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -1,0 +1,21 @@
+# W31: the 32 bins of a challenge with noise can miss the limits on a rare outcome
+
+**Status:** open. With noise and an outcome as rare as 0.5%, bins alone can move AUROC by 0.003 and average precision by 0.015, and a small sample does not show the team that.
+
+## How it showed
+The study of bins, once it was held to its limits at 32 bins, missed on 5 of 40 models. All were at a prevalence of 0.5%, with 500 positive records.
+
+## Cause
+Every bin adds noise, so there are half as many, and few at either end. A sample of 2,000 has ten positives, so the trial cannot measure the gap.
+
+## Fix
+None. On so few positives, the template's noise has these figures left out (W1). Intervals allow for some of the blur (W30).
+
+## Tests
+`trial.TestFiguresAreScikitLearnsInTheBinsOfAChallengeWithNoise` is expected to fail.
+
+## Cost
+None.
+
+## What was tried and failed
+Moving a tenth of the bins to the highest risks still missed on a rare outcome, and then on a common one too. More bins were not tried: at 32, noise alone takes 0.0019 of the 0.002 that `score.TestErrorAndCoverageAtFullSize` allows.

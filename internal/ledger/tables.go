@@ -26,6 +26,7 @@ var (
 	parties          = newTable[wire.Party]("party/")         // by public key
 	ballots          = newTable[wire.Ballot]("ballot/")       // by the motion's id
 	backlogs         = newTable[wire.Backlog]("backlog/")     // by the member's id
+	allowances       = newTable[wire.Allowance]("allowance/") // by public key
 	hospitals        = newTable[wire.Hospital]("hospital/")   // by name
 	teams            = newTable[wire.Team]("team/")           // by name
 	challenges       = newTable[wire.Challenge]("challenge/") // by name
@@ -93,6 +94,14 @@ func (t table[T, P]) remove(v *View, id string) { t.load(v, id).message = nil }
 func (t table[T, P]) load(v *View, id string) *record {
 	key := t.prefix + id
 	if r, ok := v.records[key]; ok {
+		return r
+	}
+	if v.under != nil {
+		r := new(record)
+		if m := t.load(v.under, id).message; m != nil {
+			r.message = proto.Clone(m)
+		}
+		v.records[key] = r
 		return r
 	}
 	stored, err := v.state.Get([]byte(key))

@@ -1,6 +1,12 @@
 package ledger
 
-import "github.com/tallyboard/tallyboard/internal/protocol/wire"
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
 
 // A silent hospital may only be slow to get its sign of life into a block, so the ledger waits a long time.
 // But if a quorum of members has had no bytes from it either, none of its reports could count, and the ledger
@@ -15,24 +21,30 @@ func unreachableMs(spec *wire.ChallengeSpec) uint32 {
 
 // unreachable counts a member's word that it has lost its links to some hospitals.
 func (s *step) unreachable(member uint32, word *wire.Unreachable) error {
-	counted := false
+	var news []*wire.Hospital
+	counted := 0
 	for _, name := range word.Hospitals {
 		hospital := hospitals.get(s.View, name)
 		// A word from before the hospital's last sign of life is about another silence.
 		isCurrent := hospital.GetAliveHeight() <= word.SeenHeight && word.SeenHeight < s.at.Height
-		if hospital.GetSilentMs() == 0 || hospital.Unreachable || !isCurrent || !add(&hospital.LostBy, member) {
-			continue
+		if hospital.GetSilentMs() != 0 && !hospital.Unreachable && isCurrent && !slices.Contains(hospital.LostBy, member) && add(&news, hospital) {
+			counted += len(name) + 2
 		}
-		counted = true
+	}
+	switch {
+	case counted == 0:
+		return wire.Refuse(wire.Reason_REASON_REPLAYED, "this names no silent hospital that is news")
+	case isPadded(counted, proto.Size(word)):
+		return errPadded("list of hospitals")
+	}
+	for _, hospital := range news {
+		hospital.LostBy = append(hospital.LostBy, member)
 		if serving(s.roster, hospital.LostBy) >= s.quorum {
 			hospital.Unreachable, hospital.LostBy = true, nil
 			for _, duty := range hospital.Duties {
 				s.stirredPanels[duty.Panel] = true
 			}
 		}
-	}
-	if !counted {
-		return wire.Refuse(wire.Reason_REASON_REPLAYED, "this names no silent hospital that is news")
 	}
 	return nil
 }

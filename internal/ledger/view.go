@@ -14,6 +14,7 @@ type View struct {
 	at      *wire.Checkpoint
 	state   merkle.Reader
 	records map[string]*record
+	under   *View // if set, this view is a scratch copy of that one, and is never written back
 }
 
 // NewView returns a view of state, which is a merkle.Tree or a merkle.Partial.

@@ -40,7 +40,7 @@ func (q *inquiry) checkVouchers() {
 		for _, data := range b.Entries {
 			signed, entry := new(wire.Signed), new(wire.Entry)
 			if proto.Unmarshal(data, signed) != nil {
-				continue // a block keeps the entries that were refused
+				continue
 			}
 			member := slices.IndexFunc(q.Genesis.Members, func(m *wire.Card) bool { return bytes.Equal(m.Key, signed.Author) })
 			if member >= 0 && open(q.Consortium, signed, entry) && entry.GetVouch() != nil {

@@ -86,7 +86,7 @@ func (c *cluster) checkLied(lie workload.Action, liar *local.Node, saved []submi
 // eachVouchOn visits each entry that vouches for a report on a submission.
 func (c *cluster) eachVouchOn(s submission, visit func(proposer, author *local.Node)) {
 	c.t.Helper()
-	c.eachBlock(func(block *wire.Block) {
+	c.eachWholeBlock(func(block *wire.Block) {
 		for _, data := range block.Entries {
 			entry, author, _ := identity.Parse[wire.Entry](c.Trust.ID, data)
 			if slices.ContainsFunc(entry.GetVouch().GetReports(), func(r *wire.ReportRef) bool { return r.Tally == s.tally }) {

@@ -30,7 +30,7 @@ func TestRetriesThroughAnOutageLeaveNoBacklog(t *testing.T) {
 	c.scoreOver(5, c.submit(m))
 
 	vouches := map[string]int{}
-	c.eachBlock(func(block *wire.Block) {
+	c.eachWholeBlock(func(block *wire.Block) {
 		for _, data := range block.Entries {
 			entry, author, _ := identity.Parse[wire.Entry](c.Trust.ID, data)
 			vouches[string(author)] += len(entry.GetVouch().GetOffers())
@@ -67,7 +67,7 @@ func TestVouchesGatherIntoFewEntriesWhileTheLedgerIsStopped(t *testing.T) {
 
 	// An entry's clock says when it was signed, and only those from the outage are bounded.
 	entries := 0
-	c.eachBlock(func(block *wire.Block) {
+	c.eachWholeBlock(func(block *wire.Block) {
 		for _, data := range block.Entries {
 			entry, author, _ := identity.Parse[wire.Entry](c.Trust.ID, data)
 			if vouch := entry.GetVouch(); len(vouch.GetOffers()) > 0 && vouch.ClockMs < resumed && bytes.Equal(author, c.Trust.Genesis.Members[0].Key) {

@@ -124,7 +124,7 @@ func (c *cluster) awaitReports(members []*local.Node, s submission, want int) {
 // It also counts the entries that it cannot read, since one of those could hide a mention.
 func (c *cluster) sharesOnLedger() (mentions, unread int) {
 	c.t.Helper()
-	c.eachBlock(func(block *wire.Block) {
+	c.eachWholeBlock(func(block *wire.Block) {
 		for _, data := range block.Entries {
 			entry, _, err := identity.Parse[wire.Entry](c.Trust.ID, data)
 			if err != nil {

@@ -136,7 +136,7 @@ func (r *reuse) report() [][]byte {
 			}
 		}
 	}
-	return [][]byte{r.Vouch(0, vouch)}
+	return [][]byte{r.Vouch(0, ledgertest.Must(r.View().Trim(0, vouch)))}
 }
 
 // checkReuse audits the whole history, which takes the sums and the budgets of all the challenges together.

@@ -221,7 +221,7 @@ func TestAnUnreadAnswerIsChargedAndALargeBlobIsNotHeld(t *testing.T) {
 	r := newRig(t)
 	large := make([]byte, 4<<20)
 	lt.Must(0, r.server.Blobs.PutEvidence(r.Tally(1).Id, large))
-	r.Block(large[:60<<10])
+	r.Consortium.Accept(r.Withdraw(1, &wire.Motion{To: &wire.Motion_AdmitHospital{AdmitHospital: &wire.Card{Key: large[:60<<10]}}})) // a large block
 	r.CatchUp()
 	pool := r.server.limits.memory[link.Strangers]
 	for _, call := range []struct {

@@ -82,7 +82,9 @@ func (m *Member) Await(what string, holds func() bool) {
 		m.entries = nil
 		m.mu.Unlock()
 		if len(entries) > 0 {
-			m.Block(entries...)
+			verdicts := m.Block(entries...).Verdicts
+			m.CatchUp() // on the block as it is kept, without the entries that were refused
+			m.Submitter.Committed(&wire.Block{Height: m.At.Height, TimeMs: m.At.TimeMs, Entries: entries}, verdicts)
 		}
 		m.CatchUp()
 		if holds() {

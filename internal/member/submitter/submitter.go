@@ -37,6 +37,8 @@ type Submitter struct {
 	peers      Peers
 	offer      func(entry []byte) error // to this member's own consensus node
 
+	debts *debts
+
 	mu      sync.Mutex
 	pending map[[sha256.Size]byte]*Pending
 }
@@ -55,7 +57,7 @@ type Pending struct {
 
 // New returns the submitter of the member that holds key. It repeats nothing before [Submitter.Run].
 func New(key *identity.Key, consortium []byte, peers Peers, offer func([]byte) error) *Submitter {
-	return &Submitter{key: key, consortium: consortium, peers: peers, offer: offer, pending: map[[sha256.Size]byte]*Pending{}}
+	return &Submitter{key: key, consortium: consortium, peers: peers, offer: offer, debts: newDebts(), pending: map[[sha256.Size]byte]*Pending{}}
 }
 
 // Post signs an entry as this member, and sends it.
@@ -114,6 +116,9 @@ func (s *Submitter) Committed(block *wire.Block, verdicts []error) {
 	defer s.mu.Unlock()
 	for i, entry := range block.Entries {
 		hash := sha256.Sum256(entry)
+		if verdicts[i] == nil {
+			s.debts.refund(hash)
+		}
 		if p := s.pending[hash]; p != nil {
 			p.At, p.verdict = &wire.Moment{Height: block.Height, TimeMs: block.TimeMs}, verdicts[i]
 			close(p.done)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/member/submitter"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -24,7 +25,7 @@ const maxUnordered = 24
 
 // vouches gathers what this member has to say into few entries.
 type vouches struct {
-	now       func() time.Time
+	replica   *replica.Replica
 	submitter *submitter.Submitter
 	wake      chan struct{}
 	unordered chan struct{} // a token for each entry that waits for a block
@@ -47,8 +48,8 @@ type batchHandle struct {
 // It is true for no batch handle at all.
 func (t *batchHandle) lapsed() bool { return t == nil || wait.Closed(t.ended) }
 
-func newVouches(submitter *submitter.Submitter, now func() time.Time) *vouches {
-	return &vouches{submitter: submitter, now: now, wake: make(chan struct{}, 1), unordered: make(chan struct{}, maxUnordered)}
+func newVouches(submitter *submitter.Submitter, replica *replica.Replica) *vouches {
+	return &vouches{submitter: submitter, replica: replica, wake: make(chan struct{}, 1), unordered: make(chan struct{}, maxUnordered)}
 }
 
 // add queues the items in part.
@@ -119,12 +120,12 @@ func (v *vouches) send(ctx context.Context, t *batchHandle) {
 	vouch := t.vouch
 	t.vouch = nil
 	if len(vouch.Offers) > 0 {
-		vouch.ClockMs = v.now().UnixMilli()
+		vouch.ClockMs = v.replica.Now().UnixMilli()
 	}
-	p := v.submitter.Post(&wire.Entry{Step: &wire.Entry_Vouch{Vouch: vouch}})
+	p := v.post(vouch)
 	go func() {
 		ordered := steps.Time("order_vouch")
-		_ = p.Wait(ctx) // the state shows what counted
+		v.seeThrough(ctx, vouch, p)
 		ordered()
 		<-v.unordered
 		wait.For(ctx, resendAfter)
@@ -133,4 +134,20 @@ func (v *vouches) send(ctx context.Context, t *batchHandle) {
 		}
 		close(t.ended)
 	}()
+}
+
+func (v *vouches) post(vouch *wire.Vouch) *submitter.Pending {
+	return v.submitter.Post(&wire.Entry{Step: &wire.Entry_Vouch{Vouch: vouch}})
+}
+
+// seeThrough waits until a vouch is ordered. If too much of it had gone stale, it sends the rest again at once, and
+// alone: among newer items that rest could be refused time after time. Each try is far smaller than the last.
+func (v *vouches) seeThrough(ctx context.Context, vouch *wire.Vouch, p *submitter.Pending) {
+	for wire.ReasonOf(p.Wait(ctx)) == wire.Reason_REASON_QUOTA {
+		rest, err := replica.Get(v.replica, func(view *ledger.View) (*wire.Vouch, error) { return view.Trim(v.replica.Self(), vouch) })
+		if size := proto.Size(rest); err != nil || size == 0 || size == proto.Size(vouch) {
+			return // the state shows what counted
+		}
+		vouch, p = rest, v.post(rest)
+	}
 }

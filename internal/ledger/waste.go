@@ -1,0 +1,178 @@
+package ledger
+
+import (
+	"iter"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// Every member keeps each accepted entry for good, so no party may be able to have bytes accepted without end.
+// What a pending score waits for has no allowance, since an honest member that ran out of one could stop every score.
+// There the rules refuse padding instead.
+const (
+	// A list is taken if an eighth of its bytes count, give or take a few items.
+	paddingFactor = 8
+	paddingSlack  = 256
+
+	// MaxClaims bounds the claims of overruns in one sign of life.
+	MaxClaims = 32
+
+	// dailyBytes is for a member's words on motions, and for a hospital's enrolments and consents. It is room for
+	// 64 of the largest. Teams are many, so each has less, which is room for some 300 choices.
+	dailyBytes     = 16 << 20
+	dailyTeamBytes = 64 << 10
+
+	// dailyLoneOffers bounds the offers that one member brings in and no honest one need have vouched for. With a team's
+	// key, a liar could make those up for ever. A member that has reached it still joins the offers that others bring in.
+	dailyLoneOffers = 4096
+)
+
+func isPadded(counted, all int) bool { return all > paddingFactor*counted+paddingSlack }
+
+func errPadded(what string) error {
+	return wire.Refuse(wire.Reason_REASON_QUOTA, "too little of this %s is new; send only what the ledger lacks", what)
+}
+
+// withinAllowance runs the rule for an entry, and charges its author if it is of a kind that could be repeated for ever.
+func (s *step) withinAllowance(author []byte, entry *wire.Entry, size int, rule func() error) error {
+	most := dailyBytes
+	switch entry.Step.(type) {
+	case *wire.Entry_Approve, *wire.Entry_Withdraw, *wire.Entry_Enrol, *wire.Entry_Consent:
+	case *wire.Entry_Choose:
+		most = dailyTeamBytes
+	default:
+		return rule()
+	}
+	allowance := s.allowanceOf(author)
+	used := int(allowance.Bytes) + size
+	if used > most {
+		return wire.Refuse(wire.Reason_REASON_QUOTA, "this key has put its %d KiB for today on the ledger; it can go on at %s", most>>10, DayEnd(allowance.Day).Format(quotaTimeFormat))
+	}
+	if err := rule(); err != nil {
+		return err
+	}
+	allowance.Bytes = uint32(used)
+	allowances.put(s.View, bytesID(author), allowance)
+	return nil
+}
+
+// allowanceOf returns what a key has used today. A change to it must be put back.
+func (s *step) allowanceOf(key []byte) *wire.Allowance {
+	if allowance := allowances.get(s.View, bytesID(key)); allowance != nil && allowance.Day == Day(s.at.TimeMs) {
+		return allowance
+	}
+	return &wire.Allowance{Day: Day(s.at.TimeMs)}
+}
+
+func (s *step) mayBringOffer(member uint32) bool {
+	return s.allowanceOf(identity.MemberByID(s.roster, member).GetCard().GetKey()).LoneOffers < dailyLoneOffers
+}
+
+// countLone charges the member that brought an offer in, and gives that back with the vouch that makes f+1.
+func (s *step) countLone(offer *wire.Offer) {
+	key := identity.MemberByID(s.roster, offer.Vouchers[0]).GetCard().GetKey()
+	allowance := s.allowanceOf(key)
+	if len(offer.Vouchers) == 1 {
+		allowance.LoneOffers++
+	}
+	if len(offer.Vouchers) == s.faulty+1 && allowance.LoneOffers > 0 {
+		allowance.LoneOffers--
+	}
+	allowances.put(s.View, bytesID(key), allowance)
+}
+
+// vouch counts each item by itself. One that is stale or false is passed over and spoils no other,
+// because members vouch for what they saw a moment ago.
+func (s *step) vouch(member uint32, vouch *wire.Vouch) error {
+	if err := s.checkPadding(member, vouch); err != nil {
+		return err
+	}
+	counted := false
+	for range s.countItems(member, vouch) {
+		counted = true
+	}
+	if !counted {
+		return errNothingNew()
+	}
+	return nil
+}
+
+func errNothingNew() error {
+	return wire.Refuse(wire.Reason_REASON_REPLAYED, "this vouch holds nothing new")
+}
+
+// checkPadding tries a vouch on a scratch copy of the state, until enough of it has counted.
+func (s *step) checkPadding(member uint32, vouch *wire.Vouch) error {
+	counted, all := 0, proto.Size(vouch)
+	if !isPadded(0, all) {
+		return nil
+	}
+	for item := range s.scratch().countItems(member, vouch) {
+		counted += proto.Size(item)
+		if !isPadded(counted, all) {
+			return nil
+		}
+	}
+	if counted == 0 {
+		return errNothingNew()
+	}
+	return errPadded("vouch")
+}
+
+// scratch returns a step whose changes are thrown away.
+func (v *View) scratch() *step {
+	return newStep(&View{at: v.at, records: map[string]*record{}, under: v})
+}
+
+// Trim returns the items of a member's vouch that would count now. A member whose vouch was refused as padded sends
+// those by themselves. Otherwise liars who are quick on all reports but one could make its word on that one count for nothing.
+func (v *View) Trim(member uint32, vouch *wire.Vouch) (_ *wire.Vouch, err error) {
+	defer catch(&err)
+	trimmed := new(wire.Vouch)
+	for item := range v.scratch().countItems(member, vouch) {
+		proto.Merge(trimmed, item)
+	}
+	if len(trimmed.Offers) > 0 {
+		trimmed.ClockMs = vouch.ClockMs
+	}
+	return trimmed, nil
+}
+
+// countItems applies a vouch as far as it is read, and yields each item that counts, as a vouch of its own.
+func (s *step) countItems(member uint32, vouch *wire.Vouch) iter.Seq[*wire.Vouch] {
+	return func(yield func(*wire.Vouch) bool) {
+		for i, ref := range vouch.Offers {
+			if s.vouchOffer(member, ref, vouch.ClockMs) && !yield(&wire.Vouch{Offers: vouch.Offers[i : i+1]}) {
+				return
+			}
+		}
+		for i, ref := range vouch.FalseReports {
+			if s.accuseHospital(member, ref) && !yield(&wire.Vouch{FalseReports: vouch.FalseReports[i : i+1]}) {
+				return
+			}
+		}
+		for i, ref := range vouch.Reports {
+			if s.vouchReport(member, ref) && !yield(&wire.Vouch{Reports: vouch.Reports[i : i+1]}) {
+				return
+			}
+		}
+		for i, number := range vouch.Shared {
+			if s.noteShare(member, number) && !yield(&wire.Vouch{Shared: vouch.Shared[i : i+1]}) {
+				return
+			}
+		}
+		for i, ref := range vouch.FalseShares {
+			if s.accuseMember(member, ref) && !yield(&wire.Vouch{FalseShares: vouch.FalseShares[i : i+1]}) {
+				return
+			}
+		}
+		for i, decryption := range vouch.Decryptions {
+			if s.vouchDecryption(member, decryption) && !yield(&wire.Vouch{Decryptions: vouch.Decryptions[i : i+1]}) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package submitter
+
+import (
+	"crypto/sha256"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+)
+
+// A refused entry is kept in no ledger, but it takes room in a block, and consensus stores its last few hundred blocks
+// whole. Trying each entry first would double the work on every vouch. So a peer is charged for what it brings,
+// gets that back when the entry is accepted, and is trusted only while it owes little.
+const (
+	// forgivenPerSecond is more than a member sends at the peak of a rush, even if all of that is stale.
+	forgivenPerSecond = 128 << 10
+	// Past trustedDebt a peer's entries are tried before they are offered. Past mostDebt they are dropped,
+	// since many copies of one entry each pass a try. A member can always propose its own.
+	trustedDebt = 1 << 20
+	mostDebt    = 4 << 20
+
+	rememberedCharges = 40_000
+)
+
+// Carry offers consensus an entry that a peer has brought, unless too many of that peer's have been refused.
+// try returns the verdict that the entry would get next.
+func (s *Submitter) Carry(from uint32, entry []byte, try func([]byte) error) {
+	hash := sha256.Sum256(entry)
+	if !s.debts.charges.Contains(hash) {
+		if owed := s.debts.owed(from) + len(entry); owed > mostDebt || (owed > trustedDebt && try(entry) != nil) {
+			return
+		}
+		s.debts.charge(from, hash, len(entry))
+	}
+	_ = s.offer(entry) // its sender repeats it
+}
+
+// debts is safe for concurrent use.
+type debts struct {
+	now     func() time.Time
+	charges *lru.Cache[[sha256.Size]byte, charge] // each entry is charged once, to the first that brings it
+
+	mu      sync.Mutex
+	clearAt map[uint32]time.Time // when each peer will have been forgiven all
+}
+
+type charge struct {
+	peer  uint32
+	bytes int
+}
+
+func newDebts() *debts {
+	charges, _ := lru.New[[sha256.Size]byte, charge](rememberedCharges) // fails only for a size of 0
+	return &debts{now: time.Now, charges: charges, clearAt: map[uint32]time.Time{}}
+}
+
+func (d *debts) owed(peer uint32) int { return d.add(peer, 0) }
+
+func (d *debts) charge(peer uint32, hash [sha256.Size]byte, bytes int) {
+	d.charges.Add(hash, charge{peer, bytes})
+	d.add(peer, bytes)
+}
+
+func (d *debts) refund(hash [sha256.Size]byte) {
+	if c, ok := d.charges.Peek(hash); ok {
+		d.charges.Add(hash, charge{peer: c.peer})
+		d.add(c.peer, -c.bytes)
+	}
+}
+
+// add changes a peer's debt, and returns it.
+func (d *debts) add(peer uint32, bytes int) int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := d.now()
+	left := max(max(d.clearAt[peer].Sub(now), 0)+time.Duration(bytes)*time.Second/forgivenPerSecond, 0)
+	d.clearAt[peer] = now.Add(left)
+	return int(left.Seconds() * forgivenPerSecond)
+}

@@ -1,0 +1,45 @@
+package submitter
+
+import (
+	"crypto/rand"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+func TestAPeerIsTrustedOnlyWhileItsEntriesAreAccepted(t *testing.T) {
+	const size, sent = 100 << 10, 200
+	refused := errors.New("refused")
+	for name, c := range map[string]struct {
+		tried, ordered error
+		offered, tries int
+	}{
+		"good entries":             {nil, nil, sent, 0},
+		"junk":                     {refused, refused, trustedDebt / size, sent - trustedDebt/size},
+		"copies of one good entry": {nil, refused, mostDebt / size, mostDebt/size - trustedDebt/size},
+	} {
+		offered, tries, now := 0, 0, time.Now()
+		s := New(nil, nil, nil, func([]byte) error { offered++; return nil })
+		s.debts.now = func() time.Time { return now }
+		send := func(from uint32) {
+			entry := make([]byte, size)
+			rand.Read(entry)
+			s.Carry(from, entry, func([]byte) error { tries++; return c.tried })
+			s.Committed(&wire.Block{Entries: [][]byte{entry}}, []error{c.ordered})
+		}
+		for range sent {
+			send(1)
+		}
+		if offered != c.offered || tries != c.tries {
+			t.Errorf("of %d %s, %d were tried and %d offered", sent, name, tries, offered)
+		}
+		send(2)
+		now = now.Add(time.Minute)
+		send(1)
+		if offered != c.offered+2 || tries != c.tries {
+			t.Errorf("after %s, another peer pays, or this one pays for good", name)
+		}
+	}
+}

@@ -54,10 +54,6 @@ type App struct {
 // Main runs the command on the command line, and returns the exit status.
 // Each of parts adds one party's commands.
 func Main(parts ...func(*App)) int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	context.AfterFunc(ctx, stop) // a second Ctrl-C ends the process at once
-
 	a := &App{Stdout: plainText{os.Stdout}, Stderr: plainText{os.Stderr}}
 	a.root = a.newRoot()
 	for _, add := range parts {
@@ -65,6 +61,8 @@ func Main(parts ...func(*App)) int {
 	}
 	explainArguments(a.root)
 	addCompletions(a.root)
+	ctx, stop := a.catchSignals()
+	defer stop()
 	cmd, err := a.root.ExecuteContextC(ctx)
 	if err == nil {
 		return 0
@@ -84,6 +82,22 @@ func Main(parts ...func(*App)) int {
 	}
 	return ExitFailed
 }
+
+// catchSignals returns a context that Ctrl-C and SIGTERM end. It catches neither if the command is a sibling's,
+// since the sibling would never hear of a signal that this program had caught.
+func (a *App) catchSignals() (context.Context, context.CancelFunc) {
+	if cmd, _, err := a.root.Find(os.Args[1:]); err == nil && cmd.Annotations[siblingAnnotation] != "" {
+		return context.WithCancel(context.Background())
+	}
+	runtime.UnlockOSThread() // see init
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second Ctrl-C ends the process at once
+	return ctx, stop
+}
+
+// init keeps the program on its first thread until it knows that it runs no sibling. Signals go to that thread.
+// If another replaced the program, it would end the first in the middle of handling one, and the signal would be lost.
+func init() { runtime.LockOSThread() }
 
 func (a *App) newRoot() *cobra.Command {
 	root := &cobra.Command{

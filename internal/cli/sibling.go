@@ -18,6 +18,9 @@ const (
 	LabProgram      = "tallyboard-lab"
 )
 
+// siblingAnnotation marks a command that another program runs, and names that program.
+const siblingAnnotation = "sibling"
+
 // FindProgram returns the path of one of the programs. It looks beside the running program first,
 // so that siblings from one build stay together, and then on the PATH.
 func FindProgram(name string) (string, error) {
@@ -49,7 +52,7 @@ func (a *App) Forward(program, name, short string) *cobra.Command {
 		return become(path)
 	}
 	cmd := &cobra.Command{
-		Use: name, Short: short, DisableFlagParsing: true,
+		Use: name, Short: short, DisableFlagParsing: true, Annotations: map[string]string{siblingAnnotation: program},
 		RunE: func(*cobra.Command, []string) error {
 			a.Ran, a.JSON = true, slices.Contains(os.Args, "--json")
 			return forward()

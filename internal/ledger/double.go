@@ -3,9 +3,12 @@ package ledger
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha512"
 	"encoding/hex"
 	"errors"
+	"slices"
 
+	"filippo.io/edwards25519"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
@@ -72,7 +75,7 @@ func (s *step) checkTwoVotes(liar *wire.Member, first, second *wire.Statement) (
 		vote := &votes[i]
 		encoded, _ := protowire.ConsumeBytes(statement.GetText())
 		// A vote key also signs proposals, which have another step.
-		if !ed25519.Verify(liar.Card.VoteKey, statement.GetText(), statement.GetSignature()) || wire.Unmarshal(encoded, vote) != nil ||
+		if !consensusCounts(liar.Card.VoteKey, statement.GetText(), statement.GetSignature()) || wire.Unmarshal(encoded, vote) != nil ||
 			string(vote.Chain) != ChainID(s.at.Consortium) || vote.Step != 1 && vote.Step != 2 {
 			return 0, errNotSigned
 		}
@@ -83,4 +86,22 @@ func (s *step) checkTwoVotes(liar *wire.Member, first, second *wire.Statement) (
 		return 0, errNoConflict
 	}
 	return uint64(a.Height), nil
+}
+
+// consensusCounts checks an Ed25519 signature as consensus does, by ZIP-215: its equation has the cofactor, and R need not be
+// canonical. That passes all that Go's own check does. By Go's alone, a liar could sign votes that count and prove nothing.
+func consensusCounts(key, text, signature []byte) bool {
+	if len(signature) != ed25519.SignatureSize {
+		return false
+	}
+	a, keyErr := new(edwards25519.Point).SetBytes(key)
+	r, rErr := new(edwards25519.Point).SetBytes(signature[:32])
+	s, sErr := new(edwards25519.Scalar).SetCanonicalBytes(signature[32:])
+	hash := sha512.Sum512(slices.Concat(signature[:32], key, text))
+	k, kErr := new(edwards25519.Scalar).SetUniformBytes(hash[:])
+	if errors.Join(keyErr, rErr, sErr, kErr) != nil {
+		return false
+	}
+	rest := new(edwards25519.Point).VarTimeDoubleScalarBaseMult(k, a.Negate(a), s)
+	return rest.MultByCofactor(rest.Subtract(rest, r)).Equal(edwards25519.NewIdentityPoint()) == 1
 }

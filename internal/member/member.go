@@ -82,7 +82,14 @@ func Run(ctx context.Context, c *Config, log *slog.Logger, options ...Option) er
 		m.life, m.fail = context.WithCancelCause(ctx)
 		health.Ask(func(context.Context) error { return recovery.ErrStarting })
 		health.AskWhole(m.replication.check)
-		m.fail(m.run(trust))
+		stopped := make(chan struct{})
+		go func() {
+			defer close(stopped)
+			m.fail(m.run(trust))
+		}()
+		if err := awaitStop(m.life, stopped); err != nil {
+			return err
+		}
 		switch cause := context.Cause(m.life); {
 		case ctx.Err() != nil:
 			return nil
@@ -117,7 +124,7 @@ type member struct {
 	clock       *clock.Clock
 	signer      *consensus.Signer
 	membership  *membership.Tracker
-	doubleSigns chan *wire.DoubleSigning // from the replica to membership
+	doubleSigns sync.Map // the last *wire.DoubleSigning of each member, from the replica to membership
 
 	blobs    *blobs.Keeper
 	tallies  *tallies.Worker
@@ -170,13 +177,7 @@ func (m *member) openReplica(db *statedb.DB, trust *identity.Trust) (err error) 
 		return err
 	}
 	m.submitter = submitter.New(m.key, trust.ID, m.mesh, func(entry []byte) error { return m.recovery.Node().Offer(entry) })
-	m.doubleSigns = make(chan *wire.DoubleSigning, identity.MaxMembers)
-	caught := func(d *wire.DoubleSigning) {
-		select {
-		case m.doubleSigns <- d:
-		default: // the replica must not wait, and one proof for each liar is enough
-		}
-	}
+	caught := func(d *wire.DoubleSigning) { m.doubleSigns.Store(d.Member, d) }
 	m.clock = clock.New(m.ownClock, func() (*wire.Roster, uint32) { return m.replica.Roster(), m.replica.Self() })
 	m.replica, err = replica.Open(replica.Config{Now: m.clock.Now, DB: db, Key: m.key, Trust: trust, Peers: m.mesh, Committed: m.submitter.Committed, Caught: caught})
 	return err
@@ -254,7 +255,7 @@ func (m *member) serve(start func(...func(context.Context))) error {
 		m.log.Info("member is up", "name", card.Name, "api", listener.Addr(), "height", m.replica.Head().Height)
 		start(m.tallies.Run, m.api.WatchHospitals, m.recovery.KeepBlocks, m.blobs.KeepArchive, m.join,
 			func(ctx context.Context) { m.blobs.Repair(ctx, m.tallies.InProgress) },
-			func(ctx context.Context) { m.membership.Expose(ctx, m.doubleSigns) })
+			func(ctx context.Context) { m.membership.Expose(ctx, &m.doubleSigns) })
 	}
 	<-m.life.Done()
 	return nil

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -10,7 +11,6 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -42,9 +42,6 @@ func (c *cluster) expectAlive(members ...*local.Node) {
 
 // A vote is stamped a millisecond after the proposed block, even one that is invalid. The year 10000 cannot be encoded.
 func TestAProposalWithAWildTimeStopsNoMember(t *testing.T) {
-	if bugtest.StillOpen(t, "L1") {
-		return
-	}
 	c := start(t, setup{tasks: []*task{newTask("sepsis", 5)}, mayStop: true})
 	height, order := c.atRest()
 	honest := order[1:]
@@ -67,9 +64,6 @@ func TestAProposalWithAWildTimeStopsNoMember(t *testing.T) {
 
 // Votes name a block's hash and the hash of its parts. One member holds the right block in other parts.
 func TestOneBlockInTwoEncodingsStopsNoMember(t *testing.T) {
-	if bugtest.StillOpen(t, "L2") {
-		return
-	}
 	c := start(t, setup{tasks: []*task{newTask("sepsis", 5)}, mayStop: true})
 	height, order := c.atRest()
 	honest, victim, others := order[1:], order[1:2], order[2:]
@@ -108,66 +102,86 @@ func cutOffAtTurn(t *testing.T) (c *cluster, cut *cable, height uint64, order []
 // A member that is locked on one block stamps its precommit for that block after another, invalid one that it was sent.
 // The liar only has to reach that member before the others do.
 func TestOneLiarCannotMoveTheLedgersTime(t *testing.T) {
-	if bugtest.StillOpen(t, "L1") {
-		return
-	}
 	for name, years := range map[string]int{"by 50 years": 50, "by 200 years": 200} {
 		t.Run(name, func(t *testing.T) {
-			c, cut, height, order := cutOffAtTurn(t)
-			a, b, slow := order[0], order[2], order[3]
-			liar := c.takeOver(order[1], height, a, b, slow)
-			cut.Lock()
-			mend := sync.OnceFunc(cut.Unlock)
-			defer mend()
-			time.Sleep(watchFor)
-
-			// Round 0 has an honest block, on which only the slow member locks.
-			go c.inviteWithin(goesOnWithin)
-			proposal := awaitHeard(liar, "the proposal", func(*cmtconsensus.ProposalMessage) bool { return true })
-			part := awaitHeard(liar, "its part", func(*cmtconsensus.BlockPartMessage) bool { return true })
-			id := proposal.Proposal.BlockID
-			liar.send(to(slow), proposal, part)
-			liar.voteOf(slow, 0, prevote)
-			liar.send(to(slow), liar.voteOf(a, 0, prevote), liar.voteOf(b, 0, prevote))
-			liar.voteOf(slow, 0, precommit)
-			liar.send(to(a, b), liar.vote(0, prevote, noBlock), liar.vote(0, precommit, noBlock))
-
-			// In round 1 the liar proposes that block again, and to the slow member one with a wild time.
-			liar.awaitRound(a, 1)
-			liar.awaitRound(b, 1)
-			liar.send(to(a, b), liar.proposalOf(1, id), part)
-			wild := liar.block()
-			wild.Time = time.Now().AddDate(years, 0, 0).UTC()
-			_, wildProposal := liar.proposal(1, wild, liar.encode(wild))
-			liar.send(to(slow), liar.voteOf(a, 1, prevote), liar.voteOf(b, 1, prevote), liar.vote(1, prevote, id))
-			liar.awaitRound(slow, 1)
-			liar.send(to(slow), wildProposal...)
-			honestVote := liar.voteOf(slow, 1, precommit)
-			t.Logf("%s, which is honest, signed %v", slow.Name, honestVote.Vote)
-			liar.send(to(a, b, slow), honestVote, liar.voteAt(wild.Time, 1, precommit, id))
-			time.Sleep(100 * time.Millisecond)
-			liar.send(to(a, b), liar.vote(1, prevote, id))
-			liar.awaitDecided(a)
-			liar.awaitDecided(b)
-			liar.leave()
-			mend()
-
-			invited := c.inviteWithin(goesOnWithin)
-			view, err := c.Client.Consortium(c.ctx)
-			ok(t, err)
-			if at := time.UnixMilli(view.At().TimeMs); time.Until(at) > time.Minute {
-				t.Fatalf("the ledger's time is %v", at.UTC())
+			t.Parallel()
+			// The attack needs honest members to beat their timeouts. If they do not, its outcome is checked all the same, and it is made again.
+			for try, landed := 0, false; try < 4 && !landed && !t.Failed(); try++ {
+				t.Run(fmt.Sprint("try ", try), func(t *testing.T) { // which waits for the parallel test within it
+					t.Run("attack", func(t *testing.T) { landed = tryToMoveTheTime(t, years) })
+				})
 			}
-			ok(t, invited)
 		})
 	}
 }
 
+func tryToMoveTheTime(t *testing.T, years int) (landed bool) {
+	c, cut, height, order := cutOffAtTurn(t)
+	a, b, slow := order[0], order[2], order[3]
+	liar := c.takeOver(order[1], height, a, b, slow)
+	cut.Lock()
+	mend := sync.OnceFunc(cut.Unlock)
+	defer mend()
+	time.Sleep(watchFor)
+
+	c.offerAt(a)
+	landed = liar.stampWildly(a, b, slow, years)
+	t.Logf("every step of the attack came in time: %v", landed)
+	liar.leave()
+	mend()
+
+	invited := c.inviteWithin(goesOnWithin)
+	view, err := c.Client.Consortium(c.ctx)
+	ok(t, err)
+	if at := time.UnixMilli(view.At().TimeMs); time.Until(at) > time.Minute {
+		t.Fatalf("the ledger's time is %v", at.UTC())
+	}
+	ok(t, invited)
+	return landed
+}
+
+// stampWildly gives up if a member votes for no block, as it does when a message comes too late.
+func (s *scripted) stampWildly(a, b, slow *local.Node, years int) (landed bool) {
+	// Round 0 has an honest block, on which only the slow member locks.
+	proposal := awaitHeard(s, "the proposal", func(*cmtconsensus.ProposalMessage) bool { return true })
+	part := awaitHeard(s, "its part", func(*cmtconsensus.BlockPartMessage) bool { return true })
+	id := proposal.Proposal.BlockID
+	s.send(to(slow), proposal, part)
+	if !s.votedFor(id, 0, prevote, a, b, slow) {
+		return false
+	}
+	s.send(to(slow), s.voteOf(a, 0, prevote), s.voteOf(b, 0, prevote))
+	s.voteOf(slow, 0, precommit)
+	s.send(to(a, b), s.vote(0, prevote, noBlock), s.vote(0, precommit, noBlock))
+
+	// In round 1 the liar proposes that block again, and to the slow member one with a wild time.
+	s.awaitRound(a, 1)
+	s.awaitRound(b, 1)
+	s.send(to(a, b), s.proposalOf(1, id), part)
+	wild := s.block()
+	wild.Time = time.Now().AddDate(years, 0, 0).UTC()
+	_, wildProposal := s.proposal(1, wild, s.encode(wild))
+	if !s.votedFor(id, 1, prevote, a, b) {
+		return false
+	}
+	s.send(to(slow), s.voteOf(a, 1, prevote), s.voteOf(b, 1, prevote), s.vote(1, prevote, id))
+	s.awaitRound(slow, 1)
+	s.send(to(slow), wildProposal...)
+	if !s.votedFor(id, 1, precommit, slow) {
+		return false
+	}
+	honestVote := s.voteOf(slow, 1, precommit)
+	s.c.t.Logf("%s, which is honest, signed %v", slow.Name, honestVote.Vote)
+	s.send(to(a, b, slow), honestVote, s.voteAt(wild.Time, 1, precommit, id))
+	time.Sleep(100 * time.Millisecond)
+	s.send(to(a, b), s.vote(1, prevote, id))
+	s.awaitDecided(a)
+	s.awaitDecided(b)
+	return true
+}
+
 // The rule on absence counts blocks from f+1 proposers, so one member must not be able to propose in the others' names.
 func TestAProposerCannotPassForAnother(t *testing.T) {
-	if bugtest.StillOpen(t, "L18") {
-		return
-	}
 	c := start(t, setup{tasks: []*task{newTask("sepsis", 5)}})
 	height, order := c.atRest()
 	honest, framed := order[1:], order[3]
@@ -192,9 +206,6 @@ func TestAProposerCannotPassForAnother(t *testing.T) {
 
 // CometBFT also accepts its former median, which among 2f+1 votes is the fth earliest.
 func TestABlocksTimeIsNotBeforeEveryHonestVote(t *testing.T) {
-	if bugtest.StillOpen(t, "L18") {
-		return
-	}
 	c := start(t, setup{tasks: []*task{newTask("sepsis", 5)}})
 	height, order := c.atRest()
 	honest := order[1:]
@@ -206,10 +217,13 @@ func TestABlocksTimeIsNotBeforeEveryHonestVote(t *testing.T) {
 	own := liar.voteAt(early, liar.last.Round, precommit, liar.last.BlockID).Vote
 	liar.height++
 	for i, signature := range liar.last.Signatures {
+		if signature.BlockIDFlag == types.BlockIDFlagCommit && signature.Timestamp.Before(earliest) {
+			earliest = signature.Timestamp // all were cast honestly, and another proposer may go by any three
+		}
 		if i == int(own.ValidatorIndex) {
 			liar.last.Signatures[i] = own.CommitSig()
 		} else if signature.BlockIDFlag == types.BlockIDFlagCommit && kept < 2 {
-			earliest, kept = slices.MinFunc([]time.Time{earliest, signature.Timestamp}, time.Time.Compare), kept+1
+			kept++
 		} else {
 			liar.last.Signatures[i] = types.NewCommitSigAbsent()
 		}
@@ -228,5 +242,32 @@ func TestABlocksTimeIsNotBeforeEveryHonestVote(t *testing.T) {
 	ok(t, err)
 	if decided.TimeMs < earliest.UnixMilli() {
 		t.Errorf("block %d has the liar's time, %d ms before any honest vote", height, earliest.UnixMilli()-decided.TimeMs)
+	}
+}
+
+// No member gets both of the liar's precommits before it decides. The next block holds one, and one member has had the other.
+func TestALiarThatGivesEachMemberOneVoteGoesOnRecord(t *testing.T) {
+	c := start(t, setup{tasks: []*task{newTask("sepsis", 5)}})
+	height, order := c.atRest()
+	a, b, told := order[1], order[2], order[3]
+	liar := c.takeOver(order[0], height, a, b, told)
+	told.Pause() // so that the others need the liar's precommit, and one of them proposes the next block with it
+	block := liar.block()
+	id, proposal := liar.proposal(0, block, liar.encode(block))
+	liar.send(to(a, b), append(proposal, liar.vote(0, prevote, id), liar.vote(0, precommit, id))...)
+	liar.awaitDecided(a)
+	liar.awaitDecided(b)
+	told.Resume()
+	liar.awaitDecided(told)
+	c.grow(4)
+
+	c.await(func() error {
+		liar.dial(told)
+		liar.send(to(told), liar.vote(0, precommit, noBlock))
+		_, err := c.Client.Lie(c.ctx, 1)
+		return err
+	})
+	if lie, _ := c.Client.Lie(c.ctx, 1); lie.Liar.Name != order[0].Name || !lie.DoubleSigning.GetVotes() {
+		t.Errorf("the lie on record is %v", lie)
 	}
 }

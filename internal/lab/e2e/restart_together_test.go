@@ -8,7 +8,6 @@ import (
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -33,9 +32,6 @@ func (c *cluster) awaitVoteOf(voter, holder *local.Node, height uint64) {
 // Nobody lies here. All stop in the middle of a round, as in a power cut, and one comes back on an empty disk.
 // A peer that is starting too says that it holds no vote from that member, though it has one on its disk.
 func TestAMemberThatLostItsDiskSignsNothingTwiceWhenAllRestart(t *testing.T) {
-	if bugtest.StillOpen(t, "L10") {
-		return
-	}
 	c := start(t, setup{tasks: []*task{newTask("sepsis", 5)}})
 	height, order := c.atRest()
 	proposer, away, holder, wiped := order[0], order[1], order[2], order[3]
@@ -44,6 +40,7 @@ func TestAMemberThatLostItsDiskSignsNothingTwiceWhenAllRestart(t *testing.T) {
 	invited := make(chan error, 1)
 	holder.Pause() // so that it votes second, and its own vote takes the other to its disk
 	go func() { invited <- c.inviteWithin(2 * goesOnWithin) }()
+	c.offerAt(wiped)
 	c.awaitVoteOf(wiped, wiped, height)
 	holder.Resume()
 	c.awaitVoteOf(wiped, holder, height)
@@ -64,10 +61,7 @@ func TestAMemberThatLostItsDiskSignsNothingTwiceWhenAllRestart(t *testing.T) {
 // A liar fills the logs of votes, so that they drop what follows, the members' own votes too.
 // After a restart each member is in round 0, and its signer refuses to sign there.
 func TestMembersWhoseLogsALiarFilledGoOnAfterARestart(t *testing.T) {
-	if bugtest.StillOpen(t, "L12") {
-		return
-	}
-	for name, megabytes := range map[string]int{"not filled": 0, "filled": 130} {
+	for name, megabytes := range map[string]int{"not filled": 0, "filled": 140} {
 		t.Run(name, func(t *testing.T) {
 			c := start(t, setup{tasks: []*task{newTask("sepsis", 5)}})
 			height, order := c.atRest()

@@ -3,10 +3,8 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"runtime/debug"
-
-	cmtconsensus "github.com/cometbft/cometbft/consensus"
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
 )
 
 // This package relies on more of CometBFT than its API promises. Every such assumption is listed here, with the
@@ -25,32 +23,39 @@ import (
 //     TestARecalledLockGivesWayOnlyToALaterQuorumOfPrevotes
 //  5. It asks for each vote once, and takes a late one through AddVote (withhold.go).
 //     TestWithheldVotesAreCastLaterIfTheyMayBe
-//  6. With its experimental adaptive sync, consensus starts at once and takes decided blocks from us, so the
-//     reactor named BLOCKSYNC can be removed, as can EVIDENCE (settings.go, decided.go).
+//  6. With its experimental adaptive sync, consensus starts at once and takes decided blocks from us, so
+//     every reactor but the one named CONSENSUS can be removed (settings.go, decided.go).
 //     TestADecidedBlockIsTakenHoweverItsProposerEncodedIt
 //  7. It holds its state's lock while it asks for a vote, and lets the signer set that vote's time (stamp.go).
 //     TestWildClocksNeitherStopTheLedgerNorMoveItsTime
 //  8. A proposal and a decided block with one hash have the same time, proposer and transactions (ahead.go).
 //     TestAnEarlyRunServesOnlyTheBlockThatItRan
+//  9. It gives each message to its log just before it acts on it, on the goroutine that owns its state, and ignores
+//     a part of a block at another height. It replays its log one message at a time (screen.go).
+//     TestOnlyWhatConsensusTakesInIsLogged, TestARestartKeepsALockThatRestsOnADoubleVote
 //
 // These would cost time, or stop the member with an error:
 //
-//  9. Its state after a block can be built from stored parts, and is the same on every member (bootstrap.go).
+//  10. Its state after a block can be built from stored parts, and is the same on every member (bootstrap.go).
 //     TestADeadMemberIsReplacedFromASnapshotAndTheThresholdChanges
-//  10. It reads its timeouts afresh, on the goroutine that signs (pace.go).
+//  11. It reads its timeouts afresh, on the goroutine that signs (pace.go).
 //     TestTimeoutsFollowTheUsualStep
-//  11. After a panic it stops voting, and says so only in a log line that begins "CONSENSUS FAILURE" (log.go).
+//  12. After a panic it stops voting, and says so only in a log line that begins "CONSENSUS FAILURE" (log.go).
 //     TestAPanicInConsensusStopsTheMember
-//  12. Setting up its RPC serves nothing, and gives the state of consensus (consensus.go).
+//  13. Setting up its RPC serves nothing, and gives the state of consensus (consensus.go).
 //     TestAllLosePowerAndForgetNothingThatTheyHaveSaid
-//  13. The private type in which it logs a message has the fields of [logged] (push.go).
+//  14. The private type in which it logs a message has the fields of [logged] (push.go).
 //     TestOnlyOwnVotesArePushedAndOnlyOnceTheyAreStored
-//  14. It dials nobody by itself if it is given no peers, and lets us dial and hang up (links.go).
+//  15. It dials nobody by itself if it is given no peers, and lets us dial and hang up (links.go).
 //     TestAllLosePowerAndForgetNothingThatTheyHaveSaid
-//  15. The bytes that a vote signs have the layout of wire.Vote, by which the ledger proves double signing.
+//  16. The bytes that a vote signs have the layout of wire.Vote, by which the ledger proves double signing.
 //     TestTheLedgerReadsTheVotesThatConsensusSigns
-//  16. Its reactor named CONSENSUS can be wrapped, and so can each peer. Gossip sends with Send, and tries again if that fails (gossip.go).
+//  17. Its reactor named CONSENSUS can be wrapped, and so can each peer. Gossip sends with Send, and tries again if that fails (gossip.go).
 //     TestGossipRepairsWhatNoPushDelivered
+//  18. It reports double votes to the private field "evpool", and to nothing else (conflicts.go).
+//     TestRandomLinksWithstandLiarsInConsensus
+//  19. It proposes its ValidBlock whenever it has one, and holds its state's lock while it asks about a proposal (again.go).
+//     TestARecalledLockDoesNotStopALedgerThatNeedsTheMember
 
 // reviewedVersion is the version of CometBFT whose source was read for those assumptions.
 const reviewedVersion = "v0.40.1"
@@ -66,11 +71,8 @@ func checkAssumptions() error {
 			}
 		}
 	}
-	entry, err := cmtconsensus.WALFromProto(&cmtproto.WALMessage{Sum: &cmtproto.WALMessage_MsgInfo{MsgInfo: &cmtproto.MsgInfo{
-		Msg: cmtproto.Message{Sum: &cmtproto.Message_HasVote{HasVote: &cmtproto.HasVote{Type: 1}}},
-	}}})
-	if err != nil || ownMessage(entry) == nil {
-		return errors.Join(errors.New("this version of CometBFT logs its messages in another form"), err)
+	if loggedType == nil || !loggedType.ConvertibleTo(reflect.TypeFor[logged]()) {
+		return errors.New("this version of CometBFT logs its messages in another form")
 	}
 	return nil
 }

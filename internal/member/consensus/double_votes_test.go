@@ -10,7 +10,6 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -18,9 +17,6 @@ import (
 // One member of four votes twice in each of many rounds, and lets the others know by CometBFT's own gossip.
 // The three honest members must go on making blocks, also once that evidence has expired.
 func TestOneMembersManyDoubleVotesDoNotStopTheOthers(t *testing.T) {
-	if bugtest.StillOpen(t, "L3") {
-		return
-	}
 	const liar, doubleVotes = 3, 100
 	g := &grid{Consortium: ledgertest.Found(4, 3), t: t, histories: map[uint64][]byte{}, votes: map[string]types.BlockID{}}
 	g.Trust.Genesis.FoundedMs = time.Now().UnixMilli()
@@ -48,7 +44,9 @@ func TestOneMembersManyDoubleVotesDoNotStopTheOthers(t *testing.T) {
 				if time.Now().After(giveUp) {
 					t.Fatalf("the members have stopped at heights %v, short of %d", heights(), height) // and cannot be stopped either
 				}
-				go g.sites[id].node.Offer([]byte(rand.Text()))
+				for _, s := range g.sites { // a member with no entry waits for one
+					go s.node.Offer([]byte(rand.Text()))
+				}
 			}
 		}
 	}

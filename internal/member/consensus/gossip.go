@@ -6,8 +6,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	cmtconsensus "github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/p2p"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmttypes "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 )
 
 // CometBFT passes every vote and every part of a block on over every link, and tells every peer of each vote that
@@ -25,12 +28,16 @@ const (
 	gossipPoll = 60 * time.Millisecond
 	// maxEarlyMessages is for each peer. It has room for a proposal, the parts of the largest block, and votes.
 	maxEarlyMessages = 40
+	// maxMessageBytes bounds a message, beside the part of a block that it may hold. CometBFT allows a megabyte.
+	maxMessageBytes = 4 << 10
 )
 
 // reactor takes the place of CometBFT's consensus reactor, which it wraps.
 type reactor struct {
 	p2p.Reactor
 	allLinked func() bool  // whether every member dials every other
+	conflicts *conflicts   // is given each precommit
+	voters    int          // how many members vote
 	decided   atomic.Int64 // the last block that this member has run
 
 	mu     sync.Mutex // held while early messages are handed over, so that later ones cannot pass them
@@ -46,6 +53,7 @@ func (n *Node) wrapReactor() error {
 		return errors.New("this version of CometBFT has no reactor named " + name)
 	}
 	r := newReactor(inner, int64(n.app.machine.Head().Height), func() bool { return len(n.app.links()) <= mostPeers })
+	r.voters, r.conflicts = len(n.app.machine.Roster().Members), &n.conflicts
 	n.node.Switch().RemoveReactor(name, inner)
 	n.node.Switch().AddReactor(name, r)
 	n.app.committed = r.committed
@@ -58,6 +66,18 @@ func newReactor(inner p2p.Reactor, decided int64, allLinked func() bool) *reacto
 	return r
 }
 
+// GetChannels is for CometBFT, which hangs up on a peer that sends a longer message than these allow.
+func (r *reactor) GetChannels() []*p2p.ChannelDescriptor {
+	channels := r.Reactor.GetChannels()
+	for _, channel := range channels {
+		channel.RecvMessageCapacity = maxMessageBytes
+		if channel.ID == cmtconsensus.DataChannel {
+			channel.RecvMessageCapacity += int(types.BlockPartSizeBytes)
+		}
+	}
+	return channels
+}
+
 // InitPeer is for CometBFT, which from then on sends to the peer through what it returns.
 func (r *reactor) InitPeer(peer p2p.Peer) p2p.Peer {
 	return r.Reactor.InitPeer(&heldPeer{Peer: peer, reactor: r})
@@ -65,6 +85,13 @@ func (r *reactor) InitPeer(peer p2p.Peer) p2p.Peer {
 
 // Receive is for CometBFT.
 func (r *reactor) Receive(e p2p.Envelope) {
+	// Gossip could never mark a vote as sent in a list that is too short, and would send it again without a pause.
+	if m, ok := e.Message.(*cmtproto.ProposalPOL); ok && m.ProposalPol.Bits != int64(r.voters) {
+		return
+	}
+	if m, ok := e.Message.(*cmtproto.Vote); ok && m.GetVote().GetType() == cmttypes.PrecommitType {
+		r.conflicts.keep(e.Src.ID(), m.Vote)
+	}
 	height, _, ok := heightOf(e)
 	if !ok || !r.keepIfEarly(e, height) {
 		r.Reactor.Receive(e)

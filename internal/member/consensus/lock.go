@@ -41,10 +41,19 @@ func (s *Signer) lockedAgainst(height int64, block []byte) bool {
 	return s.lock.rulesOut(height, block)
 }
 
-// keepLock makes the signer enforce the last lock on its own disk, as it would one that a peer remembered. Call it before Start.
-func (s *Signer) keepLock() {
-	if precommit, err := decodeVote(s.last.Lock); err == nil && s.lock == nil {
-		s.lock = newLock(precommit)
+// lockedOn reports whether the signer's lock is on this block.
+func (s *Signer) lockedOn(height int64, block []byte) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.lock != nil && s.lock.Height == height && bytes.Equal(block, s.lock.BlockID.Hash)
+}
+
+// announceLock casts the lock's precommit again, so that the members who have that block propose it: see [reproposer].
+func (s *Signer) announceLock() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.lock != nil && s.cast != nil {
+		s.cast(s.lock.Vote)
 	}
 }
 

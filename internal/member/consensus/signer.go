@@ -31,7 +31,8 @@ type Signer struct {
 	db     *statedb.DB
 	key    ed25519.PrivKey
 	chain  string
-	voters int // how many members vote; a handover never changes that
+	voters int        // how many members vote; a handover never changes that
+	heard  *lastVotes // from every member
 
 	// These are set before consensus starts.
 	spent position          // nothing is signed here or earlier
@@ -82,8 +83,13 @@ func OpenSigner(db *statedb.DB, key *identity.Key, trust *identity.Trust) (*Sign
 	if err != nil {
 		return nil, db.MarkDamaged(fmt.Errorf("reading this member's last vote: %w", err))
 	}
+	_, stored := StoredBlocks(db)
+	s.heard, err = loggedVotes(db, stored)
+	if err != nil {
+		return nil, db.MarkDamaged(fmt.Errorf("reading the log of votes: %w", err))
+	}
 	// A snapshot comes with no votes, and none is needed for the heights that it has decided.
-	if _, stored := StoredBlocks(db); int64(stored) > s.last.At.Height {
+	if int64(stored) > s.last.At.Height {
 		s.last = memory{At: after(stored)}
 	}
 	return s, nil

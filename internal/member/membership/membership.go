@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -211,12 +212,13 @@ func (t *Tracker) HandOver(ctx context.Context) {
 }
 
 // Expose takes evidence of double signing to the ledger, if the rules would record it. Conflicting
-// votes come from consensus, so call [Tracker.Attach] first, and conflicting checkpoints from the channel.
-func (t *Tracker) Expose(ctx context.Context, checkpoints <-chan *wire.DoubleSigning) {
+// votes come from consensus, so call [Tracker.Attach] first, and conflicting checkpoints from the map's values.
+// Both keep their evidence, since the ledger may be down for long.
+func (t *Tracker) Expose(ctx context.Context, checkpoints *sync.Map) {
 	for wait.For(ctx, 250*time.Millisecond) {
 		caught := t.node.Load().DoubleVotes()
-		for range len(checkpoints) {
-			caught = append(caught, <-checkpoints)
+		for _, d := range checkpoints.Range {
+			caught = append(caught, d.(*wire.DoubleSigning))
 		}
 		for _, d := range caught {
 			entry := &wire.Entry{Step: &wire.Entry_Expose{Expose: d}}

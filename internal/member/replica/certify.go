@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"slices"
@@ -105,8 +106,8 @@ func (r *Replica) endorse(from uint32, e *endorsement) {
 	}
 	height := e.Checkpoint.Height
 	if first := r.endorsementAt(from, height); first != nil {
-		if !proto.Equal(first.Checkpoint, e.Checkpoint) {
-			r.Caught(&wire.DoubleSigning{Member: from, First: first.statement(), Second: e.statement()})
+		if !proto.Equal(first.SignedCheckpoint, e.SignedCheckpoint) {
+			r.compare(from, first, e)
 		}
 		return
 	}
@@ -129,6 +130,25 @@ func (r *Replica) endorse(from uint32, e *endorsement) {
 	r.certified = s
 	r.settlePoll()
 	r.proved.fire()
+}
+
+// compare takes a member's second checkpoint at one height, and reports each such pair until one is proof. If the member
+// has not signed the first, the second takes that one's place. It could otherwise hide any number behind it.
+func (r *Replica) compare(from uint32, first, second *endorsement) {
+	member := identity.ByID(identity.PastAndPresent(r.latest().membership.Roster), from)
+	signed := func(e *endorsement) bool {
+		return member != nil && bytes.Equal(e.Checkpoint.Consortium, r.Trust.ID) && checkpoint.SignedBy(member, e.Checkpoint, e.Signature)
+	}
+	switch {
+	case slices.Contains(r.caught, from):
+	case !signed(first):
+		*first = *second
+	case !proto.Equal(first.Checkpoint, second.Checkpoint):
+		if signed(second) {
+			r.caught = append(r.caught, from)
+		}
+		r.Caught(&wire.DoubleSigning{Member: from, First: first.statement(), Second: second.statement()})
+	}
 }
 
 // Behind returns how many blocks this member lacks that some honest member has run.

@@ -162,6 +162,18 @@ func TestALiarNeitherSpoilsNorFakesACertificate(t *testing.T) {
 	}
 }
 
+func TestTwoCheckpointsAreCaughtBehindAnUnsignedOne(t *testing.T) {
+	n := newNetwork(t)
+	for i, signer := range []uint32{1, liar, 1, liar, 1} {
+		at := &wire.Checkpoint{Consortium: n.Trust.ID, Height: 5, Root: wire.Hash([]byte{byte(i)})}
+		n.replicas[0].Endorsed(liar, &wire.SignedCheckpoint{Checkpoint: at, Signature: checkpoint.Sign(n.Member(signer), at)})
+	}
+	entry := n.Member(0).SignEntry(n.Trust.ID, &wire.Entry{Step: &wire.Entry_Expose{Expose: n.caught[len(n.caught)-1]}})
+	if err := n.Block(wire.Encode(entry)).Verdicts[0]; err != nil {
+		t.Errorf("the ledger refuses the evidence: %v", err)
+	}
+}
+
 func TestAMemberFarBehindCatchesUp(t *testing.T) {
 	n := newNetwork(t)
 	for range 2 * window {

@@ -65,6 +65,16 @@ func (s *Submitter) Post(entry *wire.Entry) *Pending {
 	return s.Send(wire.Encode(s.key.SignEntry(s.consortium, entry)))
 }
 
+// Insist is [Submitter.Post] for an entry that nothing else would bring up again. It goes on until a block holds it, or ctx ends.
+func (s *Submitter) Insist(ctx context.Context, entry *wire.Entry) {
+	p := s.Post(entry)
+	go func() {
+		for errors.Is(p.Wait(ctx), errNotOrdered) && ctx.Err() == nil {
+			p = s.Send(p.entry)
+		}
+	}()
+}
+
 // Send sends a signed entry, unless it is on its way already. It never waits for the ledger.
 func (s *Submitter) Send(entry []byte) *Pending {
 	hash := sha256.Sum256(entry)

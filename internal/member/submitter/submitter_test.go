@@ -44,6 +44,26 @@ func TestAnEntryIsRepeatedUntilABlockHoldsIt(t *testing.T) {
 	})
 }
 
+func TestAnAccusationOutlastsAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, peers := start(t)
+		entry := &wire.Entry{Step: &wire.Entry_TwoCommitments{TwoCommitments: new(wire.TwoCommitments)}}
+		s.Insist(t.Context(), entry)
+		signed := wire.Encode(s.key.Sign(s.consortium, entry))
+		time.Sleep(10 * giveUpAfter)
+		synctest.Wait()
+		if !s.Carries(signed) {
+			t.Fatal("it has been given up")
+		}
+		s.Committed(&wire.Block{Entries: [][]byte{signed}}, []error{errors.New("refused")})
+		sent := peers.bytes.Load()
+		time.Sleep(2 * giveUpAfter)
+		if peers.bytes.Load() != sent {
+			t.Error("it is sent after a block has held it")
+		}
+	})
+}
+
 func TestAnOutageAddsNoBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const entryBytes = 10 << 10

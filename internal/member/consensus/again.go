@@ -1,0 +1,91 @@
+package consensus
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+
+	cmtconsensus "github.com/cometbft/cometbft/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+)
+
+// reproposer has this member propose an earlier round's block again, if another member may be locked on it.
+//
+// CometBFT leaves that to those who saw a quorum's prevotes for the block. But the only one who did may have lost its disk
+// since. Its [lock] then lets it vote for no other block, and it no longer has that one. The f+1 honest members
+// who prevoted for the block do have it. To propose a block is always safe.
+//
+// CometBFT holds its state's lock whenever it asks for a vote, and it asks again when it replays its log.
+type reproposer struct {
+	types.PrivValidator
+	consensus *cmtconsensus.State
+	prevoted  []heldBlock // at this height, and at most one for each round
+}
+
+type heldBlock struct {
+	*types.Block
+	id    types.BlockID
+	parts *types.PartSet
+}
+
+// SignVote is for CometBFT.
+func (r *reproposer) SignVote(chain string, vote *cmtproto.Vote) error {
+	c := r.consensus
+	r.prevoted = slices.DeleteFunc(r.prevoted, func(b heldBlock) bool { return b.Height != vote.Height })
+	known := slices.ContainsFunc(r.prevoted, func(b heldBlock) bool { return b.HashesTo(vote.BlockID.Hash) })
+	if vote.Type == cmtproto.PrevoteType && !known && c.ProposalBlock.HashesTo(vote.BlockID.Hash) {
+		r.prevoted = append(r.prevoted, heldBlock{c.ProposalBlock, proposedID(c), c.ProposalBlockParts})
+	}
+	if vote.Type == cmtproto.PrecommitType && c.ValidRound < 0 {
+		next := r.choose(int(vote.Round) + 1)
+		c.ValidBlock, c.ValidBlockParts = next.Block, next.parts // which it proposes in place of a new one
+	}
+	return r.PrivValidator.SignVote(chain, vote)
+}
+
+// choose returns the block to propose in a round, or none. A liar's precommit can make it choose one that the others reject.
+// So it chooses none until more rounds have failed than f members can spoil, and then only at every other turn.
+func (r *reproposer) choose(round int) heldBlock {
+	members := r.consensus.Validators.Size()
+	if round <= identity.Faulty(members) || (round/members+round%members)%2 == 0 {
+		return heldBlock{}
+	}
+	for _, i := range rand.Perm(len(r.prevoted)) {
+		if mostVotes(r.consensus, cmtproto.PrecommitType, r.prevoted[i].id) > 0 {
+			return r.prevoted[i]
+		}
+	}
+	return heldBlock{}
+}
+
+// namesItsProposer reports whether the proposed block comes from the member that it names. CometBFT only checks that it names
+// some member, and the rule on absence counts proposers. A block of an earlier round rightly names the proposer
+// of that round. It passes if an honest member has prevoted for it, and so has made this check.
+func (r *reproposer) namesItsProposer() bool {
+	c := r.consensus
+	id := proposedID(c)
+	return bytes.Equal(c.ProposalBlock.ProposerAddress, c.Validators.GetProposer().Address) ||
+		slices.ContainsFunc(r.prevoted, func(b heldBlock) bool { return b.id.Equals(id) }) ||
+		mostVotes(c, cmtproto.PrevoteType, id) > identity.Faulty(c.Validators.Size())
+}
+
+func proposedID(c *cmtconsensus.State) types.BlockID {
+	return types.BlockID{Hash: c.ProposalBlock.Hash(), PartSetHeader: c.ProposalBlockParts.Header()}
+}
+
+// mostVotes returns the most votes of one kind that a block has had in any round so far.
+func mostVotes(c *cmtconsensus.State, kind cmtproto.SignedMsgType, id types.BlockID) (most int) {
+	for round := range c.Round + 1 {
+		voters, count := votesOf(c, round, kind).BitArrayByBlockID(id), 0
+		for i := range voters.Size() {
+			if voters.GetIndex(i) {
+				count++
+			}
+		}
+		most = max(most, count)
+	}
+	return most
+}

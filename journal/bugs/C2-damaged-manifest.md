@@ -1,0 +1,27 @@
+# C2: a damaged manifest named no cure
+
+**Status:** fixed in pass 1
+
+## How it showed
+
+`TestADamagedFolderGivesAnErrorThatNamesTheCure` failed in 4 of 5 runs on busy cores. The member stopped with "the ledger's state lacks roster".
+
+## Cause
+
+The database takes a damaged record of its manifest for a torn end, and opens without some tables. The replica returned the resulting error as it was.
+
+## Fix
+
+That error is marked as damage, so it names the cure.
+
+## Tests
+
+`TestADamagedManifestNamesTheCureAfterAnyBlock` failed without the fix.
+
+## Cost
+
+None.
+
+## What was tried and failed
+
+Nothing.

@@ -1,0 +1,27 @@
+# C3: the test of a sample's coin raced a second score
+
+**Status:** fixed in pass 1
+
+## How it showed
+
+`TestASampleIsDrawnByOneCoin` failed in 1 of 5 runs, with the lying hospital on record twice.
+
+## Cause
+
+The test wanted exactly one lie. The ledger scores the spoilt submission again by itself, and the hospital may lie on that tally too.
+
+## Fix
+
+The fault was the test's. It now wants one lie on the spoilt tally, and allows a second only on the tally that scores it again.
+
+## Tests
+
+Tests that changed: that one, as above, before this pass. It was read again and run. The old form was not run again.
+
+## Cost
+
+None.
+
+## What was tried and failed
+
+Nothing.

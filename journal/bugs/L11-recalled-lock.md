@@ -1,0 +1,29 @@
+# L11: a recalled lock stopped a ledger that needed that member
+
+**Status:** fixed in pass 1
+
+## How it showed
+
+One member alone precommitted a block, and lost its disk. With f others down, no block was ever decided.
+
+## Cause
+
+Its peers reminded it of its lock, so it voted for no other block. But it no longer had that one, and the others had seen no quorum for it, so nobody proposed it again.
+
+## Fix
+
+The members who prevoted for the block still have it. Once more than f rounds have failed, a member proposes at every other turn a block that it
+prevoted for and that anyone has precommitted (`consensus/again.go`). The locked member sends its precommit again whenever it rejects another block.
+
+## Tests
+
+`TestARecalledLockDoesNotStopALedgerThatNeedsTheMember` failed without the fix.
+
+## Cost
+
+After f failed rounds, a liar's precommit can waste every other round at that height. No message or format has changed.
+
+## What was tried and failed
+
+Letting the lock end on a quorum of prevotes for no block is not safe, since a member with a recalled lock prevotes for none itself.
+Proposing such a block from the first failed round would let one liar spoil every honest turn.

@@ -17,5 +17,5 @@ func FitProcess() {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(2 * cores)
 	}
-	heap.Pace(256<<20, 576<<20, 0.5)
+	heap.Pace(256<<20, 320<<20, 0.5)
 }

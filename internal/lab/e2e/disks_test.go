@@ -17,6 +17,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -48,6 +49,41 @@ func TestAFullDiskStopsANodeUntilThereIsRoom(t *testing.T) {
 	c.Members[0].Kill()
 	c.scoreOver(5, s)
 	c.audit()
+}
+
+// All members store the same, so their disks fill together.
+func TestMembersWithNearlyFullDisksTurnTeamsAwayAndFinishWhatIsSaved(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := layOut(t, setup{tasks: []*task{k}})
+	var ballasts []string
+	for _, n := range c.Members[:3] {
+		ballasts = append(ballasts, c.smallDisk(n))
+	}
+	ok(t, c.Up(c.ctx, nil))
+	c.Hospitals[4].Kill()
+	saved := c.submit(k.linear(0))
+	for _, ballast := range ballasts {
+		var disk syscall.Statfs_t
+		ok(t, syscall.Statfs(filepath.Dir(ballast), &disk))
+		ok(t, os.WriteFile(ballast, make([]byte, int64(disk.Bavail)*disk.Bsize-2<<20), 0o600))
+	}
+
+	request := c.request(c.Teams[0].Key, k.linear(1))
+	for member, d := range c.doors(c.Teams[0].Key) {
+		_, err := d.Submit(c.ctx, request)
+		if err == nil {
+			t.Fatalf("member %d has had a submission saved", member)
+		}
+		if member < 3 && (link.RetryAfter(err) == 0 || !strings.Contains(err.Error(), "disk is nearly full")) {
+			t.Errorf("member %d does not say why, or when to try again: %v", member, err)
+		}
+	}
+	c.restart(c.Hospitals[4])
+	c.scoreOver(5, saved)
+	for _, ballast := range ballasts {
+		ok(t, os.Remove(ballast))
+	}
+	c.scoreOver(5, c.submit(k.linear(1)))
 }
 
 // smallDisk makes a node's data folder a file system of its own, and returns a path on it that the node

@@ -17,7 +17,6 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -28,9 +27,6 @@ import (
 // One member of four names evidence that does not exist, and answers each request for it with 32 KiB that expand to 32 MiB.
 // It does that to one peer only, to spare the machine that runs this test.
 func TestOneLyingMemberCannotExhaustAnothersMemoryWithItsAnswers(t *testing.T) {
-	if bugtest.StillOpen(t, "R4") {
-		return
-	}
 	k := newTask("sepsis", 5)
 	k.file.Silence = "2s"
 	c := start(t, setup{tasks: []*task{k}})
@@ -79,9 +75,6 @@ func TestOneLyingMemberCannotExhaustAnothersMemoryWithItsAnswers(t *testing.T) {
 // A stranger opens connections from one address. On each it makes one call that is refused, leaves no room for the
 // refusal to be written, and sends as much of a body as the member's window allows. No handler ever reads that.
 func TestBodiesThatAreNeverReadTakeNoMoreThanTheStrangersShare(t *testing.T) {
-	if bugtest.StillOpen(t, "R3") {
-		return
-	}
 	c := start(t, setup{tasks: []*task{newTask("sepsis", 5)}})
 	const connections, body = 1200, 2<<20 - 64<<10
 	victim, before, chunk := c.Members[0], c.peakMiBOf(c.Members[0]), make([]byte, 16<<10)
@@ -128,9 +121,6 @@ func TestBodiesThatAreNeverReadTakeNoMoreThanTheStrangersShare(t *testing.T) {
 
 // Three members of twelve are paused, which is allowed. One team sends its day's 20 models, of the size that a challenge allows by default.
 func TestOneTeamsQuotaCannotExhaustAMembersMemoryWhileItIsRelayed(t *testing.T) {
-	if bugtest.StillOpen(t, "R4") {
-		return
-	}
 	ledgertest.AvoidMidnight(patience)
 	k := newTask("sepsis", 5)
 	c := start(t, setup{members: 12, tasks: []*task{k}})
@@ -159,9 +149,6 @@ func TestOneTeamsQuotaCannotExhaustAMembersMemoryWhileItIsRelayed(t *testing.T) 
 
 // Nobody lies. The models are within the size that a challenge allows by default.
 func TestAWipedMemberFetchesLargeModelsWithinItsMemory(t *testing.T) {
-	if bugtest.StillOpen(t, "R4") {
-		return
-	}
 	ledgertest.AvoidMidnight(patience)
 	k := newTask("sepsis", 5)
 	c := start(t, setup{tasks: []*task{k}})
@@ -185,9 +172,6 @@ func TestAWipedMemberFetchesLargeModelsWithinItsMemory(t *testing.T) {
 
 // A stranger opens connections from one address, and then starts a thousand calls on each, at 14 bytes a call.
 func TestCallsThatAreTurnedAwayTakeNoMoreThanTheStrangersShare(t *testing.T) {
-	if bugtest.StillOpen(t, "R3") {
-		return
-	}
 	c := start(t, setup{tasks: []*task{newTask("sepsis", 5)}})
 	const connections, calls = 400, 1000
 	var burst, headers bytes.Buffer

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -37,9 +36,6 @@ func (c *cluster) allAtOnce(calls int, call func(ctx context.Context, number int
 
 // A hospital that owes 1,900 reports, as in the longest queue that members allow, asks for its duties on many streams at once.
 func TestOneHospitalsDutiesCannotExhaustAMembersMemory(t *testing.T) {
-	if bugtest.StillOpen(t, "R4") {
-		return
-	}
 	ledgertest.AvoidMidnight(patience)
 	k := newTask("sepsis", 5)
 	c := start(t, setup{tasks: []*task{k}})
@@ -62,9 +58,6 @@ func TestOneHospitalsDutiesCannotExhaustAMembersMemory(t *testing.T) {
 
 // A member relays a saved model again, compressed, many times at once.
 func TestOneMembersCompressedRelaysCannotExhaustAnothersMemory(t *testing.T) {
-	if bugtest.StillOpen(t, "R4") {
-		return
-	}
 	ledgertest.AvoidMidnight(patience)
 	k := newTask("sepsis", 5)
 	c := start(t, setup{tasks: []*task{k}})

@@ -29,6 +29,9 @@ const (
 	// hangUpAfter is how long an evicted request may stay in a write. Resetting its stream ends the write
 	// unless the caller has stopped reading the whole connection, and its memory is no longer counted.
 	hangUpAfter = 250 * time.Millisecond
+	// maxLeaving is how many of a class's requests may have been refused or evicted, and not have ended yet. No pool counts
+	// those, and each connection can start a thousand with 14 kB. So any further one loses its connection at once.
+	maxLeaving = 512
 )
 
 // An account charges one request for the memory that it holds, and ends it if it is evicted or its caller stalls.
@@ -44,15 +47,18 @@ type account struct {
 	began     time.Time
 	received  int
 	canStream bool
+	isHTTP2   bool
 	download  *Download // to be written once the handler has returned
 	stall     *time.Timer
 
-	cancel context.CancelFunc
-	hangUp func()
+	cancel  context.CancelFunc
+	hangUp  func()
+	leaving chan struct{} // its class's: a token for each request that is aborted and not done
 
 	mu      sync.Mutex
 	writing bool
 	aborted bool
+	left    bool // it holds a token of leaving
 	done    bool // the handler has returned, so the ResponseWriter must not be touched
 }
 
@@ -78,7 +84,8 @@ func (s *Server) metered(next http.Handler) http.Handler {
 		defer cancel()
 		a := &account{
 			ResponseWriter: w, body: r.Body, owner: owner, began: time.Now(), cancel: cancel, hangUp: func() { link.HangUp(ctx) },
-			canStream: len(s.Calls) == 0 && r.Header.Get("Content-Type") == "application/proto",
+			canStream: len(s.Calls) == 0 && r.Header.Get("Content-Type") == "application/proto", isHTTP2: r.ProtoMajor == 2,
+			leaving: s.limits.leaving[owner[0]],
 		}
 		a.stall = time.AfterFunc(math.MaxInt64, a.abort)
 		defer a.close()
@@ -86,7 +93,7 @@ func (s *Server) metered(next http.Handler) http.Handler {
 		if a.claim == nil {
 			a.abort() // so that a caller who does not read the refusal cannot hold this goroutine
 			writeError(a, r, errNoRoom())
-			a.finish(r)
+			a.finish()
 			return
 		}
 		defer a.claim.Release()
@@ -97,14 +104,14 @@ func (s *Server) metered(next http.Handler) http.Handler {
 		if a.download != nil && a.download.Send(a) != nil {
 			panic(http.ErrAbortHandler) // which resets the stream, so that half an answer cannot pass for a whole one
 		}
-		a.finish(r)
+		a.finish()
 	})
 }
 
 // finish sends what is still buffered. HTTP/2 would do that once the handler has returned, where a caller
 // that reads nothing could hold a thousand goroutines on each connection, and none would be counted.
-func (a *account) finish(r *http.Request) {
-	if r.ProtoMajor == 2 {
+func (a *account) finish() {
+	if a.isHTTP2 {
 		a.Flush()
 	}
 }
@@ -147,7 +154,13 @@ func (a *account) abort() {
 	}
 	a.aborted = true
 	a.cancel()
-	go a.interrupt()
+	select {
+	case a.leaving <- struct{}{}:
+		a.left = true
+		go a.interrupt()
+	default:
+		go a.hangUp()
+	}
 }
 
 // interrupt ends a read or a write that is under way. Neither looks at the request's context.
@@ -178,6 +191,9 @@ func (a *account) close() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.done = true
+	if a.left {
+		<-a.leaving
+	}
 }
 
 func timeFor(bytes int) time.Duration { return time.Duration(bytes) * time.Second / slowestCaller }
@@ -216,6 +232,9 @@ func (a *account) Flush() {
 func (a *account) Unwrap() http.ResponseWriter { return a.ResponseWriter }
 
 func (a *account) startWriting(size int) (end func()) {
+	if a.isHTTP2 {
+		a.body.Close() // no call reads once it has answered, and the link would keep up to a window of it, uncharged
+	}
 	a.stall.Reset(startOfAnswer + timeFor(size))
 	a.unlessDone(func() { a.writing = true })
 	return func() {

@@ -16,6 +16,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -184,13 +185,25 @@ func (s *Server) streams(serve func(context.Context, messages) error, conditions
 		context.AfterFunc(ctx, func() { stream.Close() })
 
 		handle := connect.StreamingHandlerFunc(func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-			return serve(ctx, messages{conn, stream.Next, stream.Close, stream.Heard})
+			return serve(ctx, messages{conn, stream.Next, stream.Close, stream.Heard, func() (func(), error) { return s.spool(stream) }})
 		})
 		for _, interceptor := range slices.Backward(s.Calls) {
 			handle = interceptor.WrapStreamingHandler(handle)
 		}
 		_ = handle(ctx, stream) // the caller sees it end, and dials again
 	})
+}
+
+func (s *Server) spool(stream *link.Stream) (discard func(), _ error) {
+	file, err := durable.Scratch(s.Blobs.Dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := stream.Spool(file); err != nil {
+		file.Close()
+		return nil, err
+	}
+	return func() { file.Close() }, nil
 }
 
 var errorWriter = connect.NewErrorWriter()

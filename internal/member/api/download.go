@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/member/blobs/packs"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -137,12 +138,7 @@ func (s *Server) checkBlobs(ctx context.Context, refs []blobs.Ref, from source, 
 		}
 		return failure
 	}
-	disk := s.limits.disk
-	if refs[0].IsLarge() {
-		disk = s.limits.bulk
-	} else if s.Blobs.MayBeArchived(refs[0]) { // they are all of one tally
-		disk = s.limits.cold
-	}
+	disk := s.diskFor(refs[0]) // they are all of one tally
 	err := disk.Do(ctx, accountOf(ctx).ownerOrNil(), check)
 	if !errors.Is(err, blobs.ErrMissing) || from == diskOnly {
 		return sizes, err
@@ -152,6 +148,27 @@ func (s *Server) checkBlobs(ctx context.Context, refs []blobs.Ref, from source, 
 	}
 	err = disk.Do(ctx, accountOf(ctx).ownerOrNil(), check)
 	return sizes, err
+}
+
+// diskFor returns the turns in which a blob is read.
+func (s *Server) diskFor(ref blobs.Ref) *fair.Turns {
+	switch {
+	case ref.IsLarge():
+		return s.limits.bulk
+	case s.Blobs.MayBeArchived(ref):
+		return s.limits.cold
+	default:
+		return s.limits.disk
+	}
+}
+
+// heldShares is the keeper's method, in the caller's turn: it reads whole blobs, for which nobody is charged yet.
+func (s *Server) heldShares(ctx context.Context, t *wire.Tally) (set *wire.ShareSet, err error) {
+	err = s.diskFor(blobs.Evidence(t.Id, t.Id)).Do(ctx, accountOf(ctx).ownerOrNil(), func() (err error) {
+		set, err = s.Blobs.HeldShares(t)
+		return err
+	})
+	return set, err
 }
 
 // deliverBlob answers a call with one blob.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"math"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -13,7 +14,34 @@ import (
 const (
 	dutiesPace      = 500 * time.Millisecond
 	dutiesKeepAlive = 5 * time.Second
+	// maxFeeds is for each hospital, which needs one. The rest is for those that a restart has left behind.
+	maxFeeds = 8
 )
+
+// feeds counts each hospital's streams of duties, since each holds the numbers of all that it owes. Its zero value is ready.
+type feeds struct {
+	mu    sync.Mutex
+	count map[string]int
+}
+
+func (f *feeds) open(hospital string) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.count == nil {
+		f.count = map[string]int{}
+	}
+	if f.count[hospital] >= maxFeeds {
+		return false
+	}
+	f.count[hospital]++
+	return true
+}
+
+func (f *feeds) close(hospital string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.count[hospital]--
+}
 
 // dutyFeed is what one stream has told a hospital.
 type dutyFeed struct {

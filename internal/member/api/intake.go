@@ -20,9 +20,8 @@ const (
 	// A hospital's share of those is at least enough to send one report while another is checked.
 	leastCredit, mostCredit = 2, 64
 	// oversizeBytes is shared by the requests that are each larger than their sender's whole credit.
+	// One of those arrives on the disk, and only then takes its room. Otherwise a few that never came would hold up the rest.
 	oversizeBytes = 16 * wire.MaxReportBytes
-	// oversizePatience is how long one of those may take to arrive.
-	oversizePatience = time.Minute
 	// answerWithin is how long the acknowledgement of a report waits for others to share its packet.
 	// No score waits for it: a hospital learns from the ledger that its report counts.
 	answerWithin = 250 * time.Millisecond
@@ -63,6 +62,8 @@ type messages struct {
 	next  func() (int, error)
 	close func() error
 	heard func() time.Time
+	// spool moves the next message to the disk, until discard is called.
+	spool func() (discard func(), _ error)
 }
 
 // serve answers a hospital's requests until its stream ends.
@@ -105,7 +106,14 @@ func (in *intake) receive(ctx context.Context, from *sender, stream messages) (_
 	}
 	release = func() { in.update(from, 0, -held) }
 	if held < slots {
-		if err := in.oversize.Acquire(ctx, int64(size)); err != nil {
+		slow := time.AfterFunc(startOfRequest+timeFor(size), func() { stream.close() })
+		discard, err := stream.spool()
+		slow.Stop()
+		if err == nil {
+			defer discard()
+			err = in.oversize.Acquire(ctx, int64(size))
+		}
+		if err != nil {
 			release()
 			return nil, 0, nil, err
 		}
@@ -113,8 +121,6 @@ func (in *intake) receive(ctx context.Context, from *sender, stream messages) (_
 			in.oversize.Release(int64(size))
 			in.update(from, 0, -held)
 		}
-		slow := time.AfterFunc(oversizePatience, func() { stream.close() })
-		defer slow.Stop()
 	}
 	request := new(wire.Request)
 	if err := stream.Receive(request); err != nil {

@@ -31,6 +31,8 @@ func (f *flooder) next() (int, error) {
 	return f.size, nil
 }
 
+func (f *flooder) spool() (func(), error) { return func() {}, nil }
+
 func (f *flooder) Receive(message any) error {
 	message.(*wire.Request).Is = &wire.Request_Report{Report: []byte("report")}
 	return nil
@@ -46,7 +48,7 @@ func (f *flooder) Send(message any) error {
 func flood(ctx context.Context, in *intake, hospital string, reports, size int, check func()) *flooder {
 	f := &flooder{ctx: ctx, size: size}
 	f.left.Store(int64(reports))
-	go in.serve(ctx, hospital, messages{f, f.next, func() error { return nil }, time.Now}, func(context.Context, *wire.Request) (*wire.Answer, error) {
+	go in.serve(ctx, hospital, messages{f, f.next, func() error { return nil }, time.Now, f.spool}, func(context.Context, *wire.Request) (*wire.Answer, error) {
 		check()
 		return new(wire.Answer), nil
 	})
@@ -113,7 +115,7 @@ func TestRefusedRequestsAreReadSlowly(t *testing.T) {
 		in, f := newIntake(), &flooder{ctx: t.Context(), size: 10}
 		f.left.Store(100_000)
 		var read atomic.Int64
-		go in.serve(t.Context(), "junk", messages{f, f.next, func() error { return nil }, time.Now}, func(context.Context, *wire.Request) (*wire.Answer, error) {
+		go in.serve(t.Context(), "junk", messages{f, f.next, func() error { return nil }, time.Now, f.spool}, func(context.Context, *wire.Request) (*wire.Answer, error) {
 			read.Add(1)
 			return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "junk")
 		})

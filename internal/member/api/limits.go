@@ -28,7 +28,9 @@ const (
 type limits struct {
 	// memory is for requests under way, in bytes. Each class has a pool of its own, so nothing that
 	// teams or strangers do can take room from hospitals or from the other members.
-	memory map[string]*fair.Pool
+	memory  map[string]*fair.Pool
+	leaving map[string]chan struct{} // by class too: see maxLeaving
+	feeds   feeds
 
 	cores *fair.Turns // for state proofs and admission, which leave half of the machine to checking reports
 	disk  *fair.Turns // for reading blobs, which need not wait behind those
@@ -50,7 +52,12 @@ type limits struct {
 func newLimits(peers, cores int) *limits {
 	// Each peer holds a stream of messages for good.
 	streams := peers * budgetOf(link.GossipStream).answer
+	leaving := map[string]chan struct{}{}
+	for _, class := range []string{members, hospitals, teams, link.Strangers} {
+		leaving[class] = make(chan struct{}, maxLeaving)
+	}
 	return &limits{
+		leaving: leaving,
 		// Each pool fits the largest request, and that of hospitals two lasting ones from each of 2,000.
 		memory: map[string]*fair.Pool{
 			members:        fair.NewPool(96<<20 + streams),

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -20,11 +19,10 @@ func (a announcer) Receive(any) error {
 	return io.EOF
 }
 
+func (a announcer) spool() (func(), error) { return nil, a.Receive(nil) }
+
 // Eight hospitals of a thousand send 64 bytes a minute between them.
 func TestReportsThatNeverComeHoldUpNoOtherHospital(t *testing.T) {
-	if bugtest.StillOpen(t, "S14") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		in := newIntake()
 		for h := range 1000 {
@@ -37,7 +35,7 @@ func TestReportsThatNeverComeHoldUpNoOtherHospital(t *testing.T) {
 					ctx, hangUp := context.WithCancel(t.Context())
 					a := announcer{&flooder{ctx: ctx, size: wire.MaxReportBytes}}
 					a.left.Store(1)
-					in.serve(ctx, fmt.Sprint(stream/2), messages{a, a.next, func() error { hangUp(); return nil }, time.Now}, nil)
+					in.serve(ctx, fmt.Sprint(stream/2), messages{a, a.next, func() error { hangUp(); return nil }, time.Now, a.spool}, nil)
 				}
 			}()
 		}

@@ -310,3 +310,26 @@ func TestStrangersAreReadAtOneRateOverAllTheirLinks(t *testing.T) {
 		t.Errorf("%d MiB were read in %v", links*size>>20, took)
 	}
 }
+
+func TestARequestThatIsLargerThanItsCreditComesByWayOfTheDisk(t *testing.T) {
+	r := newRig(t)
+	for hospital := range 100 {
+		r.server.intake.join(fmt.Sprint("another ", hospital), time.Now)
+	}
+	stream := lt.Must(r.dial(r.Key("h0")).Open(t.Context(), link.RequestsStream))
+	go func() {
+		for _, report := range [][]byte{make([]byte, 4<<20), r.Consortium.Blobs[string(r.Tally(1).Seal.Reports[0])]} {
+			stream.Send(&wire.Request{Is: &wire.Request_Report{Report: report}})
+		}
+	}()
+	reasons := map[uint64]wire.Reason{}
+	for answers := new(wire.Answers); len(reasons) < 2; {
+		lt.Must(0, stream.Receive(answers))
+		for _, a := range answers.Answers {
+			reasons[a.Request] = a.Failure.GetRefusal().GetReason()
+		}
+	}
+	if reasons[0] != wire.Reason_REASON_MALFORMED || reasons[1] != wire.Reason_REASON_UNSPECIFIED {
+		t.Errorf("junk and then a good report give %v", reasons)
+	}
+}

@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/tallyboard/tallyboard/internal/host/fair"
@@ -35,6 +36,12 @@ import (
 
 // parallelFetches bounds the blobs that one call asks its peers for at once.
 const parallelFetches = 64
+
+// fetchedModelBytes bounds the ordinary models that a repair or a rebuild has asked for, and not yet stored.
+const fetchedModelBytes = 4 * wire.LargeModelBytes
+
+// gatheredBytes is how much of one pack a fetch gathers for one sync.
+const gatheredBytes = 4 << 20
 
 // openModels is more than the longest queue holds, so that a model is still open when its turn comes.
 const openModels = 4096
@@ -109,15 +116,17 @@ type Keeper struct {
 	received    atomic.Int64 // bytes of blobs that peers have sent
 	archiveAway atomic.Bool  // evidence has been moved to storage that is not there now
 
-	dating   sync.RWMutex // read-locked to store a blob with a day, and locked to discard one
-	fetching singleflight.Group
-	pulls    *fair.Turns
-	backlog  backlog
+	dating        sync.RWMutex // read-locked to store a blob with a day, and locked to discard one
+	fetching      singleflight.Group
+	pulls         *fair.Turns
+	pullsByHolder sync.Map            // see pullsAtOnce
+	modelRoom     *semaphore.Weighted // see fetchedModelBytes
+	backlog       backlog
 }
 
 // Open opens the stores in a data folder. Fetches that outlast their callers end with ctx.
 func Open(ctx context.Context, c Config) (*Keeper, error) {
-	k := &Keeper{Config: c, life: ctx, pulls: fair.NewTurns(pullsAtOnce)}
+	k := &Keeper{Config: c, life: ctx, pulls: fair.NewTurns(pullsAtOnce), modelRoom: semaphore.NewWeighted(fetchedModelBytes)}
 	if c.Archive != "" {
 		k.archive = packs.NewArchive(c.Archive)
 		k.archive.Mounted = k.checkMounted
@@ -272,13 +281,25 @@ func (k *Keeper) ModelOf(ctx context.Context, t *wire.Tally) ([]byte, error) {
 	return k.Get(ctx, ModelIn(submission))
 }
 
-// keep leaves blobs on the disk, or as many of them as any member gives, with one sync for each pack.
+// keep leaves blobs on the disk, or as many of them as any member gives, with few syncs for each pack.
 func (k *Keeper) keep(ctx context.Context, refs ...Ref) error {
 	var (
 		fetches errgroup.Group
 		mu      sync.Mutex
 		found   = map[Ref][][]byte{} // by pack
+		sizes   = map[Ref]int{}
 	)
+	gather := func(pack Ref, blob []byte) (full [][]byte) {
+		mu.Lock()
+		defer mu.Unlock()
+		found[pack], sizes[pack] = append(found[pack], blob), sizes[pack]+len(blob)
+		if sizes[pack] >= gatheredBytes {
+			full = found[pack]
+			delete(found, pack)
+			delete(sizes, pack)
+		}
+		return full
+	}
 	fetches.SetLimit(parallelFetches)
 	for _, ref := range k.lacking(refs) {
 		fetches.Go(func() error {
@@ -286,13 +307,14 @@ func (k *Keeper) keep(ctx context.Context, refs ...Ref) error {
 				return k.keepLarge(ctx, ref, nil)
 			}
 			blob, err := k.Find(ctx, ref)
-			if err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				pack := Ref{model: ref.model, pack: ref.pack}
-				found[pack] = append(found[pack], blob)
+			if err != nil {
+				return err
 			}
-			return err
+			pack := Ref{model: ref.model, pack: ref.pack}
+			if full := gather(pack, blob); full != nil {
+				return k.put(k.storeOf(pack), pack.pack[:], full...)
+			}
+			return nil
 		})
 	}
 	err := fetches.Wait()

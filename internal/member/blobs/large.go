@@ -19,6 +19,7 @@ import (
 // into its pack, a piece at a time. Only its admission has all of it in memory.
 
 // pullsAtOnce bounds the large models that a member is fetching, or has fetched and not yet stored.
+// It leaves out those that no honest member need have. Of those, each member that names some gets one turn of its own.
 const pullsAtOnce = 3
 
 // A Scratch is a whole model with the right hash, in a file that has no name and so does not outlast the process.
@@ -75,7 +76,12 @@ func (k *Keeper) Receive(ref Ref, next func() ([]byte, error), use func(*Scratch
 
 // FindLarge is [Keeper.Find] for a large model, which it lends to use. Callers take turns by their owners.
 func (k *Keeper) FindLarge(ctx context.Context, ref Ref, owner fair.Owner, holders []uint32, use func(*Scratch) error) error {
-	return k.pulls.Do(ctx, owner, func() error {
+	turns := k.pulls
+	if len(holders) > 0 && len(holders) <= k.Replica.Faulty() {
+		own, _ := k.pullsByHolder.LoadOrStore(holders[0], fair.NewTurns(1))
+		turns = own.(*fair.Turns)
+	}
+	return turns.Do(ctx, owner, func() error {
 		return k.withScratch(ref, func(file *os.File) error {
 			if size, err := k.Check(ref); err == nil && size == ref.largeBytes {
 				return k.Copy(file, ref)

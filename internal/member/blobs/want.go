@@ -1,6 +1,7 @@
 package blobs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -59,12 +60,27 @@ func (k *Keeper) keepTally(ctx context.Context, number uint64) (final bool, err 
 	if err != nil {
 		return false, err
 	}
-	err = errors.Join(k.keep(ctx, model...), k.keep(ctx, reports...))
+	err = errors.Join(k.keepModel(ctx, t, model), k.keep(ctx, reports...))
 	if t.Result != nil {
 		_, sharesErr := k.Shares(ctx, t)
 		err = errors.Join(err, sharesErr)
 	}
 	return t.Result != nil || t.Dropped != nil, err
+}
+
+// keepModel is [Keeper.keep] for a tally's model, within the memory that all such fetches share.
+func (k *Keeper) keepModel(ctx context.Context, t *wire.Tally, model []Ref) error {
+	if len(k.lacking(model)) == 0 {
+		return nil
+	}
+	if submission, err := ledger.SubmissionOf(t); err == nil && !submission.IsLarge() {
+		size := cmp.Or(int64(submission.ModelBytes), wire.LargeModelBytes)
+		if err := k.modelRoom.Acquire(ctx, size); err != nil {
+			return err
+		}
+		defer k.modelRoom.Release(size)
+	}
+	return k.keep(ctx, model...)
 }
 
 // holdsTally reports whether keepTally would have nothing to fetch.

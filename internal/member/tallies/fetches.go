@@ -15,11 +15,11 @@ type sponsor int64
 // honestSponsor stands for more than f members.
 const honestSponsor sponsor = -1
 
-// fetchSlots says how many fetches may run at once. Each can hold one report or one model, of up to 8 MiB.
+// fetchSlots says how many fetches may run at once. Each can hold one report or one model.
 type fetchSlots struct{ eachMember, honest int }
 
 var (
-	offerSlots  = fetchSlots{eachMember: 2, honest: 16}
+	offerSlots  = fetchSlots{eachMember: 2, honest: 8}
 	reportSlots = fetchSlots{eachMember: 6, honest: 32}
 )
 
@@ -41,6 +41,7 @@ type retriedFetches struct {
 	mu      sync.Mutex
 	known   map[string]*retriedFetchState
 	running map[sponsor]int
+	waiting map[sponsor][]func() // those of the last list that were due, and found no slot
 }
 
 type retriedFetchState struct {
@@ -56,6 +57,7 @@ func (e *retriedFetches) want(ctx context.Context, wanted map[string]retriedFetc
 	if e.running == nil {
 		e.running = map[sponsor]int{}
 	}
+	e.waiting = map[sponsor][]func(){}
 	known := make(map[string]*retriedFetchState, len(wanted))
 	for name, fetch := range wanted {
 		state := e.known[name]
@@ -65,24 +67,39 @@ func (e *retriedFetches) want(ctx context.Context, wanted map[string]retriedFetc
 		}
 		known[name] = state
 		isDue := !time.Now().Before(state.due) && time.Since(state.since) >= time.Duration(fetch.rank)*rivalsApart
-		if state.running || !isDue || !e.hasRoom(fetch.sponsor) {
-			continue
+		if !state.running && isDue {
+			e.waiting[fetch.sponsor] = append(e.waiting[fetch.sponsor], func() { e.start(ctx, fetch, state, failed) })
+			e.fillSlots(fetch.sponsor)
 		}
-		state.running = true
-		e.running[fetch.sponsor]++
-		go func() {
-			err := fetch.run(ctx)
-			e.mu.Lock()
-			defer e.mu.Unlock()
-			e.running[fetch.sponsor]--
-			state.running, state.due = false, time.Now().Add(wait.Backoff(state.failures, 2*resendAfter, 8*resendAfter))
-			if err != nil {
-				state.failures++
-				failed(err)
-			}
-		}()
 	}
 	e.known = known
+}
+
+// fillSlots starts as many of a sponsor's fetches as it has room for. The caller holds the lock, as for start.
+func (e *retriedFetches) fillSlots(s sponsor) {
+	for len(e.waiting[s]) > 0 && e.hasRoom(s) {
+		e.waiting[s][0]()
+		e.waiting[s] = e.waiting[s][1:]
+	}
+}
+
+func (e *retriedFetches) start(ctx context.Context, fetch retriedFetch, state *retriedFetchState, failed func(error)) {
+	state.running = true
+	e.running[fetch.sponsor]++
+	go func() {
+		err := fetch.run(ctx)
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		e.running[fetch.sponsor]--
+		state.running, state.due = false, time.Now().Add(wait.Backoff(state.failures, 2*resendAfter, 8*resendAfter))
+		if err != nil {
+			state.failures++
+			failed(err)
+		}
+		if ctx.Err() == nil {
+			e.fillSlots(fetch.sponsor)
+		}
+	}()
 }
 
 func (e *retriedFetches) hasRoom(s sponsor) bool {

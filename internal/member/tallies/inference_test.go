@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"weak"
 
@@ -193,4 +194,24 @@ func TestAStoredReportIsNotKeptInMemory(t *testing.T) {
 		runtime.GC()
 		return kept.Value() == nil
 	})
+}
+
+// A liar can send a share for every tally in the queue, and each would be kept until that tally's seal.
+func TestALargeShareIsKeptOnlyOnceItsTallyIsSealed(t *testing.T) {
+	c := lt.New(4)
+	spec := c.Spec("sepsis")
+	spec.Targets[0].Classes = strings.Split("abcdefghijklmnopqrstuvwxy", "")
+	c.Launch(spec, slices.Repeat([]uint64{50}, hospitals), "ada")
+	r := rigOn(t, c)
+	number := r.save()
+	early := r.Member.Member(1).Sign(r.Trust.ID, &wire.Share{Tally: number, Proved: make([]byte, 16<<10)})
+	kept := weak.Make(early)
+	r.TakeShare(r.Roster().Members[1], early)
+	runtime.GC()
+	if kept.Value() != nil {
+		t.Error("it keeps the share")
+	}
+	r.sealWithout(number)
+	r.CatchUp()
+	r.decryptWith(number, 1, 2)
 }

@@ -36,16 +36,32 @@ const (
 
 type largeModels struct {
 	// Both pools are shared by challenge and then by team, so made-up teams take room only from their own challenge.
+	// Pulls are first shared by sponsor.
 	uploads, pulls *fair.Pool
-	// These are by largeKey. To hold a model is not enough: its hash is public, and another team could name it.
+	// This is by largeKey. To hold a model is not enough: its hash is public, and another team could name it.
 	admitted *lru.Cache[string, *wire.ProofDue]
-	pulling  sync.Map
+	pulling  sync.Map // by pullKey: what ends each pull
+}
+
+// A pullKey has the pull's sponsor, since a liar can make one on its word last for hours. That must keep no other from beginning.
+type pullKey struct {
+	model   string
+	sponsor sponsor
 }
 
 func newLargeModels() *largeModels {
 	l := &largeModels{uploads: fair.NewPool(uploadBytes), pulls: fair.NewPool(maxPulls)}
 	l.admitted, _ = lru.New[string, *wire.ProofDue](rememberedLarge) // it refuses only a size below 1
 	return l
+}
+
+// endPulls ends every pull of a model that has come.
+func (l *largeModels) endPulls(model string) {
+	for key, end := range l.pulling.Range {
+		if key.(pullKey).model == model {
+			end.(context.CancelFunc)()
+		}
+	}
 }
 
 // largeKey includes the size, which hospitals rely on and a submission's id leaves out.
@@ -72,6 +88,10 @@ func (w *Worker) Upload(ctx context.Context, request *ledger.Request, next func(
 	if err := checkLargeSize(request); err != nil {
 		return err
 	}
+	// The model is on the disk twice for a moment: as it came, and in its pack.
+	if err := w.checkDiskFor(request, 2*int(request.Submission.ModelBytes)); err != nil {
+		return err
+	}
 	errFull := link.Busy("this member has too many large models on their way", 5*time.Second)
 	claim := w.large.uploads.Claim(ownerOf(request), 0, evict)
 	if claim == nil {
@@ -83,6 +103,9 @@ func (w *Worker) Upload(ctx context.Context, request *ledger.Request, next func(
 		if err == nil && !claim.Grow(len(part)) {
 			return nil, errFull
 		}
+		if err == nil {
+			err = w.CheckDisk(uint64(len(part))) // other uploads may have begun since
+		}
 		return part, err
 	}
 	return w.Blobs.Receive(blobs.ModelIn(request.Submission), charged, func(model *blobs.Scratch) error { return w.admitScratch(ctx, request, model) })
@@ -90,7 +113,7 @@ func (w *Worker) Upload(ctx context.Context, request *ledger.Request, next func(
 
 // admitScratch admits a large model in its turn, stores it, and remembers that.
 func (w *Worker) admitScratch(ctx context.Context, request *ledger.Request, model *blobs.Scratch) error {
-	if err := w.makeRoom(request); err != nil {
+	if err := w.makeRoom(request, int(request.Submission.ModelBytes)); err != nil {
 		return err
 	}
 	var proof *wire.ProofDue
@@ -111,6 +134,7 @@ func (w *Worker) admitScratch(ctx context.Context, request *ledger.Request, mode
 	}
 	if err == nil {
 		w.large.admitted.Add(largeKey(request), proof)
+		w.large.endPulls(largeKey(request))
 	}
 	return err
 }
@@ -128,7 +152,7 @@ func (w *Worker) acceptApart(o *Offer) error {
 			return err
 		}
 	}
-	_, pulling := w.large.pulling.Load(key)
+	_, pulling := w.large.pulling.Load(pullKey{key, honestSponsor})
 	switch {
 	case admitted && w.Blobs.Holds(blobs.ModelIn(o.Submission)):
 		if !o.relayed {
@@ -147,12 +171,13 @@ func (w *Worker) acceptApart(o *Offer) error {
 
 // pull fetches, admits and vouches in the background. A failure is left for the next relay, or the next look at the ledger's offers.
 func (w *Worker) pull(o *Offer) {
-	key := largeKey(o.Request)
-	if _, begun := w.large.pulling.LoadOrStore(key, true); begun {
+	key := pullKey{largeKey(o.Request), w.sponsorOf(o.Holders)}
+	ctx, cancel := context.WithCancel(w.life)
+	if _, begun := w.large.pulling.LoadOrStore(key, cancel); begun {
+		cancel()
 		return
 	}
-	ctx, cancel := context.WithCancel(w.life)
-	claim := w.large.pulls.Claim(ownerOf(o.Request), 1, cancel)
+	claim := w.large.pulls.Claim(append(fair.Owner{fmt.Sprint(key.sponsor)}, ownerOf(o.Request)...), 1, cancel)
 	go func() {
 		defer w.large.pulling.Delete(key)
 		defer cancel()
@@ -160,6 +185,9 @@ func (w *Worker) pull(o *Offer) {
 			return
 		}
 		defer claim.Release()
+		if w.checkDiskFor(o.Request, 2*int(o.Submission.ModelBytes)) != nil {
+			return
+		}
 		err := w.Blobs.FindLarge(ctx, blobs.ModelIn(o.Submission), ownerOf(o.Request), o.Holders, func(model *blobs.Scratch) error {
 			return w.admitScratch(ctx, o.Request, model)
 		})
@@ -167,7 +195,7 @@ func (w *Worker) pull(o *Offer) {
 			w.Log.Debug("fetching a large model", "team", o.Team.Card.Name, "error", err)
 			return
 		}
-		if proof, admitted := w.large.admitted.Get(key); admitted {
+		if proof, admitted := w.large.admitted.Get(key.model); admitted {
 			w.vouches.addOffer(&wire.OfferRef{Submission: o.sent.Submission, Proof: proof})
 		}
 	}()

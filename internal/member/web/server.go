@@ -33,15 +33,17 @@ func (c Config) URL() string {
 
 // Serve serves a site until stop is called.
 func Serve(c Config, site *Site) (stop func(), err error) {
+	// With HTTP/1 a connection carries one request at a time, so the listener's bound on connections is one on requests too.
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(true)
 	server := &http.Server{
 		Handler:        site,
 		ReadTimeout:    10 * time.Second,
 		WriteTimeout:   5 * time.Minute,
 		IdleTimeout:    time.Minute,
 		MaxHeaderBytes: 16 << 10,
-		// No page takes a body. By default each connection could hold a megabyte of one, and as much for a frame.
-		HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: 32, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerStream: 1 << 10},
-		ErrorLog: slog.NewLogLogger(site.log.Handler(), slog.LevelDebug), // failed handshakes are anybody's to cause
+		Protocols:      protocols,
+		ErrorLog:       slog.NewLogLogger(site.log.Handler(), slog.LevelDebug), // failed handshakes are anybody's to cause
 	}
 	if c.Certificate != "" || c.Key != "" {
 		files := &certificate{config: c, log: site.log}

@@ -48,6 +48,14 @@ func TestASiteWithACertificate(t *testing.T) {
 		t.Errorf("the first page has the status %d", response.StatusCode)
 	}
 
+	asking := donor.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
+	asking.NextProtos = []string{"h2", "http/1.1"}
+	conn := ledgertest.Must(tls.Dial("tcp", config.Listen, asking))
+	conn.Close()
+	if conn.ConnectionState().NegotiatedProtocol == "h2" {
+		t.Error("one connection can start many requests, and nothing counts those that are turned away")
+	}
+
 	files := &certificate{config: config, log: site.log}
 	aMinuteOn := func() *tls.Certificate { files.tried = time.Time{}; return ledgertest.Must(files.get(nil)) }
 	first := aMinuteOn()

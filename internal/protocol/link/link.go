@@ -138,7 +138,7 @@ const ReceiveWindow = 2 << 20
 
 // NewServer returns a server for handler, to be started with ServeTLS(listener, "", "").
 func NewServer(self *identity.Key, handler http.Handler, log *slog.Logger) *http.Server {
-	return &http.Server{
+	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, peerKey(r.TLS))))
 		}),
@@ -166,6 +166,8 @@ func NewServer(self *identity.Key, handler http.Handler, log *slog.Logger) *http
 		// Failed handshakes are anybody's to cause.
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
+	paceFrames(server)
+	return server
 }
 
 type callerKey struct{}

@@ -2,7 +2,6 @@ package link
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
@@ -14,8 +13,8 @@ import (
 )
 
 const (
-	// maxConnections is several for each of a thousand hospitals, and as many for clients.
-	maxConnections = 8192
+	// maxConnections is three for each of a thousand hospitals, and two thousand for clients. Each can keep 100 kB of buffers.
+	maxConnections = 5120
 	// A handshake costs about half a millisecond, so one address gets at most a tenth of a core,
 	// and one network four times that.
 	handshakesPerSecond = 200
@@ -49,6 +48,7 @@ func Listen(address string) (net.Listener, error) {
 		networks:  fair.NewRates(networkShare*handshakesPerSecond, networkShare*handshakeBurst),
 		parties:   fair.NewRates(partyRate, partyRate),
 		groups:    fair.NewRates(groupRate, groupRate),
+		frames:    fair.NewRates(frameRate, frameBurst),
 	}, nil
 }
 
@@ -57,6 +57,7 @@ type listener struct {
 	pool                *fair.Pool
 	addresses, networks *fair.Rates // of handshakes
 	parties, groups     *fair.Rates // of bytes
+	frames              *fair.Rates
 }
 
 type conn struct {
@@ -66,6 +67,7 @@ type conn struct {
 
 	pacing         atomic.Pointer[Pacing]
 	established    atomic.Bool
+	closed         atomic.Bool
 	handshakeBytes int // read so far; TLS lets one goroutine read at a time
 	unnamedBytes   int // read since the handshake, and before Pace
 }
@@ -105,6 +107,9 @@ func (c *conn) Read(b []byte) (int, error) {
 	return n, err
 }
 
+// unnamed is the pacing of the connections that have had no request yet.
+var unnamed = Pacing{Party: "unnamed"}
+
 // pacingAfter returns the pacing for a read of n bytes, or nil. HTTP/2 reads on while a request's handler waits
 // for a core, so a new connection could take in a whole window before [Pace] is called. Beyond their first
 // bytes, all such connections therefore share one rate.
@@ -114,7 +119,7 @@ func (c *conn) pacingAfter(n int) *Pacing {
 	}
 	c.unnamedBytes += n
 	if c.unnamedBytes > firstBytes {
-		return &Pacing{Party: "unnamed"}
+		return &unnamed
 	}
 	return nil
 }
@@ -126,6 +131,7 @@ func waitFor(rates *fair.Rates, name string, bytes int) {
 }
 
 func (c *conn) Close() error {
+	c.closed.Store(true)
 	c.claim.Release()
 	return c.Conn.Close()
 }
@@ -159,7 +165,7 @@ func Stranger(remote string) fair.Owner {
 type connKey struct{}
 
 func ownConn(c net.Conn) *conn {
-	if secure, ok := c.(*tls.Conn); ok {
+	if secure, ok := c.(interface{ NetConn() net.Conn }); ok {
 		c = secure.NetConn()
 	}
 	own, _ := c.(*conn)

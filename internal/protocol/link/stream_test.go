@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"net/http"
+	"os"
 	"testing"
 	"time"
 
@@ -51,6 +52,25 @@ func TestStreamCarriesMessagesInOrderUpToItsLimit(t *testing.T) {
 	s.Send(&wire.Blob{Data: make([]byte, echoLimit)})
 	if err := s.Receive(got); err == nil {
 		t.Error("a message over the limit was read")
+	}
+}
+
+func TestASpooledMessageIsReceivedLikeAnyOther(t *testing.T) {
+	key := identity.NewKey()
+	s, err := dial(t, key, serve(t, echo)).Open(t.Context(), GossipStream)
+	file, fileErr := os.CreateTemp(t.TempDir(), "")
+	if err := errors.Join(err, fileErr); err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	for i, data := range [][]byte{bytes.Repeat([]byte("long"), 100<<10), []byte("short"), []byte("not spooled")} {
+		got, err := new(wire.Blob), s.Send(&wire.Blob{Data: data})
+		if i < 2 {
+			err = errors.Join(err, s.Spool(file))
+		}
+		if err := errors.Join(err, s.Receive(got)); err != nil || !bytes.Equal(got.Data, append(key.Public(), data...)) {
+			t.Fatalf("sent %d bytes, and got %d: %v", len(data), len(got.Data), err)
+		}
 	}
 }
 

@@ -1,0 +1,66 @@
+package tallies
+
+import (
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// All members store the same, so equal disks fill together, and a member whose disk is full must stop. So a member takes
+// no new work, from teams or from peers, that would leave it too little to finish what is saved and to go on with the ledger.
+
+const (
+	// The reserve is this part of the disk, and at most mostReserve.
+	reservePart, mostReserve = 10, 8 << 30
+	// These are about what a report takes for each ciphertext, and for a proof of inference.
+	ciphertextBytes, inferenceBytes = 96, 48 << 10
+)
+
+// CheckDisk returns nil if the disk can take so many bytes beside its reserve, and otherwise tells the caller to try again.
+func (w *Worker) CheckDisk(bytes uint64) error {
+	var disk unix.Statfs_t
+	if err := unix.Statfs(w.Blobs.Dir, &disk); err != nil || disk.Blocks == 0 {
+		return nil // a file system that gives no size is not held to one
+	}
+	size, free := disk.Blocks*uint64(disk.Bsize), disk.Bavail*uint64(disk.Bsize)
+	needed := min(size/reservePart, mostReserve) + bytes
+	if free >= needed {
+		return nil
+	}
+	w.diskWarning.Do(func() {
+		w.Log.Warn("the disk is nearly full, so this member takes no new submissions; make room, or set archive", "free_bytes", free, "needed_bytes", needed)
+	})
+	return link.Busy(fmt.Sprintf("this member's disk is nearly full, with %d of %d MiB free, so it takes nothing new until its operators make room", free>>20, size>>20), longestRetry)
+}
+
+// diskWarningEvery keeps teams that try again from filling the log.
+const diskWarningEvery = time.Minute
+
+// checkDiskFor is CheckDisk for a submission's model and reports, and for the reports of the tallies that are collecting.
+// It takes those to be as large as its own.
+func (w *Worker) checkDiskFor(request *ledger.Request, modelBytes int) error {
+	spec := request.Challenge.Spec
+	layout := ledger.Layout(spec)
+	report := (layout.Decrypted() + layout.Lanes + layout.Noised()) * ciphertextBytes
+	if spec.Inference != wire.Inference_INFERENCE_OFF {
+		report += inferenceBytes
+	}
+	reports, err := replica.Get(w.Replica, func(v *ledger.View) (int, error) {
+		agenda, err := v.Agenda()
+		if err != nil {
+			return 0, err
+		}
+		panel, err := v.Panel(ledger.TestPanel(spec.Name))
+		return (len(agenda.Collecting) + 1) * len(panel.GetSeats()), err
+	})
+	if err != nil {
+		return err
+	}
+	return w.CheckDisk(uint64(modelBytes + reports*report))
+}

@@ -1,0 +1,22 @@
+# R11: a data race on a report's form, and a panic in admission that would stop every member
+
+**Status:** fixed in pass 1
+
+## How it showed
+By reading; these are two of X2's small bugs. Neither was seen to do harm, and no model is known that makes admission panic.
+
+## Cause
+A check that was given up wrote the published tally into a form which its batch could still be reading. An offer's model was admitted in
+a goroutine with no `recover`, by every member, and again after each restart.
+
+## Fix
+The form is no longer written. Admission turns a panic into a refusal of the model, on every path.
+
+## Tests
+`tallies.TestAPanicInAdmissionRefusesTheModel`, run only with the fix. The race has no test.
+
+## Cost
+None.
+
+## What was tried and failed
+Nothing.

@@ -1,0 +1,23 @@
+# R7: members took submissions until their disks were full, and then all exited together
+
+**Status:** fixed in pass 1
+
+## How it showed
+All members store the same. With 2 MiB free of 32, each went on saving submissions.
+
+## Cause
+Nothing looked at the disk before a write failed.
+
+## Fix
+A member keeps a reserve of a tenth of its disk, and at most 8 GiB. It takes a submission only if the model, its reports and those of the
+tallies that are collecting would leave that much. Otherwise it says that its disk is nearly full, and when to try again. That holds for
+relays, offers, uploads and pulls too, or one member with room could fill the rest. A team's training job needs the reserve alone.
+
+## Tests
+`e2e.TestMembersWithNearlyFullDisksTurnTeamsAwayAndFinishWhatIsSaved`, which failed without the fix.
+
+## Cost
+A member in that state vouches for no submission, so it counts as down for saving them. The size of reports is an estimate.
+
+## What was tried and failed
+Nothing.

@@ -123,9 +123,9 @@ func (c *Client) submit(ctx context.Context, id []byte, request *wire.SubmitRequ
 		})
 }
 
-// Err returns a refusal if the submission was set aside, and so will never be scored.
+// Err returns a refusal if the submission was set aside or is a second score that was given up, and so will never be scored.
 func (s *Status) Err() error {
-	if s.Stage != ledger.SetAside {
+	if s.Stage != ledger.SetAside && s.Stage != ledger.Dropped {
 		return nil
 	}
 	return ledger.WasSetAside(s.Tally, s.grounds)

@@ -57,6 +57,7 @@ func (h *hospital) work(ctx context.Context) {
 }
 
 // unwanted returns the tasks to drop: those whose tally is no longer owed, or whose records have gone.
+// One whose tally's noise has been widened is dropped too, and so started again.
 //
 // Nobody waits for a stalled hospital, so if it dropped each task at the seal it might never finish
 // one. It keeps one on each such panel, since a late report is how it stops being absent.
@@ -68,7 +69,9 @@ func unwanted(tasks map[uint64]*task, asked *duties, seats seats, faulty int) (d
 		switch kept := late[panel]; {
 		case seats.ready(panel) == nil:
 		case asked.owed[number] != nil:
-			continue
+			if asked.owed[number].NoiseWidth == t.form.Tally.NoiseWidth {
+				continue
+			}
 		case t.reached() == finished || !ledger.WantsLate(ledger.DutyOn(asked.record, panel), t.form.Spec, faulty, number):
 		case kept == nil:
 			late[panel] = t
@@ -120,7 +123,8 @@ func (d *dispatcher) start(ctx context.Context, asked *duties, seats seats, numb
 		owed := asked.owed[number]
 		seat := seats.ready(owed.Panel)
 		t := &task{hospital: d.hospital, form: seat.form, set: seat.set}
-		t.form.Tally, t.form.Job, t.turn = owed, asked.jobs[number], firstTurn(owed, t.form.Spec, teamTasks[owed.Team])
+		t.form.SetTally(owed)
+		t.form.Job, t.turn = asked.jobs[number], firstTurn(owed, t.form.Spec, teamTasks[owed.Team])
 		teamTasks[owed.Team]++
 		d.tasks[number], fresh = t, append(fresh, t)
 	}

@@ -3,6 +3,8 @@ package hospital
 import (
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -16,6 +18,7 @@ type duties struct {
 }
 
 // next reads a later state. A stream carries each owed tally only once, so those that d has are kept.
+// Only the width of their noise can have changed, which the hospital's own record then says.
 func (d *duties) next(view *ledger.View, name string) (*duties, error) {
 	record, err := view.Hospital(name)
 	if err != nil {
@@ -31,6 +34,12 @@ func (d *duties) next(view *ledger.View, name string) (*duties, error) {
 			next.owed[number], next.jobs[number], err = view.Work(number)
 			if err != nil {
 				return nil, fmt.Errorf("tally %d is owed and was not sent: %w", number, err)
+			}
+		}
+		for _, widened := range duty.Widened {
+			if kept := next.owed[widened.Tally]; kept != nil && kept.NoiseWidth != widened.NoiseWidth {
+				next.owed[widened.Tally] = proto.CloneOf(kept)
+				next.owed[widened.Tally].NoiseWidth = widened.NoiseWidth
 			}
 		}
 	}

@@ -46,7 +46,8 @@ func RowOf(t *wire.Tally) (*wire.Row, error) {
 		Cohort:      t.GetSeal().GetCohort(),
 		Counts:      t.GetResult().GetCounts(),
 		Bins:        submission.Bins,
-		Sampling:    t.Sampling,
+		Sampling:    SamplingOfScore(t),
+		Seats:       t.GetSeal().GetSeats(),
 		WithoutCoin: t.GetSeal().GetWithoutCoin(),
 
 		NoiseWidth: t.NoiseWidth,

@@ -24,6 +24,8 @@
 //	sealed      nobody more is awaited, and a safe cohort exists     presence.go, seal.go
 //	published   a quorum decrypted the sum to the same counts        publish.go
 //
+// budget.go pays for a score's noise, and widen.go asks for the reports again if a cohort has too little of it.
+//
 // A round of a training job is a tally too. The rules start it themselves, at collecting, and take
 // its counts into the job's weights: job.go, round.go and consent.go.
 //

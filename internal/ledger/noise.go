@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -15,10 +16,10 @@ import (
 
 // DrawNoise returns a hospital's noise for a tally, given the true counts that it is for.
 //
-// It follows from the identity key, the tally and those counts. So a hospital that restarts, or comes back on an
+// It follows from the identity key, the tally, the width and those counts. So a hospital that restarts, or comes back on an
 // old disk or none, reports the same noise again, and never the same noise over different counts.
 func DrawNoise(hospital *identity.Key, consortium, tallyID []byte, width privacy.Width, noised []uint64) []uint64 {
-	return width.Draw(hospital.Derive("score noise", consortium, tallyID, training.Bytes(noised)), len(noised))
+	return width.Draw(hospital.Derive("score noise", consortium, tallyID, binary.BigEndian.AppendUint32(nil, uint32(width)), training.Bytes(noised)), len(noised))
 }
 
 // Noise returns what follows the counts in a hospital's report: their noise, or nil if the tally has none.

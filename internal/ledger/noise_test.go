@@ -73,7 +73,7 @@ func TestReportsWithTheWrongNoiseAreRefused(t *testing.T) {
 		"beyond its bound": ledgertest.Must(prove(func(f *ledger.Form) { f.Tally.NoiseWidth++ }, beyond)),
 		"left out":         ledgertest.Must(prove(func(f *ledger.Form) { f.Tally.NoiseWidth, f.Spec.Noise = 0, nil }, counts)),
 	} {
-		sent := ledgertest.Must(form.Sent(&wire.Report{Tally: 1, TallyId: form.Tally.Id, Proved: proved}, form.Enrolment.Key))
+		sent := ledgertest.Must(form.Sent(&wire.Report{Tally: 1, TallyId: form.Tally.Id, NoiseWidth: form.Tally.NoiseWidth, Proved: proved}, form.Enrolment.Key))
 		if _, errs := form.Key.CheckReports([]tally.SentReport{sent}); errs[0] == nil {
 			t.Errorf("a report passed with its noise %s", name)
 		}

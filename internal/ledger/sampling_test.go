@@ -41,10 +41,19 @@ func TestStridesFollowTheSampleAndWhatFits(t *testing.T) {
 		c.Launch(spec, tenThousand, "ada")
 	}
 	wantStrides(t, "300 of 10,000", offer(c, c.Quorum(), "sampled", "a", roomFor(1<<20)), 34, 34)
-	wantStrides(t, "a model with room for 50 records", offer(c, c.Quorum(), "sampled", "b", roomFor(50)), 100, 100)
+	// Each seat lengthens its own stride until its proof fits.
+	at := func(hospital string, t *wire.Tally) *wire.Tally {
+		return ledgertest.Must(c.View().Form(t, hospital)).Tally
+	}
+	large := offer(c, c.Quorum(), "sampled", "b", roomFor(50))
+	wantStrides(t, "a model with room for 50 records", at("h4", large), 100, 100)
+	wantStrides(t, "that model at a smaller hospital", at("h3", large), 40, 40)
+	wantStrides(t, "that model where it fits", at("h0", large), 34, 34)
+	countReports(c, seatsUpTo(0, 5), large.Number)
+	wantStrides(t, "that model's score", &wire.Tally{Sampling: ledgertest.Must(ledger.RowOf(c.Tally(large.Number))).Sampling}, 100, 100)
 	wantStrides(t, "a sample of every record", offer(c, c.Quorum(), "small", "a", roomFor(5000)), 1, 1)
 	wantStrides(t, "no sample", offer(c, c.Quorum(), "all", "a", roomFor(5000)), 1, 1)
-	wantStrides(t, "no sample, and no room", offer(c, c.Quorum(), "all", "b", roomFor(4999)), 2, 2)
+	wantStrides(t, "no sample, and no room", at("h4", offer(c, c.Quorum(), "all", "b", roomFor(4999))), 2, 2)
 	wantStrides(t, "a rare class", offer(c, c.Quorum(), "rare", "a", roomFor(1<<20)), 95, 5)
 	if unproved := offer(c, c.Quorum(), "sampled", "c", nil); unproved.Sampling != nil {
 		t.Errorf("a model with no proof has the strides {%v}", unproved.Sampling)
@@ -194,7 +203,17 @@ func TestALiarOwesASecondScoreOnlyIfItCanDoWithoutItsCoin(t *testing.T) {
 		c.PretendToPublish(first)
 		c.Accept(c.Working("h9"))
 		reportAllButOne(first + 1)
+		// A false report uses up no coin, and a second commitment does.
 		c.Accept(c.Vouches(c.Quorum()[:2], &wire.Vouch{FalseReports: []*wire.ReportRef{{Tally: first + 1, Seat: 9, Hash: wire.Hash(nil)}}})...)
+		if duty := ledgertest.Must(c.View().Hospital("h9")).Duties[0]; !duty.Barred || !slices.Contains(duty.Owed, first+1) {
+			t.Errorf("after a false report, the liar's duty is %v", duty)
+		}
+		form := ledgertest.Must(c.View().Form(c.Tally(first+1), "h9"))
+		two := &wire.TwoCommitments{First: form.Commit(c.Key("h9"), wire.Hash([]byte("a"))), Second: form.Commit(c.Key("h9"), wire.Hash([]byte("b")))}
+		c.Accept(c.Entry(ledgertest.MemberName(1), &wire.Entry{Step: &wire.Entry_TwoCommitments{TwoCommitments: two}}))
+		if status := ledgertest.Must(c.View().Status(c.Tally(first + 1))); (status.Stage == ledger.Dropped) == wantOwed {
+			t.Errorf("with room for %d of the liar's 1000 records, the second score is %s", room, status.Stage)
+		}
 		if duty := ledgertest.Must(c.View().Hospital("h9")).Duties[0]; !duty.Barred || slices.Contains(duty.Owed, first+1) != wantOwed {
 			t.Errorf("with room for %d of its 1000 records, the liar's duty is %v", room, duty)
 		}

@@ -35,6 +35,10 @@ type challengeInfo struct {
 	// Amended has the time of each amendment, and Approvers the hospitals without whose approval no team joins.
 	Amended   []time.Time `json:"amended"`
 	Approvers []string    `json:"approvers"`
+	// TooLarge names the hospitals that are in no score, since each would hold too many of its records. Unbalanced
+	// means that the others are too few for one, so that every score waits for more hospitals.
+	TooLarge   []string `json:"too_large,omitempty"`
+	Unbalanced bool     `json:"unbalanced,omitempty"`
 	// Budget is that of the scores until the close, if they have noise.
 	Budget *score.Budget `json:"budget,omitempty"`
 	spec   *wire.ChallengeSpec
@@ -58,6 +62,7 @@ func readChallenge(ctx context.Context, c *cli.Connection, name string) (*challe
 		info.Amended = append(info.Amended, time.UnixMilli(at.TimeMs).UTC())
 	}
 	info.Open = info.Phase == ledger.Open
+	info.TooLarge, info.Unbalanced = ledger.TooLarge(admitted.Spec, panel, false)
 	for _, seat := range panel.Seats {
 		info.Hospitals = append(info.Hospitals, seat.Hospital)
 		info.Records += seat.Records
@@ -111,7 +116,10 @@ func (c *challengeInfo) write(w io.Writer) {
 	fmt.Fprintf(w, "challenge\t%s\ntitle\t%s\nstate\t%s\n", c.Name, c.Title, c.state())
 	c.writeTimes(w)
 	fmt.Fprintf(w, "hospitals\t%d with %d records: %s\n", len(c.Hospitals), c.Records, cli.Few(c.Hospitals))
-	if ledger.NeedsEveryHospital(c.spec, len(c.Hospitals)) {
+	if len(c.TooLarge) > 0 {
+		fmt.Fprintf(w, "\t%s\n", ledger.DescribeTooLarge(c.TooLarge, c.Unbalanced))
+	}
+	if ledger.NeedsEveryHospital(c.spec, len(c.Hospitals)-len(c.TooLarge)) {
 		fmt.Fprintf(w, "\twith fewer than %d, every score needs every hospital, and waits while one is away\n", 2*c.MinHospitals)
 	}
 	if len(c.Approvers) > 0 {
@@ -245,7 +253,7 @@ func (a *app) challengeOpen() *cobra.Command {
 that enrol later join only in groups of min_hospitals. "tallyboard challenge show" says who has enrolled.`,
 		Args: cobra.ExactArgs(1),
 	}
-	early := cmd.Flags().Bool("early", false, "open it though too few hospitals have enrolled for a score")
+	early := cmd.Flags().Bool("early", false, "open it though too few hospitals have enrolled for a score, or one holds too many of the records")
 	a.Online(cmd, "organiser", func(ctx context.Context, c *cli.Connection, args []string) error {
 		info, err := readChallenge(ctx, c, args[0])
 		if err != nil {
@@ -254,9 +262,11 @@ that enrol later join only in groups of min_hospitals. "tallyboard challenge sho
 		if len(info.Hospitals) < int(info.MinHospitals) && !*early {
 			return fmt.Errorf("a score takes %d hospitals, and %d have enrolled; opening cannot be undone, so wait for the others, or add --early", info.MinHospitals, len(info.Hospitals))
 		}
-		if final, err := c.Final(ctx, args[0]); err == nil && len(final.Panel.Seats) < int(info.MinHospitals) {
-			a.Note("warning: %d hospitals have enrolled records for the final, and it takes %d. Those that have joined without them cannot add them from now on.",
-				len(final.Panel.Seats), info.MinHospitals)
+		if len(info.TooLarge) > 0 && !*early {
+			return fmt.Errorf("%s. Opening cannot be undone, so ask for fewer records there or wait for more hospitals, or add --early", ledger.DescribeTooLarge(info.TooLarge, info.Unbalanced))
+		}
+		if final, err := c.Final(ctx, args[0]); err == nil {
+			a.warnOfFinal(info.spec, final.Panel)
 		}
 		if err := c.Open(ctx, args[0]); err != nil {
 			return err
@@ -270,4 +280,15 @@ that enrol later join only in groups of min_hospitals. "tallyboard challenge sho
 		})
 	})
 	return cmd
+}
+
+// warnOfFinal tells an organiser who is about to open a challenge what its final would lack.
+func (a *app) warnOfFinal(spec *wire.ChallengeSpec, panel *wire.Panel) {
+	if len(panel.Seats) < int(spec.MinHospitals) {
+		a.Note("warning: %d hospitals have enrolled records for the final, and it takes %d. Those that have joined without them cannot add them from now on.",
+			len(panel.Seats), spec.MinHospitals)
+	}
+	if large, unbalanced := ledger.TooLarge(spec, panel, true); len(large) > 0 {
+		a.Note("warning: in the final, %s.", ledger.DescribeTooLarge(large, unbalanced))
+	}
 }

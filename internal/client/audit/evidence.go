@@ -121,7 +121,7 @@ func (a *auditor) lie(ctx context.Context, lie *wire.Lie) error {
 	if lie.Liar.Role == wire.Role_ROLE_MEMBER {
 		return a.falseShare(ctx, v, terms.Epoch, t, lie.Liar.Name, blob)
 	}
-	sent, err := a.sentReport(v, t, lie.Liar.Name, blob)
+	sent, err := a.sentReport(v, t, lie.Liar.Name, blob, true)
 	if err != nil {
 		return err
 	}
@@ -144,7 +144,8 @@ func unless(err, expected error) error {
 }
 
 // sentReport checks that a hospital signed this blob as its report on a tally.
-func (a *auditor) sentReport(v *ledger.View, t *wire.Tally, hospital string, blob []byte) (sent proving.Sent, err error) {
+// One that it is accused over may be from before the tally's noise was widened.
+func (a *auditor) sentReport(v *ledger.View, t *wire.Tally, hospital string, blob []byte, accused bool) (sent proving.Sent, err error) {
 	sent.Form, err = v.Form(t, hospital)
 	if err != nil {
 		return sent, err
@@ -152,6 +153,9 @@ func (a *auditor) sentReport(v *ledger.View, t *wire.Tally, hospital string, blo
 	report, author, err := identity.Parse[wire.Report](a.Trust.ID, blob)
 	if err != nil {
 		return sent, err
+	}
+	if accused {
+		sent.Form = sent.Form.AsBeforeWidening(report)
 	}
 	sent.Report = report
 	sent.Row, err = sent.Form.Sent(report, author)
@@ -208,7 +212,7 @@ func (a *auditor) sum(ctx context.Context, v *ledger.View, key *tally.Key, t *wi
 		if err != nil {
 			return nil, err
 		}
-		report, err := a.sentReport(v, t, panel.Seats[seat].Hospital, blob)
+		report, err := a.sentReport(v, t, panel.Seats[seat].Hospital, blob, false)
 		if err != nil {
 			return nil, err
 		}

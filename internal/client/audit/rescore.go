@@ -15,7 +15,7 @@ func isRescore(t *wire.Tally) bool { return t.Rescores != 0 }
 // it must be nothing but that submission again, and only once.
 func (r *Record) checkRescoring(scores []*wire.Tally) Check {
 	c := Check{Name: "rescoring"}
-	rescored := map[uint64]bool{}
+	rescored, sealed := map[uint64]bool{}, 0
 	for _, t := range scores {
 		if !isRescore(t) {
 			continue
@@ -28,13 +28,26 @@ func (r *Record) checkRescoring(scores []*wire.Tally) Check {
 			c.find("tally %d scores submission %d for a third time", t.Number, first.Number)
 		case first.Result == nil || first.Result.At.GetHeight() > t.Saved.GetHeight() || len(first.Seal.GetCohort()) >= len(r.panels[t.Panel].GetSeats()):
 			c.find("tally %d began when submission %d had no score that left a hospital out", t.Number, first.Number)
-		case t.Seal != nil && !r.hasRevoked(t.Panel) && !isWider(t.Seal.Cohort, first.Seal.Cohort):
+		case t.Seal != nil && (r.recordsIn(t) <= r.recordsIn(first) || (!r.hasRevoked(t.Panel) && !isWider(t.Seal.Cohort, first.Seal.Cohort))):
 			c.find("tally %d is over no wider a cohort than submission %d, whose place it takes", t.Number, first.Number)
 		}
 		rescored[t.Rescores] = true
+		if t.Seal != nil {
+			sealed++
+		}
 	}
-	c.Claim = fmt.Sprintf("%d submissions whose score left hospitals out were scored again, each once, unchanged and over a wider cohort", len(rescored))
+	c.Claim = fmt.Sprintf("%d submissions whose score left hospitals out were scored again, each once, unchanged and over a wider cohort", sealed)
 	return c
+}
+
+// recordsIn returns how many records a sealed tally covers.
+func (r *Record) recordsIn(t *wire.Tally) (records uint64) {
+	for seat, sits := range r.panels[t.Panel].GetSeats() {
+		if slices.Contains(t.Seal.GetCohort(), uint32(seat)) {
+			records += sits.Records
+		}
+	}
+	return records
 }
 
 func isWider(cohort, than []uint32) bool {

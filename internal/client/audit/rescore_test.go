@@ -59,14 +59,14 @@ func TestRecordOfSecondScores(t *testing.T) {
 	}
 }
 
-// The budget has ten scores to spare, and the narrow cohorts use most of that.
+// The budget has ten scores to spare, and the narrow cohorts use most of that. The rest wait in the queue for more.
 func TestSecondScoresSpendOnlyWhatIsSpare(t *testing.T) {
 	const promised, submitted = 200, 9
 	noise := &wire.Noise{Budget: 1e9, Delta: 1e-6, Teams: 1, ScoresPerTeam: promised}
 	c := withOutage(noise, submitted)
 	c.Block() // one block takes only eight from the queue
 	agenda, account := ledgertest.Must(c.View().Agenda()), ledgertest.Must(c.View().Account(ledger.TestPanel("sepsis")))
-	if again := agenda.Tallies - submitted; again == 0 || again == submitted || len(agenda.Rescoring) > 0 {
+	if again := agenda.Tallies - submitted; again == 0 || again == submitted || len(agenda.Rescoring) != 1 || agenda.Rescoring[0].First != again+1 {
 		t.Errorf("%d of %d are scored again, and the queue is %v", again, submitted, agenda.Rescoring)
 	}
 	if left := (noise.Budget - account.Spent - account.Reserved) / c.Tally(1).Reserved; left != promised-submitted {

@@ -88,7 +88,7 @@ func (q *inquiry) checkAnswers() {
 			q.broken(NeverLost, "%s showed it saved as tally %d, and it is gone", q.describe(&c), seen.Number)
 		case seen != nil && (seen.Number != final.Number || seen.Saved.GetHeight() != final.Saved.GetHeight()):
 			q.broken(NeverLost, "%s showed it saved as tally %d at height %d, and it has moved", q.describe(&c), seen.Number, seen.Saved.GetHeight())
-		case c.Checkpoint == nil || proto.Equal(asOf(seen, q.Ledger.Top.Height), asOf(final, c.Height)):
+		case c.Checkpoint == nil || isSameTally(asOf(seen, q.Ledger.Top.Height), asOf(final, c.Height), c.Height < q.Ledger.Top.Height):
 		case seen.GetResult() != nil:
 			q.broken(ScoresStay, "%s showed a score that has since changed or gone", q.describe(&c))
 		default:
@@ -116,8 +116,8 @@ func (q *inquiry) checkBoard(p *Panel) {
 			q.broken(ExactSum, "row %d of %s is not the one score of tally %d", i, name, row.Tally)
 			return
 		}
-		if !proto.Equal(row.Sampling, t.Sampling) || (row.Sampling != nil) != (t.Proof != nil) {
-			q.broken(ProvedAsSaid, "row %d of %s says that inference was proved with the strides {%v}; its tally has {%v}, and proofs were due: %t", i, name, row.Sampling, t.Sampling, t.Proof != nil)
+		if !proto.Equal(row.Sampling, sealedSampling(t)) || (row.Sampling != nil) != (t.Proof != nil) {
+			q.broken(ProvedAsSaid, "row %d of %s says that inference was proved with the strides {%v}; its tally has {%v}, and proofs were due: %t", i, name, row.Sampling, sealedSampling(t), t.Proof != nil)
 		}
 		q.checkRow(row, t)
 		next := proto.CloneOf(boards[i])

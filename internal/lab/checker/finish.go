@@ -174,6 +174,19 @@ func asOf(t *wire.Tally, height uint64) *wire.Tally {
 	return then
 }
 
+// isSameTally compares what a client saw with the ledger's last word, both cut back by asOf to the lower of their heights.
+// Before a seal the noise can be widened, which has no date, so the later of the two may have more of it.
+func isSameTally(seen, final *wire.Tally, seenEarlier bool) bool {
+	earlier, later := seen, final
+	if !seenEarlier {
+		earlier, later = final, seen
+	}
+	if earlier != nil && earlier.Seal == nil && earlier.Widenings < later.GetWidenings() && earlier.NoiseWidth < later.NoiseWidth {
+		earlier.NoiseWidth, earlier.Widenings = later.NoiseWidth, later.Widenings
+	}
+	return proto.Equal(seen, final)
+}
+
 // readBlocks returns the blocks that lead to a checkpoint.
 func (o *observer) readBlocks(ctx context.Context, top *wire.Checkpoint) (blocks []*wire.Block, err error) {
 	var chain []byte

@@ -38,10 +38,25 @@ func (p *Panel) noiseSize() (share uint64, width uint32) {
 		return 0, 0
 	}
 	share = min(100*p.ownBudget()/(105*uint64(noise.Teams)*uint64(noise.ScoresPerTeam)), p.ownBudget()/16)
-	for width = 2; p.noiseCost(width, max(9*len(p.Seats)/10, p.k())) > max(share, 1); {
+	return share, p.widthFor(share, len(p.Seats))
+}
+
+// widthFor returns the least width at which a share pays for nine tenths of so many hospitals.
+func (p *Panel) widthFor(share uint64, hospitals int) (width uint32) {
+	for width = 2; p.noiseCost(width, max(9*hospitals/10, p.k())) > max(share, 1); {
 		width++
 	}
-	return share, width
+	return width
+}
+
+// mayBeWidened reports whether a tally's noise is wider than its terms call for, by what some smaller cohort would need.
+func (p *Panel) mayBeWidened(t *wire.Tally, width uint32) bool {
+	for hospitals := p.k(); hospitals < len(p.Seats) && t.NoiseWidth > width; hospitals++ {
+		if p.widthFor(t.Reserved, hospitals) == t.NoiseWidth {
+			return true
+		}
+	}
+	return false
 }
 
 // checkNoise holds a test panel's scores to the noise that its terms call for.
@@ -51,7 +66,7 @@ func (q *inquiry) checkNoise(p *Panel) {
 	for _, t := range q.Ledger.scores() {
 		switch {
 		case t.Panel != p.Name:
-		case t.NoiseWidth != width || t.Reserved != share:
+		case t.Reserved != share || (t.Widenings == 0 && t.NoiseWidth != width) || (t.Widenings > 0 && !p.mayBeWidened(t, width)):
 			q.broken(NoiseAsSaid, "tally %d has noise of width %d for a share of %d, and its challenge calls for %d and %d", t.Number, t.NoiseWidth, t.Reserved, width, share)
 		case width > 0 && t.Seal != nil:
 			sealed = append(sealed, t)

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,6 +12,11 @@ import (
 )
 
 func isRescore(t *wire.Tally) bool { return t.GetRescores() != 0 }
+
+// wasGivenUp reports whether a tally is a second score that the rules dropped by themselves.
+func wasGivenUp(t *wire.Tally) bool {
+	return isRescore(t) && t.Dropped != nil && t.Grounds == wire.Grounds_GROUNDS_UNSPECIFIED
+}
 
 // checkRescoring wants each second tally to be an earlier submission whose score left someone out, now over
 // everyone. No two can be of one submission, since they would have one id. No hospital is revoked in a run.
@@ -32,6 +38,10 @@ func (q *inquiry) checkRescoring() {
 			q.broken(RescoredOnce, "tally %d scores submission %d again, which had no score that left a hospital out", t.Number, first.Number)
 		case t.Seal != nil && !slices.Equal(t.Seal.Cohort, everyone):
 			q.broken(RescoredOnce, "tally %d scores submission %d again, and leaves hospitals out too", t.Number, first.Number)
+		case wasGivenUp(t) && !slices.ContainsFunc(q.Ledger.Lies, func(lie *wire.Lie) bool {
+			return lie.Tally == t.Number && lie.Kind == wire.Misconduct_MISCONDUCT_TWO_COMMITMENTS
+		}):
+			q.broken(RescoredSoon, "tally %d was given up, and no hospital had used up its coin there", t.Number)
 		}
 	}
 }
@@ -50,7 +60,7 @@ func (q *inquiry) checkRescoringEnds() {
 	var waits []span
 	for _, t := range q.Ledger.submissions() {
 		if p := q.Ledger.Panels[t.Panel]; t.Result != nil && len(t.Seal.GetCohort()) < len(p.Seats) && (second[t.Number] != nil || q.hasBudgetToSpare(p)) {
-			waits = append(waits, span{timeOf(t.Result.At), q.reached(second[t.Number].GetResult().GetAt())})
+			waits = append(waits, span{timeOf(t.Result.At), q.reached(cmp.Or(second[t.Number].GetDropped(), second[t.Number].GetResult().GetAt()))})
 		}
 	}
 	q.findStandstill(RescoredSoon, "scores were ranked apart, and none was scored again", waits, []span{{idle, q.End}}, standstill)

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -11,7 +12,11 @@ import (
 
 // This file follows "Inference in a challenge" in docs/reference/protocol.md. No workload has rare classes, latecomers or a close.
 
-func isSampled(t *wire.Tally) bool { return t.Sampling.GetStride() > 1 }
+// isSampled reports whether some report in a tally's cohort, or before its seal any report, is proved on a sample.
+func isSampled(t *wire.Tally) bool { return sealedSampling(t).GetStride() > 1 }
+
+// sealedSampling returns the longest strides in a tally's cohort, which its seal states if they are not the tally's.
+func sealedSampling(t *wire.Tally) *wire.Sampling { return cmp.Or(t.Seal.GetSampling(), t.Sampling) }
 
 // checkSamples holds each tally's strides against its terms, and what clients showed against the strides.
 func (q *inquiry) checkSamples() {
@@ -20,17 +25,22 @@ func (q *inquiry) checkSamples() {
 			continue
 		}
 		panel := q.Ledger.Panels[t.Panel]
-		var records, largest uint64
-		for _, seat := range panel.Seats {
-			records, largest = records+seat.Records, max(largest, seat.Records)
+		var records, largest uint64 // on the panel, and in the cohort
+		for seat, sits := range panel.Seats {
+			records += sits.Records
+			if slices.Contains(t.Seal.GetCohort(), uint32(seat)) {
+				largest = max(largest, sits.Records)
+			}
 		}
-		sample := records * min(uint64(t.Proof.MostRecords), largest) / largest
-		if asked := uint64(panel.Spec.GetProofSample()); asked > 0 {
-			sample = min(sample, asked)
-		}
-		sample = max(sample, 1)
-		if stride := uint64(max(t.Sampling.GetStride(), t.Sampling.GetRareStride())); stride == 0 || stride > (records+sample-1)/sample {
+		sample := cmp.Or(uint64(panel.Spec.GetProofSample()), records)
+		stride := uint64(max(t.Sampling.GetStride(), t.Sampling.GetRareStride()))
+		if stride == 0 || stride > (records+sample-1)/sample {
 			q.broken(SampleAsSaid, "tally %d has a stride of %d, for a sample of %d of %d records", t.Number, stride, sample, records)
+		}
+		// A seat's stride is only as much longer as it takes to fit its proof.
+		room := cmp.Or(uint64(t.Proof.MostRecords), records)
+		if longest := max(stride, (largest+room-1)/room); t.Seal != nil && uint64(sealedSampling(t).GetStride()) != longest {
+			q.broken(SampleAsSaid, "the seal of tally %d states the strides {%v}, and its longest is %d", t.Number, sealedSampling(t), longest)
 		}
 	}
 	for _, s := range q.Shown {
@@ -60,7 +70,7 @@ func (q *inquiry) leastBound(t *wire.Tally) uint64 {
 	for _, seat := range t.Seal.Cohort {
 		covered += seats[seat].Records
 	}
-	return min(uint64(math.Log(tries*(1<<20))/-math.Log(1-1/float64(t.Sampling.Stride))), covered)
+	return min(uint64(math.Log(tries*(1<<20))/-math.Log(1-1/float64(sealedSampling(t).Stride))), covered)
 }
 
 // checkCoins wants a hospital that asks for two coins to get no report in, and to go on record.
@@ -74,7 +84,7 @@ func (q *inquiry) checkCoins() {
 		})
 		lying := span{f.From.Add(f.Took + faultSlack), f.To.Add(-faultSlack)}
 		for _, t := range q.Ledger.Tallies {
-			if !isSampled(t) || t.Seal == nil || !lying.holds(timeOf(t.Saved)) || !lying.holds(q.decided(t.Seal.At)) {
+			if t.Sampling.GetStride() <= 1 || t.Seal == nil || !lying.holds(timeOf(t.Saved)) || !lying.holds(q.decided(t.Seal.At)) {
 				continue
 			}
 			if slices.Contains(q.Ledger.cohortOf(t), f.Node) {
@@ -112,9 +122,10 @@ func (q *inquiry) checkReportsWithoutCoins() {
 
 // checkCoinsIn wants a quorum's shares in each report on a sampled tally, and returns the places of those that have no coin at all.
 // Those must prove every record, which is checked with the receipt.
-func checkCoinsIn(r *wire.Receipt, sampled bool, quorum int) (without []int, _ error) {
+// Where only the larger seats are sampled, a report without a coin is a smaller one's.
+func checkCoinsIn(r *wire.Receipt, t *wire.Tally, quorum int) (without []int, _ error) {
 	want := 0
-	if sampled {
+	if isSampled(t) {
 		want = 32 + 132*quorum
 	}
 	for i, blob := range r.Reports {
@@ -122,9 +133,9 @@ func checkCoinsIn(r *wire.Receipt, sampled bool, quorum int) (without []int, _ e
 		if err != nil {
 			return nil, err
 		}
-		if sampled && report.Coin == nil {
+		if t.Sampling.GetStride() > 1 && report.Coin == nil {
 			without = append(without, i)
-		} else if size := len(report.Coin.GetProof()); size != want {
+		} else if size := len(report.Coin.GetProof()); report.Coin != nil && size != want {
 			return nil, fmt.Errorf("the coin of report %d has %d bytes, where it should have %d", i, size, want)
 		}
 	}

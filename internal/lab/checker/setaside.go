@@ -11,7 +11,7 @@ import (
 
 // isSetAside reports whether a tally is a submission's that will never be scored. Its wait ends there for
 // the promises that scores publish, but not for the benchmark, which counts it as endless.
-func isSetAside(t *wire.Tally) bool { return t.GetDropped() != nil && !isRound(t) }
+func isSetAside(t *wire.Tally) bool { return t.GetDropped() != nil && !isRound(t) && !wasGivenUp(t) }
 
 // checkSetAside counts again, in the blocks, the members who approved setting each such submission aside.
 // Only their operators may do that, and a workload plays none. So it can be right only with faults from outside.

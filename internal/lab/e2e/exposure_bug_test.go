@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
@@ -78,12 +79,21 @@ func TestAModelThatRecognisesAHospitalCannotReadItsAccuracy(t *testing.T) {
 }
 
 func TestAScoreIsNeverOneLargeHospitalsResult(t *testing.T) {
-	if bugtest.StillOpen(t, "P2") {
-		return
+	sets, _ := ruledSets(false, 50_000, 10, 10, 10, 10)
+	k := taskOf("sepsis", sets).withNoise(300, 600)
+	c := layOut(t, setup{tasks: []*task{k}})
+	ok(t, c.StartMembers(c.ctx))
+	ok(t, c.Admit(c.ctx))
+	c.enrolUpTo(5)
+	ok(t, c.Invite(c.ctx))
+	const why = "holds over 75% of the records"
+	c.expect(why, "challenge", "show", "sepsis")
+	if output, exitCode := c.run("challenge", "open", "sepsis", "--key", c.OrganiserKey(), "--trust", c.TrustFile()); exitCode == 0 || !strings.Contains(output, why) {
+		t.Errorf("opening it gives %d:\n%s", exitCode, output)
 	}
-	sets, truth := ruledSets(false, 50_000, 10, 10, 10, 10)
-	if read := readAccuracy(t, sets, 100); math.Abs(read-truth) < 0.05 {
-		t.Errorf("a score over five hospitals has the accuracy %.3f, and the largest one's is %.3f; the others' is 0.9", read, truth)
+	ok(t, c.Open(c.ctx))
+	if status := c.held(c.submit(k.linear(0)), "5 of 6 hospitals"); !strings.Contains(status.Held, why) {
+		t.Errorf("the submission is held for %q", status.Held)
 	}
 }
 

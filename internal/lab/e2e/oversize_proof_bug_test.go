@@ -12,7 +12,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 )
 
 // thousandTrees is the largest forest that docs/models.md says can be proved: 1,000 trees of depth 6.
@@ -41,18 +40,18 @@ func thousandTrees() []byte {
 // Promise 58: a hospital that can enrol can send the proof for any admitted model. The challenge has the
 // default terms for inference. Its fifth hospital, with 40,000 records, enrols after the first submission.
 func TestALatecomerCanSendTheProofOfAPendingSubmission(t *testing.T) {
-	if bugtest.StillOpen(t, "S7") {
-		return
-	}
 	const records = 40_000
 	k := newTask("sepsis", 5)
 	k.file.Inference = ""
 	large, random := k.sets[4], rand.New(rand.NewPCG(3, 4))
-	for large.Len() < records {
-		for range features {
-			large.Features = append(large.Features, float32(random.IntN(17)-8))
+	for h, set := range k.sets {
+		// The others must hold a quarter of the records between them.
+		for set.Len() < records/12+1 || (set == large && set.Len() < records) {
+			for range features {
+				set.Features = append(set.Features, float32(random.IntN(17)-8))
+			}
+			set.Labels, set.IDs = append(set.Labels, random.IntN(2)), append(set.IDs, fmt.Sprint("large-", h, "-", len(set.IDs)))
 		}
-		large.Labels, large.IDs = append(large.Labels, random.IntN(2)), append(large.IDs, fmt.Sprint("large-", len(large.IDs)))
 	}
 	c := startWith(t, setup{tasks: []*task{k}, patience: 20 * time.Minute}, 4)
 	early := c.submit(&model{task: k, file: thousandTrees()})

@@ -318,7 +318,6 @@ func TestAllKindsOfTargetTogetherUpToTheFinal(t *testing.T) {
 		silence = "4s"
 		subgroups = [{ column = "b", cuts = [0] }]
 		`+targetsOfEveryKind)
-	file.Noise.ScoresPerTeam = 40 // which leaves room in a sixteenth of the budget for a score over half of the hospitals
 	file.Closes = &challenge.Time{Time: time.Now().Add(patience)}
 	c.admitFile(file)
 	c.restart(c.Hospitals...)

@@ -38,7 +38,7 @@ func (b *bluffs) echo(l *liar, heard *wire.Vouch) {
 	if len(vouch.Reports) > 0 {
 		// It goes to the seat after one that has reported, which may not have yet.
 		real := vouch.Reports[0]
-		madeUp := &wire.ReportRef{Tally: real.Tally, Seat: real.Seat + 1, Hash: wire.Hash(l.trust.ID)}
+		madeUp := &wire.ReportRef{Tally: real.Tally, Seat: real.Seat + 1, NoiseWidth: real.NoiseWidth, Hash: wire.Hash(l.trust.ID)}
 		vouch.Reports = append(vouch.Reports, unechoed(b, []*wire.ReportRef{madeUp})...)
 	}
 	entry := l.key.SignEntry(l.trust.ID, &wire.Entry{Step: &wire.Entry_Vouch{Vouch: vouch}})

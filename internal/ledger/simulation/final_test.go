@@ -96,10 +96,11 @@ func (w *world) checkJointSeal(t *wire.Tally) {
 }
 
 // finalistCanBeSealed is false only where revocations have left it no cohort.
-func (w *world) finalistCanBeSealed() bool {
+func (w *world) finalistCanBeSealed(number uint64) bool {
 	revoked := func(seat uint32) bool { return w.hospitals[seat].revoked }
 	if final := ledgertest.Must(w.view.Final(challenges[0])); final.Sealed != nil {
-		return !slices.ContainsFunc(final.Cohort, revoked)
+		progress := ledgertest.Must(w.view.Progress(number))
+		return !slices.ContainsFunc(final.Cohort, func(seat uint32) bool { return revoked(seat) && ledger.Counted(progress, seat) == nil })
 	}
 	left := 0
 	for seat := range w.rule(finalPanel).Records {

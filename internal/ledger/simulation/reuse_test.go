@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/client/audit"
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
@@ -22,13 +23,14 @@ const (
 type reuse struct {
 	world
 	noise    bool
+	revoked  bool     // some hospital has been
 	records  []uint64 // by hospital
 	away     []bool
 	admitted []string
 	joins    map[string][]int // by challenge, the hospitals that have yet to enrol
 }
 
-func playReuse(seed uint64) (events map[string]int, err error) {
+func playReuse(seed uint64, revokes bool) (events map[string]int, err error) {
 	r := &reuse{joins: map[string][]int{}}
 	r.Consortium, r.rand, r.events = ledgertest.New(1), rand.New(rand.NewPCG(seed, 0)), map[string]int{"schedules": 1}
 	defer func() {
@@ -44,10 +46,27 @@ func playReuse(seed uint64) (events map[string]int, err error) {
 	for r.healAt = reuseTurns; r.turn < r.healAt+20; r.turn++ {
 		r.look()
 		r.block(slices.Concat(r.govern(), r.enrol(), r.submit(), r.report()))
+		if revokes && len(r.admitted) > 1 && !r.healed() && r.chance(5) {
+			r.revoke()
+		}
 	}
 	r.look()
 	r.checkReuse()
 	return r.events, nil
+}
+
+// revoke has one hospital give up its key.
+func (r *reuse) revoke() {
+	r.look()
+	sealed := false
+	for number := uint64(1); number <= r.agenda.Tallies; number++ {
+		sealed = sealed || r.tally(number).Seal != nil
+	}
+	if !sealed {
+		r.events["revocations before any seal on shared records"]++
+	}
+	r.revoked = true
+	r.block([][]byte{r.Entry(ledgertest.HospitalName(r.rand.Uint32N(uint32(len(r.records)))), &wire.Entry{Step: &wire.Entry_Renounce{Renounce: new(wire.Empty)}})})
 }
 
 func (r *reuse) block(entries [][]byte) {
@@ -132,7 +151,9 @@ func (r *reuse) report() [][]byte {
 		hospital := ledgertest.Must(r.view.Hospital(ledgertest.HospitalName(uint32(h))))
 		for _, number := range r.agenda.Collecting {
 			if duty := ledger.DutyOn(hospital, r.tally(number).Panel); duty != nil && !r.away[h] {
-				vouch.Reports = append(vouch.Reports, ledgertest.MadeUp(number, duty.Seat, ""))
+				ref := ledgertest.MadeUp(number, duty.Seat, "")
+				ref.NoiseWidth = r.tally(number).NoiseWidth
+				vouch.Reports = append(vouch.Reports, ref)
 			}
 		}
 	}
@@ -158,7 +179,8 @@ func (r *reuse) checkReuse() {
 		panel, challenge := ledgertest.Must(r.view.Panel(t.Panel)), ledger.ChallengeOf(t.Panel)
 		switch {
 		case t.Seal == nil:
-			r.require(r.noise || t.Entered != 0 || len(panel.Cells) == 0, "tally %d has no cohort, though every hospital that it asks has reported", number)
+			leftNoCohort := r.revoked && strings.Contains(ledgertest.Must(r.view.Status(t)).Held, "without its revoked hospitals")
+			r.require(t.Entered != 0 || len(panel.Cells) == 0 || leftNoCohort || ledger.WasGivenUp(t), "tally %d has no cohort, though every hospital that it asks has reported", number)
 			r.events["tallies with no cohort"]++
 			continue
 		case t.Entered != 0:

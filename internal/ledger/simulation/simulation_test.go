@@ -39,25 +39,27 @@ func TestSchedules(t *testing.T) {
 }
 
 func TestSchedulesWithChangesAndTraining(t *testing.T) {
-	playAll(t, seeds(40, 3193328045404766280), kind{changing: true}, "handovers with a tally half decrypted", "handovers during a job", "changes overruled", "liars replaced by liars",
-		"hospitals revoked", "rounds", "jobs that ended with CAUSE_UNSPECIFIED", "jobs that ended with CAUSE_WITHDRAWALS", "jobs that ended with CAUSE_REVOCATION")
+	playAll(t, seeds(40, 3193328045404766280, 1801524548549652744), kind{changing: true}, "handovers with a tally half decrypted", "handovers during a job", "changes overruled", "liars replaced by liars",
+		"hospitals revoked", "cells formed anew", "rounds", "jobs that ended with CAUSE_UNSPECIFIED", "jobs that ended with CAUSE_WITHDRAWALS", "jobs that ended with CAUSE_REVOCATION")
 }
 
 // In the seeds that are added, a patch and a cell that overlap would leave out fewer records than the cohort does.
 func TestSchedulesWithTimesAndFinals(t *testing.T) {
 	playAll(t, seeds(80, 3807082099331267042, 2436981740041556491), kind{timed: true}, "submissions that missed the close", "finalists that were not the latest",
 		"finals that left a hospital out", "finalists postponed, and sealed later")
-	playAll(t, seeds(12), kind{timed: true, changing: true}, "finalists sealed", "hospitals revoked")
+	// In those that are added here, a team is revoked while its tally collects.
+	playAll(t, seeds(12, 11572148936752452735, 15372010242680067523, 13251926766404874268, 11144872965252360920, 727113912236147818), kind{timed: true, changing: true}, "finalists sealed", "hospitals revoked")
 }
 
 // The audit's own account of each budget is checked at the end of every schedule.
 func TestSchedulesWithNoise(t *testing.T) {
-	playAll(t, seeds(60), kind{noisy: true}, "submissions refused for the budget", "submissions scored again")
+	playAll(t, seeds(60), kind{noisy: true}, "submissions refused for the budget", "submissions scored again", "seals with widened noise")
 	playAll(t, seeds(20), kind{noisy: true, timed: true}, "finalists sealed")
 }
 
 func TestSchedulesOnTheSameRecords(t *testing.T) {
-	playEach(t, seeds(100), playReuse, "terms or enrolments refused", "seals in a later challenge", "seals beside a withdrawn first challenge",
+	playEach(t, seeds(100), func(seed uint64) (map[string]int, error) { return playReuse(seed, true) }, "revocations before any seal on shared records")
+	playEach(t, seeds(100), func(seed uint64) (map[string]int, error) { return playReuse(seed, false) }, "terms or enrolments refused", "seals in a later challenge", "seals beside a withdrawn first challenge",
 		"later cohorts that left a hospital out", "tallies with no cohort", "second finals on the same records")
 }
 

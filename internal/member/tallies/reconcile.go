@@ -2,6 +2,7 @@ package tallies
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -146,15 +147,16 @@ func (r *reviewer) reviewReports(v *ledger.View, number uint64, wanted map[strin
 		return err
 	}
 	r.candidates += len(progress.Candidates)
-	if d == nil {
-		t, err := v.Tally(number)
-		if err != nil {
-			return err
-		}
-		d, err = r.tallyStateFor(v, t)
-		if err != nil {
-			return err
-		}
+	t, err := v.Tally(number)
+	if err != nil {
+		return err
+	}
+	d, err = r.tallyStateFor(v, t)
+	if errors.Is(err, errWidened) {
+		return nil // a block later than this view has done that
+	}
+	if err != nil {
+		return err
 	}
 	r.wantAccusations(d, progress, wanted)
 	d.mu.Lock()

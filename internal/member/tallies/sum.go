@@ -67,7 +67,7 @@ func (w *Worker) sumOf(ctx context.Context, d *tallyState, t *wire.Tally) (*tall
 // when t was published. Any noise has yet to be added to it.
 func (w *Worker) sumAgain(ctx context.Context, t *wire.Tally) (_ *tally.Sum, err error) {
 	d := w.tallyStates.find(t.Number)
-	if d == nil {
+	if d == nil || d.width != t.NoiseWidth {
 		d, err = replica.Get(w.Replica, func(v *ledger.View) (*tallyState, error) { return newTallyState(v, t) })
 		if err != nil {
 			return nil, err

@@ -3,6 +3,7 @@ package tallies
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +19,7 @@ import (
 type tallyState struct {
 	tallyRef
 	key     *tally.Key
+	width   uint32       // of the noise in every report that it holds
 	counts  int          // how many the tally decrypts
 	centred bool         // they are likely to be near half their bounds
 	panel   []*wire.Seat // as it was when this state began
@@ -78,9 +80,12 @@ func (ds *tallyStates) find(number uint64) *tallyState {
 	return ds.all[number]
 }
 
-// tallyStateFor returns the state of a tally, and starts one if there is none.
+var errWidened = errors.New("the tally's noise has been widened meanwhile")
+
+// tallyStateFor returns the state of a tally, and starts one if there is none. If the tally's noise has been widened,
+// it ends the old state with its running sum and its checks, so that no sum ever holds reports of two widths.
 func (w *Worker) tallyStateFor(v *ledger.View, t *wire.Tally) (*tallyState, error) {
-	if d := w.tallyStates.find(t.Number); d != nil {
+	if d := w.tallyStates.find(t.Number); d != nil && d.width == t.NoiseWidth {
 		return d, nil
 	}
 	d, err := newTallyState(v, t)
@@ -89,8 +94,14 @@ func (w *Worker) tallyStateFor(v *ledger.View, t *wire.Tally) (*tallyState, erro
 	}
 	w.tallyStates.mu.Lock()
 	defer w.tallyStates.mu.Unlock()
-	if first := w.tallyStates.all[t.Number]; first != nil {
+	switch first := w.tallyStates.all[t.Number]; {
+	case first == nil:
+	case first.width == d.width:
 		return first, nil
+	case first.width > d.width:
+		return nil, errWidened
+	default:
+		first.end()
 	}
 	if w.tallyStates.all == nil {
 		w.tallyStates.all = map[uint64]*tallyState{}
@@ -115,6 +126,7 @@ func newTallyState(v *ledger.View, t *wire.Tally) (*tallyState, error) {
 		panel: panel.Seats,
 
 		tallyRef:    tallyRef{t.Number, t.Id},
+		width:       t.NoiseWidth,
 		key:         terms.Key,
 		counts:      terms.Decrypted,
 		centred:     terms.Centred,

@@ -71,7 +71,7 @@ func (s *Site) submission(v *visit) (*response, error) {
 	case err != nil:
 		return nil, err
 	}
-	return s.render(v, page{Template: "waiting", Title: fmt.Sprint("Submission ", number), Section: "teams", Live: found.Stage != ledger.SetAside, Data: found})
+	return s.render(v, page{Template: "waiting", Title: fmt.Sprint("Submission ", number), Section: "teams", Live: found.Stage != ledger.SetAside && found.Stage != ledger.Dropped, Data: found})
 }
 
 // receiptPatience bounds the wait for reports that the member must get from its peers, while other visitors queue.

@@ -3248,6 +3248,7 @@ type ReportRef struct {
 	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
 	Seat          uint32                 `protobuf:"varint,2,opt,name=seat,proto3" json:"seat,omitempty"`
 	Hash          []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	NoiseWidth    uint32                 `protobuf:"varint,80,opt,name=noise_width,json=noiseWidth,proto3" json:"noise_width,omitempty"`    // that the report names
 	WithoutCoin   bool                   `protobuf:"varint,78,opt,name=without_coin,json=withoutCoin,proto3" json:"without_coin,omitempty"` // the tally is sampled, and this report proves every record instead
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3302,6 +3303,13 @@ func (x *ReportRef) GetHash() []byte {
 		return x.Hash
 	}
 	return nil
+}
+
+func (x *ReportRef) GetNoiseWidth() uint32 {
+	if x != nil {
+		return x.NoiseWidth
+	}
+	return 0
 }
 
 func (x *ReportRef) GetWithoutCoin() bool {
@@ -4216,9 +4224,10 @@ type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
 	TallyId       []byte                 `protobuf:"bytes,2,opt,name=tally_id,json=tallyId,proto3" json:"tally_id,omitempty"`
-	Proved        []byte                 `protobuf:"bytes,3,opt,name=proved,proto3" json:"proved,omitempty"`        // ciphertexts and their proof
-	Inference     []byte                 `protobuf:"bytes,40,opt,name=inference,proto3" json:"inference,omitempty"` // the proof of inference, exactly if one is due
-	Coin          *Coin                  `protobuf:"bytes,70,opt,name=coin,proto3" json:"coin,omitempty"`           // exactly if that proof is on a sample
+	Proved        []byte                 `protobuf:"bytes,3,opt,name=proved,proto3" json:"proved,omitempty"`                             // ciphertexts and their proof
+	Inference     []byte                 `protobuf:"bytes,40,opt,name=inference,proto3" json:"inference,omitempty"`                      // the proof of inference, exactly if one is due
+	Coin          *Coin                  `protobuf:"bytes,70,opt,name=coin,proto3" json:"coin,omitempty"`                                // exactly if that proof is on a sample
+	NoiseWidth    uint32                 `protobuf:"varint,80,opt,name=noise_width,json=noiseWidth,proto3" json:"noise_width,omitempty"` // the tally's, when the report was made
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4286,6 +4295,13 @@ func (x *Report) GetCoin() *Coin {
 		return x.Coin
 	}
 	return nil
+}
+
+func (x *Report) GetNoiseWidth() uint32 {
+	if x != nil {
+		return x.NoiseWidth
+	}
+	return 0
 }
 
 // Share is the payload of a member's signed decryption share.
@@ -4683,11 +4699,13 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\"l\n" +
 	"\x0eTwoCommitments\x12+\n" +
 	"\x05first\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\x05first\x12-\n" +
-	"\x06second\x18\x02 \x01(\v2\x15.tallyboard.v1.SignedR\x06second\"l\n" +
+	"\x06second\x18\x02 \x01(\v2\x15.tallyboard.v1.SignedR\x06second\"\x8d\x01\n" +
 	"\tReportRef\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\rR\x04seat\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\x12!\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x1f\n" +
+	"\vnoise_width\x18P \x01(\rR\n" +
+	"noiseWidth\x12!\n" +
 	"\fwithout_coin\x18N \x01(\bR\vwithoutCoin\"L\n" +
 	"\bShareRef\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x16\n" +
@@ -4764,13 +4782,15 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"round_cost\x18\v \x01(\x04R\troundCost\x12\x14\n" +
 	"\x05delta\x18\f \x01(\x01R\x05delta\"\x18\n" +
 	"\x04Stop\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\fR\x03job\"\x98\x01\n" +
+	"\x03job\x18\x01 \x01(\fR\x03job\"\xb9\x01\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x19\n" +
 	"\btally_id\x18\x02 \x01(\fR\atallyId\x12\x16\n" +
 	"\x06proved\x18\x03 \x01(\fR\x06proved\x12\x1c\n" +
 	"\tinference\x18( \x01(\fR\tinference\x12'\n" +
-	"\x04coin\x18F \x01(\v2\x13.tallyboard.v1.CoinR\x04coin\"\x90\x01\n" +
+	"\x04coin\x18F \x01(\v2\x13.tallyboard.v1.CoinR\x04coin\x12\x1f\n" +
+	"\vnoise_width\x18P \x01(\rR\n" +
+	"noiseWidth\"\x90\x01\n" +
 	"\x05Share\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x19\n" +
 	"\btally_id\x18\x02 \x01(\fR\atallyId\x12\x16\n" +

@@ -149,3 +149,14 @@ func TestEveryBatchOfAWideCohortIsChecked(t *testing.T) {
 		}
 	}
 }
+
+// With room for two records, every seat has longer strides than its tally. A seal that hid them would understate the bound.
+func TestASealMustStateTheLongestStridesInItsCohort(t *testing.T) {
+	c := scored().Clone()
+	forgeTally(func(_ consortium, t *wire.Tally) {
+		t.Proof, t.Sampling = &wire.ProofDue{Cost: 1, MostRecords: 2}, &wire.Sampling{Stride: 1, RareStride: 1}
+	})(c)
+	if proved, err := verifyShort(c, c.ShortReceipt(1)); err == nil {
+		t.Errorf("it proves %+v", proved.Score.Proof)
+	}
+}

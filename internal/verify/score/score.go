@@ -26,7 +26,7 @@ type Score struct {
 
 	Hospitals []string `json:"hospitals"`
 	Records   uint64   `json:"records"`
-	// Coverage is the share of all the records enrolled so far that the score covers.
+	// Coverage is the share of all the records enrolled by its seal that the score covers.
 	Coverage float64 `json:"coverage"`
 
 	// InferenceProved means that each hospital proved inference, exactly or on a sample. Proof says which.
@@ -124,7 +124,7 @@ func describe(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Scor
 		s.Records += panel.Seats[seat].Records
 	}
 	var enrolled uint64
-	for _, seat := range panel.Seats {
+	for _, seat := range panel.Seats[:seatsAtSeal(panel, row)] {
 		enrolled += seat.Records
 	}
 	s.Coverage = float64(s.Records) / float64(max(enrolled, 1))
@@ -143,4 +143,12 @@ func (s *Score) Standing(name string) metrics.Standing {
 		return s.standing
 	}
 	return s.scored.Standing(name, s.Metric(name))
+}
+
+// seatsAtSeal returns how many hospitals had enrolled when a row was sealed. Later ones change nothing that it says.
+func seatsAtSeal(panel *wire.Panel, row *wire.Row) int {
+	if row.Seats == 0 { // the row is from no ledger, like a hospital's own result
+		return len(panel.Seats)
+	}
+	return min(int(row.Seats), len(panel.Seats))
 }

@@ -14,7 +14,8 @@ it gives a download more time the further it has come. Hospitals fetch models th
 as bytes come, and not only while tallies are completed.
 
 ## Tests
-`TestAWipedMemberOnAnOrdinaryLinkGetsALargeModelBack`.
+`TestAWipedMemberOnAnOrdinaryLinkGetsALargeModelBack` passed before this fix, since models of over 8 MiB had come to be pulled from one
+member at a time. Smaller ones had not. `TestAWipedMemberOnASlowLinkGetsAnOrdinaryModelBack` is the same test with 7 MiB at 20 Mbit/s, and was seen to fail without the fix.
 
 ## Cost
 A liar that sends junk fast enough holds a fetch until it reaches the limit on size, where it was passed over after 300 ms. One that drips

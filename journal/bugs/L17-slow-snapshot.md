@@ -13,7 +13,9 @@ A source has 10 s for the whole. That doubles once f+1 sources have needed more,
 the newest roster, and not from the one that was known at the start.
 
 ## Tests
-`TestOneMemberCannotHoldASnapshotUp`. The state is now sent in parts of 1 MiB, and that test's ledger fills only a few.
+`TestOneMemberCannotHoldASnapshotUp`. It was seen to fail without the fix, once it was changed as follows.
+
+Tests that changed: its ledger also holds a sample of 4 MiB. Parts had grown to 1 MiB, so the old one was sent in two, and the test passed by luck.
 
 ## Cost
 A snapshot that takes an honest source over 10 s is begun f+1 times for each doubling. Not measured.

@@ -26,10 +26,11 @@ And no block records whose turn it is to propose, so a lone source is believed o
 ## Tests
 `TestNothingIsLostIfTheSurvivorStartsFirst`, `TestMembersThatAreRestoredByTheGuideAreNotRecordedAsLiars` and
 `TestALedgerStartsFromBackupsOfDifferentAges`, each seen to fail without the fix. New with the fix: `TestOnePeerThatProvesAHeightIsBelievedAndRemembered`,
-`TestAFalseProofKeepsNoMemberFromVoting`, `TestALongerHistoryThatWasLeftIsNotBelieved`, `TestASnapshotFromOneMemberNeedsTheSignaturesOfMoreThanF`
-and `TestACertifiedStateCanBeGivenAfterARestart`.
+`TestAFalseProofKeepsNoMemberFromVoting`, `TestALongerHistoryThatWasLeftIsNotBelieved`, `TestASnapshotFromOneMemberNeedsTheSignaturesOfMoreThanF`,
+`TestACertifiedStateCanBeGivenAfterARestart`, `TestOneSurvivorBringsBackMembersOnEmptyDisks` and `TestOneMemberCannotGiveAFalseStateOfConsensus`.
 
 Tests that changed: the operators' scripts take their ports from a list, and run side by side. A failed set-up now fails a marked test.
+`TestAMemberThatLostItsDiskInMidRoundEndsTheRound` posts its entry directly, since `Client.Invite` now reads the ledger first, and that test has no quorum then.
 
 ## Cost
 Each block also writes the values that it overwrites, which about doubles the state's share of the database's log; not measured. A start

@@ -14,8 +14,8 @@ that a node finds at its start may be an old copy, so they can only take teams o
 posts the rest. The guide now asks for `hospital.toml` in the backup.
 
 ## Tests
-`TestAHospitalThatIsRestoredStillRequiresItsApproval` and `TestAHospitalThatPausesAChallengeStillRequiresItsApproval`, both seen to fail
-without the fix. `TestAHospitalThatIsAwayStillRequiresItsApproval` and the new `TestOnlyAnOperatorsOwnWordLiftsAnApproval`.
+`TestAHospitalThatIsRestoredStillRequiresItsApproval`, `TestAHospitalThatPausesAChallengeStillRequiresItsApproval` and
+`TestAHospitalThatIsAwayStillRequiresItsApproval`, each seen to fail without the fix, and the new `TestOnlyAnOperatorsOwnWordLiftsAnApproval`.
 
 ## Cost
 A hospital that has left for good bars new teams until it is revoked. An operator who approves a team while the node is stopped must run one command.

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 	"github.com/prometheus/procfs"
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
@@ -328,6 +329,12 @@ func TestOneMemberCannotHoldASnapshotUp(t *testing.T) {
 		})
 	}
 	inviting.Wait()
+	// A part of a snapshot is 1 MiB, so it takes a sample to make several.
+	bulky, sample := proto.CloneOf(c.Challenges[0]), make([]byte, ledger.MaxSampleBytes)
+	bulky.Name, bulky.Sample = "bulky", ledger.SampleOf("sample.csv", sample)
+	c.Challenges = append(c.Challenges, bulky)
+	ok(t, c.Admit(c.ctx))
+	ok(t, c.Client.PublishSample(c.ctx, bulky.Name, sample))
 	c.grow(30)
 	honest, err := link.Dial(c.keyOf(c.Members[6]), c.Trust.Genesis.Members[1], link.Routes{})
 	ok(t, err)

@@ -179,7 +179,9 @@ func TestAMemberThatLostItsDiskInMidRoundEndsTheRound(t *testing.T) {
 	proposer.Kill()
 	slow.Pause()
 	invited := make(chan error, 1)
-	go func() { invited <- c.Client.Invite(c.ctx, k.file.Name, identity.NewKey().TeamCard("guest")) }()
+	// Client.Invite would first read the ledger, which takes a quorum.
+	invite := &wire.Invite{Challenge: k.file.Name, Team: identity.NewKey().TeamCard("guest")}
+	go func() { invited <- c.Client.Post(c.ctx, &wire.Entry{Step: &wire.Entry_Invite{Invite: invite}}) }()
 	awaitStep(victim, cmtproto.PrevoteType)
 	awaitStep(stateProof, cmtproto.PrevoteType)
 	time.Sleep(watchFor) // for its prevote to reach the state proof

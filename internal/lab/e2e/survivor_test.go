@@ -1,0 +1,84 @@
+package e2e
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	cmtstate "github.com/cometbft/cometbft/proto/tendermint/state"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/member/consensus"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
+)
+
+func TestOneSurvivorBringsBackMembersOnEmptyDisks(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k}})
+	early := c.submit(k.linear(0))
+	c.scoreOver(5, early)
+	c.grow(140)
+	c.receiptFrom(c.doors(nil)[0], early)
+	// From here on every certificate needs the survivor, so its disk holds all that anyone has been told.
+	c.Members[3].Kill()
+	c.grow(1)
+
+	each(c.Members[:3], (*local.Node).Kill)
+	for _, n := range c.Members[1:] {
+		ok(t, os.RemoveAll(n.Data()))
+	}
+	ok(t, c.Members[0].Start())
+	c.await(func() error { _, err := c.recoveryOf(0).GetLastVotes(c.ctx, new(wire.Empty)); return err })
+	c.restart(c.Members[1:]...)
+	for i, n := range c.Members[1:] {
+		c.receiptFrom(c.doors(nil)[i+1], early)
+		c.expectInLog(n, "the snapshot is restored")
+	}
+	c.scoreOver(5, c.submit(k.linear(1)))
+	c.audit()
+}
+
+// recoveryOf calls a member as itself.
+func (c *cluster) recoveryOf(member int) wireconnect.RecoveryServiceClient {
+	l, err := link.Dial(c.keyOf(c.Members[member]), c.Trust.Genesis.Members[member], link.Routes{})
+	ok(c.t, err)
+	c.t.Cleanup(l.CloseIdleConnections)
+	return wireconnect.NewRecoveryServiceClient(l, l.URL)
+}
+
+func TestOneMemberCannotGiveAFalseStateOfConsensus(t *testing.T) {
+	c := start(t, setup{tasks: []*task{newTask("sepsis", 5)}})
+	c.grow(1)
+	var good *wire.BootstrapState
+	c.await(func() (err error) {
+		good, err = c.recoveryOf(0).GetBootstrapState(c.ctx, &wire.Moment{Height: c.Client.Height()})
+		return err
+	})
+	ok(t, consensus.CheckBootstrapState(c.Trust, good.Checkpoint, good))
+	for name, spoil := range map[string]func(*cmtstate.State){
+		"another chain":         func(s *cmtstate.State) { s.ChainID += "x" },
+		"another last block":    func(s *cmtstate.State) { s.LastBlockID.Hash[0] ^= 1 },
+		"another time":          func(s *cmtstate.State) { s.LastBlockTime = s.LastBlockTime.Add(time.Hour) },
+		"other results":         func(s *cmtstate.State) { s.LastResultsHash[0] ^= 1 },
+		"smaller blocks":        func(s *cmtstate.State) { s.ConsensusParams.Block.MaxBytes /= 2 },
+		"other last voters":     func(s *cmtstate.State) { s.LastValidators.Validators[0].VotingPower = 100 },
+		"other voters":          func(s *cmtstate.State) { s.Validators.Validators[0].VotingPower = 100 },
+		"other voters after it": func(s *cmtstate.State) { s.NextValidators.Validators[0].VotingPower = 100 },
+	} {
+		var (
+			s   cmtstate.State
+			err error
+			lie = proto.CloneOf(good)
+		)
+		ok(t, s.Unmarshal(lie.State))
+		spoil(&s)
+		lie.State, err = s.Marshal()
+		ok(t, err)
+		if consensus.CheckBootstrapState(c.Trust, good.Checkpoint, lie) == nil {
+			t.Errorf("it took a state with %s", name)
+		}
+	}
+}

@@ -252,6 +252,7 @@ test-outside: build
 .PHONY: test-timed
 test-timed: runtime
 	go test -count=1 -v -parallel 1 -timeout 30m ./internal/lab/e2e -run 'NamesNoHospital|TestHeavyModels' -timed
+	go test -count=1 -v ./internal/eval/sandbox -run KeepToTheirCosts -costs
 
 # Every fault workload that has ever failed, and then some from fresh seeds. Each takes about a minute.
 RUNS ?= 30

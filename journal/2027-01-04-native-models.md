@@ -1,5 +1,7 @@
 # Ordinary models without a child
 
+This evaluator [has since been taken out](bugs/P10-models-in-the-hospitals-process.md).
+
 ## The problem
 
 `burst.json` gave 1.18 times the scores an hour of `833ab68`, against a target of 1.5. Sandboxes took 39% of the machine, nearly half of that in the kernel:

@@ -14,10 +14,9 @@
 //	model      admission, which bounds a model from its graph so that all members agree
 //	quantize   turns an admitted model into the integer model that is proved
 //	proving    ties the proof of inference to a tally, for hospitals and for verifiers
-//	native     evaluates an ordinary model as ONNX Runtime would, with a fixed list of our own instructions
-//	sandbox    runs a model that has no proof: with native, or else with ort in a confined child process
+//	sandbox    runs a model that has no proof, with ort in a confined child process
 //	trial      runs a model on a team's own machine, as the hospitals will, before it is submitted
 //	export     writes a jointly trained model as ONNX
 //
-// Only native, sandbox and ort need Linux and cgo.
+// Only sandbox and ort need Linux and cgo.
 package eval

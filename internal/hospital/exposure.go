@@ -26,6 +26,12 @@ type Limits struct {
 	// AllowUnprovedModels also joins challenges that do not require a proof of inference. Their models run in ONNX Runtime,
 	// and one that finds a flaw there or in the cost model can signal past the noise: see [unprovedRisk].
 	AllowUnprovedModels bool `toml:"allow_unproved_models,omitempty"`
+	// AllowRecognisableRecords also enrols a test set whose features can be told from the public sample's.
+	// A model can then recognise the hospital's records, and read its overall result whatever the noise.
+	AllowRecognisableRecords bool `toml:"allow_recognisable_records,omitempty"`
+	// AllowLookAlikeRecords also enrols a set that seems to hold patients of another, under other ids.
+	// Set it only if they really are other patients.
+	AllowLookAlikeRecords bool `toml:"allow_look_alike_records,omitempty"`
 	// MaxEpsilon is the greatest privacy budget of a challenge that the hospital joins, at a δ of one in a million.
 	// Left out, it is any.
 	MaxEpsilon float64 `toml:"max_epsilon,omitzero"`
@@ -86,6 +92,8 @@ type Exposure struct {
 	// Notes say all of that in sentences, and Warnings are those that should make the operator think again.
 	Notes    []string `json:"notes"`
 	Warnings []string `json:"warnings"`
+
+	refusal error // why the set is not enrolled, on the hospital's limits
 }
 
 func (e *Exposure) say(warn bool, format string, args ...any) {
@@ -127,12 +135,27 @@ func (s *site) exposure(ctx context.Context, st *standing, all []*standing) (*Ex
 		runtime.KeepAlive(st.set)
 	}
 	e.describeFeatures(err)
+	e.refusal = st.limits.allowFeatures(e.FromSample, err)
 	e.describeLookAlikes(st, all)
 	e.describeCohort(s.name, uint64(st.set.records.Len()), panel, int(spec.MinHospitals))
 	if st.withoutFinal && ledger.HasFinal(spec) {
 		e.say(true, "the challenge has a final, and the settings list no final_records, which cannot be added once it has opened")
 	}
 	return e, nil
+}
+
+// allowFeatures refuses a set that stands out from the public sample, or that trouble kept from being compared with it.
+func (l Limits) allowFeatures(d *records.Difference, trouble error) error {
+	switch {
+	case l.AllowRecognisableRecords:
+		return nil
+	case trouble != nil:
+		return fmt.Errorf("the features must first be compared with the public sample: %w", trouble)
+	case d != nil && d.Telling:
+		return errors.New("the features can be told from the public sample's, so a model could recognise this hospital's records and read its overall results; " +
+			`put right the columns that "tallyboard hospital check" names, or to accept that, set allow_recognisable_records = true`)
+	}
+	return nil
 }
 
 func (e *Exposure) describeFeatures(trouble error) {
@@ -154,8 +177,7 @@ func (e *Exposure) describeFeatures(trouble error) {
 	}
 }
 
-// describeLookAlikes warns of patients who seem to be in another set too. Ids that were made up afresh
-// for each file would hide them from the check that refuses an overlap.
+// describeLookAlikes warns of patients who seem to be in another set too, even if the operator has allowed that.
 func (e *Exposure) describeLookAlikes(st *standing, all []*standing) {
 	defer runtime.KeepAlive(all)
 	for _, other := range all {
@@ -240,6 +262,9 @@ func Assess(ctx context.Context, cfg *Config) (exposures []*Exposure, _ error) {
 			return nil, err
 		}
 		exposures = append(exposures, exposure)
+		if exposure.refusal != nil && !st.set.matches(st.enrolment) {
+			problems = errors.Join(problems, fmt.Errorf("%s: %w", st.panel, exposure.refusal))
+		}
 	}
 	return exposures, problems
 }

@@ -124,7 +124,7 @@ func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) 
 		return err
 	}
 	support := sandbox.Probe()
-	log.Info("hospital started", "name", cfg.Name, "cores", cfg.cores(), "slowness", fmt.Sprintf("%.1f", h.slowness), "sandbox", support.String(), "native", h.pool.Native())
+	log.Info("hospital started", "name", cfg.Name, "cores", cfg.cores(), "slowness", fmt.Sprintf("%.1f", h.slowness), "sandbox", support.String())
 	if !support.Sufficient() {
 		log.Warn("models run without a sandbox, as the settings allow")
 	}

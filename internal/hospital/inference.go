@@ -44,13 +44,17 @@ func (s *recordSet) putOnScales(ctx context.Context, key *identity.Key, consorti
 }
 
 // admit repeats the members' admission, which the hospital does not take on trust.
-func admit(spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (m subject, err error) {
+func admit(spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (subject, error) {
+	return admitWith(proving.ModelOf, spec, t, file)
+}
+
+func admitWith(modelOf func(*wire.ChallengeSpec, *wire.Tally, []byte) (*proving.Model, error), spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (m subject, err error) {
 	m.layout, err = ledger.LayoutOf(spec, t)
 	if err != nil {
 		return subject{}, err
 	}
 	if t.Proof != nil {
-		m.proved, err = proving.ModelOf(spec, t, file)
+		m.proved, err = modelOf(spec, t, file)
 	} else {
 		m.sandboxed, err = model.Admit(file, model.TaskOf(spec))
 	}

@@ -93,7 +93,7 @@ type listing struct {
 	challenge, panel, path string
 	policy                 *wire.Policy // for a training set, or a test set whose teams need approval
 	delta                  float64      // of its budget
-	limits                 Limits       // for a test set
+	limits                 Limits       // of which only the one on look-alikes holds for a training set
 	liftsApproval          bool         // it is a test set, and the settings say that no team needs approval
 	retired                bool         // it is listed only for others to be checked against
 	revived                bool         // the settings say to report on it, even if it was retired
@@ -115,7 +115,7 @@ func listings(challenges []Challenge) (_ []listing, err error) {
 		if c.FinalRecords != "" {
 			tests = append(tests, listing{challenge: c.Name, panel: ledger.FinalPanel(c.Name), path: c.FinalRecords, limits: c.Limits, retired: c.retired, revived: c.revived})
 		}
-		l := listing{challenge: c.Name, panel: ledger.TrainingPanel(c.Name), path: c.Training.Records, delta: c.Training.Delta, retired: c.retired, revived: c.revived}
+		l := listing{challenge: c.Name, panel: ledger.TrainingPanel(c.Name), path: c.Training.Records, delta: c.Training.Delta, limits: c.Limits, retired: c.retired, revived: c.revived}
 		l.policy, err = c.Training.policy()
 		if err != nil {
 			return nil, fmt.Errorf("training in %s: %w", c.Name, err)

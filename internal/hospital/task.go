@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
@@ -38,9 +39,10 @@ type task struct {
 	stage  atomic.Int32
 
 	// Once the task has started, only its own goroutine uses these.
-	turn     turn
-	tier     tier
-	overruns int // how many attempts have overrun
+	turn       turn
+	tier       tier
+	overruns   int // how many attempts have overrun
+	failedRuns int // and how many have ended in an error of the sandbox's
 }
 
 func (t *task) reached() stage { return stage(t.stage.Load()) }
@@ -58,13 +60,22 @@ func (t *task) run(ctx context.Context, modelMemory *permit) {
 			t.reach(finished)
 			return
 		}
+		if errors.Is(err, errGivenUp) {
+			t.log.Error("giving up on a model; a restart tries it again", "tally", t.form.Tally.Number, "reason", err)
+			t.reach(finished)
+			return
+		}
 		t.reach(waiting)
 		if errors.Is(err, errChangedTier) || errors.Is(err, sandbox.ErrStarved) {
 			modelMemory = t.scheduler.queueForTier(t)
 			continue
 		}
 		t.log.Warn("could not report; will try again", "tally", t.form.Tally.Number, "reason", err)
-		if !wait.For(ctx, wait.Backoff(failures, 250*time.Millisecond, 15*time.Second)) {
+		rest := wait.Backoff(failures, 250*time.Millisecond, 15*time.Second)
+		if errors.Is(err, errModelFails) {
+			rest = restAfter(t.overruns)
+		}
+		if !wait.For(ctx, rest) {
 			return
 		}
 		failures++
@@ -144,8 +155,8 @@ func (t *task) fetch(ctx context.Context, modelMemory *permit) (none subject, _ 
 			return none, err
 		}
 	}
-	if m, err := admit(t.form.Spec, t.form.Tally, file); err == nil {
-		return m, nil
+	if m, err := t.admit(t.form.Spec, file); err == nil || errors.Is(err, errChangedTier) {
+		return m, err
 	}
 	// The members may have raised the limits on a model since this hospital read the terms.
 	view, err := t.read(ctx, &wire.Query{About: &wire.Query_Challenge{Challenge: t.form.Spec.Name}})
@@ -156,7 +167,21 @@ func (t *task) fetch(ctx context.Context, modelMemory *permit) (none subject, _ 
 	if err != nil {
 		return none, err
 	}
-	return admit(amended.Spec, t.form.Tally, file)
+	return t.admit(amended.Spec, file)
+}
+
+// admit compiles only a small circuit in the ordinary tier. A file of 70 kB can multiply out to hundreds of megabytes,
+// whatever its proof costs, so any other moves to the long tier, which holds one at a time.
+func (t *task) admit(spec *wire.ChallengeSpec, file []byte) (subject, error) {
+	if t.tier != ordinary {
+		return admit(spec, t.form.Tally, file)
+	}
+	m, err := admitWith(proving.SmallModelOf, spec, t.form.Tally, file)
+	if errors.Is(err, proving.ErrLarge) {
+		t.moveTo(long)
+		return m, errChangedTier
+	}
+	return m, err
 }
 
 func (t *task) compute(ctx context.Context, m subject) (blob []byte, kept auditRecord, err error) {

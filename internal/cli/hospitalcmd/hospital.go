@@ -68,6 +68,8 @@ add a [[challenge]] table, with name and records, to that file. A running hospit
 	cmd.MarkFlagsRequiredTogether("train", "train-for", "epsilon", "delta")
 	cmd.Flags().BoolVar(&cfg.AllowExactCounts, "allow-exact-counts", false, "also join challenges without noise, from whose scores a team can read patients' records")
 	cmd.Flags().BoolVar(&cfg.AllowUnprovedModels, "allow-unproved-models", false, "also join challenges that admit models with no proof of inference, which could signal past the noise what records are here")
+	cmd.Flags().BoolVar(&cfg.AllowRecognisableRecords, "allow-recognisable-records", false, "also enrol records that can be told from the public sample, so that a model could read this hospital's overall result")
+	cmd.Flags().BoolVar(&cfg.AllowLookAlikeRecords, "allow-look-alike-records", false, "also enrol a set that seems to hold patients of another under other ids")
 	cmd.Flags().Float64Var(&cfg.MaxEpsilon, "max-epsilon", 0, "join no challenge whose scores have a larger privacy budget (default: any)")
 	cmd.Flags().IntVar(&cfg.Cores, "cores", 0, "how many cores to use (default: all)")
 	cmd.Flags().StringVar(&cfg.Routes.Proxy, "proxy", "", cli.ProxyUsage)

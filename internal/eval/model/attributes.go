@@ -60,10 +60,17 @@ func (n *node) flag(name string, since int64, otherwise int64) bool {
 // allowFloats accepts attributes whose values make no difference to admission.
 func (n *node) allowFloats(names ...string) {
 	for _, name := range names {
-		if a := n.take(name, onnx.Attribute_FLOAT); a != nil {
-			n.keep(onnx.Float(name, a.GetF()))
-		}
+		n.float(name, 0)
 	}
+}
+
+func (n *node) float(name string, usual float32) float32 {
+	a := n.take(name, onnx.Attribute_FLOAT)
+	if a == nil {
+		return usual
+	}
+	n.keep(onnx.Float(name, a.GetF()))
+	return a.GetF()
 }
 
 // choice reads a string that must be one of the choices; the first is the default.

@@ -62,7 +62,8 @@ func imputer(n *node) (value, error) {
 	return unary("replaced_value_float")(n)
 }
 
-// maxKeys bounds a LabelEncoder's table. Keys that were chosen to collide make a lookup as slow as a scan of it.
+// maxKeys bounds the table of a LabelEncoder or a OneHotEncoder. Keys that were chosen to collide make a lookup as slow as
+// a scan of it, and filling it as slow as a scan for each key.
 const maxKeys = 1024
 
 // labelEncoder admits a table from numbers to numbers. Its default stands for a missing value, since not every runtime finds a key of NaN.
@@ -82,7 +83,9 @@ func labelEncoder(n *node) (value, error) {
 
 func normalizer(n *node) (value, error) {
 	n.require("norm")
-	n.choice("norm", "MAX", "L1", "L2")
+	if n.choice("norm", "MAX", "L1", "L2") == "L2" { // it takes a root for each element
+		n.work = branching.over(n.in[0])
+	}
 	return value{elem: f32, shape: shape{batch, n.features()}}, nil
 }
 
@@ -91,10 +94,13 @@ func oneHot(n *node) (value, error) {
 	if len(categories) == 0 || n.int("zeros", 1) != 1 {
 		return value{}, errors.New(`it must have integer categories and ignore unknown ones (in scikit-learn, handle_unknown="ignore")`)
 	}
+	if len(categories) > maxKeys {
+		return value{}, fmt.Errorf("it has %d categories and the limit is %d; group the rare ones", len(categories), maxKeys)
+	}
 	if len(slices.Compact(slices.Sorted(slices.Values(categories)))) != len(categories) {
 		return value{}, errors.New("it lists a category twice")
 	}
-	n.work = hashing.over(n.in[0])
+	n.work = hashing.over(n.in[0]) + product(n.in[0].shape.elements(), int64(len(categories)), perKey)
 	return value{elem: f32, shape: slices.Concat(n.in[0].shape, shape{int64(len(categories))})}, nil
 }
 

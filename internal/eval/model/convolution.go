@@ -43,6 +43,8 @@ func conv(n *node) (value, error) {
 		filters = 2 * wholeVectors(groups)
 	}
 	n.work = product(sides.elements(), weights[1:].elements(), filters, perMultiply) + groups*perMatrix + blockedWork(out)
+	// The runtime first copies out what each weight meets, one row of the result at a time.
+	n.work += product(in[1], weights[2:].elements(), sides[:len(sides)-1].elements(), perRow+sides[len(sides)-1]*perCopied)
 	n.scratchBytes = blockedBytes(in) + blockedBytes(out)
 	// The runtime may unfold one image at a time, and widens the weights to whole vectors.
 	n.storedBytes += product(sides.elements(), weights[1:].elements()) +
@@ -63,7 +65,7 @@ func averagePool(n *node) (value, error) {
 }
 
 // pool is given the opset from which the operator has dilations, and its work
-// for each element under the kernel when the channels do not fill vectors.
+// for each element under the kernel.
 func pool(n *node, dilationsSince int64, perElement picoseconds) (value, error) {
 	in := n.in[0].shape
 	if err := checkImage(in); err != nil {
@@ -81,10 +83,8 @@ func pool(n *node, dilationsSince int64, perElement picoseconds) (value, error) 
 		}
 	}
 	out := slices.Concat(in[:2], sides)
-	if len(in) == 4 && in[1]%vectorWidth == 0 {
-		perElement = copying.narrow
-	}
 	n.work = product(out.elements(), shape(w.kernel).elements(), perElement) + blockedWork(in)
+	n.work += product(out[:len(out)-1].elements()+in[1], perRow) + simple.over(n.in[0])
 	n.scratchBytes = blockedBytes(in) + blockedBytes(out)
 	return value{elem: f32, shape: out}, nil
 }

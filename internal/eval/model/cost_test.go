@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/model/modeltest"
+	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 )
 
 func TestWorkForABatchIsSharedOnlyAmongItsRecords(t *testing.T) {
@@ -35,5 +36,20 @@ func TestWhichModelsAreUneven(t *testing.T) {
 		if err != nil || m.Uneven != c.uneven {
 			t.Errorf("%s: want uneven to be %t; the error is %v", name, c.uneven, err)
 		}
+	}
+}
+
+// Categories can be chosen to share one bucket of the runtime's hash table. A step along it takes a nanosecond or more.
+func TestACategoryIsChargedAScanOfItsTable(t *testing.T) {
+	const count = 1000
+	b, categories := onnx.NewBuilder(), onnx.Ints("cats_int64s")
+	for i := range int64(count) {
+		categories.Ints = append(categories.Ints, i)
+	}
+	x := b.Input("x", onnx.DataType_FLOAT, 1)
+	b.Op(onnx.DomainML+".OneHotEncoder", []string{x}, categories)
+	b.Output(x, onnx.DataType_FLOAT, 1)
+	if m, err := model.Admit(b.Model().Bytes(), model.Task{Shape: []int{1}, Heads: model.Classifier(2)}); err != nil || m.Cost < 2*count {
+		t.Errorf("got %+v, %v", m, err)
 	}
 }

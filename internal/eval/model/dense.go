@@ -21,6 +21,7 @@ func matMul(n *node) (value, error) {
 	out, err := multiply(n, a, b)
 	if err == nil && vector {
 		out.shape = out.shape[:len(out.shape)-1]
+		n.work += product(out.shape.elements(), perMatrix) // each row is multiplied by itself
 	}
 	return out, err
 }

@@ -30,7 +30,9 @@ func clip(n *node) (value, error) {
 	if len(n.in) > 1 {
 		n.since(11, "giving bounds as inputs")
 	} else if n.opset < 11 {
-		n.allowFloats("min", "max")
+		if low, high := n.float("min", -math.MaxFloat32), n.float("max", math.MaxFloat32); !(low <= high) {
+			return value{}, fmt.Errorf("its min is %v and its max %v, so the runtime would not load it; put them in order", low, high)
+		}
 	}
 	n.sameTypes(0)
 	for _, bound := range n.in[1:] {

@@ -181,6 +181,14 @@ var mixingFlaws = []flaw{
 	})},
 	{"integer division by data", "divides", beside(func(s sketch) { s.op("Div", s.list(1), s.asIntegers(s.x)) })},
 	{"integer division by zero", "divides", beside(func(s sketch) { s.op("Div", s.list(1), s.list(0)) })},
+	{"bounds out of order", "would not load", beside(func(s sketch) { s.opset(10); s.Op("Clip", in(s.x), onnx.Float("min", 1), onnx.Float("max", -1)) })},
+	{"many categories", "group the rare ones", beside(func(s sketch) {
+		categories := onnx.Ints("cats_int64s")
+		for i := range int64(maxKeys + 1) {
+			categories.Ints = append(categories.Ints, i)
+		}
+		s.Op("ai.onnx.ml.OneHotEncoder", in(s.x), categories)
+	})},
 	{"unknown category", "ignore unknown", applied("ai.onnx.ml.OneHotEncoder", onnx.Ints("cats_int64s", 0, 1), onnx.Int("zeros", 0))},
 	// With these, the runtime leaves a score as an earlier batch wrote it.
 	{"leaves of different classes", "lacks a weight", stump(onnx.Ints("class_ids", 0, 1), onnx.Floats("base_values", 0))},

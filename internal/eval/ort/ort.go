@@ -86,6 +86,28 @@ var loadOnce = sync.OnceValue(func() error {
 	return LoadFile(path)
 })
 
+// NewOptions returns the options under which every model runs. The caller destroys them.
+//
+// The optimiser is off, so that what runs is the graph that admission checked. Its rewrites can change a tensor's shape, and
+// so let one record change another's result. Constants are not packed, since a packed copy can have 16 times the size that
+// admission allows for. And the runtime has no threads of its own, which would split sums, and so round them, by their number.
+func NewOptions() (*onnxruntime.SessionOptions, error) {
+	options, err := onnxruntime.NewSessionOptions()
+	if err != nil {
+		return nil, err
+	}
+	err = errors.Join(
+		options.SetGraphOptimizationLevel(onnxruntime.GraphOptimizationLevelDisableAll),
+		options.AddSessionConfigEntry("session.disable_prepacking", "1"),
+		options.SetIntraOpNumThreads(1),
+		options.SetInterOpNumThreads(1),
+	)
+	if err != nil {
+		return nil, errors.Join(err, options.Destroy())
+	}
+	return options, nil
+}
+
 // LoadFile is for a process that was told where the library is. It takes the
 // place of [Load], and must be called only once.
 func LoadFile(path string) error {

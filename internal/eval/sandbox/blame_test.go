@@ -130,7 +130,7 @@ func TestModelThatCannotLoadFailsEveryRecord(t *testing.T) {
 }
 
 // If a crash were an error, a model could make a hospital fall silent whenever
-// it holds a certain record.
+// it holds a certain record. It fails every record on which it crashes, and no other.
 func TestModelThatCrashesFailsEveryRecord(t *testing.T) {
 	if auditArch() != unix.AUDIT_ARCH_X86_64 {
 		t.Skip("integer division faults only on x86-64")
@@ -144,7 +144,7 @@ func TestModelThatCrashesFailsEveryRecord(t *testing.T) {
 	pool := testPool(t, Options{}, Probe())
 	for second, want := range map[float32][]model.Prediction{
 		math.MinInt64: {{Class: 1, Risk: 1}, {Class: 1, Risk: 1}},
-		-1:            failures(2),
+		-1:            {{Class: 1, Risk: 1}, {Failed: true}},
 	} {
 		got, err := listed(pool.run(t.Context(), req, testFeatures(t, []float32{math.MinInt64, second}, 1)))
 		if err != nil || !slices.Equal(got, want) {

@@ -1,5 +1,3 @@
-//go:build unported
-
 package sandbox
 
 import (
@@ -8,7 +6,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 )
 
 // droppedAxis returns x, which is [N, 1], as a tensor that admission takes for [1, N, 1].
@@ -21,7 +18,7 @@ func droppedAxis(b *onnx.Builder, x string, ones ...int) string {
 
 // changedByOneRecord returns how many other records' predictions differ once record 7 holds a 1 in place of a 0.
 func changedByOneRecord(t *testing.T, file []byte) (changed, of int) {
-	m, err := model.Admit(file, model.Task{Shape: []int{1}, Classes: 2})
+	m, err := model.Admit(file, model.Task{Shape: []int{1}, Heads: model.Classifier(2)})
 	if err != nil {
 		t.Skipf("admission refuses the model, which is a fix: %v", err)
 	}
@@ -39,9 +36,6 @@ func changedByOneRecord(t *testing.T, file []byte) (changed, of int) {
 }
 
 func TestOneRecordChangesNoOtherPredictionInItsBatch(t *testing.T) {
-	if bugtest.StillOpen(t, "P1") {
-		return
-	}
 	b := onnx.NewBuilder()
 	x := b.Input("x", onnx.DataType_FLOAT, 1)
 	// To admission this is a maximum over an axis of size 1. The runtime takes it over the batch.
@@ -54,9 +48,6 @@ func TestOneRecordChangesNoOtherPredictionInItsBatch(t *testing.T) {
 }
 
 func TestOneRecordCannotFailEveryOther(t *testing.T) {
-	if bugtest.StillOpen(t, "P1") {
-		return
-	}
 	b := onnx.NewBuilder()
 	x := b.Input("x", onnx.DataType_FLOAT, 1)
 	list := func(values ...int64) string { return b.Constant(onnx.NewTensor(values, len(values))) }
@@ -73,9 +64,6 @@ func TestOneRecordCannotFailEveryOther(t *testing.T) {
 
 // The optimiser merges a Transpose into a product with a vector, whose kernel then ignores the transposition.
 func TestOneRecordChangesNoOtherThroughAProductWithAVector(t *testing.T) {
-	if bugtest.StillOpen(t, "P1") {
-		return
-	}
 	b := onnx.NewBuilder()
 	x := b.Input("x", onnx.DataType_FLOAT, 1)
 	row := b.Op("Reshape", []string{x, b.Constant(onnx.NewTensor([]int64{1, -1}, 2))})

@@ -1,5 +1,3 @@
-//go:build unported
-
 package sandbox
 
 import (
@@ -7,7 +5,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 )
 
 // packedColumns multiplies by some constant columns of 1 MiB, each in four kinds of node. Admission charges six times
@@ -38,11 +35,8 @@ func packedColumns(features, columns int) []byte {
 
 // An error from Run means "the machine's trouble; try again". So no admitted model may cause one every time.
 func TestAnAdmittedModelFitsTheMemoryThatItIsGiven(t *testing.T) {
-	if bugtest.StillOpen(t, "S5") {
-		return
-	}
 	file := packedColumns(4, 16)
-	m, err := model.Admit(file, model.Task{Shape: []int{4}, Classes: 2})
+	m, err := model.Admit(file, model.Task{Shape: []int{4}, Heads: model.Classifier(2)})
 	if err != nil {
 		t.Skipf("admission refuses the model, which is a fix: %v", err)
 	}

@@ -55,7 +55,7 @@ func readPredictions(child io.Reader, req *request) (*Predictions, error) {
 		if classes == 0 {
 			least, most = -math.MaxFloat32, math.MaxFloat32
 		}
-		for record := range req.Records {
+		for record := range req.asked().len() {
 			class, risk := p.get(record*len(tables) + table)
 			if !((class < max(classes, 1) && least <= risk && risk <= most) || (class == failedClass && risk == 0)) {
 				return nil, errInvalidPrediction

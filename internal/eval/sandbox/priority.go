@@ -24,6 +24,8 @@ const (
 	// A child has starved if it has had a core for less than one part in leastShare of the patience.
 	patience   = time.Second
 	leastShare = 100
+	// One of the usual priority has hung after so many times as long, which is well within a stall time.
+	hungAfter = 10
 	// insistFor is how long children keep the usual priority after that.
 	insistFor = time.Minute
 )

@@ -26,18 +26,10 @@ func TestNoThreadOfAChildMeetsADenormal(t *testing.T) {
 	}
 }
 
-// loaded returns a run in a child, or with package native.
-func loaded(t *testing.T, natively bool, m *model.Model, features *Features) Run {
+func loaded(t *testing.T, m *model.Model, features *Features) *Run {
 	t.Helper()
 	pool := testPool(t, Options{}, Probe())
-	if natively {
-		pool = nativePool(t)
-	}
-	plan := pool.Plan(m)
-	if (plan.program != nil) != natively {
-		t.Fatalf("package native has the model: %t", !natively)
-	}
-	run := must(pool.Start(plan, features, 1))
+	run := must(pool.Start(pool.Plan(m), features, 1))
 	t.Cleanup(run.Close)
 	if err := run.Load(t.Context(), 0); err != nil {
 		t.Fatal(err)
@@ -45,44 +37,53 @@ func loaded(t *testing.T, natively bool, m *model.Model, features *Features) Run
 	return run
 }
 
-func eitherWay(t *testing.T, test func(t *testing.T, natively bool)) {
-	t.Run("in a child", func(t *testing.T) { test(t, false) })
-	t.Run("natively", func(t *testing.T) { test(t, true) })
-}
-
 func TestARunOverItsLimitIsAnOverrun(t *testing.T) {
-	eitherWay(t, func(t *testing.T, natively bool) {
-		m := admit(t, modeltest.Trait(0).Denormal(512, 8), modeltest.Features, 2)
-		if natively {
-			m = network(t, modeltest.Features, 256)
-		}
-		run := loaded(t, natively, m, testFeatures(t, modeltest.Trait(0).Records(500_000), modeltest.Features))
-		if _, err := run.Predict(t.Context(), time.Millisecond); !errors.Is(err, ErrOverrun) {
-			t.Errorf("got %v", err)
-		}
-	})
+	m := admit(t, modeltest.Trait(0).Denormal(512, 8), modeltest.Features, 2)
+	run := loaded(t, m, testFeatures(t, modeltest.Trait(0).Records(500_000), modeltest.Features))
+	if _, err := run.Predict(t.Context(), time.Millisecond); !errors.Is(err, ErrOverrun) {
+		t.Errorf("got %v", err)
+	}
 }
 
 func TestAPausedRunStandsStillAndHasNotStarved(t *testing.T) {
-	eitherWay(t, func(t *testing.T, natively bool) {
-		m := admit(t, modeltest.Trait(0).Unbalanced(4, 20), modeltest.Features, 2)
-		run := loaded(t, natively, m, testFeatures(t, modeltest.Trait(0).Records(100), modeltest.Features))
-		run.Pause()
-		done := make(chan error, 1)
-		go func() {
-			_, err := run.Predict(t.Context(), 0)
-			done <- err
-		}()
-		select {
-		case err := <-done:
-			t.Fatalf("it ended while it was paused: %v", err)
-		case <-time.After(patience + 4*lookEvery):
-		}
-		run.Resume()
-		if err := <-done; err != nil {
-			t.Error(err)
-		}
-	})
+	m := admit(t, modeltest.Trait(0).Unbalanced(4, 20), modeltest.Features, 2)
+	run := loaded(t, m, testFeatures(t, modeltest.Trait(0).Records(100), modeltest.Features))
+	run.Pause()
+	done := make(chan error, 1)
+	go func() {
+		_, err := run.Predict(t.Context(), 0)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		t.Fatalf("it ended while it was paused: %v", err)
+	case <-time.After(patience + 4*lookEvery):
+	}
+	run.Resume()
+	if err := <-done; err != nil {
+		t.Error(err)
+	}
+}
+
+// Nothing but the sandbox stands between a model and the hospital's process, whatever kind of model it is.
+func TestAnOrdinaryModelRunsInAChild(t *testing.T) {
+	pool := must(NewPool(Options{}))
+	defer pool.Close()
+	child := nextChild(pool)
+	mustRun(t, pool, network(t, 5, 30), testFeatures(t, normals(5), 5), 1)
+	if nextChild(pool) == child {
+		t.Error("the model ran in this process, where a fault would stop the hospital")
+	}
+}
+
+// A run that starved is started again at once, so a child that hangs must not pass for one.
+func TestAChildThatHangsAtTheUsualPriorityIsAnError(t *testing.T) {
+	pool, req := testPool(t, Options{}, Probe()), hostileRequest("hang", "")
+	pool.insist()
+	req.patience = 10 * time.Millisecond
+	if _, err := pool.run(t.Context(), req, testFeatures(t, []float32{1}, 1)); !errors.Is(err, errHung) {
+		t.Errorf("got %v", err)
+	}
 }
 
 func TestSlowness(t *testing.T) {
@@ -96,7 +97,7 @@ func TestSlowness(t *testing.T) {
 func TestAPaddedRunUsesItsTimeWhateverTheRecords(t *testing.T) {
 	const least = 200 * time.Millisecond
 	m := admit(t, modeltest.Trait(0).Unbalanced(40, 20), modeltest.Features, 2)
-	run := loaded(t, false, m, testFeatures(t, modeltest.Trait(1).Records(100), modeltest.Features)).(*childRun)
+	run := loaded(t, m, testFeatures(t, modeltest.Trait(1).Records(100), modeltest.Features))
 	run.PadTo(least)
 	must(run.Predict(t.Context(), 0))
 	if state := run.child.outcome(); state.UserTime()+state.SystemTime() < least {

@@ -1,9 +1,8 @@
 // Package sandbox runs other people's models on a hospital's records.
 //
-// An ordinary model is compiled by package native into a list of our own instructions, which can do nothing but
-// compute, and runs in this process. Any other needs ONNX Runtime, which we assume that a model can take over.
+// They need ONNX Runtime, which we assume that a model can crash or take over.
 //
-// Each such run happens in a process of its own: a fresh copy of this program, with the runtime loaded, which gives
+// So each run happens in a process of its own: a fresh copy of this program, with the runtime loaded, which gives
 // up its rights before it is sent a model. It can then compute, and talk to its parent, and nothing else.
 // It is never sent labels or a second model, and whatever it prints is discarded.
 //
@@ -11,7 +10,7 @@
 //  2. Call [Pool.Run] for each model that package model has admitted. A caller that must
 //     limit, pause or time the run calls [Pool.Plan] and [Pool.Start] instead.
 //
-// Either way, denormal numbers are read and written as zero.
+// Denormal numbers are read and written as zero.
 //
 // What a model does wrong is a prediction that has failed. What the machine
 // does wrong is an error, and the caller should try again.
@@ -39,7 +38,7 @@ type Options struct {
 	Warm int
 	// IdleTimeout is how long they wait after the last run. The default is 5 minutes.
 	IdleTimeout time.Duration
-	// Timeout is the longest that [Pool.Run] may take, and that any child may hang. The default is 10 minutes.
+	// Timeout is the longest that [Pool.Run] may take. The default is 10 minutes.
 	Timeout time.Duration
 }
 
@@ -51,7 +50,6 @@ type Pool struct {
 	options Options
 	library string
 	support Support
-	native  bool // see [Pool.Native]
 
 	// Every child dies when ctx ends, and running counts those not yet reaped.
 	ctx     context.Context
@@ -72,19 +70,9 @@ func NewPool(options Options) (*Pool, error) {
 	if !support.Sufficient() && !options.AllowUnconfined {
 		return nil, ErrUnsupported
 	}
-	p, err := newPool(options, support)
-	if err != nil {
-		return nil, err
-	}
-	p.native, err = p.roundsAlike(p.ctx)
-	if err != nil {
-		p.Close()
-		return nil, err
-	}
-	return p, nil
+	return newPool(options, support)
 }
 
-// newPool returns one that runs every model in a child.
 func newPool(options Options, support Support) (*Pool, error) {
 	library, err := ort.Find()
 	if err != nil {
@@ -113,15 +101,11 @@ func (p *Pool) startFirst() error {
 // cores. The predictions do not depend on the number of cores.
 //
 // A record has failed if the model gives an error or no usable answer on that
-// record alone. All have failed if the runtime cannot load the model, or if the
-// model makes the runtime crash. An error from Run says nothing about the
+// record alone, or makes the runtime crash on it. All have failed if the runtime
+// cannot load the model. An error from Run says nothing about the
 // records and must never be counted: try again.
 func (p *Pool) Run(ctx context.Context, m *model.Model, features *Features, cores int) (*Predictions, error) {
-	return p.runPlan(ctx, p.Plan(m), features, cores)
-}
-
-func (p *Pool) runPlan(ctx context.Context, plan Plan, features *Features, cores int) (*Predictions, error) {
-	for {
+	for plan := p.Plan(m); ; {
 		r, err := p.Start(plan, features, cores)
 		if err != nil {
 			return nil, err
@@ -133,7 +117,7 @@ func (p *Pool) runPlan(ctx context.Context, plan Plan, features *Features, cores
 }
 
 // finish allows a run the timeout, beyond the whole minutes that its work should take one core.
-func (p *Pool) finish(ctx context.Context, r Run, work time.Duration) (*Predictions, error) {
+func (p *Pool) finish(ctx context.Context, r *Run, work time.Duration) (*Predictions, error) {
 	defer r.Close()
 	ctx, cancel := context.WithTimeout(ctx, p.options.Timeout+work.Truncate(time.Minute))
 	defer cancel()
@@ -141,6 +125,21 @@ func (p *Pool) finish(ctx context.Context, r Run, work time.Duration) (*Predicti
 		return nil, err
 	}
 	return r.Predict(ctx, 0)
+}
+
+// Check runs a trivial model of our own. If that works, a run that keeps failing is likely to be its model's fault.
+func (p *Pool) Check(ctx context.Context) error {
+	trial, err := trialModel()
+	if err != nil {
+		return err
+	}
+	features, err := NewFeatures([]float32{0}, 1)
+	if err != nil {
+		return err
+	}
+	defer features.Close()
+	_, err = p.Run(ctx, trial, features, 1)
+	return err
 }
 
 // take hands out the child that has waited longest.

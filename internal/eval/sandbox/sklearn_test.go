@@ -9,11 +9,7 @@ import (
 )
 
 func TestScikitLearnModelsPredictAsInPython(t *testing.T) {
-	t.Run("in a child", func(t *testing.T) { predictAsInPython(t, testPool(t, Options{}, Probe())) })
-	t.Run("natively", func(t *testing.T) { predictAsInPython(t, nativePool(t)) })
-}
-
-func predictAsInPython(t *testing.T, pool *Pool) {
+	pool := testPool(t, Options{}, Probe())
 	models := 0
 	for _, task := range sklearntest.Export(t) {
 		width, classes := len(task.Schema.Features), len(task.Schema.Targets[0].Classes)
@@ -26,9 +22,6 @@ func predictAsInPython(t *testing.T, pool *Pool) {
 					t.Fatal(err)
 				}
 				m, right := admit(t, file, width, classes), 0
-				if pool.Native() && pool.Plan(m).program == nil {
-					t.Error("an ordinary model needs a child")
-				}
 				for i, got := range mustRun(t, pool, m, features, 2) {
 					runtime, sklearn := exported.ONNXRuntime, exported.Sklearn
 					if got.Failed || got.Class != runtime.Classes[i] || got.Class != sklearn.Classes[i] {

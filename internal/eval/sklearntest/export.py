@@ -36,6 +36,8 @@ def estimators():
 def run_in_onnxruntime(path, x):
     options = onnxruntime.SessionOptions()
     options.intra_op_num_threads = 1
+    options.graph_optimization_level = onnxruntime.GraphOptimizationLevel.ORT_DISABLE_ALL  # as at a hospital
+    options.add_session_config_entry("session.disable_prepacking", "1")
     session = onnxruntime.InferenceSession(path, options)
     classes, scores = session.run(None, {session.get_inputs()[0].name: x})
     risks = [float(row[1]) for row in scores]  # a row is an array, or a ZipMap's dict

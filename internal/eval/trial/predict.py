@@ -8,7 +8,10 @@ import numpy as np
 import onnxruntime
 
 size, batch, shape, *names = sys.argv[1:]
-session = onnxruntime.InferenceSession(sys.stdin.buffer.read(int(size)), providers=["CPUExecutionProvider"])
+options = onnxruntime.SessionOptions()  # as at a hospital: see ort.NewOptions
+options.graph_optimization_level = onnxruntime.GraphOptimizationLevel.ORT_DISABLE_ALL
+options.add_session_config_entry("session.disable_prepacking", "1")
+session = onnxruntime.InferenceSession(sys.stdin.buffer.read(int(size)), options, providers=["CPUExecutionProvider"])
 given, names, batch = session.get_inputs()[0], [name for name in names if name], int(batch)
 records = np.frombuffer(sys.stdin.buffer.read(), "<f4").reshape(-1, *map(int, shape.split()))
 records = records.astype("f8" if given.type == "tensor(double)" else "f4")

@@ -34,14 +34,11 @@ func newSession(model []byte, features, classes int) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	options, err := onnxruntime.NewSessionOptions()
+	options, err := ort.NewOptions()
 	if err != nil {
 		return nil, err
 	}
 	defer options.Destroy()
-	if err := errors.Join(options.SetIntraOpNumThreads(1), options.SetInterOpNumThreads(1)); err != nil {
-		return nil, err
-	}
 
 	s := &session{features: features, classes: classes, probabilities: make([]float32, batchRecords*classes)}
 	if len(outputs) == 2 {

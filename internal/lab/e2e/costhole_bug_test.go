@@ -11,7 +11,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -56,9 +55,6 @@ func (c *cluster) submitUnlessRefused(k *task, file []byte) (id []byte, tally ui
 
 // The model calls 90% of the patients ill at two hospitals, and 1% at the others. No hospital is altered.
 func TestTheLedgerDoesNotShowAtWhichHospitalsAModelCallsManyPatientsIll(t *testing.T) {
-	if bugtest.StillOpen(t, "P3") {
-		return
-	}
 	schema := records.Schema{Features: []string{"a", "b", "c", "d"}, Targets: target.Classification("outcome", "well", "ill")}
 	random, many := rand.New(rand.NewPCG(1, 0)), []int{1, 3}
 	var sets []*records.Set
@@ -99,9 +95,6 @@ func TestTheLedgerDoesNotShowAtWhichHospitalsAModelCallsManyPatientsIll(t *testi
 
 // The table is looked up once for a batch, so its cost is next to nothing. Filling it takes the square of its size.
 func TestAModelThatIsAdmittedAsCheapGetsItsScore(t *testing.T) {
-	if bugtest.StillOpen(t, "P3") {
-		return
-	}
 	k := onDefaultTerms(newTask("sepsis", 5))
 	c := start(t, setup{tasks: []*task{k}})
 	b := onnx.NewBuilder()

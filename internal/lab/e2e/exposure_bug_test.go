@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -49,9 +50,23 @@ func ruledSets(writesZero bool, sizes ...int) (sets []*records.Set, accuracy flo
 // readAccuracy submits a tree that gives the rule's answer as a risk of 0 or 1 wherever feature a is at most
 // the limit, and 0.5 elsewhere. It returns the accuracy that the published bins show.
 func readAccuracy(t *testing.T, sets []*records.Set, limit float32) float64 {
-	k := taskOf("sepsis", sets).withNoise(300, 600)
+	return readAccuracyOn(t, taskOf("sepsis", sets), limit, nil)
+}
+
+// readAccuracyOn lets configure change each hospital's settings.
+func readAccuracyOn(t *testing.T, k *task, limit float32, configure func(*hospital.Config)) float64 {
+	k = k.withNoise(300, 600)
 	k.file.Inference, k.file.DefaultScale = "required", &challenge.Scale{Min: -8, Max: 8, Decimals: new(0)}
-	c := start(t, setup{tasks: []*task{k}})
+	c := layOut(t, setup{tasks: []*task{k}})
+	for _, n := range c.Hospitals {
+		if configure != nil {
+			cfg, err := hospital.ReadConfig(n.Config())
+			ok(t, err)
+			configure(cfg)
+			ok(t, cfg.Write(n.Config()))
+		}
+	}
+	ok(t, c.Up(c.ctx, nil))
 	b := onnx.NewBuilder()
 	tree := onnx.Tree{
 		{Feature: 0, Threshold: limit, Left: 1, Right: 2}, {Feature: 3, Threshold: 0.5, Left: 3, Right: 4},
@@ -68,12 +83,18 @@ func readAccuracy(t *testing.T, sets []*records.Set, limit float32) float64 {
 	return right / (right + wrong)
 }
 
+// The first hospital's records can be told from the sample, so it enrols only because its operator overrules that.
 func TestAModelThatRecognisesAHospitalCannotReadItsAccuracy(t *testing.T) {
 	if bugtest.StillOpen(t, "P9") {
 		return
 	}
 	sets, truth := ruledSets(true, 50_000, 50_000, 50_000, 50_000, 50_000)
-	if read := readAccuracy(t, sets, 0.5); math.Abs(read-truth) < 0.05 {
+	k := taskOf("sepsis", sets)
+	k.file.Sample = filepath.Join(t.TempDir(), "sample.csv")
+	public, _ := ruledSets(false, 0, 1000)
+	ok(t, public[1].Save(k.file.Sample))
+	overrule := func(cfg *hospital.Config) { cfg.AllowRecognisableRecords = true }
+	if read := readAccuracyOn(t, k, 0.5, overrule); math.Abs(read-truth) < 0.05 {
 		t.Errorf("one proved score with noise gave one hospital's accuracy as %.3f, and it is %.3f; the others' is 0.9", read, truth)
 	}
 }

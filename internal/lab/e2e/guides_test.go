@@ -56,7 +56,7 @@ func TestGuides(t *testing.T) {
 		}
 	}
 	for _, h := range hospitals {
-		g.run("hospital#Enrol your records", h.saying("--join", "--allow-exact-counts --join"))
+		g.run("hospital#Enrol your records", h.saying("--join", "--allow-exact-counts --allow-recognisable-records --join"))
 	}
 	g.run("hospital#Start", hospitals...)
 	riverside.awaitHealth("ready", http.StatusOK)

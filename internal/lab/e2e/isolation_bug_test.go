@@ -10,7 +10,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -44,9 +43,6 @@ func crashing(a, b float32, bit int, label func(g *onnx.Builder, column func(int
 // Five hospitals have records from one distribution, so no model can recognise any of them. The terms are the
 // defaults, with noise, but for admitting unproved models. The team knows two features of one patient.
 func TestWithNoiseNoModelReadsAPatientOrAHospital(t *testing.T) {
-	if bugtest.StillOpen(t, "P1") {
-		return
-	}
 	const size, home, bits = 50_000, 3, 12
 	schema := records.Schema{Features: []string{"a", "b", "c", "d"}, Targets: target.Classification("outcome", "well", "ill")}
 	random := rand.New(rand.NewPCG(1, 0))

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -40,9 +39,6 @@ func packedColumns(features, columns int) []byte {
 
 // The terms are the defaults, with noise, but for admitting unproved models. No hospital has any fault.
 func TestAModelThatOutgrowsItsSandboxMakesNoHospitalAbsent(t *testing.T) {
-	if bugtest.StillOpen(t, "S5") {
-		return
-	}
 	const hospitals = 12
 	k := newTask("sepsis", hospitals).withNoise(300, 600)
 	k.file.Inference, k.file.DefaultScale = challenge.InferenceProvable, &challenge.Scale{Min: -8, Max: 8, Decimals: new(0)}

@@ -274,7 +274,13 @@ func TestAHospitalIsToldItsExposureAndKeepsToItsLimits(t *testing.T) {
 		}
 	}
 	settings(func(cfg *hospital.Config) { cfg.MaxEpsilon, cfg.AllowExactCounts = 8, true })
-	says("enrol", 0, "warning: sepsis/test: the features can be told from the public sample's", "warning: stroke/test: scores are exact counts")
+	says("check", 1, "set allow_recognisable_records = true")
+	says("enrol", 1, "set allow_recognisable_records = true", "warning: stroke/test: scores are exact counts")
+	if _, panel, err := c.Client.Challenge(c.ctx, "sepsis"); len(panel.GetSeats()) != 5 {
+		t.Fatalf("the hospital enrolled records that a model could recognise: %v", err)
+	}
+	settings(func(cfg *hospital.Config) { cfg.Challenges[0].AllowRecognisableRecords = true })
+	says("enrol", 0, "warning: sepsis/test: the features can be told from the public sample's")
 	c.succeed("does not tell the features", "hospital", "check", "--config", c.Hospitals[4].Config())
 
 	// Each team has two scores, and a refusal takes no quota.

@@ -107,6 +107,20 @@ func TestAnOverrunIsClaimedAndStillScored(t *testing.T) {
 	c.scoreOver(victims, c.submitAs(1, k.constant(0)), heavy)
 }
 
+// The failure is claimed like an overrun, and never becomes a count. Once its cause has passed, the model is scored.
+func TestAModelThatKeepsFailingMakesNoHospitalAbsent(t *testing.T) {
+	k := traitTask(100)
+	c := startRogues(t, setup{tasks: []*task{k}})
+	c.tell(rogue.Misfit, c.Hospitals...)
+	failing := c.submitAs(0, k.heavy(0))
+	if claims := c.awaitOverrun(k, failing); claims != victims {
+		t.Errorf("%d hospitals claimed an overrun", claims)
+	}
+	c.scoreOver(victims, c.submitAs(1, k.constant(0)))
+	c.tell(rogue.Underrate, c.Hospitals...)
+	c.scoreOver(victims, failing)
+}
+
 func TestOperatorsSetASubmissionAside(t *testing.T) {
 	k := newTask("sepsis", 5)
 	c := start(t, setup{tasks: []*task{k}})

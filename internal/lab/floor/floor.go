@@ -1,7 +1,7 @@
-// Package floor times this project's own evaluators on one thread, with no sandbox, counting or cryptography.
+// Package floor times this project's own evaluator on one thread, with no sandbox, counting or cryptography.
 //
-// Stock ONNX Runtime is many times slower on trees than they are, so a cost that is quoted against the
-// runtime alone flatters us. The benchmark quotes it against the fastest of them all too.
+// Stock ONNX Runtime is many times slower on trees than it is, so a cost that is quoted against the
+// runtime alone flatters us. The benchmark quotes it against the faster of the two too.
 package floor
 
 import (
@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
-	"github.com/tallyboard/tallyboard/internal/eval/model"
-	"github.com/tallyboard/tallyboard/internal/eval/native"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/host/cputime"
 )
@@ -22,32 +20,13 @@ const batchRecords = 1024
 // never is the time of an evaluator that cannot run a model.
 const never = time.Duration(math.MaxInt64)
 
-// Time returns the least processor time that any of our evaluators takes over the records, which is endless if none can
-// run the model. integer may be nil. Otherwise every feature has so many decimals.
-func Time(file []byte, integer *intmodel.Model, decimals int, sets []*records.Set) time.Duration {
-	least := timeNative(file, sets)
-	if integer != nil {
-		least = min(least, timeInteger(integer, decimals, sets))
-	}
-	return least
-}
-
-// timeNative returns the processor time that package native takes over the records, if it can compile the model.
-func timeNative(file []byte, sets []*records.Set) time.Duration {
-	schema := sets[0].Schema
-	width := len(schema.Features)
-	admitted, err := model.Admit(file, model.Task{Shape: []int{width}, Heads: model.Classifier(len(schema.Targets[0].Classes)), MaxBytes: len(file), MaxCost: math.MaxInt64})
-	if err != nil {
+// Time returns the processor time that our evaluator of integer models takes over the records, in which every feature
+// has so many decimals. It is endless if integer is nil.
+func Time(integer *intmodel.Model, decimals int, sets []*records.Set) time.Duration {
+	if integer == nil {
 		return never
 	}
-	program, err := native.Compile(admitted)
-	if err != nil {
-		return never
-	}
-	evaluator, labels, scores := program.Evaluator(), make([]int64, batchRecords), make([]float64, batchRecords*admitted.Outputs.Width)
-	return overBatches(sets, func(batch []float32) func() {
-		return func() { evaluator.Run(batch, labels, scores) }
-	})
+	return timeInteger(integer, decimals, sets)
 }
 
 // timeInteger returns the processor time of an integer model. Rounding the features to their decimals is left out, since a hospital does that once.

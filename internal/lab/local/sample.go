@@ -97,7 +97,7 @@ func LayOutSample(dir, binary string, sizes Sizes, others ...Challenge) (*Consor
 	// So few records can bear the noise for only a few scores.
 	noise := plan.Challenges[0].File.Noise
 	noise.Teams, noise.ScoresPerTeam = uint32(sizes.Teams+guestTeams), 2*ledger.DailyQuota
-	plan.Challenges = append(plan.Challenges, others...)
+	plan.Challenges, plan.ConfigureHospital = append(plan.Challenges, others...), enrolAnyRecords
 	c, err := LayOut(dir, binary, plan)
 	if err != nil {
 		return nil, err
@@ -107,6 +107,12 @@ func LayOutSample(dir, binary string, sizes Sizes, others ...Challenge) (*Consor
 		return nil, err
 	}
 	return c, nil
+}
+
+// enrolAnyRecords is for a rehearsal, in which one person holds every hospital's records and so has nothing to hide.
+func enrolAnyRecords(_ *Consortium, _ int, cfg *hospital.Config) error {
+	cfg.AllowRecognisableRecords = true
+	return nil
 }
 
 // saveSample saves the first of the public records.
@@ -226,5 +232,6 @@ func LayOutOwn(dir, binary string, sizes Sizes, challengeFile, recordsFolder str
 		}
 	}
 	plan.Challenges = []Challenge{own}
+	plan.ConfigureHospital = enrolAnyRecords
 	return LayOut(dir, binary, plan)
 }

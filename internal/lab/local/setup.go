@@ -147,7 +147,7 @@ func (c *Consortium) approve(ctx context.Context, motions []*wire.Motion) error 
 		defer approver.Close()
 		approvers = append(approvers, approver)
 	}
-	return c.step(ctx, func(ctx context.Context, work *errgroup.Group) error {
+	err := c.step(ctx, func(ctx context.Context, work *errgroup.Group) error {
 		for _, motion := range motions {
 			for _, approver := range approvers {
 				work.Go(func() error {
@@ -155,6 +155,16 @@ func (c *Consortium) approve(ctx context.Context, motions []*wire.Motion) error 
 					return err
 				})
 			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	// A hospital compares its records with the sample before it enrols them.
+	return c.step(ctx, func(ctx context.Context, work *errgroup.Group) error {
+		for _, motion := range motions {
+			work.Go(func() error { return c.publishSample(ctx, motion.GetAdmitChallenge()) })
 		}
 		return nil
 	})
@@ -286,15 +296,21 @@ func (c *Consortium) Open(ctx context.Context) error {
 	})
 }
 
+// publishSample does nothing if there is no sample, or if the ledger has it.
+func (c *Consortium) publishSample(ctx context.Context, spec *wire.ChallengeSpec) error {
+	if spec.GetSample() == nil {
+		return nil
+	}
+	sample, err := os.ReadFile(c.publicSample(spec))
+	if err != nil {
+		return err
+	}
+	return c.Client.PublishSample(ctx, spec.Name, sample)
+}
+
 func (c *Consortium) openChallenge(ctx context.Context, spec *wire.ChallengeSpec) error {
-	if spec.Sample != nil {
-		sample, err := os.ReadFile(c.publicSample(spec))
-		if err == nil {
-			err = c.Client.PublishSample(ctx, spec.Name, sample)
-		}
-		if err != nil {
-			return err
-		}
+	if err := c.publishSample(ctx, spec); err != nil { // an earlier run may have stopped just after the admission
+		return err
 	}
 	if spec.OpensMs != 0 {
 		return nil

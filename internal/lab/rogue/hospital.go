@@ -73,6 +73,9 @@ func (h *rogueHospital) underrate(m *model.Model) {
 	if h.lie() == Underrate && m.Cost > 10_000 {
 		m.Cost /= 150
 	}
+	if h.lie() == Misfit && m.Cost > 10_000 {
+		m.Shape = append(m.Shape, 2)
+	}
 }
 
 // falsify tells the smallest lie that is certain to be caught: about one record under an exact proof, and about all under a sample.

@@ -39,6 +39,10 @@ const Favour = workload.Favour
 // this stands for a hole in the cost model.
 const Underrate workload.Action = "underrate"
 
+// Misfit makes every run of a costly model end in an error at a hospital, while other models run. It tells no lie:
+// this stands for a way to fail that nobody knows of.
+const Misfit workload.Action = "misfit"
+
 // Skew makes a hospital choose its noise to flatter a model: the most that it can prove
 // on the right answers, and none on the wrong ones. It is for challenges without bins.
 const Skew workload.Action = "skew"

@@ -105,8 +105,8 @@ func (w *World) Bins(challenge int, model []byte) (*wire.Bins, error) {
 func (w *World) Job(challenge int, model func() []byte, bins *wire.Bins) (clear.Job, error) {
 	c := w.plan.Challenges[challenge]
 	job := clear.Job{Model: model, Bins: clear.Bins(c.Classes, c.Ciphertexts, c.Noise), Edges: bins.GetEdges(), ClassBins: c.ClassBins, Noise: c.Noise}
-	job.Others = func(model []byte, integer *intmodel.Model, sets []*records.Set) time.Duration {
-		return floor.Time(model, integer, featureDecimals, sets)
+	job.Others = func(_ []byte, integer *intmodel.Model, sets []*records.Set) time.Duration {
+		return floor.Time(integer, featureDecimals, sets)
 	}
 	if !c.ProveInference {
 		return job, nil

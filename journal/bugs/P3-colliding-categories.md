@@ -1,0 +1,22 @@
+# P3: colliding categories made claims of an overrun name hospitals, and left a cheap model unscored
+
+**Status:** fixed in pass 1
+
+## How it showed
+A OneHotEncoder whose categories all shared a bucket took 14 to 29 times its cost on records of the model's choice. The claims named exactly the hospitals with many of those.
+
+## Cause
+A lookup was charged as one step, and filling the table not at all.
+
+## Fix
+At most 1,024 categories, as for LabelEncoder, and each lookup is charged as a scan of them. For holes that we do not know, see [W6](W6-unproved-scores-win.md) and [S5](S5-failing-model.md).
+
+## Tests
+`model.TestRefuses` ("many categories") and `model.TestACategoryIsChargedAScanOfItsTable`. The two attacks on real nodes, `TestTheLedgerDoesNotShowAtWhichHospitalsAModelCallsManyPatientsIll` and
+`TestAModelThatIsAdmittedAsCheapGetsItsScore`, now end with a refusal at admission, which they count as a fix. They were not run again on the old code.
+
+## Cost
+3 ns a record for each category. A feature with over 1,024 categories is refused.
+
+## What was tried and failed
+Nothing.

@@ -1,0 +1,30 @@
+# P9: a model that recognises a hospital's records reads its overall result
+
+**Status:** open. A model that can recognise a hospital's records can read that hospital's overall result, whatever the noise; no scheme prevents that, so a hospital whose records stand out from the public sample enrols only if its operator overrules the refusal.
+
+## How it showed
+One hospital of five wrote 0 for a feature. One proved score with noise gave its accuracy as 0.596. It was 0.600, and the others' 0.9.
+
+## Cause
+A score must follow a model's results to a fraction of a percent, and each hospital holds more of the records than that. So a model that treats one hospital's records apart
+moves the score by that hospital's result. Noise that hid a whole hospital would swamp every score.
+
+## Fix
+None is possible. But a hospital used to enrol such records with only a warning. It now refuses, unless `allow_recognisable_records` is set, and also waits while it cannot fetch the sample.
+The check is a simple classifier. It can miss a difference, and needs the challenge to have a sample. The privacy officer's page has the argument.
+
+## Tests
+`e2e.TestAModelThatRecognisesAHospitalCannotReadItsAccuracy` is expected to fail. `e2e.TestAHospitalIsToldItsExposureAndKeepsToItsLimits` covers the refusal.
+
+Tests that changed:
+- The first gained a public sample, and the overruling.
+- The second wanted such a hospital to enrol with a warning. It now wants a refusal and no seat, and then the same warning with the overruling.
+- The lab publishes a sample when the challenge is admitted, as members do. It used to wait for the opening, so its hospitals were never compared.
+- The hospitals of `tallyboard up` and the demo, which are rehearsals, have the setting. So do those of `e2e.TestGuides`, each of which has its own lengths of stay,
+  and those of `final_test.go`, whose sample is one row many times over.
+
+## Cost
+A hospital whose patients differ much from the sample's must now say so before it can enrol.
+
+## What was tried and failed
+Nothing, for the reason above.

@@ -1,0 +1,28 @@
+# S5: a model of 4 kB was never scored, and made every hospital absent
+
+**Status:** fixed in pass 1
+
+## How it showed
+Its run ran out of memory. Every hospital tried again for ever, stalled, and the panel's cell was split for good.
+
+## Cause
+The runtime kept packed copies of constants, of up to 64 times their size. And any error of the sandbox counted as the machine's trouble, without end.
+
+## Fix
+- Constants are not packed.
+- A run that fails three times, or once the hospital is near a stall, while the sandbox still runs a model of our own, is claimed as an overrun. The hospital stays present.
+  It tries again after 10 s, and then eight times as long each time.
+- After six overruns, by time or by failure, the model is given up until a restart. The claim stays, and nothing is counted.
+- A child that hangs at the usual priority is such a failure after 10 s. It used to be started again every ten minutes.
+
+A model that fails at K hospitals for good has no score. Its status says that it has overrun, and members can set it aside.
+
+## Tests
+`sandbox.TestAnAdmittedModelFitsTheMemoryThatItIsGiven` was seen to fail without the fix. `e2e.TestAModelThatOutgrowsItsSandboxMakesNoHospitalAbsent` is the attack on real nodes.
+New: `e2e.TestAModelThatKeepsFailingMakesNoHospitalAbsent`, `hospital.TestNoModelIsTriedForEver` and `sandbox.TestAChildThatHangsAtTheUsualPriorityIsAnError`.
+
+## Cost
+A hospital that is short of memory for one model makes a public claim, and its cell may be left out of that score. Packing was not measured apart from [P1](P1-one-record-changes-others.md).
+
+## What was tried and failed
+Nothing.
